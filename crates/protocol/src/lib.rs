@@ -1,0 +1,1 @@
+//! Every byte that a player verifies, and how to verify it.
