@@ -1,0 +1,32 @@
+//! One module for each command, with its `Args` and its `run`.
+
+pub mod version;
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    // Playing.
+
+    // Checking.
+
+    // Founding and operating.
+    /// Print this build's version.
+    Version,
+}
+
+impl Command {
+    pub fn run(self) -> anyhow::Result<()> {
+        match self {
+            // Playing.
+
+            // Checking.
+
+            // Founding and operating.
+            Self::Version => version::run(),
+        }
+    }
+}
+
+/// Runs a command that needs sockets or timers. A witness brings its own runtime instead.
+pub fn block_on<T>(command: impl Future<Output = anyhow::Result<T>>) -> anyhow::Result<T> {
+    tokio::runtime::Builder::new_multi_thread().enable_all().build()?.block_on(command)
+}

@@ -1,0 +1,29 @@
+use std::process::ExitCode;
+
+use clap::Parser;
+use hollowmere::commands::Command;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// A persistent shared game world with no referee.
+#[derive(Parser)]
+#[command(name = "hollowmere", version)]
+struct Cli {
+    #[command(flatten)]
+    logging: hollowmere::logging::Args,
+    #[command(subcommand)]
+    command: Command,
+}
+
+fn main() -> ExitCode {
+    let cli = Cli::parse();
+    cli.logging.init();
+    match cli.command.run() {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => {
+            eprintln!("error: {error:#}");
+            ExitCode::FAILURE
+        }
+    }
+}
