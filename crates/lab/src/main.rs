@@ -1,0 +1,47 @@
+//! The lab's command line. Each command exits 0 only if every promise was kept.
+
+use std::{io::IsTerminal, path::PathBuf, process::ExitCode};
+
+use anyhow::Result;
+use clap::Parser;
+use hollowmere_lab::workload::Workload;
+use tracing_subscriber::EnvFilter;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// Trials, simulations and checks of Hollowmere's promises.
+#[derive(Parser)]
+#[command(name = "hollowmere-lab", version)]
+enum Command {
+    /// Reads a workload file and prints it with every phase filled in.
+    Explain { workload: PathBuf },
+}
+
+/// Returns whether every promise was kept.
+fn run(command: Command) -> Result<bool> {
+    match command {
+        Command::Explain { workload } => {
+            println!("{:#?}", Workload::read(&workload)?);
+            Ok(true)
+        }
+    }
+}
+
+fn main() -> ExitCode {
+    let filter = EnvFilter::try_from_default_env()
+        .unwrap_or_else(|_| EnvFilter::new("warn,hollowmere=info"));
+    tracing_subscriber::fmt()
+        .with_env_filter(filter)
+        .with_writer(std::io::stderr)
+        .with_ansi(std::io::stderr().is_terminal())
+        .init();
+    match run(Command::parse()) {
+        Ok(true) => ExitCode::SUCCESS,
+        Ok(false) => ExitCode::FAILURE,
+        Err(error) => {
+            eprintln!("error: {error:#}");
+            ExitCode::from(2)
+        }
+    }
+}

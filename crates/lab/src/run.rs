@@ -1,0 +1,63 @@
+//! The folder of one run, and the plain facts about it that no other record holds.
+
+use std::{
+    fs,
+    path::{Path, PathBuf},
+    time::{SystemTime, UNIX_EPOCH},
+};
+
+use anyhow::{Context, Result};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+
+pub const WORKLOAD: &str = "workload.toml";
+pub const FOUNDING: &str = "founding.json";
+pub const RUN: &str = "run.json";
+pub const FAULTS: &str = "faults.json";
+/// A list of [`Usage`].
+pub const USAGE: &str = "usage.json";
+pub const ARCHIVE: &str = "archive";
+
+/// The contents of [`RUN`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Run {
+    /// `simulated`, `one-machine` or `many-machines`.
+    #[serde(rename = "where")]
+    pub place: String,
+    pub machines: String,
+    pub commit: String,
+    /// When the first phase began.
+    pub start_ms: u64,
+}
+
+/// What one witness used in the interval that ends at `at_ms`, as the operating system counts it.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Usage {
+    pub at_ms: u64,
+    pub witness: usize,
+    pub cores: f64,
+    pub rss_mb: f64,
+    pub disk_mb: f64,
+    pub mbit_s_out: f64,
+}
+
+/// Where the records about one witness are kept.
+pub fn witness_folder(run: &Path, witness: usize) -> PathBuf {
+    run.join("witnesses").join(witness.to_string())
+}
+
+pub fn unix_ms() -> u64 {
+    SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64
+}
+
+pub fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T> {
+    let read = || anyhow::Ok(serde_json::from_slice(&fs::read(path)?)?);
+    read().with_context(|| format!("cannot read {}", path.display()))
+}
+
+/// Replaces the file in one step, so that a reader never sees half of it.
+pub fn write_json(path: &Path, value: &impl Serialize) -> Result<()> {
+    let draft = path.with_extension("draft");
+    fs::write(&draft, serde_json::to_vec_pretty(value)?)
+        .and_then(|()| fs::rename(&draft, path))
+        .with_context(|| format!("cannot write {}", path.display()))
+}

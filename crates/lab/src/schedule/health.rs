@@ -1,0 +1,188 @@
+//! Who counts as healthy when. This is read from the fault log alone, never from a witness.
+//!
+//! A witness is healthy when no fault is in force on it and the allowance after the last one is
+//! over. A partition harms nobody by itself: it only limits who can form a quorum together, until
+//! its own allowance is over. So a side that holds a quorum, with the bridge if there is one, stays
+//! healthy throughout.
+
+use std::ops::Range;
+
+use super::{FaultLog, Injected};
+use crate::workload::{Harm, Workload};
+
+const BASE_ALLOWANCE_MS: u64 = 10_000;
+const NEVER: u64 = u64::MAX;
+
+/// A witness that a fault hit and that should be back.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Recovery {
+    pub witness: usize,
+    pub fault: &'static str,
+    /// When the fault was undone, and its allowance began.
+    pub ended_ms: u64,
+    pub allowance_ms: u64,
+    /// When it must be signing again: later than the allowance says if another fault came between.
+    pub due_ms: u64,
+}
+
+pub struct Health {
+    witnesses: usize,
+    quorum: usize,
+    state_mb: u64,
+    /// Each fault, and when its allowance is over.
+    faults: Vec<(Injected, u64)>,
+}
+
+impl Health {
+    pub fn new(workload: &Workload, log: &FaultLog) -> Self {
+        let world = workload.world;
+        let mut health = Self {
+            witnesses: world.witnesses,
+            quorum: world.quorum(),
+            state_mb: world.state_mb,
+            faults: Vec::new(),
+        };
+        let over = |fault: &Injected| match fault.ended_ms {
+            Some(ended_ms) if !forgets(fault) => ended_ms + health.allowance_ms(&fault.harm),
+            _ => NEVER,
+        };
+        health.faults = log.faults.iter().map(|fault| (fault.clone(), over(fault))).collect();
+        health.run_allowances_of_the_forgetful();
+        health
+    }
+
+    pub fn allowance_ms(&self, harm: &Harm) -> u64 {
+        match harm {
+            Harm::Kill | Harm::PowerLoss | Harm::DiskFull => {
+                BASE_ALLOWANCE_MS + self.state_mb * 5 / 2
+            }
+            // A megabyte takes 8 ms at 1 Gbit/s, and 1.75 times that is allowed.
+            Harm::Wipe
+            | Harm::Rollback { .. }
+            | Harm::CorruptDisk { .. }
+            | Harm::Diverge { .. } => 2 * BASE_ALLOWANCE_MS + self.state_mb * 14,
+            _ => BASE_ALLOWANCE_MS,
+        }
+    }
+
+    /// After a wipe or a rollback the allowance runs only while a quorum of the others is up.
+    /// One that is itself still waiting for its memory is not.
+    fn run_allowances_of_the_forgetful(&mut self) {
+        let edges = |(fault, over_ms): &(Injected, u64)| {
+            [fault.started_ms, fault.ended_ms.unwrap_or(NEVER), *over_ms]
+        };
+        let mut left_ms: Vec<_> =
+            self.faults.iter().map(|(fault, _)| self.allowance_ms(&fault.harm)).collect();
+        let mut now = 0;
+        while now < NEVER {
+            let running: Vec<_> = (0..self.faults.len())
+                .filter(|&at| self.faults[at].1 == NEVER)
+                .filter(|&at| self.faults[at].0.ended_ms.is_some_and(|ended_ms| ended_ms <= now))
+                .filter(|_| self.up_at(now) >= self.quorum)
+                .collect();
+            let next = (self.faults.iter().flat_map(edges).filter(|&edge| edge > now))
+                .chain(running.iter().map(|&at| now + left_ms[at]))
+                .min()
+                .unwrap_or(NEVER);
+            for at in running {
+                left_ms[at] -= next - now;
+                if left_ms[at] == 0 {
+                    self.faults[at].1 = next;
+                }
+            }
+            now = next;
+        }
+    }
+
+    fn up_at(&self, at_ms: u64) -> usize {
+        let stops = |(fault, over_ms): &&(Injected, u64)| match fault.harm {
+            _ if forgets(fault) => (fault.started_ms..*over_ms).contains(&at_ms),
+            Harm::Kill | Harm::PowerLoss | Harm::Pause => fault.in_force_at(at_ms),
+            _ => false,
+        };
+        let stopped = |id| self.faults.iter().filter(stops).any(|(fault, _)| fault.hits(id));
+        (0..self.witnesses).filter(|&id| !stopped(id)).count()
+    }
+
+    /// The faults that are in force, or within their allowance, at some time in `span`.
+    fn felt(&self, span: Range<u64>) -> impl Iterator<Item = &Injected> {
+        self.faults
+            .iter()
+            .filter(move |(fault, over_ms)| fault.started_ms < span.end && span.start < *over_ms)
+            .map(|(fault, _)| fault)
+    }
+
+    /// The largest group of witnesses that were healthy and all reached each other, from `from_ms`
+    /// until `to_ms`.
+    pub fn connected(&self, from_ms: u64, to_ms: u64) -> Vec<usize> {
+        let (partitions, others): (Vec<_>, Vec<_>) =
+            self.felt(from_ms..to_ms + 1).partition(|fault| !fault.sides.is_empty());
+        let healthy = (0..self.witnesses).filter(|&id| !others.iter().any(|fault| fault.hits(id)));
+        largest_group(healthy.collect(), &partitions)
+    }
+
+    pub fn quorum_connected(&self, from_ms: u64, to_ms: u64) -> bool {
+        self.connected(from_ms, to_ms).len() >= self.quorum
+    }
+
+    /// Whether a fault in force at this time keeps every group below a quorum, allowances aside.
+    pub fn quorum_impossible(&self, from_ms: u64, to_ms: u64) -> bool {
+        let throughout = self.faults.iter().map(|(fault, _)| fault);
+        let throughout = throughout.filter(|f| f.in_force_at(from_ms) && f.in_force_at(to_ms));
+        let (partitions, others): (Vec<_>, Vec<_>) = throughout
+            .filter(|fault| match fault.harm {
+                Harm::Partition { one_way, .. } => {
+                    !one_way && fault.witnesses.len() == self.witnesses
+                }
+                ref harm => harm.kills() || *harm == Harm::Pause,
+            })
+            .partition(|fault| !fault.sides.is_empty());
+        let running = (0..self.witnesses).filter(|&id| !others.iter().any(|fault| fault.hits(id)));
+        largest_group(running.collect(), &partitions).len() < self.quorum
+    }
+
+    /// A row for each witness and fault that was undone, except those on a side with a quorum.
+    pub fn recoveries(&self) -> Vec<Recovery> {
+        let mut rows = Vec::new();
+        for (fault, over_ms) in &self.faults {
+            let Some(ended_ms) = fault.ended_ms else { continue };
+            let unharmed = fault.sides.iter().find(|side| side.len() >= self.quorum);
+            for &witness in &fault.witnesses {
+                if unharmed.is_some_and(|side| side.contains(&witness)) {
+                    continue;
+                }
+                if let Some(due_ms) = self.first_in_quorum(witness, *over_ms) {
+                    let (name, allowance_ms) = (fault.harm.name(), self.allowance_ms(&fault.harm));
+                    rows.push(Recovery { witness, fault: name, ended_ms, allowance_ms, due_ms });
+                }
+            }
+        }
+        rows
+    }
+
+    /// The first time from `from_ms` on at which the witness is in a healthy, connected quorum.
+    fn first_in_quorum(&self, witness: usize, from_ms: u64) -> Option<u64> {
+        let times = self.faults.iter().map(|(_, over_ms)| *over_ms);
+        times
+            .filter(|at_ms| (from_ms..NEVER).contains(at_ms))
+            .filter(|&at_ms| {
+                let group = self.connected(at_ms, at_ms);
+                group.len() >= self.quorum && group.contains(&witness)
+            })
+            .min()
+    }
+}
+
+fn forgets(fault: &Injected) -> bool {
+    matches!(fault.harm, Harm::Wipe | Harm::Rollback { .. })
+}
+
+/// The most of `group` that share a side, or the bridge, in each of the partitions.
+fn largest_group(group: Vec<usize>, partitions: &[&Injected]) -> Vec<usize> {
+    let Some((partition, rest)) = partitions.split_first() else { return group };
+    let with_side = |side: &Vec<usize>| {
+        let together = group.iter().copied().filter(|id| side.contains(id) || !partition.hits(*id));
+        largest_group(together.collect(), rest)
+    };
+    partition.sides.iter().map(with_side).max_by_key(Vec::len).unwrap_or_default()
+}

@@ -1,0 +1,252 @@
+//! The fault schedule: who is hit, when, and what is in force on each witness as a result.
+//!
+//! Nothing here does I/O or reads a clock. A driver (a trial, one machine of many, the simulator)
+//! asks [`Schedule::next_ms`] when to come back, calls [`Schedule::step`] then, does what happens
+//! once (a wipe, a bit flip), and brings each witness into its [`Conditions`]. Conditions are
+//! folded from all faults in force, so faults may overlap in any way.
+
+mod health;
+#[cfg(test)]
+mod tests;
+
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet, VecDeque},
+};
+
+pub use health::{Health, Recovery};
+use serde::{Deserialize, Serialize};
+
+use crate::workload::{Cheat, Fault, Harm, Who, Workload};
+
+/// What was done to whom and when. Times are Unix milliseconds on the tester's clock.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct FaultLog {
+    pub faults: Vec<Injected>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Injected {
+    /// Its place among the workload's faults.
+    pub index: usize,
+    #[serde(flatten)]
+    pub harm: Harm,
+    /// Who was hit, ascending. In a partition, all who are on a side.
+    pub witnesses: Vec<usize>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub sides: Vec<Vec<usize>>,
+    pub started_ms: u64,
+    /// `None` while it is in force. A fault that happens once ends when it starts.
+    pub ended_ms: Option<u64>,
+}
+
+/// What a fault's `who` may depend on.
+#[derive(Clone, Debug, Default)]
+pub struct Observed {
+    /// All witnesses, beginning with the present leader, in the order in which they would lead.
+    pub leaders: Vec<usize>,
+    /// The players connected to each witness.
+    pub players: Vec<usize>,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum Step {
+    Started(Injected),
+    Ended(Injected),
+}
+
+/// All that is in force on one witness.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Conditions {
+    pub down: bool,
+    pub paused: bool,
+    /// The witnesses that nothing it sends reaches.
+    pub cut_off_from: BTreeSet<usize>,
+    pub send_delay_ms: u64,
+    pub sync_delay_ms: u64,
+    pub disk_full: bool,
+    pub clock_offset_ms: i64,
+    /// When its bad build was installed. All who got it then go wrong in the same tick.
+    pub bad_build_since_ms: Option<u64>,
+    /// When its newest passing divergence was ordered.
+    pub diverge_once_at_ms: Option<u64>,
+    pub cheats: BTreeSet<Cheat>,
+    /// All who cheat at this time, if it does.
+    pub accomplices: BTreeSet<usize>,
+}
+
+pub struct Schedule {
+    seed: u64,
+    witnesses: usize,
+    faults: Vec<Fault>,
+    /// The time, whether it is a start (so ends come first), and the fault's index.
+    due: VecDeque<(u64, bool, usize)>,
+    log: FaultLog,
+}
+
+impl Schedule {
+    /// `start_ms` is when the first phase begins. Partitions heal when the last one ends.
+    pub fn new(workload: &Workload, start_ms: u64) -> Self {
+        let drain_ms = workload.length_ms();
+        let mut due = Vec::new();
+        for (index, fault) in workload.faults.iter().enumerate() {
+            let mut end_ms = fault.for_ms.map(|for_ms| fault.at_ms + for_ms.max(1));
+            if matches!(fault.harm, Harm::Partition { .. }) {
+                if fault.at_ms >= drain_ms {
+                    continue;
+                }
+                end_ms = Some(end_ms.map_or(drain_ms, |end_ms| end_ms.min(drain_ms)));
+            }
+            due.push((start_ms + fault.at_ms, true, index));
+            due.extend(end_ms.map(|end_ms| (start_ms + end_ms, false, index)));
+        }
+        due.sort_unstable();
+        Self {
+            seed: workload.seed,
+            witnesses: workload.world.witnesses,
+            faults: workload.faults.clone(),
+            due: due.into(),
+            log: FaultLog::default(),
+        }
+    }
+
+    /// When the next step is due.
+    pub fn next_ms(&self) -> Option<u64> {
+        self.due.front().map(|&(at_ms, ..)| at_ms)
+    }
+
+    /// Takes one step, if one is due.
+    pub fn step(&mut self, now_ms: u64, observed: &Observed) -> Option<Step> {
+        let (_, starts, index) = self.due.pop_front_if(|(at_ms, ..)| *at_ms <= now_ms)?;
+        if !starts {
+            let injected = self.log.faults.iter_mut().find(|fault| fault.index == index);
+            let injected = injected.expect("a fault starts before it ends");
+            injected.ended_ms = Some(now_ms);
+            return Some(Step::Ended(injected.clone()));
+        }
+        let Fault { harm, who, for_ms, .. } = self.faults[index].clone();
+        let mut witnesses = self.choose(index, &who, observed);
+        let mut sides = Vec::new();
+        if let Harm::Partition { sizes, .. } = &harm {
+            let drawn = shuffled(self.seed, &format!("sides of fault {index}"), self.witnesses);
+            let mut rest = drawn.into_iter().filter(|id| !witnesses.contains(id));
+            sides = sizes.iter().map(|&size| sorted(rest.by_ref().take(size))).collect();
+            witnesses = sorted(sides.concat());
+        }
+        let once = matches!(harm, Harm::CorruptDisk { .. } | Harm::Diverge { .. });
+        let ended_ms = (once && for_ms.is_none()).then_some(now_ms);
+        let injected = Injected { index, harm, witnesses, sides, started_ms: now_ms, ended_ms };
+        self.log.faults.push(injected.clone());
+        Some(Step::Started(injected))
+    }
+
+    fn choose(&self, index: usize, who: &Who, observed: &Observed) -> Vec<usize> {
+        let drawn = shuffled(self.seed, &format!("fault {index}"), self.witnesses);
+        let unharmed = drawn.into_iter().filter(|&id| !self.log.in_force().any(|f| f.hits(id)));
+        let leaders = observed.leaders.iter().copied();
+        match *who {
+            Who::All => sorted(0..self.witnesses),
+            Who::Ids(ref ids) => sorted(ids.iter().copied()),
+            Who::Count(count) => sorted(unharmed.take(count)),
+            Who::NextLeaders(count) => sorted(leaders.take(count)),
+            Who::Leader(count) => {
+                let others = unharmed.filter(|id| observed.leaders.first() != Some(id));
+                sorted(leaders.take(1).chain(others).take(count))
+            }
+            Who::Busiest(count) => {
+                let mut ids: Vec<_> = (0..self.witnesses).collect();
+                ids.sort_by_key(|&id| Reverse(observed.players.get(id)));
+                sorted(ids.into_iter().take(count))
+            }
+        }
+    }
+
+    pub fn conditions(&self, witness: usize) -> Conditions {
+        let mut now = Conditions::default();
+        for fault in self.log.faults.iter().filter(|fault| fault.hits(witness)) {
+            match fault.harm {
+                Harm::Diverge { bad_build: false } => {
+                    now.diverge_once_at_ms = Some(fault.started_ms);
+                }
+                _ if fault.ended_ms.is_some() => {}
+                Harm::Kill | Harm::PowerLoss | Harm::Wipe | Harm::Rollback { .. } => {
+                    now.down = true;
+                }
+                Harm::Pause => now.paused = true,
+                Harm::Partition { one_way, .. } => {
+                    let own = fault.sides.iter().position(|side| side.contains(&witness));
+                    for (number, side) in fault.sides.iter().enumerate() {
+                        if Some(number) > own || (Some(number) < own && !one_way) {
+                            now.cut_off_from.extend(side);
+                        }
+                    }
+                }
+                Harm::Slow { delay_ms } => now.send_delay_ms += delay_ms,
+                Harm::SlowDisk { delay_ms } => now.sync_delay_ms += delay_ms,
+                Harm::DiskFull => now.disk_full = true,
+                Harm::ClockSkew { offset_ms } => now.clock_offset_ms += offset_ms,
+                Harm::CorruptDisk { .. } => {}
+                Harm::Diverge { bad_build: true } => {
+                    now.bad_build_since_ms.get_or_insert(fault.started_ms);
+                }
+                Harm::Byzantine { how } => {
+                    now.cheats.insert(how);
+                }
+            }
+        }
+        if !now.cheats.is_empty() {
+            let cheats = self.log.in_force().filter(|f| matches!(f.harm, Harm::Byzantine { .. }));
+            now.accomplices = cheats.flat_map(|fault| fault.witnesses.iter().copied()).collect();
+        }
+        now
+    }
+
+    pub fn log(&self) -> &FaultLog {
+        &self.log
+    }
+}
+
+impl Injected {
+    pub fn hits(&self, witness: usize) -> bool {
+        self.witnesses.contains(&witness)
+    }
+
+    pub fn in_force_at(&self, at_ms: u64) -> bool {
+        self.started_ms <= at_ms && self.ended_ms.is_none_or(|ended_ms| at_ms < ended_ms)
+    }
+}
+
+impl FaultLog {
+    fn in_force(&self) -> impl Iterator<Item = &Injected> {
+        self.faults.iter().filter(|fault| fault.ended_ms.is_none())
+    }
+
+    /// Joins the logs of witnesses that each followed the schedule on their own machine. Each is
+    /// believed only about itself, so the result is what was done even if they saw different leaders.
+    pub fn gather(logs: impl IntoIterator<Item = (usize, FaultLog)>) -> Self {
+        let mut faults = BTreeMap::<usize, Injected>::new();
+        for (witness, log) in logs {
+            for own in log.faults.into_iter().filter(|fault| fault.hits(witness)) {
+                let blank = Injected { witnesses: Vec::new(), ..own.clone() };
+                let all = faults.entry(own.index).or_insert(blank);
+                all.witnesses = sorted(all.witnesses.iter().copied().chain([witness]));
+                all.started_ms = all.started_ms.min(own.started_ms);
+                all.ended_ms = all.ended_ms.max(own.ended_ms);
+            }
+        }
+        Self { faults: faults.into_values().collect() }
+    }
+}
+
+/// `0..count` in an order that follows from the seed and the purpose, whatever library is in use.
+pub fn shuffled(seed: u64, purpose: &str, count: usize) -> Vec<usize> {
+    let mut ids: Vec<_> = (0..count).collect();
+    ids.sort_by_cached_key(|id| {
+        *blake3::hash(format!("{seed} {purpose} {id}").as_bytes()).as_bytes()
+    });
+    ids
+}
+
+fn sorted(ids: impl IntoIterator<Item = usize>) -> Vec<usize> {
+    ids.into_iter().collect::<BTreeSet<_>>().into_iter().collect()
+}

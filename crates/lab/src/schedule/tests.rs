@@ -1,0 +1,104 @@
+use super::*;
+
+/// Seven witnesses (a quorum is five) and 1 GB, for 1,000 s.
+fn workload(faults: &str) -> Workload {
+    let head = "name = 'test'\nseed = 1\nphase = [{ for_s = 1000 }]\n\
+        world = { witnesses = 7, citizens = 10, entities = 50, state_mb = 1000 }";
+    format!("{head}\nfault = [{faults}]").parse().unwrap()
+}
+
+fn run(workload: &Workload, until_s: u64) -> Schedule {
+    let observed =
+        Observed { leaders: vec![3, 0, 6, 1, 2, 4, 5], players: vec![1, 9, 2, 2, 8, 0, 0] };
+    let mut schedule = Schedule::new(workload, 0);
+    while let Some(at_ms) = schedule.next_ms().filter(|&at_ms| at_ms <= until_s * 1000) {
+        schedule.step(at_ms, &observed).unwrap();
+    }
+    schedule
+}
+
+fn health(faults: &str) -> Health {
+    let workload = workload(faults);
+    Health::new(&workload, run(&workload, 2000).log())
+}
+
+fn last_hit(faults: &str) -> Vec<usize> {
+    run(&workload(faults), 2000).log.faults.pop().unwrap().witnesses
+}
+
+#[test]
+fn each_way_to_name_witnesses_hits_those_it_names() {
+    let hit = |who: &str| last_hit(&format!("{{ at_s = 1, do = 'kill', who = {{ {who} }} }}"));
+    assert_eq!(hit("leader = true"), [3]);
+    assert_eq!(hit("next_leaders = 3"), [0, 3, 6]);
+    assert_eq!(hit("busiest = 2"), [1, 4]);
+    assert_eq!(hit("leader = true, count = 7"), hit("all = true"));
+    assert!(hit("leader = true, count = 2").contains(&3));
+}
+
+#[test]
+fn a_count_is_drawn_among_those_with_no_fault_in_force() {
+    let faults = "{ at_s = 1, do = 'pause', who = { ids = [0, 1, 2, 3, 4] } },
+        { at_s = 2, do = 'kill', who = { count = 2 } }";
+    assert_eq!(last_hit(faults), [5, 6]);
+}
+
+#[test]
+fn a_witness_stays_down_until_the_last_of_its_faults_is_undone() {
+    let workload = workload(
+        "{ at_s = 1, do = 'kill', who = { ids = [0] }, for_s = 5 },
+        { at_s = 2, do = 'wipe', who = { ids = [0] }, for_s = 10 }",
+    );
+    assert_eq!([0, 7, 12].map(|s| run(&workload, s).conditions(0).down), [false, true, false]);
+}
+
+#[test]
+fn a_one_way_partition_spares_the_way_back_and_its_bridge_and_heals_for_the_drain() {
+    let workload = workload(
+        "{ at_s = 1, do = 'partition', sides = [3, 3], one_way = true, bridge = { leader = true } }",
+    );
+    let schedule = run(&workload, 1);
+    let sides = &schedule.log.faults[0].sides;
+    assert!(schedule.conditions(sides[0][0]).cut_off_from.iter().eq(&sides[1]));
+    assert!(schedule.conditions(sides[1][0]).cut_off_from.is_empty());
+    assert!(!sides.concat().contains(&3));
+    assert!(run(&workload, 1000).conditions(sides[0][0]).cut_off_from.is_empty());
+}
+
+#[test]
+fn a_restart_is_excused_for_its_allowance_and_no_longer() {
+    let health = health("{ at_s = 10, do = 'kill', who = { count = 3 }, for_s = 10 }");
+    assert!(health.quorum_connected(7_000, 9_999));
+    assert!(!health.quorum_connected(8_000, 10_000));
+    assert!(health.quorum_impossible(10_000, 19_999));
+    assert!(!health.quorum_connected(32_499, 34_499));
+    assert!(health.quorum_connected(32_500, 34_500));
+}
+
+#[test]
+fn a_side_that_holds_a_quorum_is_never_excused() {
+    let split =
+        |sides| health(&format!("{{ at_s = 10, do = 'partition', sides = {sides}, for_s = 10 }}"));
+    assert!(split("[5, 2]").quorum_connected(0, 100_000));
+    assert_eq!(split("[5, 2]").recoveries().len(), 2);
+    assert!(!split("[4, 3]").quorum_connected(29_999, 32_000));
+    assert!(split("[4, 3]").quorum_connected(30_000, 32_000));
+}
+
+#[test]
+fn the_allowance_after_a_wipe_waits_for_a_quorum_of_the_others() {
+    let wipe = "{ at_s = 0, do = 'wipe', who = { ids = [0] }, for_s = 10 }";
+    let due_ms = |faults: &str| health(faults).recoveries()[0].due_ms;
+    assert_eq!(due_ms(wipe), 44_000);
+    let pause = "{ at_s = 20, do = 'pause', who = { ids = [1, 2] }, for_s = 50 }";
+    assert_eq!(due_ms(&format!("{wipe}, {pause}")), 94_000);
+}
+
+#[test]
+fn machines_that_saw_different_leaders_are_each_believed_about_themselves() {
+    let log = |hit| {
+        run(&workload(&format!("{{ at_s = 1, do = 'kill', who = {{ ids = [{hit}] }} }}")), 1).log
+    };
+    let gathered = FaultLog::gather([(0, log(0)), (1, log(1)), (2, log(5))]);
+    assert_eq!(gathered.faults[0].witnesses, [0, 1]);
+}

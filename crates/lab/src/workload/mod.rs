@@ -1,0 +1,186 @@
+//! Workload files, as `workloads/FORMAT.md` describes them. An unknown key is an error.
+
+mod fault;
+#[cfg(test)]
+mod tests;
+
+use std::{fs, path::Path, str::FromStr};
+
+use anyhow::{Context, Result, ensure};
+pub use fault::{Cheat, Fault, Harm, Who};
+use serde::Deserialize;
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Workload {
+    pub name: String,
+    pub seed: u64,
+    pub world: World,
+    pub network: Network,
+    /// Each with the keys it left out filled in from the one before.
+    pub phases: Vec<Phase>,
+    pub faults: Vec<Fault>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct World {
+    pub witnesses: usize,
+    pub citizens: u32,
+    /// Citizens included.
+    pub entities: u32,
+    pub state_mb: u64,
+}
+
+/// The links between witnesses.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Network {
+    pub round_trip_ms: f64,
+    pub jitter_ms: f64,
+    pub loss_percent: f64,
+    pub witness_mbit_s: Option<f64>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Phase {
+    pub for_s: f64,
+    pub measured: bool,
+    pub online: u32,
+    pub actions_per_s: f64,
+    pub mix: Mix,
+    pub citizen_skew: f64,
+    pub place_skew: f64,
+    pub target_skew: f64,
+    pub gateway_skew: f64,
+    pub crowd: u32,
+    pub in_step_percent: f64,
+    pub churn_per_s: f64,
+    pub slow_reader_percent: f64,
+    pub hostile: Hostile,
+}
+
+/// The weight of each verb.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Mix {
+    pub r#move: f64,
+    pub gather: f64,
+    pub attack: f64,
+    pub say: f64,
+    pub craft: f64,
+    pub trade: f64,
+    pub stash: f64,
+    pub build: f64,
+    pub join: f64,
+}
+
+/// Extra submissions, in percent of `actions_per_s`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Hostile {
+    pub duplicate: f64,
+    pub replay: f64,
+    pub equivocate: f64,
+    pub forged: f64,
+    pub malformed: f64,
+    pub expired: f64,
+    pub spam: f64,
+}
+
+/// A file before its phases have inherited from each other.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct File {
+    name: String,
+    seed: u64,
+    world: World,
+    #[serde(default)]
+    network: Network,
+    phase: Vec<toml::Table>,
+    #[serde(default)]
+    fault: Vec<toml::Table>,
+}
+
+impl Workload {
+    pub fn read(path: &Path) -> Result<Self> {
+        let read = || fs::read_to_string(path)?.parse();
+        read().with_context(|| format!("cannot use the workload {}", path.display()))
+    }
+
+    /// Each phase with its start and end, in milliseconds from the start of the first.
+    pub fn timeline(&self) -> impl Iterator<Item = (std::ops::Range<u64>, &Phase)> {
+        self.phases.iter().scan(0, |end, phase| {
+            let start = *end;
+            *end += milliseconds(phase.for_s);
+            Some((start..*end, phase))
+        })
+    }
+
+    /// The length of all phases, without the drain.
+    pub fn length_ms(&self) -> u64 {
+        self.timeline().last().map_or(0, |(span, _)| span.end)
+    }
+
+    pub fn most_online(&self) -> u32 {
+        self.phases.iter().map(|phase| phase.online).max().unwrap_or(0)
+    }
+}
+
+impl World {
+    pub fn quorum(&self) -> usize {
+        self.witnesses - (self.witnesses - 1) / 3
+    }
+}
+
+impl FromStr for Workload {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        let File { name, seed, world, network, phase, fault } = toml::from_str(text)?;
+        ensure!(world.witnesses > 0, "a world needs a witness");
+        ensure!(world.citizens <= world.entities, "`entities` includes the `citizens`");
+        let Network { round_trip_ms, jitter_ms, loss_percent, witness_mbit_s } = network;
+        ensure!(round_trip_ms >= 0.0 && jitter_ms >= 0.0, "a delay cannot be negative");
+        ensure!((0.0..=100.0).contains(&loss_percent), "`loss_percent` is from 0 to 100");
+        ensure!(witness_mbit_s.is_none_or(|cap| cap > 0.0), "`witness_mbit_s` must be above 0");
+        ensure!(!phase.is_empty(), "a workload needs a phase");
+
+        let mut keys = toml::Table::new();
+        let phases = phase.into_iter().zip(1..).map(|(own_keys, number)| {
+            keys.extend(own_keys);
+            parse_phase(&keys).with_context(|| format!("in phase {number}"))
+        });
+        let phases = phases.collect::<Result<_>>()?;
+        let faults = fault.into_iter().zip(1..).map(|(keys, number)| {
+            Fault::parse(keys, world.witnesses).with_context(|| format!("in fault {number}"))
+        });
+        Ok(Self { name, seed, world, network, phases, faults: faults.collect::<Result<_>>()? })
+    }
+}
+
+fn parse_phase(keys: &toml::Table) -> Result<Phase> {
+    refuse_negatives(keys)?;
+    let phase: Phase = keys.clone().try_into()?;
+    let shares = [phase.in_step_percent, phase.slow_reader_percent];
+    ensure!(shares.iter().all(|&percent| percent <= 100.0), "a share is 100 percent at most");
+    Ok(phase)
+}
+
+fn refuse_negatives(keys: &toml::Table) -> Result<()> {
+    for (key, value) in keys {
+        match value {
+            toml::Value::Table(inner) => refuse_negatives(inner)?,
+            toml::Value::Integer(number) => ensure!(*number >= 0, "`{key}` cannot be negative"),
+            toml::Value::Float(number) => {
+                ensure!((0.0..f64::MAX).contains(number), "`{key}` must be a number from 0 up");
+            }
+            _ => {}
+        }
+    }
+    Ok(())
+}
+
+pub fn milliseconds(seconds: f64) -> u64 {
+    (seconds * 1000.0).round() as u64
+}

@@ -1,0 +1,43 @@
+use super::*;
+
+const WORKLOADS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../workloads");
+const HEAD: &str = "name = 'test'\nseed = 1\n\
+    world = { witnesses = 4, citizens = 10, entities = 50, state_mb = 1 }\n\
+    [[phase]]\nfor_s = 5\n";
+
+fn refusal(tail: &str) -> String {
+    format!("{:#}", format!("{HEAD}{tail}").parse::<Workload>().unwrap_err())
+}
+
+#[test]
+fn every_shipped_workload_and_the_formats_own_example_can_be_read() {
+    for entry in fs::read_dir(WORKLOADS).unwrap() {
+        let text = fs::read_to_string(entry.unwrap().path()).unwrap();
+        let example = text.split("```").nth(1).map(|block| block.trim_start_matches("toml"));
+        example.unwrap_or(&text).parse::<Workload>().unwrap();
+    }
+}
+
+#[test]
+fn a_phase_keeps_the_keys_it_leaves_out_and_replaces_tables_whole() {
+    let tail = "online = 7\nmix = { move = 3, say = 1 }\n[[phase]]\nfor_s = 0.5\nmix = { say = 2 }";
+    let workload: Workload = format!("{HEAD}{tail}").parse().unwrap();
+    let second = workload.phases[1];
+    assert_eq!((second.online, second.crowd, second.measured), (7, 0, false));
+    assert_eq!(second.mix, Mix { say: 2.0, ..Mix::default() });
+    assert_eq!(workload.length_ms(), 5_500);
+}
+
+#[test]
+fn a_key_that_means_nothing_there_is_an_error_that_names_it() {
+    assert!(refusal("onlin = 3").contains("onlin"));
+    assert!(refusal("mix = { fly = 3 }").contains("fly"));
+    assert!(refusal("churn_per_s = -1").contains("churn_per_s"));
+    assert!(refusal("[network]\nlatency = 3").contains("latency"));
+    let fault = |keys: &str| refusal(&format!("[[fault]]\nat_s = 1\n{keys}"));
+    assert!(fault("do = 'kill'\nwho = { all = true }\ndelay_ms = 3").contains("delay_ms"));
+    assert!(fault("do = 'partition'\nsides = [2, 2]\nwho = { all = true }").contains("`who`"));
+    assert!(fault("do = 'kill'\nwho = { ids = [4] }").contains("ids end at 3"));
+    assert!(fault("do = 'kill'\nwho = { ids = [1], count = 1 }").contains("one of"));
+    assert!(fault("do = 'slow'\nwho = { count = 1 }").contains("`delay_ms` is missing"));
+}
