@@ -1,0 +1,79 @@
+//! The repository's chores. No dependencies, so that it starts at once on a fresh machine.
+
+use std::{
+    env,
+    os::unix::process::CommandExt,
+    path::Path,
+    process::{Command, ExitCode},
+    time::Instant,
+};
+
+const USAGE: &str = "\
+cargo xtask dev [FLAGS]   build the page and the program, and run a small world
+cargo xtask build         build the page and both programs
+cargo xtask test          run every check and test";
+
+type Result = std::result::Result<(), String>;
+
+fn main() -> ExitCode {
+    let arguments: Vec<String> = env::args().skip(1).collect();
+    let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..");
+    env::set_current_dir(root).expect("the repository is where it was built");
+    let done = match arguments.split_first() {
+        Some((chore, flags)) if chore == "dev" => dev(flags),
+        Some((chore, [])) if chore == "build" => build(),
+        Some((chore, [])) if chore == "test" => test(),
+        _ => Err(USAGE.into()),
+    };
+    match done {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(message) => {
+            eprintln!("{message}");
+            ExitCode::FAILURE
+        }
+    }
+}
+
+/// The page comes first, because the program carries a copy of it.
+fn build_page() -> Result {
+    if !Path::new("web/package-lock.json").exists() {
+        return Ok(());
+    }
+    run("web", "npm ci --no-audit --no-fund")?;
+    run("web", "npm run build")
+}
+
+fn build() -> Result {
+    build_page()?;
+    run(".", "cargo build --release --locked")
+}
+
+fn dev(flags: &[String]) -> Result {
+    build_page()?;
+    let arguments = "run --release --locked --package hollowmere -- dev".split(' ');
+    // Replaces this process, so that Ctrl-C is the world's alone to handle.
+    Err(format!("cannot run cargo: {}", Command::new("cargo").args(arguments).args(flags).exec()))
+}
+
+fn test() -> Result {
+    run(".", "cargo fmt --all --check")?;
+    build()?;
+    run(".", "cargo clippy --release --locked --workspace --all-targets -- -D warnings")?;
+    run(".", "cargo test --release --locked --workspace --no-fail-fast")?;
+    if Path::new("web/package-lock.json").exists() {
+        run("web", "npm run check")?;
+        run("web", "npm test")?;
+    }
+    Ok(())
+}
+
+fn run(folder: &str, line: &str) -> Result {
+    eprintln!("\n$ {line}");
+    let started = Instant::now();
+    let mut words = line.split(' ');
+    let program = words.next().expect("a command has a name");
+    let status = Command::new(program).args(words).current_dir(folder).status();
+    let status = status.map_err(|error| format!("cannot run {program}: {error}"))?;
+    eprintln!("({} s)", started.elapsed().as_secs());
+    if status.success() { Ok(()) } else { Err(format!("`{line}` failed")) }
+}
