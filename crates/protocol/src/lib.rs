@@ -1,1 +1,34 @@
-//! Every byte that a player verifies, and how to verify it.
+//! Every byte that a player verifies, and how to verify it. `docs/protocol.md` says the same in prose.
+//!
+//! This crate does no I/O and does not know the game: verbs, outcomes, records and sights are
+//! opaque bytes here. Encodings are borsh, so each value has exactly one.
+
+mod action;
+mod certificate;
+mod encoding;
+mod entity;
+mod founding;
+mod hash;
+pub mod keys;
+pub mod merkle;
+mod receipt;
+mod scene;
+pub mod testing;
+mod tick;
+
+pub use action::{Action, ActionBody, ActionError, ActionId, CheckedAction};
+pub use certificate::{Attestation, Certificate, CertificateError, Certified, Signers};
+pub use encoding::{DecodeError, decode, encode};
+pub use entity::{ENTITY_DEPTH, EntityProof, entity_leaf, page_hash, pages_hash};
+pub use founding::{Card, Founding, FoundingError, FoundingRecord, Roots, WorldParams};
+pub use hash::{Domain, Hash};
+pub use receipt::{Receipt, Receipts, ReceiptsProof};
+pub use scene::{Area, SCENE_DEPTH, Scene, SceneDelta, SceneError, SightKey};
+pub use tick::{Header, Inputs, RecordError, TickRecord};
+
+/// A tick's number. Tick 0 is the first state; tick n's boundary is n tick lengths after the founding.
+pub type Tick = u64;
+/// An entity's place in the entities tree. A citizen is an entity.
+pub type EntityId = u32;
+/// A witness's place in the founding record.
+pub type WitnessId = u16;

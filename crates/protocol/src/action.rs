@@ -1,0 +1,145 @@
+//! What a player signs. Its validity needs no state; whether it applies is decided in a tick.
+
+use crate::{
+    Domain, EntityId, Founding, Hash, Tick,
+    encoding::encode,
+    keys::{self, PublicKey, SecretKey, Signature, Signed},
+};
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use rand::CryptoRng;
+use std::ops::{Deref, RangeInclusive};
+
+/// The hash of an action's body. It leaves out the signature, of which a signer can make many.
+pub type ActionId = Hash;
+
+/// The order of the fields is the order of a tick's inputs.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub struct ActionBody {
+    /// The world id's first bytes, to tell a wrong world from a forgery. The signature covers all of it.
+    pub world: [u8; 4],
+    pub citizen: EntityId,
+    pub key: PublicKey,
+    pub sequence: u64,
+    /// The last tick in which it may apply.
+    pub expiry: Tick,
+    pub verb: Bytes,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub struct Action {
+    pub body: ActionBody,
+    pub signature: Signature,
+}
+
+impl Action {
+    pub const VERB_BYTES_MAX: usize = 256;
+    /// How far ahead of a tick an action's expiry may be.
+    pub const LIFE_TICKS: Tick = 100;
+
+    pub fn sign(
+        founding: &Founding,
+        key: &SecretKey,
+        citizen: EntityId,
+        sequence: u64,
+        expiry: Tick,
+        verb: Bytes,
+    ) -> Self {
+        let world = world_tag(founding);
+        let body = ActionBody { world, citizen, key: key.public(), sequence, expiry, verb };
+        let signature = key.sign(&founding.actions, &encode(&body));
+        Self { body, signature }
+    }
+
+    pub fn id(&self) -> ActionId {
+        Domain::ACTION.hash_encoded(&self.body)
+    }
+
+    /// The ticks in which it may apply.
+    pub fn life(&self) -> RangeInclusive<Tick> {
+        self.expiry.saturating_sub(Self::LIFE_TICKS)..=self.expiry
+    }
+
+    /// The only way to obtain a [`CheckedAction`].
+    pub fn check(self, founding: &Founding) -> Result<CheckedAction, ActionError> {
+        self.check_form(founding)?;
+        if !self.key.verify(&founding.actions, &encode(&self.body), &self.signature) {
+            return Err(ActionError::Forged);
+        }
+        Ok(CheckedAction(self))
+    }
+
+    /// Whether [`Self::check`] would pass them all, at about a quarter of its cost.
+    pub fn check_all<'a>(
+        actions: impl IntoIterator<Item = &'a Self>,
+        founding: &Founding,
+        rng: &mut impl CryptoRng,
+    ) -> bool {
+        let signed: Result<Vec<_>, _> =
+            actions.into_iter().map(|one| one.signed(founding)).collect();
+        signed.is_ok_and(|signed| keys::verify_all(&signed, rng))
+    }
+
+    /// Its signature, to be checked in a pool with others.
+    pub fn signed<'a>(&self, founding: &'a Founding) -> Result<Signed<'a>, ActionError> {
+        self.check_form(founding)?;
+        let message = encode(&self.body);
+        Ok(Signed {
+            namespace: &founding.actions,
+            message,
+            key: self.key,
+            signature: self.signature,
+        })
+    }
+
+    fn check_form(&self, founding: &Founding) -> Result<(), ActionError> {
+        if self.verb.len() > Self::VERB_BYTES_MAX {
+            return Err(ActionError::Oversized);
+        }
+        if self.world != world_tag(founding) {
+            return Err(ActionError::OtherWorld);
+        }
+        Ok(())
+    }
+}
+
+fn world_tag(founding: &Founding) -> [u8; 4] {
+    let [a, b, c, d, ..] = founding.id().0;
+    [a, b, c, d]
+}
+
+impl Deref for Action {
+    type Target = ActionBody;
+
+    fn deref(&self) -> &ActionBody {
+        &self.body
+    }
+}
+
+/// An action whose form and signature were checked.
+#[derive(Clone, Debug)]
+pub struct CheckedAction(Action);
+
+impl CheckedAction {
+    pub fn into_action(self) -> Action {
+        self.0
+    }
+}
+
+impl Deref for CheckedAction {
+    type Target = Action;
+
+    fn deref(&self) -> &Action {
+        &self.0
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ActionError {
+    #[error("the verb is longer than {} bytes", Action::VERB_BYTES_MAX)]
+    Oversized,
+    #[error("the action is for another world")]
+    OtherWorld,
+    #[error("the signature is not valid")]
+    Forged,
+}

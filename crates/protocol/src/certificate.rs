@@ -1,0 +1,167 @@
+//! A witness attests to a state hash; a quorum's attestations add up to a certificate.
+
+use crate::{
+    Founding, Hash, Header, Tick, WitnessId,
+    encoding::encode,
+    keys::{BlsSignature, WitnessKey},
+};
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+use std::ops::Deref;
+
+/// Two valid ones from one witness, for one tick and different hashes, prove that it cheated.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
+pub struct Attestation {
+    pub tick: Tick,
+    pub state_hash: Hash,
+    pub signature: BlsSignature,
+}
+
+impl Attestation {
+    pub fn sign(founding: &Founding, key: &WitnessKey, tick: Tick, state_hash: Hash) -> Self {
+        let signature = key.sign_bls(&founding.attestations, &encode(&(tick, state_hash)));
+        Self { tick, state_hash, signature }
+    }
+
+    pub fn is_from(&self, witness: WitnessId, founding: &Founding) -> bool {
+        founding.witness_ids().contains(&witness)
+            && self.is_sum_of(&Signers::new(founding, [witness]), founding)
+    }
+
+    /// Whether its signature is the sum of exactly these witnesses' attestations.
+    pub fn is_sum_of(&self, signers: &Signers, founding: &Founding) -> bool {
+        let message = encode(&(self.tick, self.state_hash));
+        founding.verify_bls(signers, &founding.attestations, &message, &self.signature)
+    }
+}
+
+/// A set of witnesses: witness `i` is bit `i % 8` of byte `i / 8`.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct Signers(#[serde(with = "hex")] pub Vec<u8>);
+
+impl Signers {
+    pub fn new(founding: &Founding, witnesses: impl IntoIterator<Item = WitnessId>) -> Self {
+        let mut bitmap = vec![0; founding.witnesses.len().div_ceil(8)];
+        for witness in witnesses {
+            bitmap[usize::from(witness / 8)] |= 1 << (witness % 8);
+        }
+        Self(bitmap)
+    }
+
+    pub fn contains(&self, witness: WitnessId) -> bool {
+        self.0.get(usize::from(witness / 8)).is_some_and(|byte| byte >> (witness % 8) & 1 == 1)
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = WitnessId> {
+        (0..WitnessId::MAX)
+            .take(self.0.len().saturating_mul(8))
+            .filter(|&witness| self.contains(witness))
+    }
+
+    pub fn count(&self) -> usize {
+        self.0.iter().map(|byte| byte.count_ones() as usize).sum()
+    }
+
+    pub(crate) fn fits(&self, founding: &Founding) -> bool {
+        self.0.len() == founding.witnesses.len().div_ceil(8)
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct Certificate {
+    pub header: Header,
+    pub signers: Signers,
+    pub signature: BlsSignature,
+}
+
+impl Certificate {
+    /// Tick 0 has no signers, since the founding record vouches for it. Only this passes for it.
+    pub fn of_founding(founding: &Founding) -> Self {
+        let signers = Signers::new(founding, []);
+        Self { header: founding.first_header(), signers, signature: BlsSignature([0; 48]) }
+    }
+
+    /// The only way to obtain a [`Certified`], which is all that clients are ever shown.
+    pub fn verify(self, founding: &Founding) -> Result<Certified, CertificateError> {
+        let tick = self.header.tick;
+        if self.header.world != founding.id() {
+            return Err(CertificateError::OtherWorld { tick });
+        }
+        if tick == 0 && self == Self::of_founding(founding) {
+            return Ok(Certified(self));
+        }
+        let signer_count = self.signers.count();
+        if signer_count < founding.quorum() {
+            return Err(CertificateError::TooFewSigners { tick, signer_count });
+        }
+        let sum =
+            Attestation { tick, state_hash: self.header.state_hash(), signature: self.signature };
+        if tick == 0 || !sum.is_sum_of(&self.signers, founding) {
+            return Err(CertificateError::Forged { tick });
+        }
+        Ok(Certified(self))
+    }
+}
+
+/// A certificate that was checked against the founding record.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Certified(Certificate);
+
+impl Certified {
+    pub fn of_founding(founding: &Founding) -> Self {
+        Self(Certificate::of_founding(founding))
+    }
+
+    pub fn tick(&self) -> Tick {
+        self.0.header.tick
+    }
+
+    pub fn certificate(&self) -> &Certificate {
+        &self.0
+    }
+}
+
+impl Deref for Certified {
+    type Target = Certificate;
+
+    fn deref(&self) -> &Certificate {
+        &self.0
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum CertificateError {
+    #[error("the certificate of tick {tick} is for another world")]
+    OtherWorld { tick: Tick },
+    #[error("the certificate of tick {tick} has only {signer_count} signers")]
+    TooFewSigners { tick: Tick, signer_count: usize },
+    #[error("the certificate of tick {tick} is not signed by the witnesses that it names")]
+    Forged { tick: Tick },
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::Committee;
+
+    #[test]
+    fn only_a_quorum_on_this_very_header_certifies() {
+        let committee = Committee::of(64);
+        let founding = &committee.founding;
+        let header = Header { tick: 7, ..founding.first_header() };
+        assert!(committee.certificate(header, 21..64).verify(founding).is_ok());
+
+        let too_few = committee.certificate(header, 22..64);
+        let error = CertificateError::TooFewSigners { tick: 7, signer_count: 42 };
+        assert_eq!(too_few.clone().verify(founding), Err(error));
+
+        let forged = Err(CertificateError::Forged { tick: 7 });
+        let padded = Certificate { signers: Signers::new(founding, 21..64), ..too_few };
+        assert_eq!(padded.verify(founding), forged);
+        let mut altered = committee.certificate(header, 0..64);
+        altered.header.entities = Hash([1; 32]);
+        assert_eq!(altered.verify(founding), forged);
+    }
+}

@@ -1,0 +1,44 @@
+//! An entity is a small record and some pages. Its leaf commits to both, and to nothing else.
+
+use crate::{
+    Domain, EntityId, Hash, Header,
+    merkle::{BadProof, Proof},
+};
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+
+/// Ids are below 4^12, about 16.8 million.
+pub const ENTITY_DEPTH: u8 = 12;
+
+pub fn page_hash(page: &[u8]) -> Hash {
+    Domain::PAGE.hash(page)
+}
+
+/// Pages are numbered from 0, without gaps.
+pub fn pages_hash(page_hashes: impl IntoIterator<Item = Hash>) -> Hash {
+    let joined: Vec<u8> = page_hashes.into_iter().flat_map(|hash| hash.0).collect();
+    if joined.is_empty() { Hash::EMPTY } else { Domain::PAGES.hash(&joined) }
+}
+
+/// A vacant id has an empty record and no pages.
+pub fn entity_leaf(record: &[u8], pages: &Hash) -> Hash {
+    if record.is_empty() && *pages == Hash::EMPTY {
+        return Hash::EMPTY;
+    }
+    Hash(Domain::ENTITY.hasher().update(&pages.0).update(record).finalize().into())
+}
+
+/// An entity as it was after some tick, or that its id was vacant.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct EntityProof {
+    pub record: Bytes,
+    pub pages: Hash,
+    pub proof: Proof,
+}
+
+impl EntityProof {
+    pub fn verify(&self, id: EntityId, header: &Header) -> Result<(), BadProof> {
+        let leaf = entity_leaf(&self.record, &self.pages);
+        self.proof.verify(ENTITY_DEPTH, &[(id, leaf)], &header.entities)
+    }
+}

@@ -1,0 +1,268 @@
+//! The founding record: all that anyone needs to check a world. Its hash is the world id.
+
+use crate::{
+    Domain, Hash, Header, Inputs, Signers, Tick, WitnessId,
+    keys::{BlsPublicKey, BlsSignature, Namespace, ProvenKey, PublicKey},
+};
+use borsh::BorshSerialize;
+use serde::{Deserialize, Serialize};
+use std::{
+    collections::BTreeSet,
+    ops::Deref,
+    time::{Duration, SystemTime},
+};
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct FoundingRecord {
+    pub name: String,
+    /// Tick 0's boundary, in milliseconds since the Unix epoch.
+    pub founded_at_ms: u64,
+    pub tick_ms: u32,
+    pub rules_version: u32,
+    pub quorum: u16,
+    /// The most actions that one witness's lane may put into one tick.
+    pub lane_quota: u32,
+    pub witnesses: Vec<Card>,
+    /// Every witness once, in the order in which they lead.
+    pub leaders: Vec<WitnessId>,
+    pub world: WorldParams,
+    pub first_state: Roots,
+}
+
+/// What an operator publishes to become a witness.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Card {
+    pub name: String,
+    pub ed25519: PublicKey,
+    pub bls: BlsPublicKey,
+    pub possession: BlsSignature,
+}
+
+/// What the rules make the first state and the terrain from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct WorldParams {
+    /// Written as a decimal string, since JSON readers round large numbers.
+    #[serde(with = "decimal")]
+    pub seed: u64,
+    pub citizens: u32,
+    pub citizen_slots: u32,
+    pub entities: u32,
+    pub state_mb: u32,
+    pub areas_per_side: u32,
+    pub joins_per_tick: u32,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Roots {
+    pub entities: Hash,
+    pub scenes: Hash,
+}
+
+impl FoundingRecord {
+    pub const WITNESSES_MAX: usize = 256;
+    pub const LANE_QUOTA_MAX: u32 = 65_536;
+
+    /// A record with the usual tick length, quorum and quota, and leaders shuffled by the world's seed.
+    pub fn new(
+        name: &str,
+        founded_at_ms: u64,
+        witnesses: Vec<Card>,
+        world: WorldParams,
+        first_state: Roots,
+    ) -> Self {
+        let count = witnesses.len().max(1);
+        let mut leaders: Vec<WitnessId> = (0..witnesses.len() as WitnessId).collect();
+        let shuffle = Domain::named("hollowmere/leaders");
+        leaders.sort_by_cached_key(|witness| shuffle.hash_encoded(&(world.seed, witness)));
+        // Room for uneven lanes, yet a third of them full of junk must not make a tick late.
+        let lane_quota = (world.citizen_slots / count as u32).clamp(512, Self::LANE_QUOTA_MAX);
+        Self {
+            name: name.to_owned(),
+            founded_at_ms,
+            tick_ms: 600,
+            rules_version: 1,
+            quorum: safe_quorum(count) as u16,
+            lane_quota,
+            witnesses,
+            leaders,
+            world,
+            first_state,
+        }
+    }
+
+    pub fn world_id(&self) -> Hash {
+        Domain::WORLD.hash_encoded(self)
+    }
+
+    /// The only way to obtain a [`Founding`].
+    pub fn check(self) -> Result<Founding, FoundingError> {
+        let count = self.witnesses.len();
+        if !(4..=Self::WITNESSES_MAX).contains(&count) {
+            return Err(FoundingError::WitnessCount(count));
+        }
+        if usize::from(self.quorum) != safe_quorum(count) {
+            return Err(FoundingError::Quorum { named: self.quorum, safe: safe_quorum(count) });
+        }
+        let leaders: BTreeSet<_> = self.leaders.iter().copied().collect();
+        if self.leaders.len() != count || !leaders.into_iter().eq(0..count as WitnessId) {
+            return Err(FoundingError::Leaders);
+        }
+        for (field, value, most) in [
+            ("tick_ms", self.tick_ms, 60_000),
+            ("lane_quota", self.lane_quota, Self::LANE_QUOTA_MAX),
+            ("areas_per_side", self.world.areas_per_side, 256),
+        ] {
+            if !(1..=most).contains(&value) {
+                return Err(FoundingError::Range { field, most });
+            }
+        }
+        let mut seen = BTreeSet::new();
+        let mut bls_keys = Vec::new();
+        for card in &self.witnesses {
+            if !seen.insert(&card.ed25519.0[..]) || !seen.insert(&card.bls.0[..]) {
+                return Err(FoundingError::DuplicateKey(card.name.clone()));
+            }
+            let proven =
+                card.ed25519.for_commonware().and(ProvenKey::new(&card.bls, &card.possession));
+            bls_keys.push(proven.ok_or_else(|| FoundingError::RogueKey(card.name.clone()))?);
+        }
+        let id = self.world_id();
+        Ok(Founding {
+            record: self,
+            id,
+            bls_keys,
+            actions: Namespace::new("hollowmere/action", &id),
+            attestations: Namespace::new("hollowmere/attestation", &id),
+        })
+    }
+}
+
+fn safe_quorum(witness_count: usize) -> usize {
+    witness_count - (witness_count - 1) / 3
+}
+
+/// A founding record whose keys and quorum were checked.
+pub struct Founding {
+    record: FoundingRecord,
+    id: Hash,
+    bls_keys: Vec<ProvenKey>,
+    pub(crate) actions: Namespace,
+    pub(crate) attestations: Namespace,
+}
+
+impl Founding {
+    pub fn from_json(json: &[u8]) -> Result<Self, FoundingError> {
+        serde_json::from_slice::<FoundingRecord>(json)?.check()
+    }
+
+    pub fn to_json(&self) -> String {
+        serde_json::to_string_pretty(&self.record).expect("a record is plain data")
+    }
+
+    pub fn id(&self) -> Hash {
+        self.id
+    }
+
+    pub fn quorum(&self) -> usize {
+        self.record.quorum.into()
+    }
+
+    /// How many witnesses may cheat without harm: 21 of 64.
+    pub fn faults_max(&self) -> usize {
+        self.witnesses.len() - self.quorum()
+    }
+
+    pub fn witness_ids(&self) -> std::ops::Range<WitnessId> {
+        0..self.witnesses.len() as WitnessId
+    }
+
+    pub fn witness_with(&self, key: &PublicKey) -> Option<WitnessId> {
+        self.witness_ids().find(|&witness| self.witnesses[usize::from(witness)].ed25519 == *key)
+    }
+
+    pub fn tick_length(&self) -> Duration {
+        Duration::from_millis(self.tick_ms.into())
+    }
+
+    pub fn boundary_ms(&self, tick: Tick) -> u64 {
+        self.founded_at_ms.saturating_add(tick.saturating_mul(self.tick_ms.into()))
+    }
+
+    pub fn boundary(&self, tick: Tick) -> SystemTime {
+        SystemTime::UNIX_EPOCH + Duration::from_millis(self.boundary_ms(tick))
+    }
+
+    /// The newest tick whose boundary has passed.
+    pub fn tick_at(&self, time: SystemTime) -> Tick {
+        let age = time.duration_since(self.boundary(0)).unwrap_or_default();
+        age.as_millis() as u64 / u64::from(self.tick_ms)
+    }
+
+    /// Tick 0 needs no certificate: the world id covers it.
+    pub fn first_header(&self) -> Header {
+        Header {
+            world: self.id,
+            tick: 0,
+            previous: Hash::EMPTY,
+            inputs: Inputs::default().root(),
+            receipts: Hash::EMPTY,
+            entities: self.first_state.entities,
+            scenes: self.first_state.scenes,
+        }
+    }
+
+    /// Whether `sum` is the sum of exactly these witnesses' signatures. Says nothing of how many they are.
+    pub fn verify_bls(
+        &self,
+        signers: &Signers,
+        namespace: &Namespace,
+        message: &[u8],
+        sum: &BlsSignature,
+    ) -> bool {
+        let keys: Option<Vec<_>> =
+            signers.iter().map(|witness| self.bls_keys.get(usize::from(witness))).collect();
+        signers.fits(self) && keys.is_some_and(|keys| sum.verify(&keys, namespace, message))
+    }
+}
+
+impl Deref for Founding {
+    type Target = FoundingRecord;
+
+    fn deref(&self) -> &FoundingRecord {
+        &self.record
+    }
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum FoundingError {
+    #[error("this is not a founding record: {0}")]
+    Json(#[from] serde_json::Error),
+    #[error("a world needs 4 to 256 witnesses, and this one names {0}")]
+    WitnessCount(usize),
+    #[error("a quorum of {named} is unsafe for these witnesses: it must be {safe}")]
+    Quorum { named: u16, safe: usize },
+    #[error("the line of leaders must name every witness exactly once")]
+    Leaders,
+    #[error("{field} must be between 1 and {most}")]
+    Range { field: &'static str, most: u32 },
+    #[error("the card of {0:?} has a duplicate key: an earlier card holds it too")]
+    DuplicateKey(String),
+    #[error("the card of {0:?} has a rogue key: it is invalid, or its proof of possession fails")]
+    RogueKey(String),
+}
+
+mod decimal {
+    use serde::{Deserialize, Deserializer, Serializer, de::Error};
+
+    pub fn serialize<S: Serializer>(number: &u64, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_str(number)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<u64, D::Error> {
+        String::deserialize(deserializer)?.parse().map_err(D::Error::custom)
+    }
+}

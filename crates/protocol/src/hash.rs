@@ -1,0 +1,52 @@
+//! BLAKE3, keyed by the kind of thing hashed, so that no bytes can pass for another kind.
+
+use crate::encoding::{encode, hex_array};
+use borsh::BorshSerialize;
+
+hex_array!(Hash, 32);
+
+impl Hash {
+    /// Stands for nothing at all: a vacant leaf, or a subtree of vacant leaves.
+    pub const EMPTY: Self = Self([0; 32]);
+}
+
+impl Default for Hash {
+    fn default() -> Self {
+        Self::EMPTY
+    }
+}
+
+/// A BLAKE3 key: a name padded with zeros. A prefix would cost a tree node a third block.
+#[derive(Clone, Copy)]
+pub struct Domain([u8; 32]);
+
+impl Domain {
+    pub const WORLD: Self = Self::named("hollowmere/world");
+    pub const HEADER: Self = Self::named("hollowmere/header");
+    pub const ACTION: Self = Self::named("hollowmere/action");
+    pub const INPUTS: Self = Self::named("hollowmere/inputs");
+    pub const NODE: Self = Self::named("hollowmere/node");
+    pub const RECEIPTS: Self = Self::named("hollowmere/receipts");
+    pub const ENTITY: Self = Self::named("hollowmere/entity");
+    pub const PAGES: Self = Self::named("hollowmere/pages");
+    pub const PAGE: Self = Self::named("hollowmere/page");
+    pub const SCENE: Self = Self::named("hollowmere/scene");
+
+    pub const fn named(name: &str) -> Self {
+        let mut key = [0; 32];
+        key.split_at_mut(name.len()).0.copy_from_slice(name.as_bytes());
+        Self(key)
+    }
+
+    pub fn hash(&self, bytes: &[u8]) -> Hash {
+        Hash(*blake3::keyed_hash(&self.0, bytes).as_bytes())
+    }
+
+    pub fn hash_encoded(&self, value: &(impl BorshSerialize + ?Sized)) -> Hash {
+        self.hash(&encode(value))
+    }
+
+    pub fn hasher(&self) -> blake3::Hasher {
+        blake3::Hasher::new_keyed(&self.0)
+    }
+}

@@ -1,0 +1,155 @@
+//! The one tree shape: four children to a node, a fixed depth, mostly vacant.
+//!
+//! Level 0 is the leaves and level `depth` the root. Node `i` has the children `4i..4i + 4`.
+//! A node with four empty children is empty, so vacant stretches cost nothing to hash or to prove.
+
+use crate::{Domain, Hash};
+use borsh::{BorshDeserialize, BorshSerialize};
+
+pub fn parent(children: &[Hash; 4]) -> Hash {
+    if *children == [Hash::EMPTY; 4] {
+        return Hash::EMPTY;
+    }
+    Domain::NODE.hash(children.map(|child| child.0).as_flattened())
+}
+
+/// The siblings needed to get from some leaves to the root: level by level, left to right.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Proof {
+    /// One bit for each sibling, lowest bit first: 0 if it is empty, 1 if it is next in `hashes`.
+    pub present: Vec<u8>,
+    pub hashes: Vec<Hash>,
+}
+
+impl Proof {
+    /// `leaves` must rise strictly. `node(level, index)` reads the tree.
+    pub fn build(depth: u8, leaves: &[u32], mut node: impl FnMut(u8, u32) -> Hash) -> Self {
+        let mut proof = Self::default();
+        let mut sibling_count = 0;
+        let mut known = leaves.to_vec();
+        for level in 0..depth {
+            for family in known.chunk_by(|a, b| a / 4 == b / 4) {
+                let first = family[0] & !3;
+                for index in (first..=first + 3).filter(|index| !family.contains(index)) {
+                    if sibling_count % 8 == 0 {
+                        proof.present.push(0);
+                    }
+                    let hash = node(level, index);
+                    if hash != Hash::EMPTY {
+                        proof.present[sibling_count / 8] |= 1 << (sibling_count % 8);
+                        proof.hashes.push(hash);
+                    }
+                    sibling_count += 1;
+                }
+            }
+            known.iter_mut().for_each(|index| *index /= 4);
+            known.dedup();
+        }
+        proof
+    }
+
+    /// Checks that the tree under `root` has these leaves, which must rise strictly by index.
+    pub fn verify(&self, depth: u8, leaves: &[(u32, Hash)], root: &Hash) -> Result<(), BadProof> {
+        if !leaves.is_sorted_by(|a, b| a.0 < b.0) {
+            return Err(BadProof);
+        }
+        let mut hashes = self.hashes.iter();
+        let mut sibling_count = 0usize;
+        let mut known = leaves.to_vec();
+        for _ in 0..depth {
+            let (mut read, mut written) = (0, 0);
+            while let Some(&(index, _)) = known.get(read) {
+                let mut children = [Hash::EMPTY; 4];
+                for (child, child_index) in children.iter_mut().zip(index & !3..=index | 3) {
+                    if known.get(read).is_some_and(|next| next.0 == child_index) {
+                        *child = known[read].1;
+                        read += 1;
+                        continue;
+                    }
+                    let byte = self.present.get(sibling_count / 8).ok_or(BadProof)?;
+                    if byte >> (sibling_count % 8) & 1 == 1 {
+                        *child = *hashes.next().ok_or(BadProof)?;
+                    }
+                    sibling_count += 1;
+                }
+                known[written] = (index / 4, parent(&children));
+                written += 1;
+            }
+            known.truncate(written);
+        }
+        let used_up = hashes.next().is_none() && self.present.len() == sibling_count.div_ceil(8);
+        if used_up && known == [(0, *root)] { Ok(()) } else { Err(BadProof) }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the proof does not lead to the certified root")]
+pub struct BadProof;
+
+/// A tree built once from its leaves.
+#[derive(Clone, Debug)]
+pub struct Tree {
+    /// The nodes that are not vacant, by level and then by index.
+    levels: Vec<Vec<(u32, Hash)>>,
+}
+
+impl Tree {
+    pub fn build(depth: u8, leaves: Vec<(u32, Hash)>) -> Self {
+        assert!(leaves.is_sorted_by(|a, b| a.0 < b.0), "leaves rise strictly");
+        assert!(leaves.last().is_none_or(|last| u64::from(last.0) >> (2 * depth) == 0));
+        let mut levels = vec![leaves];
+        for level in 0..usize::from(depth) {
+            let parents = levels[level].chunk_by(|a, b| a.0 / 4 == b.0 / 4).map(|family| {
+                let mut children = [Hash::EMPTY; 4];
+                family.iter().for_each(|&(index, hash)| children[index as usize % 4] = hash);
+                (family[0].0 / 4, parent(&children))
+            });
+            levels.push(parents.collect());
+        }
+        Self { levels }
+    }
+
+    pub fn root(&self) -> Hash {
+        self.node(self.depth(), 0)
+    }
+
+    pub fn prove(&self, leaves: &[u32]) -> Proof {
+        Proof::build(self.depth(), leaves, |level, index| self.node(level, index))
+    }
+
+    fn depth(&self) -> u8 {
+        self.levels.len() as u8 - 1
+    }
+
+    fn node(&self, level: u8, index: u32) -> Hash {
+        let nodes = &self.levels[usize::from(level)];
+        nodes.binary_search_by_key(&index, |node| node.0).map_or(Hash::EMPTY, |at| nodes[at].1)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn leaf(index: u32) -> (u32, Hash) {
+        (index, Domain::PAGE.hash_encoded(&index))
+    }
+
+    #[test]
+    fn a_proof_holds_for_its_own_leaves_and_no_others() {
+        let tree = Tree::build(4, [0, 1, 7, 64, 65, 255].map(leaf).to_vec());
+        let proof = tree.prove(&[1, 2, 64]);
+        let verify = |leaves: &[(u32, Hash)]| proof.verify(4, leaves, &tree.root());
+        assert_eq!(verify(&[leaf(1), (2, Hash::EMPTY), leaf(64)]), Ok(()));
+        assert_eq!(verify(&[leaf(1), leaf(2), leaf(64)]), Err(BadProof));
+        assert_eq!(verify(&[(1, Hash::EMPTY), (2, Hash::EMPTY), leaf(64)]), Err(BadProof));
+        assert_eq!(verify(&[leaf(1), (2, Hash::EMPTY), (65, leaf(64).1)]), Err(BadProof));
+        assert_eq!(verify(&[]), Err(BadProof));
+    }
+
+    #[test]
+    fn an_index_beyond_the_tree_does_not_wrap_around() {
+        let tree = Tree::build(2, vec![leaf(3)]);
+        assert_eq!(tree.prove(&[3]).verify(2, &[(19, leaf(3).1)], &tree.root()), Err(BadProof));
+    }
+}

@@ -1,0 +1,121 @@
+//! A tick: what went in, and the header whose hash the witnesses sign.
+
+use crate::{
+    Action, Certificate, CertificateError, Certified, Domain, ENTITY_DEPTH, Founding, Hash,
+    Receipt, Receipts, Tick,
+};
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use std::ops::Deref;
+
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
+pub struct Header {
+    pub world: Hash,
+    pub tick: Tick,
+    /// The state hash of the tick before.
+    pub previous: Hash,
+    pub inputs: Hash,
+    pub receipts: Hash,
+    pub entities: Hash,
+    pub scenes: Hash,
+}
+
+impl Header {
+    pub fn state_hash(&self) -> Hash {
+        Domain::HEADER.hash_encoded(self)
+    }
+}
+
+/// A tick's distinct actions, sorted, so that it does not matter which lane brought which, or when.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Inputs(Vec<Action>);
+
+impl Inputs {
+    pub fn new(mut actions: Vec<Action>) -> Self {
+        actions.sort_unstable();
+        actions.dedup_by(|later, earlier| later.body == earlier.body);
+        Self(actions)
+    }
+
+    /// Covers the signatures too, so inputs under a certificate need no second check.
+    pub fn root(&self) -> Hash {
+        Domain::INPUTS.hash_encoded(self)
+    }
+}
+
+impl Deref for Inputs {
+    type Target = [Action];
+
+    fn deref(&self) -> &[Action] {
+        &self.0
+    }
+}
+
+/// What history keeps of a tick: enough to replay it, and to prove its receipts without replaying.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct TickRecord {
+    pub certificate: Certificate,
+    pub inputs: Inputs,
+    /// One for each input; `None` where it got no receipt.
+    pub outcomes: Vec<Option<Bytes>>,
+}
+
+impl TickRecord {
+    pub fn new(certificate: Certificate, inputs: Inputs, receipts: &Receipts) -> Self {
+        let mut receipts = receipts.iter().peekable();
+        let outcomes = inputs.iter().map(|action| {
+            let own = receipts.next_if(|(citizen, receipt)| {
+                (*citizen, receipt.sequence) == (action.citizen, action.sequence)
+                    && receipt.action == action.id()
+            });
+            own.map(|(_, receipt)| receipt.outcome.clone())
+        });
+        let outcomes = outcomes.collect();
+        assert!(receipts.next().is_none(), "receipts are in the order of the inputs");
+        Self { certificate, inputs, outcomes }
+    }
+
+    pub fn tick(&self) -> Tick {
+        self.certificate.header.tick
+    }
+
+    /// Checks every byte against the founding record.
+    pub fn verify(&self, founding: &Founding) -> Result<(Certified, Receipts), RecordError> {
+        Ok((self.certificate.clone().verify(founding)?, self.receipts()?))
+    }
+
+    /// Checks the inputs and outcomes against the header, but not the header's signature.
+    pub fn receipts(&self) -> Result<Receipts, RecordError> {
+        let header = &self.certificate.header;
+        if self.inputs.root() != header.inputs || !self.inputs.is_sorted() {
+            return Err(RecordError::Inputs(header.tick));
+        }
+        let applied =
+            || self.inputs.iter().zip(&self.outcomes).filter_map(|(a, o)| Some((a, o.as_ref()?)));
+        let in_tree = applied().all(|(action, _)| action.citizen >> (2 * ENTITY_DEPTH) == 0);
+        if self.outcomes.len() != self.inputs.len() || !in_tree {
+            return Err(RecordError::Outcomes(header.tick));
+        }
+        let receipts = Receipts::new(
+            applied()
+                .map(|(action, outcome)| (action.citizen, Receipt::new(action, outcome.clone()))),
+        );
+        if receipts.root() != header.receipts {
+            return Err(RecordError::Outcomes(header.tick));
+        }
+        Ok(receipts)
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum RecordError {
+    #[error(transparent)]
+    Certificate(#[from] CertificateError),
+    #[error("the inputs of tick {0} are not the certified ones")]
+    Inputs(Tick),
+    #[error("the outcomes of tick {0} are not the certified ones")]
+    Outcomes(Tick),
+}
