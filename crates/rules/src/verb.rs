@@ -1,0 +1,156 @@
+//! What a citizen can ask for, and what comes of it.
+
+use crate::{Area, Good, Goods, Recipe, Side, Tile, Walk};
+use alloc::string::String;
+use core::fmt;
+
+pub const NAME_BYTES_MAX: usize = 24;
+pub const SPEECH_BYTES_MAX: usize = 100;
+
+data! {
+    pub enum Verb {
+        /// Takes a vacant citizen id, with the signing key as its owner.
+        Join { name: String },
+        /// Walks towards a tile, and stops short of an obstacle or after 24 steps.
+        Move { to: Tile },
+        /// A move by waystone: arrives at once, on a road of that area.
+        Travel { area: Area },
+        Say { text: String },
+        Gather { resource: u32 },
+        Craft { recipe: Recipe },
+        Attack { creature: u32 },
+        /// Trades at once what the book offers at `price` or better. The rest waits as an order.
+        Trade { side: Side, good: Good, price: u32, amount: u32 },
+        Cancel { good: Good, order: u64 },
+        Deposit { vault: u32, good: Good, amount: u64 },
+        Withdraw { vault: u32, good: Good, amount: u64 },
+        /// Adds to the citizen's house. The first time, it claims the plot.
+        Build { plot: u32, material: Good },
+        AddKey {
+            #[cfg_attr(feature = "serde", serde(with = "hex"))]
+            key: [u8; 32],
+            owner: bool,
+        },
+        RevokeKey {
+            #[cfg_attr(feature = "serde", serde(with = "hex"))]
+            key: [u8; 32],
+        },
+        /// Revokes the signing key and adds this one in its place.
+        ReplaceKey {
+            #[cfg_attr(feature = "serde", serde(with = "hex"))]
+            key: [u8; 32],
+        },
+    }
+
+    /// What a receipt says. Every good that enters or leaves the world is named in one.
+    pub enum Outcome {
+        /// The action used its number and its allowance, and changed nothing else.
+        Failed(Failure),
+        Joined { at: Tile },
+        Moved(Walk),
+        Said,
+        Gathered { good: Good, amount: u8 },
+        Crafted { recipe: Recipe },
+        Fought {
+            dealt: u8,
+            taken: u8,
+            /// The citizen's, afterwards. Zero means that they fainted.
+            health: u8,
+            /// The loot, which only the last blow earns.
+            coins_won: u8,
+            hides_won: u8,
+            salve_used: bool,
+            coins_lost: u64,
+        },
+        Traded {
+            side: Side,
+            good: Good,
+            price: u32,
+            /// How many changed hands at once, and for how many coins in all.
+            filled: u32,
+            coins: u64,
+            /// How many wait in the book, under the number `order`.
+            resting: u32,
+            order: u64,
+        },
+        /// What the order still held is back in the bag.
+        Cancelled { good: Good, amount: u64 },
+        Deposited { vault: u32, good: Good, amount: u64, holds: Goods },
+        Withdrew { vault: u32, good: Good, amount: u64, holds: Goods },
+        Built { plot: u32, material: Good, claimed: bool, size: u32 },
+        KeysChanged,
+    }
+
+    #[derive(Copy)]
+    pub enum Failure {
+        Malformed,
+        AlreadyJoined,
+        BadText,
+        Blocked,
+        NoSuchTarget,
+        OutOfReach,
+        Exhausted,
+        UnknownRecipe,
+        NotEnough,
+        AlreadySlain,
+        TooWeak,
+        BadAmount,
+        WrongGood,
+        NoSuchOrder,
+        NoSuchVault,
+        PlotTaken,
+        HasOtherPlot,
+        NotOwner,
+        BadKey,
+        NoSuchKey,
+        TooManyKeys,
+        LastOwner,
+    }
+}
+
+impl Verb {
+    /// Whether a name may be joined under.
+    pub fn is_name(name: &str) -> bool {
+        is_text(name, NAME_BYTES_MAX)
+    }
+}
+
+/// Bytes are compared, because what counts as a letter changes with the compiler's Unicode tables.
+pub(crate) fn is_text(text: &str, bytes_max: usize) -> bool {
+    (1..=bytes_max).contains(&text.len()) && !text.bytes().any(|byte| byte.is_ascii_control())
+}
+
+impl Outcome {
+    pub fn changed_state(&self) -> bool {
+        !matches!(self, Outcome::Failed(_))
+    }
+}
+
+impl fmt::Display for Failure {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(match self {
+            Self::Malformed => "these bytes are no verb",
+            Self::AlreadyJoined => "this citizen has joined already",
+            Self::BadText => "the text is empty, too long or holds a control character",
+            Self::Blocked => "no step can be taken that way",
+            Self::NoSuchTarget => "there is no such thing",
+            Self::OutOfReach => "it is too far away",
+            Self::Exhausted => "nothing is left until it grows back",
+            Self::UnknownRecipe => "these rules do not know that recipe",
+            Self::NotEnough => "there is not enough of what it takes",
+            Self::AlreadySlain => "the creature is slain already",
+            Self::TooWeak => "too weak to fight: rest a while",
+            Self::BadAmount => "amounts and prices start at 1",
+            Self::WrongGood => "that good cannot be used for this",
+            Self::NoSuchOrder => "the citizen has no such order",
+            Self::NoSuchVault => "the citizen has no such vault",
+            Self::PlotTaken => "the plot belongs to another citizen",
+            Self::HasOtherPlot => "a citizen may claim one plot only",
+            Self::NotOwner => "only an owner's key may change keys",
+            Self::BadKey => "the key is in use already, or anyone could sign for it",
+            Self::NoSuchKey => "the citizen has no such key",
+            Self::TooManyKeys => "too many keys: revoke one, or wait a minute after revoking",
+            Self::LastOwner => "the last owner's key can be replaced, but not revoked",
+        })
+    }
+}
