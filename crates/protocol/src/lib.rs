@@ -4,9 +4,11 @@
 //! opaque bytes here. Encodings are borsh, so each value has exactly one.
 
 mod action;
+pub mod api;
 mod certificate;
 mod encoding;
 mod entity;
+mod fate;
 mod founding;
 mod hash;
 pub mod keys;
@@ -20,6 +22,7 @@ pub use action::{Action, ActionBody, ActionError, ActionId, CheckedAction};
 pub use certificate::{Attestation, Certificate, CertificateError, Certified, Signers};
 pub use encoding::{DecodeError, decode, encode};
 pub use entity::{ENTITY_DEPTH, EntityProof, entity_leaf, page_hash, pages_hash};
+pub use fate::{Fate, FateError, FateProof};
 pub use founding::{Card, Founding, FoundingError, FoundingRecord, Roots, WorldParams};
 pub use hash::{Domain, Hash};
 pub use receipt::{Receipt, Receipts, ReceiptsProof};

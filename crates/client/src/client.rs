@@ -1,0 +1,403 @@
+//! The client's logic, with no socket, clock or thread.
+
+use crate::{
+    CertificateCache, Command, Gateway, Lie, LinkId, Millis, Seen, Trouble, links::Links,
+    pending::Pending,
+};
+use bytes::Bytes;
+use hollowmere_protocol::{
+    Action, Fate, Founding, Tick,
+    api::{self, Follow, Hello, Refusal, Reply, Request, Resume, Update},
+    decode, encode,
+    keys::SecretKey,
+};
+use std::{collections::VecDeque, sync::Arc};
+
+/// A tick that is not here this long after its boundary is worth asking another witness for.
+const OVERDUE_MS: Millis = 1300;
+/// The world's own promise: with a quorum, no tick takes longer.
+const LATE_MS: Millis = 2000;
+/// A little short of an action's longest life, for a door that is a few ticks behind.
+const LIFE_TICKS: Tick = Action::LIFE_TICKS - 4;
+/// Fewer than any witness keeps in memory: a tick younger than this never comes from history.
+const RECENT_TICKS: Tick = 6;
+const PENDING_MAX: usize = 256;
+
+#[derive(Clone)]
+pub struct Config {
+    pub follow: Follow,
+    /// Needed to act.
+    pub key: Option<SecretKey>,
+    /// In the order in which to try them. Shuffle it, or a dead witness's players all go to the same one.
+    pub gateways: Vec<Gateway>,
+    /// Start with the tick after this one, instead of the newest.
+    pub after: Option<Tick>,
+    pub certificates: Option<Arc<CertificateCache>>,
+    /// Spreads the waits of different clients.
+    pub seed: u64,
+}
+
+impl Config {
+    pub fn new(follow: Follow, key: Option<SecretKey>, gateways: Vec<Gateway>) -> Self {
+        let seed = if let Follow::Citizen(citizen) = follow { citizen.into() } else { 0 };
+        Self { follow, key, gateways, after: None, certificates: None, seed }
+    }
+}
+
+#[derive(Clone, Debug)]
+pub enum Event {
+    /// Always the tick after the last one. It comes before the fates that it settles.
+    Tick(Arc<Seen>),
+    /// Exactly once for each action.
+    Settled {
+        action: Action,
+        fate: Fate,
+    },
+    /// Only advice: the action still ends in a fate.
+    Refused(Refusal),
+    Health(Health),
+    /// This gateway is now the client's own.
+    Joined(Gateway),
+    Left {
+        gateway: Gateway,
+        trouble: Trouble,
+    },
+}
+
+/// Goes by the local clock, which should be right to within a second.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Health {
+    /// No witness answers, or none has given a tick yet.
+    Connecting,
+    /// Ticks are coming, but they are old.
+    CatchingUp,
+    Live,
+    /// Witnesses answer, and have no new tick.
+    Halted,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ActError {
+    #[error("acting needs a citizen to follow and a key")]
+    NoKey,
+    #[error("the citizen's record has not arrived yet")]
+    NotReady,
+    #[error("the verb is longer than {} bytes", Action::VERB_BYTES_MAX)]
+    Oversized,
+    #[error("{PENDING_MAX} actions are still waiting for their fate")]
+    TooManyWaiting,
+}
+
+/// To drive it: feed it with the `handle_*` calls and [`Self::act`]. After each, drain
+/// [`Self::poll_command`] and [`Self::poll_event`], and call [`Self::handle_timeout`] by the time that
+/// [`Self::poll_timeout`] names. Hand over waiting frames before a timeout, or a busy caller takes its
+/// own delay for the witness's silence.
+pub struct Client {
+    founding: Arc<Founding>,
+    config: Config,
+    links: Links,
+    pending: Pending,
+    events: VecDeque<Event>,
+    seen: Option<Arc<Seen>>,
+    seen_at: Millis,
+    overdue_ms: Millis,
+    health: Health,
+    next_sequence: u64,
+    /// First ticks that were turned down as old: how many, and the newest of them.
+    doubts: (usize, Tick),
+}
+
+impl Client {
+    pub fn new(founding: Arc<Founding>, mut config: Config, now: Millis) -> Self {
+        let mut links = Links::new(std::mem::take(&mut config.gateways), config.seed);
+        let overdue_ms = OVERDUE_MS - 400 + links.about(400);
+        let mut client = Self {
+            founding,
+            config,
+            links,
+            pending: Pending::default(),
+            events: VecDeque::new(),
+            seen: None,
+            seen_at: now,
+            overdue_ms,
+            health: Health::Connecting,
+            next_sequence: 0,
+            doubts: (0, 0),
+        };
+        client.handle_timeout(now);
+        client
+    }
+
+    pub fn founding(&self) -> &Arc<Founding> {
+        &self.founding
+    }
+
+    /// The newest verified tick.
+    pub fn seen(&self) -> Option<&Arc<Seen>> {
+        self.seen.as_ref()
+    }
+
+    pub fn health(&self) -> Health {
+        self.health
+    }
+
+    pub fn gateway(&self) -> Option<Gateway> {
+        self.links.own.as_ref().map(|own| own.gateway)
+    }
+
+    /// How many actions have no fate yet.
+    pub fn waiting(&self) -> usize {
+        self.pending.len()
+    }
+
+    /// Signs `verb` under the next free number, and sends it until it has a fate.
+    pub fn act(&mut self, verb: Bytes, now: Millis) -> Result<Action, ActError> {
+        let (Follow::Citizen(citizen), Some(key)) = (self.config.follow, &self.config.key) else {
+            return Err(ActError::NoKey);
+        };
+        let seen = self.seen.as_ref().ok_or(ActError::NotReady)?;
+        let (_, record) = seen.record.as_ref().ok_or(ActError::NotReady)?;
+        if verb.len() > Action::VERB_BYTES_MAX {
+            return Err(ActError::Oversized);
+        }
+        if self.pending.len() >= PENDING_MAX {
+            return Err(ActError::TooManyWaiting);
+        }
+        let sequence = self.next_sequence.max(first_free_sequence(record, key));
+        self.next_sequence = sequence.saturating_add(1);
+        // In a long halt, an expiry near the last tick would pass in the rush that follows it.
+        let expiry = (seen.tick() + LIFE_TICKS).max(self.tick_at(now) + LIFE_TICKS / 4);
+        let action = Action::sign(&self.founding, key, citizen, sequence, expiry, verb);
+        self.submit(action.clone());
+        self.pending.push(action.clone(), self.due(now), !self.is_timely(now));
+        Ok(action)
+    }
+
+    /// Sends any bytes to the own witness, once, and keeps no track of them. False if there is none.
+    pub fn send_untracked(&mut self, frame: Bytes) -> bool {
+        let Some(own) = &self.links.own else { return false };
+        self.links.commands.push_back(Command::Send { link: own.id, frame });
+        true
+    }
+
+    pub fn poll_command(&mut self) -> Option<Command> {
+        self.links.commands.pop_front()
+    }
+
+    pub fn poll_event(&mut self) -> Option<Event> {
+        self.events.pop_front()
+    }
+
+    pub fn poll_timeout(&self) -> Millis {
+        let health_at = match self.health {
+            Health::Live => self.next_boundary() + LATE_MS,
+            Health::CatchingUp => self.seen_at + LATE_MS,
+            Health::Connecting | Health::Halted => Millis::MAX,
+        };
+        health_at.min(self.links.poll_timeout(self.overdue_at()))
+    }
+
+    /// Harmless if it comes early.
+    pub fn handle_timeout(&mut self, now: Millis) {
+        self.links.handle_timeout(self.overdue_at(), now);
+        let is_answered = self.links.own.is_some() && self.links.suspicion != Some(Trouble::Silent);
+        let health = match self.seen {
+            Some(_) if now < self.next_boundary() + LATE_MS => Health::Live,
+            Some(_) if now < self.seen_at + LATE_MS => Health::CatchingUp,
+            Some(_) if is_answered => Health::Halted,
+            _ => Health::Connecting,
+        };
+        if std::mem::replace(&mut self.health, health) != health {
+            self.events.push_back(Event::Health(health));
+        }
+    }
+
+    pub fn handle_connected(&mut self, link: LinkId, _now: Millis) {
+        let around = self.seen.as_ref().and_then(|seen| seen.surroundings.as_ref());
+        let centre = around.map(|around| around.centre);
+        let resume = self.last_tick().map(|after| Resume { after, centre });
+        let Some(connected) = self.links.get(link) else { return };
+        connected.next = resume.map(|resume| resume.after.saturating_add(1));
+        let (world, follow) = (self.founding.id(), self.config.follow);
+        let hello = Request::Hello(Hello { version: api::VERSION, world, follow, resume });
+        self.links.commands.push_back(Command::Send { link, frame: encode(&hello).into() });
+    }
+
+    /// The connection ended, or could not be made.
+    pub fn handle_closed(&mut self, link: LinkId, now: Millis) {
+        self.leave(link, Trouble::Closed, now);
+        self.handle_timeout(now);
+    }
+
+    pub fn handle_frame(&mut self, link: LinkId, frame: &[u8], now: Millis) {
+        if self.links.get(link).is_none() {
+            return;
+        }
+        self.links.handle_heard(link, now);
+        let handled = match decode(frame) {
+            Ok(Reply::Update(update)) => self.handle_update(link, update, frame.len(), now),
+            Ok(Reply::Status(status)) => {
+                self.handle_status(link, status.newest, now);
+                Ok(())
+            }
+            Ok(Reply::Refusal(refusal)) => {
+                self.handle_refusal(refusal, now);
+                Ok(())
+            }
+            Ok(Reply::Goodbye(goodbye)) => Err(Trouble::Goodbye(goodbye)),
+            Err(_) => Err(Trouble::Lied(Lie::Malformed)),
+        };
+        if let Err(trouble) = handled {
+            self.leave(link, trouble, now);
+        }
+        self.handle_timeout(now);
+    }
+
+    fn handle_status(&mut self, link: LinkId, newest: Tick, now: Millis) {
+        if !self.links.is_rival(link) {
+            return;
+        }
+        let last = self.last_tick();
+        let is_near = last.is_none_or(|last| newest.saturating_add(1) >= last);
+        if self.links.own.is_none() || (self.links.suspicion.is_some() && is_near) {
+            self.promote(now);
+        } else if last.is_some_and(|last| newest <= last) {
+            self.links.dismiss_rival(now);
+        }
+        // Otherwise it claims a newer tick, and wins by sending it.
+    }
+
+    fn handle_refusal(&mut self, refusal: Refusal, now: Millis) {
+        if let Some(action) = refusal.action.filter(|_| refusal.reason != api::Reason::Duplicate) {
+            let next = self.last_tick().unwrap_or(0).saturating_add(1).max(self.tick_at(now));
+            self.pending.handle_refusal(action, next);
+        }
+        self.events.push_back(Event::Refused(refusal));
+    }
+
+    fn handle_update(
+        &mut self,
+        id: LinkId,
+        update: Update,
+        frame_bytes: usize,
+        now: Millis,
+    ) -> Result<(), Trouble> {
+        let (tick, last) = (update.certificate.header.tick, self.last_tick());
+        let link = self.links.get(id).ok_or(Trouble::Closed)?;
+        let due = link.next.replace(tick.saturating_add(1)).unwrap_or(tick);
+        let due = due.min(last.map_or(tick, |last| last.saturating_add(1)));
+        if tick != due {
+            return Err(Trouble::Lied(Lie::OutOfOrder { sent: tick, due }));
+        }
+        if last.is_some_and(|last| tick <= last) {
+            // The other link was quicker with this one.
+            return Ok(());
+        }
+        let (follow, cache) = (self.config.follow, self.config.certificates.as_deref());
+        let before = self.seen.as_deref();
+        let seen = Seen::verify(update, frame_bytes, before, follow, &self.founding, cache)
+            .map_err(Trouble::Lied)?;
+        if last.is_none() {
+            self.check_first(tick, now)?;
+        }
+        let is_complete = seen.is_complete(follow);
+        self.show(seen);
+        if self.links.is_rival(id) {
+            self.promote(now);
+        } else if last.is_none() || !is_complete {
+            // Its hello no longer says what this client holds.
+            self.links.close_rival();
+        }
+        if self.is_timely(now) {
+            self.links.handle_timely();
+        } else if now < self.seen_at + Millis::from(self.founding.tick_ms) / 2 {
+            self.links.handle_gaining(now);
+        }
+        self.seen_at = now;
+        if !is_complete && tick + RECENT_TICKS > self.tick_at(now) {
+            return Err(Trouble::Withholding);
+        }
+        self.resend_overdue(tick, now);
+        Ok(())
+    }
+
+    /// The stream has no gaps, so a witness that opened it with an ancient tick could keep a player
+    /// catching up for days. An old first tick is believed only once three witnesses had nothing newer.
+    fn check_first(&mut self, tick: Tick, now: Millis) -> Result<(), Trouble> {
+        let (count, newest) = self.doubts;
+        self.doubts = (count + 1, newest.max(tick));
+        let is_recent = tick + 4 * RECENT_TICKS > self.tick_at(now);
+        let is_confirmed = count + 1 >= self.links.gateway_count().min(3) && tick >= newest;
+        if is_recent || is_confirmed { Ok(()) } else { Err(Trouble::Stale) }
+    }
+
+    fn show(&mut self, seen: Seen) {
+        let seen = self.seen.insert(Arc::new(seen));
+        self.events.push_back(Event::Tick(seen.clone()));
+        self.pending.settle(seen.tick(), &seen.receipts, |action, fate| {
+            self.events.push_back(Event::Settled { action, fate });
+        });
+    }
+
+    fn resend_overdue(&mut self, tick: Tick, now: Millis) {
+        let overdue = self.pending.overdue(tick, self.due(now));
+        if overdue.is_blamed && self.is_timely(now) && self.links.gateway_count() > 1 {
+            // The next witness gets them all.
+            self.links.suspicion = Some(Trouble::Swallowing);
+        } else {
+            overdue.resend.into_iter().for_each(|action| self.submit(action));
+        }
+    }
+
+    fn promote(&mut self, now: Millis) {
+        let left = self.links.promote(now);
+        self.events.extend(left.map(|(gateway, trouble)| Event::Left { gateway, trouble }));
+        self.events.extend(self.gateway().map(Event::Joined));
+        let (due, is_excused) = (self.due(now), !self.is_timely(now));
+        let waiting: Vec<_> = self.pending.restart(due, is_excused).cloned().collect();
+        waiting.into_iter().for_each(|action| self.submit(action));
+    }
+
+    fn leave(&mut self, link: LinkId, trouble: Trouble, now: Millis) {
+        let left = self.links.fail(link, trouble, now);
+        self.events.extend(left.map(|gateway| Event::Left { gateway, trouble }));
+    }
+
+    fn submit(&mut self, action: Action) {
+        self.send_untracked(encode(&Request::Submit(action)).into());
+    }
+
+    fn last_tick(&self) -> Option<Tick> {
+        self.seen.as_ref().map(|seen| seen.tick()).or(self.config.after)
+    }
+
+    fn tick_at(&self, time: Millis) -> Tick {
+        time.saturating_sub(self.founding.founded_at_ms) / Millis::from(self.founding.tick_ms)
+    }
+
+    /// The tick by which an action that is sent now should have its receipt, with one to spare.
+    fn due(&self, now: Millis) -> Tick {
+        self.last_tick().unwrap_or(0).saturating_add(3).max(self.tick_at(now) + 2)
+    }
+
+    fn next_boundary(&self) -> Millis {
+        self.founding.boundary_ms(self.seen.as_ref().map_or(0, |seen| seen.tick() + 1))
+    }
+
+    fn overdue_at(&self) -> Millis {
+        match self.seen {
+            Some(_) => self.next_boundary() + self.overdue_ms,
+            None => self.seen_at + LATE_MS,
+        }
+    }
+
+    /// Whether the newest tick is as fresh as a healthy witness's.
+    fn is_timely(&self, now: Millis) -> bool {
+        let boundary = |seen: &Arc<Seen>| self.founding.boundary_ms(seen.tick());
+        self.seen.as_ref().is_some_and(|seen| now < boundary(seen) + self.overdue_ms)
+    }
+}
+
+fn first_free_sequence(_record: &[u8], _key: &SecretKey) -> u64 {
+    0
+}

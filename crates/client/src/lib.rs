@@ -1,0 +1,20 @@
+//! A player's side of the protocol. It trusts the founding record, and no witness.
+//!
+//! [`Client`] is the logic, without I/O. [`Player`] drives it over WebSockets.
+//! What they promise: ticks are shown verified, in order and without gaps, and every action ends in
+//! exactly one [`Fate`], whichever witnesses die, stall or lie.
+
+mod client;
+mod links;
+mod pending;
+mod player;
+mod verify;
+
+pub use client::{ActError, Client, Config, Event, Health};
+pub use hollowmere_protocol::{Fate, api::Follow};
+pub use links::{Command, Gateway, LinkId, Trouble};
+pub use player::{Player, Socket, connect, now_ms};
+pub use verify::{CertificateCache, Lie, Seen, Surroundings};
+
+/// Time is passed in, as milliseconds since the Unix epoch. It decides when to worry, never what is true.
+pub type Millis = u64;

@@ -1,0 +1,247 @@
+//! Which witness to listen to.
+//!
+//! A client has its *own* link, and for a short while a *rival*. From where it stands, a stale witness
+//! and a halted world look alike, so it never gives up a link that answers until a rival does better.
+//! A rival that has nothing newer is closed at once, and the next one is tried after a longer wait.
+
+use crate::{Lie, Millis};
+use bytes::Bytes;
+use hollowmere_protocol::{
+    Tick,
+    api::{Goodbye, HEARTBEAT_MS},
+};
+use std::collections::VecDeque;
+
+/// A place in the caller's list of addresses.
+pub type Gateway = usize;
+
+/// Names one connection. Ids are never used again, so news of a closed one is simply ignored.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct LinkId(pub u32);
+
+/// I/O for the caller to do. At most two links are open at a time.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Command {
+    /// To be answered with `handle_connected` or `handle_closed`.
+    Connect {
+        link: LinkId,
+        gateway: Gateway,
+    },
+    /// One binary frame, only ever on a connected link.
+    Send {
+        link: LinkId,
+        frame: Bytes,
+    },
+    Close {
+        link: LinkId,
+    },
+}
+
+/// Why a client left a witness.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Trouble {
+    #[error("the connection was lost")]
+    Closed,
+    #[error("it fell silent")]
+    Silent,
+    #[error("another witness had newer ticks")]
+    Stale,
+    #[error("actions sent to it got no receipt")]
+    Swallowing,
+    #[error("it held back the surroundings")]
+    Withholding,
+    #[error("{0}")]
+    Goodbye(Goodbye),
+    #[error("it lied: {0}")]
+    Lied(Lie),
+}
+
+const SILENCE_MS: Millis = HEARTBEAT_MS + 500;
+/// Refused connections cost little, and a third of the witnesses may be down.
+const FAILURES_WITHOUT_WAIT: u32 = 6;
+
+pub struct Link {
+    pub id: LinkId,
+    pub gateway: Gateway,
+    /// The tick that it must send next, once that is known.
+    pub next: Option<Tick>,
+    /// When it was last heard; for a rival, when it was opened.
+    heard: Millis,
+}
+
+pub struct Links {
+    pub own: Option<Link>,
+    pub rival: Option<Link>,
+    pub commands: VecDeque<Command>,
+    /// Set while the own link should be left for any rival that is not behind.
+    pub suspicion: Option<Trouble>,
+    order: Vec<Gateway>,
+    liars: Vec<Gateway>,
+    turn: usize,
+    opened: u32,
+    /// Links that failed, and rivals that had nothing newer, since the last timely tick.
+    failures: u32,
+    probes: u32,
+    /// No rival is opened before this.
+    rest_until: Millis,
+    random: u64,
+}
+
+impl Links {
+    pub fn new(order: Vec<Gateway>, seed: u64) -> Self {
+        assert!(!order.is_empty(), "a client needs at least one gateway");
+        Self {
+            own: None,
+            rival: None,
+            commands: VecDeque::new(),
+            suspicion: None,
+            order,
+            liars: Vec::new(),
+            turn: 0,
+            opened: 0,
+            failures: 0,
+            probes: 0,
+            rest_until: 0,
+            random: seed,
+        }
+    }
+
+    pub fn gateway_count(&self) -> usize {
+        self.order.len()
+    }
+
+    pub fn get(&mut self, id: LinkId) -> Option<&mut Link> {
+        self.own.iter_mut().chain(&mut self.rival).find(|link| link.id == id)
+    }
+
+    pub fn is_rival(&self, id: LinkId) -> bool {
+        self.rival.as_ref().is_some_and(|rival| rival.id == id)
+    }
+
+    pub fn handle_heard(&mut self, id: LinkId, now: Millis) {
+        if let Some(own) = self.own.as_mut().filter(|own| own.id == id) {
+            own.heard = now;
+            self.suspicion.take_if(|trouble| *trouble == Trouble::Silent);
+        }
+    }
+
+    /// A tick came on time, so all is well again.
+    pub fn handle_timely(&mut self) {
+        (self.failures, self.probes) = (0, 0);
+        if self.suspicion.is_none() {
+            self.rest_until = 0;
+            self.close_rival();
+        }
+    }
+
+    /// Ticks come faster than the world makes them: another witness would be no help.
+    pub fn handle_gaining(&mut self, now: Millis) {
+        if self.suspicion.is_none() {
+            self.rest_until = self.rest_until.max(now + HEARTBEAT_MS);
+        }
+    }
+
+    /// Returns its gateway if it was the own link, or a liar.
+    pub fn fail(&mut self, id: LinkId, trouble: Trouble, now: Millis) -> Option<Gateway> {
+        let own = self.own.take_if(|own| own.id == id);
+        let was_own = own.is_some();
+        let link = own.or_else(|| self.rival.take_if(|rival| rival.id == id))?;
+        self.commands.push_back(Command::Close { link: id });
+        let lied = matches!(trouble, Trouble::Lied(_));
+        if lied && !self.liars.contains(&link.gateway) {
+            self.liars.push(link.gateway);
+        }
+        if was_own {
+            self.suspicion = None;
+        }
+        self.failures += 1;
+        // With a link that still answers, there is less hurry.
+        let doublings_max = if self.own.is_some() { 6 } else { 4 };
+        self.rest_until = match self.failures.checked_sub(FAILURES_WITHOUT_WAIT) {
+            Some(beyond) => now + self.about(125 << beyond.min(doublings_max)),
+            None => now,
+        };
+        (was_own || lied).then_some(link.gateway)
+    }
+
+    /// The rival knows no more than the own link.
+    pub fn dismiss_rival(&mut self, now: Millis) {
+        self.close_rival();
+        self.rest(now);
+    }
+
+    pub fn close_rival(&mut self) {
+        self.commands.extend(self.rival.take().map(|rival| Command::Close { link: rival.id }));
+    }
+
+    /// Makes the rival the own link. Returns the gateway that was left, and why.
+    pub fn promote(&mut self, now: Millis) -> Option<(Gateway, Trouble)> {
+        let rival = self.rival.take().map(|rival| Link { heard: now, ..rival });
+        let trouble = self.suspicion.take().unwrap_or(Trouble::Stale);
+        let left = std::mem::replace(&mut self.own, rival);
+        self.rest(now);
+        let left = left?;
+        self.commands.push_back(Command::Close { link: left.id });
+        Some((left.gateway, trouble))
+    }
+
+    /// `overdue_at` is when the next tick will have taken too long.
+    pub fn handle_timeout(&mut self, overdue_at: Millis, now: Millis) {
+        if self.own.as_ref().is_some_and(|own| now >= own.heard + SILENCE_MS) {
+            self.suspicion.get_or_insert(Trouble::Silent);
+        }
+        if let Some(rival) = self.rival.as_ref().filter(|rival| now >= self.deadline(rival)) {
+            self.fail(rival.id, Trouble::Silent, now);
+        }
+        if self.rival.is_none() && now >= self.open_at(overdue_at) {
+            self.open_rival(now);
+        }
+    }
+
+    pub fn poll_timeout(&self, overdue_at: Millis) -> Millis {
+        let rival_at = self.rival.as_ref().map_or(self.open_at(overdue_at), |r| self.deadline(r));
+        match (&self.own, self.suspicion) {
+            (Some(own), None) => rival_at.min(own.heard + SILENCE_MS),
+            _ => rival_at,
+        }
+    }
+
+    fn open_at(&self, overdue_at: Millis) -> Millis {
+        let is_content = self.own.is_some() && self.suspicion.is_none();
+        self.rest_until.max(if is_content { overdue_at } else { 0 })
+    }
+
+    fn deadline(&self, rival: &Link) -> Millis {
+        rival.heard + 1000 + 250 * Millis::from(self.failures.min(36))
+    }
+
+    fn open_rival(&mut self, now: Millis) {
+        let own = self.own.as_ref().map(|own| own.gateway);
+        let count = self.order.len();
+        let turns = || self.turn..self.turn + count;
+        let others = || turns().filter(|turn| Some(self.order[turn % count]) != own);
+        // A liar comes last, and the own gateway only if there is no other: its link may have died unseen.
+        let turn = others()
+            .find(|turn| !self.liars.contains(&self.order[turn % count]))
+            .or_else(|| others().next())
+            .unwrap_or(self.turn);
+        let gateway = self.order[turn % count];
+        self.turn = (turn + 1) % count;
+        self.opened += 1;
+        let id = LinkId(self.opened);
+        self.rival = Some(Link { id, gateway, next: None, heard: now });
+        self.commands.push_back(Command::Connect { link: id, gateway });
+    }
+
+    /// About 0.4, 0.4, 0.8, 1.6, 3.2 and then 6.4 s.
+    fn rest(&mut self, now: Millis) {
+        self.rest_until = now + self.about(400 << self.probes.saturating_sub(1).min(4));
+        self.probes += 1;
+    }
+
+    /// Within a quarter of `wait`, so that the clients of one witness do not all move in step.
+    pub fn about(&mut self, wait: Millis) -> Millis {
+        self.random = self.random.wrapping_mul(0x9e37_79b9_7f4a_7c15).wrapping_add(0x1234_5677);
+        wait - wait / 4 + (self.random >> 33) % (wait / 2 + 1)
+    }
+}

@@ -1,0 +1,215 @@
+//! Drives a [`Client`] over WebSockets, inside the caller's own task.
+
+use crate::{ActError, Client, Command, Config, Event, LinkId, Millis, Seen};
+use bytes::Bytes;
+use futures::{FutureExt, SinkExt, StreamExt, future::BoxFuture};
+use hollowmere_protocol::{Action, Fate, Founding, api};
+use std::{
+    collections::VecDeque,
+    future::poll_fn,
+    pin::Pin,
+    sync::Arc,
+    task::{Context, Poll, Waker},
+    time::{Duration, SystemTime},
+};
+use tokio::{
+    net::TcpStream,
+    time::{Instant, Sleep},
+};
+use tokio_tungstenite::{
+    MaybeTlsStream, WebSocketStream,
+    tungstenite::{Error, Message, protocol::WebSocketConfig},
+};
+
+pub type Socket = WebSocketStream<MaybeTlsStream<TcpStream>>;
+
+/// Opens a gateway's stream. `address` is `host:port`, or the URL of its HTTP API.
+pub async fn connect(address: &str) -> Result<Socket, Error> {
+    let address = address.trim_end_matches('/');
+    let url = match address.split_once("://") {
+        Some(("https" | "wss", host)) => format!("wss://{host}{}", api::STREAM_PATH),
+        Some((_, host)) => format!("ws://{host}{}", api::STREAM_PATH),
+        None => format!("ws://{address}{}", api::STREAM_PATH),
+    };
+    // The read buffer is zeroed before every read, so it should be little more than a usual update.
+    let config = WebSocketConfig::default()
+        .read_buffer_size(16 << 10)
+        .max_write_buffer_size(1 << 20)
+        .max_frame_size(Some(api::REPLY_BYTES_MAX))
+        .max_message_size(Some(api::REPLY_BYTES_MAX));
+    Ok(tokio_tungstenite::connect_async_with_config(url, Some(config), true).await?.0)
+}
+
+pub fn now_ms() -> Millis {
+    SystemTime::UNIX_EPOCH.elapsed().map_or(0, |age| age.as_millis() as Millis)
+}
+
+/// A client with its connections. It spawns nothing, and works only while one of its calls is awaited.
+pub struct Player {
+    client: Client,
+    addresses: Arc<[String]>,
+    wires: Vec<(LinkId, Wire)>,
+    timer: Pin<Box<Sleep>>,
+    /// Events that came while [`Self::perform`] waited.
+    backlog: VecDeque<Event>,
+}
+
+enum Wire {
+    Connecting(BoxFuture<'static, Result<Socket, Error>>),
+    Open { socket: Box<Socket>, needs_flush: bool },
+}
+
+impl Player {
+    /// `config.gateways` are places in `addresses`.
+    pub fn new(founding: Arc<Founding>, addresses: Arc<[String]>, config: Config) -> Self {
+        assert!(config.gateways.iter().all(|&gateway| gateway < addresses.len()));
+        Self {
+            client: Client::new(founding, config, now_ms()),
+            addresses,
+            wires: Vec::new(),
+            timer: Box::pin(tokio::time::sleep(Duration::ZERO)),
+            backlog: VecDeque::new(),
+        }
+    }
+
+    pub fn client(&self) -> &Client {
+        &self.client
+    }
+
+    /// Safe to cancel, so it can stand in a `select!`.
+    pub async fn next(&mut self) -> Event {
+        match self.backlog.pop_front() {
+            Some(event) => event,
+            None => poll_fn(|context| self.poll_event(context)).await,
+        }
+    }
+
+    /// Skips the other events.
+    pub async fn next_tick(&mut self) -> Arc<Seen> {
+        loop {
+            if let Event::Tick(seen) = self.next().await {
+                return seen;
+            }
+        }
+    }
+
+    /// Sends at once. The fate comes later, as an event.
+    pub fn act(&mut self, verb: impl Into<Bytes>) -> Result<Action, ActError> {
+        let action = self.client.act(verb.into(), now_ms())?;
+        self.send_now();
+        Ok(action)
+    }
+
+    /// See [`Client::send_untracked`].
+    pub fn send_untracked(&mut self, frame: Bytes) -> bool {
+        let is_sent = self.client.send_untracked(frame);
+        self.send_now();
+        is_sent
+    }
+
+    /// Acts as soon as it can, and waits for the fate. The newest 1,024 events that come meanwhile
+    /// are kept for [`Self::next`].
+    pub async fn perform(&mut self, verb: impl Into<Bytes>) -> Result<(Action, Fate), ActError> {
+        let verb = verb.into();
+        let mut own = None;
+        loop {
+            if own.is_none() {
+                own = match self.act(verb.clone()) {
+                    Err(ActError::NotReady) => None,
+                    acted => Some(acted?),
+                };
+            }
+            match poll_fn(|context| self.poll_event(context)).await {
+                Event::Settled { action, fate } if Some(&action) == own.as_ref() => {
+                    return Ok((action, fate));
+                }
+                event => self.backlog.push_back(event),
+            }
+            if self.backlog.len() > 1024 {
+                self.backlog.pop_front();
+            }
+        }
+    }
+
+    /// Whatever the socket does not take now goes out with the next poll, which also sets the real waker.
+    fn send_now(&mut self) {
+        self.run_commands(&mut Context::from_waker(Waker::noop()));
+    }
+
+    fn poll_event(&mut self, context: &mut Context) -> Poll<Event> {
+        loop {
+            self.run_commands(context);
+            if let Some(event) = self.client.poll_event() {
+                return Poll::Ready(event);
+            }
+            if (0..self.wires.len()).any(|at| self.poll_wire(at, context).is_ready()) {
+                continue;
+            }
+            // Nearly every frame puts the deadline off. Letting the timer fire early costs less than moving it.
+            let wait = Duration::from_millis(self.client.poll_timeout().saturating_sub(now_ms()));
+            let deadline = Instant::now() + wait.min(Duration::from_secs(60));
+            if self.timer.is_elapsed() && wait.is_zero() {
+                self.timer.as_mut().reset(deadline + Duration::from_millis(1));
+                self.client.handle_timeout(now_ms());
+                continue;
+            }
+            if self.timer.is_elapsed()
+                || deadline + Duration::from_millis(2) < self.timer.deadline()
+            {
+                self.timer.as_mut().reset(deadline);
+            }
+            std::task::ready!(self.timer.poll_unpin(context));
+        }
+    }
+
+    fn run_commands(&mut self, context: &mut Context) {
+        while let Some(command) = self.client.poll_command() {
+            match command {
+                Command::Connect { link, gateway } => {
+                    let addresses = self.addresses.clone();
+                    let connecting = async move { connect(&addresses[gateway]).await };
+                    self.wires.push((link, Wire::Connecting(connecting.boxed())));
+                }
+                Command::Close { link } => self.wires.retain(|wire| wire.0 != link),
+                Command::Send { link, frame } => {
+                    let wire = self.wires.iter_mut().find(|wire| wire.0 == link);
+                    if let Some((_, Wire::Open { socket, needs_flush })) = wire {
+                        *needs_flush = true;
+                        if socket.start_send_unpin(Message::Binary(frame)).is_err() {
+                            self.client.handle_closed(link, now_ms());
+                        }
+                    }
+                }
+            }
+        }
+        for (_, wire) in &mut self.wires {
+            if let Wire::Open { socket, needs_flush: needs_flush @ true } = wire {
+                // An error shows again on reading.
+                *needs_flush = socket.poll_flush_unpin(context).is_pending();
+            }
+        }
+    }
+
+    /// Ready if it gave the client something.
+    fn poll_wire(&mut self, at: usize, context: &mut Context) -> Poll<()> {
+        let (link, wire) = &mut self.wires[at];
+        match wire {
+            Wire::Connecting(connecting) => match std::task::ready!(connecting.poll_unpin(context))
+            {
+                Ok(socket) => {
+                    *wire = Wire::Open { socket: Box::new(socket), needs_flush: false };
+                    self.client.handle_connected(*link, now_ms());
+                }
+                Err(_) => self.client.handle_closed(*link, now_ms()),
+            },
+            Wire::Open { socket, .. } => match std::task::ready!(socket.poll_next_unpin(context)) {
+                Some(Ok(Message::Binary(frame))) => {
+                    self.client.handle_frame(*link, &frame, now_ms());
+                }
+                Some(Ok(Message::Ping(_) | Message::Pong(_))) => {}
+                _ => self.client.handle_closed(*link, now_ms()),
+            },
+        }
+        Poll::Ready(())
+    }
+}

@@ -1,0 +1,193 @@
+//! Turns a witness's update into a [`Seen`] tick, or names the lie in it.
+
+use bytes::Bytes;
+use hollowmere_protocol::{
+    Area, Certificate, CertificateError, Certified, EntityId, Founding, Hash, Header, Receipt,
+    SCENE_DEPTH, Scene, SightKey, Tick,
+    api::{Follow, SceneUpdate, SurroundingsUpdate, Update},
+};
+use std::sync::{Arc, PoisonError, RwLock};
+
+/// One tick, with everything in it checked against the founding record.
+#[derive(Debug)]
+pub struct Seen {
+    pub certified: Arc<Certified>,
+    pub state_hash: Hash,
+    /// All of the citizen's receipts in this tick, also those of its other keys.
+    pub receipts: Vec<Receipt>,
+    /// The citizen's record and the tick of its newest proof. Empty while the id is vacant.
+    pub record: Option<(Tick, Bytes)>,
+    /// `None` for a tick that came from history, and while the id is vacant.
+    pub surroundings: Option<Surroundings>,
+    /// The size of the frame that brought it.
+    pub frame_bytes: usize,
+}
+
+/// All that is visible in the 3 x 3 areas around `centre`.
+#[derive(Debug)]
+pub struct Surroundings {
+    pub centre: Area,
+    /// By rising leaf.
+    pub scenes: Vec<(Area, Scene)>,
+    /// Kept so that a scene that did not change is not hashed again.
+    leaves: Vec<(u32, Hash)>,
+}
+
+/// What no honest witness sends.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Lie {
+    #[error("its message is malformed")]
+    Malformed,
+    #[error("it sent tick {sent} when tick {due} was due")]
+    OutOfOrder { sent: Tick, due: Tick },
+    #[error(transparent)]
+    Certificate(#[from] CertificateError),
+    /// More than a third of the witnesses would have to cheat for this.
+    #[error("its certified tick {0} does not follow from the tick before")]
+    Fork(Tick),
+    #[error("its receipts are not the certified ones")]
+    Receipts,
+    #[error("its record of the citizen is not the certified one")]
+    Record,
+    #[error("its scenes are not the certified ones")]
+    Scenes,
+    #[error("its scenes are of another place")]
+    Elsewhere,
+}
+
+impl Seen {
+    pub fn tick(&self) -> Tick {
+        self.certified.tick()
+    }
+
+    /// `before` is the tick before this one, if that was seen.
+    pub fn verify(
+        update: Update,
+        frame_bytes: usize,
+        before: Option<&Self>,
+        follow: Follow,
+        founding: &Founding,
+        cache: Option<&CertificateCache>,
+    ) -> Result<Self, Lie> {
+        let certified = match cache {
+            Some(cache) => cache.verify(update.certificate, founding)?,
+            None => Arc::new(update.certificate.verify(founding)?),
+        };
+        let header = &certified.header;
+        if before.is_some_and(|before| before.state_hash != header.previous) {
+            return Err(Lie::Fork(header.tick));
+        }
+        let held = before.and_then(|before| before.surroundings.as_ref());
+        let surroundings = update
+            .surroundings
+            .map(|update| Surroundings::verify(update, held, header, founding))
+            .transpose()?;
+
+        let mut receipts = Vec::new();
+        let mut record = before.and_then(|before| before.record.clone());
+        match (follow, &surroundings) {
+            (Follow::Citizen(citizen), _) => {
+                let proof = update.receipts.ok_or(Lie::Receipts)?;
+                proof.verify(citizen, header).map_err(|_| Lie::Receipts)?;
+                receipts = proof.receipts;
+                if let Some(entity) = update.record {
+                    entity.verify(citizen, header).map_err(|_| Lie::Record)?;
+                    record = Some((header.tick, entity.record));
+                } else if surroundings.is_some() && (held.is_none() || !receipts.is_empty()) {
+                    return Err(Lie::Record);
+                }
+                if surroundings.as_ref().is_some_and(|around| !around.is_centred_on(citizen)) {
+                    return Err(Lie::Elsewhere);
+                }
+            }
+            (Follow::Area(area), Some(around)) if around.centre == area => {}
+            (_, Some(_)) => return Err(Lie::Elsewhere),
+            (_, None) => {}
+        }
+        let state_hash = header.state_hash();
+        Ok(Self { certified, state_hash, receipts, record, surroundings, frame_bytes })
+    }
+
+    /// Whether it has all there is to follow, as a tick from history has not.
+    pub fn is_complete(&self, follow: Follow) -> bool {
+        let is_vacant = matches!(&self.record, Some((tick, record)) if *tick == self.tick() && record.is_empty());
+        follow == Follow::Ticks || self.surroundings.is_some() || is_vacant
+    }
+}
+
+impl Surroundings {
+    pub fn scene(&self, area: Area) -> Option<&Scene> {
+        self.scenes.iter().find(|scene| scene.0 == area).map(|scene| &scene.1)
+    }
+
+    pub fn sights(&self) -> impl Iterator<Item = (SightKey, &[u8])> {
+        self.scenes.iter().flat_map(|(_, scene)| scene.sights())
+    }
+
+    fn is_centred_on(&self, citizen: EntityId) -> bool {
+        let Some(scene) = self.scene(self.centre) else { return false };
+        scene.sights().map(|(key, _)| key.entity()).find(|&id| id >= citizen) == Some(citizen)
+    }
+
+    fn verify(
+        update: SurroundingsUpdate,
+        held: Option<&Self>,
+        header: &Header,
+        founding: &Founding,
+    ) -> Result<Self, Lie> {
+        let areas = update.centre.surroundings(founding.world.areas_per_side);
+        if areas.len() != update.scenes.len() {
+            return Err(Lie::Scenes);
+        }
+        let mut scenes = Vec::with_capacity(areas.len());
+        let mut leaves = Vec::with_capacity(areas.len());
+        for (area, change) in areas.into_iter().zip(update.scenes) {
+            let (scene, known_hash) = match change {
+                SceneUpdate::Whole(scene) => (scene, None),
+                SceneUpdate::Delta(delta) => {
+                    let held = held.ok_or(Lie::Scenes)?;
+                    let at = held.scenes.iter().position(|old| old.0 == area).ok_or(Lie::Scenes)?;
+                    if delta.0.is_empty() {
+                        (held.scenes[at].1.clone(), Some(held.leaves[at].1))
+                    } else {
+                        (held.scenes[at].1.apply(&delta).map_err(|_| Lie::Scenes)?, None)
+                    }
+                }
+            };
+            leaves.push((area.leaf(), known_hash.unwrap_or_else(|| scene.hash())));
+            scenes.push((area, scene));
+        }
+        update.proof.verify(SCENE_DEPTH, &leaves, &header.scenes).map_err(|_| Lie::Scenes)?;
+        Ok(Self { centre: update.centre, scenes, leaves })
+    }
+}
+
+/// Lets the clients of one process share the costly part of a tick, its BLS check.
+///
+/// It goes by header: witnesses add up different signers, and any one valid sum will do.
+pub struct CertificateCache([RwLock<Option<Arc<Certified>>>; 128]);
+
+impl Default for CertificateCache {
+    fn default() -> Self {
+        Self(std::array::from_fn(|_| RwLock::default()))
+    }
+}
+
+impl CertificateCache {
+    pub fn verify(
+        &self,
+        certificate: Certificate,
+        founding: &Founding,
+    ) -> Result<Arc<Certified>, CertificateError> {
+        let header = certificate.header;
+        let slot = &self.0[header.tick as usize % self.0.len()];
+        let known = slot.read().unwrap_or_else(PoisonError::into_inner).clone();
+        if let Some(known) = known.filter(|k| k.header == header && header.world == founding.id()) {
+            return Ok(known);
+        }
+        // No lock is held meanwhile, or forged certificates would hold up every thread.
+        let certified = Arc::new(certificate.verify(founding)?);
+        *slot.write().unwrap_or_else(PoisonError::into_inner) = Some(certified.clone());
+        Ok(certified)
+    }
+}

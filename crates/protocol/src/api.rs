@@ -1,0 +1,194 @@
+//! What a player and a gateway say to each other over a WebSocket: one binary frame for each message.
+//!
+//! Only an [`Update`] proves anything. A status, a refusal and a goodbye are one witness's advice.
+
+use crate::{
+    Action, ActionId, Area, Certificate, EntityId, EntityProof, Hash, ReceiptsProof, Scene,
+    SceneDelta, Tick, merkle::Proof,
+};
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+pub const VERSION: u16 = 1;
+pub const STREAM_PATH: &str = "/v1/stream";
+/// The longest frame that a player may send.
+pub const REQUEST_BYTES_MAX: usize = 1024;
+/// The longest frame that a player has to take: room for 200,000 citizens in sight.
+pub const REPLY_BYTES_MAX: usize = 32 << 20;
+/// A gateway that has no update to send says its [`Status`] this often, so silence means trouble.
+pub const HEARTBEAT_MS: u64 = 800;
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Request {
+    Hello(Hello),
+    /// Any citizen's action, with or without a hello before it. Only a refusal is answered.
+    Submit(Action),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Hello {
+    pub version: u16,
+    pub world: Hash,
+    pub follow: Follow,
+    /// `None` starts at the witness's newest tick.
+    pub resume: Option<Resume>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Follow {
+    /// Certificates alone.
+    Ticks,
+    /// The surroundings of a fixed area.
+    Area(Area),
+    /// A citizen's receipts, record and surroundings. The id may still be vacant.
+    Citizen(EntityId),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Resume {
+    /// The last tick that the player holds.
+    pub after: Tick,
+    /// The centre of the surroundings that it holds of that tick, if any. Deltas go on from them,
+    /// so a change of witness costs no whole scenes.
+    pub centre: Option<Area>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[allow(clippy::large_enum_variant, reason = "nearly every reply is an update")]
+pub enum Reply {
+    /// The answer to a hello, and the heartbeat.
+    Status(Status),
+    Update(Update),
+    Refusal(Refusal),
+    /// The last message of a connection.
+    Goodbye(Goodbye),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Status {
+    /// The newest certified tick that this witness holds.
+    pub newest: Tick,
+}
+
+/// One tick. An old one, read from history, has neither `record` nor `surroundings`.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Update {
+    pub certificate: Certificate,
+    /// In every update of a citizen.
+    pub receipts: Option<ReceiptsProof>,
+    /// The citizen's record: at first, whenever it changed, and for as long as its id is vacant.
+    pub record: Option<EntityProof>,
+    /// Last, so that the same bytes can end the updates of all who stand in one area.
+    pub surroundings: Option<SurroundingsUpdate>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SurroundingsUpdate {
+    pub centre: Area,
+    /// One for each of [`Area::surroundings`], in that order.
+    pub scenes: Vec<SceneUpdate>,
+    /// Of all those areas' leaves.
+    pub proof: Proof,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum SceneUpdate {
+    /// Against the same area's scene in the tick before. Empty if nothing changed.
+    Delta(SceneDelta),
+    Whole(Scene),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Refusal {
+    /// `None` if the bytes were not an action.
+    pub action: Option<ActionId>,
+    pub reason: Reason,
+    /// Whether sending the same bytes again is useless. An earlier copy may still have applied.
+    pub is_final: bool,
+}
+
+impl Refusal {
+    pub fn new(action: Option<ActionId>, reason: Reason) -> Self {
+        Self { action, reason, is_final: reason.is_final() }
+    }
+}
+
+/// Why a door did not let an action in. The order is the encoding.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    thiserror::Error,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+)]
+#[serde(rename_all = "snake_case")]
+pub enum Reason {
+    #[error("the bytes are not an action")]
+    Malformed,
+    #[error("the action is too long")]
+    Oversized,
+    #[error("the action is for another world")]
+    OtherWorld,
+    #[error("the signature is not valid")]
+    Forged,
+    #[error("the action's last tick has passed")]
+    Expired,
+    #[error("this key has used this sequence number")]
+    NumberUsed,
+    #[error("the expiry is more than 100 ticks ahead")]
+    TooEarly,
+    #[error("this key may not act for this citizen")]
+    Unauthorised,
+    #[error("the citizen is over its allowance")]
+    OverAllowance,
+    #[error("a copy was just admitted here")]
+    Duplicate,
+    #[error("this witness is busy")]
+    Busy,
+    #[error("this witness is starting or catching up")]
+    NotReady,
+}
+
+impl Reason {
+    pub fn is_final(self) -> bool {
+        self <= Self::NumberUsed
+    }
+}
+
+/// Why a gateway ends a connection. The order is the encoding.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    thiserror::Error,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+)]
+#[serde(rename_all = "snake_case")]
+pub enum Goodbye {
+    #[error("it does not speak this version of the protocol")]
+    Version,
+    #[error("it serves another world")]
+    OtherWorld,
+    #[error("the hello was late, came twice, or named a place that is not in this world")]
+    BadHello,
+    #[error("a frame was too long")]
+    Oversized,
+    #[error("it is starting or catching up")]
+    NotReady,
+    #[error("it is busy")]
+    Busy,
+    #[error("it lacks the next tick's history")]
+    NoHistory,
+}
