@@ -184,6 +184,15 @@ impl Founding {
         self.witness_ids().find(|&witness| self.witnesses[usize::from(witness)].ed25519 == *key)
     }
 
+    /// The witnesses' Ed25519 keys, as the transport and the ordering engine want them.
+    pub fn commonware_keys(
+        &self,
+    ) -> impl Iterator<Item = commonware_cryptography::ed25519::PublicKey> {
+        self.witnesses
+            .iter()
+            .map(|card| card.ed25519.for_commonware().expect("the keys were checked"))
+    }
+
     pub fn tick_length(&self) -> Duration {
         Duration::from_millis(self.tick_ms.into())
     }

@@ -1,0 +1,144 @@
+//! Request and answer, for what a witness fetches in bulk. Nothing in an answer is trusted.
+//!
+//! On [`Channel::Asks`] a message is `kind (u8) || number (u64) || body`, where the kind is a
+//! request's [`Topic`], or 0 for an answer, which repeats its request's number.
+
+use crate::{Channel, Inbox, MESSAGE_BYTES_MAX, Outbox, To};
+use bytes::{Buf, Bytes};
+use commonware_macros::select;
+use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
+use hollowmere_protocol::WitnessId;
+use std::{
+    collections::BTreeMap,
+    sync::{
+        Arc, Mutex,
+        atomic::{AtomicU64, Ordering},
+    },
+};
+use tokio::sync::oneshot;
+
+const ANSWER: u8 = 0;
+const HEAD_BYTES: usize = 9;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Topic {
+    History = 1,
+    Snapshot = 2,
+}
+
+type Ask = dyn Fn(WitnessId, Topic, Bytes) -> BoxFuture<'static, Option<Bytes>> + Send + Sync;
+
+/// Those who can be asked: other witnesses over their links, or anybody's public port.
+#[derive(Clone)]
+pub struct Peers {
+    ids: Arc<[WitnessId]>,
+    ask: Arc<Ask>,
+}
+
+impl Peers {
+    /// The longest request or answer.
+    pub const BODY_BYTES_MAX: usize = MESSAGE_BYTES_MAX - HEAD_BYTES;
+    /// A witness ignores a peer's requests beyond this many unanswered ones.
+    pub const IN_FLIGHT_MAX: usize = 16;
+
+    pub fn new<F: Future<Output = Option<Bytes>> + Send + 'static>(
+        ids: impl IntoIterator<Item = WitnessId>,
+        ask: impl Fn(WitnessId, Topic, Bytes) -> F + Send + Sync + 'static,
+    ) -> Self {
+        let ask = Arc::new(move |peer, topic, request| ask(peer, topic, request).boxed());
+        Self { ids: ids.into_iter().collect(), ask }
+    }
+
+    pub fn ids(&self) -> &[WitnessId] {
+        &self.ids
+    }
+
+    /// May never end: the caller sets a time limit, and drops it.
+    pub fn ask(
+        &self,
+        peer: WitnessId,
+        topic: Topic,
+        request: Bytes,
+    ) -> BoxFuture<'static, Option<Bytes>> {
+        (self.ask)(peer, topic, request)
+    }
+}
+
+/// Both ends of [`Channel::Asks`].
+pub struct Asker {
+    outbox: Arc<dyn Outbox>,
+    next_number: AtomicU64,
+    waiting: Mutex<BTreeMap<(WitnessId, u64), oneshot::Sender<Bytes>>>,
+}
+
+impl Asker {
+    /// `first_number` should be random, so that answers meant for an earlier run match nothing.
+    pub fn new(outbox: Arc<dyn Outbox>, first_number: u64) -> Arc<Self> {
+        Arc::new(Self { outbox, next_number: first_number.into(), waiting: Mutex::default() })
+    }
+
+    /// Its answers arrive only while [`Self::serve`] runs.
+    pub fn peers(self: &Arc<Self>, ids: impl IntoIterator<Item = WitnessId>) -> Peers {
+        let asker = self.clone();
+        Peers::new(ids, move |peer, topic, request| {
+            let number = asker.next_number.fetch_add(1, Ordering::Relaxed);
+            let (sender, answer) = oneshot::channel();
+            let mut waiting = asker.waiting.lock().expect("no holder panics");
+            waiting.retain(|_, sender| !sender.is_closed());
+            waiting.insert((peer, number), sender);
+            drop(waiting);
+            asker.send(peer, topic as u8, number, &request);
+            answer.map(Result::ok)
+        })
+    }
+
+    /// Runs for ever. Requests are answered side by side.
+    pub async fn serve<F: Future<Output = Bytes>>(
+        &self,
+        inbox: &Inbox,
+        answer: impl Fn(Topic, Bytes) -> F,
+    ) {
+        let mut answering = FuturesUnordered::new();
+        let mut in_flight = BTreeMap::<WitnessId, usize>::new();
+        loop {
+            let answered = async {
+                match answering.next().await {
+                    Some(answered) => answered,
+                    None => std::future::pending().await,
+                }
+            };
+            select! {
+                answered = answered => {
+                    let (peer, number, body): (_, _, Bytes) = answered;
+                    *in_flight.entry(peer).or_default() -= 1;
+                    self.send(peer, ANSWER, number, &body);
+                },
+                (peer, mut body) = inbox.recv(Channel::Asks) => {
+                    let (Ok(kind), Ok(number)) = (body.try_get_u8(), body.try_get_u64_le()) else { continue };
+                    let topic = [Topic::History, Topic::Snapshot].into_iter().find(|&topic| topic as u8 == kind);
+                    let count = in_flight.entry(peer).or_default();
+                    match topic {
+                        Some(topic) if *count < Peers::IN_FLIGHT_MAX => {
+                            *count += 1;
+                            answering.push(answer(topic, body).map(move |body| (peer, number, body)));
+                        }
+                        Some(_) => {}
+                        None => self.handle_answer(peer, number, body),
+                    }
+                },
+            }
+        }
+    }
+
+    fn handle_answer(&self, peer: WitnessId, number: u64, body: Bytes) {
+        if let Some(sender) = self.waiting.lock().expect("no holder panics").remove(&(peer, number))
+        {
+            let _ = sender.send(body);
+        }
+    }
+
+    fn send(&self, peer: WitnessId, kind: u8, number: u64, body: &[u8]) {
+        let message = [&[kind][..], &number.to_le_bytes(), body].concat();
+        self.outbox.send(To::One(peer), Channel::Asks, message.into());
+    }
+}

@@ -1,0 +1,74 @@
+//! How witnesses reach each other: send and forget, on a few channels, to a known sender.
+//!
+//! Any message may be lost, so whoever needs one sends it again or asks for it. [`Outbox`] and
+//! [`Deliver`] are the whole seam: [`connect`] joins them to real sockets, and the lab to its own.
+
+mod ask;
+mod inbox;
+mod sockets;
+
+pub use ask::{Asker, Peers, Topic};
+pub use inbox::Inbox;
+pub use sockets::{Address, AddressError, SILENCE_MAX, connect};
+
+use bytes::Bytes;
+use commonware_runtime::{Clock, Metrics, Spawner, Storage};
+use hollowmere_protocol::WitnessId;
+
+/// No message is larger.
+pub const MESSAGE_BYTES_MAX: usize = 4 << 20;
+
+/// All that a witness knows of its machine, real or simulated.
+pub trait Runtime: Clock + Spawner + Storage + Metrics + rand::CryptoRng {}
+impl<E: Clock + Spawner + Storage + Metrics + rand::CryptoRng> Runtime for E {}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Channel {
+    /// The ordering engine's votes.
+    Votes,
+    /// The ordering engine's notarizations, nullifications and finalizations.
+    Quorums,
+    /// The ordering engine's requests for quorums that it missed.
+    Repair,
+    /// Cuts, and what else ordering says about batches.
+    Cuts,
+    Batches,
+    /// Previews, attestations and certificates.
+    Attestations,
+    /// Requests for history and snapshots, and their answers.
+    Asks,
+}
+
+impl Channel {
+    pub const ALL: [Self; 7] = [
+        Self::Votes,
+        Self::Quorums,
+        Self::Repair,
+        Self::Cuts,
+        Self::Batches,
+        Self::Attestations,
+        Self::Asks,
+    ];
+
+    /// Urgent messages pass bulk data that is still queued.
+    pub fn is_urgent(self) -> bool {
+        !matches!(self, Self::Batches | Self::Asks)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum To {
+    /// Every witness but the sender.
+    All,
+    One(WitnessId),
+}
+
+pub trait Outbox: Send + Sync + 'static {
+    /// Never waits.
+    fn send(&self, to: To, channel: Channel, message: Bytes);
+}
+
+pub trait Deliver: Send + Sync + 'static {
+    /// Never waits. `from` is authenticated.
+    fn deliver(&self, from: WitnessId, channel: Channel, message: Bytes);
+}
