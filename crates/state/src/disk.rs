@@ -1,0 +1,166 @@
+//! The few blocking file operations that state needs, so that tests and trials can fail each one.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use parking_lot::{Mutex, RwLock};
+
+/// One flat folder of named files.
+pub trait Disk: Send + Sync + 'static {
+    /// Every file's name and length. A name that is listed will survive a loss of power.
+    fn list(&self) -> io::Result<Vec<(String, u64)>>;
+    /// Fills all of `buffer`, or fails.
+    fn read(&self, name: &str, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
+    /// Creates and extends the file as needed. Until `sync`, any part of a write may be lost.
+    fn write(&self, name: &str, offset: u64, bytes: &[u8]) -> io::Result<()>;
+    fn sync(&self, name: &str) -> io::Result<()>;
+    /// Atomic, and durable when it returns.
+    fn rename(&self, from: &str, to: &str) -> io::Result<()>;
+    fn remove(&self, name: &str) -> io::Result<()>;
+}
+
+/// A folder of the operating system.
+pub struct Folder {
+    path: PathBuf,
+    open: RwLock<BTreeMap<String, Arc<File>>>,
+}
+
+impl Folder {
+    /// Creates the folder if it is missing.
+    pub fn open(path: impl Into<PathBuf>) -> io::Result<Self> {
+        let path = path.into();
+        fs::create_dir_all(&path)?;
+        Ok(Self { path, open: RwLock::default() })
+    }
+
+    fn file(&self, name: &str, create: bool) -> io::Result<Arc<File>> {
+        if let Some(file) = self.open.read().get(name) {
+            return Ok(file.clone());
+        }
+        let mut options = File::options();
+        let file = options.read(true).write(true).create(create).open(self.path.join(name))?;
+        Ok(self.open.write().entry(name.into()).or_insert(Arc::new(file)).clone())
+    }
+
+    fn sync_names(&self) -> io::Result<()> {
+        File::open(&self.path)?.sync_all()
+    }
+}
+
+impl Disk for Folder {
+    fn list(&self) -> io::Result<Vec<(String, u64)>> {
+        // The last process may have died between a rename and its sync.
+        self.sync_names()?;
+        let mut files = Vec::new();
+        for entry in fs::read_dir(&self.path)? {
+            let entry = entry?;
+            files.push((entry.file_name().to_string_lossy().into(), entry.metadata()?.len()));
+        }
+        Ok(files)
+    }
+
+    fn read(&self, name: &str, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        self.file(name, false)?.read_exact_at(buffer, offset)
+    }
+
+    fn write(&self, name: &str, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.file(name, true)?.write_all_at(bytes, offset)
+    }
+
+    fn sync(&self, name: &str) -> io::Result<()> {
+        self.file(name, true)?.sync_data()
+    }
+
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        self.open.write().retain(|name, _| name != from && name != to);
+        fs::rename(self.path.join(from), self.path.join(to))?;
+        self.sync_names()
+    }
+
+    fn remove(&self, name: &str) -> io::Result<()> {
+        self.open.write().remove(name);
+        fs::remove_file(self.path.join(name))
+    }
+}
+
+/// A disk in memory that knows what was synced, for tests and the simulator.
+#[derive(Default)]
+pub struct MemoryDisk {
+    files: Mutex<BTreeMap<String, MemoryFile>>,
+}
+
+#[derive(Clone, Default)]
+struct MemoryFile {
+    synced: Vec<u8>,
+    /// Writes since the last sync, oldest first.
+    unsynced: Vec<(usize, Vec<u8>)>,
+    current: Vec<u8>,
+}
+
+fn overwrite(file: &mut Vec<u8>, offset: usize, bytes: &[u8]) {
+    let end = offset + bytes.len();
+    file.resize(file.len().max(end), 0);
+    file[offset..end].copy_from_slice(bytes);
+}
+
+impl MemoryDisk {
+    /// What a loss of power would leave: all that was synced, and each later write for which
+    /// `survives` says so. Also the way to copy a disk.
+    pub fn after_power_loss(&self, mut survives: impl FnMut() -> bool) -> Self {
+        let mut files = self.files.lock().clone();
+        for file in files.values_mut() {
+            for (offset, bytes) in file.unsynced.drain(..).filter(|_| survives()) {
+                overwrite(&mut file.synced, offset, &bytes);
+            }
+            file.current = file.synced.clone();
+        }
+        Self { files: Mutex::new(files) }
+    }
+}
+
+impl Disk for MemoryDisk {
+    fn list(&self) -> io::Result<Vec<(String, u64)>> {
+        let files = self.files.lock();
+        Ok(files.iter().map(|(name, file)| (name.clone(), file.current.len() as u64)).collect())
+    }
+
+    fn read(&self, name: &str, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        let files = self.files.lock();
+        let file = files.get(name).ok_or(io::ErrorKind::NotFound)?;
+        let bytes = file.current.get(offset as usize..).and_then(|rest| rest.get(..buffer.len()));
+        buffer.copy_from_slice(bytes.ok_or(io::ErrorKind::UnexpectedEof)?);
+        Ok(())
+    }
+
+    fn write(&self, name: &str, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        let mut files = self.files.lock();
+        let file = files.entry(name.into()).or_default();
+        overwrite(&mut file.current, offset as usize, bytes);
+        file.unsynced.push((offset as usize, bytes.into()));
+        Ok(())
+    }
+
+    fn sync(&self, name: &str) -> io::Result<()> {
+        let mut files = self.files.lock();
+        let file = files.entry(name.into()).or_default();
+        for (offset, bytes) in file.unsynced.drain(..) {
+            overwrite(&mut file.synced, offset, &bytes);
+        }
+        Ok(())
+    }
+
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        let mut files = self.files.lock();
+        let file = files.remove(from).ok_or(io::ErrorKind::NotFound)?;
+        files.insert(to.into(), file);
+        Ok(())
+    }
+
+    fn remove(&self, name: &str) -> io::Result<()> {
+        self.files.lock().remove(name).map(drop).ok_or(io::ErrorKind::NotFound.into())
+    }
+}

@@ -1,0 +1,224 @@
+//! One tick as a pure function: a world and inputs in, the next world and its header out.
+
+use crate::{Damaged, SceneDeltas, Threads, World, draft::Draft, page::Page, scenes};
+use bytes::Bytes;
+use hollowmere_protocol::{
+    Action, Domain, EntityId, Founding, Header, Inputs, Receipt, Receipts, Tick, WorldParams,
+};
+use hollowmere_rules as rules;
+use parking_lot::Mutex;
+use std::{
+    collections::VecDeque,
+    ops::Range,
+    sync::{Arc, Weak},
+};
+
+/// Pages that `prefetch` keeps in memory: several ticks' worth at peak, and at most 64 MB.
+const WARM_PAGES_MAX: usize = 16_384;
+
+/// All that a tick gave. To undo the tick, drop it.
+#[derive(Clone, Debug)]
+pub struct Executed {
+    pub world: World,
+    pub header: Header,
+    pub receipts: Receipts,
+    pub deltas: SceneDeltas,
+    /// The entities that differ from the parent's, rising.
+    pub changed: Vec<EntityId>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ExecuteError {
+    /// Mend the page and execute again.
+    #[error(transparent)]
+    Damaged(#[from] Damaged),
+    #[error("tick {tick} needs version {version} of the rules: install a newer build")]
+    UnknownRules { tick: Tick, version: u32 },
+}
+
+/// Both calls block, on the processor and on the disk.
+pub trait Execute: Send + Sync + 'static {
+    /// `parent` is the world that `parent_header` describes.
+    fn execute(
+        &self,
+        parent: &World,
+        parent_header: &Header,
+        inputs: &Inputs,
+    ) -> Result<Executed, ExecuteError>;
+
+    /// Reads the pages that these actions will probably need. It changes no result.
+    fn prefetch(&self, world: &World, actions: &[Action]);
+}
+
+pub struct Executor {
+    founding: Arc<Founding>,
+    params: rules::Params,
+    threads: Threads,
+    warm: Mutex<VecDeque<Weak<Page>>>,
+}
+
+/// The founding record's parameters, as the rules take them.
+pub fn rules_params(world: &WorldParams) -> rules::Params {
+    let &WorldParams {
+        seed,
+        citizens,
+        citizen_slots,
+        entities,
+        state_mb,
+        areas_per_side,
+        joins_per_tick,
+    } = world;
+    rules::Params {
+        seed,
+        citizens,
+        citizen_slots,
+        entities,
+        state_mb,
+        areas_per_side,
+        joins_per_tick,
+    }
+}
+
+/// The other way round.
+pub fn world_params(params: &rules::Params) -> WorldParams {
+    let &rules::Params {
+        seed,
+        citizens,
+        citizen_slots,
+        entities,
+        state_mb,
+        areas_per_side,
+        joins_per_tick,
+    } = params;
+    WorldParams {
+        seed,
+        citizens,
+        citizen_slots,
+        entities,
+        state_mb,
+        areas_per_side,
+        joins_per_tick,
+    }
+}
+
+/// An action, as the rules take it.
+pub fn request(action: &Action) -> rules::Request<'_> {
+    let (citizen, sequence, expiry) = (action.citizen, action.sequence, action.expiry);
+    rules::Request { citizen, key: &action.key.0, sequence, expiry, verb: &action.verb }
+}
+
+impl Executor {
+    pub fn new(founding: Arc<Founding>, threads: Threads) -> Self {
+        let params = rules_params(&founding.world);
+        Self { founding, params, threads, warm: Mutex::default() }
+    }
+
+    /// Each citizen's stretch of the inputs, in an order that no leader and no timing can choose.
+    fn turns(&self, tick: Tick, inputs: &Inputs, threads: &Threads) -> Vec<Range<usize>> {
+        const TURN: Domain = Domain::named("hollowmere/turn");
+        let mut end = 0;
+        let turns = inputs.chunk_by(|a, b| a.citizen == b.citizen).map(|own| {
+            end += own.len();
+            end - own.len()..end
+        });
+        let mut turns = threads.map(turns.collect(), |turn| {
+            let hash = TURN.hash_encoded(&(self.founding.id(), tick, inputs[turn.start].citizen));
+            (u64::from_le_bytes(*hash.0.first_chunk().expect("a hash is longer")), turn)
+        });
+        threads.sort(&mut turns, |(lot, turn)| (*lot, turn.start));
+        turns.into_iter().map(|(_, turn)| turn).collect()
+    }
+}
+
+impl Execute for Executor {
+    fn execute(
+        &self,
+        parent: &World,
+        parent_header: &Header,
+        inputs: &Inputs,
+    ) -> Result<Executed, ExecuteError> {
+        let (tick, version) = (parent_header.tick + 1, self.founding.rules_version);
+        let threads = self.threads.for_items(inputs.len());
+        let mut rules = rules::Tick::new(&self.params, version, tick)
+            .map_err(|_| ExecuteError::UnknownRules { tick, version })?;
+
+        let mut draft = Draft::new(parent, inputs.len());
+        let mut outcomes = vec![None; inputs.len()];
+        for at in self.turns(tick, inputs, threads).into_iter().flatten() {
+            outcomes[at] = rules.apply(&mut draft, request(&inputs[at]))?;
+        }
+
+        let ((world, deltas, changed), (receipts, inputs_root)) = threads.join(
+            || next_world(parent, draft, threads),
+            || threads.join(|| receipts(inputs, outcomes, threads), || inputs.root()),
+        );
+        let roots = world.roots();
+        let header = Header {
+            world: self.founding.id(),
+            tick,
+            previous: parent_header.state_hash(),
+            inputs: inputs_root,
+            receipts: receipts.root(),
+            entities: roots.entities,
+            scenes: roots.scenes,
+        };
+        Ok(Executed { world, header, receipts, deltas, changed })
+    }
+
+    fn prefetch(&self, world: &World, actions: &[Action]) {
+        let wanted = actions.iter().filter_map(|a| rules::reads(&self.params, &request(a)).page);
+        let pages = wanted.filter_map(|(id, number)| world.find_page(id, number));
+        for page in pages.filter(|page| page.warm()) {
+            let mut warm = self.warm.lock();
+            warm.push_back(Arc::downgrade(page));
+            if warm.len() > WARM_PAGES_MAX
+                && let Some(oldest) = warm.pop_front().and_then(|page| page.upgrade())
+            {
+                oldest.cool();
+            }
+        }
+    }
+}
+
+fn next_world(
+    parent: &World,
+    draft: Draft,
+    threads: &Threads,
+) -> (World, SceneDeltas, Vec<EntityId>) {
+    let changes = draft.finish(threads);
+    let changed = changes.iter().map(|(_, leaf)| leaf.index).collect();
+    let new: Vec<_> = changes.iter().map(|(_, leaf)| leaf.value.clone()).collect();
+    let records = changes.iter().zip(&new).map(|((old, leaf), new)| {
+        (leaf.index, &*old.record, new.as_ref().map_or(&[][..], |new| &new.record))
+    });
+    let records: Vec<_> = records.collect();
+    let leaves = changes.into_iter().map(|(_, leaf)| leaf).collect();
+    let (entities, (scenes, deltas)) = threads.join(
+        || parent.entities.with(leaves, threads),
+        || scenes::follow(&parent.scenes, &records, threads),
+    );
+    (World { entities, scenes }, deltas, changed)
+}
+
+fn receipts(inputs: &Inputs, outcomes: Vec<Option<Vec<u8>>>, threads: &Threads) -> Receipts {
+    let applied =
+        inputs.iter().zip(outcomes).filter_map(|(action, outcome)| Some((action, outcome?)));
+    Receipts::new(threads.map(applied.collect(), |(action, outcome)| {
+        (action.citizen, Receipt::new(action, Bytes::from(outcome)))
+    }))
+}
+
+impl Executed {
+    /// What the tick would have given, had it left `record` in entity `id`.
+    pub fn with_record(self, parent: &World, id: EntityId, record: Vec<u8>) -> Self {
+        let entities = self.world.with_record(id, record).entities;
+        let (world, deltas) = parent.with_entities(entities, &Threads::ONE);
+        let roots = world.roots();
+        let header = Header { entities: roots.entities, scenes: roots.scenes, ..self.header };
+        let mut changed = self.changed;
+        if let Err(at) = changed.binary_search(&id) {
+            changed.insert(at, id);
+        }
+        Self { world, header, receipts: self.receipts, deltas, changed }
+    }
+}

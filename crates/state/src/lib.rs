@@ -1,0 +1,30 @@
+//! The world's state: an immutable value, how a tick makes the next one, and how it gets to a disk
+//! and to a peer. This crate knows no network and no clock. `docs/state.md` is the longer story.
+//!
+//! A [`World`] is two persistent trees, so undo is a drop, a pin is a clone, and a checkpoint or a
+//! repair is a comparison of two trees. Records are in memory. Pages are on disk and are checked
+//! against their hash on every read, so a bad disk can stop a tick but never change one.
+
+mod checkpoint;
+mod disk;
+mod draft;
+mod entity;
+mod execute;
+mod first;
+mod load;
+mod page;
+mod scenes;
+mod space;
+mod store;
+mod threads;
+mod tree;
+mod world;
+
+pub use disk::{Disk, Folder, MemoryDisk};
+pub use execute::{Execute, ExecuteError, Executed, Executor, request, rules_params, world_params};
+pub use first::found;
+pub use page::{Damaged, PageName};
+pub use scenes::SceneDeltas;
+pub use store::{Opened, Store};
+pub use threads::Threads;
+pub use world::{Snapshot, World};

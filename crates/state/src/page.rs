@@ -1,0 +1,161 @@
+//! Cold pages: known by their hash, and held in memory, in a slot of the page file, or not at all.
+//!
+//! A slot is free again when the last [`crate::World`] that names its page is dropped. The store
+//! holds the world of its last checkpoint, so nothing that a restart needs is ever overwritten, and
+//! pinning a snapshot takes no bookkeeping.
+
+use crate::{
+    Disk,
+    space::{Space, slot_length},
+};
+use borsh::{BorshDeserialize, BorshSerialize};
+use hollowmere_protocol::{EntityId, Hash, page_hash};
+use parking_lot::Mutex;
+use std::{io, ops::Range, sync::Arc};
+
+pub(crate) const PAGE_FILE: &str = "pages";
+
+/// One version of one page, as a peer can be asked for it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct PageName {
+    pub entity: EntityId,
+    pub number: u32,
+    pub hash: Hash,
+}
+
+/// The disk did not give a page back as it was written. Any peer's copy will mend it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("page {} of entity {} is damaged on disk", .0.number, .0.entity)]
+pub struct Damaged(pub PageName);
+
+/// Where a page lies in the page file.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Location {
+    pub offset: u64,
+    pub length: u32,
+}
+
+impl Location {
+    pub fn slot(self) -> Range<u64> {
+        self.offset..self.offset.saturating_add(slot_length(self.length as usize))
+    }
+}
+
+pub(crate) struct Page {
+    pub hash: Hash,
+    copies: Mutex<Copies>,
+}
+
+#[derive(Default)]
+struct Copies {
+    memory: Option<Arc<Vec<u8>>>,
+    disk: Option<(Arc<PageFile>, Location)>,
+}
+
+impl Page {
+    pub fn new(bytes: Vec<u8>) -> Arc<Self> {
+        let hash = page_hash(&bytes);
+        let copies = Copies { memory: Some(Arc::new(bytes)), disk: None };
+        Arc::new(Self { hash, copies: Mutex::new(copies) })
+    }
+
+    pub fn missing(hash: Hash) -> Arc<Self> {
+        Arc::new(Self { hash, copies: Mutex::default() })
+    }
+
+    /// The page takes over the slot, and will free it.
+    pub fn settle(&self, file: &Arc<PageFile>, location: Location) {
+        *self.copies.lock() = Copies { memory: None, disk: Some((file.clone(), location)) };
+    }
+
+    /// Gives up a slot without freeing it.
+    pub fn disown(&self) {
+        self.copies.lock().disk = None;
+    }
+
+    pub fn is_missing(&self) -> bool {
+        let copies = self.copies.lock();
+        copies.memory.is_none() && copies.disk.is_none()
+    }
+
+    pub fn location_in(&self, file: &Arc<PageFile>) -> Option<Location> {
+        let copies = self.copies.lock();
+        copies.disk.as_ref().filter(|disk| Arc::ptr_eq(&disk.0, file)).map(|disk| disk.1)
+    }
+
+    /// `None` if it is missing, unreadable, or not what its hash says.
+    pub fn read(&self) -> Option<Arc<Vec<u8>>> {
+        let copies = self.copies.lock();
+        if let Some(bytes) = &copies.memory {
+            return Some(bytes.clone());
+        }
+        let (file, location) = copies.disk.clone()?;
+        drop(copies);
+        let mut bytes = vec![0; location.length as usize];
+        file.disk.read(PAGE_FILE, location.offset, &mut bytes).ok()?;
+        (page_hash(&bytes) == self.hash).then(|| Arc::new(bytes))
+    }
+
+    /// Keeps it in memory until [`Self::cool`]. Says whether it had to be read.
+    pub fn warm(&self) -> bool {
+        if self.copies.lock().memory.is_some() {
+            return false;
+        }
+        self.read().map(|bytes| self.copies.lock().memory = Some(bytes)).is_some()
+    }
+
+    pub fn cool(&self) {
+        let mut copies = self.copies.lock();
+        if copies.disk.is_some() {
+            copies.memory = None;
+        }
+    }
+}
+
+impl Drop for Page {
+    fn drop(&mut self) {
+        if let Some((file, location)) = &self.copies.get_mut().disk {
+            file.released.lock().push(*location);
+        }
+    }
+}
+
+pub(crate) struct PageFile {
+    pub disk: Arc<dyn Disk>,
+    pub space: Mutex<Space>,
+    /// Kept apart from `space`, so that dropping a world never waits for a checkpoint.
+    released: Mutex<Vec<Location>>,
+}
+
+impl PageFile {
+    pub fn new(disk: Arc<dyn Disk>) -> Arc<Self> {
+        Arc::new(Self { disk, space: Mutex::default(), released: Mutex::default() })
+    }
+
+    /// Moves pages from memory into free slots, without syncing. The bytes must match the hashes.
+    pub fn place(self: &Arc<Self>, pages: &[(&Page, &[u8])]) -> io::Result<()> {
+        let released = std::mem::take(&mut *self.released.lock());
+        let mut space = self.space.lock();
+        released.into_iter().for_each(|location| space.release(location.slot()));
+        let slots = pages.iter().map(|&(page, bytes)| {
+            let offset = space.take(slot_length(bytes.len()));
+            (Location { offset, length: bytes.len() as u32 }, page, bytes)
+        });
+        let mut slots: Vec<_> = slots.collect();
+        drop(space);
+
+        slots.sort_unstable_by_key(|slot| slot.0.offset);
+        let mut buffer = Vec::new();
+        for run in slots.chunk_by(|a, b| a.0.slot().end == b.0.offset) {
+            let start = run[0].0.offset;
+            buffer.clear();
+            for (location, _, bytes) in run {
+                buffer.extend_from_slice(bytes);
+                buffer.resize((location.slot().end - start) as usize, 0);
+            }
+            self.disk.write(PAGE_FILE, start, &buffer)?;
+            run.iter().for_each(|&(location, page, _)| page.settle(self, location));
+        }
+        Ok(())
+    }
+}

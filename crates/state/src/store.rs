@@ -1,0 +1,229 @@
+//! A world on disk: checkpoints in the background, and whatever can be read back at a start.
+//!
+//! A checkpoint writes new pages to free slots, syncs them, and then commits one file that names
+//! them. Nothing that the checkpoint before it needs is touched until then, so power may fail
+//! between any two writes. After any error the store refuses all writes: what a failed sync left
+//! behind is unknown, and opening it again is the one way back.
+
+use crate::{
+    Disk, PageName, Snapshot, Threads, World,
+    checkpoint::{self, Claim, Writer},
+    entity::{BLOCK_IDS, BLOCK_LEVEL, Entities, Entity},
+    load::load,
+    page::{PAGE_FILE, Page, PageFile},
+};
+use hollowmere_protocol::{Certified, ENTITY_DEPTH, Founding};
+use parking_lot::{Mutex, RwLock};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    io,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+};
+
+/// Each checkpoint rewrites at least this share of the blocks, which bounds the number of files.
+const FILES_MAX: usize = 64;
+/// Pages moved to disk at a time, so that a download or a repair waits for no more than these.
+const PAGES_AT_ONCE: usize = 4096;
+
+pub struct Store {
+    pub(crate) pages: Arc<PageFile>,
+    saved: Mutex<Saved>,
+    /// Blocks that the next checkpoint must write whole, since no comparison of trees shows why.
+    rewrite: Mutex<BTreeSet<u32>>,
+    /// Held by every writer, so that `close` can wait for them.
+    writing: RwLock<()>,
+    closed: AtomicBool,
+}
+
+/// The last checkpoint.
+pub(crate) struct Saved {
+    /// Holding them keeps their slots from being used again.
+    pub entities: Entities,
+    pub is_certified: bool,
+    pub files: BTreeSet<u64>,
+    /// For each block, the file with its newest whole frame.
+    pub whole_in: BTreeMap<u32, u64>,
+}
+
+/// What a disk held.
+#[derive(Debug)]
+pub enum Opened {
+    Whole(Snapshot),
+    /// Nothing, part of a download, or a damaged checkpoint: good only for saving a download bytes.
+    Scrap(World),
+}
+
+impl Opened {
+    pub fn world(&self) -> &World {
+        match self {
+            Self::Whole(snapshot) => snapshot.world(),
+            Self::Scrap(world) => world,
+        }
+    }
+}
+
+impl Store {
+    /// Reads every record and rebuilds both trees. Pages are checked later, as they are read.
+    pub fn open(
+        disk: Arc<dyn Disk>,
+        founding: &Founding,
+        threads: &Threads,
+    ) -> io::Result<(Self, Opened)> {
+        let (store, claim) = Self::load(disk, threads)?;
+        let entities = store.saved.lock().entities.clone();
+        let world = World::default().with_entities(entities, threads).0;
+        let certified = match claim {
+            Claim::Unfinished => None,
+            Claim::FirstState => Some(Certified::of_founding(founding)),
+            Claim::Certified(certificate) => certificate.verify(founding).ok(),
+        };
+        let opened = match certified {
+            Some(certified) => {
+                Snapshot::new(world, certified).map_or_else(Opened::Scrap, Opened::Whole)
+            }
+            None => Opened::Scrap(world),
+        };
+        store.saved.lock().is_certified = matches!(opened, Opened::Whole(_));
+        Ok((store, opened))
+    }
+
+    pub(crate) fn load(disk: Arc<dyn Disk>, threads: &Threads) -> io::Result<(Self, Claim)> {
+        let pages = PageFile::new(disk);
+        let loaded = load(&pages, threads)?;
+        let (saved, rewrite) = (Mutex::new(loaded.saved), Mutex::new(loaded.damaged_blocks));
+        let store =
+            Self { pages, saved, rewrite, writing: RwLock::default(), closed: false.into() };
+        Ok((store, loaded.claim))
+    }
+
+    /// Makes `world` what the next `open` gives. It costs as much as changed since the last one.
+    pub fn checkpoint(&self, world: &World, certified: &Certified) -> io::Result<()> {
+        assert!(
+            Snapshot::new(world.clone(), certified.clone()).is_ok(),
+            "it is the certified world"
+        );
+        self.save(&world.entities, Claim::Certified(Box::new(certified.certificate().clone())))
+    }
+
+    /// Waits for writes in progress and refuses later ones. Then the disk may be opened again.
+    pub fn close(&self) {
+        self.closed.store(true, Ordering::Relaxed);
+        drop(self.writing.write());
+    }
+
+    /// The bytes of the page file up to its last page in use.
+    pub fn page_file_bytes(&self) -> u64 {
+        self.pages.space.lock().end()
+    }
+
+    pub(crate) fn holds_certified(&self) -> bool {
+        self.saved.lock().is_certified
+    }
+
+    /// Writes pages that were missing or damaged. The bytes must match the hashes.
+    pub(crate) fn fill(&self, pages: &[(PageName, &Page, &[u8])]) -> io::Result<()> {
+        self.write(|| {
+            let mut homeless = Vec::new();
+            for &(_, page, bytes) in pages {
+                match page.location_in(&self.pages) {
+                    Some(at) => self.pages.disk.write(PAGE_FILE, at.offset, bytes)?,
+                    None => homeless.push((page, bytes)),
+                }
+            }
+            self.pages.place(&homeless)?;
+            self.rewrite.lock().extend(pages.iter().map(|(name, ..)| name.entity / BLOCK_IDS));
+            Ok(())
+        })
+    }
+
+    fn write(&self, write: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
+        let _writing = self.writing.read();
+        if self.closed.load(Ordering::Relaxed) {
+            return Err(io::Error::other("the store is closed, or an earlier write failed"));
+        }
+        write().inspect_err(|_| self.closed.store(true, Ordering::Relaxed))
+    }
+
+    pub(crate) fn save(&self, entities: &Entities, claim: Claim) -> io::Result<()> {
+        let mut saved = self.saved.lock();
+        self.write(|| {
+            let number = saved.files.last().map_or(0, |last| last + 1);
+            let rewrite = std::mem::take(&mut *self.rewrite.lock());
+            self.place_new_pages(&saved.entities, entities)?;
+            let mut writer = Writer::new(&*self.pages.disk);
+            let whole = self.write_frames(&mut writer, &saved, entities, rewrite)?;
+            // Only now, since a page may have been filled while the frames were written.
+            self.pages.disk.sync(PAGE_FILE)?;
+            writer.commit(number, claim.clone())?;
+
+            saved.entities = entities.clone();
+            saved.is_certified = !matches!(claim, Claim::Unfinished);
+            saved.files.insert(number);
+            saved.whole_in.extend(whole.into_iter().map(|block| (block, number)));
+            let oldest_needed = saved.whole_in.values().copied().min().unwrap_or(number);
+            while let Some(&oldest) = saved.files.first().filter(|&&first| first < oldest_needed) {
+                self.pages.disk.remove(&checkpoint::file_name(oldest))?;
+                saved.files.remove(&oldest);
+            }
+            Ok(())
+        })
+    }
+
+    fn place_new_pages(&self, old: &Entities, new: &Entities) -> io::Result<()> {
+        let mut pages = Vec::new();
+        new.changes_since(old, (ENTITY_DEPTH, 0), |_, old, new| {
+            let changed = Entity::or_vacant(new).pages_since(Entity::or_vacant(old));
+            let changed = changed.map(|(_, page)| &**page);
+            pages.extend(changed.filter(|page| page.location_in(&self.pages).is_none()));
+        });
+        for pages in pages.chunks(PAGES_AT_ONCE) {
+            let read: Vec<_> =
+                pages.iter().filter_map(|&page| Some((page, page.read()?))).collect();
+            let read: Vec<_> = read.iter().map(|(page, bytes)| (*page, &bytes[..])).collect();
+            self.pages.place(&read)?;
+        }
+        Ok(())
+    }
+
+    /// Writes what changed, and then as many bytes again of the blocks that were written whole the
+    /// longest ago. So old files fall out of use at a steady cost, and all of them together stay
+    /// near twice the records' size. Returns the blocks that it wrote whole.
+    fn write_frames(
+        &self,
+        writer: &mut Writer,
+        saved: &Saved,
+        entities: &Entities,
+        mut whole: BTreeSet<u32>,
+    ) -> io::Result<BTreeSet<u32>> {
+        let nothing = Entities::empty(ENTITY_DEPTH);
+        let entries = |old, block| checkpoint::entries(old, entities, block, &self.pages);
+        let blocks = entities.occupied(BLOCK_LEVEL).into_iter();
+        whole.extend(blocks.filter(|block| !saved.whole_in.contains_key(block)));
+
+        let mut others: Vec<_> = saved.whole_in.keys().copied().collect();
+        others.retain(|block| !whole.contains(block));
+        for &block in &others {
+            let changes = entries(&saved.entities, block);
+            if !changes.is_empty() {
+                writer.add(block, false, &changes)?;
+            }
+        }
+        let budget = 2 * writer.length();
+        others.sort_by_key(|block| saved.whole_in[block]);
+        let count_min = others.len().div_ceil(FILES_MAX);
+        for &block in &whole {
+            writer.add(block, true, &entries(&nothing, block))?;
+        }
+        for (count, block) in others.into_iter().enumerate() {
+            if count >= count_min && writer.length() >= budget {
+                break;
+            }
+            writer.add(block, true, &entries(&nothing, block))?;
+            whole.insert(block);
+        }
+        Ok(whole)
+    }
+}

@@ -1,0 +1,61 @@
+//! Work that may be spread over threads, with results that never depend on how many.
+
+use rayon::prelude::*;
+use std::sync::Arc;
+
+/// With one thread, everything runs on the caller's and none is started.
+#[derive(Clone, Default)]
+pub struct Threads(Option<Arc<rayon::ThreadPool>>);
+
+impl Threads {
+    pub const ONE: Self = Self(None);
+
+    pub fn new(count: usize) -> Self {
+        if count <= 1 {
+            return Self::ONE;
+        }
+        let builder = rayon::ThreadPoolBuilder::new().thread_name(|index| format!("state-{index}"));
+        // A machine that refuses more threads still gets the same answers.
+        Self(builder.num_threads(count).build().ok().map(Arc::new))
+    }
+
+    /// Itself if there are enough items to be worth waking a thread.
+    pub(crate) fn for_items(&self, count: usize) -> &Self {
+        static ONE: Threads = Threads::ONE;
+        if count < 512 { &ONE } else { self }
+    }
+
+    pub(crate) fn join<A: Send, B: Send>(
+        &self,
+        a: impl FnOnce() -> A + Send,
+        b: impl FnOnce() -> B + Send,
+    ) -> (A, B) {
+        match &self.0 {
+            Some(pool) => pool.join(a, b),
+            None => (a(), b()),
+        }
+    }
+
+    pub(crate) fn map<T: Send, U: Send>(
+        &self,
+        items: Vec<T>,
+        each: impl Fn(T) -> U + Send + Sync,
+    ) -> Vec<U> {
+        match &self.0 {
+            Some(pool) => pool.install(|| items.into_par_iter().map(each).collect()),
+            None => items.into_iter().map(each).collect(),
+        }
+    }
+
+    /// Keys must be distinct, or the order would depend on the threads.
+    pub(crate) fn sort<T: Send, K: Ord>(
+        &self,
+        items: &mut [T],
+        key: impl Fn(&T) -> K + Sync + Send,
+    ) {
+        match &self.0 {
+            Some(pool) => pool.install(|| items.par_sort_unstable_by_key(key)),
+            None => items.sort_unstable_by_key(key),
+        }
+    }
+}

@@ -1,0 +1,234 @@
+//! The tree of `protocol::merkle` as a persistent value: an update copies the paths that it
+//! changes and shares the rest, so old versions stay readable and two versions compare quickly.
+
+use crate::Threads;
+use hollowmere_protocol::{
+    Hash,
+    merkle::{self, Proof},
+};
+use std::sync::Arc;
+
+pub(crate) struct Tree<T> {
+    depth: u8,
+    hash: Hash,
+    root: Link<Node<T>>,
+}
+
+type Link<T> = Option<Arc<T>>;
+
+/// It holds its children's hashes, so that hashing it reads no other memory.
+struct Node<T> {
+    children: Children<T>,
+    hashes: [Hash; 4],
+}
+
+enum Children<T> {
+    Nodes([Link<Node<T>>; 4]),
+    Leaves([Link<T>; 4]),
+}
+
+/// A leaf's new content. `value` is `None` exactly if `hash` is empty.
+pub(crate) struct Leaf<T> {
+    pub index: u32,
+    pub hash: Hash,
+    pub value: Link<T>,
+}
+
+impl<T> Clone for Tree<T> {
+    fn clone(&self) -> Self {
+        Self { depth: self.depth, hash: self.hash, root: self.root.clone() }
+    }
+}
+
+/// Which child of a node at `level` leads to leaf `index`.
+fn branch(index: u32, level: u8) -> usize {
+    (index >> (2 * (level - 1)) & 3) as usize
+}
+
+impl<T: Send + Sync> Tree<T> {
+    pub fn empty(depth: u8) -> Self {
+        Self { depth, hash: Hash::EMPTY, root: None }
+    }
+
+    pub fn root(&self) -> Hash {
+        self.hash
+    }
+
+    pub fn get(&self, index: u32) -> Option<&T> {
+        match &self.find(1, index / 4)?.children {
+            Children::Leaves(leaves) => leaves[index as usize % 4].as_deref(),
+            Children::Nodes(_) => unreachable!("level 1 holds the leaves"),
+        }
+    }
+
+    pub fn hash(&self, level: u8, index: u32) -> Hash {
+        if level == self.depth {
+            return self.hash;
+        }
+        self.find(level + 1, index / 4).map_or(Hash::EMPTY, |node| node.hashes[index as usize % 4])
+    }
+
+    pub fn prove(&self, leaves: &[u32]) -> Proof {
+        Proof::build(self.depth, leaves, |level, index| self.hash(level, index))
+    }
+
+    fn find(&self, level: u8, index: u32) -> Option<&Node<T>> {
+        if index >> (2 * (self.depth - level)) != 0 {
+            return None;
+        }
+        let mut node = self.root.as_deref()?;
+        for height in (1..=self.depth - level).rev() {
+            node = node.nodes()[branch(index, height)].as_deref()?;
+        }
+        Some(node)
+    }
+
+    /// The indexes of the subtrees at `level`, 1 or more, that are not empty.
+    pub fn occupied(&self, level: u8) -> Vec<u32> {
+        let mut found: Vec<_> = self.root.as_deref().map(|root| (0, root)).into_iter().collect();
+        for _ in level..self.depth {
+            let children = found.iter().flat_map(|&(index, node)| {
+                let links = (4 * index..).zip(node.nodes());
+                links.filter_map(|(index, link)| Some((index, link.as_deref()?)))
+            });
+            found = children.collect();
+        }
+        found.into_iter().map(|(index, _)| index).collect()
+    }
+
+    /// Visits the leaves under one node, in order, with their hashes.
+    pub fn each<'a>(&'a self, level: u8, index: u32, mut visit: impl FnMut(u32, &'a Hash, &'a T)) {
+        compare(None, self.find(level, index), index, &mut |index, _, new| {
+            let (hash, value) = new.expect("it differs from nothing");
+            visit(index, hash, value);
+        });
+    }
+
+    /// Visits, in order, the leaves under one node that the two trees do not share in memory. Those
+    /// include all that differ.
+    pub fn changes_since<'a>(
+        &'a self,
+        old: &'a Self,
+        (level, index): (u8, u32),
+        mut visit: impl FnMut(u32, Option<&'a T>, Option<&'a T>),
+    ) {
+        compare(old.find(level, index), self.find(level, index), index, &mut |index, old, new| {
+            visit(index, old.map(|old| old.1), new.map(|new| new.1));
+        });
+    }
+
+    /// `leaves` must rise strictly by index.
+    pub fn with(&self, mut leaves: Vec<Leaf<T>>, threads: &Threads) -> Self {
+        let Some(last) = leaves.last() else { return self.clone() };
+        assert!(last.index >> (2 * self.depth) == 0, "leaf {} is outside the tree", last.index);
+        assert!(leaves.is_sorted_by(|a, b| a.index < b.index), "leaves rise strictly");
+        let (hash, root) = update(self.root.as_deref(), self.depth, &mut leaves, threads);
+        Self { depth: self.depth, hash, root }
+    }
+}
+
+impl<T> Node<T> {
+    fn nodes(&self) -> &[Link<Self>; 4] {
+        match &self.children {
+            Children::Nodes(nodes) => nodes,
+            Children::Leaves(_) => unreachable!("only level 1 holds leaves"),
+        }
+    }
+
+    fn leaf(&self, branch: usize) -> Option<(&Hash, &T)> {
+        match &self.children {
+            Children::Leaves(leaves) => Some((&self.hashes[branch], leaves[branch].as_deref()?)),
+            Children::Nodes(_) => unreachable!("level 1 holds the leaves"),
+        }
+    }
+}
+
+fn update<T: Send + Sync>(
+    old: Option<&Node<T>>,
+    level: u8,
+    mut leaves: &mut [Leaf<T>],
+    threads: &Threads,
+) -> (Hash, Link<Node<T>>) {
+    let mut hashes = old.map_or([Hash::EMPTY; 4], |old| old.hashes);
+    let children = if level == 1 {
+        let mut values = match old.map(|old| &old.children) {
+            Some(Children::Leaves(values)) => values.clone(),
+            _ => Default::default(),
+        };
+        for leaf in leaves {
+            let branch = branch(leaf.index, 1);
+            (hashes[branch], values[branch]) = (leaf.hash, leaf.value.take());
+        }
+        Children::Leaves(values)
+    } else {
+        let threads = threads.for_items(leaves.len());
+        let [a, b, c, d] = [0, 1, 2, 3].map(|child| {
+            let count = leaves.partition_point(|leaf| branch(leaf.index, level) == child);
+            let own = leaves.split_off_mut(..count).expect("the count is within the slice");
+            let (hash, link) = (hashes[child], old.and_then(|old| old.nodes()[child].as_ref()));
+            move || match own {
+                [] => (hash, link.cloned()),
+                own => update(link.map(Arc::as_ref), level - 1, own, threads),
+            }
+        });
+        let ((a, b), (c, d)) = threads.join(|| threads.join(a, b), || threads.join(c, d));
+        hashes = [a.0, b.0, c.0, d.0];
+        Children::Nodes([a.1, b.1, c.1, d.1])
+    };
+    let hash = merkle::parent(&hashes);
+    (hash, (hash != Hash::EMPTY).then(|| Arc::new(Node { children, hashes })))
+}
+
+fn same<T>(a: Option<&T>, b: Option<&T>) -> bool {
+    a.map(std::ptr::from_ref) == b.map(std::ptr::from_ref)
+}
+
+fn compare<'a, T>(
+    old: Option<&'a Node<T>>,
+    new: Option<&'a Node<T>>,
+    index: u32,
+    visit: &mut impl FnMut(u32, Option<(&'a Hash, &'a T)>, Option<(&'a Hash, &'a T)>),
+) {
+    let Some(either) = new.or(old).filter(|_| !same(old, new)) else { return };
+    for (branch, index) in (4 * index..4 * index + 4).enumerate() {
+        if let Children::Nodes(_) = either.children {
+            let child = |node: Option<&'a Node<T>>| node?.nodes()[branch].as_deref();
+            compare(child(old), child(new), index, visit);
+            continue;
+        }
+        let [old, new] = [old, new].map(|node| node?.leaf(branch));
+        if !same(old.map(|old| old.1), new.map(|new| new.1)) {
+            visit(index, old, new);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use hollowmere_protocol::Domain;
+    use std::collections::BTreeMap;
+
+    #[test]
+    fn every_version_keeps_the_root_and_the_proofs_of_the_specification() {
+        let threads = Threads::new(3);
+        let mut versions = vec![(Tree::empty(7), BTreeMap::new())];
+        for round in 0..8u32 {
+            let (tree, mut model) = versions.last().cloned().unwrap();
+            let leaves = (round..1 << 14).step_by(3 + 2 * round as usize).map(|index| {
+                let value = (index % 4 != round % 4).then_some(index ^ round);
+                let hash = value.map_or(Hash::EMPTY, |value| Domain::PAGE.hash_encoded(&value));
+                model.insert(index, (hash, value));
+                Leaf { index, hash, value: value.map(Arc::new) }
+            });
+            versions.push((tree.with(leaves.collect(), &threads), model));
+        }
+        for (tree, model) in versions {
+            let plain = merkle::Tree::build(7, model.iter().map(|(&at, v)| (at, v.0)).collect());
+            assert_eq!(tree.root(), plain.root());
+            assert_eq!(tree.prove(&[0, 9, 9000]), plain.prove(&[0, 9, 9000]));
+            assert!(model.iter().all(|(&index, leaf)| tree.get(index) == leaf.1.as_ref()));
+            assert_eq!(tree.get(1 << 14), None);
+        }
+    }
+}

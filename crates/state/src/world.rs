@@ -1,0 +1,140 @@
+//! The whole state after some tick, as an immutable value.
+
+use crate::{
+    Damaged, PageName, Threads,
+    entity::{Entities, Entity},
+    page::Page,
+    scenes::{self, SceneDeltas},
+    tree::Tree,
+};
+use bytes::Bytes;
+use hollowmere_protocol::{
+    Area, Certified, ENTITY_DEPTH, EntityId, EntityProof, Hash, Roots, SCENE_DEPTH, Scene,
+    merkle::Proof,
+};
+use std::sync::Arc;
+
+/// Cloning costs two counts. Dropping the last clone frees what no other world shares, which after
+/// a busy tick takes milliseconds: do that away from the tick's path.
+#[derive(Clone)]
+pub struct World {
+    pub(crate) entities: Entities,
+    pub(crate) scenes: Tree<Scene>,
+}
+
+/// A world whose roots are the certified ones.
+#[derive(Clone, Debug)]
+pub struct Snapshot {
+    world: World,
+    certified: Certified,
+}
+
+impl Snapshot {
+    /// Gives the world back if the certificate is not about it.
+    pub fn new(world: World, certified: Certified) -> Result<Self, World> {
+        let roots = Roots { entities: certified.header.entities, scenes: certified.header.scenes };
+        if world.roots() == roots { Ok(Self { world, certified }) } else { Err(world) }
+    }
+
+    pub fn world(&self) -> &World {
+        &self.world
+    }
+
+    pub fn certified(&self) -> &Certified {
+        &self.certified
+    }
+
+    pub fn tick(&self) -> hollowmere_protocol::Tick {
+        self.certified.tick()
+    }
+
+    pub fn into_parts(self) -> (World, Certified) {
+        (self.world, self.certified)
+    }
+}
+
+impl Default for World {
+    /// Nothing at all.
+    fn default() -> Self {
+        Self { entities: Tree::empty(ENTITY_DEPTH), scenes: Tree::empty(SCENE_DEPTH) }
+    }
+}
+
+impl World {
+    pub fn roots(&self) -> Roots {
+        Roots { entities: self.entities.root(), scenes: self.scenes.root() }
+    }
+
+    /// `None` if the id is vacant.
+    pub fn record(&self, id: EntityId) -> Option<&[u8]> {
+        self.entities.get(id).map(|entity| &*entity.record)
+    }
+
+    /// `id` must be below 4^[`ENTITY_DEPTH`] for the proof to hold.
+    pub fn prove_entity(&self, id: EntityId) -> EntityProof {
+        let entity = Entity::or_vacant(self.entities.get(id));
+        let record = Bytes::copy_from_slice(&entity.record);
+        EntityProof { record, pages: entity.pages.hash(), proof: self.entities.prove(&[id]) }
+    }
+
+    /// With these, [`EntityProof::pages`] proves any one page.
+    pub fn page_hashes(&self, id: EntityId) -> Vec<Hash> {
+        Entity::or_vacant(self.entities.get(id)).pages.iter().map(|page| page.hash).collect()
+    }
+
+    /// May block on the disk.
+    pub fn page(&self, id: EntityId, number: u32) -> Result<Option<Vec<u8>>, Damaged> {
+        let Some(page) = self.find_page(id, number) else { return Ok(None) };
+        let bytes = page.read().ok_or(Damaged(PageName { entity: id, number, hash: page.hash }))?;
+        Ok(Some(Arc::unwrap_or_clone(bytes)))
+    }
+
+    pub(crate) fn find_page(&self, id: EntityId, number: u32) -> Option<&Arc<Page>> {
+        self.entities.get(id)?.pages.get(number as usize)
+    }
+
+    pub fn scene(&self, area: Area) -> Scene {
+        self.scenes.get(area.leaf()).cloned().unwrap_or_default()
+    }
+
+    pub fn scene_hash(&self, area: Area) -> Hash {
+        self.scenes.hash(0, area.leaf())
+    }
+
+    /// `areas` must rise strictly by leaf, as [`Area::surroundings`] gives them.
+    pub fn prove_scenes(&self, areas: &[Area]) -> Proof {
+        self.scenes.prove(&areas.iter().map(|area| area.leaf()).collect::<Vec<_>>())
+    }
+
+    /// The area in whose scene an entity is listed.
+    pub fn area_of(&self, id: EntityId) -> Option<Area> {
+        scenes::area_of(id, self.record(id)?)
+    }
+
+    /// The same world with one record replaced, and its scenes following.
+    pub fn with_record(&self, id: EntityId, record: Vec<u8>) -> Self {
+        let pages = Entity::or_vacant(self.entities.get(id)).pages.clone();
+        let leaf = Entity { record: record.into(), pages }.into_leaf(id);
+        self.with_entities(self.entities.with(vec![leaf], &Threads::ONE), &Threads::ONE).0
+    }
+
+    /// The world that has these entities. It costs as much as they differ from this one's.
+    pub(crate) fn with_entities(
+        &self,
+        entities: Entities,
+        threads: &Threads,
+    ) -> (Self, SceneDeltas) {
+        let mut changes = Vec::new();
+        entities.changes_since(&self.entities, (ENTITY_DEPTH, 0), |id, old, new| {
+            changes.push((id, &*Entity::or_vacant(old).record, &*Entity::or_vacant(new).record));
+        });
+        let (scenes, deltas) = scenes::follow(&self.scenes, &changes, threads);
+        (Self { entities, scenes }, deltas)
+    }
+}
+
+impl std::fmt::Debug for World {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.debug_tuple("World").field(&self.roots()).finish()
+    }
+}
