@@ -11,6 +11,7 @@ use hollowmere_protocol::{
     decode, encode,
     keys::SecretKey,
 };
+use hollowmere_rules::Citizen;
 use std::{collections::VecDeque, sync::Arc};
 
 /// A tick that is not here this long after its boundary is worth asking another witness for.
@@ -398,6 +399,8 @@ impl Client {
     }
 }
 
-fn first_free_sequence(_record: &[u8], _key: &SecretKey) -> u64 {
-    0
+/// A revoked key counts too: its numbers stay used if it is added again.
+fn first_free_sequence(record: &[u8], key: &SecretKey) -> u64 {
+    let keys = Citizen::decode(record).map_or(Vec::new(), |citizen| citizen.keys.0);
+    keys.iter().find(|known| known.public == key.public().0).map_or(0, |known| known.window.next())
 }

@@ -42,3 +42,22 @@ impl EntityProof {
         self.proof.verify(ENTITY_DEPTH, &[(id, leaf)], &header.entities)
     }
 }
+
+/// One of an entity's pages.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct PageProof {
+    pub entity: EntityProof,
+    /// Of all its pages.
+    pub hashes: Vec<Hash>,
+    pub page: Bytes,
+}
+
+impl PageProof {
+    pub fn verify(&self, id: EntityId, number: u32, header: &Header) -> Result<(), BadProof> {
+        let is_listed = self.hashes.get(number as usize) == Some(&page_hash(&self.page));
+        if !is_listed || pages_hash(self.hashes.iter().copied()) != self.entity.pages {
+            return Err(BadProof);
+        }
+        self.entity.verify(id, header)
+    }
+}

@@ -22,13 +22,17 @@ impl Fate {
     /// Whether this tick settles `action`, given that no earlier tick of its life did.
     /// `receipts` must be all of its citizen's in this tick.
     pub fn in_tick(action: &Action, tick: Tick, receipts: &[Receipt]) -> Option<Self> {
+        // A revoked key's numbers are forgotten in time, so an earlier receipt says nothing.
+        if !action.life().contains(&tick) {
+            return None;
+        }
         let number = (action.sequence, action.key);
         match receipts.iter().find(|receipt| (receipt.sequence, receipt.key) == number) {
             Some(receipt) if receipt.action == action.id() => {
                 Some(Self::Applied { tick, outcome: receipt.outcome.clone() })
             }
             Some(receipt) => Some(Self::Displaced { tick, by: receipt.action }),
-            None => (tick >= action.expiry).then_some(Self::Expired { tick }),
+            None => (tick == action.expiry).then_some(Self::Expired { tick }),
         }
     }
 
@@ -69,13 +73,10 @@ impl FateProof {
             .iter()
             .find_map(|(header, proof)| Fate::in_tick(action, header.tick, &proof.receipts))
             .ok_or(FateError::Incomplete)?;
-        let from_the_start = self.ticks[0].0.tick <= Self::first_tick(action);
-        match fate {
-            Fate::Applied { .. } => Ok(fate),
-            Fate::Displaced { tick, .. } if tick <= action.expiry => Ok(fate),
-            _ if from_the_start => Ok(fate),
-            _ => Err(FateError::Incomplete),
+        if matches!(fate, Fate::Expired { .. }) && self.ticks[0].0.tick > Self::first_tick(action) {
+            return Err(FateError::Incomplete);
         }
+        Ok(fate)
     }
 }
 

@@ -21,12 +21,12 @@ mod tick;
 pub use action::{Action, ActionBody, ActionError, ActionId, CheckedAction};
 pub use certificate::{Attestation, Certificate, CertificateError, Certified, Signers};
 pub use encoding::{DecodeError, decode, encode};
-pub use entity::{ENTITY_DEPTH, EntityProof, entity_leaf, page_hash, pages_hash};
+pub use entity::{ENTITY_DEPTH, EntityProof, PageProof, entity_leaf, page_hash, pages_hash};
 pub use fate::{Fate, FateError, FateProof};
 pub use founding::{Card, Founding, FoundingError, FoundingRecord, Roots, WorldParams};
 pub use hash::{Domain, Hash};
 pub use receipt::{Receipt, Receipts, ReceiptsProof};
-pub use scene::{Area, SCENE_DEPTH, Scene, SceneDelta, SceneError, SightKey};
+pub use scene::{Area, SCENE_DEPTH, Scene, SceneDelta, SceneError, SceneProof, SightKey};
 pub use tick::{Header, Inputs, RecordError, TickRecord};
 
 /// A tick's number. Tick 0 is the first state; tick n's boundary is n tick lengths after the founding.

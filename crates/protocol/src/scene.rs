@@ -3,7 +3,10 @@
 //! Those bytes are entries `key (u32) || length (u8) || sight`, by rising key. A delta has the same
 //! form, and there an entry of length 0 removes its key.
 
-use crate::{Domain, EntityId, Hash};
+use crate::{
+    Domain, EntityId, Hash, Header,
+    merkle::{BadProof, Proof},
+};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
@@ -130,6 +133,19 @@ impl SceneDelta {
 
     pub fn changes(&self) -> impl Iterator<Item = (SightKey, &[u8])> {
         entries(&self.0)
+    }
+}
+
+/// All that is visible in one area.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SceneProof {
+    pub scene: Scene,
+    pub proof: Proof,
+}
+
+impl SceneProof {
+    pub fn verify(&self, area: Area, header: &Header) -> Result<(), BadProof> {
+        self.proof.verify(SCENE_DEPTH, &[(area.leaf(), self.scene.hash())], &header.scenes)
     }
 }
 
