@@ -4,7 +4,7 @@
 use crate::{
     Book, Citizen, Creature, CreatureKind, Good, Goods, Page, PageKind, Params, Plot, Record,
     Resource, ResourceKind, Terrain, Tile, Walk, hash,
-    page::{PAGE_BYTES_MAX, PAGE_BYTES_MIN},
+    page::{PAGE_BYTES_MAX, PAGE_BYTES_MIN, PAGES_MAX},
     params::BOOKS,
     terrain,
 };
@@ -166,7 +166,8 @@ fn share(params: &Params, id: u32, total: u64, holders: u32) -> u32 {
     let weight = luck.saturating_pow(3) >> 30;
     let uneven = mean.saturating_sub(ONE).saturating_mul(weight) / ONE;
     let rounding = u64::from(chance.below(ONE as u32));
-    (mean.min(ONE).saturating_add(uneven).saturating_add(rounding) / ONE).min(1 << 30) as u32
+    (mean.min(ONE).saturating_add(uneven).saturating_add(rounding) / ONE)
+        .min((PAGES_MAX / 2).into()) as u32
 }
 
 enum Purpose {

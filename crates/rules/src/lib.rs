@@ -85,10 +85,12 @@ pub use keys::{ALLOWANCE_BURST, ALLOWANCE_PER_TICK, Allowance, Key, Keys, Window
 pub use map::{AREA_TILES, Area, Terrain, Tile, WALK_TILES_MAX, Walk, hash, terrain};
 pub use market::{BOOK_SIDE_MAX, Book, Order, Side};
 pub use memory::MemoryLedger;
-pub use page::{Page, PageKind};
+pub use page::{PAGE_BYTES_MAX, PAGES_MAX, Page, PageKind};
 pub use params::{IDS_MAX, Params, ParamsError};
-pub use record::{Citizen, Creature, CreatureKind, Plot, Record, Resource, ResourceKind, Speech};
-pub use sight::{PART_BODY, PART_NAME, PART_SPEECH, Parts, Sight, sights};
+pub use record::{
+    Citizen, Creature, CreatureKind, Plot, RECORD_BYTES_MAX, Record, Resource, ResourceKind, Speech,
+};
+pub use sight::{PART_BODY, PART_NAME, PART_SPEECH, Parts, Sight, sights, sights_with};
 pub use tick::{
     EXPIRY_TICKS_MAX, Ledger, Reads, Refusal, Request, Tick, UnknownVersion, VERSION_NEWEST, admit,
     reads,

@@ -7,7 +7,10 @@ use crate::{Goods, moment};
 use alloc::{vec, vec::Vec};
 
 pub(crate) const PAGE_BYTES_MIN: u32 = 1024;
-pub(crate) const PAGE_BYTES_MAX: u32 = 4096;
+pub const PAGE_BYTES_MAX: u32 = 4096;
+
+/// Of one entity. A world with very few entities may therefore be smaller than it aims to be.
+pub const PAGES_MAX: u32 = 4096;
 
 data! {
     pub enum PageKind {

@@ -7,7 +7,7 @@ use crate::{AREA_TILES, Area, Good};
 use core::{fmt, ops::Range};
 
 /// The ids from here to 2^24 are not the game's.
-pub const IDS_MAX: u32 = (1 << 24) - 16;
+pub const IDS_MAX: u32 = (1 << 24) - 512;
 
 /// One for every good but coins.
 pub(crate) const BOOKS: u32 = 12;
@@ -142,7 +142,7 @@ impl fmt::Display for ParamsError {
         f.write_str(match self {
             Self::MoreCitizensThanEntities => "entities must be at least citizens, who count too",
             Self::MoreCitizensThanSlots => "citizen_slots must be at least citizens",
-            Self::TooManyIds => "entities and vacant citizen slots must fit 16,777,200 ids",
+            Self::TooManyIds => "entities and vacant citizen slots must fit 16,776,704 ids",
             Self::AreasPerSide => "areas_per_side must be from 1 to 256",
         })
     }

@@ -3,6 +3,9 @@
 use crate::{Allowance, Book, Good, Goods, Keys, Params, Tile, Walk, hash, moment, terrain};
 use alloc::string::String;
 
+/// The longest is a citizen with every key and the longest name and speech.
+pub const RECORD_BYTES_MAX: usize = 2100;
+
 data! {
     pub enum Record {
         Citizen(Citizen),

@@ -64,7 +64,7 @@ data! {
 pub struct UnknownVersion(pub u32);
 
 /// One tick in progress. Its actions must be applied one after another, in the agreed order.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Tick {
     pub(crate) params: Params,
     pub(crate) version: u32,
