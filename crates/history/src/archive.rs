@@ -1,0 +1,201 @@
+//! Sealed segments in an object store. Segments may overlap, and any of them may be damaged.
+
+use crate::segment::{self, CHAPTER_TICKS, Frame, SEGMENT_BYTES_MAX, Span};
+use bytes::Bytes;
+use futures::{Stream, TryStreamExt, future};
+use hollowmere_protocol::{Hash, Tick};
+use object_store::{
+    ObjectStore, ObjectStoreExt, aws::AmazonS3Builder, local::LocalFileSystem, memory::InMemory,
+    path::Path, prefix::PrefixStore,
+};
+use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
+use tokio::sync::Mutex;
+
+const CHAPTERS_CACHED: usize = 8;
+
+/// Where sealed history is kept.
+#[derive(Clone, Debug)]
+pub struct Archive(Arc<dyn ObjectStore>);
+
+#[derive(Debug, thiserror::Error)]
+pub enum ArchiveError {
+    #[error(transparent)]
+    Store(#[from] object_store::Error),
+    #[error("cannot make the folder {0}: {1}")]
+    Folder(String, std::io::Error),
+    #[error("{0} is neither a folder nor an s3://bucket/prefix")]
+    Location(String),
+    #[error("{0} was not read back as it was written")]
+    ReadBack(String),
+}
+
+impl Archive {
+    /// A folder, which is made if need be, or `s3://bucket/prefix` with the usual `AWS_*` variables.
+    pub fn open(location: &str) -> Result<Self, ArchiveError> {
+        match location.split_once("://") {
+            None => Self::folder(location.as_ref()),
+            Some(("s3", place)) => {
+                let (bucket, prefix) = place.split_once('/').unwrap_or((place, ""));
+                let store = AmazonS3Builder::from_env().with_bucket_name(bucket).build()?;
+                Ok(Self::new(PrefixStore::new(store, prefix)))
+            }
+            Some(_) => Err(ArchiveError::Location(location.to_owned())),
+        }
+    }
+
+    pub fn folder(path: &std::path::Path) -> Result<Self, ArchiveError> {
+        std::fs::create_dir_all(path)
+            .map_err(|error| ArchiveError::Folder(path.display().to_string(), error))?;
+        Ok(Self::new(LocalFileSystem::new_with_prefix(path)?.with_fsync(true)))
+    }
+
+    /// For the simulator. Clones share their contents.
+    pub fn memory() -> Self {
+        Self::new(InMemory::new())
+    }
+
+    pub fn new(store: impl ObjectStore) -> Self {
+        Self(Arc::new(store))
+    }
+
+    pub fn store(&self) -> &Arc<dyn ObjectStore> {
+        &self.0
+    }
+}
+
+/// One world's part of an archive.
+pub(crate) struct Shelf {
+    store: Arc<dyn ObjectStore>,
+    world: Hash,
+    /// The listings used last. Locked while listing, so that none misses a segment put meanwhile.
+    chapters: Mutex<VecDeque<(u64, BTreeSet<Span>)>>,
+}
+
+impl Shelf {
+    pub fn new(archive: &Archive, world: Hash) -> Self {
+        Self { store: archive.0.clone(), world, chapters: Mutex::default() }
+    }
+
+    pub fn path(&self, span: Span) -> Path {
+        span.path(&self.world).into()
+    }
+
+    /// In no order.
+    pub fn list(&self, chapter: Option<u64>) -> impl Stream<Item = Result<Span, ArchiveError>> {
+        let folder = chapter.map(|chapter| Path::from(format!("{chapter:08}")));
+        self.store.list(folder.as_ref()).err_into().try_filter_map(|object| {
+            future::ok(Span::from_path(object.location.as_ref(), &self.world))
+        })
+    }
+
+    pub async fn chapters(&self) -> Result<BTreeSet<u64>, ArchiveError> {
+        let folders = self.store.list_with_delimiter(None).await?.common_prefixes;
+        Ok(folders.iter().filter_map(|folder| folder.as_ref().parse().ok()).collect())
+    }
+
+    pub async fn forget_listings(&self) {
+        self.chapters.lock().await.clear();
+    }
+
+    /// The segments that should hold this tick.
+    pub async fn find(&self, tick: Tick) -> Result<Vec<Span>, ArchiveError> {
+        let chapter = tick / CHAPTER_TICKS;
+        let mut chapters = self.chapters.lock().await;
+        let cached = chapters.iter().position(|(other, _)| *other == chapter);
+        let spans = match cached.and_then(|at| chapters.remove(at)) {
+            Some((_, spans)) => spans,
+            None => self.list(Some(chapter)).try_collect().await?,
+        };
+        let found = spans.iter().filter(|span| span.ticks().contains(&tick)).copied().collect();
+        chapters.push_front((chapter, spans));
+        chapters.truncate(CHAPTERS_CACHED);
+        Ok(found)
+    }
+
+    /// Empty if it is gone, or too large to be a segment: both are damage.
+    pub async fn read(&self, span: Span) -> Result<Bytes, ArchiveError> {
+        match self.store.get(&self.path(span)).await {
+            Ok(object) if object.meta.size <= SEGMENT_BYTES_MAX => Ok(object.bytes().await?),
+            Ok(_) | Err(object_store::Error::NotFound { .. }) => Ok(Bytes::new()),
+            Err(error) => Err(error.into()),
+        }
+    }
+
+    /// The bytes of at most `count` frames: as many as fit in `bytes_max`, and at least one.
+    pub async fn read_part(
+        &self,
+        span: Span,
+        from: Tick,
+        count: u64,
+        bytes_max: usize,
+    ) -> Result<Bytes, ArchiveError> {
+        let path = self.path(span);
+        let end = from.saturating_add(count).min(span.last + 1);
+        let table = span.table_entry(from)..span.table_entry(end + 1);
+        let table = self.store.get_range(&path, table).await?;
+        let mut offsets = table.as_chunks().0.iter().map(|at| u64::from(u32::from_le_bytes(*at)));
+        let (Some(start), Some(second)) = (offsets.next(), offsets.next()) else {
+            return Ok(Bytes::new());
+        };
+        let end = offsets.take_while(|&at| at <= start + bytes_max as u64).fold(second, u64::max);
+        if start >= end || end > SEGMENT_BYTES_MAX {
+            return Ok(Bytes::new());
+        }
+        Ok(self.store.get_range(&path, start..end).await?)
+    }
+
+    /// Succeeds only once the very same bytes were read back.
+    pub async fn put(&self, span: Span, bytes: Bytes) -> Result<(), ArchiveError> {
+        if !self.read(span).await.is_ok_and(|old| old == bytes) {
+            self.store.put(&self.path(span), bytes.clone().into()).await?;
+            if self.read(span).await? != bytes {
+                return Err(ArchiveError::ReadBack(self.path(span).into()));
+            }
+        }
+        let mut chapters = self.chapters.lock().await;
+        if let Some((_, spans)) = chapters.iter_mut().find(|(it, _)| *it == span.chapter()) {
+            spans.insert(span);
+        }
+        Ok(())
+    }
+
+    pub async fn delete(&self, span: Span) -> Result<(), ArchiveError> {
+        match self.store.delete(&self.path(span)).await {
+            Ok(()) | Err(object_store::Error::NotFound { .. }) => {}
+            Err(error) => return Err(error.into()),
+        }
+        self.forget_listings().await;
+        Ok(())
+    }
+}
+
+/// Cuts frames into segments: at a gap, at a chapter's end, and when one is full.
+pub(crate) struct Binder {
+    segment_bytes: usize,
+    frames: Vec<Frame>,
+    bytes: usize,
+}
+
+impl Binder {
+    pub fn new(segment_bytes: usize) -> Self {
+        Self { segment_bytes, frames: Vec::new(), bytes: 0 }
+    }
+
+    /// Gives the segment that this frame could not join.
+    pub fn push(&mut self, frame: Frame) -> Option<(Span, Bytes)> {
+        let joins = self.frames.last().is_some_and(|last| last.tick + 1 == frame.tick)
+            && !frame.tick.is_multiple_of(CHAPTER_TICKS)
+            && self.bytes < self.segment_bytes;
+        let sealed = if joins { None } else { self.finish() };
+        self.bytes += frame.bytes.len();
+        self.frames.push(frame);
+        sealed
+    }
+
+    pub fn finish(&mut self) -> Option<(Span, Bytes)> {
+        self.bytes = 0;
+        let frames = std::mem::take(&mut self.frames);
+        (!frames.is_empty()).then(|| segment::seal(&frames))
+    }
+}

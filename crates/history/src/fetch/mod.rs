@@ -1,0 +1,201 @@
+//! Certified ticks from peers, in order. No peer is trusted, and one honest holder is enough.
+
+mod plan;
+
+use crate::runtime::Runtime;
+use crate::segment::RECORD_BYTES_MAX;
+use crate::serve::{ANSWER_BYTES_MAX, Answer, Request};
+use bytes::Bytes;
+use commonware_runtime::{Clock, Handle, Spawner};
+use futures::future::{OptionFuture, abortable};
+use futures::stream::{self, FuturesUnordered, StreamExt};
+use hollowmere_network::{Peers, Topic};
+use hollowmere_protocol::{Founding, Tick, TickRecord, decode, encode};
+use plan::{Ask, Outcome, Plan};
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::sync::mpsc;
+
+const ASK_TIME_MAX: Duration = Duration::from_secs(30);
+/// Only the job that the reader waits for may be larger.
+const EARLY_RECORD_BYTES_MAX: usize = 16 << 20;
+
+/// Fetches ahead in a task of its own, by a bounded amount, until it is dropped.
+pub struct Fetch {
+    batches: mpsc::Receiver<Vec<Arc<TickRecord>>>,
+    batch: std::vec::IntoIter<Arc<TickRecord>>,
+    task: Handle<()>,
+}
+
+impl Fetch {
+    /// For one who keeps no history. Others use [`crate::History::fetch`].
+    pub fn start(
+        context: impl Spawner + Clock,
+        founding: &Arc<Founding>,
+        peers: &Peers,
+        ticks: Range<Tick>,
+    ) -> Self {
+        Self::quickly(&Runtime::new(context), founding, peers, ticks)
+    }
+
+    pub(crate) fn quickly(
+        runtime: &Runtime,
+        founding: &Arc<Founding>,
+        peers: &Peers,
+        ticks: Range<Tick>,
+    ) -> Self {
+        Self::spawn(runtime, founding, peers, ticks, 16)
+    }
+
+    pub(crate) fn gently(
+        runtime: &Runtime,
+        founding: &Arc<Founding>,
+        peers: &Peers,
+        ticks: Range<Tick>,
+    ) -> Self {
+        Self::spawn(runtime, founding, peers, ticks, 2)
+    }
+
+    fn spawn(
+        runtime: &Runtime,
+        founding: &Arc<Founding>,
+        peers: &Peers,
+        ticks: Range<Tick>,
+        window: usize,
+    ) -> Self {
+        let first_peer = runtime.since(founding.boundary(0)).as_micros() as usize;
+        let ticks = ticks.start.max(1)..ticks.end;
+        let plan = Plan::new(ticks, peers.ids().len(), first_peer, window, founding.tick_length());
+        let (sender, batches) = mpsc::channel(1);
+        let fetcher =
+            Fetcher { runtime: runtime.clone(), founding: founding.clone(), peers: peers.clone() };
+        let task = runtime.spawn("fetch", fetcher.run(plan, sender));
+        Self { batches, batch: Vec::new().into_iter(), task }
+    }
+
+    /// The next tick, verified, for however long it takes. Dropping the future loses nothing.
+    pub async fn next(&mut self) -> Arc<TickRecord> {
+        loop {
+            if let Some(record) = self.batch.next() {
+                return record;
+            }
+            match self.batches.recv().await {
+                Some(batch) => self.batch = batch.into_iter(),
+                None => std::future::pending().await,
+            }
+        }
+    }
+}
+
+impl Drop for Fetch {
+    fn drop(&mut self) {
+        self.task.abort();
+    }
+}
+
+struct Fetcher {
+    runtime: Runtime,
+    founding: Arc<Founding>,
+    peers: Peers,
+}
+
+impl Fetcher {
+    async fn run(self, mut plan: Plan, batches: mpsc::Sender<Vec<Arc<TickRecord>>>) {
+        const LOOK_AGAIN: Duration = Duration::from_millis(100);
+        let mut asking = FuturesUnordered::new();
+        let mut aborts = BTreeMap::new();
+        let mut timer = self.runtime.sleep(LOOK_AGAIN);
+        // Summed up step by step, so that a clock that is set back delays nothing.
+        let (mut now, mut clock) = (Duration::ZERO, self.runtime.now());
+        let mut finished = None;
+        loop {
+            now += self.runtime.since(std::mem::replace(&mut clock, self.runtime.now()));
+            if let Some((number, outcome)) = finished.take() {
+                plan.handle_outcome(number, outcome, now);
+            }
+            while let Some((number, ask)) = plan.poll_ask(now) {
+                let outcome = self.runtime.timeout(ASK_TIME_MAX, self.ask(ask));
+                let (future, abort) =
+                    abortable(async move { (number, outcome.await.unwrap_or(Outcome::Silent)) });
+                asking.push(future);
+                aborts.insert(number, abort);
+            }
+            for (_, abort) in aborts.extract_if(.., |it, _| !plan.asks.contains_key(it)) {
+                abort.abort();
+            }
+            let room = OptionFuture::from(plan.is_ready().then(|| batches.reserve()));
+            commonware_macros::select! {
+                permit = or_never(room) => match permit {
+                    Ok(permit) => permit.send(plan.take_ready()),
+                    Err(_) => return,
+                },
+                result = or_never(asking.next()) => finished = result.ok(),
+                _ = &mut timer => timer = self.runtime.sleep(LOOK_AGAIN),
+            }
+        }
+    }
+
+    async fn ask(&self, ask: Ask) -> Outcome {
+        match self.download(ask).await {
+            Ok(answer) => {
+                let founding = self.founding.clone();
+                self.runtime.compute(move || verify(&founding, ask.from, answer)).await
+            }
+            Err(outcome) => outcome,
+        }
+    }
+
+    async fn download(&self, ask: Ask) -> Result<Answer, Outcome> {
+        let mut answer = self.exchange(ask, 0).await?;
+        if answer.pieces > 1 {
+            let bytes_max = if ask.urgent { RECORD_BYTES_MAX } else { EARLY_RECORD_BYTES_MAX };
+            if usize::from(answer.pieces) * ANSWER_BYTES_MAX > bytes_max {
+                return Err(Outcome::Large);
+            }
+            // All from one peer: two honest ones may hold different certificates for the tick.
+            let rest = (1..answer.pieces).map(|piece| self.exchange(ask, piece));
+            let mut rest = stream::iter(Vec::from_iter(rest)).buffered(3);
+            let mut record = answer.records.concat();
+            while let Some(piece) = rest.next().await {
+                record.extend_from_slice(&piece?.records[0]);
+            }
+            answer.records = vec![record.into()];
+        }
+        Ok(answer)
+    }
+
+    /// An answer with at least one record, and no more than were asked for.
+    async fn exchange(&self, ask: Ask, piece: u16) -> Result<Answer, Outcome> {
+        let request = Request { from: ask.from, count: ask.count, piece, wait: ask.urgent };
+        let request = Bytes::from(encode(&request));
+        let answer = self.peers.ask(self.peers.ids()[ask.peer], Topic::History, request).await;
+        // A peer that is not ready answers with nothing at all.
+        let answer = answer.filter(|bytes| !bytes.is_empty()).ok_or(Outcome::Silent)?;
+        match decode::<Answer>(&answer) {
+            Ok(answer) if answer.records.is_empty() => {
+                Err(Outcome::Lacks { newest: answer.newest })
+            }
+            Ok(answer) if answer.records.len() <= ask.count.into() => Ok(answer),
+            _ => Err(Outcome::Lied),
+        }
+    }
+}
+
+fn verify(founding: &Founding, from: Tick, answer: Answer) -> Outcome {
+    let records = answer.records.iter().zip(from..=Tick::MAX).map(|(bytes, tick)| {
+        let record: TickRecord = decode(bytes).ok()?;
+        (record.tick() == tick && record.verify(founding).is_ok()).then(|| Arc::new(record))
+    });
+    let Some(records) = records.collect() else { return Outcome::Lied };
+    let bytes = answer.records.iter().map(Bytes::len).sum();
+    Outcome::Records { records, bytes, newest: answer.newest }
+}
+
+async fn or_never<T>(future: impl Future<Output = Option<T>>) -> T {
+    match future.await {
+        Some(value) => value,
+        None => std::future::pending().await,
+    }
+}

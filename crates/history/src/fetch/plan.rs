@@ -1,0 +1,222 @@
+//! Whom to ask for which ticks next.
+//!
+//! The ticks ahead are cut into jobs, a window of which is in flight. A job that takes too long is
+//! asked of another peer as well, and the first good answer wins. So a peer that is dead, slow or
+//! lying costs a second, and is then passed over for those that did better.
+
+use crate::serve::ANSWER_TICKS_MAX;
+use hollowmere_protocol::{Tick, TickRecord};
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+const JOB_BYTES: usize = 1 << 20;
+const WINDOW_MIN: usize = 2;
+const ASKS_PER_JOB_MAX: usize = 3;
+const ASKS_PER_PEER_MAX: usize = 8;
+const DELAY_UNKNOWN: Duration = Duration::from_millis(500);
+const DELAY_MAX: Duration = Duration::from_secs(30);
+
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Ask {
+    pub peer: usize,
+    pub from: Tick,
+    pub count: u16,
+    /// These are the very ticks that the reader waits for.
+    pub urgent: bool,
+    at: Duration,
+}
+
+pub(super) enum Outcome {
+    /// Verified and consecutive. `newest` is only the peer's word.
+    Records {
+        records: Vec<Arc<TickRecord>>,
+        bytes: usize,
+        newest: Tick,
+    },
+    Lacks {
+        newest: Tick,
+    },
+    /// Too large to hold for a job that is not urgent.
+    Large,
+    Silent,
+    Lied,
+}
+
+struct Job {
+    end: Tick,
+    large: bool,
+    records: Vec<Arc<TickRecord>>,
+}
+
+struct Peer {
+    delay: Duration,
+    newest: Option<Tick>,
+    rests_until: Duration,
+}
+
+/// Times are since the start of the fetch.
+pub(super) struct Plan {
+    /// By first tick, with no gaps between them.
+    jobs: BTreeMap<Tick, Job>,
+    unplanned: Range<Tick>,
+    /// In flight, by number. One that is taken out of here is to be dropped.
+    pub asks: BTreeMap<u64, Ask>,
+    ask_count: u64,
+    peers: Vec<Peer>,
+    /// Breaks ties, so that all who fetch do not start on the same peer.
+    first_peer: usize,
+    window: usize,
+    window_max: usize,
+    ticks_per_job: u64,
+    usual_delay: Duration,
+    tick_length: Duration,
+}
+
+impl Plan {
+    pub fn new(
+        ticks: Range<Tick>,
+        peer_count: usize,
+        first_peer: usize,
+        window_max: usize,
+        tick_length: Duration,
+    ) -> Self {
+        let peer = || Peer { delay: DELAY_UNKNOWN, newest: None, rests_until: Duration::ZERO };
+        Self {
+            jobs: BTreeMap::new(),
+            unplanned: ticks,
+            asks: BTreeMap::new(),
+            ask_count: 0,
+            peers: (0..peer_count).map(|_| peer()).collect(),
+            first_peer: first_peer % peer_count.max(1),
+            window: window_max.min(4),
+            window_max,
+            ticks_per_job: 8,
+            usual_delay: Duration::ZERO,
+            tick_length,
+        }
+    }
+
+    pub fn is_ready(&self) -> bool {
+        self.jobs.first_key_value().is_some_and(|(_, job)| !job.records.is_empty())
+    }
+
+    pub fn take_ready(&mut self) -> Vec<Arc<TickRecord>> {
+        assert!(self.is_ready());
+        self.jobs.pop_first().expect("it is ready").1.records
+    }
+
+    pub fn poll_ask(&mut self, now: Duration) -> Option<(u64, Ask)> {
+        let horizon = self.peers.iter().filter_map(|peer| peer.newest).max().unwrap_or(0);
+        while !self.unplanned.is_empty()
+            && (self.jobs.is_empty()
+                || self.jobs.len() < self.window && self.unplanned.start <= horizon)
+        {
+            let start = self.unplanned.start;
+            let end = start.saturating_add(self.ticks_per_job).min(self.unplanned.end);
+            self.jobs.insert(start, Job { end, large: false, records: Vec::new() });
+            self.unplanned.start = end;
+        }
+        let patience = (self.usual_delay * 2).max(self.tick_length + Duration::from_millis(400));
+        let ask =
+            self.jobs.iter().take(self.window).enumerate().find_map(|(at, (&from, job))| {
+                let urgent = at == 0;
+                let due = self.asks_for(from).all(|(_, ask)| now >= ask.at + patience);
+                if !due || !job.records.is_empty() || !urgent && (job.large || from > horizon) {
+                    return None;
+                }
+                let peer = self.choose_peer(from, urgent, now)?;
+                let count = (job.end - from).min(self.ticks_per_job) as u16;
+                Some(Ask { peer, from, count, urgent, at: now })
+            })?;
+        let earlier: Vec<u64> = self.asks_for(ask.from).map(|(number, _)| number).collect();
+        if !earlier.is_empty() {
+            // It may be our own link that is slow, and then more asks only make it worse.
+            self.window = (self.window * 3 / 4).max(WINDOW_MIN).min(self.window_max);
+        }
+        if earlier.len() == ASKS_PER_JOB_MAX {
+            // The oldest stays, or no answer that takes long would ever arrive.
+            self.give_up(earlier[1], now);
+        }
+        self.ask_count += 1;
+        self.asks.insert(self.ask_count, ask);
+        Some((self.ask_count, ask))
+    }
+
+    fn asks_for(&self, from: Tick) -> impl Iterator<Item = (u64, &Ask)> {
+        self.asks.iter().filter(move |(_, ask)| ask.from == from).map(|(it, ask)| (*it, ask))
+    }
+
+    fn choose_peer(&self, from: Tick, urgent: bool, now: Duration) -> Option<usize> {
+        let count = self.peers.len();
+        let costs = (0..count).map(|at| (at + self.first_peer) % count).filter_map(|id| {
+            let peer = &self.peers[id];
+            let own = || self.asks.values().filter(|ask| ask.peer == id);
+            let has_it = peer.newest.is_none_or(|newest| newest >= from);
+            if now < peer.rests_until || !urgent && (!has_it || own().count() >= ASKS_PER_PEER_MAX)
+            {
+                return None;
+            }
+            let delay = own().map(|ask| now.saturating_sub(ask.at)).fold(peer.delay, Duration::max);
+            Some(((own().any(|ask| ask.from == from), delay * (own().count() as u32 + 1)), id))
+        });
+        costs.min_by_key(|(cost, _)| *cost).map(|(_, id)| id)
+    }
+
+    fn give_up(&mut self, number: u64, now: Duration) {
+        let ask = self.asks.remove(&number).expect("it is in flight");
+        let delay = &mut self.peers[ask.peer].delay;
+        *delay = (now.saturating_sub(ask.at) * 2).max(*delay);
+    }
+
+    pub fn handle_outcome(&mut self, number: u64, outcome: Outcome, now: Duration) {
+        let Some(ask) = self.asks.remove(&number) else { return };
+        let took = now.saturating_sub(ask.at);
+        let peer = &mut self.peers[ask.peer];
+        let (rest_ms, newest) = match outcome {
+            Outcome::Records { records, bytes, newest } => {
+                let end = ask.from + records.len() as u64;
+                // Waiting for a tick to be certified is not slowness.
+                let waited = newest < end && took <= self.tick_length * 3 / 2;
+                let delay = if waited { took.min(DELAY_UNKNOWN / 2) } else { took };
+                peer.delay = (peer.delay + delay * 3) / 4;
+                peer.newest = Some(newest);
+                self.usual_delay = (self.usual_delay * 7 + delay) / 8;
+                self.window = (self.window + 1).min(self.window_max);
+                let fit = (JOB_BYTES * records.len() / bytes.max(1)) as u64;
+                self.ticks_per_job = fit.clamp(1, ANSWER_TICKS_MAX);
+                return self.finish_job(ask.from, records, now);
+            }
+            Outcome::Large if !ask.urgent => {
+                self.jobs.entry(ask.from).and_modify(|job| job.large = true);
+                return;
+            }
+            Outcome::Lacks { newest } if newest < ask.from && !ask.urgent => {
+                peer.newest = Some(newest);
+                return;
+            }
+            Outcome::Lacks { newest } => (200, newest.min(ask.from - 1)),
+            Outcome::Silent => (500, 0),
+            Outcome::Large | Outcome::Lied => (10_000, 0),
+        };
+        // What it says it has no longer makes us plan ahead.
+        peer.newest = Some(newest);
+        peer.rests_until = now + Duration::from_millis(rest_ms);
+        peer.delay = (peer.delay.max(took).max(DELAY_UNKNOWN) * 2).min(DELAY_MAX);
+    }
+
+    fn finish_job(&mut self, from: Tick, records: Vec<Arc<TickRecord>>, now: Duration) {
+        for number in Vec::from_iter(self.asks_for(from).map(|(number, _)| number)) {
+            self.give_up(number, now);
+        }
+        let end = from + records.len() as u64;
+        let job = self.jobs.insert(from, Job { end, large: false, records });
+        let job_end = job.expect("an ask in flight has its job").end;
+        if job_end == self.unplanned.start {
+            self.unplanned.start = end;
+        } else if end < job_end {
+            self.jobs.insert(end, Job { end: job_end, large: false, records: Vec::new() });
+        }
+    }
+}

@@ -1,0 +1,328 @@
+//! Keeps every certified tick: the newest in a log on the witness's disk, all in an archive.
+//!
+//! - A tick leaves the log only after it was read back from the archive.
+//! - Nothing is given to the witness or a player before its certificate and roots were checked
+//!   again. So damage can make a tick absent for a while, but never wrong.
+//! - An absent tick is a hole, whatever made it. Holes are filled from peers in the background.
+//!
+//! This crate never executes a tick. `docs/history.md` specifies its files and messages.
+
+mod archive;
+mod cache;
+mod fetch;
+mod log;
+mod mend;
+mod plain;
+mod ranges;
+mod runtime;
+mod seal;
+mod segment;
+mod serve;
+
+pub use archive::{Archive, ArchiveError};
+pub use fetch::Fetch;
+pub use plain::{ReadError, Reader, Writer};
+
+use archive::Shelf;
+use bytes::Bytes;
+use cache::Cache;
+use commonware_runtime::{Clock, Spawner, Storage};
+use hollowmere_network::Peers;
+use hollowmere_protocol::{Certified, Founding, Inputs, Receipts, Tick, TickRecord, decode};
+use log::{Log, Stage};
+use mend::Survey;
+use runtime::{Disk, Partition, Runtime};
+use segment::{Frame, Span};
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
+use tokio::sync::{Notify, Semaphore, mpsc, oneshot, watch};
+
+const SEGMENT_BYTES: usize = 16 << 20;
+/// An archive that hangs must not hang those who could ask a peer instead.
+const ARCHIVE_TIME_MAX: Duration = Duration::from_secs(10);
+/// A receipt in memory, with its share of the tree.
+const RECEIPT_BYTES: usize = 256;
+
+#[derive(Clone)]
+pub struct Config {
+    pub founding: Arc<Founding>,
+    pub archive: Archive,
+    /// Where the log lies in the runtime's storage.
+    pub partition: String,
+    /// A log file is sealed into a segment once it is this large, or has 1,000 ticks.
+    pub segment_bytes: usize,
+    /// How much of the log stays after it was archived, to answer for recent ticks quickly.
+    pub keep_bytes: u64,
+    /// The pace of filling holes, and that of the scrub.
+    pub mend_bytes_per_s: u64,
+    /// The pause before each pass of the scrub.
+    pub scrub_pause: Duration,
+    pub receipts_cache_bytes: usize,
+}
+
+impl Config {
+    pub fn new(founding: Arc<Founding>, archive: Archive) -> Self {
+        Self {
+            founding,
+            archive,
+            partition: "history".into(),
+            segment_bytes: SEGMENT_BYTES,
+            keep_bytes: 64 << 20,
+            mend_bytes_per_s: 8 << 20,
+            scrub_pause: Duration::from_secs(600),
+            receipts_cache_bytes: 128 << 20,
+        }
+    }
+}
+
+/// The log's disk failed. Abort the tasks of the context, and open history again.
+#[derive(Clone, Debug, thiserror::Error)]
+#[error("the history log cannot be written: {0}")]
+pub struct DiskError(#[from] pub commonware_runtime::Error);
+
+/// What a player is shown of an old tick: `receipts.prove(citizen)` holds under `certified`.
+#[derive(Debug)]
+pub struct TickReceipts {
+    pub certified: Certified,
+    pub receipts: Receipts,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Status {
+    pub newest: Tick,
+    /// Ticks before the newest that are in neither log nor archive. Unknown while it is listed.
+    pub missing_ticks: Option<u64>,
+    pub damaged_segments: usize,
+    pub log_bytes: u64,
+    pub unarchived_bytes: u64,
+    pub archive_error: Option<String>,
+}
+
+impl Status {
+    /// Whether this witness alone could give the whole history, as far as it knows.
+    pub fn is_whole(&self) -> bool {
+        self.missing_ticks == Some(0) && self.damaged_segments == 0
+    }
+}
+
+/// A handle that is cheap to clone. Its tasks end with the task that owns its context.
+#[derive(Clone)]
+pub struct History {
+    shared: Arc<Shared>,
+    appends: mpsc::UnboundedSender<log::Append>,
+}
+
+struct Shared {
+    config: Config,
+    runtime: Runtime,
+    disk: Box<dyn Disk>,
+    shelf: Shelf,
+    /// Random, to keep witnesses out of step.
+    salt: u64,
+    log: Mutex<Log>,
+    survey: Mutex<Survey>,
+    newest: watch::Sender<Tick>,
+    file_filled: Notify,
+    /// Peers and players each get a few turns at the disk; the witness itself never waits for one.
+    serving: Semaphore,
+    proving: Semaphore,
+    large_records: Mutex<Cache<Bytes>>,
+    receipts: Mutex<Cache<Arc<TickReceipts>>>,
+}
+
+impl History {
+    /// Does not wait for the archive, nor fail for damage.
+    pub async fn open(
+        mut context: impl Spawner + Clock + Storage + rand::Rng,
+        config: Config,
+    ) -> Result<Self, DiskError> {
+        let disk: Box<dyn Disk> =
+            Box::new(Partition { storage: context.child("disk"), name: config.partition.clone() });
+        let log = Log::open(&*disk, &config.founding).await?;
+        let number = log.next_number();
+        let (file, _) = disk.open(number).await?;
+        let shared = Arc::new(Shared {
+            salt: context.next_u64(),
+            runtime: Runtime::new(context),
+            disk,
+            shelf: Shelf::new(&config.archive, config.founding.id()),
+            newest: watch::Sender::new(log.newest()),
+            log: Mutex::new(log),
+            survey: Mutex::default(),
+            file_filled: Notify::new(),
+            serving: Semaphore::new(4),
+            proving: Semaphore::new(2),
+            large_records: Mutex::new(Cache::new(32 << 20)),
+            receipts: Mutex::new(Cache::new(config.receipts_cache_bytes)),
+            config,
+        });
+        let (appends, receiver) = mpsc::unbounded_channel();
+        let writer = log::Writer { shared: shared.clone(), appends: receiver };
+        shared.runtime.spawn("write", writer.run(number, file));
+        shared.runtime.spawn("seal", seal::run(shared.clone()));
+        Ok(Self { shared, appends })
+    }
+
+    /// Starts filling holes and scrubbing. Call it once.
+    pub fn mend_from(&self, peers: &Peers) {
+        self.shared.runtime.spawn("mend", mend::mend(self.shared.clone(), peers.clone()));
+        self.shared.runtime.spawn("scrub", mend::scrub(self.shared.clone()));
+    }
+
+    /// Queues a certified tick at once, and resolves when it is synced. Appends that are in flight
+    /// together share a sync; the caller bounds their number. Gaps and repeats are fine.
+    pub fn append(
+        &self,
+        record: Arc<TickRecord>,
+    ) -> impl Future<Output = Result<(), DiskError>> + Send + use<> {
+        let (done, result) = oneshot::channel();
+        let _ = self.appends.send((record, done));
+        async { result.await.unwrap_or(Err(commonware_runtime::Error::Closed.into())) }
+    }
+
+    /// The newest tick that is synced in the log, or 0.
+    pub fn newest(&self) -> Tick {
+        *self.shared.newest.borrow()
+    }
+
+    /// Verified against the founding record. `None` for a hole: peers have it.
+    pub async fn get(&self, tick: Tick) -> Option<Arc<TickRecord>> {
+        Some(Arc::new(self.shared.verified(tick).await?.0))
+    }
+
+    /// Like [`Self::get`], but cached, and ready to prove.
+    pub async fn receipts(&self, tick: Tick) -> Option<Arc<TickReceipts>> {
+        let cache = || self.shared.receipts.lock().expect("no holder panics");
+        if let Some(found) = cache().get(tick) {
+            return Some(found);
+        }
+        let _turn = self.shared.proving.acquire().await;
+        // Players who resume together all want the same tick.
+        if let Some(found) = cache().get(tick) {
+            return Some(found);
+        }
+        let receipts = Arc::new(self.shared.verified(tick).await?.1);
+        cache().insert(tick, receipts.clone(), receipts.receipts.iter().len() * RECEIPT_BYTES);
+        Some(receipts)
+    }
+
+    /// Answers a peer's request on the history topic. It may wait 2 s for the next tick.
+    pub async fn answer(&self, request: Bytes) -> Bytes {
+        self.shared.answer(&request).await
+    }
+
+    /// Every tick from `from` on, also those yet to be certified. It appends nothing.
+    pub fn fetch(&self, peers: &Peers, from: Tick) -> Fetch {
+        Fetch::quickly(&self.shared.runtime, &self.shared.config.founding, peers, from..Tick::MAX)
+    }
+
+    pub fn status(&self) -> Status {
+        self.shared.status()
+    }
+}
+
+/// Where a frame was read.
+#[derive(Clone, Copy)]
+enum Source {
+    Log,
+    Archive(Span),
+}
+
+impl Shared {
+    fn log(&self) -> MutexGuard<'_, Log> {
+        self.log.lock().expect("no holder panics")
+    }
+
+    fn survey(&self) -> MutexGuard<'_, Survey> {
+        self.survey.lock().expect("no holder panics")
+    }
+
+    fn status(&self) -> Status {
+        let missing_ticks = self.holes().map(|all| all.iter().map(|it| it.end - it.start).sum());
+        let (damaged_segments, archive_error) = {
+            let survey = self.survey();
+            (survey.damaged.len(), survey.archive_error.clone())
+        };
+        let log = self.log();
+        let log_bytes = log.files.values().map(|file| file.bytes).sum();
+        let archived: u64 = log.in_stage(Stage::Archived).map(|(_, file)| file.bytes).sum();
+        Status {
+            newest: *self.newest.borrow(),
+            missing_ticks,
+            damaged_segments,
+            log_bytes,
+            unarchived_bytes: log_bytes - archived,
+            archive_error,
+        }
+    }
+
+    async fn verified(&self, tick: Tick) -> Option<(TickRecord, TickReceipts)> {
+        let founding = self.config.founding.clone();
+        if tick == 0 {
+            let (certified, receipts) = (Certified::of_founding(&founding), Receipts::new([]));
+            let record = TickRecord::new((*certified).clone(), Inputs::default(), &receipts);
+            return Some((record, TickReceipts { certified, receipts }));
+        }
+        let (frames, source) = self.read_from_any(tick, 1, 0).await?;
+        let verify = move || {
+            let record: TickRecord = decode(&frames[0].record_bytes()).ok()?;
+            let (certified, receipts) = record.verify(&founding).ok()?;
+            Some((record, TickReceipts { certified, receipts }))
+        };
+        let verified = self.runtime.compute(verify).await;
+        if verified.is_none() {
+            self.note_bad(tick, source);
+        }
+        verified
+    }
+
+    /// Frames of `from` and the ticks after it, with good checksums.
+    async fn read(&self, from: Tick, count: u64, bytes_max: usize) -> Vec<Frame> {
+        self.read_from_any(from, count, bytes_max).await.map_or(Vec::new(), |(frames, _)| frames)
+    }
+
+    /// At least one frame.
+    async fn read_from_any(
+        &self,
+        from: Tick,
+        count: u64,
+        bytes_max: usize,
+    ) -> Option<(Vec<Frame>, Source)> {
+        let check = async |bytes: Bytes, source| {
+            let world = self.config.founding.id();
+            let frames = self.runtime.compute(move || segment::run(&bytes, from, &world)).await;
+            if frames.is_empty() {
+                self.note_bad(from, source);
+            }
+            (!frames.is_empty()).then_some((frames, source))
+        };
+        let in_log = self.log().find(from, count, bytes_max);
+        if let Some((file, place)) = in_log {
+            let bytes = file.read(place.offset, place.length).await.unwrap_or_default();
+            if let Some(found) = check(bytes, Source::Log).await {
+                return Some(found);
+            }
+        }
+        let from_archive = async {
+            for span in self.shelf.find(from).await.ok()? {
+                // If the archive is only out of reach, mending finds nothing to change.
+                let bytes = self.shelf.read_part(span, from, count, bytes_max).await;
+                if let Some(found) = check(bytes.unwrap_or_default(), Source::Archive(span)).await {
+                    return Some(found);
+                }
+            }
+            None
+        };
+        self.runtime.timeout(ARCHIVE_TIME_MAX, from_archive).await?
+    }
+
+    fn note_bad(&self, tick: Tick, source: Source) {
+        match source {
+            Source::Log => {
+                tracing::warn!(tick, "a tick is damaged in the history log; peers have it");
+                self.log().places.remove(&tick);
+            }
+            Source::Archive(span) => self.note_damage(span),
+        }
+    }
+}

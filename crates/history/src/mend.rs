@@ -1,0 +1,200 @@
+//! Slow work that lets history outlive every disk: find holes and damage, and fill them from peers.
+
+use crate::Shared;
+use crate::archive::{ArchiveError, Binder};
+use crate::fetch::Fetch;
+use crate::ranges::Ranges;
+use crate::segment::{self, Frame, Span};
+use futures::TryStreamExt;
+use hollowmere_network::Peers;
+use hollowmere_protocol::Tick;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+const PAUSE: Duration = Duration::from_secs(1);
+/// How long no peer may have a tick before other holes get their turn.
+const PATIENCE: Duration = Duration::from_secs(10);
+/// What checking a certificate costs, counted as bytes, so that empty ticks are paced too.
+const TICK_COST_BYTES: usize = 8 << 10;
+const DAMAGED_MAX: usize = 1_024;
+
+/// What is known about the archive.
+#[derive(Default)]
+pub(crate) struct Survey {
+    /// Until the whole archive was listed, `archived` is too small to find holes by.
+    pub listed: bool,
+    pub archived: Ranges,
+    pub damaged: BTreeSet<Span>,
+    pub archive_error: Option<String>,
+}
+
+impl Shared {
+    pub(crate) fn holes(&self) -> Option<Vec<Range<Tick>>> {
+        // The log first: a tick leaves it only after the survey has it.
+        let newest = *self.newest.borrow();
+        let in_log: Vec<Tick> = self.log().places.keys().copied().collect();
+        let mut held = Some(self.survey()).filter(|it| it.listed)?.archived.clone();
+        for run in in_log.chunk_by(|a, b| a + 1 == *b) {
+            held.insert(run[0]..run[run.len() - 1] + 1);
+        }
+        Some(held.holes(1..newest + 1))
+    }
+
+    pub(crate) fn note_damage(&self, span: Span) {
+        let mut survey = self.survey();
+        if survey.damaged.len() < DAMAGED_MAX && survey.damaged.insert(span) {
+            tracing::warn!(span.first, span.last, "an archived segment is damaged; mending it");
+        }
+    }
+
+    async fn pace(&self, bytes: usize) {
+        let seconds = bytes as f64 / self.config.mend_bytes_per_s.max(1) as f64;
+        self.runtime.sleep(Duration::from_secs_f64(seconds)).await;
+    }
+}
+
+pub(crate) async fn mend(shared: Arc<Shared>, peers: Peers) {
+    loop {
+        if let Err(error) = mend_once(&shared, &peers).await {
+            shared.note_archive(&Err(error));
+        }
+        shared.runtime.sleep(PAUSE).await;
+    }
+}
+
+async fn mend_once(shared: &Shared, peers: &Peers) -> Result<(), ArchiveError> {
+    if !shared.survey().listed {
+        shared.survey().archived = Ranges::default();
+        shared.shelf.forget_listings().await;
+        let mut spans = pin!(shared.shelf.list(None));
+        while let Some(span) = spans.try_next().await? {
+            shared.survey().archived.insert(span.ticks());
+        }
+        shared.survey().listed = true;
+        shared.note_archive(&Ok(()));
+    }
+    mend_damaged(shared, peers).await?;
+    for mut hole in shared.holes().unwrap_or_default().into_iter().rev() {
+        tracing::info!(first = hole.start, last = hole.end - 1, "filling history from peers");
+        while !hole.is_empty() {
+            let mut rebinder = Rebinder::new(shared, shared.config.segment_bytes);
+            let reached = rebinder.fetch(peers, hole.clone()).await?;
+            rebinder.finish().await?;
+            // No peer has that tick now, but they may have the hole's later half.
+            hole.start = reached + (hole.end - reached).div_ceil(2);
+        }
+    }
+    Ok(())
+}
+
+async fn mend_damaged(shared: &Shared, peers: &Peers) -> Result<(), ArchiveError> {
+    let damaged = shared.survey().damaged.clone();
+    for span in damaged {
+        let bytes = shared.shelf.read(span).await.unwrap_or_default();
+        let founding = shared.config.founding.clone();
+        let salvage = move || {
+            let frames = segment::scan(&bytes, span.frames_start(), &founding).into_iter();
+            let good = frames.filter(|(_, frame)| frame.is_certified(&founding));
+            good.map(|(_, frame)| (frame.tick, frame)).collect::<BTreeMap<_, _>>()
+        };
+        let mut good = shared.runtime.compute(salvage).await;
+        // With room to spare, so that it usually comes out as one segment under its old name.
+        let mut rebinder = Rebinder::new(shared, shared.config.segment_bytes.saturating_mul(2));
+        let (mut tick, mut whole) = (span.first, true);
+        while tick <= span.last {
+            if let Some(frame) = good.remove(&tick) {
+                rebinder.push(frame).await?;
+                tick += 1;
+            } else {
+                let end = good.range(tick..=span.last).next().map_or(span.last + 1, |it| *it.0);
+                whole &= rebinder.fetch(peers, tick..end).await? == end;
+                tick = end;
+            }
+        }
+        let written = rebinder.finish().await?;
+        if whole {
+            if written != Some(span) {
+                shared.shelf.delete(span).await?;
+            }
+            shared.survey().damaged.remove(&span);
+        }
+    }
+    Ok(())
+}
+
+/// Writes frames straight to the archive.
+struct Rebinder<'a> {
+    shared: &'a Shared,
+    binder: Binder,
+}
+
+impl<'a> Rebinder<'a> {
+    fn new(shared: &'a Shared, segment_bytes: usize) -> Self {
+        Self { shared, binder: Binder::new(segment_bytes) }
+    }
+
+    async fn push(&mut self, frame: Frame) -> Result<(), ArchiveError> {
+        let Some((span, bytes)) = self.binder.push(frame) else { return Ok(()) };
+        self.shared.archive(span, bytes).await
+    }
+
+    /// Returns the first tick that no peer gave, or the end.
+    async fn fetch(&mut self, peers: &Peers, ticks: Range<Tick>) -> Result<Tick, ArchiveError> {
+        let Shared { runtime, config, .. } = self.shared;
+        let mut fetch = Fetch::gently(runtime, &config.founding, peers, ticks.clone());
+        let mut owed_bytes = 0;
+        for tick in ticks.clone() {
+            let Some(record) = runtime.timeout(PATIENCE, fetch.next()).await else {
+                return Ok(tick);
+            };
+            let frame = runtime.compute(move || Frame::new(&record)).await;
+            owed_bytes += frame.bytes.len() + TICK_COST_BYTES;
+            self.push(frame).await?;
+            if owed_bytes > 256 << 10 {
+                self.shared.pace(std::mem::take(&mut owed_bytes)).await;
+            }
+        }
+        Ok(ticks.end)
+    }
+
+    /// Names the last segment written.
+    async fn finish(mut self) -> Result<Option<Span>, ArchiveError> {
+        let Some((span, bytes)) = self.binder.finish() else { return Ok(None) };
+        self.shared.archive(span, bytes).await?;
+        Ok(Some(span))
+    }
+}
+
+/// Reads every segment now and then, so that rot is found while peers still have the ticks.
+pub(crate) async fn scrub(shared: Arc<Shared>) {
+    loop {
+        shared.runtime.sleep(shared.config.scrub_pause).await;
+        if let Err(error) = scrub_once(&shared).await {
+            shared.note_archive(&Err(error));
+        }
+    }
+}
+
+async fn scrub_once(shared: &Shared) -> Result<(), ArchiveError> {
+    // A segment that vanished shows only in a new listing.
+    shared.survey().listed = false;
+    let mut chapters = Vec::from_iter(shared.shelf.chapters().await?);
+    // A witness that often restarts must not always check the same first chapters.
+    let start = shared.salt as usize % chapters.len().max(1);
+    chapters.rotate_left(start);
+    let world = shared.config.founding.id();
+    for chapter in chapters {
+        for span in shared.shelf.list(Some(chapter)).try_collect::<BTreeSet<_>>().await? {
+            let bytes = shared.shelf.read(span).await.unwrap_or_default();
+            let length = bytes.len();
+            if !shared.runtime.compute(move || segment::is_intact(span, &bytes, &world)).await {
+                shared.note_damage(span);
+            }
+            shared.pace(length).await;
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,120 @@
+//! Reading and writing an archive from start to end, for those who run no witness.
+//!
+//! With a folder, any executor will do, `futures::executor::block_on` included.
+
+use crate::archive::{Archive, ArchiveError, Binder, Shelf};
+use crate::segment::{self, Frame, Span};
+use futures::TryStreamExt;
+use hollowmere_protocol::{Founding, RecordError, Tick, TickRecord, decode};
+use rayon::prelude::*;
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+#[derive(Debug, thiserror::Error)]
+pub enum ReadError {
+    #[error(transparent)]
+    Archive(#[from] ArchiveError),
+    #[error("tick {0} is missing from the archive, though later ticks are there")]
+    Missing(Tick),
+    #[error("tick {tick} is damaged in {path}")]
+    Damaged { tick: Tick, path: String },
+    #[error("tick {tick} in {path} is false: {error}")]
+    False { tick: Tick, path: String, error: RecordError },
+}
+
+/// Gives consecutive ticks, each checked against the founding record.
+pub struct Reader {
+    shelf: Shelf,
+    founding: Arc<Founding>,
+    next: Tick,
+    ready: VecDeque<TickRecord>,
+}
+
+impl Archive {
+    pub fn read(&self, founding: &Arc<Founding>, from: Tick) -> Reader {
+        let shelf = Shelf::new(self, founding.id());
+        Reader { shelf, founding: founding.clone(), next: from.max(1), ready: VecDeque::new() }
+    }
+
+    pub fn write(&self, founding: &Founding) -> Writer {
+        Writer { shelf: Shelf::new(self, founding.id()), binder: Binder::new(crate::SEGMENT_BYTES) }
+    }
+}
+
+impl Reader {
+    /// The last tick that a segment's name promises, or 0.
+    pub async fn newest(&self) -> Result<Tick, ArchiveError> {
+        for chapter in self.shelf.chapters().await?.into_iter().rev() {
+            let spans: Vec<Span> = self.shelf.list(Some(chapter)).try_collect().await?;
+            if let Some(newest) = spans.iter().map(|span| span.last).max() {
+                return Ok(newest);
+            }
+        }
+        Ok(0)
+    }
+
+    /// `None` after the last tick.
+    pub async fn next(&mut self) -> Result<Option<TickRecord>, ReadError> {
+        if self.ready.is_empty() {
+            self.read_segment().await?;
+        }
+        let record = self.ready.pop_front();
+        self.next += u64::from(record.is_some());
+        Ok(record)
+    }
+
+    async fn read_segment(&mut self) -> Result<(), ReadError> {
+        let tick = self.next;
+        let mut spans = self.shelf.find(tick).await?;
+        if spans.is_empty() {
+            if self.newest().await? < tick {
+                return Ok(());
+            }
+            // A witness may have added to it since it was listed.
+            self.shelf.forget_listings().await;
+            spans = self.shelf.find(tick).await?;
+        }
+        let mut error = ReadError::Missing(tick);
+        for span in spans {
+            let path = self.shelf.path(span).to_string();
+            let bytes = self.shelf.read(span).await?;
+            let frames = segment::scan(&bytes, span.frames_start(), &self.founding).into_iter();
+            let frames = frames.map(|(_, frame)| frame).skip_while(|frame| frame.tick != tick);
+            let run = frames.zip(tick..=span.last).take_while(|(frame, tick)| frame.tick == *tick);
+            let check = |(frame, _): (Frame, Tick)| {
+                let record = decode::<TickRecord>(&frame.record_bytes()).map_err(|_| None)?;
+                record.verify(&self.founding).map_err(Some)?;
+                Ok(record)
+            };
+            let checked: Vec<Result<_, Option<RecordError>>> =
+                Vec::from_iter(run).into_par_iter().map(check).collect();
+            error = match checked.first() {
+                Some(Ok(_)) => {
+                    self.ready = checked.into_iter().map_while(Result::ok).collect();
+                    return Ok(());
+                }
+                Some(Err(Some(error))) => ReadError::False { tick, path, error: error.clone() },
+                Some(Err(None)) | None => ReadError::Damaged { tick, path },
+            };
+        }
+        Err(error)
+    }
+}
+
+/// Writes what it is given, unchecked. Nothing is safe until [`Writer::finish`].
+pub struct Writer {
+    shelf: Shelf,
+    binder: Binder,
+}
+
+impl Writer {
+    pub async fn push(&mut self, record: &TickRecord) -> Result<(), ArchiveError> {
+        let Some((span, bytes)) = self.binder.push(Frame::new(record)) else { return Ok(()) };
+        self.shelf.put(span, bytes).await
+    }
+
+    pub async fn finish(mut self) -> Result<(), ArchiveError> {
+        let Some((span, bytes)) = self.binder.finish() else { return Ok(()) };
+        self.shelf.put(span, bytes).await
+    }
+}

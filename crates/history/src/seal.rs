@@ -1,0 +1,97 @@
+//! Moves full log files to the archive. An archive that is down costs disk, and delays no tick.
+
+use crate::Shared;
+use crate::archive::{ArchiveError, Binder};
+use crate::log::{LogFile, Stage};
+use crate::segment::{self, Span};
+use bytes::Bytes;
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+const RETRY: Duration = Duration::from_secs(2);
+
+pub(crate) async fn run(shared: Arc<Shared>) {
+    loop {
+        let oldest = shared.log().in_stage(Stage::Full).next().map(|(it, file)| (it, file.clone()));
+        let Some((number, file)) = oldest else {
+            shared.file_filled.notified().await;
+            // Every witness fills a file in the same tick. They must not all be busy in the next.
+            shared.runtime.sleep(Duration::from_millis(shared.salt % 2_000)).await;
+            continue;
+        };
+        let result = archive_file(&shared, number, file).await;
+        shared.note_archive(&result);
+        match result {
+            Ok(()) => prune(&shared).await,
+            Err(_) => shared.runtime.sleep(RETRY).await,
+        }
+    }
+}
+
+async fn archive_file(shared: &Shared, number: u64, file: LogFile) -> Result<(), ArchiveError> {
+    let bytes = match file.file.read(0, file.bytes as usize).await {
+        Ok(bytes) => bytes,
+        Err(error) => {
+            tracing::warn!(number, %error, "a history file is unreadable; peers have its ticks");
+            let mut log = shared.log();
+            log.files.remove(&number);
+            log.places.retain(|_, place| place.file != number);
+            log.unreadable.push(number);
+            return Ok(());
+        }
+    };
+    let founding = shared.config.founding.clone();
+    let bind = move || {
+        let mut binder = Binder::new(usize::MAX);
+        let frames = segment::scan(&bytes, 0, &founding).into_iter();
+        let mut segments: Vec<_> = frames.filter_map(|(_, frame)| binder.push(frame)).collect();
+        segments.extend(binder.finish());
+        segments
+    };
+    let mut whole = BTreeSet::new();
+    for (span, bytes) in shared.runtime.compute(bind).await {
+        shared.archive(span, bytes).await?;
+        whole.extend(span.ticks());
+    }
+    let mut log = shared.log();
+    // What rotted since it was written is a hole now, for the mender to fill.
+    log.places.retain(|tick, place| place.file != number || whole.contains(tick));
+    log.files.entry(number).and_modify(|file| file.stage = Stage::Archived);
+    Ok(())
+}
+
+async fn prune(shared: &Shared) {
+    let nothing_missing = shared.status().is_whole();
+    loop {
+        let number = {
+            let mut log = shared.log();
+            let keep_bytes = shared.config.keep_bytes;
+            log.prune(keep_bytes).or_else(|| log.unreadable.pop_if(|_| nothing_missing))
+        };
+        let Some(number) = number else { return };
+        if let Err(error) = shared.disk.remove(number).await {
+            tracing::warn!(number, %error, "cannot remove an archived history file");
+        }
+    }
+}
+
+impl Shared {
+    pub(crate) async fn archive(&self, span: Span, bytes: Bytes) -> Result<(), ArchiveError> {
+        self.shelf.put(span, bytes).await?;
+        self.survey().archived.insert(span.ticks());
+        Ok(())
+    }
+
+    /// Logs when the archive starts or stops failing, and is quiet in between.
+    pub(crate) fn note_archive(&self, result: &Result<(), ArchiveError>) {
+        let error = result.as_ref().err().map(ToString::to_string);
+        match (std::mem::replace(&mut self.survey().archive_error, error.clone()), error) {
+            (None, Some(error)) => {
+                tracing::warn!(error, "the archive fails; history piles up on the log's disk");
+            }
+            (Some(_), None) => tracing::info!("the archive works again"),
+            _ => {}
+        }
+    }
+}

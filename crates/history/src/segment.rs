@@ -1,0 +1,152 @@
+//! The bytes of history, as `docs/history.md` gives them: frames, and segments made of frames.
+//!
+//! A checksum only finds accidents, cheaply. Whoever relies on a record checks its certificate.
+
+use bytes::Bytes;
+use hollowmere_protocol::{Certificate, Domain, Founding, Hash, Tick, TickRecord, decode, encode};
+use std::ops::Range;
+
+const FRAME: Domain = Domain::named("hollowmere/frame");
+/// The record's length, then its checksum.
+const FRAME_HEAD_BYTES: usize = 4 + 16;
+const MAGIC: &[u8; 8] = b"HMTICKS1";
+
+/// No segment crosses a multiple of this, so finding a tick lists one small folder.
+pub(crate) const CHAPTER_TICKS: Tick = 10_000;
+/// Far above a tick at peak (2.2 MB). It only bounds what a disk or a peer can make us allocate.
+pub(crate) const RECORD_BYTES_MAX: usize = 256 << 20;
+pub(crate) const SEGMENT_BYTES_MAX: u64 = 2 * RECORD_BYTES_MAX as u64;
+
+/// One encoded record behind its length and a checksum that matched.
+#[derive(Clone)]
+pub(crate) struct Frame {
+    pub tick: Tick,
+    pub bytes: Bytes,
+}
+
+impl Frame {
+    pub fn new(record: &TickRecord) -> Self {
+        let body = encode(record);
+        let length = (body.len() as u32).to_le_bytes();
+        let bytes = [&length, &FRAME.hash(&body).0[..16], &body].concat();
+        Self { tick: record.tick(), bytes: bytes.into() }
+    }
+
+    /// The frame that starts at `offset`, if it is whole.
+    pub fn at(bytes: &Bytes, offset: usize, world: &Hash) -> Option<Self> {
+        let (length, rest) = bytes.get(offset..)?.split_first_chunk()?;
+        let (checksum, rest) = rest.split_first_chunk::<16>()?;
+        let body = rest.get(..u32::from_le_bytes(*length) as usize)?;
+        let tick = Tick::from_le_bytes(*body.strip_prefix(&world.0)?.first_chunk()?);
+        let whole = FRAME.hash(body).0.starts_with(checksum);
+        whole.then(|| Self {
+            tick,
+            bytes: bytes.slice(offset..offset + FRAME_HEAD_BYTES + body.len()),
+        })
+    }
+
+    pub fn record_bytes(&self) -> Bytes {
+        self.bytes.slice(FRAME_HEAD_BYTES..)
+    }
+
+    pub fn is_certified(&self, founding: &Founding) -> bool {
+        decode::<TickRecord>(&self.record_bytes()).is_ok_and(|it| it.verify(founding).is_ok())
+    }
+}
+
+/// Every whole frame from `offset` on, with its offset. Damage loses only the frames it touches.
+pub(crate) fn scan(bytes: &Bytes, mut offset: usize, founding: &Founding) -> Vec<(usize, Frame)> {
+    let mut frames = Vec::new();
+    while let Some((start, frame)) = Frame::at(bytes, offset, &founding.id())
+        .map(|frame| (offset, frame))
+        .or_else(|| find_after_damage(bytes, offset, founding))
+    {
+        offset = start + frame.bytes.len();
+        frames.push((start, frame));
+    }
+    frames
+}
+
+/// A record starts with the world id. A player can put that, and a good checksum, inside an
+/// action, so only a certificate proves that a frame really starts here.
+fn find_after_damage(bytes: &Bytes, from: usize, founding: &Founding) -> Option<(usize, Frame)> {
+    let world = founding.id();
+    let bodies = bytes.get(from + FRAME_HEAD_BYTES..)?.windows(32).zip(from..);
+    bodies.filter(|(start, _)| *start == world.0).find_map(|(_, offset)| {
+        let mut body = &bytes[offset + FRAME_HEAD_BYTES..];
+        let certificate: Certificate = borsh::BorshDeserialize::deserialize(&mut body).ok()?;
+        certificate.verify(founding).ok()?;
+        Some((offset, Frame::at(bytes, offset, &world)?))
+    })
+}
+
+/// The frames of `first` and the ticks after it, as far as they are whole and in order.
+pub(crate) fn run(bytes: &Bytes, first: Tick, world: &Hash) -> Vec<Frame> {
+    let mut offset = 0;
+    let frames = (first..=Tick::MAX).map_while(|tick| {
+        let frame = Frame::at(bytes, offset, world).filter(|frame| frame.tick == tick)?;
+        offset += frame.bytes.len();
+        Some(frame)
+    });
+    frames.collect()
+}
+
+/// Names a segment by the ticks in it, which all lie in one chapter.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Span {
+    pub first: Tick,
+    pub last: Tick,
+}
+
+impl Span {
+    pub fn ticks(&self) -> Range<Tick> {
+        self.first..self.last + 1
+    }
+
+    pub fn chapter(&self) -> u64 {
+        self.first / CHAPTER_TICKS
+    }
+
+    /// The world's tag keeps us from mending, and so destroying, another world's segments.
+    pub fn path(&self, world: &Hash) -> String {
+        format!("{:08}/{:012}-{:012}.{world:.8}.ticks", self.chapter(), self.first, self.last)
+    }
+
+    pub fn from_path(path: &str, world: &Hash) -> Option<Self> {
+        let (first, last) = path.split_once('/')?.1.split_once('.')?.0.split_once('-')?;
+        let span = Self { first: first.parse().ok()?, last: last.parse().ok()? };
+        let sound = (1..=span.last).contains(&span.first)
+            && span.last < Tick::MAX
+            && span.last / CHAPTER_TICKS == span.chapter();
+        (sound && span.path(world) == path).then_some(span)
+    }
+
+    /// Where the table says that this tick's frame starts, or for `last + 1` that the segment ends.
+    pub fn table_entry(&self, tick: Tick) -> u64 {
+        MAGIC.len() as u64 + 4 * (tick - self.first)
+    }
+
+    pub fn frames_start(&self) -> usize {
+        self.table_entry(self.last + 2) as usize
+    }
+}
+
+/// `frames` are of consecutive ticks in one chapter.
+pub(crate) fn seal(frames: &[Frame]) -> (Span, Bytes) {
+    let span = Span { first: frames[0].tick, last: frames[frames.len() - 1].tick };
+    let mut table = MAGIC.to_vec();
+    let mut offset = span.frames_start();
+    for length in frames.iter().map(|frame| frame.bytes.len()).chain([0]) {
+        table.extend((offset as u32).to_le_bytes());
+        offset += length;
+    }
+    let parts: Vec<&[u8]> =
+        [&table[..]].into_iter().chain(frames.iter().map(|frame| &frame.bytes[..])).collect();
+    (span, parts.concat().into())
+}
+
+/// Whether every byte is as it was sealed.
+pub(crate) fn is_intact(span: Span, bytes: &Bytes, world: &Hash) -> bool {
+    let frames = run(&bytes.slice(span.frames_start().min(bytes.len())..), span.first, world);
+    !frames.is_empty() && seal(&frames) == (span, bytes.clone())
+}

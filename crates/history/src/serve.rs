@@ -1,0 +1,73 @@
+//! What peers ask and are told. One answer costs at most one read of a few MB, and no signature check.
+
+use crate::Shared;
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use hollowmere_protocol::{Tick, decode, encode};
+use std::time::Duration;
+
+/// A tick at peak fits in one answer. A larger record comes in pieces of this size.
+pub(crate) const ANSWER_BYTES_MAX: usize = 3 << 20;
+pub(crate) const ANSWER_TICKS_MAX: u64 = 256;
+const WAIT_MAX: Duration = Duration::from_secs(2);
+
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Request {
+    pub from: Tick,
+    pub count: u16,
+    /// Which piece of the record of `from`, if that is too large for one answer.
+    pub piece: u16,
+    /// Hold the answer if `from` is about to be certified.
+    pub wait: bool,
+}
+
+#[derive(Debug, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Answer {
+    pub newest: Tick,
+    /// If over 1, `records` holds one of so many pieces of one record.
+    pub pieces: u16,
+    /// Of `from` and the ticks after it. There may be fewer than were asked for, or none.
+    pub records: Vec<Bytes>,
+}
+
+impl Shared {
+    pub(crate) async fn answer(&self, request: &[u8]) -> Bytes {
+        let mut answer = Answer::default();
+        if let Ok(request) = decode::<Request>(request) {
+            let mut newest = self.newest.subscribe();
+            if request.wait && request.from <= newest.borrow().saturating_add(2) {
+                let arrived = async { drop(newest.wait_for(|&it| it >= request.from).await) };
+                self.runtime.timeout(WAIT_MAX, arrived).await;
+            }
+            if request.from <= *newest.borrow() {
+                answer = self.read_for(request).await;
+            }
+        }
+        answer.newest = *self.newest.borrow();
+        encode(&answer).into()
+    }
+
+    async fn read_for(&self, request: Request) -> Answer {
+        let _turn = self.serving.acquire().await;
+        let large = || self.large_records.lock().expect("no holder panics");
+        let cached = large().get(request.from);
+        let records = match cached {
+            Some(record) => vec![record],
+            None => {
+                let count = u64::from(request.count).clamp(1, ANSWER_TICKS_MAX);
+                let frames = self.read(request.from, count, ANSWER_BYTES_MAX).await;
+                frames.iter().map(|frame| frame.record_bytes()).collect()
+            }
+        };
+        match &records[..] {
+            [record] if record.len() > ANSWER_BYTES_MAX => {
+                large().insert(request.from, record.clone(), record.len());
+                let mut pieces = record.chunks(ANSWER_BYTES_MAX);
+                let count = pieces.len() as u16;
+                let piece = pieces.nth(request.piece.into()).map(|it| record.slice_ref(it));
+                Answer { newest: 0, pieces: count, records: Vec::from_iter(piece) }
+            }
+            _ => Answer { newest: 0, pieces: 1, records },
+        }
+    }
+}

@@ -1,0 +1,187 @@
+use super::*;
+use futures::TryStreamExt;
+use futures::executor::block_on;
+use hollowmere_history::ReadError;
+use object_store::{ObjectStoreExt, path::Path};
+
+async fn segments(archive: &Archive) -> Vec<Path> {
+    let mut paths: Vec<Path> =
+        archive.store().list(None).map_ok(|object| object.location).try_collect().await.unwrap();
+    paths.sort();
+    paths
+}
+
+async fn edit(archive: &Archive, path: &Path, edit: impl FnOnce(&mut Vec<u8>)) {
+    let mut bytes = archive.store().get(path).await.unwrap().bytes().await.unwrap().to_vec();
+    edit(&mut bytes);
+    archive.store().put(path, bytes.into()).await.unwrap();
+}
+
+/// How many ticks come out right, and what ended them.
+async fn read_all(chain: &Chain, archive: &Archive) -> (Tick, Option<ReadError>) {
+    let (mut reader, mut count) = (archive.read(&chain.committee.founding, 1), 0);
+    loop {
+        match reader.next().await {
+            Ok(Some(record)) => assert_eq!(record, *chain.at(count + 1)),
+            end => return (count, end.err()),
+        }
+        count += 1;
+    }
+}
+
+#[test]
+fn the_log_stays_small_and_old_receipts_stay_provable() {
+    let chain = Chain::new(300, |tick| tick as u32 % 20);
+    simulate(|context| async move {
+        let history = chain.open(&context, "a", &Archive::memory()).await;
+        chain.append(&history, 1..=300).await;
+        seconds(&context, 5).await;
+        assert!(history.status().log_bytes < 50_000, "{:?}", history.status());
+        assert_eq!(chain.absent(&history, 1..=300).await, NONE);
+
+        let old = history.receipts(7).await.unwrap();
+        for (citizen, count) in [(6, 1), (7, 0)] {
+            let proof = old.receipts.prove(citizen);
+            assert_eq!(proof.receipts.len(), count);
+            assert_eq!(proof.verify(citizen, &chain.at(7).certificate.header), Ok(()));
+        }
+    });
+}
+
+#[test]
+fn nothing_is_pruned_while_the_archive_fails() {
+    let chain = Chain::new(100, |_| 10);
+    let folder = tempfile::tempdir().unwrap();
+    let archive = Archive::folder(folder.path()).unwrap();
+    // A file where the chapter's folder belongs.
+    std::fs::write(folder.path().join("00000000"), "").unwrap();
+    simulate(|context| async move {
+        let history = chain.open(&context, "a", &archive).await;
+        chain.append(&history, 1..=100).await;
+        seconds(&context, 30).await;
+        let status = history.status();
+        assert!(status.archive_error.is_some() && status.unarchived_bytes > 150_000, "{status:?}");
+        assert_eq!(chain.absent(&history, 1..=100).await, NONE);
+
+        std::fs::remove_file(folder.path().join("00000000")).unwrap();
+        seconds(&context, 5).await;
+        let status = history.status();
+        assert!(status.archive_error.is_none() && status.log_bytes < 50_000, "{status:?}");
+        assert_eq!(chain.absent(&history, 1..=100).await, NONE);
+    });
+}
+
+#[test]
+fn history_outlives_every_single_disk() {
+    let chain = Chain::new(250, |tick| tick as u32 % 9);
+    simulate(|context| async move {
+        let mut witnesses = Vec::new();
+        for name in ["a", "b", "c"] {
+            witnesses.push(chain.open(&context, name, &Archive::memory()).await);
+            chain.append(witnesses.last().unwrap(), 1..=100).await;
+        }
+        for (wiped, name) in ["d", "e", "f"].into_iter().enumerate() {
+            let (from, to) = (101 + 50 * wiped as u64, 150 + 50 * wiped as u64);
+            witnesses[wiped] = chain.open(&context, name, &Archive::memory()).await;
+            for witness in &witnesses {
+                chain.append(witness, from..=to).await;
+            }
+            witnesses[wiped].mend_from(&peers_of(&witnesses));
+            seconds(&context, 5).await;
+            assert!(witnesses[wiped].status().is_whole());
+        }
+        assert_eq!(chain.absent(&witnesses[2], 1..=250).await, NONE);
+    });
+}
+
+#[test]
+fn ticks_that_nobody_has_do_not_keep_the_rest_of_a_hole_open() {
+    let chain = Chain::new(100, |_| 1);
+    simulate(|context| async move {
+        let peer = chain.open(&context, "peer", &Archive::memory()).await;
+        chain.append(&peer, 11..=100).await;
+        let history = chain.open(&context, "a", &Archive::memory()).await;
+        chain.append(&history, 100..=100).await;
+        history.mend_from(&peers_of(&[peer]));
+        seconds(&context, 400).await;
+        assert_eq!(history.status().missing_ticks, Some(10));
+        assert_eq!(chain.absent(&history, 1..=100).await, Vec::from_iter(1..=10));
+    });
+}
+
+#[test]
+fn the_scrub_mends_segments_that_nobody_reads_from_a_peer_with_damage_of_its_own() {
+    let chain = Chain::new(120, |_| 10);
+    simulate(|context| async move {
+        let (archive, peer_archive) = (Archive::memory(), Archive::memory());
+        let history = chain.open(&context, "a", &archive).await;
+        let peer = chain.open(&context, "peer", &peer_archive).await;
+        chain.append(&history, 1..=120).await;
+        chain.append(&peer, 1..=120).await;
+        seconds(&context, 5).await;
+        let (archived, _) = read_all(&chain, &archive).await;
+        let paths = segments(&archive).await;
+        edit(&archive, &paths[0], |bytes| bytes[5_000] ^= 1).await;
+        edit(&peer_archive, &paths[0], |bytes| bytes[15_000] ^= 1).await;
+        edit(&archive, &paths[1], |bytes| bytes[9] ^= 128).await;
+        edit(&archive, &paths[2], |bytes| bytes.truncate(9_000)).await;
+        edit(&archive, &paths[3], Vec::clear).await;
+        archive.store().delete(&paths[5]).await.unwrap();
+        assert!(matches!(read_all(&chain, &archive).await, (2, Some(ReadError::Damaged { .. }))));
+
+        history.mend_from(&peers_of(&[peer]));
+        seconds(&context, 70).await;
+        assert!(history.status().is_whole());
+        assert!(matches!(read_all(&chain, &archive).await, (count, None) if count == archived));
+        assert_eq!(chain.absent(&history, 1..=120).await, NONE);
+    });
+}
+
+#[test]
+fn a_forgery_with_good_checksums_is_named_never_served_and_replaced() {
+    let chain = Chain::new(30, |_| 2);
+    let (archive, founding) = (Archive::memory(), chain.committee.founding.clone());
+    simulate(|context| async move {
+        let mut writer = archive.write(&founding);
+        for tick in 1..=20 {
+            let mut record = (*chain.at(tick)).clone();
+            if tick == 13 {
+                record.outcomes[0] = None;
+            }
+            writer.push(&record).await.unwrap();
+        }
+        writer.finish().await.unwrap();
+        let read = read_all(&chain, &archive).await;
+        assert!(matches!(read, (12, Some(ReadError::False { tick: 13, .. }))));
+
+        let history = chain.open(&context, "a", &archive).await;
+        assert_eq!(chain.absent(&history, 1..=20).await, [13]);
+        let peer = chain.open(&context, "peer", &Archive::memory()).await;
+        chain.append(&peer, 1..=30).await;
+        history.mend_from(&peers_of(&[peer]));
+        seconds(&context, 2).await;
+        assert_eq!(chain.absent(&history, 1..=20).await, NONE);
+    });
+}
+
+#[test]
+fn a_reader_tells_a_hole_from_the_end() {
+    let chain = Chain::new(9, |_| 1);
+    let folder = tempfile::tempdir().unwrap();
+    let archive = Archive::folder(folder.path()).unwrap();
+    let write = async |ticks: RangeInclusive<Tick>| {
+        let mut writer = archive.write(&chain.committee.founding);
+        for tick in ticks {
+            writer.push(&chain.at(tick)).await.unwrap();
+        }
+        writer.finish().await.unwrap();
+    };
+    block_on(async {
+        write(1..=4).await;
+        assert!(matches!(read_all(&chain, &archive).await, (4, None)));
+        write(7..=9).await;
+        assert!(matches!(read_all(&chain, &archive).await, (4, Some(ReadError::Missing(5)))));
+        write(3..=8).await;
+        assert!(matches!(read_all(&chain, &archive).await, (9, None)));
+    });
+}

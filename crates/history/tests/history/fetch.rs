@@ -1,0 +1,188 @@
+use super::*;
+use commonware_runtime::Spawner;
+use hollowmere_history::Fetch;
+use hollowmere_protocol::encode;
+use std::sync::Mutex;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::SystemTime;
+
+const HOP: Duration = Duration::from_millis(100);
+const TICK: Duration = Duration::from_millis(600);
+const PEAK_ACTIONS: u32 = 18_000;
+
+#[derive(Clone, Copy)]
+enum Peer {
+    Honest,
+    Dead,
+    Slow,
+    FlipsABit,
+    CutsOff,
+    /// Has nothing, and claims a great deal.
+    Boasts,
+}
+
+/// Peers a hop away, whose answers share the asker's link. Also counts the bytes on that link.
+fn network(
+    context: &Context,
+    history: &History,
+    kinds: Vec<Peer>,
+    mbit_s: u64,
+) -> (Peers, Arc<AtomicUsize>) {
+    let (context, history) = (Arc::new(context.child("network")), history.clone());
+    let link_free_at = Arc::new(Mutex::new(SystemTime::UNIX_EPOCH));
+    let carried = Arc::new(AtomicUsize::new(0));
+    let counter = carried.clone();
+    let peers = Peers::new(0..kinds.len() as u16, move |peer, _, request| {
+        let (context, history, kind) = (context.clone(), history.clone(), kinds[usize::from(peer)]);
+        let (link_free_at, carried) = (link_free_at.clone(), carried.clone());
+        // A task of its own: the answer takes up the link even if the asker has given up.
+        let answer = context.child("peer").spawn(move |context| async move {
+            context.sleep(HOP).await;
+            let mut answer = history.answer(request).await.to_vec();
+            let middle = answer.len() / 2;
+            match kind {
+                Peer::Honest => {}
+                Peer::Dead => return None,
+                Peer::Slow => seconds(&context, 8).await,
+                Peer::FlipsABit => answer[middle] ^= 1,
+                Peer::CutsOff => answer.truncate(middle),
+                Peer::Boasts => answer = encode(&(u64::MAX, 1u16, 0u32)),
+            }
+            carried.fetch_add(answer.len(), Ordering::Relaxed);
+            let sent_at = {
+                let mut free_at = link_free_at.lock().unwrap();
+                *free_at = context.current().max(*free_at)
+                    + Duration::from_micros(answer.len() as u64 * 8 / mbit_s);
+                *free_at
+            };
+            context.sleep_until(sent_at + HOP).await;
+            Some(Bytes::from(answer))
+        });
+        async move {
+            match answer.await {
+                Ok(Some(answer)) => Some(answer),
+                _ => std::future::pending().await,
+            }
+        }
+    });
+    (peers, counter)
+}
+
+/// Says how many times faster than the world it fetched, and how many bytes for each one needed.
+fn race(chain: &Arc<Chain>, kinds: Vec<Peer>, mbit_s: u64) -> (f64, f64) {
+    let chain = chain.clone();
+    deterministic::Runner::timed(Duration::from_secs(600)).start(|context| async move {
+        let (founding, ticks) = (&chain.committee.founding, chain.records.len() as Tick);
+        let config = Config::new(founding.clone(), Archive::memory());
+        let history = History::open(context.child("history"), config).await.unwrap();
+        chain.append(&history, 1..=ticks).await;
+        let (peers, carried) = network(&context, &history, kinds, mbit_s);
+        let start = context.current();
+        let mut fetch = Fetch::start(context.child("fetch"), founding, &peers, 1..Tick::MAX);
+        for tick in 1..=ticks {
+            assert!(fetch.next().await == chain.at(tick));
+        }
+        let took = context.current().duration_since(start).unwrap();
+        let needed: usize = chain.records.iter().map(|record| encode(&**record).len()).sum();
+        let cost = carried.load(Ordering::Relaxed) as f64 / needed as f64;
+        let speed = (TICK * ticks as u32).div_duration_f64(took);
+        println!("{speed:.1} times the world's pace, {cost:.2} times the bytes");
+        (speed, cost)
+    })
+}
+
+fn a_third_bad() -> Vec<Peer> {
+    let bad = [Peer::Dead, Peer::Slow, Peer::FlipsABit, Peer::CutsOff, Peer::Boasts];
+    (0..63).map(|id| if id % 3 == 0 { bad[id / 3 % 5] } else { Peer::Honest }).collect()
+}
+
+#[test]
+fn peak_ticks_come_ten_times_faster_than_the_world_makes_them() {
+    let chain = Chain::new(150, |_| PEAK_ACTIONS);
+    for kinds in
+        [vec![Peer::Honest; 3], vec![Peer::Honest, Peer::Dead, Peer::Honest], a_third_bad()]
+    {
+        let (speed, cost) = race(&chain, kinds, 1_000);
+        assert!(speed > 10.0 && cost < 1.5);
+    }
+}
+
+#[test]
+fn a_thin_link_is_not_choked_by_asking_twice() {
+    let chain = Chain::new(40, |_| PEAK_ACTIONS);
+    for mbit_s in [100, 10] {
+        let (_, cost) = race(&chain, vec![Peer::Honest; 7], mbit_s);
+        assert!(cost < 1.5);
+    }
+}
+
+#[test]
+fn uneven_ticks_come_in_order_and_one_too_large_for_a_message_in_pieces() {
+    let chain = Chain::new(1_500, |tick| match tick {
+        700 => 150_000,
+        701..=704 => 30_000,
+        _ if tick % 97 == 0 => 4_000,
+        _ => 0,
+    });
+    assert!(race(&chain, a_third_bad(), 1_000).0 > 10.0);
+}
+
+#[test]
+fn peers_that_each_hold_a_part_give_the_whole() {
+    let chain = Chain::new(90, |_| 3);
+    simulate(|context| async move {
+        let mut parts = Vec::new();
+        for (part, name) in ["a", "b", "c"].into_iter().enumerate() {
+            parts.push(chain.open(&context, name, &Archive::memory()).await);
+            for tick in (1..=90).filter(|tick| tick / 7 % 3 == part as Tick) {
+                chain.append(&parts[part], tick..=tick).await;
+            }
+        }
+        let mut fetch = parts[0].fetch(&peers_of(&parts), 1);
+        for tick in 1..=90 {
+            assert_eq!(fetch.next().await, chain.at(tick));
+        }
+    });
+}
+
+#[test]
+fn a_follower_gets_each_new_tick_one_hop_after_its_peers() {
+    let chain = Chain::new(100, |_| 50);
+    simulate(|context| async move {
+        let history = chain.open(&context, "a", &Archive::memory()).await;
+        let (peers, _) = network(&context, &history, a_third_bad(), 1_000);
+        let start = context.current();
+        let world = chain.clone();
+        let mut fetch = history.fetch(&peers, 1);
+        context.child("world").spawn(move |context| async move {
+            for tick in 1..=100 {
+                context.sleep_until(start + TICK * tick).await;
+                world.append(&history, tick.into()..=tick.into()).await;
+            }
+        });
+        for tick in 1..=100 {
+            assert_eq!(fetch.next().await, chain.at(tick.into()));
+            let behind = context.current().duration_since(start + TICK * tick).unwrap();
+            assert!(tick < 10 || behind < HOP * 3 / 2, "tick {tick} was {behind:?} behind");
+        }
+    });
+}
+
+#[test]
+fn no_request_gets_more_than_one_message() {
+    let chain = Chain::new(6, |tick| if tick == 2 { 60_000 } else { 9_000 });
+    simulate(|context| async move {
+        let config = Config::new(chain.committee.founding.clone(), Archive::memory());
+        let history = History::open(context.child("history"), config).await.unwrap();
+        chain.append(&history, 1..=6).await;
+        let mut requests = vec![Vec::new(), vec![255; 13], vec![1; 1_000]];
+        for from in [0, 1, 2, 3, 7, u64::MAX] {
+            for (count, piece) in [(0, 0), (u16::MAX, 0), (1, 1), (1, u16::MAX)] {
+                requests.push(encode(&(from, count, piece, true)));
+            }
+        }
+        for request in requests {
+            assert!(history.answer(request.into()).await.len() <= Peers::BODY_BYTES_MAX);
+        }
+    });
+}

@@ -1,0 +1,124 @@
+use super::*;
+use commonware_runtime::deterministic::{FaultConfig, PartialWriteMode, WriteConfig};
+use commonware_runtime::{Blob, ReadOptions, Spawner, Storage, WriteOptions};
+use commonware_utils::probability;
+use hollowmere_protocol::{Domain, encode};
+use rand::RngExt;
+
+/// Runs `story` on an open history, then ends its tasks as a witness does.
+async fn life<F: Future<Output = ()> + Send>(
+    context: &Context,
+    chain: &Arc<Chain>,
+    story: impl FnOnce(Arc<Chain>, History) -> F + Send + 'static,
+) {
+    let (chain, archive) = (chain.clone(), Archive::memory());
+    let config = Config::new(chain.committee.founding.clone(), archive);
+    let task = context.child("life").spawn(|context| async move {
+        story(chain, History::open(context.child("history"), config).await.unwrap()).await;
+    });
+    task.await.unwrap();
+    seconds(context, 1).await;
+}
+
+async fn flip(context: &Context, offset: u64) {
+    let (file, _) = context.open("history", &0u64.to_be_bytes()).await.unwrap();
+    let byte = file.read_at(offset, 1, ReadOptions::default()).await.unwrap().coalesce();
+    file.write_at(offset, vec![byte.as_ref()[0] ^ 16], WriteOptions::SYNC).await.unwrap();
+}
+
+#[test]
+fn every_confirmed_tick_survives_power_cuts_that_tear_the_tail() {
+    let chain = Chain::new(120, |tick| tick as u32 % 7);
+    let archive = Archive::memory();
+    let tearing = WriteConfig {
+        failure_rate: probability!(0.1),
+        retention_rate: probability!(0.99),
+        mode: PartialWriteMode::Subset,
+    };
+    let faults = FaultConfig {
+        write_rate: Some(tearing),
+        sync_rate: Some(probability!(0.1)),
+        ..FaultConfig::default()
+    };
+    let config = deterministic::Config::new().with_storage_fault_config(faults);
+    let (mut runner, mut confirmed, mut cuts) = (deterministic::Runner::new(config), 0, 0);
+    while confirmed < 120 {
+        let (chain, archive) = (&chain, &archive);
+        let checkpoint;
+        (confirmed, checkpoint) = runner.start_and_recover(|context| async move {
+            let history = chain.open(&context, "history", archive).await;
+            assert!(history.newest() >= confirmed);
+            assert_eq!(chain.absent(&history, 1..=confirmed).await, NONE);
+            while confirmed < 120 && history.append(chain.at(confirmed + 1)).await.is_ok() {
+                confirmed += 1;
+            }
+            confirmed
+        });
+        (runner, cuts) = (checkpoint.into(), cuts + 1);
+    }
+    assert!(cuts > 10);
+}
+
+#[test]
+fn a_flipped_bit_loses_one_tick_until_it_is_appended_again() {
+    let chain = Chain::new(12, |tick| tick as u32 % 3);
+    let log_bytes: usize = chain.records.iter().map(|record| 20 + encode(&**record).len()).sum();
+    // The first frame's length, checksum and world id, and then anywhere.
+    for (seed, offset) in [0, 3, 7, 25].map(Some).into_iter().chain([None; 40]).enumerate() {
+        let chain = chain.clone();
+        deterministic::Runner::seeded(seed as u64).start(|mut context| async move {
+            life(&context, &chain, async |chain, it| chain.append(&it, 1..=12).await).await;
+            let offset = offset.unwrap_or(context.random_range(0..log_bytes as u64));
+            flip(&context, offset).await;
+            life(&context, &chain, async |chain, history| {
+                assert_eq!(chain.absent(&history, 1..=12).await.len(), 1);
+                chain.append(&history, 1..=12).await;
+                assert_eq!(chain.absent(&history, 1..=12).await, NONE);
+            })
+            .await;
+        });
+    }
+}
+
+#[test]
+fn a_frame_that_a_player_hid_in_an_action_is_not_taken_for_a_tick() {
+    let mut chain = Chain { committee: Committee::of(4), records: Vec::new() };
+    let body = encode(&(chain.committee.founding.id(), 1_000_000u64));
+    let checksum = Domain::named("hollowmere/frame").hash(&body);
+    chain.push(1, [&40u32.to_le_bytes(), &checksum.0[..16], &body].concat().into());
+    chain.push(0, Bytes::new());
+    let chain = Arc::new(chain);
+    simulate(|context| async move {
+        life(&context, &chain, async |chain, history| chain.append(&history, 1..=2).await).await;
+        flip(&context, 0).await;
+        life(&context, &chain, async |chain, history| {
+            assert_eq!(history.newest(), 2);
+            assert_eq!(chain.absent(&history, 1..=2).await, [1]);
+        })
+        .await;
+    });
+}
+
+#[test]
+fn after_a_failed_sync_it_opens_again_though_an_old_handle_lives() {
+    let chain = Chain::new(5, |_| 1);
+    simulate(|context| async move {
+        let (faults, (keep, kept)) = (context.storage_fault_config(), std::sync::mpsc::channel());
+        life(&context, &chain, async move |chain, history| {
+            chain.append(&history, 1..=3).await;
+            faults.write().sync_rate = Some(probability!(1.0));
+            assert!(history.append(chain.at(4)).await.is_err());
+            faults.write().sync_rate = None;
+            assert!(history.append(chain.at(5)).await.is_err(), "a failed sync is not retried");
+            assert_eq!((history.newest(), history.get(4).await), (3, None));
+            keep.send(history).unwrap();
+        })
+        .await;
+        life(&context, &chain, async |chain, history| {
+            chain.append(&history, 4..=5).await;
+            assert_eq!(chain.absent(&history, 1..=5).await, NONE);
+        })
+        .await;
+        assert!(kept.recv().unwrap().append(chain.at(5)).await.is_err());
+    });
+}
