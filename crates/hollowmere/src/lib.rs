@@ -2,5 +2,9 @@
 //!
 //! Nothing here injects faults or cheats.
 
+pub mod ceremony;
 pub mod commands;
+pub mod files;
 pub mod logging;
+pub mod node;
+pub mod page;

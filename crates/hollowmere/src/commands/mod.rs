@@ -1,5 +1,6 @@
 //! One module for each command, with its `Args` and its `run`.
 
+pub mod init;
 pub mod version;
 
 #[derive(clap::Subcommand)]
@@ -9,6 +10,8 @@ pub enum Command {
     // Checking.
 
     // Founding and operating.
+    /// Make a witness's key, card and configuration.
+    Init(init::Args),
     /// Print this build's version.
     Version,
 }
@@ -21,6 +24,7 @@ impl Command {
             // Checking.
 
             // Founding and operating.
+            Self::Init(args) => init::run(args),
             Self::Version => version::run(),
         }
     }

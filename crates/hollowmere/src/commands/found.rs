@@ -1,0 +1,181 @@
+//! `hollowmere found`: the steps of the ceremony in [`crate::ceremony`].
+
+use std::{
+    fs,
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::{Duration, SystemTime},
+};
+
+use anyhow::{Context, ensure};
+use hollowmere_protocol::{Card, Founding, FoundingRecord, Roots, WorldParams};
+use hollowmere_rules as rules;
+use hollowmere_state::{self as state, Threads};
+
+use crate::{
+    ceremony::{self, Draft, Endorsement},
+    files,
+    node::{Identity, config, folder::DataFolder},
+};
+
+#[derive(clap::Subcommand)]
+pub enum Step {
+    /// Put cards and the world's parameters together into a draft. Anyone may.
+    Assemble(Assemble),
+    /// Check a draft, compute its first state into the state folder, and sign it. Every witness does.
+    Endorse {
+        draft: PathBuf,
+        #[command(flatten)]
+        config: config::Args,
+    },
+    /// Check that every witness endorsed a draft, and write the founding record. Everyone should.
+    Seal {
+        draft: PathBuf,
+        endorsements: Vec<PathBuf>,
+        #[arg(long, default_value = "founding.json", value_name = "FILE")]
+        out: PathBuf,
+    },
+}
+
+#[derive(clap::Args)]
+pub struct Assemble {
+    #[arg(required = true)]
+    cards: Vec<PathBuf>,
+    /// The world's name.
+    #[arg(long)]
+    name: String,
+    /// Tick 0: a time such as 2027-03-01T12:00:00Z, or a wait such as 2days.
+    #[arg(long, value_parser = parse_start, value_name = "WHEN")]
+    starts: SystemTime,
+    /// The terrain, the first state and the line of leaders follow from it.
+    #[arg(long, default_value_t = 1)]
+    seed: u64,
+    /// Resources, creatures and plots. The map gets an area for every 183.
+    #[arg(long, default_value_t = 100_000)]
+    entities: u32,
+    /// The size of the first state.
+    #[arg(long, default_value_t = 100)]
+    state_mb: u32,
+    /// The most citizens that the world can ever have.
+    #[arg(long, default_value_t = 1_000_000)]
+    citizen_slots: u32,
+    #[arg(long, default_value_t = 500)]
+    joins_per_tick: u32,
+    /// Citizens who are there from the start, for trials only: anyone can derive their keys.
+    #[arg(long, default_value_t = 0)]
+    bot_citizens: u32,
+    #[arg(long, default_value = "draft.json", value_name = "FILE")]
+    out: PathBuf,
+}
+
+fn parse_start(text: &str) -> Result<SystemTime, &'static str> {
+    let after_wait = || SystemTime::now().checked_add(humantime::parse_duration(text).ok()?);
+    let time = humantime::parse_rfc3339(text).ok().or_else(after_wait);
+    time.ok_or("write a time in UTC such as 2027-03-01T12:00:00Z, or a wait such as 2days")
+}
+
+pub fn run(step: Step) -> anyhow::Result<()> {
+    match step {
+        Step::Assemble(args) => assemble(args),
+        Step::Endorse { draft, config } => endorse(&read_draft(&draft)?, &config.load()?),
+        Step::Seal { draft, endorsements, out } => seal(&read_draft(&draft)?, &endorsements, &out),
+    }
+}
+
+fn assemble(args: Assemble) -> anyhow::Result<()> {
+    let cards = args.cards.iter().map(|path| files::read_json(path, "a card"));
+    let mut cards: Vec<Card> = cards.collect::<Result<_, _>>()?;
+    // So that the same cards give the same record, whoever assembles them.
+    cards.sort_by(|a, b| a.name.cmp(&b.name));
+    let params = rules::Params {
+        citizen_slots: args.citizen_slots,
+        joins_per_tick: args.joins_per_tick,
+        ..rules::Params::derive(args.seed, args.bot_citizens, args.entities, args.state_mb)
+    };
+    let founded_at_ms = args.starts.duration_since(SystemTime::UNIX_EPOCH)?.as_millis() as u64;
+    let world = state::world_params(&params);
+    let mut draft = FoundingRecord::new(&args.name, founded_at_ms, cards, world, Roots::default());
+    // A bad card should not cost the minutes that a large first state takes.
+    Draft { draft: draft.clone() }.check()?;
+    draft.first_state = first_state(&world, None, std::thread::available_parallelism()?.get())?;
+    describe(&draft);
+    files::write_json(&args.out, &Draft { draft })?;
+    println!("Send {} to every witness.", args.out.display());
+    Ok(())
+}
+
+fn endorse(draft: &Founding, config: &config::Config) -> anyhow::Result<()> {
+    let identity = Identity::load(config, draft)?;
+    let Identity { id, key } = identity.context("endorsing needs your `key`; run it beside your hollowmere.toml")?;
+    describe(draft);
+    let folder = DataFolder::lock(&config.state_folder)?;
+    ensure!(
+        folder.label().is_none(),
+        "a witness has already run on {}; name an empty state_folder",
+        config.state_folder.display()
+    );
+    let roots = first_state(&draft.world, Some(&folder), config.threads)?;
+    ensure!(
+        roots == draft.first_state,
+        "the draft's first state is not the one that its parameters give; do not endorse it"
+    );
+    let name = &draft.witnesses[usize::from(id)].name;
+    let out = PathBuf::from(format!("{name}.endorsement.json"));
+    files::write_json(&out, &Endorsement::sign(draft, name, &key))?;
+    println!("The first state is right. If you agree with the above, publish {}.", out.display());
+    Ok(())
+}
+
+fn seal(draft: &Founding, endorsements: &[PathBuf], out: &Path) -> anyhow::Result<()> {
+    let endorsements = endorsements.iter().map(|path| files::read_json(path, "an endorsement"));
+    ceremony::check_endorsements(draft, &endorsements.collect::<Result<Vec<_>, _>>()?)?;
+    ensure!(
+        !out.exists() || files::read_founding(out).is_ok_and(|old| old.id() == draft.id()),
+        "{} is not this world's record; move it away, or name another --out",
+        out.display()
+    );
+    files::write_json(out, &**draft)?;
+    println!("All {} witnesses endorsed the world {}.", draft.witnesses.len(), draft.id());
+    Ok(())
+}
+
+fn read_draft(path: &Path) -> anyhow::Result<Founding> {
+    files::read_json::<Draft>(path, "a draft")?.check()
+}
+
+/// With a folder, the state is kept there, in place of what an earlier attempt left.
+pub fn first_state(
+    world: &WorldParams,
+    folder: Option<&DataFolder>,
+    threads: usize,
+) -> anyhow::Result<Roots> {
+    let mut disk: Option<Arc<dyn state::Disk>> = None;
+    if let Some(folder) = folder {
+        fs::remove_dir_all(folder.files())?;
+        disk = Some(Arc::new(state::Folder::open(folder.files())?));
+    }
+    let bar = indicatif::ProgressBar::no_length();
+    let roots = state::found(world, disk, &Threads::new(threads), |done, total| {
+        bar.set_length(total);
+        bar.set_position(done);
+    });
+    bar.finish_and_clear();
+    roots.context("cannot write the first state")
+}
+
+/// All that an endorser agrees to.
+fn describe(record: &FoundingRecord) {
+    let FoundingRecord { name, tick_ms, rules_version, quorum, lane_quota, world, .. } = record;
+    let names: Vec<_> = record.witnesses.iter().map(|card| card.name.as_str()).collect();
+    let leaders: Vec<_> = record.leaders.iter().map(|&id| names[usize::from(id)]).collect();
+    let start = SystemTime::UNIX_EPOCH + Duration::from_millis(record.founded_at_ms);
+    println!("world       {name:?}, {}", record.world_id());
+    println!("starts      {}", humantime::format_rfc3339_seconds(start));
+    println!("witnesses   {} (quorum {quorum}), leading in this order: {}", names.len(), leaders.join(", "));
+    println!("ticks       {tick_ms} ms, up to {lane_quota} actions from each lane, rules version {rules_version}");
+    println!("map         {0} x {0} areas, {1} entities, {2} MB, seed {3}", world.areas_per_side, world.entities, world.state_mb, world.seed);
+    println!("citizens    room for {}, of whom {} may join in a tick", world.citizen_slots, world.joins_per_tick);
+    if world.citizens > 0 {
+        println!("WARNING     {} founding citizens have keys that anyone can derive", world.citizens);
+    }
+}

@@ -1,0 +1,161 @@
+//! Settings come from flags, then the environment, then the file, then the defaults.
+
+use std::{
+    fs,
+    net::SocketAddr,
+    num::NonZeroUsize,
+    path::{Path, PathBuf},
+};
+
+use anyhow::Context;
+use serde::Deserialize;
+
+/// Every key with its default, commented out. `hollowmere init` writes it.
+pub const TEMPLATE: &str = include_str!("hollowmere.toml");
+pub const FILE_NAME: &str = "hollowmere.toml";
+
+#[derive(clap::Args, Clone, Debug, Default)]
+#[group(id = "config-args")]
+pub struct Args {
+    /// The configuration file [default: hollowmere.toml, if there is one].
+    #[arg(long, env = "HOLLOWMERE_CONFIG", value_name = "FILE")]
+    pub config: Option<PathBuf>,
+    #[command(flatten)]
+    pub settings: Settings,
+}
+
+/// What one source says. The file's keys are the flags' names.
+#[derive(clap::Args, Clone, Debug, Default, Deserialize)]
+#[serde(deny_unknown_fields)]
+#[command(next_help_heading = "Settings (each overrides the key of that name in the file)")]
+pub struct Settings {
+    /// The founding record.
+    #[arg(long, env = "HOLLOWMERE_FOUNDING", value_name = "FILE")]
+    pub founding: Option<PathBuf>,
+    /// This witness's secret key. Without one it is a follower.
+    #[arg(long, env = "HOLLOWMERE_KEY", value_name = "FILE")]
+    pub key: Option<PathBuf>,
+    /// Where the witnesses are: a line of `NAME HOST:PORT [URL]` for each.
+    #[arg(long, env = "HOLLOWMERE_ADDRESSES", value_name = "FILE")]
+    pub addresses: Option<PathBuf>,
+    /// A public URL that a follower follows [default: all in the address list].
+    #[arg(long, env = "HOLLOWMERE_FOLLOW", value_name = "URL", value_delimiter = ',')]
+    pub follow: Option<Vec<String>>,
+    /// The folder for what must be synced before a vote: lanes, votes and recent history.
+    #[arg(long, env = "HOLLOWMERE_LOG_FOLDER", value_name = "FOLDER")]
+    pub log_folder: Option<PathBuf>,
+    /// The folder for the world's state, which can always be fetched again.
+    #[arg(long, env = "HOLLOWMERE_STATE_FOLDER", value_name = "FOLDER")]
+    pub state_folder: Option<PathBuf>,
+    /// Where all of history is kept: a folder, or s3://BUCKET/PREFIX.
+    #[arg(long, env = "HOLLOWMERE_ARCHIVE", value_name = "FOLDER_OR_URL")]
+    pub archive: Option<String>,
+    /// Where to listen for the other witnesses.
+    #[arg(long, env = "HOLLOWMERE_LISTEN_WITNESSES", value_name = "IP:PORT")]
+    pub listen_witnesses: Option<SocketAddr>,
+    /// Where to listen for players.
+    #[arg(long, env = "HOLLOWMERE_LISTEN_PUBLIC", value_name = "IP:PORT")]
+    pub listen_public: Option<SocketAddr>,
+    /// Where to serve metrics and health.
+    #[arg(long, env = "HOLLOWMERE_LISTEN_ADMIN", value_name = "IP:PORT")]
+    pub listen_admin: Option<SocketAddr>,
+    /// How many cores to plan for [default: all].
+    #[arg(long, env = "HOLLOWMERE_THREADS", value_name = "COUNT")]
+    pub threads: Option<NonZeroUsize>,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Config {
+    pub founding: PathBuf,
+    pub key: Option<PathBuf>,
+    pub addresses: PathBuf,
+    pub follow: Vec<String>,
+    pub log_folder: PathBuf,
+    pub state_folder: PathBuf,
+    pub archive: String,
+    pub listen_witnesses: SocketAddr,
+    pub listen_public: SocketAddr,
+    pub listen_admin: SocketAddr,
+    pub threads: usize,
+}
+
+impl Args {
+    pub fn load(self) -> anyhow::Result<Config> {
+        let default = || Some(PathBuf::from(FILE_NAME)).filter(|path| path.exists());
+        let Some(path) = self.config.or_else(default) else {
+            return Ok(Config::merge(self.settings, Settings::default(), Path::new("")));
+        };
+        let text = fs::read_to_string(&path)
+            .with_context(|| format!("cannot read the configuration {}", path.display()))?;
+        let file = toml::from_str(&text).with_context(|| format!("in {}", path.display()))?;
+        Ok(Config::merge(self.settings, file, path.parent().unwrap_or(Path::new(""))))
+    }
+}
+
+impl Config {
+    /// Paths in the file, and default ones, start from the file's folder, `home`.
+    fn merge(flags: Settings, file: Settings, home: &Path) -> Self {
+        let path = |flag: Option<PathBuf>, key: Option<PathBuf>, default: &str| {
+            flag.unwrap_or_else(|| home.join(key.unwrap_or_else(|| default.into())))
+        };
+        let listen = |flag: Option<SocketAddr>, key, default: &str| {
+            flag.or(key).unwrap_or_else(|| default.parse().expect("a default is an address"))
+        };
+        let archive = match file.archive.as_deref().unwrap_or("data/archive") {
+            url if url.contains("://") => url.to_owned(),
+            folder => home.join(folder).display().to_string(),
+        };
+        let cores = std::thread::available_parallelism().ok();
+        Self {
+            founding: path(flags.founding, file.founding, "founding.json"),
+            key: flags.key.or(file.key.map(|key| home.join(key))),
+            addresses: path(flags.addresses, file.addresses, "addresses.txt"),
+            follow: flags.follow.or(file.follow).unwrap_or_default(),
+            log_folder: path(flags.log_folder, file.log_folder, "data/log"),
+            state_folder: path(flags.state_folder, file.state_folder, "data/state"),
+            archive: flags.archive.unwrap_or(archive),
+            listen_witnesses: listen(flags.listen_witnesses, file.listen_witnesses, "0.0.0.0:7600"),
+            listen_public: listen(flags.listen_public, file.listen_public, "0.0.0.0:7601"),
+            listen_admin: listen(flags.listen_admin, file.listen_admin, "127.0.0.1:7602"),
+            threads: flags.threads.or(file.threads).or(cores).map_or(2, NonZeroUsize::get),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn config(flags: Settings, file: &str) -> Config {
+        Config::merge(flags, toml::from_str(file).unwrap(), Path::new("home"))
+    }
+
+    #[test]
+    fn the_template_shows_the_real_defaults() {
+        let uncommented = TEMPLATE.lines().map(|line| match line.strip_prefix('#') {
+            Some(setting) if setting.starts_with(char::is_alphabetic) => setting,
+            _ => line,
+        });
+        let uncommented = uncommented.collect::<Vec<_>>().join("\n");
+        assert!(uncommented.contains("\nlisten_admin ="));
+        assert_eq!(
+            config(Settings::default(), &uncommented),
+            config(Settings::default(), TEMPLATE)
+        );
+    }
+
+    #[test]
+    fn a_flag_beats_the_file_and_the_file_beats_the_default() {
+        let flags = Settings { log_folder: Some("flag".into()), ..Settings::default() };
+        let config = config(flags, "log_folder = 'file'\nstate_folder = 'file'");
+        assert_eq!(config.log_folder, Path::new("flag"));
+        assert_eq!(config.state_folder, Path::new("home/file"));
+        assert_eq!(config.founding, Path::new("home/founding.json"));
+    }
+
+    #[test]
+    fn an_unknown_key_is_refused_by_name() {
+        let error = toml::from_str::<Settings>("log_foldr = 'x'").unwrap_err();
+        assert!(error.to_string().contains("unknown field `log_foldr`"), "{error}");
+    }
+}

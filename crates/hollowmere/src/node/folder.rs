@@ -1,0 +1,180 @@
+//! A data folder is locked while in use, and labelled with what it holds, in which format and for whom.
+//!
+//! The label guards against an operator's mistakes, not against damage: all data is checked when it
+//! is read. So a label that is itself damaged is written again, and never keeps a witness down.
+
+use std::{
+    fs::{self, File, TryLockError},
+    io::{self, Write},
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, bail, ensure};
+use hollowmere_protocol::{Domain, Hash, keys::PublicKey};
+use serde::{Deserialize, Serialize};
+
+/// Raise it when a build can no longer read what earlier builds wrote.
+const FORMAT: u32 = 1;
+const LABEL_FILE: &str = "label";
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Label {
+    format: u32,
+    holds: String,
+    world: Hash,
+    witness: Option<PublicKey>,
+}
+
+impl Label {
+    /// A log holds one witness's votes, or a follower's history.
+    pub fn log(world: Hash, witness: Option<PublicKey>) -> Self {
+        Self { format: FORMAT, holds: "log".into(), world, witness }
+    }
+
+    /// State is the same for everybody, so it may be copied from another witness.
+    pub fn state(world: Hash) -> Self {
+        Self { format: FORMAT, holds: "state".into(), world, witness: None }
+    }
+
+    fn to_text(&self) -> String {
+        let json = serde_json::to_string(self).expect("a label is plain data");
+        format!("{json}\n{}\n", checksum(&json))
+    }
+
+    fn from_text(text: &str) -> Option<Self> {
+        let (json, sum) = text.split_once('\n')?;
+        serde_json::from_str(json).ok().filter(|_| sum == format!("{}\n", checksum(json)))
+    }
+}
+
+fn checksum(text: &str) -> Hash {
+    Domain::named("hollowmere/folder-label").hash(text.as_bytes())
+}
+
+/// The lock lasts until this is dropped or the process ends, however it ends.
+pub struct DataFolder {
+    path: PathBuf,
+    _lock: File,
+}
+
+impl DataFolder {
+    pub fn lock(path: &Path) -> anyhow::Result<Self> {
+        let shown = path.display();
+        let lock = fs::create_dir_all(files_in(path)).and_then(|()| File::open(path));
+        let lock = lock.with_context(|| format!("cannot use the data folder {shown}"))?;
+        match lock.try_lock() {
+            Ok(()) => Ok(Self { path: path.to_owned(), _lock: lock }),
+            Err(TryLockError::WouldBlock) => bail!(
+                "the data folder {shown} is in use; stop the process that has it, \
+                 and give each log and each state a folder of its own"
+            ),
+            Err(TryLockError::Error(error)) => bail!("cannot lock the folder {shown}: {error}"),
+        }
+    }
+
+    pub fn files(&self) -> PathBuf {
+        files_in(&self.path)
+    }
+
+    pub fn label(&self) -> Option<Label> {
+        Label::from_text(&fs::read_to_string(self.path.join(LABEL_FILE)).ok()?)
+    }
+
+    /// Labels the folder, unless it has a label.
+    pub fn claim(&self, label: &Label) {
+        // A full disk must not stop the start: the witness waits for room by itself.
+        if self.label().is_none()
+            && let Err(error) = self.write_label(label)
+        {
+            tracing::warn!(folder = %self.path.display(), %error, "cannot label the folder");
+        }
+    }
+
+    /// Refuses a folder that is labelled otherwise.
+    pub fn check(&self, wanted: &Label) -> anyhow::Result<()> {
+        let Some(found) = self.label() else { return Ok(()) };
+        let shown = self.path.display();
+        let Label { holds, world, .. } = wanted;
+        ensure!(
+            found.format == FORMAT,
+            "the folder {shown} is in format {}, and this build reads format {FORMAT}; \
+             run the build that wrote it, or start on an empty folder and let it catch up",
+            found.format
+        );
+        ensure!(
+            found.holds == *holds,
+            "the folder {shown} holds a {}, not a {holds}; are log_folder and state_folder swapped?",
+            found.holds
+        );
+        ensure!(
+            found.world == *world,
+            "the folder {shown} belongs to the world {:.16}, but the founding record is that of \
+             {world:.16}; use that world's record, or an empty folder",
+            found.world
+        );
+        ensure!(
+            found.witness == wanted.witness,
+            "the log in {shown} was written {}; use the same `key` as then, or an empty folder",
+            found.witness.map_or("by a follower".into(), |key| format!("with the key {key:.16}"))
+        );
+        Ok(())
+    }
+
+    fn write_label(&self, label: &Label) -> io::Result<()> {
+        let path = self.path.join(LABEL_FILE);
+        let mut file = File::create(&path)?;
+        file.write_all(label.to_text().as_bytes())?;
+        file.sync_all()?;
+        sync_parent(&path)
+    }
+}
+
+/// Where a data folder keeps its data, apart from the label.
+pub fn files_in(folder: &Path) -> PathBuf {
+    folder.join("files")
+}
+
+/// A new file survives a power cut only once its folder is synced too.
+pub(super) fn sync_parent(path: &Path) -> io::Result<()> {
+    let path = std::path::absolute(path)?;
+    File::open(path.parent().unwrap_or(&path))?.sync_all()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const WORLD: Hash = Hash([1; 32]);
+    const ADA: Option<PublicKey> = Some(PublicKey([2; 32]));
+
+    #[test]
+    fn a_folder_serves_one_process_one_world_one_key_and_one_purpose() {
+        let home = tempfile::tempdir().unwrap();
+        let folder = DataFolder::lock(home.path()).unwrap();
+        assert!(DataFolder::lock(home.path()).err().unwrap().to_string().contains("is in use"));
+        folder.claim(&Label::log(WORLD, ADA));
+        folder.check(&Label::log(WORLD, ADA)).unwrap();
+
+        let refusal = |label| folder.check(&label).unwrap_err().to_string();
+        assert!(refusal(Label::log(Hash([9; 32]), ADA)).contains("belongs to the world 0101"));
+        assert!(refusal(Label::log(WORLD, None)).contains("with the key 0202"));
+        assert!(refusal(Label::state(WORLD)).contains("swapped"));
+        folder.write_label(&Label { format: FORMAT + 1, ..Label::log(WORLD, ADA) }).unwrap();
+        assert!(refusal(Label::log(WORLD, ADA)).contains("is in format 2"));
+    }
+
+    #[test]
+    fn a_flipped_bit_in_the_label_never_keeps_a_witness_down() {
+        let home = tempfile::tempdir().unwrap();
+        let folder = DataFolder::lock(home.path()).unwrap();
+        let label = Label::log(WORLD, ADA);
+        for position in 0..label.to_text().len() {
+            let mut bytes = label.to_text().into_bytes();
+            bytes[position] ^= 1;
+            fs::write(home.path().join(LABEL_FILE), bytes).unwrap();
+            assert_eq!(folder.label(), None);
+        }
+        folder.claim(&label);
+        assert_eq!(folder.label(), Some(label));
+    }
+}

@@ -1,0 +1,64 @@
+//! A witness's secret on disk: one seed, from which both of its keys follow.
+
+use std::{
+    fs::{self, OpenOptions},
+    io::Write,
+    os::unix::fs::{OpenOptionsExt, PermissionsExt},
+    path::Path,
+};
+
+use anyhow::{Context, ensure};
+use hollowmere_protocol::keys::WitnessKey;
+
+const PREFIX: &str = "hollowmere-witness-secret-1:";
+
+/// Never overwrites, since a founding key cannot be replaced.
+pub fn create(path: &Path, seed: &[u8; 32]) -> anyhow::Result<WitnessKey> {
+    let write = || {
+        let mut file = OpenOptions::new().write(true).create_new(true).mode(0o600).open(path)?;
+        writeln!(file, "{PREFIX}{}", hex::encode(seed))?;
+        file.sync_all()?;
+        super::folder::sync_parent(path)
+    };
+    write().with_context(|| format!("cannot create the key file {}", path.display()))?;
+    Ok(WitnessKey::from_seed(seed))
+}
+
+/// Its errors never quote the file.
+pub fn read(path: &Path) -> anyhow::Result<WitnessKey> {
+    let shown = path.display();
+    let bytes = fs::read(path).with_context(|| {
+        format!("cannot read the key file {shown}; point `key` at the one `hollowmere init` made")
+    })?;
+    let mut seed = [0; 32];
+    let digits = bytes.trim_ascii().strip_prefix(PREFIX.as_bytes());
+    ensure!(
+        digits.is_some_and(|digits| hex::decode_to_slice(digits, &mut seed).is_ok()),
+        "{shown} is not a witness's key file; point `key` at the one `hollowmere init` made"
+    );
+    ensure!(
+        fs::metadata(path)?.permissions().mode() & 0o077 == 0,
+        "other users can reach the key file {shown}; run `chmod 600 {shown}`"
+    );
+    Ok(WitnessKey::from_seed(&seed))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_key_file_is_private_never_overwritten_and_never_quoted() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("witness.key");
+        let card = create(&path, &[0xab; 32]).unwrap().card("ada");
+        assert!(create(&path, &[1; 32]).is_err());
+        assert_eq!(read(&path).unwrap().card("ada"), card);
+
+        let refusal = || format!("{:#}", read(&path).err().unwrap());
+        fs::set_permissions(&path, fs::Permissions::from_mode(0o640)).unwrap();
+        assert!(refusal().contains("chmod 600"));
+        fs::write(&path, format!("{PREFIX}abababababab!")).unwrap();
+        assert!(refusal().contains("is not a witness's key file") && !refusal().contains("abab"));
+    }
+}

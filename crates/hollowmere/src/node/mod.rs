@@ -1,0 +1,124 @@
+//! A witness or a follower as a process: its settings, key, folders, runtime and ports.
+//!
+//! `commands/witness.rs` puts these steps together as they are. The lab calls the same steps, with
+//! its own wrappers between them.
+
+pub mod addresses;
+pub mod config;
+pub mod folder;
+pub mod key_file;
+
+use std::{net::TcpListener, sync::Arc};
+
+use anyhow::{Context as _, ensure};
+use commonware_runtime::{Supervisor, tokio as runtime};
+use hollowmere_network::{Deliver, Outbox};
+use hollowmere_protocol::{Founding, WitnessId, keys::WitnessKey};
+
+use addresses::Address;
+use config::Config;
+use folder::{DataFolder, Label};
+
+/// All that was checked before a start, and the locks on the folders.
+pub struct Node {
+    pub config: Config,
+    pub founding: Arc<Founding>,
+    /// `None` for a follower.
+    pub identity: Option<Identity>,
+    /// Empty for a follower that is told whom to follow and has no list.
+    pub addresses: Vec<Address>,
+    pub log: DataFolder,
+    pub state: DataFolder,
+}
+
+pub struct Identity {
+    pub id: WitnessId,
+    pub key: WitnessKey,
+}
+
+impl Identity {
+    pub fn load(config: &Config, founding: &Founding) -> anyhow::Result<Option<Self>> {
+        let Some(path) = &config.key else { return Ok(None) };
+        let key = key_file::read(path)?;
+        let holds = |card: &hollowmere_protocol::Card| {
+            card.ed25519 == key.ed25519().public() && *card == key.card(&card.name)
+        };
+        let id = founding.witnesses.iter().position(holds).with_context(|| {
+            format!(
+                "the key in {} is on none of the cards of the world {:?}; use the key whose card \
+                 you published and that world's record, or leave `key` out to be a follower",
+                path.display(),
+                founding.name
+            )
+        })?;
+        Ok(Some(Self { id: id as WitnessId, key }))
+    }
+}
+
+impl Node {
+    /// Refuses a wrong key, record or folder with a sentence that says what to do.
+    pub fn open(config: Config) -> anyhow::Result<Self> {
+        let founding = Arc::new(crate::files::read_founding(&config.founding)?);
+        let identity = Identity::load(&config, &founding)?;
+        ensure!(
+            identity.is_none() || config.follow.is_empty(),
+            "`follow` is for followers; leave out either it or `key`"
+        );
+        let addresses = if config.follow.is_empty() || config.addresses.exists() {
+            addresses::read(&config.addresses, &founding)?
+        } else {
+            Vec::new()
+        };
+        let (log, state) =
+            (DataFolder::lock(&config.log_folder)?, DataFolder::lock(&config.state_folder)?);
+        let public = identity.as_ref().map(|identity| identity.key.ed25519().public());
+        let labels =
+            [(&log, Label::log(founding.id(), public)), (&state, Label::state(founding.id()))];
+        // Check both before labelling either, or a refused start would mislabel the empty one.
+        labels.iter().try_for_each(|(folder, label)| folder.check(label))?;
+        labels.iter().for_each(|(folder, label)| folder.claim(label));
+        raise_open_files_limit();
+        Ok(Self { config, founding, identity, addresses, log, state })
+    }
+
+    /// The runtime, with its storage in the log folder.
+    pub fn runner(&self) -> runtime::Runner {
+        runtime::Runner::new(
+            runtime::Config::new()
+                .with_storage_directory(self.log.files())
+                .with_worker_threads(self.config.threads.max(2))
+                .with_read_write_timeout(hollowmere_network::SILENCE_MAX)
+                // The ordering engine panics on a disk error; the witness then starts again from disk.
+                .with_catch_panics(true),
+        )
+    }
+
+    /// Links a witness to the others. What arrives goes to `inbox`.
+    pub fn connect(
+        &self,
+        context: &runtime::Context,
+        key: &WitnessKey,
+        inbox: Arc<dyn Deliver>,
+    ) -> anyhow::Result<Arc<dyn Outbox>> {
+        let listen = self.config.listen_witnesses;
+        // The links listen in a task of their own, where a taken port would be only a line in the log.
+        drop(listen_on(listen, "listen_witnesses")?);
+        let addresses: Vec<_> = self.addresses.iter().map(|one| one.witness.clone()).collect();
+        let context = context.child("network");
+        Ok(hollowmere_network::connect(context, &self.founding, key, listen, &addresses, inbox))
+    }
+}
+
+fn listen_on(address: std::net::SocketAddr, setting: &str) -> anyhow::Result<TcpListener> {
+    TcpListener::bind(address).with_context(|| {
+        format!("cannot listen on {address}; stop what has that port, or change `{setting}`")
+    })
+}
+
+/// Every player is an open file, and the usual soft limit is 1,024. Returns the new limit.
+pub fn raise_open_files_limit() -> u64 {
+    use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+    let limit = getrlimit(Resource::Nofile);
+    let _ = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit });
+    getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX)
+}
