@@ -106,7 +106,8 @@ fn assemble(args: Assemble) -> anyhow::Result<()> {
 
 fn endorse(draft: &Founding, config: &config::Config) -> anyhow::Result<()> {
     let identity = Identity::load(config, draft)?;
-    let Identity { id, key } = identity.context("endorsing needs your `key`; run it beside your hollowmere.toml")?;
+    let Identity { id, key } =
+        identity.context("endorsing needs your `key`; run it beside your hollowmere.toml")?;
     describe(draft);
     let folder = DataFolder::lock(&config.state_folder)?;
     ensure!(
@@ -171,11 +172,26 @@ fn describe(record: &FoundingRecord) {
     let start = SystemTime::UNIX_EPOCH + Duration::from_millis(record.founded_at_ms);
     println!("world       {name:?}, {}", record.world_id());
     println!("starts      {}", humantime::format_rfc3339_seconds(start));
-    println!("witnesses   {} (quorum {quorum}), leading in this order: {}", names.len(), leaders.join(", "));
-    println!("ticks       {tick_ms} ms, up to {lane_quota} actions from each lane, rules version {rules_version}");
-    println!("map         {0} x {0} areas, {1} entities, {2} MB, seed {3}", world.areas_per_side, world.entities, world.state_mb, world.seed);
-    println!("citizens    room for {}, of whom {} may join in a tick", world.citizen_slots, world.joins_per_tick);
+    println!(
+        "witnesses   {} (quorum {quorum}), leading in this order: {}",
+        names.len(),
+        leaders.join(", ")
+    );
+    println!(
+        "ticks       {tick_ms} ms, up to {lane_quota} actions from each lane, rules version {rules_version}"
+    );
+    println!(
+        "map         {0} x {0} areas, {1} entities, {2} MB, seed {3}",
+        world.areas_per_side, world.entities, world.state_mb, world.seed
+    );
+    println!(
+        "citizens    room for {}, of whom {} may join in a tick",
+        world.citizen_slots, world.joins_per_tick
+    );
     if world.citizens > 0 {
-        println!("WARNING     {} founding citizens have keys that anyone can derive", world.citizens);
+        println!(
+            "WARNING     {} founding citizens have keys that anyone can derive",
+            world.citizens
+        );
     }
 }

@@ -1,5 +1,6 @@
 //! One module for each command, with its `Args` and its `run`.
 
+pub mod found;
 pub mod init;
 pub mod version;
 
@@ -12,6 +13,9 @@ pub enum Command {
     // Founding and operating.
     /// Make a witness's key, card and configuration.
     Init(init::Args),
+    /// Found a world together with strangers.
+    #[command(subcommand)]
+    Found(found::Step),
     /// Print this build's version.
     Version,
 }
@@ -25,6 +29,7 @@ impl Command {
 
             // Founding and operating.
             Self::Init(args) => init::run(args),
+            Self::Found(step) => found::run(step),
             Self::Version => version::run(),
         }
     }
