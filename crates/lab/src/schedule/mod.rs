@@ -62,6 +62,8 @@ pub struct Conditions {
     pub paused: bool,
     /// The witnesses that nothing it sends reaches.
     pub cut_off_from: BTreeSet<usize>,
+    /// Those of them that cannot reach it either.
+    pub severed_from: BTreeSet<usize>,
     pub send_delay_ms: u64,
     pub sync_delay_ms: u64,
     pub disk_full: bool,
@@ -178,6 +180,7 @@ impl Schedule {
                     for (number, side) in fault.sides.iter().enumerate() {
                         if Some(number) > own || (Some(number) < own && !one_way) {
                             now.cut_off_from.extend(side);
+                            now.severed_from.extend(side.iter().filter(|_| !one_way));
                         }
                     }
                 }

@@ -1,0 +1,195 @@
+//! Wrappers for both ends of a witness's links.
+//!
+//! What only the sender knows (a partition, its own slowness, its cap) happens in [`FaultyOutbox`].
+//! The distance is added in [`Arrivals`], on top of whatever the real socket took, so that a message
+//! in flight outlives its sender and a broadcast stays one call. Each link keeps its order.
+
+use std::{
+    collections::BTreeMap,
+    sync::Arc,
+    time::{Duration, SystemTime},
+};
+
+use bytes::Bytes;
+use commonware_macros::select;
+use commonware_runtime::{Clock, Spawner};
+use hollowmere_network::{Channel, Deliver, Outbox, To};
+use hollowmere_protocol::WitnessId;
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+
+use super::{
+    Faults,
+    wire::{Cap, Distance},
+};
+use crate::workload::Network;
+
+/// Beyond this a link drops what it is given, as a full send queue does.
+const LINK_BYTES_MAX: usize = 64 << 20;
+/// No timer is finer. The cap still counts such a message, and its receiver waits it out.
+const NEGLIGIBLE: Duration = Duration::from_millis(1);
+
+/// Messages that wait for their time.
+struct Line {
+    waiting: BTreeMap<(SystemTime, u64), (WitnessId, Channel, Bytes)>,
+    pushed_count: u64,
+    links: Vec<Link>,
+    /// Told when a message takes the first place, which with a steady delay is rare.
+    new_first: Arc<Notify>,
+}
+
+#[derive(Clone)]
+struct Link {
+    last_due: SystemTime,
+    count: usize,
+    bytes: usize,
+}
+
+impl Line {
+    fn new(links: usize) -> Self {
+        let link = Link { last_due: SystemTime::UNIX_EPOCH, count: 0, bytes: 0 };
+        let links = vec![link; links];
+        Self { waiting: BTreeMap::new(), pushed_count: 0, links, new_first: Arc::default() }
+    }
+
+    fn is_full(&self, peer: WitnessId) -> bool {
+        self.links.get(usize::from(peer)).is_none_or(|link| link.bytes > LINK_BYTES_MAX)
+    }
+
+    fn push(&mut self, due: SystemTime, peer: WitnessId, channel: Channel, message: Bytes) {
+        let link = &mut self.links[usize::from(peer)];
+        link.last_due = link.last_due.max(due);
+        link.count += 1;
+        link.bytes += message.len();
+        let due = link.last_due;
+        if self.next_due().is_none_or(|first| due < first) {
+            self.new_first.notify_one();
+        }
+        self.pushed_count += 1;
+        self.waiting.insert((due, self.pushed_count), (peer, channel, message));
+    }
+
+    fn next_due(&self) -> Option<SystemTime> {
+        self.waiting.first_key_value().map(|((due, _), _)| *due)
+    }
+
+    fn pop(&mut self, now: SystemTime) -> Option<(WitnessId, Channel, Bytes)> {
+        let first = self.waiting.first_entry().filter(|first| first.key().0 <= now)?.remove();
+        let link = &mut self.links[usize::from(first.0)];
+        link.count -= 1;
+        link.bytes -= first.2.len();
+        Some(first)
+    }
+}
+
+/// Hands on each message of the line when it is due.
+fn release<C: Clock + Spawner, T: Send + 'static>(
+    context: &C,
+    shared: Arc<Mutex<(Line, T)>>,
+    hand_on: impl Fn(WitnessId, Channel, Bytes) + Send + 'static,
+) {
+    let new_first = shared.lock().0.new_first.clone();
+    context.child("links").spawn(move |context| async move {
+        loop {
+            let next_due = {
+                let (now, line) = (context.current(), &mut shared.lock().0);
+                while let Some((peer, channel, message)) = line.pop(now) {
+                    hand_on(peer, channel, message);
+                }
+                line.next_due()
+            };
+            match next_due {
+                Some(due) => select! {
+                    () = context.sleep_until(due) => {},
+                    () = new_first.notified() => {},
+                },
+                None => new_first.notified().await,
+            }
+        }
+    });
+}
+
+pub struct FaultyOutbox<C> {
+    clock: C,
+    inner: Arc<dyn Outbox>,
+    faults: Faults,
+    others: Vec<WitnessId>,
+    shared: Arc<Mutex<(Line, Cap)>>,
+}
+
+impl<C: Clock + Spawner> FaultyOutbox<C> {
+    /// `context` must tell the true time.
+    pub fn new(context: C, inner: Arc<dyn Outbox>, network: &Network, faults: Faults) -> Self {
+        let count = faults.witness_count();
+        let shared = Arc::new(Mutex::new((Line::new(count), Cap::new(network, count))));
+        let outbox = inner.clone();
+        release(&context, shared.clone(), move |peer, channel, message| {
+            outbox.send(To::One(peer), channel, message);
+        });
+        let others = (0..count as WitnessId).filter(|&peer| peer != faults.witness()).collect();
+        Self { clock: context, inner, faults, others, shared }
+    }
+}
+
+impl<C: Clock> Outbox for FaultyOutbox<C> {
+    fn send(&self, to: To, channel: Channel, message: Bytes) {
+        let peers = match &to {
+            To::All => &self.others[..],
+            To::One(peer) => std::slice::from_ref(peer),
+        };
+        let (now, conditions) = (self.clock.current(), self.faults.conditions());
+        let (line, cap) = &mut *self.shared.lock();
+        let mut at_once = Vec::with_capacity(peers.len());
+        for &peer in peers {
+            if conditions.cut_off_from.contains(&peer.into()) || line.is_full(peer) {
+                continue;
+            }
+            let due = cap.pass(now, peer.into(), message.len())
+                + Duration::from_millis(conditions.send_delay_ms);
+            if due < now + NEGLIGIBLE && line.links[usize::from(peer)].count == 0 {
+                at_once.push(peer);
+            } else {
+                line.push(due, peer, channel, message.clone());
+            }
+        }
+        if at_once.len() == peers.len() {
+            return self.inner.send(to, channel, message);
+        }
+        for peer in at_once {
+            self.inner.send(To::One(peer), channel, message.clone());
+        }
+    }
+}
+
+pub struct Arrivals<C> {
+    clock: C,
+    shared: Arc<Mutex<(Line, (Cap, Distance))>>,
+}
+
+impl<C: Clock + Spawner> Arrivals<C> {
+    /// `context` must tell the true time. `seed` decides jitter and loss.
+    pub fn new(
+        context: C,
+        inner: Arc<dyn Deliver>,
+        network: &Network,
+        witness_count: usize,
+        seed: u64,
+    ) -> Self {
+        let wire = (Cap::new(network, witness_count), Distance::new(network, seed));
+        let shared = Arc::new(Mutex::new((Line::new(witness_count), wire)));
+        release(&context, shared.clone(), move |from, channel, message| {
+            inner.deliver(from, channel, message);
+        });
+        Self { clock: context, shared }
+    }
+}
+
+impl<C: Clock> Deliver for Arrivals<C> {
+    fn deliver(&self, from: WitnessId, channel: Channel, message: Bytes) {
+        let now = self.clock.current();
+        let (line, (cap, distance)) = &mut *self.shared.lock();
+        if let Some(hop) = distance.hop(message.len()).filter(|_| !line.is_full(from)) {
+            line.push(cap.pass(now, from.into(), message.len()) + hop, from, channel, message);
+        }
+    }
+}

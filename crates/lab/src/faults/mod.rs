@@ -1,0 +1,97 @@
+//! Wrappers that put faults between a witness and its machine, real or simulated.
+//!
+//! The witness is the code that ships. Everything it touches is wrapped: clock and log
+//! ([`FaultyContext`]), state ([`FaultyDisk`]) and links ([`FaultyOutbox`], [`Arrivals`]). All
+//! wrappers of one witness read one [`Faults`], which its driver sets from the schedule. None
+//! touches the operating system, so all run on the deterministic runtime too.
+
+mod context;
+mod disk;
+mod links;
+mod sockets;
+#[cfg(test)]
+mod tests;
+mod unsynced;
+mod wire;
+
+use std::{io, net::SocketAddr, sync::Arc, time::Duration};
+
+pub use context::FaultyContext;
+pub use disk::{FaultyDisk, Flip, flips};
+use hollowmere_protocol::WitnessId;
+pub use links::{Arrivals, FaultyOutbox};
+use parking_lot::{Mutex, MutexGuard, RwLock};
+pub use unsynced::Unsynced;
+
+use crate::{
+    schedule::Conditions,
+    workload::{Harm, Workload},
+};
+
+/// What is wrong with one witness's machine now. It outlives the witness's restarts where it can.
+#[derive(Clone)]
+pub struct Faults(Arc<Shared>);
+
+struct Shared {
+    witness: WitnessId,
+    witness_count: usize,
+    addresses: Vec<SocketAddr>,
+    conditions: RwLock<Arc<Conditions>>,
+    /// Kept only where power may fail, since it costs a read before each overwrite.
+    unsynced: Option<Mutex<Unsynced>>,
+}
+
+impl Faults {
+    /// `addresses` says where each witness listens for the others. It is empty without sockets.
+    pub fn new(workload: &Workload, witness: WitnessId, addresses: Vec<SocketAddr>) -> Self {
+        let power_may_fail = workload.faults.iter().any(|fault| fault.harm == Harm::PowerLoss);
+        Self(Arc::new(Shared {
+            witness,
+            witness_count: workload.world.witnesses,
+            addresses,
+            conditions: RwLock::default(),
+            unsynced: power_may_fail.then(Mutex::default),
+        }))
+    }
+
+    pub fn witness(&self) -> WitnessId {
+        self.0.witness
+    }
+
+    pub fn witness_count(&self) -> usize {
+        self.0.witness_count
+    }
+
+    pub fn set(&self, conditions: Conditions) {
+        *self.0.conditions.write() = Arc::new(conditions);
+    }
+
+    pub fn conditions(&self) -> Arc<Conditions> {
+        self.0.conditions.read().clone()
+    }
+
+    /// While the guard is held no write starts and no sync ends. Take its contents, stop the
+    /// witness, and call [`Unsynced::lose`] before it starts again.
+    pub fn cut_power(&self) -> MutexGuard<'_, Unsynced> {
+        self.0.unsynced.as_ref().expect("the workload has a loss of power").lock()
+    }
+
+    fn unsynced<T>(&self, change: impl FnOnce(&mut Unsynced) -> T) -> Option<T> {
+        self.0.unsynced.as_ref().map(|unsynced| change(&mut unsynced.lock()))
+    }
+
+    fn room_to_write(&self) -> io::Result<()> {
+        if self.conditions().disk_full {
+            return Err(rustix::io::Errno::NOSPC.into());
+        }
+        Ok(())
+    }
+
+    fn sync_delay(&self) -> Option<Duration> {
+        Some(Duration::from_millis(self.conditions().sync_delay_ms)).filter(|delay| !delay.is_zero())
+    }
+
+    fn is_severed_from(&self, address: SocketAddr) -> bool {
+        self.conditions().severed_from.iter().any(|&peer| self.0.addresses.get(peer) == Some(&address))
+    }
+}
