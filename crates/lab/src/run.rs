@@ -15,6 +15,8 @@ pub const RUN: &str = "run.json";
 pub const FAULTS: &str = "faults.json";
 /// A list of [`Usage`].
 pub const USAGE: &str = "usage.json";
+/// A list of [`Crash`].
+pub const CRASHES: &str = "crashes.json";
 pub const ARCHIVE: &str = "archive";
 
 /// The contents of [`RUN`].
@@ -38,6 +40,14 @@ pub struct Usage {
     pub rss_mb: f64,
     pub disk_mb: f64,
     pub mbit_s_out: f64,
+}
+
+/// A witness's process ended although no fault ended it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Crash {
+    pub at_ms: u64,
+    pub witness: usize,
+    pub status: String,
 }
 
 /// Where the records about one witness are kept.

@@ -79,6 +79,7 @@ pub struct Conditions {
 
 pub struct Schedule {
     seed: u64,
+    start_ms: u64,
     witnesses: usize,
     faults: Vec<Fault>,
     /// The time, whether it is a start (so ends come first), and the fault's index.
@@ -105,6 +106,7 @@ impl Schedule {
         due.sort_unstable();
         Self {
             seed: workload.seed,
+            start_ms,
             witnesses: workload.world.witnesses,
             faults: workload.faults.clone(),
             due: due.into(),
@@ -115,6 +117,12 @@ impl Schedule {
     /// When the next step is due.
     pub fn next_ms(&self) -> Option<u64> {
         self.due.front().map(|&(at_ms, ..)| at_ms)
+    }
+
+    /// Who the next step names, if it starts a fault.
+    pub fn next_who(&self) -> Option<&Who> {
+        let &(_, starts, index) = self.due.front()?;
+        starts.then(|| &self.faults[index].who)
     }
 
     /// Takes one step, if one is due.
@@ -190,7 +198,9 @@ impl Schedule {
                 Harm::ClockSkew { offset_ms } => now.clock_offset_ms += offset_ms,
                 Harm::CorruptDisk { .. } => {}
                 Harm::Diverge { bad_build: true } => {
-                    now.bad_build_since_ms.get_or_insert(fault.started_ms);
+                    // As planned, since machines that each do it at their own moment must agree.
+                    let planned_ms = self.start_ms + self.faults[fault.index].at_ms;
+                    now.bad_build_since_ms.get_or_insert(planned_ms);
                 }
                 Harm::Byzantine { how } => {
                     now.cheats.insert(how);
@@ -239,6 +249,36 @@ impl FaultLog {
         }
         Self { faults: faults.into_values().collect() }
     }
+}
+
+/// A rollback needs the disk as it was earlier, when nobody may know yet whom it will hit.
+#[derive(Debug, PartialEq)]
+pub struct Memento {
+    /// From the start of the first phase, and no earlier than that.
+    pub at_ms: u64,
+    pub index: usize,
+    /// Those whom it will hit, or everybody if that depends on how the run goes.
+    pub witnesses: Vec<usize>,
+}
+
+/// One for each rollback, earliest first.
+pub fn mementos(workload: &Workload) -> Vec<Memento> {
+    let everybody = sorted(0..workload.world.witnesses);
+    let (mut schedule, mut foreseeable) = (Schedule::new(workload, 0), true);
+    let mut mementos = Vec::new();
+    while let Some(at_ms) = schedule.next_ms() {
+        let observes = matches!(schedule.next_who(), Some(Who::Leader(_) | Who::NextLeaders(_) | Who::Busiest(_)));
+        foreseeable &= !observes;
+        let known = foreseeable || matches!(schedule.next_who(), Some(Who::Ids(_)));
+        if let Some(Step::Started(fault)) = schedule.step(at_ms, &Observed::default())
+            && let Harm::Rollback { age_ms } = fault.harm
+        {
+            let witnesses = if known { fault.witnesses } else { everybody.clone() };
+            mementos.push(Memento { at_ms: at_ms.saturating_sub(age_ms), index: fault.index, witnesses });
+        }
+    }
+    mementos.sort_by_key(|memento| memento.at_ms);
+    mementos
 }
 
 /// `0..count` in an order that follows from the seed and the purpose, whatever library is in use.
