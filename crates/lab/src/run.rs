@@ -55,6 +55,14 @@ pub fn witness_folder(run: &Path, witness: usize) -> PathBuf {
     run.join("witnesses").join(witness.to_string())
 }
 
+/// The file of this name of each witness that has one.
+pub fn witness_files(run: &Path, name: &str) -> Vec<PathBuf> {
+    let folders = fs::read_dir(run.join("witnesses")).into_iter().flatten().flatten();
+    let mut files: Vec<_> = folders.map(|folder| folder.path().join(name)).filter(|file| file.exists()).collect();
+    files.sort();
+    files
+}
+
 pub fn unix_ms() -> u64 {
     SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64
 }

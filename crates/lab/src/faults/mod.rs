@@ -7,6 +7,7 @@
 
 mod context;
 mod disk;
+mod executor;
 mod links;
 mod sockets;
 #[cfg(test)]
@@ -19,6 +20,7 @@ use std::{io, net::SocketAddr, sync::Arc, time::Duration};
 pub use context::FaultyContext;
 pub use disk::{FaultyDisk, Flip, flips};
 use hollowmere_protocol::WitnessId;
+pub use executor::FaultyExecutor;
 pub use links::{Arrivals, FaultyOutbox};
 use parking_lot::{Mutex, MutexGuard, RwLock};
 pub use unsynced::Unsynced;

@@ -16,6 +16,7 @@ use std::{
 };
 
 use anyhow::{Context, Result};
+use parking_lot::Mutex;
 use rustix::process::Signal;
 use serde::{Deserialize, Serialize};
 
@@ -38,8 +39,8 @@ pub enum Notice {
 }
 
 pub enum Order {
-    /// The faults that have just hit this witness, and all that is now in force on it.
-    Suffer(Vec<Injected>, Conditions),
+    /// The fault that has just hit this witness, and all that is now in force on it.
+    Suffer(Option<Injected>, Conditions),
     /// Keep the disk as it is now, for the rollback of this index.
     Remember(usize),
 }
@@ -55,7 +56,7 @@ pub struct Keeper {
     start_after: Instant,
     /// Copies of the disk whose first pass is running.
     copying: Vec<(usize, JoinHandle<std::io::Result<()>>)>,
-    crashes: mpsc::Sender<Crash>,
+    crashes: Arc<Mutex<Vec<Crash>>>,
 }
 
 impl Keeper {
@@ -65,7 +66,7 @@ impl Keeper {
         folders: Folders,
         log: Log,
         pid: Arc<AtomicU32>,
-        crashes: mpsc::Sender<Crash>,
+        crashes: Arc<Mutex<Vec<Crash>>>,
     ) -> Self {
         command.stdin(Stdio::piped()).stderr(Stdio::piped());
         let (child, conditions, copying) = Default::default();
@@ -82,7 +83,7 @@ impl Keeper {
             }
             self.finish_copies(|_, first_pass| first_pass.is_finished())?;
             match orders.recv_timeout(POLL) {
-                Ok(Order::Suffer(faults, conditions)) => self.suffer(&faults, conditions)?,
+                Ok(Order::Suffer(fault, conditions)) => self.suffer(fault, conditions)?,
                 Ok(Order::Remember(index)) => {
                     let (now, earlier) = (self.folders.clone(), self.earlier(index));
                     self.copying.push((index, thread::spawn(move || now.mirror_to(&earlier))));
@@ -93,9 +94,9 @@ impl Keeper {
         }
     }
 
-    fn suffer(&mut self, faults: &[Injected], conditions: Conditions) -> Result<()> {
+    fn suffer(&mut self, fault: Option<Injected>, conditions: Conditions) -> Result<()> {
         let new_build = self.conditions.bad_build_since_ms.is_some() && conditions.bad_build_since_ms.is_none();
-        for fault in faults {
+        if let Some(fault) = fault {
             match fault.harm {
                 Harm::PowerLoss => self.cut_power()?,
                 Harm::Wipe => {
@@ -168,7 +169,7 @@ impl Keeper {
         if let Some(status) = child.0.try_wait()? {
             let (witness, log) = (self.witness, self.log.path.display());
             tracing::error!("witness {witness} stopped by itself ({status}): see {log}");
-            let _ = self.crashes.send(Crash { at_ms: unix_ms(), witness, status: status.to_string() });
+            self.crashes.lock().push(Crash { at_ms: unix_ms(), witness, status: status.to_string() });
             self.kill();
             self.start_after = Instant::now() + RESTART_AFTER_CRASH;
         }

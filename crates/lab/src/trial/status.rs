@@ -1,0 +1,48 @@
+//! What witnesses say on their public port: enough to find the leader and the busiest.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use anyhow::Result;
+use futures::future::join_all;
+use hollowmere_protocol::Tick;
+use serde::Deserialize;
+
+#[derive(Debug, Deserialize)]
+pub struct Status {
+    pub ready: bool,
+    pub newest: Tick,
+    pub players: usize,
+    pub leader: Option<usize>,
+}
+
+pub struct Enquirer {
+    pub runtime: tokio::runtime::Runtime,
+    client: reqwest::Client,
+    gateways: Vec<String>,
+}
+
+impl Enquirer {
+    pub fn new(gateways: &[String]) -> Result<Self> {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let client = reqwest::Client::builder().no_proxy().pool_max_idle_per_host(0).build()?;
+        Ok(Self { runtime, client, gateways: gateways.to_vec() })
+    }
+
+    /// The answers that come in time, by witness.
+    pub fn ask(&self, witnesses: impl IntoIterator<Item = usize>, limit: Duration) -> BTreeMap<usize, Status> {
+        let ask = async |witness: usize| {
+            let url = format!("http://{}/v1/status", self.gateways[witness]);
+            let body = self.client.get(url).timeout(limit).send().await.ok()?.bytes().await.ok()?;
+            Some((witness, serde_json::from_slice(&body).ok()?))
+        };
+        self.runtime.block_on(join_all(witnesses.into_iter().map(ask))).into_iter().flatten().collect()
+    }
+}
+
+/// The one most named by those who have the newest tick, or nearly.
+pub fn leader(statuses: &BTreeMap<usize, Status>) -> Option<usize> {
+    let newest = statuses.values().map(|status| status.newest).max()?;
+    let current = statuses.values().filter(|status| status.newest + 2 >= newest);
+    let named: Vec<_> = current.filter_map(|status| status.leader).collect();
+    named.iter().copied().max_by_key(|&one| (named.iter().filter(|&&other| other == one).count(), one))
+}
