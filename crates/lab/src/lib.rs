@@ -1,5 +1,7 @@
 //! Everything that tests Hollowmere and must never ship: bots, faults, cheats and the checker.
 
+pub mod faults;
 pub mod run;
 pub mod schedule;
+pub mod tap;
 pub mod workload;
