@@ -58,7 +58,8 @@ pub fn witness_folder(run: &Path, witness: usize) -> PathBuf {
 /// The file of this name of each witness that has one.
 pub fn witness_files(run: &Path, name: &str) -> Vec<PathBuf> {
     let folders = fs::read_dir(run.join("witnesses")).into_iter().flatten().flatten();
-    let mut files: Vec<_> = folders.map(|folder| folder.path().join(name)).filter(|file| file.exists()).collect();
+    let mut files: Vec<_> =
+        folders.map(|folder| folder.path().join(name)).filter(|file| file.exists()).collect();
     files.sort();
     files
 }

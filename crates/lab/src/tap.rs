@@ -80,7 +80,10 @@ impl fmt::Display for Contradiction {
         let Self(first, second) = self;
         let Signed { witness, number, kind, digest, .. } = first;
         let gap_ms = second.at_ms - first.at_ms;
-        write!(f, "witness {witness} sent {kind:?} {digest:?} for {number}, and {gap_ms} ms later ")?;
+        write!(
+            f,
+            "witness {witness} sent {kind:?} {digest:?} for {number}, and {gap_ms} ms later "
+        )?;
         write!(f, "{:?} {:?}", second.kind, second.digest)
     }
 }
@@ -91,7 +94,13 @@ mod tests {
     use crate::{schedule::Injected, workload::Cheat};
 
     fn count(log: &FaultLog, said: [(Kind, u8); 2]) -> usize {
-        let signed = |(kind, byte)| Signed { at_ms: 5, witness: 1, kind, number: 7, digest: Hash([byte; 32]) };
+        let signed = |(kind, byte)| Signed {
+            at_ms: 5,
+            witness: 1,
+            kind,
+            number: 7,
+            digest: Hash([byte; 32]),
+        };
         contradictions(&said.map(signed), log).len()
     }
 
@@ -107,7 +116,14 @@ mod tests {
 
         let harm = Harm::Byzantine { how: Cheat::Equivocate };
         let (witnesses, sides) = (vec![1], Vec::new());
-        log.faults.push(Injected { index: 0, harm, witnesses, sides, started_ms: 0, ended_ms: None });
+        log.faults.push(Injected {
+            index: 0,
+            harm,
+            witnesses,
+            sides,
+            started_ms: 0,
+            ended_ms: None,
+        });
         assert_eq!(count(&log, [(Notarize, 1), (Notarize, 2)]), 0);
     }
 }

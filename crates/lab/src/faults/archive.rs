@@ -27,7 +27,9 @@ impl<C: Clock> FaultyStore<C> {
         if let Some(delay) = self.faults.sync_delay() {
             self.clock.sleep(delay).await;
         }
-        self.faults.room_to_write().map_err(|full| Error::Generic { store: "disk", source: full.into() })
+        self.faults
+            .room_to_write()
+            .map_err(|full| Error::Generic { store: "disk", source: full.into() })
     }
 }
 
@@ -38,7 +40,11 @@ impl<C: Clock> ObjectStore for FaultyStore<C> {
         self.inner.put_opts(at, bytes, how).await
     }
 
-    async fn put_multipart_opts(&self, at: &Path, how: PutMultipartOptions) -> Result<Box<dyn MultipartUpload>> {
+    async fn put_multipart_opts(
+        &self,
+        at: &Path,
+        how: PutMultipartOptions,
+    ) -> Result<Box<dyn MultipartUpload>> {
         self.before_write().await?;
         self.inner.put_multipart_opts(at, how).await
     }
@@ -52,7 +58,10 @@ impl<C: Clock> ObjectStore for FaultyStore<C> {
         self.inner.get_opts(at, how).await
     }
 
-    fn delete_stream(&self, paths: BoxStream<'static, Result<Path>>) -> BoxStream<'static, Result<Path>> {
+    fn delete_stream(
+        &self,
+        paths: BoxStream<'static, Result<Path>>,
+    ) -> BoxStream<'static, Result<Path>> {
         self.inner.delete_stream(paths)
     }
 

@@ -9,15 +9,14 @@ use std::{
     time::{Duration, SystemTime},
 };
 
+use bytes::Buf;
 use commonware_parallel::Rayon;
 use commonware_runtime::{
-    Blob, BlobVersion, Clock, Error, Handle, IoBufs, IoBufsMut, Metrics, Name,
-    ReadOptions, Resolver, Spawner, Storage, Strategizer, Supervisor,
-    WriteOptions,
+    Blob, BlobVersion, Clock, Error, Handle, IoBufs, IoBufsMut, Metrics, Name, ReadOptions,
+    Resolver, Spawner, Storage, Strategizer, Supervisor, WriteOptions,
     signal::Signal,
     telemetry::metrics::{Metric, Registered},
 };
-use bytes::Buf;
 use rand::{TryCryptoRng, TryRng};
 
 use super::{Faults, unsynced::FileName};
@@ -45,7 +44,10 @@ impl<C: Clock> Clock for FaultyContext<C> {
     }
 
     /// As on a real machine, a timer that is already running does not notice the clock being set.
-    fn sleep_until(&self, deadline: SystemTime) -> impl Future<Output = ()> + Send + 'static + use<C> {
+    fn sleep_until(
+        &self,
+        deadline: SystemTime,
+    ) -> impl Future<Output = ()> + Send + 'static + use<C> {
         self.inner.sleep(deadline.duration_since(self.current()).unwrap_or_default())
     }
 }

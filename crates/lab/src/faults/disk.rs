@@ -84,7 +84,11 @@ pub struct Flip<'a, F> {
 
 /// Chooses `count` bits among stores of files with their lengths. The stores take turns, or the
 /// state would shield the far smaller log. Within a store every byte is as likely as any other.
-pub fn flips<'a, F>(stores: &'a [Vec<(F, u64)>], count: u64, rng: &mut impl Rng) -> Vec<Flip<'a, F>> {
+pub fn flips<'a, F>(
+    stores: &'a [Vec<(F, u64)>],
+    count: u64,
+    rng: &mut impl Rng,
+) -> Vec<Flip<'a, F>> {
     let size = |store: &[(F, u64)]| store.iter().map(|(_, length)| length).sum::<u64>();
     let turns = stores.iter().filter(|store| size(store) > 0).cycle().take(count as usize);
     turns

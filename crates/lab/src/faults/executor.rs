@@ -41,7 +41,12 @@ impl FaultyExecutor {
 }
 
 impl Execute for FaultyExecutor {
-    fn execute(&self, parent: &World, header: &Header, inputs: &Inputs) -> Result<Executed, ExecuteError> {
+    fn execute(
+        &self,
+        parent: &World,
+        header: &Header,
+        inputs: &Inputs,
+    ) -> Result<Executed, ExecuteError> {
         let executed = self.inner.execute(parent, header, inputs)?;
         if !self.goes_wrong(executed.header.tick) {
             return Ok(executed);

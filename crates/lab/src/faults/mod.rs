@@ -1,10 +1,11 @@
 //! Wrappers that put faults between a witness and its machine, real or simulated.
 //!
 //! The witness is the code that ships. Everything it touches is wrapped: clock and log
-//! ([`FaultyContext`]), state ([`FaultyDisk`]) and links ([`FaultyOutbox`], [`Arrivals`]). All
+//! ([`FaultyContext`]), state ([`FaultyDisk`]), archive, executor and links ([`FaultyOutbox`], [`Arrivals`]). All
 //! wrappers of one witness read one [`Faults`], which its driver sets from the schedule. None
 //! touches the operating system, so all run on the deterministic runtime too.
 
+mod archive;
 mod context;
 mod disk;
 mod executor;
@@ -17,10 +18,11 @@ mod wire;
 
 use std::{io, net::SocketAddr, sync::Arc, time::Duration};
 
+pub use archive::faulty_archive;
 pub use context::FaultyContext;
 pub use disk::{FaultyDisk, Flip, flips};
-use hollowmere_protocol::WitnessId;
 pub use executor::FaultyExecutor;
+use hollowmere_protocol::WitnessId;
 pub use links::{Arrivals, FaultyOutbox};
 use parking_lot::{Mutex, MutexGuard, RwLock};
 pub use unsynced::Unsynced;
@@ -90,10 +92,14 @@ impl Faults {
     }
 
     fn sync_delay(&self) -> Option<Duration> {
-        Some(Duration::from_millis(self.conditions().sync_delay_ms)).filter(|delay| !delay.is_zero())
+        Some(Duration::from_millis(self.conditions().sync_delay_ms))
+            .filter(|delay| !delay.is_zero())
     }
 
     fn is_severed_from(&self, address: SocketAddr) -> bool {
-        self.conditions().severed_from.iter().any(|&peer| self.0.addresses.get(peer) == Some(&address))
+        self.conditions()
+            .severed_from
+            .iter()
+            .any(|&peer| self.0.addresses.get(peer) == Some(&address))
     }
 }

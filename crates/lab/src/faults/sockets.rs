@@ -6,7 +6,9 @@
 
 use std::{net::SocketAddr, sync::Arc, time::Duration};
 
-use commonware_runtime::{Clock, Error, IoBufs, Listener, Network, Sink, SinkOf, StreamOf, Supervisor};
+use commonware_runtime::{
+    Clock, Error, IoBufs, Listener, Network, Sink, SinkOf, StreamOf, Supervisor,
+};
 
 use super::{Faults, FaultyContext};
 

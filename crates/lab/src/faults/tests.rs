@@ -84,9 +84,17 @@ fn a_cap_holds_over_all_links_and_bulk_for_one_peer_does_not_delay_a_vote_for_an
 fn a_partition_drops_and_slowness_delays_even_what_is_sent_after_it_has_ended() {
     simulate(|context| async move {
         let (record, faults) = (Record::new(&context), faults());
-        let outbox =
-            FaultyOutbox::new(context.child("out"), record.clone(), &Network::default(), faults.clone());
-        faults.set(Conditions { cut_off_from: [1, 2].into(), send_delay_ms: 500, ..Conditions::default() });
+        let outbox = FaultyOutbox::new(
+            context.child("out"),
+            record.clone(),
+            &Network::default(),
+            faults.clone(),
+        );
+        faults.set(Conditions {
+            cut_off_from: [1, 2].into(),
+            send_delay_ms: 500,
+            ..Conditions::default()
+        });
         outbox.send(To::All, Channel::Votes, vec![1].into());
         faults.set(Conditions::default());
         outbox.send(To::All, Channel::Votes, vec![2].into());
@@ -135,7 +143,12 @@ fn a_full_disk_refuses_writes_a_slow_one_delays_syncs_and_a_wrong_clock_wakes_ea
         let wrapped = FaultyContext::new(context.child("witness"), faults.clone());
         let (blob, _) = wrapped.open("log", b"1").await.unwrap();
         let (disk_full, sync_delay_ms, clock_offset_ms) = (true, 300, 4_000);
-        faults.set(Conditions { disk_full, sync_delay_ms, clock_offset_ms, ..Conditions::default() });
+        faults.set(Conditions {
+            disk_full,
+            sync_delay_ms,
+            clock_offset_ms,
+            ..Conditions::default()
+        });
         assert!(blob.write_at(0, &b"x"[..], WriteOptions::default()).await.is_err());
         assert!(wrapped.open("log", b"2").await.is_err());
 

@@ -56,7 +56,12 @@ impl Unsynced {
     ) {
         let file = self.files.entry(name.clone()).or_default();
         let number = self.changes_so_far;
-        file.changes.push(Change { number, offset: range.start, old_bytes, old_length: file.length });
+        file.changes.push(Change {
+            number,
+            offset: range.start,
+            old_bytes,
+            old_length: file.length,
+        });
         file.length = resized.unwrap_or(file.length.max(range.end));
         self.changes_so_far += 1;
     }

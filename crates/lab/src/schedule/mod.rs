@@ -267,14 +267,21 @@ pub fn mementos(workload: &Workload) -> Vec<Memento> {
     let (mut schedule, mut foreseeable) = (Schedule::new(workload, 0), true);
     let mut mementos = Vec::new();
     while let Some(at_ms) = schedule.next_ms() {
-        let observes = matches!(schedule.next_who(), Some(Who::Leader(_) | Who::NextLeaders(_) | Who::Busiest(_)));
+        let observes = matches!(
+            schedule.next_who(),
+            Some(Who::Leader(_) | Who::NextLeaders(_) | Who::Busiest(_))
+        );
         foreseeable &= !observes;
         let known = foreseeable || matches!(schedule.next_who(), Some(Who::Ids(_)));
         if let Some(Step::Started(fault)) = schedule.step(at_ms, &Observed::default())
             && let Harm::Rollback { age_ms } = fault.harm
         {
             let witnesses = if known { fault.witnesses } else { everybody.clone() };
-            mementos.push(Memento { at_ms: at_ms.saturating_sub(age_ms), index: fault.index, witnesses });
+            mementos.push(Memento {
+                at_ms: at_ms.saturating_sub(age_ms),
+                index: fault.index,
+                witnesses,
+            });
         }
     }
     mementos.sort_by_key(|memento| memento.at_ms);

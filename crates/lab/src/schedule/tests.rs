@@ -107,6 +107,9 @@ fn machines_that_saw_different_leaders_are_each_believed_about_themselves() {
 fn a_rollback_keeps_everybodys_disk_only_if_its_victim_cannot_be_foreseen() {
     let rollback = |who| format!("{{ at_s = 9, do = 'rollback', age_s = 5, who = {{ {who} }} }}");
     let witnesses = last_hit(&rollback("count = 2"));
-    assert_eq!(mementos(&workload(&rollback("count = 2"))), [Memento { at_ms: 4_000, index: 0, witnesses }]);
+    assert_eq!(
+        mementos(&workload(&rollback("count = 2"))),
+        [Memento { at_ms: 4_000, index: 0, witnesses }]
+    );
     assert_eq!(mementos(&workload(&rollback("leader = true")))[0].witnesses.len(), 7);
 }
