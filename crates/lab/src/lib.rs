@@ -4,4 +4,5 @@ pub mod faults;
 pub mod run;
 pub mod schedule;
 pub mod tap;
+pub mod soak;
 pub mod workload;

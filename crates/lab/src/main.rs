@@ -16,11 +16,14 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 enum Command {
     /// Reads a workload file and prints it with every phase filled in.
     Explain { workload: PathBuf },
+    /// Runs endless actions through two differently set up executors, and compares every tick.
+    Soak(hollowmere_lab::soak::Args),
 }
 
 /// Returns whether every promise was kept.
 fn run(command: Command) -> Result<bool> {
     match command {
+        Command::Soak(args) => Ok(hollowmere_lab::soak::run(&args)),
         Command::Explain { workload } => {
             println!("{:#?}", Workload::read(&workload)?);
             Ok(true)

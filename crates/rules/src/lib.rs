@@ -74,6 +74,7 @@ mod params;
 pub mod play;
 mod record;
 mod sight;
+pub mod testing;
 mod tick;
 mod verb;
 

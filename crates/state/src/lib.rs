@@ -13,6 +13,7 @@ mod execute;
 mod first;
 mod load;
 mod page;
+pub mod replica;
 mod scenes;
 mod space;
 mod store;

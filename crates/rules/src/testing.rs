@@ -1,0 +1,245 @@
+//! Actions for tests of the rules and of whatever runs them: mostly sensible, partly mischief.
+//!
+//! The mischief is aimed: it uses real keys, real targets and real orders, with amounts and numbers at
+//! their edges. So a few thousand actions meet every refusal and every failure.
+
+#![expect(clippy::arithmetic_side_effects, reason = "no tick runs this")]
+
+use crate::{
+    Area, Citizen, Good, Key, Params, Recipe, Record, Request, Side, Sight, Tile, Verb,
+    founding::Chance,
+    hash,
+    play::{Kind, Player, STANDARD_MIX, Wish},
+};
+use alloc::{format, vec::Vec};
+
+/// An action without its signature, which a tick never looks at.
+#[derive(
+    Clone, Debug, PartialEq, Eq, PartialOrd, Ord, borsh::BorshSerialize, borsh::BorshDeserialize,
+)]
+pub struct Deed {
+    pub citizen: u32,
+    pub key: [u8; 32],
+    pub sequence: u64,
+    pub expiry: u64,
+    pub verb: Vec<u8>,
+}
+
+impl Deed {
+    pub fn request(&self) -> Request<'_> {
+        let Deed { citizen, ref key, sequence, expiry, ref verb } = *self;
+        Request { citizen, key, sequence, expiry, verb }
+    }
+}
+
+pub struct Mob {
+    params: Params,
+    chance: Chance,
+    mischief_percent: u32,
+    /// Earlier deeds, to be sent again.
+    past: Vec<Deed>,
+}
+
+const PAST_MAX: usize = 1024;
+
+impl Mob {
+    pub fn new(params: &Params, seed: u64, mischief_percent: u32) -> Mob {
+        Mob { params: *params, chance: Chance(seed), mischief_percent, past: Vec::new() }
+    }
+
+    /// About `count` deeds for `tick`, given the records before it.
+    pub fn deeds<'a>(
+        &mut self,
+        tick: u64,
+        count: usize,
+        record: impl Fn(u32) -> Option<&'a [u8]>,
+    ) -> Vec<Deed> {
+        let record = |id| Record::decode(record(id)?);
+        // The founders, room for newcomers, and with few slots also some ids that are no citizen's.
+        let ids = self.params.citizens + self.params.citizens / 4 + 16;
+        let mut id = self.chance.below(ids);
+        let mut deeds = Vec::with_capacity(count + 32);
+        while deeds.len() < count {
+            id = (id + 1) % ids;
+            match record(id) {
+                Some(Record::Citizen(citizen)) => self.act(id, &citizen, tick, &record, &mut deeds),
+                _ => deeds.push(self.join(id, tick)),
+            }
+            if self.is_mischief() {
+                self.replay(&mut deeds);
+            }
+        }
+        deeds
+    }
+
+    fn is_mischief(&mut self) -> bool {
+        self.chance.below(100) < self.mischief_percent
+    }
+
+    fn one_of<'a, T>(&mut self, items: &'a [T]) -> Option<&'a T> {
+        items.get(self.chance.below(items.len() as u32) as usize)
+    }
+
+    /// One of a few, so that the same keys are added, revoked and added again. The first is weak.
+    fn key(&mut self) -> [u8; 32] {
+        [self.chance.below(24) as u8; 32]
+    }
+
+    fn join(&mut self, citizen: u32, tick: u64) -> Deed {
+        let name = if self.is_mischief() { "".into() } else { format!("Newcomer {citizen}") };
+        Deed {
+            citizen,
+            key: self.key(),
+            sequence: 0,
+            expiry: tick,
+            verb: Verb::Join { name }.encode(),
+        }
+    }
+
+    fn replay(&mut self, deeds: &mut Vec<Deed>) {
+        let Some(newest) = deeds.last().cloned() else { return };
+        let place = self.chance.below(self.past.len() as u32) as usize;
+        deeds.extend(self.past.get(place).cloned());
+        if self.past.len() == PAST_MAX {
+            self.past.swap_remove(place);
+        }
+        self.past.push(newest);
+    }
+
+    fn act(
+        &mut self,
+        id: u32,
+        citizen: &Citizen,
+        tick: u64,
+        record: &impl Fn(u32) -> Option<Record>,
+        deeds: &mut Vec<Deed>,
+    ) {
+        let any_key = self.is_mischief().then(|| self.one_of(&citizen.keys.0)).flatten();
+        let owner = || citizen.keys.0.iter().find(|key| key.owner && key.revoked_at.is_none());
+        let Some(key) = any_key.or_else(owner) else { return };
+        // A spree repeats one verb beyond the allowance: it empties a tree, or ends in fainting.
+        let is_spree = self.is_mischief() && self.chance.below(8) == 0;
+        let count = if is_spree { 20 } else { 1 + self.chance.below(4) };
+        let mut verb = self.verb(id, citizen, tick, record);
+        for sequence in (key.window.next()..=u64::MAX).take(count as usize) {
+            let expiry = tick + u64::from(self.chance.below(101));
+            let mut deed =
+                Deed { citizen: id, key: key.public, sequence, expiry, verb: verb.encode() };
+            if self.is_mischief() && self.chance.below(2) == 0 {
+                self.bend(&mut deed, key, tick);
+            }
+            deeds.push(deed);
+            match &mut verb {
+                Verb::AddKey { key, .. } if is_spree => *key = self.key(),
+                _ if is_spree => {}
+                _ => verb = self.verb(id, citizen, tick, record),
+            }
+        }
+    }
+
+    fn bend(&mut self, deed: &mut Deed, key: &Key, tick: u64) {
+        match self.chance.below(10) {
+            0 => deed.expiry = self.chance.pick([0, tick - 1, tick + 101, u64::MAX]),
+            1 => deed.key = self.key(),
+            2 => deed.citizen = self.chance.pick([self.params.first_thing(), 1 << 24, u32::MAX]),
+            3 | 4 => {
+                deed.sequence = deed.sequence.saturating_sub(self.chance.pick([1, 9, 511, 513]))
+            }
+            5 => {
+                deed.sequence = deed.sequence.saturating_add(self.chance.pick([3, 511, 512, 9999]))
+            }
+            6 if !key.owner => deed.sequence = u64::MAX,
+            7 => deed.verb.truncate(self.chance.below(4) as usize),
+            _ => {
+                let place = self.chance.below(deed.verb.len() as u32) as usize;
+                deed.verb
+                    .iter_mut()
+                    .skip(place)
+                    .take(1)
+                    .for_each(|b| *b = self.chance.next() as u8);
+            }
+        }
+    }
+
+    fn verb(
+        &mut self,
+        id: u32,
+        citizen: &Citizen,
+        tick: u64,
+        record: &impl Fn(u32) -> Option<Record>,
+    ) -> Verb {
+        // Low areas are crowded.
+        let luck = hash(1, id, 0);
+        let home = self.params.area((luck % self.params.area_count().max(1)) >> (luck >> 30));
+        if self.is_mischief() {
+            return self.wild_verb(id, citizen, home, record);
+        }
+        let mut point = self.chance.below(100);
+        let has_point = |&(_, weight): &(Kind, u32)| {
+            let is_here = point < weight;
+            point = point.saturating_sub(weight);
+            is_here
+        };
+        let kind = STANDARD_MIX.into_iter().find(has_point).map_or(Kind::Move, |(kind, _)| kind);
+        let rank = self.chance.below(12) >> self.chance.below(4);
+        let wish =
+            Wish { kind, home, tick: tick.saturating_sub(2), random: self.chance.next(), rank };
+        Player::new(citizen).choose(&self.params, wish, |id| match record(id)? {
+            Record::Resource(resource) => Some(Sight::Resource(resource)),
+            Record::Creature(creature) => Some(Sight::Creature(creature)),
+            Record::Plot(plot) => Some(Sight::Plot(plot)),
+            _ => None,
+        })
+    }
+
+    fn wild_verb(
+        &mut self,
+        id: u32,
+        citizen: &Citizen,
+        home: Area,
+        record: &impl Fn(u32) -> Option<Record>,
+    ) -> Verb {
+        let things = self.params.things_in(home);
+        let near = things.start + self.chance.below(things.len() as u32);
+        let thing = self.chance.pick([near, near, near, near, near, near, 0, u32::MAX]);
+        let good = self.chance.pick(Good::ALL);
+        let amount = self.chance.pick([0, 1, 1, 7, citizen.bag[good], u64::MAX]);
+        let vault = self.chance.pick([0, 0, 0, citizen.vaults, u32::MAX]);
+        let own_key = self.one_of(&citizen.keys.0).map_or([0; 32], |key| key.public);
+        let key = if self.chance.below(3) == 0 { own_key } else { self.key() };
+        let (x, y) = (self.chance.next() as u16, self.chance.next() as u16);
+        match self.chance.below(20) {
+            0 => Verb::Join { name: "Again".into() },
+            1 => Verb::Move { to: self.chance.pick([Tile { x, y }, Tile { x: 0, y: 0 }]) },
+            2 => Verb::Travel { area: Area { x: x as u8 & 3, y: y as u8 & 3 } },
+            3 => {
+                let letter = self.chance.pick(["x", "é", "\n"]);
+                Verb::Say { text: letter.repeat(self.chance.pick([0, 1, 50, 100, 101])) }
+            }
+            4 => Verb::Gather { resource: thing },
+            5 => Verb::Craft { recipe: self.chance.pick(Recipe::ALL) },
+            6 => Verb::Attack { creature: thing },
+            7..=9 => Verb::Trade {
+                side: self.chance.pick([Side::Buy, Side::Sell]),
+                good,
+                price: self.chance.pick([0, 1, 2, 9, 70, 500, u32::MAX]),
+                amount: amount as u32,
+            },
+            10 | 11 => {
+                let order = match self.params.book(good).and_then(record) {
+                    Some(Record::Book(book)) => {
+                        book.bids.iter().chain(&book.asks).find(|o| o.citizen == id).copied()
+                    }
+                    _ => None,
+                };
+                Verb::Cancel { good, order: order.map_or(amount, |order| order.number) }
+            }
+            12 => Verb::Deposit { vault, good, amount },
+            13 | 14 => Verb::Withdraw { vault, good, amount },
+            15 | 16 => Verb::Build { plot: thing, material: self.chance.pick([good, Good::Wood]) },
+            17 => Verb::AddKey { key, owner: x & 1 == 0 },
+            18 => Verb::RevokeKey { key },
+            _ => Verb::ReplaceKey { key },
+        }
+    }
+}

@@ -1,0 +1,159 @@
+//! For tests of determinism: one world run in ways that must not matter, and slow, plain second
+//! opinions on its roots and on conservation. A witness uses none of this.
+
+use crate::{
+    Disk, Execute, Executed, Executor, MemoryDisk, Opened, Store, Threads, World, found,
+    world_params,
+};
+use hollowmere_protocol::{
+    Action, ActionBody, Area, ENTITY_DEPTH, Header, Inputs, Roots, SCENE_DEPTH, Scene, entity_leaf,
+    keys::{PublicKey, Signature},
+    merkle, page_hash, pages_hash,
+    testing::Committee,
+};
+use hollowmere_rules::{self as rules, Audit, Good, MemoryLedger, Outcome, testing::Deed};
+use std::{collections::BTreeMap, sync::Arc};
+
+/// How a replica runs.
+#[derive(Clone, Copy, Debug)]
+pub struct Setup {
+    pub threads: usize,
+    /// Keeps pages on a disk, and after this many ticks forgets all else and starts from there.
+    pub reload_ticks: Option<u64>,
+    /// Warms the cache of pages before each tick.
+    pub prefetch: bool,
+    /// First executes half of each tick and undoes it, as after a leader's change.
+    pub rehearse: bool,
+}
+
+pub struct Replica {
+    pub world: World,
+    pub header: Header,
+    setup: Setup,
+    committee: Arc<Committee>,
+    threads: Threads,
+    executor: Executor,
+    stored: Option<(Arc<dyn Disk>, Store)>,
+}
+
+/// Four witnesses of a world with these parameters and rules.
+pub fn committee(params: &rules::Params, rules_version: u32) -> Arc<Committee> {
+    let world = world_params(params);
+    let roots = found(&world, None, &Threads::ONE, |_, _| ()).expect("no disk is involved");
+    let Committee { founding, keys } = Committee::new(4, 0, world, roots);
+    let mut record = hollowmere_protocol::FoundingRecord::clone(&founding);
+    record.rules_version = rules_version;
+    Arc::new(Committee { founding: Arc::new(record.check().expect("the record is sound")), keys })
+}
+
+/// Signatures are checked before ordering, so a tick takes these blank ones.
+pub fn inputs(deeds: impl IntoIterator<Item = Deed>) -> Inputs {
+    let action = |Deed { citizen, key, sequence, expiry, verb }| {
+        let (key, verb) = (PublicKey(key), verb.into());
+        let body = ActionBody { world: [0; 4], citizen, key, sequence, expiry, verb };
+        Action { body, signature: Signature([0; 64]) }
+    };
+    Inputs::new(deeds.into_iter().map(action).collect())
+}
+
+impl Replica {
+    pub fn new(committee: Arc<Committee>, setup: Setup) -> Self {
+        let (founding, threads) = (committee.founding.clone(), Threads::new(setup.threads));
+        let (world, stored) = if setup.reload_ticks.is_some() {
+            let disk: Arc<dyn Disk> = Arc::new(MemoryDisk::default());
+            found(&founding.world, Some(disk.clone()), &threads, |_, _| ()).expect("it is memory");
+            let (store, opened) = Store::open(disk.clone(), &founding, &threads).expect("likewise");
+            (opened.world().clone(), Some((disk, store)))
+        } else {
+            (World::first(&founding.world, &threads), None)
+        };
+        let header = founding.first_header();
+        let executor = Executor::new(founding, threads.clone());
+        Self { world, header, setup, committee, threads, executor, stored }
+    }
+
+    pub fn advance(&mut self, inputs: &Inputs) -> Executed {
+        if self.setup.reload_ticks.is_some_and(|ticks| self.header.tick.is_multiple_of(ticks)) {
+            self.reload();
+        }
+        let execute = |inputs: &Inputs| {
+            self.executor.execute(&self.world, &self.header, inputs).expect("the disk is sound")
+        };
+        if self.setup.prefetch {
+            self.executor.prefetch(&self.world, inputs);
+        }
+        if self.setup.rehearse {
+            drop(execute(&Inputs::new(inputs.iter().step_by(2).cloned().collect())));
+        }
+        let executed = execute(inputs);
+        (self.world, self.header) = (executed.world.clone(), executed.header);
+        executed
+    }
+
+    fn reload(&mut self) {
+        let Some((disk, store)) = self.stored.take_if(|_| self.header.tick > 0) else { return };
+        store.checkpoint(&self.world, &self.committee.certify(self.header)).expect("it is memory");
+        store.close();
+        let founding = &self.committee.founding;
+        let Ok((store, Opened::Whole(snapshot))) =
+            Store::open(disk.clone(), founding, &self.threads)
+        else {
+            panic!("the checkpoint of tick {} did not load whole", self.header.tick)
+        };
+        (self.world, self.header) = (snapshot.world().clone(), snapshot.certified().header);
+        self.executor = Executor::new(founding.clone(), self.threads.clone());
+        self.stored = Some((disk, store));
+    }
+}
+
+/// Every record and page of the game, read out of `world`.
+pub fn contents(world: &World, params: &rules::Params) -> MemoryLedger {
+    let mut ledger = MemoryLedger::default();
+    for id in 0..params.id_count() {
+        let Some(record) = world.record(id) else { continue };
+        ledger.records.insert(id, record.to_vec());
+        let pages = (0..).map_while(|n| Some(((id, n), world.page(id, n).expect("it is sound")?)));
+        ledger.pages.extend(pages);
+    }
+    ledger
+}
+
+/// The roots as `docs/protocol.md` defines them, from contents alone and with none of our trees.
+pub fn roots_from_nothing(ledger: &MemoryLedger) -> Roots {
+    let mut entities = Vec::new();
+    let mut scenes: BTreeMap<u32, Vec<u8>> = BTreeMap::new();
+    for (&id, record) in &ledger.records {
+        let pages = ledger.pages.range((id, 0)..(id + 1, 0)).map(|(_, page)| page_hash(page));
+        entities.push((id, entity_leaf(record, &pages_hash(pages))));
+        rules::sights_with(record, |rules::Area { x, y }, part, sight| {
+            let scene = scenes.entry(Area { x, y }.leaf()).or_default();
+            scene.extend((id << 8 | u32::from(part)).to_le_bytes());
+            scene.push(sight.len() as u8);
+            scene.extend(sight);
+        });
+    }
+    let scenes = scenes.into_iter().map(|(leaf, scene)| (leaf, Scene(scene.into()).hash()));
+    Roots {
+        entities: merkle::Tree::build(ENTITY_DEPTH, entities).root(),
+        scenes: merkle::Tree::build(SCENE_DEPTH, scenes.collect()).root(),
+    }
+}
+
+/// Checks that the tick's receipts explain every change in what is held. Returns their flows.
+pub fn audit(parent: &World, executed: &Executed) -> Result<Audit, Good> {
+    let (mut before, mut after) = (Audit::default(), Audit::default());
+    for &id in &executed.changed {
+        let (old, new) = (parent.page_hashes(id), executed.world.page_hashes(id));
+        for (world, audit) in [(parent, &mut before), (&executed.world, &mut after)] {
+            audit.count_record(world.record(id).unwrap_or_default());
+            for number in (0..new.len()).filter(|&number| old.get(number) != new.get(number)) {
+                let page = world.page(id, number as u32).expect("the disk is sound");
+                audit.count_page(&page.unwrap_or_default());
+            }
+        }
+    }
+    for (_, receipt) in executed.receipts.iter() {
+        before.count_outcome(&Outcome::decode(&receipt.outcome).expect("the rules wrote it"));
+    }
+    before.explains(&after).map(|()| before)
+}
