@@ -3,6 +3,6 @@
 pub mod faults;
 pub mod run;
 pub mod schedule;
-pub mod tap;
 pub mod soak;
+pub mod tap;
 pub mod workload;
