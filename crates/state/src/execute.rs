@@ -1,6 +1,12 @@
 //! One tick as a pure function: a world and inputs in, the next world and its header out.
 
-use crate::{Damaged, SceneDeltas, Threads, World, draft::Draft, page::Page, scenes};
+use crate::{
+    Damaged, SceneDeltas, Threads, World,
+    amendment::{self, SCHEDULE_ID, Schedule},
+    draft::Draft,
+    page::Page,
+    scenes,
+};
 use bytes::Bytes;
 use hollowmere_protocol::{
     Action, Domain, EntityId, Founding, Header, Inputs, Receipt, Receipts, Tick, WorldParams,
@@ -114,7 +120,7 @@ impl Executor {
     }
 
     /// Each citizen's stretch of the inputs, in an order that no leader and no timing can choose.
-    fn turns(&self, tick: Tick, inputs: &Inputs, threads: &Threads) -> Vec<Range<usize>> {
+    fn turns(&self, tick: Tick, inputs: &[Action], threads: &Threads) -> Vec<Range<usize>> {
         const TURN: Domain = Domain::named("hollowmere/turn");
         let mut end = 0;
         let turns = inputs.chunk_by(|a, b| a.citizen == b.citizen).map(|own| {
@@ -137,16 +143,21 @@ impl Execute for Executor {
         parent_header: &Header,
         inputs: &Inputs,
     ) -> Result<Executed, ExecuteError> {
-        let (tick, version) = (parent_header.tick + 1, self.founding.rules_version);
+        let tick = parent_header.tick + 1;
+        let version =
+            Schedule::from_record(parent.record(SCHEDULE_ID), &self.founding).version_at(tick);
         let threads = self.threads.for_items(inputs.len());
         let mut rules = rules::Tick::new(&self.params, version, tick)
             .map_err(|_| ExecuteError::UnknownRules { tick, version })?;
 
         let mut draft = Draft::new(parent, inputs.len());
-        let mut outcomes = vec![None; inputs.len()];
-        for at in self.turns(tick, inputs, threads).into_iter().flatten() {
-            outcomes[at] = rules.apply(&mut draft, request(&inputs[at]))?;
+        let (plays, votes) =
+            inputs.split_at(inputs.partition_point(|a| !amendment::is_reserved(a.citizen)));
+        let mut outcomes = vec![None; plays.len()];
+        for at in self.turns(tick, plays, threads).into_iter().flatten() {
+            outcomes[at] = rules.apply(&mut draft, request(&plays[at]))?;
         }
+        outcomes.extend(amendment::count_votes(&mut draft, votes, tick, &self.founding));
 
         let ((world, deltas, changed), (receipts, inputs_root)) = threads.join(
             || next_world(parent, draft, threads),

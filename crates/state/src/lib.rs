@@ -5,6 +5,7 @@
 //! repair is a comparison of two trees. Records are in memory. Pages are on disk and are checked
 //! against their hash on every read, so a bad disk can stop a tick but never change one.
 
+pub mod amendment;
 mod checkpoint;
 mod disk;
 mod draft;

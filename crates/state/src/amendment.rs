@@ -1,0 +1,262 @@
+//! How the rules change without a referee: witnesses vote, and a quorum of equal votes amends.
+//!
+//! A vote is an ordinary action, signed with the Ed25519 key on the witness's card, for a citizen id
+//! that the game never uses. So its signature was checked before the tick, it is part of history,
+//! and anyone can get a proof of it. This lies outside the rules, so that it is the same in every
+//! version. `docs/amendments.md` has the bytes.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use hollowmere_protocol::{
+    Action, ENTITY_DEPTH, EntityId, Founding, FoundingRecord, Tick, WitnessId, decode, encode,
+};
+use hollowmere_rules::Ledger;
+
+/// The entity whose record is the [`Schedule`]. It is vacant until the first amendment.
+pub const SCHEDULE_ID: EntityId = (1 << (2 * ENTITY_DEPTH)) - 1;
+const FIRST_VOTER_ID: EntityId = SCHEDULE_ID - FoundingRecord::WITNESSES_MAX as EntityId;
+
+/// Starts every verb, outcome and record here, and none of the game's.
+const TAG: u8 = 0xff;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Amendment {
+    pub version: u32,
+    pub first_tick: Tick,
+}
+
+/// A voter's record. Its newest vote is the only one that counts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Vote {
+    pub sequence: u64,
+    pub amendment: Amendment,
+}
+
+/// The newest amendment, and the version that holds until its first tick.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Schedule {
+    pub version_before: u32,
+    pub amendment: Amendment,
+}
+
+/// The citizen id under which a witness votes.
+pub fn voter_id(witness: WitnessId) -> EntityId {
+    FIRST_VOTER_ID + EntityId::from(witness)
+}
+
+/// Whether actions under this id are for this module and not for the game.
+pub fn is_reserved(citizen: EntityId) -> bool {
+    citizen >= FIRST_VOTER_ID
+}
+
+fn tagged(value: &impl BorshSerialize) -> Vec<u8> {
+    encode(&(TAG, value))
+}
+
+fn untagged<T: BorshDeserialize>(bytes: &[u8]) -> Option<T> {
+    decode(bytes.strip_prefix(&[TAG])?).ok()
+}
+
+impl Amendment {
+    pub fn verb(&self) -> Vec<u8> {
+        tagged(self)
+    }
+}
+
+impl Vote {
+    pub fn from_record(record: Option<&[u8]>) -> Option<Self> {
+        untagged(record?)
+    }
+
+    /// The vote that `action` casts in `tick`, if any. `record` is the voter's.
+    pub fn cast_by(
+        action: &Action,
+        record: Option<&[u8]>,
+        tick: Tick,
+        founding: &Founding,
+    ) -> Option<Self> {
+        let card = founding.witnesses.get(action.citizen.checked_sub(FIRST_VOTER_ID)? as usize)?;
+        let is_cast = card.ed25519 == action.key
+            && action.life().contains(&tick)
+            && Self::from_record(record).is_none_or(|last| last.sequence < action.sequence);
+        is_cast.then_some(Self { sequence: action.sequence, amendment: untagged(&action.verb)? })
+    }
+}
+
+impl Schedule {
+    /// `record` is that of [`SCHEDULE_ID`].
+    pub fn from_record(record: Option<&[u8]>, founding: &Founding) -> Self {
+        let version = founding.rules_version;
+        let founded = Amendment { version, first_tick: 0 };
+        record.and_then(untagged).unwrap_or(Self { version_before: version, amendment: founded })
+    }
+
+    pub fn version_at(&self, tick: Tick) -> u32 {
+        if tick >= self.amendment.first_tick { self.amendment.version } else { self.version_before }
+    }
+
+    /// Never backwards, in time or in version. One that is not in force yet can be moved by
+    /// another, or called off by one that names the present version.
+    pub fn allows(&self, amendment: Amendment, tick: Tick) -> bool {
+        amendment.first_tick > tick && amendment.version >= self.version_at(tick)
+    }
+}
+
+/// Counts a tick's votes, which are its inputs under reserved ids, and gives each one's outcome.
+pub(crate) fn count_votes(
+    ledger: &mut impl Ledger,
+    actions: &[Action],
+    tick: Tick,
+    founding: &Founding,
+) -> Vec<Option<Vec<u8>>> {
+    let mut changed = false;
+    let outcomes = actions.iter().map(|action| {
+        let vote = Vote::cast_by(action, ledger.record(action.citizen), tick, founding)?;
+        ledger.set_record(action.citizen, tagged(&vote));
+        changed = true;
+        Some(vec![TAG])
+    });
+    let outcomes = outcomes.collect();
+    let schedule = Schedule::from_record(ledger.record(SCHEDULE_ID), founding);
+    if changed
+        && let Some(amendment) = choice_of_quorum(ledger, founding)
+        && schedule.allows(amendment, tick)
+    {
+        let version_before = schedule.version_at(tick);
+        ledger.set_record(SCHEDULE_ID, tagged(&Schedule { version_before, amendment }));
+    }
+    outcomes
+}
+
+fn choice_of_quorum(ledger: &impl Ledger, founding: &Founding) -> Option<Amendment> {
+    let votes =
+        founding.witness_ids().filter_map(|id| Vote::from_record(ledger.record(voter_id(id))));
+    let choices: Vec<_> = votes.map(|vote| vote.amendment).collect();
+    let support = |choice: &Amendment| choices.iter().filter(|&other| other == choice).count();
+    choices.iter().copied().find(|choice| support(choice) >= founding.quorum())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Execute, ExecuteError, Executed, Executor, Threads, World, world_params};
+    use hollowmere_protocol::{Header, Inputs, keys::SecretKey, testing::Committee};
+    use hollowmere_rules::{Failure, Outcome, Params, Recipe, VERSION_NEWEST, Verb};
+
+    struct Story {
+        committee: Committee,
+        world: World,
+        header: Header,
+    }
+
+    impl Story {
+        fn of(witness_count: usize) -> Self {
+            let params = world_params(&Params::derive(1, 1, 200, 0));
+            let world = World::first(&params, &Threads::ONE);
+            let committee = Committee::new(witness_count, 0, params, world.roots());
+            Self { header: committee.founding.first_header(), committee, world }
+        }
+
+        fn vote(
+            &self,
+            witness: WitnessId,
+            sequence: u64,
+            version: u32,
+            first_tick: Tick,
+        ) -> Action {
+            let key = self.committee.keys[usize::from(witness)].ed25519();
+            let verb = Amendment { version, first_tick }.verb().into();
+            Action::sign(&self.committee.founding, key, voter_id(witness), sequence, 50, verb)
+        }
+
+        fn votes(&self, count: WitnessId, sequence: u64, version: u32, tick: Tick) -> Vec<Action> {
+            (0..count).map(|witness| self.vote(witness, sequence, version, tick)).collect()
+        }
+
+        fn tick(&mut self, actions: Vec<Action>) -> Result<Executed, ExecuteError> {
+            let executor = Executor::new(self.committee.founding.clone(), Threads::ONE);
+            let executed = executor.execute(&self.world, &self.header, &Inputs::new(actions))?;
+            (self.world, self.header) = (executed.world.clone(), executed.header);
+            Ok(executed)
+        }
+
+        fn receipts_for(&mut self, actions: Vec<Action>) -> usize {
+            self.tick(actions).unwrap().receipts.iter().count()
+        }
+
+        fn version_at(&self, tick: Tick) -> u32 {
+            Schedule::from_record(self.world.record(SCHEDULE_ID), &self.committee.founding)
+                .version_at(tick)
+        }
+
+        /// Runs a tick in which a citizen tries the recipe that version 2 adds.
+        fn knows_the_woven_cloak(&mut self) -> bool {
+            let verb = Verb::Craft { recipe: Recipe::WovenCloak }.encode().into();
+            let key = SecretKey::of_founding_citizen(1, 0);
+            let craft = Action::sign(&self.committee.founding, &key, 0, self.header.tick, 50, verb);
+            let receipts = self.tick(vec![craft]).unwrap().receipts;
+            let outcome = Outcome::decode(&receipts.iter().next().unwrap().1.outcome);
+            outcome.unwrap() != Outcome::Failed(Failure::UnknownRecipe)
+        }
+    }
+
+    #[test]
+    fn forty_three_equal_votes_change_the_rules_at_the_tick_they_name_and_42_do_not() {
+        let mut story = Story::of(64);
+        assert_eq!(story.receipts_for(story.votes(42, 0, 2, 5)), 42);
+        story.tick(vec![story.vote(42, 0, 2, 6)]).unwrap();
+        assert_eq!(story.version_at(100), 1);
+        let adopting = story.tick(vec![story.vote(42, 1, 2, 5)]).unwrap();
+        assert_eq!(adopting.deltas.iter().count(), 0, "votes are not part of any scene");
+        assert!(!story.knows_the_woven_cloak());
+        assert_eq!(story.header.tick, 4);
+        assert!(story.knows_the_woven_cloak());
+    }
+
+    #[test]
+    fn a_vote_counts_once_in_its_ticks_and_only_under_its_witness_s_key() {
+        let mut story = Story::of(4);
+        let (old, new) = (story.vote(0, 0, 2, 90), story.vote(0, 1, 1, 90));
+        assert_eq!(story.receipts_for(vec![old.clone(), story.vote(0, 0, 2, 91)]), 1);
+        assert_eq!(story.receipts_for(vec![new.clone()]), 1);
+        let (founding, key) = (&story.committee.founding, story.committee.keys[1].ed25519());
+        let sign = |citizen, expiry, verb| Action::sign(founding, key, citizen, 0, expiry, verb);
+        let verb = || old.verb.clone();
+        let void = vec![
+            sign(voter_id(2), 50, verb()),
+            sign(voter_id(4), 50, verb()),
+            sign(SCHEDULE_ID, 50, verb()),
+            sign(EntityId::MAX, 50, verb()),
+            sign(voter_id(1), 2, verb()),
+            sign(voter_id(1), 104, verb()),
+            sign(voter_id(1), 50, "junk".into()),
+            old.clone(),
+            new,
+        ];
+        assert_eq!(story.receipts_for(void), 0);
+    }
+
+    #[test]
+    fn an_amendment_can_be_called_off_until_it_is_in_force_and_never_reaches_back() {
+        let mut story = Story::of(4);
+        story.tick(story.votes(3, 0, 2, 1)).unwrap();
+        assert_eq!(story.version_at(100), 1, "its tick had come already");
+        story.tick(story.votes(3, 1, 2, 9)).unwrap();
+        story.tick(story.votes(3, 2, 1, 9)).unwrap();
+        assert_eq!(story.version_at(100), 1, "called off");
+        story.tick(story.votes(3, 3, 2, 5)).unwrap();
+        story.tick(story.votes(3, 4, 1, 9)).unwrap();
+        assert_eq!(story.version_at(100), 2, "in force since tick 5");
+    }
+
+    #[test]
+    fn a_build_that_lacks_the_version_stops_at_its_first_tick() {
+        let mut story = Story::of(4);
+        let version = VERSION_NEWEST + 1;
+        story.tick(story.votes(3, 0, version, 3)).unwrap();
+        story.tick(vec![]).unwrap();
+        assert_eq!(
+            story.tick(vec![]).unwrap_err(),
+            ExecuteError::UnknownRules { tick: 3, version }
+        );
+    }
+}
