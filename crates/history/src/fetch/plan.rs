@@ -16,6 +16,8 @@ const WINDOW_MIN: usize = 2;
 const ASKS_PER_JOB_MAX: usize = 3;
 const ASKS_PER_PEER_MAX: usize = 8;
 const DELAY_UNKNOWN: Duration = Duration::from_millis(500);
+/// An answer that took longer stood in a queue, where more asks would only stand behind it.
+const DELAY_QUEUED: Duration = Duration::from_secs(1);
 const DELAY_MAX: Duration = Duration::from_secs(30);
 
 #[derive(Clone, Copy, Debug)]
@@ -122,6 +124,7 @@ impl Plan {
         let ask =
             self.jobs.iter().take(self.window).enumerate().find_map(|(at, (&from, job))| {
                 let urgent = at == 0;
+                let patience = patience * self.asks_for(from).count() as u32;
                 let due = self.asks_for(from).all(|(_, ask)| now >= ask.at + patience);
                 if !due || !job.records.is_empty() || !urgent && (job.large || from > horizon) {
                     return None;
@@ -133,7 +136,7 @@ impl Plan {
         let earlier: Vec<u64> = self.asks_for(ask.from).map(|(number, _)| number).collect();
         if !earlier.is_empty() {
             // It may be our own link that is slow, and then more asks only make it worse.
-            self.window = (self.window * 3 / 4).max(WINDOW_MIN).min(self.window_max);
+            self.window = (self.window * 3 / 4).max(WINDOW_MIN);
         }
         if earlier.len() == ASKS_PER_JOB_MAX {
             // The oldest stays, or no answer that takes long would ever arrive.
@@ -182,8 +185,9 @@ impl Plan {
                 let delay = if waited { took.min(DELAY_UNKNOWN / 2) } else { took };
                 peer.delay = (peer.delay + delay * 3) / 4;
                 peer.newest = Some(newest);
-                self.usual_delay = (self.usual_delay * 7 + delay) / 8;
-                self.window = (self.window + 1).min(self.window_max);
+                self.usual_delay = delay.max((self.usual_delay * 7 + delay) / 8);
+                let window = if delay < DELAY_QUEUED { self.window + 1 } else { self.window - 1 };
+                self.window = window.clamp(WINDOW_MIN, self.window_max);
                 let fit = (JOB_BYTES * records.len() / bytes.max(1)) as u64;
                 self.ticks_per_job = fit.clamp(1, ANSWER_TICKS_MAX);
                 return self.finish_job(ask.from, records, now);

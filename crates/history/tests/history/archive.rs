@@ -127,7 +127,10 @@ fn the_scrub_mends_segments_that_nobody_reads_from_a_peer_with_damage_of_its_own
         edit(&archive, &paths[2], |bytes| bytes.truncate(9_000)).await;
         edit(&archive, &paths[3], Vec::clear).await;
         archive.store().delete(&paths[5]).await.unwrap();
-        assert!(matches!(read_all(&chain, &archive).await, (2, Some(ReadError::Damaged { .. }))));
+        assert!(matches!(
+            read_all(&chain, &archive).await,
+            (3, Some(ReadError::Damaged { tick: 4, .. }))
+        ));
 
         history.mend_from(&peers_of(&[peer]));
         seconds(&context, 70).await;
