@@ -22,7 +22,7 @@ pub struct Archive(Arc<dyn ObjectStore>);
 pub enum ArchiveError {
     #[error(transparent)]
     Store(#[from] object_store::Error),
-    #[error("cannot make the folder {0}: {1}")]
+    #[error("cannot use the folder {0}: {1}")]
     Folder(String, std::io::Error),
     #[error("{0} is neither a folder nor an s3://bucket/prefix")]
     Location(String),

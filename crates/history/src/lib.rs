@@ -20,8 +20,8 @@ mod segment;
 mod serve;
 
 pub use archive::{Archive, ArchiveError};
-pub use fetch::Fetch;
-pub use plain::{ReadError, Reader, Writer};
+pub use fetch::{Fetch, newest_of};
+pub use plain::{ReadError, Reader, Writer, read_log};
 
 use archive::Shelf;
 use bytes::Bytes;

@@ -8,6 +8,7 @@ use futures::TryStreamExt;
 use hollowmere_protocol::{Founding, RecordError, Tick, TickRecord, decode};
 use rayon::prelude::*;
 use std::collections::VecDeque;
+use std::path::Path;
 use std::sync::Arc;
 
 #[derive(Debug, thiserror::Error)]
@@ -101,6 +102,24 @@ impl Reader {
     }
 }
 
+/// Copies the ticks in a witness's log files into an archive in memory, to be read like any other.
+/// It changes no file, so the witness may be running.
+pub async fn read_log(folder: &Path, founding: &Founding) -> Result<Archive, ArchiveError> {
+    let failed = |error| ArchiveError::Folder(folder.display().to_string(), error);
+    let archive = Archive::memory();
+    for file in std::fs::read_dir(folder).map_err(failed)? {
+        // One that was pruned meanwhile is in the witness's archive.
+        let Ok(bytes) = std::fs::read(file.map_err(failed)?.path()) else { continue };
+        let mut writer = archive.write(founding);
+        // The runtime's own header is stepped over like damage.
+        for (_, frame) in segment::scan(&bytes.into(), 0, founding) {
+            writer.push_frame(frame).await?;
+        }
+        writer.finish().await?;
+    }
+    Ok(archive)
+}
+
 /// Writes what it is given, unchecked. Nothing is safe until [`Writer::finish`].
 pub struct Writer {
     shelf: Shelf,
@@ -109,7 +128,11 @@ pub struct Writer {
 
 impl Writer {
     pub async fn push(&mut self, record: &TickRecord) -> Result<(), ArchiveError> {
-        let Some((span, bytes)) = self.binder.push(Frame::new(record)) else { return Ok(()) };
+        self.push_frame(Frame::new(record)).await
+    }
+
+    async fn push_frame(&mut self, frame: Frame) -> Result<(), ArchiveError> {
+        let Some((span, bytes)) = self.binder.push(frame) else { return Ok(()) };
         self.shelf.put(span, bytes).await
     }
 

@@ -1,7 +1,7 @@
 //! The runtime behind a trait object, so that [`crate::History`] has no type parameter.
 
 use bytes::Bytes;
-use commonware_runtime::{Clock, Error, Handle, ReadOptions, Spawner, Storage, WriteOptions};
+use commonware_runtime::{Clock, Error, ReadOptions, Spawner, Storage, WriteOptions};
 use futures::future::{BoxFuture, FutureExt};
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
@@ -14,7 +14,7 @@ pub(crate) struct Runtime(Arc<dyn Tasks>);
 trait Tasks: Send + Sync {
     fn now(&self) -> SystemTime;
     fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()>;
-    fn spawn(&self, label: &'static str, blocks: bool, task: BoxFuture<'static, ()>) -> Handle<()>;
+    fn spawn(&self, label: &'static str, blocks: bool, task: BoxFuture<'static, ()>);
 }
 
 impl<C: Spawner + Clock> Tasks for C {
@@ -26,14 +26,35 @@ impl<C: Spawner + Clock> Tasks for C {
         Clock::sleep(self, duration).boxed()
     }
 
-    fn spawn(&self, label: &'static str, blocks: bool, task: BoxFuture<'static, ()>) -> Handle<()> {
-        Spawner::spawn(self.child(label).shared(blocks), |_| task)
+    fn spawn(&self, label: &'static str, blocks: bool, task: BoxFuture<'static, ()>) {
+        Spawner::spawn(self.child(label).shared(blocks), |_| task);
+    }
+}
+
+/// For tools, which have no storage folder to start a Commonware runtime on.
+struct Tokio;
+
+impl Tasks for Tokio {
+    fn now(&self) -> SystemTime {
+        SystemTime::now()
+    }
+
+    fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()> {
+        tokio::time::sleep(duration).boxed()
+    }
+
+    fn spawn(&self, _: &'static str, _: bool, task: BoxFuture<'static, ()>) {
+        tokio::spawn(task);
     }
 }
 
 impl Runtime {
     pub fn new(context: impl Spawner + Clock) -> Self {
         Self(Arc::new(context))
+    }
+
+    pub fn tokio() -> Self {
+        Self(Arc::new(Tokio))
     }
 
     pub fn now(&self) -> SystemTime {
@@ -55,12 +76,8 @@ impl Runtime {
         }
     }
 
-    pub fn spawn(
-        &self,
-        label: &'static str,
-        task: impl Future<Output = ()> + Send + 'static,
-    ) -> Handle<()> {
-        self.0.spawn(label, false, task.boxed())
+    pub fn spawn(&self, label: &'static str, task: impl Future<Output = ()> + Send + 'static) {
+        self.0.spawn(label, false, task.boxed());
     }
 
     /// Keeps hashing and signature checks off the threads that carry votes.
@@ -75,10 +92,12 @@ impl Runtime {
     }
 }
 
+type FileAndLength = (Arc<dyn File>, u64);
+
 /// Numbered files in the runtime's storage.
 pub(crate) trait Disk: Send + Sync {
     fn list(&self) -> BoxFuture<'_, Result<Vec<u64>, Error>>;
-    fn open(&self, number: u64) -> BoxFuture<'_, Result<(Arc<dyn File>, u64), Error>>;
+    fn open(&self, number: u64) -> BoxFuture<'_, Result<FileAndLength, Error>>;
     fn remove(&self, number: u64) -> BoxFuture<'_, Result<(), Error>>;
 }
 
@@ -104,7 +123,7 @@ impl<S: Storage> Disk for Partition<S> {
         })
     }
 
-    fn open(&self, number: u64) -> BoxFuture<'_, Result<(Arc<dyn File>, u64), Error>> {
+    fn open(&self, number: u64) -> BoxFuture<'_, Result<FileAndLength, Error>> {
         Box::pin(async move {
             let (blob, length) = self.storage.open(&self.name, &number.to_be_bytes()).await?;
             Ok((Arc::new(blob) as Arc<dyn File>, length))

@@ -8,3 +8,5 @@ pub mod files;
 pub mod logging;
 pub mod node;
 pub mod page;
+pub mod remote;
+pub mod replay;

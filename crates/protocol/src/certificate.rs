@@ -37,6 +37,22 @@ impl Attestation {
     }
 }
 
+/// Proof that a witness signed two state hashes for one tick. `hollowmere verify` takes it as JSON.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Conflict {
+    pub witness: WitnessId,
+    pub first: Attestation,
+    pub second: Attestation,
+}
+
+impl Conflict {
+    pub fn holds(&self, founding: &Founding) -> bool {
+        self.first.tick == self.second.tick
+            && self.first.state_hash != self.second.state_hash
+            && [self.first, self.second].iter().all(|it| it.is_from(self.witness, founding))
+    }
+}
+
 /// A set of witnesses: witness `i` is bit `i % 8` of byte `i / 8`.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct Signers(#[serde(with = "hex")] pub Vec<u8>);

@@ -19,7 +19,7 @@ pub mod testing;
 mod tick;
 
 pub use action::{Action, ActionBody, ActionError, ActionId, CheckedAction};
-pub use certificate::{Attestation, Certificate, CertificateError, Certified, Signers};
+pub use certificate::{Attestation, Certificate, CertificateError, Certified, Conflict, Signers};
 pub use encoding::{DecodeError, decode, encode};
 pub use entity::{ENTITY_DEPTH, EntityProof, PageProof, entity_leaf, page_hash, pages_hash};
 pub use fate::{Fate, FateError, FateProof};

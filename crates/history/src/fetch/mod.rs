@@ -5,12 +5,13 @@ mod plan;
 use crate::runtime::Runtime;
 use crate::segment::RECORD_BYTES_MAX;
 use crate::serve::{ANSWER_BYTES_MAX, Answer, Request};
+use borsh::BorshDeserialize;
 use bytes::Bytes;
-use commonware_runtime::{Clock, Handle, Spawner};
+use commonware_runtime::{Clock, Spawner};
 use futures::future::{OptionFuture, abortable};
 use futures::stream::{self, FuturesUnordered, StreamExt};
 use hollowmere_network::{Peers, Topic};
-use hollowmere_protocol::{Founding, Tick, TickRecord, decode, encode};
+use hollowmere_protocol::{Certificate, Founding, Tick, TickRecord, WitnessId, decode, encode};
 use plan::{Ask, Outcome, Plan};
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -26,7 +27,6 @@ const EARLY_RECORD_BYTES_MAX: usize = 16 << 20;
 pub struct Fetch {
     batches: mpsc::Receiver<Vec<Arc<TickRecord>>>,
     batch: std::vec::IntoIter<Arc<TickRecord>>,
-    task: Handle<()>,
 }
 
 impl Fetch {
@@ -38,6 +38,11 @@ impl Fetch {
         ticks: Range<Tick>,
     ) -> Self {
         Self::quickly(&Runtime::new(context), founding, peers, ticks)
+    }
+
+    /// The same, on the Tokio runtime that calls it.
+    pub fn on_tokio(founding: &Arc<Founding>, peers: &Peers, ticks: Range<Tick>) -> Self {
+        Self::quickly(&Runtime::tokio(), founding, peers, ticks)
     }
 
     pub(crate) fn quickly(
@@ -71,8 +76,8 @@ impl Fetch {
         let (sender, batches) = mpsc::channel(1);
         let fetcher =
             Fetcher { runtime: runtime.clone(), founding: founding.clone(), peers: peers.clone() };
-        let task = runtime.spawn("fetch", fetcher.run(plan, sender));
-        Self { batches, batch: Vec::new().into_iter(), task }
+        runtime.spawn("fetch", fetcher.run(plan, sender));
+        Self { batches, batch: Vec::new().into_iter() }
     }
 
     /// The next tick, verified, for however long it takes. Dropping the future loses nothing.
@@ -89,9 +94,19 @@ impl Fetch {
     }
 }
 
-impl Drop for Fetch {
-    fn drop(&mut self) {
-        self.task.abort();
+/// The newest tick that this peer can show a certificate for. The caller sets a time limit.
+pub async fn newest_of(founding: &Founding, peers: &Peers, peer: WitnessId) -> Option<Tick> {
+    let ask = async |from| {
+        let request = encode(&Request { from, count: 1, piece: 0, wait: false });
+        decode::<Answer>(&peers.ask(peer, Topic::History, request.into()).await?).ok()
+    };
+    match ask(Tick::MAX).await?.newest {
+        0 => Some(0),
+        claimed => {
+            let record = ask(claimed).await?.records.pop()?;
+            let certificate = Certificate::deserialize(&mut &record[..]).ok()?;
+            Some(certificate.verify(founding).ok()?.tick())
+        }
     }
 }
 
@@ -110,7 +125,7 @@ impl Fetcher {
         // Summed up step by step, so that a clock that is set back delays nothing.
         let (mut now, mut clock) = (Duration::ZERO, self.runtime.now());
         let mut finished = None;
-        loop {
+        while !batches.is_closed() {
             now += self.runtime.since(std::mem::replace(&mut clock, self.runtime.now()));
             if let Some((number, outcome)) = finished.take() {
                 plan.handle_outcome(number, outcome, now);

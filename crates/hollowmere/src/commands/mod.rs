@@ -2,6 +2,8 @@
 
 pub mod found;
 pub mod init;
+pub mod replay;
+pub mod verify;
 pub mod version;
 
 #[derive(clap::Subcommand)]
@@ -9,6 +11,10 @@ pub enum Command {
     // Playing.
 
     // Checking.
+    /// Execute history again from tick 0, and compare every state hash.
+    Replay(replay::Args),
+    /// Check a tick, or evidence of cheating, against the founding record.
+    Verify(verify::Args),
 
     // Founding and operating.
     /// Make a witness's key, card and configuration.
@@ -26,6 +32,8 @@ impl Command {
             // Playing.
 
             // Checking.
+            Self::Replay(args) => replay::run(args),
+            Self::Verify(args) => verify::run(args),
 
             // Founding and operating.
             Self::Init(args) => init::run(args),

@@ -1,0 +1,122 @@
+use std::{env, fs, num::NonZeroUsize, path::PathBuf, time::Instant};
+
+use anyhow::{Context, ensure};
+use hollowmere_protocol::{Domain, ENTITY_DEPTH, EntityId, Founding, Tick};
+use hollowmere_rules::Record;
+use hollowmere_state::{Threads, World};
+use indicatif::{ProgressBar, ProgressStyle};
+
+use crate::replay::{Differs, Replay, Source};
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The founding record. Nothing else is trusted.
+    #[arg(long, env = "HOLLOWMERE_FOUNDING", value_name = "FILE", default_value = "founding.json")]
+    founding: PathBuf,
+    /// An archive folder, s3://BUCKET/PREFIX, a log folder or a witness's URL. Give several, and
+    /// each makes up for the others' holes.
+    #[arg(long, value_name = "FOLDER_OR_URL", required = true)]
+    from: Vec<String>,
+    /// The last tick to replay [default: the newest there].
+    #[arg(long, value_name = "TICK")]
+    to: Option<Tick>,
+    /// Print this entity as this build computes it, after the last tick or the first bad one.
+    #[arg(long, value_name = "ID", value_delimiter = ',')]
+    #[arg(value_parser = clap::value_parser!(u32).range(..1 << (2 * ENTITY_DEPTH)))]
+    entity: Vec<EntityId>,
+    /// Keep the replayed state here, so that the next replay goes on from it [default: a folder in
+    /// ~/.cache, kept only while a replay is unfinished].
+    #[arg(long, value_name = "FOLDER")]
+    work: Option<PathBuf>,
+    /// How many cores execute a tick [default: up to 8].
+    #[arg(long, value_name = "COUNT")]
+    threads: Option<NonZeroUsize>,
+}
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    let founding = crate::files::read_founding(&args.founding)?.into();
+    let mut source = Source::open(&founding, &args.from)?;
+    let (newest, from) = (source.newest(), args.from.join(" and "));
+    let to = args.to.unwrap_or(newest);
+    ensure!(args.to.is_some() || newest > 0, "there is no tick of this world in {from}");
+    ensure!(to <= newest, "the newest tick in {from} is {newest}");
+
+    let work = args.work.clone().unwrap_or_else(|| default_work(&founding, &args));
+    fs::create_dir_all(&work).with_context(|| format!("cannot make {}", work.display()))?;
+    let lock = fs::File::open(&work)?;
+    ensure!(lock.try_lock().is_ok(), "another replay uses {}; pass --work", work.display());
+
+    let cores = std::thread::available_parallelism().map_or(1, |cores| cores.get().min(8));
+    let threads = Threads::new(args.threads.map_or(cores, NonZeroUsize::get));
+    let bar = progress_bar("making the first state");
+    let mut replay = Replay::open(&founding, &work.join("replayed"), &threads, |done, total| {
+        bar.set_length(total);
+        bar.set_position(done);
+    })?;
+    bar.finish_and_clear();
+    let start = replay.certified().tick();
+    ensure!(start <= to, "{} is already at tick {start}; pass another --work", work.display());
+    if start > 0 {
+        println!("Resuming after tick {start}, from {}.", work.display());
+    }
+
+    let bar = progress_bar("replaying ticks").with_position(start);
+    bar.set_length(to);
+    bar.reset_eta();
+    let (began, mut action_count) = (Instant::now(), 0);
+    let result = replay.run(&mut source, to, |record, _| {
+        action_count += record.inputs.len();
+        bar.inc(1);
+    });
+    bar.finish_and_clear();
+    let differs = result.as_ref().err().and_then(|error| error.downcast_ref::<Differs>());
+    let (world, tick) = match differs {
+        Some(Differs { executed, .. }) => (&executed.world, executed.header.tick),
+        None => (replay.world(), replay.certified().tick()),
+    };
+    args.entity.iter().for_each(|&id| print_entity(world, id, tick));
+
+    // After a hole or a witness that went away, the same command goes on from here.
+    let unfinished =
+        result.is_err() && differs.is_none() && args.from.iter().any(|it| it.contains("://"));
+    let kept = match args.work.is_some() || unfinished {
+        true => replay.save(),
+        false => fs::remove_dir_all(&work).context("cannot remove the replayed state"),
+    };
+    result.and(kept)?;
+    println!(
+        "Replayed {} ticks with {action_count} actions in {:.1} s. Every state hash is the certified one.",
+        to - start,
+        began.elapsed().as_secs_f64()
+    );
+    println!("Tick {to} has the state hash {}.", replay.certified().header.state_hash());
+    Ok(())
+}
+
+/// Only the very same command resumes: a replay vouches for its source too.
+fn default_work(founding: &Founding, args: &Args) -> PathBuf {
+    let cache = env::var_os("XDG_CACHE_HOME").map(PathBuf::from);
+    let cache = cache.or_else(|| Some(env::home_dir()?.join(".cache")));
+    let here = env::current_dir().unwrap_or_default().display().to_string();
+    let command = (founding.id(), here, &args.from, args.to);
+    let name = Domain::named("hollowmere/replay").hash_encoded(&command);
+    cache.unwrap_or_else(env::temp_dir).join(format!("hollowmere/replay-{name:.16}"))
+}
+
+fn progress_bar(doing: &'static str) -> ProgressBar {
+    let template = "{msg} {wide_bar} {human_pos}/{human_len}, {eta} left";
+    let style = ProgressStyle::with_template(template).expect("the template is sound");
+    ProgressBar::no_length().with_style(style).with_message(doing)
+}
+
+fn print_entity(world: &World, id: EntityId, tick: Tick) {
+    let bytes = world.record(id);
+    let entity = serde_json::json!({
+        "id": id,
+        "tick": tick,
+        "record": bytes.and_then(Record::decode),
+        "bytes": bytes.map(hex::encode),
+        "pages": world.page_hashes(id),
+    });
+    println!("{entity:#}");
+}

@@ -1,0 +1,111 @@
+use std::{
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use anyhow::{Context, bail, ensure};
+use hollowmere_protocol::{Certificate, Certified, Conflict, Founding, Tick, WitnessId};
+use serde_json::Value;
+
+use crate::{files, replay::Source};
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The founding record. Nothing else is trusted.
+    #[arg(long, env = "HOLLOWMERE_FOUNDING", value_name = "FILE", default_value = "founding.json")]
+    founding: PathBuf,
+    /// Ticks as GET /v1/ticks/TICK gives them, or evidence that a witness signed twice. Checked offline.
+    #[arg(value_name = "FILE", required_unless_present = "from", conflicts_with = "from")]
+    files: Vec<PathBuf>,
+    /// Get the tick from a witness's URL, an archive folder or s3://BUCKET/PREFIX.
+    #[arg(long, value_name = "FOLDER_OR_URL")]
+    from: Option<String>,
+    /// Which tick to get [default: the newest there].
+    #[arg(long, requires = "from")]
+    tick: Option<Tick>,
+    /// Write the tick's certificate to this file, to be checked offline.
+    #[arg(long, value_name = "FILE", requires = "from")]
+    save: Option<PathBuf>,
+}
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    let founding = Arc::new(files::read_founding(&args.founding)?);
+    let Some(from) = args.from else { return verify_files(&founding, &args.files) };
+    let mut source = Source::open(&founding, &[&from])?;
+    let newest = source.newest();
+    ensure!(newest > 0, "there is no tick of this world in {from}");
+    let certified = match args.tick.unwrap_or(newest) {
+        0 => Certified::of_founding(&founding),
+        tick if tick > newest => bail!("the newest tick in {from} is {newest}"),
+        tick => source.get(tick)?.certificate.clone().verify(&founding)?,
+    };
+    describe(&founding, &certified);
+    println!("  Its inputs and outcomes are the certified ones.");
+    args.save.map_or(Ok(()), |path| files::write_json(&path, certified.certificate()))
+}
+
+fn verify_files(founding: &Founding, paths: &[PathBuf]) -> anyhow::Result<()> {
+    let mut ticks: Vec<Certified> = Vec::new();
+    for path in paths {
+        let found = verify_file(founding, path).with_context(|| path.display().to_string())?;
+        let Some(certified) = found else { continue };
+        let forks =
+            |it: &&Certified| it.tick() == certified.tick() && it.header != certified.header;
+        if let Some(other) = ticks.iter().find(forks) {
+            let both = other.signers.iter().filter(|&witness| certified.signers.contains(witness));
+            let names: Vec<_> = both.map(|witness| name(founding, witness)).collect();
+            bail!(
+                "the world forked at tick {}: {} signed both hashes",
+                other.tick(),
+                names.join(", ")
+            );
+        }
+        ticks.push(certified);
+    }
+    Ok(())
+}
+
+/// `None` for evidence.
+fn verify_file(founding: &Founding, path: &Path) -> anyhow::Result<Option<Certified>> {
+    let json: Value = files::read_json(path, "JSON")?;
+    if json.get("second").is_some() {
+        let conflict: Conflict = serde_json::from_value(json).context("this is not evidence")?;
+        ensure!(conflict.holds(founding), "these are not one witness's two hashes for one tick");
+        let (first, second) = (conflict.first, conflict.second);
+        let name = name(founding, conflict.witness);
+        println!("The evidence holds: {name} signed two state hashes for tick {}.", first.tick);
+        println!("  {}\n  {}", first.state_hash, second.state_hash);
+        return Ok(None);
+    }
+    let certificate = json.get("certificate").unwrap_or(&json).clone();
+    let certificate: Certificate =
+        serde_json::from_value(certificate).context("this is neither a tick nor evidence")?;
+    let certified = certificate.verify(founding)?;
+    // Whoever reads the file would take these for verified too.
+    let state_hash = Value::from(certified.header.state_hash().to_string());
+    let boundary_ms = Value::from(founding.boundary_ms(certified.tick()));
+    for (field, certain) in [("state_hash", state_hash), ("boundary_ms", boundary_ms)] {
+        let agrees = json.get(field).is_none_or(|claimed| *claimed == certain);
+        ensure!(agrees, "its {field} is not that of its certificate, {certain}");
+    }
+    describe(founding, &certified);
+    Ok(Some(certified))
+}
+
+fn describe(founding: &Founding, certified: &Certified) {
+    println!("Tick {} of {:?} is certified.", certified.tick(), founding.name);
+    println!("  Its state hash is {}.", certified.header.state_hash());
+    match certified.tick() {
+        0 => println!("  The founding record itself vouches for it."),
+        _ => println!(
+            "  {} of {} witnesses signed it, where {} are a quorum.",
+            certified.signers.count(),
+            founding.witnesses.len(),
+            founding.quorum()
+        ),
+    }
+}
+
+fn name(founding: &Founding, witness: WitnessId) -> String {
+    format!("{:?}", founding.witnesses[usize::from(witness)].name)
+}

@@ -1,0 +1,69 @@
+//! Witnesses and followers, reached over their public ports. Nothing that they say is trusted.
+
+use std::{sync::Arc, time::Duration};
+
+use anyhow::{Context, ensure};
+use bytes::Bytes;
+use hollowmere_network::{Peers, Topic};
+use hollowmere_protocol::WitnessId;
+
+#[derive(Clone)]
+pub struct Remotes {
+    client: reqwest::Client,
+    urls: Arc<[String]>,
+}
+
+pub fn is_url(location: &str) -> bool {
+    location.starts_with("http://") || location.starts_with("https://")
+}
+
+impl Remotes {
+    pub fn new(urls: impl IntoIterator<Item = impl AsRef<str>>) -> anyhow::Result<Self> {
+        let urls: Arc<[String]> =
+            urls.into_iter().map(|url| url.as_ref().trim_end_matches('/').to_owned()).collect();
+        for url in urls.iter() {
+            let sound = is_url(url) && reqwest::Url::parse(url).is_ok();
+            ensure!(sound, "{url:?} is not a URL like http://HOST:PORT");
+        }
+        let mut client = reqwest::Client::builder()
+            .connect_timeout(Duration::from_secs(3))
+            // Or a peer could aim our requests at any address that we can reach.
+            .redirect(reqwest::redirect::Policy::none());
+        if !urls.iter().any(|url| url.starts_with("https://")) {
+            // A machine with no root certificates can still speak plain HTTP.
+            client = client.tls_certs_only([]);
+        }
+        Ok(Self { client: client.build().context("cannot set up HTTP")?, urls })
+    }
+
+    pub fn urls(&self) -> &[String] {
+        &self.urls
+    }
+
+    /// A peer's id is its place among the URLs. It needs a Tokio runtime.
+    pub fn peers(&self) -> Peers {
+        let remotes = self.clone();
+        Peers::new(0..self.urls.len() as WitnessId, move |peer, topic, request| {
+            let remotes = remotes.clone();
+            let path = match topic {
+                Topic::History => "history",
+                Topic::Snapshot => "snapshot",
+            };
+            async move { remotes.post(peer.into(), path, request).await }
+        })
+    }
+
+    /// `None` for any failure, and for an answer longer than any honest one.
+    pub async fn post(&self, remote: usize, path: &str, body: Bytes) -> Option<Bytes> {
+        let request = self.client.post(format!("{}/v1/peer/{path}", self.urls[remote])).body(body);
+        let mut response = request.send().await.ok().filter(|it| it.status().is_success())?;
+        let mut answer = Vec::new();
+        while let Some(chunk) = response.chunk().await.ok()? {
+            if answer.len() + chunk.len() > Peers::BODY_BYTES_MAX {
+                return None;
+            }
+            answer.extend_from_slice(&chunk);
+        }
+        Some(answer.into())
+    }
+}

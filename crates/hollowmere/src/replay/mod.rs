@@ -1,0 +1,173 @@
+//! Executes history again from the founding record alone, and compares every state hash.
+//!
+//! Three threads work side by side: one reads ticks and checks their players' signatures, one
+//! executes, and one writes checkpoints, which keep memory flat and let a replay resume.
+
+mod source;
+
+pub use source::Source;
+
+use std::{
+    path::Path,
+    sync::{Arc, mpsc},
+    thread,
+};
+
+use anyhow::{Context, anyhow, bail, ensure};
+use hollowmere_protocol::{Action, Certified, Founding, Tick, TickRecord};
+use hollowmere_state::{self as state, Execute, Executed, Executor, Opened, Store, Threads, World};
+use rayon::prelude::*;
+
+/// About 50 ticks at peak.
+const CHECKPOINT_INPUTS: usize = 1_000_000;
+const CHECKPOINT_TICKS: Tick = 10_000;
+
+pub struct Replay {
+    founding: Arc<Founding>,
+    executor: Executor,
+    store: Store,
+    world: World,
+    certified: Certified,
+}
+
+/// This build does not arrive at what a quorum signed.
+#[derive(Debug)]
+pub struct Differs {
+    pub record: Arc<TickRecord>,
+    pub executed: Executed,
+}
+
+impl Replay {
+    /// Goes on from the checkpoint in `folder`, or else makes the first state there. The folder is
+    /// the replay's own: whatever else lies in it may be deleted.
+    pub fn open(
+        founding: &Arc<Founding>,
+        folder: &Path,
+        threads: &Threads,
+        progress: impl Fn(u64, u64) + Sync,
+    ) -> anyhow::Result<Self> {
+        let disk = || state::Folder::open(folder).map(Arc::new);
+        let mut opened = Store::open(disk()?, founding, threads)?;
+        if let Opened::Scrap(_) = opened.1 {
+            drop(opened);
+            std::fs::remove_dir_all(folder)?;
+            state::found(&founding.world, Some(disk()?), threads, progress)
+                .with_context(|| format!("cannot write the first state to {}", folder.display()))?;
+            opened = Store::open(disk()?, founding, threads)?;
+        }
+        let (store, Opened::Whole(snapshot)) = opened else {
+            bail!("tick 0 is bad: the world's parameters do not give the founding record's roots");
+        };
+        let (world, certified) = snapshot.into_parts();
+        let executor = Executor::new(founding.clone(), threads.clone());
+        Ok(Self { founding: founding.clone(), executor, store, world, certified })
+    }
+
+    /// The last tick that was found good.
+    pub fn certified(&self) -> &Certified {
+        &self.certified
+    }
+
+    pub fn world(&self) -> &World {
+        &self.world
+    }
+
+    /// Shows `each` every tick that came out as certified, and stops at the first that does not.
+    pub fn run(
+        &mut self,
+        source: &mut Source,
+        to: Tick,
+        mut each: impl FnMut(&TickRecord, &Executed),
+    ) -> anyhow::Result<()> {
+        let Self { founding, executor, store, world, certified } = self;
+        let (founding, store, ticks) = (&**founding, &*store, certified.tick() + 1..=to);
+        thread::scope(|scope| {
+            let (read, records) = mpsc::sync_channel(4);
+            scope.spawn(move || {
+                for tick in ticks {
+                    let record = read_checked(source, founding, tick);
+                    let is_last = record.is_err();
+                    if read.send(record).is_err() || is_last {
+                        break;
+                    }
+                }
+            });
+            let (save, saves) = mpsc::sync_channel::<(World, Certified)>(0);
+            let saver = scope.spawn(move || {
+                saves.iter().try_for_each(|(world, certified)| store.checkpoint(&world, &certified))
+            });
+            let mut unsaved_inputs = 0;
+            for read in records {
+                let (record, next) = read?;
+                let tick = next.tick();
+                let executed = executor
+                    .execute(world, &certified.header, &record.inputs)
+                    .with_context(|| format!("cannot execute tick {tick}"))?;
+                if executed.header != next.header {
+                    return Err(anyhow!(Differs { record, executed }));
+                }
+                each(&record, &executed);
+                (*world, *certified) = (executed.world, next);
+                unsaved_inputs += record.inputs.len();
+                if unsaved_inputs >= CHECKPOINT_INPUTS || tick.is_multiple_of(CHECKPOINT_TICKS) {
+                    unsaved_inputs = 0;
+                    if save.send((world.clone(), certified.clone())).is_err() {
+                        break;
+                    }
+                }
+            }
+            drop(save);
+            saver.join().expect("it does not panic").context("cannot write a checkpoint")
+        })
+    }
+
+    /// So that the next replay in this folder starts after the last good tick.
+    pub fn save(&self) -> anyhow::Result<()> {
+        self.store.checkpoint(&self.world, &self.certified).context("cannot write a checkpoint")
+    }
+}
+
+/// A witness takes a quorum's word for the players' signatures. A replay does not.
+fn read_checked(
+    source: &mut Source,
+    founding: &Founding,
+    tick: Tick,
+) -> anyhow::Result<(Arc<TickRecord>, Certified)> {
+    let record = source.get(tick)?;
+    let signed = |actions: &[Action]| Action::check_all(actions, founding, &mut rand::rng());
+    ensure!(
+        record.inputs.par_chunks(512).all(signed),
+        "tick {tick} is bad: a quorum certified an action that its player did not sign"
+    );
+    let certified = record.certificate.clone().verify(founding)?;
+    Ok((record, certified))
+}
+
+impl std::fmt::Display for Differs {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let (ours, theirs) = (&self.executed.header, &self.record.certificate.header);
+        write!(f, "tick {} is bad: executing it does not give the certified hash", theirs.tick)?;
+        for (name, ours, theirs) in [
+            ("state hash", ours.state_hash(), theirs.state_hash()),
+            ("previous", ours.previous, theirs.previous),
+            ("receipts", ours.receipts, theirs.receipts),
+            ("entities", ours.entities, theirs.entities),
+            ("scenes", ours.scenes, theirs.scenes),
+        ] {
+            if ours != theirs {
+                write!(f, "\n  {name:10}  certified {theirs:.16}  executed {ours:.16}")?;
+            }
+        }
+        let differing =
+            self.record.inputs.iter().zip(&self.record.outcomes).filter(|(it, theirs)| {
+                let ours =
+                    self.executed.receipts.of(it.citizen).iter().find(|r| r.action == it.id());
+                ours.map(|receipt| &receipt.outcome) != theirs.as_ref()
+            });
+        differing.take(5).try_for_each(|(action, _)| {
+            write!(f, "\n  citizen {}'s action {} ends otherwise", action.citizen, action.sequence)
+        })
+    }
+}
+
+impl std::error::Error for Differs {}

@@ -1,0 +1,129 @@
+//! Certified ticks from wherever they are kept. No place is trusted, and any may have holes.
+
+use std::{path::Path, sync::Arc, time::Duration};
+
+use anyhow::{Context, anyhow, ensure};
+use futures::future::join_all;
+use hollowmere_history::{Archive, Fetch, ReadError, Reader, newest_of, read_log};
+use hollowmere_network::Peers;
+use hollowmere_protocol::{Founding, Tick, TickRecord};
+use tokio::{runtime::Runtime, time::timeout};
+
+use crate::{
+    node::folder::files_in,
+    remote::{Remotes, is_url},
+};
+
+const STATUS_TIME_MAX: Duration = Duration::from_secs(5);
+const TICK_TIME_MAX: Duration = Duration::from_secs(30);
+
+/// Every call blocks, so keep it off the threads of an async runtime.
+pub struct Source {
+    runtime: Runtime,
+    founding: Arc<Founding>,
+    archives: Vec<Archive>,
+    peers: Option<Peers>,
+    newest: Tick,
+    /// What gave the last tick, and the tick that it would give next.
+    cursor: Option<(Cursor, Tick)>,
+}
+
+enum Cursor {
+    Archive(Box<Reader>),
+    Peers(Fetch),
+}
+
+impl Source {
+    /// Each location is an archive (a folder or `s3://bucket/prefix`), a witness's log folder, or
+    /// the URL of a witness or a follower. One that has a tick makes up for those that do not.
+    pub fn open(founding: &Arc<Founding>, locations: &[impl AsRef<str>]) -> anyhow::Result<Self> {
+        let runtime = tokio::runtime::Builder::new_multi_thread().enable_all().build()?;
+        let (urls, places): (Vec<_>, Vec<_>) =
+            locations.iter().map(AsRef::as_ref).partition(|location| is_url(location));
+        let (mut archives, mut peers, mut newest) = (Vec::new(), None, 0);
+        runtime.block_on(async {
+            for place in places {
+                let archive = open_archive(founding, place).await?;
+                let last = archive.read(founding, 1).newest().await;
+                newest = newest.max(last.with_context(|| format!("cannot list {place}"))?);
+                archives.push(archive);
+            }
+            if !urls.is_empty() {
+                let peers = peers.insert(Remotes::new(&urls)?.peers());
+                let ask = |&peer| timeout(STATUS_TIME_MAX, newest_of(founding, peers, peer));
+                let answers = join_all(peers.ids().iter().map(ask)).await;
+                let shown = answers.into_iter().filter_map(|answer| answer.ok()?).max();
+                ensure!(
+                    shown.is_some() || !archives.is_empty(),
+                    "{} gives no certified tick of this world; check the URL and the founding record",
+                    urls.join(" or ")
+                );
+                newest = newest.max(shown.unwrap_or(0));
+            }
+            Ok(())
+        })?;
+        Ok(Self { runtime, founding: founding.clone(), archives, peers, newest, cursor: None })
+    }
+
+    /// As it was when the source was opened.
+    pub fn newest(&self) -> Tick {
+        self.newest
+    }
+
+    /// Its certificate, inputs and outcomes are verified. Quick for consecutive ticks, from 1 on.
+    pub fn get(&mut self, tick: Tick) -> anyhow::Result<Arc<TickRecord>> {
+        let Self { runtime, founding, archives, peers, newest, cursor } = self;
+        let _entered = runtime.enter();
+        let last = cursor.take().filter(|(_, next)| *next == tick).map(|(cursor, _)| cursor);
+        let was_fetching = matches!(last, Some(Cursor::Peers(_)));
+        let readers = archives.iter().map(|it| Cursor::Archive(Box::new(it.read(founding, tick))));
+        let fetch = peers.iter().filter(|_| !was_fetching).map(|peers| {
+            Cursor::Peers(Fetch::on_tokio(founding, peers, tick..tick.max(*newest) + 1))
+        });
+        let mut error = None;
+        for mut candidate in last.into_iter().chain(readers).chain(fetch) {
+            match runtime.block_on(candidate.next(tick)) {
+                Ok(Some(record)) => {
+                    *cursor = Some((candidate, tick + 1));
+                    return Ok(record);
+                }
+                Ok(None) => {}
+                Err(found) => error = error.or(Some(found)),
+            }
+        }
+        Err(error.unwrap_or_else(|| anyhow!("tick {tick} is missing")))
+    }
+
+    /// Copies every tick into one archive, and names the last.
+    pub fn copy_to(&mut self, archive: &Archive) -> anyhow::Result<Tick> {
+        let mut writer = archive.write(&self.founding);
+        let copied = (1..=self.newest).try_for_each(|tick| {
+            let record = self.get(tick)?;
+            anyhow::Ok(self.runtime.block_on(writer.push(&record))?)
+        });
+        self.runtime.block_on(writer.finish())?;
+        copied.map(|()| self.newest)
+    }
+}
+
+impl Cursor {
+    async fn next(&mut self, tick: Tick) -> anyhow::Result<Option<Arc<TickRecord>>> {
+        match self {
+            Self::Archive(reader) => match reader.next().await {
+                Err(ReadError::Missing(_)) => Ok(None),
+                record => Ok(record?.map(Arc::new)),
+            },
+            Self::Peers(fetch) => {
+                let record = timeout(TICK_TIME_MAX, fetch.next()).await;
+                record.map(Some).map_err(|_| anyhow!("no witness gave a true copy of tick {tick}"))
+            }
+        }
+    }
+}
+
+async fn open_archive(founding: &Founding, place: &str) -> anyhow::Result<Archive> {
+    let path = Path::new(place);
+    ensure!(place.contains("://") || path.is_dir(), "there is no folder {place}");
+    let log = files_in(path).join("history");
+    Ok(if log.is_dir() { read_log(&log, founding).await? } else { Archive::open(place)? })
+}
