@@ -6,6 +6,7 @@ use hollowmere_protocol::{
     SCENE_DEPTH, Scene, SightKey, Tick,
     api::{Follow, SceneUpdate, SurroundingsUpdate, Update},
 };
+use hollowmere_rules::Citizen;
 use std::sync::{Arc, PoisonError, RwLock};
 
 /// One tick, with everything in it checked against the founding record.
@@ -110,8 +111,15 @@ impl Seen {
 
     /// Whether it has all there is to follow, as a tick from history has not.
     pub fn is_complete(&self, follow: Follow) -> bool {
-        let is_vacant = matches!(&self.record, Some((tick, record)) if *tick == self.tick() && record.is_empty());
-        follow == Follow::Ticks || self.surroundings.is_some() || is_vacant
+        let record = self.record.as_ref().filter(|(tick, _)| *tick == self.tick());
+        match follow {
+            Follow::Ticks => true,
+            // A vacant id is nowhere, and neither is a witness's vote.
+            Follow::Citizen(_) if record.is_some_and(|(_, it)| Citizen::decode(it).is_none()) => {
+                true
+            }
+            _ => self.surroundings.is_some(),
+        }
     }
 }
 

@@ -1,0 +1,239 @@
+//! The bodies of the HTTP API. In each, `proof` is the evidence, and the rest is there for people.
+
+use hollowmere_protocol::{self as protocol, Action, ActionBody, Hash, keys};
+use hollowmere_rules as rules;
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+/// A signed action, field by field.
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct SignedAction {
+    /// The world id's first four bytes.
+    #[serde(with = "hex")]
+    #[schema(value_type = String, pattern = "^[0-9a-fA-F]{8}$")]
+    pub world: [u8; 4],
+    #[schema(value_type = u64, maximum = 4294967295u32)]
+    pub citizen: u32,
+    #[schema(value_type = String, pattern = "^[0-9a-fA-F]{64}$")]
+    pub key: keys::PublicKey,
+    pub sequence: u64,
+    pub expiry: u64,
+    #[serde(with = "hex")]
+    #[schema(value_type = String, pattern = "^([0-9a-fA-F]{2})*$", max_length = 512)]
+    pub verb: Vec<u8>,
+    #[schema(value_type = String, pattern = "^[0-9a-fA-F]{128}$")]
+    pub signature: keys::Signature,
+}
+
+impl From<SignedAction> for Action {
+    fn from(json: SignedAction) -> Self {
+        let SignedAction { world, citizen, key, sequence, expiry, verb, signature } = json;
+        let body = ActionBody { world, citizen, key, sequence, expiry, verb: verb.into() };
+        Self { body, signature }
+    }
+}
+
+impl From<Action> for SignedAction {
+    fn from(Action { body, signature }: Action) -> Self {
+        let ActionBody { world, citizen, key, sequence, expiry, verb } = body;
+        Self { world, citizen, key, sequence, expiry, verb: verb.into(), signature }
+    }
+}
+
+/// The action is in this witness's lane. That is no promise: ask for its fate.
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct Admitted {
+    /// Its id.
+    #[schema(value_type = String)]
+    pub action: Hash,
+    /// Where to ask.
+    pub fate: String,
+}
+
+/// What this witness says about itself. None of it is evidence.
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct Status {
+    #[schema(value_type = String)]
+    pub world: Hash,
+    /// Null for a follower.
+    pub witness: Option<u16>,
+    /// The witness that it takes to lead the ordering.
+    pub leader: Option<u16>,
+    /// Whether it serves players. It does not while it starts or catches up.
+    pub ready: bool,
+    pub phase: String,
+    /// Its newest certified tick, and how long ago that tick's boundary was.
+    pub newest: Option<u64>,
+    pub age_ms: Option<u64>,
+    pub players: u64,
+    /// Others to try.
+    pub gateways: Vec<String>,
+}
+
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct Tick {
+    #[serde(flatten)]
+    #[schema(value_type = shape::Certificate)]
+    pub certificate: protocol::Certificate,
+    #[schema(value_type = String)]
+    pub state_hash: Hash,
+    pub boundary_ms: u64,
+}
+
+/// All of one citizen's receipts in one tick.
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct Receipts {
+    #[schema(value_type = shape::Certificate)]
+    pub certificate: protocol::Certificate,
+    pub receipts: Vec<Receipt>,
+    /// A `ReceiptsProof`.
+    #[serde(with = "hex")]
+    #[schema(value_type = String)]
+    pub proof: Vec<u8>,
+}
+
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct Receipt {
+    #[schema(value_type = String)]
+    pub action: Hash,
+    #[schema(value_type = String)]
+    pub key: keys::PublicKey,
+    pub sequence: u64,
+    #[schema(value_type = Value)]
+    pub outcome: Option<rules::Outcome>,
+}
+
+impl From<&protocol::Receipt> for Receipt {
+    fn from(receipt: &protocol::Receipt) -> Self {
+        let &protocol::Receipt { action, key, sequence, .. } = receipt;
+        Self { action, key, sequence, outcome: rules::Outcome::decode(&receipt.outcome) }
+    }
+}
+
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct Fate {
+    #[schema(value_type = String)]
+    pub action: Hash,
+    pub fate: FateKind,
+    /// The tick that settled it.
+    pub tick: Option<u64>,
+    #[schema(value_type = Value)]
+    pub outcome: Option<rules::Outcome>,
+    /// A `FateProof`; empty while it is pending.
+    #[serde(with = "hex", default, skip_serializing_if = "Vec::is_empty")]
+    #[schema(value_type = String)]
+    pub proof: Vec<u8>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum FateKind {
+    Pending,
+    Applied,
+    Displaced,
+    Expired,
+}
+
+impl Fate {
+    pub fn new(action: &Action, fate: Option<&protocol::Fate>, proof: Vec<u8>) -> Self {
+        let (kind, outcome) = match fate {
+            None => (FateKind::Pending, None),
+            Some(protocol::Fate::Applied { outcome, .. }) => {
+                (FateKind::Applied, rules::Outcome::decode(outcome))
+            }
+            Some(protocol::Fate::Displaced { .. }) => (FateKind::Displaced, None),
+            Some(protocol::Fate::Expired { .. }) => (FateKind::Expired, None),
+        };
+        Self { action: action.id(), fate: kind, tick: fate.map(|fate| fate.tick()), outcome, proof }
+    }
+}
+
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct Entity {
+    #[schema(value_type = shape::Certificate)]
+    pub certificate: protocol::Certificate,
+    pub id: u32,
+    /// Null if the id is vacant, or not the game's.
+    #[schema(value_type = Value)]
+    pub record: Option<rules::Record>,
+    pub page_count: usize,
+    /// An `EntityProof`.
+    #[serde(with = "hex")]
+    #[schema(value_type = String)]
+    pub proof: Vec<u8>,
+}
+
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct Page {
+    #[schema(value_type = shape::Certificate)]
+    pub certificate: protocol::Certificate,
+    pub id: u32,
+    pub number: u32,
+    #[schema(value_type = Value)]
+    pub page: Option<rules::Page>,
+    /// A `PageProof`.
+    #[serde(with = "hex")]
+    #[schema(value_type = String)]
+    pub proof: Vec<u8>,
+}
+
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct Scene {
+    #[schema(value_type = shape::Certificate)]
+    pub certificate: protocol::Certificate,
+    pub sights: Vec<Sight>,
+    /// A `SceneProof`.
+    #[serde(with = "hex")]
+    #[schema(value_type = String)]
+    pub proof: Vec<u8>,
+}
+
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct Sight {
+    pub entity: u32,
+    pub part: u8,
+    #[schema(value_type = Value)]
+    pub sight: Option<rules::Sight>,
+}
+
+impl From<(protocol::SightKey, &[u8])> for Sight {
+    fn from((key, sight): (protocol::SightKey, &[u8])) -> Self {
+        Self { entity: key.entity(), part: key.part(), sight: rules::Sight::decode(sight) }
+    }
+}
+
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct Error {
+    /// A reason for refusing an action, or `not_found`, `too_many_requests` or `no_history`.
+    pub error: String,
+    pub message: String,
+    /// Whether sending the same request again is useless.
+    #[serde(rename = "final")]
+    pub is_final: bool,
+}
+
+/// Describes the protocol's own JSON, which must not depend on an OpenAPI library.
+#[allow(dead_code, reason = "only their schemas are used")]
+mod shape {
+    use utoipa::ToSchema;
+
+    #[derive(ToSchema)]
+    pub struct Certificate {
+        header: Header,
+        /// A bitmap of witnesses, in hex like all bytes.
+        signers: String,
+        signature: String,
+    }
+
+    #[derive(ToSchema)]
+    pub struct Header {
+        world: String,
+        tick: u64,
+        previous: String,
+        inputs: String,
+        receipts: String,
+        entities: String,
+        scenes: String,
+    }
+}

@@ -1,0 +1,294 @@
+//! One handler for each route. The OpenAPI description is made from them.
+
+use super::{Problem, json};
+use crate::{Gateway, SavedTick, server::Visitor, source::current};
+use axum::{
+    Extension, Json,
+    extract::{
+        Path, State,
+        rejection::{JsonRejection, PathRejection},
+    },
+    http::StatusCode,
+};
+use hollowmere_protocol::{
+    Action, Area, Certified, ENTITY_DEPTH, EntityId, Fate, FateProof, FoundingRecord, Hash,
+    PageProof, Receipts, ReceiptsProof, SceneProof, Tick, api::Reason, decode, encode,
+};
+use hollowmere_rules as rules;
+use std::{
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::SystemTime,
+};
+use utoipa::{IntoResponses, OpenApi};
+use utoipa_axum::{router::OpenApiRouter, routes};
+
+type Shared = State<Arc<Gateway>>;
+type Parts<T> = Result<Path<T>, PathRejection>;
+type Answer<T> = Result<Json<T>, Problem>;
+
+#[derive(OpenApi)]
+#[openapi(
+    info(
+        title = "Hollowmere",
+        description = "A witness's public port. It serves certified ticks only, with proofs that \
+            need nothing but the founding record. Bytes are hex. The proofs, and the WebSocket at \
+            /v1/stream, are specified in docs/protocol.md."
+    ),
+    components(schemas(json::Error))
+)]
+struct Description;
+
+#[derive(IntoResponses)]
+#[allow(dead_code, reason = "only its description is used")]
+enum Problems {
+    /// The request is malformed.
+    #[response(status = 400)]
+    Malformed(json::Error),
+    /// This witness has no such thing, which proves nothing.
+    #[response(status = 404)]
+    NotFound(json::Error),
+    /// The address or the citizen is over its limit.
+    #[response(status = 429)]
+    TooMany(json::Error),
+    /// This witness is busy, not ready, or lacks the history: try another.
+    #[response(status = 503)]
+    Unavailable(json::Error),
+}
+
+pub fn described() -> OpenApiRouter<Arc<Gateway>> {
+    OpenApiRouter::with_openapi(Description::openapi())
+        .routes(routes!(founding))
+        .routes(routes!(status))
+        .routes(routes!(newest_tick))
+        .routes(routes!(tick))
+        .routes(routes!(receipts))
+        .routes(routes!(submit))
+        .routes(routes!(fate))
+        .routes(routes!(entity))
+        .routes(routes!(page))
+        .routes(routes!(scene))
+}
+
+/// The founding record
+///
+/// Check its hash against a world id that you trust.
+#[utoipa::path(get, path = "/v1/founding",
+    responses((status = 200, description = "The record", body = Object), Problems))]
+async fn founding(State(gateway): Shared) -> Json<FoundingRecord> {
+    Json(FoundingRecord::clone(gateway.source.founding()))
+}
+
+/// How this witness is doing
+#[utoipa::path(get, path = "/v1/status",
+    responses((status = 200, description = "Its own word", body = json::Status), Problems))]
+async fn status(State(gateway): Shared) -> Json<json::Status> {
+    let (founding, recent) = (gateway.source.founding(), gateway.recent());
+    let status = gateway.source.status();
+    let newest = recent.newest().map(|newest| newest.certified.tick());
+    let age = |tick| SystemTime::now().duration_since(founding.boundary(tick)).unwrap_or_default();
+    Json(json::Status {
+        world: founding.id(),
+        witness: status.witness,
+        leader: status.leader,
+        ready: current(&recent).is_some(),
+        phase: status.phase,
+        newest,
+        age_ms: newest.map(|tick| age(tick).as_millis() as u64),
+        players: gateway.counters.players.load(Relaxed),
+        gateways: gateway.config.gateways.clone(),
+    })
+}
+
+/// The newest certified tick
+#[utoipa::path(get, path = "/v1/ticks/newest",
+    responses((status = 200, description = "Its certificate", body = json::Tick), Problems))]
+async fn newest_tick(State(gateway): Shared) -> Answer<json::Tick> {
+    Ok(gateway.show(&gateway.newest()?.certified))
+}
+
+/// Any certified tick
+#[utoipa::path(get, path = "/v1/ticks/{tick}", params(("tick" = u64, Path, example = 1)),
+    responses((status = 200, description = "Its certificate", body = json::Tick), Problems))]
+async fn tick(
+    State(gateway): Shared,
+    Extension(visitor): Extension<Visitor>,
+    parts: Parts<Tick>,
+) -> Answer<json::Tick> {
+    let tick = parts?.0;
+    let certified = match gateway.recent().get(tick) {
+        Some(saved) => saved.certified.clone(),
+        None => gateway.receipts(tick, 0, &visitor).await?.0,
+    };
+    Ok(gateway.show(&certified))
+}
+
+/// All of a citizen's receipts in a tick
+#[utoipa::path(get, path = "/v1/ticks/{tick}/receipts/{citizen}",
+    params(("tick" = u64, Path, example = 1), ("citizen" = u32, Path, example = 0)),
+    responses((status = 200, description = "Maybe none", body = json::Receipts), Problems))]
+async fn receipts(
+    State(gateway): Shared,
+    Extension(visitor): Extension<Visitor>,
+    parts: Parts<(Tick, EntityId)>,
+) -> Answer<json::Receipts> {
+    let (tick, citizen) = parts?.0;
+    let (certified, proof) = gateway.receipts(tick, in_tree(citizen)?, &visitor).await?;
+    Ok(Json(json::Receipts {
+        certificate: certified.certificate().clone(),
+        receipts: proof.receipts.iter().map(Into::into).collect(),
+        proof: encode(&proof),
+    }))
+}
+
+/// Submit a signed action
+///
+/// It is always safe to send the same action again, to any witness.
+#[utoipa::path(post, path = "/v1/actions", request_body = json::SignedAction, responses(
+    (status = 202, description = "Admitted", body = json::Admitted),
+    (status = 403, description = "`forged` or `unauthorised`", body = json::Error),
+    (status = 409, body = json::Error,
+        description = "`other_world`, `expired`, `number_used`, `too_early` or `duplicate`"),
+    (status = 413, description = "`oversized`", body = json::Error),
+    Problems,
+))]
+async fn submit(
+    State(gateway): Shared,
+    body: Result<Json<json::SignedAction>, JsonRejection>,
+) -> Result<(StatusCode, Json<json::Admitted>), Problem> {
+    let action = Action::from(body?.0);
+    let fate = format!("/v1/fate/{}", hex::encode(encode(&action)));
+    let admitted = json::Admitted { action: action.id(), fate };
+    gateway.admit(action, &gateway.recent()).inspect_err(|&why| gateway.count_refusal(why))?;
+    Ok((StatusCode::ACCEPTED, Json(admitted)))
+}
+
+/// What became of an action
+///
+/// Any witness can tell, also long afterwards. It reads at most the 101 ticks of the action's life.
+#[utoipa::path(get, path = "/v1/fate/{action}",
+    params(("action" = String, Path, description = "The whole encoded action, in hex")),
+    responses((status = 200, description = "Its fate so far", body = json::Fate), Problems))]
+async fn fate(
+    State(gateway): Shared,
+    Extension(visitor): Extension<Visitor>,
+    parts: Parts<String>,
+) -> Answer<json::Fate> {
+    let action = hex::decode(parts?.0).ok().and_then(|bytes| decode::<Action>(&bytes).ok());
+    let action = action.ok_or_else(|| Problem::not_found("this is not the hex of an action"))?;
+    let (citizen, newest) = (in_tree(action.citizen)?, gateway.newest()?.certified.tick());
+    let mut ticks = Vec::new();
+    for tick in FateProof::first_tick(&action)..=action.expiry.min(newest) {
+        let (certified, receipts) = gateway.receipts(tick, citizen, &visitor).await?;
+        let fate = Fate::in_tick(&action, tick, &receipts.receipts);
+        if matches!(fate, Some(Fate::Applied { .. } | Fate::Displaced { .. })) {
+            ticks.clear();
+        }
+        ticks.push((certified.header, receipts));
+        if fate.is_some() {
+            let proof = FateProof { certificate: certified.certificate().clone(), ticks };
+            return Ok(Json(json::Fate::new(&action, fate.as_ref(), encode(&proof))));
+        }
+    }
+    Ok(Json(json::Fate::new(&action, None, Vec::new())))
+}
+
+/// An entity, or that its id is vacant
+#[utoipa::path(get, path = "/v1/entities/{id}", params(("id" = u32, Path, example = 0)),
+    responses((status = 200, description = "In the newest tick", body = json::Entity), Problems))]
+async fn entity(State(gateway): Shared, parts: Parts<EntityId>) -> Answer<json::Entity> {
+    let (id, saved) = (in_tree(parts?.0)?, gateway.newest()?);
+    let proof = saved.world.prove_entity(id);
+    Ok(Json(json::Entity {
+        certificate: saved.certified.certificate().clone(),
+        id,
+        record: rules::Record::decode(&proof.record).filter(|_| id < rules::IDS_MAX),
+        page_count: saved.world.page_hashes(id).len(),
+        proof: encode(&proof),
+    }))
+}
+
+/// One of an entity's pages: a vault, a journal or a house
+#[utoipa::path(get, path = "/v1/entities/{id}/pages/{number}",
+    params(("id" = u32, Path, example = 0), ("number" = u32, Path, example = 0)),
+    responses((status = 200, description = "In the newest tick", body = json::Page), Problems))]
+async fn page(State(gateway): Shared, parts: Parts<(EntityId, u32)>) -> Answer<json::Page> {
+    let ((id, number), saved) = (parts?.0, gateway.newest()?);
+    let (id, world) = (in_tree(id)?, saved.world.clone());
+    let read = tokio::task::spawn_blocking(move || world.page(id, number).ok()).await;
+    let damaged = || Problem::from(Reason::NotReady).saying("the page is being mended".into());
+    let page = read.ok().flatten().ok_or_else(damaged)?;
+    let page = page.ok_or_else(|| Problem::not_found("the entity has no such page"))?;
+    let (entity, hashes) = (saved.world.prove_entity(id), saved.world.page_hashes(id));
+    Ok(Json(json::Page {
+        certificate: saved.certified.certificate().clone(),
+        id,
+        number,
+        page: rules::Page::decode(&page),
+        proof: encode(&PageProof { entity, hashes, page: page.into() }),
+    }))
+}
+
+/// All that is visible in an area
+#[utoipa::path(get, path = "/v1/scenes/{x}/{y}",
+    params(("x" = u8, Path, maximum = 255, example = 0), ("y" = u8, Path, maximum = 255, example = 0)),
+    responses((status = 200, description = "In the newest tick", body = json::Scene), Problems))]
+async fn scene(State(gateway): Shared, parts: Parts<(u8, u8)>) -> Answer<json::Scene> {
+    let ((x, y), saved) = (parts?.0, gateway.newest()?);
+    let area = Area { x, y };
+    let proof =
+        SceneProof { scene: saved.world.scene(area), proof: saved.world.prove_scenes(&[area]) };
+    Ok(Json(json::Scene {
+        certificate: saved.certified.certificate().clone(),
+        sights: proof.scene.sights().map(Into::into).collect(),
+        proof: encode(&proof),
+    }))
+}
+
+fn in_tree(id: EntityId) -> Result<EntityId, Problem> {
+    let fits = id >> (2 * ENTITY_DEPTH) == 0;
+    if fits { Ok(id) } else { Err(Problem::not_found("ids are below 16,777,216")) }
+}
+
+impl Gateway {
+    fn newest(&self) -> Result<Arc<SavedTick>, Reason> {
+        current(&self.recent()).cloned().ok_or(Reason::NotReady)
+    }
+
+    fn show(&self, certified: &Certified) -> Json<json::Tick> {
+        Json(json::Tick {
+            certificate: certified.certificate().clone(),
+            state_hash: certified.header.state_hash(),
+            boundary_ms: self.source.founding().boundary_ms(certified.tick()),
+        })
+    }
+
+    /// From memory if it can. A tick from history counts against the visitor's limit.
+    async fn receipts(
+        &self,
+        tick: Tick,
+        citizen: EntityId,
+        visitor: &Visitor,
+    ) -> Result<(Certified, ReceiptsProof), Problem> {
+        if tick > self.newest()?.certified.tick() {
+            return Err(Problem::not_found("this tick is not certified yet"));
+        }
+        let none = |certified| Ok((certified, Receipts::new([]).prove(citizen)));
+        if tick == 0 {
+            return none(Certified::of_founding(self.source.founding()));
+        }
+        if let Some(saved) = self.recent().get(tick) {
+            let certified = saved.certified.clone();
+            match &saved.executed {
+                Some(executed) => return Ok((certified, executed.receipts.prove(citizen))),
+                None if certified.header.receipts == Hash::EMPTY => return none(certified),
+                None => {}
+            }
+        }
+        self.charge(visitor)?;
+        let past = self.source.past(tick).await.ok_or_else(|| {
+            let message = "this witness cannot read that tick now";
+            Problem::new(StatusCode::SERVICE_UNAVAILABLE, "no_history", message)
+        })?;
+        Ok((past.certified.clone(), past.receipts.prove(citizen)))
+    }
+}

@@ -1,0 +1,23 @@
+//! A witness's public port. `docs/protocol.md` specifies what it says.
+//!
+//! It is given certified ticks only, so it cannot show anything else. [`Session`] and [`Door`] are its
+//! logic, without I/O; [`Gateway`] serves them over WebSockets and HTTP, on threads of its own so that
+//! players cannot hold up a vote.
+
+mod door;
+mod http;
+mod limits;
+mod server;
+mod session;
+mod source;
+mod stream;
+
+pub use door::Door;
+pub use http::json;
+pub use limits::Limits;
+pub use server::{Config, Counters, Gateway, Serving};
+pub use session::{Next, Session};
+pub use source::*;
+
+/// Time is passed in, as milliseconds since any fixed moment.
+pub type Millis = u64;

@@ -1,0 +1,195 @@
+//! One player's connection, without I/O.
+//!
+//! A session queues nothing. It remembers a tick number and an area, and makes each update from the
+//! witness's shared ticks when the socket can take it. So a slow reader costs no memory: it falls back on history.
+
+use crate::{
+    Limits, Millis, Recent, SavedTick, TickReceipts,
+    limits::{Bucket, Rate},
+    source::current,
+};
+use hollowmere_protocol::{
+    Action, Area, ENTITY_DEPTH, EntityId, Founding, Hash, Receipts, Tick,
+    api::{
+        self, Follow, Goodbye, Hello, Reason, Refusal, Reply, Request, SceneUpdate, Status,
+        SurroundingsUpdate, Update,
+    },
+    decode,
+};
+use hollowmere_rules::IDS_MAX;
+use std::sync::Arc;
+
+/// To drive it: pass each frame to [`Self::handle_frame`], and send what that returns. After a frame and
+/// whenever the witness's ticks change, call [`Self::poll`] until it is idle. Send [`Self::heartbeat`] whenever
+/// [`api::HEARTBEAT_MS`] pass without an update. Close the connection after a goodbye.
+pub struct Session {
+    founding: Arc<Founding>,
+    frames: Bucket,
+    frame_rate: Rate,
+    follow: Option<Follow>,
+    next: Tick,
+    /// Of the surroundings that the player holds, as of the tick before `next`.
+    centre: Option<Area>,
+}
+
+#[allow(clippy::large_enum_variant, reason = "it is matched at once")]
+pub enum Next {
+    Idle,
+    Send(Reply),
+    /// Read this tick from history, and pass it to [`Session::handle_past`].
+    Past(Tick),
+}
+
+impl Session {
+    pub fn new(founding: Arc<Founding>, limits: &Limits) -> Self {
+        let per_s = limits.frames_per_connection_per_s;
+        let frame_rate = Rate::new(per_s, 1000, per_s.saturating_mul(5));
+        Self {
+            founding,
+            frames: Bucket::default(),
+            frame_rate,
+            follow: None,
+            next: 0,
+            centre: None,
+        }
+    }
+
+    /// `None` before the hello.
+    pub fn follow(&self) -> Option<Follow> {
+        self.follow
+    }
+
+    /// `admit` is a [`crate::Door`]'s.
+    pub fn handle_frame(
+        &mut self,
+        frame: &[u8],
+        recent: &Recent,
+        now: Millis,
+        admit: impl FnOnce(Action) -> Result<(), Reason>,
+    ) -> Option<Reply> {
+        if !self.frames.take(self.frame_rate, now) {
+            return Some(Reply::Goodbye(Goodbye::Busy));
+        }
+        let refuse = |action, reason| Some(Reply::Refusal(Refusal::new(action, reason)));
+        if frame.len() > api::REQUEST_BYTES_MAX {
+            return refuse(None, Reason::Oversized);
+        }
+        match decode(frame) {
+            Ok(Request::Hello(hello)) => {
+                Some(self.handle_hello(hello, recent).map_or_else(Reply::Goodbye, Reply::Status))
+            }
+            Ok(Request::Submit(action)) => {
+                let id = action.id();
+                refuse(Some(id), admit(action).err()?)
+            }
+            Err(_) => refuse(None, Reason::Malformed),
+        }
+    }
+
+    fn handle_hello(&mut self, hello: Hello, recent: &Recent) -> Result<Status, Goodbye> {
+        if hello.version != api::VERSION {
+            return Err(Goodbye::Version);
+        }
+        if hello.world != self.founding.id() {
+            return Err(Goodbye::OtherWorld);
+        }
+        let world = &self.founding.world;
+        let is_here = match hello.follow {
+            Follow::Ticks => true,
+            Follow::Area(area) => u32::from(area.x.max(area.y)) < world.areas_per_side,
+            Follow::Citizen(citizen) => {
+                citizen < world.citizen_slots
+                    || (IDS_MAX..1 << (2 * ENTITY_DEPTH)).contains(&citizen)
+            }
+        };
+        if !is_here || self.follow.is_some() {
+            return Err(Goodbye::BadHello);
+        }
+        let newest = current(recent).ok_or(Goodbye::NotReady)?.certified.tick();
+        self.follow = Some(hello.follow);
+        self.next = hello.resume.map_or(newest, |resume| resume.after.saturating_add(1));
+        self.centre = hello.resume.and_then(|resume| resume.centre);
+        Ok(Status { newest })
+    }
+
+    /// A witness that falls behind says goodbye only here, so a moment's doubt costs no connections.
+    pub fn heartbeat(&self, recent: &Recent) -> Reply {
+        match current(recent) {
+            Some(newest) => Reply::Status(Status { newest: newest.certified.tick() }),
+            None => Reply::Goodbye(Goodbye::NotReady),
+        }
+    }
+
+    pub fn poll(&mut self, recent: &Recent) -> Next {
+        let is_due = current(recent).is_some_and(|newest| self.next <= newest.certified.tick());
+        if self.follow.is_none() || !is_due {
+            return Next::Idle;
+        }
+        let Some(saved) = recent.get(self.next) else {
+            return match self.next {
+                0 => Next::Send(Reply::Goodbye(Goodbye::NoHistory)),
+                tick => Next::Past(tick),
+            };
+        };
+        match &saved.executed {
+            Some(executed) => Next::Send(self.update(saved, &executed.receipts)),
+            None if saved.certified.header.receipts == Hash::EMPTY || self.citizen().is_none() => {
+                Next::Send(self.update(saved, &Receipts::new([])))
+            }
+            None => Next::Past(self.next),
+        }
+    }
+
+    pub fn handle_past(&mut self, past: Option<&TickReceipts>, recent: &Recent) -> Reply {
+        let Some(past) = past else { return Reply::Goodbye(Goodbye::NoHistory) };
+        assert_eq!(past.certified.tick(), self.next, "history gives the tick that was asked for");
+        if let Some(saved) = recent.get(self.next) {
+            return self.update(saved, &past.receipts);
+        }
+        self.next += 1;
+        self.centre = None;
+        Reply::Update(Update {
+            certificate: past.certified.certificate().clone(),
+            receipts: self.citizen().map(|citizen| past.receipts.prove(citizen)),
+            record: None,
+            surroundings: None,
+        })
+    }
+
+    fn citizen(&self) -> Option<EntityId> {
+        if let Some(Follow::Citizen(citizen)) = self.follow { Some(citizen) } else { None }
+    }
+
+    fn update(&mut self, saved: &SavedTick, receipts: &Receipts) -> Reply {
+        // A state that was loaded, not executed, has no deltas.
+        let held = self.centre.zip(saved.executed.as_deref());
+        let receipts = self.citizen().map(|citizen| receipts.prove(citizen));
+        let mut record = None;
+        match self.follow {
+            Some(Follow::Citizen(citizen)) => {
+                // A receipt always changes the record, since it uses a number.
+                if held.is_none_or(|(_, tick)| tick.changed.binary_search(&citizen).is_ok()) {
+                    record = Some(saved.world.prove_entity(citizen));
+                    self.centre = saved.world.area_of(citizen);
+                }
+            }
+            Some(Follow::Area(area)) => self.centre = Some(area),
+            Some(Follow::Ticks) | None => self.centre = None,
+        }
+        let surroundings = self.centre.map(|centre| {
+            let areas = centre.surroundings(self.founding.world.areas_per_side);
+            // Each delta was encoded once, when the tick was executed. Here it is only shared.
+            let scene = |&area: &Area| match held {
+                Some((old, tick)) if old.x.abs_diff(area.x).max(old.y.abs_diff(area.y)) <= 1 => {
+                    SceneUpdate::Delta(tick.deltas.get(area).cloned().unwrap_or_default())
+                }
+                _ => SceneUpdate::Whole(saved.world.scene(area)),
+            };
+            let scenes = areas.iter().map(scene).collect();
+            SurroundingsUpdate { centre, scenes, proof: saved.world.prove_scenes(&areas) }
+        });
+        self.next += 1;
+        let certificate = saved.certified.certificate().clone();
+        Reply::Update(Update { certificate, receipts, record, surroundings })
+    }
+}
