@@ -132,6 +132,11 @@ impl Surroundings {
         self.scenes.iter().flat_map(|(_, scene)| scene.sights())
     }
 
+    /// Those of `scenes`, in the same order.
+    pub fn hashes(&self) -> impl Iterator<Item = Hash> {
+        self.leaves.iter().map(|&(_, hash)| hash)
+    }
+
     fn is_centred_on(&self, citizen: EntityId) -> bool {
         let Some(scene) = self.scene(self.centre) else { return false };
         scene.sights().map(|(key, _)| key.entity()).find(|&id| id >= citizen) == Some(citizen)

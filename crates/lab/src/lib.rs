@@ -1,5 +1,7 @@
 //! Everything that tests Hollowmere and must never ship: bots, faults, cheats and the checker.
 
+pub mod bots;
+pub mod check;
 pub mod faults;
 pub mod run;
 pub mod schedule;

@@ -4,7 +4,7 @@ use std::{io::IsTerminal, path::PathBuf, process::ExitCode};
 
 use anyhow::Result;
 use clap::Parser;
-use hollowmere_lab::workload::Workload;
+use hollowmere_lab::{bots, check, workload::Workload};
 use tracing_subscriber::EnvFilter;
 
 #[global_allocator]
@@ -15,15 +15,28 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 #[command(name = "hollowmere-lab", version)]
 enum Command {
     /// Reads a workload file and prints it with every phase filled in.
-    Explain { workload: PathBuf },
+    Explain {
+        workload: PathBuf,
+    },
     /// Runs endless actions through two differently set up executors, and compares every tick.
     Soak(hollowmere_lab::soak::Args),
+    Bots(bots::Args),
+    /// Judges the records in a run's folder again, also those gathered from many machines.
+    Check {
+        dir: PathBuf,
+    },
 }
 
 /// Returns whether every promise was kept.
 fn run(command: Command) -> Result<bool> {
     match command {
         Command::Soak(args) => Ok(hollowmere_lab::soak::run(&args)),
+        Command::Bots(args) => bots::run(&args).map(|()| true),
+        Command::Check { dir } => {
+            let report = check::run(&dir)?;
+            println!("{report}");
+            Ok(report.passed())
+        }
         Command::Explain { workload } => {
             println!("{:#?}", Workload::read(&workload)?);
             Ok(true)

@@ -1,0 +1,297 @@
+//! One player: the real client, a sensible way to play, and a record of all that passes.
+
+use std::{cell::LazyCell, collections::VecDeque};
+
+use bytes::Bytes;
+use hollowmere_client::{Client, Command, Event, Fate, Follow, Health, Seen, Trouble};
+use hollowmere_protocol::{Action, EntityId, WitnessId, keys::SecretKey};
+use hollowmere_rules::{
+    Area, Outcome, PART_BODY, Record as Entity, Sight, Verb,
+    play::{self, Player, Wish},
+};
+use rand::{RngExt, rngs::Xoshiro256PlusPlus as Chance};
+
+use super::{
+    Link, Order, Output, Plan,
+    plan::rank,
+    record::{Kind, Sent, Tag, View, What},
+};
+
+pub const ACTIONS_PER_TICK_MAX: usize = 2;
+/// About as many targets of one kind as an area holds.
+const TARGETS: usize = 48;
+
+/// One place in the schedule.
+#[derive(Clone, Copy, Debug)]
+pub struct Due {
+    pub phase: u32,
+    pub at_ms: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Role {
+    Honest,
+    /// It stops reading once its actions have their fates.
+    SlowReader,
+    Spammer,
+}
+
+pub struct Bot {
+    pub number: u32,
+    pub citizen: EntityId,
+    pub key: SecretKey,
+    pub client: Client,
+    pub role: Role,
+    pub home: Area,
+    pub in_crowd: bool,
+    /// It logs off once its actions have their fates.
+    pub is_leaving: bool,
+    pub is_stalled: bool,
+    /// A newcomer's join, until its first tick has come.
+    pub join: Option<Due>,
+    /// Actions that wait for its next tick, to be sent in step with it.
+    pub held: Vec<Due>,
+    pub next_sequence: u64,
+    pub equivocated_in: Option<u64>,
+    /// When its timer is set for.
+    pub wake_ms: u64,
+    /// When each action without a fate was due, oldest first.
+    waiting: VecDeque<(u64, u64)>,
+    /// The tick in which it last acted, by the clock, and how often.
+    acted: (u64, usize),
+    player: Option<Player>,
+    /// After a stall its first ticks are old, which is nobody's fault but its own.
+    is_behind: bool,
+    witness: WitnessId,
+    links: Vec<Link>,
+}
+
+/// What a troupe needs to know of a bot's news.
+#[derive(Default)]
+pub struct News {
+    pub saw_tick: bool,
+    pub certified: Option<Action>,
+}
+
+impl Bot {
+    pub fn new(number: u32, citizen: EntityId, key: SecretKey, client: Client, home: Area) -> Self {
+        Self {
+            number,
+            citizen,
+            key,
+            client,
+            role: Role::Honest,
+            home,
+            in_crowd: false,
+            is_leaving: false,
+            is_stalled: false,
+            join: None,
+            held: Vec::new(),
+            next_sequence: 0,
+            equivocated_in: None,
+            wake_ms: u64::MAX,
+            waiting: VecDeque::new(),
+            acted: (0, 0),
+            player: None,
+            is_behind: false,
+            witness: 0,
+            links: Vec::new(),
+        }
+    }
+
+    pub fn witness(&self) -> WitnessId {
+        self.witness
+    }
+
+    /// Whether it is logged in, and a citizen.
+    pub fn is_ready(&self) -> bool {
+        self.player.is_some() && !self.is_behind
+    }
+
+    /// Whether it may take one more honest action in this tick of the clock.
+    pub fn has_room(&self, tick: u64) -> bool {
+        let acted = if self.acted.0 == tick { self.acted.1 } else { 0 };
+        self.role == Role::Honest
+            && self.is_ready()
+            && !self.is_leaving
+            && acted + self.held.len() < ACTIONS_PER_TICK_MAX
+            && self.waiting.len() < 250
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.waiting.is_empty() && self.held.is_empty() && self.join.is_none()
+    }
+
+    pub fn waiting_since_ms(&self) -> Option<u64> {
+        self.waiting.front().map(|&(_, due_ms)| due_ms)
+    }
+
+    pub fn choose(
+        &mut self,
+        plan: &Plan,
+        kind: play::Kind,
+        skew: f64,
+        chance: &mut Chance,
+    ) -> Verb {
+        let (Some(player), Some(seen)) = (&mut self.player, self.client.seen()) else {
+            return Verb::Travel { area: self.home };
+        };
+        let home = hollowmere_protocol::Area { x: self.home.x, y: self.home.y };
+        let scene = seen.surroundings.as_ref().and_then(|around| around.scene(home));
+        let things = LazyCell::new(|| {
+            let sights = scene.into_iter().flat_map(|scene| scene.sights());
+            let sights = sights.skip_while(|(key, _)| key.entity() < plan.params.first_thing());
+            sights.filter(|(key, _)| key.part() == PART_BODY).collect::<Vec<_>>()
+        });
+        let body = |id| {
+            let at = things.binary_search_by_key(&id, |(key, _)| key.entity()).ok()?;
+            Sight::decode(things[at].1)
+        };
+        let (random, rank) = (chance.random(), rank(TARGETS, skew, chance) as u32);
+        let wish = Wish { kind, home: self.home, tick: seen.tick(), random, rank };
+        player.choose(&plan.params, wish, body)
+    }
+
+    /// Through the client, which sees it through to its fate.
+    pub fn act(&mut self, verb: &Verb, kind: Kind, due: Due, out: &mut Output) -> Option<Action> {
+        let action = self.client.act(verb.encode().into(), out.now_ms).ok()?;
+        self.next_sequence = action.sequence + 1;
+        self.waiting.push_back((action.sequence, due.at_ms));
+        self.record_sent(&action, kind, due, self.witness, out);
+        Some(action)
+    }
+
+    pub fn count_action(&mut self, tick: u64) {
+        self.acted = (tick, if self.acted.0 == tick { self.acted.1 + 1 } else { 1 });
+    }
+
+    /// Behind the client's back.
+    pub fn sign(&self, sequence: u64, expiry: u64, verb: &Verb) -> Action {
+        let verb = Bytes::from(verb.encode());
+        Action::sign(self.client.founding(), &self.key, self.citizen, sequence, expiry, verb)
+    }
+
+    fn record_sent(&self, action: &Action, kind: Kind, due: Due, to: WitnessId, out: &mut Output) {
+        let sent = Sent { in_crowd: self.in_crowd, ..sent(action, kind, due, out.now_ms) };
+        out.record(self.citizen, to, What::Sent(sent));
+    }
+
+    /// Passes on all that the client has to say.
+    pub fn pump(&mut self, out: &mut Output) -> News {
+        let mut news = News::default();
+        while let Some(event) = self.client.poll_event() {
+            let what = match event {
+                Event::Tick(seen) => {
+                    news.saw_tick = true;
+                    self.handle_tick(&seen, out);
+                    continue;
+                }
+                Event::Settled { action, fate } => {
+                    self.waiting.retain(|&(sequence, _)| sequence != action.sequence);
+                    let id = Tag::of(&action.id());
+                    match fate {
+                        Fate::Applied { tick, outcome } => {
+                            news.certified = Some(action);
+                            What::Applied { action: id, tick, outcome }
+                        }
+                        rejected => What::Rejected { action: id, tick: rejected.tick() },
+                    }
+                }
+                Event::Refused(refusal) => {
+                    What::Refused { reason: format!("{:?}", refusal.reason) }
+                }
+                Event::Joined(gateway) => {
+                    self.witness = gateway as WitnessId;
+                    continue;
+                }
+                Event::Left { gateway, trouble } => {
+                    let what = match trouble {
+                        Trouble::Lied(lie) => What::Caught { lie: lie.to_string() },
+                        trouble => What::Left { trouble: format!("{trouble:?}") },
+                    };
+                    out.record(self.citizen, gateway as WitnessId, what);
+                    continue;
+                }
+                Event::Health(_) => continue,
+            };
+            out.record(self.citizen, self.witness, what);
+        }
+        if self.client.seen().is_some()
+            && let Some(due) = self.join.take()
+        {
+            let verb = Verb::Join { name: format!("Newcomer {}", self.citizen) };
+            self.join = self.act(&verb, Kind::Honest, due, out).is_none().then_some(due);
+        }
+        self.pass_on_commands(out);
+        if self.role == Role::SlowReader && self.is_ready() && self.is_idle() {
+            (self.is_stalled, self.is_behind) = (true, true);
+            out.record(self.citizen, self.witness, What::Stalled);
+        }
+        news
+    }
+
+    fn pass_on_commands(&mut self, out: &mut Output) {
+        let own = |link: hollowmere_client::LinkId| Link { owner: self.number, number: link.0 };
+        while let Some(command) = self.client.poll_command() {
+            out.orders.push_back(match command {
+                Command::Connect { link, gateway } => {
+                    self.links.push(own(link));
+                    Order::Connect { link: own(link), witness: gateway }
+                }
+                Command::Send { link, frame } => Order::Send { link: own(link), frame },
+                Command::Close { link } => {
+                    self.links.retain(|&open| open != own(link));
+                    Order::Close { link: own(link) }
+                }
+            });
+        }
+    }
+
+    fn handle_tick(&mut self, seen: &Seen, out: &mut Output) {
+        let (tick, around) = (seen.tick(), seen.surroundings.as_ref());
+        let saw = What::Saw {
+            tick,
+            state: Tag::of(&seen.state_hash),
+            view: around.map(|around| View::new(around.centre, around.hashes())),
+            bytes: seen.frame_bytes as u32,
+            in_crowd: self.in_crowd,
+        };
+        out.record(self.citizen, self.witness, saw);
+        self.is_behind &= !seen.is_complete(Follow::Citizen(self.citizen))
+            || self.client.health() != Health::Live;
+        if self.role == Role::Spammer {
+            for receipt in &seen.receipts {
+                let (action, outcome) = (Tag::of(&receipt.action), receipt.outcome.clone());
+                out.record(self.citizen, self.witness, What::Applied { action, tick, outcome });
+            }
+        }
+        if let Some(player) = &mut self.player {
+            let outcomes = seen.receipts.iter().filter_map(|it| Outcome::decode(&it.outcome));
+            outcomes.for_each(|outcome| player.handle_outcome(&outcome));
+        } else if let Some((_, record)) = &seen.record
+            && let Some(Entity::Citizen(citizen)) = Entity::decode(record)
+        {
+            self.player = Some(Player::new(&citizen));
+            let key = citizen.keys.live(&self.key.public().0);
+            self.next_sequence = key.map_or(0, |key| key.window.next());
+        }
+    }
+
+    pub fn log_off(self, out: &mut Output) {
+        out.orders.extend(self.links.into_iter().map(|link| Order::Close { link }));
+        out.record(self.citizen, self.witness, What::LoggedOff);
+    }
+}
+
+pub fn sent(action: &Action, kind: Kind, due: Due, now_ms: u64) -> Sent {
+    Sent {
+        kind,
+        phase: due.phase,
+        behind_ms: now_ms.saturating_sub(due.at_ms) as u32,
+        in_crowd: false,
+        action: Tag::of(&action.id()),
+        sequence: action.sequence,
+        expiry: action.expiry,
+        verb: action.verb.clone(),
+    }
+}

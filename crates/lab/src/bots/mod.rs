@@ -1,0 +1,169 @@
+//! Bots that play a workload's phases through the real client, and observers that time each tick.
+//!
+//! [`Troupe`] and [`Observers`] do no I/O. A shard drives each on a thread of its own over real
+//! sockets; the simulator drives the very same ones over pretend sockets.
+
+mod bot;
+mod hostile;
+mod observers;
+mod plan;
+pub mod record;
+mod sockets;
+mod troupe;
+
+use std::{
+    collections::VecDeque,
+    net::ToSocketAddrs,
+    path::PathBuf,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+    thread,
+};
+
+use anyhow::{Context, Result, anyhow, ensure};
+use bytes::Bytes;
+use hollowmere_client::CertificateCache;
+use hollowmere_protocol::{EntityId, WitnessId};
+pub use observers::Observers;
+pub use plan::{Plan, Share};
+use record::{Record, What, Writer};
+pub use troupe::Troupe;
+
+use crate::{check, run::unix_ms};
+
+/// A thread's worth: a tick's updates for this many take it some tens of milliseconds.
+const BOTS_PER_TROUPE: u32 = 1_250;
+
+/// Names one connection. Names are never used again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Link {
+    pub owner: u32,
+    pub number: u32,
+}
+
+#[derive(Debug)]
+pub enum Order {
+    /// To be answered with `handle_opened` or `handle_closed`.
+    Connect {
+        link: Link,
+        witness: usize,
+    },
+    Send {
+        link: Link,
+        frame: Bytes,
+    },
+    Close {
+        link: Link,
+    },
+}
+
+/// For the driver to empty.
+#[derive(Default)]
+pub struct Output {
+    pub orders: VecDeque<Order>,
+    pub records: Vec<Record>,
+    /// The time of the call that is being handled.
+    now_ms: u64,
+}
+
+impl Output {
+    fn record(&mut self, citizen: EntityId, witness: WitnessId, what: What) {
+        self.records.push(Record { at_ms: self.now_ms, citizen, witness, what });
+    }
+}
+
+/// The players' side of many connections.
+pub trait Players {
+    fn handle_opened(&mut self, link: Link, now_ms: u64);
+    /// Takes a clock, because checking the frame is part of the wait.
+    fn handle_frame(&mut self, link: Link, frame: &[u8], clock: &dyn Fn() -> u64);
+    fn handle_closed(&mut self, link: Link, now_ms: u64);
+    /// Sends what is due. Call it on time, however many frames are waiting.
+    fn handle_schedule(&mut self, now_ms: u64);
+    /// Lets clients give up on witnesses. Call it only when no frame is waiting.
+    fn handle_timeout(&mut self, now_ms: u64);
+    /// When the next of those two calls is due.
+    fn poll_timeout(&self) -> u64;
+    /// The lower, the sooner this link should be read. `None` while it must not be read at all.
+    fn urgency(&self, link: Link) -> Option<u64>;
+    fn output(&mut self) -> &mut Output;
+    /// Whether the phases and the drain are over.
+    fn is_done(&self, now_ms: u64) -> bool;
+    /// Writes the last records.
+    fn finish(&mut self, now_ms: u64);
+}
+
+/// Plays one shard of a workload's bots against running witnesses. Shard 0 also observes.
+#[derive(clap::Args)]
+pub struct Args {
+    /// Holds founding.json and workload.toml. The records go to its clients/.
+    #[arg(long)]
+    dir: PathBuf,
+    #[arg(long, default_value_t = 0)]
+    shard: u32,
+    #[arg(long, default_value_t = 1)]
+    shards: u32,
+    /// When the first phase begins, in Unix milliseconds. Bots log on at once: allow them 3 s.
+    #[arg(long)]
+    start_ms: u64,
+    /// Each witness's gateway as host:port, in the order of the founding record.
+    #[arg(long, value_delimiter = ',', required = true)]
+    addresses: Vec<String>,
+    /// The same for every shard. By default, one for each 1,250 bots.
+    #[arg(long)]
+    threads: Option<u32>,
+    /// Afterwards, fetch the history from the witnesses and write this shard's verdict.
+    #[arg(long)]
+    judge: bool,
+}
+
+pub fn run(args: &Args) -> Result<()> {
+    let Args { dir, shard, shards, .. } = args;
+    let plan = Arc::new(check::read_plan(dir, args.start_ms)?);
+    ensure!(shard < shards, "shards are numbered from 0 to --shards less one");
+    let witnesses = plan.founding.witnesses.len();
+    ensure!(args.addresses.len() == witnesses, "give {witnesses} addresses, one for each witness");
+    let resolve = |address: &String| {
+        let found = address.to_socket_addrs().ok().and_then(|mut all| all.next());
+        found.with_context(|| format!("{address} is not a host:port"))
+    };
+    let addresses = &args.addresses.iter().map(resolve).collect::<Result<Vec<_>>>()?;
+    let usual = plan.workload.most_online().div_ceil(shards * BOTS_PER_TROUPE).min(16);
+    let threads = args.threads.unwrap_or(usual).max(1);
+    let own = (0..threads).map(|thread| thread * shards + shard);
+
+    let certificates = Arc::<CertificateCache>::default();
+    let play = |troupe| {
+        let share = Share { troupe, troupes: threads * shards };
+        let writer = Writer::create(&record::troupe_file(dir, troupe))?;
+        let troupe = Troupe::new(plan.clone(), share, certificates.clone(), unix_ms());
+        sockets::drive(troupe, addresses, writer, || true)
+    };
+    let all_played = AtomicBool::new(false);
+    let observe = || {
+        let writer = Writer::create(&record::observers_file(dir))?;
+        let observers = Observers::new(plan.clone(), unix_ms());
+        sockets::drive(observers, addresses, writer, || all_played.load(Ordering::Relaxed))
+    };
+    thread::scope(|scope| {
+        let join = |thread: thread::ScopedJoinHandle<Result<()>>| {
+            thread.join().map_err(|_| anyhow!("a thread of bots panicked"))?
+        };
+        let observers = (*shard == 0).then(|| scope.spawn(observe));
+        let troupes: Vec<_> = own.clone().map(|troupe| scope.spawn(move || play(troupe))).collect();
+        let played: Vec<_> = troupes.into_iter().map(join).collect();
+        all_played.store(true, Ordering::Relaxed);
+        played.into_iter().chain(observers.map(join)).collect::<Result<()>>()
+    })?;
+
+    if args.judge {
+        let files = own.map(|troupe| record::troupe_file(dir, troupe));
+        let files: Vec<_> =
+            files.chain((*shard == 0).then(|| record::observers_file(dir))).collect();
+        check::judge_shard(&plan, &files, &args.addresses)?
+            .write(&check::verdict_file(dir, *shard))?;
+    }
+    Ok(())
+}

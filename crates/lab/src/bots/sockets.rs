@@ -1,0 +1,223 @@
+//! Runs [`Players`] on one thread, over real WebSockets.
+//!
+//! A tick reaches thousands of connections at once. An async runtime would serve them in the order
+//! of arrival, with the schedule's timer behind them all. This loop keeps to the schedule between
+//! any two reads, and reads the most urgent connection first.
+
+use std::{
+    cmp::Reverse,
+    collections::{BinaryHeap, HashMap},
+    io::ErrorKind,
+    net::SocketAddr,
+    time::Duration,
+};
+
+use anyhow::{Context, Result};
+use hollowmere_protocol::api;
+use mio::{Events, Interest, Poll, Token, net::TcpStream};
+use tokio_tungstenite::tungstenite::{
+    ClientHandshake, Error, HandshakeError, Message, WebSocket,
+    client::client_with_config,
+    handshake::{MidHandshake, client::Response},
+    protocol::WebSocketConfig,
+};
+
+use super::{Link, Order, Players, record::Writer};
+use crate::run::unix_ms;
+
+/// How often to look whether the run is over, and whether a slow reader reads again.
+const LOOK_MS: u64 = 100;
+const FRAMES_PER_TURN: usize = 8;
+
+struct Wire {
+    stage: Stage,
+    /// It is in `ready` or in `stalled`.
+    is_queued: bool,
+}
+
+enum Stage {
+    Connecting(TcpStream, SocketAddr),
+    Greeting(Box<MidHandshake<ClientHandshake<TcpStream>>>),
+    Open(Box<WebSocket<TcpStream>>),
+}
+
+struct Driver<'a, P> {
+    players: P,
+    addresses: &'a [SocketAddr],
+    poll: Poll,
+    wires: HashMap<Link, Wire>,
+    ready: BinaryHeap<Reverse<(u64, Link)>>,
+    stalled: Vec<Link>,
+}
+
+/// Returns once the players are done and `may_end` agrees.
+pub fn drive(
+    players: impl Players,
+    addresses: &[SocketAddr],
+    mut writer: Writer,
+    may_end: impl Fn() -> bool,
+) -> Result<()> {
+    let (wires, ready, stalled) = Default::default();
+    let mut driver = Driver { players, addresses, poll: Poll::new()?, wires, ready, stalled };
+    let mut events = Events::with_capacity(1 << 14);
+    let mut look_ms = 0;
+    loop {
+        let now_ms = unix_ms();
+        if now_ms >= look_ms {
+            look_ms = now_ms + LOOK_MS;
+            std::mem::take(&mut driver.stalled).into_iter().for_each(|link| driver.queue(link));
+            writer.write(driver.players.output().records.drain(..))?;
+            if driver.players.is_done(now_ms) && may_end() {
+                driver.players.finish(now_ms);
+                writer.write(driver.players.output().records.drain(..))?;
+                return writer.finish();
+            }
+        }
+        let wait_ms = driver.players.poll_timeout().min(look_ms).saturating_sub(now_ms);
+        let wait_ms = if driver.ready.is_empty() { wait_ms } else { 0 };
+        match driver.poll.poll(&mut events, Some(Duration::from_millis(wait_ms))) {
+            Err(error) if error.kind() == ErrorKind::Interrupted => continue,
+            polled => polled?,
+        }
+        events.iter().for_each(|event| driver.wake(link_of(event.token())));
+        driver.turn()?;
+    }
+}
+
+impl<P: Players> Driver<'_, P> {
+    fn turn(&mut self) -> Result<()> {
+        let began_ms = unix_ms();
+        self.players.handle_schedule(began_ms);
+        // With frames still unread, a client would take its own delay for the witness's silence.
+        if self.ready.is_empty() {
+            self.players.handle_timeout(began_ms);
+        }
+        self.obey()?;
+        let until_ms = unix_ms() + 2;
+        while let Some(Reverse((_, link))) = self.ready.pop() {
+            self.serve(link);
+            self.obey()?;
+            if unix_ms() >= until_ms {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    fn wake(&mut self, link: Link) {
+        if self.wires.get_mut(&link).is_some_and(|it| !std::mem::replace(&mut it.is_queued, true)) {
+            self.queue(link);
+        }
+    }
+
+    fn queue(&mut self, link: Link) {
+        match self.players.urgency(link) {
+            Some(urgency) => self.ready.push(Reverse((urgency, link))),
+            None => self.stalled.push(link),
+        }
+    }
+
+    fn obey(&mut self) -> Result<()> {
+        while let Some(order) = self.players.output().orders.pop_front() {
+            match order {
+                Order::Connect { link, witness } => self.connect(link, self.addresses[witness])?,
+                Order::Close { link } => drop(self.wires.remove(&link)),
+                Order::Send { link, frame } => {
+                    if let Some(Wire { stage: Stage::Open(socket), .. }) = self.wires.get_mut(&link)
+                        && socket.send(Message::Binary(frame)).is_err_and(|it| !would_block(&it))
+                    {
+                        self.lose(link);
+                    }
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn connect(&mut self, link: Link, address: SocketAddr) -> Result<()> {
+        /// This process has too many open files: the tester's trouble, not the witness's.
+        const EMFILE: i32 = 24;
+        match TcpStream::connect(address) {
+            Ok(mut stream) => {
+                let interest = Interest::READABLE | Interest::WRITABLE;
+                self.poll.registry().register(&mut stream, token_of(link), interest)?;
+                let stage = Stage::Connecting(stream, address);
+                self.wires.insert(link, Wire { stage, is_queued: false });
+            }
+            Err(error) if error.raw_os_error() == Some(EMFILE) => {
+                return Err(error).context("run more shards, with fewer bots each");
+            }
+            Err(_) => self.lose(link),
+        }
+        Ok(())
+    }
+
+    fn lose(&mut self, link: Link) {
+        self.wires.remove(&link);
+        self.players.handle_closed(link, unix_ms());
+    }
+
+    fn serve(&mut self, link: Link) {
+        let Some(wire) = self.wires.get_mut(&link) else { return };
+        let Stage::Open(socket) = &mut wire.stage else { return self.greet(link) };
+        // An error shows again on reading.
+        let _ = socket.flush();
+        for _ in 0..FRAMES_PER_TURN {
+            match socket.read() {
+                Ok(Message::Binary(frame)) => self.players.handle_frame(link, &frame, &unix_ms),
+                Ok(Message::Ping(_) | Message::Pong(_)) => {}
+                Err(error) if would_block(&error) => return wire.is_queued = false,
+                _ => return self.lose(link),
+            }
+        }
+        self.queue(link);
+    }
+
+    fn greet(&mut self, link: Link) {
+        let Some(wire) = self.wires.remove(&link) else { return };
+        let greeted = match wire.stage {
+            Stage::Connecting(stream, _) if stream.peer_addr().is_err() => return self.lose(link),
+            Stage::Connecting(stream, address) => begin_greeting(stream, address),
+            Stage::Greeting(greeting) => greeting.handshake(),
+            Stage::Open(_) => unreachable!("an open link is read"),
+        };
+        let stage = match greeted {
+            Ok((socket, _)) => Stage::Open(Box::new(socket)),
+            Err(HandshakeError::Interrupted(greeting)) => Stage::Greeting(Box::new(greeting)),
+            Err(HandshakeError::Failure(_)) => return self.lose(link),
+        };
+        let is_open = matches!(stage, Stage::Open(_));
+        self.wires.insert(link, Wire { stage, is_queued: false });
+        if is_open {
+            self.players.handle_opened(link, unix_ms());
+            self.wake(link);
+        }
+    }
+}
+
+#[allow(clippy::result_large_err, reason = "the library's own type")]
+fn begin_greeting(
+    stream: TcpStream,
+    address: SocketAddr,
+) -> Result<(WebSocket<TcpStream>, Response), HandshakeError<ClientHandshake<TcpStream>>> {
+    stream.set_nodelay(true).map_err(Error::Io)?;
+    // The read buffer is zeroed before every read, so it should be little more than a usual update.
+    let config = WebSocketConfig::default()
+        .read_buffer_size(16 << 10)
+        .max_write_buffer_size(1 << 20)
+        .max_frame_size(Some(api::REPLY_BYTES_MAX))
+        .max_message_size(Some(api::REPLY_BYTES_MAX));
+    client_with_config(format!("ws://{address}{}", api::STREAM_PATH), stream, Some(config))
+}
+
+fn would_block(error: &Error) -> bool {
+    matches!(error, Error::Io(error) if error.kind() == ErrorKind::WouldBlock)
+}
+
+fn token_of(link: Link) -> Token {
+    Token((link.owner as usize) << 32 | link.number as usize)
+}
+
+fn link_of(Token(token): Token) -> Link {
+    Link { owner: (token >> 32) as u32, number: token as u32 }
+}

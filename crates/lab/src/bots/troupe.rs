@@ -1,0 +1,468 @@
+//! A troupe plays its share of every phase: who is online, who acts when, and who misbehaves.
+//!
+//! The online bots sit in *seats*, from the most active down. A seat decides a bot's role, so churn
+//! changes who plays a part and never the shape of the load.
+
+use std::{
+    cmp::Reverse,
+    collections::{BinaryHeap, VecDeque},
+    sync::Arc,
+};
+
+use hollowmere_client::{CertificateCache, Client, Config, Follow, LinkId};
+use hollowmere_protocol::{EntityId, keys::SecretKey};
+use hollowmere_rules::play;
+use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus as Chance, seq::SliceRandom};
+
+use super::{
+    Link, Output, Plan, Players,
+    bot::{Bot, Due, Role},
+    hostile::{self, Attacker},
+    plan::{self, Metronome, Share},
+    record::{Kind, What},
+};
+use crate::workload::Phase;
+
+/// When many are to log on at once, they take this long between them.
+const RAMP_MS: u64 = 2_000;
+/// Actions wait this long into a phase for its bots to log on, with their clocks running.
+const RAMP_PATIENCE_MS: u64 = 10_000;
+const IN_STEP_MS: u64 = 50;
+/// So long that no witness that a client accepts still has the citizen's old sequence numbers.
+const OFFLINE_MS: u64 = 16_000;
+/// All stay on until the last phase's last tick must have come.
+const LINGER_MS: u64 = 2_000;
+
+pub struct Troupe {
+    plan: Arc<Plan>,
+    share: Share,
+    certificates: Arc<CertificateCache>,
+    chance: Chance,
+    out: Output,
+    /// By number. Numbers are never used again.
+    bots: Vec<Option<Box<Bot>>>,
+    seats: Vec<Option<u32>>,
+    /// Citizens, and from when they may log on.
+    offline: VecDeque<(EntityId, u64)>,
+    vacant: Vec<EntityId>,
+    /// Seats to be filled, and when.
+    logins: VecDeque<(u64, usize)>,
+    /// The phase that is being played; after the last one, the drain.
+    phase: u32,
+    settings: Phase,
+    beats: Vec<(Beat, Metronome)>,
+    /// Due, but no bot had room.
+    backlog: VecDeque<Due>,
+    retry_ms: u64,
+    duplicates: Vec<Due>,
+    /// When to send a bot's held action that was due at the given time.
+    releases: BinaryHeap<Reverse<(u64, u32, u64)>>,
+    timers: BinaryHeap<Reverse<(u64, u32)>>,
+    attacker: Attacker,
+}
+
+#[derive(Clone, Copy)]
+enum Beat {
+    Honest,
+    Churn,
+    Hostile(Kind),
+}
+
+impl Troupe {
+    /// Its bots begin to log on at once, so make it a few seconds before the first phase.
+    pub fn new(
+        plan: Arc<Plan>,
+        share: Share,
+        certificates: Arc<CertificateCache>,
+        now_ms: u64,
+    ) -> Self {
+        let mut chance = chance_for(plan.workload.seed, share, "troupe", 0);
+        let mut citizens: Vec<_> = share.ids(0..plan.params.citizens).map(|id| (id, 0)).collect();
+        citizens.shuffle(&mut chance);
+        let mut vacant: Vec<_> =
+            share.ids(plan.params.citizens..plan.params.citizen_slots).collect();
+        vacant.shuffle(&mut chance);
+        let mut troupe = Self {
+            attacker: Attacker::new(
+                &plan,
+                share,
+                chance_for(plan.workload.seed, share, "attacker", 0),
+            ),
+            settings: plan.workload.phases[0],
+            plan,
+            share,
+            certificates,
+            chance,
+            out: Output { now_ms, ..Output::default() },
+            bots: Vec::new(),
+            seats: Vec::new(),
+            offline: citizens.into(),
+            vacant,
+            logins: VecDeque::new(),
+            phase: 0,
+            beats: Vec::new(),
+            backlog: VecDeque::new(),
+            retry_ms: 0,
+            duplicates: Vec::new(),
+            releases: BinaryHeap::new(),
+            timers: BinaryHeap::new(),
+        };
+        troupe.out.record(0, 0, What::Began { troupe: share.troupe, troupes: share.troupes });
+        troupe.begin_phase();
+        troupe
+    }
+
+    fn begin_phase(&mut self) {
+        let before = self.settings;
+        let Some(span) = self.plan.span(self.phase) else {
+            self.settings.slow_reader_percent = 0.0;
+            self.logins.clear();
+            return (0..self.seats.len()).for_each(|seat| self.cast(seat));
+        };
+        let phase = self.plan.workload.phases[self.phase as usize];
+        self.settings = phase;
+        let share = |total| self.share.of(total, phase.online);
+        let hostile = hostile::rates(&phase.hostile).into_iter();
+        self.beats = hostile
+            .map(|(kind, part)| (Beat::Hostile(kind), Plan::scheduled(&phase, part)))
+            .chain([(Beat::Churn, (phase.churn_per_s * phase.for_s).round() as u64)])
+            .chain([(Beat::Honest, Plan::scheduled(&phase, 1.0))])
+            .map(|(beat, total)| (beat, Metronome::new(span.clone(), share(total), self.share)))
+            .collect();
+
+        let seat_count = share(phase.online.into()) as usize;
+        (seat_count..self.seats.len()).for_each(|seat| self.vacate(seat));
+        self.seats.resize(seat_count, None);
+        (0..seat_count).for_each(|seat| self.cast(seat));
+        // A bot picks its witness as it logs on, so another skew takes other bots.
+        let is_stale = before.gateway_skew != phase.gateway_skew;
+        let empty = (0..seat_count).filter(|&seat| is_stale || self.seats[seat].is_none());
+        let empty: Vec<_> = empty.collect();
+        let at_ms = |turn: usize| self.out.now_ms + RAMP_MS * turn as u64 / empty.len() as u64;
+        self.logins = empty.iter().enumerate().map(|(turn, &seat)| (at_ms(turn), seat)).collect();
+    }
+
+    /// Gives the bot in this seat its part in the present phase.
+    fn cast(&mut self, seat: usize) {
+        let Some(number) = self.seats[seat] else { return };
+        let (phase, seats) = (&self.settings, self.seats.len());
+        // Whether the seat is among `count` that are spread evenly over all.
+        let is_among =
+            |seat: usize, count: usize| (seat + 1) * count / seats > seat * count / seats;
+        let slow_readers = (seats as f64 * phase.slow_reader_percent / 100.0).round() as usize;
+        let has_spam = self.plan.workload.phases.iter().any(|phase| phase.hostile.spam > 0.0);
+        let bot = self.bots[number as usize].as_mut().expect("a seated bot is online");
+        bot.role = match () {
+            () if has_spam && seat % 100 == 1 => Role::Spammer,
+            () if is_among(seats - 1 - seat, slow_readers) => Role::SlowReader,
+            () => Role::Honest,
+        };
+        bot.is_stalled &= bot.role == Role::SlowReader;
+        bot.in_crowd = is_among(seat, self.share.of(phase.crowd.into(), phase.online) as usize);
+        let mut chance = chance_for(self.plan.workload.seed, self.share, "home", number);
+        bot.home = match bot.in_crowd {
+            true => self.plan.crowd_area(),
+            false => self.plan.home(phase.place_skew, &mut chance),
+        };
+        self.pump(number);
+    }
+
+    fn log_on(&mut self, seat: usize, citizen: EntityId, join: Option<Due>) {
+        self.vacate(seat);
+        let (plan, number) = (&self.plan, self.bots.len() as u32);
+        let key = SecretKey::of_founding_citizen(plan.params.seed, citizen);
+        let gateways = plan.gateways(self.settings.gateway_skew, &mut self.chance);
+        let shares_checks = seat >= plan.sharing_nothing.div_ceil(self.share.troupes) as usize;
+        self.out.record(citizen, gateways[0] as u16, What::LoggedOn { shares_checks });
+        let config = Config {
+            certificates: shares_checks.then(|| self.certificates.clone()),
+            ..Config::new(Follow::Citizen(citizen), Some(key.clone()), gateways)
+        };
+        let client = Client::new(plan.founding.clone(), config, self.out.now_ms);
+        let mut bot = Bot::new(number, citizen, key, client, plan.crowd_area());
+        bot.join = join;
+        self.bots.push(Some(Box::new(bot)));
+        self.seats[seat] = Some(number);
+        self.cast(seat);
+    }
+
+    /// Seats a citizen who was offline, if there is one.
+    fn replace(&mut self, seat: usize) {
+        let now_ms = self.out.now_ms;
+        if let Some((citizen, _)) = self.offline.pop_front_if(|(_, from_ms)| *from_ms <= now_ms) {
+            self.log_on(seat, citizen, None);
+        }
+    }
+
+    fn vacate(&mut self, seat: usize) {
+        let Some(number) = self.seats[seat].take() else { return };
+        self.bot(number).expect("a seated bot is online").is_leaving = true;
+        self.pump(number);
+    }
+
+    fn bot(&mut self, number: u32) -> Option<&mut Bot> {
+        self.bots.get_mut(number as usize)?.as_deref_mut()
+    }
+
+    /// To be called whenever a bot's client was touched.
+    fn pump(&mut self, number: u32) {
+        let Some(bot) = &mut self.bots[number as usize] else { return };
+        let now_ms = self.out.now_ms;
+        let news = bot.pump(&mut self.out);
+        news.certified.into_iter().for_each(|action| self.attacker.remember(action));
+        for due in bot.held.iter().filter(|_| news.saw_tick) {
+            let at_ms = now_ms + self.chance.random_range(0..IN_STEP_MS);
+            self.releases.push(Reverse((at_ms, number, due.at_ms)));
+        }
+        // One that never got in is not let off: its login counts as failed.
+        if bot.is_leaving && bot.is_idle() && bot.client.seen().is_some() {
+            // A spammer's last bursts may still use up its numbers.
+            if bot.is_ready() && bot.role != Role::Spammer {
+                self.offline.push_back((bot.citizen, now_ms + OFFLINE_MS));
+            }
+            return self.bots[number as usize].take().expect("it is there").log_off(&mut self.out);
+        }
+        // Nearly every frame puts the deadline off. A timer that fires early costs less than moving it.
+        let wake_ms = bot.client.poll_timeout().max(now_ms + 1);
+        if wake_ms < bot.wake_ms && !bot.is_stalled {
+            bot.wake_ms = wake_ms;
+            self.timers.push(Reverse((wake_ms, number)));
+        }
+    }
+
+    /// A seated bot that suits: by the skew if a few draws find one, or else the next that does.
+    fn draw(&mut self, skew: f64, suits: impl Fn(&Bot) -> bool) -> Option<usize> {
+        let count = self.seats.len();
+        let anywhere = self.chance.random_range(0..count.max(1));
+        let drawn = std::iter::repeat_with(|| plan::rank(count, skew, &mut self.chance)).take(16);
+        drawn.chain(anywhere..count).chain(0..anywhere).find(|&seat| {
+            let number = self.seats.get(seat).copied().flatten();
+            number.and_then(|number| self.bots[number as usize].as_deref()).is_some_and(&suits)
+        })
+    }
+
+    fn draw_bot(&mut self, skew: f64, suits: impl Fn(&Bot) -> bool) -> Option<u32> {
+        self.draw(skew, suits).and_then(|seat| self.seats[seat])
+    }
+
+    fn beat(&mut self, beat: Beat, due: Due) {
+        let tick = self.plan.tick_at(self.out.now_ms);
+        match beat {
+            Beat::Honest => {
+                if self.chance.random::<f64>() * 100.0 < self.settings.in_step_percent
+                    && self.backlog.is_empty()
+                    && let Some(number) =
+                        self.draw_bot(self.settings.citizen_skew, |it| it.has_room(tick))
+                {
+                    self.bot(number).expect("it was just drawn").held.push(due);
+                    // The loop is open: if no tick comes, it goes all the same.
+                    let at_ms = due.at_ms + 2 * self.plan.tick_ms();
+                    self.releases.push(Reverse((at_ms, number, due.at_ms)));
+                } else {
+                    self.backlog.push_back(due);
+                    self.work_off_backlog();
+                }
+            }
+            Beat::Churn => {
+                if let Some(seat) = self.draw(0.0, |bot| bot.role != Role::Spammer) {
+                    self.replace(seat);
+                }
+            }
+            Beat::Hostile(Kind::Duplicate) => self.duplicates.push(due),
+            Beat::Hostile(Kind::Replay) => self.attacker.replay(due, &mut self.out),
+            Beat::Hostile(kind) => self.attack(kind, due, tick),
+        }
+    }
+
+    fn attack(&mut self, kind: Kind, due: Due, tick: u64) {
+        let suits = |bot: &Bot| match kind {
+            Kind::Spam => bot.role == Role::Spammer,
+            // One more than an honest bot's two stays within the allowance.
+            Kind::Equivocate => bot.has_room(tick + 1) && bot.equivocated_in != Some(tick),
+            _ => true,
+        };
+        let Some(number) = self.draw_bot(0.0, |bot| bot.is_ready() && suits(bot)) else { return };
+        let bot = self.bots[number as usize].as_mut().expect("it was just drawn");
+        match kind {
+            Kind::Spam => self.attacker.spam(bot, &self.plan, due, &mut self.out),
+            Kind::Equivocate => {
+                bot.equivocated_in = Some(tick);
+                self.attacker.equivocate(bot, due, &mut self.out);
+                self.pump(number);
+            }
+            _ => self.attacker.spoil(bot, kind, due, &mut self.out),
+        }
+    }
+
+    fn work_off_backlog(&mut self) {
+        let (now_ms, tick) = (self.out.now_ms, self.plan.tick_at(self.out.now_ms));
+        while let Some(&due) = self.backlog.front().filter(|_| now_ms >= self.retry_ms) {
+            let skew = self.plan.workload.phases[due.phase as usize].citizen_skew;
+            let Some(number) = self.draw_bot(skew, |bot| bot.has_room(tick)) else {
+                self.retry_ms = now_ms + 10;
+                // Beyond that the schedule asks for more than two a tick of all, and goes unsent.
+                let began_ms = self.plan.span(due.phase).map_or(0, |span| span.start);
+                if now_ms > began_ms + RAMP_PATIENCE_MS {
+                    let stale = |due: &Due| due.at_ms + self.plan.tick_ms() < now_ms;
+                    self.backlog.drain(..self.backlog.partition_point(stale));
+                }
+                return;
+            };
+            self.backlog.pop_front();
+            self.act(number, due);
+        }
+    }
+
+    fn release(&mut self, number: u32, held_ms: u64, at_ms: u64) {
+        let tick = self.plan.tick_at(self.out.now_ms);
+        let Some(bot) = self.bot(number) else { return };
+        let Some(at) = bot.held.iter().position(|due| due.at_ms == held_ms) else { return };
+        let due = Due { at_ms, ..bot.held.remove(at) };
+        if bot.has_room(tick) {
+            self.act(number, due);
+        } else {
+            self.pump(number);
+            self.backlog.push_back(due);
+        }
+    }
+
+    fn act(&mut self, number: u32, due: Due) {
+        let phase = &self.plan.workload.phases[due.phase as usize];
+        let (kind, target_skew) = (plan::kind(&phase.mix, &mut self.chance), phase.target_skew);
+        if kind.is_none()
+            && !self.vacant.is_empty()
+            && let Some(seat) = self.draw(0.0, |bot| bot.role == Role::Honest && bot.is_ready())
+            && let Some(citizen) = self.vacant.pop()
+        {
+            return self.log_on(seat, citizen, Some(due));
+        }
+        let bot = self.bots[number as usize].as_mut().expect("it has room");
+        let kind = kind.unwrap_or(play::Kind::Move);
+        let verb = bot.choose(&self.plan, kind, target_skew, &mut self.chance);
+        bot.count_action(self.plan.tick_at(self.out.now_ms));
+        let (action, witness) = (bot.act(&verb, Kind::Honest, due, &mut self.out), bot.witness());
+        self.pump(number);
+        let Some(action) = action else { return };
+        for due in self.duplicates.drain(..) {
+            self.attacker.duplicate(&action, witness, due, &mut self.out);
+        }
+    }
+
+    fn touch(&mut self, number: u32, now_ms: u64, touch: impl FnOnce(&mut Client)) {
+        self.out.now_ms = now_ms;
+        if let Some(bot) = self.bot(number) {
+            touch(&mut bot.client);
+            self.pump(number);
+        }
+    }
+}
+
+impl Players for Troupe {
+    fn handle_opened(&mut self, link: Link, now_ms: u64) {
+        self.touch(link.owner, now_ms, |client| {
+            client.handle_connected(LinkId(link.number), now_ms)
+        });
+        if link.owner == hostile::OWNER {
+            self.attacker.handle_opened(link, &mut self.out);
+        }
+    }
+
+    fn handle_frame(&mut self, link: Link, frame: &[u8], clock: &dyn Fn() -> u64) {
+        if let Some(bot) = self.bot(link.owner) {
+            bot.client.handle_frame(LinkId(link.number), frame, clock());
+        }
+        // The wait lasts until the checks are done.
+        self.touch(link.owner, clock(), |_| ());
+        if link.owner == hostile::OWNER {
+            self.attacker.handle_frame(link, frame, &mut self.out);
+        }
+    }
+
+    fn handle_closed(&mut self, link: Link, now_ms: u64) {
+        self.touch(link.owner, now_ms, |client| client.handle_closed(LinkId(link.number), now_ms));
+        if link.owner == hostile::OWNER {
+            self.attacker.handle_closed(link, &mut self.out);
+        }
+    }
+
+    fn handle_schedule(&mut self, now_ms: u64) {
+        self.out.now_ms = now_ms;
+        while let Some((_, seat)) = self.logins.pop_front_if(|(at_ms, _)| *at_ms <= now_ms) {
+            self.replace(seat);
+        }
+        while let Some(span) = self.plan.span(self.phase) {
+            for at in 0..self.beats.len() {
+                while let Some(at_ms) = self.beats[at].1.beat(now_ms) {
+                    self.beat(self.beats[at].0, Due { phase: self.phase, at_ms });
+                }
+            }
+            if now_ms < span.end {
+                break;
+            }
+            self.phase += 1;
+            self.begin_phase();
+        }
+        while let Some(&Reverse((at_ms, number, held_ms))) = self.releases.peek()
+            && at_ms <= now_ms
+        {
+            self.releases.pop();
+            self.release(number, held_ms, at_ms);
+        }
+        self.work_off_backlog();
+        self.attacker.handle_timeout(&mut self.out);
+    }
+
+    fn handle_timeout(&mut self, now_ms: u64) {
+        while let Some(&Reverse((at_ms, number))) = self.timers.peek()
+            && at_ms <= now_ms
+        {
+            self.timers.pop();
+            let Some(bot) = self.bot(number).filter(|bot| bot.wake_ms == at_ms) else { continue };
+            bot.wake_ms = u64::MAX;
+            if !bot.is_stalled {
+                self.touch(number, now_ms, |client| client.handle_timeout(now_ms));
+            }
+        }
+    }
+
+    fn poll_timeout(&self) -> u64 {
+        let beats = self.beats.iter().map(|(_, metronome)| metronome.next_ms());
+        let others = [
+            self.plan.span(self.phase).map(|span| span.end),
+            self.logins.front().map(|&(at_ms, _)| at_ms),
+            self.releases.peek().map(|Reverse((at_ms, ..))| *at_ms),
+            self.timers.peek().map(|Reverse((at_ms, _))| *at_ms),
+            self.backlog.front().map(|_| self.retry_ms),
+        ];
+        beats.chain(others).flatten().fold(self.attacker.poll_timeout(), u64::min)
+    }
+
+    /// Real players have a device each. Where thousands share a thread, the longest wait goes first.
+    fn urgency(&self, link: Link) -> Option<u64> {
+        match self.bots.get(link.owner as usize).and_then(Option::as_ref) {
+            Some(bot) if bot.is_stalled => None,
+            bot => Some(bot.and_then(|bot| bot.waiting_since_ms()).unwrap_or(self.out.now_ms)),
+        }
+    }
+
+    fn output(&mut self) -> &mut Output {
+        &mut self.out
+    }
+
+    fn is_done(&self, now_ms: u64) -> bool {
+        let is_idle =
+            || self.backlog.is_empty() && self.bots.iter().flatten().all(|it| it.is_idle());
+        now_ms >= self.plan.drained_ms() || (now_ms >= self.plan.end_ms() + LINGER_MS && is_idle())
+    }
+
+    fn finish(&mut self, now_ms: u64) {
+        self.out.now_ms = now_ms;
+        self.bots.drain(..).flatten().for_each(|bot| bot.log_off(&mut self.out));
+        self.out.record(0, 0, What::Ended);
+    }
+}
+
+fn chance_for(seed: u64, share: Share, purpose: &str, number: u32) -> Chance {
+    let name = format!("{seed} {} {purpose} {number}", share.troupe);
+    Chance::from_seed(blake3::hash(name.as_bytes()).into())
+}

@@ -1,0 +1,394 @@
+//! The first step: one troupe's records, or the observers', against the certified history.
+//!
+//! Give an [`Audit`] all its records, then the history from tick 1 on. It trusts neither the client
+//! library nor a witness: a bot's record says only what the bot was *told*.
+
+use std::collections::{BTreeMap, HashMap, hash_map::Entry};
+
+use hollowmere_protocol::{Certificate, EntityId, Hash, Header, Receipts, Tick, WitnessId};
+use hollowmere_rules::Outcome;
+
+use super::{PhaseTally, Promise, Verdict};
+use crate::bots::{
+    Plan,
+    record::{Kind, Record, Sent, Tag, View, What},
+};
+
+/// About how many views a whole run hands to the replay.
+const VIEWS_KEPT: u64 = 200_000;
+
+pub struct Audit<'a> {
+    plan: &'a Plan,
+    view_stride: u64,
+    verdict: Verdict,
+    troupe: Option<(u32, u32)>,
+    ended: bool,
+    /// Everyone who ever logged on here.
+    sessions: HashMap<EntityId, Session>,
+    actions: Vec<Tracked>,
+    action_at: HashMap<Tag, usize>,
+    /// The tick in which the history uses each citizen's sequence numbers. A bot has one key.
+    numbers_used: HashMap<(EntityId, u64), Tick>,
+    /// Each state hash that was shown for each tick, and to whom first.
+    shown: BTreeMap<(Tick, Tag), EntityId>,
+    /// Each header for which an observer held a valid certificate.
+    observed: BTreeMap<(Tick, Hash), WitnessId>,
+}
+
+#[derive(Default)]
+struct Session {
+    /// Until its first tick arrives.
+    logging_on_since_ms: Option<u64>,
+    seen: Option<Tick>,
+    traffic: Traffic,
+}
+
+/// What one bot received in one phase, inside or outside the crowd.
+#[derive(Default)]
+struct Traffic {
+    phase: Option<u32>,
+    in_crowd: bool,
+    ticks: u64,
+    bytes: u64,
+}
+
+struct Tracked {
+    id: Tag,
+    citizen: EntityId,
+    witness: WitnessId,
+    kind: Kind,
+    phase: u32,
+    in_crowd: bool,
+    sequence: u64,
+    expiry: Tick,
+    scheduled_ms: u64,
+    seen_when_sent: Option<Tick>,
+    /// What the client said became of it, and when.
+    told: Option<(Fate, u64)>,
+    /// What the history says.
+    applied: Option<Applied>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Fate {
+    Applied(Applied),
+    Rejected(Tick),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+struct Applied {
+    tick: Tick,
+    outcome: Tag,
+    changed_state: bool,
+}
+
+impl Applied {
+    fn new(tick: Tick, outcome: &[u8]) -> Self {
+        let changed_state = Outcome::decode(outcome).is_some_and(|outcome| outcome.changed_state());
+        Self { tick, outcome: Tag::of(&Hash(blake3::hash(outcome).into())), changed_state }
+    }
+}
+
+impl<'a> Audit<'a> {
+    pub fn new(plan: &'a Plan) -> Self {
+        let ticks = plan.workload.length_ms() / plan.tick_ms();
+        let hashes = vec![plan.founding.first_header().state_hash()];
+        Self {
+            plan,
+            view_stride: 1 + ticks * u64::from(plan.workload.most_online()) / VIEWS_KEPT,
+            verdict: Verdict { hashes, ..Verdict::default() },
+            troupe: None,
+            ended: false,
+            sessions: HashMap::new(),
+            actions: Vec::new(),
+            action_at: HashMap::new(),
+            numbers_used: HashMap::new(),
+            shown: BTreeMap::new(),
+            observed: BTreeMap::new(),
+        }
+    }
+
+    /// The newest tick that the records mention. The history must reach this far.
+    pub fn newest_seen(&self) -> Tick {
+        let shown = self.shown.keys().next_back().map(|&(tick, _)| tick);
+        shown.max(self.observed.keys().next_back().map(|&(tick, _)| tick)).unwrap_or(0)
+    }
+
+    pub fn views(&self) -> impl Iterator<Item = &(Tick, View)> {
+        self.verdict.views.iter()
+    }
+
+    pub fn handle_record(&mut self, Record { at_ms, citizen, witness, what }: Record) {
+        match what {
+            What::Began { troupe, troupes } => self.troupe = Some((troupe, troupes)),
+            What::Ended => {
+                self.ended = true;
+                self.verdict.watched_until_ms = self.troupe.is_none().then_some(at_ms);
+            }
+            What::LoggedOn { shares_checks } => {
+                let session = Session { logging_on_since_ms: Some(at_ms), ..Session::default() };
+                self.sessions.insert(citizen, session);
+                self.verdict.sharing_nothing += u32::from(!shares_checks);
+            }
+            What::LoggedOff => {
+                let session = std::mem::take(self.sessions.entry(citizen).or_default());
+                self.count_traffic(session.traffic);
+                if let Some(since_ms) = session.logging_on_since_ms {
+                    self.count_login(since_ms, None);
+                }
+            }
+            What::Saw { tick, state, view, bytes, in_crowd } => {
+                self.saw(citizen, at_ms, tick, state, view);
+                self.received(citizen, tick, bytes, in_crowd);
+            }
+            What::Sent(sent) => self.sent(citizen, witness, at_ms, &sent),
+            What::Applied { action, tick, outcome } => {
+                self.told(citizen, action, Fate::Applied(Applied::new(tick, &outcome)), at_ms);
+            }
+            What::Rejected { action, tick } => {
+                self.told(citizen, action, Fate::Rejected(tick), at_ms);
+            }
+            What::Refused { reason } => *self.verdict.refusals.entry(reason).or_default() += 1,
+            What::Caught { lie } => self.lied(witness, at_ms, lie),
+            What::Held(certificate) => self.held(witness, at_ms, *certificate),
+            What::Left { trouble } => *self.verdict.troubles.entry(trouble).or_default() += 1,
+            What::Stalled => {}
+        }
+    }
+
+    fn saw(&mut self, citizen: EntityId, at_ms: u64, tick: Tick, state: Tag, view: Option<View>) {
+        let session = self.sessions.entry(citizen).or_default();
+        let logging_on_since_ms = session.logging_on_since_ms.take();
+        if let Some(before) = session.seen.replace(tick).filter(|before| before + 1 != tick) {
+            let case = format!("citizen {citizen} was shown tick {tick} after tick {before}");
+            self.verdict.findings.add(Promise::CertifiedOnly, case);
+        }
+        if let Some(since_ms) = logging_on_since_ms {
+            self.count_login(since_ms, Some(at_ms));
+        }
+        self.shown.entry((tick, state)).or_insert(citizen);
+        let age_ms = at_ms.saturating_sub(self.plan.founding.boundary_ms(tick));
+        self.verdict.watchers.entry(tick).or_default().add_coarsely(Some(age_ms));
+        let sampled = |view: &View| {
+            tick.wrapping_add(view.centre.leaf().into()).is_multiple_of(self.view_stride)
+        };
+        self.verdict.views.extend(view.filter(sampled).map(|view| (tick, view)));
+    }
+
+    fn received(&mut self, citizen: EntityId, tick: Tick, bytes: u32, in_crowd: bool) {
+        let phase = self.plan.phase_at(self.plan.founding.boundary_ms(tick));
+        let traffic = &mut self.sessions.entry(citizen).or_default().traffic;
+        let fresh = Traffic { phase, in_crowd, ticks: 0, bytes: 0 };
+        let past = ((traffic.phase, traffic.in_crowd) != (phase, in_crowd))
+            .then(|| std::mem::replace(traffic, fresh));
+        traffic.ticks += 1;
+        traffic.bytes += u64::from(bytes);
+        past.into_iter().for_each(|past| self.count_traffic(past));
+    }
+
+    fn count_traffic(&mut self, Traffic { phase, in_crowd, ticks, bytes }: Traffic) {
+        let Some(phase) = phase else { return };
+        let kbit_s = Some(bytes * 8 / (ticks * self.plan.tick_ms()));
+        let tally = self.tally(phase);
+        tally.kbit_s.add(kbit_s);
+        if in_crowd {
+            tally.crowd_kbit_s.add(kbit_s);
+        }
+    }
+
+    /// Logins before the first phase count for it.
+    fn count_login(&mut self, since_ms: u64, done_ms: Option<u64>) {
+        if let Some(phase) = self.plan.phase_at(since_ms.max(self.plan.start_ms)) {
+            self.tally(phase).login_ms.add(done_ms.map(|ms| ms.saturating_sub(since_ms)));
+        }
+    }
+
+    fn tally(&mut self, phase: u32) -> &mut PhaseTally {
+        self.verdict.phases.entry(phase).or_default()
+    }
+
+    fn sent(&mut self, citizen: EntityId, witness: WitnessId, at_ms: u64, sent: &Sent) {
+        let &Sent { kind, phase, behind_ms, in_crowd, action: id, sequence, expiry, .. } = sent;
+        // Load counts distinct actions, and a copy adds nothing to what must be tracked.
+        let place = self.action_at.entry(id);
+        if kind != Kind::Honest || matches!(place, Entry::Vacant(_)) {
+            let tally = self.verdict.phases.entry(phase).or_default();
+            *tally.sent.entry(kind).or_default() += 1;
+            tally.behind_ms.add(Some(behind_ms.into()));
+        }
+        let Entry::Vacant(place) = place else { return };
+        place.insert(self.actions.len());
+        self.actions.push(Tracked {
+            id,
+            citizen,
+            witness,
+            kind,
+            phase,
+            in_crowd,
+            sequence,
+            expiry,
+            scheduled_ms: at_ms.saturating_sub(behind_ms.into()),
+            seen_when_sent: self.sessions.get(&citizen).and_then(|session| session.seen),
+            told: None,
+            applied: None,
+        });
+    }
+
+    fn told(&mut self, citizen: EntityId, id: Tag, fate: Fate, at_ms: u64) {
+        let case = match self.action_at.get(&id).map(|&at| &mut self.actions[at].told) {
+            Some(told @ None) => return *told = Some((fate, at_ms)),
+            Some(Some((first, _))) => format!("{first:?} and then {fate:?}"),
+            None => format!("{fate:?}, and never sent it"),
+        };
+        let case = format!("of action {id:?}, citizen {citizen} was told {case}");
+        self.verdict.findings.add(Promise::ExactlyOnce, case);
+    }
+
+    fn lied(&mut self, witness: WitnessId, at_ms: u64, lie: String) {
+        self.verdict.lies.entry((witness, at_ms / 1000)).or_insert(lie);
+    }
+
+    fn held(&mut self, witness: WitnessId, at_ms: u64, certificate: Certificate) {
+        let tick = certificate.header.tick;
+        let key = (tick, certificate.header.state_hash());
+        if self.observed.contains_key(&key) {
+            return;
+        }
+        match certificate.verify(&self.plan.founding) {
+            Ok(_) => {
+                self.observed.insert(key, witness);
+                self.verdict.held_ms.entry(tick).or_insert(at_ms);
+            }
+            Err(error) => self.lied(witness, at_ms, error.to_string()),
+        }
+    }
+
+    /// The next tick of the history. The caller has checked its certificate and its receipts.
+    pub fn handle_tick(&mut self, header: &Header, receipts: &Receipts) {
+        let Verdict { hashes, findings, .. } = &mut self.verdict;
+        let tick = header.tick;
+        if tick != hashes.len() as Tick {
+            let case = format!("the history has tick {tick} after tick {}", hashes.len() - 1);
+            return findings.add(Promise::Saved, case);
+        }
+        if Some(&header.previous) != hashes.last() {
+            let case = format!("tick {tick} follows another tick {} than the history's", tick - 1);
+            findings.add(Promise::OneHash, case);
+        }
+        hashes.push(header.state_hash());
+        for (citizen, receipt) in receipts.iter() {
+            if !self.sessions.contains_key(&citizen) {
+                continue;
+            }
+            let (id, sequence) = (Tag::of(&receipt.action), receipt.sequence);
+            let mut breach = |case: String| {
+                let action = format!("action {id:?}, number {sequence} of citizen {citizen}");
+                findings.add(Promise::ExactlyOnce, format!("tick {tick} applies {action}, {case}"));
+            };
+            if let Some(earlier) = self.numbers_used.insert((citizen, sequence), tick) {
+                breach(format!("but tick {earlier} used that number"));
+            }
+            let Some(action) = self.action_at.get(&id).map(|&at| &mut self.actions[at]) else {
+                breach("which it never sent".to_owned());
+                continue;
+            };
+            if matches!(action.kind, Kind::Forged | Kind::Malformed) || tick > action.expiry {
+                breach(format!("of kind {:?} and with expiry {}", action.kind, action.expiry));
+            }
+            action.applied.get_or_insert(Applied::new(tick, &receipt.outcome));
+        }
+    }
+
+    pub fn finish(mut self) -> Verdict {
+        self.judge_ticks();
+        for action in std::mem::take(&mut self.actions) {
+            if let Some(case) = self.wrong_fate(&action) {
+                let Tracked { id, citizen, .. } = action;
+                let case = format!("action {id:?} of citizen {citizen} {case}");
+                self.verdict.findings.add(Promise::ExactlyOnce, case);
+            }
+            if action.kind == Kind::Honest {
+                self.count_wait(&action);
+            }
+        }
+        // Records that were cut short cover nothing, so the second step will miss them.
+        self.verdict.troupes.extend(self.troupe.filter(|_| self.ended));
+        self.verdict
+    }
+
+    fn judge_ticks(&mut self) {
+        let Verdict { hashes, findings, .. } = &mut self.verdict;
+        let kept = |tick: Tick| hashes.get(tick as usize);
+        for (&(tick, state), citizen) in &self.shown {
+            let case = format!("citizen {citizen} was shown tick {tick} as {state:?}");
+            match kept(tick) {
+                Some(hash) if Tag::of(hash) == state => {}
+                Some(hash) => findings.add(Promise::CertifiedOnly, format!("{case}, not {hash:?}")),
+                None => findings.add(Promise::Saved, format!("{case}, and the history lacks it")),
+            }
+        }
+        let mut before = None;
+        for (&(tick, state), witness) in &self.observed {
+            let case = format!("witness {witness} had a certificate of tick {tick} as {state:?}");
+            if before.replace(tick) == Some(tick) {
+                findings.add(Promise::OneHash, format!("{case}, and there is another"));
+            }
+            match kept(tick) {
+                Some(hash) if *hash == state => {}
+                Some(hash) => {
+                    let case = format!("{case}, and the history has {hash:?}");
+                    findings.add(Promise::OneHash, case.clone());
+                    findings.add(Promise::Saved, case);
+                }
+                None => findings.add(Promise::Saved, format!("{case}, and the history lacks it")),
+            }
+        }
+    }
+
+    fn wrong_fate(&self, action: &Tracked) -> Option<String> {
+        let needs_fate = matches!(action.kind, Kind::Honest | Kind::Equivocate);
+        match (action.told.map(|(fate, _)| fate), action.applied) {
+            (None, applied) => needs_fate.then(|| format!("got no fate; the history: {applied:?}")),
+            (Some(Fate::Applied(told)), applied) if Some(told) == applied => None,
+            // A history that ends too early has been charged to `saved`.
+            (Some(Fate::Applied(told)), None)
+                if told.tick as usize >= self.verdict.hashes.len() =>
+            {
+                None
+            }
+            (Some(Fate::Rejected(tick)), None) => {
+                let used = self.numbers_used.get(&(action.citizen, action.sequence));
+                let is_final = tick >= action.expiry || used.is_some_and(|&used| used <= tick);
+                (!is_final).then(|| format!("was rejected at tick {tick}, but could still apply"))
+            }
+            (Some(told), applied) => Some(format!("was told {told:?}; the history: {applied:?}")),
+        }
+    }
+
+    fn count_wait(&mut self, action: &Tracked) {
+        let receipt = match action.told {
+            Some((Fate::Applied(applied), at_ms)) if action.applied == Some(applied) => {
+                Some((applied, at_ms))
+            }
+            _ => None,
+        };
+        let wait_ms = receipt.map(|(_, at_ms)| at_ms.saturating_sub(action.scheduled_ms));
+        let second = action.scheduled_ms.saturating_sub(self.plan.start_ms) / 1000;
+        self.verdict.seconds.entry(second as u32).or_default().add_coarsely(wait_ms);
+        let tally = self.tally(action.phase);
+        tally.wait_ms.add(wait_ms);
+        tally.wait_ms_by_witness.entry(action.witness).or_default().add_coarsely(wait_ms);
+        if action.in_crowd {
+            tally.crowd_wait_ms.add(wait_ms);
+        }
+        let Some((applied, at_ms)) = receipt else { return };
+        tally.certified += 1;
+        tally.changed_state += u64::from(applied.changed_state);
+        if let Some(seen) = action.seen_when_sent {
+            tally.reply_ticks.add(Some(applied.tick.saturating_sub(seen)));
+        }
+        if let Some(phase) = self.plan.phase_at(at_ms) {
+            self.tally(phase).receipts += 1;
+        }
+    }
+}

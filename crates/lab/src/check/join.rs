@@ -1,0 +1,338 @@
+//! The second step: the verdicts together, with the faults, the signatures and the replay.
+
+use std::{collections::BTreeMap, ops::Range};
+
+use anyhow::{Context, Result, ensure};
+use hollowmere_protocol::Tick;
+
+use super::{Findings, Histogram, PhaseTally, Promise, Verdict, report::*};
+use crate::{
+    bots::{Plan, record::Kind},
+    run::{Run, Usage},
+    schedule::{FaultLog, Health, Injected, Recovery},
+    tap::{self, Signed},
+    workload::{Harm, Phase},
+};
+
+const PROMISED_MS: u64 = 2_000;
+/// How far the observer's clock may be behind an honest witness's.
+const CLOCK_TOLERANCE_MS: u64 = 100;
+/// How long a fault may take to bite after it was logged.
+const ONSET_MS: u64 = 500;
+/// How long after a cheat was ended its last lies may still be under way.
+const LIES_LINGER_MS: u64 = 3_000;
+/// A witness that signs none of this many ticks in a row has stopped signing.
+const SILENT_TICKS: Tick = 5;
+
+pub struct Evidence<'a> {
+    pub plan: &'a Plan,
+    pub run: &'a Run,
+    pub faults: &'a FaultLog,
+    pub usage: &'a [Usage],
+    pub signed: &'a [Signed],
+    /// All of them, merged.
+    pub verdict: Verdict,
+    /// Whether the history was replayed. What that found is in the verdict.
+    pub replayed: bool,
+}
+
+/// Fails if the evidence has holes: what was not looked at cannot be said to be kept.
+pub fn judge(mut evidence: Evidence) -> Result<Report> {
+    let troupes = &evidence.verdict.troupes;
+    let expected = troupes.values().copied().max().unwrap_or(1);
+    let missing = (0..expected).find(|troupe| troupes.get(troupe) != Some(&expected));
+    ensure!(missing.is_none(), "the records of troupe {missing:?} are missing or cut short");
+    let until_ms = evidence.verdict.watched_until_ms.context("the observers' record is missing")?;
+
+    let mut findings = std::mem::take(&mut evidence.verdict.findings);
+    let health = Health::new(&evidence.plan.workload, evidence.faults);
+    let ticks = evidence.time_ticks(&health, until_ms, &mut findings);
+    evidence.judge_early_certificates(&health, &mut findings);
+    evidence.judge_signatures(&mut findings);
+    evidence.judge_lies(&mut findings);
+
+    let Evidence { plan, run, verdict, .. } = &evidence;
+    let phases = plan.workload.timeline().zip(0..);
+    let signing = evidence.signing();
+    let recovery = |row| evidence.recovery(row, &signing, until_ms);
+    Ok(Report {
+        workload: plan.workload.name.clone(),
+        commit: run.commit.clone(),
+        place: run.place.clone(),
+        machines: run.machines.clone(),
+        promises: Promises {
+            saved: findings.kept(Promise::Saved),
+            one_hash: findings.kept(Promise::OneHash),
+            replay: evidence.replayed.then(|| findings.kept(Promise::Replay)),
+            exactly_once: findings.kept(Promise::ExactlyOnce),
+            certified_only: findings.kept(Promise::CertifiedOnly),
+            two_seconds: findings.kept(Promise::TwoSeconds),
+        },
+        findings,
+        ticks: verdict.hashes.len() as Tick - 1,
+        ticks_late: ticks.iter().filter(|point| point.late).count() as u64,
+        last_state_hash: *verdict.hashes.last().context("a history begins with tick 0")?,
+        signatures_audited: evidence.signed.len(),
+        bots_sharing_nothing: verdict.sharing_nothing,
+        lies_caught: verdict.lies.len(),
+        refusals: verdict.refusals.clone(),
+        failovers: verdict.troubles.clone(),
+        phases: phases.map(|((span, phase), at)| evidence.phase(at, span, phase, &ticks)).collect(),
+        recoveries: health.recoveries().into_iter().map(recovery).collect(),
+        series: Series { seconds: verdict.seconds.iter().map(second_point).collect(), ticks },
+    })
+}
+
+fn second_point((&at_s, waits): (&u32, &Histogram)) -> SecondPoint {
+    SecondPoint {
+        at_s,
+        sent: waits.count(),
+        certified: waits.count() - waits.count_never(),
+        wait_p50_ms: waits.per_mille(500),
+        wait_p99_ms: waits.per_mille(990),
+    }
+}
+
+impl Evidence<'_> {
+    /// Every tick from the start of the first phase whose 2 s the observers sat through.
+    fn time_ticks(
+        &self,
+        health: &Health,
+        until_ms: u64,
+        findings: &mut Findings,
+    ) -> Vec<TickPoint> {
+        let Plan { founding, start_ms, .. } = self.plan;
+        let mut points = Vec::new();
+        for tick in self.plan.tick_at(start_ms.saturating_sub(1)) + 1.. {
+            let boundary_ms = founding.boundary_ms(tick);
+            let due_ms = boundary_ms + PROMISED_MS;
+            if due_ms > until_ms {
+                break;
+            }
+            let tick_ms = self.verdict.held_ms.get(&tick).map(|ms| ms.saturating_sub(boundary_ms));
+            let late = tick_ms.is_none_or(|ms| ms > PROMISED_MS)
+                && health.quorum_connected(boundary_ms, due_ms);
+            let at_s = (boundary_ms - start_ms) as f64 / 1000.0;
+            if late {
+                let took = tick_ms.map_or("for ever".to_owned(), |ms| format!("{ms} ms"));
+                findings.add(Promise::TwoSeconds, format!("tick {tick}, at {at_s} s, took {took}"));
+            }
+            let watchers = self.verdict.watchers.get(&tick);
+            let online = watchers.map_or(0, Histogram::count);
+            let [players_p50_ms, players_p99_ms] = [500, 990].map(|at| watchers?.per_mille(at));
+            points.push(TickPoint {
+                tick,
+                at_s,
+                tick_ms,
+                late,
+                online,
+                players_p50_ms,
+                players_p99_ms,
+            });
+        }
+        points
+    }
+
+    /// Nothing is certified before its boundary, or while no side holds a quorum.
+    fn judge_early_certificates(&self, health: &Health, findings: &mut Findings) {
+        let founding = &self.plan.founding;
+        let hurries = |fault: &Injected| {
+            matches!(fault.harm, Harm::ClockSkew { offset_ms: 1.. } | Harm::Byzantine { .. })
+        };
+        for (&tick, &held_ms) in self.verdict.held_ms.range(1..) {
+            let boundary_ms = founding.boundary_ms(tick);
+            let is_early = held_ms + CLOCK_TOLERANCE_MS < boundary_ms;
+            if !is_early && !health.quorum_impossible(boundary_ms.saturating_sub(ONSET_MS), held_ms)
+            {
+                continue;
+            }
+            let hurried = (0..founding.witnesses.len()).filter(|&witness| {
+                self.faults_on(witness).any(|fault| fault.started_ms <= held_ms && hurries(fault))
+            });
+            if hurried.count() >= founding.quorum() {
+                continue;
+            }
+            let (promise, how) = match is_early {
+                true => (Promise::TwoSeconds, "before its boundary"),
+                false => (Promise::OneHash, "while no side held a quorum"),
+            };
+            findings.add(promise, format!("tick {tick} was certified {how}"));
+        }
+    }
+
+    fn faults_on(&self, witness: usize) -> impl Iterator<Item = &Injected> {
+        self.faults.faults.iter().filter(move |fault| fault.hits(witness))
+    }
+
+    fn cheats(&self, witness: usize, span: Range<u64>) -> bool {
+        self.faults_on(witness).any(|fault| {
+            matches!(fault.harm, Harm::Byzantine { .. })
+                && fault.started_ms < span.end
+                && fault.ended_ms.is_none_or(|ended_ms| span.start <= ended_ms + LIES_LINGER_MS)
+        })
+    }
+
+    fn attestations(&self) -> impl Iterator<Item = &Signed> {
+        self.signed.iter().filter(|signed| signed.kind == tap::Kind::Attestation)
+    }
+
+    /// No honest key contradicts itself, the history, or another honest key.
+    fn judge_signatures(&self, findings: &mut Findings) {
+        for case in tap::contradictions(self.signed, self.faults) {
+            findings.add(Promise::OneHash, case.to_string());
+        }
+        let mut agreed: BTreeMap<Tick, _> =
+            (0..).zip(self.verdict.hashes.iter().copied()).collect();
+        for &Signed { at_ms, witness, number: tick, digest, .. } in self.attestations() {
+            if self.cheats(witness, at_ms..at_ms + 1) {
+                continue;
+            }
+            let agreed = *agreed.entry(tick).or_insert(digest);
+            if agreed != digest {
+                let case = format!("witness {witness} signed tick {tick} as {digest:?}");
+                findings.add(Promise::OneHash, format!("{case}, and others as {agreed:?}"));
+            }
+        }
+    }
+
+    /// That the client was not fooled does not excuse an honest witness.
+    fn judge_lies(&self, findings: &mut Findings) {
+        for (&(witness, second), lie) in &self.verdict.lies {
+            if !self.cheats(witness.into(), second * 1000..(second + 1) * 1000) {
+                let at_s = second.saturating_sub(self.plan.start_ms / 1000);
+                let case = format!("honest witness {witness} failed a check at {at_s} s: {lie}");
+                findings.add(Promise::CertifiedOnly, case);
+            }
+        }
+    }
+
+    fn phase(&self, at: u32, span: Range<u64>, phase: &Phase, ticks: &[TickPoint]) -> PhaseReport {
+        let none = PhaseTally::default();
+        let tally = self.verdict.phases.get(&at).unwrap_or(&none);
+        let (from_s, to_s) = (span.start as f64 / 1000.0, span.end as f64 / 1000.0);
+        let ticks = || ticks.iter().filter(|point| (from_s..to_s).contains(&point.at_s));
+        let online: Histogram = ticks().map(|point| Some(point.online)).collect();
+        let sent = tally.sent.get(&Kind::Honest).copied().unwrap_or(0);
+        let hostile = tally.sent.iter().filter(|(kind, _)| **kind != Kind::Honest);
+        let per_s = |count: u64| round(count as f64 / phase.for_s.max(f64::MIN_POSITIVE));
+        PhaseReport {
+            measured: phase.measured,
+            from_s,
+            for_s: phase.for_s,
+            online: online.per_mille(500).unwrap_or(0),
+            sent_percent: percent(sent, Plan::scheduled(phase, 1.0)),
+            behind_ms: (&tally.behind_ms).into(),
+            certified_per_s: per_s(tally.certified),
+            receipts_per_s: per_s(tally.receipts),
+            changed_state_percent: percent(tally.changed_state, tally.certified),
+            never_certified: tally.wait_ms.count_never(),
+            hostile_sent: hostile
+                .map(|(kind, &n)| (format!("{kind:?}").to_lowercase(), n))
+                .collect(),
+            wait_ms: (&tally.wait_ms).into(),
+            worst_10_s_wait_p99_ms: self.worst_10_s(from_s.ceil() as u32..to_s as u32),
+            worst_witness_wait_p99_ms: worst_p99(tally.wait_ms_by_witness.values().cloned()),
+            crowd_wait_ms: (&tally.crowd_wait_ms).into(),
+            reply_ticks: (&tally.reply_ticks).into(),
+            login_ms: (&tally.login_ms).into(),
+            tick_ms: (&ticks().map(|point| point.tick_ms).collect::<Histogram>()).into(),
+            player_kbit_s: (&tally.kbit_s).into(),
+            crowd_kbit_s: (&tally.crowd_kbit_s).into(),
+            witness: self.busiest(self.plan.start_ms + span.start..self.plan.start_ms + span.end),
+        }
+    }
+
+    fn worst_10_s(&self, seconds: Range<u32>) -> Option<u64> {
+        let starts = seconds.start..=seconds.end.saturating_sub(10).max(seconds.start);
+        worst_p99(starts.map(|start| {
+            let mut window = Histogram::default();
+            let inside =
+                self.verdict.seconds.range(start..(start + 10).min(seconds.end).max(start));
+            inside.for_each(|(_, waits)| window.merge(waits));
+            window
+        }))
+    }
+
+    fn busiest(&self, span: Range<u64>) -> WitnessReport {
+        let mut by_witness = BTreeMap::<usize, Vec<&Usage>>::new();
+        for usage in self.usage.iter().filter(|usage| span.contains(&usage.at_ms)) {
+            by_witness.entry(usage.witness).or_default().push(usage);
+        }
+        let mean = |figure: fn(&Usage) -> f64| {
+            let sum = |samples: &Vec<&Usage>| samples.iter().copied().map(figure).sum::<f64>();
+            round(by_witness.values().map(|all| sum(all) / all.len() as f64).fold(0.0, f64::max))
+        };
+        let peak = |figure: fn(&Usage) -> f64| {
+            round(by_witness.values().flatten().copied().map(figure).fold(0.0, f64::max))
+        };
+        WitnessReport {
+            cores: mean(|usage| usage.cores),
+            rss_mb: peak(|usage| usage.rss_mb),
+            disk_mb: peak(|usage| usage.disk_mb),
+            mbit_s_out: mean(|usage| usage.mbit_s_out),
+        }
+    }
+
+    /// For each witness, when it sent the right signature for each tick while that was still of
+    /// use: no more than a tick after the certificate appeared. A laggard's do not count.
+    fn signing(&self) -> BTreeMap<usize, Vec<(u64, Tick)>> {
+        let mut signing = BTreeMap::<usize, Vec<_>>::new();
+        for &Signed { at_ms, witness, number: tick, digest, .. } in self.attestations() {
+            let held_ms = self.verdict.held_ms.get(&tick);
+            if held_ms.is_some_and(|held_ms| at_ms <= held_ms + self.plan.tick_ms())
+                && self.verdict.hashes.get(tick as usize) == Some(&digest)
+            {
+                signing.entry(witness).or_default().push((at_ms, tick));
+            }
+        }
+        signing.values_mut().for_each(|signed| signed.sort_unstable());
+        signing
+    }
+
+    fn recovery(
+        &self,
+        Recovery { witness, fault, ended_ms, allowance_ms, due_ms }: Recovery,
+        signing: &BTreeMap<usize, Vec<(u64, Tick)>>,
+        until_ms: u64,
+    ) -> RecoveryReport {
+        let signed = signing.get(&witness).map_or(&[][..], Vec::as_slice);
+        let signed = &signed[signed.partition_point(|&(at_ms, _)| at_ms < ended_ms)..];
+        let mut again_ms = signed.first().map(|&(at_ms, _)| at_ms);
+        // These bite some time after they were injected, so a first signature proves nothing.
+        if matches!(fault, "diverge" | "corrupt_disk") {
+            let later = self.faults.faults.iter().filter(|fault| fault.hits(witness));
+            let next_ms = later.map(|fault| fault.started_ms).filter(|&ms| ms > ended_ms).min();
+            let watched_ms = next_ms.unwrap_or(u64::MAX).min(due_ms);
+            let watched_tick =
+                |tick| self.verdict.held_ms.get(&tick).is_some_and(|&ms| ms < watched_ms);
+            for (at, &(_, tick)) in signed.iter().enumerate() {
+                let next = signed.get(at + 1);
+                let silent = next.is_none_or(|&(_, next)| next > tick + SILENT_TICKS);
+                if silent && watched_tick(tick + SILENT_TICKS) {
+                    again_ms = next.map(|&(at_ms, _)| at_ms);
+                }
+            }
+        }
+        let seconds = |at_ms: u64| (at_ms - ended_ms) as f64 / 1000.0;
+        RecoveryReport {
+            witness,
+            fault: fault.to_owned(),
+            signing_again_s: again_ms.map(seconds),
+            allowance_s: allowance_ms as f64 / 1000.0,
+            due_s: seconds(due_ms),
+            overdue: due_ms < until_ms && again_ms.is_none_or(|again_ms| again_ms > due_ms),
+        }
+    }
+}
+
+fn worst_p99(histograms: impl Iterator<Item = Histogram>) -> Option<u64> {
+    histograms.map(|waits| waits.per_mille(990)).try_fold(0, |worst, p99| Some(worst.max(p99?)))
+}
+
+fn percent(part: u64, whole: u64) -> f64 {
+    if whole == 0 { 100.0 } else { round(100.0 * part as f64 / whole as f64) }
+}
+
+fn round(figure: f64) -> f64 {
+    (figure * 1000.0).round() / 1000.0
+}

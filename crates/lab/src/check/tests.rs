@@ -1,0 +1,313 @@
+//! A short, true run is built by hand. Each test then plants one violation in its records.
+
+use hollowmere_protocol::{
+    Action, Area, Hash, Header, Inputs, Receipt, Receipts, Tick, keys::SecretKey,
+    testing::Committee,
+};
+use hollowmere_rules::{Params, Verb};
+use hollowmere_state::{Execute, Executor, World, world_params};
+
+use super::{Promise::*, *};
+use crate::{
+    bots::record::{Kind, Record, Sent, Tag, View, What},
+    schedule::{FaultLog, Injected},
+    tap::Signed,
+    workload::{Cheat, Harm},
+};
+
+const TICKS: Tick = 40;
+const WORKLOAD: &str = "name = 'planted'\nseed = 1
+world = { witnesses = 4, citizens = 10, entities = 100, state_mb = 0 }
+phase = [{ for_s = 24, measured = true, online = 1, actions_per_s = 1.66 }]";
+
+/// Citizen 3 acts 100 ms before each boundary, and all of the tick is out 400 ms after it.
+struct Story {
+    committee: Committee,
+    history: Vec<TickRecord>,
+    bot: Vec<Record>,
+    observers: Vec<Record>,
+    signed: Vec<Signed>,
+    faults: FaultLog,
+}
+
+fn record(at_ms: u64, what: What) -> Record {
+    Record { at_ms, citizen: 3, witness: 1, what }
+}
+
+impl Story {
+    fn new() -> Self {
+        let params = world_params(&Params::derive(1, 10, 100, 0));
+        let mut world = World::first(&params, &Threads::ONE);
+        let committee = Committee::new(4, 0, params, world.roots());
+        let founding = committee.founding.clone();
+        let executor = Executor::new(founding.clone(), Threads::ONE);
+        let (key, centre) = (SecretKey::of_founding_citizen(1, 3), Area { x: 0, y: 0 });
+        let mut header = founding.first_header();
+        let (history, bot, observers, signed, faults) = Default::default();
+        let mut story = Self { committee, history, bot, observers, signed, faults };
+        story.bot.push(record(0, What::Began { troupe: 0, troupes: 1 }));
+        story.bot.push(record(0, What::LoggedOn { shares_checks: false }));
+        for tick in 1..=TICKS {
+            let verb = Verb::Say { text: tick.to_string() }.encode();
+            let action = Action::sign(&founding, &key, 3, tick, tick + 5, verb.into());
+            let inputs = Inputs::new(vec![action.clone()]);
+            let executed = executor.execute(&world, &header, &inputs).unwrap();
+            (world, header) = (executed.world, executed.header);
+            let certificate = story.committee.certificate(header, 0..3);
+            let (at_ms, id, digest) =
+                (tick * 600 + 400, Tag::of(&action.id()), header.state_hash());
+            let sent = Sent {
+                kind: Kind::Honest,
+                phase: 0,
+                behind_ms: 0,
+                in_crowd: false,
+                action: id,
+                sequence: tick,
+                expiry: action.expiry,
+                verb: action.verb.clone(),
+            };
+            let view = Some(View::new(centre, [world.scene_hash(centre)]));
+            let saw =
+                What::Saw { tick, state: Tag::of(&digest), view, bytes: 750, in_crowd: false };
+            let outcome = executed.receipts.of(3)[0].outcome.clone();
+            story.bot.push(record(at_ms - 500, What::Sent(sent)));
+            story.bot.push(record(at_ms, saw));
+            story.bot.push(record(at_ms, What::Applied { action: id, tick, outcome }));
+            story.observers.push(record(at_ms, What::Held(Box::new(certificate.clone()))));
+            let kind = tap::Kind::Attestation;
+            let attest =
+                |witness| Signed { at_ms: at_ms - 100, witness, kind, number: tick, digest };
+            story.signed.extend((0..4).map(attest));
+            story.history.push(TickRecord::new(certificate, inputs, &executed.receipts));
+        }
+        story.bot.extend([record(26_000, What::LoggedOff), record(26_000, What::Ended)]);
+        story.observers.push(record(26_000, What::Ended));
+        story
+    }
+
+    /// The bot's three records of a tick: sent, saw, applied.
+    fn of_tick(&mut self, tick: usize) -> &mut [Record; 3] {
+        self.bot[3 * tick - 1..].first_chunk_mut().unwrap()
+    }
+
+    fn fault(&mut self, harm: Harm, witnesses: &[usize], from_ms: u64, to_ms: u64) {
+        let (witnesses, sides, ended_ms) = (witnesses.to_vec(), Vec::new(), Some(to_ms));
+        let fault = Injected { index: 0, harm, witnesses, sides, started_ms: from_ms, ended_ms };
+        self.faults.faults.push(fault);
+    }
+
+    /// Adds a tick that a quorum signed without executing it, and that nobody watched.
+    fn append_false_tick(&mut self, actions: Vec<Action>) {
+        let before = self.history.last().unwrap().certificate.header;
+        let receipt = |action: &Action| (action.citizen, Receipt::new(action, [3][..].into()));
+        let (receipts, inputs) = (Receipts::new(actions.iter().map(receipt)), Inputs::new(actions));
+        let header = Header {
+            tick: before.tick + 1,
+            previous: before.state_hash(),
+            inputs: inputs.root(),
+            receipts: receipts.root(),
+            entities: Hash([9; 32]),
+            ..before
+        };
+        let certificate = self.committee.certificate(header, 0..3);
+        self.history.push(TickRecord::new(certificate, inputs, &receipts));
+    }
+
+    /// Through the files, as after a trial.
+    fn check(&self) -> Result<Report> {
+        let dir = tempfile::tempdir()?;
+        let dir = dir.path();
+        let run = Run { place: "test".into(), machines: "".into(), commit: "".into(), start_ms: 0 };
+        fs::write(dir.join(run::WORKLOAD), WORKLOAD)?;
+        fs::write(dir.join(run::FOUNDING), self.committee.founding.to_json())?;
+        run::write_json(&dir.join(run::RUN), &run)?;
+        run::write_json(&dir.join(run::FAULTS), &self.faults)?;
+        fs::create_dir_all(run::witness_folder(dir, 0))?;
+        let signed: Vec<_> = self.signed.iter().flat_map(hollowmere_protocol::encode).collect();
+        fs::write(run::witness_folder(dir, 0).join(tap::FILE), signed)?;
+        for (path, records) in [
+            (record::troupe_file(dir, 0), &self.bot),
+            (record::observers_file(dir), &self.observers),
+        ] {
+            let mut writer = record::Writer::create(&path)?;
+            writer.write(records.iter().cloned())?;
+            writer.finish()?;
+        }
+        let mut archive = Archive::folder(&dir.join(run::ARCHIVE))?.write(&self.committee.founding);
+        self.history.iter().try_for_each(|record| block_on(archive.push(record)))?;
+        block_on(archive.finish())?;
+        super::run(dir)
+    }
+}
+
+#[track_caller]
+fn breaks(promises: &[Promise], plant: impl FnOnce(&mut Story)) -> Report {
+    let mut story = Story::new();
+    plant(&mut story);
+    let report = story.check().unwrap();
+    assert!(report.findings.0.keys().eq(promises), "{report}");
+    assert_eq!(report.passed(), promises.is_empty());
+    report
+}
+
+#[test]
+fn a_true_run_keeps_every_promise_and_is_measured_from_the_schedule() {
+    let report = breaks(&[], |story| {
+        let What::Sent(sent) = &mut story.of_tick(9)[0].what else { unreachable!() };
+        sent.behind_ms = 250;
+    });
+    let phase = &report.phases[0];
+    assert_eq!(phase.wait_ms, Waits { p50: Some(500), p99: Some(750), p999: Some(750) });
+    assert_eq!((phase.tick_ms.max, phase.player_kbit_s.p50), (Some(400), Some(10)));
+    assert_eq!((phase.online, phase.sent_percent, phase.changed_state_percent), (1, 100.0, 100.0));
+    assert_eq!((report.promises.replay, report.ticks), (Some(true), TICKS));
+}
+
+#[test]
+fn saved_breaks_when_a_tick_that_was_seen_is_gone() {
+    breaks(&[Saved], |story| story.history.truncate(39));
+    breaks(&[Saved], |story| drop(story.history.remove(20)));
+    breaks(&[Saved], |story| {
+        let header = story.history[20].certificate.header;
+        story.history[20].certificate = story.committee.certificate(header, 0..2);
+    });
+}
+
+#[test]
+fn one_hash_breaks_on_a_second_certificate() {
+    breaks(&[Saved, OneHash], |story| {
+        let header = Header { entities: Hash([1; 32]), ..story.history[6].certificate.header };
+        let fork = Box::new(story.committee.certificate(header, 1..4));
+        story.observers.insert(7, record(5_000, What::Held(fork)));
+    });
+}
+
+#[test]
+fn one_hash_breaks_on_a_single_wrong_signature_unless_its_witness_was_told_to_cheat() {
+    let missign = |story: &mut Story| story.signed[43].digest = Hash([1; 32]);
+    breaks(&[OneHash], missign);
+    breaks(&[], |story| {
+        missign(story);
+        story.fault(Harm::Byzantine { how: Cheat::WrongHash }, &[3], 6_000, 8_000);
+    });
+}
+
+#[test]
+fn one_hash_breaks_on_a_certificate_while_no_quorum_can_meet() {
+    breaks(&[OneHash], |story| story.fault(Harm::Pause, &[0, 1], 6_000, 9_000));
+}
+
+#[test]
+fn replay_breaks_on_a_certified_hash_that_the_inputs_do_not_give() {
+    breaks(&[Replay], |story| story.append_false_tick(Vec::new()));
+}
+
+#[test]
+fn exactly_once_breaks_on_an_action_that_applies_twice() {
+    breaks(&[Replay, ExactlyOnce], |story| {
+        let again = story.history[39].inputs.to_vec();
+        story.append_false_tick(again);
+    });
+}
+
+#[test]
+fn exactly_once_breaks_on_a_missing_fate_which_is_also_an_endless_wait() {
+    let report = breaks(&[ExactlyOnce], |story| story.of_tick(5)[2].what = What::Stalled);
+    assert_eq!(report.phases[0].wait_ms.p99, None);
+}
+
+#[test]
+fn exactly_once_breaks_on_a_fate_that_the_history_denies() {
+    let told = |story: &mut Story, change: fn(Tag, Tick) -> What| {
+        let what = &mut story.of_tick(5)[2].what;
+        let What::Applied { action, tick, .. } = *what else { unreachable!() };
+        *what = change(action, tick);
+    };
+    breaks(&[ExactlyOnce], |it| told(it, |action, _| What::Rejected { action, tick: 10 }));
+    breaks(&[ExactlyOnce], |it| {
+        told(it, |action, tick| What::Applied { action, tick, outcome: [0, 1][..].into() });
+    });
+}
+
+#[test]
+fn exactly_once_breaks_on_a_rejection_before_the_expiry_but_not_at_it() {
+    let lose = |story: &mut Story, tick| {
+        let What::Sent(sent) = story.of_tick(5)[0].what.clone() else { unreachable!() };
+        let lost = Sent { action: Tag([7; 8]), sequence: 99, ..sent };
+        story.bot.insert(2, record(9, What::Rejected { action: lost.action, tick }));
+        story.bot.insert(2, record(1, What::Sent(lost)));
+    };
+    breaks(&[ExactlyOnce], |story| lose(story, 9));
+    assert_eq!(breaks(&[], |story| lose(story, 10)).phases[0].never_certified, 1);
+}
+
+#[test]
+fn exactly_once_breaks_on_a_forgery_that_applies() {
+    breaks(&[ExactlyOnce], |story| {
+        let What::Sent(sent) = &mut story.of_tick(5)[0].what else { unreachable!() };
+        sent.kind = Kind::Forged;
+    });
+}
+
+#[test]
+fn certified_only_breaks_on_a_false_state_false_scenes_or_a_wrong_order() {
+    let saw = |story: &mut Story, change: fn(&mut Tag, &mut View)| {
+        let What::Saw { state, view: Some(view), .. } = &mut story.of_tick(5)[1].what else {
+            unreachable!()
+        };
+        change(state, view);
+    };
+    breaks(&[CertifiedOnly], |story| saw(story, |state, _| state.0[0] ^= 1));
+    breaks(&[CertifiedOnly], |story| saw(story, |_, view| view.scenes.0[0] ^= 1));
+    breaks(&[CertifiedOnly], |story| story.of_tick(6)[1] = story.of_tick(4)[1].clone());
+}
+
+#[test]
+fn certified_only_breaks_when_an_honest_witness_serves_what_no_client_accepts() {
+    let serve = |story: &mut Story| {
+        let short = story.committee.certificate(story.history[6].certificate.header, 0..2);
+        story.observers.insert(6, record(4_500, What::Held(Box::new(short))));
+    };
+    breaks(&[CertifiedOnly], serve);
+    let report = breaks(&[], |story| {
+        serve(story);
+        story.fault(Harm::Byzantine { how: Cheat::LieToClients }, &[1], 4_000, 5_000);
+    });
+    assert_eq!((report.lies_caught, report.phases[0].tick_ms.max), (1, Some(400)));
+}
+
+#[test]
+fn two_seconds_breaks_on_a_late_tick_unless_no_healthy_quorum_was_there() {
+    let delay = |story: &mut Story| story.observers[9].at_ms += 1_601;
+    assert_eq!(breaks(&[TwoSeconds], delay).ticks_late, 1);
+    breaks(&[], |story| story.observers[9].at_ms += 1_600);
+    breaks(&[TwoSeconds], |story| drop(story.observers.remove(9)));
+    breaks(&[TwoSeconds], |story| story.observers[9].at_ms -= 600);
+    for (slowed, broken) in [(&[0][..], &[TwoSeconds][..]), (&[0, 1], &[])] {
+        breaks(broken, |story| {
+            delay(story);
+            story.fault(Harm::Slow { delay_ms: 900 }, slowed, 1_000, 2_000);
+        });
+    }
+}
+
+#[test]
+fn a_recovery_is_timed_by_the_first_signature_that_was_still_of_use() {
+    let recovery = |back_ms| {
+        let report = breaks(&[], |story| {
+            story.fault(Harm::Kill, &[3], 1_000, 2_000);
+            let away = story.signed.iter_mut().filter(|it| it.witness == 3 && it.at_ms < back_ms);
+            away.for_each(|signed| signed.at_ms += 1_000);
+        });
+        (report.recoveries[0].signing_again_s, report.recoveries[0].overdue)
+    };
+    assert_eq!(recovery(6_000), (Some(4.3), false));
+    assert_eq!(recovery(18_000), (Some(16.3), true));
+}
+
+#[test]
+fn records_that_were_cut_short_get_no_report() {
+    let mut story = Story::new();
+    story.bot.pop();
+    assert!(story.check().is_err());
+}

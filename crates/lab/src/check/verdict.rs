@@ -1,0 +1,178 @@
+//! What is left of a bot machine's records once they are judged: small enough to gather.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fs::{self, File},
+    path::Path,
+};
+
+use anyhow::{Context, Result};
+use borsh::{BorshDeserialize, BorshSerialize};
+use hollowmere_protocol::{Hash, Tick, WitnessId, decode, encode};
+use serde::{Deserialize, Serialize};
+
+use super::Histogram;
+use crate::bots::record::{Kind, View};
+
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+)]
+#[serde(rename_all = "snake_case")]
+pub enum Promise {
+    Saved,
+    OneHash,
+    Replay,
+    ExactlyOnce,
+    CertifiedOnly,
+    TwoSeconds,
+}
+
+/// For each promise that was broken: how often, and the first few cases in words.
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct Findings(pub BTreeMap<Promise, Breaches>);
+
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct Breaches {
+    pub count: u64,
+    pub first: Vec<String>,
+}
+
+const CASES_KEPT: usize = 10;
+
+impl Findings {
+    pub fn add(&mut self, promise: Promise, case: String) {
+        self.add_all(promise, Breaches { count: 1, first: vec![case] });
+    }
+
+    fn add_all(&mut self, promise: Promise, more: Breaches) {
+        let breaches = self.0.entry(promise).or_default();
+        breaches.count += more.count;
+        breaches.first.extend(more.first);
+        breaches.first.truncate(CASES_KEPT);
+    }
+
+    pub fn kept(&self, promise: Promise) -> bool {
+        !self.0.contains_key(&promise)
+    }
+}
+
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub struct Verdict {
+    /// Each troupe that is covered, with the number of troupes that it knew of.
+    pub troupes: BTreeMap<u32, u32>,
+    /// Until when the observers watched, if they are covered.
+    pub watched_until_ms: Option<u64>,
+    pub findings: Findings,
+    /// The state hashes of the history that the records were held against, from tick 0.
+    pub hashes: Vec<Hash>,
+    /// When an observer first held each tick's certificate.
+    pub held_ms: BTreeMap<Tick, u64>,
+    /// How long after its boundary each bot had verified each tick.
+    pub watchers: BTreeMap<Tick, Histogram>,
+    /// Surroundings as bots saw them, for the replay to confirm. In a large run, a sample.
+    pub views: BTreeSet<(Tick, View)>,
+    /// By witness and Unix second, the first thing it sent that failed a check. Cheats may.
+    pub lies: BTreeMap<(WitnessId, u64), String>,
+    pub refusals: BTreeMap<String, u64>,
+    /// Why clients left witnesses.
+    pub troubles: BTreeMap<String, u64>,
+    /// Bots that checked every certificate themselves.
+    pub sharing_nothing: u32,
+    pub phases: BTreeMap<u32, PhaseTally>,
+    /// Waits, by the second of the schedule in which the action was due.
+    pub seconds: BTreeMap<u32, Histogram>,
+}
+
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub struct PhaseTally {
+    pub sent: BTreeMap<Kind, u64>,
+    pub behind_ms: Histogram,
+    /// Of this phase's honest actions.
+    pub certified: u64,
+    pub changed_state: u64,
+    /// Receipts of honest actions that arrived during this phase, whenever they were sent.
+    pub receipts: u64,
+    pub wait_ms: Histogram,
+    pub crowd_wait_ms: Histogram,
+    pub wait_ms_by_witness: BTreeMap<WitnessId, Histogram>,
+    /// From the newest tick that a bot had seen when it acted, to the tick of the receipt.
+    pub reply_ticks: Histogram,
+    pub login_ms: Histogram,
+    pub kbit_s: Histogram,
+    pub crowd_kbit_s: Histogram,
+}
+
+impl Verdict {
+    pub fn merge(&mut self, other: Self) {
+        self.troupes.extend(other.troupes);
+        self.watched_until_ms = self.watched_until_ms.max(other.watched_until_ms);
+        for (promise, breaches) in other.findings.0 {
+            self.findings.add_all(promise, breaches);
+        }
+        if let Some(tick) = self.hashes.iter().zip(&other.hashes).position(|(a, b)| a != b) {
+            let case = format!("two bot machines fetched different histories, from tick {tick} on");
+            self.findings.add(Promise::OneHash, case);
+        }
+        self.hashes.extend(other.hashes.into_iter().skip(self.hashes.len()));
+        for (tick, at_ms) in other.held_ms {
+            let first_ms = self.held_ms.entry(tick).or_insert(at_ms);
+            *first_ms = at_ms.min(*first_ms);
+        }
+        merge(&mut self.watchers, other.watchers, |all, more| all.merge(&more));
+        self.views.extend(other.views);
+        self.lies.extend(other.lies);
+        merge(&mut self.refusals, other.refusals, |all, more| *all += more);
+        merge(&mut self.troubles, other.troubles, |all, more| *all += more);
+        self.sharing_nothing += other.sharing_nothing;
+        merge(&mut self.phases, other.phases, PhaseTally::merge);
+        merge(&mut self.seconds, other.seconds, |all, more| all.merge(&more));
+    }
+
+    pub fn read(path: &Path) -> Result<Self> {
+        let read = || anyhow::Ok(decode(&zstd::decode_all(File::open(path)?)?)?);
+        read().with_context(|| format!("cannot read {}", path.display()))
+    }
+
+    pub fn write(&self, path: &Path) -> Result<()> {
+        fs::create_dir_all(path.parent().context("a file has a folder")?)?;
+        fs::write(path, zstd::encode_all(&encode(self)[..], 3)?)
+            .with_context(|| format!("cannot write {}", path.display()))
+    }
+}
+
+impl PhaseTally {
+    fn merge(&mut self, other: Self) {
+        merge(&mut self.sent, other.sent, |all, more| *all += more);
+        self.behind_ms.merge(&other.behind_ms);
+        self.certified += other.certified;
+        self.changed_state += other.changed_state;
+        self.receipts += other.receipts;
+        self.wait_ms.merge(&other.wait_ms);
+        self.crowd_wait_ms.merge(&other.crowd_wait_ms);
+        merge(&mut self.wait_ms_by_witness, other.wait_ms_by_witness, |all, more| all.merge(&more));
+        self.reply_ticks.merge(&other.reply_ticks);
+        self.login_ms.merge(&other.login_ms);
+        self.kbit_s.merge(&other.kbit_s);
+        self.crowd_kbit_s.merge(&other.crowd_kbit_s);
+    }
+}
+
+fn merge<K: Ord, V: Default>(
+    all: &mut BTreeMap<K, V>,
+    more: BTreeMap<K, V>,
+    join: impl Fn(&mut V, V),
+) {
+    for (key, value) in more {
+        join(all.entry(key).or_default(), value);
+    }
+}
