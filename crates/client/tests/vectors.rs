@@ -1,0 +1,370 @@
+//! Pins `docs/protocol.md` in `vectors/protocol.json`. `UPDATE_VECTORS=1` rewrites the file.
+//!
+//! The world here is made by hand, of bytes that mean nothing, so that the game can change and these stay.
+//! Each case states its verdict, and the Rust must agree with it.
+
+use borsh::BorshSerialize;
+use bytes::Bytes;
+use hollowmere_client::{Follow, Seen};
+use hollowmere_protocol::{
+    api::{self, Reply, SceneUpdate, SurroundingsUpdate, Update},
+    keys::SecretKey,
+    merkle::Tree,
+    testing::Committee,
+    *,
+};
+use serde_json::{Value, json};
+use std::collections::BTreeMap;
+
+const ADA: EntityId = 5;
+const SIDE: u32 = 4;
+const PAGES: [&[u8]; 2] = [b"first page", b"second page"];
+
+fn hex(value: &impl BorshSerialize) -> String {
+    hex::encode(encode(value))
+}
+
+/// Ada, a neighbour who shares her area and a hermit in the far corner.
+struct State {
+    header: Header,
+    centre: Area,
+    record: Bytes,
+    scenes: BTreeMap<u32, Scene>,
+    receipts: Receipts,
+}
+
+impl State {
+    fn new(previous: Header, centre: Area, body: &str, applied: &[&Action]) -> Self {
+        let scene = |sights: &[(EntityId, u8, &str)]| {
+            let sights = sights.iter().map(|&(id, part, sight)| (SightKey::new(id, part), sight));
+            Scene(SceneDelta::new(sights).0)
+        };
+        let scenes = BTreeMap::from([
+            (centre.leaf(), scene(&[(ADA, 0, body), (ADA, 1, "ada"), (9, 0, "neighbour")])),
+            (Area { x: 3, y: 3 }.leaf(), scene(&[(12, 0, "hermit")])),
+        ]);
+        let receipts = applied.iter().map(|it| (it.citizen, Receipt::new(it, "done".into())));
+        let (record, receipts) = (format!("ada {body}").into(), Receipts::new(receipts));
+        let mut state = Self { header: previous, centre, record, scenes, receipts };
+        state.header = Header {
+            tick: previous.tick + 1,
+            previous: previous.state_hash(),
+            inputs: Inputs::new(applied.iter().copied().cloned().collect()).root(),
+            receipts: state.receipts.root(),
+            entities: state.entities().root(),
+            scenes: state.scene_tree().root(),
+            ..previous
+        };
+        state
+    }
+
+    fn entities(&self) -> Tree {
+        let ada = entity_leaf(&self.record, &pages_hash(PAGES.map(page_hash)));
+        Tree::build(ENTITY_DEPTH, vec![(ADA, ada), (9, entity_leaf(b"other", &Hash::EMPTY))])
+    }
+
+    fn scene_tree(&self) -> Tree {
+        Tree::build(SCENE_DEPTH, self.scenes.iter().map(|(at, it)| (*at, it.hash())).collect())
+    }
+
+    fn ada(&self) -> EntityProof {
+        let (pages, proof) = (pages_hash(PAGES.map(page_hash)), self.entities().prove(&[ADA]));
+        EntityProof { record: self.record.clone(), pages, proof }
+    }
+
+    fn scene(&self, area: Area) -> Scene {
+        self.scenes.get(&area.leaf()).cloned().unwrap_or_default()
+    }
+
+    fn around(&self, centre: Area, before: Option<&Self>) -> SurroundingsUpdate {
+        let areas = centre.surroundings(SIDE);
+        let scenes = areas.iter().map(|&area| {
+            let new = self.scene(area);
+            let Some(before) = before.filter(|it| it.centre.surroundings(SIDE).contains(&area))
+            else {
+                return SceneUpdate::Whole(new);
+            };
+            let old = before.scene(area);
+            let mut changes: BTreeMap<_, &[u8]> = old.sights().map(|it| (it.0, &[][..])).collect();
+            changes.extend(new.sights());
+            changes.retain(|key, sight| !old.sights().any(|kept| kept == (*key, *sight)));
+            SceneUpdate::Delta(SceneDelta::new(changes))
+        });
+        let leaves: Vec<_> = areas.iter().map(|area| area.leaf()).collect();
+        SurroundingsUpdate {
+            centre,
+            scenes: scenes.collect(),
+            proof: self.scene_tree().prove(&leaves),
+        }
+    }
+
+    fn update(&self, committee: &Committee, before: Option<&Self>) -> Update {
+        Update {
+            certificate: committee.certificate(self.header, 1..4),
+            receipts: Some(self.receipts.prove(ADA)),
+            record: before.is_none_or(|before| before.record != self.record).then(|| self.ada()),
+            surroundings: Some(self.around(self.centre, before)),
+        }
+    }
+}
+
+struct Story {
+    committee: Committee,
+    /// Applied in tick 2; displaced by that one; never applied, and expired with tick 3.
+    actions: [Action; 3],
+    /// Ticks 1 to 4: at rest, a step, at rest, into the next area.
+    states: [State; 4],
+}
+
+impl Story {
+    fn new() -> Self {
+        let world = WorldParams {
+            seed: u64::MAX - 1,
+            areas_per_side: SIDE,
+            ..Committee::of(4).founding.world
+        };
+        let roots = Roots { entities: Hash([1; 32]), scenes: Hash([2; 32]) };
+        let Committee { founding, keys } = Committee::new(4, 1_800_000_000_000, world, roots);
+        // A default, which may be tuned.
+        let record = FoundingRecord { lane_quota: 512, ..FoundingRecord::clone(&founding) };
+        let committee = Committee { founding: record.check().unwrap().into(), keys };
+        let key = SecretKey::from_seed(&[7; 32]);
+        let sign = |sequence, expiry, verb: &'static str| {
+            Action::sign(&committee.founding, &key, ADA, sequence, expiry, verb.into())
+        };
+        let actions = [sign(0, 97, "step"), sign(0, 97, "other"), sign(1, 3, "lost")];
+        let (corner, beside) = (Area { x: 0, y: 0 }, Area { x: 1, y: 0 });
+        let one = State::new(committee.founding.first_header(), corner, "here", &[]);
+        let two = State::new(one.header, corner, "there", &[&actions[0]]);
+        let three = State::new(two.header, corner, "there", &[]);
+        let last = [sign(2, 99, "far"), sign(3, 99, "farther")];
+        let four = State::new(three.header, beside, "far", &[&last[0], &last[1]]);
+        Self { committee, actions, states: [one, two, three, four] }
+    }
+
+    fn actions(&self) -> Vec<Value> {
+        let (founding, good) = (&self.committee.founding, &self.actions[0]);
+        let altered = |change: &dyn Fn(&mut Action)| {
+            let mut action = good.clone();
+            change(&mut action);
+            action
+        };
+        let long = Bytes::from(vec![0; 257]);
+        let cases = [
+            ("signed by the seed", true, good.clone()),
+            ("another sequence number", false, altered(&|it| it.body.sequence = 1)),
+            ("another world's tag", false, altered(&|it| it.body.world[0] ^= 1)),
+            ("a verb of 257 bytes", false, {
+                Action::sign(founding, &SecretKey::from_seed(&[7; 32]), ADA, 0, 97, long)
+            }),
+        ];
+        let case = |(name, valid, action): (&str, bool, Action)| {
+            assert_eq!(action.clone().check(founding).is_ok(), valid, "{name}");
+            json!({ "name": name, "valid": valid, "seed": hex(&[7u8; 32]), "bytes": hex(&action),
+                "id": action.id(), "citizen": action.citizen, "sequence": action.sequence,
+                "expiry": action.expiry, "verb": hex::encode(&action.verb) })
+        };
+        cases.map(case).into()
+    }
+
+    fn certificates(&self) -> Vec<Value> {
+        let (founding, header) = (&self.committee.founding, self.states[1].header);
+        let by = |signers| self.committee.certificate(header, signers);
+        let claiming =
+            |bitmap: &[u8], real| Certificate { signers: Signers(bitmap.into()), ..real };
+        let (first, other) = (Certificate::of_founding(founding), self.states[0].header);
+        let cases = [
+            ("a quorum", true, by(1..4)),
+            ("everyone", true, by(0..4)),
+            ("tick 0", true, first.clone()),
+            ("one short of a quorum", false, by(0..2)),
+            ("names a witness that did not sign", false, claiming(&[0b0111], by(0..2))),
+            ("names a witness that does not exist", false, claiming(&[0b1_0011], by(0..2))),
+            ("a bitmap that is too long", false, claiming(&[0b1110, 0], by(1..4))),
+            ("another header", false, Certificate { header: other, ..by(1..4) }),
+            ("another world", false, {
+                self.committee.certificate(Header { world: Hash::EMPTY, ..header }, 1..4)
+            }),
+            ("tick 0 with another state", false, {
+                Certificate { header: Header { scenes: Hash::EMPTY, ..first.header }, ..first }
+            }),
+        ];
+        let case = |(name, valid, it): (&str, bool, Certificate)| {
+            assert_eq!(it.clone().verify(founding).is_ok(), valid, "{name}");
+            json!({ "name": name, "valid": valid, "bytes": hex(&it),
+                "state_hash": it.header.state_hash(), "json": it })
+        };
+        cases.map(case).into()
+    }
+
+    fn fates(&self) -> Vec<Value> {
+        let proof = |ticks: &[usize]| {
+            let states = || ticks.iter().map(|tick| &self.states[tick - 1]);
+            FateProof {
+                certificate: self.committee.certificate(states().next_back().unwrap().header, 1..4),
+                ticks: states().map(|state| (state.header, state.receipts.prove(ADA))).collect(),
+            }
+        };
+        let mut hidden = proof(&[2]);
+        hidden.ticks[0].1.receipts.clear();
+        let [applied, displaced, lost] = &self.actions;
+        let cases = [
+            ("its own receipt", Some("applied"), applied, proof(&[2])),
+            ("another's receipt under its number", Some("displaced"), displaced, proof(&[2])),
+            ("every tick of its life", Some("expired"), lost, proof(&[1, 2, 3])),
+            ("the start of its life is missing", None, lost, proof(&[2, 3])),
+            ("the middle of its life is missing", None, lost, proof(&[1, 3])),
+            ("the end of its life is missing", None, lost, proof(&[1, 2])),
+            ("the receipt is hidden", None, applied, hidden),
+        ];
+        let case = |(name, fate, action, proof): (&str, Option<&str>, &Action, FateProof)| {
+            let found =
+                proof.verify(action, &self.committee.founding).ok().map(|fate| match fate {
+                    Fate::Applied { .. } => "applied",
+                    Fate::Displaced { .. } => "displaced",
+                    Fate::Expired { .. } => "expired",
+                });
+            assert_eq!(found, fate, "{name}");
+            json!({ "name": name, "fate": fate, "action": hex(action), "proof": hex(&proof) })
+        };
+        cases.map(case).into()
+    }
+
+    fn lookups(&self) -> Value {
+        let (state, header) = (&self.states[1], &self.states[1].header);
+        let proof = state.entities().prove(&[6]);
+        let vacant = EntityProof { record: Bytes::new(), pages: Hash::EMPTY, proof };
+        let entities = [(ADA, true, state.ada()), (6, true, vacant.clone()), (9, false, vacant)];
+        let entities = entities.map(|(id, valid, proof)| {
+            assert_eq!(proof.verify(id, header).is_ok(), valid);
+            json!({ "id": id, "valid": valid, "proof": hex(&proof) })
+        });
+        let hashes = PAGES.map(page_hash).into();
+        let page = PageProof { entity: state.ada(), hashes, page: PAGES[1].into() };
+        let pages = [(1, true), (0, false), (2, false)].map(|(number, valid)| {
+            assert_eq!(page.verify(ADA, number, header).is_ok(), valid);
+            json!({ "id": ADA, "number": number, "valid": valid, "proof": hex(&page) })
+        });
+        let area = state.centre;
+        let scenes =
+            [(state.scene(area), true), (Scene::default(), false)].map(|(scene, valid)| {
+                let proof = SceneProof { scene, proof: state.scene_tree().prove(&[area.leaf()]) };
+                assert_eq!(proof.verify(area, header).is_ok(), valid);
+                json!({ "area": area, "valid": valid, "proof": hex(&proof) })
+            });
+        let certificate = self.committee.certificate(*header, 1..4);
+        json!({ "certificate": certificate, "entities": entities, "pages": pages, "scenes": scenes })
+    }
+
+    /// The honest updates, and lies that each stand in the place of the second.
+    fn stream(&self) -> Value {
+        let verify = |update: &Update, before: Option<&Seen>| {
+            let (follow, founding) = (Follow::Citizen(ADA), &self.committee.founding);
+            Seen::verify(update.clone(), 0, before, follow, founding, None)
+        };
+        let frame = |update: &Update| hex(&Reply::Update(update.clone()));
+        let (mut updates, mut seen) = (Vec::new(), Vec::<Seen>::new());
+        for (at, state) in self.states.iter().enumerate() {
+            let update = state.update(&self.committee, self.states[..at].last());
+            seen.push(verify(&update, seen.last()).unwrap());
+            let scenes = seen[at].surroundings.iter().flat_map(|around| &around.scenes);
+            let scenes = scenes.map(|it| json!({ "area": it.0, "scene": hex::encode(&it.1.0) }));
+            updates.push(json!({ "frame": frame(&update), "state_hash": seen[at].state_hash,
+                "receipt_count": seen[at].receipts.len(), "scenes": Vec::from_iter(scenes) }));
+        }
+
+        let [one, two, three, _] = &self.states;
+        let scene = |update: &mut Update, scene| {
+            update.surroundings.as_mut().unwrap().scenes[0] = scene;
+        };
+        let without_neighbour = two.scene(two.centre).0.slice(..18);
+        type Tell<'a> = &'a dyn Fn(&mut Update);
+        let lies: [(&str, Tell); 12] = [
+            ("the same tick again", &|it| *it = one.update(&self.committee, None)),
+            ("a tick is skipped", &|it| *it = three.update(&self.committee, None)),
+            ("too few signers", &|it| {
+                it.certificate = self.committee.certificate(two.header, 0..2)
+            }),
+            ("no receipts at all", &|it| it.receipts = None),
+            ("the receipt is hidden", &|it| it.receipts.as_mut().unwrap().receipts.clear()),
+            ("another outcome", &|it| it.receipts.as_mut().unwrap().receipts[0].outcome.clear()),
+            ("the old record", &|it| it.record = Some(one.ada())),
+            ("a receipt without the record", &|it| it.record = None),
+            ("a change is held back", &|it| scene(it, SceneUpdate::Delta(SceneDelta::default()))),
+            ("an entity is left out", &|it| {
+                scene(it, SceneUpdate::Whole(Scene(without_neighbour.clone())));
+            }),
+            ("an area is left out", &|it| drop(it.surroundings.as_mut().unwrap().scenes.pop())),
+            ("true scenes of another place", &|it| {
+                it.surroundings = Some(two.around(Area { x: 3, y: 3 }, None));
+            }),
+        ];
+        let lies = lies.map(|(name, tell)| {
+            let mut update = two.update(&self.committee, Some(one));
+            tell(&mut update);
+            assert!(verify(&update, Some(&seen[0])).is_err(), "{name}");
+            json!({ "name": name, "frame": frame(&update) })
+        });
+        json!({ "citizen": ADA, "updates": updates, "lies_after_the_first_update": lies })
+    }
+
+    fn messages(&self) -> Value {
+        let (version, world) = (api::VERSION, self.committee.founding.id());
+        let hello = |follow, resume| {
+            hex(&api::Request::Hello(api::Hello { version, world, follow, resume }))
+        };
+        let area = Area { x: 1, y: 2 };
+        let resume = api::Resume { after: 3, centre: Some(area) };
+        let refusal = |action, reason| hex(&Reply::Refusal(api::Refusal::new(action, reason)));
+        json!({
+            "hello: ticks": hello(Follow::Ticks, None),
+            "hello: area 1,2": hello(Follow::Area(area), None),
+            "hello: citizen 5, after tick 3, centre 1,2": hello(Follow::Citizen(ADA), Some(resume)),
+            "submit: the first action": hex(&api::Request::Submit(self.actions[0].clone())),
+            "status: tick 4": hex(&Reply::Status(api::Status { newest: 4 })),
+            "refusal: malformed": refusal(None, api::Reason::Malformed),
+            "refusal: the first action, busy": refusal(Some(self.actions[0].id()), api::Reason::Busy),
+            "goodbye: not_ready": hex(&Reply::Goodbye(api::Goodbye::NotReady)),
+        })
+    }
+
+    fn unsound_records(&self) -> Vec<Value> {
+        type Spoil = fn(&mut FoundingRecord);
+        let cases: [(&str, Spoil); 3] = [
+            ("an unsafe quorum", |it| it.quorum = 2),
+            ("a duplicate key", |it| it.witnesses[1] = it.witnesses[0].clone()),
+            ("a rogue key", |it| it.witnesses[1].possession = it.witnesses[0].possession),
+        ];
+        let case = |(name, spoil): (&str, Spoil)| {
+            let mut record = FoundingRecord::clone(&self.committee.founding);
+            spoil(&mut record);
+            assert!(record.clone().check().is_err(), "{name}");
+            json!({ "name": name, "record": record })
+        };
+        cases.map(case).into()
+    }
+}
+
+#[test]
+fn the_committed_vectors_are_what_this_build_makes() {
+    let story = Story::new();
+    let record: &FoundingRecord = &story.committee.founding;
+    let vectors = json!({
+        "about": "Cases for docs/protocol.md, made by crates/client/tests/vectors.rs. \
+            Records, sights, verbs and outcomes here are not the game's.",
+        "founding": { "record": record, "bytes": hex(record), "world_id": record.world_id() },
+        "founding_records_to_refuse": story.unsound_records(),
+        "actions": story.actions(),
+        "certificates": story.certificates(),
+        "fates": story.fates(),
+        "lookups": story.lookups(),
+        "stream": story.stream(),
+        "messages": story.messages(),
+    });
+    let path = concat!(env!("CARGO_MANIFEST_DIR"), "/../../vectors/protocol.json");
+    if std::env::var_os("UPDATE_VECTORS").is_some() {
+        std::fs::write(path, format!("{vectors:#}\n")).unwrap();
+    }
+    let committed: Value = serde_json::from_slice(&std::fs::read(path).unwrap()).unwrap();
+    assert!(committed == vectors, "the protocol changed: every other client must change with it");
+}
