@@ -33,11 +33,11 @@ pub struct Executed {
     pub changed: Vec<EntityId>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ExecuteError {
-    /// Mend the page and execute again.
-    #[error(transparent)]
-    Damaged(#[from] Damaged),
+    /// Mend these pages of the parent, and execute again.
+    #[error("{} pages that the tick needs are damaged on disk", .0.len())]
+    Damaged(Vec<PageName>),
     #[error("tick {tick} needs version {version} of the rules: install a newer build")]
     UnknownRules { tick: Tick, version: u32 },
 }

@@ -6,8 +6,10 @@
 //! against their hash on every read, so a bad disk can stop a tick but never change one.
 
 pub mod amendment;
+pub mod catch_up;
 mod checkpoint;
 mod disk;
+mod divergence;
 mod draft;
 mod entity;
 mod execute;
@@ -18,11 +20,13 @@ pub mod replica;
 mod scenes;
 mod space;
 mod store;
+pub mod testing;
 mod threads;
 mod tree;
 mod world;
 
 pub use disk::{Disk, Folder, MemoryDisk};
+pub use divergence::{Divergence, EntityDifference, FieldDifference};
 pub use execute::{Execute, ExecuteError, Executed, Executor, request, rules_params, world_params};
 pub use first::found;
 pub use page::{Damaged, PageName};

@@ -12,7 +12,7 @@ use crate::{
     load::load,
     page::{PAGE_FILE, Page, PageFile},
 };
-use hollowmere_protocol::{Certified, ENTITY_DEPTH, Founding};
+use hollowmere_protocol::{Certified, ENTITY_DEPTH, Founding, page_hash};
 use parking_lot::{Mutex, RwLock};
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -123,11 +123,22 @@ impl Store {
         self.saved.lock().is_certified
     }
 
+    /// Writes those of the copies that are pages of `world`, and returns their names.
+    pub fn mend(&self, world: &World, copies: &[(PageName, &[u8])]) -> io::Result<Vec<PageName>> {
+        let true_copies = copies.iter().filter(|(name, bytes)| page_hash(bytes) == name.hash);
+        let pages = true_copies.filter_map(|&(name, bytes)| Some((name, &**world.named_page(&name)?, bytes)));
+        let pages: Vec<_> = pages.collect();
+        let names = pages.iter().map(|page| page.0).collect();
+        self.fill(pages).map(|()| names)
+    }
+
     /// Writes pages that were missing or damaged. The bytes must match the hashes.
-    pub(crate) fn fill(&self, pages: &[(PageName, &Page, &[u8])]) -> io::Result<()> {
+    pub(crate) fn fill(&self, mut pages: Vec<(PageName, &Page, &[u8])>) -> io::Result<()> {
+        pages.sort_by_key(|(name, ..)| (name.entity, name.number));
+        pages.dedup_by_key(|(name, ..)| *name);
         self.write(|| {
             let mut homeless = Vec::new();
-            for &(_, page, bytes) in pages {
+            for &(_, page, bytes) in &pages {
                 match page.location_in(&self.pages) {
                     Some(at) => self.pages.disk.write(PAGE_FILE, at.offset, bytes)?,
                     None => homeless.push((page, bytes)),

@@ -104,6 +104,13 @@ impl<T: Send + Sync> Tree<T> {
         });
     }
 
+    /// Of every leaf under one node, vacant or not.
+    pub fn leaf_hashes(&self, level: u8, index: u32) -> Vec<Hash> {
+        let mut hashes = vec![Hash::EMPTY; 1 << (2 * level)];
+        self.each(level, index, |leaf, hash, _| hashes[leaf as usize % (1 << (2 * level))] = *hash);
+        hashes
+    }
+
     /// Visits, in order, the leaves under one node that the two trees do not share in memory. Those
     /// include all that differ.
     pub fn changes_since<'a>(

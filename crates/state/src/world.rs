@@ -2,7 +2,7 @@
 
 use crate::{
     Damaged, PageName, Threads,
-    entity::{Entities, Entity},
+    entity::{BLOCK_IDS, BLOCK_LEVEL, Entities, Entity},
     page::Page,
     scenes::{self, SceneDeltas},
     tree::Tree,
@@ -91,6 +91,31 @@ impl World {
 
     pub(crate) fn find_page(&self, id: EntityId, number: u32) -> Option<&Arc<Page>> {
         self.entities.get(id)?.pages.get(number as usize)
+    }
+
+    pub(crate) fn named_page(&self, name: &PageName) -> Option<&Arc<Page>> {
+        self.find_page(name.entity, name.number).filter(|page| page.hash == name.hash)
+    }
+
+    /// Reads the pages of whole entities from `from` on, until it has read about `page_count`.
+    /// Returns those that are damaged, and where to go on: at 0 after the last entity.
+    pub fn scrub(&self, from: EntityId, page_count: usize) -> (Vec<PageName>, EntityId) {
+        let (mut damaged, mut read_count) = (Vec::new(), 0);
+        let blocks = self.entities.occupied(BLOCK_LEVEL).into_iter();
+        let ids = blocks.flat_map(|block| from.max(block * BLOCK_IDS)..(block + 1) * BLOCK_IDS);
+        // Looking at an entity costs about a sixteenth of reading a page.
+        for (looked_count, entity) in ids.enumerate() {
+            if read_count + looked_count / 16 >= page_count {
+                return (damaged, entity);
+            }
+            for (number, page) in (0..).zip(&*Entity::or_vacant(self.entities.get(entity)).pages) {
+                read_count += 1;
+                if page.read().is_none() {
+                    damaged.push(PageName { entity, number, hash: page.hash });
+                }
+            }
+        }
+        (damaged, 0)
     }
 
     pub fn scene(&self, area: Area) -> Scene {

@@ -1,0 +1,57 @@
+//! What a witness asks a peer for, and gets.
+
+use crate::PageName;
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use hollowmere_protocol::{Certificate, Hash, Tick};
+
+/// An answer stops growing at this size. It holds a link for 4 ms at 1 Gbit/s.
+pub(super) const ANSWER_BYTES: usize = 512 << 10;
+/// They usually fit one answer.
+pub const PAGES_PER_REQUEST: usize = 192;
+pub(super) const BLOCKS_PER_REQUEST: usize = 8;
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub enum Request {
+    Ticks,
+    Top { tick: Tick },
+    Blocks { tick: Tick, salt: u8, blocks: Vec<BlockRequest> },
+    /// Without a tick, from any world that the peer holds.
+    Pages { tick: Option<Tick>, names: Vec<PageName> },
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct BlockRequest {
+    pub block: u32,
+    /// Of the asker's leaves, in order. Those left out at the end are vacant.
+    pub fingerprints: Vec<u32>,
+}
+
+/// Lists answer the first of the things asked for, as many as fit.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub enum Answer {
+    /// The snapshots that it holds.
+    Ticks(Vec<Tick>),
+    /// The hashes of the blocks that are not vacant.
+    Top { certificate: Box<Certificate>, blocks: Vec<(u32, Hash)> },
+    /// For each block, its leaves whose fingerprints differ, by their place in the block.
+    Blocks(Vec<Vec<(u16, Change)>>),
+    /// `None` for a page that it cannot read either.
+    Pages(Vec<Option<Bytes>>),
+    /// It does not hold that snapshot.
+    Gone,
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub enum Change {
+    /// A vacant id has an empty record and no pages.
+    Entity { record: Box<[u8]>, pages: Vec<Hash> },
+    /// It did not fit. Its leaf lets the asker check the others, and ask again.
+    LeftOut(Hash),
+}
+
+/// Four bytes stand for a leaf. When two collide, the block fails its check and is asked for again
+/// with another salt, so a player who grinds for a collision costs a round trip and no more.
+pub(super) fn fingerprint(leaf: &Hash, salt: u8) -> u32 {
+    u32::from_le_bytes(leaf.0.as_chunks().0[usize::from(salt % 8)])
+}

@@ -1,0 +1,131 @@
+//! The serving side: which snapshots are kept, and the answers drawn from them.
+
+use super::message::*;
+use crate::{
+    PageName, Snapshot, World,
+    entity::{BLOCK_IDS, BLOCK_LEVEL, BLOCKS_MAX, Entity},
+};
+use hollowmere_protocol::Tick;
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+/// The newest snapshots are kept for anyone.
+const RECENT: usize = 16;
+/// Older ones are pinned while they are asked for. A peer that finds the pins taken still gets on,
+/// from one recent snapshot to the next, so nobody gains much by holding them.
+const PINS_MAX: usize = 3;
+const PIN_IDLE_MAX: Duration = Duration::from_secs(15);
+/// Enough for 20 GB at 500 Mbit/s. A pin keeps old pages on disk, so it must end.
+const PIN_AGE_MAX: Duration = Duration::from_secs(360);
+/// These ticks start out pinned. After a long halt, ticks pass faster than a peer can ask for one.
+const LANDMARK_TICKS: Tick = 256;
+
+/// Certified worlds that peers may ask about. Times count from any fixed moment.
+#[derive(Default)]
+pub struct Shelf {
+    held: BTreeMap<Tick, Held>,
+}
+
+struct Held {
+    snapshot: Arc<Snapshot>,
+    offered_at: Duration,
+    asked_at: Option<Duration>,
+}
+
+impl Shelf {
+    /// Returns the snapshots that it lets go, to be dropped where that delays nothing.
+    #[must_use]
+    pub fn offer(&mut self, snapshot: Snapshot, now: Duration) -> Vec<Arc<Snapshot>> {
+        let tick = snapshot.tick();
+        let asked_at = tick.is_multiple_of(LANDMARK_TICKS).then_some(now);
+        let held = Held { snapshot: Arc::new(snapshot), offered_at: now, asked_at };
+        self.held.entry(tick).or_insert(held);
+
+        let Some(&first_recent) = self.held.keys().nth_back(RECENT - 1) else { return Vec::new() };
+        let mut pin_count = 0;
+        let let_go = self.held.extract_if(..first_recent, |_, held| {
+            let in_use = held.asked_at.is_some_and(|at| at.abs_diff(now) < PIN_IDLE_MAX);
+            let pinned = in_use && held.offered_at.abs_diff(now) < PIN_AGE_MAX;
+            pin_count += usize::from(pinned);
+            !pinned || pin_count > PINS_MAX
+        });
+        let_go.map(|(_, held)| held.snapshot).collect()
+    }
+
+    pub fn newest(&self) -> Option<Arc<Snapshot>> {
+        self.held.values().next_back().map(|held| held.snapshot.clone())
+    }
+
+    /// Takes what the request needs off the shelf, and pins it. Calling the result may block on the
+    /// disk, and takes a few milliseconds at most.
+    pub fn prepare(&mut self, request: Request, now: Duration) -> impl FnOnce() -> Answer + use<> {
+        let snapshots: Vec<_> = match request {
+            Request::Top { tick }
+            | Request::Blocks { tick, .. }
+            | Request::Pages { tick: Some(tick), .. } => {
+                let held = self.held.get_mut(&tick).map(|held| {
+                    held.asked_at = Some(now);
+                    held.snapshot.clone()
+                });
+                held.into_iter().collect()
+            }
+            Request::Ticks | Request::Pages { tick: None, .. } => {
+                self.held.values().rev().map(|held| held.snapshot.clone()).collect()
+            }
+        };
+        move || answer(&request, &snapshots)
+    }
+}
+
+fn answer(request: &Request, snapshots: &[Arc<Snapshot>]) -> Answer {
+    match (request, snapshots) {
+        (Request::Ticks, _) => Answer::Ticks(snapshots.iter().map(|held| held.tick()).collect()),
+        (_, []) => Answer::Gone,
+        (Request::Top { .. }, [snapshot, ..]) => {
+            let entities = &snapshot.world().entities;
+            let blocks = entities.occupied(BLOCK_LEVEL).into_iter();
+            Answer::Top {
+                certificate: Box::new(snapshot.certified().certificate().clone()),
+                blocks: blocks.map(|block| (block, entities.hash(BLOCK_LEVEL, block))).collect(),
+            }
+        }
+        (Request::Blocks { salt, blocks, .. }, [snapshot, ..]) => {
+            let mut bytes = 0;
+            let asked = blocks.iter().take(BLOCKS_PER_REQUEST);
+            let answers = asked.map_while(|asked| {
+                let fits = bytes < ANSWER_BYTES && asked.block < BLOCKS_MAX;
+                fits.then(|| changes(snapshot.world(), asked, *salt, &mut bytes))
+            });
+            Answer::Blocks(answers.collect())
+        }
+        (Request::Pages { names, .. }, _) => {
+            let mut bytes = 0;
+            let pages = names.iter().take(PAGES_PER_REQUEST).map_while(|name| {
+                let page = (bytes < ANSWER_BYTES).then(|| read(snapshots, name))?;
+                bytes += page.as_ref().map_or(0, Vec::len);
+                Some(page.map(Into::into))
+            });
+            Answer::Pages(pages.collect())
+        }
+    }
+}
+
+fn changes(world: &World, asked: &BlockRequest, salt: u8, bytes: &mut usize) -> Vec<(u16, Change)> {
+    let leaves = (0..).zip(world.entities.leaf_hashes(BLOCK_LEVEL, asked.block));
+    let theirs = |place: u16| asked.fingerprints.get(usize::from(place)).copied().unwrap_or(0);
+    let differing = leaves.filter(|(place, leaf)| fingerprint(leaf, salt) != theirs(*place));
+    let changes = differing.map(|(place, leaf)| {
+        if *bytes >= ANSWER_BYTES {
+            return (place, Change::LeftOut(leaf));
+        }
+        let entity = Entity::or_vacant(world.entities.get(asked.block * BLOCK_IDS + u32::from(place)));
+        *bytes += 11 + entity.record.len() + 32 * entity.pages.len();
+        let pages = entity.pages.iter().map(|page| page.hash).collect();
+        (place, Change::Entity { record: entity.record.clone(), pages })
+    });
+    changes.collect()
+}
+
+fn read(snapshots: &[Arc<Snapshot>], name: &PageName) -> Option<Vec<u8>> {
+    let page = snapshots.iter().find_map(|snapshot| snapshot.world().named_page(name))?;
+    page.read().map(Arc::unwrap_or_clone)
+}

@@ -1,0 +1,98 @@
+//! How two worlds differ, for the person who must find the bug.
+
+use crate::{World, entity::Entity};
+use hollowmere_protocol::{ENTITY_DEPTH, EntityId, Header, Tick};
+use hollowmere_rules::Record;
+use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
+use std::{collections::BTreeSet, fmt};
+
+const ENTITIES_LISTED_MAX: usize = 100;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Divergence {
+    pub tick: Tick,
+    pub header: Vec<FieldDifference>,
+    /// How many differ. Only the first hundred are listed.
+    pub entity_count: usize,
+    pub entities: Vec<EntityDifference>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct EntityDifference {
+    pub id: EntityId,
+    pub fields: Vec<FieldDifference>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct FieldDifference {
+    /// Such as `record.citizen.bag.coin`, or `pages.3` for that page's hash.
+    pub field: String,
+    pub ours: Value,
+    pub certified: Value,
+}
+
+impl Divergence {
+    /// Both worlds are those after the same tick.
+    pub fn between(ours: (&World, &Header), certified: (&World, &Header)) -> Self {
+        let header = differences(&json!(ours.1), &json!(certified.1));
+        let mut found = Self { tick: certified.1.tick, header, entity_count: 0, entities: Vec::new() };
+        ours.0.entities.changes_since(&certified.0.entities, (ENTITY_DEPTH, 0), |id, theirs, ours| {
+            let [ours, theirs] = [ours, theirs].map(Entity::or_vacant);
+            if ours.record == theirs.record && ours.pages.hash() == theirs.pages.hash() {
+                return;
+            }
+            found.entity_count += 1;
+            if found.entities.len() < ENTITIES_LISTED_MAX {
+                let fields = differences(&describe(ours), &describe(theirs));
+                found.entities.push(EntityDifference { id, fields });
+            }
+        });
+        found
+    }
+}
+
+fn describe(entity: &Entity) -> Value {
+    let decoded = Record::decode(&entity.record).and_then(|record| serde_json::to_value(record).ok());
+    let record = decoded.unwrap_or_else(|| hex::encode(&entity.record).into());
+    json!({ "record": record, "pages": entity.pages.iter().map(|page| page.hash).collect::<Vec<_>>() })
+}
+
+fn differences(ours: &Value, certified: &Value) -> Vec<FieldDifference> {
+    let mut found = Vec::new();
+    compare("", ours, certified, &mut found);
+    found
+}
+
+fn compare(path: &str, ours: &Value, certified: &Value, found: &mut Vec<FieldDifference>) {
+    match (ours, certified) {
+        _ if ours == certified => {}
+        (Value::Object(a), Value::Object(b)) => {
+            for key in a.keys().chain(b.keys()).collect::<BTreeSet<_>>() {
+                compare(&format!("{path}.{key}"), &ours[key], &certified[key], found);
+            }
+        }
+        (Value::Array(a), Value::Array(b)) => {
+            for at in 0..a.len().max(b.len()) {
+                compare(&format!("{path}.{at}"), &ours[at], &certified[at], found);
+            }
+        }
+        _ => {
+            let field = path.trim_start_matches('.').into();
+            found.push(FieldDifference { field, ours: ours.clone(), certified: certified.clone() });
+        }
+    }
+}
+
+impl fmt::Display for Divergence {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        writeln!(f, "tick {}: entities that differ: {}", self.tick, self.entity_count)?;
+        let entities = self.entities.iter().map(|it| (format!("entity {}", it.id), &it.fields));
+        for (owner, fields) in [("header".into(), &self.header)].into_iter().chain(entities) {
+            for FieldDifference { field, ours, certified } in fields {
+                writeln!(f, "  {owner}, {field}: ours {ours}, certified {certified}")?;
+            }
+        }
+        Ok(())
+    }
+}
