@@ -36,24 +36,30 @@ impl Divergence {
     /// Both worlds are those after the same tick.
     pub fn between(ours: (&World, &Header), certified: (&World, &Header)) -> Self {
         let header = differences(&json!(ours.1), &json!(certified.1));
-        let mut found = Self { tick: certified.1.tick, header, entity_count: 0, entities: Vec::new() };
-        ours.0.entities.changes_since(&certified.0.entities, (ENTITY_DEPTH, 0), |id, theirs, ours| {
-            let [ours, theirs] = [ours, theirs].map(Entity::or_vacant);
-            if ours.record == theirs.record && ours.pages.hash() == theirs.pages.hash() {
-                return;
-            }
-            found.entity_count += 1;
-            if found.entities.len() < ENTITIES_LISTED_MAX {
-                let fields = differences(&describe(ours), &describe(theirs));
-                found.entities.push(EntityDifference { id, fields });
-            }
-        });
+        let mut found =
+            Self { tick: certified.1.tick, header, entity_count: 0, entities: Vec::new() };
+        ours.0.entities.changes_since(
+            &certified.0.entities,
+            (ENTITY_DEPTH, 0),
+            |id, theirs, ours| {
+                let [ours, theirs] = [ours, theirs].map(Entity::or_vacant);
+                if ours.record == theirs.record && ours.pages.hash() == theirs.pages.hash() {
+                    return;
+                }
+                found.entity_count += 1;
+                if found.entities.len() < ENTITIES_LISTED_MAX {
+                    let fields = differences(&describe(ours), &describe(theirs));
+                    found.entities.push(EntityDifference { id, fields });
+                }
+            },
+        );
         found
     }
 }
 
 fn describe(entity: &Entity) -> Value {
-    let decoded = Record::decode(&entity.record).and_then(|record| serde_json::to_value(record).ok());
+    let decoded =
+        Record::decode(&entity.record).and_then(|record| serde_json::to_value(record).ok());
     let record = decoded.unwrap_or_else(|| hex::encode(&entity.record).into());
     json!({ "record": record, "pages": entity.pages.iter().map(|page| page.hash).collect::<Vec<_>>() })
 }

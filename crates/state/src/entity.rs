@@ -22,16 +22,21 @@ pub(crate) struct Entity {
 
 /// Shared between the versions of an entity, since most actions change only its record.
 #[derive(Clone, Default)]
-pub(crate) struct Pages(Option<Arc<(Hash, Box<[Arc<Page>]>)>>);
+pub(crate) struct Pages(Option<Arc<PageList>>);
+
+struct PageList {
+    hash: Hash,
+    pages: Box<[Arc<Page>]>,
+}
 
 impl Pages {
     pub fn new(pages: Vec<Arc<Page>>) -> Self {
         let hash = pages_hash(pages.iter().map(|page| page.hash));
-        Self((!pages.is_empty()).then(|| Arc::new((hash, pages.into()))))
+        Self((!pages.is_empty()).then(|| Arc::new(PageList { hash, pages: pages.into() })))
     }
 
     pub fn hash(&self) -> Hash {
-        self.0.as_ref().map_or(Hash::EMPTY, |pages| pages.0)
+        self.0.as_ref().map_or(Hash::EMPTY, |list| list.hash)
     }
 
     pub fn is_shared_with(&self, other: &Self) -> bool {
@@ -43,7 +48,7 @@ impl std::ops::Deref for Pages {
     type Target = [Arc<Page>];
 
     fn deref(&self) -> &[Arc<Page>] {
-        self.0.as_ref().map_or(&[], |pages| &pages.1)
+        self.0.as_ref().map_or(&[], |list| &list.pages)
     }
 }
 

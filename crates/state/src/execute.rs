@@ -1,7 +1,7 @@
 //! One tick as a pure function: a world and inputs in, the next world and its header out.
 
 use crate::{
-    Damaged, SceneDeltas, Threads, World,
+    Damaged, PageName, SceneDeltas, Threads, World,
     amendment::{self, SCHEDULE_ID, Schedule},
     draft::Draft,
     page::Page,
@@ -119,6 +119,18 @@ impl Executor {
         Self { founding, params, threads, warm: Mutex::default() }
     }
 
+    fn pages_wanted(&self, actions: &[Action]) -> impl Iterator<Item = (EntityId, u32)> {
+        actions.iter().filter_map(|action| rules::reads(&self.params, &request(action)).page)
+    }
+
+    /// Where one page is damaged others may be, and one round trip can mend them all.
+    fn all_damage(&self, first: Damaged, parent: &World, inputs: &Inputs) -> ExecuteError {
+        let damaged =
+            self.pages_wanted(inputs).filter_map(|(id, number)| parent.page(id, number).err());
+        let others = damaged.filter(|other| *other != first);
+        ExecuteError::Damaged([first].into_iter().chain(others).map(|damaged| damaged.0).collect())
+    }
+
     /// Each citizen's stretch of the inputs, in an order that no leader and no timing can choose.
     fn turns(&self, tick: Tick, inputs: &[Action], threads: &Threads) -> Vec<Range<usize>> {
         const TURN: Domain = Domain::named("hollowmere/turn");
@@ -155,7 +167,9 @@ impl Execute for Executor {
             inputs.split_at(inputs.partition_point(|a| !amendment::is_reserved(a.citizen)));
         let mut outcomes = vec![None; plays.len()];
         for at in self.turns(tick, plays, threads).into_iter().flatten() {
-            outcomes[at] = rules.apply(&mut draft, request(&plays[at]))?;
+            outcomes[at] = rules
+                .apply(&mut draft, request(&plays[at]))
+                .map_err(|first| self.all_damage(first, parent, inputs))?;
         }
         outcomes.extend(amendment::count_votes(&mut draft, votes, tick, &self.founding));
 
@@ -177,8 +191,8 @@ impl Execute for Executor {
     }
 
     fn prefetch(&self, world: &World, actions: &[Action]) {
-        let wanted = actions.iter().filter_map(|a| rules::reads(&self.params, &request(a)).page);
-        let pages = wanted.filter_map(|(id, number)| world.find_page(id, number));
+        let pages =
+            self.pages_wanted(actions).filter_map(|(id, number)| world.find_page(id, number));
         for page in pages.filter(|page| page.warm()) {
             let mut warm = self.warm.lock();
             warm.push_back(Arc::downgrade(page));

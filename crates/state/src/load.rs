@@ -5,7 +5,7 @@ use crate::{
     Threads,
     checkpoint::{self, Claim, Entry, Frame, UNFINISHED},
     entity::{BLOCK_IDS, Entities, Entity, Pages},
-    page::{Location, Page, PageFile},
+    page::{Location, PAGE_FILE, Page, PageFile},
     store::Saved,
     tree::Leaf,
 };
@@ -27,16 +27,20 @@ struct Block {
     leaves: Vec<Leaf<Entity>>,
     slots: Vec<(Location, u32, Arc<Page>)>,
     is_damaged: bool,
+    lacks_pages: bool,
 }
 
 pub(crate) fn load(file: &Arc<PageFile>, threads: &Threads) -> io::Result<Loaded> {
     let disk = &*file.disk;
     let mut files = BTreeMap::new();
+    let mut page_file_length = 0;
     for (name, length) in disk.list()? {
         if let Some(number) = checkpoint::file_number(&name) {
             files.insert(number, length);
         } else if name == UNFINISHED {
             disk.remove(&name)?;
+        } else if name == PAGE_FILE {
+            page_file_length = length;
         }
     }
 
@@ -62,17 +66,23 @@ pub(crate) fn load(file: &Arc<PageFile>, threads: &Threads) -> io::Result<Loaded
     let blocks = threads.map(frames.iter().collect(), |(&block, frames)| {
         let read =
             frames.iter().map(|(number, frame)| checkpoint::read_frame(disk, *number, frame));
-        load_block(block, read, file)
+        load_block(block, read, file, page_file_length)
     });
     let (mut leaves, mut slots, mut damaged_blocks) = (Vec::new(), Vec::new(), BTreeSet::new());
     for (&index, block) in frames.keys().zip(blocks) {
         leaves.extend(block.leaves);
         slots.extend(block.slots);
+        if block.lacks_pages {
+            claim = Claim::Unfinished;
+        }
         if block.is_damaged || lost_a_file {
             damaged_blocks.insert(index);
         }
     }
-    damaged_blocks.extend(restore_space(file, slots, threads));
+    for block in restore_space(file, slots, threads) {
+        claim = Claim::Unfinished;
+        damaged_blocks.insert(block);
+    }
 
     let saved = Saved {
         entities: Entities::empty(ENTITY_DEPTH).with(leaves, threads),
@@ -87,6 +97,7 @@ fn load_block(
     index: u32,
     frames: impl Iterator<Item = Option<Vec<Entry>>>,
     file: &Arc<PageFile>,
+    file_length: u64,
 ) -> Block {
     let mut block = Block::default();
     let mut entities = vec![(Box::default(), Vec::new()); BLOCK_IDS as usize];
@@ -108,9 +119,12 @@ fn load_block(
     for (id, (record, pages)) in (index * BLOCK_IDS..).zip(entities) {
         let pages = pages.into_iter().map(|(hash, location)| {
             let page = Page::missing(hash);
-            if let Some(location) = location {
+            if let Some(location) = location.filter(|at| at.slot().end <= file_length) {
                 page.settle(file, location);
                 block.slots.push((location, index, page.clone()));
+            } else {
+                block.lacks_pages = true;
+                block.is_damaged |= location.is_some();
             }
             page
         });

@@ -50,6 +50,7 @@ pub(crate) struct Saved {
 
 /// What a disk held.
 #[derive(Debug)]
+#[expect(clippy::large_enum_variant, reason = "made once at a start")]
 pub enum Opened {
     Whole(Snapshot),
     /// Nothing, part of a download, or a damaged checkpoint: good only for saving a download bytes.
@@ -126,7 +127,8 @@ impl Store {
     /// Writes those of the copies that are pages of `world`, and returns their names.
     pub fn mend(&self, world: &World, copies: &[(PageName, &[u8])]) -> io::Result<Vec<PageName>> {
         let true_copies = copies.iter().filter(|(name, bytes)| page_hash(bytes) == name.hash);
-        let pages = true_copies.filter_map(|&(name, bytes)| Some((name, &**world.named_page(&name)?, bytes)));
+        let pages = true_copies
+            .filter_map(|&(name, bytes)| Some((name, &**world.named_page(&name)?, bytes)));
         let pages: Vec<_> = pages.collect();
         let names = pages.iter().map(|page| page.0).collect();
         self.fill(pages).map(|()| names)

@@ -1,10 +1,11 @@
 //! Players without a network, for tests and benchmarks. Their actions carry no valid signature,
 //! which a tick does not look at.
 
-use crate::{Executed, World, rules_params};
+use crate::{Execute, Executed, Executor, Threads, World, rules_params, world_params};
 use hollowmere_protocol::{
-    Action, ActionBody, EntityId, Inputs, Tick, WorldParams,
+    Action, ActionBody, Certified, EntityId, Header, Inputs, Tick, WorldParams,
     keys::{PublicKey, SecretKey, Signature},
+    testing::Committee,
 };
 use hollowmere_rules::{
     self as rules, Outcome, PART_BODY, Sight,
@@ -29,7 +30,15 @@ impl Load {
     pub fn uneven(online: u32, actions_per_tick: usize) -> Self {
         let (citizen_skew, place_skew, target_skew) = (0.6, 0.8, 1.0);
         let churn_per_tick = (online * 3).div_ceil(10_000);
-        Self { online, actions_per_tick, churn_per_tick, crowd: 0, citizen_skew, place_skew, target_skew }
+        Self {
+            online,
+            actions_per_tick,
+            churn_per_tick,
+            crowd: 0,
+            citizen_skew,
+            place_skew,
+            target_skew,
+        }
     }
 }
 
@@ -57,7 +66,9 @@ struct Bot {
 impl Traffic {
     /// At most half of the citizens may be online, and each acts at most twice in a tick.
     pub fn new(world: &World, params: &WorldParams, load: Load, seed: u64) -> Self {
-        assert!(2 * load.online <= params.citizens && load.actions_per_tick <= load.online as usize);
+        assert!(
+            2 * load.online <= params.citizens && load.actions_per_tick <= load.online as usize
+        );
         let params = rules_params(params);
         let mut traffic = Self {
             params,
@@ -80,7 +91,8 @@ impl Traffic {
         let mut draws = std::iter::repeat_with(|| self.random.below(self.params.citizens));
         let citizen = draws.find(|id| !self.place_of.contains_key(id)).expect("half are offline");
         self.place_of.insert(citizen, place);
-        let record = world.record(citizen).and_then(rules::Citizen::decode).expect("it was founded");
+        let record =
+            world.record(citizen).and_then(rules::Citizen::decode).expect("it was founded");
         let in_crowd = self.random.below(self.load.online) < self.load.crowd;
         let rank = if in_crowd { 0 } else { self.places.draw(&mut self.random) };
         // Busy places are scattered over the map.
@@ -102,7 +114,8 @@ impl Traffic {
 
     fn action(&mut self, world: &World, tick: Tick) -> Action {
         let mut draws = std::iter::repeat_with(|| self.citizens.draw(&mut self.random) as usize);
-        let place = draws.find(|&place| self.bots[place].acted != (tick, 2)).expect("some are idle");
+        let place =
+            draws.find(|&place| self.bots[place].acted != (tick, 2)).expect("some are idle");
         let bot = &mut self.bots[place];
         bot.acted = (tick, if bot.acted.0 == tick { 2 } else { 1 });
 
@@ -169,7 +182,53 @@ impl Zipf {
     }
 
     fn draw(&self, random: &mut Random) -> u32 {
-        let lot = f64::from(random.below(u32::MAX)) / f64::from(u32::MAX) * self.0[self.0.len() - 1];
+        let lot =
+            f64::from(random.below(u32::MAX)) / f64::from(u32::MAX) * self.0[self.0.len() - 1];
         self.0.partition_point(|&sum| sum < lot) as u32
+    }
+}
+
+/// A small world that is played and certified tick by tick.
+pub struct Town {
+    pub committee: Committee,
+    pub executor: Executor,
+    pub traffic: Traffic,
+    pub world: World,
+    pub header: Header,
+}
+
+impl Town {
+    /// About six entities to a citizen, of whom a quarter act in each tick.
+    pub fn params(citizens: u32, state_mb: u32) -> WorldParams {
+        world_params(&rules::Params::derive(7, citizens, 6 * citizens, state_mb))
+    }
+
+    /// `world` is the first state of `params`.
+    pub fn new(witness_count: usize, params: &WorldParams, world: World) -> Self {
+        let committee = Committee::new(witness_count, 0, *params, world.roots());
+        let load = Load::uneven(params.citizens / 2, params.citizens as usize / 4);
+        Self {
+            executor: Executor::new(committee.founding.clone(), Threads::ONE),
+            traffic: Traffic::new(&world, params, load, 1),
+            header: committee.founding.first_header(),
+            committee,
+            world,
+        }
+    }
+
+    pub fn tick(&mut self) -> (Inputs, Executed) {
+        let inputs = self.traffic.inputs(&self.world, self.header.tick + 1);
+        let executed = self.executor.execute(&self.world, &self.header, &inputs);
+        let executed = executed.expect("the town's disk is sound");
+        self.traffic.handle_executed(&executed);
+        (self.world, self.header) = (executed.world.clone(), executed.header);
+        (inputs, executed)
+    }
+
+    pub fn certified(&self) -> Certified {
+        match self.header.tick {
+            0 => Certified::of_founding(&self.committee.founding),
+            _ => self.committee.certify(self.header),
+        }
     }
 }

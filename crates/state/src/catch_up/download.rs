@@ -168,7 +168,6 @@ impl Download {
     pub fn handle_answer(&mut self, id: AskId, answer: &[u8], now: Duration) -> io::Result<()> {
         let Some(flight) = self.flights.remove(&id) else { return Ok(()) };
         self.progress.fetched_bytes += answer.len() as u64;
-        self.source(flight.peer).in_flight -= usize::from(!matches!(flight.work, Work::Ticks));
         let is_current = flight.round == self.progress.rounds;
         let useful = match (&flight.work, decode(answer).ok()) {
             (Work::Pages(names), Some(Answer::Pages(pages))) => self.take_pages(names, &pages)?,
@@ -185,7 +184,9 @@ impl Download {
                 }
                 return Ok(());
             }
-            (Work::Top, Some(Answer::Top { certificate, blocks })) => self.take_top(*certificate, blocks),
+            (Work::Top, Some(Answer::Top { certificate, blocks })) => {
+                self.take_top(*certificate, blocks)
+            }
             (Work::Blocks(asked), Some(Answer::Blocks(blocks))) => self.take_blocks(asked, blocks),
             (_, Some(Answer::Gone)) => {
                 self.source(flight.peer).dropped_it = true;
@@ -233,8 +234,12 @@ impl Download {
             self.start_round(now);
             return None;
         }
-        let world = self.local.with_entities(self.replica.entities.clone(), threads).0;
-        let snapshot = Snapshot::new(world, certified);
+        let from = |world: &World| {
+            let world = world.with_entities(self.replica.entities.clone(), threads).0;
+            Snapshot::new(world, certified.clone())
+        };
+        // The local scenes may be the very thing that went wrong.
+        let snapshot = from(&self.local).or_else(|_| from(&World::default()));
         // The entities are certified, so only rules that see them differently can fail this.
         Some(snapshot.expect("this build derives the certified scenes from the certified entities"))
     }
@@ -281,7 +286,10 @@ impl Download {
 
     /// Picks the round's snapshot, or gives the round up.
     fn steer(&mut self, now: Duration) {
-        let offers = self.sources.iter().filter_map(|(&peer, source)| Some((peer, source, source.ticks.as_ref()?)));
+        let offers = self
+            .sources
+            .iter()
+            .filter_map(|(&peer, source)| Some((peer, source, source.ticks.as_ref()?)));
         let Some(tick) = self.round.tick else {
             let waited = now - self.round.started_at;
             let enough = (self.founding.quorum() - 1).min(self.sources.len());
@@ -297,7 +305,8 @@ impl Download {
             return;
         };
         let holders = offers.filter(|(.., ticks)| ticks.contains(&tick));
-        let is_gone = 2 * holders.clone().filter(|holder| holder.1.dropped_it).count() > holders.count();
+        let is_gone =
+            2 * holders.clone().filter(|holder| holder.1.dropped_it).count() > holders.count();
         if is_gone || now - self.round.progressed_at > STUCK + 4 * self.latency {
             self.start_round(now);
         }
@@ -312,17 +321,28 @@ impl Download {
         // One that was a tick or two behind when it answered has it by now.
         let may_hold = source.ticks.iter().flatten().any(|&held| held.abs_diff(tick) <= 2);
         let awaited = self.flights.values().filter(|flight| !flight.overdue);
-        if !may_hold || !source.has_room(now) || awaited.clone().count() >= IN_FLIGHT_MAX {
+        // A request that was lost on the way must not keep its place until it times out.
+        let in_flight = self.flights.values().filter(|flight| {
+            let is_lost = now - flight.sent_at > STUCK + 8 * self.latency;
+            flight.peer == peer && !is_lost && !matches!(flight.work, Work::Ticks)
+        });
+        if !may_hold
+            || !source.has_room(in_flight.count(), now)
+            || awaited.clone().count() >= IN_FLIGHT_MAX
+        {
             return None;
         }
         if self.round.certified.is_none() {
-            let is_top = |flight: &&Flight| matches!(flight.work, Work::Top) && flight.round == self.progress.rounds;
+            let is_top = |flight: &&Flight| {
+                matches!(flight.work, Work::Top) && flight.round == self.progress.rounds
+            };
             return (awaited.filter(is_top).count() < 3).then_some(Work::Top);
         }
         // A few blocks are spread over many peers, since one block can fill an answer.
         let count = (self.round.blocks.len() / IN_FLIGHT_MAX).clamp(1, BLOCKS_PER_REQUEST);
         let blocks = std::iter::from_fn(|| self.round.blocks.pop_front());
-        let blocks: Vec<_> = blocks.filter(|&block| self.replica.differs(block)).take(count).collect();
+        let blocks: Vec<_> =
+            blocks.filter(|&block| self.replica.differs(block)).take(count).collect();
         if !blocks.is_empty() {
             return Some(Work::Blocks(blocks));
         }
@@ -335,7 +355,7 @@ impl Download {
     fn ask(&mut self, peer: WitnessId, work: Work, now: Duration) -> Ask {
         let (id, tick) = (AskId(self.next_id), self.round.tick.unwrap_or_default());
         self.next_id += 1;
-        let (salt, mut patience) = (id.0 as u8, SILENT);
+        let salt = id.0 as u8;
         let request = match &work {
             Work::Ticks => Request::Ticks,
             Work::Top => Request::Top { tick },
@@ -346,12 +366,7 @@ impl Download {
             Work::Pages(names) => Request::Pages { tick: Some(tick), names: names.clone() },
         };
         let is_offer = matches!(work, Work::Ticks);
-        if is_offer {
-            patience = STUCK;
-        } else {
-            self.source(peer).in_flight += 1;
-            patience = patience.min(STUCK + 8 * self.latency);
-        }
+        let patience = if is_offer { STUCK } else { SILENT };
         let round = self.progress.rounds;
         self.flights.insert(id, Flight { peer, round, sent_at: now, work, overdue: is_offer });
         Ask { id, peer, request, patience }
@@ -374,7 +389,9 @@ impl Download {
     fn requeue(&mut self, round: u32, work: &Work) {
         match work {
             Work::Blocks(blocks) if round == self.progress.rounds => {
-                self.round.blocks.extend(blocks.iter().filter(|&&block| self.replica.differs(block)));
+                self.round
+                    .blocks
+                    .extend(blocks.iter().filter(|&&block| self.replica.differs(block)));
             }
             Work::Pages(names) => {
                 let places = names.iter().map(|name| (name.entity, name.number));
@@ -391,22 +408,32 @@ impl Download {
     ) -> Result<bool, False> {
         if self.round.certified.is_none() {
             let certified = certificate.verify(&self.founding).ok();
-            let certified = certified.filter(|it| Some(it.tick()) == self.round.tick).ok_or(False)?;
+            let certified =
+                certified.filter(|it| Some(it.tick()) == self.round.tick).ok_or(False)?;
             self.round.blocks = self.replica.aim(blocks, &certified.header.entities)?.into();
             self.round.certified = Some(certified);
         }
         Ok(true)
     }
 
-    fn take_blocks(&mut self, asked: &[u32], blocks: Vec<Vec<(u16, Change)>>) -> Result<bool, False> {
+    fn take_blocks(
+        &mut self,
+        asked: &[u32],
+        blocks: Vec<Vec<(u16, Change)>>,
+    ) -> Result<bool, False> {
         let mut useful = false;
         for (&block, changes) in asked.iter().zip(blocks) {
-            useful |= !self.replica.differs(block) || self.replica.adopt(block, changes, &mut self.pages)?;
+            useful |= !self.replica.differs(block)
+                || self.replica.adopt(block, changes, &mut self.pages)?;
         }
         Ok(useful)
     }
 
-    fn take_pages(&mut self, names: &[PageName], pages: &[Option<Bytes>]) -> io::Result<Result<bool, False>> {
+    fn take_pages(
+        &mut self,
+        names: &[PageName],
+        pages: &[Option<Bytes>],
+    ) -> io::Result<Result<bool, False>> {
         let given = names.iter().zip(pages).filter_map(|(name, page)| Some((name, page.as_ref()?)));
         if given.clone().any(|(name, bytes)| page_hash(bytes) != name.hash) {
             return Ok(Err(False));

@@ -14,10 +14,19 @@ pub(super) const BLOCKS_PER_REQUEST: usize = 8;
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum Request {
     Ticks,
-    Top { tick: Tick },
-    Blocks { tick: Tick, salt: u8, blocks: Vec<BlockRequest> },
+    Top {
+        tick: Tick,
+    },
+    Blocks {
+        tick: Tick,
+        salt: u8,
+        blocks: Vec<BlockRequest>,
+    },
     /// Without a tick, from any world that the peer holds.
-    Pages { tick: Option<Tick>, names: Vec<PageName> },
+    Pages {
+        tick: Option<Tick>,
+        names: Vec<PageName>,
+    },
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]

@@ -68,7 +68,10 @@ impl Replica {
     pub fn request(&self, block: u32, salt: u8) -> BlockRequest {
         let mut leaves = self.entities.leaf_hashes(BLOCK_LEVEL, block);
         while leaves.pop_if(|leaf| *leaf == Hash::EMPTY).is_some() {}
-        BlockRequest { block, fingerprints: leaves.iter().map(|leaf| fingerprint(leaf, salt)).collect() }
+        BlockRequest {
+            block,
+            fingerprints: leaves.iter().map(|leaf| fingerprint(leaf, salt)).collect(),
+        }
     }
 
     /// Takes the entities if, with our other leaves, they hash to the block's certified hash. Adds
@@ -86,7 +89,9 @@ impl Replica {
         }
         for (place, change) in &changes {
             *theirs.get_mut(usize::from(*place)).ok_or(False)? = match change {
-                Change::Entity { record, pages } => entity_leaf(record, &pages_hash(pages.iter().copied())),
+                Change::Entity { record, pages } => {
+                    entity_leaf(record, &pages_hash(pages.iter().copied()))
+                }
                 Change::LeftOut(leaf) => *leaf,
             };
         }
@@ -124,7 +129,10 @@ fn reuse(old: &Pages, hashes: Vec<Hash>) -> Pages {
         return old.clone();
     }
     let pages = hashes.into_iter().enumerate().map(|(number, hash)| {
-        old.get(number).filter(|old| old.hash == hash).cloned().unwrap_or_else(|| Page::missing(hash))
+        old.get(number)
+            .filter(|old| old.hash == hash)
+            .cloned()
+            .unwrap_or_else(|| Page::missing(hash))
     });
     Pages::new(pages.collect())
 }

@@ -117,7 +117,8 @@ fn changes(world: &World, asked: &BlockRequest, salt: u8, bytes: &mut usize) -> 
         if *bytes >= ANSWER_BYTES {
             return (place, Change::LeftOut(leaf));
         }
-        let entity = Entity::or_vacant(world.entities.get(asked.block * BLOCK_IDS + u32::from(place)));
+        let entity =
+            Entity::or_vacant(world.entities.get(asked.block * BLOCK_IDS + u32::from(place)));
         *bytes += 11 + entity.record.len() + 32 * entity.pages.len();
         let pages = entity.pages.iter().map(|page| page.hash).collect();
         (place, Change::Entity { record: entity.record.clone(), pages })

@@ -16,7 +16,6 @@ pub(super) struct Source {
     pub ticks: Option<Vec<Tick>>,
     /// It named this round's snapshot, and has since said that it is gone.
     pub dropped_it: bool,
-    pub in_flight: usize,
     offer_due_at: Duration,
     /// Requests that it may have beyond the first.
     extra: usize,
@@ -25,8 +24,8 @@ pub(super) struct Source {
 }
 
 impl Source {
-    pub fn has_room(&self, now: Duration) -> bool {
-        self.in_flight <= self.extra && !self.rests(now)
+    pub fn has_room(&self, in_flight: usize, now: Duration) -> bool {
+        in_flight <= self.extra && !self.rests(now)
     }
 
     pub fn rests(&self, now: Duration) -> bool {
@@ -53,7 +52,7 @@ impl Source {
     pub fn handle_useful(&mut self, latency: Duration) {
         self.last_rest /= 2;
         if latency < QUEUED {
-            self.extra = (self.extra + 2).min(WINDOW_MAX - 1);
+            self.extra = (self.extra + 1).min(WINDOW_MAX - 1);
         } else {
             self.extra = self.extra.saturating_sub(1);
         }

@@ -1,0 +1,116 @@
+//! A tick's result follows from its parent and its inputs, and from nothing else.
+
+use hollowmere_protocol::{
+    Area, Domain, ENTITY_DEPTH, Inputs, SCENE_DEPTH, Scene, SceneDelta, SightKey, entity_leaf,
+    merkle::Tree, page_hash, pages_hash,
+};
+use hollowmere_rules::{self as rules, Ledger, MemoryLedger, Record};
+use hollowmere_state::{testing::Town, *};
+use std::collections::BTreeMap;
+
+fn town(citizens: u32) -> Town {
+    let params = Town::params(citizens, 4);
+    Town::new(4, &params, World::first(&params, &Threads::ONE))
+}
+
+/// The roots as the specification defines them, with nothing incremental about it.
+fn plain_roots(ledger: &mut MemoryLedger, id_count: u32) -> hollowmere_protocol::Roots {
+    let (mut leaves, mut scenes) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
+    for id in 0..id_count {
+        let Some(record) = ledger.record(id).map(<[u8]>::to_vec) else { continue };
+        let pages = (0..).map_while(|number| ledger.page(id, number).unwrap());
+        leaves.push((id, entity_leaf(&record, &pages_hash(pages.map(|page| page_hash(&page))))));
+        if let Some((area, parts)) = rules::sights(id, &record) {
+            let sights = parts.into_iter().map(|(part, sight)| (SightKey::new(id, part), sight));
+            scenes.entry(area.morton()).or_default().extend(sights);
+        }
+    }
+    let scenes = scenes.into_iter().map(|(leaf, all)| (leaf, Scene(SceneDelta::new(all).0).hash()));
+    hollowmere_protocol::Roots {
+        entities: Tree::build(ENTITY_DEPTH, leaves).root(),
+        scenes: Tree::build(SCENE_DEPTH, scenes.collect()).root(),
+    }
+}
+
+#[test]
+fn any_number_of_threads_gives_what_the_rules_give_one_action_at_a_time() {
+    let mut town = town(4000);
+    let founding = town.committee.founding.clone();
+    let params = rules_params(&founding.world);
+    let key = |id| hollowmere_protocol::keys::SecretKey::of_founding_citizen(params.seed, id);
+    let mut ledger = MemoryLedger::found(&params, |id| key(id).public().0);
+    assert_eq!(plain_roots(&mut ledger, params.id_count()), founding.first_state);
+    let spread = Executor::new(founding.clone(), Threads::new(3));
+
+    for tick in 1..=20u64 {
+        let (parent, parent_header) = (town.world.clone(), town.header);
+        let (inputs, executed) = town.tick();
+        spread.prefetch(&parent, &inputs);
+        let again = spread.execute(&parent, &parent_header, &inputs).unwrap();
+        assert_eq!((again.header, &again.changed), (executed.header, &executed.changed));
+        assert_eq!(again.deltas, executed.deltas);
+
+        let mut in_turn: Vec<_> = inputs.iter().collect();
+        in_turn.sort_by_cached_key(|action| {
+            let lot = Domain::named("hollowmere/turn").hash_encoded(&(
+                founding.id(),
+                tick,
+                action.citizen,
+            ));
+            u64::from_le_bytes(*lot.0.first_chunk().unwrap())
+        });
+        let mut rules = rules::Tick::new(&params, 1, tick).unwrap();
+        for action in in_turn {
+            let outcome = rules.apply(&mut ledger, request(action)).unwrap();
+            let receipt =
+                executed.receipts.of(action.citizen).iter().find(|r| r.action == action.id());
+            assert_eq!(receipt.map(|receipt| receipt.outcome.to_vec()), outcome);
+        }
+        assert_eq!(plain_roots(&mut ledger, params.id_count()), executed.world.roots());
+    }
+}
+
+#[test]
+fn a_player_can_follow_by_deltas_and_prove_what_it_sees() {
+    let mut town = town(400);
+    let areas = Area { x: 1, y: 1 }.surroundings(town.committee.founding.world.areas_per_side);
+    let mut scenes: Vec<_> = areas.iter().map(|&area| town.world.scene(area)).collect();
+    for _ in 0..10 {
+        let parent = town.world.clone();
+        let Executed { world, header, deltas, changed, .. } = town.tick().1;
+        for (scene, &area) in scenes.iter_mut().zip(&areas) {
+            *scene = scene.apply(deltas.get(area).unwrap_or(&SceneDelta::default())).unwrap();
+        }
+        let leaves: Vec<_> = areas.iter().zip(&scenes).map(|(a, s)| (a.leaf(), s.hash())).collect();
+        world.prove_scenes(&areas).verify(SCENE_DEPTH, &leaves, &header.scenes).unwrap();
+        for id in [0, changed[0], 401, (1 << 24) - 1] {
+            world.prove_entity(id).verify(id, &header).unwrap();
+        }
+        let view =
+            |world: &World, id| (world.record(id).map(<[u8]>::to_vec), world.page_hashes(id));
+        let differing = (0..20_000).filter(|&id| view(&parent, id) != view(&world, id));
+        assert_eq!(differing.collect::<Vec<_>>(), changed);
+    }
+}
+
+#[test]
+fn a_tick_without_actions_changes_nothing_but_the_header() {
+    let town = town(40);
+    let executed = town.executor.execute(&town.world, &town.header, &Inputs::default()).unwrap();
+    assert_eq!(executed.world.roots(), town.world.roots());
+    assert_eq!(executed.header.previous, town.header.state_hash());
+}
+
+#[test]
+fn a_divergence_names_the_tick_the_entity_and_the_field() {
+    let mut town = town(40);
+    let parent = town.world.clone();
+    let right = town.tick().1;
+    let mut citizen = rules::Citizen::decode(right.world.record(7).unwrap()).unwrap();
+    citizen.healed_at ^= 4;
+    let wrong = right.clone().with_record(&parent, 7, Record::Citizen(citizen).encode());
+
+    let found = Divergence::between((&wrong.world, &wrong.header), (&right.world, &right.header));
+    assert_eq!((found.tick, found.entity_count), (1, 1));
+    assert!(found.to_string().contains("entity 7, record.citizen.healed_at: ours 4, certified 0"));
+}

@@ -1,0 +1,195 @@
+//! Whatever a disk does, opening it gives a certified world or says that it cannot.
+
+use hollowmere_protocol::{Certified, Founding};
+use hollowmere_state::{
+    testing::{Random, Town},
+    *,
+};
+use parking_lot::Mutex;
+use std::{io, sync::Arc};
+
+/// Shows the disk to `before` ahead of each change, which may fail the change.
+struct Watched<F> {
+    disk: Arc<MemoryDisk>,
+    before: Mutex<F>,
+}
+
+impl<F: FnMut(&MemoryDisk) -> io::Result<()> + Send + 'static> Watched<F> {
+    fn changing(&self) -> io::Result<&MemoryDisk> {
+        self.before.lock()(&self.disk).map(|()| &*self.disk)
+    }
+}
+
+impl<F: FnMut(&MemoryDisk) -> io::Result<()> + Send + 'static> Disk for Watched<F> {
+    fn list(&self) -> io::Result<Vec<(String, u64)>> {
+        self.disk.list()
+    }
+    fn read(&self, name: &str, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        self.disk.read(name, offset, buffer)
+    }
+    fn write(&self, name: &str, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.changing()?.write(name, offset, bytes)
+    }
+    fn sync(&self, name: &str) -> io::Result<()> {
+        self.changing()?.sync(name)
+    }
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        self.changing()?.rename(from, to)
+    }
+    fn remove(&self, name: &str) -> io::Result<()> {
+        self.changing()?.remove(name)
+    }
+}
+
+fn founded(disk: Arc<dyn Disk>, citizens: u32, state_mb: u32) -> Town {
+    let params = Town::params(citizens, state_mb);
+    let roots = found(&params, Some(disk), &Threads::ONE, |_, _| ()).unwrap();
+    let town = Town::new(4, &params, World::first(&params, &Threads::ONE));
+    assert_eq!(roots, town.world.roots());
+    town
+}
+
+/// Makes the town play on the disk's own pages.
+fn move_in(town: &mut Town, disk: Arc<dyn Disk>) -> Store {
+    let (store, opened) = Store::open(disk, &town.committee.founding, &Threads::ONE).unwrap();
+    assert_eq!(opened.world().roots(), town.world.roots());
+    town.world = opened.world().clone();
+    store
+}
+
+fn is_sound(world: &World) -> bool {
+    world.scrub(0, usize::MAX).0.is_empty()
+}
+
+/// The checkpoint on a disk that must have a whole one, with every page in order.
+fn checkpoint_on(disk: impl Disk, founding: &Founding) -> Certified {
+    let Opened::Whole(snapshot) = Store::open(Arc::new(disk), founding, &Threads::ONE).unwrap().1
+    else {
+        panic!("the checkpoint was lost");
+    };
+    assert!(is_sound(snapshot.world()));
+    snapshot.certified().clone()
+}
+
+#[test]
+fn a_real_folder_gives_back_its_last_checkpoint() {
+    let path = tempfile::tempdir().unwrap();
+    let folder = || Folder::open(path.path()).unwrap();
+    let mut town = founded(Arc::new(folder()), 400, 2);
+    let store = move_in(&mut town, Arc::new(folder()));
+    for _ in 0..3 {
+        town.tick();
+        store.checkpoint(&town.world, &town.certified()).unwrap();
+    }
+    assert_eq!(checkpoint_on(folder(), &town.committee.founding), town.certified());
+    let again =
+        found(&town.committee.founding.world, Some(Arc::new(folder())), &Threads::ONE, |_, _| ());
+    assert_eq!(again.unwrap_err().kind(), io::ErrorKind::AlreadyExists);
+}
+
+#[test]
+fn power_may_fail_between_any_two_writes() {
+    let disk = Arc::new(MemoryDisk::default());
+    let mut town = founded(disk.clone(), 120, 1);
+    let (founding, ticks) = (town.committee.founding.clone(), Arc::new(Mutex::new(Vec::new())));
+    let (seen, mut random) = (ticks.clone(), Random(1));
+    let before = Mutex::new(move |disk: &MemoryDisk| {
+        for percent in [0, 50, 100] {
+            let left = disk.after_power_loss(|| random.below(100) < percent);
+            seen.lock().push(checkpoint_on(left, &founding).tick());
+        }
+        Ok(())
+    });
+    let store = move_in(&mut town, Arc::new(Watched { disk: disk.clone(), before }));
+    for last in (0..32).step_by(4) {
+        (0..4).for_each(|_| drop(town.tick()));
+        store.checkpoint(&town.world, &town.certified()).unwrap();
+        assert!(ticks.lock().drain(..).all(|tick| tick == last || tick == last + 4));
+        let left = disk.after_power_loss(|| false);
+        assert_eq!(checkpoint_on(left, &town.committee.founding).tick(), last + 4);
+    }
+}
+
+#[test]
+fn a_failed_write_or_sync_costs_one_checkpoint_and_no_more() {
+    for failing in 0.. {
+        let disk = Arc::new(MemoryDisk::default());
+        let mut town = founded(disk.clone(), 40, 1);
+        let mut count = 0..;
+        let before = Mutex::new(move |_: &MemoryDisk| match count.next() == Some(failing) {
+            true => Err(io::ErrorKind::StorageFull.into()),
+            false => Ok(()),
+        });
+        let store = move_in(&mut town, Arc::new(Watched { disk: disk.clone(), before }));
+        let mut saved = (1..=3).map_while(|_| {
+            (0..3).for_each(|_| drop(town.tick()));
+            store.checkpoint(&town.world, &town.certified()).ok().map(|()| town.header.tick)
+        });
+        let saved = saved.by_ref().last().unwrap_or(0);
+        if saved == 9 {
+            return assert!(failing > 12);
+        }
+        assert!(is_sound(&town.world));
+        assert!(
+            store.checkpoint(&town.world, &town.certified()).is_err(),
+            "it trusts no later sync"
+        );
+        let tick = checkpoint_on(disk.after_power_loss(|| false), &town.committee.founding).tick();
+        assert!(tick == saved || tick == saved + 3);
+    }
+}
+
+#[test]
+fn a_flipped_bit_anywhere_is_noticed_or_harmless() {
+    let disk = Arc::new(MemoryDisk::default());
+    let mut town = founded(disk.clone(), 400, 1);
+    let store = move_in(&mut town, disk.clone());
+    for _ in 0..6 {
+        town.tick();
+        store.checkpoint(&town.world, &town.certified()).unwrap();
+    }
+    let (files, mut random) = (disk.list().unwrap(), Random(2));
+    let (mut scrap_count, mut damaged_count) = (0, 0);
+    for (name, length) in files.iter().cycle().take(40 * files.len()) {
+        let rotten = Arc::new(disk.after_power_loss(|| true));
+        // Often near the end, where a checkpoint has its index.
+        let back = random.below(*length as u32) >> (4 * random.below(4));
+        let (offset, mut byte) = (length - 1 - u64::from(back), [0]);
+        rotten.read(name, offset, &mut byte).unwrap();
+        rotten.write(name, offset, &[byte[0] ^ 1 << random.below(8)]).unwrap();
+
+        match Store::open(rotten, &town.committee.founding, &Threads::ONE).unwrap().1 {
+            Opened::Scrap(_) => scrap_count += 1,
+            Opened::Whole(snapshot) => {
+                assert_eq!(snapshot.certified().header, town.header);
+                for (id, number) in (0..400).flat_map(|id| [(id, 0), (id, 1)]) {
+                    let page = snapshot.world().page(id, number);
+                    assert!(page.is_err() || page == town.world.page(id, number));
+                }
+                damaged_count += usize::from(!is_sound(snapshot.world()));
+            }
+        }
+    }
+    assert!(scrap_count > 0 && damaged_count > 0);
+}
+
+#[test]
+fn a_pinned_world_stays_readable_and_its_space_is_used_again() {
+    let disk = Arc::new(MemoryDisk::default());
+    let mut town = founded(disk.clone(), 400, 4);
+    let store = move_in(&mut town, disk.clone());
+    let pinned = town.world.clone();
+    let mut play = |checkpoint_count| {
+        for _ in 0..checkpoint_count {
+            (0..2).for_each(|_| drop(town.tick()));
+            store.checkpoint(&town.world, &town.certified()).unwrap();
+        }
+        assert!(is_sound(&town.world) && disk.list().unwrap().len() < 70);
+        disk.list().unwrap().iter().map(|file| file.1).sum::<u64>()
+    };
+    let bytes_with_pin = play(100);
+    assert!(is_sound(&pinned));
+    drop(pinned);
+    // Only the checkpoint files' share still varies.
+    assert!(play(300) < bytes_with_pin + 300_000);
+}

@@ -1,0 +1,3 @@
+//! A witness.
+
+pub mod snapshot;

@@ -1,0 +1,108 @@
+//! Serving snapshots, downloading one, and mending pages: the tasks and timers around
+//! `state::catch_up`, which makes the decisions.
+
+mod download;
+mod mend;
+mod tasks;
+
+use bytes::Bytes;
+use commonware_runtime::{Clock, Spawner};
+use hollowmere_protocol::{Certified, Founding, decode, encode};
+use hollowmere_state::{
+    Snapshot, Store, Threads, World,
+    catch_up::{Progress, Request, Shelf},
+};
+use parking_lot::Mutex;
+use std::{sync::Arc, time::Duration};
+use tasks::Tasks;
+use tokio::sync::Semaphore;
+
+/// Serving yields to voting: it gets half of a link of 1 Gbit/s, and at most two threads.
+const SERVED_BYTES_PER_S: u64 = 60_000_000;
+const SERVED_AT_ONCE: usize = 2;
+/// No honest request is longer.
+const REQUEST_BYTES_MAX: usize = 64 << 10;
+
+#[derive(Clone)]
+pub struct Snapshots(Arc<Shared>);
+
+struct Shared {
+    tasks: Tasks,
+    founding: Arc<Founding>,
+    store: Arc<Store>,
+    threads: Threads,
+    shelf: Mutex<Shelf>,
+    serving: Arc<Semaphore>,
+    /// When the bytes served so far will have been paid for.
+    served_until: Mutex<Duration>,
+    progress: Mutex<Option<Progress>>,
+}
+
+impl Snapshots {
+    pub fn new(
+        context: impl Spawner + Clock,
+        founding: Arc<Founding>,
+        store: Arc<Store>,
+        threads: Threads,
+    ) -> Self {
+        Self(Arc::new(Shared {
+            tasks: Tasks::new(context),
+            founding,
+            store,
+            threads,
+            shelf: Mutex::default(),
+            serving: Arc::new(Semaphore::new(SERVED_AT_ONCE)),
+            served_until: Mutex::default(),
+            progress: Mutex::default(),
+        }))
+    }
+
+    /// Lets peers download this world for a while. Old ones are dropped on a blocking thread.
+    pub fn offer(&self, world: World, certified: Certified) {
+        let snapshot =
+            Snapshot::new(world, certified).expect("only the certified world is offered");
+        let let_go = self.0.shelf.lock().offer(snapshot, self.0.tasks.now());
+        if !let_go.is_empty() {
+            drop(self.0.tasks.blocking(move || drop(let_go)));
+        }
+    }
+
+    /// `None` unless a download is running.
+    pub fn progress(&self) -> Option<Progress> {
+        *self.0.progress.lock()
+    }
+
+    /// Answers anybody. An empty answer means that the request made no sense.
+    pub async fn answer(&self, request: Bytes) -> Bytes {
+        let Shared { tasks, shelf, serving, served_until, .. } = &*self.0;
+        let request = Some(request).filter(|request| request.len() <= REQUEST_BYTES_MAX);
+        let Some(Ok(request)) = request.map(|request| decode::<Request>(&request)) else {
+            return Bytes::new();
+        };
+        if let Request::Ticks = request {
+            let answer = shelf.lock().prepare(request, tasks.now());
+            return encode(&answer()).into();
+        }
+        // The permit goes with the work, so an asker that hangs up cannot start more of it.
+        let permit = serving.clone().acquire_owned().await.expect("it is never closed");
+        let owed = served_until.lock().saturating_sub(tasks.now());
+        if !owed.is_zero() {
+            tasks.sleep(owed).await;
+        }
+        let (started_at, shared) = (tasks.now(), self.0.clone());
+        let answer = shelf.lock().prepare(request, started_at);
+        let serve = move || {
+            let answer = encode(&answer());
+            // Even a short answer may have cost a walk through eight blocks.
+            let cost = (answer.len() as u64).max(32 << 10) * 1_000_000 / SERVED_BYTES_PER_S;
+            let mut served_until = shared.served_until.lock();
+            *served_until = started_at.max(*served_until) + Duration::from_micros(cost);
+            drop(permit);
+            Bytes::from(answer)
+        };
+        tasks.blocking(serve).await.unwrap_or_default()
+    }
+}
+
+#[cfg(test)]
+mod tests;

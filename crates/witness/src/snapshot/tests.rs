@@ -1,0 +1,305 @@
+//! Whole downloads, in simulated time, over links of 200 ms.
+
+use super::*;
+use commonware_runtime::{Runner, Supervisor, deterministic};
+use hollowmere_network::Peers;
+use hollowmere_protocol::WitnessId;
+use hollowmere_state::{
+    Disk, Execute, ExecuteError, MemoryDisk, Opened,
+    catch_up::{Answer, Wanted},
+    testing::{Random, Town},
+};
+use std::{pin::pin, time::SystemTime};
+
+type Context = deterministic::Context;
+
+const STATE_BYTES: u64 = 24_000_000;
+
+#[derive(Clone, Copy)]
+enum Conduct {
+    Honest,
+    Dead,
+    /// These name their snapshots like anyone else.
+    Stalls,
+    FlipsBits,
+    CutsOff,
+    DeniesAll,
+}
+
+/// Every peer has the town's world. They share the downloader's one link.
+struct Network {
+    context: Context,
+    town: Mutex<Town>,
+    served: Snapshots,
+    link: Mutex<Link>,
+}
+
+struct Link {
+    bytes_per_s: u64,
+    free_at: SystemTime,
+    carried: u64,
+    random: Random,
+}
+
+fn run<F: Future<Output = ()>>(bytes_per_s: u64, story: impl FnOnce(Arc<Network>) -> F) {
+    deterministic::Runner::timed(Duration::from_secs(600)).start(|context| {
+        let params = Town::params(1200, (STATE_BYTES / 1_000_000) as u32);
+        let town = Town::new(7, &params, World::first(&params, &Threads::ONE));
+        let served = open(&context, &town.committee.founding, &Arc::default()).0;
+        served.offer(town.world.clone(), town.certified());
+        let link = Link { bytes_per_s, free_at: context.current(), carried: 0, random: Random(3) };
+        story(Arc::new(Network { context, town: town.into(), served, link: link.into() }))
+    });
+}
+
+fn open(
+    context: &Context,
+    founding: &Arc<Founding>,
+    disk: &Arc<MemoryDisk>,
+) -> (Snapshots, Opened) {
+    let (store, opened) = Store::open(disk.clone(), founding, &Threads::ONE).unwrap();
+    let context = context.child("snapshots");
+    (Snapshots::new(context, founding.clone(), Arc::new(store), Threads::ONE), opened)
+}
+
+impl Network {
+    fn open(&self, disk: &Arc<MemoryDisk>) -> (Snapshots, Opened) {
+        open(&self.context, &self.town.lock().committee.founding, disk)
+    }
+
+    fn tick(&self) {
+        let mut town = self.town.lock();
+        town.tick();
+        self.served.offer(town.world.clone(), town.certified());
+    }
+
+    /// The bytes that arrived since the last call.
+    fn carried(&self) -> u64 {
+        std::mem::take(&mut self.link.lock().carried)
+    }
+
+    fn peers(self: &Arc<Self>, conducts: &[Conduct]) -> Peers {
+        let (network, conducts) = (self.clone(), conducts.to_vec());
+        Peers::new(0..conducts.len() as WitnessId, move |peer, _, request| {
+            network.clone().answer(conducts[usize::from(peer)], request)
+        })
+    }
+
+    async fn answer(self: Arc<Self>, conduct: Conduct, request: Bytes) -> Option<Bytes> {
+        self.context.sleep(Duration::from_millis(100)).await;
+        let is_offer = matches!(decode(&request), Ok(Request::Ticks));
+        let mut answer = self.served.answer(request).await.to_vec();
+        let at = self.link.lock().random.below(answer.len() as u32) as usize;
+        match conduct {
+            Conduct::Dead => std::future::pending().await,
+            _ if is_offer => {}
+            Conduct::Honest => {}
+            Conduct::Stalls => std::future::pending().await,
+            Conduct::FlipsBits => answer[at] ^= 1,
+            Conduct::CutsOff => answer.truncate(at),
+            Conduct::DeniesAll => answer = encode(&Answer::Gone),
+        }
+        let sent_at = {
+            let link = &mut *self.link.lock();
+            let takes = Duration::from_micros(answer.len() as u64 * 1_000_000 / link.bytes_per_s);
+            link.free_at = link.free_at.max(self.context.current()) + takes;
+            link.free_at
+        };
+        self.context.sleep_until(sent_at + Duration::from_millis(100)).await;
+        self.link.lock().carried += answer.len() as u64;
+        Some(answer.into())
+    }
+
+    /// Starts on the disk, downloads, and checks what a restart would find.
+    async fn catch_up(self: &Arc<Self>, disk: &Arc<MemoryDisk>, conducts: &[Conduct]) -> Snapshot {
+        let (snapshots, opened) = self.open(disk);
+        let (peers, local) = (self.peers(conducts), opened.world().clone());
+        drop(opened);
+        let snapshot = snapshots.download(&peers, local, Wanted::default()).await.unwrap();
+        let Opened::Whole(found) = self.open(&Arc::new(disk.after_power_loss(|| false))).1 else {
+            panic!("the download is not on disk");
+        };
+        assert_eq!(found.certified(), snapshot.certified());
+        assert_eq!(found.world().scrub(0, usize::MAX).0, []);
+        snapshot
+    }
+}
+
+const HONEST: [Conduct; 6] = [Conduct::Honest; 6];
+const FAST: u64 = 125_000_000;
+
+fn flip_bits(disk: &MemoryDisk, prefix: &str, count: usize) {
+    let mut random = Random(4);
+    let files = disk.list().unwrap().into_iter().filter(|file| file.0.starts_with(prefix));
+    for (name, length) in files.cycle().take(count) {
+        let (offset, mut byte) = (random.below(length as u32).into(), [0]);
+        disk.read(&name, offset, &mut byte).unwrap();
+        disk.write(&name, offset, &[byte[0] ^ 1]).unwrap();
+    }
+}
+
+#[test]
+fn an_empty_disk_gets_tick_0_and_an_old_one_only_what_differs() {
+    run(FAST, async |network| {
+        let disk = Arc::default();
+        assert_eq!(network.catch_up(&disk, &HONEST).await.tick(), 0);
+        assert!(network.carried() < STATE_BYTES * 11 / 10);
+        (0..20).for_each(|_| network.tick());
+        assert_eq!(network.catch_up(&disk, &HONEST).await.tick(), 20);
+        assert!(network.carried() < STATE_BYTES / 8);
+    });
+}
+
+#[test]
+fn one_honest_peer_is_enough_among_the_dead_the_slow_and_the_lying() {
+    use Conduct::*;
+    run(FAST, async |network| {
+        network.tick();
+        let started_at = network.context.current();
+        network
+            .catch_up(&Arc::default(), &[Dead, Stalls, FlipsBits, CutsOff, DeniesAll, Honest])
+            .await;
+        assert!(network.context.current() < started_at + Duration::from_secs(12));
+    });
+}
+
+#[test]
+fn a_download_outlives_its_own_restart() {
+    run(1_000_000, async |network| {
+        let disk = Arc::default();
+        let (snapshots, peers) = (network.open(&disk).0, network.peers(&HONEST));
+        commonware_macros::select! {
+                    _ = snapshots.download(&peers, World::default(), Wanted::default()) => panic!("too fast"),
+                    _ = async {
+                        network.context.sleep(Duration::from_secs(16)).await;
+                        let progress = snapshots.progress().unwrap();
+        assert!((7..=14).contains(&progress.left_s.unwrap()), "{progress:?}");
+                    } => {},
+                }
+        network.carried();
+        let mut random = Random(5);
+        let disk = Arc::new(disk.after_power_loss(|| random.below(2) == 0));
+        network.catch_up(&disk, &HONEST).await;
+        assert!(network.carried() < STATE_BYTES * 6 / 10);
+    });
+}
+
+#[test]
+fn a_snapshot_that_expires_half_way_costs_only_the_difference() {
+    run(2_000_000, async |network| {
+        network.tick();
+        let disk = Arc::default();
+        let mut download = pin!(network.catch_up(&disk, &HONEST));
+        commonware_macros::select! {
+            _ = &mut download => panic!("too fast"),
+            _ = network.context.sleep(Duration::from_secs(6)) => {},
+        }
+        *network.served.0.shelf.lock() = Shelf::default();
+        (0..5).for_each(|_| network.tick());
+        assert_eq!(download.await.tick(), 6);
+        assert!(network.carried() < STATE_BYTES * 13 / 10);
+    });
+}
+
+#[test]
+fn a_slow_download_ends_near_the_tip_of_a_moving_world() {
+    run(1_000_000, async |network| {
+        let ticking = network.clone();
+        network.context.child("world").spawn(|context| async move {
+            loop {
+                context.sleep(Duration::from_millis(600)).await;
+                ticking.tick();
+            }
+        });
+        let snapshot = network.catch_up(&Arc::default(), &HONEST).await;
+        assert!(snapshot.tick() > 30 && network.town.lock().header.tick < snapshot.tick() + 20);
+        assert!(network.carried() < STATE_BYTES * 14 / 10);
+    });
+}
+
+#[test]
+fn rot_in_a_checkpoint_costs_one_block() {
+    run(FAST, async |network| {
+        let disk = Arc::default();
+        for _ in 0..4 {
+            (0..5).for_each(|_| network.tick());
+            network.catch_up(&disk, &HONEST).await;
+        }
+        flip_bits(&disk, "checkpoint", 4);
+        assert!(matches!(network.open(&disk).1, Opened::Scrap(_)));
+        network.catch_up(&disk, &HONEST).await;
+    });
+}
+
+#[test]
+fn a_divergence_is_repaired_at_the_tick_where_it_happened() {
+    run(FAST, async |network| {
+        network.tick();
+        let disk = Arc::default();
+        network.catch_up(&disk, &HONEST).await;
+        let (snapshots, opened) = network.open(&disk);
+        let wrong = opened.world().with_record(5, vec![1, 2, 3]).with_record(9_000, vec![4]);
+        (0..5).for_each(|_| network.tick());
+        network.carried();
+
+        let wanted = Wanted { at_least: 1, preferred: Some(1) };
+        let right = snapshots.download(&network.peers(&HONEST), wrong, wanted).await.unwrap();
+        assert_eq!(right.world().roots(), opened.world().roots());
+        assert!(network.carried() < 10_000);
+    });
+}
+
+#[test]
+fn rotten_pages_stop_a_tick_until_they_are_mended_and_the_scrub_finds_the_rest() {
+    run(FAST, async |network| {
+        let disk = Arc::default();
+        network.catch_up(&disk, &HONEST).await;
+        flip_bits(&disk, "pages", 2000);
+        let (snapshots, Opened::Whole(snapshot)) = network.open(&disk) else {
+            panic!("records are whole")
+        };
+        let (world, certified) = snapshot.into_parts();
+        let (inputs, executed) = network.town.lock().tick();
+        let execute = || network.town.lock().executor.execute(&world, &certified.header, &inputs);
+        let Err(ExecuteError::Damaged(damaged)) = execute() else {
+            panic!("it read no rotten page")
+        };
+
+        let liars = network.peers(&[Conduct::Dead, Conduct::CutsOff, Conduct::DeniesAll]);
+        assert!(!snapshots.mend(&liars, &world, &damaged).await.unwrap());
+        let peers = network.peers(&[Conduct::FlipsBits, Conduct::Stalls, Conduct::Honest]);
+        assert!(snapshots.mend(&peers, &world, &damaged).await.unwrap());
+        assert_eq!(execute().unwrap().header, executed.header);
+
+        snapshots.offer(world.clone(), certified.clone());
+        commonware_macros::select! {
+            error = snapshots.scrub(&peers, 0) => panic!("{error}"),
+            _ = network.context.sleep(Duration::from_secs(40)) => {},
+        }
+        assert_eq!(network.open(&disk).1.world().scrub(0, usize::MAX).0, []);
+    });
+}
+
+#[test]
+fn junk_requests_get_short_answers_and_pin_little() {
+    run(FAST, async |network| {
+        let mut random = Random(6);
+        for tick in 1..=60 {
+            network.tick();
+            let blocks = [0, u32::MAX].map(|block| hollowmere_state::catch_up::BlockRequest {
+                block,
+                fingerprints: vec![1; 2000],
+            });
+            for tick in 1..=tick {
+                let mut request =
+                    encode(&Request::Blocks { tick, salt: 255, blocks: blocks.to_vec() });
+                request[random.below(30) as usize] ^= (random.below(256) * random.below(2)) as u8;
+                if tick % 6 == 0 {
+                    assert!(network.served.answer(request.into()).await.len() < 1 << 20);
+                }
+            }
+        }
+        let ticks = decode(&network.served.answer(encode(&Request::Ticks).into()).await);
+        assert!(matches!(ticks, Ok(Answer::Ticks(ticks)) if ticks.len() == 16 + 3));
+    });
+}
