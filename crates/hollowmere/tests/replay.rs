@@ -1,0 +1,175 @@
+//! `hollowmere replay` and `verify` on made-up histories, true and false.
+
+use std::{fs, path::Path, process::Command};
+
+use futures::executor::block_on;
+use hollowmere_history::Archive;
+use hollowmere_protocol::{
+    Action, Attestation, Conflict, Hash, Header, Inputs, Tick, TickRecord, keys::SecretKey,
+    testing::Committee,
+};
+use hollowmere_rules::{Params, Verb};
+use hollowmere_state::{Execute, Executor, Threads, World, world_params};
+use tempfile::TempDir;
+
+#[derive(Clone, Copy, PartialEq)]
+enum Lie {
+    /// A quorum signs a state that the rules do not give.
+    State(Tick),
+    /// A quorum lets in an action that its player never signed.
+    Signature(Tick),
+}
+
+struct Case {
+    folder: TempDir,
+    committee: Committee,
+    records: Vec<TickRecord>,
+}
+
+impl Case {
+    fn new(lie: Option<Lie>) -> Self {
+        let params = world_params(&Params::derive(5, 20, 400, 1));
+        let mut world = World::first(&params, &Threads::ONE);
+        let committee = Committee::new(4, 0, params, world.roots());
+        let founding = &committee.founding;
+        let executor = Executor::new(founding.clone(), Threads::ONE);
+        let (mut header, mut records) = (founding.first_header(), Vec::new());
+        for tick in 1..=20 {
+            let say = |citizen| {
+                let key = SecretKey::of_founding_citizen(params.seed, citizen);
+                let verb = Verb::Say { text: format!("tick {tick}") }.encode().into();
+                let mut action = Action::sign(founding, &key, citizen, tick, tick + 9, verb);
+                action.signature.0[40] ^= u8::from(lie == Some(Lie::Signature(tick)));
+                action
+            };
+            let inputs = Inputs::new((0..5).map(say).collect());
+            let executed = executor.execute(&world, &header, &inputs).unwrap();
+            (world, header) = (executed.world, executed.header);
+            header.entities.0[0] ^= u8::from(lie == Some(Lie::State(tick)));
+            records.push(TickRecord::new(
+                committee.certificate(header, 0..3),
+                inputs,
+                &executed.receipts,
+            ));
+        }
+        let case = Self { folder: tempfile::tempdir().unwrap(), committee, records };
+        case.write("founding.json", case.committee.founding.to_json());
+        case.archive("whole", 1..=20);
+        case
+    }
+
+    fn write(&self, name: &str, text: String) {
+        fs::write(self.folder.path().join(name), text).unwrap();
+    }
+
+    fn archive(&self, name: &str, ticks: impl IntoIterator<Item = usize>) {
+        let archive = Archive::folder(&self.folder.path().join(name)).unwrap();
+        let mut writer = archive.write(&self.committee.founding);
+        ticks.into_iter().for_each(|tick| block_on(writer.push(&self.records[tick - 1])).unwrap());
+        block_on(writer.finish()).unwrap();
+    }
+
+    #[track_caller]
+    fn expect(&self, line: &str, succeeds: bool, says: &str) {
+        let output = Command::new(env!("CARGO_BIN_EXE_hollowmere"))
+            .args(line.split(' '))
+            .current_dir(self.folder.path())
+            .env("XDG_CACHE_HOME", self.folder.path().join("cache"))
+            .output()
+            .unwrap();
+        let said = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
+        assert!(output.status.success() == succeeds && said.contains(says), "{line}: {said}");
+    }
+
+    fn hash(&self, tick: usize) -> String {
+        self.records[tick - 1].certificate.header.state_hash().to_string()
+    }
+}
+
+fn only_entry(folder: &Path) -> std::path::PathBuf {
+    folder.read_dir().unwrap().next().unwrap().unwrap().path()
+}
+
+#[test]
+fn a_true_history_replays_to_its_last_hash_and_resumes() {
+    let case = Case::new(None);
+    case.expect("replay --from whole", true, &case.hash(20));
+    case.expect("replay --from whole --to 7 --entity 3", true, "\"tick 7\"");
+    case.expect("replay --from whole --to 12 --work kept", true, &case.hash(12));
+    case.archive("later", 13..=20);
+    case.expect("replay --from later --work kept", true, &case.hash(20));
+    case.expect("replay --from whole --to 21", false, "the newest tick in whole is 20");
+}
+
+#[test]
+fn a_replay_names_the_first_tick_that_a_quorum_lied_about() {
+    Case::new(Some(Lie::State(9))).expect("replay --from whole", false, "tick 9 is bad");
+    Case::new(Some(Lie::Signature(4))).expect("replay --from whole", false, "tick 4 is bad");
+}
+
+#[test]
+fn a_hole_or_a_flipped_bit_fails_a_replay_unless_another_source_has_the_tick() {
+    let case = Case::new(None);
+    case.archive("holed", (1..=20).filter(|&tick| tick != 6));
+    case.expect("replay --from holed", false, "tick 6 is missing");
+
+    // The replay that passed just now must not vouch for the archive once it has changed.
+    case.expect("replay --from whole", true, &case.hash(20));
+    let segment = only_entry(&only_entry(&case.folder.path().join("whole")));
+    let mut bytes = fs::read(&segment).unwrap();
+    *bytes.last_mut().unwrap() ^= 1;
+    fs::write(segment, bytes).unwrap();
+    case.expect("replay --from whole", false, "tick 20 is damaged");
+    case.expect("replay --from whole --from holed", true, &case.hash(20));
+}
+
+#[test]
+fn nothing_to_replay_is_not_a_success() {
+    let case = Case::new(None);
+    case.expect("replay --from nowhere", false, "there is no folder nowhere");
+    case.write("other.json", Committee::of(4).founding.to_json());
+    case.expect("replay --founding other.json --from whole", false, "no tick of this world");
+}
+
+#[test]
+fn verify_takes_a_certified_tick_and_nothing_else() {
+    let case = Case::new(None);
+    case.expect("verify --from whole --tick 8 --save 8.json", true, &case.hash(8));
+    case.expect("verify 8.json", true, "3 of 4 witnesses");
+
+    let header = case.records[7].certificate.header;
+    let mut json = serde_json::to_value(&case.records[7].certificate).unwrap();
+    json["state_hash"] = case.hash(9).into();
+    case.write("mislabelled.json", json.to_string());
+    case.expect("verify mislabelled.json", false, "its state_hash is not");
+    json["header"]["tick"] = 9.into();
+    case.write("moved.json", json.to_string());
+    case.expect("verify moved.json", false, "is not signed by the witnesses");
+    let two = case.committee.certificate(header, 0..2);
+    case.write("two.json", serde_json::to_string(&two).unwrap());
+    case.expect("verify two.json", false, "only 2 signers");
+
+    let fork = case.committee.certificate(Header { scenes: Hash::EMPTY, ..header }, 1..4);
+    case.write("fork.json", serde_json::to_string(&fork).unwrap());
+    case.expect("verify 8.json fork.json", false, r#""witness-1", "witness-2" signed both"#);
+}
+
+#[test]
+fn evidence_convicts_only_the_witness_that_signed_twice() {
+    let case = Case::new(None);
+    let Committee { founding, keys } = &case.committee;
+    let sign = |witness: usize, tick, byte| {
+        Attestation::sign(founding, &keys[witness], tick, Hash([byte; 32]))
+    };
+    for (witness, second, holds) in [
+        (2, sign(2, 5, 2), true),
+        (2, sign(2, 5, 1), false),
+        (2, sign(2, 6, 2), false),
+        (2, sign(1, 5, 2), false),
+        (9, sign(2, 5, 2), false),
+    ] {
+        let conflict = Conflict { witness, first: sign(2, 5, 1), second };
+        case.write("evidence.json", serde_json::to_string(&conflict).unwrap());
+        case.expect("verify evidence.json", holds, if holds { "witness-2" } else { "are not" });
+    }
+}
