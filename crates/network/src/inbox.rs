@@ -33,6 +33,14 @@ impl Inbox {
         }
     }
 
+    /// Waits until [`Self::try_recv`] has something.
+    pub async fn ready(&self, channel: Channel) {
+        let (queue, arrived) = &self.0[channel as usize];
+        while queue.lock().expect("no holder panics").turns.is_empty() {
+            arrived.notified().await;
+        }
+    }
+
     pub fn try_recv(&self, channel: Channel) -> Option<(WitnessId, Bytes)> {
         self.0[channel as usize].0.lock().expect("no holder panics").pop()
     }

@@ -211,6 +211,10 @@ impl Founding {
         age.as_millis() as u64 / u64::from(self.tick_ms)
     }
 
+    pub fn tick_at_ms(&self, unix_ms: u64) -> Tick {
+        unix_ms.saturating_sub(self.founded_at_ms) / u64::from(self.tick_ms)
+    }
+
     /// Tick 0 needs no certificate: the world id covers it.
     pub fn first_header(&self) -> Header {
         Header {

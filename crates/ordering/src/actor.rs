@@ -1,0 +1,160 @@
+//! The task that gives the orderer its messages and its time.
+
+use crate::{
+    Agenda, Door, Error, Standing,
+    engine::{Engine, Links, Patience, Report},
+    lanes::{Batch, Checker, OwnLane},
+    log::{Log, Opened},
+    now,
+    orderer::{Orderer, Parts},
+};
+use commonware_macros::select;
+use commonware_runtime::Handle;
+use futures::future::Either;
+use hollowmere_network::{Channel, Inbox, Outbox, Runtime};
+use hollowmere_protocol::{Founding, Tick, WitnessId, keys::WitnessKey};
+use std::{convert::Infallible, future::pending, sync::Arc, time::Duration};
+use tokio::sync::{mpsc, watch};
+
+pub struct Config {
+    pub founding: Arc<Founding>,
+    pub key: WitnessKey,
+    pub outbox: Arc<dyn Outbox>,
+    pub inbox: Inbox,
+    pub door: Door,
+    /// How many pools of signatures may be checked at once.
+    pub threads: usize,
+    pub progress: watch::Receiver<Progress>,
+}
+
+/// How far the rest of the witness has come.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Progress {
+    /// The newest tick that is executed and certified here.
+    pub saved: Tick,
+    /// The agenda need not go back to this tick.
+    pub needed_after: Tick,
+    /// The batches of later ticks stay in memory and in the log.
+    pub keep_after: Tick,
+    /// Until then it neither votes nor takes actions.
+    pub caught_up: bool,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Status {
+    pub standing: Standing,
+    pub leader: WitnessId,
+    /// The newest tick whose inputs are final.
+    pub ordered: Tick,
+    pub spread_ms: Option<i64>,
+    pub check_ms: Option<i64>,
+}
+
+pub struct Ordering {
+    pub agenda: watch::Receiver<Arc<Agenda>>,
+    pub status: watch::Receiver<Status>,
+    /// Batches as they are checked, long before their tick.
+    pub held: mpsc::Receiver<Arc<Batch>>,
+    /// Ends only when the disk fails.
+    pub task: Handle<Error>,
+}
+
+pub fn start(context: impl Runtime, config: Config) -> Ordering {
+    let (agenda_sender, agenda) = watch::channel(Arc::default());
+    let (status_sender, status) = watch::channel(Status::default());
+    let (held_sender, held) = mpsc::channel(256);
+    let task = context.spawn(move |context| async move {
+        let Err(error) = run(context, config, agenda_sender, status_sender, held_sender).await;
+        error
+    });
+    Ordering { agenda, status, held, task }
+}
+
+async fn run(
+    mut context: impl Runtime,
+    config: Config,
+    agenda: watch::Sender<Arc<Agenda>>,
+    status: watch::Sender<Status>,
+    held: mpsc::Sender<Arc<Batch>>,
+) -> Result<Infallible, Error> {
+    let Config { founding, key, outbox, inbox, door, threads, mut progress } = config;
+    let me = founding.witness_with(&key.ed25519().public()).expect("the key is a witness's");
+    let Opened { log, entries, mut writer } =
+        Log::open(context.child("log"), "lanes", 16 << 20).await?;
+    let (engine, journaled) = Engine::open(&context, founding.clone(), &key).await?;
+    let (links, mut reports) = Links::new(&founding, me, outbox.clone(), inbox.clone());
+    let mut checker = Checker::new(context.child("checker"), founding.clone(), threads.max(1));
+    let own = OwnLane::new(&founding, me, key.ed25519().clone());
+    let patience = Patience::new(context.current());
+    let parts =
+        Parts { founding, me, outbox, log, door, links: links.clone(), engine, patience, held };
+    let started = now(&context);
+    let mut orderer = Orderer::new(parts, own, *progress.borrow(), context.next_u64(), started);
+    orderer.recover(entries, &mut context, started);
+    journaled.into_iter().for_each(|newest| orderer.handle_report(Report::Final(newest), started));
+
+    let mut voting = None;
+    loop {
+        let time = now(&context);
+        let (new_agenda, wake_at) = orderer.poll(&mut context, time);
+        new_agenda.into_iter().for_each(|new| _ = agenda.send(Arc::new(new)));
+        let new_status = orderer.status();
+        status.send_if_modified(|status| std::mem::replace(status, new_status) != new_status);
+        if voting.is_none() && orderer.standing == Standing::Voting {
+            let Parts { engine, patience, .. } = &orderer.parts;
+            voting = Some(engine.start(
+                context.child("engine"),
+                orderer.newest_final(),
+                &links,
+                patience,
+            ));
+        }
+        // Until the engine runs, its channels are ours to read.
+        let (engine_stopped, overheard) = match &mut voting {
+            Some(engine) => (Either::Left(engine), Either::Left(pending())),
+            None => (Either::Right(pending()), Either::Right(overhear(&links))),
+        };
+        let sleep = context.sleep(Duration::from_millis(wake_at.saturating_sub(now(&context))));
+        select! {
+            error = &mut writer => return Err(error.unwrap_or_else(|error| error).into()),
+            _ = engine_stopped => return Err(Error::Engine),
+            report = reports.recv() => orderer.handle_report(report.ok_or(Error::Engine)?, now(&context)),
+            verdicts = checker.next() => {
+                let time = now(&context);
+                verdicts.into_iter().for_each(|(arrival, valid)| orderer.handle_checked(arrival, valid, time));
+            },
+            changed = progress.changed() => {
+                changed.map_err(|_| Error::Engine)?;
+                orderer.handle_progress(*progress.borrow_and_update());
+            },
+            (from, quorum) = overheard => {
+                let time = now(&context);
+                orderer.handle_quorum(from, quorum, &mut context, time);
+            },
+            () = inbox.ready(Channel::Cuts) => {},
+            () = inbox.ready(Channel::Batches) => {},
+            () = sleep => {},
+        }
+        // A bounded helping of each, whatever woke it, so that a flood on one starves nothing.
+        let time = now(&context);
+        for (from, message) in std::iter::from_fn(|| inbox.try_recv(Channel::Cuts)).take(64) {
+            orderer.handle_message(from, &message, &mut context, time);
+        }
+        for (from, batch) in std::iter::from_fn(|| inbox.try_recv(Channel::Batches)).take(64) {
+            orderer
+                .handle_batch(from, batch, time)
+                .into_iter()
+                .for_each(|arrival| checker.push(arrival));
+        }
+    }
+}
+
+/// The next of the engine's quorums. Votes are only remembered, for their senders' roll calls.
+async fn overhear(links: &Links) -> (WitnessId, bytes::Bytes) {
+    loop {
+        select! {
+            quorum = links.recv(Channel::Quorums) => return quorum,
+            _ = links.recv(Channel::Votes) => {},
+        }
+    }
+}

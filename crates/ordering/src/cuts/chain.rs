@@ -1,0 +1,95 @@
+//! The cuts that this witness knows, and the walk back from the newest that gives the agenda.
+
+use super::{ClosedCut, Cut};
+use crate::log::Segment;
+use hollowmere_protocol::{Founding, Hash, Tick, WitnessId};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+};
+
+pub struct Chain {
+    /// Cuts that were voted for or are final, and so are in the log.
+    kept: BTreeMap<Hash, Kept>,
+    /// What each peer sent lately, unjudged. Each peer can push out only its own.
+    offered: Vec<VecDeque<(Hash, Arc<Cut>)>>,
+    first: (Hash, Arc<Cut>),
+}
+
+struct Kept {
+    cut: Arc<Cut>,
+    segment: Segment,
+    is_final: bool,
+    closed: Option<Arc<ClosedCut>>,
+}
+
+impl Chain {
+    /// The most cuts in one answer.
+    pub const ANSWER_MAX: usize = 16;
+
+    pub fn new(founding: &Founding) -> Self {
+        let first = Cut::first(founding);
+        let offered = vec![VecDeque::new(); founding.witnesses.len()];
+        Self { kept: BTreeMap::new(), offered, first: (first.digest(), Arc::new(first)) }
+    }
+
+    pub fn get(&self, digest: &Hash) -> Option<Arc<Cut>> {
+        let kept = self.kept.get(digest).map(|kept| &kept.cut);
+        let offered = || {
+            self.offered
+                .iter()
+                .flatten()
+                .chain([&self.first])
+                .find(|(offered, _)| offered == digest)
+        };
+        kept.or_else(|| offered().map(|(_, cut)| cut)).cloned()
+    }
+
+    pub fn offer(&mut self, from: WitnessId, cut: Cut) {
+        if cut.heads.len() == self.offered.len() {
+            let offered = &mut self.offered[usize::from(from)];
+            offered.push_front((cut.digest(), Arc::new(cut)));
+            offered.truncate(Self::ANSWER_MAX + 4);
+        }
+    }
+
+    /// `log` is called if the cut is new.
+    pub fn keep(
+        &mut self,
+        digest: Hash,
+        cut: &Arc<Cut>,
+        is_final: bool,
+        log: impl FnOnce() -> Segment,
+    ) {
+        let new = || Kept { cut: cut.clone(), segment: log(), is_final, closed: None };
+        self.kept.entry(digest).or_insert_with(new).is_final |= is_final;
+    }
+
+    pub fn closed(&self, digest: &Hash) -> Option<Arc<ClosedCut>> {
+        self.kept.get(digest)?.closed.clone()
+    }
+
+    pub fn set_closed(&mut self, closed: Arc<ClosedCut>) {
+        self.kept.entry(closed.digest).and_modify(|kept| _ = kept.closed.get_or_insert(closed));
+    }
+
+    /// A cut and its ancestors.
+    pub fn answer(&self, digest: &Hash) -> Vec<Cut> {
+        let ancestors = std::iter::successors(self.get(digest), |cut| {
+            Some(self.kept.get(&cut.parent)?.cut.clone())
+        });
+        ancestors.take(Self::ANSWER_MAX).map(|cut| (*cut).clone()).collect()
+    }
+
+    /// Forgets all before the newest final cut that closed no tick after `tick`, and returns that cut.
+    pub fn prune(&mut self, tick: Tick) -> Option<Arc<Cut>> {
+        let old = self.kept.values().filter(|kept| kept.is_final && kept.cut.closed <= tick);
+        let floor = old.map(|kept| &kept.cut).max_by_key(|cut| cut.closed)?.clone();
+        self.kept.retain(|_, kept| kept.cut.closed >= floor.closed);
+        Some(floor)
+    }
+
+    pub fn oldest_segment(&self) -> Option<Segment> {
+        self.kept.values().map(|kept| kept.segment).min()
+    }
+}

@@ -1,0 +1,253 @@
+//! Everything that the engine calls: it asks us about cuts, reports to us, and uses our links.
+
+use super::{Digest, Final, Scheme, View};
+use bytes::Bytes;
+use commonware_actor::{Feedback, Unreliable};
+use commonware_consensus::{
+    Automaton, CertifiableAutomaton, Relay, Reporter, Viewable,
+    simplex::{
+        Plan,
+        types::{Activity, Context},
+    },
+};
+use commonware_cryptography::ed25519::PublicKey;
+use commonware_p2p::{
+    BlockedSubscription, Blocker, CheckedSender, LimitedSender, Receiver, Recipients,
+};
+use commonware_runtime::{IoBuf, IoBufs};
+use commonware_utils::{
+    NZUsize,
+    channel::{oneshot, ring},
+};
+use hollowmere_network::{Channel, Inbox, Outbox, To};
+use hollowmere_protocol::{Founding, Hash, WitnessId};
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    convert::Infallible,
+    num::NonZeroUsize,
+    sync::{Arc, Mutex, MutexGuard},
+    time::SystemTime,
+};
+use tokio::sync::mpsc;
+
+/// More than a witness can cast in the views that are not settled yet, in one term.
+const VOTES_KEPT: usize = 8;
+
+pub enum Report {
+    /// Which cut should follow `parent`? Answering commits us to having it synced.
+    Propose(Question<Digest>),
+    /// May this cut follow `parent`?
+    Verify(Question<bool>, Hash),
+    Final(Final),
+    Nullified(View),
+}
+
+pub struct Question<T> {
+    pub view: View,
+    pub parent: Hash,
+    /// Closed when the engine no longer cares.
+    pub reply: oneshot::Sender<T>,
+}
+
+#[derive(Clone)]
+pub struct Links(Arc<Shared>);
+
+struct Shared {
+    me: WitnessId,
+    keys: Vec<PublicKey>,
+    ids: BTreeMap<PublicKey, WitnessId>,
+    outbox: Arc<dyn Outbox>,
+    inbox: Inbox,
+    /// Holds a few reports per view, and the engine passes a view only with our answer or a quorum.
+    reports: mpsc::UnboundedSender<Report>,
+    heard: Mutex<Heard>,
+}
+
+struct Heard {
+    /// Each peer's last votes, to show it if it comes back having forgotten them.
+    votes: Vec<VecDeque<Bytes>>,
+    /// Those who sent something false. Closing their links would also cut their lanes and their way back.
+    muted: BTreeSet<WitnessId>,
+}
+
+impl Links {
+    pub fn new(
+        founding: &Founding,
+        me: WitnessId,
+        outbox: Arc<dyn Outbox>,
+        inbox: Inbox,
+    ) -> (Self, mpsc::UnboundedReceiver<Report>) {
+        let keys: Vec<_> = founding.commonware_keys().collect();
+        let ids = keys.iter().cloned().zip(founding.witness_ids()).collect();
+        let heard =
+            Mutex::new(Heard { votes: vec![VecDeque::new(); keys.len()], muted: BTreeSet::new() });
+        let (reports, receiver) = mpsc::unbounded_channel();
+        (Self(Arc::new(Shared { me, keys, ids, outbox, inbox, reports, heard })), receiver)
+    }
+
+    pub fn channel(&self, channel: Channel) -> (Link, Link) {
+        let link = Link { links: self.clone(), channel, to: Vec::new() };
+        (link.clone(), link)
+    }
+
+    pub async fn recv(&self, channel: Channel) -> (WitnessId, Bytes) {
+        loop {
+            let (from, message) = self.0.inbox.recv(channel).await;
+            let mut heard = self.heard();
+            let votes = &mut heard.votes[usize::from(from)];
+            if channel == Channel::Votes && message.len() < 256 && !votes.contains(&message) {
+                // A copy, since the message may be a slice of a large buffer.
+                votes.push_front(Bytes::copy_from_slice(&message));
+                votes.truncate(VOTES_KEPT);
+            }
+            if !heard.muted.contains(&from) {
+                return (from, message);
+            }
+        }
+    }
+
+    pub fn votes_of(&self, witness: WitnessId) -> Vec<Bytes> {
+        self.heard().votes[usize::from(witness)].iter().cloned().collect()
+    }
+
+    pub fn mute(&self, witness: WitnessId) {
+        self.heard().muted.insert(witness);
+    }
+
+    pub fn unmute_all(&self) {
+        self.heard().muted.clear();
+    }
+
+    fn heard(&self) -> MutexGuard<'_, Heard> {
+        self.0.heard.lock().expect("no holder panics")
+    }
+
+    fn ask<T>(
+        &self,
+        context: Context<Digest, PublicKey>,
+        report: impl FnOnce(Question<T>) -> Report,
+    ) -> oneshot::Receiver<T> {
+        let (reply, answer) = oneshot::channel();
+        let (view, (_, parent)) = (context.round.view().get(), context.parent);
+        let _ = self.0.reports.send(report(Question { view, parent: Hash(parent.0), reply }));
+        answer
+    }
+}
+
+impl Automaton for Links {
+    type Context = Context<Digest, PublicKey>;
+    type Digest = Digest;
+
+    async fn propose(&mut self, context: Self::Context) -> oneshot::Receiver<Digest> {
+        self.ask(context, Report::Propose)
+    }
+
+    async fn verify(&mut self, context: Self::Context, cut: Digest) -> oneshot::Receiver<bool> {
+        self.ask(context, |question| Report::Verify(question, Hash(cut.0)))
+    }
+}
+
+impl CertifiableAutomaton for Links {}
+
+impl Relay for Links {
+    type Digest = Digest;
+    type PublicKey = PublicKey;
+    type Plan = Plan<PublicKey>;
+
+    /// The cut has left already: it does not wait for the sync that the vote waits for.
+    fn broadcast(&mut self, _: Digest, _: Self::Plan) -> Feedback {
+        Feedback::Ok
+    }
+}
+
+impl Reporter for Links {
+    type Activity = Activity<Scheme, Digest>;
+
+    fn report(&mut self, activity: Self::Activity) -> Feedback {
+        let report = match activity {
+            Activity::Finalization(finalization) => Report::Final(Final(finalization)),
+            Activity::Nullification(nullification) => Report::Nullified(nullification.view().get()),
+            _ => return Feedback::Ok,
+        };
+        self.0.reports.send(report).map_or(Feedback::Closed, |()| Feedback::Ok)
+    }
+}
+
+impl Blocker for Links {
+    type PublicKey = PublicKey;
+
+    fn block(&mut self, peer: PublicKey) -> Feedback {
+        self.mute(self.0.ids[&peer]);
+        Feedback::Ok
+    }
+
+    /// Nobody is muted for long enough to be worth avoiding.
+    fn blocked(&mut self) -> BlockedSubscription<PublicKey> {
+        ring::channel(NZUsize!(1)).1
+    }
+}
+
+/// One channel, in the shape that the engine expects.
+#[derive(Clone)]
+pub struct Link {
+    links: Links,
+    channel: Channel,
+    to: Vec<To>,
+}
+
+impl std::fmt::Debug for Link {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        self.channel.fmt(f)
+    }
+}
+
+impl LimitedSender for Link {
+    type PublicKey = PublicKey;
+    type Checked<'a> = Self;
+
+    fn check(&mut self, recipients: Recipients<PublicKey>) -> Result<Self, SystemTime> {
+        let peers = |keys: &[PublicKey]| {
+            let ids = keys.iter().map(|key| self.links.0.ids[key]);
+            ids.filter(|&id| id != self.links.0.me).map(To::One).collect()
+        };
+        let to = match recipients {
+            Recipients::All => vec![To::All],
+            Recipients::Some(keys) => peers(&keys),
+            Recipients::One(key) => peers(&[key]),
+        };
+        Ok(Self { to, ..self.clone() })
+    }
+}
+
+impl CheckedSender for Link {
+    type PublicKey = PublicKey;
+
+    fn recipients(&self) -> Vec<PublicKey> {
+        let keys = &self.links.0.keys;
+        let of = |to: &To| match *to {
+            To::All => &keys[..],
+            To::One(witness) => std::slice::from_ref(&keys[usize::from(witness)]),
+        };
+        self.to.iter().flat_map(of).cloned().collect()
+    }
+
+    fn send(self, message: impl Into<IoBufs> + Send, _urgent: bool) -> Unreliable<Feedback> {
+        let message = Bytes::from(message.into().coalesce());
+        self.to.iter().for_each(|&to| self.links.0.outbox.send(to, self.channel, message.clone()));
+        Unreliable::new(Feedback::Ok)
+    }
+}
+
+impl Receiver for Link {
+    type Error = Infallible;
+    type PublicKey = PublicKey;
+
+    async fn recv(&mut self) -> Result<(PublicKey, IoBuf), Infallible> {
+        let (from, message) = self.links.recv(self.channel).await;
+        Ok((self.links.0.keys[usize::from(from)].clone(), message.into()))
+    }
+
+    fn capacity(&self) -> NonZeroUsize {
+        NZUsize!(16 * self.links.0.keys.len())
+    }
+}

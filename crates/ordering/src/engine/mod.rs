@@ -1,0 +1,284 @@
+//! Commonware's `simplex`, which agrees on one cut digest per view. This module is all that knows it.
+
+mod adapters;
+mod patience;
+
+pub(crate) use adapters::{Links, Question, Report};
+pub(crate) use patience::Patience;
+
+use crate::{Error, log};
+use bytes::Bytes;
+use commonware_codec::{Decode, DecodeExt, Encode};
+use commonware_consensus::{
+    Viewable,
+    simplex::{
+        self, Floor, ForwardPolicy, SkipBudget, SkipPolicy,
+        elector::{self, Scheduled, Terms},
+        types::{Artifact, Attributable, Certificate},
+    },
+    types::{Epoch, Participant, Round, TermLength, ViewDelta},
+};
+use commonware_cryptography::{
+    certificate::{Scheme as _, Verifier as _},
+    ed25519::PublicKey,
+};
+use commonware_parallel::Sequential;
+use commonware_runtime::{Handle, ReadOptions, buffer::paged::CacheRef};
+use commonware_storage::journal::{self, segmented::variable};
+use commonware_utils::{NZDuration, NZU16, NZU32, NZUsize, ordered::Set};
+use hollowmere_network::{Channel, Runtime};
+use hollowmere_protocol::{
+    Founding, Hash, WitnessId,
+    keys::{Namespace, WitnessKey},
+};
+use rand::CryptoRng;
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
+
+pub type Digest = commonware_cryptography::blake3::Digest;
+pub type Scheme = simplex::scheme::ed25519::Scheme;
+pub type Vote = simplex::types::Vote<Scheme, Digest>;
+pub type Quorum = Certificate<Scheme, Digest>;
+type Finalization = simplex::types::Finalization<Scheme, Digest>;
+pub type View = u64;
+
+/// A leader proposes at least this often.
+pub(crate) const SLOT_MS: u64 = 300;
+/// A leader stays until it fails, or for about three days.
+const TERM_VIEWS: u32 = 1_000_000;
+const LEADER_TIMEOUT: Duration = Duration::from_millis(400);
+/// Leaves room for one fetch of a missing batch.
+const NOTARIZE_TIMEOUT: Duration = Duration::from_millis(680);
+const STALL_TIMEOUT: Duration = Duration::from_millis(900);
+const JOURNAL: &str = "engine";
+
+pub fn leader_of(founding: &Founding, view: View) -> WitnessId {
+    let term = view.saturating_sub(1) / u64::from(TERM_VIEWS);
+    founding.leaders[(term % founding.leaders.len() as u64) as usize]
+}
+
+pub(crate) fn next_term(view: View) -> View {
+    view.next_multiple_of(TERM_VIEWS.into()) + 1
+}
+
+pub fn decode_vote(bytes: &Bytes) -> Option<Vote> {
+    Vote::decode(bytes.clone()).ok()
+}
+
+pub fn scheme(founding: &Founding, key: &WitnessKey) -> Scheme {
+    let namespace = Namespace::new("hollowmere/order", &founding.id());
+    let participants = Set::from_iter_dedup(founding.commonware_keys());
+    Scheme::signer(namespace.as_bytes(), participants, key.ed25519_for_commonware())
+        .expect("it is a witness")
+}
+
+/// A checked finalization.
+#[derive(Clone)]
+pub struct Final(Finalization);
+
+impl Final {
+    pub fn view(&self) -> View {
+        self.0.view().get()
+    }
+
+    pub fn cut(&self) -> Hash {
+        Hash(self.0.proposal.payload.0)
+    }
+
+    pub fn encode(&self) -> Bytes {
+        Quorum::Finalization(self.0.clone()).encode()
+    }
+}
+
+pub(crate) struct Engine {
+    founding: Arc<Founding>,
+    scheme: Scheme,
+    /// The votes that its journal held at this start.
+    remembered: BTreeSet<Bytes>,
+}
+
+impl Engine {
+    /// Also returns the journal's newest finalization. A damaged journal is removed, which is forgetting.
+    pub async fn open(
+        context: &impl Runtime,
+        founding: Arc<Founding>,
+        key: &WitnessKey,
+    ) -> Result<(Self, Option<Final>), Error> {
+        let mut engine =
+            Self { scheme: scheme(&founding, key), founding, remembered: BTreeSet::new() };
+        match engine.read_journal(context).await {
+            Ok(newest) => Ok((engine, newest)),
+            Err(journal::Error::Runtime(error)) if !log::is_damage(&error) => Err(error.into()),
+            Err(error) => {
+                tracing::warn!(%error, "the journal of votes is damaged, and is treated as lost");
+                context.remove(JOURNAL, None).await?;
+                engine.remembered.clear();
+                Ok((engine, None))
+            }
+        }
+    }
+
+    async fn read_journal(
+        &mut self,
+        context: &impl Runtime,
+    ) -> Result<Option<Final>, journal::Error> {
+        let config = variable::Config {
+            partition: JOURNAL.into(),
+            compression: None,
+            codec_config: self.scheme.certificate_codec_config(),
+            page_cache: page_cache(),
+            write_buffer: NZUsize!(16 << 10),
+        };
+        let journal =
+            variable::Journal::<_, Artifact<Scheme, Digest>>::init(context.child("recall"), config)
+                .await?;
+        let mut replay = journal.replay(0, 0, NZUsize!(64 << 10), ReadOptions::default()).await?;
+        let mut newest = None;
+        while let Some(entry) = replay.next().await {
+            let vote = match entry?.3 {
+                Artifact::Notarize(vote) => Vote::Notarize(vote),
+                Artifact::Nullify(vote) => Vote::Nullify(vote),
+                Artifact::Finalize(vote) => Vote::Finalize(vote),
+                Artifact::Finalization(finalization) => {
+                    newest = Some(Final(finalization));
+                    continue;
+                }
+                _ => continue,
+            };
+            self.remembered.insert(vote.encode());
+        }
+        replay.finish()?;
+        Ok(newest)
+    }
+
+    /// `Ok(None)` for a quorum that is no finalization after `view`, and an error for a false one.
+    pub fn check_final(
+        &self,
+        bytes: Bytes,
+        view: View,
+        rng: &mut impl CryptoRng,
+    ) -> Result<Option<Final>, Forged> {
+        match Quorum::decode_cfg(bytes, &self.scheme.certificate_codec_config())
+            .map_err(|_| Forged)?
+        {
+            Quorum::Finalization(new) if new.view().get() > view => {
+                let valid = new.proposal.round.epoch() == Epoch::zero()
+                    && new.verify(rng, &self.scheme, &Sequential);
+                valid.then_some(Some(Final(new))).ok_or(Forged)
+            }
+            _ => Ok(None),
+        }
+    }
+
+    pub fn has_signed(&self, finalization: &Final) -> bool {
+        finalization.0.certificate.signers.iter().any(|signer| self.is_me(signer))
+    }
+
+    fn is_me(&self, signer: Participant) -> bool {
+        self.scheme.me().is_some_and(|me| me.index() == signer)
+    }
+
+    /// The view of a vote after `view` that this key really signed, and that the journal lacks.
+    pub fn check_forgotten(
+        &self,
+        bytes: &Bytes,
+        view: View,
+        rng: &mut impl CryptoRng,
+    ) -> Option<View> {
+        let vote = decode_vote(bytes).filter(|vote| vote.view().get() > view)?;
+        if self.remembered.contains(&vote.encode()) {
+            return None;
+        }
+        let scheme = &self.scheme;
+        let signed = match &vote {
+            Vote::Notarize(vote) => {
+                self.is_me(vote.signer()) && vote.verify(rng, scheme, &Sequential)
+            }
+            Vote::Nullify(vote) => {
+                self.is_me(vote.signer()) && vote.verify::<_, Digest>(rng, scheme, &Sequential)
+            }
+            Vote::Finalize(vote) => {
+                self.is_me(vote.signer()) && vote.verify(rng, scheme, &Sequential)
+            }
+        };
+        signed.then(|| vote.view().get())
+    }
+
+    /// Starts voting, after `floor`. The handle ends only if the disk fails.
+    pub fn start(
+        &self,
+        context: impl Runtime,
+        floor: Option<Final>,
+        links: &Links,
+        patience: &Patience,
+    ) -> Handle<()> {
+        let first =
+            || Floor::Genesis(Digest::from(crate::cuts::Cut::first(&self.founding).digest().0));
+        let config = simplex::Config {
+            scheme: self.scheme.clone(),
+            elector: Line { founding: self.founding.clone(), participants: Vec::new() },
+            blocker: links.clone(),
+            automaton: links.clone(),
+            relay: links.clone(),
+            reporter: links.clone(),
+            track_historical_votes: false,
+            strategy: Sequential,
+            partition: JOURNAL.into(),
+            mailbox_size: NZUsize!(1024),
+            epoch: Epoch::zero(),
+            floor: floor.map_or_else(first, |floor| Floor::Finalized(floor.0)),
+            replay_buffer: NZUsize!(64 << 10),
+            write_buffer: NZUsize!(16 << 10),
+            page_cache: page_cache(),
+            leader_timeout: LEADER_TIMEOUT,
+            certification_timeout: NOTARIZE_TIMEOUT,
+            timeout_retry: Duration::from_millis(SLOT_MS),
+            view_retention: ViewDelta::new(8),
+            skip: SkipPolicy::Enabled {
+                timeout: NOTARIZE_TIMEOUT + Duration::from_millis(1),
+                budget: SkipBudget::Participants,
+            },
+            fetch_timeout: NZDuration!(Duration::from_millis(500)),
+            fetch_retry_delay: Duration::from_millis(50),
+            forward: ForwardPolicy::Disabled,
+        };
+        let [votes, quorums, repair] = [Channel::Votes, Channel::Quorums, Channel::Repair]
+            .map(|channel| links.channel(channel));
+        simplex::Engine::new(patience.slow(context), config).start(votes, quorums, repair)
+    }
+}
+
+pub(crate) struct Forged;
+
+fn page_cache() -> CacheRef {
+    CacheRef::new(NZU16!(4084), NZUsize!(16))
+}
+
+/// The founding record's line of leaders.
+#[derive(Clone)]
+struct Line {
+    founding: Arc<Founding>,
+    /// The engine's number for each witness: it sorts them by key.
+    participants: Vec<Participant>,
+}
+
+impl elector::Config<Scheme> for Line {
+    type Elector = Self;
+
+    fn build(self, keys: &Set<PublicKey>) -> Self {
+        let place =
+            |key| Participant::from_usize(keys.position(&key).expect("every witness takes part"));
+        Self { participants: self.founding.commonware_keys().map(place).collect(), ..self }
+    }
+}
+
+impl elector::Elector<Scheme> for Line {
+    type Mode = Scheduled;
+
+    fn terms(&self) -> Terms {
+        Terms::stable(TermLength::new(NZU32!(TERM_VIEWS)), STALL_TIMEOUT, ViewDelta::new(1))
+    }
+
+    fn elect(&self, round: Round, (): ()) -> Participant {
+        self.participants[usize::from(leader_of(&self.founding, round.view().get()))]
+    }
+}

@@ -1,0 +1,100 @@
+//! A batch: some actions, signed by the lane's owner so that anyone may pass it on.
+
+use crate::Millis;
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use hollowmere_protocol::{
+    Action, Domain, Founding, Hash, WitnessId, decode, encode,
+    keys::{Namespace, SecretKey, Signature, Signed},
+};
+use std::ops::Deref;
+
+const BODY: Domain = Domain::named("hollowmere/batch/body");
+const DIGEST: Domain = Domain::named("hollowmere/batch");
+
+/// Names a batch. The default is a lane's start, before its first batch.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize,
+)]
+pub struct Head {
+    pub height: u64,
+    pub digest: Hash,
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct BatchBody {
+    pub lane: WitnessId,
+    pub parent: Head,
+    /// A random number that its owner drew when it last started.
+    pub start: u64,
+    pub sealed_at: Millis,
+    /// Whether it is the last one before a boundary.
+    pub closing: bool,
+    pub actions: Vec<Action>,
+}
+
+/// On the wire and in the log it is `signature || body`.
+#[derive(Debug)]
+pub struct Batch {
+    body: BatchBody,
+    body_hash: Hash,
+    signature: Signature,
+    pub head: Head,
+    pub bytes: Bytes,
+}
+
+impl Batch {
+    /// So that the largest batch fits in one message.
+    pub const ACTIONS_MAX: usize = 4096;
+
+    pub fn namespace(founding: &Founding) -> Namespace {
+        Namespace::new("hollowmere/batch", &founding.id())
+    }
+
+    pub fn seal(namespace: &Namespace, key: &SecretKey, body: BatchBody) -> Self {
+        let encoded = encode(&body);
+        let body_hash = BODY.hash(&encoded);
+        let signature = key.sign(namespace, &body_hash.0);
+        let bytes = [&signature.0[..], &encoded].concat().into();
+        Self::new(body, body_hash, signature, bytes).expect("a lane is never that high")
+    }
+
+    /// Checks its form, but no signature.
+    pub fn parse(bytes: Bytes, founding: &Founding) -> Option<Self> {
+        let (&signature, encoded) = bytes.split_first_chunk()?;
+        let body: BatchBody = decode(encoded).ok()?;
+        let fits = body.actions.len() <= Self::ACTIONS_MAX.min(founding.lane_quota as usize);
+        if !fits || !founding.witness_ids().contains(&body.lane) {
+            return None;
+        }
+        let body_hash = BODY.hash(encoded);
+        Self::new(body, body_hash, Signature(signature), bytes)
+    }
+
+    fn new(body: BatchBody, body_hash: Hash, signature: Signature, bytes: Bytes) -> Option<Self> {
+        // The digest covers the signature, or a relay could spoil a good batch's name.
+        let digest = DIGEST.hash_encoded(&(body_hash, signature));
+        let head = Head { height: body.parent.height.checked_add(1)?, digest };
+        Some(Self { body, body_hash, signature, head, bytes })
+    }
+
+    /// Its own signature and those of its actions. `None` if an action is malformed.
+    pub(crate) fn signatures<'a>(
+        &self,
+        namespace: &'a Namespace,
+        founding: &'a Founding,
+    ) -> Option<Vec<Signed<'a>>> {
+        let key = founding.witnesses[usize::from(self.lane)].ed25519;
+        let own =
+            Signed { namespace, message: self.body_hash.0.into(), key, signature: self.signature };
+        self.actions.iter().map(|action| action.signed(founding).ok()).chain([Some(own)]).collect()
+    }
+}
+
+impl Deref for Batch {
+    type Target = BatchBody;
+
+    fn deref(&self) -> &BatchBody {
+        &self.body
+    }
+}

@@ -1,0 +1,85 @@
+//! Checks the signatures of arriving batches, pooled: one costs 22 µs alone, and 6 among hundreds.
+
+use super::Batch;
+use crate::Millis;
+use commonware_runtime::Handle;
+use futures::{StreamExt, stream::FuturesOrdered};
+use hollowmere_network::Runtime;
+use hollowmere_protocol::{Founding, keys};
+use rand::CryptoRng;
+use std::{collections::VecDeque, sync::Arc};
+
+/// Larger pools gain little, and keep the first batch in them waiting.
+const POOL_ACTIONS_MAX: usize = 768;
+
+pub struct Arrival {
+    pub batch: Arc<Batch>,
+    pub at: Millis,
+}
+
+pub struct Checker<E> {
+    context: E,
+    founding: Arc<Founding>,
+    threads: usize,
+    /// Bounded by each lane's allowance.
+    waiting: VecDeque<Arrival>,
+    running: FuturesOrdered<Handle<Vec<(Arrival, bool)>>>,
+}
+
+impl<E: Runtime> Checker<E> {
+    pub fn new(context: E, founding: Arc<Founding>, threads: usize) -> Self {
+        Self {
+            context,
+            founding,
+            threads,
+            waiting: VecDeque::new(),
+            running: FuturesOrdered::new(),
+        }
+    }
+
+    pub fn push(&mut self, arrival: Arrival) {
+        self.waiting.push_back(arrival);
+    }
+
+    /// The next verdicts. Loses nothing if dropped while it waits.
+    pub async fn next(&mut self) -> Vec<(Arrival, bool)> {
+        while self.running.len() < self.threads && !self.waiting.is_empty() {
+            let mut action_count = 0;
+            let fitting = self.waiting.iter().take_while(|arrival| {
+                let fits = action_count < POOL_ACTIONS_MAX;
+                action_count += arrival.batch.actions.len() + 1;
+                fits
+            });
+            let pool: Vec<_> = self.waiting.drain(..fitting.count()).collect();
+            let founding = self.founding.clone();
+            let job = self.context.child("check").shared(true);
+            self.running
+                .push_back(job.spawn(|mut rng| async move { check(pool, &founding, &mut rng) }));
+        }
+        match self.running.next().await {
+            Some(Ok(verdicts)) => verdicts,
+            // Either there is nothing to check, or the witness is being stopped.
+            _ => std::future::pending().await,
+        }
+    }
+}
+
+fn check(
+    pool: Vec<Arrival>,
+    founding: &Founding,
+    rng: &mut impl CryptoRng,
+) -> Vec<(Arrival, bool)> {
+    let namespace = Batch::namespace(founding);
+    let mut all_valid = |arrivals: &[Arrival]| {
+        let signed: Option<Vec<_>> =
+            arrivals.iter().map(|one| one.batch.signatures(&namespace, founding)).collect();
+        signed.is_some_and(|signed| {
+            keys::verify_all(&signed.into_iter().flatten().collect::<Vec<_>>(), rng)
+        })
+    };
+    let verdicts: Vec<bool> = match all_valid(&pool) {
+        false if pool.len() > 1 => pool.chunks(1).map(all_valid).collect(),
+        verdict => vec![verdict; pool.len()],
+    };
+    pool.into_iter().zip(verdicts).collect()
+}

@@ -1,0 +1,41 @@
+//! Where admitted actions wait for the next batch. When it is full the player is told "busy".
+
+use hollowmere_protocol::{Action, CheckedAction};
+use std::sync::{Arc, Mutex, MutexGuard};
+
+/// Starts closed.
+#[derive(Clone, Default)]
+pub struct Door(Arc<Mutex<Waiting>>);
+
+#[derive(Default)]
+struct Waiting {
+    actions: Vec<Action>,
+    room: usize,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("this witness's lane is full for now")]
+pub struct Busy;
+
+impl Door {
+    pub fn submit(&self, action: CheckedAction) -> Result<(), Busy> {
+        let mut waiting = self.lock();
+        waiting.room = waiting.room.checked_sub(1).ok_or(Busy)?;
+        waiting.actions.push(action.into_action());
+        Ok(())
+    }
+
+    pub fn take(&self) -> Vec<Action> {
+        std::mem::take(&mut self.lock().actions)
+    }
+
+    /// Admits more until this many have been waiting.
+    pub fn open_for(&self, action_count: usize) {
+        let mut waiting = self.lock();
+        waiting.room = action_count.saturating_sub(waiting.actions.len());
+    }
+
+    fn lock(&self) -> MutexGuard<'_, Waiting> {
+        self.0.lock().expect("no holder panics")
+    }
+}

@@ -1,0 +1,237 @@
+//! What this witness holds of one lane, and what its peers say that they hold.
+
+use super::{BATCHES_MAX, Batch, Head, Lags, QUOTAS_MAX};
+use crate::{Millis, log::Segment};
+use hollowmere_protocol::{Tick, WitnessId};
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    sync::Arc,
+};
+
+/// A batch that no cut has named for this many ticks never will be, and would pin the log.
+const ORPHAN_TICKS: Tick = 512;
+/// Even an empty batch costs something to check and to keep.
+const BATCH_COST: usize = 16;
+
+/// A batch whose signatures were checked, and which is in the log.
+pub struct Held {
+    pub batch: Arc<Batch>,
+    segment: Segment,
+    /// The newest final tick when it was last of use.
+    used_at: Tick,
+    /// How many witnesses hold it, by their own word.
+    pub holders: usize,
+    pub quorum_since: Option<Millis>,
+}
+
+pub enum Path {
+    Whole(Vec<Arc<Batch>>),
+    /// The highest batch on the way that is not held.
+    Lacks(Head),
+    /// The head does not extend the base, is too far above it, or has a bad batch on the way.
+    Broken,
+}
+
+pub struct Lane {
+    quota: usize,
+    held: BTreeMap<Head, Held>,
+    checking: BTreeSet<Head>,
+    bad: VecDeque<Head>,
+    final_head: Head,
+    final_tick: Tick,
+    /// How many more actions may be checked without a cut that needs them.
+    allowance: usize,
+    pub lags: Lags,
+    /// Who had to ask for a batch of this lane lately.
+    askers: BTreeSet<WitnessId>,
+    probation_until: Millis,
+    probation_ms: Millis,
+}
+
+impl Lane {
+    pub fn new(quota: usize) -> Self {
+        Self {
+            quota,
+            held: BTreeMap::new(),
+            checking: BTreeSet::new(),
+            bad: VecDeque::new(),
+            final_head: Head::default(),
+            final_tick: 0,
+            allowance: QUOTAS_MAX * quota,
+            lags: Lags::default(),
+            askers: BTreeSet::new(),
+            probation_until: 0,
+            probation_ms: 0,
+        }
+    }
+
+    pub fn get(&self, head: &Head) -> Option<&Held> {
+        self.held.get(head)
+    }
+
+    /// Whether there is no point in asking for it.
+    pub fn knows(&self, head: &Head) -> bool {
+        self.held.contains_key(head) || self.checking.contains(head) || self.bad.contains(head)
+    }
+
+    pub fn final_head(&self) -> Head {
+        self.final_head
+    }
+
+    /// Whether to check an arriving batch. One that is not `needed` must fit the lane's bounds.
+    pub fn admit(&mut self, batch: &Batch, needed: bool) -> bool {
+        if self.knows(&batch.head) {
+            return false;
+        }
+        if !needed {
+            let backlog = self.above(self.final_head.height).map(|held| held.batch.actions.len());
+            let (count, actions) =
+                backlog.fold((0, 0), |sum, actions| (sum.0 + 1, sum.1 + actions));
+            let cost = batch.actions.len().max(BATCH_COST);
+            let fits = count < 2 * BATCHES_MAX && actions < 2 * QUOTAS_MAX * self.quota;
+            if !fits || batch.head.height <= self.final_head.height || cost > self.allowance {
+                return false;
+            }
+            self.allowance -= cost;
+        }
+        self.checking.insert(batch.head)
+    }
+
+    /// Whether a batch from the owner is worth even parsing.
+    pub fn has_allowance(&self) -> bool {
+        self.allowance >= BATCH_COST
+    }
+
+    /// Charges the owner for a message of no use.
+    pub fn charge(&mut self, byte_count: usize) {
+        self.allowance = self.allowance.saturating_sub(BATCH_COST.max(byte_count / 128));
+    }
+
+    pub fn refill(&mut self, tick_count: usize) {
+        let per_tick = self.quota + 4 * BATCH_COST;
+        self.allowance =
+            (self.allowance + tick_count * per_tick).min(QUOTAS_MAX.max(tick_count) * per_tick);
+    }
+
+    pub fn hold(&mut self, batch: Arc<Batch>, segment: Segment) {
+        self.checking.remove(&batch.head);
+        let held =
+            Held { batch, segment, used_at: self.final_tick, holders: 0, quorum_since: None };
+        self.held.insert(held.batch.head, held);
+    }
+
+    pub fn reject(&mut self, head: Head) {
+        self.checking.remove(&head);
+        self.bad.push_front(head);
+        self.bad.truncate(BATCHES_MAX);
+    }
+
+    /// The batches after `base`, up to `head`.
+    pub fn path(&self, base: Head, head: Head) -> Path {
+        if head.height.saturating_sub(base.height) > BATCHES_MAX as u64 {
+            return Path::Broken;
+        }
+        let mut batches = Vec::new();
+        let mut at = head;
+        while at.height > base.height {
+            match self.held.get(&at) {
+                Some(held) => {
+                    batches.push(held.batch.clone());
+                    at = held.batch.parent;
+                }
+                None if self.bad.contains(&at) => return Path::Broken,
+                None => return Path::Lacks(at),
+            }
+        }
+        batches.reverse();
+        if at == base { Path::Whole(batches) } else { Path::Broken }
+    }
+
+    /// The held batches that follow `base`. At a fork it takes the branch that most others hold.
+    pub fn after(&self, base: Head) -> impl Iterator<Item = &Held> {
+        let child = |parent: Head| {
+            let next_height = self
+                .above(parent.height)
+                .take_while(|held| held.batch.parent.height == parent.height);
+            next_height.filter(|held| held.batch.parent == parent).max_by_key(|held| held.holders)
+        };
+        std::iter::successors(child(base), move |held| child(held.batch.head))
+    }
+
+    pub fn tip(&self) -> Head {
+        self.after(self.final_head).last().map_or(self.final_head, |held| held.batch.head)
+    }
+
+    fn above(&self, height: u64) -> impl Iterator<Item = &Held> {
+        let from = Head { height: height.saturating_add(1), ..Head::default() };
+        self.held.range(from..).map(|(_, held)| held)
+    }
+
+    /// Counts each batch's holders from the peers' tips, and returns the tips that it cannot follow.
+    pub fn tally(
+        &mut self,
+        tips: &[(WitnessId, Head)],
+        quorum: usize,
+        now: Millis,
+    ) -> Vec<(WitnessId, Head)> {
+        let mut counts = BTreeMap::from([(self.tip(), 1)]);
+        let mut unknown = Vec::new();
+        for &(peer, tip) in tips.iter().filter(|(_, tip)| tip.height > self.final_head.height) {
+            *counts.entry(tip).or_default() += 1;
+            if let Path::Lacks(head) = self.path(self.final_head, tip) {
+                unknown.push((peer, head));
+            }
+        }
+        for (head, held) in self.held.range_mut(self.final_head..).rev() {
+            held.holders = counts.get(head).copied().unwrap_or(0);
+            *counts.entry(held.batch.parent).or_default() += held.holders;
+            held.quorum_since = (held.holders >= quorum).then(|| held.quorum_since.unwrap_or(now));
+        }
+        self.askers.clear();
+        unknown.retain(|(_, head)| !self.knows(head));
+        unknown
+    }
+
+    /// A voter asked the leader for a batch. If an honest one had to, the owner is holding back.
+    pub fn handle_asked(&mut self, asker: WitnessId, faults_max: usize, now: Millis) {
+        self.askers.insert(asker);
+        if self.askers.len() > faults_max && !self.is_on_probation(now) {
+            let relapsed = now < self.probation_until + 60_000;
+            self.probation_ms =
+                if relapsed { (2 * self.probation_ms).clamp(4_000, 60_000) } else { 4_000 };
+            self.probation_until = now + self.probation_ms;
+        }
+    }
+
+    /// On probation, a batch is named only once a quorum holds it.
+    pub fn is_on_probation(&self, now: Millis) -> bool {
+        now < self.probation_until
+    }
+
+    /// Keeps what a vote is about to vouch for from being taken for an orphan.
+    pub fn vouch(&mut self, batches: &[Arc<Batch>]) {
+        for batch in batches {
+            self.held.entry(batch.head).and_modify(|held| held.used_at = self.final_tick);
+        }
+    }
+
+    /// Drops the branches that can no longer count.
+    pub fn handle_final(&mut self, head: Head, tick: Tick) {
+        (self.final_head, self.final_tick) = (head, tick);
+        let mut dead = BTreeSet::new();
+        for held in self.above(head.height) {
+            let parent = held.batch.parent;
+            let forked = parent.height == head.height && parent != head || dead.contains(&parent);
+            if forked || held.used_at + ORPHAN_TICKS < tick {
+                dead.insert(held.batch.head);
+            }
+        }
+        dead.iter().for_each(|head| _ = self.held.remove(head));
+    }
+
+    /// Forgets the batches up to `height`, and returns the oldest log segment still needed.
+    pub fn prune(&mut self, height: u64) -> Option<Segment> {
+        self.held.retain(|head, _| head.height > height);
+        self.held.values().map(|held| held.segment).min()
+    }
+}

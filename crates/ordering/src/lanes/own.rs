@@ -1,0 +1,104 @@
+//! This witness's own lane: the batches that it sealed and that no final cut holds yet.
+
+use super::{BATCHES_MAX, Batch, BatchBody, Head, QUOTAS_MAX};
+use crate::Millis;
+use hollowmere_protocol::{
+    Action, Founding, WitnessId,
+    keys::{Namespace, SecretKey},
+};
+use std::{collections::VecDeque, sync::Arc};
+
+pub struct OwnLane {
+    lane: WitnessId,
+    key: SecretKey,
+    namespace: Namespace,
+    quota: usize,
+    final_head: Head,
+    in_flight: VecDeque<Arc<Batch>>,
+    unsealed: Vec<Action>,
+}
+
+impl OwnLane {
+    pub fn new(founding: &Founding, lane: WitnessId, key: SecretKey) -> Self {
+        Self {
+            lane,
+            key,
+            namespace: Batch::namespace(founding),
+            quota: founding.lane_quota as usize,
+            final_head: Head::default(),
+            in_flight: VecDeque::new(),
+            unsealed: Vec::new(),
+        }
+    }
+
+    /// How many actions the door may admit in the next tick.
+    pub fn room(&self) -> usize {
+        let in_flight: usize = self.in_flight.iter().map(|batch| batch.actions.len()).sum();
+        (QUOTAS_MAX * self.quota).saturating_sub(in_flight + self.unsealed.len()).min(self.quota)
+    }
+
+    /// With `announce`, makes sure that a batch bearing `start` is in flight, even an empty one.
+    pub fn seal(
+        &mut self,
+        actions: Vec<Action>,
+        start: u64,
+        announce: bool,
+        now: Millis,
+        closing: bool,
+    ) -> Vec<Arc<Batch>> {
+        self.unsealed.extend(actions);
+        let mut sealed = Vec::new();
+        while self.in_flight.len() < BATCHES_MAX {
+            let announced = self.in_flight.iter().any(|batch| batch.start == start);
+            if self.unsealed.is_empty() && (announced || !announce) {
+                break;
+            }
+            // Small batches can be checked side by side, and fill a quota more exactly.
+            let count = self.unsealed.len().min((self.quota / 2).clamp(1, Batch::ACTIONS_MAX));
+            let body = BatchBody {
+                lane: self.lane,
+                parent: self.in_flight.back().map_or(self.final_head, |batch| batch.head),
+                start,
+                sealed_at: now,
+                closing,
+                actions: self.unsealed.drain(..count).collect(),
+            };
+            let batch = Arc::new(Batch::seal(&self.namespace, &self.key, body));
+            self.in_flight.push_back(batch.clone());
+            sealed.push(batch);
+        }
+        sealed
+    }
+
+    /// Returns the batch at `head` if it is one of those in flight.
+    pub fn handle_final(&mut self, head: Head) -> Option<Arc<Batch>> {
+        if std::mem::replace(&mut self.final_head, head) == head {
+            return None;
+        }
+        if let Some(at) = self.in_flight.iter().position(|batch| batch.head == head) {
+            return self.in_flight.drain(..=at).next_back();
+        }
+        // A branch from before this start won. Go on from it, and carry the actions over.
+        let lost = self.in_flight.drain(..).flat_map(|batch| batch.actions.clone());
+        self.unsealed.splice(..0, lost);
+        None
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::Scene;
+
+    #[test]
+    fn an_owner_that_lost_its_disk_goes_on_from_its_final_head_and_loses_no_action() {
+        let scene = Scene::new();
+        let forgotten = scene.batch(0, Head::default(), 1);
+        let mut own = OwnLane::new(&scene.founding, 0, scene.keys[0].ed25519().clone());
+        own.seal(scene.actions(3), 7, true, 0, true);
+        assert!(own.handle_final(forgotten.head).is_none());
+        let [again] = &own.seal(Vec::new(), 7, true, 0, true)[..] else { panic!("one batch") };
+        assert_eq!((again.parent, again.actions.len()), (forgotten.head, 3));
+        assert_eq!(own.handle_final(again.head).map(|batch| batch.start), Some(7));
+    }
+}

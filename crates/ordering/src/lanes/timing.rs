@@ -1,0 +1,59 @@
+//! When a lane seals. Only the last batch before a boundary matters: too early and its later
+//! actions wait a whole tick, too late and all of them do.
+//!
+//! The leader times each lane's closing batches, from the owner's clock at sealing to its own
+//! clock once checked, and tells the lane. So the advice covers distance, load and clock error alike.
+
+use crate::Millis;
+use hollowmere_protocol::Founding;
+use std::collections::VecDeque;
+
+const SAMPLES_MAX: usize = 16;
+const MARGIN_MS: i64 = 4;
+
+#[derive(Default)]
+pub struct Lags(VecDeque<i64>);
+
+impl Lags {
+    pub fn record(&mut self, sealed_at: Millis, held_at: Millis) {
+        if self.0.len() == SAMPLES_MAX {
+            self.0.pop_front();
+        }
+        self.0.push_back((held_at.wrapping_sub(sealed_at) as i64).clamp(-30_000, 30_000));
+    }
+
+    /// Covers all but the worst sample. One stall must not make every later action wait longer.
+    pub fn lead_ms(&self) -> Option<i16> {
+        let mut lags: Vec<_> = self.0.iter().copied().collect();
+        lags.sort_unstable();
+        let high = *lags.get(lags.len().saturating_sub(2))?;
+        Some((high.min(lags[lags.len() / 2] + 40) + MARGIN_MS) as i16)
+    }
+}
+
+/// The next time to seal, after `now`, and whether that batch closes a tick.
+///
+/// Two earlier batches take most of the signature checks out of the closing one's way.
+pub fn next_seal(founding: &Founding, now: Millis, lead_ms: i64) -> (Millis, bool) {
+    let tick = i64::from(founding.tick_ms);
+    let into_tick =
+        (now as i64 + lead_ms).wrapping_sub(founding.founded_at_ms as i64).rem_euclid(tick);
+    let early = [tick * 2 / 5, tick * 4 / 5].into_iter().find(|&at| at > into_tick && tick >= 300);
+    (now + (early.unwrap_or(tick) - into_tick) as u64, early.is_none())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use hollowmere_protocol::testing::Committee;
+
+    #[test]
+    fn the_closing_batch_leaves_one_lag_before_the_boundary_despite_one_stall() {
+        let mut lags = Lags::default();
+        [103, 100, 900, 106, 101].into_iter().for_each(|lag| lags.record(5_000, 5_000 + lag));
+        let lead = lags.lead_ms().unwrap().into();
+        let founding = Committee::of(4).founding;
+        assert_eq!(next_seal(&founding, 1_000, lead), (1_090, true));
+        assert_eq!(next_seal(&founding, 1_090, lead), (1_330, false));
+    }
+}

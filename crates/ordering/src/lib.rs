@@ -1,0 +1,40 @@
+//! Agreeing on each tick's inputs, without knowing what an action means.
+//!
+//! Every witness streams the actions that it admitted to all others, in its own [`lanes`]. At each
+//! boundary the leader proposes a [`cuts::Cut`] across all lanes, and the [`engine`] makes it
+//! final. What comes out is an [`Agenda`]: the inputs of the ticks that are still to be certified.
+
+mod actor;
+mod admission;
+pub mod cuts;
+pub mod engine;
+pub mod lanes;
+pub mod log;
+pub mod message;
+mod orderer;
+#[cfg(test)]
+mod testing;
+mod wants;
+
+pub use actor::{Config, Ordering, Progress, Status, start};
+pub use admission::Standing;
+pub use cuts::{Agenda, ClosedCut, TICKS_AHEAD_MAX};
+pub use lanes::{Busy, Door};
+
+/// Milliseconds since the Unix epoch, by this witness's own clock.
+pub type Millis = u64;
+
+pub fn now(clock: &impl commonware_runtime::Clock) -> Millis {
+    clock.current().duration_since(std::time::UNIX_EPOCH).unwrap_or_default().as_millis() as Millis
+}
+
+/// The disk failed. Nothing more may be vouched for until the witness has started again from it.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error("the log failed: {0}")]
+    Log(#[from] commonware_runtime::Error),
+    #[error("the ordering engine's journal failed: {0}")]
+    Journal(#[from] commonware_storage::journal::Error),
+    #[error("the ordering engine stopped")]
+    Engine,
+}

@@ -1,0 +1,214 @@
+//! A write-ahead log of opaque entries, in segments that are dropped whole.
+//!
+//! An entry is `length (u32) || checksum (8 bytes) || body`. Reading a segment stops at the first
+//! bad entry, whether a power cut tore it or a bit flipped. That is safe, since every start
+//! assumes that the disk has forgotten something. Each start writes to a new segment.
+
+use bytes::{Buf, Bytes};
+use commonware_runtime::{Blob, Error, Handle, ReadOptions, WriteOptions};
+use hollowmere_network::Runtime;
+use hollowmere_protocol::Domain;
+use std::{
+    collections::VecDeque,
+    sync::{Arc, Mutex, MutexGuard},
+};
+use tokio::sync::Notify;
+
+const CHECKSUM: Domain = Domain::named("hollowmere/log");
+/// This much is written without being asked, which keeps the sync before a vote small.
+const UNWRITTEN_BYTES_MAX: usize = 512 << 10;
+
+pub type Segment = u64;
+
+#[derive(Clone)]
+pub struct Log {
+    shared: Arc<(Mutex<Unwritten>, Notify)>,
+    segment_bytes: usize,
+}
+
+#[derive(Default)]
+struct Unwritten {
+    segment: Segment,
+    segment_length: usize,
+    chunks: Vec<(Segment, Vec<u8>)>,
+    waiters: Vec<Box<dyn FnOnce() + Send>>,
+    keep_from: Segment,
+}
+
+pub struct Opened {
+    pub log: Log,
+    pub entries: Vec<(Segment, Bytes)>,
+    /// Ends only when the disk fails. No waiter is called after that.
+    pub writer: Handle<Error>,
+}
+
+impl Log {
+    pub async fn open(
+        context: impl Runtime,
+        name: &'static str,
+        segment_bytes: usize,
+    ) -> Result<Opened, Error> {
+        let names = match context.scan(name).await {
+            Err(Error::PartitionMissing(_)) => Vec::new(),
+            names => names?,
+        };
+        let mut segments: Vec<Segment> = names
+            .into_iter()
+            .filter_map(|name| Some(u64::from_be_bytes(name.try_into().ok()?)))
+            .collect();
+        segments.sort_unstable();
+        let mut entries = Vec::new();
+        for &segment in &segments {
+            let mut bytes = read_segment(&context, name, segment).await?;
+            entries.extend(
+                std::iter::from_fn(|| take_entry(&mut bytes)).map(|entry| (segment, entry)),
+            );
+        }
+        let segment = segments.last().map_or(0, |last| last.wrapping_add(1));
+        let unwritten = Unwritten { segment, ..Default::default() };
+        let log = Self { shared: Arc::new((Mutex::new(unwritten), Notify::new())), segment_bytes };
+        let writing = log.clone();
+        let writer = context.spawn(move |context| async move {
+            let Err(error) = writing.write(context, name, segment, segments.into()).await;
+            error
+        });
+        Ok(Opened { log, entries, writer })
+    }
+
+    /// Not durable until a later [`Self::after_sync`] has called back.
+    pub fn append(&self, parts: &[&[u8]]) -> Segment {
+        let length: usize = parts.iter().map(|part| part.len()).sum();
+        let mut unwritten = self.lock();
+        if unwritten.segment_length >= self.segment_bytes {
+            unwritten.segment += 1;
+            unwritten.segment_length = 0;
+        }
+        let segment = unwritten.segment;
+        unwritten.segment_length += 12 + length;
+        if unwritten.chunks.last().is_none_or(|chunk| chunk.0 != segment) {
+            unwritten.chunks.push((segment, Vec::new()));
+        }
+        let chunk = &mut unwritten.chunks.last_mut().expect("just made").1;
+        let start = chunk.len();
+        chunk.extend_from_slice(&(length as u32).to_le_bytes());
+        chunk.extend_from_slice(&[0; 8]);
+        parts.iter().for_each(|part| chunk.extend_from_slice(part));
+        let checksum = CHECKSUM.hash(&chunk[start + 12..]);
+        chunk[start + 4..start + 12].copy_from_slice(&checksum.0[..8]);
+        if chunk.len() >= UNWRITTEN_BYTES_MAX || unwritten.chunks.len() > 1 {
+            self.shared.1.notify_one();
+        }
+        segment
+    }
+
+    /// Calls back once all that was appended so far is on the disk.
+    pub fn after_sync(&self, then: impl FnOnce() + Send + 'static) {
+        self.lock().waiters.push(Box::new(then));
+        self.shared.1.notify_one();
+    }
+
+    /// Lets go of every segment before this one.
+    pub fn keep_from(&self, segment: Segment) {
+        self.lock().keep_from = segment;
+    }
+
+    fn lock(&self) -> MutexGuard<'_, Unwritten> {
+        self.shared.0.lock().expect("no holder panics")
+    }
+
+    async fn write(
+        self,
+        context: impl Runtime,
+        name: &str,
+        mut segment: Segment,
+        mut older: VecDeque<Segment>,
+    ) -> Result<std::convert::Infallible, Error> {
+        let (mut blob, mut length) = context.open(name, &segment.to_be_bytes()).await?;
+        loop {
+            self.shared.1.notified().await;
+            let (chunks, waiters, keep_from) = {
+                let mut unwritten = self.lock();
+                let chunks = std::mem::take(&mut unwritten.chunks);
+                (chunks, std::mem::take(&mut unwritten.waiters), unwritten.keep_from)
+            };
+            for (chunk_segment, chunk) in chunks {
+                if chunk_segment != segment {
+                    older.push_back(std::mem::replace(&mut segment, chunk_segment));
+                    (blob, length) = context.open(name, &segment.to_be_bytes()).await?;
+                }
+                let offset = length;
+                length += chunk.len() as u64;
+                blob.write_at(offset, chunk, WriteOptions::SYNC).await?;
+            }
+            waiters.into_iter().for_each(|then| then());
+            while let Some(old) = older.pop_front_if(|old| *old < keep_from) {
+                context.remove(name, Some(&old.to_be_bytes())).await?;
+            }
+        }
+    }
+}
+
+async fn read_segment(
+    context: &impl Runtime,
+    name: &str,
+    segment: Segment,
+) -> Result<Bytes, Error> {
+    match context.open(name, &segment.to_be_bytes()).await {
+        Ok((blob, length)) => {
+            let bytes = blob.read_at(0, length as usize, ReadOptions::default()).await?;
+            Ok(bytes.coalesce().freeze().into())
+        }
+        Err(error) if is_damage(&error) => Ok(Bytes::new()),
+        Err(error) => Err(error),
+    }
+}
+
+/// Whether the bytes are wrong, as opposed to out of reach for now.
+pub(crate) fn is_damage(error: &Error) -> bool {
+    use Error::*;
+    matches!(
+        error,
+        BlobCorrupt(..)
+            | BlobLayoutMismatch { .. }
+            | BlobVersionMismatch { .. }
+            | BlobInsufficientLength
+            | InvalidChecksum
+            | PartitionCorrupt(_)
+    )
+}
+
+fn take_entry(bytes: &mut Bytes) -> Option<Bytes> {
+    let length = bytes.try_get_u32_le().ok()? as usize;
+    let checksum = bytes.try_get_u64_le().ok()?.to_le_bytes();
+    let entry = (length <= bytes.len()).then(|| bytes.split_to(length))?;
+    (CHECKSUM.hash(&entry).0[..8] == checksum).then_some(entry)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use commonware_runtime::{Runner, Storage, Supervisor, deterministic};
+
+    async fn write(log: &Log, entries: &[&str]) {
+        entries.iter().for_each(|entry| _ = log.append(&[entry.as_bytes()]));
+        let (sender, synced) = tokio::sync::oneshot::channel();
+        log.after_sync(move || _ = sender.send(()));
+        synced.await.unwrap();
+    }
+
+    #[test]
+    fn a_power_cut_keeps_what_was_synced_and_a_flipped_bit_costs_one_segments_rest() {
+        let ((), disk) = deterministic::Runner::default().start_and_recover(|context| async move {
+            let Opened { log, .. } = Log::open(context.child("log"), "test", 45).await.unwrap();
+            write(&log, &["one", "two", "six", "ten"]).await;
+            log.append(&[b"never synced"]);
+        });
+        deterministic::Runner::from(disk).start(|context| async move {
+            let (blob, _) = context.open("test", &0u64.to_be_bytes()).await.unwrap();
+            blob.write_at(15 + 12, b"T".to_vec(), WriteOptions::SYNC).await.unwrap();
+            drop(blob);
+            let opened = Log::open(context.child("log"), "test", 45).await.unwrap();
+            assert_eq!(opened.entries, [(0, "one".into()), (1, "ten".into())]);
+        });
+    }
+}

@@ -1,0 +1,201 @@
+//! Batches: sealing its own, taking in the others', and fetching and serving those that went astray.
+
+use super::{BATCH, Orderer, ROUND_MS, SILENT_MS};
+use crate::{
+    Millis,
+    lanes::{self, Arrival, BATCHES_MAX, Batch},
+    message::{Message, Wanted},
+};
+use bytes::Bytes;
+use hollowmere_network::{Channel, To};
+use hollowmere_protocol::WitnessId;
+use rand::{CryptoRng, RngExt};
+use std::sync::Arc;
+
+/// Until a leader has said better.
+pub const FIRST_LEAD_MS: i64 = 130;
+/// Voters must have checked the leader's own last batch by the time that its proposal arrives.
+const LEADER_LEAD_MS: i64 = 25;
+/// What one peer can make this witness send in a round.
+const SERVED_BYTES_MAX: usize = 1_500_000;
+
+/// How long the closing batches took to arrive and to be checked, for the operator.
+#[derive(Default)]
+pub struct Timings {
+    samples: Vec<(i64, i64)>,
+    pub last: (Option<i64>, Option<i64>),
+}
+
+impl Orderer {
+    pub(super) fn poll_seal(&mut self, now: Millis) -> Millis {
+        let lead_ms = if self.leader() == self.parts.me { LEADER_LEAD_MS } else { self.lead_ms };
+        let founding = self.parts.founding.clone();
+        let (at, closing) = lanes::next_seal(&founding, self.sealed_at.min(now), lead_ms);
+        if now < at {
+            return at;
+        }
+        self.sealed_at = now;
+        let announce = self.admission.is_announcing() && self.progress.caught_up;
+        for batch in
+            self.own.seal(self.parts.door.take(), self.admission.start(), announce, now, closing)
+        {
+            self.parts.outbox.send(To::All, Channel::Batches, batch.bytes.clone());
+            self.hold(batch);
+        }
+        if closing || self.door_opened_at + Millis::from(founding.tick_ms) < now {
+            self.door_opened_at = now;
+            self.parts.door.open_for(if self.progress.caught_up { self.own.room() } else { 0 });
+        }
+        lanes::next_seal(&founding, now, lead_ms).0
+    }
+
+    /// Returns the batch if its signatures are worth checking.
+    pub fn handle_batch(&mut self, from: WitnessId, bytes: Bytes, now: Millis) -> Option<Arrival> {
+        let sender = usize::from(from);
+        if !self.lanes[sender].has_allowance() && self.wants.is_empty() {
+            return None;
+        }
+        let length = bytes.len();
+        let Some(batch) = Batch::parse(bytes, &self.parts.founding) else {
+            self.lanes[sender].charge(length);
+            return None;
+        };
+        let want = self.wants.take(&batch.head.digest);
+        let lane = &mut self.lanes[usize::from(batch.lane)];
+        let needed = want.as_ref().is_some_and(|want| want.needed);
+        if want.is_none() && from != batch.lane || !lane.admit(&batch, needed) {
+            return None;
+        }
+        // Its ancestors are right behind it, and must be let in for the same reason.
+        if let Some(Wanted::Batches { lane: id, above, .. }) = want.map(|want| want.wanted)
+            && batch.parent.height > above
+            && !lane.knows(&batch.parent)
+        {
+            self.wants.want(
+                Wanted::Batches { lane: id, head: batch.parent, above },
+                needed,
+                Some(from),
+                now,
+            );
+        }
+        Some(Arrival { batch: Arc::new(batch), at: now })
+    }
+
+    pub fn handle_checked(&mut self, Arrival { batch, at }: Arrival, valid: bool, now: Millis) {
+        let lane = &mut self.lanes[usize::from(batch.lane)];
+        if !valid {
+            return lane.reject(batch.head);
+        }
+        if batch.closing {
+            lane.lags.record(batch.sealed_at, now);
+            self.timings
+                .samples
+                .push((at.wrapping_sub(batch.sealed_at) as i64, now as i64 - at as i64));
+        }
+        // After a loss the owner's next batch shows the gap, long before its next report would.
+        let above = lane.final_head().height;
+        if batch.parent.height > above && !lane.knows(&batch.parent) {
+            let wanted = Wanted::Batches { lane: batch.lane, head: batch.parent, above };
+            self.wants.want(wanted, false, Some(batch.lane), now);
+        }
+        self.hold(batch);
+    }
+
+    fn hold(&mut self, batch: Arc<Batch>) {
+        let segment = self.parts.log.append(&[&[BATCH], &batch.bytes]);
+        let _ = self.parts.held.try_send(batch.clone());
+        self.lanes[usize::from(batch.lane)].hold(batch, segment);
+        self.agenda_stale |= self.agenda_lacks;
+    }
+
+    pub(super) fn want_batches(
+        &mut self,
+        wanted: Vec<Wanted>,
+        holder: Option<WitnessId>,
+        now: Millis,
+    ) {
+        for wanted in wanted {
+            let Wanted::Batches { lane, head, .. } = wanted else { continue };
+            if !self.lanes[usize::from(lane)].knows(&head) {
+                self.wants.want(wanted, true, holder, now);
+            }
+        }
+    }
+
+    pub(super) fn serve(&mut self, to: WitnessId, wanted: &[Wanted], now: Millis) {
+        let leading = self.leader() == self.parts.me;
+        let served_bytes = &mut self.peers[usize::from(to)].served_bytes;
+        for wanted in wanted.iter().take(4 * self.lanes.len()) {
+            if *served_bytes > SERVED_BYTES_MAX {
+                return;
+            }
+            *served_bytes += 256;
+            match *wanted {
+                Wanted::Cut(digest) => {
+                    let cuts = self.chain.answer(&digest);
+                    *served_bytes += cuts.len() * self.lanes.len() * 40;
+                    if !cuts.is_empty() {
+                        Message::Cuts(cuts).send(&*self.parts.outbox, To::One(to));
+                    }
+                }
+                Wanted::Batches { lane, head, above } => {
+                    let Some(lane) = self.lanes.get_mut(usize::from(lane)) else { continue };
+                    if leading && head.height > lane.final_head().height {
+                        lane.handle_asked(to, self.parts.founding.faults_max(), now);
+                    }
+                    let ancestors =
+                        std::iter::successors(lane.get(&head), |held| lane.get(&held.batch.parent));
+                    for held in ancestors
+                        .take(BATCHES_MAX)
+                        .take_while(|held| held.batch.head.height > above)
+                    {
+                        *served_bytes += held.batch.bytes.len();
+                        self.parts.outbox.send(
+                            To::One(to),
+                            Channel::Batches,
+                            held.batch.bytes.clone(),
+                        );
+                    }
+                }
+            }
+        }
+    }
+
+    /// Once a round: counts who holds what, and fetches what an owner or an honest peer has and it lacks.
+    pub(super) fn tally(&mut self, rng: &mut impl CryptoRng, now: Millis) {
+        let founding = &self.parts.founding;
+        let reporting = founding
+            .witness_ids()
+            .zip(&self.peers)
+            .filter(|(_, peer)| now < peer.heard_at + SILENT_MS);
+        for (id, lane) in founding.witness_ids().zip(&mut self.lanes) {
+            lane.refill(ROUND_MS.div_ceil(founding.tick_ms.into()) as usize);
+            let tips = reporting
+                .clone()
+                .filter_map(|(from, peer)| Some((from, *peer.holds.get(usize::from(id))?)));
+            let lacking = lane.tally(&tips.collect::<Vec<_>>(), founding.quorum(), now);
+            let needed = lacking.len() > founding.faults_max();
+            let pick = match needed {
+                true => lacking.get(rng.random_range(0..lacking.len())),
+                false => lacking.iter().find(|(peer, _)| *peer == id),
+            };
+            if let Some(&(holder, head)) = pick {
+                let above = lane.tip().height.min(head.height - 1);
+                self.wants.want(
+                    Wanted::Batches { lane: id, head, above },
+                    needed,
+                    Some(holder),
+                    now,
+                );
+            }
+        }
+        self.peers.iter_mut().for_each(|peer| peer.served_bytes = 0);
+        let samples = std::mem::take(&mut self.timings.samples);
+        let median = |mut values: Vec<i64>| {
+            values.sort_unstable();
+            values.get(values.len() / 2).copied()
+        };
+        let (spread, check) = samples.into_iter().unzip();
+        self.timings.last = (median(spread), median(check));
+    }
+}

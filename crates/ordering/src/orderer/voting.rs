@@ -1,0 +1,186 @@
+//! Answering the engine. No answer that vouches for a cut leaves before the log is synced.
+
+use super::{Orderer, SILENT_MS};
+use crate::{
+    Millis,
+    cuts::{self, ClosedCut, Cut, Demands, Verdict},
+    engine::{self, Digest, Question, Report, SLOT_MS, View},
+    message::Message,
+};
+use hollowmere_network::To;
+use hollowmere_protocol::Hash;
+use std::{collections::BTreeMap, sync::Arc};
+
+/// How far a leader may seem to lag before it is refused: a hop, a fetch, and some clock error.
+const SLACK_MS: Millis = 600;
+
+/// The engine's open questions.
+#[derive(Default)]
+pub struct Ballots {
+    proposing: Vec<(Question<Digest>, Millis)>,
+    verifying: Vec<(Question<bool>, Hash, Demands)>,
+    /// When each view's proposal arrived, until it is final.
+    arrived: BTreeMap<View, Millis>,
+}
+
+impl Orderer {
+    pub fn handle_report(&mut self, report: Report, now: Millis) {
+        let founding = &self.parts.founding;
+        match report {
+            Report::Propose(question) => {
+                self.view = self.view.max(question.view);
+                // Voters are already counting down at the start of a term.
+                let new_term = question.view == engine::next_term(question.view - 1);
+                let tick_ms = Millis::from(founding.tick_ms);
+                let slot_count = tick_ms.div_ceil(SLOT_MS);
+                let into_tick = (now + tick_ms - founding.founded_at_ms % tick_ms) % tick_ms;
+                let slots = (1..=slot_count).map(|slot| slot * tick_ms / slot_count);
+                let slot = slots
+                    .into_iter()
+                    .find(|&slot| slot > into_tick)
+                    .expect("the last slot is the boundary");
+                self.ballots
+                    .proposing
+                    .push((question, if new_term { now } else { now + slot - into_tick }));
+            }
+            Report::Verify(question, cut) => {
+                self.view = self.view.max(question.view);
+                self.ballots.arrived.insert(question.view, now);
+                let demands =
+                    self.due.demands(founding, self.parts.patience.stretch(SLACK_MS), now);
+                self.ballots.verifying.push((question, cut, demands));
+            }
+            Report::Final(finalization) if finalization.view() > self.final_view() => {
+                let view = finalization.view();
+                if let Some(&arrived) = self.ballots.arrived.get(&view) {
+                    self.parts.patience.handle_final(now.saturating_sub(arrived));
+                }
+                self.ballots.arrived.retain(|&later, _| later > view);
+                self.view = self.view.max(view + 1);
+                self.newest_final = Some(finalization);
+            }
+            Report::Nullified(view) if engine::next_term(view) > self.view => {
+                self.view = engine::next_term(view);
+                self.ballots.arrived.clear();
+                let leader = engine::leader_of(founding, view);
+                let heard_at = self.peers[usize::from(leader)].heard_at;
+                let alive = leader == self.parts.me
+                    || now < heard_at + self.parts.patience.stretch(SILENT_MS / 2);
+                if alive {
+                    self.parts.patience.handle_failed_term();
+                }
+                tracing::info!(leader, alive, next = self.leader(), "the leader is replaced");
+            }
+            Report::Final(_) | Report::Nullified(_) => {}
+        }
+    }
+
+    /// Answers what can be answered, and says when time alone may change that.
+    pub(super) fn poll_ballots(&mut self, now: Millis) -> Option<Millis> {
+        for (question, slot) in std::mem::take(&mut self.ballots.proposing) {
+            if !question.reply.is_closed() {
+                let open = self.try_propose(question, now >= slot, now);
+                self.ballots.proposing.extend(open.map(|question| (question, slot)));
+            }
+        }
+        for (question, cut, demands) in std::mem::take(&mut self.ballots.verifying) {
+            if !question.reply.is_closed() {
+                let open = self.try_verify(question, cut, demands, now);
+                self.ballots.verifying.extend(open.map(|question| (question, cut, demands)));
+            }
+        }
+        let founding = &self.parts.founding;
+        let boundary = founding.boundary_ms(founding.tick_at_ms(now) + 1);
+        let slots = self.ballots.proposing.iter().map(|(_, slot)| *slot).filter(|&slot| slot > now);
+        slots.chain((!self.ballots.verifying.is_empty()).then_some(boundary)).min()
+    }
+
+    /// Gives the question back if it must stay open.
+    fn try_propose(
+        &mut self,
+        question: Question<Digest>,
+        slot_come: bool,
+        now: Millis,
+    ) -> Option<Question<Digest>> {
+        let Some(parent) = self.cut(question.parent, None, now) else { return Some(question) };
+        let Some(cut) =
+            cuts::propose(&self.parts.founding, &parent, &self.lanes, self.progress.saved, now)
+        else {
+            if !slot_come {
+                return Some(question);
+            }
+            let _ = question.reply.send(Digest::from(question.parent.0));
+            return None;
+        };
+        let leads_ms = self.lanes.iter().map(|lane| lane.lags.lead_ms()).collect();
+        self.send(To::All, &Message::Proposal { cut: cut.clone(), leads_ms });
+        let Verdict::Vote(closed) =
+            cuts::close(&self.parts.founding, &parent, &cut, &self.lanes, now)
+        else {
+            unreachable!("a leader names only what it holds")
+        };
+        let digest = Digest::from(closed.digest.0);
+        self.vouch(&parent, &Arc::new(cut), closed, move || _ = question.reply.send(digest));
+        None
+    }
+
+    fn try_verify(
+        &mut self,
+        question: Question<bool>,
+        digest: Hash,
+        demands: Demands,
+        now: Millis,
+    ) -> Option<Question<bool>> {
+        let leader = engine::leader_of(&self.parts.founding, question.view);
+        let (Some(parent), Some(cut)) =
+            (self.cut(question.parent, Some(leader), now), self.cut(digest, Some(leader), now))
+        else {
+            return Some(question);
+        };
+        let verdict = match digest == question.parent {
+            true if parent.closed >= demands.tick => {
+                let _ = question.reply.send(true);
+                return None;
+            }
+            true => Verdict::Refuse("it leaves a due tick open"),
+            false => cuts::judge(
+                &self.parts.founding,
+                (&parent, &cut),
+                &self.lanes,
+                demands,
+                self.progress.saved,
+                now,
+            ),
+        };
+        match verdict {
+            Verdict::Vote(closed) => {
+                self.vouch(&parent, &cut, closed, move || _ = question.reply.send(true))
+            }
+            Verdict::Wait(wanted) => {
+                self.want_batches(wanted, Some(leader), now);
+                return Some(question);
+            }
+            Verdict::Refuse(why) => {
+                tracing::info!(leader, why, "a proposal is refused");
+                let _ = question.reply.send(false);
+            }
+        }
+        None
+    }
+
+    fn vouch(
+        &mut self,
+        parent: &Arc<Cut>,
+        cut: &Arc<Cut>,
+        closed: Arc<ClosedCut>,
+        vote: impl FnOnce() + Send + 'static,
+    ) {
+        self.keep(cut.parent, parent, false);
+        self.keep(closed.digest, cut, false);
+        self.parts.log.after_sync(vote);
+        self.lanes.iter_mut().zip(closed.lanes()).for_each(|(lane, batches)| lane.vouch(batches));
+        self.voted_cut = Some(closed.digest);
+        self.chain.set_closed(closed);
+        self.agenda_stale = true;
+    }
+}

@@ -1,0 +1,78 @@
+//! Cuts and batches that this witness lacks, and whom to ask next.
+//!
+//! Whoever needs one says so again and again while it does. A want that nobody repeats lapses.
+
+use crate::{Millis, message::Wanted};
+use hollowmere_protocol::{Hash, WitnessId};
+use std::collections::BTreeMap;
+
+/// A missing batch is often just behind the message that names it.
+const GRACE_MS: Millis = 15;
+const RETRY_MS: Millis = 280;
+const LAPSE_MS: Millis = 1_500;
+
+pub struct Want {
+    pub wanted: Wanted,
+    /// Whether an honest witness holds or needs it. If not, it counts against its lane's bounds.
+    pub needed: bool,
+    /// Somebody who should have it.
+    pub holder: Option<WitnessId>,
+    ask_at: Millis,
+    lapse_at: Millis,
+    tries: usize,
+}
+
+#[derive(Default)]
+pub struct Wants(BTreeMap<Hash, Want>);
+
+impl Wants {
+    pub fn want(&mut self, wanted: Wanted, needed: bool, holder: Option<WitnessId>, now: Millis) {
+        let digest = match wanted {
+            Wanted::Cut(digest) => digest,
+            Wanted::Batches { head, .. } => head.digest,
+        };
+        let new = Want { wanted, needed, holder, ask_at: now + GRACE_MS, lapse_at: 0, tries: 0 };
+        let want = self.0.entry(digest).or_insert(new);
+        if needed {
+            (want.wanted, want.needed, want.holder) = (wanted, true, holder.or(want.holder));
+        }
+        want.lapse_at = now + LAPSE_MS;
+    }
+
+    pub fn take(&mut self, digest: &Hash) -> Option<Want> {
+        self.0.remove(digest)
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub fn next_ask(&self) -> Option<Millis> {
+        self.0.values().map(|want| want.ask_at).min()
+    }
+
+    /// Asks the holder first. If that fails it asks others too, as the holder may be dead or cheating.
+    pub fn poll(
+        &mut self,
+        now: Millis,
+        mut other: impl FnMut(&Wanted) -> Option<WitnessId>,
+    ) -> BTreeMap<WitnessId, Vec<Wanted>> {
+        self.0.retain(|_, want| now < want.lapse_at);
+        let mut asks = BTreeMap::<_, Vec<_>>::new();
+        for want in self.0.values_mut().filter(|want| want.ask_at <= now) {
+            let others = if want.needed {
+                (want.tries + usize::from(want.holder.is_none())).min(3)
+            } else {
+                0
+            };
+            let mut peers: Vec<_> =
+                (0..others).filter_map(|_| other(&want.wanted)).chain(want.holder).collect();
+            peers.sort_unstable();
+            peers.dedup();
+            peers.into_iter().for_each(|peer| asks.entry(peer).or_default().push(want.wanted));
+            want.tries += 1;
+            want.ask_at = now + RETRY_MS;
+        }
+        asks
+    }
+}
