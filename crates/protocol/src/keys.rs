@@ -185,3 +185,6 @@ impl BlsSignature {
         })
     }
 }
+
+#[cfg(test)]
+mod outside_vectors;

@@ -1,0 +1,172 @@
+use crate::*;
+
+fn tree(record: Record) -> Option<Tile> {
+    match record {
+        Record::Resource(Resource { kind: ResourceKind::Tree, tile, .. }) => Some(tile),
+        _ => None,
+    }
+}
+
+fn den_of(kind: CreatureKind) -> impl Fn(Record) -> Option<Tile> {
+    move |record| match record {
+        Record::Creature(creature) if creature.kind == kind => Some(creature.den),
+        _ => None,
+    }
+}
+
+fn free_plot(record: Record) -> Option<Tile> {
+    match record {
+        Record::Plot(Plot { owner: None, tile, .. }) => Some(tile),
+        _ => None,
+    }
+}
+
+#[test]
+fn a_walk_takes_ticks_and_never_crosses_an_obstacle() {
+    let params = Story::new().params;
+    let mut cut_short = 0;
+    for n in 0..2000 {
+        let tile = |side| Tile { x: hash(side, n, 0) as u16 % 70, y: hash(side, n, 1) as u16 % 70 };
+        let (from, goal) = (tile(0), tile(1));
+        let Some(walk) = Walk::plan(&params, from, goal, 10) else { continue };
+        let steps = from.distance(walk.to);
+        assert!((1..=steps).all(|step| terrain(&params, from.towards(walk.to, step)).is_open()));
+        for ticks in 0..14 {
+            assert_eq!(walk.position(10 + u64::from(ticks)).distance(from), steps.min(2 * ticks));
+        }
+        cut_short += u32::from(walk.to != goal && steps < WALK_TILES_MAX);
+    }
+    assert!(cut_short > 500);
+}
+
+#[test]
+fn a_step_in_a_crowd_costs_eleven_bytes_and_travel_changes_the_area_at_once() {
+    let mut story = Story::new();
+    let area = Area { x: 1, y: 1 };
+    story.act(ADA, Verb::Travel { area });
+    let (listed_in, before) = sights(ADA, &story.ledger.records[&ADA]).unwrap();
+    assert_eq!(listed_in, area);
+    story.act(ADA, Verb::Move { to: area.waystone() });
+    let mut changed = sights(ADA, &story.ledger.records[&ADA]).unwrap().1;
+    changed.retain(|part| !before.contains(part));
+    assert!(matches!(&changed[..], [(PART_BODY, body)] if body.len() == 11));
+}
+
+#[test]
+fn the_last_log_goes_to_one_citizen_and_the_tree_grows_back() {
+    let mut story = Story::new();
+    let gather = Verb::Gather { resource: story.go_to(&[ADA, BRAM], tree) };
+    (0..7).for_each(|_| assert!(story.act(ADA, gather.clone()).changed_state()));
+    assert!(story.act(BRAM, gather.clone()).changed_state());
+    assert_eq!(story.act(ADA, gather.clone()), failed(Failure::Exhausted));
+    story.wait(2);
+    assert!(story.act(ADA, gather.clone()).changed_state());
+    assert_eq!(story.act(ADA, gather), failed(Failure::Exhausted));
+}
+
+#[test]
+fn only_the_last_blow_earns_the_loot_and_the_hare_comes_back() {
+    let mut story = Story::new();
+    let attack = Verb::Attack { creature: story.go_to(&[ADA, BRAM], den_of(CreatureKind::Hare)) };
+    let outcomes = [ADA, BRAM].repeat(4).into_iter().map(|id| story.act(id, attack.clone()));
+    let outcomes: Vec<_> = outcomes.collect();
+    let loots = outcomes.iter().filter(|it| matches!(it, Outcome::Fought { hides_won: 1, .. }));
+    assert_eq!(loots.count(), 1);
+    story.wait(7);
+    assert_eq!(story.act(ADA, attack.clone()), failed(Failure::AlreadySlain));
+    story.wait(1);
+    assert!(story.act(ADA, attack).changed_state());
+}
+
+#[test]
+fn a_wolf_costs_a_salve_or_else_a_tenth_of_the_purse() {
+    for salves in [0, 1] {
+        let mut story = Story::new();
+        let wolf = story.go_to(&[ADA], den_of(CreatureKind::Wolf));
+        story.set_bag(ADA, &[(Good::Coin, 100), (Good::Salve, salves)]);
+        let bag = story.citizen(ADA).bag;
+        while story.citizen(ADA).bag == bag {
+            story.wait(1);
+            let three_health = story.now as u32 + 2 * 27;
+            story.edit(ADA, |ada| ada.healed_at = three_health);
+            story.act(ADA, Verb::Attack { creature: wolf });
+        }
+        let ada = story.citizen(ADA);
+        let (coins, health) = if salves == 0 { (90, 0) } else { (100, 30) };
+        assert_eq!((ada.bag, ada.health(story.now)), (Goods::of(&[(Good::Coin, coins)]), health));
+    }
+}
+
+#[test]
+fn a_newcomer_can_do_every_verb_with_the_gift_alone() {
+    let mut story = Story::new();
+    story.act(NEWCOMER, Verb::Join { name: "Ned".into() });
+    let does = |story: &mut Story, verb| assert!(story.act(NEWCOMER, verb).changed_state());
+    let to = story.citizen(NEWCOMER).walk.to.offset(3, 0);
+    does(&mut story, Verb::Move { to });
+    does(&mut story, Verb::Say { text: "Hello!".into() });
+    does(&mut story, Verb::Craft { recipe: Recipe::Plank });
+    does(&mut story, Verb::Trade { side: Side::Sell, good: Good::Wood, price: 4, amount: 1 });
+    does(&mut story, Verb::Deposit { vault: 0, good: Good::Coin, amount: 5 });
+    let resource = story.go_to(&[NEWCOMER], tree);
+    does(&mut story, Verb::Gather { resource });
+    let creature = story.go_to(&[NEWCOMER], den_of(CreatureKind::Boar));
+    does(&mut story, Verb::Attack { creature });
+    let plot = story.go_to(&[NEWCOMER], free_plot);
+    does(&mut story, Verb::Build { plot, material: Good::Plank });
+}
+
+#[test]
+fn a_plot_goes_to_its_first_builder_who_then_builds_from_anywhere() {
+    let mut story = Story::new();
+    story.act(50, Verb::Join { name: "Ned".into() });
+    story.act(51, Verb::Join { name: "Nan".into() });
+    let plot = story.go_to(&[50, 51], free_plot);
+    let (build, material) = (Verb::Build { plot, material: Good::Wood }, Good::Wood);
+    assert_eq!(
+        story.act(50, build.clone()),
+        Outcome::Built { plot, material, claimed: true, size: 1 }
+    );
+    assert_eq!(story.act(51, build.clone()), failed(Failure::PlotTaken));
+    story.act(50, Verb::Travel { area: Area { x: 1, y: 1 } });
+    assert_eq!(story.act(50, build), Outcome::Built { plot, material, claimed: false, size: 2 });
+    assert_eq!(story.holds(50, Good::Coin), 30 - CLAIM_COINS);
+}
+
+#[test]
+fn a_vault_gives_back_what_it_was_given_and_no_more() {
+    let mut story = Story::new();
+    story.act(NEWCOMER, Verb::Join { name: "Ned".into() });
+    story.act(NEWCOMER, Verb::Deposit { vault: 0, good: Good::Wood, amount: 4 });
+    let withdraw = |amount| Verb::Withdraw { vault: 0, good: Good::Wood, amount };
+    assert_eq!(story.act(NEWCOMER, withdraw(5)), failed(Failure::NotEnough));
+    story.act(NEWCOMER, withdraw(4));
+    assert_eq!(story.holds(NEWCOMER, Good::Wood), 6);
+}
+
+#[test]
+fn a_journal_keeps_the_newest_sayings_and_its_size() {
+    let mut story = Story::new();
+    story.act(NEWCOMER, Verb::Join { name: "Ned".into() });
+    let saying = |tick| Verb::Say { text: format!("This is tick {tick:03}.") };
+    for _ in 0..200 {
+        story.wait(1);
+        story.act(NEWCOMER, saying(story.now));
+    }
+    let bytes = &story.ledger.pages[&(NEWCOMER, 1)];
+    assert_eq!(bytes.len(), 1024);
+    let journal = Page::decode(bytes).unwrap();
+    let entries = journal.entries().map(|(tick, verb)| (tick.into(), Verb::decode(verb).unwrap()));
+    assert!(entries.eq((165..=201).rev().map(|tick: u64| (tick, saying(tick)))));
+}
+
+#[test]
+fn the_woven_cloak_exists_from_version_two() {
+    let mut story = Story::new();
+    let recipe = Recipe::WovenCloak;
+    assert_eq!(story.act(ADA, Verb::Craft { recipe }), failed(Failure::UnknownRecipe));
+    story.version = 2;
+    story.wait(1);
+    assert_eq!(story.act(ADA, Verb::Craft { recipe }), Outcome::Crafted { recipe });
+    assert_eq!(Tick::new(&story.params, 3, 1), Err(UnknownVersion(3)));
+}

@@ -1,0 +1,146 @@
+//! Pins `vectors/rules.json`. After a deliberate change, write it again with `UPDATE_VECTORS=1`.
+
+use crate::*;
+use hollowmere_rules::testing::Mob;
+use serde_json::{Value, json};
+use std::{collections::BTreeMap, env, fs};
+
+const PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../vectors/rules.json");
+
+/// The first example of each variant, under its name.
+#[derive(Default)]
+struct Examples(BTreeMap<String, Value>);
+
+impl Examples {
+    fn add(&mut self, suffix: &str, value: &impl serde::Serialize, bytes: &[u8]) {
+        let value = json!(value);
+        // Beyond this, a JSON number is not exact in every language.
+        fn is_exact(value: &Value) -> bool {
+            match value {
+                Value::Number(number) => number.as_u64().is_none_or(|n| n < 1 << 53),
+                Value::Array(items) => items.iter().all(is_exact),
+                Value::Object(fields) => fields.values().all(is_exact),
+                _ => true,
+            }
+        }
+        let variant = value.as_object().and_then(|fields| fields.keys().next().cloned());
+        let name = variant.unwrap_or_else(|| value.to_string()) + suffix;
+        if is_exact(&value) {
+            self.0.entry(name).or_insert(json!({ "bytes": hex::encode(bytes), "value": value }));
+        }
+    }
+
+    fn list(self) -> Value {
+        self.0.into_values().collect()
+    }
+}
+
+fn encodings(params: &Params) -> [(&'static str, Value); 5] {
+    let [mut verbs, mut outcomes, mut records, mut pages, mut seen] = <[Examples; 5]>::default();
+    let (mut ledger, mut mob) = (MemoryLedger::found(params, key), Mob::new(params, 1, 35));
+    for number in 1..300 {
+        let mut tick = Tick::new(params, 1, number).unwrap();
+        for deed in mob.deeds(number, 100, |id| ledger.record(id)) {
+            let Ok(Some(bytes)) = tick.apply(&mut ledger, deed.request()) else { continue };
+            match Outcome::decode(&bytes).unwrap() {
+                outcome @ Outcome::Failed(_) => {
+                    outcomes.add(&hex::encode(&bytes), &outcome, &bytes)
+                }
+                outcome => {
+                    outcomes.add("", &outcome, &bytes);
+                    verbs.add("", &Verb::decode(&deed.verb).unwrap(), &deed.verb);
+                }
+            }
+        }
+    }
+    for (&id, bytes) in &ledger.records {
+        let record = Record::decode(bytes).unwrap();
+        let is_free = matches!(record, Record::Plot(Plot { owner: None, .. }));
+        records.add(if is_free { " free" } else { "" }, &record, bytes);
+        for (_, bytes) in sights(id, bytes).into_iter().flat_map(|(_, parts)| parts) {
+            seen.add("", &Sight::decode(&bytes).unwrap(), &bytes);
+        }
+    }
+    let mut short_first: Vec<_> = ledger.pages.values().collect();
+    short_first.sort_by_key(|bytes| bytes.len());
+    for bytes in short_first {
+        let page = Page::decode(bytes).unwrap();
+        if page.written > 0 {
+            pages.add(&bytes[0].to_string(), &page, bytes);
+        }
+    }
+    [
+        ("verbs", verbs),
+        ("outcomes", outcomes),
+        ("records", records),
+        ("pages", pages),
+        ("sights", seen),
+    ]
+    .map(|(name, examples)| (name, examples.list()))
+}
+
+fn functions(params: &Params) -> [(&'static str, Value); 6] {
+    let inputs = [(0, 0, 0), (1, 2, 3), (u32::MAX, 1 << 31, 77)];
+    let hashes = inputs
+        .map(|(seed, a, b)| json!({ "seed": seed, "a": a, "b": b, "hash": hash(seed, a, b) }));
+    let letter = |x, y| ['.', '=', '~', '#'][terrain(params, Tile { x, y }) as usize];
+    let rows = (0..66).map(|y| (0..66).map(|x| letter(x, y)).collect::<String>());
+    let walks = (0..16).map(|n| {
+        let from = Area { x: 0, y: 1 }.tile(16, 2 * n);
+        let goal = Tile { x: hash(1, n, 0) as u16 % 48, y: hash(2, n, 0) as u16 % 70 };
+        let walk = Walk::plan(params, from, goal, 100);
+        let positions = walk.map(|walk| Vec::from_iter((100..106).map(|now| walk.position(now))));
+        json!({ "from": from, "goal": goal, "walk": walk, "positions_from_tick_100": positions })
+    });
+    let things = params.things_in(Area { x: 0, y: 0 }).take(24);
+    let things = things.map(|id| (id, first_record(params, id, key).unwrap()));
+    let (mut creatures, mut resources) = (Vec::new(), Vec::new());
+    for (id, record) in things {
+        match record {
+            Record::Creature(mut it) => {
+                (it.wounds, it.struck_at) = ([3, it.kind.health_max()][creatures.len() % 2], 100);
+                let positions = Vec::from_iter((100..132).map(|now| it.position(params, id, now)));
+                let health = Vec::from_iter((100..152).map(|now| it.health(now)));
+                creatures.push(json!({ "id": id, "creature": it, "positions_from_tick_100": positions, "health_from_tick_100": health }));
+            }
+            Record::Resource(mut it) => {
+                it.full_at = 100 + it.kind.stock_max() * it.kind.regrowth_ticks();
+                let stock = Vec::from_iter((100..122).map(|now| it.stock(now)));
+                resources.push(json!({ "resource": it, "stock_from_tick_100": stock }));
+            }
+            _ => {}
+        }
+    }
+    let mut window = Window::default();
+    [5, 600, 90, 599, 130].into_iter().for_each(|sequence| window.mark_used(sequence));
+    let used = [5, 88, 89, 90, 130, 517, 599, 600, 601].map(|n| (n, window.is_used(n)));
+    [
+        ("hashes", hashes.into_iter().collect()),
+        ("terrain_rows", rows.collect()),
+        ("walks", walks.collect()),
+        ("creatures", creatures.into()),
+        ("resources", resources.into()),
+        ("windows", json!([{ "window": window, "is_used": used }])),
+    ]
+}
+
+#[test]
+fn the_committed_vectors_are_what_the_rules_give() {
+    let params = Params::derive(0x1234_5678_9abc, 60, 800, 1);
+    let about = "See docs/rules.md. In terrain_rows . is grass, = road, ~ water and # a boulder.";
+    let mut text = format!("{{\n\"about\": {},\n\"params\": {}", json!(about), json!(params));
+    // One example to a line, so that a change shows as a small diff.
+    for (name, examples) in functions(&params).into_iter().chain(encodings(&params)) {
+        let lines = Vec::from_iter(examples.as_array().unwrap().iter().map(|it| format!("  {it}")));
+        text += &format!(",\n\"{name}\": [\n{}\n]", lines.join(",\n"));
+    }
+    text += "\n}\n";
+    if env::var_os("UPDATE_VECTORS").is_some() {
+        fs::write(PATH, &text).unwrap();
+    }
+    let [committed, made] = [fs::read_to_string(PATH).unwrap(), text]
+        .map(|text| serde_json::from_str::<Value>(&text).unwrap());
+    assert!(committed == made, "the rules' bytes changed");
+    let count = |name: &str| made[name].as_array().unwrap().len();
+    assert_eq!(["verbs", "outcomes", "records", "pages", "sights"].map(count), [15, 34, 6, 3, 6]);
+}
