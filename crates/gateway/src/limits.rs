@@ -9,6 +9,9 @@ use std::{
     sync::Arc,
 };
 
+const ASKS_PER_ADDRESS: u32 = 24;
+const DEBT_MS_MAX: Millis = 3_000;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Limits {
@@ -19,6 +22,10 @@ pub struct Limits {
     pub requests_per_address_per_s: u32,
     /// Five seconds' worth may come at once.
     pub frames_per_connection_per_s: u32,
+    /// History and snapshots, for followers and replays. Following the peak takes 4 MB a second.
+    pub follower_mb_per_address_per_s: u32,
+    /// The same for all addresses together. Keep it well below the uplink, which votes need.
+    pub follower_mb_per_s: u32,
     /// Take the last address in `X-Forwarded-For`. Only for a port that nobody but a proxy can reach.
     pub trust_forwarded_for: bool,
 }
@@ -30,6 +37,8 @@ impl Default for Limits {
             connections_per_address: 256,
             requests_per_address_per_s: 100,
             frames_per_connection_per_s: 200,
+            follower_mb_per_address_per_s: 24,
+            follower_mb_per_s: 48,
             trust_forwarded_for: false,
         }
     }
@@ -43,6 +52,8 @@ impl Limits {
             connections_per_address: u32::MAX,
             requests_per_address_per_s: u32::MAX,
             frames_per_connection_per_s: u32::MAX,
+            follower_mb_per_address_per_s: u32::MAX,
+            follower_mb_per_s: u32::MAX,
             trust_forwarded_for: false,
         }
     }
@@ -78,6 +89,13 @@ impl Bucket {
         is_taken
     }
 
+    /// Takes these bytes whatever it owes already, and says when they may be sent.
+    pub fn queue(&mut self, bytes: usize, mb_per_s: u32, now: Millis) -> Millis {
+        let turn_us = self.full_at_us.max(now * 1000);
+        self.full_at_us = turn_us + bytes as u64 / u64::from(mb_per_s.max(1));
+        turn_us / 1000
+    }
+
     pub fn is_full(&self, now: Millis) -> bool {
         self.full_at_us <= now * 1000
     }
@@ -86,12 +104,21 @@ impl Bucket {
 pub(crate) struct Addresses {
     limits: Limits,
     usage: Mutex<BTreeMap<IpAddr, Usage>>,
+    answers: Mutex<Bucket>,
 }
 
 #[derive(Default)]
 struct Usage {
     connections: u32,
     requests: Bucket,
+    asks: u32,
+    answers: Bucket,
+}
+
+/// One of an address's requests for history or a snapshot, until it is dropped.
+pub(crate) struct Ask {
+    addresses: Arc<Addresses>,
+    owner: IpAddr,
 }
 
 /// One of an address's connections, until it is dropped.
@@ -102,7 +129,7 @@ pub(crate) struct Lease {
 
 impl Addresses {
     pub fn new(limits: Limits) -> Arc<Self> {
-        Arc::new(Self { limits, usage: Mutex::default() })
+        Arc::new(Self { limits, usage: Mutex::default(), answers: Mutex::default() })
     }
 
     pub fn connect(self: &Arc<Self>, address: IpAddr) -> Option<Lease> {
@@ -121,8 +148,44 @@ impl Addresses {
         self.usage.lock().entry(owner(address)).or_default().requests.take(rate, now)
     }
 
+    /// An address that hangs up on its answers still pays for them, and is refused until it has.
+    pub fn ask(self: &Arc<Self>, address: IpAddr, now: Millis) -> Option<Ask> {
+        let owner = owner(address);
+        let mut usage = self.usage.lock();
+        let usage = usage.entry(owner).or_default();
+        (usage.asks < ASKS_PER_ADDRESS && usage.answers.is_full(now + DEBT_MS_MAX)).then(|| {
+            usage.asks += 1;
+            Ask { addresses: self.clone(), owner }
+        })
+    }
+
     pub fn forget_idle(&self, now: Millis) {
-        self.usage.lock().retain(|_, usage| usage.connections > 0 || !usage.requests.is_full(now));
+        self.usage.lock().retain(|_, usage| {
+            usage.connections + usage.asks > 0
+                || !usage.requests.is_full(now)
+                || !usage.answers.is_full(now)
+        });
+    }
+}
+
+impl Ask {
+    /// When an answer of this size is within the address's own share.
+    pub fn own_turn(&self, bytes: usize, now: Millis) -> Millis {
+        let mb_per_s = self.addresses.limits.follower_mb_per_address_per_s;
+        let mut usage = self.addresses.usage.lock();
+        usage.entry(self.owner).or_default().answers.queue(bytes, mb_per_s, now)
+    }
+
+    /// When it is within the share of all followers. Only after its own turn, or one address could
+    /// book all of that.
+    pub fn shared_turn(&self, bytes: usize, now: Millis) -> Millis {
+        self.addresses.answers.lock().queue(bytes, self.addresses.limits.follower_mb_per_s, now)
+    }
+}
+
+impl Drop for Ask {
+    fn drop(&mut self) {
+        self.addresses.usage.lock().entry(self.owner).and_modify(|usage| usage.asks -= 1);
     }
 }
 
@@ -137,5 +200,26 @@ fn owner(address: IpAddr) -> IpAddr {
     match address.to_canonical() {
         IpAddr::V6(address) => Ipv6Addr::from_bits(address.to_bits() >> 64 << 64).into(),
         address => address,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_greedy_follower_gets_its_share_and_leaves_the_rest() {
+        let addresses = Addresses::new(Limits::default());
+        let (greedy, modest) = ([10, 0, 0, 1].into(), [10, 0, 0, 2].into());
+        // It hangs up at once, so that it never has many requests open.
+        let turns =
+            (0..1_000).map_while(|_| Some(addresses.ask(greedy, 0)?.own_turn(3_000_000, 0)));
+        assert_eq!(Vec::from_iter(turns), Vec::from_iter((0..=3_000).step_by(125)));
+
+        let ask = addresses.ask(modest, 0).unwrap();
+        assert_eq!((ask.own_turn(2_400_000, 0), ask.shared_turn(2_400_000, 0)), (0, 0));
+        assert_eq!(ask.shared_turn(1, 0), 50);
+        let open: Vec<_> = (0..1_000).map_while(|_| addresses.ask(modest, 0)).collect();
+        assert_eq!(open.len() + 1, ASKS_PER_ADDRESS as usize);
     }
 }

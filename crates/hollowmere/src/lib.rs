@@ -5,6 +5,7 @@
 pub mod ceremony;
 pub mod commands;
 pub mod files;
+pub mod follower;
 pub mod logging;
 pub mod node;
 pub mod page;

@@ -1,7 +1,10 @@
 //! The HTTP API: its routes, its errors, and the limits that every request passes.
 
+mod followers;
 pub mod json;
 mod routes;
+
+pub use followers::FORWARDED_ACTIONS_MAX;
 
 use crate::{
     Gateway,
@@ -11,7 +14,7 @@ use crate::{
 use axum::{
     Extension, Json, Router,
     extract::{
-        DefaultBodyLimit, Path, Request, State, WebSocketUpgrade,
+        DefaultBodyLimit, Request, State, WebSocketUpgrade,
         rejection::{JsonRejection, PathRejection},
     },
     http::StatusCode,
@@ -19,8 +22,6 @@ use axum::{
     response::{IntoResponse, Response},
     routing::{any, get, post},
 };
-use bytes::Bytes;
-use hollowmere_network::Topic;
 use hollowmere_protocol::api::{self, Reason};
 use std::sync::{Arc, atomic::Ordering::Relaxed};
 use tower_http::{cors::CorsLayer, timeout::RequestBodyTimeoutLayer};
@@ -36,7 +37,7 @@ pub(crate) fn router(gateway: &Arc<Gateway>, extra: Router) -> Router {
     let (api, description) = routes::described().split_for_parts();
     api.route("/v1/openapi.json", get(Json(description)))
         .route(api::STREAM_PATH, get(open_stream))
-        .route("/v1/peer/{topic}", post(answer_peer).layer(DefaultBodyLimit::max(1 << 20)))
+        .route("/v1/peer/{topic}", post(followers::answer).layer(DefaultBodyLimit::max(1 << 20)))
         .route("/v1/{*unknown}", any(async || Problem::not_found("there is no such route")))
         .layer(DefaultBodyLimit::max(FRAME_BYTES_MAX))
         .with_state(gateway.clone())
@@ -95,21 +96,6 @@ async fn open_stream(
         stream::serve(gateway, socket, visitor).await;
         drop(lease);
     }))
-}
-
-/// What witnesses ask each other over their links, for followers, who have none.
-async fn answer_peer(
-    State(gateway): State<Arc<Gateway>>,
-    Path(topic): Path<String>,
-    request: Bytes,
-) -> Result<Bytes, Problem> {
-    let topic = match topic.as_str() {
-        "history" => Topic::History,
-        "snapshot" => Topic::Snapshot,
-        _ => return Err(Problem::not_found("there is no such topic")),
-    };
-    let _turn = gateway.followers.try_acquire().map_err(|_| Reason::Busy)?;
-    Ok(gateway.source.answer(topic, request).await)
 }
 
 struct Problem(StatusCode, json::Error);
