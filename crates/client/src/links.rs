@@ -60,6 +60,9 @@ const SILENCE_MS: Millis = HEARTBEAT_MS + 500;
 /// Refused connections cost little, and a third of the witnesses may be down.
 const FAILURES_WITHOUT_WAIT: u32 = 6;
 
+/// Between rivals. Short at first, since the next few may be among a third that are cut off too.
+const RESTS_MS: [Millis; 9] = [300, 400, 500, 800, 1200, 2000, 3200, 5000, 8000];
+
 pub struct Link {
     pub id: LinkId,
     pub gateway: Gateway,
@@ -81,7 +84,9 @@ pub struct Links {
     opened: u32,
     /// Links that failed, and rivals that had nothing newer, since the last timely tick.
     failures: u32,
-    probes: u32,
+    probes: usize,
+    /// How long the own link took to answer its hello.
+    greeting_ms: Millis,
     /// No rival is opened before this.
     rest_until: Millis,
     random: u64,
@@ -101,6 +106,7 @@ impl Links {
             opened: 0,
             failures: 0,
             probes: 0,
+            greeting_ms: 500,
             rest_until: 0,
             random: seed,
         }
@@ -176,6 +182,7 @@ impl Links {
 
     /// Makes the rival the own link. Returns the gateway that was left, and why.
     pub fn promote(&mut self, now: Millis) -> Option<(Gateway, Trouble)> {
+        self.greeting_ms = self.rival.as_ref().map_or(0, |rival| now.saturating_sub(rival.heard));
         let rival = self.rival.take().map(|rival| Link { heard: now, ..rival });
         let trouble = self.suspicion.take().unwrap_or(Trouble::Stale);
         let left = std::mem::replace(&mut self.own, rival);
@@ -212,7 +219,8 @@ impl Links {
     }
 
     fn deadline(&self, rival: &Link) -> Millis {
-        rival.heard + 1000 + 250 * Millis::from(self.failures.min(36))
+        let patience = (4 * self.greeting_ms).clamp(600, 3000);
+        rival.heard + patience + 50 * Millis::from(self.failures.min(12)).pow(2)
     }
 
     fn open_rival(&mut self, now: Millis) {
@@ -233,10 +241,9 @@ impl Links {
         self.commands.push_back(Command::Connect { link: id, gateway });
     }
 
-    /// About 0.4, 0.4, 0.8, 1.6, 3.2 and then 6.4 s.
     fn rest(&mut self, now: Millis) {
-        self.rest_until = now + self.about(400 << self.probes.saturating_sub(1).min(4));
-        self.probes += 1;
+        self.rest_until = now + self.about(RESTS_MS[self.probes]);
+        self.probes = (self.probes + 1).min(RESTS_MS.len() - 1);
     }
 
     /// Within a quarter of `wait`, so that the clients of one witness do not all move in step.

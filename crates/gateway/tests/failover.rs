@@ -1,0 +1,190 @@
+//! What a client promises, whatever its witness does. Times are the town's pretend ones.
+
+mod stage;
+
+use hollowmere_client::{Client, Config, Fate, Follow, Health, Lie, Millis, Trouble};
+use hollowmere_protocol::api::{Goodbye, SceneUpdate, Update};
+use hollowmere_rules::Verb;
+use stage::{
+    say,
+    town::{Mood, Person, Town},
+};
+
+/// Witness 0 turns to `mood` for good. Returns the longest wait, and why its players left it.
+fn one_witness_turns(mood: Mood, halt_ms: Millis) -> (Millis, Vec<Trouble>) {
+    let mut town = Town::new(4, 40, 1);
+    town.run(3500);
+    town.moods[0] = mood;
+    town.halted_until = town.now + halt_ms;
+    town.run(9000);
+    let longest = *town.finish().last().unwrap();
+    for person in &town.people {
+        assert!(person.rejections.is_empty() && person.client.gateway() != Some(0));
+        assert_eq!(person.client.seen().unwrap().tick(), town.stage.newest());
+    }
+    let mut troubles: Vec<_> = town.people.iter().flat_map(|it| it.troubles.clone()).collect();
+    assert_eq!(troubles.len(), 10, "only its own players move, and once");
+    troubles.dedup();
+    (longest, troubles)
+}
+
+#[test]
+fn in_a_healthy_world_nobody_moves_and_nothing_is_sent_twice() {
+    let mut town = Town::new(4, 40, 1);
+    town.run(20_000);
+    let waits = town.finish();
+    assert!(waits.len() > 500 && *waits.last().unwrap() <= 1120);
+    assert_eq!((town.connects, town.admitted), (40, waits.len()));
+    assert!(town.people.iter().all(|person| person.healths == [Health::Live]));
+}
+
+#[test]
+fn play_goes_on_when_the_own_witness_dies_with_the_leader() {
+    let (longest, troubles) = one_witness_turns(Mood::Dead, 1500);
+    assert!(longest <= 2600, "{longest}");
+    assert_eq!(troubles, [Trouble::Closed]);
+}
+
+#[test]
+fn a_witness_that_stalls_refuses_or_swallows_is_left() {
+    for (mood, trouble) in [
+        (Mood::Paused, Trouble::Silent),
+        (Mood::CutOff(5), Trouble::Stale),
+        (Mood::Stale(3), Trouble::Stale),
+        (Mood::Censor, Trouble::Swallowing),
+        (Mood::Busy, Trouble::Swallowing),
+        (Mood::CatchingUp, Trouble::Goodbye(Goodbye::NotReady)),
+    ] {
+        let (longest, troubles) = one_witness_turns(mood, 0);
+        assert!(longest <= 3000, "{trouble}: {longest}");
+        assert!(troubles.contains(&trouble), "{trouble}: {troubles:?}");
+    }
+}
+
+#[test]
+fn a_lie_is_never_shown_and_its_teller_is_left() {
+    type Tell = fn(&mut Update);
+    let lies: [(Tell, Trouble); 4] = [
+        (|it| it.receipts.as_mut().unwrap().receipts.clear(), Trouble::Lied(Lie::Receipts)),
+        (|it| it.record = None, Trouble::Lied(Lie::Record)),
+        (
+            |it| it.surroundings.as_mut().unwrap().scenes.fill(SceneUpdate::Whole(<_>::default())),
+            Trouble::Lied(Lie::Scenes),
+        ),
+        (|it| (it.record, it.surroundings) = (None, None), Trouble::Withholding),
+    ];
+    for (tell, trouble) in lies {
+        let (longest, troubles) = one_witness_turns(Mood::Liar(tell), 0);
+        assert!(longest <= 1800, "{trouble}: {longest}");
+        assert_eq!(troubles, [trouble]);
+    }
+}
+
+#[test]
+fn a_halt_is_called_one_and_brings_no_storm() {
+    let mut town = Town::new(4, 40, 1);
+    town.run(3500);
+    town.halted_until = town.now + 30_000;
+    town.run(40_000);
+    let waits = town.finish();
+    assert!(town.connects <= 40 * 12, "{} connections", town.connects);
+    assert!(town.admitted <= waits.len() * 5 / 4, "{} copies of {}", town.admitted, waits.len());
+    for person in &town.people {
+        assert_eq!(
+            person.healths,
+            [Health::Live, Health::Halted, Health::CatchingUp, Health::Live]
+        );
+        assert!(person.rejections.is_empty());
+    }
+}
+
+#[test]
+fn after_a_long_absence_every_tick_comes_from_history() {
+    let mut town = Town::new(4, 8, 1);
+    town.run(3450);
+    town.act_every_ms = 0;
+    town.moods.fill(Mood::Dead);
+    town.run(30_000);
+    assert!(town.connects <= 8 * 30);
+    assert_eq!(town.people[0].client.health(), Health::Connecting);
+    town.moods.fill(Mood::Honest);
+    town.run(3000);
+    town.finish();
+    for person in &town.people {
+        assert!(person.ticks_from_history > 30 && person.client.health() == Health::Live);
+        assert!(person.client.seen().unwrap().surroundings.is_some());
+    }
+}
+
+#[test]
+fn an_action_that_no_door_lets_in_is_proved_expired() {
+    let mut town = Town::new(4, 1, 1);
+    town.act_every_ms = 0;
+    town.run(2000);
+    town.moods.fill(Mood::Censor);
+    let action = town.people[0].act(&say("anyone?"), town.now).unwrap();
+    town.finish();
+    assert_eq!(town.people[0].rejections, [Fate::Expired { tick: action.expiry }]);
+    assert!(town.connects < 16);
+}
+
+#[test]
+fn of_two_devices_that_pick_one_number_one_is_proved_displaced() {
+    let mut town = Town::new(4, 1, 1);
+    town.act_every_ms = 0;
+    town.run(2000);
+    let other = town.stage.sign(0, 0, 50, &say("first"));
+    let frame =
+        hollowmere_protocol::encode(&hollowmere_protocol::api::Request::Submit(other.clone()));
+    town.people[0].client.send_untracked(frame.into());
+    town.people[0].act(&say("second"), town.now).unwrap();
+    town.finish();
+    assert_eq!(town.people[0].rejections, [Fate::Displaced { tick: 4, by: other.id() }]);
+}
+
+#[test]
+fn a_newcomer_is_not_led_into_the_distant_past() {
+    let mut town = Town::new(4, 1, 1);
+    town.run(30_000);
+    town.moods[0] = Mood::CutOff(2);
+    town.act_every_ms = 0;
+    let config = Config::new(Follow::Citizen(0), Some(town.stage.key(0)), vec![0, 1]);
+    town.people[0] = Person::new(Client::new(town.stage.founding.clone(), config, town.now));
+    town.run(1000);
+    assert_eq!(town.people[0].healths, [Health::Live]);
+    assert_eq!(town.people[0].ticks_from_history, 0);
+    // It goes on from the numbers that its earlier session used.
+    assert!(town.people[0].act(&Verb::Join { name: "x".into() }, town.now).unwrap().sequence > 15);
+}
+
+/// The table in `journal/failover.md`: `cargo test --release --test failover -- --ignored --nocapture`.
+#[test]
+#[ignore = "a measurement"]
+fn measure_a_third_of_64_witnesses_failing() {
+    println!("| 21 of 64 are | seed | p50 | p99 | max | connections each | copies of an action |");
+    for (name, mood, halt_ms) in [
+        ("killed, with the leader", Mood::Dead, 1500),
+        ("paused, with the leader", Mood::Paused, 1500),
+        ("cut off", Mood::CutOff(5), 0),
+        ("3 ticks stale", Mood::Stale(3), 0),
+        ("censoring", Mood::Censor, 0),
+        ("fine, and one tick is 1 s late", Mood::Honest, 1500),
+        ("fine, and the world halts for 30 s", Mood::Honest, 30_000),
+    ] {
+        for seed in [11, 12] {
+            let mut town = Town::new(64, 640, seed);
+            town.run(3500 + 250 * (seed - 11));
+            let settled: usize = town.people.iter_mut().map(|it| it.waits.drain(..).count()).sum();
+            (town.connects, town.admitted) = (0, town.admitted - settled);
+            town.moods[..21].fill(mood);
+            town.halted_until = town.now + halt_ms;
+            town.run(halt_ms + 9000);
+            let waits = town.finish();
+            let at = |percent: usize| waits[(waits.len() - 1) * percent / 100];
+            let each = town.connects as f64 / 640.0;
+            let copies = town.admitted as f64 / waits.len() as f64;
+            let (p50, p99, max) = (at(50), at(99), at(100));
+            println!("| {name} | {seed} | {p50} | {p99} | {max} | {each:.2} | {copies:.2} |");
+        }
+    }
+}

@@ -1,0 +1,71 @@
+//! A world with the real rules and real certificates, whose ticks come when a test says so.
+#![allow(dead_code, reason = "each test binary uses its own part")]
+
+pub mod town;
+
+use hollowmere_gateway::{Recent, SavedTick, TickReceipts};
+use hollowmere_protocol::{
+    Action, Certified, EntityId, Founding, Inputs, Tick, keys::SecretKey, testing::Committee,
+};
+use hollowmere_rules::{Params, Verb};
+use hollowmere_state::{Execute, Executor, Threads, World, world_params};
+use std::sync::Arc;
+
+pub struct Stage {
+    pub committee: Committee,
+    pub founding: Arc<Founding>,
+    /// By tick.
+    pub ticks: Vec<Arc<SavedTick>>,
+    executor: Executor,
+}
+
+impl Stage {
+    pub fn new(witnesses: usize, citizens: u32, founded_at_ms: u64) -> Self {
+        let params = world_params(&Params::derive(1, citizens, (citizens * 7).max(3000), 4));
+        let world = World::first(&params, &Threads::ONE);
+        let committee = Committee::new(witnesses, founded_at_ms, params, world.roots());
+        let founding = committee.founding.clone();
+        let first =
+            SavedTick { certified: Certified::of_founding(&founding), world, executed: None };
+        let executor = Executor::new(founding.clone(), Threads::ONE);
+        Self { committee, founding, ticks: vec![Arc::new(first)], executor }
+    }
+
+    pub fn newest(&self) -> Tick {
+        self.ticks.len() as Tick - 1
+    }
+
+    pub fn advance(&mut self, actions: Vec<Action>) {
+        let (parent, inputs) = (self.ticks.last().unwrap(), Inputs::new(actions));
+        let executed = self.executor.execute(&parent.world, &parent.certified.header, &inputs);
+        let executed = Arc::new(executed.unwrap());
+        let (certified, world) = (self.committee.certify(executed.header), executed.world.clone());
+        self.ticks.push(Arc::new(SavedTick { certified, world, executed: Some(executed) }));
+    }
+
+    /// What a witness holds in memory when `newest` is its newest tick.
+    pub fn recent(&self, newest: Tick) -> Recent {
+        let held = &self.ticks[..=newest as usize];
+        let ticks = held[held.len().saturating_sub(Recent::TICKS_MAX)..].iter().cloned().collect();
+        Recent { ticks, current: true }
+    }
+
+    pub fn past(&self, tick: Tick) -> Option<TickReceipts> {
+        let saved = self.ticks.get(tick as usize)?;
+        let receipts = saved.executed.as_ref()?.receipts.clone();
+        Some(TickReceipts { certified: saved.certified.clone(), receipts })
+    }
+
+    pub fn key(&self, citizen: EntityId) -> SecretKey {
+        SecretKey::of_founding_citizen(self.founding.world.seed, citizen)
+    }
+
+    pub fn sign(&self, citizen: EntityId, sequence: u64, expiry: Tick, verb: &Verb) -> Action {
+        let verb = verb.encode().into();
+        Action::sign(&self.founding, &self.key(citizen), citizen, sequence, expiry, verb)
+    }
+}
+
+pub fn say(text: &str) -> Verb {
+    Verb::Say { text: text.into() }
+}
