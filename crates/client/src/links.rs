@@ -202,10 +202,6 @@ impl Links {
         }
         if self.rival.is_none() && now >= self.open_at(overdue_at) {
             self.open_rival(now);
-            // The usual way: hang up on a witness that seems bad, then try the next.
-            let left = self.own.take().map(|own| Command::Close { link: own.id });
-            self.suspicion = None;
-            left.into_iter().for_each(|close| self.commands.push_front(close));
         }
     }
 
