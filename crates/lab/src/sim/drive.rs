@@ -1,0 +1,183 @@
+//! A simulated machine's storage: its log, its state and its archive.
+//!
+//! A file is two images, what it holds and what was synced. Images share their sectors, so a sync,
+//! a copy for a rollback, and the same first state on 64 machines all cost next to nothing.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use futures::{FutureExt, TryStreamExt};
+use hollowmere_history::Archive;
+use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt, memory::InMemory};
+use parking_lot::Mutex;
+use rand::{Rng, RngExt};
+
+use crate::faults::flips;
+
+const SECTOR_BYTES: usize = 4096;
+
+#[derive(Clone, Default)]
+pub struct Image {
+    length: usize,
+    /// Zeros beyond `length`.
+    sectors: Vec<Arc<[u8; SECTOR_BYTES]>>,
+}
+
+#[derive(Clone, Default)]
+pub struct File {
+    pub now: Image,
+    pub synced: Image,
+}
+
+/// A removed file lives on for those who have it open.
+pub type Folder<Name> = BTreeMap<Name, Arc<Mutex<File>>>;
+
+#[derive(Default)]
+pub struct Drive {
+    pub state: Mutex<Folder<String>>,
+    /// By partition.
+    pub log: Mutex<BTreeMap<String, Folder<Vec<u8>>>>,
+    archive: Arc<InMemory>,
+}
+
+impl Image {
+    pub fn length(&self) -> u64 {
+        self.length as u64
+    }
+
+    pub fn resize(&mut self, length: usize) {
+        let sector_end = length.next_multiple_of(SECTOR_BYTES).min(self.length);
+        if length < sector_end {
+            self.write(length as u64, &vec![0; sector_end - length]);
+        }
+        self.length = length;
+        self.sectors.resize_with(length.div_ceil(SECTOR_BYTES), || Arc::new([0; SECTOR_BYTES]));
+    }
+
+    /// `None` if the file ends too soon.
+    pub fn read(&self, offset: u64, mut buffer: &mut [u8]) -> Option<()> {
+        let mut at = usize::try_from(offset).ok()?;
+        at.checked_add(buffer.len()).filter(|&end| end <= self.length)?;
+        while !buffer.is_empty() {
+            let sector = &self.sectors[at / SECTOR_BYTES][at % SECTOR_BYTES..];
+            let part = buffer.split_off_mut(..sector.len().min(buffer.len()))?;
+            part.copy_from_slice(&sector[..part.len()]);
+            at += part.len();
+        }
+        Some(())
+    }
+
+    pub fn write(&mut self, offset: u64, mut bytes: &[u8]) {
+        let mut at = offset as usize;
+        self.resize(self.length.max(at + bytes.len()));
+        while !bytes.is_empty() {
+            let sector = &mut Arc::make_mut(&mut self.sectors[at / SECTOR_BYTES])[at % SECTOR_BYTES..];
+            let (part, rest) = bytes.split_at(sector.len().min(bytes.len()));
+            sector[..part.len()].copy_from_slice(part);
+            (at, bytes) = (at + part.len(), rest);
+        }
+    }
+
+    fn flip(&mut self, offset: u64, mask: u8) {
+        let mut byte = [0];
+        if self.read(offset, &mut byte).is_some() {
+            self.write(offset, &[byte[0] ^ mask]);
+        }
+    }
+}
+
+impl File {
+    /// Half of the time all that was not synced is gone. Otherwise the file has any length between
+    /// the two, and each sector is old, new, or torn anywhere.
+    fn lose_power(&mut self, rng: &mut impl Rng) {
+        let Self { now, synced } = self;
+        if rng.random() {
+            let (short, long) = (now.length.min(synced.length), now.length.max(synced.length));
+            synced.resize([short, long, rng.random_range(short..=long)][rng.random_range(0..3)]);
+            now.resize(synced.length);
+            for (old, new) in synced.sectors.iter_mut().zip(&now.sectors).filter(|(a, b)| *a != *b) {
+                let kept = [0, SECTOR_BYTES, rng.random_range(0..SECTOR_BYTES)][rng.random_range(0..3)];
+                Arc::make_mut(old)[..kept].copy_from_slice(&new[..kept]);
+            }
+        }
+        *now = synced.clone();
+    }
+}
+
+impl Drive {
+    pub fn archive(&self) -> Archive {
+        Archive::new(self.archive.clone())
+    }
+
+    /// As a backup would take it: all that is there, synced or not.
+    pub fn copy(&self) -> Self {
+        let log = self.log.lock();
+        Self {
+            state: Mutex::new(copy(&self.state.lock())),
+            log: Mutex::new(log.iter().map(|(name, folder)| (name.clone(), copy(folder))).collect()),
+            archive: Arc::new(self.archive.fork()),
+        }
+    }
+
+    /// Those of the state, and those of the log.
+    fn files(&self) -> [Vec<Arc<Mutex<File>>>; 2] {
+        let log = self.log.lock().values().flat_map(Folder::values).cloned().collect();
+        [self.state.lock().values().cloned().collect(), log]
+    }
+
+    pub fn lose_power(&self, rng: &mut impl Rng) {
+        self.files().iter().flatten().for_each(|file| file.lock().lose_power(rng));
+    }
+
+    /// Flips one bit in each of `count` bytes.
+    pub fn corrupt(&self, count: u64, rng: &mut impl Rng) {
+        let segments: Vec<ObjectMeta> = at_once(self.archive.list(None).try_collect());
+        let in_archive = if segments.is_empty() { 0 } else { count / 3 };
+        let sized = |file: Arc<Mutex<File>>| (file.clone(), file.lock().now.length());
+        let stores = self.files().map(|files| files.into_iter().map(sized).collect::<Vec<_>>());
+        for flip in flips(&stores, count - in_archive, rng) {
+            let File { now, synced } = &mut *flip.file.lock();
+            now.flip(flip.offset, flip.mask);
+            synced.flip(flip.offset, flip.mask);
+        }
+        let segments = [segments.into_iter().map(|it| (it.location, it.size)).collect()];
+        for flip in flips(&segments, in_archive, rng) {
+            let mut bytes = at_once(at_once(self.archive.get(flip.file)).bytes()).to_vec();
+            bytes[flip.offset as usize] ^= flip.mask;
+            at_once(self.archive.put(flip.file, bytes.into()));
+        }
+    }
+}
+
+fn copy<Name: Ord + Clone>(folder: &Folder<Name>) -> Folder<Name> {
+    let copy = |now: &Image| Arc::new(Mutex::new(File { now: now.clone(), synced: now.clone() }));
+    folder.iter().map(|(name, file)| (name.clone(), copy(&file.lock().now))).collect()
+}
+
+fn at_once<T>(call: impl Future<Output = object_store::Result<T>>) -> T {
+    call.now_or_never().and_then(Result::ok).expect("a store in memory neither waits nor fails")
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::{SeedableRng, rngs::Xoshiro256PlusPlus};
+
+    use super::*;
+
+    #[test]
+    fn a_loss_of_power_keeps_what_was_synced_and_tears_the_rest() {
+        let mut file = File::default();
+        file.now.write(0, &[1; 5000]);
+        file.synced = file.now.clone();
+        file.now.write(5000, &[2; 9000]);
+        let survivors = (0..100).map(|seed| {
+            let mut file = file.clone();
+            file.lose_power(&mut Xoshiro256PlusPlus::seed_from_u64(seed));
+            let mut bytes = vec![9; file.now.length];
+            file.now.read(0, &mut bytes).unwrap();
+            assert_eq!(bytes[..5000], [1; 5000]);
+            bytes.iter().filter(|&&byte| byte == 2).count()
+        });
+        let survivors: std::collections::BTreeSet<_> = survivors.collect();
+        assert!(survivors.contains(&0) && survivors.len() > 10);
+    }
+}

@@ -1,0 +1,200 @@
+//! Players' connections without sockets: the shipped [`Session`] and [`Door`] on one side, and the
+//! same [`Players`] as in a trial on the other.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use bytes::Bytes;
+use commonware_macros::select;
+use commonware_runtime::{Clock, Spawner, Supervisor};
+use hollowmere_gateway::{Door, Limits, Next, Session, Source};
+use hollowmere_protocol::{
+    api::{HEARTBEAT_MS, Reply},
+    encode,
+};
+use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
+
+use super::{now_ms, process::Process};
+use crate::bots::{Link, Order, Players, record::Record};
+
+/// A reader this far behind is cut off.
+const UNREAD_FRAMES_MAX: usize = 24;
+
+/// A running witness's public port.
+pub struct Gateway {
+    process: Process,
+    source: Arc<dyn Source>,
+    door: Arc<Door>,
+}
+
+enum Event {
+    Opened,
+    Frame(Bytes),
+    Closed,
+}
+
+/// The gateway's end of a connection. The player hears when it is dropped.
+struct Socket {
+    link: Link,
+    frames: UnboundedReceiver<Bytes>,
+    events: UnboundedSender<(Link, Event)>,
+    unread: Arc<AtomicUsize>,
+}
+
+impl Gateway {
+    pub fn new(process: Process, source: Arc<dyn Source>) -> Self {
+        Self { process, door: Arc::new(Door::new(source.founding().clone())), source }
+    }
+
+    pub fn source(&self) -> &dyn Source {
+        &*self.source
+    }
+
+    pub fn connections(&self) -> usize {
+        Arc::strong_count(&self.door) - 1
+    }
+
+    fn accept(&self, socket: Socket) {
+        let (source, door) = (self.source.clone(), self.door.clone());
+        self.process.child("player").spawn(move |clock| async move {
+            serve(&clock, socket, &*source, &door).await;
+        });
+    }
+}
+
+async fn serve(clock: &Process, mut socket: Socket, source: &dyn Source, door: &Door) -> Option<()> {
+    let mut session = Session::new(source.founding().clone(), &Limits::for_bots());
+    let mut watch = source.watch();
+    let heartbeat = || Box::pin(clock.sleep(Duration::from_millis(HEARTBEAT_MS)));
+    let mut silence = heartbeat();
+    socket.events.send((socket.link, Event::Opened)).ok()?;
+    loop {
+        select! {
+            changed = watch.changed() => changed.ok()?,
+            frame = socket.frames.recv() => {
+                let (recent, now) = (watch.borrow().clone(), now_ms(clock));
+                let admit = |action| door.admit(action, &recent, now, |it| source.submit(it));
+                if let Some(reply) = session.handle_frame(&frame?, &recent, now, admit) {
+                    socket.send(&reply)?;
+                }
+            },
+            () = &mut silence => {
+                silence = heartbeat();
+                socket.send(&session.heartbeat(&watch.borrow()))?;
+            },
+        }
+        loop {
+            let next = session.poll(&watch.borrow_and_update());
+            socket.send(&match next {
+                Next::Idle => break,
+                Next::Send(reply) => reply,
+                Next::Past(tick) => {
+                    let past = source.past(tick).await;
+                    session.handle_past(past.as_deref(), &watch.borrow())
+                }
+            })?;
+            silence = heartbeat();
+            // A reader that reads at all keeps up with this.
+            if socket.unread.load(Relaxed) > UNREAD_FRAMES_MAX / 2 {
+                clock.sleep(Duration::from_millis(5)).await;
+            }
+        }
+    }
+}
+
+impl Socket {
+    /// `None` if the connection is over.
+    fn send(&self, reply: &Reply) -> Option<()> {
+        self.events.send((self.link, Event::Frame(encode(reply).into()))).ok()?;
+        let is_read = self.unread.fetch_add(1, Relaxed) < UNREAD_FRAMES_MAX;
+        (is_read && !matches!(reply, Reply::Goodbye(_))).then_some(())
+    }
+}
+
+impl Drop for Socket {
+    fn drop(&mut self) {
+        let _ = self.events.send((self.link, Event::Closed));
+    }
+}
+
+/// Players, and their ends of all their connections.
+pub struct Seats<P> {
+    pub players: P,
+    wires: BTreeMap<Link, (UnboundedSender<Bytes>, Arc<AtomicUsize>)>,
+    events: (UnboundedSender<(Link, Event)>, UnboundedReceiver<(Link, Event)>),
+    /// What has come for each link that is not being read.
+    unread: BTreeMap<Link, VecDeque<Event>>,
+}
+
+impl<P: Players> Seats<P> {
+    pub fn new(players: P) -> Self {
+        Self { players, wires: BTreeMap::new(), events: unbounded_channel(), unread: BTreeMap::new() }
+    }
+
+    /// Waits until there is something for [`Self::step`] to do. Safe to cancel.
+    pub async fn arrival(&mut self) {
+        let (link, event) = self.events.1.recv().await.expect("it holds a sender itself");
+        self.unread.entry(link).or_default().push_back(event);
+    }
+
+    pub fn step<'a>(&mut self, now_ms: u64, gateway: impl Fn(usize) -> Option<&'a Gateway>) {
+        while let Ok((link, event)) = self.events.1.try_recv() {
+            self.unread.entry(link).or_default().push_back(event);
+        }
+        let is_read = |link: &Link, _: &mut _| self.players.urgency(*link).is_some();
+        for (link, events) in self.unread.extract_if(.., is_read).collect::<Vec<_>>() {
+            for event in events {
+                self.handle(link, event, now_ms);
+                self.obey(&gateway);
+            }
+        }
+        self.players.handle_schedule(now_ms);
+        self.players.handle_timeout(now_ms);
+        self.obey(&gateway);
+    }
+
+    fn handle(&mut self, link: Link, event: Event, now_ms: u64) {
+        let Some((_, unread)) = self.wires.get(&link) else { return };
+        match event {
+            Event::Opened => self.players.handle_opened(link, now_ms),
+            Event::Frame(frame) => {
+                unread.fetch_sub(1, Relaxed);
+                self.players.handle_frame(link, &frame, &|| now_ms);
+            }
+            Event::Closed => {
+                self.wires.remove(&link);
+                self.players.handle_closed(link, now_ms);
+            }
+        }
+    }
+
+    fn obey<'a>(&mut self, gateway: impl Fn(usize) -> Option<&'a Gateway>) {
+        while let Some(order) = self.players.output().orders.pop_front() {
+            match order {
+                Order::Connect { link, witness } => {
+                    let ((sender, frames), unread) = (unbounded_channel(), Arc::default());
+                    self.wires.insert(link, (sender, Arc::clone(&unread)));
+                    let socket = Socket { link, frames, events: self.events.0.clone(), unread };
+                    if let Some(gateway) = gateway(witness) {
+                        gateway.accept(socket);
+                    }
+                }
+                Order::Send { link, frame } => {
+                    self.wires.get(&link).and_then(|(sender, _)| sender.send(frame).ok());
+                }
+                Order::Close { link } => drop(self.wires.remove(&link)),
+            }
+        }
+    }
+
+    pub fn finish(mut self, now_ms: u64) -> Vec<Record> {
+        self.players.finish(now_ms);
+        std::mem::take(&mut self.players.output().records)
+    }
+}

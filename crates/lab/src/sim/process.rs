@@ -1,0 +1,392 @@
+//! One life of a witness's process, inside the deterministic runtime.
+//!
+//! That runtime has one storage, and can only crash as a whole. A [`Process`] gives one witness its
+//! own drive, and tasks that can be stopped, woken and killed, also between any two writes.
+
+use std::{
+    fmt::Display,
+    future::{pending, poll_fn},
+    io::{self, ErrorKind},
+    ops::RangeInclusive,
+    pin::pin,
+    sync::Arc,
+    task::{Poll, Waker},
+    time::{Duration, SystemTime},
+};
+
+use bytes::BufMut;
+use commonware_runtime::{
+    Blob, BlobVersion, Clock, Error, Handle, IoBufs, IoBufsMut, Metrics, Name, ReadOptions, Spawner,
+    Storage, Supervisor, WriteOptions, deterministic,
+    signal::Signal,
+    telemetry::metrics::{Metric, Registered},
+};
+use hollowmere_state::Disk;
+use parking_lot::Mutex;
+use rand::{RngExt, SeedableRng, TryCryptoRng, TryRng, rngs::Xoshiro256PlusPlus};
+
+use super::drive::{Drive, File};
+
+/// The longest that things take on a healthy machine. Each takes a random time up to that.
+#[derive(Clone, Copy, Debug)]
+pub struct Pace {
+    pub sync: Duration,
+    /// Each piece of work that is handed to a thread for blocking work.
+    pub work: Duration,
+}
+
+pub struct Life {
+    pub drive: Arc<Drive>,
+    pace: Pace,
+    pulse: Mutex<Pulse>,
+}
+
+struct Pulse {
+    is_dead: bool,
+    /// While it is paused, the tasks that wanted to run.
+    paused: Option<Vec<Waker>>,
+    /// It dies once it has made this many more changes to its drive.
+    fuse: Option<u32>,
+    rng: Xoshiro256PlusPlus,
+}
+
+impl Life {
+    pub fn new(drive: Arc<Drive>, pace: Pace, seed: u64) -> Arc<Self> {
+        let rng = Xoshiro256PlusPlus::seed_from_u64(seed);
+        let pulse = Mutex::new(Pulse { is_dead: false, paused: None, fuse: None, rng });
+        Arc::new(Self { drive, pace, pulse })
+    }
+
+    pub fn is_dead(&self) -> bool {
+        self.pulse.lock().is_dead
+    }
+
+    pub fn end(&self) {
+        self.pulse.lock().is_dead = true;
+    }
+
+    pub fn end_after(&self, changes: u32) {
+        self.pulse.lock().fuse = Some(changes);
+    }
+
+    pub fn set_paused(&self, is_paused: bool) {
+        let paused = &mut self.pulse.lock().paused;
+        if is_paused {
+            paused.get_or_insert_default();
+        } else {
+            paused.take().into_iter().flatten().for_each(Waker::wake);
+        }
+    }
+
+    fn may_run(&self, waker: &Waker) -> bool {
+        let pulse = &mut *self.pulse.lock();
+        pulse.paused.iter_mut().for_each(|waiting| waiting.push(waker.clone()));
+        !pulse.is_dead && pulse.paused.is_none()
+    }
+
+    /// Whether it lives to make one more change to its drive.
+    fn may_change(&self) -> bool {
+        let pulse = &mut *self.pulse.lock();
+        pulse.is_dead |= pulse.fuse == Some(0);
+        pulse.fuse = pulse.fuse.map(|left| left.saturating_sub(1));
+        !pulse.is_dead
+    }
+
+    async fn change(&self) {
+        if !self.may_change() {
+            pending().await
+        }
+    }
+
+    /// A blocking call cannot wait for ever. Its caller runs on for a moment, unheard.
+    fn change_blocking(&self) -> io::Result<()> {
+        self.may_change().then_some(()).ok_or(ErrorKind::BrokenPipe.into())
+    }
+
+    fn up_to(&self, most: Duration) -> Duration {
+        most.mul_f64(self.pulse.lock().rng.random())
+    }
+}
+
+/// Its clock is true: a skew comes from the wrapper around it.
+pub struct Process {
+    inner: deterministic::Context,
+    life: Arc<Life>,
+    is_blocking: bool,
+}
+
+impl Process {
+    pub fn new(inner: deterministic::Context, life: Arc<Life>) -> Self {
+        Self { inner, life, is_blocking: false }
+    }
+}
+
+impl Spawner for Process {
+    fn shared(self, is_blocking: bool) -> Self {
+        Self { is_blocking, ..self }
+    }
+
+    fn dedicated(self) -> Self {
+        Self { is_blocking: false, ..self }
+    }
+
+    fn spawn<F, Fut, T>(self, task: F) -> Handle<T>
+    where
+        F: FnOnce(Self) -> Fut + Send + 'static,
+        Fut: Future<Output = T> + Send + 'static,
+        T: Send + 'static,
+    {
+        let Self { inner, life, is_blocking } = self;
+        let work = is_blocking.then(|| inner.sleep(life.up_to(life.pace.work)));
+        inner.spawn(move |inner| {
+            let task = task(Self::new(inner, life.clone()));
+            async move {
+                let mut task = pin!(async move {
+                    futures::future::OptionFuture::from(work).await;
+                    task.await
+                });
+                poll_fn(|context| match life.may_run(context.waker()) {
+                    true => task.as_mut().poll(context),
+                    false => Poll::Pending,
+                })
+                .await
+            }
+        })
+    }
+
+    async fn stop(self, _value: i32, _timeout: Option<Duration>) -> Result<(), Error> {
+        unreachable!("a witness is only ever killed")
+    }
+
+    fn stopped(&self) -> Signal {
+        self.inner.stopped()
+    }
+}
+
+impl Disk for Life {
+    fn list(&self) -> io::Result<Vec<(String, u64)>> {
+        let files = self.drive.state.lock();
+        Ok(files.iter().map(|(name, file)| (name.clone(), file.lock().now.length())).collect())
+    }
+
+    fn read(&self, name: &str, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        let files = self.drive.state.lock();
+        let file = files.get(name).ok_or(ErrorKind::NotFound)?.lock();
+        file.now.read(offset, buffer).ok_or(ErrorKind::UnexpectedEof.into())
+    }
+
+    fn write(&self, name: &str, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.change_blocking()?;
+        self.drive.state.lock().entry(name.into()).or_default().lock().now.write(offset, bytes);
+        Ok(())
+    }
+
+    fn sync(&self, name: &str) -> io::Result<()> {
+        self.change_blocking()?;
+        let mut files = self.drive.state.lock();
+        let File { now, synced } = &mut *files.entry(name.into()).or_default().lock();
+        synced.clone_from(now);
+        Ok(())
+    }
+
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        self.change_blocking()?;
+        let mut files = self.drive.state.lock();
+        let file = files.remove(from).ok_or(ErrorKind::NotFound)?;
+        files.insert(to.into(), file);
+        Ok(())
+    }
+
+    fn remove(&self, name: &str) -> io::Result<()> {
+        self.change_blocking()?;
+        self.drive.state.lock().remove(name).map(drop).ok_or(ErrorKind::NotFound.into())
+    }
+}
+
+impl Storage for Process {
+    type Blob = OpenBlob;
+
+    async fn open_versioned(
+        &self,
+        partition: &str,
+        name: &[u8],
+        versions: RangeInclusive<BlobVersion>,
+    ) -> Result<(OpenBlob, u64, BlobVersion), Error> {
+        self.life.change().await;
+        let mut log = self.life.drive.log.lock();
+        let file = log.entry(partition.into()).or_default().entry(name.into()).or_default();
+        // The drive holds one reference, and whoever has it open another.
+        if Arc::strong_count(file) > 1 {
+            return Err(Error::BlobAlreadyOpen(partition.into(), hex::encode(name)));
+        }
+        let blob = OpenBlob { file: file.clone(), process: Arc::new(self.child("disk")) };
+        Ok((blob, file.lock().now.length(), *versions.end()))
+    }
+
+    async fn remove(&self, partition: &str, name: Option<&[u8]>) -> Result<(), Error> {
+        self.life.change().await;
+        let mut log = self.life.drive.log.lock();
+        let folder = log.get_mut(partition).ok_or(Error::PartitionMissing(partition.into()))?;
+        let Some(name) = name else { return Ok(drop(log.remove(partition))) };
+        folder.remove(name).map(drop).ok_or(Error::BlobMissing(partition.into(), hex::encode(name)))
+    }
+
+    async fn scan(&self, partition: &str) -> Result<Vec<Vec<u8>>, Error> {
+        let log = self.life.drive.log.lock();
+        let folder = log.get(partition).ok_or(Error::PartitionMissing(partition.into()))?;
+        Ok(folder.keys().cloned().collect())
+    }
+}
+
+pub struct OpenBlob {
+    file: Arc<Mutex<File>>,
+    process: Arc<Process>,
+}
+
+impl OpenBlob {
+    /// The way to the platter, or back. The process may die at its end.
+    fn platter(&self) -> impl Future<Output = Result<(), Error>> + Send + use<> {
+        let life = self.process.life.clone();
+        let sleep = self.process.sleep(life.up_to(life.pace.sync));
+        async move {
+            sleep.await;
+            life.change().await;
+            Ok(())
+        }
+    }
+}
+
+impl Blob for OpenBlob {
+    async fn read_at_buf(
+        &self,
+        offset: u64,
+        length: usize,
+        buffers: impl Into<IoBufsMut> + Send,
+        options: ReadOptions,
+    ) -> Result<IoBufsMut, Error> {
+        let (mut buffers, read) = (buffers.into(), self.read_at(offset, length, options).await?);
+        let Some(buffer) = buffers.as_single_mut() else { return Ok(read) };
+        buffer.clear();
+        buffer.put(read);
+        Ok(buffers)
+    }
+
+    async fn read_at(&self, offset: u64, length: usize, _: ReadOptions) -> Result<IoBufsMut, Error> {
+        let mut bytes = vec![0; length];
+        self.file.lock().now.read(offset, &mut bytes).ok_or(Error::BlobInsufficientLength)?;
+        Ok(bytes.into())
+    }
+
+    async fn write_at(
+        &self,
+        offset: u64,
+        buffers: impl Into<IoBufs> + Send,
+        options: WriteOptions,
+    ) -> Result<(), Error> {
+        let bytes = buffers.into().coalesce();
+        self.process.life.change().await;
+        self.file.lock().now.write(offset, bytes.as_ref());
+        if options.contains(WriteOptions::SYNC) {
+            self.process.life.change().await;
+            self.file.lock().synced.write(offset, bytes.as_ref());
+            self.platter().await?;
+        }
+        Ok(())
+    }
+
+    async fn resize(&self, length: u64) -> Result<(), Error> {
+        self.process.life.change().await;
+        self.file.lock().now.resize(length as usize);
+        Ok(())
+    }
+
+    async fn sync(&self) -> Result<(), Error> {
+        self.start_sync().await.await
+    }
+
+    /// It saves nothing until somebody waits for it, so whoever does not is found out.
+    async fn start_sync(&self) -> Handle<()> {
+        let (file, there, back) = (Arc::downgrade(&self.file), self.platter(), self.platter());
+        Handle::from_future(async move {
+            there.await?;
+            if let Some(file) = file.upgrade() {
+                let File { now, synced } = &mut *file.lock();
+                synced.clone_from(now);
+            }
+            back.await
+        })
+    }
+}
+
+// The rest is passed through.
+
+impl Supervisor for Process {
+    fn name(&self) -> Name {
+        self.inner.name()
+    }
+
+    fn child(&self, label: &'static str) -> Self {
+        Self::new(self.inner.child(label), self.life.clone())
+    }
+
+    fn with_attribute(self, key: &'static str, value: impl Display) -> Self {
+        Self { inner: self.inner.with_attribute(key, value), ..self }
+    }
+}
+
+impl Clock for Process {
+    fn current(&self) -> SystemTime {
+        self.inner.current()
+    }
+
+    fn sleep(&self, duration: Duration) -> impl Future<Output = ()> + Send + 'static + use<> {
+        self.inner.sleep(duration)
+    }
+
+    fn sleep_until(&self, deadline: SystemTime) -> impl Future<Output = ()> + Send + 'static + use<> {
+        self.inner.sleep_until(deadline)
+    }
+}
+
+impl governor::clock::Clock for Process {
+    type Instant = SystemTime;
+
+    fn now(&self) -> SystemTime {
+        self.current()
+    }
+}
+
+impl governor::clock::ReasonablyRealtime for Process {}
+
+impl Metrics for Process {
+    fn register<N: Into<String>, H: Into<String>, M: Metric>(
+        &self,
+        name: N,
+        help: H,
+        metric: M,
+    ) -> Registered<M> {
+        self.inner.register(name, help, metric)
+    }
+
+    fn encode(&self) -> String {
+        self.inner.encode()
+    }
+}
+
+impl TryRng for Process {
+    type Error = std::convert::Infallible;
+
+    fn try_next_u32(&mut self) -> Result<u32, Self::Error> {
+        self.inner.try_next_u32()
+    }
+
+    fn try_next_u64(&mut self) -> Result<u64, Self::Error> {
+        self.inner.try_next_u64()
+    }
+
+    fn try_fill_bytes(&mut self, bytes: &mut [u8]) -> Result<(), Self::Error> {
+        self.inner.try_fill_bytes(bytes)
+    }
+}
+
+impl TryCryptoRng for Process {}
