@@ -114,10 +114,6 @@ impl<'a> Audit<'a> {
         shown.max(self.observed.keys().next_back().map(|&(tick, _)| tick)).unwrap_or(0)
     }
 
-    pub fn views(&self) -> impl Iterator<Item = &(Tick, View)> {
-        self.verdict.views.iter()
-    }
-
     pub fn handle_record(&mut self, Record { at_ms, citizen, witness, what }: Record) {
         match what {
             What::Began { troupe, troupes } => self.troupe = Some((troupe, troupes)),

@@ -23,12 +23,12 @@ use anyhow::{Context, Result, ensure};
 pub use audit::Audit;
 use futures::executor::block_on;
 pub use histogram::Histogram;
-use hollowmere_history::{Archive, ReadError};
-use hollowmere_protocol::{Founding, TickRecord};
-use hollowmere_state::Threads;
+use hollowmere::replay::Source;
+use hollowmere_history::Archive;
+use hollowmere_protocol::{Founding, Tick, TickRecord};
 pub use join::{Evidence, judge};
 use rayon::prelude::*;
-pub use replay::Replay;
+pub use replay::replay_in_memory;
 pub use report::*;
 pub use verdict::{Breaches, Findings, PhaseTally, Promise, Verdict};
 
@@ -72,24 +72,16 @@ pub fn run(dir: &Path) -> Result<Report> {
     let replayed = archive.is_dir();
     ensure!(replayed || files.is_empty(), "{} is missing", archive.display());
     if replayed {
-        let threads = Threads::new(std::thread::available_parallelism()?.get());
-        let mut hearing = Hearing::new(&plan, read_records(&plan, &files)?);
-        hearing.replay(&verdict, threads);
         let mut reader = Archive::folder(&archive)?.read(&plan.founding, 1);
-        loop {
-            match block_on(reader.next()) {
-                Ok(Some(record)) => hearing.handle_tick(&record),
-                Ok(None) => break,
-                Err(ReadError::Archive(error)) => return Err(error.into()),
-                Err(error) => break verdict.findings.add(Promise::Saved, error.to_string()),
-            }
-        }
-        let own = hearing.finish();
+        let history = std::iter::from_fn(|| block_on(reader.next()).transpose());
+        let own = hear(&plan, read_records(&plan, &files)?, history.map(|it| Ok(Arc::new(it?))));
+        let last = own.hashes.len() as Tick - 1;
         if own.hashes.len() < verdict.hashes.len() {
-            let case = format!("the archive lacks tick {}, which bots fetched", own.hashes.len());
+            let case = format!("the archive ends with tick {last}, and bots fetched later ones");
             verdict.findings.add(Promise::Saved, case);
         }
         verdict.merge(own);
+        replay::replay_archive(&plan.founding, &archive, dir, last, &mut verdict)?;
     }
 
     let usage = dir.join(run::USAGE);
@@ -109,8 +101,10 @@ pub fn run(dir: &Path) -> Result<Report> {
 /// The first step alone, for one machine's records, with the history fetched from the witnesses.
 pub fn judge_shard(plan: &Plan, files: &[PathBuf], addresses: &[String]) -> Result<Verdict> {
     let audits = read_records(plan, files)?;
-    let _ = addresses;
-    Ok(Hearing::new(plan, audits).finish())
+    let urls: Vec<_> = addresses.iter().map(|address| format!("http://{address}")).collect();
+    let mut source = Source::open(&plan.founding, &urls)?;
+    let ticks = 1..=audits.iter().map(Audit::newest_seen).fold(source.newest(), Tick::max);
+    Ok(hear(plan, audits, ticks.map(|tick| source.get(tick))))
 }
 
 fn read_records<'a>(plan: &'a Plan, files: &[PathBuf]) -> Result<Vec<Audit<'a>>> {
@@ -122,49 +116,25 @@ fn read_records<'a>(plan: &'a Plan, files: &[PathBuf]) -> Result<Vec<Audit<'a>>>
     files.par_iter().map(read).collect()
 }
 
-/// Takes several audits, and a replay if there is one, through the history in one pass.
-pub struct Hearing<'a> {
+/// Takes audits that have had all their records through the history, from tick 1 on. Whoever gives
+/// the history has checked its certificates; where it fails, the history ends.
+pub fn hear<'a>(
     plan: &'a Plan,
-    audits: Vec<Audit<'a>>,
-    replay: Option<Replay>,
-    findings: Findings,
-}
-
-impl<'a> Hearing<'a> {
-    /// The audits have had all their records.
-    pub fn new(plan: &'a Plan, mut audits: Vec<Audit<'a>>) -> Self {
-        // Even without any records, the history's own chain is checked.
-        if audits.is_empty() {
-            audits.push(Audit::new(plan));
-        }
-        Self { plan, audits, replay: None, findings: Findings::default() }
+    mut audits: Vec<Audit<'a>>,
+    mut history: impl Iterator<Item = Result<Arc<TickRecord>>>,
+) -> Verdict {
+    // Even without any records, the history's own chain is checked.
+    audits.push(Audit::new(plan));
+    let heard = history.try_for_each(|record| {
+        let record = record?;
+        let (header, receipts) = (&record.certificate.header, record.receipts()?);
+        audits.iter_mut().for_each(|audit| audit.handle_tick(header, &receipts));
+        anyhow::Ok(())
+    });
+    let mut verdict = Verdict::default();
+    if let Err(error) = heard {
+        verdict.findings.add(Promise::Saved, format!("{error:#}"));
     }
-
-    /// Also execute every tick, and confirm the views in these audits and in `earlier`.
-    pub fn replay(&mut self, earlier: &Verdict, threads: Threads) {
-        let views = self.audits.iter().flat_map(Audit::views).chain(&earlier.views);
-        self.replay = Some(Replay::new(&self.plan.founding, views.copied().collect(), threads));
-    }
-
-    /// The next tick, whose certificate the caller has checked.
-    pub fn handle_tick(&mut self, record: &TickRecord) {
-        let Self { audits, replay, findings, .. } = self;
-        let mut audit = || {
-            let (header, receipts) = (&record.certificate.header, record.receipts()?);
-            audits.iter_mut().for_each(|audit| audit.handle_tick(header, &receipts));
-            anyhow::Ok(())
-        };
-        if let Err(error) = audit() {
-            findings.add(Promise::Saved, error.to_string());
-        }
-        if let Some(replay) = replay {
-            replay.handle_tick(record, findings);
-        }
-    }
-
-    pub fn finish(self) -> Verdict {
-        let mut verdict = Verdict { findings: self.findings, ..Verdict::default() };
-        self.audits.into_iter().for_each(|audit| verdict.merge(audit.finish()));
-        verdict
-    }
+    audits.into_iter().for_each(|audit| verdict.merge(audit.finish()));
+    verdict
 }

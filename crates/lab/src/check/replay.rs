@@ -1,47 +1,65 @@
 //! Executes the certified inputs afresh, and looks whether bots were shown what was really there.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{collections::BTreeSet, path::Path, sync::Arc};
 
-use hollowmere_protocol::{Founding, Header, Tick, TickRecord};
-use hollowmere_state::{Execute, Executor, Threads, World};
+use anyhow::Result;
+use hollowmere::replay::{Replay, Source};
+use hollowmere_protocol::{Founding, Tick, TickRecord};
+use hollowmere_state::{Execute, Executed, Executor, Threads, World};
 
-use super::{Findings, Promise};
+use super::{Findings, Promise, Verdict};
 use crate::bots::record::View;
 
-pub struct Replay {
-    founding: Arc<Founding>,
-    executor: Executor,
-    /// `None` once a tick came out differently, since all later ones then would.
-    state: Option<(World, Header)>,
-    views: BTreeSet<(Tick, View)>,
+/// As `hollowmere replay` does it, up to tick `last`. The state goes to a folder in `scratch`.
+pub fn replay_archive(
+    founding: &Arc<Founding>,
+    archive: &Path,
+    scratch: &Path,
+    last: Tick,
+    verdict: &mut Verdict,
+) -> Result<()> {
+    let Verdict { views, findings, .. } = verdict;
+    let scratch = tempfile::Builder::new().prefix("replay-").tempdir_in(scratch)?;
+    let threads = Threads::new(std::thread::available_parallelism()?.get().min(8));
+    let mut source = Source::open(founding, &[archive.to_string_lossy()])?;
+    let confirm = |_: &_, executed: &_| confirm_views(founding, executed, views, findings);
+    let replayed = Replay::open(founding, scratch.path(), &threads, |_, _| ())
+        .and_then(|mut replay| replay.run(&mut source, last, confirm));
+    if let Err(error) = replayed {
+        findings.add(Promise::Replay, format!("{error:#}"));
+    }
+    Ok(())
 }
 
-impl Replay {
-    pub fn new(founding: &Arc<Founding>, views: BTreeSet<(Tick, View)>, threads: Threads) -> Self {
-        let state = Some((World::first(&founding.world, &threads), founding.first_header()));
-        let executor = Executor::new(founding.clone(), threads);
-        Self { founding: founding.clone(), executor, state, views }
-    }
-
-    pub fn handle_tick(&mut self, record: &TickRecord, findings: &mut Findings) {
-        let Some((world, header)) = self.state.take() else { return };
-        let tick = record.tick();
-        let executed = match self.executor.execute(&world, &header, &record.inputs) {
-            Ok(executed) if executed.header == record.certificate.header => executed,
-            Ok(_) => {
-                return findings.add(Promise::Replay, format!("tick {tick} came out differently"));
-            }
-            Err(error) => return findings.add(Promise::Replay, error.to_string()),
+/// For a small world whose history is at hand.
+pub fn replay_in_memory(founding: &Arc<Founding>, history: &[Arc<TickRecord>], verdict: &mut Verdict) {
+    let Verdict { views, findings, .. } = verdict;
+    let executor = Executor::new(founding.clone(), Threads::ONE);
+    let mut state = (World::first(&founding.world, &Threads::ONE), founding.first_header());
+    for record in history {
+        let executed = executor.execute(&state.0, &state.1, &record.inputs).ok();
+        let Some(executed) = executed.filter(|it| it.header == record.certificate.header) else {
+            let case = format!("executing tick {} does not give the certified hash", record.tick());
+            return findings.add(Promise::Replay, case);
         };
-        while let Some(&(seen_in, view)) = self.views.first().filter(|view| view.0 <= tick) {
-            self.views.pop_first();
-            let areas = view.centre.surroundings(self.founding.world.areas_per_side);
-            let scenes = areas.into_iter().map(|area| executed.world.scene_hash(area));
-            if seen_in == tick && view != View::new(view.centre, scenes) {
-                let case = format!("a bot was shown false scenes around {:?}", view.centre);
-                findings.add(Promise::CertifiedOnly, format!("in tick {tick} {case}"));
-            }
+        confirm_views(founding, &executed, views, findings);
+        state = (executed.world, executed.header);
+    }
+}
+
+fn confirm_views(
+    founding: &Founding,
+    Executed { header, world, .. }: &Executed,
+    views: &mut BTreeSet<(Tick, View)>,
+    findings: &mut Findings,
+) {
+    while let Some(&(tick, view)) = views.first().filter(|(tick, _)| *tick <= header.tick) {
+        views.pop_first();
+        let areas = view.centre.surroundings(founding.world.areas_per_side);
+        let scenes = areas.into_iter().map(|area| world.scene_hash(area));
+        if tick == header.tick && view != View::new(view.centre, scenes) {
+            let case = format!("in tick {tick} a bot was shown false scenes around {:?}", view.centre);
+            findings.add(Promise::CertifiedOnly, case);
         }
-        self.state = Some((executed.world, executed.header));
     }
 }

@@ -110,10 +110,19 @@ impl Drive {
 
     /// As a backup would take it: all that is there, synced or not.
     pub fn copy(&self) -> Self {
+        self.map(|File { now, .. }| File { now: now.clone(), synced: now.clone() })
+    }
+
+    /// The same contents, with no file open.
+    pub fn remount(&self) -> Self {
+        self.map(File::clone)
+    }
+
+    fn map(&self, change: fn(&File) -> File) -> Self {
         let log = self.log.lock();
         Self {
-            state: Mutex::new(copy(&self.state.lock())),
-            log: Mutex::new(log.iter().map(|(name, folder)| (name.clone(), copy(folder))).collect()),
+            state: Mutex::new(map(&self.state.lock(), change)),
+            log: Mutex::new(log.iter().map(|(name, it)| (name.clone(), map(it, change))).collect()),
             archive: Arc::new(self.archive.fork()),
         }
     }
@@ -148,9 +157,9 @@ impl Drive {
     }
 }
 
-fn copy<Name: Ord + Clone>(folder: &Folder<Name>) -> Folder<Name> {
-    let copy = |now: &Image| Arc::new(Mutex::new(File { now: now.clone(), synced: now.clone() }));
-    folder.iter().map(|(name, file)| (name.clone(), copy(&file.lock().now))).collect()
+fn map<Name: Ord + Clone>(folder: &Folder<Name>, change: fn(&File) -> File) -> Folder<Name> {
+    let changed = |file: &Mutex<File>| Arc::new(Mutex::new(change(&file.lock())));
+    folder.iter().map(|(name, file)| (name.clone(), changed(file))).collect()
 }
 
 fn at_once<T>(call: impl Future<Output = object_store::Result<T>>) -> T {

@@ -1,0 +1,159 @@
+//! One witness's machine, and all that is done to it from outside.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use commonware_runtime::{Handle, Spawner, Supervisor, deterministic::Context};
+use hollowmere_protocol::WitnessId;
+use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
+
+use super::{
+    drive::Drive,
+    gateway::Gateway,
+    now_ms,
+    process::{Life, Process},
+    stage::Stage,
+};
+use crate::{
+    faults::Faults,
+    schedule::{Conditions, Injected},
+    workload::Harm,
+};
+
+/// A process that is to die between two writes gets this long to make them.
+const FUSE_MS: u64 = 400;
+
+pub struct Machine {
+    witness: WitnessId,
+    drive: Arc<Drive>,
+    faults: Faults,
+    running: Option<Running>,
+    /// When the process dies at the latest.
+    dies_at_ms: Option<u64>,
+    is_losing_power: bool,
+    /// The drive as it was, for each rollback to come.
+    earlier: BTreeMap<usize, Drive>,
+    lives: u32,
+    rng: Xoshiro256PlusPlus,
+}
+
+struct Running {
+    life: Arc<Life>,
+    /// All the process's tasks end with this one.
+    root: Handle<()>,
+    gateway: Gateway,
+}
+
+impl Machine {
+    pub fn new(stage: &Stage, witness: WitnessId, drive: Drive) -> Self {
+        // The drive keeps track of what is not synced, so the wrappers need not.
+        let mut workload = stage.plan.workload.clone();
+        workload.faults.clear();
+        Self {
+            witness,
+            drive: Arc::new(drive),
+            faults: Faults::new(&workload, witness, Vec::new()),
+            running: None,
+            dies_at_ms: None,
+            is_losing_power: false,
+            earlier: BTreeMap::new(),
+            lives: 0,
+            rng: Xoshiro256PlusPlus::seed_from_u64(workload.seed << 8 ^ u64::from(witness)),
+        }
+    }
+
+    pub fn gateway(&self) -> Option<&Gateway> {
+        self.running.as_ref().filter(|it| !it.life.is_dead()).map(|running| &running.gateway)
+    }
+
+    pub fn conditions(&self) -> Arc<Conditions> {
+        self.faults.conditions()
+    }
+
+    pub fn remember(&mut self, fault: usize) {
+        self.earlier.insert(fault, self.drive.copy());
+    }
+
+    /// What happens once, as a fault hits.
+    pub fn suffer(&mut self, stage: &Stage, fault: &Injected) {
+        match fault.harm {
+            Harm::Kill | Harm::PowerLoss => {
+                self.is_losing_power |= fault.harm == Harm::PowerLoss;
+                let has_fuse = stage.setup.crashes_between_writes && self.rng.random_ratio(3, 4);
+                let Some(running) = self.running.as_ref().filter(|_| has_fuse) else {
+                    return self.kill(stage);
+                };
+                running.life.end_after(self.rng.random_range(0..16));
+                self.dies_at_ms.get_or_insert(fault.started_ms + FUSE_MS);
+            }
+            Harm::Wipe | Harm::Rollback { .. } => {
+                self.kill(stage);
+                self.drive = Arc::new(self.earlier.remove(&fault.index).unwrap_or_default());
+            }
+            Harm::CorruptDisk { bytes } => self.drive.corrupt(bytes, &mut self.rng),
+            _ => {}
+        }
+    }
+
+    pub fn impose(&mut self, stage: &Stage, conditions: Conditions) {
+        let before = self.faults.conditions();
+        let has_new_build = before.bad_build_since_ms.is_some() && conditions.bad_build_since_ms.is_none();
+        if has_new_build || (before.down && !conditions.down) {
+            self.kill(stage);
+        }
+        let woke = (before.paused && !conditions.paused).then(|| 0..self.faults.witness_count());
+        let healed = before.severed_from.difference(&conditions.severed_from).copied();
+        for peer in healed.chain(woke.into_iter().flatten()) {
+            stage.switch.reconnect(self.witness.into(), peer, &mut self.rng);
+        }
+        self.faults.set(conditions);
+    }
+
+    /// Brings the process into line with the conditions.
+    pub fn tend(&mut self, context: &Context, stage: &Stage) {
+        let has_died = self.running.as_ref().is_some_and(|running| running.life.is_dead());
+        if has_died || self.dies_at_ms.is_some_and(|at_ms| at_ms <= now_ms(context)) {
+            self.kill(stage);
+        }
+        let conditions = self.faults.conditions();
+        if self.running.is_none() && !conditions.down {
+            self.start(context, stage);
+        }
+        self.running.iter().for_each(|running| running.life.set_paused(conditions.paused));
+    }
+
+    fn start(&mut self, context: &Context, stage: &Stage) {
+        self.lives += 1;
+        // The last life's tasks are dropped only later, and must not hold the new one's files open.
+        self.drive = Arc::new(self.drive.remount());
+        let life = Life::new(self.drive.clone(), stage.setup.pace, self.rng.random());
+        let context = context.child("witness").with_attribute("id", self.witness);
+        let (sender, receiver) = std::sync::mpsc::channel();
+        let root = context.with_attribute("life", self.lives).spawn(move |context| {
+            let _ = sender.send(context.child("process"));
+            std::future::pending()
+        });
+        let process = Process::new(receiver.try_recv().expect("a task is made at once"), life.clone());
+        let source = stage.start_witness(&process, &life, &self.faults, &mut self.rng);
+        let gateway = Gateway::new(process.child("gateway"), source);
+        self.running = Some(Running { life, root, gateway });
+    }
+
+    fn kill(&mut self, stage: &Stage) {
+        if let Some(Running { life, root, .. }) = self.running.take() {
+            life.end();
+            root.abort();
+            stage.switch.unplug(self.witness);
+        }
+        self.dies_at_ms = None;
+        if std::mem::take(&mut self.is_losing_power) {
+            self.drive.lose_power(&mut self.rng);
+        }
+    }
+
+    /// What is left after the run, when the power fails once more.
+    pub fn into_drive(mut self, stage: &Stage) -> Drive {
+        self.is_losing_power = true;
+        self.kill(stage);
+        self.drive.remount()
+    }
+}

@@ -1,0 +1,198 @@
+//! One simulated run, from the founding to the drives that are left.
+
+use std::{collections::VecDeque, sync::Arc, time::Duration};
+
+use anyhow::Result;
+use commonware_macros::select;
+use commonware_runtime::{Clock, Runner, Supervisor, deterministic};
+use hollowmere_history::History;
+use hollowmere_protocol::{Founding, TickRecord, WitnessId};
+use hollowmere_state::Threads;
+
+use super::{
+    drive::Drive,
+    gateway::{Gateway, Seats},
+    machine::Machine,
+    now_ms,
+    process::{Life, Process},
+    stage::{Setup, Stage},
+    time,
+};
+use crate::{
+    bots::{Observers, Plan, Players, Share, Troupe, record::Record},
+    schedule::{FaultLog, Observed, Schedule, Step, mementos},
+    tap::Signed,
+    trial::world,
+    workload::Workload,
+};
+
+const FOUNDED_MS: u64 = 1_800_000_000_000;
+/// For the witnesses to find each other, and then for the bots to log on.
+const BOOT_MS: u64 = 2_000;
+const LOGIN_MS: u64 = 2_500;
+/// What it costs to hand work from one task to another.
+const HOP: Duration = Duration::from_micros(200);
+/// How often machines are tended and the leader is noted.
+const LOOK_MS: u64 = 50;
+
+/// All that a run leaves behind.
+pub struct Played {
+    pub plan: Arc<Plan>,
+    pub bots: Vec<Record>,
+    pub observers: Vec<Record>,
+    pub faults: FaultLog,
+    pub signed: Vec<Signed>,
+    /// Read from the drives after a last loss of power everywhere.
+    pub history: Vec<Arc<TickRecord>>,
+    /// Whom most witnesses followed, from when on.
+    pub leaders: Vec<(u64, WitnessId)>,
+    pub length_ms: u64,
+    /// A hash of every task's every turn. Equal fingerprints mean the very same run.
+    pub fingerprint: String,
+}
+
+pub fn play(workload: &Workload, setup: Setup) -> Result<Played> {
+    let first = Life::new(Arc::default(), setup.pace, 0);
+    let params = world::params(workload)?;
+    let roots = hollowmere_state::found(&params, Some(first.clone()), &Threads::ONE, |_, _| ())?;
+    let founding = Arc::new(world::founding(workload, roots, FOUNDED_MS)?);
+    let mut plan = Plan::new(workload.clone(), founding, FOUNDED_MS + BOOT_MS + LOGIN_MS);
+    plan.sharing_nothing = setup.sharing_nothing;
+
+    let config = deterministic::Config::new().with_seed(workload.seed).with_cycle(HOP);
+    let runner = deterministic::Runner::new(config.with_start_time(time(FOUNDED_MS)));
+    Ok(runner.start(async |context| {
+        let stage = Stage::new(&context, Arc::new(plan), setup);
+        let machine = |witness| Machine::new(&stage, witness, first.drive.copy());
+        let machines = stage.plan.founding.witness_ids().map(machine).collect();
+        Director::new(context, stage, machines).run().await
+    }))
+}
+
+struct Director {
+    context: deterministic::Context,
+    stage: Stage,
+    machines: Vec<Machine>,
+    schedule: Schedule,
+    /// When to copy whose drives, and for which rollback.
+    mementos: VecDeque<crate::schedule::Memento>,
+    leaders: Vec<(u64, WitnessId)>,
+}
+
+impl Director {
+    fn new(context: deterministic::Context, stage: Stage, machines: Vec<Machine>) -> Self {
+        let Plan { workload, start_ms, .. } = &*stage.plan;
+        let (schedule, mementos) = (Schedule::new(workload, *start_ms), mementos(workload).into());
+        Self { context, stage, machines, schedule, mementos, leaders: Vec::new() }
+    }
+
+    async fn run(mut self) -> Played {
+        let plan = self.stage.plan.clone();
+        self.look(FOUNDED_MS);
+        self.context.sleep(Duration::from_millis(BOOT_MS)).await;
+        let (share, mut now) = (Share { troupe: 0, troupes: 1 }, now_ms(&self.context));
+        let mut bots = Seats::new(Troupe::new(plan.clone(), share, Arc::default(), now));
+        let mut observers = Seats::new(Observers::new(plan.clone(), now));
+        let mut look_ms = 0;
+        loop {
+            if now >= look_ms {
+                if bots.players.is_done(now) && observers.players.is_done(now) {
+                    break;
+                }
+                self.look(now);
+                look_ms = self.schedule.next_ms().unwrap_or(u64::MAX).min(now + LOOK_MS);
+            }
+            let gateway = |witness: usize| self.machines[witness].gateway();
+            bots.step(now, gateway);
+            observers.step(now, gateway);
+            let wake_ms = look_ms.min(bots.players.poll_timeout()).min(observers.players.poll_timeout());
+            select! {
+                () = self.context.sleep_until(time(wake_ms.max(now + 1))) => {},
+                () = bots.arrival() => {},
+                () = observers.arrival() => {},
+            }
+            now = now_ms(&self.context);
+        }
+        let Self { context, stage, machines, schedule, leaders, .. } = self;
+        let drives = machines.into_iter().map(|machine| machine.into_drive(&stage)).collect();
+        Played {
+            bots: bots.finish(now),
+            observers: observers.finish(now),
+            faults: schedule.log().clone(),
+            signed: stage.take_signed(),
+            history: read_history(&context, &stage, &plan.founding, drives).await,
+            leaders,
+            length_ms: now - FOUNDED_MS,
+            fingerprint: context.auditor().state(),
+            plan,
+        }
+    }
+
+    fn look(&mut self, now_ms: u64) {
+        let start_ms = self.stage.plan.start_ms;
+        while let Some(memento) = self.mementos.pop_front_if(|it| start_ms + it.at_ms <= now_ms) {
+            memento.witnesses.iter().for_each(|&id| self.machines[id].remember(memento.index));
+        }
+        let observed = self.observe(now_ms);
+        while let Some(step) = self.schedule.step(now_ms, &observed) {
+            tracing::info!("{step:?}");
+            for (witness, machine) in self.machines.iter_mut().enumerate() {
+                if let Step::Started(fault) = &step
+                    && fault.hits(witness)
+                {
+                    machine.suffer(&self.stage, fault);
+                }
+                machine.impose(&self.stage, self.schedule.conditions(witness));
+            }
+        }
+        self.machines.iter_mut().for_each(|machine| machine.tend(&self.context, &self.stage));
+    }
+
+    fn observe(&mut self, now_ms: u64) -> Observed {
+        let line = &self.stage.plan.founding.leaders;
+        let mut followers = vec![0; line.len()];
+        let awake = self.machines.iter().filter(|machine| !machine.conditions().paused);
+        for leader in awake.filter_map(|machine| machine.gateway()?.source().status().leader) {
+            followers[usize::from(leader)] += 1;
+        }
+        let before = self.leaders.last().map(|&(_, leader)| leader);
+        let followed = line.iter().copied().filter(|&id| followers[usize::from(id)] > 0);
+        let leader = followed.max_by_key(|&id| followers[usize::from(id)]).or(before);
+        self.leaders.extend(leader.filter(|_| leader != before).map(|leader| (now_ms, leader)));
+        let place = line.iter().position(|&id| Some(id) == leader).unwrap_or(0);
+        let connections = |machine: &Machine| machine.gateway().map_or(0, Gateway::connections);
+        Observed {
+            leaders: line[place..].iter().chain(&line[..place]).map(|&id| id.into()).collect(),
+            players: self.machines.iter().map(connections).collect(),
+        }
+    }
+}
+
+/// Each tick from whichever drive has it, until none does.
+async fn read_history(
+    context: &deterministic::Context,
+    stage: &Stage,
+    founding: &Arc<Founding>,
+    drives: Vec<Drive>,
+) -> Vec<Arc<TickRecord>> {
+    let mut histories = Vec::new();
+    for drive in drives {
+        let config = hollowmere_history::Config::new(founding.clone(), drive.archive());
+        let life = Life::new(Arc::new(drive), stage.setup.pace, 0);
+        histories.extend(History::open(Process::new(context.child("reader"), life), config).await);
+    }
+    let (mut records, mut misses) = (Vec::new(), 0);
+    while misses < histories.len() {
+        match histories[0].get(records.len() as u64 + 1).await {
+            Some(record) => {
+                records.push(record);
+                misses = 0;
+            }
+            None => {
+                histories.rotate_left(1);
+                misses += 1;
+            }
+        }
+    }
+    records
+}
