@@ -1,0 +1,250 @@
+//! From a seed to a workload file: a committee, a load, and faults that overlap.
+//!
+//! Crashes, pauses and splits hit anybody, in any number. What the promises bound stays within the
+//! bound: all who cheat, forget or never come back are among one set of *suspects*, 21 of 64 at most,
+//! and fewer than a quorum ever miscalculate. The last phase lasts until every allowance is over.
+
+use std::{fmt::Write, time::Duration};
+
+use rand::{
+    RngExt, SeedableRng,
+    rngs::Xoshiro256PlusPlus,
+    seq::{IndexedRandom, SliceRandom},
+};
+
+use super::{process::Pace, stage::Setup};
+use crate::trial::world;
+
+/// Every seed that this divides has the full committee.
+pub const FULL_COMMITTEE_EVERY: u64 = 50;
+const CHEATS: [&str; 8] = [
+    "equivocate",
+    "withhold",
+    "censor",
+    "wrong_hash",
+    "rush_clock",
+    "lie_to_clients",
+    "bad_snapshot",
+    "flood",
+];
+/// The kinds of fault, and how often each is drawn.
+const FAULTS: [(&str, u32); 13] = [
+    ("kill", 5),
+    ("power_loss", 6),
+    ("pause", 3),
+    ("partition", 6),
+    ("wipe", 2),
+    ("rollback", 3),
+    ("slow", 2),
+    ("slow_disk", 2),
+    ("disk_full", 2),
+    ("clock_skew", 2),
+    ("corrupt_disk", 2),
+    ("diverge", 3),
+    ("byzantine", 6),
+];
+
+struct Draw {
+    rng: Xoshiro256PlusPlus,
+    witnesses: usize,
+    /// The suspects come first.
+    ranked: Vec<usize>,
+    text: String,
+    /// When the last allowance is over, in seconds.
+    healthy_s: f64,
+}
+
+pub fn draw(seed: u64) -> (String, Setup) {
+    let mut rng = Xoshiro256PlusPlus::from_seed(blake3::hash(&seed.to_le_bytes()).into());
+    let witnesses = match rng.random_range(0..100) {
+        _ if seed.is_multiple_of(FULL_COMMITTEE_EVERY) => 64,
+        0..50 => 4,
+        50..60 => rng.random_range(5..=6),
+        60..85 => 7,
+        85..95 => rng.random_range(8..=10),
+        95..99 => rng.random_range(11..=16),
+        _ => rng.random_range(17..64),
+    };
+    // The first leaders are suspects far more often than chance would have it.
+    let mut ranked = world::leaders(seed, witnesses);
+    let in_line = rng.random_range(0..=3);
+    ranked[in_line..].shuffle(&mut rng);
+    let mut draw = Draw { rng, witnesses, ranked, text: String::new(), healthy_s: 0.0 };
+
+    let (entities, state_mb) = (draw.pick(&[120, 400, 1_700]), draw.pick(&[0, 0, 1]));
+    draw.line(format!("name = \"seed-{seed}\"\nseed = {seed}\n\n[world]\nwitnesses = {witnesses}"));
+    draw.line(format!("citizens = 60\nentities = {entities}\nstate_mb = {state_mb}"));
+    draw.network();
+    let stormy_s = draw.rng.random_range(4..=18);
+    for _ in 0..draw.rng.random_range(1..=6) {
+        draw.fault(stormy_s.into());
+    }
+    draw.phases(stormy_s.into());
+    let setup = draw.setup();
+    (draw.text, setup)
+}
+
+impl Draw {
+    fn line(&mut self, line: impl AsRef<str>) {
+        let _ = writeln!(self.text, "{}", line.as_ref());
+    }
+
+    fn pick<T: Copy>(&mut self, choices: &[T]) -> T {
+        *choices.choose(&mut self.rng).expect("there is a choice")
+    }
+
+    fn percent(&mut self, percent: u32) -> bool {
+        self.rng.random_ratio(percent, 100)
+    }
+
+    /// To the millisecond, and as often between 0.1 and 1 as between 1 and 10.
+    fn seconds(&mut self, least: f64, most: f64) -> f64 {
+        (least * (most / least).powf(self.rng.random()) * 1000.0).round() / 1000.0
+    }
+
+    fn faults_max(&self) -> usize {
+        (self.witnesses - 1) / 3
+    }
+
+    fn network(&mut self) {
+        let round_trip_ms = match self.rng.random_range(0..100) {
+            0..55 => 200,
+            55..96 => self.rng.random_range(1..=240),
+            _ => self.rng.random_range(260..=1_000),
+        };
+        let jitter_ms = self.pick(&[0, 10, 10]);
+        self.line(format!("\n[network]\nround_trip_ms = {round_trip_ms}\njitter_ms = {jitter_ms}"));
+        if self.percent(10) {
+            self.line("loss_percent = 0.1");
+        }
+        if self.percent(10) {
+            self.line("witness_mbit_s = 1000");
+        }
+    }
+
+    /// Some of the first `among` of the ranked: often all of them, since bounds break at their edge.
+    fn ids(&mut self, among: usize) -> String {
+        let count = if self.percent(50) { among } else { self.rng.random_range(1..=among) };
+        let mut ids: Vec<_> = self.ranked[..among].sample(&mut self.rng, count).copied().collect();
+        ids.sort_unstable();
+        format!("{{ ids = {ids:?} }}")
+    }
+
+    fn anybody(&mut self) -> String {
+        let (most, any) = (self.faults_max(), self.rng.random_range(1..=self.witnesses));
+        let count = self.pick(&[1, most, most, most + 1, any]);
+        match self.rng.random_range(0..10) {
+            0 => "{ all = true }".to_owned(),
+            1 => format!("{{ busiest = {count} }}"),
+            2 => format!("{{ next_leaders = {count} }}"),
+            3..6 => format!("{{ leader = true, count = {count} }}"),
+            6 => self.ids(self.witnesses),
+            _ => format!("{{ count = {count} }}"),
+        }
+    }
+
+    fn fault(&mut self, stormy_s: f64) {
+        let kind = FAULTS.choose_weighted(&mut self.rng, |kind| kind.1).expect("they have weight").0;
+        let at_s = self.rng.random_range(0..(stormy_s * 1000.0) as u32);
+        let at_s = f64::from(at_s) / 1000.0;
+        // Now and then long enough to fall behind by more than any witness keeps in memory.
+        let most_s = if self.percent(4) && self.witnesses < 17 { 90.0 } else { 12.0 };
+        let mut for_s = Some(self.seconds(most_s / 40.0, most_s));
+        self.line(format!("\n[[fault]]\nat_s = {at_s}\ndo = \"{kind}\""));
+        let suspects = self.faults_max();
+        let who = match kind {
+            "partition" => None,
+            "wipe" | "rollback" | "corrupt_disk" | "byzantine" => Some(self.ids(suspects)),
+            "diverge" => Some(self.ids(self.witnesses - suspects - 1)),
+            _ if self.percent(8) => {
+                for_s = None;
+                Some(self.ids(suspects))
+            }
+            _ => Some(self.anybody()),
+        };
+        who.into_iter().for_each(|who| self.line(format!("who = {who}")));
+        let own_keys = match kind {
+            "partition" => self.partition(),
+            "rollback" => format!("age_s = {}", self.seconds(0.1, 15.0)),
+            "slow" => format!("delay_ms = {}", self.seconds(20.0, 3_000.0).round()),
+            "slow_disk" => format!("delay_ms = {}", self.seconds(20.0, 3_000.0).round()),
+            "clock_skew" => {
+                format!("offset_ms = {}", self.pick(&[-1.0, 1.0]) * self.seconds(50.0, 8_000.0).round())
+            }
+            "corrupt_disk" => format!("bytes = {}", self.pick(&[1, 2, 8, 64])),
+            "byzantine" => format!("how = \"{}\"", self.pick(&CHEATS)),
+            _ => String::new(),
+        };
+        if kind == "corrupt_disk" || (kind == "diverge" && self.percent(50)) {
+            for_s = None;
+        }
+        for_s.into_iter().for_each(|for_s| self.line(format!("for_s = {for_s}")));
+        self.line(own_keys);
+        let allowance_s = match kind {
+            "wipe" | "rollback" | "corrupt_disk" | "diverge" => 20.0,
+            _ => 10.0,
+        };
+        self.healthy_s = self.healthy_s.max(at_s + for_s.unwrap_or(0.0) + allowance_s);
+    }
+
+    fn partition(&mut self) -> String {
+        let bridge = if self.percent(15) { self.rng.random_range(1..=self.faults_max()) } else { 0 };
+        let (rest, quorum) = (self.witnesses - bridge, self.witnesses - self.faults_max());
+        let any = self.rng.random_range(1..rest);
+        let first = self.pick(&[quorum, quorum - 1, rest / 2, any]).min(rest - 1);
+        let mut sides = vec![first, rest - first];
+        if sides[1] > 1 && self.percent(20) {
+            sides = vec![first, sides[1] / 2, sides[1].div_ceil(2)];
+        }
+        sides.shuffle(&mut self.rng);
+        let bridge = match bridge {
+            0 => String::new(),
+            _ if self.percent(50) => format!("\nbridge = {{ leader = true, count = {bridge} }}"),
+            _ => format!("\nbridge = {{ count = {bridge} }}"),
+        };
+        format!("sides = {sides:?}\none_way = {}{bridge}", self.percent(25))
+    }
+
+    fn phases(&mut self, stormy_s: f64) {
+        let online = self.rng.random_range(3..=16);
+        let actions_per_s = self.rng.random_range(1..=2 * online);
+        self.line(format!("[[phase]]\nfor_s = {}\nmeasured = true", stormy_s + 2.0));
+        self.line(format!("online = {online}\nactions_per_s = {actions_per_s}"));
+        let join = self.pick(&[0, 0, 3]);
+        self.line(format!(
+            "mix = {{ move = 30, gather = 12, attack = 12, say = 6, craft = 8, trade = 15, \
+             stash = 10, build = 7, join = {join} }}"
+        ));
+        for (key, choices) in [
+            ("citizen_skew", [0.0, 0.6, 2.0]),
+            ("place_skew", [0.0, 0.8, 2.0]),
+            ("target_skew", [0.0, 1.0, 3.0]),
+            ("gateway_skew", [0.0, 0.5, 3.0]),
+            ("crowd", [0.0, 0.0, 3.0]),
+            ("in_step_percent", [0.0, 20.0, 100.0]),
+            ("churn_per_s", [0.0, 0.3, 1.0]),
+            ("slow_reader_percent", [0.0, 0.0, 20.0]),
+        ] {
+            let value = self.pick(&choices);
+            self.line(format!("{key} = {value}"));
+        }
+        let kinds = ["duplicate", "replay", "equivocate", "forged", "malformed", "expired", "spam"];
+        let hostile = kinds.map(|kind| format!("{kind} = {}", self.pick(&[0, 0, 10, 40])));
+        if self.percent(50) {
+            self.line(format!("hostile = {{ {} }}", hostile.join(", ")));
+        }
+        let calm_s = (self.healthy_s + 2.0 - stormy_s - 2.0).ceil().max(2.0);
+        self.line(format!("\n[[phase]]\nfor_s = {calm_s}\nactions_per_s = 2\nchurn_per_s = 0"));
+        self.line("slow_reader_percent = 0\nhostile = {}");
+    }
+
+    fn setup(&mut self) -> Setup {
+        let [sync, work] = [self.pick(&[1, 4, 10]), self.pick(&[0, 2, 10])].map(Duration::from_millis);
+        Setup {
+            pace: Pace { sync, work },
+            crashes_between_writes: true,
+            varies_housekeeping: true,
+            sharing_nothing: 0,
+        }
+    }
+}

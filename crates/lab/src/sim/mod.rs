@@ -1,0 +1,116 @@
+//! Runs the witness code that ships, with gateways, bots and the checker, on simulated time, links
+//! and drives. A run follows from its workload and nothing else, so a seed repeats it exactly.
+
+mod draw;
+mod drive;
+mod gateway;
+mod machine;
+mod play;
+mod process;
+mod seeds;
+mod stage;
+mod switch;
+
+use std::{
+    fs,
+    ops::Range,
+    path::{Path, PathBuf},
+    time::{Duration, SystemTime},
+};
+
+use anyhow::{Context, Result, ensure};
+use commonware_runtime::Clock;
+pub use draw::draw;
+use futures::executor::block_on;
+use hollowmere_history::Archive;
+pub use play::{Played, play};
+pub use seeds::{Judged, judge, run_seed};
+pub use stage::Setup;
+
+use crate::{
+    bots::record::{self, Writer},
+    check,
+    run::{self, Run},
+    tap,
+};
+
+/// Plays a workload file, or worlds and faults drawn from seeds, in simulated time.
+#[derive(clap::Args)]
+#[command(group = clap::ArgGroup::new("what").required(true))]
+pub struct Args {
+    #[arg(group = "what", requires = "out")]
+    workload: Option<PathBuf>,
+    /// From A up to but without B, or a single seed. Every 50th has 64 witnesses.
+    #[arg(long, group = "what", value_name = "A..B", value_parser = seed_range)]
+    seeds: Option<Range<u64>>,
+    /// Where the run's records and report go. With many seeds, only their summary.
+    #[arg(long, value_name = "DIR")]
+    out: Option<PathBuf>,
+    /// Leave out the seeds that draw a larger committee.
+    #[arg(long, default_value_t = 64, value_name = "COUNT")]
+    witnesses_max: usize,
+    /// How many seeds to run side by side. By default, one for each core.
+    #[arg(long)]
+    threads: Option<usize>,
+}
+
+fn seed_range(text: &str) -> Result<Range<u64>> {
+    Ok(match text.split_once("..") {
+        Some((from, to)) => from.parse()?..to.parse()?,
+        None => text.parse()?..text.parse::<u64>()?.saturating_add(1),
+    })
+}
+
+/// Returns whether every promise was kept.
+pub fn run(args: &Args) -> Result<bool> {
+    if let Some(seeds) = args.seeds.clone() {
+        return seeds::run(seeds, args);
+    }
+    let (path, dir) = args.workload.as_ref().zip(args.out.as_ref()).context("name a workload")?;
+    let text = fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
+    let workload = text.parse().with_context(|| format!("cannot use {}", path.display()))?;
+    let played = play(&workload, Setup::default())?;
+    let report = keep(&text, &played, dir)?;
+    println!("{report}\nfingerprint {:.16}", played.fingerprint);
+    Ok(report.passed())
+}
+
+fn facts(played: &Played) -> Run {
+    let (place, machines) = ("simulated".to_owned(), "simulated".to_owned());
+    Run { place, machines, commit: String::new(), start_ms: played.plan.start_ms }
+}
+
+/// Writes the same folder as a trial does, and judges that.
+fn keep(workload: &str, played: &Played, dir: &Path) -> Result<check::Report> {
+    run::prepare_folder(dir)?;
+    let founding = &played.plan.founding;
+    fs::write(dir.join(run::WORKLOAD), workload)?;
+    fs::write(dir.join(run::FOUNDING), founding.to_json())?;
+    run::write_json(&dir.join(run::RUN), &Run { commit: run::commit(), ..facts(played) })?;
+    run::write_json(&dir.join(run::FAULTS), &played.faults)?;
+    for witness in 0..founding.witnesses.len() {
+        let own = played.signed.iter().filter(|signed| signed.witness == witness);
+        let folder = run::witness_folder(dir, witness);
+        fs::create_dir_all(&folder)?;
+        fs::write(folder.join(tap::FILE), Vec::from_iter(own.flat_map(hollowmere_protocol::encode)))?;
+    }
+    for (path, records) in
+        [(record::troupe_file(dir, 0), &played.bots), (record::observers_file(dir), &played.observers)]
+    {
+        let mut writer = Writer::create(&path)?;
+        writer.write(records.iter().cloned())?;
+        writer.finish()?;
+    }
+    let mut archive = Archive::folder(&dir.join(run::ARCHIVE))?.write(founding);
+    played.history.iter().try_for_each(|record| block_on(archive.push(record)))?;
+    block_on(archive.finish())?;
+    check::run(dir)
+}
+
+fn time(unix_ms: u64) -> SystemTime {
+    SystemTime::UNIX_EPOCH + Duration::from_millis(unix_ms)
+}
+
+fn now_ms(clock: &impl Clock) -> u64 {
+    clock.current().duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_millis() as u64
+}

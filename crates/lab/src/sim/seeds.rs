@@ -1,0 +1,208 @@
+//! Many seeds side by side, and what makes one fail.
+
+use std::{
+    collections::BTreeMap,
+    fs,
+    ops::Range,
+    panic::{AssertUnwindSafe, catch_unwind},
+    thread,
+    time::Instant,
+};
+
+use anyhow::Result;
+use parking_lot::Mutex;
+use serde::Serialize;
+
+use super::{Args, Played, draw, facts, keep, play};
+use crate::{
+    bots::record::Record,
+    check::{self, Audit, Evidence, Promise, Report, TickPoint},
+    run,
+    schedule::Health,
+    workload::Workload,
+};
+
+/// The two known misses: beyond either, ticks may be late.
+const ROUND_TRIP_MAX_MS: f64 = 250.0;
+const FAULTY_LEADERS_MAX: usize = 3;
+
+pub struct Judged {
+    pub report: Report,
+    /// Why the seed fails. Empty if it passes.
+    pub failures: Vec<String>,
+    pub late_for_slow_links: u64,
+    pub late_for_faulty_leaders: u64,
+}
+
+/// Beyond the promises, every witness must be back in time, and the world on its clock at the end.
+pub fn judge(played: &Played) -> Result<Judged> {
+    let Played { plan, faults, signed, history, .. } = played;
+    let audit = |records: &[Record]| {
+        let mut audit = Audit::new(plan);
+        records.iter().for_each(|record| audit.handle_record(record.clone()));
+        audit
+    };
+    let audits = vec![audit(&played.bots), audit(&played.observers)];
+    let mut verdict = check::hear(plan, audits, history.iter().cloned().map(Ok));
+    check::replay_in_memory(&plan.founding, history, &mut verdict);
+    let run = &facts(played);
+    let report = check::judge(Evidence { plan, run, faults, usage: &[], signed, verdict, replayed: true })?;
+
+    let network = plan.workload.network;
+    let has_slow_links = network.round_trip_ms + network.jitter_ms > ROUND_TRIP_MAX_MS;
+    let health = Health::new(&plan.workload, faults);
+    let (mut late_for_slow_links, mut late_for_faulty_leaders, mut failures) = (0, 0, Vec::new());
+    for point in report.series.ticks.iter().filter(|point| point.late) {
+        if has_slow_links {
+            late_for_slow_links += 1;
+        } else if met_faulty_leaders(played, &health, point) {
+            late_for_faulty_leaders += 1;
+        } else if failures.is_empty() {
+            let TickPoint { tick, at_s, tick_ms, .. } = point;
+            failures.push(format!("TwoSeconds: tick {tick}, at {at_s} s, took {tick_ms:?} ms"));
+        }
+    }
+    for (promise, breaches) in &report.findings.0 {
+        if *promise != Promise::TwoSeconds || breaches.count > report.ticks_late {
+            failures.push(format!("{promise:?}, {} times: {}", breaches.count, breaches.first[0]));
+        }
+    }
+    let overdue = report.recoveries.iter().find(|row| row.overdue && !has_slow_links);
+    failures.extend(overdue.map(|row| format!("Recovery: {row:?}")));
+    let last_tick = plan.tick_at(plan.end_ms());
+    if report.ticks < last_tick {
+        failures.push(format!("Stalled: the world ends at tick {} of {last_tick}", report.ticks));
+    }
+    Ok(Judged { report, failures, late_for_slow_links, late_for_faulty_leaders })
+}
+
+/// Whether the lead passed through four or more faulty witnesses in a row while this tick waited.
+fn met_faulty_leaders(played: &Played, health: &Health, point: &TickPoint) -> bool {
+    let founding = &played.plan.founding;
+    let Some(tick_ms) = point.tick_ms else { return false };
+    let from_ms = founding.boundary_ms(point.tick);
+    let healthy = health.connected(from_ms, from_ms + 2_000);
+    let first = played.leaders.partition_point(|&(at_ms, _)| at_ms + 1_200 <= from_ms);
+    let met = played.leaders[first.saturating_sub(1)..].iter();
+    met.take_while(|&&(at_ms, _)| at_ms <= from_ms + tick_ms).any(|(_, leader)| {
+        let line = founding.leaders.iter().cycle().skip_while(|id| *id != leader);
+        line.take(FAULTY_LEADERS_MAX + 1).all(|&id| !healthy.contains(&id.into()))
+    })
+}
+
+/// A panic anywhere in the run is an error here.
+pub fn run_seed(seed: u64) -> Result<(Played, Judged)> {
+    let (text, setup) = draw(seed);
+    let run = || {
+        let played = play(&text.parse()?, setup)?;
+        let judged = judge(&played)?;
+        Ok((played, judged))
+    };
+    catch_unwind(AssertUnwindSafe(run)).unwrap_or_else(|panic| {
+        let message = panic.downcast_ref::<String>().map(String::as_str);
+        anyhow::bail!("Panic: {}", message.or(panic.downcast_ref().copied()).unwrap_or_default())
+    })
+}
+
+#[derive(Default, Serialize)]
+struct Summary {
+    seeds: String,
+    commit: String,
+    passed: u64,
+    passed_with_64_witnesses: u64,
+    failed: BTreeMap<u64, String>,
+    /// The known misses: seeds that had late ticks for these reasons, and how many each.
+    late_for_slow_links: BTreeMap<u64, u64>,
+    late_for_faulty_leaders: BTreeMap<u64, u64>,
+    faults: BTreeMap<&'static str, u64>,
+    ticks: u64,
+    signatures_audited: u64,
+    simulated_hours: f64,
+    core_hours: f64,
+}
+
+impl Summary {
+    fn add(&mut self, seed: u64, outcome: &Result<(Played, Judged)>) {
+        let failures = match outcome {
+            Ok((_, judged)) => judged.failures.join("; "),
+            Err(error) => format!("{error:#}"),
+        };
+        if !failures.is_empty() {
+            println!("seed {seed} FAILED: {failures}");
+            self.failed.insert(seed, failures);
+        }
+        let Ok((played, judged)) = outcome else { return };
+        let passed = u64::from(judged.failures.is_empty());
+        self.passed += passed;
+        self.passed_with_64_witnesses += passed * u64::from(played.plan.workload.world.witnesses == 64);
+        for (seeds, count, why) in [
+            (&mut self.late_for_slow_links, judged.late_for_slow_links, "slow links"),
+            (&mut self.late_for_faulty_leaders, judged.late_for_faulty_leaders, "faulty leaders in a row"),
+        ] {
+            if count > 0 {
+                println!("seed {seed}: {count} late ticks, a known miss: {why}");
+                seeds.insert(seed, count);
+            }
+        }
+        for fault in &played.faults.faults {
+            *self.faults.entry(fault.harm.name()).or_default() += 1;
+        }
+        self.ticks += judged.report.ticks;
+        self.signatures_audited += played.signed.len() as u64;
+        self.simulated_hours += played.length_ms as f64 / 3_600_000.0;
+    }
+}
+
+pub fn run(seeds: Range<u64>, args: &Args) -> Result<bool> {
+    if seeds.end.saturating_sub(seeds.start) == 1 {
+        return run_one(seeds.start, args);
+    }
+    let summary = Summary { seeds: format!("{seeds:?}"), commit: run::commit(), ..Summary::default() };
+    let is_wanted = |&seed: &u64| {
+        draw(seed).0.parse().is_ok_and(|it: Workload| it.world.witnesses <= args.witnesses_max)
+    };
+    let (summary, seeds) = (Mutex::new(summary), Mutex::new(seeds.filter(is_wanted)));
+    let work = || {
+        while let Some(seed) = { seeds.lock().next() } {
+            let began = Instant::now();
+            let outcome = run_seed(seed);
+            let mut summary = summary.lock();
+            summary.add(seed, &outcome);
+            summary.core_hours += began.elapsed().as_secs_f64() / 3_600.0;
+        }
+    };
+    let threads = args.threads.unwrap_or(thread::available_parallelism()?.get());
+    thread::scope(|scope| (0..threads).for_each(|_| drop(scope.spawn(work))));
+
+    let summary = summary.into_inner();
+    if let Some(dir) = &args.out {
+        fs::create_dir_all(dir)?;
+        run::write_json(&dir.join(format!("seeds-{}.json", summary.seeds)), &summary)?;
+    }
+    let Summary { passed, passed_with_64_witnesses, simulated_hours, core_hours, .. } = summary;
+    println!(
+        "{passed_with_64_witnesses} passed with 64 witnesses; {simulated_hours:.2} hours simulated in \
+         {core_hours:.2} core hours. Known misses: slow links in {} seeds, faulty leaders in {}.",
+        summary.late_for_slow_links.len(),
+        summary.late_for_faulty_leaders.len(),
+    );
+    if let Some(seed) = summary.failed.keys().next() {
+        println!("To repeat the first failure: hollowmere-lab sim --seeds {seed} --out DIR");
+    }
+    println!("seeds: {passed} passed, {} failed", summary.failed.len());
+    Ok(summary.failed.is_empty())
+}
+
+/// With all that there is to say about it.
+fn run_one(seed: u64, args: &Args) -> Result<bool> {
+    let (text, setup) = draw(seed);
+    println!("{text}\n# {setup:?}\n");
+    let outcome = run_seed(seed);
+    if let Ok((played, judged)) = &outcome {
+        println!("{}\nfingerprint {:.16}", judged.report, played.fingerprint);
+        args.out.iter().try_for_each(|dir| keep(&text, played, dir).map(drop))?;
+    }
+    let mut summary = Summary::default();
+    summary.add(seed, &outcome);
+    Ok(summary.failed.is_empty())
+}
