@@ -32,7 +32,11 @@ pub fn replay_archive(
 }
 
 /// For a small world whose history is at hand.
-pub fn replay_in_memory(founding: &Arc<Founding>, history: &[Arc<TickRecord>], verdict: &mut Verdict) {
+pub fn replay_in_memory(
+    founding: &Arc<Founding>,
+    history: &[Arc<TickRecord>],
+    verdict: &mut Verdict,
+) {
     let Verdict { views, findings, .. } = verdict;
     let executor = Executor::new(founding.clone(), Threads::ONE);
     let mut state = (World::first(&founding.world, &Threads::ONE), founding.first_header());
@@ -58,7 +62,8 @@ fn confirm_views(
         let areas = view.centre.surroundings(founding.world.areas_per_side);
         let scenes = areas.into_iter().map(|area| world.scene_hash(area));
         if tick == header.tick && view != View::new(view.centre, scenes) {
-            let case = format!("in tick {tick} a bot was shown false scenes around {:?}", view.centre);
+            let case =
+                format!("in tick {tick} a bot was shown false scenes around {:?}", view.centre);
             findings.add(Promise::CertifiedOnly, case);
         }
     }

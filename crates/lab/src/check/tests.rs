@@ -1,8 +1,7 @@
 //! A short, true run is built by hand. Each test then plants one violation in its records.
 
 use hollowmere_protocol::{
-    Action, Area, Hash, Header, Inputs, Receipt, Receipts, keys::SecretKey,
-    testing::Committee,
+    Action, Area, Hash, Header, Inputs, Receipt, Receipts, keys::SecretKey, testing::Committee,
 };
 use hollowmere_rules::{Params, Verb};
 use hollowmere_state::{Execute, Executor, Threads, World, world_params};
