@@ -19,6 +19,10 @@ impl Threads {
         Self(builder.num_threads(count).build().ok().map(Arc::new))
     }
 
+    pub fn count(&self) -> usize {
+        self.0.as_ref().map_or(1, |pool| pool.current_num_threads())
+    }
+
     /// Itself if there are enough items to be worth waking a thread.
     pub(crate) fn for_items(&self, count: usize) -> &Self {
         static ONE: Threads = Threads::ONE;

@@ -1,3 +1,128 @@
-//! A witness.
+//! A witness executes the ticks that ordering agreed on, compares its result with its peers',
+//! signs it, and shows a tick once its certificate is on the disk. A follower does the same
+//! from certified history, and signs nothing.
+//!
+//! It has one way to handle a failed disk: drop everything and start again from what was synced,
+//! as after a power cut. So there is only one recovery path, and every restart tests it.
 
+mod attester;
+mod handle;
+mod life;
+pub mod message;
+mod pace;
+mod pipeline;
 pub mod snapshot;
+mod status;
+
+pub use handle::{Handle, Recent, SavedTick};
+pub use hollowmere_ordering::{Busy, Door};
+pub use status::{PeerStatus, Phase, Stages, Status};
+
+use hollowmere_network::{Asker, Inbox, Outbox, Peers, Runtime};
+use hollowmere_protocol::{Founding, Tick, keys::WitnessKey};
+use hollowmere_state::{Disk, Execute, Threads};
+use std::{sync::Arc, time::Duration};
+use tokio::sync::watch;
+
+#[derive(Clone)]
+pub struct Config {
+    pub founding: Arc<Founding>,
+    pub role: Role,
+    /// Holds the state, and reports of divergences and cheats. Logs go to the runtime's storage.
+    pub disk: Arc<dyn Disk>,
+    pub history: hollowmere_history::Config,
+    pub executor: Arc<dyn Execute>,
+    pub threads: Threads,
+    /// How often the state goes to the disk. A restart replays at most about this many ticks.
+    pub checkpoint_ticks: Tick,
+}
+
+impl Config {
+    pub fn new(
+        founding: Arc<Founding>,
+        role: Role,
+        disk: Arc<dyn Disk>,
+        archive: hollowmere_history::Archive,
+        threads: Threads,
+    ) -> Self {
+        let history = hollowmere_history::Config::new(founding.clone(), archive);
+        let executor = Arc::new(hollowmere_state::Executor::new(founding.clone(), threads.clone()));
+        Self { founding, role, disk, history, executor, threads, checkpoint_ticks: 50 }
+    }
+}
+
+#[derive(Clone)]
+#[allow(clippy::large_enum_variant, reason = "there is one for each process")]
+pub enum Role {
+    /// `key` must be in the founding record.
+    Witness {
+        key: WitnessKey,
+        outbox: Arc<dyn Outbox>,
+        inbox: Inbox,
+    },
+    Follower {
+        peers: Peers,
+    },
+}
+
+/// Runs until the task that owns `context` ends.
+pub fn start(mut context: impl Runtime, config: Config) -> Handle {
+    let founding = config.founding.clone();
+    let me = match &config.role {
+        Role::Witness { key, .. } => {
+            Some(founding.witness_with(&key.ed25519().public()).expect("the key is a witness's"))
+        }
+        Role::Follower { .. } => None,
+    };
+    let outlets = life::Outlets {
+        recent: watch::Sender::default(),
+        status: watch::Sender::new(Status { witness: me, ..Status::default() }),
+        stores: watch::Sender::default(),
+        door: Door::default(),
+        store: Arc::default(),
+    };
+    let handle = Handle {
+        founding: founding.clone(),
+        recent: outlets.recent.subscribe(),
+        status: outlets.status.subscribe(),
+        stores: outlets.stores.subscribe(),
+        door: outlets.door.clone(),
+    };
+    let peers = match &config.role {
+        Role::Witness { outbox, inbox, .. } => {
+            let asker = Asker::new(outbox.clone(), context.next_u64() >> 1);
+            let peers = asker.peers(founding.witness_ids().filter(|&id| Some(id) != me));
+            let (inbox, handle) = (inbox.clone(), handle.clone());
+            context.child("asks").spawn(|_| async move {
+                asker.serve(&inbox, |topic, request| handle.answer(topic, request)).await;
+            });
+            peers
+        }
+        Role::Follower { peers } => peers.clone(),
+    };
+    context.child("witness").spawn(|context| supervise(context, config, peers, outlets));
+    handle
+}
+
+async fn supervise(context: impl Runtime, config: Config, peers: Peers, outlets: life::Outlets) {
+    loop {
+        let parts = (config.clone(), peers.clone(), outlets.clone());
+        let life =
+            context.child("life").spawn(|context| life::live(context, parts.0, parts.1, parts.2));
+        match life.await {
+            Ok(Err(error)) => tracing::error!(%error, "starting again from the disk"),
+            Err(error) => tracing::error!(%error, "a task failed: starting again from the disk"),
+        }
+        outlets.door.open_for(0);
+        outlets.recent.send_replace(Arc::default());
+        outlets.stores.send_replace(None);
+        outlets.status.send_modify(|status| {
+            status.phase = Phase::Opening;
+            status.restarts += 1;
+        });
+        let store = outlets.store.lock().take();
+        let close = |_| async move { store.inspect(|store| store.close()) };
+        let _ = context.child("close").shared(true).spawn(close).await;
+        context.sleep(Duration::from_secs(1)).await;
+    }
+}

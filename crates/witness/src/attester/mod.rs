@@ -1,0 +1,231 @@
+//! Compare before signing. A signature cannot be taken back, so a split vote that was signed
+//! would stop the world for good. A witness therefore signs a tick's hash only when
+//!
+//! - it computed that hash itself, from final inputs,
+//! - a quorum's previews match it, and
+//! - it has signed no other hash for the tick, as far as its disk and its peers remember.
+//!
+//! The attestation is sent only after it is on the disk.
+
+mod assemble;
+#[cfg(test)]
+mod tests;
+
+pub use assemble::{Assembled, Assembly};
+
+use crate::message::Preview;
+use hollowmere_ordering::TICKS_AHEAD_MAX;
+use hollowmere_protocol::{
+    Attestation, Conflict, Founding, Hash, Header, Tick, WitnessId, keys::WitnessKey,
+};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+
+/// Peers may be somewhat ahead. What lies further ahead they will send again, or certify without us.
+pub const WINDOW_TICKS: Tick = 2 * TICKS_AHEAD_MAX;
+/// A cheat's second signature may come after the certificate.
+const EVIDENCE_TICKS: Tick = 4;
+
+/// What is known of one tick.
+#[derive(Default)]
+struct Round {
+    own: Option<Header>,
+    own_hash: Hash,
+    is_final: bool,
+    previews: BTreeMap<WitnessId, (Option<Hash>, Hash)>,
+    /// The first from each witness, unchecked. Its own is here only once it is on the disk.
+    shares: BTreeMap<WitnessId, Attestation>,
+    /// Witnesses whose share was bad, or who sent a second one. Each gets one check per tick.
+    doubted: BTreeSet<WitnessId>,
+    assembling: bool,
+}
+
+impl Round {
+    fn matching_previews(&self) -> usize {
+        self.previews.values().filter(|(_, hash)| *hash == self.own_hash).count()
+    }
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub enum Comparison {
+    Pending,
+    Agreed,
+    /// A quorum has previewed these inputs, and too few of them got this witness's hash.
+    Disputed,
+}
+
+pub struct Attester {
+    founding: Arc<Founding>,
+    me: WitnessId,
+    key: WitnessKey,
+    saved: Tick,
+    rounds: BTreeMap<Tick, Round>,
+    signed: BTreeMap<Tick, Attestation>,
+    /// Those whose last share was bad. Theirs are checked alone, so that they cannot spoil each sum.
+    suspects: BTreeSet<WitnessId>,
+}
+
+impl Attester {
+    pub fn new(founding: Arc<Founding>, me: WitnessId, key: WitnessKey, saved: Tick) -> Self {
+        let (rounds, signed, suspects) = Default::default();
+        Self { founding, me, key, saved, rounds, signed, suspects }
+    }
+
+    /// Its own, from the disk.
+    pub fn remember(&mut self, attestation: Attestation) {
+        self.signed.entry(attestation.tick).or_insert(attestation);
+    }
+
+    /// Takes over what a peer says that this key signed. Returns those that are genuine and new.
+    pub fn handle_recalled(&mut self, attestations: &[Attestation]) -> Vec<Attestation> {
+        let new = attestations.iter().take(WINDOW_TICKS as usize);
+        let new = new.filter(|new| new.tick > self.saved && !self.signed.contains_key(&new.tick));
+        let genuine: Vec<_> =
+            new.copied().take_while(|new| new.is_from(self.me, &self.founding)).collect();
+        genuine.iter().for_each(|&attestation| self.remember(attestation));
+        genuine
+    }
+
+    pub fn shares_of(&self, witness: WitnessId) -> Vec<Attestation> {
+        self.rounds.values().filter_map(|round| round.shares.get(&witness).copied()).collect()
+    }
+
+    pub fn handle_executed(&mut self, header: Header) -> Preview {
+        let preview = preview_of(&header);
+        let me = self.me;
+        if let Some(round) = self.round(header.tick) {
+            (round.own, round.own_hash, round.is_final) = (Some(header), preview.state_hash, false);
+            round.previews.insert(me, (Some(preview.inputs), preview.state_hash));
+        }
+        preview
+    }
+
+    /// The inputs that it last executed this tick with are final, and so are all before them.
+    pub fn handle_final(&mut self, tick: Tick) {
+        self.rounds.entry(tick).and_modify(|round| round.is_final = round.own.is_some());
+    }
+
+    pub fn handle_undone(&mut self, from: Tick) {
+        for (_, round) in self.rounds.range_mut(from..) {
+            (round.own, round.is_final) = (None, false);
+        }
+    }
+
+    pub fn handle_preview(&mut self, from: WitnessId, preview: Preview) {
+        if let Some(round) = self.round(preview.tick) {
+            round.previews.insert(from, (Some(preview.inputs), preview.state_hash));
+        }
+    }
+
+    /// Returns a pair that is worth checking as evidence.
+    pub fn handle_attestation(&mut self, from: WitnessId, second: Attestation) -> Option<Conflict> {
+        let round = self.round(second.tick)?;
+        // It stands in for a preview that was lost.
+        if round.previews.get(&from).is_none_or(|(_, hash)| *hash != second.state_hash) {
+            round.previews.insert(from, (None, second.state_hash));
+        }
+        let first = *round.shares.entry(from).or_insert(second);
+        if first == second {
+            return None;
+        }
+        if round.own.is_some() && second.state_hash == round.own_hash {
+            round.shares.insert(from, second);
+        }
+        let is_new = first.state_hash != second.state_hash && round.doubted.insert(from);
+        is_new.then_some(Conflict { witness: from, first, second })
+    }
+
+    pub fn comparison(&self, tick: Tick) -> Comparison {
+        let Some((round, own)) = self.rounds.get(&tick).and_then(|round| Some((round, round.own?)))
+        else {
+            return Comparison::Pending;
+        };
+        let same_inputs = round
+            .previews
+            .values()
+            .filter(|(inputs, _)| inputs.is_none_or(|root| root == own.inputs));
+        match self.founding.quorum() {
+            quorum if round.matching_previews() >= quorum => Comparison::Agreed,
+            quorum if round.is_final && same_inputs.count() >= quorum => Comparison::Disputed,
+            _ => Comparison::Pending,
+        }
+    }
+
+    /// Signs what may be signed. The caller syncs these, then calls [`Self::handle_synced`] and sends them.
+    pub fn poll_sign(&mut self, pending: &BTreeSet<Tick>) -> Vec<Attestation> {
+        let mut attestations = Vec::new();
+        for (&tick, round) in self.rounds.range(self.saved + 1..) {
+            if round.shares.contains_key(&self.me) || pending.contains(&tick) {
+                continue;
+            }
+            if !round.is_final || round.matching_previews() < self.founding.quorum() {
+                break;
+            }
+            let sign = || Attestation::sign(&self.founding, &self.key, tick, round.own_hash);
+            let attestation = *self.signed.entry(tick).or_insert_with(sign);
+            // Having signed another hash in an earlier life, it sits this tick out.
+            attestations.extend((attestation.state_hash == round.own_hash).then_some(attestation));
+        }
+        attestations
+    }
+
+    pub fn handle_synced(&mut self, attestation: Attestation) {
+        let me = self.me;
+        self.round(attestation.tick).map(|round| round.shares.insert(me, attestation));
+    }
+
+    /// All that it has said of the ticks that still lack a certificate.
+    pub fn unsettled(&self) -> (Vec<Preview>, Vec<Attestation>) {
+        let rounds = self.rounds.range(self.saved + 1..).map(|(_, round)| round);
+        let previews = rounds.clone().filter_map(|round| round.own.as_ref().map(preview_of));
+        (
+            previews.collect(),
+            rounds.filter_map(|round| round.shares.get(&self.me).copied()).collect(),
+        )
+    }
+
+    /// The oldest tick that has enough shares for a certificate, and is not being assembled.
+    pub fn poll_assembly(&mut self) -> Option<Assembly> {
+        self.rounds.range_mut(self.saved + 1..).find_map(|(_, round)| {
+            let header = round
+                .own
+                .filter(|_| !round.assembling && round.shares.len() >= self.founding.quorum())?;
+            let matching =
+                round.shares.iter().filter(|(_, share)| share.state_hash == round.own_hash);
+            let (suspect, trusted): (Vec<_>, Vec<_>) = matching
+                .map(|(&from, &share)| (from, share))
+                .partition(|(from, _)| self.suspects.contains(from));
+            round.assembling = trusted.len() + suspect.len() >= self.founding.quorum();
+            round.assembling.then_some(Assembly { header, trusted, suspect })
+        })
+    }
+
+    pub fn handle_assembled(&mut self, assembled: &Assembled) {
+        for &(witness, valid) in &assembled.checked {
+            _ = if valid { self.suspects.remove(&witness) } else { self.suspects.insert(witness) };
+        }
+        if let Some(round) =
+            self.rounds.get_mut(&assembled.tick).filter(|_| assembled.certified.is_none())
+        {
+            round.assembling = false;
+            round.shares.retain(|&witness, _| !assembled.checked.contains(&(witness, false)));
+        }
+    }
+
+    pub fn handle_saved(&mut self, tick: Tick) {
+        self.saved = tick;
+        self.rounds = self.rounds.split_off(&tick.saturating_sub(EVIDENCE_TICKS));
+        self.signed = self.signed.split_off(&(tick + 1));
+    }
+
+    fn round(&mut self, tick: Tick) -> Option<&mut Round> {
+        let window = self.saved.saturating_sub(EVIDENCE_TICKS)..=self.saved + WINDOW_TICKS;
+        window.contains(&tick).then(|| self.rounds.entry(tick).or_default())
+    }
+}
+
+fn preview_of(header: &Header) -> Preview {
+    Preview { tick: header.tick, inputs: header.inputs, state_hash: header.state_hash() }
+}

@@ -1,0 +1,110 @@
+use super::*;
+use hollowmere_protocol::testing::Committee;
+
+struct Story {
+    committee: Committee,
+    attester: Attester,
+    good: Header,
+    bad: Header,
+}
+
+/// Witness 0 of 64.
+fn story() -> Story {
+    let committee = Committee::of(64);
+    let good = Header { tick: 1, ..committee.founding.first_header() };
+    let attester = Attester::new(committee.founding.clone(), 0, committee.keys[0].clone(), 0);
+    Story { committee, attester, good, bad: Header { entities: Hash([9; 32]), ..good } }
+}
+
+impl Story {
+    fn execute_final(&mut self, header: Header) {
+        self.attester.handle_executed(header);
+        self.attester.handle_final(1);
+    }
+
+    fn previews(&mut self, from: std::ops::Range<WitnessId>, header: Header) {
+        from.for_each(|from| self.attester.handle_preview(from, preview_of(&header)));
+    }
+
+    fn attestation(&self, from: WitnessId, header: Header) -> Attestation {
+        Attestation::sign(
+            &self.committee.founding,
+            &self.committee.keys[usize::from(from)],
+            1,
+            header.state_hash(),
+        )
+    }
+
+    fn signs(&mut self) -> Option<Hash> {
+        self.attester.poll_sign(&BTreeSet::new()).pop().map(|attestation| attestation.state_hash)
+    }
+
+    fn assemble(&mut self) -> Option<Assembled> {
+        let assembled = self.attester.poll_assembly()?.run(&self.committee.founding);
+        self.attester.handle_assembled(&assembled);
+        Some(assembled)
+    }
+}
+
+#[test]
+fn nothing_is_signed_before_the_inputs_are_final_and_43_previews_match() {
+    let mut story = story();
+    story.attester.handle_executed(story.good);
+    story.previews(1..43, story.good);
+    assert_eq!(story.signs(), None, "not final");
+    story.previews(42..43, story.bad);
+    story.attester.handle_final(1);
+    assert_eq!(story.signs(), None, "only 42");
+    story.previews(42..43, story.good);
+    assert_eq!(story.signs(), Some(story.good.state_hash()));
+}
+
+#[test]
+fn an_even_split_signs_nothing_and_resumes_once_a_fixed_build_runs() {
+    let mut story = story();
+    story.execute_final(story.bad);
+    story.previews(1..32, story.bad);
+    story.previews(32..64, story.good);
+    assert_eq!((story.signs(), story.attester.comparison(1)), (None, Comparison::Disputed));
+    story.previews(1..32, story.good);
+    assert_eq!(story.signs(), None, "it never signs a hash that it did not compute");
+    story.attester.handle_undone(1);
+    story.execute_final(story.good);
+    assert_eq!(story.signs(), Some(story.good.state_hash()));
+}
+
+#[test]
+fn a_hash_signed_in_a_forgotten_life_rules_out_any_other() {
+    let mut story = story();
+    let not_its_own = story.attestation(5, story.bad);
+    assert!(story.attester.handle_recalled(&[not_its_own]).is_empty());
+    story.attester.handle_recalled(&[story.attestation(0, story.bad)]);
+    story.execute_final(story.good);
+    story.previews(1..64, story.good);
+    assert_eq!(story.signs(), None);
+}
+
+#[test]
+fn a_false_share_delays_one_certificate_and_is_left_out_of_it() {
+    let mut story = story();
+    story.execute_final(story.good);
+    story.attester.handle_attestation(1, story.attestation(2, story.good));
+    (2..44).for_each(|from| {
+        _ = story.attester.handle_attestation(from, story.attestation(from, story.good))
+    });
+    assert!(story.assemble().unwrap().certified.is_none());
+    assert!(story.assemble().is_none(), "it waits for another share");
+    story.attester.handle_attestation(1, story.attestation(3, story.good));
+    story.attester.handle_attestation(44, story.attestation(44, story.good));
+    let assembled = story.assemble().unwrap();
+    assert!(assembled.checked.is_empty());
+    assert!(assembled.certified.unwrap().signers.iter().eq(2..45));
+}
+
+#[test]
+fn two_hashes_from_one_witness_are_evidence() {
+    let mut story = story();
+    assert_eq!(story.attester.handle_attestation(7, story.attestation(7, story.bad)), None);
+    let conflict = story.attester.handle_attestation(7, story.attestation(7, story.good)).unwrap();
+    assert!(conflict.holds(&story.committee.founding));
+}

@@ -1,0 +1,106 @@
+//! All that the rest of the program sees of a running witness. It holds nothing uncertified.
+
+use crate::{
+    snapshot::Snapshots,
+    status::{Stages, Status},
+};
+use bytes::Bytes;
+use hollowmere_history::History;
+use hollowmere_network::Topic;
+use hollowmere_ordering::{Busy, Door};
+use hollowmere_protocol::{Certified, CheckedAction, Founding, Tick};
+use hollowmere_state::{Executed, World};
+use std::{collections::VecDeque, sync::Arc};
+use tokio::sync::watch;
+
+/// A tick that is certified, and whose certificate is on this witness's disk.
+pub struct SavedTick {
+    pub certified: Certified,
+    pub world: World,
+    /// `None` for a state that was loaded or downloaded; its receipts are in history, if anywhere.
+    pub executed: Option<Arc<Executed>>,
+    pub stages: Stages,
+}
+
+/// The newest saved ticks: consecutive, and oldest first.
+#[derive(Clone, Default)]
+pub struct Recent {
+    pub ticks: VecDeque<Arc<SavedTick>>,
+    /// False until the witness has caught up, and whenever it knows that it is behind or wrong.
+    /// A halted world is still current.
+    pub current: bool,
+}
+
+impl Recent {
+    pub const TICKS_MAX: usize = 16;
+
+    pub fn newest(&self) -> Option<&Arc<SavedTick>> {
+        self.ticks.back()
+    }
+
+    pub fn get(&self, tick: Tick) -> Option<&Arc<SavedTick>> {
+        let age = tick.checked_sub(self.ticks.front()?.certified.tick())?;
+        self.ticks.get(usize::try_from(age).ok()?)
+    }
+}
+
+/// What is opened anew each time that the witness starts again from its disk.
+#[derive(Clone)]
+pub(crate) struct Stores {
+    pub history: History,
+    pub snapshots: Snapshots,
+}
+
+#[derive(Clone)]
+pub struct Handle {
+    pub(crate) founding: Arc<Founding>,
+    pub(crate) recent: watch::Receiver<Arc<Recent>>,
+    pub(crate) status: watch::Receiver<Status>,
+    pub(crate) stores: watch::Receiver<Option<Stores>>,
+    pub(crate) door: Door,
+}
+
+impl Handle {
+    pub fn founding(&self) -> &Arc<Founding> {
+        &self.founding
+    }
+
+    pub fn recent(&self) -> Arc<Recent> {
+        self.recent.borrow().clone()
+    }
+
+    /// Wakes on each change. A reader may miss many ticks at once, and finds those in history.
+    pub fn watch(&self) -> watch::Receiver<Arc<Recent>> {
+        self.recent.clone()
+    }
+
+    pub fn status(&self) -> Status {
+        let download = self.stores.borrow().as_ref().and_then(|stores| stores.snapshots.progress());
+        Status { download, ..self.status.borrow().clone() }
+    }
+
+    /// Puts an action into this witness's lane. That is no promise: only a receipt is.
+    pub fn submit(&self, action: CheckedAction) -> Result<(), Busy> {
+        self.door.submit(action)
+    }
+
+    /// A follower has no lane: whoever runs it takes the waiting actions and forwards them.
+    pub fn door(&self) -> &Door {
+        &self.door
+    }
+
+    /// `None` while the disk is being opened. Do not keep it.
+    pub fn history(&self) -> Option<History> {
+        self.stores.borrow().as_ref().map(|stores| stores.history.clone())
+    }
+
+    /// Answers a peer's or a follower's request.
+    pub async fn answer(&self, topic: Topic, request: Bytes) -> Bytes {
+        let stores = self.stores.borrow().clone();
+        match (stores, topic) {
+            (Some(stores), Topic::History) => stores.history.answer(request).await,
+            (Some(stores), Topic::Snapshot) => stores.snapshots.answer(request).await,
+            (None, _) => Bytes::new(),
+        }
+    }
+}

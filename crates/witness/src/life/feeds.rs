@@ -1,0 +1,101 @@
+//! Tasks that bring the pipeline what it will need: old ticks, pages, and for a follower, news.
+
+use super::blocking;
+use crate::Recent;
+use futures::{StreamExt, stream::FuturesUnordered};
+use hollowmere_history::{History, newest_of};
+use hollowmere_network::{Peers, Runtime};
+use hollowmere_ordering::lanes::Batch;
+use hollowmere_protocol::{Certified, Founding, Tick, TickRecord};
+use hollowmere_state::Execute;
+use std::{sync::Arc, time::Duration};
+use tokio::sync::{mpsc, watch};
+
+/// Reads wait on the disk, not on the processor, so several can overlap.
+const PREFETCHES_MAX: usize = 8;
+
+pub struct Fed {
+    pub record: Arc<TickRecord>,
+    pub certified: Certified,
+    /// Whether it came from this witness's own history.
+    pub is_local: bool,
+}
+
+/// Every certified tick from `from` on: from its own history while that lasts, then from peers.
+pub async fn records(
+    context: impl Runtime,
+    founding: Arc<Founding>,
+    (history, peers): (History, Peers),
+    from: Tick,
+    out: mpsc::Sender<Fed>,
+) {
+    let mut fetch = None;
+    for tick in from.. {
+        let local = if tick <= history.newest() { history.get(tick).await } else { None };
+        let is_local = local.is_some();
+        let record = match local {
+            Some(record) => {
+                fetch = None;
+                record
+            }
+            None => fetch.get_or_insert_with(|| history.fetch(&peers, tick)).next().await,
+        };
+        let (founding, certificate) = (founding.clone(), record.certificate.clone());
+        let Ok(Ok(certified)) = blocking(&context, move || certificate.verify(&founding)).await
+        else {
+            return;
+        };
+        if out.send(Fed { record, certified, is_local }).await.is_err() {
+            return;
+        }
+    }
+}
+
+/// Reads the pages that a batch's actions will need, while its cut is still to come.
+pub async fn prefetch(
+    context: impl Runtime,
+    executor: Arc<dyn Execute>,
+    recent: watch::Receiver<Arc<Recent>>,
+    mut held: mpsc::Receiver<Arc<Batch>>,
+) {
+    let mut reading = FuturesUnordered::new();
+    let mut batches = Vec::new();
+    while held.recv_many(&mut batches, 8).await > 0 {
+        let batches = std::mem::take(&mut batches);
+        let Some(newest) = recent.borrow().newest().cloned() else { continue };
+        let executor = executor.clone();
+        let read = move || {
+            batches.iter().for_each(|batch| executor.prefetch(&newest.world, &batch.actions))
+        };
+        reading.push(blocking(&context, read));
+        if reading.len() >= PREFETCHES_MAX {
+            reading.next().await;
+        }
+    }
+}
+
+/// A follower gets no reports, so it asks a few peers in turn how far the world is.
+pub async fn news(
+    context: impl Runtime,
+    founding: Arc<Founding>,
+    peers: Peers,
+    known: watch::Sender<Option<Tick>>,
+) {
+    let mut turns = peers.ids().iter().copied().cycle();
+    loop {
+        let asks = turns.by_ref().take(peers.ids().len().min(3)).map(|peer| {
+            let (founding, peers) = (founding.clone(), peers.clone());
+            context.timeout(Duration::from_secs(2), async move {
+                newest_of(&founding, &peers, peer).await
+            })
+        });
+        let newest = futures::future::join_all(asks.collect::<Vec<_>>())
+            .await
+            .into_iter()
+            .flatten()
+            .flatten()
+            .max();
+        known.send_modify(|known| *known = newest.max(*known));
+        context.sleep(Duration::from_secs(1)).await;
+    }
+}

@@ -1,0 +1,84 @@
+//! Work that follows a tick at leisure: history, checkpoints, and freeing old states.
+//!
+//! The order is what keeps inputs from being lost. A tick's batches stay in the ordering log until
+//! history has synced the tick, and only then may a checkpoint pass it.
+
+use super::{Error, blocking};
+use crate::SavedTick;
+use futures::{FutureExt, future::try_join_all};
+use hollowmere_history::History;
+use hollowmere_network::Runtime;
+use hollowmere_protocol::{Inputs, Tick, TickRecord};
+use hollowmere_state::Store;
+use std::{sync::Arc, time::Duration};
+use tokio::sync::{mpsc, watch};
+
+/// Players are being sent the tick meanwhile, and they come first.
+const PAUSE: Duration = Duration::from_millis(60);
+/// Empty ticks can come by the hundred a second, and are cheap to replay.
+const CHECKPOINT_PAUSE: Duration = Duration::from_secs(2);
+
+pub struct Keep {
+    pub saved: Arc<SavedTick>,
+    /// `None` if history has it already.
+    pub inputs: Option<Inputs>,
+    /// To be dropped here, since freeing a state takes a while.
+    pub expired: Option<Arc<SavedTick>>,
+}
+
+pub struct Keeper {
+    pub history: History,
+    pub store: Arc<Store>,
+    pub checkpoint_ticks: Tick,
+    pub next_checkpoint: Tick,
+    /// Bounded by the pipeline, which waits when `kept` falls far behind.
+    pub work: mpsc::UnboundedReceiver<Keep>,
+    pub kept: watch::Sender<Tick>,
+}
+
+impl Keeper {
+    /// Ends once its sender is gone and all is on the disk.
+    pub async fn run(mut self, context: impl Runtime) -> Result<(), Error> {
+        let mut checkpoint = None;
+        let mut checkpoint_after = context.current();
+        let mut work = Vec::new();
+        while self.work.recv_many(&mut work, 64).await > 0 {
+            if work.len() == 1 {
+                context.sleep(PAUSE).await;
+            }
+            let newest = work.last().expect("something was received").saved.clone();
+            let work = std::mem::take(&mut work);
+            let records: Vec<_> =
+                blocking(&context, || work.into_iter().filter_map(record).collect()).await?;
+            try_join_all(records.into_iter().map(|record| self.history.append(record))).await?;
+            let tick = newest.certified.tick();
+            self.kept.send_replace(tick);
+
+            if let Some(result) = checkpoint.as_mut().and_then(FutureExt::now_or_never) {
+                checkpoint = None;
+                Result::<std::io::Result<()>, _>::map_err(result, Error::Task)??;
+            }
+            if checkpoint.is_none()
+                && tick >= self.next_checkpoint
+                && context.current() >= checkpoint_after
+            {
+                self.next_checkpoint = tick + self.checkpoint_ticks;
+                checkpoint_after = context.current() + CHECKPOINT_PAUSE;
+                let store = self.store.clone();
+                checkpoint = Some(blocking(&context, move || {
+                    store.checkpoint(&newest.world, &newest.certified)
+                }));
+            }
+        }
+        if let Some(checkpoint) = checkpoint {
+            checkpoint.await??;
+        }
+        Ok(())
+    }
+}
+
+fn record(Keep { saved, inputs, expired }: Keep) -> Option<Arc<TickRecord>> {
+    drop(expired);
+    let certificate = saved.certified.certificate().clone();
+    Some(Arc::new(TickRecord::new(certificate, inputs?, &saved.executed.as_ref()?.receipts)))
+}

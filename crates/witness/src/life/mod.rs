@@ -1,0 +1,325 @@
+//! One life of a witness: from opening its disk until that disk fails.
+//!
+//! It alternates between [`running`], which executes and certifies tick after tick, and a
+//! download, which is the way out whenever its state is missing, too old, damaged or wrong.
+
+mod feeds;
+mod keeper;
+mod promises;
+mod running;
+mod voice;
+
+use crate::{
+    Config, Phase, Recent, Role, Status, attester::Attester, handle::Stores, snapshot::Snapshots,
+};
+use commonware_macros::select;
+use commonware_runtime::Handle;
+use hollowmere_history::History;
+use hollowmere_network::{Inbox, Peers, Runtime};
+use hollowmere_ordering::{self as ordering, Agenda, Door, Progress};
+use hollowmere_protocol::{Founding, Tick};
+use hollowmere_state::{Divergence, Executed, Opened, Snapshot, Store, World, catch_up::Wanted};
+use parking_lot::Mutex;
+use promises::{Promise, Promises};
+use std::{convert::Infallible, future::pending, io, sync::Arc};
+use tokio::sync::watch;
+use voice::Voice;
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error("the state cannot be read or written: {0}")]
+    State(#[from] io::Error),
+    #[error("the log of attestations failed: {0}")]
+    Log(commonware_runtime::Error),
+    #[error(transparent)]
+    History(#[from] hollowmere_history::DiskError),
+    #[error(transparent)]
+    Ordering(#[from] ordering::Error),
+    #[error("a task failed: {0}")]
+    Task(#[from] commonware_runtime::Error),
+}
+
+/// What outlasts a life.
+#[derive(Clone)]
+pub struct Outlets {
+    pub recent: watch::Sender<Arc<Recent>>,
+    pub status: watch::Sender<Status>,
+    pub stores: watch::Sender<Option<Stores>>,
+    pub door: Door,
+    /// The next life must close it before it opens the same files.
+    pub store: Arc<Mutex<Option<Arc<Store>>>>,
+}
+
+/// What a witness has and a follower lacks.
+struct Seat {
+    voice: Voice,
+    inbox: Inbox,
+    status: watch::Receiver<ordering::Status>,
+}
+
+struct Life<E> {
+    context: E,
+    config: Config,
+    founding: Arc<Founding>,
+    peers: Peers,
+    outlets: Outlets,
+    store: Arc<Store>,
+    history: History,
+    snapshots: Snapshots,
+    promises: Promises,
+    seat: Option<Seat>,
+    agenda: watch::Receiver<Arc<Agenda>>,
+    progress: watch::Sender<Progress>,
+    /// The newest tick that is known to be certified. A follower's is `None` until a peer answers.
+    known: watch::Sender<Option<Tick>>,
+}
+
+/// Why the state at hand will not do.
+struct Stranded {
+    local: World,
+    wanted: Wanted,
+    /// Its own result for the tick on which it diverged.
+    diverged: Option<Arc<Executed>>,
+}
+
+pub async fn live<E: Runtime>(
+    mut context: E,
+    config: Config,
+    peers: Peers,
+    outlets: Outlets,
+) -> Result<Infallible, Error> {
+    let founding = config.founding.clone();
+    let (promises, promised, log_failed) = Promises::open(context.child("promises")).await?;
+    let history = History::open(context.child("history"), config.history.clone()).await?;
+    let shown = promised.iter().filter_map(|promise| match promise {
+        Promise::Shown(certificate) => Some(certificate.header.tick),
+        Promise::Signed(_) => None,
+    });
+    let known = watch::Sender::new(Some(shown.fold(history.newest(), Tick::max)));
+
+    // Ordering starts first, so that the batches of the ticks that pass during the load are held.
+    let needed_after = history.newest();
+    let progress = watch::Sender::new(Progress { needed_after, ..Progress::default() });
+    let (mut seat, mut ordering_failed) = (None, None);
+    let no_agenda = watch::Sender::default();
+    let mut agenda = no_agenda.subscribe();
+    if let (Role::Witness { key, outbox, inbox }, Some(me)) =
+        (config.role.clone(), outlets.status.borrow().witness)
+    {
+        let mut attester = Attester::new(founding.clone(), me, key.clone(), 0);
+        for promise in promised {
+            if let Promise::Signed(attestation) = promise {
+                attester.remember(attestation);
+            }
+        }
+        let voice = Voice::new(attester, founding.clone(), outbox.clone(), context.next_u64());
+        let ordering = ordering::Config {
+            founding: founding.clone(),
+            key,
+            outbox,
+            inbox: inbox.clone(),
+            door: outlets.door.clone(),
+            threads: config.threads.count(),
+            progress: progress.subscribe(),
+        };
+        let ordering = ordering::start(context.child("ordering"), ordering);
+        let (executor, recent) = (config.executor.clone(), outlets.recent.subscribe());
+        context
+            .child("prefetch")
+            .spawn(|context| feeds::prefetch(context, executor, recent, ordering.held));
+        seat = Some(Seat { voice, inbox, status: ordering.status });
+        (agenda, ordering_failed) = (ordering.agenda, Some(ordering.task));
+    } else {
+        let (founding, peers, known) = (founding.clone(), peers.clone(), known.clone());
+        known.send_replace(None);
+        context.child("news").spawn(|context| feeds::news(context, founding, peers, known));
+    }
+
+    let opening = config.clone();
+    let (store, opened) =
+        blocking(&context, move || Store::open(opening.disk, &opening.founding, &opening.threads))
+            .await??;
+    let store = outlets.store.lock().insert(Arc::new(store)).clone();
+    let snapshots = Snapshots::new(
+        context.child("snapshots"),
+        founding.clone(),
+        store.clone(),
+        config.threads.clone(),
+    );
+    outlets
+        .stores
+        .send_replace(Some(Stores { history: history.clone(), snapshots: snapshots.clone() }));
+    history.mend_from(&peers);
+
+    let scrub_from = context.next_u32() % founding.world.entities.max(1);
+    let scrub = (snapshots.clone(), peers.clone());
+    let life = Life {
+        context,
+        config,
+        founding,
+        peers,
+        outlets,
+        store,
+        history,
+        snapshots,
+        promises,
+        seat,
+        agenda,
+        progress,
+        known,
+    };
+    let ordering_failed = async {
+        match ordering_failed {
+            Some(task) => task.await,
+            None => pending().await,
+        }
+    };
+    select! {
+        error = log_failed => Err(Error::Log(error?)),
+        error = ordering_failed => Err(error?.into()),
+        error = scrub.0.scrub(&scrub.1, scrub_from) => Err(error.into()),
+        result = life.run(opened) => result,
+    }
+}
+
+impl<E: Runtime> Life<E> {
+    async fn run(mut self, opened: Opened) -> Result<Infallible, Error> {
+        let mut snapshot = match opened {
+            Opened::Whole(snapshot) => snapshot,
+            Opened::Scrap(local) => {
+                self.download(Stranded { local, wanted: Wanted::default(), diverged: None }).await?
+            }
+        };
+        loop {
+            let stranded = running::run(&mut self, snapshot).await?;
+            snapshot = self.download(stranded).await?;
+        }
+    }
+
+    async fn download(
+        &mut self,
+        Stranded { local, wanted, diverged }: Stranded,
+    ) -> Result<Snapshot, Error> {
+        self.outlets.recent.send_replace(Arc::default());
+        let phase = if diverged.is_some() { Phase::Diverged } else { Phase::Downloading };
+        self.outlets.status.send_modify(|status| status.phase = phase);
+        self.progress.send_modify(|progress| progress.caught_up = false);
+        let (snapshots, peers) = (self.snapshots.clone(), self.peers.clone());
+        let snapshot = select! {
+            snapshot = snapshots.download(&peers, local, wanted) => snapshot?,
+            never = self.wait_aside() => match never {},
+        };
+        if let Some(ours) = diverged {
+            self.report_divergence(ours, snapshot.world().clone(), snapshot.certified().header);
+        }
+        Ok(snapshot)
+    }
+
+    /// While it downloads, it lets ordering drop the batches of the ticks that are certified meanwhile.
+    async fn wait_aside(&mut self) -> Infallible {
+        let first = hollowmere_protocol::Certificate::of_founding(&self.founding);
+        loop {
+            self.context.sleep(std::time::Duration::from_millis(200)).await;
+            let now = ordering::now(&self.context);
+            while self.hear(now).is_some() {}
+            if let Some(seat) = &mut self.seat {
+                seat.voice.poll_send(&first, false, now);
+            }
+            let known = self.known();
+            self.progress.send_modify(|progress| {
+                (progress.needed_after, progress.keep_after) = (known, known)
+            });
+        }
+    }
+
+    /// Handles one waiting message, if there is any, and returns the certificate that it brought.
+    fn hear(&mut self, now: ordering::Millis) -> Option<Option<hollowmere_protocol::Certified>> {
+        let known = self.known();
+        let seat = self.seat.as_mut()?;
+        let (from, message) = seat.inbox.try_recv(hollowmere_network::Channel::Attestations)?;
+        let news = seat.voice.handle_message(from, &message, now);
+        if !news.recalled.is_empty() {
+            self.promises.record(news.recalled.into_iter().map(Promise::Signed), || ());
+        }
+        let checked = news
+            .certificate
+            .filter(|new| new.header.tick > known)
+            .map(|new| new.verify(&self.founding));
+        if let Some(Err(_)) = checked {
+            seat.voice.mute(from, now);
+        }
+        if let Some(conflict) = news.conflict.filter(|conflict| conflict.holds(&self.founding)) {
+            seat.voice.convict(from);
+            self.outlets.status.send_modify(|status| status.conflicts += 1);
+            let name = format!("evidence-{from}-{}.json", conflict.first.tick);
+            tracing::error!(
+                witness = from,
+                file = name,
+                "a witness signed two hashes for one tick"
+            );
+            self.write_report(name, move || serde_json::json!(conflict));
+        }
+        let certified = checked.and_then(Result::ok);
+        self.learn(certified.as_ref().map_or(0, |certified| certified.tick()));
+        Some(certified)
+    }
+
+    fn known(&self) -> Tick {
+        self.known.borrow().unwrap_or(0)
+    }
+
+    fn learn(&self, certified: Tick) {
+        self.known.send_if_modified(|known| {
+            *known = known.map(|known| known.max(certified));
+            false
+        });
+    }
+
+    /// `world` is certified. If it is of a later tick than `ours`, the fields cannot be compared.
+    fn report_divergence(
+        &self,
+        ours: Arc<Executed>,
+        world: World,
+        header: hollowmere_protocol::Header,
+    ) {
+        let tick = ours.header.tick;
+        let name = format!("divergence-{tick}.json");
+        tracing::error!(
+            tick,
+            file = name,
+            "this witness had computed a wrong state, and is repaired"
+        );
+        self.write_report(name, move || {
+            let divergence = (header.tick == tick).then(|| Divergence::between((&ours.world, &ours.header), (&world, &header)));
+            let ids = divergence.iter().flat_map(|divergence| &divergence.entities).map(|entity| entity.id.to_string());
+            let entities: String = ids.map(|id| format!(" --entity {id}")).collect();
+            let command = format!("hollowmere replay --founding FOUNDING --from ARCHIVE --from LOG_FOLDER --to {tick}{entities}");
+            serde_json::json!({ "tick": tick, "our_header": ours.header, "divergence": divergence, "reproduce": command })
+        });
+    }
+
+    /// For the operator, beside the state. The witness goes on if it cannot be written.
+    fn write_report(
+        &self,
+        name: String,
+        report: impl FnOnce() -> serde_json::Value + Send + 'static,
+    ) {
+        let disk = self.config.disk.clone();
+        drop(blocking(&self.context, move || {
+            let _ = disk.remove(&name);
+            let written = disk
+                .write(&name, 0, format!("{:#}\n", report()).as_bytes())
+                .and_then(|()| disk.sync(&name));
+            written
+                .inspect_err(|error| tracing::warn!(%error, name, "a report could not be written"))
+        }));
+    }
+}
+
+/// Starts at once, on a thread that may block.
+fn blocking<E: Runtime, T: Send + 'static, F: FnOnce() -> T + Send + 'static>(
+    context: &E,
+    work: F,
+) -> Handle<T> {
+    context.child("work").shared(true).spawn(|_| async { work() })
+}

@@ -1,0 +1,187 @@
+//! A witness's talk with its peers about results: previews, attestations, and how far each has come.
+
+use crate::{
+    PeerStatus,
+    attester::{Attester, WINDOW_TICKS},
+    message::{Message, Preview},
+};
+use hollowmere_network::{Channel, Outbox, To};
+use hollowmere_ordering::Millis;
+use hollowmere_protocol::{
+    Attestation, Certificate, Conflict, Founding, Header, Tick, WitnessId, decode, encode,
+};
+use std::{collections::BTreeSet, sync::Arc};
+
+/// Anything may be lost, so all that is unsettled is said again this often.
+const ROUND_MS: Millis = 700;
+const SILENT_MS: Millis = 3_000;
+
+#[derive(Clone, Default)]
+struct Peer {
+    heard_at: Option<Millis>,
+    recalled: bool,
+    /// Its certificates are not checked until then, since one was false.
+    muted_until: Millis,
+    convicted: bool,
+    status: PeerStatus,
+}
+
+/// What a message leaves for the caller to check or to record.
+#[derive(Default)]
+pub struct News {
+    pub certificate: Option<Certificate>,
+    pub conflict: Option<Conflict>,
+    pub recalled: Vec<Attestation>,
+}
+
+pub struct Voice {
+    pub attester: Attester,
+    founding: Arc<Founding>,
+    outbox: Arc<dyn Outbox>,
+    start: u64,
+    peers: Vec<Peer>,
+    /// Signed, and on their way to the disk.
+    pub syncing: BTreeSet<Tick>,
+    previews: Vec<Preview>,
+    attestations: Vec<Attestation>,
+    reported_at: Millis,
+    repeated_at: Millis,
+    recalled_at: Millis,
+}
+
+impl Voice {
+    pub fn new(
+        attester: Attester,
+        founding: Arc<Founding>,
+        outbox: Arc<dyn Outbox>,
+        start: u64,
+    ) -> Self {
+        let peers = vec![Peer::default(); founding.witnesses.len()];
+        let (syncing, previews, attestations, reported_at, repeated_at, recalled_at) =
+            Default::default();
+        Self {
+            attester,
+            founding,
+            outbox,
+            start,
+            peers,
+            syncing,
+            previews,
+            attestations,
+            reported_at,
+            repeated_at,
+            recalled_at,
+        }
+    }
+
+    pub fn handle_message(&mut self, from: WitnessId, bytes: &[u8], now: Millis) -> News {
+        let mut news = News::default();
+        let peer = &mut self.peers[usize::from(from)];
+        match decode(bytes) {
+            Ok(Message::Report { saved, previews, attestations }) => {
+                peer.heard_at = Some(now);
+                news.certificate = (now >= peer.muted_until).then_some(*saved);
+                for preview in previews.into_iter().take(WINDOW_TICKS as usize) {
+                    peer.status.previewed = preview.tick;
+                    self.attester.handle_preview(from, preview);
+                }
+                for attestation in attestations.into_iter().take(WINDOW_TICKS as usize) {
+                    peer.status.attested = attestation.tick;
+                    let conflict = self.attester.handle_attestation(from, attestation);
+                    news.conflict = news.conflict.or(conflict.filter(|_| !peer.convicted));
+                }
+            }
+            Ok(Message::Recall { start }) => {
+                self.send(
+                    To::One(from),
+                    &Message::Recalled { start, attestations: self.attester.shares_of(from) },
+                );
+            }
+            Ok(Message::Recalled { start, attestations })
+                if start == self.start && !peer.recalled =>
+            {
+                peer.recalled = true;
+                news.recalled = self.attester.handle_recalled(&attestations);
+            }
+            Ok(Message::Recalled { .. }) | Err(_) => {}
+        }
+        news
+    }
+
+    /// The pipeline starts afresh from this tick.
+    pub fn handle_new_base(&mut self, tick: Tick) {
+        self.attester.handle_undone(0);
+        self.attester.handle_saved(tick);
+        self.syncing.clear();
+    }
+
+    pub fn preview(&mut self, header: Header) {
+        self.previews.push(self.attester.handle_executed(header));
+    }
+
+    /// Only for one that is on the disk.
+    pub fn attest(&mut self, attestation: Attestation) {
+        self.syncing.remove(&attestation.tick);
+        self.attester.handle_synced(attestation);
+        self.attestations.push(attestation);
+    }
+
+    pub fn mute(&mut self, peer: WitnessId, now: Millis) {
+        self.peers[usize::from(peer)].muted_until = now + SILENT_MS;
+    }
+
+    /// One piece of evidence against a witness is enough.
+    pub fn convict(&mut self, peer: WitnessId) {
+        self.peers[usize::from(peer)].convicted = true;
+    }
+
+    /// Whether enough peers have reported for it to know how far the world is.
+    pub fn has_heard_quorum(&self) -> bool {
+        self.is_quorum(|peer| peer.heard_at.is_some())
+    }
+
+    /// Whether enough peers have said what this key signed before this start.
+    pub fn has_recalled(&self) -> bool {
+        self.is_quorum(|peer| peer.recalled)
+    }
+
+    fn is_quorum(&self, counts: impl Fn(&Peer) -> bool) -> bool {
+        self.peers.iter().filter(|peer| counts(peer)).count() + 1 >= self.founding.quorum()
+    }
+
+    /// `stuck` is whether the oldest unsettled tick has waited for longer than it should.
+    pub fn poll_send(&mut self, saved: &Certificate, stuck: bool, now: Millis) {
+        if stuck && now.abs_diff(self.repeated_at) >= ROUND_MS / 2 {
+            self.repeated_at = now;
+            (self.previews, self.attestations) = self.attester.unsettled();
+        }
+        if !self.previews.is_empty()
+            || !self.attestations.is_empty()
+            || now.abs_diff(self.reported_at) >= ROUND_MS
+        {
+            self.reported_at = now;
+            let (previews, attestations) =
+                (std::mem::take(&mut self.previews), std::mem::take(&mut self.attestations));
+            self.send(
+                To::All,
+                &Message::Report { saved: Box::new(saved.clone()), previews, attestations },
+            );
+        }
+        if !self.has_recalled() && now.abs_diff(self.recalled_at) >= ROUND_MS / 2 {
+            self.recalled_at = now;
+            self.send(To::All, &Message::Recall { start: self.start });
+        }
+    }
+
+    pub fn peer_statuses(&self, now: Millis) -> Vec<PeerStatus> {
+        let connected = |peer: &Peer| peer.heard_at.is_some_and(|at| now < at + SILENT_MS);
+        self.peers
+            .iter()
+            .map(|peer| PeerStatus { connected: connected(peer), ..peer.status })
+            .collect()
+    }
+
+    fn send(&self, to: To, message: &Message) {
+        self.outbox.send(to, Channel::Attestations, encode(message).into());
+    }
+}

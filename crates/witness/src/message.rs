@@ -1,0 +1,32 @@
+//! What witnesses say on [`Channel::Attestations`](hollowmere_network::Channel::Attestations).
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use hollowmere_protocol::{Attestation, Certificate, Hash, Tick};
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub enum Message {
+    /// Sent whenever there is news, and again every round for as long as a tick lacks its certificate.
+    Report {
+        /// The sender's newest saved tick, which is how certificates spread.
+        saved: Box<Certificate>,
+        previews: Vec<Preview>,
+        attestations: Vec<Attestation>,
+    },
+    /// From a witness that has just started: "what did I sign that is not certified yet?"
+    Recall {
+        start: u64,
+    },
+    Recalled {
+        start: u64,
+        attestations: Vec<Attestation>,
+    },
+}
+
+/// "With these inputs I get this hash." It is not signed, so it can be taken back, and can never
+/// count towards a certificate.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Preview {
+    pub tick: Tick,
+    pub inputs: Hash,
+    pub state_hash: Hash,
+}

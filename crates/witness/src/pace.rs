@@ -1,0 +1,46 @@
+//! Whether a witness keeps up with a world that moves on while it tries.
+
+use hollowmere_ordering::Millis;
+use hollowmere_protocol::Tick;
+
+/// It keeps up while it reaches, within this time, the newest tick that it knew of.
+const BEHIND_MS_MAX: Millis = 2_000;
+
+#[derive(Default)]
+pub struct Pace {
+    /// A tick known to be certified, and since when it has been trying to reach it.
+    goal: Option<(Tick, Millis)>,
+    keeps_up: bool,
+}
+
+impl Pace {
+    pub fn poll(&mut self, reached: Tick, known: Tick, now: Millis) -> bool {
+        let (goal, since) = *self.goal.get_or_insert((known, now));
+        let in_time = now <= since + BEHIND_MS_MAX;
+        if reached >= known {
+            (self.goal, self.keeps_up) = (None, true);
+        } else if reached >= goal {
+            // A goal set on hearsay from a laggard is reached too easily to prove anything.
+            self.keeps_up = in_time && (self.keeps_up || reached + 2 >= known);
+            self.goal = Some((known, now));
+        } else if !in_time {
+            self.keeps_up = false;
+        }
+        self.keeps_up
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn it_keeps_up_through_a_burst_but_not_while_replaying_or_stuck() {
+        let mut pace = Pace::default();
+        assert!(!pace.poll(10, 500, 0));
+        assert!(!pace.poll(500, 560, 30_000));
+        assert!(pace.poll(560, 561, 31_000));
+        assert!(pace.poll(561, 650, 31_500));
+        assert!(!pace.poll(600, 650, 34_000));
+    }
+}

@@ -1,0 +1,235 @@
+//! The ticks between the newest certified state and the newest proposal.
+//!
+//! A tick is executed as soon as some inputs for it are known, and undone if others become final.
+//! It leaves the pipeline only when a certificate names the very header that it produced.
+
+use crate::Stages;
+use hollowmere_ordering::{Agenda, ClosedCut, TICKS_AHEAD_MAX};
+use hollowmere_protocol::{Certified, Hash, Header, Inputs, Tick, TickRecord};
+use hollowmere_state::{Execute, ExecuteError, Executed, World};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+};
+
+/// Each executed tick holds its changes in memory, so fewer busy ticks may wait than empty ones.
+const ACTIONS_AHEAD_MAX: usize = 150_000;
+/// A job runs several ticks only while they are this light, so that a busy tick's preview never waits.
+const JOB_ACTIONS_MAX: usize = 256;
+const JOB_TICKS_MAX: usize = 32;
+
+/// Where a tick's inputs come from.
+#[derive(Clone)]
+pub enum Source {
+    Cut(Arc<ClosedCut>),
+    Record(Arc<TickRecord>),
+}
+
+/// An executed tick.
+pub struct Run {
+    pub executed: Arc<Executed>,
+    pub inputs: Inputs,
+    /// The cut that its inputs came from, until they are known to be final.
+    pub tentative: Option<Hash>,
+    pub stages: Stages,
+}
+
+impl Run {
+    pub fn header(&self) -> Header {
+        self.executed.header
+    }
+}
+
+/// Some consecutive ticks to execute, on a blocking thread.
+pub struct Job {
+    world: World,
+    header: Header,
+    sources: Vec<Source>,
+}
+
+pub struct Done {
+    pub runs: Vec<Run>,
+    /// What stopped it, and the world that it was executing on.
+    pub error: Option<(ExecuteError, World)>,
+}
+
+impl Job {
+    /// `since_boundary` reads the clock, for the operator's timings alone.
+    pub fn run(
+        mut self,
+        executor: &dyn Execute,
+        since_boundary: impl Fn(Tick, Option<u64>) -> i64,
+    ) -> Done {
+        let mut runs = Vec::new();
+        let mut action_count = 0;
+        for source in self.sources {
+            let tick = self.header.tick + 1;
+            let mut stages =
+                Stages { executing: Some(since_boundary(tick, None)), ..Stages::default() };
+            let (inputs, tentative) = match &source {
+                Source::Cut(cut) => {
+                    stages.proposed = Some(since_boundary(tick, Some(cut.closed_at)));
+                    (cut.inputs(tick), Some(cut.digest))
+                }
+                Source::Record(record) => (record.inputs.clone(), None),
+            };
+            let executed = match executor.execute(&self.world, &self.header, &inputs) {
+                Ok(executed) => Arc::new(executed),
+                Err(error) => return Done { runs, error: Some((error, self.world)) },
+            };
+            stages.executed = Some(since_boundary(tick, None));
+            (self.world, self.header) = (executed.world.clone(), executed.header);
+            action_count += inputs.len();
+            runs.push(Run { executed, inputs, tentative, stages });
+            if action_count > JOB_ACTIONS_MAX {
+                break;
+            }
+        }
+        Done { runs, error: None }
+    }
+}
+
+pub enum Settled {
+    Certified(Run, Certified),
+    /// The same inputs on the same state gave the quorum another result.
+    Diverged(Run),
+}
+
+pub struct Pipeline {
+    world: World,
+    certified: Certified,
+    ahead: VecDeque<Run>,
+    certificates: BTreeMap<Tick, Certified>,
+    records: BTreeMap<Tick, Arc<TickRecord>>,
+    /// The first tick that was undone since the caller last asked.
+    undone: Option<Tick>,
+}
+
+impl Pipeline {
+    pub fn new(world: World, certified: Certified) -> Self {
+        let (ahead, certificates, records, undone) = Default::default();
+        Self { world, certified, ahead, certificates, records, undone }
+    }
+
+    /// The newest state that is both executed and certified.
+    pub fn base(&self) -> (&World, &Certified) {
+        (&self.world, &self.certified)
+    }
+
+    pub fn base_tick(&self) -> Tick {
+        self.certified.tick()
+    }
+
+    pub fn executed_tick(&self) -> Tick {
+        self.base_tick() + self.ahead.len() as Tick
+    }
+
+    pub fn run_mut(&mut self, tick: Tick) -> Option<&mut Run> {
+        let at = tick.checked_sub(self.base_tick() + 1)?;
+        self.ahead.get_mut(usize::try_from(at).ok()?)
+    }
+
+    pub fn has_certificate(&self, tick: Tick) -> bool {
+        tick <= self.base_tick() || self.certificates.contains_key(&tick)
+    }
+
+    pub fn handle_certificate(&mut self, certified: Certified) {
+        let window = self.base_tick() + 1..=self.base_tick() + 2 * TICKS_AHEAD_MAX;
+        if window.contains(&certified.tick()) {
+            self.certificates.insert(certified.tick(), certified);
+        }
+    }
+
+    pub fn wants_records(&self) -> bool {
+        let action_count: usize = self.records.values().map(|record| record.inputs.len()).sum();
+        self.records.len() < 2 * JOB_TICKS_MAX && action_count < ACTIONS_AHEAD_MAX / 2
+    }
+
+    pub fn handle_record(&mut self, record: Arc<TickRecord>, certified: Certified) {
+        if record.tick() > self.base_tick() {
+            self.records.insert(record.tick(), record);
+            self.handle_certificate(certified);
+        }
+    }
+
+    /// Undoes what the agenda overrules, and returns the ticks that it makes final.
+    pub fn handle_agenda(&mut self, agenda: &Agenda) -> Vec<Tick> {
+        let mut finals = Vec::new();
+        for (tick, run) in (self.base_tick() + 1..).zip(&mut self.ahead) {
+            let Some(digest) = run.tentative else { continue };
+            let Some(cut) = agenda.cut_of(tick) else { break };
+            if cut.digest != digest {
+                self.undo_from(tick);
+                break;
+            }
+            if tick <= agenda.final_tick {
+                run.tentative = None;
+                finals.push(tick);
+            }
+        }
+        finals
+    }
+
+    /// Returns the first tick's run, if it was executed.
+    pub fn undo_from(&mut self, tick: Tick) -> Option<Run> {
+        let kept = (tick - self.base_tick() - 1) as usize;
+        self.undone = Some(self.undone.map_or(tick, |undone| undone.min(tick)));
+        self.ahead.drain(kept.min(self.ahead.len())..).next()
+    }
+
+    pub fn take_undone(&mut self) -> Option<Tick> {
+        self.undone.take()
+    }
+
+    pub fn next_job(&self, agenda: &Agenda) -> Option<Job> {
+        let action_count: usize = self.ahead.iter().map(|run| run.inputs.len()).sum();
+        if self.ahead.len() >= 4 && action_count >= ACTIONS_AHEAD_MAX {
+            return None;
+        }
+        let ticks = self.executed_tick() + 1..=self.base_tick() + TICKS_AHEAD_MAX;
+        let source = |tick| {
+            let record = self.records.get(&tick).cloned().map(Source::Record);
+            record.or_else(|| agenda.cut_of(tick).cloned().map(Source::Cut))
+        };
+        let sources: Vec<_> = ticks.map_while(source).take(JOB_TICKS_MAX).collect();
+        let (world, header) = self.tip();
+        (!sources.is_empty()).then(|| Job { world: world.clone(), header, sources })
+    }
+
+    /// Returns false for a run whose parent was undone in the meantime.
+    pub fn handle_run(&mut self, run: Run) -> bool {
+        let follows = run.header().previous == self.tip().1.state_hash();
+        self.ahead.extend(follows.then_some(run));
+        follows
+    }
+
+    pub fn poll_settled(&mut self) -> Option<Settled> {
+        let tick = self.base_tick() + 1;
+        let (own, certified) =
+            (self.ahead.front()?.header(), self.certificates.get(&tick)?.clone());
+        if own != certified.header {
+            let run = self.undo_from(tick).expect("it is the front");
+            // Other inputs are no divergence: it had executed a proposal that lost.
+            return (own.inputs == certified.header.inputs).then_some(Settled::Diverged(run));
+        }
+        let run = self.ahead.pop_front().expect("it is the front");
+        self.certificates.remove(&tick);
+        self.records.remove(&tick);
+        (self.world, self.certified) = (run.executed.world.clone(), certified.clone());
+        Some(Settled::Certified(run, certified))
+    }
+
+    /// Whether only history can give the next tick's inputs, since the agenda's are not the certified ones.
+    pub fn awaits_record(&self, agenda: &Agenda) -> bool {
+        let tick = self.executed_tick() + 1;
+        self.certificates.contains_key(&tick)
+            && !self.records.contains_key(&tick)
+            && tick > agenda.final_tick
+    }
+
+    fn tip(&self) -> (&World, Header) {
+        self.ahead
+            .back()
+            .map_or((&self.world, self.certified.header), |run| (&run.executed.world, run.header()))
+    }
+}

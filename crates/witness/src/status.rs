@@ -1,0 +1,75 @@
+//! What a witness says about itself, for operators. None of it is evidence.
+
+use hollowmere_protocol::{Tick, WitnessId};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Status {
+    /// `None` for a follower.
+    pub witness: Option<WitnessId>,
+    pub phase: Phase,
+    pub leader: Option<WitnessId>,
+    pub ordered: Tick,
+    pub executed: Tick,
+    pub saved: Tick,
+    /// The newest tick that this witness signed since it started.
+    pub attested: Tick,
+    /// By witness id; empty for a follower.
+    pub peers: Vec<PeerStatus>,
+    /// How often it started again from its disk, after the disk failed.
+    pub restarts: u32,
+    pub divergences: u32,
+    /// Witnesses that it caught signing two hashes for one tick.
+    pub conflicts: u32,
+    pub download: Option<hollowmere_state::catch_up::Progress>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Phase {
+    #[default]
+    Opening,
+    Downloading,
+    CatchingUp,
+    /// Caught up, and making sure that it forgot no vote.
+    Joining,
+    /// Peers showed votes that its disk lacks. It waits until the world moves without it.
+    Forgot,
+    /// Another process uses its key.
+    Twin,
+    Signing,
+    Following,
+    NoQuorum,
+    /// A quorum is there, but no state hash has a quorum of previews.
+    SplitVote,
+    Diverged,
+    /// This build cannot execute the next tick.
+    Stopped(String),
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct PeerStatus {
+    pub connected: bool,
+    pub previewed: Tick,
+    pub attested: Tick,
+}
+
+/// When this witness got through each stage of a tick, in milliseconds after its boundary.
+/// `None` for a stage that it skipped, as when it fetched the tick already certified.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Stages {
+    /// How long the last batches before the boundary took to arrive (a duration).
+    pub spread_ms: Option<i64>,
+    /// How long their signatures then took to check (a duration).
+    pub check_ms: Option<i64>,
+    pub proposed: Option<i64>,
+    pub executing: Option<i64>,
+    pub executed: Option<i64>,
+    pub ordered: Option<i64>,
+    pub compared: Option<i64>,
+    /// Its own attestation is synced and sent.
+    pub attested: Option<i64>,
+    pub certified: Option<i64>,
+    /// The certificate is synced, and players may see it.
+    pub saved: Option<i64>,
+}
