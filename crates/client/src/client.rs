@@ -133,6 +133,10 @@ impl Client {
         &self.founding
     }
 
+    pub fn follow(&self) -> Follow {
+        self.config.follow
+    }
+
     /// The newest verified tick.
     pub fn seen(&self) -> Option<&Arc<Seen>> {
         self.seen.as_ref()

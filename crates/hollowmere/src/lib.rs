@@ -9,5 +9,6 @@ pub mod follower;
 pub mod logging;
 pub mod node;
 pub mod page;
+pub mod playing;
 pub mod remote;
 pub mod replay;

@@ -6,6 +6,7 @@ use anyhow::{Context, ensure};
 use bytes::Bytes;
 use hollowmere_network::{Peers, Topic};
 use hollowmere_protocol::WitnessId;
+use reqwest::{RequestBuilder, StatusCode};
 
 #[derive(Clone)]
 pub struct Remotes {
@@ -56,14 +57,21 @@ impl Remotes {
     /// `None` for any failure, and for an answer longer than any honest one.
     pub async fn post(&self, remote: usize, path: &str, body: Bytes) -> Option<Bytes> {
         let request = self.client.post(format!("{}/v1/peer/{path}", self.urls[remote])).body(body);
-        let mut response = request.send().await.ok().filter(|it| it.status().is_success())?;
-        let mut answer = Vec::new();
-        while let Some(chunk) = response.chunk().await.ok()? {
-            if answer.len() + chunk.len() > Peers::BODY_BYTES_MAX {
-                return None;
-            }
-            answer.extend_from_slice(&chunk);
-        }
-        Some(answer.into())
+        let (status, answer) = exchange(request).await.ok()?;
+        status.is_success().then_some(answer)
     }
+
+    pub async fn get(&self, remote: usize, path: &str) -> anyhow::Result<(StatusCode, Bytes)> {
+        exchange(self.client.get(format!("{}{path}", self.urls[remote]))).await
+    }
+}
+
+async fn exchange(request: RequestBuilder) -> anyhow::Result<(StatusCode, Bytes)> {
+    let mut response = request.send().await.map_err(reqwest::Error::without_url)?;
+    let mut answer = Vec::new();
+    while let Some(chunk) = response.chunk().await? {
+        ensure!(answer.len() + chunk.len() <= Peers::BODY_BYTES_MAX, "its answer is too long");
+        answer.extend_from_slice(&chunk);
+    }
+    Ok((response.status(), answer.into()))
 }

@@ -1,14 +1,26 @@
 //! One module for each command, with its `Args` and its `run`.
 
+pub mod act;
 pub mod found;
 pub mod init;
+pub mod join;
+pub mod look;
 pub mod replay;
 pub mod verify;
 pub mod version;
+pub mod watch;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
     // Playing.
+    /// Become a citizen, and write its key to a file.
+    Join(join::Args),
+    /// Do something in the world, and wait for the verified receipt.
+    Act(act::Args),
+    /// Follow the ticks, a citizen or an area, verifying all of it.
+    Watch(watch::Args),
+    /// Look something up, and verify its proof.
+    Look(look::Args),
 
     // Checking.
     /// Execute history again from tick 0, and compare every state hash.
@@ -30,6 +42,10 @@ impl Command {
     pub fn run(self) -> anyhow::Result<()> {
         match self {
             // Playing.
+            Self::Join(args) => join::run(args),
+            Self::Act(args) => act::run(args),
+            Self::Watch(args) => watch::run(args),
+            Self::Look(args) => look::run(args),
 
             // Checking.
             Self::Replay(args) => replay::run(args),

@@ -135,7 +135,7 @@ pub fn files_in(folder: &Path) -> PathBuf {
 }
 
 /// A new file survives a power cut only once its folder is synced too.
-pub(super) fn sync_parent(path: &Path) -> io::Result<()> {
+pub(crate) fn sync_parent(path: &Path) -> io::Result<()> {
     let path = std::path::absolute(path)?;
     File::open(path.parent().unwrap_or(&path))?.sync_all()
 }

@@ -1,0 +1,170 @@
+use crate::playing::{self, words};
+use anyhow::{Context, ensure};
+use hollowmere_client::{Event, Follow, Health, Player};
+use hollowmere_gateway::json::{self, FateKind};
+use hollowmere_protocol::{Action, keys::PublicKey};
+use hollowmere_rules::{Area, Citizen, Good, Outcome, Recipe, Side, Tile, Verb};
+use serde::de::DeserializeOwned;
+use serde_json::json;
+use std::path::PathBuf;
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(subcommand)]
+    deed: Deed,
+    /// Send nothing, and print the signed action as POST /v1/actions takes it.
+    #[arg(long, global = true)]
+    sign_only: bool,
+    #[command(flatten)]
+    playing: playing::Args,
+}
+
+#[derive(clap::Subcommand)]
+enum Deed {
+    /// Walk towards a tile.
+    Move { x: u16, y: u16 },
+    /// Go to an area at once, by waystone.
+    Travel { x: u8, y: u8 },
+    /// Speak to all who are near.
+    Say { text: String },
+    /// Take from a resource within reach; `look around` lists their ids.
+    Gather { resource: u32 },
+    /// Strike a creature within reach.
+    Attack { creature: u32 },
+    /// Make a plank, brick, iron, salve, tool, sword or cloak.
+    Craft {
+        #[arg(value_parser = named::<Recipe>)]
+        recipe: Recipe,
+    },
+    /// Bid on the market, at this price each or less.
+    Buy(Order),
+    /// Offer on the market, at this price each or more.
+    Sell(Order),
+    /// Take back an order that waits.
+    Cancel {
+        #[arg(value_parser = named::<Good>)]
+        good: Good,
+        order: u64,
+    },
+    /// Put goods into the bank.
+    Deposit(Stash),
+    /// Take goods out of the bank.
+    Withdraw(Stash),
+    /// Add to your house. The first time, it claims the plot.
+    Build {
+        plot: u32,
+        #[arg(value_parser = named::<Good>)]
+        material: Good,
+    },
+    /// Write a citizen file with a key of its own, for a bot or another device. It cannot change keys.
+    Grant { file: PathBuf },
+    /// End a key's right to act; `look me` lists them.
+    Revoke { key: PublicKey },
+    /// Replace the key in the citizen file with a fresh one.
+    ReplaceKey,
+}
+
+#[derive(clap::Args)]
+struct Order {
+    amount: u32,
+    #[arg(value_parser = named::<Good>)]
+    good: Good,
+    price: u32,
+}
+
+#[derive(clap::Args)]
+struct Stash {
+    amount: u64,
+    #[arg(value_parser = named::<Good>)]
+    good: Good,
+    #[arg(long, default_value_t = 0)]
+    vault: u32,
+}
+
+/// Serde's error lists the names that there are.
+fn named<T: DeserializeOwned>(name: &str) -> serde_json::Result<T> {
+    serde_json::from_value(name.into())
+}
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    super::block_on(act(args))
+}
+
+async fn act(Args { deed, sign_only, playing }: Args) -> anyhow::Result<()> {
+    let visit = playing.visit().await?;
+    let (citizen, path) = (visit.citizen()?, &playing.citizen_file);
+    let mut player = visit.player(Follow::Citizen(citizen.citizen), Some(citizen.key()));
+    let seen = visit.arrive(&mut player).await?;
+    let record = seen.record.as_ref().and_then(|(_, record)| Citizen::decode(record));
+    let record = record.context("this citizen has not joined")?;
+    let key = record.keys.live(&citizen.key().public().0);
+    let sequence = key.context("this key may not act for the citizen")?.window.next();
+
+    let fresh = citizen.with_fresh_key();
+    let fresh_path = match &deed {
+        Deed::Grant { file } => Some(file.clone()),
+        Deed::ReplaceKey => Some(path.with_added_extension("next")),
+        _ => None,
+    };
+    fresh_path.iter().try_for_each(|path| fresh.create(path))?;
+    let replaces = matches!(deed, Deed::ReplaceKey);
+    let verb = deed.verb(fresh.key().public());
+    if sign_only {
+        let (key, expiry) = (citizen.key(), seen.tick() + Action::LIFE_TICKS - 4);
+        let verb = verb.encode().into();
+        let action = Action::sign(&visit.founding, &key, citizen.citizen, sequence, expiry, verb);
+        println!("{}", json!(json::SignedAction::from(action)));
+        return Ok(());
+    }
+
+    let fate = perform(&mut player, &verb).await?;
+    let is_done = fate.outcome.as_ref().is_some_and(Outcome::changed_state);
+    match fresh_path {
+        Some(fresh_path) if !is_done => std::fs::remove_file(fresh_path)?,
+        Some(fresh_path) if replaces => std::fs::rename(fresh_path, path)?,
+        _ => {}
+    }
+    playing.print(&json!(fate), || words::fate(&fate));
+    ensure!(fate.fate == FateKind::Applied, "the action was rejected; it is safe to try again");
+    ensure!(is_done, "the action failed in the game");
+    Ok(())
+}
+
+/// Waits for as long as it takes, and says why if that is long.
+pub(super) async fn perform(player: &mut Player, verb: &Verb) -> anyhow::Result<json::Fate> {
+    let action = player.act(verb.encode())?;
+    loop {
+        match player.next().await {
+            Event::Settled { fate, .. } => {
+                return Ok(json::Fate::new(&action, Some(&fate), vec![]));
+            }
+            Event::Refused(refusal) => eprintln!("A witness says: {}. Waiting.", refusal.reason),
+            Event::Health(Health::Halted) => eprintln!("The world has halted. Waiting."),
+            Event::Health(Health::Connecting) => eprintln!("No witness answers. Waiting."),
+            _ => {}
+        }
+    }
+}
+
+impl Deed {
+    fn verb(self, fresh_key: PublicKey) -> Verb {
+        let trade = |side, Order { amount, good, price }| Verb::Trade { side, good, price, amount };
+        match self {
+            Self::Move { x, y } => Verb::Move { to: Tile { x, y } },
+            Self::Travel { x, y } => Verb::Travel { area: Area { x, y } },
+            Self::Say { text } => Verb::Say { text },
+            Self::Gather { resource } => Verb::Gather { resource },
+            Self::Attack { creature } => Verb::Attack { creature },
+            Self::Craft { recipe } => Verb::Craft { recipe },
+            Self::Buy(order) => trade(Side::Buy, order),
+            Self::Sell(order) => trade(Side::Sell, order),
+            Self::Cancel { good, order } => Verb::Cancel { good, order },
+            Self::Deposit(Stash { amount, good, vault }) => Verb::Deposit { vault, good, amount },
+            Self::Withdraw(Stash { amount, good, vault }) => Verb::Withdraw { vault, good, amount },
+            Self::Build { plot, material } => Verb::Build { plot, material },
+            Self::Grant { .. } => Verb::AddKey { key: fresh_key.0, owner: false },
+            Self::Revoke { key } => Verb::RevokeKey { key: key.0 },
+            Self::ReplaceKey => Verb::ReplaceKey { key: fresh_key.0 },
+        }
+    }
+}

@@ -1,0 +1,171 @@
+//! Every fact printed here is read from a verified proof, never from the witness's own JSON.
+
+use crate::playing::{self, Visit, ask, words};
+use anyhow::{Context, ensure};
+use borsh::BorshDeserialize;
+use hollowmere_client::Follow;
+use hollowmere_gateway::json;
+use hollowmere_protocol::{
+    Action, Area, Certificate, EntityId, EntityProof, FateProof, Header, PageProof, ReceiptsProof,
+    SceneProof, Tick, decode, encode, merkle::BadProof,
+};
+use hollowmere_rules::{Page, Record};
+use serde::Deserialize;
+use serde_json::{Value, json};
+use std::path::Path;
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(subcommand)]
+    what: What,
+    #[command(flatten)]
+    playing: playing::Args,
+}
+
+#[derive(clap::Subcommand)]
+enum What {
+    /// Your citizen's record.
+    Me,
+    /// All that your citizen can see.
+    Around,
+    /// A tick's certificate [default: the newest].
+    Tick { tick: Option<Tick> },
+    /// A citizen, creature, resource, plot or order book.
+    Entity { id: EntityId },
+    /// One of an entity's pages: a vault, a journal or a house.
+    Page { id: EntityId, number: u32 },
+    /// All that is visible in an area.
+    Scene { x: u8, y: u8 },
+    /// A citizen's receipts in a tick.
+    Receipts { tick: Tick, citizen: EntityId },
+    /// What became of an action.
+    Fate {
+        /// A file that `act --sign-only` wrote, or the action in hex.
+        action: String,
+    },
+}
+
+#[derive(Deserialize)]
+struct Proved {
+    certificate: Certificate,
+    #[serde(with = "hex")]
+    proof: Vec<u8>,
+}
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    super::block_on(look(args))
+}
+
+async fn look(Args { what, playing }: Args) -> anyhow::Result<()> {
+    let visit = playing.visit().await?;
+    let found = match what {
+        What::Me => entity(&visit, visit.citizen()?.citizen).await?,
+        What::Entity { id } => entity(&visit, id).await?,
+        What::Around => {
+            let mut player = visit.player(Follow::Citizen(visit.citizen()?.citizen), None);
+            let seen = visit.arrive(&mut player).await?;
+            let around = seen.surroundings.as_ref().context("this citizen has not joined")?;
+            let sights: Vec<json::Sight> = around.sights().map(Into::into).collect();
+            json!({ "tick": seen.tick(), "centre": around.centre, "sights": sights })
+        }
+        What::Tick { tick } => self::tick(&visit, tick).await?,
+        What::Page { id, number } => {
+            let path = format!("/v1/entities/{id}/pages/{number}");
+            let verify = |proof: &PageProof, header: &Header| proof.verify(id, number, header);
+            let (tick, proof) = proved(&visit, &path, verify).await?;
+            json!({ "tick": tick, "id": id, "number": number, "page": Page::decode(&proof.page) })
+        }
+        What::Scene { x, y } => {
+            let verify = |proof: &SceneProof, header: &Header| proof.verify(Area { x, y }, header);
+            let (tick, proof) = proved(&visit, &format!("/v1/scenes/{x}/{y}"), verify).await?;
+            let sights: Vec<json::Sight> = proof.scene.sights().map(Into::into).collect();
+            json!({ "tick": tick, "sights": sights })
+        }
+        What::Receipts { tick, citizen } => {
+            let path = format!("/v1/ticks/{tick}/receipts/{citizen}");
+            let verify = |proof: &ReceiptsProof, header: &Header| match header.tick == tick {
+                true => proof.verify(citizen, header),
+                false => Err(BadProof),
+            };
+            let (_, proof) = proved(&visit, &path, verify).await?;
+            let receipts: Vec<json::Receipt> = proof.receipts.iter().map(Into::into).collect();
+            json!({ "tick": tick, "citizen": citizen, "receipts": receipts })
+        }
+        What::Fate { action } => {
+            let fate = fate(&visit, &action).await?;
+            playing.print(&json!(fate), || words::fate(&fate));
+            return Ok(());
+        }
+    };
+    playing.print(&found, || lines(&found, "").join("\n"));
+    Ok(())
+}
+
+async fn proved<P: BorshDeserialize>(
+    visit: &Visit,
+    path: &str,
+    verify: impl Fn(&P, &Header) -> Result<(), BadProof>,
+) -> anyhow::Result<(Tick, P)> {
+    let check = |body: &[u8]| {
+        let Proved { certificate, proof } = serde_json::from_slice(body)?;
+        let (certified, proof) = (certificate.verify(&visit.founding)?, decode(&proof)?);
+        verify(&proof, &certified.header)?;
+        Ok((certified.tick(), proof))
+    };
+    ask(&visit.remotes, path, check).await
+}
+
+async fn entity(visit: &Visit, id: EntityId) -> anyhow::Result<Value> {
+    let verify = |proof: &EntityProof, header: &Header| proof.verify(id, header);
+    let (tick, proof) = proved(visit, &format!("/v1/entities/{id}"), verify).await?;
+    Ok(json!({ "tick": tick, "id": id, "record": Record::decode(&proof.record) }))
+}
+
+async fn tick(visit: &Visit, wanted: Option<Tick>) -> anyhow::Result<Value> {
+    let path = format!("/v1/ticks/{}", wanted.map_or("newest".into(), |tick| tick.to_string()));
+    let check = |body: &[u8]| {
+        let certified = serde_json::from_slice::<Certificate>(body)?.verify(&visit.founding)?;
+        ensure!(wanted.is_none_or(|tick| tick == certified.tick()), "it is another tick");
+        Ok(json!(json::Tick {
+            certificate: certified.certificate().clone(),
+            state_hash: certified.header.state_hash(),
+            boundary_ms: visit.founding.boundary_ms(certified.tick()),
+        }))
+    };
+    ask(&visit.remotes, &path, check).await
+}
+
+async fn fate(visit: &Visit, action: &str) -> anyhow::Result<json::Fate> {
+    let action: Action = match hex::decode(action) {
+        Ok(bytes) => decode(&bytes)?,
+        Err(_) => {
+            crate::files::read_json::<json::SignedAction>(Path::new(action), "an action")?.into()
+        }
+    };
+    let check = |body: &[u8]| {
+        let proof = serde_json::from_slice::<json::Fate>(body)?.proof;
+        let verify = || anyhow::Ok(decode::<FateProof>(&proof)?.verify(&action, &visit.founding)?);
+        let fate = (!proof.is_empty()).then(verify).transpose()?;
+        Ok(json::Fate::new(&action, fate.as_ref(), Vec::new()))
+    };
+    ask(&visit.remotes, &format!("/v1/fate/{}", hex::encode(encode(&action))), check).await
+}
+
+/// A field to a line, and a line to each item of a list.
+fn lines(value: &Value, indent: &str) -> Vec<String> {
+    let deeper = format!("{indent}  ");
+    let field = |(name, value): (&String, &Value)| {
+        let short = words::plain(value);
+        if short.len() < 80 || !(value.is_object() || value.is_array()) {
+            return vec![format!("{indent}{name}: {short}")];
+        }
+        [vec![format!("{indent}{name}:")], lines(value, &deeper)].concat()
+    };
+    match value {
+        Value::Object(fields) => fields.iter().flat_map(field).collect(),
+        Value::Array(items) => {
+            items.iter().map(|it| indent.to_owned() + &words::plain(it)).collect()
+        }
+        other => vec![words::plain(other)],
+    }
+}

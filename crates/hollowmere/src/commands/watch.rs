@@ -1,0 +1,93 @@
+use crate::playing::{self, words};
+use hollowmere_client::{Event, Follow, Health, Seen, now_ms};
+use hollowmere_gateway::json::Receipt;
+use hollowmere_protocol::{Area, EntityId, Founding};
+use hollowmere_rules::{PART_BODY, PART_SPEECH, Sight};
+use serde_json::json;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Watch this citizen [default: your own, or without one the ticks alone].
+    #[arg(long, value_name = "ID", conflicts_with = "area")]
+    citizen: Option<EntityId>,
+    /// Watch an area and the eight around it.
+    #[arg(long, num_args = 2, value_names = ["X", "Y"])]
+    area: Option<Vec<u8>>,
+    /// Stop after this many ticks.
+    #[arg(long, value_name = "COUNT")]
+    ticks: Option<u64>,
+    #[command(flatten)]
+    playing: playing::Args,
+}
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    super::block_on(watch(args))
+}
+
+async fn watch(Args { citizen, area, ticks, playing }: Args) -> anyhow::Result<()> {
+    let visit = playing.visit().await?;
+    let follow = match (area, citizen.or(visit.citizen().ok().map(|own| own.citizen))) {
+        (Some(area), _) => Follow::Area(Area { x: area[0], y: area[1] }),
+        (None, Some(citizen)) => Follow::Citizen(citizen),
+        (None, None) => Follow::Ticks,
+    };
+    let mut player = visit.player(follow, None);
+    let mut event = Event::Tick(visit.arrive(&mut player).await?);
+    let mut ticks_left = ticks.unwrap_or(u64::MAX);
+    loop {
+        match event {
+            Event::Tick(seen) => {
+                show(&seen, &visit.founding, &playing);
+                ticks_left = ticks_left.saturating_sub(1);
+                if ticks_left == 0 {
+                    return Ok(());
+                }
+            }
+            Event::Health(health) => eprintln!(
+                "{}",
+                match health {
+                    Health::Connecting => "No witness answers.",
+                    Health::CatchingUp => "Catching up.",
+                    Health::Live => "Caught up.",
+                    Health::Halted => "The world has halted: no witness has a newer tick.",
+                }
+            ),
+            Event::Left { gateway, trouble } => {
+                eprintln!("Left {}: {trouble}.", visit.remotes.urls()[gateway]);
+            }
+            _ => {}
+        }
+        event = player.next().await;
+    }
+}
+
+fn show(seen: &Seen, founding: &Founding, playing: &playing::Args) {
+    let (tick, state_hash) = (seen.tick(), seen.state_hash);
+    let age_ms = now_ms().saturating_sub(founding.boundary_ms(tick));
+    let signers: Vec<_> = seen.certified.signers.iter().collect();
+    let receipts: Vec<_> = seen.receipts.iter().map(Receipt::from).collect();
+    let sights = || seen.surroundings.iter().flat_map(|around| around.sights());
+    let in_sight = sights().filter(|(key, _)| key.part() == PART_BODY).count();
+    let speeches = sights().filter(|(key, _)| key.part() == PART_SPEECH);
+    let said = Vec::from_iter(speeches.filter_map(|(key, sight)| match Sight::decode(sight)? {
+        Sight::Speech(speech) if u64::from(speech.at) == tick => Some((key.entity(), speech.text)),
+        _ => None,
+    }));
+    let value = json!({
+        "tick": tick, "state_hash": state_hash, "age_ms": age_ms, "signers": signers,
+        "centre": seen.surroundings.as_ref().map(|around| around.centre), "in_sight": in_sight,
+        "receipts": receipts,
+        "said": Vec::from_iter(said.iter().map(|it| json!({ "citizen": it.0, "text": it.1 }))),
+    });
+    playing.print(&value, || {
+        let (signed, all) = (signers.len(), founding.witnesses.len());
+        let mut text = format!("tick {tick}  {state_hash:.12}  {signed} of {all}  {age_ms:>4} ms");
+        if let Some(around) = &seen.surroundings {
+            text += &format!("  {in_sight} in sight of {},{}", around.centre.x, around.centre.y);
+        }
+        let outcome = |it: &Receipt| format!("\n  {}", words::outcome(it.outcome.as_ref()));
+        text.extend(receipts.iter().map(outcome));
+        text.extend(said.iter().map(|(citizen, words)| format!("\n  {citizen} says {words:?}")));
+        text
+    });
+}
