@@ -1,0 +1,35 @@
+import { Emitter } from "./emitter.ts";
+
+const GATEWAYS_MAX = 512;
+
+/** The addresses at which a world can be reached. They are only advice: nothing is believed for where it came from. */
+export class Gateways extends Emitter<{ lie: { url: string; lie: string } }> {
+  readonly #urls: string[] = [];
+  readonly #liars = new Set<string>();
+
+  constructor(urls: string[]) {
+    super();
+    this.add(urls);
+  }
+
+  add(urls: unknown[]): void {
+    for (const given of urls) {
+      if (typeof given !== "string" || !/^https?:\/\/[^\s]+$/.test(given)) continue;
+      const url = given.replace(/\/+$/, "");
+      if (!this.#urls.includes(url) && this.#urls.length < GATEWAYS_MAX) this.#urls.push(url);
+    }
+  }
+
+  /** All that were not caught lying, in turn from the one after `url`, which comes last. */
+  after(url?: string): string[] {
+    const start = url === undefined ? 0 : this.#urls.indexOf(url) + 1;
+    return [...this.#urls.slice(start), ...this.#urls.slice(0, start)].filter((other) => !this.#liars.has(other));
+  }
+
+  /** A liar is never used again. */
+  drop(url: string, lie: string): void {
+    if (this.#liars.has(url)) return;
+    this.#liars.add(url);
+    this.emit("lie", { url, lie });
+  }
+}

@@ -1,0 +1,134 @@
+// Every structure of docs/protocol.md, under the names it has there.
+
+import * as b from "../borsh.ts";
+
+const Hash = b.hex(32);
+
+export const FoundingRecord = b.struct({
+  name: b.string,
+  founded_at_ms: b.u64,
+  tick_ms: b.u32,
+  rules_version: b.u32,
+  quorum: b.u16,
+  lane_quota: b.u32,
+  witnesses: b.list(b.struct({ name: b.string, ed25519: b.hex(32), bls: b.hex(96), possession: b.hex(48) })),
+  leaders: b.list(b.u16),
+  world: b.struct({
+    seed: b.mapped(b.bigU64, String, BigInt),
+    citizens: b.u32,
+    citizen_slots: b.u32,
+    entities: b.u32,
+    state_mb: b.u32,
+    areas_per_side: b.u32,
+    joins_per_tick: b.u32,
+  }),
+  first_state: b.struct({ entities: Hash, scenes: Hash }),
+});
+export type FoundingRecord = b.Of<typeof FoundingRecord>;
+
+export const Header = b.struct({
+  world: Hash,
+  tick: b.u64,
+  previous: Hash,
+  inputs: Hash,
+  receipts: Hash,
+  entities: Hash,
+  scenes: Hash,
+});
+export type Header = b.Of<typeof Header>;
+
+/** Decoded, it has the same form as in the API's JSON. */
+export const Certificate = b.struct({
+  header: Header,
+  signers: b.mapped(b.bytes, b.toHex, b.fromHex),
+  signature: b.hex(48),
+});
+export type Certificate = b.Of<typeof Certificate>;
+
+export const Proof = b.struct({ present: b.bytes, hashes: b.list(b.fixed(32)) });
+export type Proof = b.Of<typeof Proof>;
+
+export const Receipt = b.struct({ action: Hash, key: b.hex(32), sequence: b.bigU64, outcome: b.bytes });
+export type Receipt = b.Of<typeof Receipt>;
+
+export const ReceiptsProof = b.struct({ receipts: b.list(Receipt), proof: Proof });
+export type ReceiptsProof = b.Of<typeof ReceiptsProof>;
+
+export const EntityProof = b.struct({ record: b.bytes, pages: b.fixed(32), proof: Proof });
+export type EntityProof = b.Of<typeof EntityProof>;
+
+export const PageProof = b.struct({ entity: EntityProof, hashes: b.list(b.fixed(32)), page: b.bytes });
+export type PageProof = b.Of<typeof PageProof>;
+
+export const SceneProof = b.struct({ scene: b.bytes, proof: Proof });
+export type SceneProof = b.Of<typeof SceneProof>;
+
+export const FateProof = b.struct({
+  certificate: Certificate,
+  ticks: b.list(b.struct({ header: Header, receipts: ReceiptsProof })),
+});
+export type FateProof = b.Of<typeof FateProof>;
+
+export const Area = b.struct({ x: b.u8, y: b.u8 });
+export type Area = b.Of<typeof Area>;
+
+export const ActionBody = b.struct({
+  world: b.hex(4),
+  citizen: b.u32,
+  key: b.hex(32),
+  sequence: b.bigU64,
+  expiry: b.u64,
+  verb: b.bytes,
+});
+export type ActionBody = b.Of<typeof ActionBody>;
+
+export const Action = b.struct({ body: ActionBody, signature: b.fixed(64) });
+export type Action = b.Of<typeof Action>;
+
+export const Follow = b.union({ ticks: {}, area: { area: Area }, citizen: { citizen: b.u32 } });
+export type Follow = b.Of<typeof Follow>;
+
+export const Request = b.union({
+  hello: {
+    version: b.u16,
+    world: Hash,
+    follow: Follow,
+    resume: b.option(b.struct({ after: b.u64, centre: b.option(Area) })),
+  },
+  submit: { action: Action },
+});
+export type Request = b.Of<typeof Request>;
+
+export const Reason = b.oneOf([
+  "malformed",
+  "oversized",
+  "other_world",
+  "forged",
+  "expired",
+  "number_used",
+  "too_early",
+  "unauthorised",
+  "over_allowance",
+  "duplicate",
+  "busy",
+  "not_ready",
+]);
+export type Reason = b.Of<typeof Reason>;
+
+const Goodbye = b.oneOf(["version", "other_world", "bad_hello", "oversized", "not_ready", "busy", "no_history"]);
+
+const SceneChange = b.union({ delta: { bytes: b.bytes }, whole: { bytes: b.bytes } });
+
+export const Reply = b.union({
+  status: { newest: b.u64 },
+  update: {
+    certificate: Certificate,
+    receipts: b.option(ReceiptsProof),
+    record: b.option(EntityProof),
+    surroundings: b.option(b.struct({ centre: Area, scenes: b.list(SceneChange), proof: Proof })),
+  },
+  refusal: { action: b.option(Hash), reason: Reason, is_final: b.bool },
+  goodbye: { reason: Goodbye },
+});
+export type Reply = b.Of<typeof Reply>;
+export type Update = Extract<Reply, { type: "update" }>;

@@ -1,0 +1,88 @@
+// Checks a stream of updates (docs/protocol.md, section 7). It has no socket and no clock, and outlives any one witness.
+
+import { check } from "../borsh.ts";
+import type { Certified, Founding } from "./founding.ts";
+import { sceneHash } from "./hashes.ts";
+import type { Area, Follow, Header, Receipt, Request, Update } from "./layouts.ts";
+import { areaIndex, verifyEntity, verifyReceipts, verifyScenes, type Leaf } from "./proofs.ts";
+import { applyDelta, areasAround, lists } from "./scenes.ts";
+
+export interface Scene {
+  readonly bytes: Uint8Array;
+  readonly hash: Uint8Array;
+}
+
+export interface Surroundings {
+  readonly centre: Area;
+  /** By leaf index. A scene that did not change is the same object as in the tick before. */
+  readonly scenes: ReadonlyMap<number, Scene>;
+}
+
+export interface Verified {
+  readonly certified: Certified;
+  readonly receipts: Receipt[];
+  /** The citizen's record, if this update proved it. No bytes means that the id is vacant. */
+  readonly record: Uint8Array | null;
+  readonly surroundings: Surroundings | null;
+}
+
+export class Verifier {
+  #last: Verified | null = null;
+
+  constructor(
+    readonly founding: Founding,
+    readonly follow: Follow,
+  ) {}
+
+  /** What to tell any witness so that it goes on where the last one stopped. */
+  hello(): Request {
+    const last = this.#last;
+    const resume = last && { after: last.certified.tick, centre: last.surroundings?.centre ?? null };
+    return { type: "hello", version: 1, world: this.founding.id, follow: this.follow, resume };
+  }
+
+  /** Throws a `Lie` and changes nothing, unless every part of the update is proved. */
+  verify(update: Update): Verified {
+    const { follow } = this;
+    const { header } = update.certificate;
+    const before = this.#last?.certified;
+    check(!before || header.tick === before.tick + 1, "a tick was skipped or repeated");
+    const certified = this.founding.verify(update.certificate);
+    check(!before || header.previous === before.stateHash, "the tick does not follow from the one before");
+
+    const surroundings = update.surroundings && this.#surroundings(header, update.surroundings);
+    let receipts: Receipt[] = [];
+    let record: Uint8Array | null = null;
+    if (follow.type === "citizen") {
+      check(update.receipts, "the receipts were left out");
+      receipts = verifyReceipts(header, follow.citizen, update.receipts);
+      record = update.record && verifyEntity(header, follow.citizen, update.record);
+      if (surroundings) {
+        const centre = surroundings.scenes.get(areaIndex(surroundings.centre));
+        check(centre && lists(centre.bytes, follow.citizen), "the surroundings are those of another place");
+        check(record || (receipts.length === 0 && this.#last?.surroundings), "the citizen's record was left out");
+      }
+    } else if (surroundings) {
+      const isFollowed = follow.type === "area" && areaIndex(follow.area) === areaIndex(surroundings.centre);
+      check(isFollowed, "the surroundings are those of another place");
+    }
+    return (this.#last = { certified, receipts, record, surroundings });
+  }
+
+  #surroundings(header: Header, { centre, scenes: changes, proof }: NonNullable<Update["surroundings"]>): Surroundings {
+    const areas = areasAround(centre, this.founding.record.world.areas_per_side);
+    check(changes.length === areas.length, "an area was left out");
+    const scenes = new Map<number, Scene>();
+    const sceneOf = (bytes: Uint8Array) => ({ bytes, hash: sceneHash(bytes) });
+    changes.forEach((change, place) => {
+      const index = areaIndex(areas[place]!);
+      if (change.type === "whole") return scenes.set(index, sceneOf(change.bytes));
+      const held = this.#last?.surroundings?.scenes.get(index);
+      check(held, "a change came for an area that was never sent");
+      scenes.set(index, change.bytes.length === 0 ? held : sceneOf(applyDelta(held.bytes, change.bytes)));
+    });
+    const leaves = [...scenes].map(([index, { hash }]): Leaf => [index, hash]);
+    verifyScenes(header, leaves, proof);
+    return { centre, scenes };
+  }
+}

@@ -1,0 +1,196 @@
+// A world as seen from outside: finding it, entering it, and looking things up with their proofs.
+
+import { check, decode, fromHex, Lie, type Codec, type Hex } from "./borsh.ts";
+import { Client, readFate, type ClientOptions, type Fate } from "./client.ts";
+import { Gateways } from "./gateways.ts";
+import { Key, verifyFate } from "./protocol/actions.ts";
+import { Founding, type Certified } from "./protocol/founding.ts";
+import * as layouts from "./protocol/layouts.ts";
+import { verifyEntity, verifyPage, verifyReceipts, verifyScene } from "./protocol/proofs.ts";
+import { EntityRecord, Outcome, Page } from "./rules/layouts.ts";
+import { isValidText, liveKey, NAME_BYTES_MAX } from "./rules/tables.ts";
+import { thingsIn, type Thing } from "./rules/things.ts";
+
+const TIMEOUT_MS = 5_000;
+const LOOKUP_TRIES = 8;
+const JOIN_TRIES = 50;
+
+/** A fact, the tick as of which it holds, and the proof that was checked. */
+export interface Proved<T> {
+  value: T;
+  certified: Certified;
+  proof: Hex;
+}
+
+export interface JoinOptions extends ClientOptions {
+  /** Called before each `join` is sent, so that the id can be saved with the key in case we stop half way. */
+  onDraw?: (citizen: number) => void;
+}
+
+async function getJson(url: string): Promise<any> {
+  const response = await fetch(url, { signal: AbortSignal.timeout(TIMEOUT_MS) });
+  if (!response.ok) throw new Error(`${url} answered ${response.status}`);
+  return response.json();
+}
+
+/** A witness serves the record itself. The address that `hollowmere dev` prints names the witnesses. */
+async function discover(url: string): Promise<{ record: unknown; gateways: unknown[] }> {
+  try {
+    const [record, status] = await Promise.all([getJson(`${url}/v1/founding`), getJson(`${url}/v1/status`)]);
+    return { record, gateways: [url, ...status.gateways] };
+  } catch (error) {
+    const dev = await getJson(`${url}/dev`).catch(() => Promise.reject(error));
+    return { record: dev.founding, gateways: dev.witnesses.map((witness: { url: string }) => witness.url) };
+  }
+}
+
+const proofIn = <T>(codec: Codec<T>, answer: any) => decode(codec, fromHex(answer.proof));
+
+export class World {
+  readonly gateways: Gateways;
+  #lookupUrl: string | undefined;
+
+  constructor(
+    readonly founding: Founding,
+    urls: string[],
+  ) {
+    this.gateways = new Gateways(urls);
+  }
+
+  /**
+   * Fetches the founding record from the first address that has it, and learns of other witnesses there.
+   * Give the world's `id` unless you trust that address: without it, any record is taken.
+   */
+  static async open(addresses: string | string[], id?: Hex): Promise<World> {
+    const urls = new Gateways([addresses].flat()).after();
+    const troubles: string[] = [];
+    for (const url of urls) {
+      try {
+        const { record, gateways } = await discover(url);
+        const world = new World(new Founding(record, id), []);
+        world.gateways.add([...gateways, ...urls.filter((other) => other !== url)]);
+        return world;
+      } catch (error) {
+        troubles.push(`${url}: ${(error as Error).message}`);
+      }
+    }
+    throw new Error(`No witness gave the founding record (${troubles.join("; ") || "no http address was given"}).`);
+  }
+
+  /** Follows the 3 x 3 areas around one, or without an area only the certificates. */
+  watch(area?: layouts.Area, options?: ClientOptions): Client {
+    return new Client(this.founding, this.gateways, area ? { type: "area", area } : { type: "ticks" }, options);
+  }
+
+  /** Follows a citizen, and with one of its keys acts for it. */
+  play(citizen: number, options?: ClientOptions): Client {
+    return new Client(this.founding, this.gateways, { type: "citizen", citizen }, options);
+  }
+
+  /** Enters as a new citizen. Keep the client's `citizen` and `key.secret` to come back. */
+  async join(name: string, { key = new Key(), onDraw, ...options }: JoinOptions = {}): Promise<Client> {
+    if (!isValidText(name, NAME_BYTES_MAX))
+      throw new RangeError(`A name is 1 to ${NAME_BYTES_MAX} bytes of plain text.`);
+    const { citizens, citizen_slots } = this.founding.record.world;
+    for (let tries = 0; tries < JOIN_TRIES && citizens < citizen_slots; tries++) {
+      const client = this.play(citizens + Math.floor(Math.random() * (citizen_slots - citizens)), { ...options, key });
+      if (!(await client.next()).me) {
+        onDraw?.(client.citizen);
+        // If another key gets there first, there is no need to wait for our action to expire.
+        const taken = client.next(({ me }) => me);
+        const expired = client.act({ type: "join", name }).then((fate) => (fate.type === "applied" ? taken : null));
+        const me = (await Promise.race([taken, expired]))?.me;
+        if (me && liveKey(me, key.public)) return client;
+      }
+      client.close();
+    }
+    throw new Error("No vacant place was found: this world may be full.");
+  }
+
+  /** A tick's certificate, or a witness's newest. */
+  tick(tick?: number): Promise<Certified> {
+    return this.#ask(`ticks/${tick ?? "newest"}`, (answer) => {
+      const certified = this.founding.verify(answer);
+      check(certified.tick === (tick ?? certified.tick), "the certificate is another tick's");
+      return certified;
+    });
+  }
+
+  /** Null if the id is vacant. An answer from before the tick `since` is passed over. */
+  entity(id: number, since = 0): Promise<Proved<EntityRecord | null>> {
+    return this.#prove(`entities/${id}`, since, (header, answer) => {
+      const record = verifyEntity(header, id, proofIn(layouts.EntityProof, answer));
+      return () => (record.length ? decode(EntityRecord, record) : null);
+    });
+  }
+
+  page(id: number, number: number, since = 0): Promise<Proved<Page>> {
+    return this.#prove(`entities/${id}/pages/${number}`, since, (header, answer) => {
+      const page = verifyPage(header, id, number, proofIn(layouts.PageProof, answer));
+      return () => decode(Page, page);
+    });
+  }
+
+  scene(area: layouts.Area, since = 0): Promise<Proved<Thing[]>> {
+    return this.#prove(`scenes/${area.x}/${area.y}`, since, (header, answer) => {
+      const scene = verifyScene(header, area, proofIn(layouts.SceneProof, answer));
+      return () => thingsIn(scene);
+    });
+  }
+
+  /** All that a citizen did in one tick. */
+  receipts(tick: number, citizen: number): Promise<Proved<{ action: Hex; outcome: Outcome }[]>> {
+    return this.#prove(`ticks/${tick}/receipts/${citizen}`, 0, (header, answer) => {
+      check(header.tick === tick, "the receipts are another tick's");
+      const receipts = verifyReceipts(header, citizen, proofIn(layouts.ReceiptsProof, answer));
+      return () => receipts.map(({ action, outcome }) => ({ action, outcome: decode(Outcome, outcome) }));
+    });
+  }
+
+  /** The fate of a signed action, given as hex. Null, which proves nothing, if the witnesses asked know of none yet. */
+  async fate(signed: Hex): Promise<Proved<Fate> | null> {
+    const action = decode(layouts.Action, fromHex(signed));
+    if (!this.founding.id.startsWith(action.body.world)) throw new Error("That action is for another world.");
+    const found = await this.#ask(`fate/${signed}`, (answer) =>
+      answer.fate === "pending"
+        ? null
+        : { ...verifyFate(this.founding, action.body, proofIn(layouts.FateProof, answer)), proof: answer.proof as Hex },
+    );
+    return found && { value: readFate(action, found.tick, found.fate), certified: found.certified, proof: found.proof };
+  }
+
+  /** `verify` returns how to decode what it proved, since certified bytes that we cannot read are nobody's lie. */
+  async #prove<T>(path: string, since: number, verify: (header: layouts.Header, answer: any) => () => T) {
+    const { read, ...proved } = await this.#ask(path, (answer) => {
+      const certified = this.founding.verify(answer.certificate);
+      const read = verify(certified.certificate.header, answer);
+      if (certified.tick < since) throw new Error(`the answer is from tick ${certified.tick}`);
+      return { read, certified, proof: answer.proof as Hex };
+    });
+    try {
+      return { value: read(), ...proved };
+    } catch {
+      throw new Error(
+        `It is proved as of tick ${proved.certified.tick}, but is of a kind that this client cannot read.`,
+      );
+    }
+  }
+
+  /** Asks one witness after another until an answer passes. */
+  async #ask<T>(path: string, verify: (answer: any) => T): Promise<T> {
+    const urls = this.gateways.after();
+    const first = Math.max(0, urls.indexOf(this.#lookupUrl ?? ""));
+    let trouble = "every witness was dropped";
+    for (const url of [...urls.slice(first), ...urls.slice(0, first)].slice(0, LOOKUP_TRIES)) {
+      try {
+        const value = verify(await getJson(`${url}/v1/${path}`));
+        this.#lookupUrl = url;
+        return value;
+      } catch (error) {
+        if (error instanceof Lie) this.gateways.drop(url, error.message);
+        trouble = (error as Error).message;
+      }
+    }
+    throw new Error(`No witness could prove it (${trouble}).`);
+  }
+}

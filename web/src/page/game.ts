@@ -1,0 +1,231 @@
+// All that the page knows. World state enters only through `#handleTick`, from the worker; what the player has asked
+// for is kept apart, in `deeds` and the errand, and never alters it.
+
+import { Emitter } from "../client/emitter.ts";
+import { Land, liveKey } from "../client/index.ts";
+import type {
+  Certified,
+  Citizen,
+  Fate,
+  FoundingRecord,
+  Health,
+  Hex,
+  Outcome,
+  Thing,
+  Tick,
+  Verb,
+} from "../client/index.ts";
+import { Checker } from "./checker.ts";
+import { Errands } from "./errands.ts";
+import type { Source } from "./source.ts";
+import type { News } from "./worker.ts";
+
+const TICKS_KEPT = 12;
+const DEEDS_KEPT = 30;
+const LINES_KEPT = 40;
+export const SPEECH_TICKS = 12;
+
+export type Panel = "bag" | "craft" | "market" | "bank" | "build" | "travel" | "proofs" | "keys" | "witnesses";
+
+/** Something that the player asked for. It is pending until it has a fate. */
+export interface Deed {
+  number: number;
+  verb: Verb;
+  fate?: Fate;
+}
+
+/** What this browser keeps for one world. */
+interface Saved {
+  citizen?: number;
+  secret?: Hex;
+  /** A key that a `replace_key` may have put in the place of `secret`. */
+  successor?: Hex;
+  lessons: string[];
+}
+
+export class Game extends Emitter<{ change: undefined; tick: Tick; outcome: Outcome }> {
+  readonly checker = new Checker((news) => this.#handleNews(news));
+  readonly errands = new Errands(this);
+  id!: Hex;
+  record!: FoundingRecord;
+  land!: Land;
+
+  phase: "welcome" | "joining" | "returning" | "playing" = "welcome";
+  health: Health = "connecting";
+  url: string | undefined;
+  lies: { url: string; lie: string; isRead?: boolean }[] = [];
+  tick: Tick | null = null;
+  ticks: Certified[] = [];
+  /** The newest surroundings, which ticks from history leave as they were. */
+  things = new Map<number, Thing>();
+  lines: { id: number; at: number; name: string; text: string }[] = [];
+
+  saved: Saved = { lessons: [] };
+  publicKey: Hex | undefined;
+  deeds: Deed[] = [];
+  panel: Panel | null = null;
+  trouble: string | null = null;
+  #deedCount = 0;
+
+  private constructor(readonly source: Source) {
+    super();
+  }
+
+  static async open(source: Source): Promise<Game> {
+    const game = new Game(source);
+    const { id, record } = await game.checker.call("open", source.addresses, source.pinned);
+    Object.assign(game, { id, record, land: new Land(record.world) });
+    game.saved = game.#load();
+    await game.#resume();
+    return game;
+  }
+
+  get me(): Citizen | null {
+    return this.phase === "playing" ? this.tick!.me : null;
+  }
+
+  get now(): number {
+    return this.tick?.tick ?? 0;
+  }
+
+  get hasLiveKey(): boolean {
+    return Boolean(this.me && liveKey(this.me, this.publicKey!));
+  }
+
+  witnessName(url: string): string {
+    return this.source.dev?.find((witness) => url === witness.url.replace(/\/$/, ""))?.name ?? new URL(url).host;
+  }
+
+  changed(): void {
+    this.emit("change", undefined);
+  }
+
+  show(panel: Panel | null): void {
+    this.panel = panel;
+    if (panel === "witnesses" || panel === "proofs") this.learn(panel);
+    this.changed();
+  }
+
+  complain(error: unknown): void {
+    this.trouble = error instanceof Error ? error.message : String(error);
+    this.changed();
+  }
+
+  learn(lesson: string): void {
+    if (this.phase !== "playing" || this.saved.lessons.includes(lesson)) return;
+    this.#save({ lessons: [...this.saved.lessons, lesson] });
+    this.changed();
+  }
+
+  async join(name: string): Promise<void> {
+    this.phase = "joining";
+    this.trouble = null;
+    this.changed();
+    try {
+      const key = await this.checker.call("newKey");
+      this.publicKey = key.public;
+      this.#save({ citizen: undefined, secret: key.secret, successor: undefined, lessons: [] });
+      await this.checker.call("join", name, key.secret);
+    } catch (error) {
+      this.phase = "welcome";
+      this.complain(error);
+    }
+  }
+
+  /** Takes over a citizen from a key file, once the world confirms that the key may act for it. */
+  async adopt(citizen: number, secret: Hex): Promise<void> {
+    const key = await this.checker.call("newKey", secret);
+    const { value } = await this.checker.call("entity", citizen, Math.max(0, this.now - 5));
+    if (value?.type !== "citizen" || !liveKey(value, key.public))
+      throw new Error("That key may not act for this citizen.");
+    this.#save({ citizen, secret, successor: undefined });
+    await this.#resume();
+  }
+
+  /** The new key is saved before it is announced, so that closing the page at any moment loses neither. */
+  async replaceKey(): Promise<void> {
+    const key = await this.checker.call("newKey", this.saved.successor);
+    this.#save({ successor: key.secret });
+    await this.act({ type: "replace_key", key: key.public });
+  }
+
+  async act(verb: Verb): Promise<Outcome | undefined> {
+    const deed: Deed = { number: this.#deedCount++, verb };
+    this.deeds = [...this.deeds.filter((old, i) => !old.fate || i >= this.deeds.length - DEEDS_KEPT), deed];
+    this.changed();
+    try {
+      deed.fate = await this.checker.call("act", verb);
+    } catch (error) {
+      this.deeds = this.deeds.filter((other) => other !== deed);
+      this.complain(error);
+    }
+    this.changed();
+    return deed.fate?.outcome;
+  }
+
+  async #resume(): Promise<void> {
+    const { citizen, secret } = this.saved;
+    if (citizen === undefined || !secret) return this.checker.call("watch", this.land.middle);
+    this.publicKey = (await this.checker.call("newKey", secret)).public;
+    await this.checker.call("play", citizen, secret);
+    this.phase = "returning";
+    this.changed();
+  }
+
+  async #succeedIfReplaced(me: Citizen, successor: Hex): Promise<void> {
+    if (!liveKey(me, (await this.checker.call("newKey", successor)).public) || this.saved.successor !== successor)
+      return;
+    this.#save({ secret: successor, successor: undefined });
+    await this.#resume();
+  }
+
+  #load(): Saved {
+    return { lessons: [], ...JSON.parse(localStorage.getItem(`hollowmere:${this.id}`) ?? "{}") };
+  }
+
+  /** Merged with what is stored, so that a second tab never writes an old key over a new one. */
+  #save(changes: Partial<Saved>): void {
+    localStorage.setItem(`hollowmere:${this.id}`, JSON.stringify({ ...this.#load(), ...changes }));
+    Object.assign(this.saved, changes);
+  }
+
+  #handleNews(news: News): void {
+    if (news.type === "tick") this.#handleTick(news.tick);
+    else if (news.type === "health") this.health = news.health;
+    else if (news.type === "connected") this.url = news.url;
+    else if (news.type === "lie") this.lies.push(news);
+    else this.#save({ citizen: news.citizen });
+    if (this.health === "halted") this.learn("halted");
+    this.changed();
+  }
+
+  #handleTick(tick: Tick): void {
+    if (tick.tick !== this.tick?.tick)
+      this.ticks = [{ ...tick, things: null } as Certified, ...this.ticks].slice(0, TICKS_KEPT);
+    this.tick = tick;
+    if (tick.me) this.phase = "playing";
+    else if (this.phase === "returning") {
+      // The page was closed before its join applied. The key stays saved until the player joins again.
+      this.phase = "welcome";
+      void this.checker.call("watch", this.land.middle);
+    }
+    if (tick.me && this.saved.successor) void this.#succeedIfReplaced(tick.me, this.saved.successor);
+
+    if (tick.things) {
+      const before = this.things;
+      this.things = new Map(tick.things.map((thing) => [thing.id, thing]));
+      for (const thing of tick.things) {
+        if (thing.type !== "citizen" || !thing.speech || tick.tick - thing.speech.at > SPEECH_TICKS) continue;
+        const old = before.get(thing.id);
+        if (old?.type === "citizen" && old.speech?.at === thing.speech.at) continue;
+        this.lines.push({ id: thing.id, name: thing.name, ...thing.speech });
+      }
+      this.lines = this.lines.slice(-LINES_KEPT);
+    }
+    for (const outcome of tick.outcomes) {
+      this.learn(outcome.type);
+      this.emit("outcome", outcome);
+    }
+    this.emit("tick", tick);
+  }
+}

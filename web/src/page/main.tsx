@@ -1,0 +1,23 @@
+import { render } from "preact";
+import { iconUrl } from "./art/icons.ts";
+import { Game } from "./game.ts";
+import { MapView } from "./map/view.ts";
+import { App, Notice } from "./panels/app.tsx";
+import { findSource } from "./source.ts";
+import "./style/base.css";
+import "./style/map.css";
+import "./style/hud.css";
+import "./style/panels.css";
+import "./style/phone.css";
+
+const root = document.getElementById("app")!;
+document.querySelector<HTMLLinkElement>("link[rel=icon]")!.href = iconUrl("build");
+
+async function start(): Promise<void> {
+  render(<Notice text="Checking the founding record…" />, root);
+  const game = await Game.open(await findSource());
+  render(<App game={game} />, root);
+  await MapView.open(game, document.getElementById("map")!);
+}
+
+start().catch((error: Error) => render(<Notice text={error.message} isFailure />, root));

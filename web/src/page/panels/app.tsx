@@ -1,0 +1,138 @@
+import type { FunctionComponent } from "preact";
+import { useEffect, useReducer, useState } from "preact/hooks";
+import { isValidText, NAME_BYTES_MAX } from "../../client/index.ts";
+import type { IconName } from "../art/icons.ts";
+import type { Panel } from "../game.ts";
+import { nextLesson } from "../lessons.ts";
+import { Explorer } from "./explorer.tsx";
+import { Bag, Bank, Build, Craft } from "./goods.tsx";
+import { Chat, Deeds, Guide, Purse } from "./hud.tsx";
+import { ImportKey, Keys } from "./keys.tsx";
+import { Market } from "./market.tsx";
+import { Icon, type Props } from "./parts.tsx";
+import { Travel } from "./travel.tsx";
+import { Alerts, TickBar, Witnesses } from "./witnesses.tsx";
+
+const PANELS: Record<Panel, { label: string; Body: FunctionComponent<Props>; isPublic?: boolean }> = {
+  bag: { label: "Bag", Body: Bag },
+  craft: { label: "Craft", Body: Craft },
+  market: { label: "Market", Body: Market },
+  bank: { label: "Bank", Body: Bank },
+  build: { label: "Build", Body: Build },
+  travel: { label: "Travel", Body: Travel },
+  proofs: { label: "Proofs", Body: Explorer, isPublic: true },
+  keys: { label: "Keys", Body: Keys },
+  witnesses: { label: "Witnesses", Body: Witnesses, isPublic: true },
+};
+const DOCK = ["bag", "craft", "market", "bank", "build", "travel", "proofs", "keys"] satisfies (Panel & IconName)[];
+
+export function App({ game }: Props) {
+  const [, redraw] = useReducer<number, undefined>((count) => count + 1, 0);
+  useEffect(() => {
+    redraw(undefined);
+    addEventListener("keydown", (event) => event.key === "Escape" && game.show(null));
+    return game.on("change", redraw);
+  }, []);
+
+  const panel = game.panel && (game.me || PANELS[game.panel].isPublic) ? PANELS[game.panel] : null;
+  return (
+    <div class={`app ${game.health} ${panel ? "has-panel" : ""}`}>
+      <TickBar game={game} />
+      <div class="stage">
+        <div class="corner">
+          <Alerts game={game} />
+          {game.me && <Purse game={game} />}
+          {game.me && <Guide game={game} />}
+        </div>
+        {game.me && <Chat game={game} />}
+        {game.me && <Deeds game={game} />}
+        {game.me && <Dock game={game} />}
+        {(game.phase === "welcome" || game.phase === "joining") && <Welcome game={game} />}
+        {panel && (
+          <section class="card panel" aria-label={panel.label} key={game.panel}>
+            <header>
+              <h2>{panel.label}</h2>
+              <button class="close" aria-label="Close" onClick={() => game.show(null)}>
+                ×
+              </button>
+            </header>
+            <div class="body">
+              <panel.Body game={game} />
+            </div>
+          </section>
+        )}
+      </div>
+    </div>
+  );
+}
+
+function Dock({ game }: Props) {
+  const lit = nextLesson(game)?.panel;
+  return (
+    <nav class="dock">
+      {DOCK.map((name) => (
+        <button
+          class={name === lit && name !== game.panel ? "lit" : ""}
+          aria-pressed={name === game.panel}
+          onClick={() => game.show(name === game.panel ? null : name)}
+        >
+          <Icon name={name} />
+          {PANELS[name].label}
+        </button>
+      ))}
+    </nav>
+  );
+}
+
+function Welcome({ game }: Props) {
+  const [name, setName] = useState("");
+  const { witnesses, quorum } = game.record;
+  const isValid = isValidText(name.trim(), NAME_BYTES_MAX);
+  const isJoining = game.phase === "joining";
+  const enter = (event: Event) => {
+    event.preventDefault();
+    if (isValid && !isJoining) void game.join(name.trim());
+  };
+  return (
+    <form class="card welcome" onSubmit={enter}>
+      <h1>Hollowmere</h1>
+      <p class="motto">A shared world with no referee</p>
+      <p>
+        {witnesses.length} witnesses each work out every moment of it. A moment counts only once {quorum} of them have
+        signed it, and your browser checks that they did.
+      </p>
+      <div class="row">
+        <input
+          aria-label="Your name"
+          placeholder="Your name"
+          autofocus
+          maxLength={NAME_BYTES_MAX}
+          value={name}
+          onInput={(event) => setName(event.currentTarget.value)}
+        />
+        <button class={isJoining ? "button pending" : "button"} disabled={!isValid}>
+          {isJoining ? "Pending…" : "Enter"}
+        </button>
+      </div>
+      {name.trim() && !isValid && <p class="error">That name is too long.</p>}
+      <p class="quiet">
+        No account and no wallet: a key is made here, and stays here.{" "}
+        <ImportKey game={game} label="I have a key file" />
+      </p>
+    </form>
+  );
+}
+
+export function Notice({ text, isFailure }: { text: string; isFailure?: boolean }) {
+  return (
+    <div class="card welcome" role={isFailure ? "alert" : "status"}>
+      <h1>Hollowmere</h1>
+      <p class={isFailure ? "error" : "motto"}>{text}</p>
+      {isFailure && (
+        <button class="button" onClick={() => location.reload()}>
+          Try again
+        </button>
+      )}
+    </div>
+  );
+}

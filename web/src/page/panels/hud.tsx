@@ -1,0 +1,109 @@
+// What is always on screen while playing.
+
+import { useMemo, useState } from "preact/hooks";
+import { citizenHealth, GOODS, HEALTH_MAX, isValidText, SPEECH_BYTES_MAX } from "../../client/index.ts";
+import { paint } from "../art/pen.ts";
+import { citizen } from "../art/people.ts";
+import { lessonsOf, nextLesson } from "../lessons.ts";
+import { lookOf } from "../map/figure.ts";
+import { fateInWords, figure, verbInWords } from "../words.ts";
+import { Icon, type Props } from "./parts.tsx";
+
+const DEEDS_SHOWN = 3;
+const DEED_TICKS = 10;
+const LINES_SHOWN = 5;
+
+export function Purse({ game }: Props) {
+  const me = game.me!;
+  const portrait = useMemo(() => paint(citizen(lookOf(game.saved.citizen!), 0), 3).toDataURL(), [game.saved.citizen]);
+  const health = citizenHealth(me, game.now);
+  return (
+    <button class="card purse" aria-label="Your citizen" onClick={() => game.show("bag")}>
+      <span class="portrait" style={{ backgroundImage: `url(${portrait})` }} />
+      <b class="who">{me.name}</b>
+      <span class="meter" title="Health" style={{ "--share": health / HEALTH_MAX }}>
+        {health} / {HEALTH_MAX}
+      </span>
+      <span class="carried">
+        {GOODS.filter((good) => good === "coin" || me.bag[good] > 0).map((good) => (
+          <span class="amount" title={good} data-good={good}>
+            <Icon name={good} />
+            {figure(me.bag[good])}
+          </span>
+        ))}
+      </span>
+    </button>
+  );
+}
+
+export function Guide({ game }: Props) {
+  const lesson = nextLesson(game);
+  if (!lesson) return null;
+  const all = lessonsOf(game);
+  return (
+    <aside class="card guide" key={lesson.name}>
+      <header>
+        <h3>{lesson.title}</h3>
+        <small>
+          {all.indexOf(lesson) + 1} of {all.length}
+        </small>
+        <button class="link" onClick={() => game.learn(lesson.name)}>
+          Skip
+        </button>
+        <button class="close" aria-label="Hide the guide" onClick={() => game.learn("all")}>
+          ×
+        </button>
+      </header>
+      <p>{lesson.text}</p>
+    </aside>
+  );
+}
+
+export function Deeds({ game }: Props) {
+  const shown = game.deeds.filter(({ fate }) => !fate || game.now - fate.tick < DEED_TICKS).slice(-DEEDS_SHOWN);
+  return (
+    <ol class="deeds" aria-label="Your actions">
+      {shown.map(({ number, verb, fate }) => (
+        <li
+          key={number}
+          class={!fate ? "pending" : fate.outcome && fate.outcome.type !== "failed" ? "certified" : "failed"}
+        >
+          <span>{fate ? fateInWords(fate) : verbInWords(verb)}</span>
+          <small>{fate ? `✓ tick ${figure(fate.tick)}` : "pending"}</small>
+        </li>
+      ))}
+    </ol>
+  );
+}
+
+export function Chat({ game }: Props) {
+  const [text, setText] = useState("");
+  const isValid = isValidText(text.trim(), SPEECH_BYTES_MAX);
+  const say = (event: Event) => {
+    event.preventDefault();
+    if (!isValid) return;
+    void game.act({ type: "say", text: text.trim() });
+    setText("");
+  };
+  return (
+    <form class="chat" onSubmit={say}>
+      <ol aria-label="Chat">
+        {game.lines.slice(-LINES_SHOWN).map(({ id, at, name, text }) => (
+          <li key={`${id} ${at}`} class={id === game.saved.citizen ? "own" : ""}>
+            <bdi title={`Citizen ${id}`}>{name}</bdi> <bdi>{text}</bdi>
+          </li>
+        ))}
+      </ol>
+      <input
+        aria-label="Say something"
+        aria-invalid={Boolean(text.trim()) && !isValid}
+        class={nextLesson(game)?.panel === "chat" ? "lit" : ""}
+        placeholder="Say something…"
+        enterkeyhint="send"
+        maxLength={SPEECH_BYTES_MAX}
+        value={text}
+        onInput={(event) => setText(event.currentTarget.value)}
+      />
+    </form>
+  );
+}

@@ -1,0 +1,116 @@
+// Small pieces that the panels share.
+
+import type { ComponentChildren } from "preact";
+import { useEffect, useState } from "preact/hooks";
+import type { Certified, Good, Verb } from "../../client/index.ts";
+import { iconUrl, type IconName } from "../art/icons.ts";
+import type { Game } from "../game.ts";
+import { figure } from "../words.ts";
+
+export type Props = { game: Game };
+
+export const Icon = ({ name }: { name: IconName }) => <img class="icon" src={iconUrl(name)} alt="" />;
+
+export const Amount = ({ good, amount, isShort }: { good: Good; amount: number; isShort?: boolean }) => (
+  <span class={isShort ? "amount short" : "amount"}>
+    <Icon name={good} />
+    {figure(amount)} {good}
+  </span>
+);
+
+/** Sends a verb, and looks pending until the verb has a fate. */
+export function ActButton({
+  game,
+  verb,
+  ...props
+}: Props & { verb: Verb; disabled?: boolean; children: ComponentChildren }) {
+  const [waiting, setWaiting] = useState(0);
+  const act = async () => {
+    setWaiting((count) => count + 1);
+    await game.act(verb);
+    setWaiting((count) => count - 1);
+  };
+  return <button type="button" class={waiting ? "button pending" : "button"} onClick={act} {...props} />;
+}
+
+export function GoodPicker(props: {
+  goods: readonly Good[];
+  chosen: Good;
+  choose(good: Good): void;
+  held(good: Good): string;
+}) {
+  return (
+    <div class="picker">
+      {props.goods.map((good) => (
+        <button aria-label={good} title={good} aria-pressed={good === props.chosen} onClick={() => props.choose(good)}>
+          <Icon name={good} />
+          <small>{props.held(good)}</small>
+        </button>
+      ))}
+    </div>
+  );
+}
+
+export const isCount = (value: number) => Number.isInteger(value) && value > 0 && value < 2 ** 32;
+
+export function NumberField({ label, value, set }: { label: string; value: number; set(value: number): void }) {
+  return (
+    <label class="field">
+      {label}
+      <input
+        type="number"
+        min="0"
+        inputMode="numeric"
+        value={Number.isNaN(value) ? "" : value}
+        onInput={(event) => set(event.currentTarget.valueAsNumber)}
+      />
+    </label>
+  );
+}
+
+export const ProvedAt = ({ certified }: { certified: Certified }) => (
+  <p class="proved">
+    ✓ Proved as of tick {figure(certified.tick)}, signed by {certified.signers.length}
+  </p>
+);
+
+/** Looks `subject` up, and again whenever `round` changes. An answer for another subject is never shown. */
+export function useLookup<T>(
+  subject: string,
+  round: unknown,
+  lookUp: () => Promise<T>,
+): { found?: T; trouble?: string } {
+  const [state, setState] = useState<{ subject: string; found?: T; trouble?: string }>();
+  const [isBusy, setBusy] = useState(false);
+  const [asked, setAsked] = useState<{ subject: string; round: unknown }>();
+  useEffect(() => {
+    if (isBusy || (asked?.subject === subject && asked.round === round)) return;
+    setBusy(true);
+    setAsked({ subject, round });
+    lookUp()
+      .then(
+        (found) => setState({ subject, found }),
+        (error: Error) => setState({ subject, trouble: error.message }),
+      )
+      .finally(() => setBusy(false));
+  });
+  return state?.subject === subject ? state : {};
+}
+
+export const Waiting = ({ trouble }: { trouble?: string }) => (
+  <p class={trouble ? "error" : "quiet"}>{trouble ?? "Fetching the proof…"}</p>
+);
+
+export const toJson = (value: unknown) =>
+  JSON.stringify(
+    value,
+    (_, field) =>
+      typeof field === "bigint" ? String(field) : field instanceof Uint8Array ? `${field.length} bytes` : field,
+    2,
+  );
+
+export function download(name: string, value: unknown): void {
+  const href = URL.createObjectURL(new Blob([`${toJson(value)}\n`], { type: "application/json" }));
+  Object.assign(document.createElement("a"), { href, download: name }).click();
+  setTimeout(() => URL.revokeObjectURL(href), 60_000);
+}

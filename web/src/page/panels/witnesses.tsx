@@ -1,0 +1,209 @@
+// The idea on show: which tick this is, who signed it, and what is wrong when something is.
+
+import { useEffect, useState } from "preact/hooks";
+import type { Certified, Health } from "../../client/index.ts";
+import { controlDev } from "../source.ts";
+import { nextLesson } from "../lessons.ts";
+import { duration, figure } from "../words.ts";
+import type { Props } from "./parts.tsx";
+
+const HEALTH: Record<Health, string> = {
+  connecting: "Connecting",
+  catching_up: "Catching up",
+  live: "Live",
+  halted: "No quorum",
+  unreachable: "Offline",
+};
+
+export function Seals({ game, certified }: Props & { certified: Certified | null }) {
+  const { witnesses } = game.record;
+  const rows = witnesses.length > 32 ? 4 : witnesses.length > 10 ? 2 : 1;
+  return (
+    <span class="seals" style={{ "--rows": rows }}>
+      {witnesses.map(({ name }, id) => (
+        <i class={certified?.signers.includes(id) ? "signed" : ""} title={name} />
+      ))}
+    </span>
+  );
+}
+
+function Age({ boundaryMs }: { boundaryMs: number }) {
+  const [nowMs, setNowMs] = useState(Date.now());
+  useEffect(() => {
+    const timer = setInterval(() => setNowMs(Date.now()), 200);
+    return () => clearInterval(timer);
+  }, []);
+  return <small class="age">{duration(nowMs - boundaryMs)} old</small>;
+}
+
+export function TickBar({ game }: Props) {
+  const { tick, record, health } = game;
+  return (
+    <header class="bar">
+      <span class="brand">Hollowmere</span>
+      <button
+        class={nextLesson(game)?.panel === "witnesses" && !game.panel ? "ticker lit" : "ticker"}
+        aria-label="Witnesses"
+        onClick={() => game.show(game.panel === "witnesses" ? null : "witnesses")}
+      >
+        <span class={`health ${health}`}>{HEALTH[health]}</span>
+        {tick && (
+          <span class="when">
+            <b data-tick={tick.tick} data-hash={tick.stateHash}>
+              Tick {figure(tick.tick)}
+            </b>
+            <Age boundaryMs={tick.boundaryMs} />
+          </span>
+        )}
+        <Seals game={game} certified={tick} />
+        <span class="when">
+          <b>
+            {tick?.signers.length ?? 0} of {record.witnesses.length} signed
+          </b>
+          <small>{tick ? "checked on this device" : `${record.quorum} are needed`}</small>
+        </span>
+      </button>
+      <span class="via">{game.url && `via ${game.witnessName(game.url)}`}</span>
+    </header>
+  );
+}
+
+export function Alerts({ game }: Props) {
+  const { quorum, witnesses } = game.record;
+  const lie = game.lies.findLast(({ isRead }) => !isRead);
+  const dismiss = (forget: () => void) => (
+    <button class="close" aria-label="Dismiss" onClick={() => (forget(), game.changed())}>
+      ×
+    </button>
+  );
+  return (
+    <div class="alerts" role="alert">
+      {game.health === "halted" && (
+        <p class="alert">
+          <b>No quorum: the world has stopped at tick {figure(game.now)}.</b> A tick needs {quorum} of the{" "}
+          {witnesses.length} witnesses, and none that we can reach has a newer one. Nothing is lost, and it cannot fork.
+        </p>
+      )}
+      {game.health === "unreachable" && (
+        <p class="alert">
+          <b>No honest witness answers.</b> Still trying. What you see is the last that was proved.
+        </p>
+      )}
+      {game.health === "catching_up" && (
+        <p class="alert mild">
+          <b>Catching up.</b> These ticks are certified, but old. If this lasts, check this device's clock.
+        </p>
+      )}
+      {lie && (
+        <p class="alert">
+          <b>{game.witnessName(lie.url)} was caught lying, and dropped:</b> {lie.lie}. None of it was shown to you.
+          {dismiss(() => game.lies.forEach((each) => (each.isRead = true)))}
+        </p>
+      )}
+      {game.me && !game.hasLiveKey && (
+        <p class="alert">
+          <b>This key was revoked.</b> You can watch, but not act. Import another under Keys.
+        </p>
+      )}
+      {game.trouble && (
+        <p class="alert mild">
+          {game.trouble}
+          {dismiss(() => (game.trouble = null))}
+        </p>
+      )}
+    </div>
+  );
+}
+
+export function Witnesses({ game }: Props) {
+  const { quorum, witnesses, name } = game.record;
+  const { dev, pinned } = game.source;
+  const [isBusy, setBusy] = useState(false);
+  const control = (...args: Parameters<typeof controlDev>) =>
+    controlDev(...args).then(
+      (found) => ((game.source.dev = found), game.changed()),
+      (error) => args[0] && game.complain(error),
+    );
+  const order = (...args: Parameters<typeof controlDev>) => {
+    setBusy(true);
+    void control(...args).finally(() => setBusy(false));
+  };
+  // The command line can change them too.
+  useEffect(() => {
+    if (!dev) return;
+    void control();
+    const timer = setInterval(control, 1_500);
+    return () => clearInterval(timer);
+  }, []);
+
+  const isSplit = dev?.some(({ side }) => side !== dev[0]!.side);
+  const ids = [...witnesses.keys()];
+  const halves = [ids.slice(0, ids.length >> 1), ids.slice(ids.length >> 1)];
+  return (
+    <>
+      <p>
+        Each witness works out every tick by itself. A tick is final once <b>{quorum}</b> of the {witnesses.length} sign
+        the same result. A certificate needs no more, so one that is missing here may just have been slower.
+      </p>
+      {dev && (
+        <div class="trial">
+          <p>
+            <b>This is a dev world, so you may break it.</b> Stop {witnesses.length - quorum + 1} witnesses or split
+            them in half, and it halts. Undo that, and it goes on from the same tick.
+          </p>
+          <button
+            class="button"
+            disabled={isBusy}
+            onClick={() => (isSplit ? order("heal") : order("split", { sides: halves }))}
+          >
+            {isSplit ? "Heal the network" : "Split the network"}
+          </button>
+        </div>
+      )}
+      <ul class="rows">
+        {witnesses.map((witness, id) => {
+          const state = dev?.[id];
+          const hasSigned = game.tick?.signers.includes(id);
+          const notes = [
+            state?.running === false
+              ? "stopped"
+              : `signed ${game.ticks.filter(({ signers }) => signers.includes(id)).length} of the last ${game.ticks.length}`,
+            isSplit && `side ${state!.side + 1}`,
+            game.url && game.witnessName(game.url) === witness.name && "yours",
+          ];
+          return (
+            <li aria-label={witness.name}>
+              <span class="seals">
+                <i class={hasSigned ? "signed" : ""} />
+              </span>
+              <div>
+                <b>{witness.name}</b> <small>{notes.filter(Boolean).join(" · ")}</small>
+              </div>
+              {state && (
+                <button
+                  class="button plain"
+                  disabled={isBusy}
+                  onClick={() => order(state.running ? "stop" : "start", { witnesses: [id] })}
+                >
+                  {state.running ? "Stop" : "Start"}
+                </button>
+              )}
+            </li>
+          );
+        })}
+      </ul>
+      {game.lies.map(({ url, lie }) => (
+        <p class="error">
+          Dropped {game.witnessName(url)}: {lie}.
+        </p>
+      ))}
+      <h3>The world “{name}”</h3>
+      <code>{game.id}</code>
+      <p class="quiet">
+        {pinned
+          ? "This page is pinned to that id, and refuses any other world."
+          : "This page took that id from its host. Compare it with one from somewhere you trust."}
+      </p>
+    </>
+  );
+}

@@ -1,0 +1,49 @@
+// Which world this page is for, and where its witnesses are (docs/playing.md, "Trust").
+
+import type { Hex } from "../client/index.ts";
+
+export interface DevWitness {
+  id: number;
+  name: string;
+  url: string;
+  running: boolean;
+  side: number;
+}
+
+export interface Source {
+  addresses: string[];
+  /** The world id that the founding record must have. */
+  pinned?: Hex;
+  /** Only when `hollowmere dev` serves the page. */
+  dev?: DevWitness[];
+}
+
+/** Null if there is no such file. A failure to fetch throws, so that a bad connection never unpins the page. */
+async function beside(path: string): Promise<any> {
+  const response = await fetch(path, { cache: "no-cache" });
+  if (response.status >= 500) throw new Error(`${path} could not be read.`);
+  // Some static hosts answer every unknown path with the page itself.
+  return response.ok && !response.headers.get("content-type")?.includes("html") ? response.json() : null;
+}
+
+export async function findSource(): Promise<Source> {
+  const query = new URLSearchParams(location.search);
+  const asked = query.getAll("witness");
+  // A link may choose witnesses, which are not trusted anyway. It cannot undo the host's choice of world.
+  const hosted = await beside("world.json");
+  if (hosted) {
+    if (typeof hosted.world !== "string") throw new Error("world.json names no world id.");
+    return { addresses: [...asked, ...(hosted.witnesses ?? [])], pinned: hosted.world };
+  }
+  const pinned = query.get("world") ?? undefined;
+  const here = new URL(".", location.href).href;
+  const dev = (await beside("dev"))?.witnesses as DevWitness[] | undefined;
+  return { addresses: dev || asked.length === 0 ? [...asked, here] : asked, pinned, dev };
+}
+
+export async function controlDev(order?: "stop" | "start" | "split" | "heal", body = {}): Promise<DevWitness[]> {
+  const post = { method: "POST", headers: { "content-type": "application/json" }, body: JSON.stringify(body) };
+  const response = await (order ? fetch(`dev/${order}`, post) : fetch("dev"));
+  if (!response.ok) throw new Error(await response.text());
+  return (await response.json()).witnesses;
+}

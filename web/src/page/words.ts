@@ -1,0 +1,118 @@
+// How the page puts the game's values into words.
+
+import type { Failure, Fate, Good, Outcome, Thing, Verb } from "../client/index.ts";
+import { creatureHealth, RECIPES, RESOURCES, stock } from "../client/index.ts";
+import { HOUSE_STAGES, houseStage } from "./art/scenery.ts";
+
+export const figure = (value: number) => value.toLocaleString("en");
+export const short = (hex: string) => `${hex.slice(0, 8)}…`;
+
+export function count(amount: number, good: Good): string {
+  const isMass = ["wood", "stone", "ore", "iron"].includes(good);
+  return `${figure(amount)} ${good}${amount === 1 || isMass ? "" : "s"}`;
+}
+
+export function duration(ms: number): string {
+  const seconds = Math.max(0, ms) / 1000;
+  if (seconds < 10) return `${seconds.toFixed(1)} s`;
+  if (seconds < 120) return `${Math.floor(seconds)} s`;
+  return seconds < 7200 ? `${Math.floor(seconds / 60)} min` : `${figure(Math.floor(seconds / 3600))} h`;
+}
+
+const FAILURES: Record<Failure, string> = {
+  malformed: "The world did not understand that",
+  already_joined: "You have joined already",
+  bad_text: "That text is not allowed",
+  blocked: "The way is blocked",
+  no_such_target: "There is no such thing",
+  out_of_reach: "Too far away",
+  exhausted: "Nothing left: it will grow back",
+  unknown_recipe: "This world does not have that recipe yet",
+  not_enough: "You do not have enough",
+  already_slain: "Someone got there first",
+  too_weak: "Too weak to fight: rest a little",
+  bad_amount: "That amount will not do",
+  wrong_good: "Not with that good",
+  no_such_order: "That order is gone",
+  no_such_vault: "There is no such vault",
+  plot_taken: "Someone has claimed that plot",
+  has_other_plot: "You have a plot already",
+  not_owner: "Only an owner's key may do that",
+  bad_key: "That key cannot be added",
+  no_such_key: "There is no such key",
+  too_many_keys: "Too many keys",
+  last_owner: "The last owner's key must stay",
+};
+
+export function verbInWords(verb: Verb): string {
+  switch (verb.type) {
+    case "move":
+      return `Walk to ${verb.to.x}, ${verb.to.y}`;
+    case "craft":
+      return `Craft ${count(1, RECIPES[verb.recipe].makes)}`;
+    case "trade":
+      return `${verb.side === "buy" ? "Buy" : "Sell"} ${count(verb.amount, verb.good)} at ${figure(verb.price)}`;
+    case "deposit":
+    case "withdraw":
+      return `${verb.type === "deposit" ? "Deposit" : "Withdraw"} ${count(verb.amount, verb.good)}`;
+    default:
+      return verb.type[0]!.toUpperCase() + verb.type.slice(1).replace("_", " ");
+  }
+}
+
+export function outcomeInWords(outcome: Outcome): string {
+  switch (outcome.type) {
+    case "failed":
+      return FAILURES[outcome.failure];
+    case "joined":
+      return "Joined the world";
+    case "moved":
+      return `Off to ${outcome.to.x}, ${outcome.to.y}`;
+    case "said":
+      return "Said it";
+    case "gathered":
+      return `Gathered ${count(outcome.amount, outcome.good)}`;
+    case "crafted":
+      return `Crafted ${count(1, RECIPES[outcome.recipe].makes)}`;
+    case "fought":
+      if (outcome.coins_won) return `Won ${count(outcome.coins_won, "coin")}, ${count(outcome.hides_won, "hide")}`;
+      if (outcome.salve_used) return "A salve saved you";
+      if (outcome.health === 0) return `Fainted, and lost ${count(outcome.coins_lost, "coin")}`;
+      return `Hit for ${outcome.dealt}${outcome.taken ? `, took ${outcome.taken}` : ""}`;
+    case "traded": {
+      const { side, good, filled, coins, resting, price } = outcome;
+      const done = `${side === "buy" ? "Bought" : "Sold"} ${count(filled, good)} for ${count(coins, "coin")}`;
+      if (filled) return resting ? `${done}; ${figure(resting)} waiting` : done;
+      return `${side === "buy" ? "Bid for" : "Offered"} ${count(resting, good)} at ${figure(price)}`;
+    }
+    case "cancelled":
+      return `Got back ${count(outcome.amount, outcome.good)}`;
+    case "deposited":
+      return `Deposited ${count(outcome.amount, outcome.good)}`;
+    case "withdrew":
+      return `Withdrew ${count(outcome.amount, outcome.good)}`;
+    case "built":
+      return outcome.claimed ? "Claimed a plot" : `Built up to size ${figure(outcome.size)}`;
+    case "keys_changed":
+      return "Keys changed";
+  }
+}
+
+export function fateInWords(fate: Fate): string {
+  if (fate.type === "applied") return outcomeInWords(fate.outcome);
+  return fate.type === "expired" ? "Rejected: it expired unused" : "Rejected: another action took its number";
+}
+
+export function thingInWords(thing: Thing, now: number): string {
+  switch (thing.type) {
+    case "citizen":
+      return thing.name;
+    case "resource":
+      return `Gather ${RESOURCES[thing.kind].gives} · ${stock(thing, now)} left`;
+    case "creature":
+      return `Hunt ${thing.kind} · ${creatureHealth(thing, now)} health`;
+    case "plot":
+      if (thing.owner === null) return "Free plot · build here";
+      return `The ${HOUSE_STAGES[houseStage(thing.size)]!.name} of citizen ${thing.owner}`;
+  }
+}

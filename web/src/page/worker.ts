@@ -1,0 +1,69 @@
+// All talking to witnesses and all checking happen here, off the thread that draws. The page is only ever handed what
+// has been verified.
+
+import { Key, World, type Area, type Client, type Health, type Hex, type Tick, type Verb } from "../client/index.ts";
+
+export type News =
+  | { type: "tick"; tick: Tick }
+  | { type: "health"; health: Health }
+  | { type: "connected"; url: string }
+  | { type: "lie"; url: string; lie: string }
+  | { type: "drawn"; citizen: number };
+
+export type Calls = typeof calls;
+export type Call = { number: number; name: keyof Calls; args: unknown[] };
+export type Answer = { type: "answer"; number: number; value?: unknown; error?: string };
+
+let world: World;
+let client: Client | undefined;
+let shown = -1;
+
+const tell = (news: News | Answer) => postMessage(news);
+/** A player would rather see the present than a replay of the hours that the laptop was shut. */
+const mayJump = () => true;
+
+function show(tick: Tick): void {
+  // A new stream may begin a tick before the last one ended. The page never goes backwards.
+  if (tick.tick < shown) return;
+  shown = tick.tick;
+  tell({ type: "tick", tick });
+}
+
+function follow(next: Client): void {
+  client?.close();
+  client = next;
+  next.on("tick", show);
+  next.on("health", (health) => tell({ type: "health", health }));
+  next.on("connected", ({ url }) => tell({ type: "connected", url }));
+  if (next.url) tell({ type: "connected", url: next.url });
+  if (next.tick) show(next.tick);
+  tell({ type: "health", health: next.health });
+}
+
+const calls = {
+  async open(addresses: string[], id?: Hex) {
+    world = await World.open(addresses, id);
+    world.gateways.on("lie", (lie) => tell({ type: "lie", ...lie }));
+    return { id: world.founding.id, record: world.founding.record };
+  },
+  watch: async (area: Area) => follow(world.watch(area, { mayJump })),
+  play: async (citizen: number, secret: Hex) => follow(world.play(citizen, { key: new Key(secret), mayJump })),
+  async join(name: string, secret: Hex) {
+    const onDraw = (citizen: number) => tell({ type: "drawn", citizen });
+    follow(await world.join(name, { key: new Key(secret), mayJump, onDraw }));
+  },
+  newKey: async (secret?: Hex) => ({ ...new Key(secret) }),
+  act: (verb: Verb) => client!.act(verb),
+  tick: (tick: number) => world.tick(tick),
+  entity: (id: number, since: number) => world.entity(id, since),
+  page: (id: number, number: number, since: number) => world.page(id, number, since),
+  fate: (signed: Hex) => world.fate(signed),
+};
+
+onmessage = async ({ data: { number, name, args } }: MessageEvent<Call>) => {
+  try {
+    tell({ type: "answer", number, value: await (calls[name] as (...args: unknown[]) => unknown)(...args) });
+  } catch (error) {
+    tell({ type: "answer", number, error: (error as Error).message });
+  }
+};
