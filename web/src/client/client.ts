@@ -3,7 +3,7 @@
 import { decode, encode, toHex, type Hex } from "./borsh.ts";
 import { Emitter } from "./emitter.ts";
 import type { Gateways } from "./gateways.ts";
-import { fateIn, type Fate as RawFate, type Key } from "./protocol/actions.ts";
+import { fateIn, VERB_BYTES_MAX, type Fate as RawFate, type Key } from "./protocol/actions.ts";
 import type { Certified, Founding } from "./protocol/founding.ts";
 import { actionId } from "./protocol/hashes.ts";
 import { Action, type Follow, type Reason } from "./protocol/layouts.ts";
@@ -15,7 +15,6 @@ import { thingsIn, type Thing } from "./rules/things.ts";
 import { Stream, type Health, type StreamEvents, type StreamOptions } from "./stream.ts";
 
 const EXPIRY_TICKS = 96;
-const VERB_BYTES_MAX = 256;
 /** Well inside a key's window of 512 numbers, so that no action of ours shuts out another. */
 const OPEN_NUMBERS_MAX = 256n;
 /** An earlier run with this key may still have actions on their way. */

@@ -2,6 +2,14 @@ import { Emitter } from "./emitter.ts";
 
 const GATEWAYS_MAX = 512;
 
+/** So that the players of a witness that dies do not all move to the same one. */
+export function shuffled<T>(items: T[]): T[] {
+  return items
+    .map((item) => ({ item, place: Math.random() }))
+    .sort((one, other) => one.place - other.place)
+    .map(({ item }) => item);
+}
+
 /** The addresses at which a world can be reached. They are only advice: nothing is believed for where it came from. */
 export class Gateways extends Emitter<{ lie: { url: string; lie: string } }> {
   readonly #urls: string[] = [];

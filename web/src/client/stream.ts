@@ -81,6 +81,7 @@ export class Stream extends Emitter<StreamEvents> {
 
   readonly #timer = setInterval(() => this.#check(), CHECK_MS);
   #checkedAt = performance.now();
+  #tickAtLastCheck = 0;
   #isClosed = false;
 
   constructor(
@@ -236,8 +237,6 @@ export class Stream extends Emitter<StreamEvents> {
     this.#tickAtLastCheck = this.#newest?.tick ?? 0;
     if (!wasAsleep) this.#reportHealth();
   }
-
-  #tickAtLastCheck = 0;
 
   /** Ticks come faster than the world makes them, so we really are behind, whatever this device's clock says. */
   #isFlooded(): boolean {

@@ -2,8 +2,8 @@
 
 import { check, decode, fromHex, Lie, type Codec, type Hex } from "./borsh.ts";
 import { Client, readFate, type ClientOptions, type Fate } from "./client.ts";
-import { Gateways } from "./gateways.ts";
-import { Key, verifyFate } from "./protocol/actions.ts";
+import { Gateways, shuffled } from "./gateways.ts";
+import { isValid, Key, verifyFate } from "./protocol/actions.ts";
 import { Founding, type Certified } from "./protocol/founding.ts";
 import * as layouts from "./protocol/layouts.ts";
 import { verifyEntity, verifyPage, verifyReceipts, verifyScene } from "./protocol/proofs.ts";
@@ -37,7 +37,7 @@ async function getJson(url: string): Promise<any> {
 async function discover(url: string): Promise<{ record: unknown; gateways: unknown[] }> {
   try {
     const [record, status] = await Promise.all([getJson(`${url}/v1/founding`), getJson(`${url}/v1/status`)]);
-    return { record, gateways: [url, ...status.gateways] };
+    return { record, gateways: [url, ...shuffled(status.gateways)] };
   } catch (error) {
     const dev = await getJson(`${url}/dev`).catch(() => Promise.reject(error));
     return { record: dev.founding, gateways: dev.witnesses.map((witness: { url: string }) => witness.url) };
@@ -150,7 +150,7 @@ export class World {
   /** The fate of a signed action, given as hex. Null, which proves nothing, if the witnesses asked know of none yet. */
   async fate(signed: Hex): Promise<Proved<Fate> | null> {
     const action = decode(layouts.Action, fromHex(signed));
-    if (!this.founding.id.startsWith(action.body.world)) throw new Error("That action is for another world.");
+    if (!isValid(this.founding.id, action)) throw new Error("That action is not signed for this world.");
     const found = await this.#ask(`fate/${signed}`, (answer) =>
       answer.fate === "pending"
         ? null

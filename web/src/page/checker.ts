@@ -17,7 +17,7 @@ export class Checker {
   call<Name extends keyof Calls>(name: Name, ...args: Parameters<Calls[Name]>): ReturnType<Calls[Name]> {
     const call: Call = { number: this.#calls++, name, args };
     this.#worker.postMessage(call);
-    return new Promise((resolve, reject) => {
+    return new Promise<unknown>((resolve, reject) => {
       this.#waiting.set(call.number, ({ value, error }) =>
         error === undefined ? resolve(value) : reject(new Error(error)),
       );

@@ -1,5 +1,6 @@
 // Which world this page is for, and where its witnesses are (docs/playing.md, "Trust").
 
+import { shuffled } from "../client/gateways.ts";
 import type { Hex } from "../client/index.ts";
 
 export interface DevWitness {
@@ -33,12 +34,13 @@ export async function findSource(): Promise<Source> {
   const hosted = await beside("world.json");
   if (hosted) {
     if (typeof hosted.world !== "string") throw new Error("world.json names no world id.");
-    return { addresses: [...asked, ...(hosted.witnesses ?? [])], pinned: hosted.world };
+    return { addresses: [...asked, ...shuffled<string>(hosted.witnesses ?? [])], pinned: hosted.world };
   }
   const pinned = query.get("world") ?? undefined;
   const here = new URL(".", location.href).href;
   const dev = (await beside("dev"))?.witnesses as DevWitness[] | undefined;
-  return { addresses: dev || asked.length === 0 ? [...asked, here] : asked, pinned, dev };
+  if (dev) return { addresses: [...asked, ...dev.map(({ url }) => url)], pinned, dev };
+  return { addresses: asked.length > 0 ? asked : [here], pinned };
 }
 
 export async function controlDev(order?: "stop" | "start" | "split" | "heal", body = {}): Promise<DevWitness[]> {

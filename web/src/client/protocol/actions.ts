@@ -9,6 +9,7 @@ import { ActionBody, type Action, type FateProof, type Receipt } from "./layouts
 import { verifyReceipts } from "./proofs.ts";
 
 export const LIFE_TICKS = 100;
+export const VERB_BYTES_MAX = 256;
 
 export const signedBytes = (world: Hex, body: ActionBody) =>
   concatBytes(Uint8Array.of(0x31), toUtf8("hollowmere/action"), fromHex(world), encode(ActionBody, body));
@@ -27,7 +28,8 @@ export class Key {
   }
 }
 
-export function isSigned(world: Hex, { body, signature }: Action): boolean {
+export function isValid(world: Hex, { body, signature }: Action): boolean {
+  if (body.verb.length > VERB_BYTES_MAX || !world.startsWith(body.world)) return false;
   return ed25519.verify(signature, signedBytes(world, body), fromHex(body.key), { zip215: true });
 }
 

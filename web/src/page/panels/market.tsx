@@ -16,7 +16,8 @@ export function Market({ game }: Props) {
   const { found, trouble } = useLookup(good, `${since} ${Math.floor(game.now / REFRESH_TICKS)}`, () =>
     game.checker.call("entity", bookId(game.record, good), Math.max(since, game.now - REFRESH_TICKS)),
   );
-  const { bids, asks } = found?.value?.type === "book" ? found.value : { bids: [], asks: [] };
+  const { bids, asks }: Record<"bids" | "asks", Order[]> =
+    found?.value?.type === "book" ? found.value : { bids: [], asks: [] };
   const isValid = isCount(price) && isCount(amount);
   const order = { type: "trade", good, price, amount } as const;
   return (

@@ -1,0 +1,97 @@
+// The library in Node, against real witnesses.
+
+import { execFile } from "node:child_process";
+import { promisify } from "node:util";
+import { afterAll, beforeAll, expect, onTestFinished, test } from "vitest";
+import { encode, toHex } from "../src/client/borsh.ts";
+import { Key, Verb, World, type Client, type Fate } from "../src/client/index.ts";
+import { Action } from "../src/client/protocol/layouts.ts";
+import { startDevWorld, WEB, type DevWorld } from "./dev-world.ts";
+
+let dev: DevWorld;
+let world: World;
+
+beforeAll(async () => {
+  dev = await startDevWorld("--bots", "4");
+  world = await World.open(dev.url, dev.id);
+});
+afterAll(() => dev?.stop());
+
+function closedAfterwards(client: Client): Client {
+  onTestFinished(() => client.close());
+  return client;
+}
+
+test("the example bot chops, crafts and trades", async () => {
+  const { stdout } = await promisify(execFile)("npx", ["tsx", "examples/woodcutter.ts", dev.url, dev.id], { cwd: WEB });
+  expect(stdout).toMatch(/gathered[^]*traded/);
+});
+
+test("what the stream proved can be proved again by anyone, and so can a rejection", async () => {
+  const me = closedAfterwards(await world.join("Ada"));
+  const fate = await me.act({ type: "deposit", vault: 0, good: "coin", amount: 7 });
+  expect((await world.fate(fate.signed))?.value).toEqual(fate);
+  expect((await world.receipts(fate.tick, me.citizen)).value).toEqual([{ action: fate.id, outcome: fate.outcome }]);
+  expect((await world.tick(me.tick!.tick)).stateHash).toBe(me.tick!.stateHash);
+  expect((await world.entity(me.citizen, fate.tick)).value).toMatchObject({ name: "Ada", bag: { coin: 23 } });
+  expect((await world.page(me.citizen, 0, fate.tick)).value).toMatchObject({ holds: { coin: 7 } });
+  expect((await world.scene(me.land.middle, fate.tick)).value).toContainEqual(
+    expect.objectContaining({ id: me.citizen }),
+  );
+
+  const unsent = (sequence: bigint, expiry: number) => {
+    const verb = encode(Verb, { type: "say", text: "never sent" });
+    return toHex(encode(Action, me.key!.sign(dev.id, { citizen: me.citizen, sequence, expiry, verb })));
+  };
+  expect((await world.fate(unsent(1n, fate.tick + 50)))?.value).toMatchObject({ type: "displaced", tick: fate.tick });
+  expect((await world.fate(unsent(99n, fate.tick)))?.value).toMatchObject({ type: "expired", tick: fate.tick });
+  expect(await world.fate(unsent(99n, fate.tick + 90))).toBeNull();
+});
+
+test("a burst beyond the allowance applies in full, each action once", async () => {
+  const me = closedAfterwards(await world.join("Bram"));
+  const fates = await Promise.all(
+    Array.from({ length: 30 }, () => me.act({ type: "deposit", vault: 0, good: "coin", amount: 1 })),
+  );
+  expect(fates.map(({ outcome }) => outcome?.type)).toEqual(Array(30).fill("deposited"));
+  expect(me.tick!.me!.bag.coin).toBe(0);
+});
+
+test("a citizen comes back with its key, and a second key acts for it", async () => {
+  const first = await world.join("Cleo");
+  const second = new Key();
+  await first.act({ type: "add_key", key: second.public, owner: false });
+  first.close();
+  for (const key of [new Key(first.key!.secret), second]) {
+    const me = closedAfterwards(world.play(first.citizen, { key }));
+    await me.next(({ tick }) => tick >= first.tick!.tick);
+    expect((await me.act({ type: "say", text: "back" })).outcome).toEqual({ type: "said" });
+  }
+});
+
+test("while witness after witness is killed under it, a bot sees every tick and each action applies once", async () => {
+  const me = closedAfterwards(await world.join("Dara"));
+  const first = me.tick!.tick + 1;
+  const ticks: number[] = [];
+  const fates: Promise<Fate>[] = [];
+  let receipts = 0;
+  me.on("tick", ({ tick, outcomes }) => (ticks.push(tick), (receipts += outcomes.length)));
+  const stopTalking = me.on(
+    "tick",
+    ({ tick }) => fates.length < 200 && fates.push(me.act({ type: "say", text: `${tick}` })),
+  );
+
+  for (let round = 0; round < 3; round++) {
+    await me.next(() => me.url);
+    const { id, url } = dev.witnesses.find((witness) => witness.url === me.url)!;
+    await dev.control("stop", { witnesses: [id] });
+    await me.next(() => me.url !== url);
+    await dev.control("start", { witnesses: [id] });
+    await me.next(({ tick }) => tick % 4 === 0);
+  }
+  stopTalking();
+  expect((await Promise.all(fates)).map(({ type }) => type)).toEqual(fates.map(() => "applied"));
+  await me.next();
+  expect(receipts).toBe(fates.length);
+  expect(ticks).toEqual(ticks.map((_, i) => first + i));
+});

@@ -1,0 +1,155 @@
+// The client's promises, on a pretend clock.
+
+import { afterEach, beforeEach, expect, test, vi } from "vitest";
+import type { Client, Fate, Health } from "../src/client/index.ts";
+import { FOUNDING, KEY, ScriptedWorld } from "./scripted.ts";
+
+const START = 1_000;
+const HELLO = { type: "say", text: "hello" } as const;
+
+let script: ScriptedWorld;
+let client: Client;
+let ticks: number[];
+let healths: Health[];
+
+beforeEach(() => {
+  vi.useFakeTimers({ now: FOUNDING.boundaryMs(START) + 100 });
+  script = new ScriptedWorld(START - 1);
+  script.certify();
+  [ticks, healths] = [[], []];
+});
+
+afterEach(() => {
+  client.close();
+  expect(script.links.size).toBe(0);
+  vi.useRealTimers();
+});
+
+async function play(mayJump = false): Promise<void> {
+  client = script.world.play(0, { key: KEY, connect: script.connect, mayJump: () => mayJump });
+  client.on("tick", ({ tick }) => ticks.push(tick));
+  client.on("health", (health) => healths.push(health));
+  await vi.advanceTimersByTimeAsync(200);
+}
+
+/** Lets the time of so many ticks pass. */
+async function pass(count: number, { isHalted = false } = {}): Promise<void> {
+  for (let i = 0; i < count; i++) {
+    await vi.advanceTimersByTimeAsync(500);
+    if (!isHalted) script.certify();
+    script.serve();
+    await vi.advanceTimersByTimeAsync(100);
+  }
+}
+
+function act(): { fate?: Fate } {
+  const settled: { fate?: Fate } = {};
+  void client.act(HELLO).then((fate) => (settled.fate = fate));
+  return settled;
+}
+
+const everyTick = () => Array.from({ length: script.newest - START + 1 }, (_, i) => START + i);
+
+test.each(["dead", "silent", "censoring", "bare"] as const)(
+  "with a %s witness, no tick is lost or doubled and an action applies once",
+  async (fault) => {
+    await play();
+    await pass(2);
+    script.witnesses[0]!.is = fault;
+    const action = act();
+    await pass(9);
+    expect(action.fate).toMatchObject({ type: "applied", outcome: { type: "said" } });
+    expect(script.applied).toHaveLength(1);
+    expect(ticks).toEqual(everyTick());
+    expect([client.url, client.health]).toEqual(["http://w1", "live"]);
+    expect(client.tick!.things).toHaveLength(1);
+  },
+);
+
+test("a receipt is not lost with the witness that was about to send it", async () => {
+  await play();
+  const action = act();
+  script.witnesses[0]!.is = "dead";
+  await pass(3);
+  expect(action.fate).toMatchObject({ type: "applied", tick: START + 1 });
+});
+
+test("a witness that is cut off is left, and is not taken for a halted world", async () => {
+  await play();
+  script.witnesses[0]!.stuckAt = script.witnesses[1]!.stuckAt = START;
+  await pass(10);
+  expect(client.url).toBe("http://w2");
+  expect(ticks).toEqual(everyTick());
+  expect(healths).not.toContain("halted");
+});
+
+test("a witness that feeds us true ticks slowly is left", async () => {
+  await play();
+  for (let i = 0; i < 8; i++) {
+    script.witnesses[0]!.stuckAt = START + i;
+    await pass(2);
+  }
+  expect(ticks).toEqual(everyTick());
+});
+
+test("a halt is reported, and an action waits through it", async () => {
+  await play();
+  await pass(10, { isHalted: true });
+  const action = act();
+  await pass(10, { isHalted: true });
+  expect([client.health, action.fate]).toEqual(["halted", undefined]);
+  for (let i = 0; i < 20; i++) script.certify();
+  await pass(1);
+  expect(action.fate?.type).toBe("applied");
+  expect(healths).toEqual(["live", "halted", "catching_up", "live"]);
+  expect(ticks).toEqual(everyTick());
+});
+
+test("when no witness answers we say so, not that the world has halted, and come back", async () => {
+  await play();
+  for (const witness of script.witnesses) witness.is = "dead";
+  await pass(12);
+  expect(healths).toEqual(["live", "unreachable"]);
+  script.witnesses[2]!.is = "honest";
+  await pass(20);
+  expect([client.health, ticks]).toEqual(["live", everyTick()]);
+});
+
+test("an action whose number another took is rejected", async () => {
+  await play();
+  const action = act();
+  script.waiting.unshift({ ...script.waiting[0]!, verb: Uint8Array.of(1) });
+  await pass(1);
+  expect(action.fate).toMatchObject({ type: "displaced", tick: START + 1 });
+});
+
+test("an action that nobody carries is rejected at its expiry, and no sooner", async () => {
+  for (const witness of script.witnesses) witness.is = "censoring";
+  await play(true);
+  const action = act();
+  await pass(95);
+  expect(action.fate).toBeUndefined();
+  await pass(2);
+  expect(action.fate).toMatchObject({ type: "expired", tick: START + 96 });
+});
+
+test("we do not start from an old tick on one witness's word", async () => {
+  script.witnesses[0]!.stuckAt = START;
+  await pass(20);
+  await play();
+  expect(ticks).toEqual([START + 20]);
+});
+
+test("a device whose clock is an hour ahead still gets every tick", async () => {
+  vi.setSystemTime(Date.now() + 3_600_000);
+  await play(true);
+  await pass(15);
+  expect(ticks).toEqual(everyTick());
+});
+
+test("closing rejects what is pending", async () => {
+  await play();
+  const pending = client.act(HELLO);
+  client.close();
+  await expect(pending).rejects.toThrow("closed");
+});

@@ -1,0 +1,43 @@
+// Real witness processes, started by `hollowmere dev`.
+
+import { spawn } from "node:child_process";
+import { once } from "node:events";
+import { mkdtemp, rm } from "node:fs/promises";
+import { tmpdir } from "node:os";
+import { join, resolve } from "node:path";
+import { createInterface } from "node:readline";
+
+export const WEB = resolve(import.meta.dirname, "..");
+export const HOLLOWMERE =
+  process.env.HOLLOWMERE_BINARY ?? resolve(WEB, "..", process.env.CARGO_TARGET_DIR ?? "target", "release/hollowmere");
+
+export type DevWorld = Awaited<ReturnType<typeof startDevWorld>>;
+
+export async function startDevWorld(...flags: string[]) {
+  const folder = await mkdtemp(join(tmpdir(), "hollowmere-web-"));
+  const child = spawn(HOLLOWMERE, ["dev", "--dir", join(folder, "world"), "--port", "0", ...flags], {
+    stdio: ["ignore", "pipe", "inherit"],
+  });
+  const exited = once(child, "exit");
+  const [line] = await Promise.race([once(createInterface(child.stdout), "line"), exited]);
+  const url = /http:\S+?(?=\/?$)/.exec(String(line))?.[0];
+  if (!url) throw new Error(`hollowmere dev printed no address: ${line}`);
+  const { world, witnesses } = await (await fetch(`${url}/dev`)).json();
+
+  return {
+    url,
+    folder,
+    id: world as string,
+    witnesses: witnesses as { id: number; name: string; url: string }[],
+    async control(order: string, body = {}): Promise<void> {
+      const headers = { "content-type": "application/json" };
+      const response = await fetch(`${url}/dev/${order}`, { method: "POST", headers, body: JSON.stringify(body) });
+      if (!response.ok) throw new Error(await response.text());
+    },
+    async stop(): Promise<void> {
+      child.kill("SIGINT");
+      await exited;
+      await rm(folder, { recursive: true });
+    },
+  };
+}

@@ -1,0 +1,80 @@
+// A person at a real Chromium. It only clicks, types and reads what is on the page.
+
+import { chromium, type Browser, type BrowserContextOptions, type Page } from "playwright-core";
+
+export const DESKTOP = { viewport: { width: 1280, height: 800 } };
+export const PHONE = { viewport: { width: 390, height: 780 }, isMobile: true, hasTouch: true };
+
+export const launch = () => chromium.launch({ executablePath: process.env.CHROMIUM ?? "/usr/bin/chromium" });
+
+export class Player {
+  readonly errors: Error[] = [];
+
+  private constructor(readonly page: Page) {
+    page.setDefaultTimeout(90_000);
+    page.on("pageerror", (error) => this.errors.push(error));
+  }
+
+  /** With storage of its own, like another device. */
+  static async open(browser: Browser, url: string, device: BrowserContextOptions = DESKTOP): Promise<Player> {
+    const player = new Player(await (await browser.newContext(device)).newPage());
+    await player.page.goto(url);
+    return player;
+  }
+
+  async join(name: string): Promise<this> {
+    await this.page.getByLabel("Your name").fill(name);
+    await this.press("Enter");
+    await this.page.getByLabel("Your citizen").waitFor();
+    return this;
+  }
+
+  press(name: string): Promise<void> {
+    return this.page.getByRole("button", { name, exact: true }).click();
+  }
+
+  pressInRow(row: string, name: string): Promise<void> {
+    return this.page.getByRole("listitem", { name: row, exact: true }).getByRole("button", { name }).click();
+  }
+
+  async say(text: string): Promise<void> {
+    await this.page.getByLabel("Say something").fill(text);
+    await this.page.keyboard.press("Enter");
+  }
+
+  hears(text: string): Promise<void> {
+    return this.page.getByLabel("Chat").getByText(text, { exact: true }).waitFor({ state: "attached" });
+  }
+
+  sees(text: string | RegExp): Promise<void> {
+    return this.page.getByText(text).first().waitFor();
+  }
+
+  async carries(good: string): Promise<number> {
+    const [amount = "0"] = await this.page.locator(`[data-good=${good}]`).allTextContents();
+    return Number(amount.replaceAll(",", ""));
+  }
+
+  async tick(): Promise<number> {
+    return Number(await this.page.locator("[data-tick]").getAttribute("data-tick"));
+  }
+
+  /** From now on, notes each tick and state hash that the page displays. */
+  async noteTicks(): Promise<() => Promise<[tick: number, hash: string][]>> {
+    const noted = await this.page.locator("[data-tick]").evaluateHandle((element: HTMLElement) => {
+      const shown: [number, string][] = [];
+      new MutationObserver(() => shown.push([Number(element.dataset.tick), element.dataset.hash!])).observe(element, {
+        attributes: true,
+      });
+      return shown;
+    });
+    return () => noted.jsonValue();
+  }
+
+  /** Presses a button that saves a file. */
+  async save(button: string, path: string): Promise<string> {
+    const [download] = await Promise.all([this.page.waitForEvent("download"), this.press(button)]);
+    await download.saveAs(path);
+    return path;
+  }
+}

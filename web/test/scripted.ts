@@ -1,0 +1,165 @@
+// A world whose every tick and witness is under the test's control, with real signatures and proofs, for the cases that
+// real witnesses cannot be made to produce on cue. It has one citizen, on a map of one area.
+
+import { bls12_381 } from "@noble/curves/bls12-381.js";
+import { concatBytes } from "@noble/hashes/utils.js";
+import { decode, encode, toHex, u32 } from "../src/client/borsh.ts";
+import { EntityRecord, Founding, GOODS, Key, Outcome, Sight, World, type Goods } from "../src/client/index.ts";
+import { attestation, POSSESSION_TAG, SIGNATURE_TAG } from "../src/client/protocol/founding.ts";
+import {
+  actionId,
+  EMPTY,
+  entityHash,
+  nodeHash,
+  receiptsHash,
+  sceneHash,
+  stateHash,
+} from "../src/client/protocol/hashes.ts";
+import { Reply, Request, type ActionBody, type Update } from "../src/client/protocol/layouts.ts";
+import type { Connect, SocketHandlers } from "../src/client/socket.ts";
+
+const bls = bls12_381.shortSignatures;
+const secretOf = (number: number) => new Uint8Array(32).with(31, number);
+/** Witnesses 0, 1 and 2 have the secrets 1, 2 and 3, so their sum signs for all of them. */
+const QUORUM = { secret: secretOf(6), signers: "07" };
+
+const witnesses = [1, 2, 3, 4].map((number) => {
+  const key = bls.getPublicKey(secretOf(number)).toBytes();
+  const possession = bls.sign(bls.hash(key, POSSESSION_TAG), secretOf(number)).toHex();
+  return { name: `w${number}`, ed25519: toHex(secretOf(number)), bls: toHex(key), possession };
+});
+
+export const FOUNDING = new Founding({
+  name: "scripted",
+  founded_at_ms: 1_800_000_000_000,
+  tick_ms: 600,
+  rules_version: 1,
+  quorum: 3,
+  lane_quota: 1,
+  witnesses,
+  leaders: [0, 1, 2, 3],
+  world: { seed: "1", citizens: 1, citizen_slots: 1, entities: 1, state_mb: 0, areas_per_side: 1, joins_per_tick: 1 },
+  first_state: { entities: toHex(EMPTY), scenes: toHex(EMPTY) },
+});
+
+export const KEY = new Key("07".repeat(32));
+const walk = { to: { x: 16, y: 16 }, from_dx: 0, from_dy: 0, started: 0 };
+const RECORD = encode(EntityRecord, {
+  type: "citizen",
+  name: "Ada",
+  walk,
+  speech: null,
+  healed_at: 0,
+  bag: Object.fromEntries(GOODS.map((good) => [good, 0])) as Goods,
+  plot: null,
+  vaults: 0,
+  allowance: { spent: 0, at: 0 },
+  keys: [{ public: KEY.public, owner: true, revoked_at: null, window: { highest: 0n, used: "00".repeat(64) } }],
+});
+const SIGHT = encode(Sight, { type: "citizen", walk });
+const SCENE = concatBytes(encode(u32, 0), Uint8Array.of(SIGHT.length), SIGHT);
+
+/** A tree with only its first leaf. */
+function lone(leaf: Uint8Array, depth: number) {
+  for (let level = 0; level < depth; level++) leaf = nodeHash([leaf, EMPTY, EMPTY, EMPTY]);
+  return { root: toHex(leaf), proof: { present: new Uint8Array(Math.ceil((3 * depth) / 8)), hashes: [] } };
+}
+
+export interface Witness {
+  url: string;
+  is: "honest" | "dead" | "silent" | "censoring" | "bare";
+  /** It has no tick after this one. */
+  stuckAt: number;
+}
+
+interface Link {
+  witness: Witness;
+  handlers: SocketHandlers;
+  next?: number;
+  isTicksOnly?: boolean;
+}
+
+export class ScriptedWorld {
+  readonly witnesses: Witness[] = [0, 1, 2, 3].map((id) => ({ url: `http://w${id}`, is: "honest", stuckAt: Infinity }));
+  readonly world = new World(
+    FOUNDING,
+    this.witnesses.map(({ url }) => url),
+  );
+  readonly links = new Set<Link>();
+  /** What the next tick will hold. */
+  waiting: ActionBody[] = [];
+  readonly applied: ActionBody[] = [];
+  readonly #updates = new Map<number, Update>();
+
+  constructor(public newest: number) {}
+
+  certify(): void {
+    const tick = ++this.newest;
+    const receipts = this.waiting.splice(0).flatMap((body) => {
+      if (this.applied.some(({ sequence }) => sequence === body.sequence)) return [];
+      this.applied.push(body);
+      return {
+        action: actionId(body),
+        key: body.key,
+        sequence: body.sequence,
+        outcome: encode(Outcome, { type: "said" }),
+      };
+    });
+    const trees = [
+      lone(receiptsHash(receipts), 12),
+      lone(entityHash(RECORD, EMPTY), 12),
+      lone(sceneHash(SCENE), 8),
+    ] as const;
+    const before = this.#updates.get(tick - 1)?.certificate.header;
+    const header = {
+      ...FOUNDING.firstHeader(),
+      tick,
+      previous: before ? stateHash(before) : toHex(EMPTY),
+      receipts: trees[0].root,
+      entities: trees[1].root,
+      scenes: trees[2].root,
+    };
+    const signature = bls.sign(bls.hash(attestation(header), SIGNATURE_TAG), QUORUM.secret).toHex();
+    this.#updates.set(tick, {
+      type: "update",
+      certificate: { header, signers: QUORUM.signers, signature },
+      receipts: { receipts, proof: trees[0].proof },
+      record: { record: RECORD, pages: EMPTY, proof: trees[1].proof },
+      surroundings: { centre: { x: 0, y: 0 }, scenes: [{ type: "whole", bytes: SCENE }], proof: trees[2].proof },
+    });
+  }
+
+  /** Every witness tells each of its players what it has. */
+  serve(): void {
+    for (const link of [...this.links]) this.#serve(link);
+  }
+
+  connect: Connect = (url, handlers) => {
+    const link: Link = { witness: this.witnesses.find((witness) => witness.url === url)!, handlers };
+    this.links.add(link);
+    setTimeout(() => (link.witness.is === "dead" ? this.#serve(link) : this.links.has(link) && handlers.opened()), 10);
+    return {
+      close: () => this.links.delete(link),
+      send: (frame) => {
+        const request = decode(Request, frame);
+        if (request.type === "submit") return link.witness.is === "honest" && this.waiting.push(request.action.body);
+        link.next = request.resume ? request.resume.after + 1 : Math.min(this.newest, link.witness.stuckAt);
+        link.isTicksOnly = request.follow.type === "ticks";
+        setTimeout(() => this.#serve(link), 10);
+      },
+    };
+  };
+
+  #serve(link: Link): void {
+    const { witness, handlers } = link;
+    if (witness.is === "dead" && this.links.delete(link)) handlers.closed();
+    if (witness.is === "silent" || link.next === undefined) return;
+    const send = (reply: Reply) => this.links.has(link) && handlers.frame(encode(Reply, reply));
+    const newest = Math.min(this.newest, witness.stuckAt);
+    send({ type: "status", newest });
+    while (link.next <= newest) {
+      const update = this.#updates.get(link.next++)!;
+      send(witness.is === "bare" || link.isTicksOnly ? { ...update, record: null, surroundings: null } : update);
+    }
+  }
+}

@@ -1,0 +1,56 @@
+// Two servers for the tests: a plain host of static files, and a liar in front of a real witness.
+
+import { once } from "node:events";
+import { readFile } from "node:fs/promises";
+import { createServer, type Server } from "node:http";
+import type { AddressInfo } from "node:net";
+import { extname, join } from "node:path";
+import { WebSocket, WebSocketServer } from "ws";
+import { decode, encode } from "../src/client/borsh.ts";
+import { Reply, type Update } from "../src/client/protocol/layouts.ts";
+import { WEB } from "./dev-world.ts";
+
+const TYPES: Record<string, string> = { ".html": "text/html", ".js": "text/javascript", ".css": "text/css" };
+
+async function listen(server: Server) {
+  await once(server.listen(0, "127.0.0.1"), "listening");
+  return {
+    url: `http://127.0.0.1:${(server.address() as AddressInfo).port}`,
+    close: () => void server.close().closeAllConnections(),
+  };
+}
+
+/** Serves the built page under /game/, with this `world.json` beside it. */
+export function hostPage(world: { world: string; witnesses: string[] }) {
+  const server = createServer(async ({ url }, response) => {
+    const path = new URL(url!, "http://host").pathname.replace(/^\/game\//, "") || "index.html";
+    const body =
+      path === "world.json" ? JSON.stringify(world) : await readFile(join(WEB, "dist", path)).catch(() => null);
+    response.writeHead(body ? 200 : 404, { "content-type": TYPES[extname(path)] ?? "application/json" }).end(body);
+  });
+  return listen(server);
+}
+
+/** Passes everything on faithfully, until it is given a way to doctor updates or answers. */
+export async function startLiar(witness: string) {
+  const liar = { doctorUpdate: (_: Update) => {}, doctorAnswer: (_: any) => {} };
+  const server = createServer(async ({ url }, response) => {
+    const answer = await fetch(witness + url).catch(() => null);
+    const json = await answer?.json().catch(() => ({}));
+    if (answer?.ok) liar.doctorAnswer(json);
+    response.writeHead(answer?.status ?? 502, { "access-control-allow-origin": "*" }).end(JSON.stringify(json));
+  });
+  new WebSocketServer({ server }).on("connection", (player) => {
+    const upstream = new WebSocket(`${witness.replace("http", "ws")}/v1/stream`);
+    const opened = new Promise((resolve) => upstream.on("open", resolve));
+    player.on("message", (frame) => void opened.then(() => upstream.send(frame)));
+    upstream.on("message", (frame: Buffer) => {
+      const reply = decode(Reply, frame);
+      if (reply.type === "update") liar.doctorUpdate(reply);
+      player.send(encode(Reply, reply));
+    });
+    player.on("close", () => upstream.terminate()).on("error", () => {});
+    upstream.on("close", () => player.terminate()).on("error", () => {});
+  });
+  return Object.assign(liar, await listen(server));
+}

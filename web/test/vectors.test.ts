@@ -1,0 +1,195 @@
+// The vectors are all that this client shares with the Rust.
+
+import { readFileSync } from "node:fs";
+import { describe, expect, test } from "vitest";
+import { decode, encode, fromHex, Lie, toHex, type Codec } from "../src/client/borsh.ts";
+import * as rules from "../src/client/index.ts";
+import { isValid, Key, verifyFate } from "../src/client/protocol/actions.ts";
+import { Founding } from "../src/client/protocol/founding.ts";
+import { actionId } from "../src/client/protocol/hashes.ts";
+import * as layouts from "../src/client/protocol/layouts.ts";
+import { areaIndex, verifyEntity, verifyPage, verifyScene } from "../src/client/protocol/proofs.ts";
+import { Verifier } from "../src/client/protocol/verifier.ts";
+
+const load = (name: string) => JSON.parse(readFileSync(new URL(`../../vectors/${name}.json`, import.meta.url), "utf8"));
+const read = <T>(codec: Codec<T>, hex: string) => decode(codec, fromHex(hex));
+
+/** Only a `Lie` counts as a refusal. Any other error fails the test. */
+function passes(verify: () => unknown): boolean {
+  try {
+    verify();
+    return true;
+  } catch (error) {
+    if (error instanceof Lie) return false;
+    throw error;
+  }
+}
+
+describe("the protocol", () => {
+  const vectors = load("protocol");
+  const founding = new Founding(vectors.founding.record);
+  const updateIn = (frame: Uint8Array) => decode(layouts.Reply, frame) as layouts.Update;
+  const afterFirstUpdate = () => {
+    const verifier = new Verifier(founding, { type: "citizen", citizen: vectors.stream.citizen });
+    verifier.verify(updateIn(fromHex(vectors.stream.updates[0].frame)));
+    return verifier;
+  };
+
+  test("the founding record has the same bytes and id, and is refused under another id", () => {
+    expect(toHex(encode(layouts.FoundingRecord, founding.record))).toBe(vectors.founding.bytes);
+    expect(founding.id).toBe(vectors.founding.world_id);
+    expect(() => new Founding(vectors.founding.record, "00".repeat(32))).toThrow(Lie);
+  });
+
+  test.each<any>(vectors.founding_records_to_refuse)("a founding record is refused: $name", ({ record }) => {
+    expect(() => new Founding(record)).toThrow(Lie);
+  });
+
+  test.each<any>(vectors.actions)("action: $name", ({ bytes, id, valid }) => {
+    const action = read(layouts.Action, bytes);
+    expect([actionId(action.body), isValid(founding.id, action)]).toEqual([id, valid]);
+  });
+
+  test("signing gives the same bytes", () => {
+    const { seed, citizen, sequence, expiry, verb, bytes } = vectors.actions[0];
+    const action = new Key(seed).sign(founding.id, {
+      citizen,
+      sequence: BigInt(sequence),
+      expiry,
+      verb: fromHex(verb),
+    });
+    expect(toHex(encode(layouts.Action, action))).toBe(bytes);
+  });
+
+  test.each<any>(vectors.certificates)("certificate: $name", ({ bytes, json, state_hash, valid }) => {
+    expect(read(layouts.Certificate, bytes)).toEqual(json);
+    expect(passes(() => expect(founding.verify(json).stateHash).toBe(state_hash))).toBe(valid);
+  });
+
+  test.each<any>(vectors.fates)("fate: $name", ({ action, proof, fate }) => {
+    const verify = () => verifyFate(founding, read(layouts.Action, action).body, read(layouts.FateProof, proof));
+    expect(passes(verify) ? verify().fate.type : null).toBe(fate);
+  });
+
+  test("entities, pages and scenes are proved, or refused", () => {
+    const { certificate, entities, pages, scenes } = vectors.lookups;
+    const { header } = founding.verify(certificate).certificate;
+    for (const { id, proof, valid } of entities) {
+      expect(passes(() => verifyEntity(header, id, read(layouts.EntityProof, proof)))).toBe(valid);
+    }
+    for (const { id, number, proof, valid } of pages) {
+      expect(passes(() => verifyPage(header, id, number, read(layouts.PageProof, proof)))).toBe(valid);
+    }
+    for (const { area, proof, valid } of scenes) {
+      expect(passes(() => verifyScene(header, area, read(layouts.SceneProof, proof)))).toBe(valid);
+    }
+  });
+
+  test.each<[string, any]>(Object.entries(vectors.messages))("message %s", (name, hex) => {
+    const codec: Codec<{ type: string }> = /^(hello|submit)/.test(name) ? layouts.Request : layouts.Reply;
+    expect(name.startsWith(read(codec, hex).type)).toBe(true);
+    expect(toHex(encode(codec, read(codec, hex)))).toBe(hex);
+  });
+
+  test("a stream gives the same ticks, receipts and scenes", () => {
+    const verifier = new Verifier(founding, { type: "citizen", citizen: vectors.stream.citizen });
+    for (const { frame, state_hash, receipt_count, scenes } of vectors.stream.updates) {
+      const { certified, receipts, surroundings } = verifier.verify(updateIn(fromHex(frame)));
+      expect([certified.stateHash, receipts.length]).toEqual([state_hash, receipt_count]);
+      expect([...surroundings!.scenes].map(([index, { bytes }]) => [index, toHex(bytes)])).toEqual(
+        scenes.map(({ area, scene }: any) => [areaIndex(area), scene]),
+      );
+    }
+  });
+
+  test.each<any>(vectors.stream.lies_after_the_first_update)("a lie leaves no trace: $name", ({ frame }) => {
+    const verifier = afterFirstUpdate();
+    expect(() => verifier.verify(updateIn(fromHex(frame)))).toThrow(Lie);
+    verifier.verify(updateIn(fromHex(vectors.stream.updates[1].frame)));
+  });
+
+  test("no damaged update changes what is shown, or raises anything but a lie", () => {
+    const frame = fromHex(vectors.stream.updates[1].frame);
+    const truth = afterFirstUpdate().verify(updateIn(frame));
+    let verifier = afterFirstUpdate();
+    for (let at = 1; at < frame.length; at += 3) {
+      expect(passes(() => updateIn(frame.subarray(0, at)))).toBe(false);
+      const damaged = frame.with(at, frame[at]! ^ (1 << (at % 8)));
+      if (passes(() => expect(verifier.verify(updateIn(damaged))).toEqual(truth))) verifier = afterFirstUpdate();
+    }
+  });
+});
+
+describe("the rules", () => {
+  const vectors = load("rules");
+  const land = new rules.Land({ ...vectors.params, seed: String(vectors.params.seed) });
+  const fromTick100 = (length: number, at: (now: number) => unknown) => Array.from({ length }, (_, i) => at(100 + i));
+
+  /** Our values in the vectors' JSON: enums as `"name"` or `{ name: fields }`, and goods without their zeros. */
+  function asJson(value: any): any {
+    if (typeof value === "bigint") return Number(value);
+    if (value instanceof Uint8Array) return toHex(value);
+    if (Array.isArray(value)) return value.map(asJson);
+    if (value === null || typeof value !== "object") return value;
+    const { type, ...fields } = value;
+    const entries = Object.entries(fields).filter(([, field]) => !("coin" in fields) || field !== 0);
+    const json = Object.fromEntries(entries.map(([name, field]) => [name, asJson(field)]));
+    if ("scroll" in json)
+      return { kind: json.holds ? { vault: json.holds } : type, scroll: json.scroll, written: json.written };
+    if (!type || entries.length === 0) return type ?? json;
+    const isBare = entries.length === 1 && ["failed", "name", "citizen"].includes(type);
+    return { [type]: isBare ? Object.values(json)[0] : json };
+  }
+
+  const codecs = {
+    verbs: rules.Verb,
+    outcomes: rules.Outcome,
+    records: rules.EntityRecord,
+    pages: rules.Page,
+    sights: rules.Sight,
+  };
+  test.each<[string, Codec<unknown>]>(Object.entries(codecs))("%s have the same bytes and meaning", (name, codec) => {
+    expect(vectors[name].length).toBeGreaterThan(2);
+    for (const { bytes, value } of vectors[name]) {
+      expect(asJson(read(codec, bytes))).toEqual(value);
+      expect(toHex(encode(codec, read(codec, bytes)))).toBe(bytes);
+    }
+  });
+
+  test("the terrain is the same", () => {
+    const signs = { grass: ".", road: "=", water: "~", boulder: "#" };
+    const rows: string[] = vectors.terrain_rows;
+    expect(rows.map((row, y) => [...row].map((_, x) => signs[land.terrain(x, y)]).join(""))).toEqual(rows);
+  });
+
+  test("walks, roaming, healing and regrowth are the same", () => {
+    for (const { from, goal, walk, positions_from_tick_100: positions } of vectors.walks) {
+      expect(land.walkEnd(from, goal)).toEqual(walk?.to ?? from);
+      if (walk) expect(fromTick100(positions.length, (now) => rules.walkPosition(walk, now))).toEqual(positions);
+    }
+    for (const {
+      id,
+      creature,
+      health_from_tick_100: health,
+      positions_from_tick_100: positions,
+    } of vectors.creatures) {
+      expect(fromTick100(positions.length, (now) => land.creaturePosition(creature, id, now))).toEqual(positions);
+      expect(fromTick100(health.length, (now) => rules.creatureHealth(creature, now))).toEqual(health);
+    }
+    for (const { resource, stock_from_tick_100: stocks } of vectors.resources) {
+      expect(fromTick100(stocks.length, (now) => rules.stock(resource, now))).toEqual(stocks);
+    }
+  });
+
+  test("legs lead round ponds and boulders to every open tile, and to the shore of any other", () => {
+    for (let tile = 0; tile < 64 * 64; tile += 7) {
+      const goal = { x: tile % 64, y: tile >> 6 };
+      let here = { x: 16, y: 16 };
+      for (let legs = 0, to; (to = land.nextLeg(here, goal)); legs++) {
+        expect(legs).toBeLessThan(12);
+        here = land.walkEnd(here, to);
+      }
+      expect(rules.distance(here, goal)).toBeLessThanOrEqual(land.isOpen(goal.x, goal.y) ? 0 : 4);
+    }
+  });
+});
