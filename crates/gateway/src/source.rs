@@ -4,11 +4,13 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 pub use hollowmere_history::TickReceipts;
 use hollowmere_network::Topic;
-use hollowmere_protocol::{Certified, CheckedAction, Founding, Tick, WitnessId, api::Reason};
-use hollowmere_state::{Executed, World};
-use std::{collections::VecDeque, sync::Arc};
+use hollowmere_protocol::{CheckedAction, Founding, Tick, api::Reason};
+use hollowmere_witness::Handle;
+pub use hollowmere_witness::{Recent, SavedTick, Status};
+use std::sync::Arc;
 use tokio::sync::watch;
 
+/// A [`Handle`], outside of tests and trials.
 pub trait Source: Send + Sync + 'static {
     fn founding(&self) -> &Arc<Founding>;
 
@@ -25,35 +27,29 @@ pub trait Source: Send + Sync + 'static {
     fn answer(&self, topic: Topic, request: Bytes) -> BoxFuture<'_, Bytes>;
 }
 
-#[derive(Default)]
-pub struct Status {
-    pub witness: Option<WitnessId>,
-    pub leader: Option<WitnessId>,
-    pub phase: String,
-}
-
-pub struct SavedTick {
-    pub certified: Certified,
-    pub world: World,
-    pub executed: Option<Arc<Executed>>,
-}
-
-#[derive(Clone, Default)]
-pub struct Recent {
-    pub ticks: VecDeque<Arc<SavedTick>>,
-    pub current: bool,
-}
-
-impl Recent {
-    pub const TICKS_MAX: usize = 16;
-
-    pub fn newest(&self) -> Option<&Arc<SavedTick>> {
-        self.ticks.back()
+impl Source for Handle {
+    fn founding(&self) -> &Arc<Founding> {
+        self.founding()
     }
 
-    pub fn get(&self, tick: Tick) -> Option<&Arc<SavedTick>> {
-        let age = tick.checked_sub(self.ticks.front()?.certified.tick())?;
-        self.ticks.get(usize::try_from(age).ok()?)
+    fn watch(&self) -> watch::Receiver<Arc<Recent>> {
+        self.watch()
+    }
+
+    fn submit(&self, action: CheckedAction) -> Result<(), Reason> {
+        self.submit(action).map_err(|_| Reason::Busy)
+    }
+
+    fn past(&self, tick: Tick) -> BoxFuture<'_, Option<Arc<TickReceipts>>> {
+        Box::pin(async move { self.history()?.receipts(tick).await })
+    }
+
+    fn status(&self) -> Status {
+        self.status()
+    }
+
+    fn answer(&self, topic: Topic, request: Bytes) -> BoxFuture<'_, Bytes> {
+        Box::pin(self.answer(topic, request))
     }
 }
 

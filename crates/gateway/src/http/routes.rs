@@ -15,6 +15,7 @@ use hollowmere_protocol::{
     PageProof, Receipts, ReceiptsProof, SceneProof, Tick, api::Reason, decode, encode,
 };
 use hollowmere_rules as rules;
+use serde_json::json;
 use std::{
     sync::{Arc, atomic::Ordering::Relaxed},
     time::SystemTime,
@@ -91,7 +92,7 @@ async fn status(State(gateway): Shared) -> Json<json::Status> {
         witness: status.witness,
         leader: status.leader,
         ready: current(&recent).is_some(),
-        phase: status.phase,
+        phase: json!(status.phase).as_str().unwrap_or("stopped").to_owned(),
         newest,
         age_ms: newest.map(|tick| age(tick).as_millis() as u64),
         players: gateway.counters.players.load(Relaxed),

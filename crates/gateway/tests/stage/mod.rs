@@ -25,8 +25,12 @@ impl Stage {
         let world = World::first(&params, &Threads::ONE);
         let committee = Committee::new(witnesses, founded_at_ms, params, world.roots());
         let founding = committee.founding.clone();
-        let first =
-            SavedTick { certified: Certified::of_founding(&founding), world, executed: None };
+        let first = SavedTick {
+            certified: Certified::of_founding(&founding),
+            world,
+            executed: None,
+            stages: Default::default(),
+        };
         let executor = Executor::new(founding.clone(), Threads::ONE);
         Self { committee, founding, ticks: vec![Arc::new(first)], executor }
     }
@@ -40,7 +44,12 @@ impl Stage {
         let executed = self.executor.execute(&parent.world, &parent.certified.header, &inputs);
         let executed = Arc::new(executed.unwrap());
         let (certified, world) = (self.committee.certify(executed.header), executed.world.clone());
-        self.ticks.push(Arc::new(SavedTick { certified, world, executed: Some(executed) }));
+        self.ticks.push(Arc::new(SavedTick {
+            certified,
+            world,
+            executed: Some(executed),
+            stages: Default::default(),
+        }));
     }
 
     /// What a witness holds in memory when `newest` is its newest tick.
