@@ -1,0 +1,68 @@
+# Never voting twice, on a disk that may have forgotten
+
+## The problem
+
+Two quorums of 43 share 22 witnesses. With 21 cheats, **one** honest witness that forgets a vote is
+enough for a fork. The engine's only guard is its journal, and an operator's disk may be wiped,
+restored from a backup, or silently cut short by the journal's own repair of a flipped bit. Nothing
+on a disk can show that the disk is the newest one.
+
+## Options
+
+| Option | Why not, or why |
+| --- | --- |
+| Trust the journal; refuse to start on an empty one | Misses every rollback, and makes the operator choose a height. |
+| Wait a fixed time before voting | Proves nothing: the network may have been split for all of it. |
+| Ask peers for our last vote, and go on from it | The 21 cheats may be the only ones who saw it. Fine as a fallback, not as the rule. |
+| **Put a fresh random number in our lane; vote only after a final cut holds it** | Needs no trust in the disk or in any peer. It cannot end while the world is halted. |
+
+We use the fourth, and the third when the world is halted. The code is
+`crates/ordering/src/admission.rs`.
+
+## Why the number is enough
+
+Say the cut that holds the number is final in view *v*. It was proposed after this start, since
+nobody could know the number before. The earlier life ended before this start. It can have entered a
+view after *v* only by a notarization or a nullification of *v*. A nullification cannot exist beside
+*v*'s finalization, and the only notarization of *v* is for a cut that did not exist yet. So it voted in
+no view after *v*, with one exception: the engine lets a voter run one view ahead of its own vote, so
+under a leader that equivocated it can have voted in *v* + 1. The engine is therefore started from a
+finalization of *v* + 1 or later, and never looks at or below its floor.
+
+Until then no engine runs at all. The witness checks finalizations itself, executes, and serves
+players. (The first plan was to run the engine as a verifier and restart it as a signer. Its replay
+asserts that the journal's votes are its own, so the two could not share a journal.)
+
+## When the world is halted
+
+After a power cut everywhere no cut can come, as all are waiting. After 2.5 s without a new cut, a
+witness may instead trust its disk, if 42 others have answered a roll call that bears its number, and
+none has shown a vote that
+
+- its key really signed (so a cheat cannot keep it out with a lie),
+- is in a view after the newest finalization that anybody showed, and
+- its journal lacks.
+
+One that is shown such a vote waits until the world has finalized that view without it.
+
+## Attestations
+
+Signing two hashes for a tick needs two different quorums of previews, so it takes a bad build as
+well as a bad disk. It is guarded all the same. A witness attests only once it may vote, and only
+after 42 others have told it which uncertified ticks its key signed. It takes those over as its own
+record, so it can repeat them and sign nothing else for those ticks.
+
+## Two processes on one key
+
+Links refuse a second connection from a key, so the newcomer usually hears nobody and signs nothing.
+If it does get links, it watches for 700 ms after its number is final. A signature of its key in a
+later view, or a batch in its lane that it did not seal, makes it refuse and say why.
+
+## Limits
+
+- A witness that forgot, in a halted world, whose lost vote reached none of the 42 that answered (or
+  only ones that have restarted since, as peers keep votes in memory), counts among the 21 faults.
+- If 22 or more are *shown* to have forgotten at once, the rest are no quorum and the world stays
+  halted. That is the price of never guessing. Restarting the others clears what they remember, and
+  is the operators' deliberate way of accepting the risk above.
+- Twins on opposite sides of a split cannot see each other, and count as one cheat.
