@@ -116,6 +116,7 @@ async fn tick(
     parts: Parts<Tick>,
 ) -> Answer<json::Tick> {
     let tick = parts?.0;
+    gateway.newest()?;
     let certified = match gateway.recent().get(tick) {
         Some(saved) => saved.certified.clone(),
         None => gateway.receipts(tick, 0, &visitor).await?.0,

@@ -1,6 +1,7 @@
 //! A world with the real rules and real certificates, whose ticks come when a test says so.
 #![allow(dead_code, reason = "each test binary uses its own part")]
 
+pub mod port;
 pub mod town;
 
 use hollowmere_gateway::{Recent, SavedTick, TickReceipts};

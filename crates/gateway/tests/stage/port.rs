@@ -1,0 +1,108 @@
+//! A real gateway on a real port, in front of a stage.
+
+use super::Stage;
+use bytes::Bytes;
+use futures::{SinkExt, StreamExt, future::BoxFuture};
+use hollowmere_client::Socket;
+use hollowmere_gateway::{Config, Gateway, Limits, Recent, Serving, Source, Status, TickReceipts};
+use hollowmere_network::Topic;
+use hollowmere_protocol::{
+    Action, CheckedAction, Founding, Tick,
+    api::{self, Follow, Hello, Reason, Reply, Request, Resume},
+    decode, encode,
+};
+use parking_lot::Mutex;
+use std::sync::Arc;
+use tokio::sync::watch;
+use tokio_tungstenite::tungstenite::Message;
+
+pub struct Backstage {
+    pub founding: Arc<Founding>,
+    pub stage: Mutex<Stage>,
+    pub recent: watch::Sender<Arc<Recent>>,
+    /// `None` for a lane that is full.
+    pub lane: Mutex<Option<Vec<Action>>>,
+}
+
+impl Backstage {
+    pub fn serve(stage: Stage, limits: Limits, threads: usize) -> (Arc<Self>, Serving) {
+        let backstage = Arc::new(Self {
+            founding: stage.founding.clone(),
+            recent: watch::Sender::new(stage.recent(stage.newest()).into()),
+            stage: stage.into(),
+            lane: Some(Vec::new()).into(),
+        });
+        let gateway = Gateway::new(backstage.clone(), Config { limits, ..Config::default() });
+        let serving = gateway.serve(([127, 0, 0, 1], 0).into(), <_>::default(), threads).unwrap();
+        (backstage, serving)
+    }
+
+    /// Certifies a tick of all that was admitted.
+    pub fn advance(&self) {
+        let mut stage = self.stage.lock();
+        stage.advance(self.lane.lock().replace(Vec::new()).unwrap_or_default());
+        self.recent.send_replace(stage.recent(stage.newest()).into());
+    }
+
+    pub fn hello(&self, follow: Follow, after: Option<Tick>) -> Hello {
+        let resume = after.map(|after| Resume { after, centre: None });
+        Hello { version: api::VERSION, world: self.founding.id(), follow, resume }
+    }
+}
+
+impl Source for Backstage {
+    fn founding(&self) -> &Arc<Founding> {
+        &self.founding
+    }
+
+    fn watch(&self) -> watch::Receiver<Arc<Recent>> {
+        self.recent.subscribe()
+    }
+
+    fn submit(&self, action: CheckedAction) -> Result<(), Reason> {
+        self.lane.lock().as_mut().ok_or(Reason::Busy).map(|lane| lane.push(action.into_action()))
+    }
+
+    fn past(&self, tick: Tick) -> BoxFuture<'_, Option<Arc<TickReceipts>>> {
+        Box::pin(async move { self.stage.lock().past(tick).map(Arc::new) })
+    }
+
+    fn status(&self) -> Status {
+        Status::default()
+    }
+
+    fn answer(&self, _: Topic, _: Bytes) -> BoxFuture<'_, Bytes> {
+        Box::pin(async { Bytes::new() })
+    }
+}
+
+/// A stream with no client behind it.
+pub struct Raw(pub Socket);
+
+impl Raw {
+    pub async fn open(serving: &Serving) -> Self {
+        Self(hollowmere_client::connect(&serving.address.to_string()).await.unwrap())
+    }
+
+    pub async fn send(&mut self, request: Request) {
+        self.0.send(Message::binary(encode(&request))).await.unwrap();
+    }
+
+    /// The next reply that is not a status, or `None` at the end.
+    pub async fn reply(&mut self) -> Option<Reply> {
+        loop {
+            let Message::Binary(frame) = self.0.next().await?.ok()? else { continue };
+            match decode(&frame).unwrap() {
+                Reply::Status(_) => {}
+                reply => return Some(reply),
+            }
+        }
+    }
+
+    pub async fn tick(&mut self) -> Option<Tick> {
+        match self.reply().await? {
+            Reply::Update(update) => Some(update.certificate.header.tick),
+            other => panic!("{other:?}"),
+        }
+    }
+}
