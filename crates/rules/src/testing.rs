@@ -226,13 +226,15 @@ impl Mob {
                 amount: amount as u32,
             },
             10 | 11 => {
-                let order = match self.params.book(good).and_then(record) {
-                    Some(Record::Book(book)) => {
-                        book.bids.iter().chain(&book.asks).find(|o| o.citizen == id).copied()
+                let own_order = |good| match self.params.book(good).and_then(record)? {
+                    Record::Book(book) => {
+                        let own = book.bids.iter().chain(&book.asks).find(|o| o.citizen == id)?;
+                        Some(Verb::Cancel { good, order: own.number })
                     }
                     _ => None,
                 };
-                Verb::Cancel { good, order: order.map_or(amount, |order| order.number) }
+                let own = Good::ALL.into_iter().skip(good as usize / 2).find_map(own_order);
+                own.unwrap_or(Verb::Cancel { good, order: amount })
             }
             12 => Verb::Deposit { vault, good, amount },
             13 | 14 => Verb::Withdraw { vault, good, amount },

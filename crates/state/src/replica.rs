@@ -106,10 +106,10 @@ impl Replica {
     }
 }
 
-/// Every record and page of the game, read out of `world`.
+/// Every record and page, read out of `world`.
 pub fn contents(world: &World, params: &rules::Params) -> MemoryLedger {
     let mut ledger = MemoryLedger::default();
-    for id in 0..params.id_count() {
+    for id in (0..params.id_count()).chain(rules::IDS_MAX..1 << (2 * ENTITY_DEPTH)) {
         let Some(record) = world.record(id) else { continue };
         ledger.records.insert(id, record.to_vec());
         let pages = (0..).map_while(|n| Some(((id, n), world.page(id, n).expect("it is sound")?)));
@@ -152,7 +152,7 @@ pub fn audit(parent: &World, executed: &Executed) -> Result<Audit, Good> {
             }
         }
     }
-    for (_, receipt) in executed.receipts.iter() {
+    for (_, receipt) in executed.receipts.iter().filter(|&(id, _)| id < rules::IDS_MAX) {
         before.count_outcome(&Outcome::decode(&receipt.outcome).expect("the rules wrote it"));
     }
     before.explains(&after).map(|()| before)

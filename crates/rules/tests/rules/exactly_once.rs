@@ -79,7 +79,7 @@ fn a_refused_action_uses_nothing_and_can_apply_later() {
         story.submit(&story.sign(ADA, key(BRAM), hello())),
         Err(Some(Refusal::Unauthorised))
     );
-    (0..16).for_each(|_| drop(story.act(ADA, hello())));
+    (0..16).for_each(|_| assert_eq!(story.act(ADA, hello()), Outcome::Said));
     let eager = story.sign(ADA, key(ADA), hello());
     assert_eq!(story.submit(&eager), Err(Some(Refusal::OverAllowance)));
 

@@ -1,0 +1,258 @@
+//! A committed history must give the committed hashes, however it is run. `.ci/other-builds` runs
+//! these tests again unoptimised, under a false clock and on other processors.
+//!
+//! The history has every verb, outcome, failure and refusal, ticks that are empty and ticks that are
+//! large enough for threads, and an amendment to version 2. A change to the rules that moves a hash
+//! needs a new rules version. Only before a world was founded may `UPDATE_VECTORS=1` rewrite it.
+
+use hollowmere_protocol::{
+    Action, Area, Domain, Founding, Inputs, Receipts, decode, encode, keys::Signature,
+    testing::Committee,
+};
+use hollowmere_rules::{
+    self as rules, Ledger, MemoryLedger, Outcome, Params, Recipe,
+    testing::{Deed, Mob},
+};
+use hollowmere_state::{
+    Executed, World,
+    amendment::{self, Amendment},
+    replica::{self, Replica, Setup},
+    request, rules_params,
+};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    env, fs,
+    path::{Path, PathBuf},
+    sync::{Arc, LazyLock},
+};
+
+const PLAIN: Setup = Setup { threads: 1, reload_ticks: None, prefetch: false, rehearse: false };
+const RELOADED: Setup = Setup { reload_ticks: Some(1), ..PLAIN };
+const AMENDMENT: Amendment = Amendment { version: 2, first_tick: 70 };
+
+struct History {
+    committee: Arc<Committee>,
+    params: Params,
+    ticks: Vec<Inputs>,
+    hashes: Vec<String>,
+}
+
+static HISTORY: LazyLock<History> = LazyLock::new(|| {
+    if env::var_os("UPDATE_VECTORS").is_some() {
+        write_history();
+    }
+    let founding = Founding::from_json(&fs::read(path("founding.json")).unwrap()).unwrap();
+    let keys = Committee::new(4, 0, founding.world, founding.first_state).keys;
+    let ticks: Vec<Vec<Deed>> = decode(&fs::read(path("actions.bin")).unwrap()).unwrap();
+    let hashes = fs::read_to_string(path("state-hashes.txt")).unwrap();
+    History {
+        params: rules_params(&founding.world),
+        committee: Arc::new(Committee { founding: Arc::new(founding), keys }),
+        ticks: ticks.into_iter().map(replica::inputs).collect(),
+        hashes: hashes.lines().map(str::to_owned).collect(),
+    }
+});
+
+fn path(name: &str) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("../../vectors/history").join(name)
+}
+
+fn write_history() {
+    let params = Params { joins_per_tick: 8, ..Params::derive(11, 240, 1700, 2) };
+    let committee = replica::committee(&params, 1);
+    let (mut replica, mut mob) = (Replica::new(committee.clone(), PLAIN), Mob::new(&params, 1, 40));
+    let (mut ticks, mut hashes) = (Vec::new(), String::new());
+    for tick in 1..=130 {
+        let count = match tick {
+            2 | 69 | 71 | 125 => 700,
+            30..=40 => 0,
+            _ => 50,
+        };
+        let mut deeds = mob.deeds(tick, count, |id| replica.world.record(id));
+        for (witness, card) in (0..).zip(&committee.founding.witnesses).filter(|_| tick == 50) {
+            let (citizen, key) = (amendment::voter_id(witness), card.ed25519.0);
+            deeds.push(Deed { citizen, key, sequence: 0, expiry: tick, verb: AMENDMENT.verb() });
+        }
+        let header = replica.advance(&replica::inputs(deeds.clone())).header;
+        hashes += &format!("{}\n", header.state_hash());
+        ticks.push(deeds);
+    }
+    fs::write(path("founding.json"), committee.founding.to_json()).unwrap();
+    fs::write(path("actions.bin"), encode(&ticks)).unwrap();
+    fs::write(path("state-hashes.txt"), hashes).unwrap();
+}
+
+/// Replays the history, compares every hash, and shows each tick to `look` with its parent.
+fn replay(setup: Setup, mut look: impl FnMut(&World, &Inputs, &Executed)) {
+    let mut replica = Replica::new(HISTORY.committee.clone(), setup);
+    assert_eq!(replica.world.roots(), HISTORY.committee.founding.first_state);
+    assert_eq!((HISTORY.ticks.len(), HISTORY.hashes.len()), (130, 130));
+    for (inputs, hash) in HISTORY.ticks.iter().zip(&HISTORY.hashes) {
+        let parent = replica.world.clone();
+        let executed = replica.advance(inputs);
+        let header = executed.header;
+        assert_eq!(header.state_hash().to_string(), *hash, "tick {}, {setup:?}", header.tick);
+        look(&parent, inputs, &executed);
+    }
+}
+
+fn check(setup: Setup) {
+    replay(setup, |_, _, _| ());
+}
+
+fn outcome_of<'a>(action: &Action, executed: &'a Executed) -> Option<&'a [u8]> {
+    let mut receipts = executed.receipts.of(action.citizen).iter();
+    receipts.find(|receipt| receipt.action == action.id()).map(|receipt| &receipt.outcome[..])
+}
+
+#[test]
+fn the_history_has_every_verb_outcome_and_failure() {
+    let [mut verbs, mut outcomes, mut failures] = <[BTreeSet<u8>; 3]>::default();
+    let (mut cloaks_woven, mut ties) = (0, 0);
+    replay(PLAIN, |_, inputs, executed| {
+        for action in inputs.iter().filter(|action| !amendment::is_reserved(action.citizen)) {
+            let Some(outcome) = outcome_of(action, executed) else { continue };
+            outcomes.insert(outcome[0]);
+            match Outcome::decode(outcome).unwrap() {
+                Outcome::Failed(failure) => failures.insert(failure as u8),
+                _ => verbs.insert(action.verb[0]),
+            };
+            let woven = Outcome::Crafted { recipe: Recipe::WovenCloak };
+            cloaks_woven += usize::from(outcome == woven.encode());
+        }
+        let number = |action: &Action| (action.citizen, action.key, action.sequence);
+        ties += inputs.windows(2).filter(|pair| number(&pair[0]) == number(&pair[1])).count();
+    });
+    assert_eq!([verbs, outcomes, failures].map(|seen| seen.len()), [15, 13, 22]);
+    assert!(cloaks_woven > 0 && ties > 10);
+}
+
+#[test]
+fn any_number_of_threads_gives_the_same_hashes() {
+    for threads in [1, 2, 3, 16] {
+        check(Setup { threads, ..PLAIN });
+    }
+}
+
+#[test]
+fn cold_and_warm_caches_give_the_same_hashes() {
+    for (reload_ticks, prefetch) in [(Some(1000), false), (Some(1000), true), (Some(7), true)] {
+        check(Setup { threads: 2, reload_ticks, prefetch, rehearse: false });
+    }
+}
+
+#[test]
+fn saving_and_reloading_at_every_tick_gives_the_same_hashes() {
+    check(RELOADED);
+}
+
+#[test]
+fn ticks_that_were_executed_and_undone_leave_no_trace() {
+    check(Setup { threads: 2, reload_ticks: Some(20), prefetch: true, rehearse: true });
+}
+
+#[test]
+fn reading_and_proving_everything_leaves_no_trace() {
+    replay(Setup { reload_ticks: Some(20), ..PLAIN }, |_, _, Executed { world, header, .. }| {
+        let contents = replica::contents(world, &HISTORY.params);
+        for &id in contents.records.keys().step_by(50) {
+            world.prove_entity(id).verify(id, header).unwrap();
+        }
+        world.prove_scenes(&Area { x: 1, y: 1 }.surroundings(HISTORY.params.areas_per_side));
+    });
+}
+
+#[test]
+fn the_order_and_number_of_arrivals_do_not_matter() {
+    for inputs in &HISTORY.ticks {
+        // A signer can make many signatures for one action, and lanes can bring them in any order.
+        let twin = |action: &Action| Action { signature: Signature([1; 64]), ..action.clone() };
+        let mut arrivals: Vec<_> =
+            inputs.iter().flat_map(|a| [twin(a), a.clone(), a.clone()]).collect();
+        arrivals.sort_by_cached_key(|action| Domain::named("shuffle").hash_encoded(action));
+        assert_eq!(Inputs::new(arrivals), *inputs);
+    }
+}
+
+#[test]
+fn an_action_sent_again_after_a_restart_gets_no_second_receipt() {
+    let (mut has_failed, mut failures_resent) = (BTreeMap::new(), 0);
+    replay(RELOADED, |_, inputs, executed| {
+        let is_resent = |action: &&Action| has_failed.get(&action.id()) == Some(&true);
+        failures_resent += inputs.iter().filter(is_resent).count();
+        for (_, receipt) in executed.receipts.iter() {
+            assert_eq!(has_failed.insert(receipt.action, receipt.outcome[0] == 0), None);
+        }
+    });
+    assert!(failures_resent > 50);
+}
+
+#[test]
+fn the_reason_for_a_failure_is_under_the_hash() {
+    let mut failures = 0;
+    replay(PLAIN, |_, _, executed| {
+        let mut receipts: Vec<_> =
+            executed.receipts.iter().map(|(id, r)| (id, r.clone())).collect();
+        assert_eq!(Receipts::new(receipts.clone()).root(), executed.header.receipts);
+        if let Some((_, failed)) = receipts.iter_mut().find(|(_, it)| it.outcome[0] == 0) {
+            failed.outcome = vec![0, failed.outcome[1] ^ 1].into();
+            assert_ne!(Receipts::new(receipts).root(), executed.header.receipts);
+            failures += 1;
+        }
+    });
+    assert!(failures > 100);
+}
+
+#[test]
+fn every_tick_conserves_goods_and_an_empty_one_changes_nothing() {
+    replay(PLAIN, |parent, inputs, executed| {
+        replica::audit(parent, executed).unwrap();
+        assert!(!inputs.is_empty() || parent.roots() == executed.world.roots());
+    });
+}
+
+/// A second executor in a dozen lines, which shares only the rules and the hash functions.
+#[test]
+fn a_plain_executor_that_rebuilds_its_roots_from_nothing_agrees() {
+    let (params, world_id) = (HISTORY.params, HISTORY.committee.founding.id());
+    let first = Replica::new(HISTORY.committee.clone(), PLAIN).world;
+    let mut ledger: MemoryLedger = replica::contents(&first, &params);
+    let mut refusals = BTreeSet::new();
+    replay(Setup { threads: 4, ..PLAIN }, |_, inputs, executed| {
+        let tick = executed.header.tick;
+        let version = if tick < AMENDMENT.first_tick { 1 } else { 2 };
+        let mut rules = rules::Tick::new(&params, version, tick).unwrap();
+        let mut actions: Vec<_> = inputs.iter().filter(|a| a.citizen < rules::IDS_MAX).collect();
+        actions.sort_by_cached_key(|action| {
+            let lot =
+                Domain::named("hollowmere/turn").hash_encoded(&(world_id, tick, action.citizen));
+            decode::<u64>(&lot.0[..8]).unwrap()
+        });
+        for action in actions {
+            let advice =
+                rules::admit(&params, ledger.record(action.citizen), &request(action), tick);
+            let Ok(outcome) = rules.apply(&mut ledger, request(action));
+            refusals.extend(outcome.is_none().then(|| advice.err().map(|refusal| refusal as u8)));
+            assert_eq!(outcome.as_deref(), outcome_of(action, executed));
+        }
+        // Votes are not the game's, and have tests of their own.
+        for &id in executed.changed.iter().filter(|&&id| amendment::is_reserved(id)) {
+            ledger.set_record(id, executed.world.record(id).unwrap().to_vec());
+        }
+        assert_eq!(replica::roots_from_nothing(&ledger), executed.world.roots(), "tick {tick}");
+    });
+    assert_eq!(refusals.len(), 7, "the history has all six refusals, and a join beyond the bound");
+}
+
+#[test]
+fn one_wrong_bit_shows_in_the_next_hash() {
+    let mut replica = Replica::new(HISTORY.committee.clone(), PLAIN);
+    let id = HISTORY.params.id_count() - 1;
+    let mut record = replica.world.record(id).unwrap().to_vec();
+    *record.last_mut().unwrap() ^= 1;
+    replica.world = replica.world.with_record(id, record);
+    assert_ne!(
+        replica.advance(&HISTORY.ticks[0]).header.state_hash().to_string(),
+        HISTORY.hashes[0]
+    );
+}
