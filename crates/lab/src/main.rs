@@ -20,6 +20,8 @@ enum Command {
     },
     /// Runs endless actions through two differently set up executors, and compares every tick.
     Soak(hollowmere_lab::soak::Args),
+    /// Measures one witness's state: a tick, a restart, a replay, a download.
+    Bench(hollowmere_lab::bench::Args),
     Bots(bots::Args),
     /// Judges the records in a run's folder again, also those gathered from many machines.
     Check {
@@ -31,6 +33,7 @@ enum Command {
 fn run(command: Command) -> Result<bool> {
     match command {
         Command::Soak(args) => Ok(hollowmere_lab::soak::run(&args)),
+        Command::Bench(args) => hollowmere_lab::bench::run(&args).map(|()| true),
         Command::Bots(args) => bots::run(&args).map(|()| true),
         Command::Check { dir } => {
             let report = check::run(&dir)?;
