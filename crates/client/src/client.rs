@@ -178,6 +178,11 @@ impl Client {
         Ok(action)
     }
 
+    /// For a record that is no citizen's, from which the client cannot read the next free number.
+    pub fn skip_to_sequence(&mut self, sequence: u64) {
+        self.next_sequence = self.next_sequence.max(sequence);
+    }
+
     /// Sends any bytes to the own witness, once, and keeps no track of them. False if there is none.
     pub fn send_untracked(&mut self, frame: Bytes) -> bool {
         let Some(own) = &self.links.own else { return false };

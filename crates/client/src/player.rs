@@ -100,6 +100,11 @@ impl Player {
         Ok(action)
     }
 
+    /// See [`Client::skip_to_sequence`].
+    pub fn skip_to_sequence(&mut self, sequence: u64) {
+        self.client.skip_to_sequence(sequence);
+    }
+
     /// See [`Client::send_untracked`].
     pub fn send_untracked(&mut self, frame: Bytes) -> bool {
         let is_sent = self.client.send_untracked(frame);

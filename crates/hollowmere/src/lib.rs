@@ -2,8 +2,10 @@
 //!
 //! Nothing here injects faults or cheats.
 
+pub mod admin;
 pub mod ceremony;
 pub mod commands;
+pub mod dev;
 pub mod files;
 pub mod follower;
 pub mod logging;

@@ -1,17 +1,25 @@
 //! One module for each command, with its `Args` and its `run`.
 
 pub mod act;
+pub mod amend;
+pub mod dev;
+pub mod doctor;
 pub mod found;
 pub mod init;
 pub mod join;
 pub mod look;
 pub mod replay;
+pub mod status;
 pub mod verify;
 pub mod version;
 pub mod watch;
+pub mod witness;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
+    /// Run a small world on this machine, with witnesses, bots and the page.
+    Dev(dev::Args),
+
     // Playing.
     /// Become a citizen, and write its key to a file.
     Join(join::Args),
@@ -34,6 +42,14 @@ pub enum Command {
     /// Found a world together with strangers.
     #[command(subcommand)]
     Found(found::Step),
+    /// Run a witness, or without a key a follower.
+    Witness(witness::Args),
+    /// Show every witness as the one on this machine sees it.
+    Status(status::Args),
+    /// Check this machine's peers, clock, disks and limits.
+    Doctor(crate::node::config::Args),
+    /// Vote for a new version of the rules.
+    Amend(amend::Args),
     /// Print this build's version.
     Version,
 }
@@ -41,6 +57,8 @@ pub enum Command {
 impl Command {
     pub fn run(self) -> anyhow::Result<()> {
         match self {
+            Self::Dev(args) => block_on(dev::run(args)),
+
             // Playing.
             Self::Join(args) => join::run(args),
             Self::Act(args) => act::run(args),
@@ -54,6 +72,10 @@ impl Command {
             // Founding and operating.
             Self::Init(args) => init::run(args),
             Self::Found(step) => found::run(step),
+            Self::Witness(args) => witness::run(args),
+            Self::Status(args) => block_on(status::run(args)),
+            Self::Doctor(args) => block_on(doctor::run(args)),
+            Self::Amend(args) => block_on(amend::run(args)),
             Self::Version => version::run(),
         }
     }
@@ -62,4 +84,13 @@ impl Command {
 /// Runs a command that needs sockets or timers. A witness brings its own runtime instead.
 pub fn block_on<T>(command: impl Future<Output = anyhow::Result<T>>) -> anyhow::Result<T> {
     tokio::runtime::Builder::new_multi_thread().enable_all().build()?.block_on(command)
+}
+
+/// For this machine's own ports, which no proxy of the environment's can reach.
+fn local_http() -> reqwest::Result<reqwest::Client> {
+    reqwest::Client::builder()
+        .no_proxy()
+        .tls_certs_only([])
+        .timeout(std::time::Duration::from_secs(10))
+        .build()
 }

@@ -2,12 +2,13 @@
 
 use std::{
     fs,
-    net::SocketAddr,
+    net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr},
     num::NonZeroUsize,
     path::{Path, PathBuf},
 };
 
 use anyhow::Context;
+use hollowmere_gateway::Limits;
 use serde::Deserialize;
 
 /// Every key with its default, commented out. `hollowmere init` writes it.
@@ -62,6 +63,27 @@ pub struct Settings {
     /// How many cores to plan for [default: all].
     #[arg(long, env = "HOLLOWMERE_THREADS", value_name = "COUNT")]
     pub threads: Option<NonZeroUsize>,
+    /// The most connections on the public port.
+    #[arg(long, env = "HOLLOWMERE_CONNECTIONS", value_name = "COUNT")]
+    pub connections: Option<u32>,
+    /// The most from one address.
+    #[arg(long, env = "HOLLOWMERE_CONNECTIONS_PER_ADDRESS", value_name = "COUNT")]
+    pub connections_per_address: Option<u32>,
+    /// HTTP requests and new streams from one address, a second.
+    #[arg(long, env = "HOLLOWMERE_REQUESTS_PER_ADDRESS_PER_S", value_name = "COUNT")]
+    pub requests_per_address_per_s: Option<u32>,
+    /// Messages on one stream, a second.
+    #[arg(long, env = "HOLLOWMERE_FRAMES_PER_CONNECTION_PER_S", value_name = "COUNT")]
+    pub frames_per_connection_per_s: Option<u32>,
+    /// History and snapshots served to one address, in MB a second.
+    #[arg(long, env = "HOLLOWMERE_FOLLOWER_MB_PER_ADDRESS_PER_S", value_name = "MB")]
+    pub follower_mb_per_address_per_s: Option<u32>,
+    /// The same for all addresses together.
+    #[arg(long, env = "HOLLOWMERE_FOLLOWER_MB_PER_S", value_name = "MB")]
+    pub follower_mb_per_s: Option<u32>,
+    /// Take a player's address from X-Forwarded-For. Only if nobody but a proxy reaches the port.
+    #[arg(long, env = "HOLLOWMERE_TRUST_FORWARDED_FOR", value_name = "BOOL")]
+    pub trust_forwarded_for: Option<bool>,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -77,6 +99,7 @@ pub struct Config {
     pub listen_public: SocketAddr,
     pub listen_admin: SocketAddr,
     pub threads: usize,
+    pub limits: Limits,
 }
 
 impl Args {
@@ -106,7 +129,21 @@ impl Config {
             folder => home.join(folder).display().to_string(),
         };
         let cores = std::thread::available_parallelism().ok();
+        macro_rules! limits {
+            ($($key:ident),*) => {
+                Limits { $($key: flags.$key.or(file.$key).unwrap_or(Limits::default().$key)),* }
+            };
+        }
         Self {
+            limits: limits!(
+                connections,
+                connections_per_address,
+                requests_per_address_per_s,
+                frames_per_connection_per_s,
+                follower_mb_per_address_per_s,
+                follower_mb_per_s,
+                trust_forwarded_for
+            ),
             founding: path(flags.founding, file.founding, "founding.json"),
             key: flags.key.or(file.key.map(|key| home.join(key))),
             addresses: path(flags.addresses, file.addresses, "addresses.txt"),
@@ -120,6 +157,16 @@ impl Config {
             threads: flags.threads.or(file.threads).or(cores).map_or(2, NonZeroUsize::get),
         }
     }
+}
+
+/// How this machine reaches one of its own listening addresses.
+pub fn local_url(mut listen: SocketAddr) -> String {
+    match listen.ip() {
+        IpAddr::V4(ip) if ip.is_unspecified() => listen.set_ip(Ipv4Addr::LOCALHOST.into()),
+        IpAddr::V6(ip) if ip.is_unspecified() => listen.set_ip(Ipv6Addr::LOCALHOST.into()),
+        _ => {}
+    }
+    format!("http://{listen}")
 }
 
 #[cfg(test)]

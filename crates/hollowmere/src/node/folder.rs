@@ -59,17 +59,9 @@ pub struct DataFolder {
 
 impl DataFolder {
     pub fn lock(path: &Path) -> anyhow::Result<Self> {
-        let shown = path.display();
-        let lock = fs::create_dir_all(files_in(path)).and_then(|()| File::open(path));
-        let lock = lock.with_context(|| format!("cannot use the data folder {shown}"))?;
-        match lock.try_lock() {
-            Ok(()) => Ok(Self { path: path.to_owned(), _lock: lock }),
-            Err(TryLockError::WouldBlock) => bail!(
-                "the data folder {shown} is in use; stop the process that has it, \
-                 and give each log and each state a folder of its own"
-            ),
-            Err(TryLockError::Error(error)) => bail!("cannot lock the folder {shown}: {error}"),
-        }
+        let folder = Self { path: path.to_owned(), _lock: lock(path)? };
+        fs::create_dir_all(folder.files()).with_context(|| unusable(path))?;
+        Ok(folder)
     }
 
     pub fn files(&self) -> PathBuf {
@@ -129,9 +121,32 @@ impl DataFolder {
     }
 }
 
+/// Makes the folder if need be.
+pub fn lock(path: &Path) -> anyhow::Result<File> {
+    let folder = fs::create_dir_all(path).and_then(|()| File::open(path));
+    let folder = folder.with_context(|| unusable(path))?;
+    match folder.try_lock() {
+        Ok(()) => Ok(folder),
+        Err(TryLockError::WouldBlock) => bail!(
+            "the folder {} is in use; stop the process that has it, or name another folder",
+            path.display()
+        ),
+        Err(TryLockError::Error(error)) => Err(error).with_context(|| unusable(path)),
+    }
+}
+
+fn unusable(path: &Path) -> String {
+    format!("cannot use the folder {}; name one that this user may write to", path.display())
+}
+
 /// Where a data folder keeps its data, apart from the label.
 pub fn files_in(folder: &Path) -> PathBuf {
     folder.join("files")
+}
+
+pub fn free_bytes(folder: &Path) -> io::Result<u64> {
+    let disk = rustix::fs::statvfs(folder)?;
+    Ok(disk.f_bavail.saturating_mul(disk.f_frsize))
 }
 
 /// A new file survives a power cut only once its folder is synced too.

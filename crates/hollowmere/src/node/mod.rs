@@ -8,13 +8,21 @@ pub mod config;
 pub mod folder;
 pub mod key_file;
 
-use std::{net::TcpListener, sync::Arc};
+use std::{
+    net::{SocketAddr, TcpListener},
+    sync::Arc,
+};
 
 use anyhow::{Context as _, ensure};
-use commonware_runtime::{Supervisor, tokio as runtime};
+use commonware_runtime::{Clock, Metrics, Network, Resolver, Spawner, tokio as runtime};
+use hollowmere_gateway::{Gateway, Source};
+use hollowmere_history::Archive;
 use hollowmere_network::{Deliver, Outbox};
 use hollowmere_protocol::{Founding, WitnessId, keys::WitnessKey};
+use hollowmere_state::{Folder, Threads};
+use hollowmere_witness::{Handle, Role};
 
+use crate::admin::Admin;
 use addresses::Address;
 use config::Config;
 use folder::{DataFolder, Label};
@@ -96,22 +104,73 @@ impl Node {
     /// Links a witness to the others. What arrives goes to `inbox`.
     pub fn connect(
         &self,
-        context: &runtime::Context,
+        context: &(impl Spawner + Clock + rand::CryptoRng + Network + Resolver + Metrics),
         key: &WitnessKey,
         inbox: Arc<dyn Deliver>,
     ) -> anyhow::Result<Arc<dyn Outbox>> {
         let listen = self.config.listen_witnesses;
         // The links listen in a task of their own, where a taken port would be only a line in the log.
-        drop(listen_on(listen, "listen_witnesses")?);
+        TcpListener::bind(listen).with_context(|| cannot_listen(listen, "listen_witnesses"))?;
         let addresses: Vec<_> = self.addresses.iter().map(|one| one.witness.clone()).collect();
         let context = context.child("network");
         Ok(hollowmere_network::connect(context, &self.founding, key, listen, &addresses, inbox))
     }
+
+    /// For [`hollowmere_witness::start`], with the real disk, archive and executor.
+    pub fn witness_config(&self, role: Role) -> anyhow::Result<hollowmere_witness::Config> {
+        let disk = Arc::new(Folder::open(self.state.files())?);
+        let archive = Archive::open(&self.config.archive);
+        let archive = archive
+            .with_context(|| format!("cannot use {} as the `archive`", self.config.archive))?;
+        let threads = Threads::new(self.config.threads);
+        Ok(hollowmere_witness::Config::new(self.founding.clone(), role, disk, archive, threads))
+    }
+
+    pub fn public_urls(&self) -> Vec<String> {
+        self.addresses.iter().filter_map(|address| address.public_url.clone()).collect()
+    }
+
+    /// Serves players from `source`, and the operator from `handle`, until SIGTERM or Ctrl-C.
+    pub async fn serve(&self, handle: Handle, source: Arc<dyn Source>) -> anyhow::Result<()> {
+        let (config, stop) = (&self.config, stop_signal()?);
+        let gateways = self.public_urls();
+        let gateway =
+            Gateway::new(source, hollowmere_gateway::Config { limits: config.limits, gateways });
+        let public =
+            gateway.serve(config.listen_public, crate::page::routes(), config.threads.div_ceil(2));
+        let public =
+            public.with_context(|| cannot_listen(config.listen_public, "listen_public"))?;
+        let listener = tokio::net::TcpListener::bind(config.listen_admin).await;
+        let listener =
+            listener.with_context(|| cannot_listen(config.listen_admin, "listen_admin"))?;
+        let admin = Admin::new(handle, gateway, config.clone());
+
+        let card = self.identity.as_ref().map(|own| &self.founding.witnesses[usize::from(own.id)]);
+        let name = card.map_or("a follower", |card| &card.name);
+        tracing::info!(name, world = %self.founding.id(), public = %public.address, admin = %config.listen_admin, "started");
+        tokio::select! {
+            served = axum::serve(listener, admin.routes()).into_future() => served?,
+            () = admin.time_ticks() => anyhow::bail!("the witness ended"),
+            () = stop => tracing::info!("stopping"),
+        }
+        Ok(())
+    }
 }
 
-fn listen_on(address: std::net::SocketAddr, setting: &str) -> anyhow::Result<TcpListener> {
-    TcpListener::bind(address).with_context(|| {
-        format!("cannot listen on {address}; stop what has that port, or change `{setting}`")
+fn cannot_listen(address: SocketAddr, setting: &str) -> String {
+    format!("cannot listen on {address}; stop what has that port, or change `{setting}`")
+}
+
+/// Ends at SIGTERM or Ctrl-C. From this call on, neither kills the process.
+pub fn stop_signal() -> std::io::Result<impl Future<Output = ()>> {
+    use tokio::signal::unix::{SignalKind, signal};
+    let (mut terminate, mut interrupt) =
+        (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+    Ok(async move {
+        tokio::select! {
+            _ = terminate.recv() => {}
+            _ = interrupt.recv() => {}
+        }
     })
 }
 

@@ -1,0 +1,237 @@
+//! Prometheus metrics. All but the histograms are read from the witness at each scrape, so that no
+//! other crate knows of Prometheus, and no metric can fall out of step with what it shows.
+
+use std::{fmt::Debug, path::Path, sync::atomic::Ordering::Relaxed};
+
+use hollowmere_gateway::Counters;
+use hollowmere_witness::Stages;
+use prometheus_client::{
+    encoding::{EncodeMetric, text},
+    metrics::{
+        counter::{ConstCounter, Counter},
+        family::Family,
+        gauge::{ConstGauge, Gauge},
+        histogram::Histogram,
+    },
+    registry::Registry,
+};
+
+use super::{Admin, PHASES, explain};
+
+type Label = [(&'static str, String); 1];
+
+/// With edges at the floor of 0.4 s, the tick's length and the promised 2 s.
+const SECONDS: [f64; 18] = [
+    0.002, 0.005, 0.01, 0.02, 0.05, 0.1, 0.15, 0.2, 0.3, 0.4, 0.45, 0.5, 0.6, 0.8, 1.2, 2.0, 5.0,
+    30.0,
+];
+
+pub(super) struct Timings {
+    tick: Histogram,
+    stages: Family<Label, Histogram, fn() -> Histogram>,
+}
+
+/// How long each stage took, in milliseconds. Executing overlaps ordering, so they do not add up.
+pub fn stage_durations(stages: &Stages) -> [(&'static str, Option<i64>); 9] {
+    let span = |from: Option<i64>, to: Option<i64>| Some(to?.saturating_sub(from?).max(0));
+    [
+        ("spread", stages.spread_ms),
+        ("check", stages.check_ms),
+        ("propose", span(Some(0), stages.proposed)),
+        ("order", span(stages.proposed, stages.ordered)),
+        ("execute", span(stages.executing, stages.executed)),
+        ("compare", span(stages.ordered.max(stages.executed), stages.compared)),
+        ("sync", span(stages.compared, stages.attested)),
+        ("certify", span(stages.attested, stages.certified)),
+        ("save", span(stages.certified, stages.saved)),
+    ]
+}
+
+impl Timings {
+    pub fn new() -> Self {
+        let histogram: fn() -> Histogram = || Histogram::new(SECONDS);
+        Self { tick: histogram(), stages: Family::new_with_constructor(histogram) }
+    }
+
+    pub fn observe(&self, stages: &Stages, gateway: &Counters) {
+        let seconds = |ms: i64| ms.max(0) as f64 / 1000.0;
+        if let Some(saved) = stages.saved {
+            self.tick.observe(seconds(saved));
+        }
+        let deliver = ("deliver", Some((gateway.delivery_us.load(Relaxed) / 1000) as i64));
+        for (stage, ms) in stage_durations(stages).into_iter().chain([deliver]) {
+            if let Some(ms) = ms {
+                self.stages.get_or_create(&[("stage", stage.into())]).observe(seconds(ms));
+            }
+        }
+    }
+}
+
+struct Scrape(Registry);
+
+impl Scrape {
+    fn add(
+        &mut self,
+        name: &str,
+        help: &str,
+        metric: impl EncodeMetric + Send + Sync + Debug + 'static,
+    ) {
+        self.0.register(name, help, metric);
+    }
+
+    fn gauge(&mut self, name: &str, help: &str, value: u64) {
+        self.add(name, help, ConstGauge::new(value as f64));
+    }
+
+    fn counter(&mut self, name: &str, help: &str, value: u64) {
+        self.add(name, help, ConstCounter::new(value));
+    }
+
+    fn gauges<'a>(
+        &mut self,
+        name: &str,
+        help: &str,
+        label: &'static str,
+        values: impl IntoIterator<Item = (&'a str, u64)>,
+    ) {
+        let family = Family::<Label, Gauge>::default();
+        for (of, value) in values {
+            // The library does not escape, and a name comes from a stranger's card.
+            let of = of.replace(|c: char| c == '"' || c == '\\' || c.is_control(), "_");
+            family.get_or_create(&[(label, of)]).set(value as i64);
+        }
+        self.add(name, help, family);
+    }
+}
+
+impl Admin {
+    pub(super) fn metrics(&self) -> String {
+        let mut scrape = Scrape(Registry::with_prefix("hollowmere"));
+        self.add_world(&mut scrape);
+        self.add_players(&mut scrape);
+        self.add_machine(&mut scrape);
+        let mut encoded = String::new();
+        text::encode(&mut encoded, &scrape.0).expect("writing to a string cannot fail");
+        encoded
+    }
+
+    fn add_world(&self, scrape: &mut Scrape) {
+        let report = self.report();
+        let (status, rows) = (&report.status, &report.witnesses);
+        let phases = PHASES.each_ref().map(|phase| explain(phase).0);
+        let phases = phases.map(|name| (name, (name == explain(&status.phase).0).into()));
+        scrape.gauges("phase", "1 for the phase that it is in", "phase", phases);
+        scrape.gauges("build", "This build's version", "version", [(&*report.build, 1)]);
+        scrape.gauge("is_witness", "0 for a follower", status.witness.is_some().into());
+        let ticks = [
+            ("due", report.due),
+            ("ordered", status.ordered),
+            ("executed", status.executed),
+            ("attested", status.attested),
+            ("saved", status.saved),
+        ];
+        scrape.gauges("newest_tick", "The newest tick to have reached a step", "step", ticks);
+        scrape.add(
+            "tick_seconds",
+            "From a tick's boundary until it is saved here",
+            self.timings.tick.clone(),
+        );
+        scrape.add(
+            "stage_seconds",
+            "How long each stage of a tick took",
+            self.timings.stages.clone(),
+        );
+        scrape.counter("restarts", "Starts from disk after a disk error", status.restarts.into());
+        scrape.counter(
+            "divergences",
+            "Results that were not the quorum's",
+            status.divergences.into(),
+        );
+        scrape.counter(
+            "cheats_caught",
+            "Witnesses caught signing two hashes for a tick",
+            status.conflicts.into(),
+        );
+
+        scrape.gauge("quorum", "How many witnesses a tick needs", report.quorum as u64);
+        let connected = rows.iter().map(|row| (&*row.name, row.connected.into()));
+        scrape.gauges("witness_connected", "Whether it is heard from", "witness", connected);
+        let signing = rows.iter().map(|row| (&*row.name, row.signing.into()));
+        scrape.gauges("witness_signing", "Whether it signed a recent tick", "witness", signing);
+        let leader = status.leader.and_then(|id| rows.get(usize::from(id)));
+        scrape.gauges(
+            "witness_leading",
+            "1 for the leader",
+            "witness",
+            leader.map(|row| (&*row.name, 1)),
+        );
+
+        let adopted = report.coming.map_or(report.rules_version, |(version, _)| version);
+        let versions = [
+            ("in_force", report.rules_version),
+            ("adopted", adopted),
+            ("built", hollowmere_rules::VERSION_NEWEST),
+        ];
+        scrape.gauges(
+            "rules_version",
+            "Versions of the rules",
+            "which",
+            versions.map(|(which, version)| (which, version.into())),
+        );
+    }
+
+    fn add_players(&self, scrape: &mut Scrape) {
+        let counters = &self.gateway.counters;
+        scrape.gauge("players", "Streams that are open", counters.players.load(Relaxed));
+        for (name, help, counter) in [
+            ("actions_admitted", "Actions put into this witness's lane", &counters.admitted),
+            ("player_sent_bytes", "Bytes of streams", &counters.bytes_sent),
+            ("turned_away", "Connections and requests beyond the limits", &counters.turned_away),
+            ("slow_readers", "Streams cut off for not reading", &counters.slow_readers),
+        ] {
+            scrape.counter(name, help, counter.load(Relaxed));
+        }
+        let refused = Family::<Label, Counter>::default();
+        let mut counts = counters.refused.lock().clone();
+        // An alert on a rate needs the series to be there before the trouble starts.
+        counts.entry(hollowmere_protocol::api::Reason::Busy).or_default();
+        for (reason, count) in counts {
+            let reason = serde_json::json!(reason).as_str().unwrap_or_default().to_owned();
+            refused.get_or_create(&[("reason", reason)]).inc_by(count);
+        }
+        scrape.add("actions_refused", "Actions refused at the door", refused);
+    }
+
+    fn add_machine(&self, scrape: &mut Scrape) {
+        let config = &self.config;
+        let folders = [
+            ("log", &*config.log_folder),
+            ("state", &*config.state_folder),
+            ("archive", Path::new(&config.archive)),
+        ];
+        let free = folders
+            .into_iter()
+            .filter_map(|(name, path)| Some((name, crate::node::folder::free_bytes(path).ok()?)));
+        scrape.gauges("disk_free_bytes", "Room on a folder's disk", "folder", free);
+        let Some(history) = self.handle.history().map(|history| history.status()) else { return };
+        scrape.gauge("history_log_bytes", "History in the log folder", history.log_bytes);
+        scrape.gauge(
+            "history_unarchived_bytes",
+            "History that is not in the archive yet",
+            history.unarchived_bytes,
+        );
+        scrape.gauge(
+            "history_archive_failing",
+            "Whether the archive's last use failed",
+            history.archive_error.is_some().into(),
+        );
+        scrape.gauge(
+            "history_damaged_segments",
+            "Segments waiting to be fetched again",
+            history.damaged_segments as u64,
+        );
+        if let Some(missing) = history.missing_ticks {
+            scrape.gauge("history_missing_ticks", "Ticks in neither log nor archive", missing);
+        }
+    }
+}

@@ -1,0 +1,92 @@
+//! The operator's port: `/metrics`, `/health`, `/ready`, and `/status` for `hollowmere status`.
+//! It changes nothing, and is never part of the public port.
+
+mod metrics;
+mod report;
+
+use std::{
+    collections::VecDeque,
+    sync::{Arc, Mutex},
+};
+
+use axum::{Json, Router, extract::State, http::StatusCode, routing::get};
+use hollowmere_gateway::Gateway;
+use hollowmere_witness::{Handle, Phase, Stages};
+use serde_json::{Value, json};
+
+use crate::node::config::Config;
+use metrics::Timings;
+pub use metrics::stage_durations;
+pub use report::{PHASES, Report, WitnessRow, explain};
+
+/// A minute's worth, for `hollowmere status`.
+const STAGES_KEPT: usize = 100;
+
+pub struct Admin {
+    handle: Handle,
+    gateway: Arc<Gateway>,
+    config: Config,
+    timings: Timings,
+    stages: Mutex<VecDeque<Stages>>,
+}
+
+impl Admin {
+    pub fn new(handle: Handle, gateway: Arc<Gateway>, config: Config) -> Arc<Self> {
+        Arc::new(Self {
+            handle,
+            gateway,
+            config,
+            timings: Timings::new(),
+            stages: Mutex::default(),
+        })
+    }
+
+    pub fn routes(self: &Arc<Self>) -> Router {
+        type Shared = State<Arc<Admin>>;
+        let openmetrics =
+            [("content-type", "application/openmetrics-text; version=1.0.0; charset=utf-8")];
+        Router::new()
+            .route("/metrics", get(async move |admin: Shared| (openmetrics, admin.metrics())))
+            .route("/status", get(async |admin: Shared| Json(admin.report())))
+            .route("/health", get(async |admin: Shared| admin.verdict(is_healthy)))
+            .route("/ready", get(async |admin: Shared| admin.verdict(is_ready)))
+            .with_state(self.clone())
+    }
+
+    /// Records the stages of each tick that this witness saves. Runs as long as the witness does.
+    pub async fn time_ticks(&self) {
+        let (mut watch, mut last) = (self.handle.watch(), 0);
+        while watch.changed().await.is_ok() {
+            let recent = watch.borrow_and_update().clone();
+            let mut kept = self.stages.lock().expect("no holder panics");
+            // The ticks of a catch-up say nothing about how fast the world is.
+            for tick in
+                recent.ticks.iter().filter(|tick| recent.current && tick.certified.tick() > last)
+            {
+                self.timings.observe(&tick.stages, &self.gateway.counters);
+                kept.push_back(tick.stages);
+            }
+            let excess = kept.len().saturating_sub(STAGES_KEPT);
+            kept.drain(..excess);
+            last = recent.newest().map_or(last, |tick| tick.certified.tick());
+        }
+    }
+
+    fn verdict(&self, is_good: fn(&Phase) -> bool) -> (StatusCode, Json<Value>) {
+        let status = self.handle.status();
+        let (phase, meaning) = explain(&status.phase);
+        let code =
+            if is_good(&status.phase) { StatusCode::OK } else { StatusCode::SERVICE_UNAVAILABLE };
+        (code, Json(json!({ "phase": phase, "meaning": meaning, "tick": status.saved })))
+    }
+}
+
+/// False only when waiting will not help, and a person must act.
+fn is_healthy(phase: &Phase) -> bool {
+    !matches!(phase, Phase::Twin | Phase::SplitVote | Phase::Stopped(_))
+}
+
+/// Whether it does its whole job now. A rolling restart waits for this before it goes on.
+fn is_ready(phase: &Phase) -> bool {
+    matches!(phase, Phase::Signing | Phase::Following)
+}

@@ -1,0 +1,134 @@
+//! The whole world as one witness sees it.
+
+use std::sync::atomic::Ordering::Relaxed;
+
+use hollowmere_client::now_ms;
+use hollowmere_protocol::{Hash, Tick};
+use hollowmere_state::amendment::{SCHEDULE_ID, Schedule, Vote, voter_id};
+use hollowmere_witness::{PeerStatus, Phase, Stages, Status};
+use serde::{Deserialize, Serialize};
+
+use super::Admin;
+
+#[derive(Serialize, Deserialize)]
+pub struct Report {
+    pub world: Hash,
+    pub name: String,
+    pub build: String,
+    pub quorum: usize,
+    pub status: Status,
+    /// The newest tick whose boundary has passed, by this machine's clock.
+    pub due: Tick,
+    pub players: u64,
+    pub rules_version: u32,
+    /// The version and first tick of an amendment that is adopted and not yet in force.
+    pub coming: Option<(u32, Tick)>,
+    pub witnesses: Vec<WitnessRow>,
+    /// Of the newest ticks.
+    pub stages: Vec<Stages>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct WitnessRow {
+    pub name: String,
+    pub connected: bool,
+    /// Whether it signed one of the last few ticks. A certificate names only the first to do so.
+    pub signing: bool,
+    /// How many ticks before our newest its newest signature or preview is. `None` if we saw none.
+    pub behind: Option<Tick>,
+    /// The version and first tick that it votes for, while that tick is still to come.
+    pub vote: Option<(u32, Tick)>,
+}
+
+/// A witness this few ticks behind is merely slower than the quorum.
+const SLACK_TICKS: Tick = 3;
+
+impl Admin {
+    pub(super) fn report(&self) -> Report {
+        let (founding, status, recent) =
+            (self.handle.founding(), self.handle.status(), self.handle.recent());
+        let record = |id| recent.newest()?.world.record(id);
+        let schedule = Schedule::from_record(record(SCHEDULE_ID), founding);
+        let if_to_come = |amendment: hollowmere_state::amendment::Amendment| {
+            (amendment.first_tick > status.saved)
+                .then_some((amendment.version, amendment.first_tick))
+        };
+        let witnesses = founding.witness_ids().zip(&founding.witnesses).map(|(id, card)| {
+            let peer = match status.witness == Some(id) {
+                true => PeerStatus {
+                    connected: true,
+                    previewed: status.executed,
+                    attested: status.attested,
+                },
+                false => status.peers.get(usize::from(id)).copied().unwrap_or_default(),
+            };
+            let certified = recent.ticks.iter().rfind(|tick| tick.certified.signers.contains(id));
+            let signed = certified.map_or(0, |tick| tick.certified.tick()).max(peer.attested);
+            let behind = |tick: Tick| (tick > 0).then(|| status.saved.saturating_sub(tick));
+            let is_reachable = peer.connected || status.witness.is_none();
+            WitnessRow {
+                name: card.name.clone(),
+                connected: peer.connected,
+                signing: is_reachable && behind(signed).is_some_and(|ticks| ticks <= SLACK_TICKS),
+                behind: behind(signed.max(peer.previewed)),
+                vote: Vote::from_record(record(voter_id(id)))
+                    .and_then(|vote| if_to_come(vote.amendment)),
+            }
+        });
+        Report {
+            world: founding.id(),
+            name: founding.name.clone(),
+            build: env!("CARGO_PKG_VERSION").into(),
+            quorum: founding.quorum(),
+            due: now_ms().saturating_sub(founding.founded_at_ms) / u64::from(founding.tick_ms),
+            players: self.gateway.counters.players.load(Relaxed),
+            rules_version: schedule.version_at(status.saved),
+            coming: if_to_come(schedule.amendment),
+            witnesses: witnesses.collect(),
+            stages: self.stages.lock().expect("no holder panics").iter().copied().collect(),
+            status,
+        }
+    }
+}
+
+pub const PHASES: [Phase; 12] = [
+    Phase::Opening,
+    Phase::Downloading,
+    Phase::CatchingUp,
+    Phase::Joining,
+    Phase::Forgot,
+    Phase::Twin,
+    Phase::Signing,
+    Phase::Following,
+    Phase::NoQuorum,
+    Phase::SplitVote,
+    Phase::Diverged,
+    Phase::Stopped(String::new()),
+];
+
+/// A phase's name, and what it means for the operator.
+pub fn explain(phase: &Phase) -> (&'static str, &str) {
+    match phase {
+        Phase::Opening => ("opening", "it is reading its disk"),
+        Phase::Downloading => ("downloading", "it is fetching a certified state from its peers"),
+        Phase::CatchingUp => ("catching_up", "it is replaying the ticks that it missed"),
+        Phase::Joining => ("joining", "it is making sure that it forgot no vote"),
+        Phase::Forgot => (
+            "forgot",
+            "its disk lacks votes that it cast, so it waits until the world moves without it",
+        ),
+        Phase::Twin => ("twin", "another process uses its key; stop one of them"),
+        Phase::Signing => ("signing", "all is well"),
+        Phase::Following => ("following", "all is well"),
+        Phase::NoQuorum => {
+            ("no_quorum", "too few witnesses reach each other, so the world is halted")
+        }
+        Phase::SplitVote => {
+            ("split_vote", "no state hash has a quorum, so builds differ; nothing is signed")
+        }
+        Phase::Diverged => {
+            ("diverged", "its result was not the quorum's, and it is repairing its state")
+        }
+        Phase::Stopped(why) => ("stopped", why),
+    }
+}

@@ -1,0 +1,67 @@
+//! `hollowmere amend`: casts this witness's vote on the rules. See [`hollowmere_state::amendment`].
+
+use std::sync::Arc;
+
+use anyhow::{Context, bail, ensure};
+use hollowmere_client::{Config, Fate, Follow, Player};
+use hollowmere_protocol::Tick;
+use hollowmere_rules::VERSION_NEWEST;
+use hollowmere_state::amendment::{self, Amendment, Vote};
+
+use crate::{
+    files,
+    node::{Identity, addresses, config},
+};
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The version of the rules to vote for.
+    #[arg(long)]
+    rules_version: u32,
+    /// Its first tick. Only votes that name the same version and the same tick add up.
+    #[arg(long)]
+    first_tick: Tick,
+    /// Vote although this build lacks the version. If a quorum does, the world halts at that tick
+    /// until a quorum has a build with it.
+    #[arg(long)]
+    force: bool,
+    #[command(flatten)]
+    config: config::Args,
+}
+
+pub async fn run(args: Args) -> anyhow::Result<()> {
+    let Args { rules_version: version, first_tick, force, config } = args;
+    ensure!(
+        force || (1..=VERSION_NEWEST).contains(&version),
+        "this build has versions 1 to {VERSION_NEWEST} of the rules; install the one you vote for first"
+    );
+    let config = config.load()?;
+    let founding = Arc::new(files::read_founding(&config.founding)?);
+    let Identity { id, key } =
+        Identity::load(&config, &founding)?.context("voting needs your `key`")?;
+    let others =
+        addresses::read(&config.addresses, &founding)?.into_iter().filter_map(|one| one.public_url);
+    let urls: Arc<[String]> =
+        [config::local_url(config.listen_public)].into_iter().chain(others).collect();
+    let follow = Follow::Citizen(amendment::voter_id(id));
+    let client = Config::new(follow, Some(key.ed25519().clone()), (0..urls.len()).collect());
+    let mut player = Player::new(founding.clone(), urls, client);
+
+    eprintln!("Waiting for a certified tick, then for the vote's receipt.");
+    let (now, last) = loop {
+        let seen = player.next_tick().await;
+        if let Some((_, record)) = &seen.record {
+            break (seen.tick(), Vote::from_record(Some(record)));
+        }
+    };
+    ensure!(first_tick > now, "tick {first_tick} has passed; the world is at {now}");
+    player.skip_to_sequence(last.map_or(0, |last| last.sequence.saturating_add(1)));
+    let (_, fate) = player.perform(Amendment { version, first_tick }.verb()).await?;
+    let Fate::Applied { tick, .. } = fate else { bail!("the vote was not counted; cast it again") };
+    println!(
+        "Counted in tick {tick}: version {version} from tick {first_tick}. It takes {} such votes \
+         before then; `hollowmere status` shows them.",
+        founding.quorum()
+    );
+    Ok(())
+}

@@ -1,0 +1,217 @@
+//! `hollowmere doctor`: is this machine fit to be a witness? It is safe beside a running one.
+
+use std::{
+    fs,
+    io::Write,
+    path::Path,
+    time::{Duration, Instant},
+};
+
+use anyhow::ensure;
+use futures::future::join_all;
+use hollowmere_client::now_ms;
+use hollowmere_gateway::json;
+use hollowmere_protocol::Founding;
+use tokio::{net::TcpStream, time::timeout};
+
+use crate::{
+    files,
+    node::{
+        self, Identity,
+        addresses::{self, Address},
+        config::{self, Config},
+        folder,
+    },
+    remote::Remotes,
+};
+
+const PATIENCE: Duration = Duration::from_secs(3);
+/// A clock that is further off votes late, or holds up a leader's proposal.
+const CLOCK_OFFSET_MS_MAX: i64 = 50;
+/// Five syncs lie on a tick's path, and the tick has 200 ms to spare.
+const SYNC_MS_MAX: u128 = 20;
+const LOG_ROOM_MB: u64 = 2000;
+
+#[derive(Debug, PartialEq)]
+enum Finding {
+    Good(String),
+    /// It will run, but not as well as it should, or this could not be told.
+    Doubt(String),
+    Bad(String),
+}
+
+pub async fn run(args: config::Args) -> anyhow::Result<()> {
+    let config = args.load()?;
+    let founding = files::read_founding(&config.founding)?;
+    let addresses = addresses::read(&config.addresses, &founding)?;
+    let own = Identity::load(&config, &founding)?.map(|identity| usize::from(identity.id));
+    let others: Vec<_> = addresses.iter().enumerate().filter(|(id, _)| Some(*id) != own).collect();
+    let offsets =
+        join_all(others.iter().map(|(_, address)| clock_offset_ms(address, &founding))).await;
+    let round_trips = join_all(others.iter().map(async |(id, address)| {
+        (founding.witnesses[*id].name.as_str(), round_trip_ms(address).await)
+    }));
+    let findings = [
+        ("peers", judge_peers(&round_trips.await, founding.quorum() - usize::from(own.is_some()))),
+        ("clock", judge_clock(offsets.into_iter().flatten().collect())),
+        ("sync", sync_times_ms(&config.log_folder).map_or_else(unwritable, judge_sync)),
+        ("disk", check_room(&config, &founding).unwrap_or_else(unwritable)),
+        ("open files", judge_open_files(node::raise_open_files_limit(), config.limits.connections)),
+    ];
+    for (subject, finding) in &findings {
+        match finding {
+            Finding::Good(text) => println!("ok    {subject:<11} {text}"),
+            Finding::Doubt(text) => println!("hmm   {subject:<11} {text}"),
+            Finding::Bad(text) => println!("FIX   {subject:<11} {text}"),
+        }
+    }
+    ensure!(
+        !findings.iter().any(|(_, finding)| matches!(finding, Finding::Bad(_))),
+        "fix what is marked FIX"
+    );
+    Ok(())
+}
+
+async fn round_trip_ms(address: &Address) -> Option<u128> {
+    let hosts =
+        timeout(PATIENCE, tokio::net::lookup_host(&address.host_and_port)).await.ok()?.ok()?;
+    let (hosts, started) = (hosts.collect::<Vec<_>>(), Instant::now());
+    timeout(PATIENCE, TcpStream::connect(&hosts[..])).await.ok()?.ok()?;
+    Some(started.elapsed().as_millis())
+}
+
+/// How far our clock is ahead of this witness's, from the quickest of a few exchanges.
+async fn clock_offset_ms(address: &Address, founding: &Founding) -> Option<i64> {
+    let remote = Remotes::new([address.public_url.as_ref()?]).ok()?;
+    let mut samples = Vec::new();
+    for _ in 0..3 {
+        let sent = now_ms();
+        let (_, body) = timeout(PATIENCE, remote.get(0, "/v1/status")).await.ok()?.ok()?;
+        let took = now_ms().saturating_sub(sent);
+        let status: json::Status = serde_json::from_slice(&body).ok()?;
+        // Before the world starts, an age of 0 is no reading of the clock.
+        let age_ms = status.age_ms.filter(|&age| age > 0 && status.world == founding.id())?;
+        let theirs = founding.boundary_ms(status.newest?).saturating_add(age_ms);
+        samples.push((took, (sent + took / 2).checked_signed_diff(theirs)?));
+    }
+    samples.into_iter().min().map(|(_, offset)| offset)
+}
+
+fn sync_times_ms(folder: &Path) -> std::io::Result<Vec<u128>> {
+    fs::create_dir_all(folder)?;
+    let mut file = tempfile::tempfile_in(folder)?;
+    let sync = |_| {
+        let started = Instant::now();
+        file.write_all(&[0x5a; 32 << 10])?;
+        file.sync_data().map(|()| started.elapsed().as_millis())
+    };
+    (0..30).map(sync).collect()
+}
+
+fn check_room(config: &Config, founding: &Founding) -> std::io::Result<Finding> {
+    fs::create_dir_all(&config.state_folder)?;
+    let held = fs::read_dir(folder::files_in(&config.state_folder)).into_iter().flatten();
+    let held: u64 = held.filter_map(|file| Some(file.ok()?.metadata().ok()?.len())).sum();
+    let state_mb = (folder::free_bytes(&config.state_folder)? + held) / 1_000_000;
+    let log_mb = folder::free_bytes(&config.log_folder)? / 1_000_000;
+    Ok(judge_room(state_mb, log_mb, founding.world.state_mb.into()))
+}
+
+fn unwritable(error: std::io::Error) -> Finding {
+    Finding::Bad(format!("a data folder cannot be used: {error}"))
+}
+
+fn judge_peers(round_trips: &[(&str, Option<u128>)], needed: usize) -> Finding {
+    let silent: Vec<_> =
+        round_trips.iter().filter(|peer| peer.1.is_none()).map(|peer| peer.0).collect();
+    let mut times: Vec<_> = round_trips.iter().filter_map(|peer| peer.1).collect();
+    times.sort_unstable();
+    let advice = || {
+        format!("no answer from {}; check the address list and both firewalls", silent.join(", "))
+    };
+    match times.get(needed - 1) {
+        None => Finding::Bad(format!("too few for a quorum: {}", advice())),
+        Some(_) if !silent.is_empty() => Finding::Doubt(advice()),
+        Some(ms @ 251..) => {
+            Finding::Doubt(format!("a quorum is {ms} ms away; ticks are tuned for 250 or less"))
+        }
+        Some(ms) => Finding::Good(format!("all {} answer, a quorum within {ms} ms", times.len())),
+    }
+}
+
+/// The median, so that a few wrong or lying clocks do not matter.
+fn judge_clock(mut offsets_ms: Vec<i64>) -> Finding {
+    offsets_ms.sort_unstable();
+    let Some(&offset) = offsets_ms.get(offsets_ms.len() / 2) else {
+        return Finding::Doubt(
+            "no running witness to compare with; make sure that chrony or ntpd runs".into(),
+        );
+    };
+    let text = format!("{offset:+} ms from the median of {} witnesses", offsets_ms.len());
+    match offset.saturating_abs() {
+        ..=CLOCK_OFFSET_MS_MAX => Finding::Good(text),
+        _ => Finding::Bad(format!("{text}; run chrony or ntpd")),
+    }
+}
+
+fn judge_sync(mut times_ms: Vec<u128>) -> Finding {
+    times_ms.sort_unstable();
+    let (median, slowest) = (times_ms[times_ms.len() / 2], times_ms[times_ms.len() - 1]);
+    let text = format!("median {median} ms, slowest {slowest} ms");
+    match median {
+        ..=SYNC_MS_MAX => Finding::Good(text),
+        _ => {
+            Finding::Doubt(format!("{text}; put log_folder on a local SSD that does nothing else"))
+        }
+    }
+}
+
+fn judge_room(state_mb: u64, log_mb: u64, first_state_mb: u64) -> Finding {
+    let needed_mb = first_state_mb * 3 / 2;
+    if state_mb < needed_mb {
+        Finding::Bad(format!(
+            "state_folder has room for {state_mb} MB; give it {needed_mb} or more"
+        ))
+    } else if log_mb < LOG_ROOM_MB {
+        Finding::Bad(format!("log_folder has room for {log_mb} MB; give it {LOG_ROOM_MB} or more"))
+    } else {
+        Finding::Good(format!(
+            "room for {} GB of state and {} GB of log",
+            state_mb / 1000,
+            log_mb / 1000
+        ))
+    }
+}
+
+fn judge_open_files(limit: u64, connections: u32) -> Finding {
+    let needed = u64::from(connections) + 1000;
+    match limit >= needed {
+        true => Finding::Good(format!("{limit}, enough for {connections} players")),
+        false => Finding::Doubt(format!(
+            "{limit} allowed; raise LimitNOFILE to {needed}, or lower `connections`"
+        )),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::{Finding::*, *};
+
+    #[test]
+    fn each_ailment_is_found_and_comes_with_its_cure() {
+        let says = |text: String, cure: &str| assert!(text.contains(cure), "{text}");
+        let peers = [("ada", Some(90)), ("bram", None), ("cleo", Some(300))];
+        let Bad(text) = judge_peers(&peers, 3) else { panic!() };
+        says(text, "no answer from bram");
+        assert!(matches!(judge_peers(&peers, 2), Doubt(_)));
+        let Bad(text) = judge_clock(vec![-400, -390, 2]) else { panic!() };
+        says(text, "-390 ms");
+        assert!(matches!(judge_clock(vec![i64::MIN, 3, 5]), Good(_)), "one liar does not matter");
+        let Doubt(text) = judge_sync(vec![1, 40, 50]) else { panic!() };
+        says(text, "local SSD");
+        let Bad(text) = judge_room(25_000, 9000, 20_000) else { panic!() };
+        says(text, "give it 30000");
+        let Doubt(text) = judge_open_files(1024, 18_000) else { panic!() };
+        says(text, "LimitNOFILE to 19000");
+    }
+}

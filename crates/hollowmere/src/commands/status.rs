@@ -1,0 +1,116 @@
+//! `hollowmere status`: every witness at a glance, as the one on this machine sees them.
+
+use std::fmt::Write;
+
+use anyhow::Context;
+
+use crate::{
+    admin::{Report, WitnessRow, explain, stage_durations},
+    node::config,
+};
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    config: config::Args,
+}
+
+/// 64 witnesses then take 16 lines.
+const COLUMNS: usize = 4;
+
+pub async fn run(args: Args) -> anyhow::Result<()> {
+    let url = config::local_url(args.config.load()?.listen_admin);
+    let answer = super::local_http()?.get(format!("{url}/status")).send().await;
+    let answer = answer
+        .with_context(|| format!("no witness answers at {url}; start it, or pass its --config"))?;
+    let report: Report =
+        answer.json().await.with_context(|| format!("{url} is not a witness's admin port"))?;
+    match args.json {
+        true => println!("{}", serde_json::to_string_pretty(&report)?),
+        false => print!("{}", render(&report)?),
+    }
+    Ok(())
+}
+
+fn render(report: &Report) -> Result<String, std::fmt::Error> {
+    let Report { status, witnesses, quorum, .. } = report;
+    let mut out = String::new();
+    let own = status.witness.and_then(|id| witnesses.get(usize::from(id)));
+    let (phase, meaning) = explain(&status.phase);
+    writeln!(out, "world    {:?}, {:.16}", report.name, report.world)?;
+    writeln!(out, "here     {} is {phase}: {meaning}", own.map_or("a follower", |row| &row.name))?;
+    writeln!(
+        out,
+        "tick     {} saved, {} due; {} players here",
+        status.saved, report.due, report.players
+    )?;
+
+    let mut times: Vec<_> = report.stages.iter().filter_map(|stages| stages.saved).collect();
+    if let (Some(middle), Some(slowest)) = (median(&mut times), times.last()) {
+        writeln!(
+            out,
+            "times    median {middle} ms, slowest {slowest} ms, over the last {} ticks",
+            times.len()
+        )?;
+        let all: Vec<_> = report.stages.iter().map(stage_durations).collect();
+        let medians = (0..all[0].len()).filter_map(|at| {
+            let mut times: Vec<_> = all.iter().filter_map(|stages| stages[at].1).collect();
+            Some(format!("{} {}", all[0][at].0, median(&mut times)?))
+        });
+        writeln!(out, "stages   {}", medians.collect::<Vec<_>>().join(", "))?;
+    }
+
+    write!(out, "rules    version {}", report.rules_version)?;
+    if let Some((version, tick)) = report.coming {
+        write!(out, "; version {version} is adopted, from tick {tick}")?;
+    }
+    let mut votes: Vec<_> = witnesses.iter().filter_map(|row| row.vote).collect();
+    votes.sort_unstable();
+    for same in votes.chunk_by(|a, b| a == b).filter(|same| Some(same[0]) != report.coming) {
+        write!(
+            out,
+            "; {} of {quorum} votes for version {} from tick {}",
+            same.len(),
+            same[0].0,
+            same[0].1
+        )?;
+    }
+
+    let signing = witnesses.iter().filter(|row| row.signing).count();
+    writeln!(
+        out,
+        "\nsigning  {signing} of {}, and a tick needs {quorum}; * leads\n",
+        witnesses.len()
+    )?;
+    let width = witnesses.iter().map(|row| row.name.len()).max().unwrap_or(0);
+    let cells = (0..).zip(witnesses).map(|(id, row)| {
+        let mark = if status.leader == Some(id) { '*' } else { ' ' };
+        format!(
+            "{mark}{:<width$} {:<10}",
+            row.name.escape_debug().to_string(),
+            state(row, own.is_some())
+        )
+    });
+    for line in cells.collect::<Vec<_>>().chunks(COLUMNS) {
+        writeln!(out, "{}", line.join(" ").trim_end())?;
+    }
+    Ok(out)
+}
+
+/// A follower has no links to witnesses, and sees only who is in the certificates.
+fn state(row: &WitnessRow, has_links: bool) -> String {
+    match row.behind {
+        _ if row.signing => "signs".into(),
+        _ if !has_links => "-".into(),
+        _ if !row.connected => "DOWN".into(),
+        Some(ticks @ 1..) => format!("LAGS {ticks}"),
+        _ => "NOT SIGNING".into(),
+    }
+}
+
+fn median(values: &mut [i64]) -> Option<i64> {
+    values.sort_unstable();
+    values.get(values.len() / 2).copied()
+}

@@ -1,0 +1,81 @@
+//! `hollowmere witness`: a witness, or without a key a follower.
+
+use std::{io, sync::Arc};
+
+use anyhow::ensure;
+use commonware_runtime::{Runner, Supervisor, tokio::Context};
+use futures::{
+    FutureExt,
+    future::{LocalBoxFuture, pending},
+};
+use hollowmere_network::Inbox;
+use hollowmere_witness::{self as witness, Handle, Role};
+
+use crate::{
+    follower,
+    node::{Identity, Node, config},
+    remote::Remotes,
+};
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    config: config::Args,
+    /// Stop when standard input closes, so as not to outlive the program that started it.
+    #[arg(long, help_heading = "Options")]
+    until_stdin_closes: bool,
+}
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    let node = Node::open(args.config.load()?)?;
+    // Borrowed, so that the folders stay locked until the runtime's last task has ended.
+    let node = &node;
+    node.runner().start(|context| async move {
+        let (handle, forwarding) = match &node.identity {
+            Some(identity) => (start_witness(&context, node, identity)?, pending().boxed_local()),
+            None => start_follower(&context, node)?,
+        };
+        tokio::select! {
+            stopped = node.serve(handle.clone(), Arc::new(handle)) => stopped,
+            () = forwarding => unreachable!("it runs for ever"),
+            () = stdin_closed(), if args.until_stdin_closes => Ok(()),
+        }
+    })
+}
+
+fn start_witness(context: &Context, node: &Node, identity: &Identity) -> anyhow::Result<Handle> {
+    let (key, inbox) = (identity.key.clone(), Inbox::new(node.founding.witnesses.len()));
+    let outbox = node.connect(context, &key, Arc::new(inbox.clone()))?;
+    let config = node.witness_config(Role::Witness { key, outbox, inbox })?;
+    Ok(witness::start(context.child("node"), config))
+}
+
+/// Also gives the work of passing its players' actions on.
+fn start_follower(
+    context: &Context,
+    node: &Node,
+) -> anyhow::Result<(Handle, LocalBoxFuture<'static, ()>)> {
+    let urls =
+        if node.config.follow.is_empty() { node.public_urls() } else { node.config.follow.clone() };
+    ensure!(!urls.is_empty(), "a follower needs URLs in the address list, or `follow`");
+    let remotes = Remotes::new(urls)?;
+    let config = node.witness_config(Role::Follower { peers: remotes.peers() })?;
+    let handle = witness::start(context.child("node"), config);
+    let door = handle.door().clone();
+    let forwarding = follower::forward(remotes, move || {
+        let actions = door.take();
+        door.open_for(8192);
+        actions
+    });
+    Ok((handle, forwarding.boxed_local()))
+}
+
+async fn stdin_closed() {
+    let (open, closed) = tokio::sync::oneshot::channel::<()>();
+    // Not one of the runtime's threads, which it would wait for when it stops.
+    std::thread::spawn(move || {
+        let _ = io::copy(&mut io::stdin(), &mut io::sink());
+        drop(open);
+    });
+    let _ = closed.await;
+}

@@ -1,0 +1,162 @@
+//! A small world on one machine, to play in and to break. `docs/dev.md` is its manual.
+
+mod bots;
+pub mod controls;
+mod links;
+mod witnesses;
+
+use std::{
+    fs,
+    io::Write,
+    net::Ipv4Addr,
+    path::Path,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
+    time::Duration,
+};
+
+use anyhow::Context;
+use hollowmere_client::{Config, Event, Follow, Health, Player, now_ms};
+use hollowmere_protocol::{Founding, FoundingRecord, Roots};
+use hollowmere_rules::Params;
+use tokio::{net::TcpListener, sync::Mutex};
+
+use crate::{
+    commands::found::first_state,
+    files,
+    node::{self, folder::DataFolder, key_file},
+};
+use controls::Controls;
+pub use links::free_addresses;
+use witnesses::Witnesses;
+
+/// Holds the page's address, where `hollowmere dev stop` and the like find the running world.
+pub const ADDRESS_FILE: &str = "address";
+
+/// Enough for 3 x 3 areas, so that a newcomer in the middle sees the whole world.
+const THINGS: u32 = 1700;
+
+pub async fn run(
+    folder: &Path,
+    port: u16,
+    witness_count: u16,
+    bot_count: u32,
+) -> anyhow::Result<()> {
+    node::raise_open_files_limit();
+    let stop = node::stop_signal()?;
+    let _lock = node::folder::lock(folder)?;
+    let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, port)).await;
+    let listener =
+        listener.with_context(|| format!("cannot listen on port {port}; name another --port"))?;
+    let record = folder.join("founding.json");
+    if !record.exists() {
+        files::write_json(&record, &found(folder, witness_count, bot_count)?)?;
+    }
+    let founding = Arc::new(files::read_founding(&record)?);
+
+    let mut witnesses = Witnesses::prepare(folder, &founding).await?;
+    let all: Vec<usize> = (0..founding.witnesses.len()).collect();
+    witnesses.start(&all)?;
+    let urls: Arc<[String]> = witnesses.view().into_iter().map(|witness| witness.url).collect();
+    let controls =
+        Arc::new(Controls { founding: founding.clone(), witnesses: Mutex::new(witnesses) });
+
+    let address = format!("http://{}/", listener.local_addr()?);
+    fs::write(folder.join(ADDRESS_FILE), &address)?;
+    let routes = crate::page::routes().merge(controls::routes(controls.clone()));
+    tokio::spawn(axum::serve(listener, routes).into_future());
+    let bot_count = bot_count.min(founding.world.citizens);
+    say(format!("Play at {address}"));
+    say(format!(
+        "{} witnesses and {bot_count} bots, in {}. Ctrl-C stops them.",
+        all.len(),
+        folder.display()
+    ));
+
+    let applied = Arc::new(AtomicU64::new(0));
+    bots::spawn(&founding, &urls, bot_count, &applied);
+    let observer = Player::new(founding, urls, Config::new(Follow::Ticks, None, all));
+    tokio::select! {
+        () = stop => {}
+        () = show_ticks(observer, &applied) => {}
+        () = show_failures(&controls) => {}
+    }
+    controls.witnesses.lock().await.stop_all_cleanly().await;
+    Ok(fs::remove_file(folder.join(ADDRESS_FILE))?)
+}
+
+/// The ceremony cut short, since one person holds all the keys.
+fn found(folder: &Path, witness_count: u16, bot_count: u32) -> anyhow::Result<FoundingRecord> {
+    let params = Params::derive(rand::random(), bot_count, bot_count.saturating_add(THINGS), 2);
+    params.check()?;
+    let world = hollowmere_state::world_params(&params);
+    let (mut cards, mut roots) = (Vec::new(), Roots::default());
+    for id in 0..witness_count {
+        let name = format!("witness-{id}");
+        let state = DataFolder::lock(&folder.join(&name).join("data/state"))?;
+        let key_path = folder.join(&name).join("witness.key");
+        // A key is there if an earlier founding was interrupted.
+        let key =
+            key_file::read(&key_path).or_else(|_| key_file::create(&key_path, &rand::random()))?;
+        anyhow::ensure!(
+            state.label().is_none(),
+            "{} holds a world without its record; delete it",
+            folder.display()
+        );
+        roots = first_state(&world, Some(&state), 2)?;
+        cards.push(key.card(&name));
+    }
+    let record = FoundingRecord::new("dev", now_ms(), cards, world, roots);
+    Ok(FoundingRecord::clone(&*record.check()?))
+}
+
+async fn show_ticks(mut observer: Player, applied: &AtomicU64) {
+    let founding: Arc<Founding> = observer.client().founding().clone();
+    loop {
+        match observer.next().await {
+            Event::Tick(seen) => {
+                let tick = seen.tick();
+                let age_ms = now_ms().saturating_sub(founding.boundary_ms(tick));
+                let overdue = age_ms / u64::from(founding.tick_ms);
+                if overdue < 100 {
+                    let signed = |id| if seen.certified.signers.contains(id) { '#' } else { '.' };
+                    let signers: String = founding.witness_ids().map(signed).collect();
+                    let (hash, actions) = (seen.state_hash, applied.swap(0, Ordering::Relaxed));
+                    say(format!(
+                        "tick {tick:<6} {hash:.12}  signed {signers}  after {age_ms:>4} ms  {actions:>3} actions"
+                    ));
+                } else if tick % 1000 == 0 {
+                    say(format!("tick {tick:<6} catching up: {overdue} more are overdue"));
+                }
+            }
+            Event::Health(Health::Halted) => {
+                say(format!(
+                    "Halted: a tick needs {} witnesses that reach each other.",
+                    founding.quorum()
+                ));
+            }
+            _ => {}
+        }
+    }
+}
+
+async fn show_failures(controls: &Controls) {
+    loop {
+        tokio::time::sleep(Duration::from_millis(500)).await;
+        for log in controls.witnesses.lock().await.take_failed() {
+            let text = fs::read_to_string(&log).unwrap_or_default();
+            say(format!(
+                "A witness ended. {} ends with: {}",
+                log.display(),
+                text.lines().last().unwrap_or("")
+            ));
+        }
+    }
+}
+
+/// The world goes on if nobody reads this any more.
+fn say(line: String) {
+    let _ = writeln!(std::io::stdout(), "{line}");
+}

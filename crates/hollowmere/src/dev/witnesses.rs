@@ -1,0 +1,168 @@
+//! A dev world's witnesses: ordinary `hollowmere witness` processes, each in a folder of its own.
+
+use std::{
+    fs::{self, File},
+    path::{Path, PathBuf},
+    process::Stdio,
+    time::Duration,
+};
+
+use anyhow::{Context, ensure};
+use hollowmere_protocol::Founding;
+use serde::{Deserialize, Serialize};
+use tokio::{
+    process::{Child, Command},
+    sync::watch,
+};
+
+use super::links::{self, Sides};
+use crate::node::config;
+
+pub struct Witnesses {
+    all: Vec<Witness>,
+    sides: watch::Sender<Sides>,
+}
+
+struct Witness {
+    name: String,
+    folder: PathBuf,
+    url: String,
+    admin_url: String,
+    process: Option<Child>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct WitnessView {
+    pub id: usize,
+    pub name: String,
+    pub url: String,
+    pub admin_url: String,
+    pub running: bool,
+    pub side: usize,
+}
+
+impl Witnesses {
+    /// Gives each witness fresh ports, and an address list that leads through the relays.
+    pub async fn prepare(world: &Path, founding: &Founding) -> anyhow::Result<Self> {
+        let names: Vec<_> = founding.witnesses.iter().map(|card| card.name.as_str()).collect();
+        let free: Vec<_> = links::free_addresses().take(3 * names.len()).collect();
+        let (ports, _) = free.as_chunks::<3>();
+        ensure!(ports.len() == names.len(), "this machine has too few free ports");
+        let sides = watch::Sender::new(vec![0; names.len()]);
+        let mut all = Vec::new();
+        for (id, (name, [witnesses, public, admin])) in names.iter().zip(ports).enumerate() {
+            let mut list = String::new();
+            for (other, (name, [target, public, _])) in names.iter().zip(ports).enumerate() {
+                let relay = links::relay([id, other], *target, sides.subscribe()).await?;
+                list += &format!("{name} {relay} http://{public}\n");
+            }
+            let settings = format!(
+                "# Written anew by each `hollowmere dev`.\n\
+                 key = 'witness.key'\nfounding = '../founding.json'\nthreads = 2\n\
+                 listen_witnesses = '{witnesses}'\nlisten_public = '{public}'\nlisten_admin = '{admin}'\n"
+            );
+            let folder = world.join(name);
+            fs::write(folder.join("addresses.txt"), list)?;
+            fs::write(folder.join(config::FILE_NAME), settings)?;
+            let (url, admin_url) = (format!("http://{public}"), format!("http://{admin}"));
+            all.push(Witness { name: name.to_string(), folder, url, admin_url, process: None });
+        }
+        Ok(Self { all, sides })
+    }
+
+    pub fn view(&mut self) -> Vec<WitnessView> {
+        let sides = self.sides.borrow();
+        let views = self.all.iter_mut().enumerate().map(|(id, witness)| WitnessView {
+            id,
+            running: witness.is_running(),
+            name: witness.name.clone(),
+            url: witness.url.clone(),
+            admin_url: witness.admin_url.clone(),
+            side: sides[id],
+        });
+        views.collect()
+    }
+
+    pub fn start(&mut self, ids: &[usize]) -> anyhow::Result<()> {
+        self.check(ids)?;
+        ids.iter().try_for_each(|&id| self.all[id].start())
+    }
+
+    /// As a crash would: without warning.
+    pub async fn stop(&mut self, ids: &[usize]) -> anyhow::Result<()> {
+        self.check(ids)?;
+        for &id in ids {
+            if let Some(mut process) = self.all[id].process.take() {
+                process.kill().await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Those who are in none of the groups make one more side. No groups at all is a heal.
+    pub fn split(&mut self, groups: &[Vec<usize>]) -> anyhow::Result<()> {
+        self.check(&groups.concat())?;
+        let side = |id| groups.iter().position(|group| group.contains(&id)).unwrap_or(groups.len());
+        self.sides.send_replace((0..self.all.len()).map(side).collect());
+        Ok(())
+    }
+
+    /// The logs of witnesses that ended although nobody stopped them. Each is reported once.
+    pub fn take_failed(&mut self) -> Vec<PathBuf> {
+        let failed = self.all.iter_mut().filter_map(|witness| {
+            witness.process.take_if(|process| !matches!(process.try_wait(), Ok(None)))?;
+            Some(witness.log_path())
+        });
+        failed.collect()
+    }
+
+    pub async fn stop_all_cleanly(&mut self) {
+        let processes = self.all.iter_mut().filter_map(|witness| witness.process.take());
+        // Waiting closes a process's standard input, and dropping it kills one that is slow to go.
+        let ends = processes.map(|mut process| async move { process.wait().await });
+        let _ =
+            tokio::time::timeout(Duration::from_secs(10), futures::future::join_all(ends)).await;
+    }
+
+    fn check(&self, ids: &[usize]) -> anyhow::Result<()> {
+        let count = self.all.len();
+        ensure!(ids.iter().all(|&id| id < count), "the witnesses are numbered 0 to {}", count - 1);
+        Ok(())
+    }
+}
+
+impl Witness {
+    fn is_running(&mut self) -> bool {
+        self.process.as_mut().is_some_and(|process| matches!(process.try_wait(), Ok(None)))
+    }
+
+    fn log_path(&self) -> PathBuf {
+        self.folder.join("witness.log")
+    }
+
+    fn start(&mut self) -> anyhow::Result<()> {
+        if self.is_running() {
+            return Ok(());
+        }
+        let mut command = Command::new(std::env::current_exe()?);
+        // Settings meant for a real witness on this machine must not reach this one.
+        for (name, _) in std::env::vars_os() {
+            let text = name.to_string_lossy();
+            if text.starts_with("HOLLOWMERE_") && text != "HOLLOWMERE_LOG_FILTER" {
+                command.env_remove(&name);
+            }
+        }
+        let process = command
+            .args(["witness", "--until-stdin-closes"])
+            .current_dir(&self.folder)
+            .stdin(Stdio::piped())
+            .stdout(Stdio::null())
+            .stderr(File::options().create(true).append(true).open(self.log_path())?)
+            // Ctrl-C is for the parent alone.
+            .process_group(0)
+            .kill_on_drop(true)
+            .spawn();
+        self.process = Some(process.with_context(|| format!("cannot start {}", self.name))?);
+        Ok(())
+    }
+}
