@@ -1,0 +1,180 @@
+# promtool test rules alerts.test.yml
+# Each alert is quiet at one time, and fires at a later one.
+rule_files: [alerts.yml]
+evaluation_interval: 30s
+tests:
+  - interval: 1m
+    input_series:
+      - { series: 'up{instance="a",job="hollowmere"}', values: 1x5 0x10 }
+    alert_rule_test:
+      - { alertname: HollowmereWitnessDown, eval_time: 6m }
+      - alertname: HollowmereWitnessDown
+        eval_time: 8m
+        exp_alerts:
+          - exp_labels: { instance: a, job: hollowmere, severity: page }
+            exp_annotations: { summary: "The witness does not answer." }
+
+  - interval: 1m
+    input_series:
+      - { series: 'hollowmere_phase{phase="no_quorum",instance="a",job="hollowmere"}', values: 0x5 1x10 }
+    alert_rule_test:
+      - { alertname: HollowmereWorldHalted, eval_time: 5m }
+      - alertname: HollowmereWorldHalted
+        eval_time: 7m
+        exp_alerts:
+          - exp_labels: { instance: a, job: hollowmere, severity: page, phase: no_quorum }
+            exp_annotations: { summary: "This witness reaches no quorum." }
+
+  - interval: 1m
+    input_series:
+      - { series: 'hollowmere_phase{phase="split_vote",instance="a",job="hollowmere"}', values: 0x5 1x10 }
+    alert_rule_test:
+      - { alertname: HollowmereSplitVote, eval_time: 5m }
+      - alertname: HollowmereSplitVote
+        eval_time: 7m
+        exp_alerts:
+          - exp_labels: { instance: a, job: hollowmere, severity: page, phase: split_vote }
+            exp_annotations: { summary: "No state hash has a quorum." }
+
+  - interval: 1m
+    input_series:
+      - { series: 'hollowmere_divergences_total{instance="a",job="hollowmere"}', values: 0x5 1x10 }
+    alert_rule_test:
+      - { alertname: HollowmereDiverged, eval_time: 5m }
+      - alertname: HollowmereDiverged
+        eval_time: 7m
+        exp_alerts:
+          - exp_labels: { instance: a, job: hollowmere, severity: page }
+            exp_annotations: { summary: "This witness computed a result that was not the quorum's." }
+
+  - interval: 1m
+    input_series:
+      - { series: 'hollowmere_phase{phase="twin",instance="a",job="hollowmere"}', values: 0x5 1x10 }
+    alert_rule_test:
+      - { alertname: HollowmereKeyUsedTwice, eval_time: 5m }
+      - alertname: HollowmereKeyUsedTwice
+        eval_time: 7m
+        exp_alerts:
+          - exp_labels: { instance: a, job: hollowmere, severity: page, phase: twin }
+            exp_annotations: { summary: "Another process uses this witness's key." }
+
+  - interval: 1m
+    input_series:
+      - { series: 'hollowmere_phase{phase="signing",instance="a",job="hollowmere"}', values: 1 0x4 1 0x20 }
+      - { series: 'hollowmere_phase{phase="following",instance="a",job="hollowmere"}', values: 0x30 }
+    alert_rule_test:
+      - { alertname: HollowmereNotSigning, eval_time: 12m }
+      - alertname: HollowmereNotSigning
+        eval_time: 18m
+        exp_alerts:
+          - exp_labels: { instance: a, job: hollowmere, severity: page }
+            exp_annotations: { summary: "This witness has not done its job for ten minutes." }
+
+  - interval: 1m
+    input_series:
+      - { series: 'hollowmere_newest_tick{step="due",instance="a",job="hollowmere"}', values: 100+100x20 }
+      - { series: 'hollowmere_newest_tick{step="saved",instance="a",job="hollowmere"}', values: 0+50x5 250x15 }
+      - { series: 'hollowmere_phase{phase="downloading",instance="a",job="hollowmere"}', values: 0x7 1 0x12 }
+    alert_rule_test:
+      - { alertname: HollowmereTicksStalled, eval_time: 9m }
+      - alertname: HollowmereTicksStalled
+        eval_time: 12m
+        exp_alerts:
+          - exp_labels: { instance: a, job: hollowmere, severity: page }
+            exp_annotations: { summary: "Ticks are due, and none is being saved here." }
+
+  - interval: 1m
+    input_series:
+      - { series: 'hollowmere_witness_signing{witness="a",instance="a",job="hollowmere"}', values: 1x20 }
+      - { series: 'hollowmere_witness_signing{witness="b",instance="a",job="hollowmere"}', values: 1x20 }
+      - { series: 'hollowmere_witness_signing{witness="c",instance="a",job="hollowmere"}', values: 1x20 }
+      - { series: 'hollowmere_witness_signing{witness="d",instance="a",job="hollowmere"}', values: 1x5 0x15 }
+      - { series: 'hollowmere_quorum{instance="a",job="hollowmere"}', values: 3x20 }
+      - { series: 'hollowmere_is_witness{instance="a",job="hollowmere"}', values: 1x20 }
+    alert_rule_test:
+      - { alertname: HollowmereQuorumThin, eval_time: 9m }
+      - alertname: HollowmereQuorumThin
+        eval_time: 12m
+        exp_alerts:
+          - exp_labels: { instance: a, job: hollowmere, severity: warn }
+            exp_annotations: { summary: "Two thirds of the spare witnesses are gone." }
+
+  - interval: 1m
+    input_series:
+      - { series: 'hollowmere_tick_seconds_bucket{le="2.0",instance="a",job="hollowmere"}', values: 0+100x10 1090+90x20 }
+      - { series: 'hollowmere_tick_seconds_count{instance="a",job="hollowmere"}', values: 0+100x31 }
+    alert_rule_test:
+      - { alertname: HollowmereTicksLate, eval_time: 10m }
+      - alertname: HollowmereTicksLate
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: { instance: a, job: hollowmere, severity: warn }
+            exp_annotations: { summary: "Over 1% of ticks take more than 2 s." }
+
+  - interval: 1m
+    input_series:
+      - { series: 'hollowmere_rules_version{which="adopted",instance="a",job="hollowmere"}', values: 2x5 3x5 }
+      - { series: 'hollowmere_rules_version{which="built",instance="a",job="hollowmere"}', values: 2x11 }
+    alert_rule_test:
+      - { alertname: HollowmereRulesVersionMissing, eval_time: 5m }
+      - alertname: HollowmereRulesVersionMissing
+        eval_time: 7m
+        exp_alerts:
+          - exp_labels: { instance: a, job: hollowmere, severity: page }
+            exp_annotations: { summary: "This build lacks the rules that were adopted." }
+
+  - interval: 1m
+    input_series:
+      - { series: 'hollowmere_restarts_total{instance="a",job="hollowmere"}', values: 0x5 1x10 }
+    alert_rule_test:
+      - { alertname: HollowmereDiskFailing, eval_time: 5m }
+      - alertname: HollowmereDiskFailing
+        eval_time: 7m
+        exp_alerts:
+          - exp_labels: { instance: a, job: hollowmere, severity: page }
+            exp_annotations: { summary: "The witness started again after a disk error." }
+
+  - interval: 1m
+    input_series:
+      - { series: 'hollowmere_disk_free_bytes{folder="archive",instance="a",job="hollowmere"}', values: 500000000000x60 500000000000-1000000000x120 }
+    alert_rule_test:
+      - { alertname: HollowmereDiskFilling, eval_time: 60m }
+      - alertname: HollowmereDiskFilling
+        eval_time: 170m
+        exp_alerts:
+          - exp_labels: { instance: a, job: hollowmere, severity: warn, folder: archive }
+            exp_annotations: { summary: "A disk is nearly full, or will be within a day." }
+
+  - interval: 1m
+    input_series:
+      - { series: 'hollowmere_history_archive_failing{instance="a",job="hollowmere"}', values: 0x5 1x20 }
+    alert_rule_test:
+      - { alertname: HollowmereArchiveFailing, eval_time: 12m }
+      - alertname: HollowmereArchiveFailing
+        eval_time: 18m
+        exp_alerts:
+          - exp_labels: { instance: a, job: hollowmere, severity: warn }
+            exp_annotations: { summary: "History is not reaching the archive." }
+
+  - interval: 1m
+    input_series:
+      - { series: 'hollowmere_history_missing_ticks{instance="a",job="hollowmere"}', values: 1000-10x60 400x90 }
+      - { series: 'hollowmere_history_damaged_segments{instance="a",job="hollowmere"}', values: 0x151 }
+    alert_rule_test:
+      - { alertname: HollowmereHistoryIncomplete, eval_time: 60m }
+      - alertname: HollowmereHistoryIncomplete
+        eval_time: 140m
+        exp_alerts:
+          - exp_labels: { instance: a, job: hollowmere, severity: warn }
+            exp_annotations: { summary: "History has holes that are not being filled." }
+
+  - interval: 1m
+    input_series:
+      - { series: 'hollowmere_actions_refused_total{reason="busy",instance="a",job="hollowmere"}', values: 0x10 600+600x20 }
+    alert_rule_test:
+      - { alertname: HollowmerePlayersRefused, eval_time: 10m }
+      - alertname: HollowmerePlayersRefused
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: { instance: a, job: hollowmere, severity: warn, reason: busy }
+            exp_annotations: { summary: "Actions are refused as busy." }

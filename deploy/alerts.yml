@@ -1,0 +1,97 @@
+# What to do about each is under "Alerts" in docs/operating.md.
+groups:
+  - name: hollowmere
+    rules:
+      - alert: HollowmereWitnessDown
+        expr: up{job="hollowmere"} == 0
+        for: 1m
+        labels: { severity: page }
+        annotations: { summary: "The witness does not answer." }
+
+      - alert: HollowmereWorldHalted
+        expr: hollowmere_phase{phase="no_quorum"} == 1
+        for: 30s
+        labels: { severity: page }
+        annotations: { summary: "This witness reaches no quorum." }
+
+      - alert: HollowmereSplitVote
+        expr: hollowmere_phase{phase="split_vote"} == 1
+        for: 30s
+        labels: { severity: page }
+        annotations: { summary: "No state hash has a quorum." }
+
+      - alert: HollowmereDiverged
+        expr: increase(hollowmere_divergences_total[15m]) > 0
+        labels: { severity: page }
+        annotations: { summary: "This witness computed a result that was not the quorum's." }
+
+      - alert: HollowmereKeyUsedTwice
+        expr: hollowmere_phase{phase="twin"} == 1
+        labels: { severity: page }
+        annotations: { summary: "Another process uses this witness's key." }
+
+      - alert: HollowmereNotSigning
+        expr: max by (instance, job) (hollowmere_phase{phase=~"signing|following"}) == 0
+        for: 10m
+        labels: { severity: page }
+        annotations: { summary: "This witness has not done its job for ten minutes." }
+
+      - alert: HollowmereTicksStalled
+        expr: >-
+          hollowmere_newest_tick{step="due"} - ignoring (step) hollowmere_newest_tick{step="saved"} > 20
+          and ignoring (step) changes(hollowmere_newest_tick{step="saved"}[1m]) == 0
+          unless on (instance, job) hollowmere_phase{phase=~"opening|downloading"} == 1
+        for: 1m
+        labels: { severity: page }
+        annotations: { summary: "Ticks are due, and none is being saved here." }
+
+      - alert: HollowmereQuorumThin
+        expr: >-
+          sum by (instance, job) (hollowmere_witness_signing) - hollowmere_quorum
+          < (count by (instance, job) (hollowmere_witness_signing) - hollowmere_quorum) / 3
+          and hollowmere_is_witness == 1
+        for: 5m
+        labels: { severity: warn }
+        annotations: { summary: "Two thirds of the spare witnesses are gone." }
+
+      - alert: HollowmereTicksLate
+        expr: 1 - rate(hollowmere_tick_seconds_bucket{le="2.0"}[5m]) / ignoring (le) rate(hollowmere_tick_seconds_count[5m]) > 0.01
+        for: 5m
+        labels: { severity: warn }
+        annotations: { summary: "Over 1% of ticks take more than 2 s." }
+
+      - alert: HollowmereRulesVersionMissing
+        expr: hollowmere_rules_version{which="adopted"} > ignoring (which) hollowmere_rules_version{which="built"}
+        labels: { severity: page }
+        annotations: { summary: "This build lacks the rules that were adopted." }
+
+      - alert: HollowmereDiskFailing
+        expr: increase(hollowmere_restarts_total[15m]) > 0
+        labels: { severity: page }
+        annotations: { summary: "The witness started again after a disk error." }
+
+      - alert: HollowmereDiskFilling
+        expr: predict_linear(hollowmere_disk_free_bytes[1h], 86400) < 0 or hollowmere_disk_free_bytes < 2e9
+        for: 30m
+        labels: { severity: warn }
+        annotations: { summary: "A disk is nearly full, or will be within a day." }
+
+      - alert: HollowmereArchiveFailing
+        expr: hollowmere_history_archive_failing == 1
+        for: 10m
+        labels: { severity: warn }
+        annotations: { summary: "History is not reaching the archive." }
+
+      - alert: HollowmereHistoryIncomplete
+        expr: >-
+          hollowmere_history_missing_ticks + hollowmere_history_damaged_segments > 0
+          and delta(hollowmere_history_missing_ticks[30m]) >= 0
+        for: 30m
+        labels: { severity: warn }
+        annotations: { summary: "History has holes that are not being filled." }
+
+      - alert: HollowmerePlayersRefused
+        expr: rate(hollowmere_actions_refused_total{reason="busy"}[5m]) > 1
+        for: 5m
+        labels: { severity: warn }
+        annotations: { summary: "Actions are refused as busy." }
