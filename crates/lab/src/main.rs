@@ -4,7 +4,11 @@ use std::{io::IsTerminal, path::PathBuf, process::ExitCode};
 
 use anyhow::Result;
 use clap::Parser;
-use hollowmere_lab::{bots, check, workload::Workload};
+use hollowmere_lab::{
+    bots,
+    trial::{self, many},
+    workload::Workload,
+};
 use tracing_subscriber::EnvFilter;
 
 #[global_allocator]
@@ -14,6 +18,7 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 #[derive(Parser)]
 #[command(name = "hollowmere-lab", version)]
 enum Command {
+    Trial(trial::Args),
     /// Reads a workload file and prints it with every phase filled in.
     Explain {
         workload: PathBuf,
@@ -27,6 +32,11 @@ enum Command {
     Check {
         dir: PathBuf,
     },
+    Prepare(many::Prepare),
+    Host(many::Host),
+    Play(many::Play),
+    Gather(many::Gather),
+    Witness(Box<trial::witness::Args>),
 }
 
 /// Returns whether every promise was kept.
@@ -35,11 +45,13 @@ fn run(command: Command) -> Result<bool> {
         Command::Soak(args) => Ok(hollowmere_lab::soak::run(&args)),
         Command::Bench(args) => hollowmere_lab::bench::run(&args).map(|()| true),
         Command::Bots(args) => bots::run(&args).map(|()| true),
-        Command::Check { dir } => {
-            let report = check::run(&dir)?;
-            println!("{report}");
-            Ok(report.passed())
-        }
+        Command::Trial(args) => trial::run(&args),
+        Command::Check { dir } => trial::conclude(&dir),
+        Command::Prepare(args) => args.run().map(|()| true),
+        Command::Host(args) => args.run().map(|()| true),
+        Command::Play(args) => args.run().map(|()| true),
+        Command::Gather(args) => args.run(),
+        Command::Witness(args) => trial::witness::run(*args).map(|()| true),
         Command::Explain { workload } => {
             println!("{:#?}", Workload::read(&workload)?);
             Ok(true)
@@ -48,6 +60,7 @@ fn run(command: Command) -> Result<bool> {
 }
 
 fn main() -> ExitCode {
+    trial::prepare_process();
     let filter = EnvFilter::try_from_default_env()
         .unwrap_or_else(|_| EnvFilter::new("warn,hollowmere=info"));
     tracing_subscriber::fmt()

@@ -17,6 +17,8 @@ pub const FAULTS: &str = "faults.json";
 pub const USAGE: &str = "usage.json";
 /// A list of [`Crash`].
 pub const CRASHES: &str = "crashes.json";
+/// For each witness: a line of `[tick, stages]` for each tick that it saved.
+pub const STAGES: &str = "stages.jsonl";
 pub const ARCHIVE: &str = "archive";
 
 /// The contents of [`RUN`].

@@ -3,11 +3,24 @@
 //! It lies outside the witness's folders, so it remembers what a wiped witness has forgotten. Each
 //! entry is written before the message leaves. A file is a run of borsh-encoded [`Signed`].
 
-use std::{collections::BTreeMap, fmt, fs, path::Path};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    fmt, fs,
+    path::Path,
+    sync::Arc,
+    time::UNIX_EPOCH,
+};
 
 use anyhow::Result;
 use borsh::{BorshDeserialize, BorshSerialize};
-use hollowmere_protocol::Hash;
+use bytes::Bytes;
+use commonware_consensus::Viewable;
+use commonware_runtime::Clock;
+use hollowmere_network::{Channel, Outbox, To};
+use hollowmere_ordering::engine::{Vote, decode_vote};
+use hollowmere_protocol::{Hash, WitnessId};
+use hollowmere_witness::message::Message;
+use parking_lot::Mutex;
 
 use crate::{run, schedule::FaultLog, workload::Harm};
 
@@ -39,6 +52,69 @@ pub struct Signed {
 /// Two things that no honest key signs both of.
 #[derive(Debug, PartialEq)]
 pub struct Contradiction(pub Signed, pub Signed);
+
+/// An outbox that reports what it is given. A repeat of something recent is reported only once.
+pub struct Tap<C> {
+    clock: C,
+    inner: Arc<dyn Outbox>,
+    witness: WitnessId,
+    report: Box<dyn Fn(Signed) + Send + Sync>,
+    recent: Mutex<VecDeque<Statement>>,
+}
+
+type Statement = (Kind, u64, Hash);
+
+impl<C: Clock> Tap<C> {
+    const RECENT_MAX: usize = 256;
+
+    /// `clock` must tell the true time.
+    pub fn new(
+        clock: C,
+        inner: Arc<dyn Outbox>,
+        witness: WitnessId,
+        report: Box<dyn Fn(Signed) + Send + Sync>,
+    ) -> Self {
+        Self { clock, inner, witness, report, recent: Mutex::default() }
+    }
+}
+
+impl<C: Clock> Outbox for Tap<C> {
+    fn send(&self, to: To, channel: Channel, message: Bytes) {
+        for statement @ (kind, number, digest) in statements(channel, &message) {
+            let mut recent = self.recent.lock();
+            if !recent.contains(&statement) {
+                recent.truncate(Self::RECENT_MAX);
+                recent.push_front(statement);
+                let now = self.clock.current().duration_since(UNIX_EPOCH).unwrap_or_default();
+                let (at_ms, witness) = (now.as_millis() as u64, self.witness.into());
+                (self.report)(Signed { at_ms, witness, kind, number, digest });
+            }
+        }
+        self.inner.send(to, channel, message);
+    }
+}
+
+fn statements(channel: Channel, message: &Bytes) -> Vec<Statement> {
+    let of_vote = |vote: Vote| match &vote {
+        Vote::Notarize(it) => (Kind::Notarize, vote.view().get(), Hash(it.proposal.payload.0)),
+        Vote::Finalize(it) => (Kind::Finalize, vote.view().get(), Hash(it.proposal.payload.0)),
+        Vote::Nullify(_) => (Kind::Nullify, vote.view().get(), Hash::EMPTY),
+    };
+    match channel {
+        Channel::Votes => decode_vote(message).map(of_vote).into_iter().collect(),
+        Channel::Attestations => {
+            let Ok(Message::Report { previews, attestations, .. }) = borsh::from_slice(message)
+            else {
+                return Vec::new();
+            };
+            let previews = previews.iter().map(|it| (Kind::Preview, it.tick, it.state_hash));
+            previews
+                .chain(attestations.iter().map(|it| (Kind::Attestation, it.tick, it.state_hash)))
+                .collect()
+        }
+        _ => Vec::new(),
+    }
+}
 
 /// All that the witnesses of a run signed, in the order of time.
 pub fn read(run: &Path) -> Result<Vec<Signed>> {

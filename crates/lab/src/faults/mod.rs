@@ -10,6 +10,7 @@ mod context;
 mod disk;
 mod executor;
 mod links;
+mod rig;
 mod sockets;
 #[cfg(test)]
 mod tests;
@@ -25,6 +26,7 @@ pub use executor::FaultyExecutor;
 use hollowmere_protocol::WitnessId;
 pub use links::{Arrivals, FaultyOutbox};
 use parking_lot::{Mutex, MutexGuard, RwLock};
+pub use rig::Rig;
 pub use unsynced::Unsynced;
 
 use crate::{

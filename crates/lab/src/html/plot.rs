@@ -58,7 +58,11 @@ impl Line {
 /// 1, 2 or 5 times a power of ten, and no less than `least`.
 fn round_up(least: f64) -> f64 {
     let power = 10_f64.powf(least.log10().floor());
-    [1.0, 2.0, 5.0].map(|step| step * power).into_iter().find(|&step| step >= least).unwrap_or(power * 10.0)
+    [1.0, 2.0, 5.0]
+        .map(|step| step * power)
+        .into_iter()
+        .find(|&step| step >= least)
+        .unwrap_or(power * 10.0)
 }
 
 fn steps(step: f64, most: f64) -> impl Iterator<Item = f64> {
@@ -82,7 +86,8 @@ impl Plot<'_> {
 
     /// The values that get a grid line, from the bottom to the top.
     fn grid(&self, heights: &[Vec<(f64, f64)>]) -> Vec<f64> {
-        let values = heights.iter().flatten().map(|point| point.1).filter(|value| value.is_finite());
+        let values =
+            heights.iter().flatten().map(|point| point.1).filter(|value| value.is_finite());
         let most = values.fold(0.001, f64::max);
         let most = match (self.style, self.limit) {
             (Style::Stacked, Some(limit)) => most.min(limit),
@@ -111,7 +116,8 @@ impl Plot<'_> {
         for x in self.timeline.phase_ends_s.iter().map(|&end_s| self.x(end_s)) {
             write!(svg, "<path class=phase d='M{x:.1} {TOP}V{BOTTOM}'/>")?;
         }
-        for at_s in steps(round_up(self.timeline.length_s / 14.0).max(1.0), self.timeline.length_s) {
+        for at_s in steps(round_up(self.timeline.length_s / 14.0).max(1.0), self.timeline.length_s)
+        {
             let (x, y) = (self.x(at_s), HEIGHT - 6.0);
             write!(svg, "<text x={x:.1} y={y} text-anchor=middle>{at_s} s</text>")?;
         }
@@ -125,7 +131,8 @@ impl fmt::Display for Plot<'_> {
         let grid = self.grid(&heights);
         let scale = |value: f64| if self.style == Style::Logarithmic { value.ln() } else { value };
         let (low, high) = (scale(grid[0]), scale(grid[grid.len() - 1]));
-        let y = |value| BOTTOM - ((scale(value) - low) / (high - low)).clamp(0.0, 1.0) * (BOTTOM - TOP);
+        let y =
+            |value| BOTTOM - ((scale(value) - low) / (high - low)).clamp(0.0, 1.0) * (BOTTOM - TOP);
         let right = self.x(f64::MAX);
 
         write!(svg, "<figure><figcaption><b>{}</b>", self.title)?;
@@ -141,7 +148,8 @@ impl fmt::Display for Plot<'_> {
         }
         // The top of a stack first, so that each lower layer covers it.
         for (points, colour) in heights.iter().zip(COLOURS).rev() {
-            let spot = |&(at_s, value): &(f64, f64)| format!("{:.1},{:.1} ", self.x(at_s), y(value));
+            let spot =
+                |&(at_s, value): &(f64, f64)| format!("{:.1},{:.1} ", self.x(at_s), y(value));
             let path: String = points.iter().map(spot).collect();
             if let (Style::Stacked, [first, .., last]) = (self.style, &points[..]) {
                 let floor = spot(&(last.0, 0.0)) + &spot(&(first.0, 0.0));
@@ -149,8 +157,13 @@ impl fmt::Display for Plot<'_> {
                 continue;
             }
             write!(svg, "<polyline stroke={colour} points='{path}'/>")?;
-            for x in points.iter().filter(|point| point.1.is_infinite()).map(|point| self.x(point.0)) {
-                write!(svg, "<circle class=never cx={x:.1} cy={TOP} r=3><title>never</title></circle>")?;
+            for x in
+                points.iter().filter(|point| point.1.is_infinite()).map(|point| self.x(point.0))
+            {
+                write!(
+                    svg,
+                    "<circle class=never cx={x:.1} cy={TOP} r=3><title>never</title></circle>"
+                )?;
             }
         }
         if let Some(limit) = self.limit.filter(|_| self.style != Style::Stacked) {

@@ -219,6 +219,12 @@ impl Schedule {
     }
 }
 
+impl Conditions {
+    pub fn runs(&self) -> bool {
+        !self.down && !self.paused
+    }
+}
+
 impl Injected {
     pub fn hits(&self, witness: usize) -> bool {
         self.witnesses.contains(&witness)

@@ -106,7 +106,8 @@ pub fn files(folder: &Path) -> Vec<(PathBuf, fs::Metadata)> {
 /// Makes `to` equal to `from`, writing only what differs. So a copy taken under a running witness
 /// becomes a consistent one by a second pass, for which the witness stands still only briefly.
 pub fn mirror(from: &Path, to: &Path) -> io::Result<()> {
-    let moved = |path: &Path, old: &Path, new: &Path| new.join(path.strip_prefix(old).unwrap_or(path));
+    let moved =
+        |path: &Path, old: &Path, new: &Path| new.join(path.strip_prefix(old).unwrap_or(path));
     for (path, _) in files(to) {
         if !moved(&path, to, from).exists() {
             fs::remove_file(path)?;
@@ -115,7 +116,11 @@ pub fn mirror(from: &Path, to: &Path) -> io::Result<()> {
     for (path, _) in files(from) {
         let copy = moved(&path, from, to);
         fs::create_dir_all(copy.parent().unwrap_or(to))?;
-        unless_missing(if copy.exists() { patch(&path, &copy) } else { fs::copy(&path, &copy).map(drop) })?;
+        unless_missing(if copy.exists() {
+            patch(&path, &copy)
+        } else {
+            fs::copy(&path, &copy).map(drop)
+        })?;
     }
     Ok(())
 }
@@ -142,7 +147,12 @@ mod tests {
     use super::*;
 
     fn contents(folders: &Folders) -> Vec<Vec<u8>> {
-        folders.each().into_iter().flat_map(files).map(|(path, _)| fs::read(path).unwrap()).collect()
+        folders
+            .each()
+            .into_iter()
+            .flat_map(files)
+            .map(|(path, _)| fs::read(path).unwrap())
+            .collect()
     }
 
     #[test]

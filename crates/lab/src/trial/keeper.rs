@@ -71,7 +71,18 @@ impl Keeper {
         command.stdin(Stdio::piped()).stderr(Stdio::piped());
         let (child, conditions, copying) = Default::default();
         let start_after = Instant::now();
-        Self { witness, command, folders, log, pid, child, conditions, start_after, copying, crashes }
+        Self {
+            witness,
+            command,
+            folders,
+            log,
+            pid,
+            child,
+            conditions,
+            start_after,
+            copying,
+            crashes,
+        }
     }
 
     /// Keeps the witness running until the orders end.
@@ -95,7 +106,8 @@ impl Keeper {
     }
 
     fn suffer(&mut self, fault: Option<Injected>, conditions: Conditions) -> Result<()> {
-        let new_build = self.conditions.bad_build_since_ms.is_some() && conditions.bad_build_since_ms.is_none();
+        let new_build =
+            self.conditions.bad_build_since_ms.is_some() && conditions.bad_build_since_ms.is_none();
         if let Some(fault) = fault {
             match fault.harm {
                 Harm::PowerLoss => self.cut_power()?,
@@ -169,7 +181,11 @@ impl Keeper {
         if let Some(status) = child.0.try_wait()? {
             let (witness, log) = (self.witness, self.log.path.display());
             tracing::error!("witness {witness} stopped by itself ({status}): see {log}");
-            self.crashes.lock().push(Crash { at_ms: unix_ms(), witness, status: status.to_string() });
+            self.crashes.lock().push(Crash {
+                at_ms: unix_ms(),
+                witness,
+                status: status.to_string(),
+            });
             self.kill();
             self.start_after = Instant::now() + RESTART_AFTER_CRASH;
         }
@@ -181,7 +197,10 @@ impl Keeper {
     }
 
     /// The second pass needs the witness to stand still, which no schedule excuses, so it is logged.
-    fn finish_copies(&mut self, due: impl Fn(usize, &JoinHandle<std::io::Result<()>>) -> bool) -> Result<()> {
+    fn finish_copies(
+        &mut self,
+        due: impl Fn(usize, &JoinHandle<std::io::Result<()>>) -> bool,
+    ) -> Result<()> {
         let due: Vec<_> = self.copying.extract_if(.., |(index, pass)| due(*index, pass)).collect();
         for (index, first_pass) in due {
             first_pass.join().expect("copying does not panic")?;

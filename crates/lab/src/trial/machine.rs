@@ -31,7 +31,8 @@ pub fn this_program(subcommand: &str) -> Command {
 /// The first thing that the lab's program does.
 pub fn prepare_process() {
     let open_files = process::getrlimit(Resource::Nofile);
-    let _ = process::setrlimit(Resource::Nofile, Rlimit { current: open_files.maximum, ..open_files });
+    let _ =
+        process::setrlimit(Resource::Nofile, Rlimit { current: open_files.maximum, ..open_files });
     if let Ok(parent) = env::var(PARENT) {
         let _ = process::set_parent_process_death_signal(Some(Signal::KILL));
         if parent != std::os::unix::process::parent_id().to_string() {
@@ -111,7 +112,12 @@ pub fn claim_ports(count: usize) -> Result<Vec<Ports>> {
         (is_free(first) && is_free(first + 1)).then_some(Ports { first, _claim })
     };
     let ports: Vec<_> = PORTS.step_by(2).filter_map(claim).take(count).collect();
-    ensure!(ports.len() == count, "too few ports are free between {} and {}", PORTS.start, PORTS.end);
+    ensure!(
+        ports.len() == count,
+        "too few ports are free between {} and {}",
+        PORTS.start,
+        PORTS.end
+    );
     Ok(ports)
 }
 

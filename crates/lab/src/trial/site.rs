@@ -17,7 +17,6 @@ use parking_lot::Mutex;
 use super::{
     folders::Folders,
     keeper::{Keeper, Log, Order},
-    machine,
     status::{self, Enquirer},
     usage::{self, Meter, Watched},
     witness,
@@ -50,7 +49,7 @@ pub struct Site {
     workload: Workload,
     line_of_leaders: Vec<usize>,
     run: PathBuf,
-    pub enquirer: Enquirer,
+    enquirer: Enquirer,
     keepers: BTreeMap<usize, (mpsc::Sender<Order>, JoinHandle<Result<()>>)>,
     crashes: Arc<Mutex<Vec<Crash>>>,
     usage: Arc<Mutex<Vec<Usage>>>,
@@ -73,11 +72,17 @@ impl Site {
         for (&witness, folders) in &layout.witnesses {
             let records = run::witness_folder(&layout.run, witness);
             fs::create_dir_all(&records)?;
-            let mut command = machine::this_program("witness");
-            command.args(witness::Args::of(layout, witness).to_arguments());
+            let command = witness::command(workload, layout, witness)?;
             let log = Log { path: records.join("log"), bytes_max: layout.log_bytes_max };
             let pid = Arc::<AtomicU32>::default();
-            let keeper = Keeper::new(witness, command, folders.clone(), log, pid.clone(), site.crashes.clone());
+            let keeper = Keeper::new(
+                witness,
+                command,
+                folders.clone(),
+                log,
+                pid.clone(),
+                site.crashes.clone(),
+            );
             let (orders, received) = mpsc::channel();
             site.keepers.insert(witness, (orders, thread::spawn(move || keeper.run(&received))));
             let ports = [ports[witness], ports[witness] + 1];
@@ -108,24 +113,36 @@ impl Site {
     }
 
     /// Follows the schedule, and keeps the run's records up to date, until `is_over` says so.
-    pub fn conduct(&mut self, start_ms: u64, mut is_over: impl FnMut(&Schedule) -> Result<bool>) -> Result<()> {
+    pub fn conduct(
+        &mut self,
+        start_ms: u64,
+        mut is_over: impl FnMut() -> Result<bool>,
+    ) -> Result<()> {
         let mut schedule = Schedule::new(&self.workload, start_ms);
         let mut mementos = mementos(&self.workload);
         let (mut observed, mut saved_ms) = (None, 0);
-        while !is_over(&schedule)? {
+        while !is_over()? {
             self.notice_failures()?;
             // A copy's first pass takes about a second a gigabyte, and should end on time.
             let copied_ms = unix_ms() + self.workload.world.state_mb;
-            for Memento { index, witnesses, .. } in mementos.extract_if(.., |one| start_ms + one.at_ms <= copied_ms) {
-                witnesses.into_iter().for_each(|witness| self.order(witness, Order::Remember(index)));
+            for Memento { index, witnesses, .. } in
+                mementos.extract_if(.., |one| start_ms + one.at_ms <= copied_ms)
+            {
+                witnesses
+                    .into_iter()
+                    .for_each(|witness| self.order(witness, Order::Remember(index)));
             }
             let due_ms = schedule.next_ms().unwrap_or(u64::MAX);
             let look = self.whom_to_ask(&schedule);
             let wake_ms = due_ms - look.as_ref().map_or(0, |(_, limit)| limit.as_millis() as u64);
             match look.filter(|_| observed.is_none()) {
-                Some((witnesses, limit)) if unix_ms() >= wake_ms => observed = Some(self.observe(witnesses, limit)),
+                Some((witnesses, limit)) if unix_ms() >= wake_ms => {
+                    observed = Some(self.observe(witnesses, limit))
+                }
                 Some(_) => nap_until(wake_ms),
-                None if unix_ms() >= due_ms => self.step(&mut schedule, &observed.take().unwrap_or_default()),
+                None if unix_ms() >= due_ms => {
+                    self.step(&mut schedule, &observed.take().unwrap_or_default())
+                }
                 None => nap_until(due_ms),
             }
             if unix_ms() >= saved_ms + 5_000 && unix_ms() + 2_000 < due_ms {
@@ -138,13 +155,12 @@ impl Site {
 
     /// The leader is asked of this machine's witnesses, unless none of them can know.
     fn whom_to_ask(&self, schedule: &Schedule) -> Option<(Vec<usize>, Duration)> {
-        let runs = |witness: &usize| {
-            let conditions = schedule.conditions(*witness);
-            !conditions.down && !conditions.paused
-        };
+        let runs = |witness: &usize| schedule.conditions(*witness).runs();
         let nearby: Vec<_> = self.keepers.keys().copied().filter(runs).collect();
         match schedule.next_who()? {
-            Who::Leader(_) | Who::NextLeaders(_) if !nearby.is_empty() => Some((nearby, LOOK_NEARBY)),
+            Who::Leader(_) | Who::NextLeaders(_) if !nearby.is_empty() => {
+                Some((nearby, LOOK_NEARBY))
+            }
             Who::Leader(_) | Who::NextLeaders(_) | Who::Busiest(_) => {
                 Some(((0..self.workload.world.witnesses).filter(runs).collect(), LOOK_AFAR))
             }
@@ -171,11 +187,14 @@ impl Site {
         let Some(step) = schedule.step(unix_ms(), observed) else { return };
         let (Step::Started(fault) | Step::Ended(fault)) = &step;
         for &witness in self.keepers.keys() {
-            let hit = (matches!(step, Step::Started(_)) && fault.hits(witness)).then(|| fault.clone());
+            let hit =
+                (matches!(step, Step::Started(_)) && fault.hits(witness)).then(|| fault.clone());
             self.order(witness, Order::Suffer(hit, schedule.conditions(witness)));
         }
         match &step {
-            Step::Started(_) if fault.sides.is_empty() => tracing::info!("{} hits {:?}", fault.harm.name(), fault.witnesses),
+            Step::Started(_) if fault.sides.is_empty() => {
+                tracing::info!("{} hits {:?}", fault.harm.name(), fault.witnesses)
+            }
             Step::Started(_) => tracing::info!("partition into {:?}", fault.sides),
             Step::Ended(_) => tracing::info!("{} is undone", fault.harm.name()),
         }
@@ -189,7 +208,9 @@ impl Site {
     }
 
     fn notice_failures(&mut self) -> Result<()> {
-        let Some((witness, (_, keeper))) = self.keepers.extract_if(.., |_, (_, keeper)| keeper.is_finished()).next() else {
+        let Some((witness, (_, keeper))) =
+            self.keepers.extract_if(.., |_, (_, keeper)| keeper.is_finished()).next()
+        else {
             return Ok(());
         };
         let ended = keeper.join().ok().context("a keeper panicked")?;

@@ -16,7 +16,7 @@ pub struct Status {
 }
 
 pub struct Enquirer {
-    pub runtime: tokio::runtime::Runtime,
+    runtime: tokio::runtime::Runtime,
     client: reqwest::Client,
     gateways: Vec<String>,
 }
@@ -29,13 +29,21 @@ impl Enquirer {
     }
 
     /// The answers that come in time, by witness.
-    pub fn ask(&self, witnesses: impl IntoIterator<Item = usize>, limit: Duration) -> BTreeMap<usize, Status> {
+    pub fn ask(
+        &self,
+        witnesses: impl IntoIterator<Item = usize>,
+        limit: Duration,
+    ) -> BTreeMap<usize, Status> {
         let ask = async |witness: usize| {
             let url = format!("http://{}/v1/status", self.gateways[witness]);
             let body = self.client.get(url).timeout(limit).send().await.ok()?.bytes().await.ok()?;
             Some((witness, serde_json::from_slice(&body).ok()?))
         };
-        self.runtime.block_on(join_all(witnesses.into_iter().map(ask))).into_iter().flatten().collect()
+        self.runtime
+            .block_on(join_all(witnesses.into_iter().map(ask)))
+            .into_iter()
+            .flatten()
+            .collect()
     }
 }
 
@@ -44,5 +52,8 @@ pub fn leader(statuses: &BTreeMap<usize, Status>) -> Option<usize> {
     let newest = statuses.values().map(|status| status.newest).max()?;
     let current = statuses.values().filter(|status| status.newest + 2 >= newest);
     let named: Vec<_> = current.filter_map(|status| status.leader).collect();
-    named.iter().copied().max_by_key(|&one| (named.iter().filter(|&&other| other == one).count(), one))
+    named
+        .iter()
+        .copied()
+        .max_by_key(|&one| (named.iter().filter(|&&other| other == one).count(), one))
 }

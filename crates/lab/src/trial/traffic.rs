@@ -3,9 +3,7 @@
 
 use std::io;
 
-use rustix::net::{
-    self, AddressFamily, RecvFlags, SendFlags, SocketType, ipproto, netlink,
-};
+use rustix::net::{self, AddressFamily, RecvFlags, SendFlags, SocketType, ipproto, netlink};
 
 // Layouts from linux/netlink.h, linux/inet_diag.h and linux/tcp.h.
 const HEADER_BYTES: usize = 16;
@@ -33,7 +31,9 @@ pub fn sockets() -> io::Result<Vec<Socket>> {
         let mut messages = &buffer[..length];
         while let Some(length) = at(messages, 0).map(u32::from_ne_bytes) {
             let body = messages.get(HEADER_BYTES..length as usize);
-            let Some(body) = body.filter(|_| at(messages, 4) == Some(SOCK_DIAG_BY_FAMILY.to_ne_bytes())) else {
+            let Some(body) =
+                body.filter(|_| at(messages, 4) == Some(SOCK_DIAG_BY_FAMILY.to_ne_bytes()))
+            else {
                 return Ok(sockets);
             };
             sockets.extend(parse(body));

@@ -44,7 +44,8 @@ impl Meter {
         let seconds = std::mem::replace(&mut self.last_at, Instant::now()).elapsed().as_secs_f64();
         let at_ms = unix_ms();
         let pids: Vec<_> = self.watched.iter().map(|one| one.pid.load(Ordering::Relaxed)).collect();
-        let processes: Vec<_> = pids.iter().map(|&pid| cpu_s_and_rss(pid).unwrap_or_default()).collect();
+        let processes: Vec<_> =
+            pids.iter().map(|&pid| cpu_s_and_rss(pid).unwrap_or_default()).collect();
         let sent = self.bytes_sent(&pids);
         let round = |value: f64| (value * 1000.0).round() / 1000.0;
         let usage = |(place, one): (usize, &Watched)| {
@@ -68,7 +69,8 @@ impl Meter {
         let (before, mut dialled) = (std::mem::take(&mut self.sockets), None);
         for socket in traffic::sockets().unwrap_or_default() {
             let (owner, counted) = before.get(&socket.inode).copied().unwrap_or_else(|| {
-                let mut owner = self.watched.iter().position(|one| one.ports.contains(&socket.local_port));
+                let mut owner =
+                    self.watched.iter().position(|one| one.ports.contains(&socket.local_port));
                 if owner.is_none() && self.link_ports.contains(&socket.remote_port) {
                     owner = dialled.get_or_insert_with(|| owners(pids)).get(&socket.inode).copied();
                 }

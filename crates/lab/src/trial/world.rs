@@ -12,7 +12,8 @@ use crate::workload::Workload;
 
 pub fn params(workload: &Workload) -> Result<WorldParams> {
     let world = workload.world;
-    let params = Params::derive(workload.seed, world.citizens, world.entities, world.state_mb.try_into()?);
+    let params =
+        Params::derive(workload.seed, world.citizens, world.entities, world.state_mb.try_into()?);
     params.check().map_err(|error| anyhow::anyhow!("the rules allow no such world: {error}"))?;
     Ok(hollowmere_state::world_params(&params))
 }
@@ -33,7 +34,9 @@ pub fn first_state(workload: &Workload, folder: Option<&Path>, threads: usize) -
 }
 
 pub fn founding(workload: &Workload, roots: Roots, founded_at_ms: u64) -> Result<Founding> {
-    let card = |witness| WitnessKey::from_seed(&key_seed(workload, witness)).card(&witness_name(witness));
+    let card =
+        |witness| WitnessKey::from_seed(&key_seed(workload, witness)).card(&witness_name(witness));
     let cards = (0..workload.world.witnesses).map(card).collect();
-    Ok(FoundingRecord::new(&workload.name, founded_at_ms, cards, params(workload)?, roots).check()?)
+    Ok(FoundingRecord::new(&workload.name, founded_at_ms, cards, params(workload)?, roots)
+        .check()?)
 }

@@ -1,0 +1,322 @@
+//! `report.html`: one file that needs nothing else, with plots over time and the faults marked.
+
+mod plot;
+mod stages;
+
+use std::{
+    collections::BTreeMap,
+    fmt::{self, Write},
+    fs,
+    path::{Path, PathBuf},
+};
+
+use anyhow::Result;
+use plot::{Band, Line, Plot, Style, Timeline};
+use stages::Timings;
+
+use crate::{
+    check::{PhaseReport, Promises, RecoveryReport, Report},
+    run::{self, Crash, Run, Usage, read_json},
+    schedule::{FaultLog, Injected},
+    workload::Harm,
+};
+
+pub const PAGE: &str = "report.html";
+
+/// Writes the page into the run's folder, and returns its path.
+pub fn write(dir: &Path, report: &Report, crashes: &[Crash]) -> Result<PathBuf> {
+    let Run { start_ms, .. } = read_json(&dir.join(run::RUN))?;
+    let log: FaultLog = read_json(&dir.join(run::FAULTS))?;
+    let phase_ends_s: Vec<_> =
+        report.phases.iter().map(|phase| phase.from_s + phase.for_s).collect();
+    let timeline = Timeline {
+        length_s: phase_ends_s.last().copied().unwrap_or(0.0).max(1.0),
+        faults: log.faults.iter().map(|fault| band(fault, start_ms)).collect(),
+        phase_ends_s,
+    };
+    let usage = read_json(&dir.join(run::USAGE)).unwrap_or_default();
+    let page = Page { report, crashes, start_ms, timeline, usage, timings: Timings::read(dir) };
+    let mut html = String::new();
+    page.write(&mut html)?;
+    let path = dir.join(PAGE);
+    fs::write(&path, html)?;
+    Ok(path)
+}
+
+fn band(fault: &Injected, start_ms: u64) -> Band {
+    let sizes: Vec<_> = fault.sides.iter().map(|side| side.len().to_string()).collect();
+    let name = match fault.harm {
+        Harm::Byzantine { how } => format!("{how:?}"),
+        ref harm => harm.name().into(),
+    };
+    let label = match fault.witnesses[..] {
+        _ if !sizes.is_empty() => format!("split {}", sizes.join("/")),
+        [witness] => format!("{name} #{witness}"),
+        ref many => format!("{name} × {}", many.len()),
+    };
+    let to_s = fault.ended_ms.map_or(f64::MAX, |ended_ms| since(start_ms, ended_ms));
+    Band { from_s: since(start_ms, fault.started_ms), to_s, label }
+}
+
+fn since(start_ms: u64, at_ms: u64) -> f64 {
+    (at_ms as f64 - start_ms as f64) / 1000.0
+}
+
+struct Page<'a> {
+    report: &'a Report,
+    crashes: &'a [Crash],
+    start_ms: u64,
+    timeline: Timeline,
+    usage: Vec<Usage>,
+    timings: Timings,
+}
+
+impl Page<'_> {
+    fn write(&self, html: &mut String) -> fmt::Result {
+        let Report { workload, place, machines, commit, ticks, ticks_late, .. } = self.report;
+        let (workload, machines, style) =
+            (escape(workload), escape(machines), include_str!("report.css"));
+        write!(html, "<!doctype html><html lang=en><meta charset=utf-8>")?;
+        write!(html, "<meta name=viewport content='width=device-width'>")?;
+        write!(html, "<title>{workload}</title><style>{style}</style><h1>{workload}</h1>")?;
+        write!(html, "<p class=quiet>{place} · {machines} · commit {commit} · ")?;
+        write!(html, "{ticks} ticks, {ticks_late} late</p>")?;
+        self.promises(html)?;
+        self.phases(html)?;
+        self.players(html)?;
+        self.stages(html)?;
+        self.witnesses(html)?;
+        self.recoveries(html)
+    }
+
+    fn promises(&self, html: &mut String) -> fmt::Result {
+        let Promises { saved, one_hash, replay, exactly_once, certified_only, two_seconds } =
+            self.report.promises;
+        for (name, kept) in [
+            ("saved", Some(saved)),
+            ("one hash", Some(one_hash)),
+            ("replay", replay),
+            ("exactly once", Some(exactly_once)),
+            ("certified only", Some(certified_only)),
+            ("two seconds", Some(two_seconds)),
+        ] {
+            let word = kept.map_or("not judged", |kept| if kept { "kept" } else { "broken" });
+            write!(html, "<span class='promise {word}'><b>{name}</b> {word}</span>")?;
+        }
+        for (promise, breaches) in &self.report.findings.0 {
+            let first = escape(breaches.first.first().map_or("", String::as_str));
+            write!(
+                html,
+                "<p class=broken>{promise:?}, {} times, such as: {first}</p>",
+                breaches.count
+            )?;
+        }
+        for Crash { at_ms, witness, status } in self.crashes {
+            let (at_s, status) = (since(self.start_ms, *at_ms), escape(status));
+            write!(html, "<p class=broken>Witness {witness} crashed at {at_s:.1} s: {status}</p>")?;
+        }
+        Ok(())
+    }
+
+    fn phases(&self, html: &mut String) -> fmt::Result {
+        let heads = [
+            "Phase",
+            "online",
+            "certified /s",
+            "changed state",
+            "wait ms<br>p50 / p99 / p99.9",
+            "tick ms<br>p50 / p99 / max",
+            "busiest witness:<br>cores",
+            "RSS MB",
+            "disk MB",
+            "Mbit/s out",
+        ];
+        write!(html, "<table><tr><th>{}", heads.join("<th>"))?;
+        for phase in &self.report.phases {
+            let PhaseReport {
+                online, certified_per_s, wait_ms: wait, tick_ms: tick, witness, ..
+            } = phase;
+            let class = if phase.measured { "measured" } else { "warm-up" };
+            write!(
+                html,
+                "<tr class={class}><td>{}<td>{online}<td>{certified_per_s:.0}",
+                span(phase)
+            )?;
+            write!(html, "<td>{:.0}%", phase.changed_state_percent)?;
+            for times in [[wait.p50, wait.p99, wait.p999], [tick.p50, tick.p99, tick.max]] {
+                let times = times.map(|ms| ms.map_or("never".into(), |ms| ms.to_string()));
+                write!(html, "<td>{}", times.join(" / "))?;
+            }
+            write!(
+                html,
+                "<td>{:.2}<td>{:.0}<td>{:.0}",
+                witness.cores, witness.rss_mb, witness.disk_mb
+            )?;
+            write!(html, "<td>{:.0}", witness.mbit_s_out)?;
+        }
+        write!(
+            html,
+            "</table><p class=quiet>Grey phases are not measured. In the plots, faults are "
+        )?;
+        write!(
+            html,
+            "shaded, dotted lines end phases, and a red dot is a time that never ended.</p>"
+        )
+    }
+
+    fn plot(
+        &self,
+        html: &mut String,
+        title: &str,
+        style: Style,
+        limit: Option<f64>,
+        mut lines: Vec<Line>,
+    ) -> fmt::Result {
+        for line in &mut lines {
+            line.points.retain(|(at_s, _)| (0.0..=self.timeline.length_s).contains(at_s));
+        }
+        write!(html, "{}", Plot { title, style, lines, limit, timeline: &self.timeline })
+    }
+
+    fn players(&self, html: &mut String) -> fmt::Result {
+        let time = |ms: Option<u64>| ms.map_or(f64::INFINITY, |ms| ms as f64);
+        let series = &self.report.series;
+        let seconds = || series.seconds.iter().map(|point| (f64::from(point.at_s) + 0.5, point));
+        let ticks = || series.ticks.iter().map(|point| (point.at_s, point));
+        write!(html, "<h2>What players saw</h2>")?;
+        let waits = vec![
+            Line::new("p99", seconds().map(|(at_s, point)| (at_s, time(point.wait_p99_ms)))),
+            Line::new("p50", seconds().map(|(at_s, point)| (at_s, time(point.wait_p50_ms)))),
+        ];
+        self.plot(html, "Wait, ms, by when the action was due", Style::Logarithmic, None, waits)?;
+        let players =
+            ticks().filter_map(|(at_s, point)| Some((at_s, point.players_p99_ms? as f64)));
+        let times = vec![
+            Line::new("at an observer", ticks().map(|(at_s, point)| (at_s, time(point.tick_ms)))),
+            Line::new("at 99% of the players", players),
+        ];
+        self.plot(
+            html,
+            "Tick time, ms from its boundary",
+            Style::Logarithmic,
+            Some(2000.0),
+            times,
+        )?;
+        let load = vec![
+            Line::new("certified", seconds().map(|(at_s, point)| (at_s, point.certified as f64))),
+            Line::new("sent", seconds().map(|(at_s, point)| (at_s, point.sent as f64))),
+            Line::new("players online", ticks().map(|(at_s, point)| (at_s, point.online as f64))),
+        ];
+        self.plot(html, "Honest actions due each second", Style::Lines, None, load)
+    }
+
+    fn stages(&self, html: &mut String) -> fmt::Result {
+        let ticks = &self.report.series.ticks;
+        let (added, work) = (self.timings.added(ticks), self.timings.work(ticks));
+        write!(
+            html,
+            "<h2>Where a tick's time went</h2><p class=quiet>At the median witness. A stage "
+        )?;
+        write!(html, "adds only what was not hidden behind those before it.</p>")?;
+        self.stage_table(html, "ms added, p50 / p99", &added)?;
+        self.plot(html, "ms added", Style::Stacked, Some(2000.0), added)?;
+        self.stage_table(html, "ms of work, p50 / p99", &work)?;
+        self.plot(html, "ms of work in the network's shadow", Style::Lines, None, work)
+    }
+
+    fn stage_table(&self, html: &mut String, title: &str, lines: &[Line]) -> fmt::Result {
+        write!(html, "<table><tr><th>{title}")?;
+        lines.iter().try_for_each(|line| write!(html, "<th>{}", line.name))?;
+        for phase in self.report.phases.iter().filter(|phase| phase.measured) {
+            write!(html, "<tr><td>{}", span(phase))?;
+            for line in lines {
+                let during =
+                    |point: &&(f64, f64)| (0.0..phase.for_s).contains(&(point.0 - phase.from_s));
+                let values: Vec<_> =
+                    line.points.iter().filter(during).map(|point| point.1).collect();
+                write!(
+                    html,
+                    "<td>{:.0} / {:.0}",
+                    percentile(&values, 50),
+                    percentile(&values, 99)
+                )?;
+            }
+        }
+        write!(html, "</table>")
+    }
+
+    fn witnesses(&self, html: &mut String) -> fmt::Result {
+        type Reading = fn(&Usage) -> f64;
+        let readings: [(&str, Reading); 4] = [
+            ("Cores", |usage| usage.cores),
+            ("Resident memory, MB", |usage| usage.rss_mb),
+            ("Sent, Mbit/s", |usage| usage.mbit_s_out),
+            ("Disk, MB", |usage| usage.disk_mb),
+        ];
+        if self.usage.is_empty() {
+            return Ok(());
+        }
+        write!(html, "<h2>What witnesses used</h2>")?;
+        for (title, reading) in readings {
+            // Machines sample at their own moments.
+            let mut by_time = BTreeMap::<_, Vec<_>>::new();
+            for usage in &self.usage {
+                by_time
+                    .entry(usage.at_ms.next_multiple_of(2_000) - 1_000)
+                    .or_default()
+                    .push(reading(usage));
+            }
+            let line = |name, rank| {
+                let point = |(&at_ms, all): (&u64, &Vec<f64>)| {
+                    (since(self.start_ms, at_ms), percentile(all, rank))
+                };
+                Line::new(name, by_time.iter().map(point))
+            };
+            self.plot(
+                html,
+                title,
+                Style::Lines,
+                None,
+                vec![line("busiest", 100), line("median", 50)],
+            )?;
+        }
+        Ok(())
+    }
+
+    fn recoveries(&self, html: &mut String) -> fmt::Result {
+        if self.report.recoveries.is_empty() {
+            return Ok(());
+        }
+        write!(
+            html,
+            "<h2>Recoveries</h2><table><tr><th>After<th>witnesses<th>signing again, s<br>"
+        )?;
+        write!(html, "median<th>slowest<th>allowance, s<th>overdue")?;
+        let same_fault =
+            |a: &RecoveryReport, b: &RecoveryReport| a.fault == b.fault && a.witness < b.witness;
+        for rows in self.report.recoveries.chunk_by(same_fault) {
+            let times: Vec<_> =
+                rows.iter().map(|row| row.signing_again_s.unwrap_or(f64::INFINITY)).collect();
+            let overdue = rows.iter().filter(|row| row.overdue).count();
+            let class = if overdue > 0 { "broken" } else { "plain" };
+            write!(html, "<tr class={class}><td>{}<td>{}", escape(&rows[0].fault), rows.len())?;
+            write!(html, "<td>{:.1}<td>{:.1}", percentile(&times, 50), percentile(&times, 100))?;
+            write!(html, "<td>{:.1}<td>{overdue}", rows[0].allowance_s)?;
+        }
+        write!(html, "</table>")
+    }
+}
+
+fn span(phase: &PhaseReport) -> String {
+    format!("{}–{} s", phase.from_s, phase.from_s + phase.for_s)
+}
+
+fn percentile(values: &[f64], percent: usize) -> f64 {
+    let mut values = values.to_vec();
+    values.sort_by(f64::total_cmp);
+    values.get((values.len() * percent).div_ceil(100).saturating_sub(1)).copied().unwrap_or(0.0)
+}
+
+fn escape(text: &str) -> String {
+    text.replace('&', "&amp;").replace('<', "&lt;")
+}

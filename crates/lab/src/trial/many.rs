@@ -1,0 +1,291 @@
+//! A trial on many machines, from plain command lines. `bench/README.md` has the recipe.
+//!
+//! The machines share only the workload file, the address list and a start time. Each derives the
+//! founding record and the fault schedule for itself, and leaves a small folder of records.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fs,
+    path::{Path, PathBuf},
+    thread,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, Result, ensure};
+use hollowmere::node::folder::files_in;
+use hollowmere_protocol::{Founding, Roots};
+
+use super::{
+    BOTS_PER_PROCESS, DRAIN_MS_MAX, begin_run,
+    folders::{self, Folders},
+    machine::{self, Owned},
+    site::{Layout, Site},
+    world,
+};
+use crate::{
+    run::{self, Crash, Run, Usage, read_json, unix_ms, write_json},
+    schedule::FaultLog,
+    workload::Workload,
+};
+
+/// The world is founded this long before the first phase, so that it is ticking when bots log on.
+const AGE_AT_START_MS: u64 = 10_000;
+const EXPORT_EVERY: Duration = Duration::from_secs(10);
+const ROOTS: &str = "roots.json";
+/// Each machine's run folder, within its working folder.
+const RECORDS: &str = "records";
+
+/// Many machines, step 1, on each of them: generates the first state, or for bots only its roots.
+#[derive(clap::Args)]
+pub struct Prepare {
+    workload: PathBuf,
+    /// This machine's working folder, with room for the state. An earlier trial in it is removed.
+    #[arg(long, value_name = "FOLDER")]
+    work: PathBuf,
+    /// This machine will run bots, and keeps no state.
+    #[arg(long)]
+    bots: bool,
+}
+
+#[derive(clap::Args)]
+struct Common {
+    /// As given to `prepare`.
+    #[arg(long, value_name = "FOLDER")]
+    work: PathBuf,
+    /// Every witness's host:port for players, by id. Witnesses link up one port higher.
+    #[arg(long, value_delimiter = ',', required = true)]
+    addresses: Vec<String>,
+    /// When the first phase begins, in Unix milliseconds: the same on all machines.
+    #[arg(long)]
+    start_ms: u64,
+    /// For this machine's records, which `gather` needs.
+    #[arg(long, value_name = "DIR")]
+    out: PathBuf,
+}
+
+/// Many machines, step 2: runs one witness, and does to it what the workload's faults say.
+#[derive(clap::Args)]
+pub struct Host {
+    #[command(flatten)]
+    common: Common,
+    #[arg(long)]
+    witness: usize,
+    /// Where the witness's log goes, if not in the working folder.
+    #[arg(long, value_name = "FOLDER")]
+    log_disk: Option<PathBuf>,
+    /// The cores that the witness plans for [default: all].
+    #[arg(long)]
+    threads: Option<usize>,
+    /// Adds the workload's delay and loss, for machines that are close together.
+    #[arg(long)]
+    add_distance: bool,
+    /// How long it runs on after the last phase, for the bots' machines to fetch the history.
+    #[arg(long, default_value_t = 900)]
+    linger_s: u64,
+}
+
+/// Many machines, step 2: plays a share of the bots, and judges their records against the history.
+#[derive(clap::Args)]
+pub struct Play {
+    #[command(flatten)]
+    common: Common,
+    /// Which of the bots' machines this is, from 0.
+    #[arg(long)]
+    machine: u32,
+    /// How many machines run bots.
+    #[arg(long)]
+    machines: u32,
+}
+
+/// Many machines, step 3: joins the machines' records into one run, and checks it.
+#[derive(clap::Args)]
+pub struct Gather {
+    /// Folders that hold every machine's records, at any depth.
+    #[arg(required = true)]
+    from: Vec<PathBuf>,
+    #[arg(long, value_name = "DIR")]
+    out: PathBuf,
+}
+
+impl Prepare {
+    pub fn run(&self) -> Result<()> {
+        let (workload, began) = (Workload::read(&self.workload)?, Instant::now());
+        let folders = Folders::under(&self.work, &self.work);
+        let _ = fs::remove_file(self.work.join(ROOTS));
+        folders.wipe()?;
+        begin_run(&self.work.join(RECORDS), &self.workload)?;
+        let state = (!self.bots).then(|| files_in(&folders.state));
+        let roots = world::first_state(&workload, state.as_deref(), machine::cores())?;
+        write_json(&self.work.join(ROOTS), &roots)?;
+        println!("first state {:.16} in {:.1?}", roots.entities, began.elapsed());
+        Ok(())
+    }
+}
+
+impl Common {
+    fn records(&self) -> PathBuf {
+        self.work.join(RECORDS)
+    }
+
+    fn found(&self) -> Result<(Workload, Founding)> {
+        let roots: Roots = read_json(&self.work.join(ROOTS)).context("run `prepare` first")?;
+        let workload = Workload::read(&self.records().join(run::WORKLOAD))?;
+        let count = workload.world.witnesses;
+        ensure!(self.addresses.len() == count, "give {count} addresses, one for each witness");
+        let founding =
+            world::founding(&workload, roots, self.start_ms.saturating_sub(AGE_AT_START_MS))?;
+        let ahead_s = self.start_ms.saturating_sub(unix_ms()) / 1000;
+        ensure!((1..3_600).contains(&ahead_s), "--start-ms must be within the next hour");
+        fs::write(self.records().join(run::FOUNDING), founding.to_json())?;
+        let (place, machines) = ("many-machines".into(), machine::describe());
+        let run = Run { place, machines, commit: String::new(), start_ms: self.start_ms };
+        write_json(&self.records().join(run::RUN), &run)?;
+        fs::create_dir_all(&self.out)?;
+        let _ = fs::remove_file(self.out.join(PARCEL));
+        println!("world {:.16} starts in {ahead_s} s", founding.id());
+        Ok((workload, founding))
+    }
+}
+
+impl Host {
+    pub fn run(&self) -> Result<()> {
+        let common = &self.common;
+        let (workload, founding) = common.found()?;
+        ensure!(self.witness < workload.world.witnesses, "there is no such witness");
+        let folders = Folders::under(&common.work, self.log_disk.as_ref().unwrap_or(&common.work));
+        ensure!(folders.state.exists(), "this machine was prepared for bots");
+        // This state is about to leave tick 0, and a log that is there is another world's.
+        fs::remove_file(common.work.join(ROOTS))?;
+        let _ = fs::remove_dir_all(&folders.log);
+        let layout = Layout {
+            run: common.records(),
+            gateways: common.addresses.clone(),
+            witnesses: [(self.witness, folders)].into(),
+            threads: self.threads.unwrap_or_else(machine::cores),
+            real_network: !self.add_distance,
+            log_bytes_max: 500_000,
+        };
+        let mut site = Site::start(&workload, &founding, &layout)?;
+        let end_ms = common.start_ms + workload.length_ms();
+        let (records, out) = (common.records(), common.out.clone());
+        // All along, so that a run can be looked into, and a lost machine costs little.
+        let exporter = thread::spawn(move || -> Result<()> {
+            while unix_ms() < end_ms + DRAIN_MS_MAX {
+                thread::sleep(EXPORT_EVERY);
+                export(&records, &out)?;
+            }
+            Ok(())
+        });
+        site.conduct(common.start_ms, || Ok(unix_ms() > end_ms + self.linger_s * 1000))?;
+        if exporter.is_finished() {
+            return exporter.join().expect("exporting does not panic");
+        }
+        export(&common.records(), &common.out)
+    }
+}
+
+impl Play {
+    pub fn run(&self) -> Result<()> {
+        let Self { common, machine, machines } = self;
+        ensure!(machine < machines, "machines are numbered from 0 to --machines less one");
+        let (workload, _) = common.found()?;
+        let own = workload.most_online().div_ceil(machines * BOTS_PER_PROCESS).max(1);
+        let log_on_ms = common.start_ms - AGE_AT_START_MS + 2_000;
+        thread::sleep(Duration::from_millis(log_on_ms.saturating_sub(unix_ms())));
+        let start = |shard| {
+            let (dir, shards) = (common.records(), own * machines);
+            let mut bots = super::bots(&dir, shard, shards, common.start_ms, &common.addresses);
+            bots.arg("--judge").spawn().map(Owned)
+        };
+        let mut bots =
+            (machine * own..(machine + 1) * own).map(start).collect::<Result<Vec<_>, _>>()?;
+        while !super::have_ended(&mut bots)? {
+            thread::sleep(Duration::from_millis(200));
+        }
+        export(&common.records(), &common.out)?;
+        println!(
+            "judged; the verdict is {} kB",
+            fs::metadata(common.out.join(PARCEL))?.len() / 1000
+        );
+        Ok(())
+    }
+}
+
+/// One machine's run folder without the clients' full records: compressed, in one file.
+const PARCEL: &str = "records.zst";
+type Parcel = BTreeMap<String, Vec<u8>>;
+
+fn export(records: &Path, out: &Path) -> Result<()> {
+    let mut parcel = Parcel::new();
+    for (path, _) in folders::files(records) {
+        let name = path.strip_prefix(records)?;
+        if !name.starts_with("clients")
+            && let Ok(bytes) = fs::read(&path)
+        {
+            parcel.insert(name.display().to_string(), bytes);
+        }
+    }
+    let mut draft = tempfile::NamedTempFile::new_in(out)?;
+    zstd::stream::copy_encode(&borsh::to_vec(&parcel)?[..], &mut draft, 3)?;
+    draft.persist(out.join(PARCEL))?;
+    Ok(())
+}
+
+impl Gather {
+    /// Returns whether every promise was kept.
+    pub fn run(&self) -> Result<bool> {
+        let files = self.from.iter().flat_map(|folder| folders::files(folder));
+        let read = |path: PathBuf| {
+            let parcel =
+                || anyhow::Ok(borsh::from_slice(&zstd::decode_all(fs::File::open(&path)?)?)?);
+            parcel().with_context(|| format!("cannot read {}", path.display()))
+        };
+        let parcels = files.map(|(path, _)| path).filter(|path| path.ends_with(PARCEL)).map(read);
+        let parcels = parcels.collect::<Result<Vec<Parcel>>>()?;
+        let first = parcels.first().with_context(|| format!("found no {PARCEL}"))?;
+        let same_world = |parcel: &Parcel| parcel.get(run::FOUNDING) == first.get(run::FOUNDING);
+        ensure!(parcels.iter().all(same_world), "these are the records of more than one run");
+
+        let workload = tempfile::NamedTempFile::new()?;
+        fs::write(&workload, first.get(run::WORKLOAD).context("the workload is missing")?)?;
+        begin_run(&self.out, workload.path())?;
+        let mut machines = BTreeMap::<_, usize>::new();
+        let (mut logs, mut usage, mut crashes) =
+            (BTreeMap::new(), Vec::<Usage>::new(), Vec::<Crash>::new());
+        for parcel in &parcels {
+            for (name, bytes) in parcel.iter().filter(|(name, _)| !name.contains("..")) {
+                let path = self.out.join(name.trim_start_matches('/'));
+                fs::create_dir_all(path.parent().unwrap_or(&self.out))?;
+                fs::write(path, bytes)?;
+            }
+            // The files that every machine has are now this machine's.
+            let witness = parcel.keys().find_map(|name| {
+                name.strip_prefix("witnesses/")?.split('/').next()?.parse::<usize>().ok()
+            });
+            let run: Run = read_json(&self.out.join(run::RUN))?;
+            *machines.entry((witness.is_none(), run.machines)).or_default() += 1;
+            if let Some(witness) = witness {
+                logs.insert(witness, read_json::<FaultLog>(&self.out.join(run::FAULTS))?);
+                usage.extend(read_json::<Vec<Usage>>(&self.out.join(run::USAGE))?);
+                crashes.extend(read_json::<Vec<Crash>>(&self.out.join(run::CRASHES))?);
+            }
+        }
+        let everybody = 0..Workload::read(workload.path())?.world.witnesses;
+        let missing: BTreeSet<_> =
+            everybody.filter(|witness| !logs.contains_key(witness)).collect();
+        let kinds = machines.iter().map(|((bots, kind), count)| {
+            format!("{count} x {kind} for {}", if *bots { "bots" } else { "witnesses" })
+        });
+        let mut machines = kinds.collect::<Vec<_>>().join("; ");
+        if !missing.is_empty() {
+            machines += &format!("; the records of witnesses {missing:?} are missing");
+            tracing::warn!("{machines}");
+        }
+        let run = Run { machines, commit: super::commit(), ..read_json(&self.out.join(run::RUN))? };
+        write_json(&self.out.join(run::RUN), &run)?;
+        write_json(&self.out.join(run::FAULTS), &FaultLog::gather(logs))?;
+        write_json(&self.out.join(run::USAGE), &usage)?;
+        write_json(&self.out.join(run::CRASHES), &crashes)?;
+        super::conclude(&self.out)
+    }
+}

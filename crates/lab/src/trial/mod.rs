@@ -1,0 +1,209 @@
+//! Trials with real witness processes: all on this machine, or one on each of many.
+
+mod folders;
+mod keeper;
+mod machine;
+pub mod many;
+mod site;
+mod status;
+mod traffic;
+mod usage;
+pub mod witness;
+pub mod world;
+
+use std::{
+    collections::BTreeMap,
+    fs,
+    path::{Path, PathBuf},
+    process::Command,
+    sync::Arc,
+    thread,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, Result, ensure};
+use folders::Folders;
+use hollowmere::{node::folder::files_in, replay::Source};
+use hollowmere_history::Archive;
+use hollowmere_protocol::{Founding, Roots};
+pub use machine::prepare_process;
+use machine::{Owned, Scratch};
+use rayon::prelude::*;
+use site::{Layout, Site};
+
+use crate::{
+    check, html,
+    run::{self, Crash, Run, unix_ms},
+    schedule::mementos,
+    workload::Workload,
+};
+
+/// A process may have 20,000 open files, and a bot that is changing witness has two.
+const BOTS_PER_PROCESS: u32 = 8_000;
+/// 110 ticks, and time for the bots to write their records.
+const DRAIN_MS_MAX: u64 = 66_000 + 30_000;
+
+/// Founds a world, runs its witnesses and bots here, injects the faults, and checks the promises.
+#[derive(clap::Args)]
+pub struct Args {
+    pub workload: PathBuf,
+    /// For the records and the reports. An earlier run in it is replaced.
+    #[arg(long, value_name = "DIR")]
+    pub out: PathBuf,
+    /// Where the witnesses' disks are while the trial runs.
+    #[arg(long, value_name = "FOLDER", default_value_os_t = std::env::temp_dir())]
+    pub scratch: PathBuf,
+    /// The cores that each witness plans for [default: its share of this machine's].
+    #[arg(long)]
+    pub threads: Option<usize>,
+}
+
+/// Returns whether every promise was kept.
+pub fn run(args: &Args) -> Result<bool> {
+    let workload = Workload::read(&args.workload)?;
+    begin_run(&args.out, &args.workload)?;
+    let commit = commit();
+    let count = workload.world.witnesses;
+    let copies = count + mementos(&workload).iter().map(|one| one.witnesses.len()).sum::<usize>();
+    let scratch = Scratch::new(&args.scratch, workload.world.state_mb * copies as u64 * 5 / 4)?;
+    let ports = machine::claim_ports(count)?;
+    let folders = |witness: usize| {
+        let disk = scratch.path.join(witness.to_string());
+        (witness, Folders::under(&disk, &disk))
+    };
+    let layout = Layout {
+        run: args.out.clone(),
+        gateways: ports.iter().map(|ports| format!("127.0.0.1:{}", ports.first)).collect(),
+        witnesses: (0..count).map(folders).collect(),
+        threads: args.threads.unwrap_or((machine::cores() / count).clamp(1, 8)),
+        real_network: false,
+        log_bytes_max: 20_000_000,
+    };
+
+    tracing::info!("founding a world of {} MB for {count} witnesses", workload.world.state_mb);
+    let roots = lay_first_state(&workload, &layout.witnesses)?;
+    let founding = world::founding(&workload, roots, unix_ms() + 1_000)?;
+    fs::write(args.out.join(run::FOUNDING), founding.to_json())?;
+    let mut site = Site::start(&workload, &founding, &layout)?;
+    await_witnesses(&site, &workload, &founding)?;
+
+    // Bots log on before the first phase.
+    let start_ms = unix_ms() + 3_000 + u64::from(workload.phases[0].online) / 10;
+    let machines = format!("1 x {}", machine::describe());
+    let run = Run { place: "one-machine".into(), machines, commit, start_ms };
+    run::write_json(&args.out.join(run::RUN), &run)?;
+    let shards = workload.most_online().div_ceil(BOTS_PER_PROCESS).max(1);
+    let bots =
+        |shard| bots(&args.out, shard, shards, start_ms, &layout.gateways).spawn().map(Owned);
+    let mut bots = (0..shards).map(bots).collect::<Result<Vec<_>, _>>()?;
+    tracing::info!("playing for {} s", workload.length_ms() / 1000);
+    let deadline_ms = start_ms + workload.length_ms() + DRAIN_MS_MAX;
+    site.conduct(start_ms, || {
+        ensure!(unix_ms() < deadline_ms, "the bots did not stop after the drain");
+        have_ended(&mut bots)
+    })?;
+
+    drop(site);
+    gather_history(&Arc::new(founding), &layout)?;
+    drop(scratch);
+    tracing::info!("checking");
+    conclude(&args.out)
+}
+
+/// Judges the records in a run's folder, writes both reports, and prints the outcome.
+pub fn conclude(dir: &Path) -> Result<bool> {
+    let report = check::run(dir)?;
+    let crashes: Vec<Crash> = run::read_json(&dir.join(run::CRASHES)).unwrap_or_default();
+    let page = html::write(dir, &report, &crashes)?;
+    println!("{report}");
+    for Crash { witness, status, .. } in &crashes {
+        println!("CRASHED: witness {witness} stopped by itself ({status})");
+    }
+    println!("See {}", page.display());
+    Ok(report.passed() && crashes.is_empty())
+}
+
+/// Only what a run writes is removed, so that a mistyped `--out` costs nothing.
+fn begin_run(dir: &Path, workload: &Path) -> Result<()> {
+    let text = fs::read(workload)?;
+    if dir.join(run::WORKLOAD).exists() {
+        for folder in [run::ARCHIVE, "clients", "verdicts", "witnesses"] {
+            let _ = fs::remove_dir_all(dir.join(folder));
+        }
+        for file in [run::RUN, run::FAULTS, run::USAGE, run::CRASHES, check::REPORT, html::PAGE] {
+            let _ = fs::remove_file(dir.join(file));
+        }
+    }
+    fs::create_dir_all(dir).with_context(|| format!("cannot make {}", dir.display()))?;
+    Ok(fs::write(dir.join(run::WORKLOAD), text)?)
+}
+
+/// Generates it once, and gives each witness a copy of its own.
+fn lay_first_state(workload: &Workload, witnesses: &BTreeMap<usize, Folders>) -> Result<Roots> {
+    let first = files_in(&witnesses[&0].state);
+    let roots = world::first_state(workload, Some(&first), machine::cores())?;
+    let others = witnesses.par_iter().filter(|(witness, _)| **witness != 0);
+    others.try_for_each(|(_, folders)| folders::mirror(&first, &files_in(&folders.state)))?;
+    // Or the first syncs of the trial would wait for all this to be written.
+    rustix::fs::syncfs(fs::File::open(&first)?)?;
+    Ok(roots)
+}
+
+fn await_witnesses(site: &Site, workload: &Workload, founding: &Founding) -> Result<()> {
+    let deadline = Instant::now() + Duration::from_millis(90_000 + workload.world.state_mb * 10);
+    loop {
+        ensure!(site.crashes().is_empty(), "a witness stopped before the trial began");
+        let laggards = site.laggards(founding);
+        if laggards.is_empty() {
+            return Ok(());
+        }
+        ensure!(
+            Instant::now() < deadline,
+            "witnesses {laggards:?} did not get up to the present tick"
+        );
+        thread::sleep(Duration::from_millis(250));
+    }
+}
+
+fn bots(dir: &Path, shard: u32, shards: u32, start_ms: u64, gateways: &[String]) -> Command {
+    let mut command = machine::this_program("bots");
+    command.arg("--dir").arg(dir).args([
+        format!("--shard={shard}"),
+        format!("--shards={shards}"),
+        format!("--start-ms={start_ms}"),
+        format!("--addresses={}", gateways.join(",")),
+    ]);
+    command
+}
+
+fn have_ended(bots: &mut [Owned]) -> Result<bool> {
+    let mut all = true;
+    for process in bots {
+        let status = process.0.try_wait()?;
+        ensure!(status.is_none_or(|status| status.success()), "a process of bots failed");
+        all &= status.is_some();
+    }
+    Ok(all)
+}
+
+/// From the disks of the dead witnesses, so what clients saw must really have been written. A tick
+/// that no disk has ends the archive, and the checker names it.
+fn gather_history(founding: &Arc<Founding>, layout: &Layout) -> Result<()> {
+    let folders = layout.witnesses.values().flat_map(|folders| [&folders.archive, &folders.log]);
+    let holds_something = |folder: &&PathBuf| !folders::files(folder).is_empty();
+    let places: Vec<_> =
+        folders.filter(holds_something).map(|folder| folder.to_string_lossy()).collect();
+    let archive = Archive::folder(&layout.run.join(run::ARCHIVE))?;
+    if let Err(error) = Source::open(founding, &places).and_then(|mut all| all.copy_to(&archive)) {
+        tracing::error!("the history is not whole: {error:#}");
+    }
+    Ok(())
+}
+
+/// Of the source that this program was built from, if that is still there.
+fn commit() -> String {
+    let mut git = Command::new("git");
+    git.args(["-C", env!("CARGO_MANIFEST_DIR"), "describe", "--always", "--dirty", "--exclude=*"]);
+    let said = git.output().ok().filter(|output| output.status.success());
+    said.map_or("unknown".into(), |output| String::from_utf8_lossy(&output.stdout).trim().into())
+}

@@ -1,0 +1,187 @@
+//! The witness of a trial: the library code that ships, with the lab's wrappers around it.
+
+use std::{
+    fs::{self, File},
+    io::{self, Write},
+    net::ToSocketAddrs,
+    path::{Path, PathBuf},
+    process::Command,
+    sync::Arc,
+    thread,
+};
+
+use anyhow::{Context, Result, bail};
+use commonware_runtime::{Runner, Spawner, Storage, Supervisor};
+use hollowmere::node::{self, Identity, Node, addresses::Address, key_file};
+use hollowmere_gateway::Limits;
+use hollowmere_network::Inbox;
+use hollowmere_state::{Disk, Folder};
+use hollowmere_witness::{Handle, Role};
+use rustix::process::{Signal, getpid, kill_process};
+
+use super::{keeper::Notice, machine, site::Layout, world};
+use crate::{
+    faults::{Arrivals, Faults, FaultyContext, Rig, Unsynced},
+    run,
+    tap::{self, Signed},
+    workload::{Network, Workload},
+};
+
+/// Runs one witness that takes its faults from standard input. Trials start it themselves.
+#[derive(clap::Args)]
+pub struct Args {
+    /// The run's folder, with the workload in it.
+    #[arg(long, value_name = "DIR")]
+    run: PathBuf,
+    /// Where it leaves what it had not synced when its power is cut.
+    #[arg(long, value_name = "FILE")]
+    unsynced: PathBuf,
+    /// The links are long and lossy already, so only the workload's cap is added.
+    #[arg(long)]
+    real_network: bool,
+    #[command(flatten)]
+    node: node::config::Args,
+}
+
+pub(super) fn split(address: &str) -> Result<(&str, u16)> {
+    let split =
+        || address.rsplit_once(':').and_then(|(host, port)| Some((host, port.parse().ok()?)));
+    split()
+        .filter(|(_, port)| *port < u16::MAX)
+        .with_context(|| format!("{address} is not a host:port"))
+}
+
+/// Writes the key and the address list, which no fault touches, beside the witness's state.
+pub(super) fn command(workload: &Workload, layout: &Layout, witness: usize) -> Result<Command> {
+    let folders = &layout.witnesses[&witness];
+    let [key, addresses] = ["key", "addresses.txt"].map(|name| folders.state.with_file_name(name));
+    let _ = fs::remove_file(&key);
+    key_file::create(&key, &world::key_seed(workload, witness))?;
+    let line = |(witness, gateway): (usize, &String)| {
+        let (host, port) = split(gateway)?;
+        Ok(format!("{} {host}:{} http://{gateway}\n", world::witness_name(witness), port + 1))
+    };
+    fs::write(
+        &addresses,
+        layout.gateways.iter().enumerate().map(line).collect::<Result<String>>()?,
+    )?;
+
+    let (host, port) = split(&layout.gateways[witness])?;
+    let ip = if host == "127.0.0.1" { host } else { "0.0.0.0" };
+    let mut command = machine::this_program("witness");
+    for (flag, path) in [
+        ("--run", &layout.run),
+        ("--unsynced", &folders.unsynced()),
+        ("--founding", &layout.run.join(run::FOUNDING)),
+        ("--key", &key),
+        ("--addresses", &addresses),
+        ("--log-folder", &folders.log),
+        ("--state-folder", &folders.state),
+        ("--archive", &folders.archive),
+    ] {
+        command.arg(flag).arg(path);
+    }
+    command.args(layout.real_network.then_some("--real-network")).args([
+        "--config=/dev/null".into(),
+        format!("--listen-public={ip}:{port}"),
+        format!("--listen-witnesses={ip}:{}", port + 1),
+        "--listen-admin=127.0.0.1:0".into(),
+        format!("--threads={}", layout.threads),
+    ]);
+    Ok(command)
+}
+
+pub fn run(args: Args) -> Result<()> {
+    let workload = Workload::read(&args.run.join(run::WORKLOAD))?;
+    let mut config = args.node.load()?;
+    config.limits = Limits::for_bots();
+    let node = &Node::open(config)?;
+    let Identity { id, key } = node.identity.as_ref().context("a trial's witness needs a key")?;
+    let resolve = |address: &Address| {
+        let found = address.host_and_port.to_socket_addrs().ok().and_then(|mut all| all.next());
+        found.with_context(|| format!("cannot resolve {}", address.host_and_port))
+    };
+    let faults =
+        Faults::new(&workload, *id, node.addresses.iter().map(resolve).collect::<Result<_>>()?);
+    // What is in force comes first, before anything touches a disk or a link.
+    obey(&faults, &args.unsynced)?;
+
+    let records = run::witness_folder(&args.run, (*id).into());
+    let append = |name| File::options().create(true).append(true).open(records.join(name));
+    let (signed, stages) = (append(tap::FILE)?, append(run::STAGES)?);
+    let tap = Box::new(move |entry: Signed| {
+        let written = borsh::to_vec(&entry).and_then(|bytes| (&signed).write_all(&bytes));
+        written.unwrap_or_else(|error| give_up(&error.into()));
+    });
+    let mut network = workload.network;
+    if args.real_network {
+        network = Network { witness_mbit_s: network.witness_mbit_s, ..Network::default() };
+    }
+
+    node.runner().start(|context| async move {
+        lose_unsynced(&args.unsynced, &context, &Folder::open(node.state.files())?).await?;
+        let obedient = faults.clone();
+        thread::spawn(move || {
+            loop {
+                obey(&obedient, &args.unsynced).unwrap_or_else(|error| give_up(&error));
+            }
+        });
+        let (count, seed) = (faults.witness_count(), workload.seed ^ u64::from(*id) << 32);
+        let inbox = Inbox::new(count);
+        let arrivals =
+            Arrivals::new(context.child("in"), Arc::new(inbox.clone()), &network, count, seed);
+        let sockets = FaultyContext::new(context.child("sockets"), faults.clone());
+        let outbox = node.connect(&sockets, key, Arc::new(arrivals))?;
+        let config = node.witness_config(Role::Witness { key: key.clone(), outbox, inbox })?;
+        let rig = Rig { faults, network, tap, wait: thread::sleep };
+        let handle = rig.start(context.child("node"), config)?;
+        let watched = handle.clone();
+        context.child("stages").spawn(|_| record_stages(watched, stages));
+        node.serve(handle.clone(), Arc::new(handle)).await
+    })
+}
+
+/// A witness that cannot be audited or harmed must not go on as if it could.
+fn give_up(error: &anyhow::Error) {
+    tracing::error!("the trial has lost its hold on this witness: {error:#}");
+    std::process::exit(2);
+}
+
+async fn record_stages(handle: Handle, mut file: File) -> Result<()> {
+    let (mut recent, mut recorded) = (handle.watch(), 0);
+    loop {
+        recent.changed().await?;
+        for saved in &handle.recent().ticks {
+            if saved.certified.tick() > recorded {
+                recorded = saved.certified.tick();
+                file.write_all(
+                    (serde_json::to_string(&(recorded, saved.stages))? + "\n").as_bytes(),
+                )?;
+            }
+        }
+    }
+}
+
+/// Obeys the keeper's next notice. Without a keeper there is no trial, so then it exits.
+fn obey(faults: &Faults, unsynced: &Path) -> Result<()> {
+    let Some(line) = io::stdin().lines().next() else { std::process::exit(0) };
+    match serde_json::from_str(&line?)? {
+        Notice::Conditions(conditions) => faults.set(conditions),
+        Notice::PowerLoss => {
+            let frozen = faults.cut_power();
+            fs::write(unsynced, borsh::to_vec(&*frozen)?)?;
+            kill_process(getpid(), Signal::KILL)?;
+            bail!("SIGKILL did not end this process");
+        }
+    }
+    Ok(())
+}
+
+async fn lose_unsynced(path: &Path, storage: &impl Storage, disk: &dyn Disk) -> Result<()> {
+    if let Ok(bytes) = fs::read(path) {
+        let lost = borsh::from_slice::<Unsynced>(&bytes)?.lose(storage, disk, |_| 0).await?;
+        fs::remove_file(path)?;
+        tracing::info!("the loss of power took {lost} unsynced writes");
+    }
+    Ok(())
+}
