@@ -7,6 +7,7 @@ pub mod faults;
 pub mod html;
 pub mod run;
 pub mod schedule;
+pub mod sim;
 pub mod soak;
 pub mod tap;
 pub mod trial;

@@ -75,9 +75,7 @@ impl FoundingRecord {
         first_state: Roots,
     ) -> Self {
         let count = witnesses.len().max(1);
-        let mut leaders: Vec<WitnessId> = (0..witnesses.len() as WitnessId).collect();
-        let shuffle = Domain::named("hollowmere/leaders");
-        leaders.sort_by_cached_key(|witness| shuffle.hash_encoded(&(world.seed, witness)));
+        let leaders = Self::leaders(world.seed, witnesses.len());
         // Room for uneven lanes, yet a third of them full of junk must not make a tick late.
         let lane_quota = (world.citizen_slots / count as u32).clamp(512, Self::LANE_QUOTA_MAX);
         Self {
@@ -92,6 +90,14 @@ impl FoundingRecord {
             world,
             first_state,
         }
+    }
+
+    /// The usual line of leaders.
+    pub fn leaders(world_seed: u64, witness_count: usize) -> Vec<WitnessId> {
+        let mut leaders: Vec<WitnessId> = (0..witness_count as WitnessId).collect();
+        let shuffle = Domain::named("hollowmere/leaders");
+        leaders.sort_by_cached_key(|witness| shuffle.hash_encoded(&(world_seed, witness)));
+        leaders
     }
 
     pub fn world_id(&self) -> Hash {

@@ -6,6 +6,7 @@
 
 use std::{fmt::Write, time::Duration};
 
+use hollowmere_protocol::FoundingRecord;
 use rand::{
     RngExt, SeedableRng,
     rngs::Xoshiro256PlusPlus,
@@ -13,7 +14,6 @@ use rand::{
 };
 
 use super::{process::Pace, stage::Setup};
-use crate::trial::world;
 
 /// Every seed that this divides has the full committee.
 pub const FULL_COMMITTEE_EVERY: u64 = 50;
@@ -66,7 +66,7 @@ pub fn draw(seed: u64) -> (String, Setup) {
         _ => rng.random_range(17..64),
     };
     // The first leaders are suspects far more often than chance would have it.
-    let mut ranked = world::leaders(seed, witnesses);
+    let mut ranked: Vec<_> = FoundingRecord::leaders(seed, witnesses).into_iter().map(usize::from).collect();
     let in_line = rng.random_range(0..=3);
     ranked[in_line..].shuffle(&mut rng);
     let mut draw = Draw { rng, witnesses, ranked, text: String::new(), healthy_s: 0.0 };

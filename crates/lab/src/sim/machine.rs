@@ -125,7 +125,8 @@ impl Machine {
         self.lives += 1;
         // The last life's tasks are dropped only later, and must not hold the new one's files open.
         self.drive = Arc::new(self.drive.remount());
-        let life = Life::new(self.drive.clone(), stage.setup.pace, self.rng.random());
+        let span = tracing::info_span!("witness", id = self.witness);
+        let life = Life::new(self.drive.clone(), stage.setup.pace, self.rng.random(), span);
         let context = context.child("witness").with_attribute("id", self.witness);
         let (sender, receiver) = std::sync::mpsc::channel();
         let root = context.with_attribute("life", self.lives).spawn(move |context| {

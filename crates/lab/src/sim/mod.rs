@@ -4,6 +4,7 @@
 mod draw;
 mod drive;
 mod gateway;
+mod log;
 mod machine;
 mod play;
 mod process;
@@ -18,7 +19,7 @@ use std::{
     time::{Duration, SystemTime},
 };
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use commonware_runtime::Clock;
 pub use draw::draw;
 use futures::executor::block_on;
@@ -31,7 +32,7 @@ use crate::{
     bots::record::{self, Writer},
     check,
     run::{self, Run},
-    tap,
+    html, tap, trial,
 };
 
 /// Plays a workload file, or worlds and faults drawn from seeds, in simulated time.
@@ -63,6 +64,7 @@ fn seed_range(text: &str) -> Result<Range<u64>> {
 
 /// Returns whether every promise was kept.
 pub fn run(args: &Args) -> Result<bool> {
+    let _log = log::in_simulated_time();
     if let Some(seeds) = args.seeds.clone() {
         return seeds::run(seeds, args);
     }
@@ -72,7 +74,8 @@ pub fn run(args: &Args) -> Result<bool> {
     let played = play(&workload, Setup::default())?;
     let report = keep(&text, &played, dir)?;
     println!("{report}\nfingerprint {:.16}", played.fingerprint);
-    Ok(report.passed())
+    played.panics.iter().for_each(|panic| println!("PANIC: {panic}"));
+    Ok(report.passed() && played.panics.is_empty())
 }
 
 fn facts(played: &Played) -> Run {
@@ -82,11 +85,10 @@ fn facts(played: &Played) -> Run {
 
 /// Writes the same folder as a trial does, and judges that.
 fn keep(workload: &str, played: &Played, dir: &Path) -> Result<check::Report> {
-    run::prepare_folder(dir)?;
+    trial::begin_run(dir, workload)?;
     let founding = &played.plan.founding;
-    fs::write(dir.join(run::WORKLOAD), workload)?;
     fs::write(dir.join(run::FOUNDING), founding.to_json())?;
-    run::write_json(&dir.join(run::RUN), &Run { commit: run::commit(), ..facts(played) })?;
+    run::write_json(&dir.join(run::RUN), &Run { commit: trial::commit(), ..facts(played) })?;
     run::write_json(&dir.join(run::FAULTS), &played.faults)?;
     for witness in 0..founding.witnesses.len() {
         let own = played.signed.iter().filter(|signed| signed.witness == witness);
@@ -104,7 +106,9 @@ fn keep(workload: &str, played: &Played, dir: &Path) -> Result<check::Report> {
     let mut archive = Archive::folder(&dir.join(run::ARCHIVE))?.write(founding);
     played.history.iter().try_for_each(|record| block_on(archive.push(record)))?;
     block_on(archive.finish())?;
-    check::run(dir)
+    let report = check::run(dir)?;
+    html::write(dir, &report, &[])?;
+    Ok(report)
 }
 
 fn time(unix_ms: u64) -> SystemTime {

@@ -2,16 +2,18 @@
 
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use commonware_macros::select;
 use commonware_runtime::{Clock, Runner, Supervisor, deterministic};
 use hollowmere_history::History;
 use hollowmere_protocol::{Founding, TickRecord, WitnessId};
 use hollowmere_state::Threads;
+use tracing::Span;
 
 use super::{
     drive::Drive,
     gateway::{Gateway, Seats},
+    log,
     machine::Machine,
     now_ms,
     process::{Life, Process},
@@ -47,12 +49,13 @@ pub struct Played {
     /// Whom most witnesses followed, from when on.
     pub leaders: Vec<(u64, WitnessId)>,
     pub length_ms: u64,
+    pub panics: Vec<String>,
     /// A hash of every task's every turn. Equal fingerprints mean the very same run.
     pub fingerprint: String,
 }
 
 pub fn play(workload: &Workload, setup: Setup) -> Result<Played> {
-    let first = Life::new(Arc::default(), setup.pace, 0);
+    let first = Life::new(Arc::default(), setup.pace, 0, Span::none());
     let params = world::params(workload)?;
     let roots = hollowmere_state::found(&params, Some(first.clone()), &Threads::ONE, |_, _| ())?;
     let founding = Arc::new(world::founding(workload, roots, FOUNDED_MS)?);
@@ -60,13 +63,18 @@ pub fn play(workload: &Workload, setup: Setup) -> Result<Played> {
     plan.sharing_nothing = setup.sharing_nothing;
 
     let config = deterministic::Config::new().with_seed(workload.seed).with_cycle(HOP);
-    let runner = deterministic::Runner::new(config.with_start_time(time(FOUNDED_MS)));
-    Ok(runner.start(async |context| {
+    let config = config.with_start_time(time(FOUNDED_MS)).with_catch_panics(true);
+    let run = async |context| {
         let stage = Stage::new(&context, Arc::new(plan), setup);
         let machine = |witness| Machine::new(&stage, witness, first.drive.copy());
         let machines = stage.plan.founding.witness_ids().map(machine).collect();
         Director::new(context, stage, machines).run().await
-    }))
+    };
+    let (played, panics) = log::noting_panics(|| deterministic::Runner::new(config).start(run));
+    let played = played.with_context(|| format!("Panic: {}", panics.join("; ")))?;
+    // The ordering engine answers a failed write with a panic, which is its way to ask for a restart.
+    let panics = panics.into_iter().filter(|panic| !panic.contains("StorageFull")).collect();
+    Ok(Played { panics, ..played })
 }
 
 struct Director {
@@ -112,6 +120,7 @@ impl Director {
                 () = observers.arrival() => {},
             }
             now = now_ms(&self.context);
+            log::set_time(now as i64 - plan.start_ms as i64);
         }
         let Self { context, stage, machines, schedule, leaders, .. } = self;
         let drives = machines.into_iter().map(|machine| machine.into_drive(&stage)).collect();
@@ -122,6 +131,7 @@ impl Director {
             signed: stage.take_signed(),
             history: read_history(&context, &stage, &plan.founding, drives).await,
             leaders,
+            panics: Vec::new(),
             length_ms: now - FOUNDED_MS,
             fingerprint: context.auditor().state(),
             plan,
@@ -178,7 +188,7 @@ async fn read_history(
     let mut histories = Vec::new();
     for drive in drives {
         let config = hollowmere_history::Config::new(founding.clone(), drive.archive());
-        let life = Life::new(Arc::new(drive), stage.setup.pace, 0);
+        let life = Life::new(Arc::new(drive), stage.setup.pace, 0, Span::none());
         histories.extend(History::open(Process::new(context.child("reader"), life), config).await);
     }
     let (mut records, mut misses) = (Vec::new(), 0);

@@ -38,6 +38,8 @@ pub struct Pace {
 pub struct Life {
     pub drive: Arc<Drive>,
     pace: Pace,
+    /// Says in each line of the log whose it is.
+    span: tracing::Span,
     pulse: Mutex<Pulse>,
 }
 
@@ -51,10 +53,10 @@ struct Pulse {
 }
 
 impl Life {
-    pub fn new(drive: Arc<Drive>, pace: Pace, seed: u64) -> Arc<Self> {
+    pub fn new(drive: Arc<Drive>, pace: Pace, seed: u64, span: tracing::Span) -> Arc<Self> {
         let rng = Xoshiro256PlusPlus::seed_from_u64(seed);
         let pulse = Mutex::new(Pulse { is_dead: false, paused: None, fuse: None, rng });
-        Arc::new(Self { drive, pace, pulse })
+        Arc::new(Self { drive, pace, span, pulse })
     }
 
     pub fn is_dead(&self) -> bool {
@@ -146,7 +148,7 @@ impl Spawner for Process {
                     task.await
                 });
                 poll_fn(|context| match life.may_run(context.waker()) {
-                    true => task.as_mut().poll(context),
+                    true => life.span.in_scope(|| task.as_mut().poll(context)),
                     false => Poll::Pending,
                 })
                 .await

@@ -4,7 +4,6 @@ use std::{
     collections::BTreeMap,
     fs,
     ops::Range,
-    panic::{AssertUnwindSafe, catch_unwind},
     thread,
     time::Instant,
 };
@@ -67,6 +66,7 @@ pub fn judge(played: &Played) -> Result<Judged> {
             failures.push(format!("{promise:?}, {} times: {}", breaches.count, breaches.first[0]));
         }
     }
+    failures.extend(played.panics.first().map(|panic| format!("Panic: {panic}")));
     let overdue = report.recoveries.iter().find(|row| row.overdue && !has_slow_links);
     failures.extend(overdue.map(|row| format!("Recovery: {row:?}")));
     let last_tick = plan.tick_at(plan.end_ms());
@@ -90,18 +90,11 @@ fn met_faulty_leaders(played: &Played, health: &Health, point: &TickPoint) -> bo
     })
 }
 
-/// A panic anywhere in the run is an error here.
 pub fn run_seed(seed: u64) -> Result<(Played, Judged)> {
     let (text, setup) = draw(seed);
-    let run = || {
-        let played = play(&text.parse()?, setup)?;
-        let judged = judge(&played)?;
-        Ok((played, judged))
-    };
-    catch_unwind(AssertUnwindSafe(run)).unwrap_or_else(|panic| {
-        let message = panic.downcast_ref::<String>().map(String::as_str);
-        anyhow::bail!("Panic: {}", message.or(panic.downcast_ref().copied()).unwrap_or_default())
-    })
+    let played = play(&text.parse()?, setup)?;
+    let judged = judge(&played)?;
+    Ok((played, judged))
 }
 
 #[derive(Default, Serialize)]
@@ -157,12 +150,13 @@ pub fn run(seeds: Range<u64>, args: &Args) -> Result<bool> {
     if seeds.end.saturating_sub(seeds.start) == 1 {
         return run_one(seeds.start, args);
     }
-    let summary = Summary { seeds: format!("{seeds:?}"), commit: run::commit(), ..Summary::default() };
+    let summary = Summary { seeds: format!("{seeds:?}"), commit: crate::trial::commit(), ..Summary::default() };
     let is_wanted = |&seed: &u64| {
         draw(seed).0.parse().is_ok_and(|it: Workload| it.world.witnesses <= args.witnesses_max)
     };
     let (summary, seeds) = (Mutex::new(summary), Mutex::new(seeds.filter(is_wanted)));
     let work = || {
+        let _quiet = tracing::subscriber::set_default(tracing::subscriber::NoSubscriber::new());
         while let Some(seed) = { seeds.lock().next() } {
             let began = Instant::now();
             let outcome = run_seed(seed);

@@ -1,0 +1,87 @@
+//! What all machines of a run share, and how a witness is started on one.
+
+use std::{sync::Arc, time::Duration};
+
+use commonware_runtime::{Supervisor, deterministic::Context};
+use hollowmere_gateway::Source;
+use hollowmere_protocol::keys::WitnessKey;
+use hollowmere_state::Threads;
+use hollowmere_witness::{Config, Role};
+use parking_lot::Mutex;
+use rand::{Rng, RngExt};
+
+use super::{
+    process::{Life, Pace, Process},
+    switch::Switch,
+};
+use crate::{
+    bots::Plan,
+    faults::{Faults, Rig},
+    tap::Signed,
+    trial::world,
+};
+
+/// What a seed chooses beyond its workload.
+#[derive(Clone, Copy, Debug)]
+pub struct Setup {
+    pub pace: Pace,
+    /// Whether a crash waits a moment, to strike between two writes.
+    pub crashes_between_writes: bool,
+    /// Whether each life checkpoints, seals and prunes at a pace of its own, and often.
+    pub varies_housekeeping: bool,
+    /// How many bots check every certificate themselves.
+    pub sharing_nothing: u32,
+}
+
+impl Default for Setup {
+    /// For a workload file: as near to a trial as can be.
+    fn default() -> Self {
+        Self {
+            pace: Pace { sync: Duration::from_millis(2), work: Duration::from_millis(5) },
+            crashes_between_writes: false,
+            varies_housekeeping: false,
+            sharing_nothing: 100,
+        }
+    }
+}
+
+pub struct Stage {
+    pub plan: Arc<Plan>,
+    pub setup: Setup,
+    pub switch: Arc<Switch>,
+    signed: Arc<Mutex<Vec<Signed>>>,
+}
+
+impl Stage {
+    pub fn new(context: &Context, plan: Arc<Plan>, setup: Setup) -> Self {
+        Self { switch: Switch::new(context, &plan.workload), plan, setup, signed: Arc::default() }
+    }
+
+    pub fn start_witness(
+        &self,
+        process: &Process,
+        life: &Arc<Life>,
+        faults: &Faults,
+        rng: &mut impl Rng,
+    ) -> Arc<dyn Source> {
+        let Plan { workload, founding, .. } = &*self.plan;
+        let key = WitnessKey::from_seed(&world::key_seed(workload, faults.witness().into()));
+        let (outbox, inbox) = self.switch.plug_in(faults.witness(), life.clone(), rng);
+        let (role, archive) = (Role::Witness { key, outbox, inbox }, life.drive.archive());
+        let mut config = Config::new(founding.clone(), role, life.clone(), archive, Threads::ONE);
+        if self.setup.varies_housekeeping {
+            config.checkpoint_ticks = 1 << rng.random_range(0..7);
+            config.history.segment_bytes = 1 << rng.random_range(10..18);
+            config.history.keep_bytes = 1 << rng.random_range(0..18);
+            config.history.scrub_pause = Duration::from_secs(rng.random_range(5..60));
+        }
+        let (signed, sender) = (self.signed.clone(), life.clone());
+        let tap = Box::new(move |entry| signed.lock().extend((!sender.is_dead()).then_some(entry)));
+        let rig = Rig { faults: faults.clone(), network: workload.network, tap, wait: |_| () };
+        Arc::new(rig.start(process.child("node"), config).expect("a drive can be listed"))
+    }
+
+    pub fn take_signed(&self) -> Vec<Signed> {
+        std::mem::take(&mut self.signed.lock())
+    }
+}
