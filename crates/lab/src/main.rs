@@ -5,7 +5,7 @@ use std::{io::IsTerminal, path::PathBuf, process::ExitCode};
 use anyhow::Result;
 use clap::Parser;
 use hollowmere_lab::{
-    bots,
+    bots, sim,
     trial::{self, many},
     workload::Workload,
 };
@@ -19,6 +19,7 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 #[command(name = "hollowmere-lab", version)]
 enum Command {
     Trial(trial::Args),
+    Sim(sim::Args),
     /// Reads a workload file and prints it with every phase filled in.
     Explain {
         workload: PathBuf,
@@ -46,6 +47,7 @@ fn run(command: Command) -> Result<bool> {
         Command::Bench(args) => hollowmere_lab::bench::run(&args).map(|()| true),
         Command::Bots(args) => bots::run(&args).map(|()| true),
         Command::Trial(args) => trial::run(&args),
+        Command::Sim(args) => sim::run(&args),
         Command::Check { dir } => trial::conclude(&dir),
         Command::Prepare(args) => args.run().map(|()| true),
         Command::Host(args) => args.run().map(|()| true),

@@ -66,7 +66,8 @@ pub fn draw(seed: u64) -> (String, Setup) {
         _ => rng.random_range(17..64),
     };
     // The first leaders are suspects far more often than chance would have it.
-    let mut ranked: Vec<_> = FoundingRecord::leaders(seed, witnesses).into_iter().map(usize::from).collect();
+    let mut ranked: Vec<_> =
+        FoundingRecord::leaders(seed, witnesses).into_iter().map(usize::from).collect();
     let in_line = rng.random_range(0..=3);
     ranked[in_line..].shuffle(&mut rng);
     let mut draw = Draw { rng, witnesses, ranked, text: String::new(), healthy_s: 0.0 };
@@ -144,7 +145,8 @@ impl Draw {
     }
 
     fn fault(&mut self, stormy_s: f64) {
-        let kind = FAULTS.choose_weighted(&mut self.rng, |kind| kind.1).expect("they have weight").0;
+        let kind =
+            FAULTS.choose_weighted(&mut self.rng, |kind| kind.1).expect("they have weight").0;
         let at_s = self.rng.random_range(0..(stormy_s * 1000.0) as u32);
         let at_s = f64::from(at_s) / 1000.0;
         // Now and then long enough to fall behind by more than any witness keeps in memory.
@@ -169,7 +171,10 @@ impl Draw {
             "slow" => format!("delay_ms = {}", self.seconds(20.0, 3_000.0).round()),
             "slow_disk" => format!("delay_ms = {}", self.seconds(20.0, 3_000.0).round()),
             "clock_skew" => {
-                format!("offset_ms = {}", self.pick(&[-1.0, 1.0]) * self.seconds(50.0, 8_000.0).round())
+                format!(
+                    "offset_ms = {}",
+                    self.pick(&[-1.0, 1.0]) * self.seconds(50.0, 8_000.0).round()
+                )
             }
             "corrupt_disk" => format!("bytes = {}", self.pick(&[1, 2, 8, 64])),
             "byzantine" => format!("how = \"{}\"", self.pick(&CHEATS)),
@@ -188,7 +193,8 @@ impl Draw {
     }
 
     fn partition(&mut self) -> String {
-        let bridge = if self.percent(15) { self.rng.random_range(1..=self.faults_max()) } else { 0 };
+        let bridge =
+            if self.percent(15) { self.rng.random_range(1..=self.faults_max()) } else { 0 };
         let (rest, quorum) = (self.witnesses - bridge, self.witnesses - self.faults_max());
         let any = self.rng.random_range(1..rest);
         let first = self.pick(&[quorum, quorum - 1, rest / 2, any]).min(rest - 1);
@@ -239,7 +245,8 @@ impl Draw {
     }
 
     fn setup(&mut self) -> Setup {
-        let [sync, work] = [self.pick(&[1, 4, 10]), self.pick(&[0, 2, 10])].map(Duration::from_millis);
+        let [sync, work] =
+            [self.pick(&[1, 4, 10]), self.pick(&[0, 2, 10])].map(Duration::from_millis);
         Setup {
             pace: Pace { sync, work },
             crashes_between_writes: true,

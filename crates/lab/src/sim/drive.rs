@@ -70,7 +70,8 @@ impl Image {
         let mut at = offset as usize;
         self.resize(self.length.max(at + bytes.len()));
         while !bytes.is_empty() {
-            let sector = &mut Arc::make_mut(&mut self.sectors[at / SECTOR_BYTES])[at % SECTOR_BYTES..];
+            let sector =
+                &mut Arc::make_mut(&mut self.sectors[at / SECTOR_BYTES])[at % SECTOR_BYTES..];
             let (part, rest) = bytes.split_at(sector.len().min(bytes.len()));
             sector[..part.len()].copy_from_slice(part);
             (at, bytes) = (at + part.len(), rest);
@@ -94,8 +95,10 @@ impl File {
             let (short, long) = (now.length.min(synced.length), now.length.max(synced.length));
             synced.resize([short, long, rng.random_range(short..=long)][rng.random_range(0..3)]);
             now.resize(synced.length);
-            for (old, new) in synced.sectors.iter_mut().zip(&now.sectors).filter(|(a, b)| *a != *b) {
-                let kept = [0, SECTOR_BYTES, rng.random_range(0..SECTOR_BYTES)][rng.random_range(0..3)];
+            for (old, new) in synced.sectors.iter_mut().zip(&now.sectors).filter(|(a, b)| *a != *b)
+            {
+                let kept =
+                    [0, SECTOR_BYTES, rng.random_range(0..SECTOR_BYTES)][rng.random_range(0..3)];
                 Arc::make_mut(old)[..kept].copy_from_slice(&new[..kept]);
             }
         }

@@ -68,7 +68,12 @@ impl Gateway {
     }
 }
 
-async fn serve(clock: &Process, mut socket: Socket, source: &dyn Source, door: &Door) -> Option<()> {
+async fn serve(
+    clock: &Process,
+    mut socket: Socket,
+    source: &dyn Source,
+    door: &Door,
+) -> Option<()> {
     let mut session = Session::new(source.founding().clone(), &Limits::for_bots());
     let mut watch = source.watch();
     let heartbeat = || Box::pin(clock.sleep(Duration::from_millis(HEARTBEAT_MS)));
@@ -134,7 +139,12 @@ pub struct Seats<P> {
 
 impl<P: Players> Seats<P> {
     pub fn new(players: P) -> Self {
-        Self { players, wires: BTreeMap::new(), events: unbounded_channel(), unread: BTreeMap::new() }
+        Self {
+            players,
+            wires: BTreeMap::new(),
+            events: unbounded_channel(),
+            unread: BTreeMap::new(),
+        }
     }
 
     /// Waits until there is something for [`Self::step`] to do. Safe to cancel.

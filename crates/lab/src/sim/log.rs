@@ -1,6 +1,10 @@
 //! What a run says while it runs: a log in the workload's time, and its panics.
 
-use std::{cell::{Cell, RefCell}, fmt, panic, sync::Once};
+use std::{
+    cell::{Cell, RefCell},
+    fmt, panic,
+    sync::Once,
+};
 
 use tracing::subscriber::DefaultGuard;
 use tracing_subscriber::{EnvFilter, fmt::format::Writer};

@@ -96,7 +96,8 @@ impl Machine {
 
     pub fn impose(&mut self, stage: &Stage, conditions: Conditions) {
         let before = self.faults.conditions();
-        let has_new_build = before.bad_build_since_ms.is_some() && conditions.bad_build_since_ms.is_none();
+        let has_new_build =
+            before.bad_build_since_ms.is_some() && conditions.bad_build_since_ms.is_none();
         if has_new_build || (before.down && !conditions.down) {
             self.kill(stage);
         }
@@ -133,7 +134,8 @@ impl Machine {
             let _ = sender.send(context.child("process"));
             std::future::pending()
         });
-        let process = Process::new(receiver.try_recv().expect("a task is made at once"), life.clone());
+        let process =
+            Process::new(receiver.try_recv().expect("a task is made at once"), life.clone());
         let source = stage.start_witness(&process, &life, &self.faults, &mut self.rng);
         let gateway = Gateway::new(process.child("gateway"), source);
         self.running = Some(Running { life, root, gateway });

@@ -30,9 +30,9 @@ pub use stage::Setup;
 
 use crate::{
     bots::record::{self, Writer},
-    check,
+    check, html,
     run::{self, Run},
-    html, tap, trial,
+    tap, trial,
 };
 
 /// Plays a workload file, or worlds and faults drawn from seeds, in simulated time.
@@ -69,7 +69,8 @@ pub fn run(args: &Args) -> Result<bool> {
         return seeds::run(seeds, args);
     }
     let (path, dir) = args.workload.as_ref().zip(args.out.as_ref()).context("name a workload")?;
-    let text = fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
+    let text =
+        fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
     let workload = text.parse().with_context(|| format!("cannot use {}", path.display()))?;
     let played = play(&workload, Setup::default())?;
     let report = keep(&text, &played, dir)?;
@@ -85,7 +86,7 @@ fn facts(played: &Played) -> Run {
 
 /// Writes the same folder as a trial does, and judges that.
 fn keep(workload: &str, played: &Played, dir: &Path) -> Result<check::Report> {
-    trial::begin_run(dir, workload)?;
+    trial::begin_run(dir, workload.as_bytes())?;
     let founding = &played.plan.founding;
     fs::write(dir.join(run::FOUNDING), founding.to_json())?;
     run::write_json(&dir.join(run::RUN), &Run { commit: trial::commit(), ..facts(played) })?;
@@ -94,11 +95,15 @@ fn keep(workload: &str, played: &Played, dir: &Path) -> Result<check::Report> {
         let own = played.signed.iter().filter(|signed| signed.witness == witness);
         let folder = run::witness_folder(dir, witness);
         fs::create_dir_all(&folder)?;
-        fs::write(folder.join(tap::FILE), Vec::from_iter(own.flat_map(hollowmere_protocol::encode)))?;
+        fs::write(
+            folder.join(tap::FILE),
+            Vec::from_iter(own.flat_map(hollowmere_protocol::encode)),
+        )?;
     }
-    for (path, records) in
-        [(record::troupe_file(dir, 0), &played.bots), (record::observers_file(dir), &played.observers)]
-    {
+    for (path, records) in [
+        (record::troupe_file(dir, 0), &played.bots),
+        (record::observers_file(dir), &played.observers),
+    ] {
         let mut writer = Writer::create(&path)?;
         writer.write(records.iter().cloned())?;
         writer.finish()?;

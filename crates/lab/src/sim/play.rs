@@ -113,7 +113,8 @@ impl Director {
             let gateway = |witness: usize| self.machines[witness].gateway();
             bots.step(now, gateway);
             observers.step(now, gateway);
-            let wake_ms = look_ms.min(bots.players.poll_timeout()).min(observers.players.poll_timeout());
+            let wake_ms =
+                look_ms.min(bots.players.poll_timeout()).min(observers.players.poll_timeout());
             select! {
                 () = self.context.sleep_until(time(wake_ms.max(now + 1))) => {},
                 () = bots.arrival() => {},

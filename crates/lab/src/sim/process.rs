@@ -16,8 +16,8 @@ use std::{
 
 use bytes::BufMut;
 use commonware_runtime::{
-    Blob, BlobVersion, Clock, Error, Handle, IoBufs, IoBufsMut, Metrics, Name, ReadOptions, Spawner,
-    Storage, Supervisor, WriteOptions, deterministic,
+    Blob, BlobVersion, Clock, Error, Handle, IoBufs, IoBufsMut, Metrics, Name, ReadOptions,
+    Spawner, Storage, Supervisor, WriteOptions, deterministic,
     signal::Signal,
     telemetry::metrics::{Metric, Registered},
 };
@@ -273,7 +273,12 @@ impl Blob for OpenBlob {
         Ok(buffers)
     }
 
-    async fn read_at(&self, offset: u64, length: usize, _: ReadOptions) -> Result<IoBufsMut, Error> {
+    async fn read_at(
+        &self,
+        offset: u64,
+        length: usize,
+        _: ReadOptions,
+    ) -> Result<IoBufsMut, Error> {
         let mut bytes = vec![0; length];
         self.file.lock().now.read(offset, &mut bytes).ok_or(Error::BlobInsufficientLength)?;
         Ok(bytes.into())
@@ -345,7 +350,10 @@ impl Clock for Process {
         self.inner.sleep(duration)
     }
 
-    fn sleep_until(&self, deadline: SystemTime) -> impl Future<Output = ()> + Send + 'static + use<> {
+    fn sleep_until(
+        &self,
+        deadline: SystemTime,
+    ) -> impl Future<Output = ()> + Send + 'static + use<> {
         self.inner.sleep_until(deadline)
     }
 }

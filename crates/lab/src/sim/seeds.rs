@@ -1,12 +1,6 @@
 //! Many seeds side by side, and what makes one fail.
 
-use std::{
-    collections::BTreeMap,
-    fs,
-    ops::Range,
-    thread,
-    time::Instant,
-};
+use std::{collections::BTreeMap, fs, ops::Range, thread, time::Instant};
 
 use anyhow::Result;
 use parking_lot::Mutex;
@@ -45,7 +39,8 @@ pub fn judge(played: &Played) -> Result<Judged> {
     let mut verdict = check::hear(plan, audits, history.iter().cloned().map(Ok));
     check::replay_in_memory(&plan.founding, history, &mut verdict);
     let run = &facts(played);
-    let report = check::judge(Evidence { plan, run, faults, usage: &[], signed, verdict, replayed: true })?;
+    let report =
+        check::judge(Evidence { plan, run, faults, usage: &[], signed, verdict, replayed: true })?;
 
     let network = plan.workload.network;
     let has_slow_links = network.round_trip_ms + network.jitter_ms > ROUND_TRIP_MAX_MS;
@@ -127,10 +122,15 @@ impl Summary {
         let Ok((played, judged)) = outcome else { return };
         let passed = u64::from(judged.failures.is_empty());
         self.passed += passed;
-        self.passed_with_64_witnesses += passed * u64::from(played.plan.workload.world.witnesses == 64);
+        self.passed_with_64_witnesses +=
+            passed * u64::from(played.plan.workload.world.witnesses == 64);
         for (seeds, count, why) in [
             (&mut self.late_for_slow_links, judged.late_for_slow_links, "slow links"),
-            (&mut self.late_for_faulty_leaders, judged.late_for_faulty_leaders, "faulty leaders in a row"),
+            (
+                &mut self.late_for_faulty_leaders,
+                judged.late_for_faulty_leaders,
+                "faulty leaders in a row",
+            ),
         ] {
             if count > 0 {
                 println!("seed {seed}: {count} late ticks, a known miss: {why}");
@@ -150,7 +150,11 @@ pub fn run(seeds: Range<u64>, args: &Args) -> Result<bool> {
     if seeds.end.saturating_sub(seeds.start) == 1 {
         return run_one(seeds.start, args);
     }
-    let summary = Summary { seeds: format!("{seeds:?}"), commit: crate::trial::commit(), ..Summary::default() };
+    let summary = Summary {
+        seeds: format!("{seeds:?}"),
+        commit: crate::trial::commit(),
+        ..Summary::default()
+    };
     let is_wanted = |&seed: &u64| {
         draw(seed).0.parse().is_ok_and(|it: Workload| it.world.witnesses <= args.witnesses_max)
     };

@@ -40,7 +40,8 @@ impl Switch {
     pub fn new(context: &Context, workload: &Workload) -> Arc<Self> {
         let count = workload.world.witnesses;
         let port = |witness: usize| {
-            let (listener, seed) = (Arc::<Listener>::default(), workload.seed << 8 ^ witness as u64);
+            let (listener, seed) =
+                (Arc::<Listener>::default(), workload.seed << 8 ^ witness as u64);
             let context = context.child("port");
             (Arrivals::new(context, listener.clone(), &workload.network, count, seed), listener)
         };

@@ -113,7 +113,7 @@ impl Prepare {
         let folders = Folders::under(&self.work, &self.work);
         let _ = fs::remove_file(self.work.join(ROOTS));
         folders.wipe()?;
-        begin_run(&self.work.join(RECORDS), &self.workload)?;
+        begin_run(&self.work.join(RECORDS), &fs::read(&self.workload)?)?;
         let state = (!self.bots).then(|| files_in(&folders.state));
         let roots = world::first_state(&workload, state.as_deref(), machine::cores())?;
         write_json(&self.work.join(ROOTS), &roots)?;
@@ -248,7 +248,7 @@ impl Gather {
 
         let workload = tempfile::NamedTempFile::new()?;
         fs::write(&workload, first.get(run::WORKLOAD).context("the workload is missing")?)?;
-        begin_run(&self.out, workload.path())?;
+        begin_run(&self.out, &fs::read(workload.path())?)?;
         let mut machines = BTreeMap::<_, usize>::new();
         let (mut logs, mut usage, mut crashes) =
             (BTreeMap::new(), Vec::<Usage>::new(), Vec::<Crash>::new());

@@ -61,7 +61,7 @@ pub struct Args {
 /// Returns whether every promise was kept.
 pub fn run(args: &Args) -> Result<bool> {
     let workload = Workload::read(&args.workload)?;
-    begin_run(&args.out, &args.workload)?;
+    begin_run(&args.out, &fs::read(&args.workload)?)?;
     let commit = commit();
     let count = workload.world.witnesses;
     let copies = count + mementos(&workload).iter().map(|one| one.witnesses.len()).sum::<usize>();
@@ -124,8 +124,7 @@ pub fn conclude(dir: &Path) -> Result<bool> {
 }
 
 /// Only what a run writes is removed, so that a mistyped `--out` costs nothing.
-fn begin_run(dir: &Path, workload: &Path) -> Result<()> {
-    let text = fs::read(workload)?;
+pub(crate) fn begin_run(dir: &Path, workload: &[u8]) -> Result<()> {
     if dir.join(run::WORKLOAD).exists() {
         for folder in [run::ARCHIVE, "clients", "verdicts", "witnesses"] {
             let _ = fs::remove_dir_all(dir.join(folder));
@@ -135,7 +134,7 @@ fn begin_run(dir: &Path, workload: &Path) -> Result<()> {
         }
     }
     fs::create_dir_all(dir).with_context(|| format!("cannot make {}", dir.display()))?;
-    Ok(fs::write(dir.join(run::WORKLOAD), text)?)
+    Ok(fs::write(dir.join(run::WORKLOAD), workload)?)
 }
 
 /// Generates it once, and gives each witness a copy of its own.
@@ -201,7 +200,7 @@ fn gather_history(founding: &Arc<Founding>, layout: &Layout) -> Result<()> {
 }
 
 /// Of the source that this program was built from, if that is still there.
-fn commit() -> String {
+pub(crate) fn commit() -> String {
     let mut git = Command::new("git");
     git.args(["-C", env!("CARGO_MANIFEST_DIR"), "describe", "--always", "--dirty", "--exclude=*"]);
     let said = git.output().ok().filter(|output| output.status.success());
