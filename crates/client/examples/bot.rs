@@ -1,28 +1,29 @@
-//! A bot that joins, and then greets its neighbours: `cargo run --example bot FOUNDING.json ADDRESS...`
+//! A bot that joins, and then greets its neighbours: `cargo run --example bot FOUNDING.json URL...`
 
 use hollowmere_client::{Config, Follow, Player};
 use hollowmere_protocol::{Founding, keys::SecretKey};
-use hollowmere_rules::{Sight, Verb};
+use hollowmere_rules::{PART_NAME, Verb};
+
+pub async fn greet(founding_file: &str, urls: &[String]) -> anyhow::Result<()> {
+    let founding = Founding::from_json(&std::fs::read(founding_file)?)?;
+    let id = rand::random_range(founding.world.citizens..founding.world.citizen_slots);
+    let key = SecretKey::from_seed(&rand::random());
+    let config = Config::new(Follow::Citizen(id), Some(key), (0..urls.len()).collect());
+    let mut player = Player::new(founding.into(), urls.into(), config);
+    player.perform(Verb::Join { name: "Greeter".into() }.encode()).await?;
+    loop {
+        let seen = player.client().seen().expect("a fate comes with a tick");
+        let sights = seen.surroundings.iter().flat_map(|around| around.sights());
+        let count = sights.filter(|(key, _)| key.part() == PART_NAME).count();
+        let greeting = Verb::Say { text: format!("Hello, all {count} of us!") };
+        let (_, fate) = player.perform(greeting.encode()).await?;
+        println!("{count} citizens in sight; {fate:?}");
+    }
+}
 
 #[tokio::main]
 async fn main() -> anyhow::Result<()> {
     let args: Vec<String> = std::env::args().collect();
-    let founding = Founding::from_json(&std::fs::read(&args[1])?)?;
-    let id = rand::random_range(founding.world.citizens..founding.world.citizen_slots);
-    let key = SecretKey::from_seed(&rand::random());
-    let config = Config::new(Follow::Citizen(id), Some(key), (0..args.len() - 2).collect());
-    let mut player = Player::new(founding.into(), args[2..].into(), config);
-    player.perform(Verb::Join { name: "Greeter".into() }.encode()).await?;
-    loop {
-        let Some(around) = player.client().seen().and_then(|seen| seen.surroundings.as_ref())
-        else {
-            player.next_tick().await;
-            continue;
-        };
-        let names =
-            around.sights().filter(|it| matches!(Sight::decode(it.1), Some(Sight::Name(_))));
-        let text = format!("Hello, all {} of us!", names.count());
-        let (_, fate) = player.perform(Verb::Say { text: text.clone() }.encode()).await?;
-        println!("{text} {fate:?}");
-    }
+    anyhow::ensure!(args.len() > 2, "give the founding record's file, and witnesses' URLs");
+    greet(&args[1], &args[2..]).await
 }

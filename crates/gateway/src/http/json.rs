@@ -2,7 +2,7 @@
 
 use hollowmere_protocol::{self as protocol, Action, ActionBody, Hash, keys};
 use hollowmere_rules as rules;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 use utoipa::ToSchema;
 
 /// A signed action, field by field.
@@ -13,17 +13,28 @@ pub struct SignedAction {
     #[serde(with = "hex")]
     #[schema(value_type = String, pattern = "^[0-9a-fA-F]{8}$")]
     pub world: [u8; 4],
+    #[serde(deserialize_with = "whole")]
     #[schema(value_type = u64, maximum = 4294967295u32)]
     pub citizen: u32,
     #[schema(value_type = String, pattern = "^[0-9a-fA-F]{64}$")]
     pub key: keys::PublicKey,
+    #[serde(deserialize_with = "whole")]
     pub sequence: u64,
+    #[serde(deserialize_with = "whole")]
     pub expiry: u64,
     #[serde(with = "hex")]
     #[schema(value_type = String, pattern = "^([0-9a-fA-F]{2})*$", max_length = 512)]
     pub verb: Vec<u8>,
     #[schema(value_type = String, pattern = "^[0-9a-fA-F]{128}$")]
     pub signature: keys::Signature,
+}
+
+/// To JSON Schema, and to some languages' encoders, `5.0` is an integer too.
+fn whole<'de, D: Deserializer<'de>, T: TryFrom<u64>>(json: D) -> Result<T, D::Error> {
+    let number = serde_json::Number::deserialize(json)?;
+    let float = number.as_f64().filter(|it| it.fract() == 0.0 && (0.0..2f64.powi(64)).contains(it));
+    let whole = number.as_u64().or(float.map(|it| it as u64)).and_then(|it| it.try_into().ok());
+    whole.ok_or_else(|| serde::de::Error::custom("not a whole number in range"))
 }
 
 impl From<SignedAction> for Action {

@@ -1,0 +1,116 @@
+//! Players against real witness processes: by the book, and with every kind of bad input.
+
+mod bad_input;
+#[allow(dead_code, reason = "its main only reads the arguments")]
+#[path = "../../../client/examples/bot.rs"]
+mod bot;
+mod world;
+
+use hollowmere_client::{Config, Event, Fate, Follow, Health, Player};
+use hollowmere_protocol::{Area, keys::SecretKey};
+use hollowmere_rules::{Sight, Verb};
+use serde_json::Value;
+use world::{World, patiently};
+
+fn step(name: &str) -> &'static str {
+    let guide = include_str!("../../../../docs/playing.md");
+    let block = guide.split_once(&format!("<!-- step: {name} -->\n```sh\n")).unwrap().1;
+    block.split_once("```").unwrap().0
+}
+
+#[tokio::test]
+async fn every_command_in_the_players_guide_works() {
+    let world = World::start().await;
+    let looked = world.run(step("look")).await.unwrap();
+    assert!(looked.contains("state_hash") && looked.contains("resource"), "{looked}");
+    let wrong = format!("hollowmere join Ada --at $URL --world {}", "00".repeat(32));
+    assert!(world.run(&wrong).await.unwrap_err().contains("that is the world"));
+
+    let joined = world.run(step("join")).await.unwrap();
+    assert!(joined.contains("deposited") && joined.contains("\"Good morning\""), "{joined}");
+    assert!(world.run("hollowmere join Bram").await.unwrap_err().contains("citizen.json exists"));
+    assert!(world.run("hollowmere act craft sword").await.unwrap_err().contains("not enough"));
+
+    world.run("cp citizen.json old.json").await.unwrap();
+    world.run(step("keys")).await.unwrap();
+    // Every witness must have seen the last change before one of them is asked at random.
+    world.run("hollowmere watch --ticks 3").await.unwrap();
+    let me: Value = world.run("hollowmere look me --json").await.unwrap().parse().unwrap();
+    let keys = me["record"]["citizen"]["keys"].as_array().unwrap();
+    let guest = &keys.iter().find(|key| key["owner"] == false).unwrap()["public"];
+    world.run(&format!("hollowmere act revoke {guest}; hollowmere watch --ticks 3")).await.unwrap();
+    for file in ["old.json", "helper.json"] {
+        let refused = world.run(&format!("hollowmere act say hi --as {file}")).await.unwrap_err();
+        assert!(refused.contains("may not act"), "{refused}");
+    }
+
+    let curled = world.run(&format!("export HOLLOWMERE_AT=$URL\n{}", step("curl"))).await.unwrap();
+    assert!(curled.contains(r#""fate":"applied""#) && curled.ends_with(": said\n"), "{curled}");
+}
+
+#[tokio::test]
+async fn the_example_bot_is_heard_by_a_spectator() {
+    let world = World::start().await;
+    let listen = |(x, y)| {
+        let config = Config::new(Follow::Area(Area { x, y }), None, vec![1, 2]);
+        let mut spectator = Player::new(world.founding.clone(), world.urls.clone(), config);
+        Box::pin(async move {
+            loop {
+                let seen = spectator.next_tick().await;
+                let sights = seen.surroundings.iter().flat_map(|around| around.sights());
+                let mut sights = sights.filter_map(|(_, sight)| Sight::decode(sight));
+                if sights.any(|it| matches!(it, Sight::Speech(it) if it.text.ends_with("of us!"))) {
+                    return;
+                }
+            }
+        })
+    };
+    let side = || 0..world.founding.world.areas_per_side as u8;
+    let spectators = side().flat_map(|x| side().map(move |y| (x, y))).map(listen);
+    let founding_file = world.folder.path().join("dev-world/founding.json");
+    tokio::select! {
+        ended = bot::greet(founding_file.to_str().unwrap(), &world.urls) => panic!("{ended:?}"),
+        _ = patiently(futures::future::select_all(spectators)) => {}
+    }
+}
+
+#[tokio::test]
+async fn no_tick_or_action_is_lost_or_doubled_as_witnesses_die_and_the_world_halts() {
+    let world = World::start().await;
+    let (citizen, key) = (world.founding.world.citizens, SecretKey::from_seed(&[1; 32]));
+    let config = Config::new(Follow::Citizen(citizen), Some(key), vec![0, 1, 2, 3]);
+    let mut player = Player::new(world.founding.clone(), world.urls.clone(), config);
+    patiently(player.perform(Verb::Join { name: "Ada".into() }.encode())).await.unwrap();
+
+    let (mut ticks, mut receipts) = (Vec::new(), 0);
+    for (change, health) in
+        [("stop 0", None), ("stop 1", Some(Health::Halted)), ("start 0 1", None)]
+    {
+        let say = || Verb::Say { text: change.into() }.encode();
+        player.act(say()).unwrap();
+        world.run(&format!("hollowmere dev {change}")).await.unwrap();
+        player.act(say()).unwrap();
+        while health.map_or(player.client().waiting() > 0, |it| player.client().health() != it) {
+            match patiently(player.next()).await {
+                Event::Tick(seen) => {
+                    ticks.push(seen.tick());
+                    receipts += seen.receipts.len();
+                }
+                Event::Settled { fate, .. } => assert!(matches!(fate, Fate::Applied { .. })),
+                _ => {}
+            }
+        }
+    }
+    assert!(ticks.is_sorted_by(|a, b| a + 1 == *b), "{ticks:?}");
+    assert_eq!(receipts, 1 + 6);
+}
+
+#[tokio::test]
+async fn the_api_keeps_to_its_openapi_description() {
+    if std::process::Command::new("schemathesis").arg("--version").output().is_err() {
+        assert!(std::env::var_os("CI").is_none(), ".ci/run installs schemathesis");
+        return eprintln!("skipped: `pip install schemathesis` to run this test");
+    }
+    let run = "schemathesis run $URL/v1/openapi.json --checks all --rate-limit 80/s --seed 1";
+    World::start().await.run(run).await.unwrap_or_else(|report| panic!("{report}"));
+}
