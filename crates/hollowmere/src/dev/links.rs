@@ -5,7 +5,7 @@ use std::net::{Ipv4Addr, SocketAddr};
 
 use tokio::{
     io::copy_bidirectional,
-    net::{TcpListener, TcpStream},
+    net::{TcpListener, TcpSocket, TcpStream},
     sync::watch,
 };
 
@@ -43,10 +43,23 @@ async fn pass_on(mut caller: TcpStream, target: SocketAddr) -> std::io::Result<(
     copy_bidirectional(&mut caller, &mut callee).await.map(drop)
 }
 
-/// Free ports below the range that systems give to outgoing connections, one of which could
-/// otherwise take the port of a witness that is stopped.
-pub fn free_addresses() -> impl Iterator<Item = SocketAddr> {
-    let ports = rand::random_range(10_000..31_000)..32_768;
-    let addresses = ports.map(|port| SocketAddr::from((Ipv4Addr::LOCALHOST, port)));
-    addresses.filter(|address| std::net::TcpListener::bind(address).is_ok())
+/// A loopback port that stays free for a child process, also while that is stopped.
+///
+/// Linux gives a port that is bound to nobody who asks for any port, yet lets another socket
+/// listen on it as long as this one does not. Elsewhere the port is only free at first.
+pub struct ReservedPort {
+    pub address: SocketAddr,
+    _socket: Option<TcpSocket>,
+}
+
+impl ReservedPort {
+    pub fn new() -> std::io::Result<Self> {
+        let socket = TcpSocket::new_v4()?;
+        socket.bind((Ipv4Addr::LOCALHOST, 0).into())?;
+        socket.set_reuseaddr(true)?;
+        Ok(Self {
+            address: socket.local_addr()?,
+            _socket: cfg!(target_os = "linux").then_some(socket),
+        })
+    }
 }

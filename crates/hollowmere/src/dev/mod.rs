@@ -29,7 +29,7 @@ use crate::{
     node::{self, folder::DataFolder, key_file},
 };
 use controls::Controls;
-pub use links::free_addresses;
+pub use links::ReservedPort;
 use witnesses::Witnesses;
 
 /// Holds the page's address, where `hollowmere dev stop` and the like find the running world.

@@ -15,12 +15,13 @@ use tokio::{
     sync::watch,
 };
 
-use super::links::{self, Sides};
+use super::links::{self, ReservedPort, Sides};
 use crate::node::config;
 
 pub struct Witnesses {
     all: Vec<Witness>,
     sides: watch::Sender<Sides>,
+    _ports: Vec<ReservedPort>,
 }
 
 struct Witness {
@@ -45,9 +46,10 @@ impl Witnesses {
     /// Gives each witness fresh ports, and an address list that leads through the relays.
     pub async fn prepare(world: &Path, founding: &Founding) -> anyhow::Result<Self> {
         let names: Vec<_> = founding.witnesses.iter().map(|card| card.name.as_str()).collect();
-        let free: Vec<_> = links::free_addresses().take(3 * names.len()).collect();
+        let reserved =
+            (0..3 * names.len()).map(|_| ReservedPort::new()).collect::<Result<Vec<_>, _>>()?;
+        let free: Vec<_> = reserved.iter().map(|port| port.address).collect();
         let (ports, _) = free.as_chunks::<3>();
-        ensure!(ports.len() == names.len(), "this machine has too few free ports");
         let sides = watch::Sender::new(vec![0; names.len()]);
         let mut all = Vec::new();
         for (id, (name, [witnesses, public, admin])) in names.iter().zip(ports).enumerate() {
@@ -67,7 +69,7 @@ impl Witnesses {
             let (url, admin_url) = (format!("http://{public}"), format!("http://{admin}"));
             all.push(Witness { name: name.to_string(), folder, url, admin_url, process: None });
         }
-        Ok(Self { all, sides })
+        Ok(Self { all, sides, _ports: reserved })
     }
 
     pub fn view(&mut self) -> Vec<WitnessView> {

@@ -1,0 +1,88 @@
+//! `hollowmere dev`, as `docs/dev.md` describes it.
+
+use std::time::Duration;
+
+use rustix::process::Signal;
+
+use crate::guide::{Person, get, until};
+
+/// The ticks that it printed, with their state hashes and their counts of actions.
+fn shown(person: &Person) -> Vec<(u64, String, u64)> {
+    let tick = |line: &str| match line.split_whitespace().collect::<Vec<_>>()[..] {
+        ["tick", tick, hash, .., actions, "actions"] => {
+            Some((tick.parse().ok()?, hash.into(), actions.parse().ok()?))
+        }
+        _ => None,
+    };
+    person.log().lines().filter_map(tick).collect()
+}
+
+fn newest(person: &Person) -> u64 {
+    shown(person).last().map_or(0, |tick| tick.0)
+}
+
+async fn moves_on(person: &Person) {
+    let before = shown(person).len();
+    until("bots to act", async || {
+        shown(person)[before..].iter().skip(3).find(|tick| tick.2 > 0).map(drop)
+    })
+    .await;
+}
+
+async fn halts(person: &Person, witness: &str) {
+    let status = format!("hollowmere status --config dev-world/{witness}/hollowmere.toml");
+    let status = format!("env -u HOLLOWMERE_LISTEN_ADMIN {status}");
+    until("a halt", async || {
+        person.attempt(&status).await.ok()?.contains("is no_quorum").then_some(())
+    })
+    .await;
+    let before = newest(person);
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    assert_eq!(newest(person), before);
+}
+
+#[tokio::test]
+async fn a_dev_world_halts_without_a_quorum_resumes_and_outlives_its_process() {
+    let home = tempfile::tempdir().unwrap();
+    let mut person = Person::new(home.path(), "developer");
+    person.start("exec hollowmere dev --port 0 --bots 10");
+    moves_on(&person).await;
+    let page = person.log().lines().next().unwrap().rsplit(' ').next().unwrap().to_owned();
+    assert_eq!(get(&page).await.unwrap().0, 200);
+    let (_, view) = get(&format!("{page}dev")).await.unwrap();
+    let witness = view["witnesses"][0]["url"].as_str().unwrap();
+    assert_eq!(get(witness).await.unwrap().0, 200, "a witness serves the page");
+    for private in ["dev", "metrics", "status"] {
+        assert_eq!(get(&format!("{witness}/{private}")).await.unwrap().0, 404);
+    }
+    person.is_refused("hollowmere dev --port 0", "is in use").await;
+    person.is_refused("hollowmere dev stop 4", "numbered 0 to 3").await;
+
+    person.run("hollowmere dev stop 3").await;
+    moves_on(&person).await;
+    person.run("hollowmere dev stop 2").await;
+    halts(&person, "witness-0").await;
+    person.run("hollowmere dev start 2 3").await;
+    moves_on(&person).await;
+    person.run("hollowmere dev split 0,1 2,3").await;
+    halts(&person, "witness-2").await;
+    person.run("hollowmere dev heal").await;
+    moves_on(&person).await;
+    assert!(shown(&person).is_sorted_by(|a, b| a.0 < b.0));
+
+    assert!(person.stop(Signal::INT).await.success());
+    assert!(get(witness).await.is_none(), "its witnesses end with it");
+    let (tick, hash, _) = shown(&person).pop().unwrap();
+    person.start("exec hollowmere dev --port 0 --bots 10");
+    moves_on(&person).await;
+    let page = std::fs::read_to_string(person.folder.join("dev-world/address")).unwrap();
+    let (_, view) = get(&format!("{page}dev")).await.unwrap();
+    let witness = view["witnesses"][0]["url"].as_str().unwrap();
+    let old = format!("{witness}/v1/ticks/{tick}");
+    let (_, old) =
+        until("an old tick", async || get(&old).await.filter(|answer| answer.0 == 200)).await;
+    assert!(old["state_hash"].as_str().unwrap().starts_with(&hash), "it is the same world");
+
+    person.stop(Signal::KILL).await;
+    until("orphans to end", async || get(witness).await.is_none().then_some(())).await;
+}
