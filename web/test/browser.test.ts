@@ -1,0 +1,332 @@
+// The game in real Chromium, against real witness processes.
+
+import { execFile } from "node:child_process";
+import { writeFile } from "node:fs/promises";
+import { join } from "node:path";
+import { promisify } from "node:util";
+import type { Browser } from "playwright-core";
+import { afterAll, afterEach, beforeAll, describe, expect, onTestFinished, test } from "vitest";
+import { concatBytes } from "@noble/hashes/utils.js";
+import { encode, toUtf8, u32 } from "../src/client/borsh.ts";
+import { distance, Land, Outcome, Sight, stock, World, type Thing } from "../src/client/index.ts";
+import type { Update } from "../src/client/protocol/layouts.ts";
+import { areasAround, Entries } from "../src/client/protocol/scenes.ts";
+import { HOLLOWMERE, startDevWorld, type DevWorld } from "./dev-world.ts";
+import { DESKTOP, launch, PHONE, Player } from "./player.ts";
+import { hostPage, startLiar } from "./servers.ts";
+
+let dev: DevWorld;
+let world: World;
+let browser: Browser;
+const players: Player[] = [];
+
+beforeAll(async () => {
+  // No bots: they would take the players' orders and fill their chat.
+  dev = await startDevWorld("--bots", "0");
+  [world, browser] = await Promise.all([World.open(dev.url, dev.id), launch()]);
+});
+
+afterAll(async () => {
+  await browser?.close();
+  await dev?.stop();
+});
+
+afterEach(async () => {
+  const errors = players.flatMap((player) => player.errors);
+  await Promise.all(players.splice(0).map(({ page }) => page.context().close()));
+  await dev.control("heal");
+  await dev.control("start", { witnesses: dev.witnesses.map(({ id }) => id) });
+  expect(errors).toEqual([]);
+});
+
+async function open(url = dev.url, device = DESKTOP): Promise<Player> {
+  players.push(await Player.open(browser, url, device));
+  return players.at(-1)!;
+}
+
+const enter = async (name: string, url?: string, device?: typeof DESKTOP) => (await open(url, device)).join(name);
+
+async function citizenOf(player: Player): Promise<number> {
+  await player.press("Keys");
+  const id = Number(await player.page.locator("[data-citizen]").textContent());
+  await player.press("Close");
+  return id;
+}
+
+/** What the page displayed only ever went forwards, and is what the witnesses certified. */
+async function expectTrueTicks(shown: [number, string][]): Promise<void> {
+  expect(shown.length).toBeGreaterThan(1);
+  expect(shown.filter(([tick], i) => i > 0 && tick <= shown[i - 1]![0])).toEqual([]);
+  for (const [tick, hash] of shown) await expect.poll(async () => (await world.tick(tick)).stateHash).toBe(hash);
+}
+
+test("two players, one on a phone, meet, talk and trade", async () => {
+  const ada = await enter("Ada");
+  const bram = await enter("Bram", dev.url, PHONE);
+  await ada.say("Wood for sale");
+  await bram.hears("Wood for sale");
+  await bram.say("I will take two");
+  await ada.hears("I will take two");
+  await expect.poll(() => ada.page.getByLabel("Chat").textContent()).toContain("Bram I will take two");
+
+  for (const [player, side] of [
+    [ada, "Sell"],
+    [bram, "Buy"],
+  ] as const) {
+    await player.press("Market");
+    if (side === "Buy") await player.page.getByLabel("Sellers of wood").getByText("2 at 7").click();
+    else await player.page.getByLabel("Price each").fill("7");
+    await player.page.getByLabel("Amount").fill("2");
+    await player.press(side);
+  }
+  const purses = () => Promise.all([ada, bram].flatMap((player) => [player.carries("wood"), player.carries("coin")]));
+  await expect.poll(purses).toEqual([4, 44, 8, 16]);
+});
+
+test("a newcomer is led through the game, and reaches every verb", async () => {
+  const ada = await enter("Ada");
+  const { page } = ada;
+  const watcher = world.play(await citizenOf(ada));
+  onTestFinished(() => watcher.close());
+  await watcher.next();
+  /** Moves the mouse over the thing until the page names it, and clicks. */
+  const clickOn = (hint: string, test: (thing: Thing, now: number) => boolean) =>
+    expect
+      .poll(async () => {
+        const [here, { at }] = [watcher.position, watcher.nearest(test)!];
+        const within = (tiles: number, most: number) => Math.max(-most, Math.min(most, tiles));
+        await page.mouse.move(640 + 52 * within(at.x - here.x, 5), 395 + 52 * within(at.y - here.y, 5));
+        await watcher.next();
+        const isNamed = (await page.locator(".hint").allTextContents()).join().includes(hint);
+        if (isNamed || distance(here, at) > 5) await page.mouse.down().then(() => page.mouse.up());
+        return isNamed;
+      })
+      .toBe(true);
+
+  await ada.sees("Take a walk");
+  await ada.press("Travel");
+  await ada.press("Area 0, 0");
+  await ada.press("Go there");
+  await watcher.next(() => Math.max(watcher.position.x, watcher.position.y) < 32);
+  await ada.press("Close");
+  await ada.sees("Chop some wood");
+  await clickOn(
+    "Gather wood",
+    (thing, now) => thing.type === "resource" && thing.kind === "tree" && stock(thing, now) > 0,
+  );
+  await expect.poll(() => ada.carries("wood")).toBeGreaterThan(8);
+  await ada.sees("Saw a plank");
+  await ada.press("Craft");
+  await ada.pressInRow("plank", "Make");
+  await ada.sees("Say hello");
+  await ada.press("Close");
+  await ada.say("Hello");
+  await ada.sees("Hunt a hare");
+  await clickOn("Hunt hare", (thing) => thing.type === "creature" && thing.kind === "hare");
+  await expect.poll(() => ada.carries("hide")).toBe(1);
+
+  await ada.sees("Make a home");
+  await ada.press("Build");
+  await ada.press("Walk there and claim it");
+  await ada.pressInRow("plank", "Build +3");
+  await ada.sees(/has size 4/);
+  await ada.press("Market");
+  await page.getByLabel("Price each").fill("999");
+  await ada.press("Sell");
+  await ada.press("Cancel");
+  await ada.sees("Got back 1 wood");
+  await ada.press("Bank");
+  await ada.press("Deposit");
+  await expect.poll(() => ada.carries("coin")).toBe(12);
+  await ada.press("Withdraw");
+  await expect.poll(() => ada.carries("coin")).toBe(22);
+  await ada.sees("Take nobody's word");
+});
+
+test("a reload keeps the citizen, and its key can be taken elsewhere and replaced", async () => {
+  const ada = await enter("Ada");
+  const id = await citizenOf(ada);
+  await ada.press("Craft");
+  await ada.pressInRow("plank", "Make");
+  await expect.poll(() => ada.carries("plank")).toBe(1);
+  await ada.page.reload();
+  expect([await citizenOf(ada), await ada.carries("plank")]).toEqual([id, 1]);
+  await ada.say("Still me");
+  await ada.hears("Still me");
+
+  await ada.press("Keys");
+  const file = await ada.save("Export key", join(dev.folder, "ada.json"));
+  const elsewhere = await open();
+  await elsewhere.page.locator("input[type=file]").setInputFiles(file);
+  expect(await citizenOf(elsewhere)).toBe(id);
+
+  await ada.save("Add a second key", join(dev.folder, "second.json"));
+  await ada.press("Revoke");
+  await ada.press("Replace this key");
+  await elsewhere.sees("This key was revoked");
+  await ada.page.reload();
+  await ada.say("With my new key");
+  await elsewhere.hears("With my new key");
+});
+
+test("their witness is killed, and play goes on", async () => {
+  const [ada, bram] = [await enter("Ada"), await enter("Bram")];
+  const shown = await ada.noteTicks();
+  const via = (player: Player) => player.page.locator(".via").textContent();
+  const theirs = await via(ada);
+  expect(await via(bram)).toBe(theirs);
+
+  await ada.press("Witnesses");
+  await ada.pressInRow(theirs!.replace("via ", ""), "Stop");
+  await ada.sees("stopped");
+  await ada.say("Are you there?");
+  await bram.hears("Are you there?");
+  await bram.say("I am");
+  await ada.hears("I am");
+  expect([await via(ada), await via(bram)]).not.toContain(theirs);
+  await expectTrueTicks(await shown());
+});
+
+test("a split halts the world, a click stays pending, and a heal goes on without a fork", async () => {
+  const ada = await enter("Ada");
+  const shown = await ada.noteTicks();
+  await ada.press("Witnesses");
+  await ada.press("Split the network");
+  await ada.sees("No quorum: the world has stopped");
+
+  const haltedAt = await ada.tick();
+  await ada.press("Craft");
+  await ada.pressInRow("plank", "Make");
+  await ada.page.locator(".deeds .pending").waitFor();
+  expect([await ada.carries("wood"), await ada.carries("plank"), await ada.tick()]).toEqual([6, 0, haltedAt]);
+
+  await ada.press("Witnesses");
+  await ada.press("Heal the network");
+  await ada.page.locator(".health.live").waitFor();
+  await expect.poll(async () => [await ada.carries("wood"), await ada.carries("plank")]).toEqual([4, 1]);
+  await expectTrueTicks(await shown());
+});
+
+describe("a witness that lies is dropped, and its lie is never shown", () => {
+  /** Adds one entry to the delta of the player's own area. An entry without a sight takes its entity out. */
+  function doctorScene({ surroundings }: Update, key: number, sight: Uint8Array): void {
+    const { centre, scenes } = surroundings!;
+    const place = areasAround(centre, world.founding.record.world.areas_per_side).findIndex(
+      (area) => distance(area, centre) === 0,
+    );
+    const entries = new Map<number, Uint8Array>();
+    for (const old = new Entries(scenes[place]!.bytes); old.key < Infinity; old.next()) entries.set(old.key, old.entry);
+    entries.set(key, concatBytes(encode(u32, key), Uint8Array.of(sight.length), sight));
+    scenes[place]!.bytes = concatBytes(...[...entries].sort(([one], [other]) => one - other).map(([, entry]) => entry));
+  }
+  const forgedSpeech = (at: number) => encode(Sight, { type: "speech", at, text: "FORGED" });
+  const lies: [string, string, (update: Update, citizen: number, neighbour: number) => void][] = [
+    [
+      "a tampered certificate",
+      "the certificate is forged",
+      ({ certificate }) => (certificate.header.inputs = "ab".repeat(32)),
+    ],
+    [
+      "a tampered receipt",
+      "the receipts are not the certified ones",
+      ({ receipts }) =>
+        receipts!.receipts.forEach(
+          (each) => (each.outcome = encode(Outcome, { type: "gathered", good: "coin", amount: 99 })),
+        ),
+    ],
+    [
+      "a tampered scene",
+      "the surroundings are not the certified ones",
+      (update, citizen) => doctorScene(update, citizen * 256 + 2, forgedSpeech(update.certificate.header.tick)),
+    ],
+    [
+      "a scene with an entity left out",
+      "the surroundings are not the certified ones",
+      (update, _, neighbour) => doctorScene(update, neighbour * 256, new Uint8Array()),
+    ],
+  ];
+
+  test.each(lies)("%s", async (_, reason, doctor) => {
+    const liar = await startLiar(dev.witnesses[0]!.url);
+    onTestFinished(liar.close);
+    const ada = await enter("Ada", `${dev.url}/?witness=${liar.url}`);
+    const citizen = await citizenOf(ada);
+    const neighbour = (await world.scene(new Land(world.founding.record.world).middle)).value.find(
+      ({ type }) => type === "creature",
+    )!.id;
+    const shown = await ada.noteTicks();
+    await ada.say("Before");
+    await ada.hears("Before");
+    await ada.sees(`via ${new URL(liar.url).host}`);
+
+    liar.doctorUpdate = (update) => doctor(update, citizen, neighbour);
+    await ada.say("The truth");
+    await ada.sees(`was caught lying, and dropped: ${reason}`);
+    await ada.hears("The truth");
+    expect(await ada.page.locator("body").textContent()).not.toMatch(/FORGED|99 coins/);
+    await expectTrueTicks(await shown());
+  });
+
+  test("a tampered lookup", async () => {
+    const liar = await startLiar(dev.witnesses[0]!.url);
+    onTestFinished(liar.close);
+    const ada = await enter("Ada", `${dev.url}/?witness=${liar.url}`);
+    const hex = (text: string) => Buffer.from(toUtf8(text)).toString("hex");
+    liar.doctorAnswer = (answer) => (answer.proof = answer.proof?.replace(hex("Ada"), hex("Eve")));
+    await ada.press("Proofs");
+    await ada.page.getByText("Your citizen").click();
+    await ada.sees("dropped: the record is not the certified one");
+    await ada.sees(/^\d+: Ada$/);
+  });
+});
+
+test("the explorer proves an action, and saves a certificate that `hollowmere verify` accepts", async () => {
+  const ada = await enter("Ada");
+  await ada.say("For the record");
+  await ada.press("Proofs");
+  await ada.page.locator(".entries").getByText("Said it").click();
+  await ada.sees(/Said it, in tick \d/);
+
+  await ada.page.getByLabel("Kind").selectOption("tick");
+  await ada.page.getByLabel("What to look up").fill("3");
+  await ada.press("Find");
+  await ada.sees("Proved as of tick 3,");
+  const founding = await ada.save("Save founding record", join(dev.folder, "founding.json"));
+  const certificate = await ada.save("Save certificate", join(dev.folder, "tick.json"));
+  const verify = () => promisify(execFile)(HOLLOWMERE, ["verify", "--founding", founding, certificate]);
+  const real = await world.tick(3);
+  expect((await verify()).stdout).toContain(real.stateHash);
+  await writeFile(
+    certificate,
+    JSON.stringify({ ...real.certificate, header: { ...real.certificate.header, tick: 4 } }),
+  );
+  await expect(verify()).rejects.toThrow();
+});
+
+test("names and chat are never markup", async () => {
+  const mallory = await enter("<b id=x>Mal</b>");
+  const markup = `<img id=x src=x onerror="document.title='owned'">`;
+  const ada = await enter("Ada");
+  await mallory.say(markup);
+  await Promise.all([ada.hears(markup), mallory.page.locator(".label.own").getByText("<b id=x>Mal</b>").waitFor()]);
+  for (const { page } of [ada, mallory])
+    expect([await page.locator("#x").count(), await page.title()]).toEqual([0, "Hollowmere"]);
+});
+
+test("a witness serves the page, without the controls of a dev world", async () => {
+  const ada = await enter("Ada", dev.witnesses[1]!.url);
+  await ada.press("Witnesses");
+  await ada.sees(dev.id);
+  expect(await ada.page.getByRole("button", { name: /Split|Stop/ }).count()).toBe(0);
+});
+
+test("hosted as static files, the page plays the world that it is pinned to, and no other", async () => {
+  const witnesses = dev.witnesses.map(({ url }) => url);
+  const [right, wrong] = [
+    await hostPage({ world: dev.id, witnesses }),
+    await hostPage({ world: "00".repeat(32), witnesses }),
+  ];
+  onTestFinished(() => [right, wrong].forEach((host) => host.close()));
+  await enter("Ada", `${right.url}/game/`);
+  await (await open(`${wrong.url}/game/?world=${dev.id}`)).sees("the founding record is another world's");
+});
