@@ -20,7 +20,14 @@ function smooth(corner: Field, x: number, y: number): number {
   return upper * (1 - down) + lower * down;
 }
 
-const noise = (x: number, y: number, salt: number) => smooth((u, v) => scatter(u, v, salt), x, y);
+function ease(value: number): number {
+  const part = value - Math.floor(value);
+  return Math.floor(value) + part * part * (3 - 2 * part);
+}
+
+/** Its grid is turned, so that it does not line up with the tiles. */
+const noise = (x: number, y: number, salt: number) =>
+  smooth((u, v) => scatter(u, v, salt), ease(0.8 * x + 0.6 * y), ease(0.8 * y - 0.6 * x));
 
 /** Samples a field over one chunk, and returns a function that outlines where it exceeds a level. */
 function contours(field: Field, left: number, top: number): (level: number) => Path2D {
@@ -160,7 +167,8 @@ function decorate(pen: Pen, ground: Ground, luck: number): void {
       [4, -5],
       [8, 7],
     ] as const) {
-      for (const [u, v] of CORNERS) pen.oval(petals, x + 3 * u - 1.5, y + 3 * v - 1.5, 1.9);
+      for (let turn = 0; turn < 6; turn += 1.26)
+        pen.oval(petals, x + 2.6 * Math.sin(turn), y - 2.3 * Math.cos(turn), 1.7);
       pen.oval("#e89a2e", x, y, 1.3);
     }
   }

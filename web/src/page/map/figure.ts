@@ -104,7 +104,10 @@ export class Figure {
     let key = stride;
     if (thing.type === "plot") key = thing.owner === null ? -1 : scenery.houseStage(thing.size);
     else if (thing.type === "resource") key = Math.ceil((2 * stock(thing, now)) / RESOURCES[thing.kind].stockMax);
-    if (key !== this.#textureKey) sprite.texture = textureFor(thing, (this.#textureKey = key));
+    if (key === this.#textureKey) return;
+    this.#textureKey = key;
+    sprite.texture = textureFor(thing, key);
+    sprite.anchor.copyFrom(sprite.texture.defaultAnchor!);
   }
 }
 

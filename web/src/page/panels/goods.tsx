@@ -6,7 +6,7 @@ import type { Good, Plot, Recipe, Thing } from "../../client/index.ts";
 import { paint } from "../art/pen.ts";
 import { freePlot, house, HOUSE_STAGES, houseStage } from "../art/scenery.ts";
 import type { Game } from "../game.ts";
-import { figure } from "../words.ts";
+import { count, figure } from "../words.ts";
 import { ActButton, Amount, GoodPicker, Icon, isCount, NumberField, ProvedAt, useLookup, Waiting } from "./parts.tsx";
 import type { Props } from "./parts.tsx";
 
@@ -21,7 +21,7 @@ const USES: Record<Good, string> = {
   brick: "builds 3",
   iron: "for a sword",
   salve: "saves you from fainting",
-  tool: "doubles what you gather",
+  tool: "doubles gathering",
   sword: "doubles your blows",
   cloak: "softens each blow by 1",
 };
@@ -38,9 +38,7 @@ export function Bag({ game }: Props) {
       {GOODS.map((good) => (
         <li class={bag[good] ? "" : "none"}>
           <Icon name={good} />
-          <b>
-            {figure(bag[good])} {good}
-          </b>
+          <b>{count(bag[good], good)}</b>
           <small>{USES[good]}</small>
         </li>
       ))}

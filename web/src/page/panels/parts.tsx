@@ -5,7 +5,7 @@ import { useEffect, useState } from "preact/hooks";
 import type { Certified, Good, Verb } from "../../client/index.ts";
 import { iconUrl, type IconName } from "../art/icons.ts";
 import type { Game } from "../game.ts";
-import { figure } from "../words.ts";
+import { count, figure } from "../words.ts";
 
 export type Props = { game: Game };
 
@@ -14,7 +14,7 @@ export const Icon = ({ name }: { name: IconName }) => <img class="icon" src={ico
 export const Amount = ({ good, amount, isShort }: { good: Good; amount: number; isShort?: boolean }) => (
   <span class={isShort ? "amount short" : "amount"}>
     <Icon name={good} />
-    {figure(amount)} {good}
+    {count(amount, good)}
   </span>
 );
 
