@@ -255,14 +255,14 @@ describe("a witness that lies is dropped, and its lie is never shown", () => {
       ({ type }) => type === "creature",
     )!.id;
     const shown = await ada.noteTicks();
-    await ada.say("Before");
-    await ada.hears("Before");
+    await ada.say(`Before, from ${citizen}`);
+    await ada.hears(`Before, from ${citizen}`);
     await ada.sees(`via ${new URL(liar.url).host}`);
 
     liar.doctorUpdate = (update) => doctor(update, citizen, neighbour);
-    await ada.say("The truth");
+    await ada.say(`The truth, from ${citizen}`);
     await ada.sees(`was caught lying, and dropped: ${reason}`);
-    await ada.hears("The truth");
+    await ada.hears(`The truth, from ${citizen}`);
     expect(await ada.page.locator("body").textContent()).not.toMatch(/FORGED|99 coins/);
     await expectTrueTicks(await shown());
   });
