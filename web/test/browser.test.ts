@@ -156,9 +156,13 @@ test("a reload keeps the citizen, and its key can be taken elsewhere and replace
 
   await ada.press("Keys");
   const file = await ada.save("Export key", join(dev.folder, "ada.json"));
-  const elsewhere = await open();
+  await promisify(execFile)(HOLLOWMERE, ["act", "--as", file, "say", "From the command line"]);
+  await ada.hears("From the command line");
+  const elsewhere = await enter("Bram");
+  const bram = await citizenOf(elsewhere);
+  await elsewhere.press("Keys");
   await elsewhere.page.locator("input[type=file]").setInputFiles(file);
-  expect(await citizenOf(elsewhere)).toBe(id);
+  await elsewhere.sees(`You are citizen ${id}.`);
 
   await ada.save("Add a second key", join(dev.folder, "second.json"));
   await ada.press("Revoke");
@@ -167,6 +171,8 @@ test("a reload keeps the citizen, and its key can be taken elsewhere and replace
   await ada.page.reload();
   await ada.say("With my new key");
   await elsewhere.hears("With my new key");
+  await elsewhere.press(`Play as citizen ${bram}`);
+  await elsewhere.sees(`You are citizen ${bram}.`);
 });
 
 test("their witness is killed, and play goes on", async () => {

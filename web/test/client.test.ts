@@ -140,6 +140,31 @@ test("we do not start from an old tick on one witness's word", async () => {
   expect(ticks).toEqual([START + 20]);
 });
 
+test("a witness cannot make a citizen seem gone by leaving out its record", async () => {
+  script.witnesses[0]!.is = "bare";
+  await play();
+  expect(ticks).toEqual([START]);
+  expect(client.tick!.me?.name).toBe("Ada");
+});
+
+test.each([
+  ["jumps to the newest tick", false],
+  ["reads every tick while an action is pending", true],
+])("far behind, a client that may jump %s", async (_, isPending) => {
+  await play(true);
+  await pass(150, { isHalted: true });
+  for (const witness of script.witnesses) witness.is = "censoring";
+  if (isPending) act();
+  for (let i = 0; i < 40; i++) script.certify();
+  // The backlog comes in pieces, as through a socket.
+  script.witnesses[0]!.stuckAt = START + 5;
+  script.serve();
+  script.witnesses[0]!.stuckAt = Infinity;
+  await vi.advanceTimersByTimeAsync(300);
+  script.serve();
+  expect(ticks).toEqual(isPending ? everyTick() : [...everyTick().slice(0, 6), script.newest]);
+});
+
 test("a device whose clock is an hour ahead still gets every tick", async () => {
   vi.setSystemTime(Date.now() + 3_600_000);
   await play(true);

@@ -177,13 +177,16 @@ export class Stream extends Emitter<StreamEvents> {
     const { certified } = verified;
     const ageMs = Date.now() - certified.boundaryMs;
 
+    const isBare = this.#verifier.follow.type !== "ticks" && !verified.surroundings && verified.record?.length !== 0;
+
     // A true but old first tick could leave us years to catch up, so others are asked before we start from one.
     const isDoubtful = !this.#newest && ageMs > OLD_MS && this.#doubts < Math.min(OPINIONS, this.#others().length);
-    if (isDoubtful || certified.tick < this.#floor) {
+    // A first tick without the record would look like a vacant id.
+    if (isDoubtful || certified.tick < this.#floor || (isBare && !this.#newest)) {
       return () => {
         this.#doubts++;
         this.#startAfresh(certified.tick);
-        this.leave("its newest tick is old");
+        this.leave("its first tick was old or bare");
       };
     }
     return () => {
@@ -193,7 +196,6 @@ export class Stream extends Emitter<StreamEvents> {
       if (ageMs < LATE_MS) this.#probes = this.#probeAt = 0;
       this.emit("verified", verified);
       this.#reportHealth();
-      const isBare = this.#verifier.follow.type !== "ticks" && !verified.surroundings && verified.record?.length !== 0;
       if (isBare && ageMs < 6 * this.founding.record.tick_ms) this.leave("it held back the surroundings");
     };
   }

@@ -23,6 +23,8 @@ import type { News } from "./worker.ts";
 const TICKS_KEPT = 12;
 const DEEDS_KEPT = 30;
 const LINES_KEPT = 40;
+/** A witness may be a few ticks behind the one that confirmed the join. */
+const VACANT_TICKS_MAX = 10;
 export const SPEECH_TICKS = 12;
 
 export type Panel = "bag" | "craft" | "market" | "bank" | "build" | "travel" | "proofs" | "keys" | "witnesses";
@@ -40,6 +42,8 @@ interface Saved {
   secret?: Hex;
   /** A key that a `replace_key` may have put in the place of `secret`. */
   successor?: Hex;
+  /** Citizens that this browser played before. A key cannot be made again, so none is ever thrown away. */
+  former: { citizen: number; secret: Hex }[];
   lessons: string[];
 }
 
@@ -49,6 +53,7 @@ export class Game extends Emitter<{ change: undefined; tick: Tick; outcome: Outc
   id!: Hex;
   record!: FoundingRecord;
   land!: Land;
+  gateways!: string[];
 
   phase: "welcome" | "joining" | "returning" | "playing" = "welcome";
   health: Health = "connecting";
@@ -60,12 +65,13 @@ export class Game extends Emitter<{ change: undefined; tick: Tick; outcome: Outc
   things = new Map<number, Thing>();
   lines: { id: number; at: number; name: string; text: string }[] = [];
 
-  saved: Saved = { lessons: [] };
+  saved!: Saved;
   publicKey: Hex | undefined;
   deeds: Deed[] = [];
   panel: Panel | null = null;
   trouble: string | null = null;
   #deedCount = 0;
+  #vacantTicks = 0;
 
   private constructor(readonly source: Source) {
     super();
@@ -73,8 +79,8 @@ export class Game extends Emitter<{ change: undefined; tick: Tick; outcome: Outc
 
   static async open(source: Source): Promise<Game> {
     const game = new Game(source);
-    const { id, record } = await game.checker.call("open", source.addresses, source.pinned);
-    Object.assign(game, { id, record, land: new Land(record.world) });
+    const { id, record, gateways } = await game.checker.call("open", source.addresses, source.pinned);
+    Object.assign(game, { id, record, gateways, land: new Land(record.world) });
     game.saved = game.#load();
     await game.#resume();
     return game;
@@ -124,7 +130,7 @@ export class Game extends Emitter<{ change: undefined; tick: Tick; outcome: Outc
     try {
       const key = await this.checker.call("newKey");
       this.publicKey = key.public;
-      this.#save({ citizen: undefined, secret: key.secret, successor: undefined, lessons: [] });
+      this.#become(undefined, key.secret);
       await this.checker.call("join", name, key.secret);
     } catch (error) {
       this.phase = "welcome";
@@ -138,7 +144,7 @@ export class Game extends Emitter<{ change: undefined; tick: Tick; outcome: Outc
     const { value } = await this.checker.call("entity", citizen, Math.max(0, this.now - 5));
     if (value?.type !== "citizen" || !liveKey(value, key.public))
       throw new Error("That key may not act for this citizen.");
-    this.#save({ citizen, secret, successor: undefined });
+    this.#become(citizen, secret);
     await this.#resume();
   }
 
@@ -163,6 +169,15 @@ export class Game extends Emitter<{ change: undefined; tick: Tick; outcome: Outc
     return deed.fate?.outcome;
   }
 
+  #become(citizen: number | undefined, secret: Hex): void {
+    const old = this.#load();
+    const kept = [old.secret, old.successor].flatMap((secret) =>
+      secret && old.citizen !== undefined ? { citizen: old.citizen, secret } : [],
+    );
+    const former = [...old.former, ...kept].filter((other) => other.secret !== secret);
+    this.#save({ citizen, secret, successor: undefined, former });
+  }
+
   async #resume(): Promise<void> {
     const { citizen, secret } = this.saved;
     if (citizen === undefined || !secret) return this.checker.call("watch", this.land.middle);
@@ -180,7 +195,7 @@ export class Game extends Emitter<{ change: undefined; tick: Tick; outcome: Outc
   }
 
   #load(): Saved {
-    return { lessons: [], ...JSON.parse(localStorage.getItem(`hollowmere:${this.id}`) ?? "{}") };
+    return { lessons: [], former: [], ...JSON.parse(localStorage.getItem(`hollowmere:${this.id}`) ?? "{}") };
   }
 
   /** Merged with what is stored, so that a second tab never writes an old key over a new one. */
@@ -194,7 +209,7 @@ export class Game extends Emitter<{ change: undefined; tick: Tick; outcome: Outc
     else if (news.type === "health") this.health = news.health;
     else if (news.type === "connected") this.url = news.url;
     else if (news.type === "lie") this.lies.push(news);
-    else this.#save({ citizen: news.citizen });
+    else this.#save({ citizen: news.citizen, secret: this.saved.secret });
     if (this.health === "halted") this.learn("halted");
     this.changed();
   }
@@ -204,8 +219,8 @@ export class Game extends Emitter<{ change: undefined; tick: Tick; outcome: Outc
       this.ticks = [{ ...tick, things: null } as Certified, ...this.ticks].slice(0, TICKS_KEPT);
     this.tick = tick;
     if (tick.me) this.phase = "playing";
-    else if (this.phase === "returning") {
-      // The page was closed before its join applied. The key stays saved until the player joins again.
+    else if (this.phase === "returning" && ++this.#vacantTicks > VACANT_TICKS_MAX) {
+      // The page was closed before its join arrived.
       this.phase = "welcome";
       void this.checker.call("watch", this.land.middle);
     }

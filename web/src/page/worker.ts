@@ -44,7 +44,7 @@ const calls = {
   async open(addresses: string[], id?: Hex) {
     world = await World.open(addresses, id);
     world.gateways.on("lie", (lie) => tell({ type: "lie", ...lie }));
-    return { id: world.founding.id, record: world.founding.record };
+    return { id: world.founding.id, record: world.founding.record, gateways: world.gateways.after() };
   },
   watch: async (area: Area) => follow(world.watch(area, { mayJump })),
   play: async (citizen: number, secret: Hex) => follow(world.play(citizen, { key: new Key(secret), mayJump })),

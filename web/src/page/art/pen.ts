@@ -49,6 +49,8 @@ export interface Picture {
   height: number;
   /** Half the width of its shadow on the ground, if it casts one. */
   shadow?: number;
+  /** It lies on the ground, and gets no rim. */
+  isFlat?: boolean;
   draw(pen: Pen): void;
 }
 
@@ -73,6 +75,7 @@ export function paint(picture: Picture, scale: number): HTMLCanvasElement {
   const figure = blank(picture, scale);
   place(contextOf(figure));
   picture.draw(new Pen(contextOf(figure)));
+  if (picture.isFlat) return figure;
 
   const canvas = blank(picture, scale);
   const context = contextOf(canvas);

@@ -158,20 +158,18 @@ export const waystone: Picture = {
 
 export const freePlot: Picture = {
   reach: 32,
-  height: 38,
+  height: 40,
+  isFlat: true,
   draw(pen) {
-    pen.shape("#b8935f", "M-24 -12 L24 -12 L27 9 L-27 9Z");
-    pen.line("#a17c4d", 2, "M-19 -5 L20 -5 M-20 2 L21 2");
-    for (const [x, y] of [
-      [-24, -12],
-      [24, -12],
-      [-27, 9],
-      [27, 9],
-    ] as const)
-      pen.box("#f0dcae", x - 1.5, y - 8, 3, 9, 1);
-    pen.box("#7a5233", -2, -22, 4, 21, 1);
-    pen.box("#f0dcae", -11, -32, 22, 15, 3);
-    pen.shape("#b5573f", "M-5 -24 L0 -29 L5 -24 L3 -24 L3 -21 L-3 -21 L-3 -24Z");
+    pen.box("#c9b06a66", -25, -24, 50, 36, 6);
+    pen.context.setLineDash([6, 6]);
+    pen.line("#fff7e6cc", 2, "M-25 -24 H25 V12 H-25Z");
+    pen.context.setLineDash([]);
+    pen.oval("#14342a33", 0, -2, 7, 3);
+    pen.box("#7a5233", -2, -18, 4, 16, 1);
+    pen.box("#7a5233", -11.5, -32.5, 23, 18, 4);
+    pen.box("#f0dcae", -10, -31, 20, 15, 3);
+    pen.shape("#b5573f", "M-5 -23 L0 -28 L5 -23 L3 -23 L3 -20 L-3 -20 L-3 -23Z");
   },
 };
 

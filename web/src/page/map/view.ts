@@ -3,7 +3,8 @@
 import { Application, Container, Sprite } from "pixi.js";
 // Despite its name, this is what lets PixiJS run without `eval`, which the page's security policy forbids.
 import "pixi.js/unsafe-eval";
-import { AREA_TILES, CREATURE_HEALTH, creatureHealth, RECIPES, type Outcome, type Tile } from "../../client/index.ts";
+import { AREA_TILES, CREATURE_HEALTH, creatureHealth, RECIPES, walkPosition } from "../../client/index.ts";
+import type { Outcome, Tile } from "../../client/index.ts";
 import { iconUrl } from "../art/icons.ts";
 import { MARKS } from "../art/marks.ts";
 import { TILE } from "../art/pen.ts";
@@ -20,6 +21,12 @@ import { textureOf } from "./textures.ts";
 
 const NAMES_MAX = 16;
 const SPEECHES_MAX = 5;
+const ARROWS: Record<string, [number, number]> = {
+  ArrowLeft: [-3, 0],
+  ArrowRight: [3, 0],
+  ArrowUp: [0, -3],
+  ArrowDown: [0, 3],
+};
 
 const markTexture = (name: keyof typeof MARKS) => textureOf(`mark ${name}`, () => MARKS[name]);
 
@@ -53,6 +60,7 @@ export class MapView {
       click: (point) => this.#handleClick(point),
       zoom: (factor) => this.#camera.zoomBy(factor),
     });
+    addEventListener("keydown", (event) => this.#handleKey(event));
     game.on("tick", () => this.#handleTick());
     game.on("outcome", (outcome) => this.#handleOutcome(outcome));
     this.#handleTick();
@@ -92,9 +100,17 @@ export class MapView {
       else this.#figures.set(id, new Figure(thing));
     }
     const wanted = nextLesson(this.game)?.thing;
-    const candidates = wanted ? this.#inView.filter(({ thing }) => wanted(thing, now)) : [];
-    if (!this.#pointedOut || !candidates.includes(this.#pointedOut))
-      this.#pointedOut = this.#nearestFirst(candidates)[0];
+    [this.#pointedOut] = this.#nearestFirst(
+      wanted ? [...this.#figures.values()].filter(({ thing }) => wanted(thing, now)) : [],
+    );
+  }
+
+  #handleKey({ key, target, repeat }: KeyboardEvent): void {
+    const { me, now, errands } = this.game;
+    const way = ARROWS[key];
+    if (!way || !me || (target as Element).matches("input, select") || (repeat && errands.current?.isWaiting)) return;
+    const { x, y } = walkPosition(me.walk, now + 1);
+    errands.walkTo({ x: x + way[0], y: y + way[1] });
   }
 
   #handleOutcome(outcome: Outcome): void {
@@ -185,7 +201,13 @@ export class MapView {
     this.#goalRing.texture = markTexture(errand?.isCertified ? "certified" : "pending");
     this.#goalRing.scale.set(errand?.isCertified ? 1.15 : 1.15 + 0.1 * Math.sin(nowMs / 90));
     const pointed = errand?.target === undefined ? this.#pointedOut : undefined;
-    place(this.#arrow, pointed?.at, (pointed?.height ?? 0) + 0.25 + 0.1 * Math.sin(nowMs / 160));
+    // One that is out of view is pointed at from the edge.
+    const { left, top, right, bottom } = this.#camera.bounds(-0.5);
+    const tip = pointed && {
+      x: Math.min(right, Math.max(left, pointed.at.x)),
+      y: Math.min(bottom, Math.max(top + 3, pointed.at.y)),
+    };
+    place(this.#arrow, tip, (pointed?.height ?? 0) + 0.25 + 0.1 * Math.sin(nowMs / 160));
   }
 
   /** In order of importance, because a label gives way to those before it. */

@@ -98,8 +98,8 @@ function Welcome({ game }: Props) {
       <h1>Hollowmere</h1>
       <p class="motto">A shared world with no referee</p>
       <p>
-        {witnesses.length} witnesses each work out every moment of it. A moment counts only once {quorum} of them have
-        signed it, and your browser checks that they did.
+        {witnesses.length} witnesses each work out every moment of it. A moment counts once {quorum} of them have signed
+        it, and your browser checks that.
       </p>
       <div class="row">
         <input

@@ -105,7 +105,7 @@ export function Bank({ game }: Props) {
       <h3>In your bag</h3>
       <GoodPicker goods={GOODS} chosen={good} choose={setGood} held={(kind) => figure(bag[kind])} />
       <div class="row">
-        <NumberField label="Amount" value={amount} set={setAmount} />
+        <NumberField label={`Amount of ${good}`} value={amount} set={setAmount} />
         <ActButton game={game} verb={{ type: "deposit", ...verb }} disabled={!isCount(amount) || bag[good] < amount}>
           Deposit
         </ActButton>

@@ -4,21 +4,20 @@ import type { Game } from "../game.ts";
 import { short } from "../words.ts";
 import { ActButton, download, type Props } from "./parts.tsx";
 
+/** In the form that the command line takes with `--as`. */
 function saveKeyFile(game: Game, secret: Hex, suffix = ""): void {
   const { citizen } = game.saved;
-  download(`citizen-${citizen}${suffix}.json`, { world: game.id, citizen, secret });
+  download(`citizen-${citizen}${suffix}.json`, { citizen, secret, gateways: game.gateways, founding: game.record });
 }
 
 export function ImportKey({ game, label }: Props & { label: string }) {
   const input = useRef<HTMLInputElement>(null);
   const load = async (file: File) => {
-    const { world, citizen, secret } = await file
+    const { citizen, secret } = await file
       .text()
       .then(JSON.parse)
       .catch(() => ({}));
     if (!Number.isInteger(citizen) || !/^[0-9a-f]{64}$/.test(secret)) throw new Error("That is not a key file.");
-    if (world !== game.id) throw new Error("That key file is for another world.");
-    if (game.me && !confirm("This browser will forget the key that it has now. Have you exported it?")) return;
     await game.adopt(citizen, secret);
   };
   const choose = () => {
@@ -82,6 +81,12 @@ export function Keys({ game }: Props) {
       <button class="button" disabled={!isOwner} onClick={() => game.replaceKey()}>
         Replace this key
       </button>
+      {game.saved.former.length > 0 && <h3>Earlier citizens of this browser</h3>}
+      {game.saved.former.map(({ citizen, secret }) => (
+        <button class="link" onClick={() => game.adopt(citizen, secret).catch((error) => game.complain(error))}>
+          Play as citizen {citizen}
+        </button>
+      ))}
     </>
   );
 }

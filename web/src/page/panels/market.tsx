@@ -38,7 +38,7 @@ export function Market({ game }: Props) {
           Sell
         </ActButton>
       </div>
-      <p class="quiet">You get the best price on offer. What finds no match waits here until it does.</p>
+      <p class="quiet">Pick a price above, or name your own. What finds no match waits here until it does.</p>
       <ul class="rows">
         {[...bids, ...asks]
           .filter(({ citizen }) => citizen === game.saved.citizen)
@@ -67,7 +67,7 @@ function Side({ title, orders, choose }: { title: string; orders: Order[]; choos
       <h3>{title}</h3>
       {best.map(([price, amount]) => (
         <button style={{ "--share": amount / most }} title="Use this price" onClick={() => choose(price)}>
-          {figure(amount)} at <b>{figure(price)}</b>
+          {figure(amount)} at <b>{figure(price)}</b> <small>each</small>
         </button>
       ))}
       {best.length === 0 && <p class="quiet">None</p>}

@@ -177,7 +177,9 @@ export function Witnesses({ game }: Props) {
                 <i class={hasSigned ? "signed" : ""} />
               </span>
               <div>
-                <b>{witness.name}</b> <small>{notes.filter(Boolean).join(" · ")}</small>
+                <b>{witness.name}</b>
+                <br />
+                <small>{notes.filter(Boolean).join(" · ")}</small>
               </div>
               {state && (
                 <button
