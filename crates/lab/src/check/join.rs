@@ -10,7 +10,7 @@ use crate::{
     bots::{Plan, record::Kind},
     run::{Run, Usage},
     schedule::{FaultLog, Health, Injected, Recovery},
-    tap::{self, Signed},
+    tap::{self, Contradiction, Signed},
     workload::{Harm, Phase},
 };
 
@@ -21,6 +21,8 @@ const CLOCK_TOLERANCE_MS: u64 = 100;
 const ONSET_MS: u64 = 500;
 /// How long after a cheat was ended its last lies may still be under way.
 const LIES_LINGER_MS: u64 = 3_000;
+/// How long after a fault a link may still be down.
+const RECONNECT_MS: u64 = 1_000;
 /// A witness that signs none of this many ticks in a row has stopped signing.
 const SILENT_TICKS: Tick = 5;
 
@@ -48,7 +50,7 @@ pub fn judge(mut evidence: Evidence) -> Result<Report> {
     let health = Health::new(&evidence.plan.workload, evidence.faults);
     let ticks = evidence.time_ticks(&health, until_ms, &mut findings);
     evidence.judge_early_certificates(&health, &mut findings);
-    evidence.judge_signatures(&mut findings);
+    let votes_forgotten_unnoticed = evidence.judge_signatures(&mut findings);
     evidence.judge_lies(&mut findings);
 
     let Evidence { plan, run, verdict, .. } = &evidence;
@@ -73,6 +75,7 @@ pub fn judge(mut evidence: Evidence) -> Result<Report> {
         ticks_late: ticks.iter().filter(|point| point.late).count() as u64,
         last_state_hash: *verdict.hashes.last().context("a history begins with tick 0")?,
         signatures_audited: evidence.signed.len(),
+        votes_forgotten_unnoticed,
         bots_sharing_nothing: verdict.sharing_nothing,
         lies_caught: verdict.lies.len(),
         refusals: verdict.refusals.clone(),
@@ -176,11 +179,41 @@ impl Evidence<'_> {
         self.signed.iter().filter(|signed| signed.kind == tap::Kind::Attestation)
     }
 
-    /// No honest key contradicts itself, the history, or another honest key.
-    fn judge_signatures(&self, findings: &mut Findings) {
-        for case in tap::contradictions(self.signed, self.faults) {
-            findings.add(Promise::OneHash, case.to_string());
-        }
+    /// The design lets a witness that lost its disk vote again in a halted world, if a quorum with
+    /// it knows of no vote that it forgot. It then counts among the faults. This says whether the
+    /// faults left that many peers without word of the first vote. It never excuses an attestation.
+    fn forgot_unnoticed(&self, Contradiction(first, second): &Contradiction) -> bool {
+        let between = |fault: &&Injected| {
+            fault.started_ms <= second.at_ms
+                && fault.ended_ms.is_none_or(|ended_ms| first.at_ms <= ended_ms + RECONNECT_MS)
+        };
+        let while_sent = |fault: &&Injected| between(fault) && fault.started_ms <= first.at_ms + RECONNECT_MS;
+        let lost_disk = |fault: &Injected| {
+            matches!(fault.harm, Harm::Wipe | Harm::Rollback { .. } | Harm::CorruptDisk { .. })
+        };
+        let was_unheard = self.faults_on(first.witness).any(|fault| match fault.harm {
+            Harm::Slow { .. } => while_sent(&fault),
+            _ => between(&fault) && fault.started_ms <= first.at_ms,
+        });
+        let may_not_know = |&peer: &usize| {
+            self.faults_on(peer).filter(between).any(|fault| match fault.harm {
+                Harm::Partition { .. } | Harm::Pause => while_sent(&fault),
+                Harm::DiskFull | Harm::Byzantine { .. } | Harm::Diverge { bad_build: true } => true,
+                ref harm => harm.kills(),
+            })
+        };
+        let peers = (0..self.plan.founding.witnesses.len()).filter(|&peer| peer != first.witness);
+        first.kind != tap::Kind::Attestation
+            && self.faults_on(first.witness).filter(between).any(lost_disk)
+            && (was_unheard || peers.filter(may_not_know).count() + 1 >= self.plan.founding.quorum())
+    }
+
+    /// No honest key contradicts itself, the history, or another honest key. Returns how many
+    /// votes were excused.
+    fn judge_signatures(&self, findings: &mut Findings) -> usize {
+        let all = tap::contradictions(self.signed, self.faults).into_iter();
+        let (excused, others): (Vec<_>, Vec<_>) = all.partition(|it| self.forgot_unnoticed(it));
+        others.iter().for_each(|case| findings.add(Promise::OneHash, case.to_string()));
         let mut agreed: BTreeMap<Tick, _> =
             (0..).zip(self.verdict.hashes.iter().copied()).collect();
         for &Signed { at_ms, witness, number: tick, digest, .. } in self.attestations() {
@@ -193,6 +226,7 @@ impl Evidence<'_> {
                 findings.add(Promise::OneHash, format!("{case}, and others as {agreed:?}"));
             }
         }
+        excused.len()
     }
 
     /// That the client was not fooled does not excuse an honest witness.

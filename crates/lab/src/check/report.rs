@@ -20,6 +20,9 @@ pub struct Report {
     pub ticks_late: u64,
     pub last_state_hash: Hash,
     pub signatures_audited: usize,
+    /// Ordering votes that contradict one which their witness lost with its disk, and of which too
+    /// few peers could still know. Such a witness counts among the faults that safety allows.
+    pub votes_forgotten_unnoticed: usize,
     pub bots_sharing_nothing: u32,
     /// Seconds in which a cheating witness was caught lying to a client.
     pub lies_caught: usize,

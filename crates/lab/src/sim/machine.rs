@@ -153,10 +153,13 @@ impl Machine {
         }
     }
 
-    /// What is left after the run, when the power fails once more.
-    pub fn into_drive(mut self, stage: &Stage) -> Drive {
+    pub fn cut_power(&mut self, stage: &Stage) {
         self.is_losing_power = true;
         self.kill(stage);
+    }
+
+    pub fn into_drive(mut self, stage: &Stage) -> Drive {
+        self.cut_power(stage);
         self.drive.remount()
     }
 }

@@ -6,7 +6,7 @@ use anyhow::{Context, Result};
 use commonware_macros::select;
 use commonware_runtime::{Clock, Runner, Supervisor, deterministic};
 use hollowmere_history::History;
-use hollowmere_protocol::{Founding, TickRecord, WitnessId};
+use hollowmere_protocol::{Founding, Tick, TickRecord, WitnessId};
 use hollowmere_state::Threads;
 use tracing::Span;
 
@@ -22,7 +22,7 @@ use super::{
 };
 use crate::{
     bots::{Observers, Plan, Players, Share, Troupe, record::Record},
-    schedule::{FaultLog, Observed, Schedule, Step, mementos},
+    schedule::{Conditions, Memento, FaultLog, Observed, Schedule, Step, mementos},
     tap::Signed,
     trial::world,
     workload::Workload,
@@ -36,6 +36,8 @@ const LOGIN_MS: u64 = 2_500;
 const HOP: Duration = Duration::from_micros(200);
 /// How often machines are tended and the leader is noted.
 const LOOK_MS: u64 = 50;
+/// Long enough for the timeouts to grow again on the slowest links.
+const BLACKOUT_MS: u64 = 60_000;
 
 /// All that a run leaves behind.
 pub struct Played {
@@ -44,7 +46,9 @@ pub struct Played {
     pub observers: Vec<Record>,
     pub faults: FaultLog,
     pub signed: Vec<Signed>,
-    /// Read from the drives after a last loss of power everywhere.
+    /// Whether the world moved on after the last act: a loss of power everywhere at once.
+    pub has_survived: bool,
+    /// Read from the drives after that.
     pub history: Vec<Arc<TickRecord>>,
     /// Whom most witnesses followed, from when on.
     pub leaders: Vec<(u64, WitnessId)>,
@@ -83,7 +87,7 @@ struct Director {
     machines: Vec<Machine>,
     schedule: Schedule,
     /// When to copy whose drives, and for which rollback.
-    mementos: VecDeque<crate::schedule::Memento>,
+    mementos: VecDeque<Memento>,
     leaders: Vec<(u64, WitnessId)>,
 }
 
@@ -123,11 +127,15 @@ impl Director {
             now = now_ms(&self.context);
             log::set_time(now as i64 - plan.start_ms as i64);
         }
+        let seen = observers.players.held_through();
+        let (bots, observers) = (bots.finish(now), observers.finish(now));
+        let has_survived = self.black_out(seen).await;
         let Self { context, stage, machines, schedule, leaders, .. } = self;
         let drives = machines.into_iter().map(|machine| machine.into_drive(&stage)).collect();
         Played {
-            bots: bots.finish(now),
-            observers: observers.finish(now),
+            bots,
+            observers,
+            has_survived,
             faults: schedule.log().clone(),
             signed: stage.take_signed(),
             history: read_history(&context, &stage, &plan.founding, drives).await,
@@ -137,6 +145,29 @@ impl Director {
             fingerprint: context.auditor().state(),
             plan,
         }
+    }
+
+    /// The newest ticks are in no history yet, only in the logs from which a restart makes them
+    /// again. So all restart, free of faults, and run until they are well beyond the tick `seen`.
+    async fn black_out(&mut self, seen: Tick) -> bool {
+        tracing::info!("the power fails everywhere");
+        self.machines.iter_mut().for_each(|machine| machine.cut_power(&self.stage));
+        for machine in &mut self.machines {
+            machine.impose(&self.stage, Conditions::default());
+            machine.tend(&self.context, &self.stage);
+        }
+        for _ in 0..BLACKOUT_MS / LOOK_MS {
+            self.context.sleep(Duration::from_millis(LOOK_MS)).await;
+            log::set_time(now_ms(&self.context) as i64 - self.stage.plan.start_ms as i64);
+            let saved = |machine: &Machine| {
+                Some(machine.gateway()?.source().watch().borrow().newest()?.certified.tick())
+            };
+            if self.machines.iter().filter_map(saved).any(|saved| saved > seen + 2) {
+                self.context.sleep(Duration::from_millis(4 * LOOK_MS)).await;
+                return true;
+            }
+        }
+        false
     }
 
     fn look(&mut self, now_ms: u64) {

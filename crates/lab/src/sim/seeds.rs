@@ -64,10 +64,10 @@ pub fn judge(played: &Played) -> Result<Judged> {
     failures.extend(played.panics.first().map(|panic| format!("Panic: {panic}")));
     let overdue = report.recoveries.iter().find(|row| row.overdue && !has_slow_links);
     failures.extend(overdue.map(|row| format!("Recovery: {row:?}")));
-    let last_tick = plan.tick_at(plan.end_ms());
-    if report.ticks < last_tick {
-        failures.push(format!("Stalled: the world ends at tick {} of {last_tick}", report.ticks));
-    }
+    let mut in_phases = report.series.ticks.iter().filter(|it| it.tick <= plan.tick_at(plan.end_ms()));
+    let stalled = in_phases.find(|point| point.tick_ms.is_none());
+    failures.extend(stalled.map(|point| format!("Stalled: tick {} never came", point.tick)));
+    failures.extend((!played.has_survived).then(|| "Stalled: after the last blackout".to_owned()));
     Ok(Judged { report, failures, late_for_slow_links, late_for_faulty_leaders })
 }
 
@@ -102,6 +102,8 @@ struct Summary {
     /// The known misses: seeds that had late ticks for these reasons, and how many each.
     late_for_slow_links: BTreeMap<u64, u64>,
     late_for_faulty_leaders: BTreeMap<u64, u64>,
+    /// Seeds in which a witness that lost its disk voted twice, as the threat model allows.
+    forgot_unnoticed: Vec<u64>,
     faults: BTreeMap<&'static str, u64>,
     ticks: u64,
     signatures_audited: u64,
@@ -137,6 +139,7 @@ impl Summary {
                 seeds.insert(seed, count);
             }
         }
+        self.forgot_unnoticed.extend((judged.report.votes_forgotten_unnoticed > 0).then_some(seed));
         for fault in &played.faults.faults {
             *self.faults.entry(fault.harm.name()).or_default() += 1;
         }

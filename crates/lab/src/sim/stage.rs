@@ -76,7 +76,10 @@ impl Stage {
             config.history.scrub_pause = Duration::from_secs(rng.random_range(5..60));
         }
         let (signed, sender) = (self.signed.clone(), life.clone());
-        let tap = Box::new(move |entry| signed.lock().extend((!sender.is_dead()).then_some(entry)));
+        let tap = Box::new(move |entry: Signed| {
+            tracing::debug!("sends {:?} {} {:.6}", entry.kind, entry.number, entry.digest);
+            signed.lock().extend((!sender.is_dead()).then_some(entry));
+        });
         let rig = Rig { faults: faults.clone(), network: workload.network, tap, wait: |_| () };
         Arc::new(rig.start(process.child("node"), config).expect("a drive can be listed"))
     }
