@@ -6,6 +6,7 @@ use crate::{
     stream::{self, Seats},
 };
 use axum::{Router, extract::Request};
+use hollowmere_network::watch;
 use hollowmere_protocol::{Action, api::Reason};
 use hyper::{body::Incoming, server::conn::http1, service::service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
@@ -24,7 +25,7 @@ use std::{
 use tokio::{
     net::{TcpListener, TcpStream},
     runtime::Runtime,
-    sync::{OwnedSemaphorePermit, Semaphore, watch},
+    sync::{OwnedSemaphorePermit, Semaphore},
 };
 use tower::ServiceExt;
 

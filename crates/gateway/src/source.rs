@@ -3,12 +3,11 @@
 use bytes::Bytes;
 use futures::future::BoxFuture;
 pub use hollowmere_history::TickReceipts;
-use hollowmere_network::Topic;
+use hollowmere_network::{Topic, watch};
 use hollowmere_protocol::{CheckedAction, Founding, Tick, api::Reason};
 use hollowmere_witness::Handle;
 pub use hollowmere_witness::{Recent, SavedTick, Status};
 use std::sync::Arc;
-use tokio::sync::watch;
 
 /// A [`Handle`], outside of tests and trials.
 pub trait Source: Send + Sync + 'static {
@@ -41,7 +40,7 @@ impl Source for Handle {
     }
 
     fn past(&self, tick: Tick) -> BoxFuture<'_, Option<Arc<TickReceipts>>> {
-        Box::pin(async move { self.history()?.receipts(tick).await })
+        Box::pin(self.receipts(tick))
     }
 
     fn status(&self) -> Status {

@@ -27,7 +27,7 @@ use archive::Shelf;
 use bytes::Bytes;
 use cache::Cache;
 use commonware_runtime::{Clock, Spawner, Storage};
-use hollowmere_network::Peers;
+use hollowmere_network::{Peers, watch};
 use hollowmere_protocol::{Certified, Founding, Inputs, Receipts, Tick, TickRecord, decode};
 use log::{Log, Stage};
 use mend::Survey;
@@ -35,7 +35,7 @@ use runtime::{Disk, Partition, Runtime};
 use segment::{Frame, Span};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
-use tokio::sync::{Notify, Semaphore, mpsc, oneshot, watch};
+use tokio::sync::{Notify, Semaphore, mpsc, oneshot};
 
 const SEGMENT_BYTES: usize = 16 << 20;
 /// An archive that hangs must not hang those who could ask a peer instead.

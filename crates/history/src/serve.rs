@@ -36,7 +36,7 @@ impl Shared {
         if let Ok(request) = decode::<Request>(request) {
             let mut newest = self.newest.subscribe();
             if request.wait && request.from <= newest.borrow().saturating_add(2) {
-                let arrived = async { drop(newest.wait_for(|&it| it >= request.from).await) };
+                let arrived = async { newest.wait_for(|&it| it >= request.from).await };
                 self.runtime.timeout(WAIT_MAX, arrived).await;
             }
             if request.from <= *newest.borrow() {

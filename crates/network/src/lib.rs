@@ -6,6 +6,7 @@
 mod ask;
 mod inbox;
 mod sockets;
+pub mod watch;
 
 pub use ask::{Asker, Peers, Topic};
 pub use inbox::Inbox;

@@ -11,10 +11,10 @@ use crate::{
 use commonware_macros::select;
 use commonware_runtime::Handle;
 use futures::future::Either;
-use hollowmere_network::{Channel, Inbox, Outbox, Runtime};
+use hollowmere_network::{Channel, Inbox, Outbox, Runtime, watch};
 use hollowmere_protocol::{Founding, Tick, WitnessId, keys::WitnessKey};
 use std::{convert::Infallible, future::pending, sync::Arc, time::Duration};
-use tokio::sync::{mpsc, watch};
+use tokio::sync::mpsc;
 
 pub struct Config {
     pub founding: Arc<Founding>,
@@ -97,7 +97,7 @@ async fn run(
     loop {
         let time = now(&context);
         let (new_agenda, wake_at) = orderer.poll(&mut context, time);
-        new_agenda.into_iter().for_each(|new| _ = agenda.send(Arc::new(new)));
+        new_agenda.into_iter().for_each(|new| agenda.send_replace(Arc::new(new)));
         let new_status = orderer.status();
         status.send_if_modified(|status| std::mem::replace(status, new_status) != new_status);
         if voting.is_none() && orderer.standing == Standing::Voting {

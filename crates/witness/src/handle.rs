@@ -5,13 +5,12 @@ use crate::{
     status::{Stages, Status},
 };
 use bytes::Bytes;
-use hollowmere_history::History;
-use hollowmere_network::Topic;
+use hollowmere_history::{History, TickReceipts};
+use hollowmere_network::{Topic, watch};
 use hollowmere_ordering::{Busy, Door};
 use hollowmere_protocol::{Certified, CheckedAction, Founding, Tick};
 use hollowmere_state::{Executed, World};
 use std::{collections::VecDeque, sync::Arc};
-use tokio::sync::watch;
 
 /// A tick that is certified, and whose certificate is on this witness's disk.
 pub struct SavedTick {
@@ -89,18 +88,35 @@ impl Handle {
         &self.door
     }
 
-    /// `None` while the disk is being opened. Do not keep it.
-    pub fn history(&self) -> Option<History> {
-        self.stores.borrow().as_ref().map(|stores| stores.history.clone())
+    /// `None` while the disk is being opened.
+    pub fn history_status(&self) -> Option<hollowmere_history::Status> {
+        self.stores.borrow().as_ref().map(|stores| stores.history.status())
+    }
+
+    /// An old tick, from history.
+    pub async fn receipts(&self, tick: Tick) -> Option<Arc<TickReceipts>> {
+        self.with_stores(|stores| async move { stores.history.receipts(tick).await }).await?
     }
 
     /// Answers a peer's or a follower's request.
     pub async fn answer(&self, topic: Topic, request: Bytes) -> Bytes {
-        let stores = self.stores.borrow().clone();
-        match (stores, topic) {
-            (Some(stores), Topic::History) => stores.history.answer(request).await,
-            (Some(stores), Topic::Snapshot) => stores.snapshots.answer(request).await,
-            (None, _) => Bytes::new(),
+        let answer = |stores: Stores| async move {
+            match topic {
+                Topic::History => stores.history.answer(request).await,
+                Topic::Snapshot => stores.snapshots.answer(request).await,
+            }
+        };
+        self.with_stores(answer).await.unwrap_or_default()
+    }
+
+    /// Gives up when the stores are closed. Their work would never end then, and would hold open
+    /// the files that the next life needs.
+    async fn with_stores<F: Future>(&self, work: impl FnOnce(Stores) -> F) -> Option<F::Output> {
+        let mut watch = self.stores.clone();
+        let stores = watch.borrow_and_update().clone()?;
+        commonware_macros::select! {
+            output = work(stores) => Some(output),
+            _ = watch.changed() => None,
         }
     }
 }

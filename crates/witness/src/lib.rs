@@ -18,11 +18,10 @@ pub use handle::{Handle, Recent, SavedTick};
 pub use hollowmere_ordering::{Busy, Door};
 pub use status::{PeerStatus, Phase, Stages, Status};
 
-use hollowmere_network::{Asker, Inbox, Outbox, Peers, Runtime};
+use hollowmere_network::{Asker, Inbox, Outbox, Peers, Runtime, watch};
 use hollowmere_protocol::{Founding, Tick, keys::WitnessKey};
 use hollowmere_state::{Disk, Execute, Threads};
 use std::{sync::Arc, time::Duration};
-use tokio::sync::watch;
 
 #[derive(Clone)]
 pub struct Config {

@@ -5,7 +5,7 @@ use bytes::Bytes;
 use futures::{SinkExt, StreamExt, future::BoxFuture};
 use hollowmere_client::Socket;
 use hollowmere_gateway::{Config, Gateway, Limits, Recent, Serving, Source, Status, TickReceipts};
-use hollowmere_network::Topic;
+use hollowmere_network::{Topic, watch};
 use hollowmere_protocol::{
     Action, CheckedAction, Founding, Tick,
     api::{self, Follow, Hello, Reason, Reply, Request, Resume},
@@ -13,7 +13,6 @@ use hollowmere_protocol::{
 };
 use parking_lot::Mutex;
 use std::sync::Arc;
-use tokio::sync::watch;
 use tokio_tungstenite::tungstenite::Message;
 
 pub struct Backstage {

@@ -213,7 +213,7 @@ impl Admin {
             .into_iter()
             .filter_map(|(name, path)| Some((name, crate::node::folder::free_bytes(path).ok()?)));
         scrape.gauges("disk_free_bytes", "Room on a folder's disk", "folder", free);
-        let Some(history) = self.handle.history().map(|history| history.status()) else { return };
+        let Some(history) = self.handle.history_status() else { return };
         scrape.gauge("history_log_bytes", "History in the log folder", history.log_bytes);
         scrape.gauge(
             "history_unarchived_bytes",

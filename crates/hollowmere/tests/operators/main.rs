@@ -10,10 +10,10 @@ use std::{fs, path::Path, sync::Arc};
 use futures::future::join_all;
 use guide::{Person, patiently, step, until};
 use hollowmere::files::read_founding;
+use hollowmere_network::watch;
 use hollowmere_protocol::{Founding, keys::SecretKey};
 use hollowmere_rules::{VERSION_NEWEST, Verb};
 use rustix::process::Signal;
-use tokio::sync::watch;
 
 const PLAYERS: u32 = 50;
 

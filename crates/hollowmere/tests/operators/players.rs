@@ -3,9 +3,9 @@
 use std::sync::Arc;
 
 use hollowmere_client::{Config, Event, Fate, Follow, Player};
+use hollowmere_network::watch;
 use hollowmere_protocol::{EntityId, Founding, Tick, keys::SecretKey};
 use hollowmere_rules::{Failure, Outcome, Recipe, Verb};
-use tokio::sync::watch;
 
 pub fn player(
     founding: &Arc<Founding>,

@@ -187,7 +187,8 @@ impl Evidence<'_> {
             fault.started_ms <= second.at_ms
                 && fault.ended_ms.is_none_or(|ended_ms| first.at_ms <= ended_ms + RECONNECT_MS)
         };
-        let while_sent = |fault: &&Injected| between(fault) && fault.started_ms <= first.at_ms + RECONNECT_MS;
+        let while_sent =
+            |fault: &&Injected| between(fault) && fault.started_ms <= first.at_ms + RECONNECT_MS;
         let lost_disk = |fault: &Injected| {
             matches!(fault.harm, Harm::Wipe | Harm::Rollback { .. } | Harm::CorruptDisk { .. })
         };
@@ -205,7 +206,8 @@ impl Evidence<'_> {
         let peers = (0..self.plan.founding.witnesses.len()).filter(|&peer| peer != first.witness);
         first.kind != tap::Kind::Attestation
             && self.faults_on(first.witness).filter(between).any(lost_disk)
-            && (was_unheard || peers.filter(may_not_know).count() + 1 >= self.plan.founding.quorum())
+            && (was_unheard
+                || peers.filter(may_not_know).count() + 1 >= self.plan.founding.quorum())
     }
 
     /// No honest key contradicts itself, the history, or another honest key. Returns how many

@@ -22,7 +22,7 @@ use super::{
 };
 use crate::{
     bots::{Observers, Plan, Players, Share, Troupe, record::Record},
-    schedule::{Conditions, Memento, FaultLog, Observed, Schedule, Step, mementos},
+    schedule::{Conditions, FaultLog, Memento, Observed, Schedule, Step, mementos},
     tap::Signed,
     trial::world,
     workload::Workload,

@@ -64,7 +64,8 @@ pub fn judge(played: &Played) -> Result<Judged> {
     failures.extend(played.panics.first().map(|panic| format!("Panic: {panic}")));
     let overdue = report.recoveries.iter().find(|row| row.overdue && !has_slow_links);
     failures.extend(overdue.map(|row| format!("Recovery: {row:?}")));
-    let mut in_phases = report.series.ticks.iter().filter(|it| it.tick <= plan.tick_at(plan.end_ms()));
+    let mut in_phases =
+        report.series.ticks.iter().filter(|it| it.tick <= plan.tick_at(plan.end_ms()));
     let stalled = in_phases.find(|point| point.tick_ms.is_none());
     failures.extend(stalled.map(|point| format!("Stalled: tick {} never came", point.tick)));
     failures.extend((!played.has_survived).then(|| "Stalled: after the last blackout".to_owned()));

@@ -4,12 +4,12 @@ use super::blocking;
 use crate::Recent;
 use futures::{StreamExt, stream::FuturesUnordered};
 use hollowmere_history::{History, newest_of};
-use hollowmere_network::{Peers, Runtime};
+use hollowmere_network::{Peers, Runtime, watch};
 use hollowmere_ordering::lanes::Batch;
 use hollowmere_protocol::{Certified, Founding, Tick, TickRecord};
 use hollowmere_state::Execute;
 use std::{sync::Arc, time::Duration};
-use tokio::sync::{mpsc, watch};
+use tokio::sync::mpsc;
 
 /// Reads wait on the disk, not on the processor, so several can overlap.
 const PREFETCHES_MAX: usize = 8;

@@ -7,11 +7,11 @@ use super::{Error, blocking};
 use crate::SavedTick;
 use futures::{FutureExt, future::try_join_all};
 use hollowmere_history::History;
-use hollowmere_network::Runtime;
+use hollowmere_network::{Runtime, watch};
 use hollowmere_protocol::{Inputs, Tick, TickRecord};
 use hollowmere_state::Store;
 use std::{sync::Arc, time::Duration};
-use tokio::sync::{mpsc, watch};
+use tokio::sync::mpsc;
 
 /// Players are being sent the tick meanwhile, and they come first.
 const PAUSE: Duration = Duration::from_millis(60);

@@ -15,14 +15,13 @@ use crate::{
 use commonware_macros::select;
 use commonware_runtime::Handle;
 use hollowmere_history::History;
-use hollowmere_network::{Inbox, Peers, Runtime};
+use hollowmere_network::{Inbox, Peers, Runtime, watch};
 use hollowmere_ordering::{self as ordering, Agenda, Door, Progress};
 use hollowmere_protocol::{Founding, Tick};
 use hollowmere_state::{Divergence, Executed, Opened, Snapshot, Store, World, catch_up::Wanted};
 use parking_lot::Mutex;
 use promises::{Promise, Promises};
 use std::{convert::Infallible, future::pending, io, sync::Arc};
-use tokio::sync::watch;
 use voice::Voice;
 
 #[derive(Debug, thiserror::Error)]

@@ -15,12 +15,12 @@ use crate::{
 use commonware_macros::select;
 use commonware_runtime::Handle;
 use futures::{StreamExt, stream::FuturesUnordered};
-use hollowmere_network::{Channel, Runtime};
+use hollowmere_network::{Channel, Runtime, watch};
 use hollowmere_ordering::{self as ordering, Agenda, Millis, Progress, Standing};
 use hollowmere_protocol::{Attestation, Certified, Founding, Tick};
 use hollowmere_state::{ExecuteError, Executed, Snapshot, catch_up::Wanted};
 use std::{collections::BTreeSet, future::pending, sync::Arc, time::Duration};
-use tokio::sync::{mpsc, watch};
+use tokio::sync::mpsc;
 
 /// Further behind than this, fetching what differs is quicker than replaying.
 const REPLAY_TICKS_MAX: Tick = 400;
