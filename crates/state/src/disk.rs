@@ -15,6 +15,8 @@ pub trait Disk: Send + Sync + 'static {
     fn list(&self) -> io::Result<Vec<(String, u64)>>;
     /// Fills all of `buffer`, or fails.
     fn read(&self, name: &str, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
+    /// A hint that these bytes will be read soon. It does not wait for them.
+    fn expect(&self, _name: &str, _offset: u64, _length: u64) {}
     /// Creates and extends the file as needed. Until `sync`, any part of a write may be lost.
     fn write(&self, name: &str, offset: u64, bytes: &[u8]) -> io::Result<()>;
     fn sync(&self, name: &str) -> io::Result<()>;
@@ -65,6 +67,14 @@ impl Disk for Folder {
 
     fn read(&self, name: &str, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         self.file(name, false)?.read_exact_at(buffer, offset)
+    }
+
+    #[cfg(target_os = "linux")]
+    fn expect(&self, name: &str, offset: u64, length: u64) {
+        use rustix::fs::{Advice, fadvise};
+        if let (Ok(file), Some(length)) = (self.file(name, false), std::num::NonZero::new(length)) {
+            let _ = fadvise(&*file, offset, Some(length), Advice::WillNeed);
+        }
     }
 
     fn write(&self, name: &str, offset: u64, bytes: &[u8]) -> io::Result<()> {

@@ -1,63 +1,143 @@
 //! What a tick has changed so far, laid over its parent.
 
 use crate::{
-    Damaged, Threads, World,
+    Damaged, PageName, Threads, World,
+    cache::{BATCH, touch, touch_bytes},
     entity::{Entity, Pages},
     page::Page,
+    scenes::Sights,
     tree::Leaf,
 };
 use foldhash::{HashMap, HashMapExt};
 use hollowmere_protocol::EntityId;
 use hollowmere_rules::Ledger;
-use std::collections::BTreeMap;
+use std::sync::Arc;
 
 pub(crate) struct Draft<'a> {
     parent: &'a World,
-    /// Looked up by id, and sorted before it is ever walked.
-    edits: HashMap<EntityId, Edit>,
+    edits: Vec<Edit<'a>>,
+    /// Into `edits`. It is never walked, so its order reaches nothing.
+    places: HashMap<EntityId, u32>,
 }
 
-#[derive(Default)]
-struct Edit {
+/// One entity, with what the tick wrote to it, if anything.
+pub(crate) struct Edit<'a> {
+    pub id: EntityId,
+    old: &'a Entity,
     record: Option<Vec<u8>>,
-    pages: BTreeMap<u32, Vec<u8>>,
+    pages: Vec<(u32, Vec<u8>)>,
 }
 
 impl<'a> Draft<'a> {
     pub fn new(parent: &'a World, action_count: usize) -> Self {
-        Self { parent, edits: HashMap::with_capacity(2 * action_count) }
+        let expected = action_count + action_count / 4;
+        Self {
+            parent,
+            edits: Vec::with_capacity(expected),
+            places: HashMap::with_capacity(expected),
+        }
     }
 
-    /// The entities that changed, by rising id, each with what it was.
-    pub fn finish(self, threads: &Threads) -> Vec<(&'a Entity, Leaf<Entity>)> {
-        let mut edits: Vec<_> = self.edits.into_iter().collect();
-        threads.sort(&mut edits, |edit| edit.0);
-        let changes = threads.map(edits, |(id, edit)| {
-            let old = Entity::or_vacant(self.parent.entities.get(id));
-            let new = edit.apply_to(old);
-            let same = new.record == old.record
-                && (new.pages.is_shared_with(&old.pages) || new.pages.hash() == old.pages.hash());
-            (!same).then(|| (old, new.into_leaf(id)))
+    /// Looks these entities up all at once, which is faster than one by one as they are read.
+    pub fn expect(&mut self, ids: &[EntityId]) {
+        for (&id, old) in ids.iter().zip(self.parent.look_up(ids)) {
+            self.edit(id, || old);
+        }
+    }
+
+    fn edit(&mut self, id: EntityId, old: impl FnOnce() -> &'a Entity) -> &mut Edit<'a> {
+        let place = *self.places.entry(id).or_insert_with(|| {
+            self.edits.push(Edit::new(id, old()));
+            self.edits.len() as u32 - 1
         });
-        changes.into_iter().flatten().collect()
+        &mut self.edits[place as usize]
+    }
+
+    fn entry(&mut self, id: EntityId) -> &mut Edit<'a> {
+        let parent = self.parent;
+        self.edit(id, || Entity::or_vacant(parent.entities.get(id)))
+    }
+
+    /// The leaves that changed, by rising id, and how that changes what is seen.
+    pub fn finish(mut self, threads: &Threads) -> (Vec<Leaf<Entity>>, Vec<Sights>) {
+        let mut edits: Vec<_> = self
+            .edits
+            .iter_mut()
+            .filter(|edit| edit.is_written())
+            .map(|edit| (edit.id, edit))
+            .collect();
+        threads.sort(&mut edits, |edit| edit.0);
+        let batches = threads.map(edits.chunks_mut(BATCH).collect(), |edits| {
+            touch(edits.iter().map(|(_, edit)| edit.old.record.len()));
+            touch_bytes(edits.iter().flat_map(|(_, edit)| [&edit.old.record, edit.record()]));
+            touch(edits.iter().map(|(_, edit)| edit.old.pages.len()));
+            let (mut leaves, mut sights) = (Vec::with_capacity(edits.len()), Sights::default());
+            for (id, edit) in edits {
+                if let Some(new) = edit.finish() {
+                    sights.compare(*id, &edit.old.record, &new.record);
+                    leaves.push(new.into_leaf(*id));
+                }
+            }
+            (leaves, sights)
+        });
+        let (leaves, sights): (Vec<_>, _) = batches.into_iter().unzip();
+        (leaves.into_iter().flatten().collect(), sights)
     }
 }
 
-impl Edit {
-    fn apply_to(self, old: &Entity) -> Entity {
-        let record = self.record.map_or_else(|| old.record.clone(), Vec::into_boxed_slice);
-        if self.pages.is_empty() {
-            return Entity { record, pages: old.pages.clone() };
+impl<'a> Edit<'a> {
+    pub fn new(id: EntityId, old: &'a Entity) -> Self {
+        Self { id, old, record: None, pages: Vec::new() }
+    }
+
+    fn is_written(&self) -> bool {
+        self.record.is_some() || !self.pages.is_empty()
+    }
+
+    /// Empty if the id is vacant.
+    pub fn record(&self) -> &[u8] {
+        self.record.as_deref().unwrap_or(&self.old.record)
+    }
+
+    pub fn set_record(&mut self, record: Vec<u8>) {
+        self.record = Some(record);
+    }
+
+    pub fn page(&self, number: u32) -> Result<Option<Vec<u8>>, Damaged> {
+        if let Some((_, written)) = self.pages.iter().find(|page| page.0 == number) {
+            return Ok(Some(written.clone()));
         }
+        let Some(page) = self.old.pages.get(number as usize) else { return Ok(None) };
+        let bytes =
+            page.read().ok_or(Damaged(PageName { entity: self.id, number, hash: page.hash }))?;
+        Ok(Some(Arc::unwrap_or_clone(bytes)))
+    }
+
+    pub fn set_page(&mut self, number: u32, page: Vec<u8>) {
+        match self.pages.binary_search_by_key(&number, |page| page.0) {
+            Ok(at) => self.pages[at].1 = page,
+            Err(at) => self.pages.insert(at, (number, page)),
+        }
+    }
+
+    /// `None` if it was only written back as it was.
+    fn finish(&mut self) -> Option<Entity> {
+        let old = self.old;
+        let record = self.record.take().map_or_else(|| old.record.clone(), Vec::into_boxed_slice);
+        if self.pages.is_empty() {
+            return (record != old.record).then(|| Entity { record, pages: old.pages.clone() });
+        }
+        touch(old.pages.iter().map(|page| Arc::strong_count(page) ^ usize::from(page.hash.0[31])));
         let mut pages = old.pages.to_vec();
-        for (number, bytes) in self.pages {
+        for (number, bytes) in self.pages.drain(..) {
             assert!(number as usize <= pages.len(), "the rules leave no gap between pages");
             match pages.get_mut(number as usize) {
                 Some(page) => *page = Page::new(bytes),
                 None => pages.push(Page::new(bytes)),
             }
         }
-        Entity { record, pages: Pages::new(pages) }
+        let new = Entity { record, pages: Pages::new(pages) };
+        (new.record != old.record || new.pages.hash() != old.pages.hash()).then_some(new)
     }
 }
 
@@ -65,22 +145,22 @@ impl Ledger for Draft<'_> {
     type Error = Damaged;
 
     fn record(&self, id: EntityId) -> Option<&[u8]> {
-        let edited = self.edits.get(&id).and_then(|edit| edit.record.as_deref());
-        edited.or_else(|| self.parent.record(id))
+        let record = match self.places.get(&id) {
+            Some(&place) => self.edits[place as usize].record(),
+            None => self.parent.record(id)?,
+        };
+        (!record.is_empty()).then_some(record)
     }
 
     fn set_record(&mut self, id: EntityId, record: Vec<u8>) {
-        self.edits.entry(id).or_default().record = Some(record);
+        self.entry(id).set_record(record);
     }
 
     fn page(&mut self, id: EntityId, number: u32) -> Result<Option<Vec<u8>>, Damaged> {
-        match self.edits.get(&id).and_then(|edit| edit.pages.get(&number)) {
-            Some(edited) => Ok(Some(edited.clone())),
-            None => self.parent.page(id, number),
-        }
+        self.entry(id).page(number)
     }
 
     fn set_page(&mut self, id: EntityId, number: u32, page: Vec<u8>) {
-        self.edits.entry(id).or_default().pages.insert(number, page);
+        self.entry(id).set_page(number, page);
     }
 }

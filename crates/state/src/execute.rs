@@ -6,16 +6,16 @@ use crate::{
     draft::Draft,
     page::Page,
     scenes,
+    turns::{self, Lots},
 };
 use bytes::Bytes;
 use hollowmere_protocol::{
-    Action, Domain, EntityId, Founding, Header, Inputs, Receipt, Receipts, Tick, WorldParams,
+    Action, EntityId, Founding, Header, Inputs, Receipt, Receipts, Tick, WorldParams,
 };
 use hollowmere_rules as rules;
 use parking_lot::Mutex;
 use std::{
     collections::VecDeque,
-    ops::Range,
     sync::{Arc, Weak},
 };
 
@@ -130,22 +130,6 @@ impl Executor {
         let others = damaged.filter(|other| *other != first);
         ExecuteError::Damaged([first].into_iter().chain(others).map(|damaged| damaged.0).collect())
     }
-
-    /// Each citizen's stretch of the inputs, in an order that no leader and no timing can choose.
-    fn turns(&self, tick: Tick, inputs: &[Action], threads: &Threads) -> Vec<Range<usize>> {
-        const TURN: Domain = Domain::named("hollowmere/turn");
-        let mut end = 0;
-        let turns = inputs.chunk_by(|a, b| a.citizen == b.citizen).map(|own| {
-            end += own.len();
-            end - own.len()..end
-        });
-        let mut turns = threads.map(turns.collect(), |turn| {
-            let hash = TURN.hash_encoded(&(self.founding.id(), tick, inputs[turn.start].citizen));
-            (u64::from_le_bytes(*hash.0.first_chunk().expect("a hash is longer")), turn)
-        });
-        threads.sort(&mut turns, |(lot, turn)| (*lot, turn.start));
-        turns.into_iter().map(|(_, turn)| turn).collect()
-    }
 }
 
 impl Execute for Executor {
@@ -159,24 +143,22 @@ impl Execute for Executor {
         let version =
             Schedule::from_record(parent.record(SCHEDULE_ID), &self.founding).version_at(tick);
         let threads = self.threads.for_items(inputs.len());
-        let mut rules = rules::Tick::new(&self.params, version, tick)
+        let rules = rules::Tick::new(&self.params, version, tick)
             .map_err(|_| ExecuteError::UnknownRules { tick, version })?;
 
         let mut draft = Draft::new(parent, inputs.len());
         let (plays, votes) =
             inputs.split_at(inputs.partition_point(|a| !amendment::is_reserved(a.citizen)));
-        let mut outcomes = vec![None; plays.len()];
-        for at in self.turns(tick, plays, threads).into_iter().flatten() {
-            outcomes[at] = rules
-                .apply(&mut draft, request(&plays[at]))
-                .map_err(|first| self.all_damage(first, parent, inputs))?;
-        }
+        let lots = Lots { world: self.founding.id(), tick };
+        let (outcomes, inputs_root) = threads.join(
+            || turns::play(rules, &self.params, &lots, plays, &mut draft, threads),
+            || inputs.root(),
+        );
+        let mut outcomes = outcomes.map_err(|first| self.all_damage(first, parent, inputs))?;
         outcomes.extend(amendment::count_votes(&mut draft, votes, tick, &self.founding));
 
-        let ((world, deltas, changed), (receipts, inputs_root)) = threads.join(
-            || next_world(parent, draft, threads),
-            || threads.join(|| receipts(inputs, outcomes, threads), || inputs.root()),
-        );
+        let (receipts, (world, deltas, changed)) = threads
+            .join(|| receipts(inputs, outcomes, threads), || next_world(parent, draft, threads));
         let roots = world.roots();
         let header = Header {
             world: self.founding.id(),
@@ -191,9 +173,7 @@ impl Execute for Executor {
     }
 
     fn prefetch(&self, world: &World, actions: &[Action]) {
-        let pages =
-            self.pages_wanted(actions).filter_map(|(id, number)| world.find_page(id, number));
-        for page in pages.filter(|page| page.warm()) {
+        for page in world.warm_pages(&self.pages_wanted(actions).collect::<Vec<_>>()) {
             let mut warm = self.warm.lock();
             warm.push_back(Arc::downgrade(page));
             if warm.len() > WARM_PAGES_MAX
@@ -210,17 +190,11 @@ fn next_world(
     draft: Draft,
     threads: &Threads,
 ) -> (World, SceneDeltas, Vec<EntityId>) {
-    let changes = draft.finish(threads);
-    let changed = changes.iter().map(|(_, leaf)| leaf.index).collect();
-    let new: Vec<_> = changes.iter().map(|(_, leaf)| leaf.value.clone()).collect();
-    let records = changes.iter().zip(&new).map(|((old, leaf), new)| {
-        (leaf.index, &*old.record, new.as_ref().map_or(&[][..], |new| &new.record))
-    });
-    let records: Vec<_> = records.collect();
-    let leaves = changes.into_iter().map(|(_, leaf)| leaf).collect();
+    let (leaves, sights) = draft.finish(threads);
+    let changed = leaves.iter().map(|leaf| leaf.index).collect();
     let (entities, (scenes, deltas)) = threads.join(
         || parent.entities.with(leaves, threads),
-        || scenes::follow(&parent.scenes, &records, threads),
+        || scenes::follow(&parent.scenes, &sights, threads),
     );
     (World { entities, scenes }, deltas, changed)
 }

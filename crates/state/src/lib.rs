@@ -6,6 +6,7 @@
 //! against their hash on every read, so a bad disk can stop a tick but never change one.
 
 pub mod amendment;
+mod cache;
 pub mod catch_up;
 mod checkpoint;
 mod disk;
@@ -23,6 +24,7 @@ mod store;
 pub mod testing;
 mod threads;
 mod tree;
+mod turns;
 mod world;
 
 pub use disk::{Disk, Folder, MemoryDisk};

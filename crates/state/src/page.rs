@@ -96,6 +96,16 @@ impl Page {
         (page_hash(&bytes) == self.hash).then(|| Arc::new(bytes))
     }
 
+    /// Lets the disk start on a read that will follow. Says whether one is needed.
+    pub fn expect(&self) -> bool {
+        let copies = self.copies.lock();
+        let Some((file, at)) = copies.disk.as_ref().filter(|_| copies.memory.is_none()) else {
+            return false;
+        };
+        file.disk.expect(PAGE_FILE, at.offset, at.length.into());
+        true
+    }
+
     /// Keeps it in memory until [`Self::cool`]. Says whether it had to be read.
     pub fn warm(&self) -> bool {
         if self.copies.lock().memory.is_some() {

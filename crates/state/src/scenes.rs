@@ -2,11 +2,15 @@
 
 use crate::{
     Threads,
+    cache::{touch, touch_bytes},
     tree::{Leaf, Tree},
 };
 use hollowmere_protocol::{Area, EntityId, Hash, Scene, SceneDelta, SightKey};
 use hollowmere_rules as rules;
 use std::sync::Arc;
+
+/// Scenes to work on at a time. Each is some fifty cache lines.
+const SCENES_AT_ONCE: usize = 16;
 
 /// How one tick changed the scenes.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -25,62 +29,90 @@ impl SceneDeltas {
     }
 }
 
-/// An id with its record before and after. A vacant id has an empty one.
-pub(crate) type RecordChange<'a> = (EntityId, &'a [u8], &'a [u8]);
+/// How some entities' sights changed.
+#[derive(Default)]
+pub(crate) struct Sights {
+    changes: Vec<Seen>,
+    /// All that was seen, end to end, so that looking allocates nothing.
+    bytes: Vec<u8>,
+    old: Vec<Seen>,
+}
 
-/// An empty sight removes its key.
-struct SightChange {
+/// A length of 0 removes the key.
+#[derive(Clone, Copy)]
+struct Seen {
     leaf: u32,
     key: SightKey,
-    sight: Vec<u8>,
+    start: u32,
+    length: u8,
 }
 
-pub(crate) fn area_of(id: EntityId, record: &[u8]) -> Option<Area> {
-    rules::sights(id, record).map(|(area, _)| Area { x: area.x, y: area.y })
+impl Seen {
+    fn of(self, bytes: &[u8]) -> &[u8] {
+        &bytes[self.start as usize..][..self.length.into()]
+    }
 }
 
+impl Sights {
+    /// A vacant id has an empty record.
+    pub fn compare(&mut self, id: EntityId, old_record: &[u8], new_record: &[u8]) {
+        let Self { changes, bytes, old } = self;
+        let keep = |bytes: &mut Vec<u8>, area: rules::Area, part, sight: &[u8]| {
+            let (start, length) = (bytes.len() as u32, sight.len() as u8);
+            bytes.extend_from_slice(sight);
+            Seen { leaf: area.morton(), key: SightKey::new(id, part), start, length }
+        };
+        if !old_record.is_empty() {
+            rules::sights_with(old_record, |area, part, sight| {
+                old.push(keep(bytes, area, part, sight))
+            });
+        }
+        rules::sights_with(new_record, |area, part, sight| {
+            let new = keep(bytes, area, part, sight);
+            let before = old.iter().position(|old| (old.leaf, old.key) == (new.leaf, new.key));
+            if before.is_none_or(|at| old.swap_remove(at).of(bytes) != sight) {
+                changes.push(new);
+            }
+        });
+        changes.extend(old.drain(..).map(|gone| Seen { length: 0, ..gone }));
+    }
+}
+
+pub(crate) fn area_of(record: &[u8]) -> Option<Area> {
+    rules::sights_with(record, |_, _, _| ()).map(|area| Area { x: area.x, y: area.y })
+}
+
+/// No entity may be in `sights` twice.
 pub(crate) fn follow(
     scenes: &Tree<Scene>,
-    changes: &[RecordChange],
+    sights: &[Sights],
     threads: &Threads,
 ) -> (Tree<Scene>, SceneDeltas) {
-    let sights = threads.map(changes.chunks(256).collect(), |changes| {
-        let mut sights = Vec::with_capacity(changes.len());
-        changes.iter().for_each(|change| compare_sights(change, &mut sights));
-        sights
+    let changes = sights.iter().flat_map(|sights| {
+        sights.changes.iter().map(|seen| (seen.leaf, seen.key, seen.of(&sights.bytes)))
     });
-    let mut sights: Vec<_> = sights.into_iter().flatten().collect();
-    threads.sort(&mut sights, |change| (change.leaf, change.key));
+    let mut changes: Vec<_> = changes.collect();
+    threads.sort(&mut changes, |&(leaf, key, _)| u64::from(leaf) << 32 | u64::from(key.0));
+    let areas: Vec<_> = changes.chunk_by(|a, b| a.0 == b.0).collect();
 
-    let changed = threads.map(sights.chunk_by(|a, b| a.leaf == b.leaf).collect(), |changes| {
-        let index = changes[0].leaf;
-        let delta = SceneDelta::new(changes.iter().map(|change| (change.key, &change.sight)));
-        let scene = scenes.get(index).unwrap_or(&Scene::default()).apply(&delta);
-        let scene = scene.expect("the keys are distinct and sorted");
-        let hash = scene.hash();
-        (
-            Leaf { index, hash, value: (hash != Hash::EMPTY).then(|| Arc::new(scene)) },
-            (index, delta),
-        )
+    let batches = threads.map(areas.chunks(SCENES_AT_ONCE).collect(), |areas| {
+        let olds = scenes.get_many(&areas.iter().map(|changes| changes[0].0).collect::<Vec<_>>());
+        touch(olds.iter().flatten().map(|old| old.0.len()));
+        touch_bytes(olds.iter().flatten().map(|old| &old.0[..]));
+        touch_bytes(areas.iter().copied().flatten().map(|change| change.2));
+        let changed = areas.iter().zip(olds).map(|(changes, old)| {
+            let index = changes[0].0;
+            let delta = SceneDelta::new(changes.iter().map(|&(_, key, sight)| (key, sight)));
+            let scene = old.unwrap_or(&Scene::default()).apply(&delta);
+            let scene = scene.expect("the keys are distinct and sorted");
+            let hash = scene.hash();
+            (
+                Leaf { index, hash, value: (hash != Hash::EMPTY).then(|| Arc::new(scene)) },
+                (index, delta),
+            )
+        });
+        changed.collect::<Vec<_>>()
     });
-    let (leaves, deltas) = changed.into_iter().unzip();
+    let (leaves, deltas) = batches.into_iter().flatten().unzip();
     (scenes.with(leaves, threads), SceneDeltas(deltas))
-}
-
-fn compare_sights(&(id, old, new): &RecordChange, changes: &mut Vec<SightChange>) {
-    let look = |record: &[u8]| match rules::sights(id, record) {
-        Some((area, parts)) => (Area { x: area.x, y: area.y }.leaf(), parts),
-        None => (0, Vec::new()),
-    };
-    let ((old_leaf, old), (leaf, new)) = (look(old), look(new));
-    let moved = old_leaf != leaf;
-    for &(part, _) in &old {
-        if moved || new.iter().all(|kept| kept.0 != part) {
-            let key = SightKey::new(id, part);
-            changes.push(SightChange { leaf: old_leaf, key, sight: Vec::new() });
-        }
-    }
-    for part in new.into_iter().filter(|part| moved || !old.contains(part)) {
-        changes.push(SightChange { leaf, key: SightKey::new(id, part.0), sight: part.1 });
-    }
 }

@@ -1,7 +1,10 @@
 //! The tree of `protocol::merkle` as a persistent value: an update copies the paths that it
 //! changes and shares the rest, so old versions stay readable and two versions compare quickly.
 
-use crate::Threads;
+use crate::{
+    Threads,
+    cache::{BATCH, touch},
+};
 use hollowmere_protocol::{
     Hash,
     merkle::{self, Proof},
@@ -17,6 +20,7 @@ pub(crate) struct Tree<T> {
 type Link<T> = Option<Arc<T>>;
 
 /// It holds its children's hashes, so that hashing it reads no other memory.
+#[repr(C)]
 struct Node<T> {
     children: Children<T>,
     hashes: [Hash; 4],
@@ -59,6 +63,22 @@ impl<T: Send + Sync> Tree<T> {
             Children::Leaves(leaves) => leaves[index as usize % 4].as_deref(),
             Children::Nodes(_) => unreachable!("level 1 holds the leaves"),
         }
+    }
+
+    /// As `get` for each, but level by level, so that the waits for memory overlap.
+    pub fn get_many(&self, indexes: &[u32]) -> Vec<Option<&T>> {
+        let root = |index: &u32| self.root.as_deref().filter(|_| index >> (2 * self.depth) == 0);
+        let mut nodes: Vec<_> = indexes.iter().map(root).collect();
+        for level in (2..=self.depth).rev() {
+            for (node, &index) in nodes.iter_mut().zip(indexes) {
+                *node = node.and_then(|node| node.nodes()[branch(index, level)].as_deref());
+            }
+        }
+        nodes
+            .into_iter()
+            .zip(indexes)
+            .map(|(node, &index)| Some(node?.leaf(branch(index, 1))?.1))
+            .collect()
     }
 
     pub fn hash(&self, level: u8, index: u32) -> Hash {
@@ -129,6 +149,9 @@ impl<T: Send + Sync> Tree<T> {
         let Some(last) = leaves.last() else { return self.clone() };
         assert!(last.index >> (2 * self.depth) == 0, "leaf {} is outside the tree", last.index);
         assert!(leaves.is_sorted_by(|a, b| a.index < b.index), "leaves rise strictly");
+        if leaves.len() <= BATCH {
+            touch_paths(self.root.as_deref(), self.depth, &leaves);
+        }
         let (hash, root) = update(self.root.as_deref(), self.depth, &mut leaves, threads);
         Self { depth: self.depth, hash, root }
     }
@@ -168,14 +191,20 @@ fn update<T: Send + Sync>(
         }
         Children::Leaves(values)
     } else {
-        let threads = threads.for_items(leaves.len());
+        let (threads, is_touched) = (threads.for_items(leaves.len()), leaves.len() <= BATCH);
         let [a, b, c, d] = [0, 1, 2, 3].map(|child| {
             let count = leaves.partition_point(|leaf| branch(leaf.index, level) == child);
             let own = leaves.split_off_mut(..count).expect("the count is within the slice");
             let (hash, link) = (hashes[child], old.and_then(|old| old.nodes()[child].as_ref()));
             move || match own {
                 [] => (hash, link.cloned()),
-                own => update(link.map(Arc::as_ref), level - 1, own, threads),
+                own => {
+                    let old = link.map(Arc::as_ref);
+                    if !is_touched && own.len() <= BATCH {
+                        touch_paths(old, level - 1, own);
+                    }
+                    update(old, level - 1, own, threads)
+                }
             }
         });
         let ((a, b), (c, d)) = threads.join(|| threads.join(a, b), || threads.join(c, d));
@@ -184,6 +213,26 @@ fn update<T: Send + Sync>(
     };
     let hash = merkle::parent(&hashes);
     (hash, (hash != Hash::EMPTY).then(|| Arc::new(Node { children, hashes })))
+}
+
+/// Brings in what `update` will read: the nodes above these leaves, and their children's counts.
+fn touch_paths<T>(top: Option<&Node<T>>, top_level: u8, leaves: &[Leaf<T>]) {
+    let mut nodes = [top; BATCH];
+    for level in (1..=top_level).rev() {
+        let found = nodes.iter().take(leaves.len()).flatten();
+        touch(found.map(|node| {
+            let counts = match &node.children {
+                Children::Nodes(nodes) => {
+                    nodes.iter().flatten().map(Arc::strong_count).sum::<usize>()
+                }
+                Children::Leaves(leaves) => leaves.iter().flatten().map(Arc::strong_count).sum(),
+            };
+            counts ^ usize::from(node.hashes[1].0[0] ^ node.hashes[2].0[16] ^ node.hashes[3].0[31])
+        }));
+        for (node, leaf) in nodes.iter_mut().zip(leaves).filter(|_| level > 1) {
+            *node = node.and_then(|node| node.nodes()[branch(leaf.index, level)].as_deref());
+        }
+    }
 }
 
 fn same<T>(a: Option<&T>, b: Option<&T>) -> bool {

@@ -2,9 +2,10 @@
 
 use crate::{
     Damaged, PageName, Threads,
+    cache::{touch, touch_bytes},
     entity::{BLOCK_IDS, BLOCK_LEVEL, Entities, Entity},
     page::Page,
-    scenes::{self, SceneDeltas},
+    scenes::{self, SceneDeltas, Sights},
     tree::Tree,
 };
 use bytes::Bytes;
@@ -93,6 +94,32 @@ impl World {
         self.entities.get(id)?.pages.get(number as usize)
     }
 
+    /// These entities, with their records brought into the processor's cache.
+    pub(crate) fn look_up(&self, ids: &[EntityId]) -> Vec<&Entity> {
+        let entities: Vec<_> =
+            self.entities.get_many(ids).into_iter().map(Entity::or_vacant).collect();
+        touch(entities.iter().map(|entity| entity.record.len()));
+        touch_bytes(entities.iter().map(|entity| &*entity.record));
+        entities
+    }
+
+    /// Brings those of the pages that exist into memory, and returns the ones that it had to read.
+    /// The disk is told of them all first, so that it works on them side by side.
+    pub(crate) fn warm_pages(&self, wanted: &[(EntityId, u32)]) -> Vec<&Arc<Page>> {
+        let entities =
+            self.entities.get_many(&wanted.iter().map(|page| page.0).collect::<Vec<_>>());
+        touch(entities.iter().flatten().map(|entity| entity.pages.len()));
+        let pages = entities
+            .iter()
+            .zip(wanted)
+            .filter_map(|(entity, page)| (*entity)?.pages.get(page.1 as usize));
+        let mut pages: Vec<_> = pages.collect();
+        touch(pages.iter().map(|page| page.hash.0[0].into()));
+        pages.retain(|page| page.expect());
+        pages.retain(|page| page.warm());
+        pages
+    }
+
     pub(crate) fn named_page(&self, name: &PageName) -> Option<&Arc<Page>> {
         self.find_page(name.entity, name.number).filter(|page| page.hash == name.hash)
     }
@@ -133,7 +160,7 @@ impl World {
 
     /// The area in whose scene an entity is listed.
     pub fn area_of(&self, id: EntityId) -> Option<Area> {
-        scenes::area_of(id, self.record(id)?)
+        scenes::area_of(self.record(id)?)
     }
 
     /// The same world with one record replaced, and its scenes following.
@@ -153,7 +180,12 @@ impl World {
         entities.changes_since(&self.entities, (ENTITY_DEPTH, 0), |id, old, new| {
             changes.push((id, &*Entity::or_vacant(old).record, &*Entity::or_vacant(new).record));
         });
-        let (scenes, deltas) = scenes::follow(&self.scenes, &changes, threads);
+        let sights = threads.map(changes.chunks(BLOCK_IDS as usize).collect(), |changes| {
+            let mut sights = Sights::default();
+            changes.iter().for_each(|&(id, old, new)| sights.compare(id, old, new));
+            sights
+        });
+        let (scenes, deltas) = scenes::follow(&self.scenes, &sights, threads);
         (Self { entities, scenes }, deltas)
     }
 }

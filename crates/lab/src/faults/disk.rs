@@ -32,6 +32,10 @@ impl Disk for FaultyDisk {
         self.inner.read(name, offset, buffer)
     }
 
+    fn expect(&self, name: &str, offset: u64, length: u64) {
+        self.inner.expect(name, offset, length);
+    }
+
     fn write(&self, name: &str, offset: u64, bytes: &[u8]) -> io::Result<()> {
         self.faults.room_to_write()?;
         let file = || FileName::State(name.into());
