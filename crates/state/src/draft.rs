@@ -38,11 +38,21 @@ impl<'a> Draft<'a> {
         }
     }
 
-    /// Looks these entities up all at once, which is faster than one by one as they are read.
-    pub fn expect(&mut self, ids: &[EntityId]) {
-        for (&id, old) in ids.iter().zip(self.parent.look_up(ids)) {
-            self.edit(id, || old);
+    pub fn has_written(&self, id: EntityId) -> bool {
+        self.places.get(&id).is_some_and(|&place| self.edits[place as usize].is_written())
+    }
+
+    /// Takes an edit of an entity that it has not written itself.
+    pub fn take(&mut self, edit: Edit<'a>) {
+        if edit.is_written() {
+            let own = self.edit(edit.id, || edit.old);
+            *own = edit;
         }
+    }
+
+    /// Saves looking that entity up again. What the edit wrote is ignored.
+    pub fn expect(&mut self, edit: &Edit<'a>) {
+        self.edit(edit.id, || edit.old);
     }
 
     fn edit(&mut self, id: EntityId, old: impl FnOnce() -> &'a Entity) -> &mut Edit<'a> {

@@ -6,7 +6,7 @@ use crate::{
     draft::Draft,
     page::Page,
     scenes,
-    turns::{self, Lots},
+    turns::Game,
 };
 use bytes::Bytes;
 use hollowmere_protocol::{
@@ -146,15 +146,19 @@ impl Execute for Executor {
         let rules = rules::Tick::new(&self.params, version, tick)
             .map_err(|_| ExecuteError::UnknownRules { tick, version })?;
 
-        let mut draft = Draft::new(parent, inputs.len());
         let (plays, votes) =
             inputs.split_at(inputs.partition_point(|a| !amendment::is_reserved(a.citizen)));
-        let lots = Lots { world: self.founding.id(), tick };
-        let (outcomes, inputs_root) = threads.join(
-            || turns::play(rules, &self.params, &lots, plays, &mut draft, threads),
-            || inputs.root(),
-        );
-        let mut outcomes = outcomes.map_err(|first| self.all_damage(first, parent, inputs))?;
+        let game = Game {
+            world_id: self.founding.id(),
+            tick,
+            params: &self.params,
+            rules,
+            parent,
+            actions: plays,
+        };
+        let (played, inputs_root) = threads.join(|| game.play(threads), || inputs.root());
+        let (mut draft, mut outcomes) =
+            played.map_err(|first| self.all_damage(first, parent, inputs))?;
         outcomes.extend(amendment::count_votes(&mut draft, votes, tick, &self.founding));
 
         let (receipts, (world, deltas, changed)) = threads
@@ -173,7 +177,8 @@ impl Execute for Executor {
     }
 
     fn prefetch(&self, world: &World, actions: &[Action]) {
-        for page in world.warm_pages(&self.pages_wanted(actions).collect::<Vec<_>>()) {
+        let cold = world.expect_pages(&self.pages_wanted(actions).collect::<Vec<_>>());
+        for page in cold.into_iter().filter(|page| page.warm()) {
             let mut warm = self.warm.lock();
             warm.push_back(Arc::downgrade(page));
             if warm.len() > WARM_PAGES_MAX

@@ -103,9 +103,9 @@ impl World {
         entities
     }
 
-    /// Brings those of the pages that exist into memory, and returns the ones that it had to read.
-    /// The disk is told of them all first, so that it works on them side by side.
-    pub(crate) fn warm_pages(&self, wanted: &[(EntityId, u32)]) -> Vec<&Arc<Page>> {
+    /// Tells the disk of all these pages before any is read, so that it works on them side by side.
+    /// Returns those that are not in memory.
+    pub(crate) fn expect_pages(&self, wanted: &[(EntityId, u32)]) -> Vec<&Arc<Page>> {
         let entities =
             self.entities.get_many(&wanted.iter().map(|page| page.0).collect::<Vec<_>>());
         touch(entities.iter().flatten().map(|entity| entity.pages.len()));
@@ -116,7 +116,6 @@ impl World {
         let mut pages: Vec<_> = pages.collect();
         touch(pages.iter().map(|page| page.hash.0[0].into()));
         pages.retain(|page| page.expect());
-        pages.retain(|page| page.warm());
         pages
     }
 
