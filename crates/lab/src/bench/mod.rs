@@ -61,6 +61,8 @@ pub fn run(args: &Args) -> Result<()> {
         Bench::Download(download) => download::run(download, &args.dir, &threads)?,
     };
     result["where"] = json!({
+        "commit": crate::trial::commit(),
+        "machine": crate::trial::machine::describe(),
         "cores": std::thread::available_parallelism()?.get(),
         "threads": args.threads,
         "load_average": [load_before, stage::load_average()],

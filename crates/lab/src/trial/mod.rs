@@ -2,7 +2,7 @@
 
 mod folders;
 mod keeper;
-mod machine;
+pub(crate) mod machine;
 pub mod many;
 mod site;
 mod status;
