@@ -5,7 +5,7 @@
 //! its newest whole frame plus the later ones, and damage to a frame costs one block.
 
 use crate::{
-    Disk,
+    Disk, Pace,
     entity::{BLOCK_IDS, BLOCK_LEVEL, BLOCKS_MAX, Entities, Entity},
     page::{Location, PageFile},
 };
@@ -86,14 +86,15 @@ pub(crate) fn entries(
 
 pub(crate) struct Writer<'a> {
     disk: &'a dyn Disk,
+    pace: Pace,
     frames: Vec<Frame>,
     written: u64,
     buffer: Vec<u8>,
 }
 
 impl<'a> Writer<'a> {
-    pub fn new(disk: &'a dyn Disk) -> Self {
-        Self { disk, frames: Vec::new(), written: 0, buffer: Vec::new() }
+    pub fn new(disk: &'a dyn Disk, pace: Pace) -> Self {
+        Self { disk, pace, frames: Vec::new(), written: 0, buffer: Vec::new() }
     }
 
     pub fn length(&self) -> u64 {
@@ -104,7 +105,11 @@ impl<'a> Writer<'a> {
         let offset = self.length();
         let length = self.append(entries);
         self.frames.push(Frame { block, whole, offset, length });
-        if self.buffer.len() >= 1 << 20 { self.flush() } else { Ok(()) }
+        if self.buffer.len() >= 2 << 20 {
+            self.flush()?;
+            self.pace.after_write(self.disk, UNFINISHED)?;
+        }
+        Ok(())
     }
 
     /// Once this returns, the file is there after any loss of power; before, it may not be.

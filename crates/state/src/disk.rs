@@ -23,6 +23,8 @@ pub trait Disk: Send + Sync + 'static {
     /// Atomic, and durable when it returns.
     fn rename(&self, from: &str, to: &str) -> io::Result<()>;
     fn remove(&self, name: &str) -> io::Result<()>;
+    /// Leaves the disk to others for a moment.
+    fn rest(&self) {}
 }
 
 /// A folder of the operating system.
@@ -94,6 +96,10 @@ impl Disk for Folder {
     fn remove(&self, name: &str) -> io::Result<()> {
         self.open.write().remove(name);
         fs::remove_file(self.path.join(name))
+    }
+
+    fn rest(&self) {
+        std::thread::sleep(std::time::Duration::from_millis(40));
     }
 }
 

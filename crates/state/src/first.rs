@@ -41,7 +41,7 @@ pub fn found(
     }
     let store = Store::load(disk, threads)?.0;
     let world = generate(params, &Keep::On(&store), threads, progress)?;
-    store.save(&world.entities, Claim::FirstState)?;
+    store.save(crate::Pace::Fast, &world.entities, Claim::FirstState)?;
     Ok(world.roots())
 }
 

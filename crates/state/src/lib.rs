@@ -33,6 +33,6 @@ pub use execute::{Execute, ExecuteError, Executed, Executor, request, rules_para
 pub use first::found;
 pub use page::{Damaged, PageName};
 pub use scenes::SceneDeltas;
-pub use store::{Opened, Store};
+pub use store::{Opened, Pace, Store};
 pub use threads::Threads;
 pub use world::{Snapshot, World};

@@ -26,7 +26,7 @@ use std::{
 /// Each checkpoint rewrites at least this share of the blocks, which bounds the number of files.
 const FILES_MAX: usize = 64;
 /// Pages moved to disk at a time, so that a download or a repair waits for no more than these.
-const PAGES_AT_ONCE: usize = 4096;
+const PAGES_AT_ONCE: usize = 512;
 
 pub struct Store {
     pub(crate) pages: Arc<PageFile>,
@@ -46,6 +46,24 @@ pub(crate) struct Saved {
     pub files: BTreeSet<u64>,
     /// For each block, the file with its newest whole frame.
     pub whole_in: BTreeMap<u32, u64>,
+}
+
+/// How hard a checkpoint may press on the disk.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Pace {
+    Fast,
+    /// A little at a time, each bit synced. One large sync holds up every vote's sync for seconds.
+    Gentle,
+}
+
+impl Pace {
+    pub(crate) fn after_write(self, disk: &dyn Disk, name: &str) -> io::Result<()> {
+        if self == Self::Gentle {
+            disk.sync(name)?;
+            disk.rest();
+        }
+        Ok(())
+    }
 }
 
 /// What a disk held.
@@ -102,11 +120,24 @@ impl Store {
 
     /// Makes `world` what the next `open` gives. It costs as much as changed since the last one.
     pub fn checkpoint(&self, world: &World, certified: &Certified) -> io::Result<()> {
+        self.checkpoint_at(Pace::Fast, world, certified)
+    }
+
+    pub fn checkpoint_at(
+        &self,
+        pace: Pace,
+        world: &World,
+        certified: &Certified,
+    ) -> io::Result<()> {
         assert!(
             Snapshot::new(world.clone(), certified.clone()).is_ok(),
             "it is the certified world"
         );
-        self.save(&world.entities, Claim::Certified(Box::new(certified.certificate().clone())))
+        self.save(
+            pace,
+            &world.entities,
+            Claim::Certified(Box::new(certified.certificate().clone())),
+        )
     }
 
     /// Waits for writes in progress and refuses later ones. Then the disk may be opened again.
@@ -160,13 +191,13 @@ impl Store {
         write().inspect_err(|_| self.closed.store(true, Ordering::Relaxed))
     }
 
-    pub(crate) fn save(&self, entities: &Entities, claim: Claim) -> io::Result<()> {
+    pub(crate) fn save(&self, pace: Pace, entities: &Entities, claim: Claim) -> io::Result<()> {
         let mut saved = self.saved.lock();
         self.write(|| {
             let number = saved.files.last().map_or(0, |last| last + 1);
             let rewrite = std::mem::take(&mut *self.rewrite.lock());
-            self.place_new_pages(&saved.entities, entities)?;
-            let mut writer = Writer::new(&*self.pages.disk);
+            self.place_new_pages(pace, &saved.entities, entities)?;
+            let mut writer = Writer::new(&*self.pages.disk, pace);
             let whole = self.write_frames(&mut writer, &saved, entities, rewrite)?;
             // Only now, since a page may have been filled while the frames were written.
             self.pages.disk.sync(PAGE_FILE)?;
@@ -185,7 +216,7 @@ impl Store {
         })
     }
 
-    fn place_new_pages(&self, old: &Entities, new: &Entities) -> io::Result<()> {
+    fn place_new_pages(&self, pace: Pace, old: &Entities, new: &Entities) -> io::Result<()> {
         let mut pages = Vec::new();
         new.changes_since(old, (ENTITY_DEPTH, 0), |_, old, new| {
             let changed = Entity::or_vacant(new).pages_since(Entity::or_vacant(old));
@@ -197,6 +228,7 @@ impl Store {
                 pages.iter().filter_map(|&page| Some((page, page.read()?))).collect();
             let read: Vec<_> = read.iter().map(|(page, bytes)| (*page, &bytes[..])).collect();
             self.pages.place(&read)?;
+            pace.after_write(&*self.pages.disk, PAGE_FILE)?;
         }
         Ok(())
     }

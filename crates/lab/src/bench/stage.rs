@@ -114,7 +114,7 @@ impl Chores {
         let (store, disk, folder) = (stage.store.clone(), stage.disk.clone(), stage.folder.clone());
         let checkpoint = move |(world, certified): (World, Certified)| {
             let started = Instant::now();
-            store.checkpoint(&world, &certified)?;
+            store.checkpoint_at(hollowmere_state::Pace::Gentle, &world, &certified)?;
             let took = started.elapsed();
             if cold {
                 empty_cache(&folder)?;

@@ -71,6 +71,10 @@ impl Disk for FaultyDisk {
         renamed.unwrap_or_else(|| self.inner.rename(from, to))
     }
 
+    fn rest(&self) {
+        self.inner.rest();
+    }
+
     fn remove(&self, name: &str) -> io::Result<()> {
         self.inner.remove(name)?;
         self.faults.unsynced(|files| files.renamed(&FileName::State(name.into()), None));

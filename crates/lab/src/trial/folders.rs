@@ -23,9 +23,9 @@ pub struct Folders {
 }
 
 impl Folders {
-    /// The archive goes beside the state, since both are large.
+    /// The archive goes beside the log, since the state may all but fill its own disk.
     pub fn under(state_disk: &Path, log_disk: &Path) -> Self {
-        let (state, archive) = (state_disk.join("state"), state_disk.join("archive"));
+        let (state, archive) = (state_disk.join("state"), log_disk.join("archive"));
         Self { state, log: log_disk.join("log"), archive }
     }
 

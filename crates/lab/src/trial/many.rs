@@ -156,7 +156,7 @@ impl Host {
         ensure!(folders.state.exists(), "this machine was prepared for bots");
         // This state is about to leave tick 0, and a log that is there is another world's.
         fs::remove_file(common.work.join(ROOTS))?;
-        let _ = fs::remove_dir_all(&folders.log);
+        [&folders.log, &folders.archive].into_iter().for_each(|old| _ = fs::remove_dir_all(old));
         let layout = Layout {
             run: common.records(),
             gateways: common.addresses.clone(),

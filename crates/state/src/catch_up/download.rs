@@ -115,7 +115,7 @@ pub struct Unsaved(Arc<Store>, Entities);
 
 impl Unsaved {
     pub fn save(self) -> io::Result<()> {
-        self.0.save(&self.1, Claim::Unfinished)
+        self.0.save(crate::Pace::Fast, &self.1, Claim::Unfinished)
     }
 }
 

@@ -9,7 +9,7 @@ use futures::{FutureExt, future::try_join_all};
 use hollowmere_history::History;
 use hollowmere_network::{Runtime, watch};
 use hollowmere_protocol::{Inputs, Tick, TickRecord};
-use hollowmere_state::Store;
+use hollowmere_state::{Pace, Store};
 use std::{sync::Arc, time::Duration};
 use tokio::sync::mpsc;
 
@@ -66,7 +66,7 @@ impl Keeper {
                 checkpoint_after = context.current() + CHECKPOINT_PAUSE;
                 let store = self.store.clone();
                 checkpoint = Some(blocking(&context, move || {
-                    store.checkpoint(&newest.world, &newest.certified)
+                    store.checkpoint_at(Pace::Gentle, &newest.world, &newest.certified)
                 }));
             }
         }
