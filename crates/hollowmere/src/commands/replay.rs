@@ -39,7 +39,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let (newest, from) = (source.newest(), args.from.join(" and "));
     let to = args.to.unwrap_or(newest);
     ensure!(args.to.is_some() || newest > 0, "there is no tick of this world in {from}");
-    ensure!(to <= newest, "the newest tick in {from} is {newest}");
+    ensure!(source.may_have(to), "the newest tick in {from} is {newest}");
 
     let work = args.work.clone().unwrap_or_else(|| default_work(&founding, &args));
     fs::create_dir_all(&work).with_context(|| format!("cannot make {}", work.display()))?;

@@ -36,7 +36,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     ensure!(newest > 0, "there is no tick of this world in {from}");
     let certified = match args.tick.unwrap_or(newest) {
         0 => Certified::of_founding(&founding),
-        tick if tick > newest => bail!("the newest tick in {from} is {newest}"),
+        tick if !source.may_have(tick) => bail!("the newest tick in {from} is {newest}"),
         tick => source.get(tick)?.certificate.clone().verify(&founding)?,
     };
     describe(&founding, &certified);

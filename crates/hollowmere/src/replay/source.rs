@@ -1,6 +1,10 @@
 //! Certified ticks from wherever they are kept. No place is trusted, and any may have holes.
 
-use std::{path::Path, sync::Arc, time::Duration};
+use std::{
+    path::Path,
+    sync::Arc,
+    time::{Duration, SystemTime},
+};
 
 use anyhow::{Context, anyhow, ensure};
 use futures::future::join_all;
@@ -70,16 +74,23 @@ impl Source {
         self.newest
     }
 
+    /// A witness shows players a tick a moment before its history has it, so that one is worth a wait.
+    pub fn may_have(&self, tick: Tick) -> bool {
+        tick <= self.newest
+            || self.peers.is_some() && tick <= self.founding.tick_at(SystemTime::now())
+    }
+
     /// Its certificate, inputs and outcomes are verified. Quick for consecutive ticks, from 1 on.
     pub fn get(&mut self, tick: Tick) -> anyhow::Result<Arc<TickRecord>> {
-        let Self { runtime, founding, archives, peers, newest, cursor } = self;
+        let Self { runtime, founding, archives, peers, cursor, .. } = self;
         let _entered = runtime.enter();
         let last = cursor.take().filter(|(_, next)| *next == tick).map(|(cursor, _)| cursor);
         let was_fetching = matches!(last, Some(Cursor::Peers(_)));
         let readers = archives.iter().map(|it| Cursor::Archive(Box::new(it.read(founding, tick))));
-        let fetch = peers.iter().filter(|_| !was_fetching).map(|peers| {
-            Cursor::Peers(Fetch::on_tokio(founding, peers, tick..tick.max(*newest) + 1))
-        });
+        let fetch = peers
+            .iter()
+            .filter(|_| !was_fetching)
+            .map(|peers| Cursor::Peers(Fetch::on_tokio(founding, peers, tick..Tick::MAX)));
         let mut error = None;
         for mut candidate in last.into_iter().chain(readers).chain(fetch) {
             match runtime.block_on(candidate.next(tick)) {

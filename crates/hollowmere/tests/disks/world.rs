@@ -1,0 +1,226 @@
+//! Four witnesses and a follower, each a process of the shipped program with folders of its own.
+
+use std::{
+    fs,
+    net::SocketAddr,
+    path::{Path, PathBuf},
+    process::{Child, Command, Stdio},
+    sync::Arc,
+    time::Duration,
+};
+
+use hollowmere::{
+    admin::Report,
+    dev::free_addresses,
+    node::{folder::files_in, key_file},
+};
+use hollowmere_client::now_ms;
+use hollowmere_protocol::{Founding, FoundingRecord, Tick, testing::Committee};
+use hollowmere_rules::Params;
+use hollowmere_state::{self as state, Threads};
+use hollowmere_witness::Phase;
+use tempfile::TempDir;
+
+pub const WITNESSES: std::ops::Range<usize> = 0..4;
+pub const FOLLOWER: usize = 4;
+
+pub struct World {
+    pub founding: Arc<Founding>,
+    pub nodes: Vec<Node>,
+    /// For every process that is started from now on.
+    pub environment: Vec<(String, String)>,
+    home: TempDir,
+}
+
+pub struct Node {
+    pub folder: PathBuf,
+    pub url: String,
+    pub archive: String,
+    links: SocketAddr,
+    public: SocketAddr,
+    admin: SocketAddr,
+    process: Option<Child>,
+}
+
+impl World {
+    /// Nothing runs yet, and `overdue` ticks are due already.
+    pub fn found(citizens: u32, tick_ms: u32, overdue: Tick) -> Self {
+        let (home, mut free) = (tempfile::tempdir().unwrap(), free_addresses());
+        let node = |id| {
+            let folder = home.path().join(format!("{id}"));
+            fs::create_dir(&folder).unwrap();
+            let [links, public, admin] = [(); 3].map(|()| free.next().unwrap());
+            let (url, archive) = (format!("http://{public}"), folder.join("data/archive"));
+            let archive = archive.display().to_string();
+            Node { folder, url, archive, links, public, admin, process: None }
+        };
+        let nodes: Vec<_> = (0..=FOLLOWER).map(node).collect();
+        let params = Params::derive(11, citizens, citizens * 8, citizens / 50);
+        let (params, mut roots) = (state::world_params(&params), Default::default());
+        let mut addresses = String::new();
+        for (id, node) in nodes[WITNESSES].iter().enumerate() {
+            let disk = state::Folder::open(files_in(&node.folder.join("data/state"))).unwrap();
+            roots = state::found(&params, Some(Arc::new(disk)), &Threads::ONE, |_, _| ()).unwrap();
+            let seed = Committee::seed(params.seed, id as u16);
+            key_file::create(&node.folder.join("witness.key"), &seed).unwrap();
+            addresses += &format!("witness-{id} {} {}\n", node.links, node.url);
+        }
+        let committee = Committee::new(4, now_ms() - overdue * u64::from(tick_ms), params, roots);
+        let record = FoundingRecord { tick_ms, ..(**committee.founding).clone() };
+        let founding = Arc::new(record.check().unwrap());
+        for node in &nodes {
+            fs::write(node.folder.join("founding.json"), founding.to_json()).unwrap();
+            fs::write(node.folder.join("addresses.txt"), &addresses).unwrap();
+        }
+        Self { founding, nodes, environment: Vec::new(), home }
+    }
+
+    fn command(&self, id: usize) -> Command {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_hollowmere"));
+        command.current_dir(&self.nodes[id].folder).envs(self.environment.clone());
+        command.env("XDG_CACHE_HOME", self.home.path().join("cache"));
+        command
+    }
+
+    pub fn start(&mut self, id: usize) {
+        let (mut command, node) = (self.command(id), &mut self.nodes[id]);
+        assert!(node.process.is_none());
+        let log = fs::File::options().create(true).append(true).open(node.folder.join("log"));
+        command.args([
+            "witness",
+            "--until-stdin-closes",
+            "--threads=2",
+            "--archive",
+            &node.archive,
+        ]);
+        command.arg(format!("--listen-witnesses={}", node.links));
+        command.arg(format!("--listen-public={}", node.public));
+        command.arg(format!("--listen-admin={}", node.admin));
+        command.args((id != FOLLOWER).then_some("--key=witness.key"));
+        node.process = Some(command.stdin(Stdio::piped()).stderr(log.unwrap()).spawn().unwrap());
+    }
+
+    pub fn kill(&mut self, id: usize) {
+        let mut process = self.nodes[id].process.take().unwrap();
+        assert_eq!(process.try_wait().unwrap(), None, "node {id} ended by itself");
+        process.kill().unwrap();
+        process.wait().unwrap();
+    }
+
+    /// Leaves it its key, the founding record and the addresses.
+    pub fn wipe(&mut self, id: usize) {
+        self.kill(id);
+        fs::remove_dir_all(self.nodes[id].folder.join("data")).unwrap();
+    }
+
+    pub fn urls(&self, ids: impl IntoIterator<Item = usize>) -> Arc<[String]> {
+        ids.into_iter().map(|id| self.nodes[id].url.clone()).collect()
+    }
+
+    /// Runs the program in this node's folder, and gives what it printed.
+    pub fn run(&self, id: usize, arguments: &[&str]) -> String {
+        let output = self.command(id).args(arguments).output().unwrap();
+        let said = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
+        assert!(output.status.success(), "{arguments:?}: {said}");
+        said
+    }
+
+    /// Until it does its whole job at a tick that was not yet due, and holds all history before it.
+    pub async fn recovers(&self, id: usize) {
+        let (node, due) = (&self.nodes[id], self.founding.tick_at(std::time::SystemTime::now()));
+        until(&format!("node {id} to recover"), async || {
+            let status = node.report().await?.status;
+            let works = match status.phase {
+                Phase::Signing => status.attested > due,
+                Phase::Following => status.saved > due,
+                _ => false,
+            };
+            (works && node.is_whole().await?).then_some(())
+        })
+        .await;
+    }
+
+    pub async fn start_all(&mut self) {
+        WITNESSES.for_each(|id| self.start(id));
+        for id in WITNESSES {
+            self.recovers(id).await;
+        }
+    }
+}
+
+impl Node {
+    async fn admin(&self, path: &str) -> Option<reqwest::Response> {
+        let client = reqwest::Client::builder().tls_certs_only([]).build().unwrap();
+        client.get(format!("http://{}{path}", self.admin)).send().await.ok()
+    }
+
+    pub async fn report(&self) -> Option<Report> {
+        self.admin("/status").await?.json().await.ok()
+    }
+
+    pub async fn metric(&self, name: &str) -> Option<f64> {
+        let text = self.admin("/metrics").await?.text().await.ok()?;
+        let name = format!("hollowmere_{name} ");
+        text.lines().find_map(|line| line.strip_prefix(&name)?.parse().ok())
+    }
+
+    async fn is_whole(&self) -> Option<bool> {
+        let missing = self.metric("history_missing_ticks").await?;
+        Some(missing + self.metric("history_damaged_segments").await? == 0.0)
+    }
+
+    /// As the operating system counts it: `RssAnon` for now, `VmHWM` for the most so far.
+    pub fn memory_mb(&self, field: &str) -> u64 {
+        let status = fs::read_to_string(format!("/proc/{}/status", self.process_id())).unwrap();
+        let line = status.lines().find(|line| line.starts_with(field)).unwrap();
+        line.split_whitespace().nth(1).unwrap().parse::<u64>().unwrap() / 1024
+    }
+
+    pub fn fetched_tick_1(&self) -> bool {
+        let log = fs::read_to_string(self.folder.join("log")).unwrap();
+        log.contains("filling history from peers first=1 ")
+    }
+
+    pub fn process_id(&self) -> u32 {
+        self.process.as_ref().unwrap().id()
+    }
+
+    /// Every file under a folder in `data/`, by name.
+    pub fn files(&self, folder: &str) -> Vec<PathBuf> {
+        fn under(path: &Path) -> Vec<PathBuf> {
+            let Ok(entries) = path.read_dir() else {
+                return Vec::from_iter(path.is_file().then(|| path.to_owned()));
+            };
+            entries.flatten().flat_map(|entry| under(&entry.path())).collect()
+        }
+        let mut files = under(&self.folder.join("data").join(folder));
+        files.sort();
+        files
+    }
+}
+
+impl Drop for World {
+    fn drop(&mut self) {
+        for (id, node) in self.nodes.iter_mut().enumerate() {
+            if let Some(mut process) = node.process.take() {
+                let _ = (process.kill(), process.wait());
+            }
+            if std::thread::panicking() {
+                let log = fs::read_to_string(node.folder.join("log")).unwrap_or_default();
+                let lines: Vec<_> = log.lines().collect();
+                eprintln!("node {id}:\n{}", lines[lines.len().saturating_sub(40)..].join("\n"));
+            }
+        }
+    }
+}
+
+/// The limit only keeps a hung test from hanging for ever.
+pub async fn until<T>(what: &str, mut look: impl AsyncFnMut() -> Option<T>) -> T {
+    for _ in 0..1_200 {
+        if let Some(found) = look().await {
+            return found;
+        }
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+    panic!("gave up waiting for {what}");
+}
