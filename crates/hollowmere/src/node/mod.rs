@@ -95,6 +95,8 @@ impl Node {
             runtime::Config::new()
                 .with_storage_directory(self.log.files())
                 .with_worker_threads(self.config.threads.max(2))
+                // Each thread that a burst leaves behind keeps megabytes of the allocator's pages.
+                .with_max_blocking_threads(24 + 2 * self.config.threads)
                 .with_read_write_timeout(hollowmere_network::SILENCE_MAX)
                 // The ordering engine panics on a disk error; the witness then starts again from disk.
                 .with_catch_panics(true),

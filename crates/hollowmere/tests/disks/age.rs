@@ -25,6 +25,7 @@ struct Sample {
     at_s: u64,
     tick: Tick,
     memory_mb: u64,
+    threads: u64,
     open_files: u64,
     log_mb: u64,
     state_mb: u64,
@@ -45,10 +46,14 @@ async fn watch_until(world: &World, node_count: usize, last: Tick) -> Vec<Sample
                 let files = node.files(folder).into_iter().flat_map(|file| file.metadata());
                 files.map(|file| file.len()).sum::<u64>() >> 20
             };
-            let open_files = std::fs::read_dir(format!("/proc/{}/fd", node.process_id()));
+            let count = |what| {
+                std::fs::read_dir(format!("/proc/{}/{what}", node.process_id())).unwrap().count()
+                    as u64
+            };
             for (most, now) in [
                 (&mut sample.memory_mb, node.memory_mb("RssAnon")),
-                (&mut sample.open_files, open_files.unwrap().count() as u64),
+                (&mut sample.threads, count("task")),
+                (&mut sample.open_files, count("fd")),
                 (&mut sample.log_mb, mb("log")),
                 (&mut sample.state_mb, mb("state")),
                 (&mut sample.archive_mb, mb("archive")),
@@ -62,7 +67,7 @@ async fn watch_until(world: &World, node_count: usize, last: Tick) -> Vec<Sample
     samples
 }
 
-/// The last quarter may exceed the second by a fifth and a little, which is an allocator's noise.
+/// The last quarter may exceed the first half by a fifth and a little, which is an allocator's noise.
 fn assert_flat(samples: &[Sample], last: Tick) {
     let figures: [(&str, fn(&Sample) -> u64); 4] = [
         ("memory", |it| it.memory_mb),
@@ -113,7 +118,7 @@ fn crowd(founding: Arc<Founding>, first: u32, per_s: u64) -> impl Fn() -> Vec<Ac
     move || {
         let (citizens, sent, chance) = &mut *crowd.lock().unwrap();
         let due = start.elapsed().as_millis() as u64 * per_s / 1000;
-        let expiry = founding.tick_at(SystemTime::now()) + 50;
+        let expiry = founding.tick_at(SystemTime::now()) + 60;
         let action = |_| {
             let at = (chance.random::<f64>().powi(2) * citizens.len() as f64) as usize;
             let (key, sequence) = &mut citizens[at];
@@ -126,10 +131,11 @@ fn crowd(founding: Arc<Founding>, first: u32, per_s: u64) -> impl Fn() -> Vec<Ac
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
-#[ignore = "a measurement: about half an hour"]
+#[ignore = "a measurement: about 45 minutes"]
 async fn a_day_under_load() {
     let ticks = std::env::var("TICKS").map_or(DAY, |ticks| ticks.parse().unwrap());
-    let (tick_ms, per_s) = (10, 2_000);
+    // Much shorter, and an action's life of 100 ticks is over before a cut can name it.
+    let (tick_ms, per_s) = (15, 2_000);
     let mut world = World::found(2_000, tick_ms, 0);
     world.start_all().await;
     world.start(FOLLOWER);
