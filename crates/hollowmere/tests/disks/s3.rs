@@ -6,7 +6,7 @@ use std::{
     process::{Child, Command, Stdio},
 };
 
-use hollowmere::dev::free_addresses;
+use hollowmere::dev::ReservedPort;
 use tempfile::TempDir;
 
 use crate::world::until;
@@ -15,13 +15,13 @@ pub const BUCKET: &str = "history";
 
 pub struct Server {
     pub folder: TempDir,
-    port: u16,
+    port: ReservedPort,
     process: Option<Child>,
 }
 
 impl Server {
     pub fn new() -> Self {
-        let port = free_addresses().next().unwrap().port();
+        let port = ReservedPort::new().unwrap();
         Self { folder: tempfile::tempdir().unwrap(), port, process: None }
     }
 
@@ -35,9 +35,15 @@ impl Server {
         }
         let mut server = Command::new(program);
         server.args(["--silent", "--no-vhost-buckets", "--configure-bucket", BUCKET]);
-        server.args(["--address", "127.0.0.1", "--port", &self.port.to_string(), "--directory"]);
+        server.args([
+            "--address",
+            "127.0.0.1",
+            "--port",
+            &self.port.address.port().to_string(),
+            "--directory",
+        ]);
         self.process = Some(server.arg(self.folder.path()).stdout(Stdio::null()).spawn().unwrap());
-        until("the S3 server", async || TcpStream::connect(("127.0.0.1", self.port)).ok()).await;
+        until("the S3 server", async || TcpStream::connect(self.port.address).ok()).await;
     }
 
     pub fn stop(&mut self) {
@@ -48,7 +54,7 @@ impl Server {
 
     /// The key is the one that this server accepts out of the box.
     pub fn environment(&self) -> Vec<(String, String)> {
-        let endpoint = format!("http://127.0.0.1:{}", self.port);
+        let endpoint = format!("http://{}", self.port.address);
         let variables = [
             ("AWS_ENDPOINT", &endpoint[..]),
             ("AWS_ALLOW_HTTP", "true"),

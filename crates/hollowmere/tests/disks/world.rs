@@ -11,7 +11,7 @@ use std::{
 
 use hollowmere::{
     admin::Report,
-    dev::free_addresses,
+    dev::ReservedPort,
     node::{folder::files_in, key_file},
 };
 use hollowmere_client::now_ms;
@@ -39,20 +39,22 @@ pub struct Node {
     links: SocketAddr,
     public: SocketAddr,
     admin: SocketAddr,
+    _ports: [ReservedPort; 3],
     process: Option<Child>,
 }
 
 impl World {
     /// Nothing runs yet, and `overdue` ticks are due already.
     pub fn found(citizens: u32, tick_ms: u32, overdue: Tick) -> Self {
-        let (home, mut free) = (tempfile::tempdir().unwrap(), free_addresses());
+        let home = tempfile::tempdir().unwrap();
         let node = |id| {
             let folder = home.path().join(format!("{id}"));
             fs::create_dir(&folder).unwrap();
-            let [links, public, admin] = [(); 3].map(|()| free.next().unwrap());
+            let ports = [(); 3].map(|()| ReservedPort::new().unwrap());
+            let [links, public, admin] = ports.each_ref().map(|port| port.address);
             let (url, archive) = (format!("http://{public}"), folder.join("data/archive"));
             let archive = archive.display().to_string();
-            Node { folder, url, archive, links, public, admin, process: None }
+            Node { folder, url, archive, links, public, admin, _ports: ports, process: None }
         };
         let nodes: Vec<_> = (0..=FOLLOWER).map(node).collect();
         let params = Params::derive(11, citizens, citizens * 8, citizens / 50);
