@@ -4,7 +4,7 @@ import { execFile } from "node:child_process";
 import { promisify } from "node:util";
 import { afterAll, beforeAll, expect, onTestFinished, test } from "vitest";
 import { encode, toHex } from "../src/client/borsh.ts";
-import { Key, Verb, World, type Client, type Fate } from "../src/client/index.ts";
+import { Key, Verb, World, type Client, type Fate, type Proved } from "../src/client/index.ts";
 import { Action } from "../src/client/protocol/layouts.ts";
 import { startDevWorld, WEB, type DevWorld } from "./dev-world.ts";
 
@@ -30,22 +30,23 @@ test("the example bot chops, crafts and trades", async () => {
 test("what the stream proved can be proved again by anyone, and so can a rejection", async () => {
   const me = closedAfterwards(await world.join("Ada"));
   const fate = await me.act({ type: "deposit", vault: 0, good: "coin", amount: 7 });
-  expect((await world.fate(fate.signed))?.value).toEqual(fate);
-  expect((await world.receipts(fate.tick, me.citizen)).value).toEqual([{ action: fate.id, outcome: fate.outcome }]);
-  expect((await world.tick(me.tick!.tick)).stateHash).toBe(me.tick!.stateHash);
-  expect((await world.entity(me.citizen, fate.tick)).value).toMatchObject({ name: "Ada", bag: { coin: 23 } });
-  expect((await world.page(me.citizen, 0, fate.tick)).value).toMatchObject({ holds: { coin: 7 } });
-  expect((await world.scene(me.land.middle, fate.tick)).value).toContainEqual(
-    expect.objectContaining({ id: me.citizen }),
-  );
+  // The witness that answers may be a tick behind the one that streams.
+  const proved = (lookUp: () => Promise<Proved<unknown> | null>) => expect.poll(async () => (await lookUp())?.value);
+  const { tick, stateHash } = me.tick!;
+  await proved(() => world.fate(fate.signed)).toEqual(fate);
+  await proved(() => world.receipts(fate.tick, me.citizen)).toEqual([{ action: fate.id, outcome: fate.outcome }]);
+  await expect.poll(() => world.tick(tick)).toMatchObject({ stateHash });
+  await proved(() => world.entity(me.citizen)).toMatchObject({ name: "Ada", bag: { coin: 23 } });
+  await proved(() => world.page(me.citizen, 0)).toMatchObject({ holds: { coin: 7 } });
+  await proved(() => world.scene(me.land.middle)).toContainEqual(expect.objectContaining({ id: me.citizen }));
 
   const unsent = (sequence: bigint, expiry: number) => {
     const verb = encode(Verb, { type: "say", text: "never sent" });
     return toHex(encode(Action, me.key!.sign(dev.id, { citizen: me.citizen, sequence, expiry, verb })));
   };
-  expect((await world.fate(unsent(1n, fate.tick + 50)))?.value).toMatchObject({ type: "displaced", tick: fate.tick });
-  expect((await world.fate(unsent(99n, fate.tick)))?.value).toMatchObject({ type: "expired", tick: fate.tick });
-  expect(await world.fate(unsent(99n, fate.tick + 90))).toBeNull();
+  await proved(() => world.fate(unsent(1n, fate.tick + 50))).toMatchObject({ type: "displaced", tick: fate.tick });
+  await proved(() => world.fate(unsent(99n, fate.tick))).toMatchObject({ type: "expired", tick: fate.tick });
+  expect(await world.fate(unsent(99n, fate.tick + 10_000))).toBeNull();
 });
 
 test("a burst beyond the allowance applies in full, each action once", async () => {

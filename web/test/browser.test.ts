@@ -7,13 +7,13 @@ import { promisify } from "node:util";
 import type { Browser } from "playwright-core";
 import { afterAll, afterEach, beforeAll, describe, expect, onTestFinished, test } from "vitest";
 import { concatBytes } from "@noble/hashes/utils.js";
-import { encode, toUtf8, u32 } from "../src/client/borsh.ts";
+import { encode, toHex, toUtf8, u32 } from "../src/client/borsh.ts";
 import { distance, Land, Outcome, Sight, stock, World, type Thing } from "../src/client/index.ts";
 import type { Update } from "../src/client/protocol/layouts.ts";
 import { areasAround, Entries } from "../src/client/protocol/scenes.ts";
 import { HOLLOWMERE, startDevWorld, type DevWorld } from "./dev-world.ts";
 import { DESKTOP, launch, PHONE, Player } from "./player.ts";
-import { hostPage, startLiar } from "./servers.ts";
+import { hostPage, startProxy } from "./servers.ts";
 
 let dev: DevWorld;
 let world: World;
@@ -178,18 +178,24 @@ test("a reload keeps the citizen, and its key can be taken elsewhere and replace
 test("their witness is killed, and play goes on", async () => {
   const [ada, bram] = [await enter("Ada"), await enter("Bram")];
   const shown = await ada.noteTicks();
-  const via = (player: Player) => player.page.locator(".via").textContent();
-  const theirs = await via(ada);
-  expect(await via(bram)).toBe(theirs);
-
-  await ada.press("Witnesses");
-  await ada.pressInRow(theirs!.replace("via ", ""), "Stop");
-  await ada.sees("stopped");
-  await ada.say("Are you there?");
-  await bram.hears("Are you there?");
-  await bram.say("I am");
-  await ada.hears("I am");
-  expect([await via(ada), await via(bram)]).not.toContain(theirs);
+  for (const [player, other] of [
+    [ada, bram],
+    [bram, ada],
+  ] as const) {
+    const via = async () => (await player.page.locator(".via").textContent())!.replace("via ", "");
+    await player.press("Witnesses");
+    const theirs = await via();
+    await player.pressInRow(theirs, "Stop");
+    await player.sees("stopped");
+    const round = await player.tick();
+    await player.say(`Are you there, at ${round}?`);
+    await other.hears(`Are you there, at ${round}?`);
+    await other.say(`I am, at ${round}`);
+    await player.hears(`I am, at ${round}`);
+    expect(await via()).not.toBe(theirs);
+    await player.pressInRow(theirs, "Start");
+    await player.page.getByText("stopped", { exact: true }).waitFor({ state: "detached" });
+  }
   await expectTrueTicks(await shown());
 });
 
@@ -216,7 +222,8 @@ test("a split halts the world, a click stays pending, and a heal goes on without
 describe("a witness that lies is dropped, and its lie is never shown", () => {
   /** Adds one entry to the delta of the player's own area. An entry without a sight takes its entity out. */
   function doctorScene({ surroundings }: Update, key: number, sight: Uint8Array): void {
-    const { centre, scenes } = surroundings!;
+    if (!surroundings) return;
+    const { centre, scenes } = surroundings;
     const place = areasAround(centre, world.founding.record.world.areas_per_side).findIndex(
       (area) => distance(area, centre) === 0,
     );
@@ -252,37 +259,47 @@ describe("a witness that lies is dropped, and its lie is never shown", () => {
     ],
   ];
 
+  /** The page knows two witnesses. The honest one is shut until the test opens it, so the liar cannot be missed. */
+  async function enterThroughLiar() {
+    const [liar, honest] = [await startProxy(dev.witnesses[0]!.url), await startProxy(dev.witnesses[1]!.url)];
+    honest.isShut = true;
+    const host = await hostPage({ world: dev.id, witnesses: [liar.url, honest.url] });
+    onTestFinished(() => [liar, honest, host].forEach((server) => server.close()));
+    return { ada: await enter("Ada", `${host.url}/game/`), liar, honest };
+  }
+
   test.each(lies)("%s", async (_, reason, doctor) => {
-    const liar = await startLiar(dev.witnesses[0]!.url);
-    onTestFinished(liar.close);
-    const ada = await enter("Ada", `${dev.url}/?witness=${liar.url}`);
+    const { ada, liar, honest } = await enterThroughLiar();
     const citizen = await citizenOf(ada);
-    const neighbour = (await world.scene(new Land(world.founding.record.world).middle)).value.find(
-      ({ type }) => type === "creature",
-    )!.id;
+    const { value: things } = await world.scene(new Land(world.founding.record.world).middle);
+    const neighbour = things.find(({ type }) => type === "creature")!.id;
     const shown = await ada.noteTicks();
     await ada.say(`Before, from ${citizen}`);
     await ada.hears(`Before, from ${citizen}`);
-    await ada.sees(`via ${new URL(liar.url).host}`);
 
     liar.doctorUpdate = (update) => doctor(update, citizen, neighbour);
     await ada.say(`The truth, from ${citizen}`);
-    await ada.sees(`was caught lying, and dropped: ${reason}`);
+    await ada.sees(`${new URL(liar.url).host} was caught lying, and dropped: ${reason}`);
+    expect(await ada.page.locator("body").textContent()).not.toMatch(/FORGED|99 coins/);
+
+    honest.isShut = false;
     await ada.hears(`The truth, from ${citizen}`);
+    await ada.sees(`via ${new URL(honest.url).host}`);
     expect(await ada.page.locator("body").textContent()).not.toMatch(/FORGED|99 coins/);
     await expectTrueTicks(await shown());
   });
 
   test("a tampered lookup", async () => {
-    const liar = await startLiar(dev.witnesses[0]!.url);
-    onTestFinished(liar.close);
-    const ada = await enter("Ada", `${dev.url}/?witness=${liar.url}`);
-    const hex = (text: string) => Buffer.from(toUtf8(text)).toString("hex");
+    const { ada, liar, honest } = await enterThroughLiar();
+    const hex = (text: string) => toHex(toUtf8(text));
     liar.doctorAnswer = (answer) => (answer.proof = answer.proof?.replace(hex("Ada"), hex("Eve")));
     await ada.press("Proofs");
     await ada.page.getByText("Your citizen").click();
-    await ada.sees("dropped: the record is not the certified one");
-    await ada.sees(/^\d+: Ada$/);
+    const lookAgain = () => ada.press("Find").then(() => ada.page.locator("body").textContent());
+    await expect.poll(lookAgain).toContain("dropped: the record is not the certified one");
+    expect(await lookAgain()).not.toContain("Eve");
+    honest.isShut = false;
+    await expect.poll(lookAgain).toMatch(/\d+: Ada/);
   });
 });
 

@@ -44,7 +44,11 @@ async function pass(count: number, { isHalted = false } = {}): Promise<void> {
 
 function act(): { fate?: Fate } {
   const settled: { fate?: Fate } = {};
-  void client.act(HELLO).then((fate) => (settled.fate = fate));
+  // One that is still pending when the test ends is rejected by `close`.
+  client.act(HELLO).then(
+    (fate) => (settled.fate = fate),
+    () => {},
+  );
   return settled;
 }
 

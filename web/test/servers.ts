@@ -1,4 +1,4 @@
-// Two servers for the tests: a plain host of static files, and a liar in front of a real witness.
+// Two servers for the tests: a plain host of static files, and a proxy in front of a real witness.
 
 import { once } from "node:events";
 import { readFile } from "node:fs/promises";
@@ -31,26 +31,28 @@ export function hostPage(world: { world: string; witnesses: string[] }) {
   return listen(server);
 }
 
-/** Passes everything on faithfully, until it is given a way to doctor updates or answers. */
-export async function startLiar(witness: string) {
-  const liar = { doctorUpdate: (_: Update) => {}, doctorAnswer: (_: any) => {} };
+/** Passes everything on faithfully, until it is given a way to doctor updates or answers. It names no other witness. */
+export async function startProxy(witness: string) {
+  const proxy = { isShut: false, doctorUpdate: (_: Update) => {}, doctorAnswer: (_: any) => {} };
   const server = createServer(async ({ url }, response) => {
-    const answer = await fetch(witness + url).catch(() => null);
+    const answer = proxy.isShut ? null : await fetch(witness + url).catch(() => null);
     const json = await answer?.json().catch(() => ({}));
-    if (answer?.ok) liar.doctorAnswer(json);
+    if (json?.gateways) json.gateways = [];
+    if (answer?.ok) proxy.doctorAnswer(json);
     response.writeHead(answer?.status ?? 502, { "access-control-allow-origin": "*" }).end(JSON.stringify(json));
   });
   new WebSocketServer({ server }).on("connection", (player) => {
+    if (proxy.isShut) return player.terminate();
     const upstream = new WebSocket(`${witness.replace("http", "ws")}/v1/stream`);
     const opened = new Promise((resolve) => upstream.on("open", resolve));
     player.on("message", (frame) => void opened.then(() => upstream.send(frame)));
     upstream.on("message", (frame: Buffer) => {
       const reply = decode(Reply, frame);
-      if (reply.type === "update") liar.doctorUpdate(reply);
+      if (reply.type === "update") proxy.doctorUpdate(reply);
       player.send(encode(Reply, reply));
     });
     player.on("close", () => upstream.terminate()).on("error", () => {});
     upstream.on("close", () => player.terminate()).on("error", () => {});
   });
-  return Object.assign(liar, await listen(server));
+  return Object.assign(proxy, await listen(server));
 }

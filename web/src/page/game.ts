@@ -230,10 +230,12 @@ export class Game extends Emitter<{ change: undefined; tick: Tick; outcome: Outc
       const before = this.things;
       this.things = new Map(tick.things.map((thing) => [thing.id, thing]));
       for (const thing of tick.things) {
-        if (thing.type !== "citizen" || !thing.speech || tick.tick - thing.speech.at > SPEECH_TICKS) continue;
+        if (thing.type !== "citizen" || !thing.speech) continue;
         const old = before.get(thing.id);
-        if (old?.type === "citizen" && old.speech?.at === thing.speech.at) continue;
-        this.lines.push({ id: thing.id, name: thing.name, ...thing.speech });
+        // Of someone who has just come into sight, only fresh words are heard.
+        const isNew =
+          old?.type === "citizen" ? old.speech?.at !== thing.speech.at : tick.tick - thing.speech.at <= SPEECH_TICKS;
+        if (isNew) this.lines.push({ id: thing.id, name: thing.name, ...thing.speech });
       }
       this.lines = this.lines.slice(-LINES_KEPT);
     }
