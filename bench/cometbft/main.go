@@ -23,15 +23,16 @@ import (
 
 // Settings are the flags of one run; they are repeated in its report.
 type Settings struct {
-	Validators  int `json:"validators"`
-	Peers       int `json:"peers"`
-	OfferedPerS int `json:"offered_per_s"`
-	BlockMs     int `json:"block_ms"`
-	RoundTripMs int `json:"round_trip_ms"`
-	JitterMs    int `json:"jitter_ms"`
-	WarmUpS     int `json:"warm_up_s"`
-	MeasureS    int `json:"measure_s"`
-	DrainS      int `json:"drain_s"`
+	Validators  int  `json:"validators"`
+	Peers       int  `json:"peers"`
+	OfferedPerS int  `json:"offered_per_s"`
+	BlockMs     int  `json:"block_ms"`
+	RoundTripMs int  `json:"round_trip_ms"`
+	JitterMs    int  `json:"jitter_ms"`
+	WarmUpS     int  `json:"warm_up_s"`
+	MeasureS    int  `json:"measure_s"`
+	DrainS      int  `json:"drain_s"`
+	InMemory    bool `json:"in_memory"`
 }
 
 // Plan is what a validator's process reads from its standard input.
@@ -71,6 +72,7 @@ func main() {
 	flag.IntVar(&s.WarmUpS, "warm-up-s", 8, "seconds of load before measuring")
 	flag.IntVar(&s.MeasureS, "measure-s", 30, "seconds measured")
 	flag.IntVar(&s.DrainS, "drain-s", 15, "seconds after which an action counts as never certified")
+	flag.BoolVar(&s.InMemory, "in-memory", false, "keep the data in /dev/shm, which makes syncs free")
 	child := flag.Bool("child", false, "be one validator (used by the program itself)")
 	flag.Parse()
 	if *child {
@@ -86,7 +88,11 @@ func main() {
 }
 
 func run(s Settings) map[string]any {
-	folder := must(os.MkdirTemp("", "cometbft-baseline-"))
+	parent := os.TempDir()
+	if s.InMemory {
+		parent = "/dev/shm"
+	}
+	folder := must(os.MkdirTemp(parent, "cometbft-baseline-"))
 	defer os.RemoveAll(folder)
 	loadBefore, _ := os.ReadFile("/proc/loadavg")
 	ports := freePorts(2 * s.Validators)
