@@ -1,6 +1,12 @@
-//! `hollowmere version`
+//! `hollowmere version`: enough for two operators to tell whether they run the same thing.
+
+use hollowmere_protocol::Domain;
+use hollowmere_rules::VERSION_NEWEST;
 
 pub fn run() -> anyhow::Result<()> {
+    let program = std::fs::read(std::env::current_exe()?)?;
     println!("hollowmere {}", env!("CARGO_PKG_VERSION"));
+    println!("rules      versions 1 to {VERSION_NEWEST}");
+    println!("program    {:.16}", Domain::named("hollowmere/program").hash(&program));
     Ok(())
 }

@@ -14,10 +14,11 @@ use std::{
         Arc,
         atomic::{AtomicU64, Ordering},
     },
-    time::Duration,
+    time::{Duration, Instant, SystemTime},
 };
 
 use anyhow::Context;
+use futures::future::join_all;
 use hollowmere_client::{Config, Event, Follow, Health, Player, now_ms};
 use hollowmere_protocol::{Founding, FoundingRecord, Roots};
 use hollowmere_rules::Params;
@@ -27,6 +28,7 @@ use crate::{
     commands::found::first_state,
     files,
     node::{self, folder::DataFolder, key_file},
+    remote::Remotes,
 };
 use controls::Controls;
 pub use links::ReservedPort;
@@ -75,12 +77,16 @@ pub async fn run(
         folder.display()
     ));
 
-    let applied = Arc::new(AtomicU64::new(0));
-    bots::spawn(&founding, &urls, bot_count, &applied);
-    let observer = Player::new(founding, urls, Config::new(Follow::Ticks, None, all));
+    let live = async {
+        catch_up(&founding, &urls).await;
+        let applied = Arc::new(AtomicU64::new(0));
+        bots::spawn(&founding, &urls, bot_count, &applied);
+        let observer = Player::new(founding, urls, Config::new(Follow::Ticks, None, all));
+        show_ticks(observer, &applied).await;
+    };
     tokio::select! {
         () = stop => {}
-        () = show_ticks(observer, &applied) => {}
+        () = live => {}
         () = show_failures(&controls) => {}
     }
     controls.witnesses.lock().await.stop_all_cleanly().await;
@@ -110,6 +116,39 @@ fn found(folder: &Path, witness_count: u16, bot_count: u32) -> anyhow::Result<Fo
     }
     let record = FoundingRecord::new("dev", now_ms(), cards, world, roots);
     Ok(FoundingRecord::clone(&*record.check()?))
+}
+
+/// Waits until the ticks that fell due since the last run are certified. A client that started
+/// before then would have to follow every one of them.
+async fn catch_up(founding: &Founding, urls: &[String]) {
+    let remotes = Remotes::new(urls).expect("they are our own URLs");
+    let newest_at = async |witness| {
+        let (_, body) = remotes.get(witness, "/v1/status").await.ok()?;
+        serde_json::from_slice::<hollowmere_gateway::json::Status>(&body).ok()?.newest
+    };
+    let mut shown = (Instant::now(), None);
+    loop {
+        tokio::time::sleep(Duration::from_millis(200)).await;
+        let newest = join_all((0..urls.len()).map(newest_at)).await.into_iter().max().flatten();
+        let Some(newest) = newest else { continue };
+        let overdue = founding.tick_at(SystemTime::now()).saturating_sub(newest);
+        if overdue < 20 {
+            return;
+        }
+        let Some(before) = shown.1 else {
+            say(format!(
+                "{overdue} ticks fell due since the last run. To skip them, delete the folder for a new world."
+            ));
+            shown = (Instant::now(), Some(overdue));
+            continue;
+        };
+        if shown.0.elapsed() >= Duration::from_secs(3) && overdue < before {
+            let left = (shown.0.elapsed().as_secs_f64() * overdue as f64
+                / (before - overdue) as f64) as u64;
+            say(format!("catching up: at tick {newest}, {overdue} to go, about {left} s"));
+            shown = (Instant::now(), Some(overdue));
+        }
+    }
 }
 
 async fn show_ticks(mut observer: Player, applied: &AtomicU64) {
