@@ -36,9 +36,6 @@ fn main() -> ExitCode {
 
 /// The page comes first, because the program carries a copy of it.
 fn build_page() -> Result {
-    if !Path::new("web/package-lock.json").exists() {
-        return Ok(());
-    }
     run("web", "npm ci --no-audit --no-fund")?;
     run("web", "npm run build")
 }
@@ -55,16 +52,19 @@ fn dev(flags: &[String]) -> Result {
     Err(format!("cannot run cargo: {}", Command::new("cargo").args(arguments).args(flags).exec()))
 }
 
+/// Goes on after a failure, so that one run shows all of them.
 fn test() -> Result {
-    run(".", "cargo fmt --all --check")?;
     build()?;
-    run(".", "cargo clippy --release --locked --workspace --all-targets -- -D warnings")?;
-    run(".", "cargo test --release --locked --workspace --no-fail-fast")?;
-    if Path::new("web/package-lock.json").exists() {
-        run("web", "npm run check")?;
-        run("web", "npm test")?;
-    }
-    Ok(())
+    let checks = [
+        (".", "cargo fmt --all --check"),
+        (".", "cargo clippy --release --locked --workspace --all-targets -- -D warnings"),
+        (".", "cargo test --release --locked --workspace --no-fail-fast"),
+        ("web", "npm run check"),
+        ("web", "npm test"),
+    ];
+    let failures: Vec<_> =
+        checks.iter().filter_map(|(folder, line)| run(folder, line).err()).collect();
+    if failures.is_empty() { Ok(()) } else { Err(failures.join("\n")) }
 }
 
 fn run(folder: &str, line: &str) -> Result {

@@ -26,7 +26,7 @@ pub enum Step {
     Endorse {
         draft: PathBuf,
         #[command(flatten)]
-        config: config::Args,
+        config: Box<config::Args>,
     },
     /// Check that every witness endorsed a draft, and write the founding record. Everyone should.
     Seal {
