@@ -2,14 +2,17 @@
 //!
 //! `cargo run --release --example fanout -- PLAYERS CROWD THREADS`, where PLAYERS of the 40,000 online use
 //! this gateway and CROWD of the 40,000 stand in one area. The ticks are executed beforehand and handed over
-//! on their boundaries. The players are a second process, for the limit on open files.
+//! on their boundaries. The players are a second process, for the limit on open files. They also send
+//! actions at the peak's rate, which are timed to the door and then dropped.
 
 #[path = "../tests/stage/mod.rs"]
 mod stage;
 
 use hollowmere_client::{CertificateCache, Config, Event, Follow, Player};
 use hollowmere_gateway::Limits;
-use hollowmere_protocol::{EntityId, Founding, Tick};
+use hollowmere_protocol::{
+    Action, EntityId, Founding, Tick, api::Request, encode, keys::SecretKey,
+};
 use hollowmere_state::testing::{Load, Traffic};
 use stage::{Stage, port::Backstage};
 use std::{
@@ -24,10 +27,10 @@ use std::{
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// Time to make the world and execute its ticks; then to log in; then the measured ticks.
-const LEAD: Duration = Duration::from_secs(45);
+const LEAD: Duration = Duration::from_secs(30);
 const WALKING: Tick = 20;
-const LOGIN: Tick = WALKING + 15;
-const LAST: Tick = LOGIN + 30;
+const LOGIN: Tick = WALKING + 10;
+const LAST: Tick = LOGIN + 25;
 
 fn main() {
     let numbers: Vec<usize> = std::env::args().skip(1).map(|it| it.parse().unwrap()).collect();
@@ -73,7 +76,23 @@ fn serve(players: usize, crowd: u32, threads: usize) {
     }
     let cpu = (cpu_ms() - cpu_before) / (LAST - LOGIN) as f64;
     child.wait().unwrap();
+    let admissions = backstage.admissions.lock();
+    let measured = admissions.iter().filter(|(_, at)| *at > founding.boundary(LOGIN));
+    let delays = measured.map(|&(sent_us, at)| (unix_us(at) - sent_us) as f64 / 1000.0);
+    println!("an action: admitted after {} ms", spread(delays.collect()));
     println!("gateway: {cpu:.0} ms of processor a tick; last write after {} ms", spread(written));
+}
+
+fn unix_us(time: SystemTime) -> u64 {
+    time.duration_since(SystemTime::UNIX_EPOCH).unwrap().as_micros() as u64
+}
+
+/// Its sequence number is the time.
+fn send_timed_action(player: &mut Player, citizen: EntityId, key: &SecretKey) {
+    let Some(tick) = player.client().seen().map(|seen| seen.tick()) else { return };
+    let (founding, now_us) = (player.client().founding(), unix_us(SystemTime::now()));
+    let action = Action::sign(founding, key, citizen, now_us, tick + 50, "verb".into());
+    player.send_untracked(encode(&Request::Submit(action)).into());
 }
 
 /// Of this process, on Linux.
@@ -101,9 +120,19 @@ async fn play() {
         let mut player = Player::new(founding.clone(), Arc::clone(&addresses), config);
         tokio::spawn(async move {
             tokio::time::sleep(Duration::from_millis(u64::from(citizen) % 3000)).await;
-            let mut ticks = Vec::new();
+            let key =
+                SecretKey::of_founding_citizen(player.client().founding().world.seed, citizen);
+            let (mut ticks, mut beat) =
+                (Vec::new(), tokio::time::interval(Duration::from_millis(1333)));
             while ticks.len() < (LAST - LOGIN) as usize {
-                match player.next().await {
+                let event = tokio::select! {
+                    event = player.next() => event,
+                    _ = beat.tick() => {
+                        send_timed_action(&mut player, citizen, &key);
+                        continue;
+                    }
+                };
+                match event {
                     Event::Tick(seen) if seen.tick() > LOGIN => {
                         let age = player.client().founding().boundary(seen.tick()).elapsed();
                         let age_ms = age.unwrap().as_secs_f64() * 1000.0;

@@ -12,7 +12,7 @@ use hollowmere_protocol::{
     decode, encode,
 };
 use parking_lot::Mutex;
-use std::sync::Arc;
+use std::{sync::Arc, time::SystemTime};
 use tokio_tungstenite::tungstenite::Message;
 
 pub struct Backstage {
@@ -21,6 +21,8 @@ pub struct Backstage {
     pub recent: watch::Sender<Arc<Recent>>,
     /// `None` for a lane that is full.
     pub lane: Mutex<Option<Vec<Action>>>,
+    /// Each admitted action's sequence number, and when that was.
+    pub admissions: Mutex<Vec<(u64, SystemTime)>>,
 }
 
 impl Backstage {
@@ -30,6 +32,7 @@ impl Backstage {
             recent: watch::Sender::new(stage.recent(stage.newest()).into()),
             stage: stage.into(),
             lane: Some(Vec::new()).into(),
+            admissions: Mutex::default(),
         });
         let gateway = Gateway::new(backstage.clone(), Config { limits, ..Config::default() });
         let serving = gateway.serve(([127, 0, 0, 1], 0).into(), <_>::default(), threads).unwrap();
@@ -59,6 +62,7 @@ impl Source for Backstage {
     }
 
     fn submit(&self, action: CheckedAction) -> Result<(), Reason> {
+        self.admissions.lock().push((action.sequence, SystemTime::now()));
         self.lane.lock().as_mut().ok_or(Reason::Busy).map(|lane| lane.push(action.into_action()))
     }
 
