@@ -22,19 +22,22 @@ pub struct Proof {
 }
 
 impl Proof {
-    /// `leaves` must rise strictly. `node(level, index)` reads the tree.
-    pub fn build(depth: u8, leaves: &[u32], mut node: impl FnMut(u8, u32) -> Hash) -> Self {
-        let mut proof = Self::default();
+    /// `leaves` must rise strictly. `family(level, parent)` reads the four nodes of that level under `parent`.
+    pub fn build(depth: u8, leaves: &[u32], mut family: impl FnMut(u8, u32) -> [Hash; 4]) -> Self {
+        let hashes = Vec::with_capacity(3 * usize::from(depth) + leaves.len());
+        let mut proof = Self { present: Vec::new(), hashes };
         let mut sibling_count = 0;
         let mut known = leaves.to_vec();
         for level in 0..depth {
-            for family in known.chunk_by(|a, b| a / 4 == b / 4) {
-                let first = family[0] & !3;
-                for index in (first..=first + 3).filter(|index| !family.contains(index)) {
+            for members in known.chunk_by(|a, b| a / 4 == b / 4) {
+                let first = members[0] & !3;
+                for (index, hash) in (first..=first + 3).zip(family(level, first / 4)) {
+                    if members.contains(&index) {
+                        continue;
+                    }
                     if sibling_count % 8 == 0 {
                         proof.present.push(0);
                     }
-                    let hash = node(level, index);
                     if hash != Hash::EMPTY {
                         proof.present[sibling_count / 8] |= 1 << (sibling_count % 8);
                         proof.hashes.push(hash);
@@ -89,41 +92,48 @@ pub struct BadProof;
 /// A tree built once from its leaves.
 #[derive(Clone, Debug)]
 pub struct Tree {
-    /// The nodes that are not vacant, by level and then by index.
-    levels: Vec<Vec<(u32, Hash)>>,
+    /// The nodes that are not vacant, by level. Indexes stand apart, so that a search stays in the cache.
+    levels: Vec<(Vec<u32>, Vec<Hash>)>,
 }
 
 impl Tree {
     pub fn build(depth: u8, leaves: Vec<(u32, Hash)>) -> Self {
         assert!(leaves.is_sorted_by(|a, b| a.0 < b.0), "leaves rise strictly");
         assert!(leaves.last().is_none_or(|last| u64::from(last.0) >> (2 * depth) == 0));
-        let mut levels = vec![leaves];
-        for level in 0..usize::from(depth) {
-            let parents = levels[level].chunk_by(|a, b| a.0 / 4 == b.0 / 4).map(|family| {
+        let (mut levels, mut nodes) = (Vec::new(), leaves);
+        for _ in 0..depth {
+            let parents = nodes.chunk_by(|a, b| a.0 / 4 == b.0 / 4).map(|family| {
                 let mut children = [Hash::EMPTY; 4];
                 family.iter().for_each(|&(index, hash)| children[index as usize % 4] = hash);
                 (family[0].0 / 4, parent(&children))
             });
-            levels.push(parents.collect());
+            let parents = parents.collect();
+            levels.push(std::mem::replace(&mut nodes, parents).into_iter().unzip());
         }
+        levels.push(nodes.into_iter().unzip());
         Self { levels }
     }
 
     pub fn root(&self) -> Hash {
-        self.node(self.depth(), 0)
+        self.family(self.depth(), 0)[0]
     }
 
     pub fn prove(&self, leaves: &[u32]) -> Proof {
-        Proof::build(self.depth(), leaves, |level, index| self.node(level, index))
+        Proof::build(self.depth(), leaves, |level, parent| self.family(level, parent))
     }
 
     fn depth(&self) -> u8 {
         self.levels.len() as u8 - 1
     }
 
-    fn node(&self, level: u8, index: u32) -> Hash {
-        let nodes = &self.levels[usize::from(level)];
-        nodes.binary_search_by_key(&index, |node| node.0).map_or(Hash::EMPTY, |at| nodes[at].1)
+    fn family(&self, level: u8, parent: u32) -> [Hash; 4] {
+        let (indexes, hashes) = &self.levels[usize::from(level)];
+        let first = indexes.partition_point(|index| index / 4 < parent);
+        let mut family = [Hash::EMPTY; 4];
+        for at in (first..indexes.len()).take_while(|&at| indexes[at] / 4 == parent) {
+            family[indexes[at] as usize % 4] = hashes[at];
+        }
+        family
     }
 }
 

@@ -36,8 +36,12 @@ pub struct Area {
 impl Area {
     /// Its leaf in the scenes tree. The bits of x and y alternate, so neighbours share most of a proof.
     pub fn leaf(self) -> u32 {
-        let spread =
-            |byte: u8| (0..8).map(|bit| (u32::from(byte) >> bit & 1) << (2 * bit)).sum::<u32>();
+        let spread = |byte: u8| {
+            let bits = u32::from(byte);
+            let bits = (bits | bits << 4) & 0x0f0f;
+            let bits = (bits | bits << 2) & 0x3333;
+            (bits | bits << 1) & 0x5555
+        };
         spread(self.x) | spread(self.y) << 1
     }
 
@@ -54,7 +58,7 @@ impl Area {
         };
         let mut areas: Vec<_> =
             near(self.y).flat_map(|y| near(self.x).map(move |x| Self { x, y })).collect();
-        areas.sort_by_cached_key(|area| area.leaf());
+        areas.sort_unstable_by_key(|area| area.leaf());
         areas
     }
 }

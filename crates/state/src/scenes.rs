@@ -14,18 +14,21 @@ const SCENES_AT_ONCE: usize = 16;
 
 /// How one tick changed the scenes.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct SceneDeltas(Vec<(u32, SceneDelta)>);
+pub struct SceneDeltas {
+    /// Apart from the deltas, since a gateway searches them nine times for each player.
+    leaves: Vec<u32>,
+    deltas: Vec<SceneDelta>,
+}
 
 impl SceneDeltas {
     /// `None` if nothing changed there.
     pub fn get(&self, area: Area) -> Option<&SceneDelta> {
-        let at = self.0.binary_search_by_key(&area.leaf(), |entry| entry.0).ok()?;
-        Some(&self.0[at].1)
+        Some(&self.deltas[self.leaves.binary_search(&area.leaf()).ok()?])
     }
 
     /// By rising leaf.
     pub fn iter(&self) -> impl ExactSizeIterator<Item = (Area, &SceneDelta)> {
-        self.0.iter().map(|(leaf, delta)| (Area::of_leaf(*leaf), delta))
+        self.leaves.iter().map(|&leaf| Area::of_leaf(leaf)).zip(&self.deltas)
     }
 }
 
@@ -113,6 +116,6 @@ pub(crate) fn follow(
         });
         changed.collect::<Vec<_>>()
     });
-    let (leaves, deltas) = batches.into_iter().flatten().unzip();
-    (scenes.with(leaves, threads), SceneDeltas(deltas))
+    let (changed, (leaves, deltas)) = batches.into_iter().flatten().unzip();
+    (scenes.with(changed, threads), SceneDeltas { leaves, deltas })
 }

@@ -89,7 +89,9 @@ impl<T: Send + Sync> Tree<T> {
     }
 
     pub fn prove(&self, leaves: &[u32]) -> Proof {
-        Proof::build(self.depth, leaves, |level, index| self.hash(level, index))
+        Proof::build(self.depth, leaves, |level, parent| {
+            self.find(level + 1, parent).map_or([Hash::EMPTY; 4], |node| node.hashes)
+        })
     }
 
     fn find(&self, level: u8, index: u32) -> Option<&Node<T>> {
