@@ -234,11 +234,17 @@ async fn page(State(gateway): Shared, parts: Parts<(EntityId, u32)>) -> Answer<j
 #[utoipa::path(get, path = "/v1/scenes/{x}/{y}",
     params(("x" = u8, Path, maximum = 255, example = 0), ("y" = u8, Path, maximum = 255, example = 0)),
     responses((status = 200, description = "In the newest tick", body = json::Scene), Problems))]
-async fn scene(State(gateway): Shared, parts: Parts<(u8, u8)>) -> Answer<json::Scene> {
+async fn scene(
+    State(gateway): Shared,
+    Extension(visitor): Extension<Visitor>,
+    parts: Parts<(u8, u8)>,
+) -> Answer<json::Scene> {
     let ((x, y), saved) = (parts?.0, gateway.newest()?);
     let area = Area { x, y };
     let proof =
         SceneProof { scene: saved.world.scene(area), proof: saved.world.prove_scenes(&[area]) };
+    // A crowd takes as long to write out as dozens of other answers.
+    (0..proof.scene.0.len() >> 13).try_for_each(|_| gateway.charge(&visitor))?;
     Ok(Json(json::Scene {
         certificate: saved.certified.certificate().clone(),
         sights: proof.scene.sights().map(Into::into).collect(),
