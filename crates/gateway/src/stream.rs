@@ -17,15 +17,20 @@ use std::{
     io::ErrorKind,
     sync::{
         Arc,
-        atomic::{AtomicU64, Ordering::Relaxed},
+        atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed},
     },
     time::Duration,
 };
 use tokio::{
+    runtime::Handle,
     sync::Notify,
+    task::yield_now,
     time::{Instant, sleep, timeout, timeout_at},
 };
 use tokio_tungstenite::tungstenite;
+
+/// About a millisecond's work.
+const WAKE_AT_ONCE: usize = 32;
 
 /// Everyone who said hello. One task wakes them, so that none needs a timer, and so that it can pick the order.
 #[derive(Default)]
@@ -55,22 +60,36 @@ pub async fn announce(gateway: Arc<Gateway>) {
 }
 
 impl Gateway {
-    /// Those who wait for a receipt go first. Tasks run roughly in the order in which they are woken.
+    /// Those who wait for a receipt go first.
+    ///
+    /// They are woken a few at a time. A task that waits in the runtime's queue reads nothing, so waking all
+    /// at once would hold up the very actions that are in a hurry for the next boundary.
     fn wake(&self, recent: &Recent) {
         self.counters.delivery_us.store(self.seats.delivery_us.swap(0, Relaxed), Relaxed);
         self.seats.woken_at_us.store(self.now_us(), Relaxed);
         let executed = recent.newest().and_then(|newest| newest.executed.as_deref());
-        let seats = self.seats.taken.lock();
-        let mut idle = Vec::new();
-        for (_, (follow, bell)) in seats.iter() {
+        let (mut bells, mut idle) = (Vec::new(), Vec::new());
+        for (_, (follow, bell)) in self.seats.taken.lock().iter() {
             match (follow, executed) {
                 (Follow::Citizen(id), Some(tick)) if tick.receipts.of(*id).is_empty() => {
-                    idle.push(bell);
+                    idle.push(bell.clone());
                 }
-                _ => bell.notify_one(),
+                _ => bells.push(bell.clone()),
             }
         }
-        idle.into_iter().for_each(|bell| bell.notify_one());
+        bells.append(&mut idle);
+        let line = Arc::new((bells, AtomicUsize::new(0)));
+        for _ in 0..Handle::current().metrics().num_workers() {
+            let line = line.clone();
+            tokio::spawn(async move {
+                while let Some(few) = line.0.chunks(WAKE_AT_ONCE).nth(line.1.fetch_add(1, Relaxed))
+                {
+                    few.iter().for_each(|bell| bell.notify_one());
+                    // Comes back once this thread has served them, and has looked at its sockets.
+                    yield_now().await;
+                }
+            });
+        }
     }
 }
 
