@@ -181,10 +181,7 @@ impl Session {
             // Each delta was encoded once, when the tick was executed. Here it is only shared.
             let scene = |&area: &Area| match held {
                 Some((old, tick)) if old.x.abs_diff(area.x).max(old.y.abs_diff(area.y)) <= 1 => {
-                    match tick.deltas.get(area) {
-                        Some(_) => SceneUpdate::Whole(saved.world.scene(area)),
-                        None => SceneUpdate::Delta(Default::default()),
-                    }
+                    SceneUpdate::Delta(tick.deltas.get(area).cloned().unwrap_or_default())
                 }
                 _ => SceneUpdate::Whole(saved.world.scene(area)),
             };
