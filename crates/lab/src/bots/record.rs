@@ -75,6 +75,10 @@ pub enum What {
     Left {
         trouble: String,
     },
+    /// Since the last such record, a frame lay unread this long because the thread was busy.
+    Lagged {
+        ms: u32,
+    },
 }
 
 /// A bot's surroundings.

@@ -22,7 +22,10 @@ use tokio_tungstenite::tungstenite::{
     protocol::WebSocketConfig,
 };
 
-use super::{Link, Order, Players, record::Writer};
+use super::{
+    Link, Order, Players,
+    record::{Record, What, Writer},
+};
 use crate::run::unix_ms;
 
 /// How often to look whether the run is over, and whether a slow reader reads again.
@@ -31,8 +34,8 @@ const FRAMES_PER_TURN: usize = 8;
 
 struct Wire {
     stage: Stage,
-    /// It is in `ready` or in `stalled`.
-    is_queued: bool,
+    /// Since when it is in `ready`, or was last found in `stalled`.
+    queued_ms: Option<u64>,
 }
 
 enum Stage {
@@ -48,6 +51,8 @@ struct Driver<'a, P> {
     wires: HashMap<Link, Wire>,
     ready: BinaryHeap<Reverse<(u64, Link)>>,
     stalled: Vec<Link>,
+    /// The longest that a link waited in `ready` since the last look.
+    lag_ms: u64,
 }
 
 /// Returns once the players are done and `may_end` agrees.
@@ -58,7 +63,8 @@ pub fn drive(
     may_end: impl Fn() -> bool,
 ) -> Result<()> {
     let (wires, ready, stalled) = Default::default();
-    let mut driver = Driver { players, addresses, poll: Poll::new()?, wires, ready, stalled };
+    let mut driver =
+        Driver { players, addresses, poll: Poll::new()?, wires, ready, stalled, lag_ms: 0 };
     let mut events = Events::with_capacity(1 << 14);
     let mut look_ms = 0;
     loop {
@@ -66,6 +72,10 @@ pub fn drive(
         if now_ms >= look_ms {
             look_ms = now_ms + LOOK_MS;
             std::mem::take(&mut driver.stalled).into_iter().for_each(|link| driver.queue(link));
+            let ms = std::mem::take(&mut driver.lag_ms) as u32;
+            let lagged =
+                Record { at_ms: now_ms, citizen: 0, witness: 0, what: What::Lagged { ms } };
+            driver.players.output().records.push(lagged);
             writer.write(driver.players.output().records.drain(..))?;
             if driver.players.is_done(now_ms) && may_end() {
                 driver.players.finish(now_ms);
@@ -105,12 +115,14 @@ impl<P: Players> Driver<'_, P> {
     }
 
     fn wake(&mut self, link: Link) {
-        if self.wires.get_mut(&link).is_some_and(|it| !std::mem::replace(&mut it.is_queued, true)) {
+        if self.wires.get_mut(&link).is_some_and(|wire| wire.queued_ms.is_none()) {
             self.queue(link);
         }
     }
 
     fn queue(&mut self, link: Link) {
+        let Some(wire) = self.wires.get_mut(&link) else { return };
+        wire.queued_ms = Some(unix_ms());
         match self.players.urgency(link) {
             Some(urgency) => self.ready.push(Reverse((urgency, link))),
             None => self.stalled.push(link),
@@ -142,7 +154,7 @@ impl<P: Players> Driver<'_, P> {
                 let interest = Interest::READABLE | Interest::WRITABLE;
                 self.poll.registry().register(&mut stream, token_of(link), interest)?;
                 let stage = Stage::Connecting(stream, address);
-                self.wires.insert(link, Wire { stage, is_queued: false });
+                self.wires.insert(link, Wire { stage, queued_ms: None });
             }
             Err(error) if error.raw_os_error() == Some(EMFILE) => {
                 return Err(error).context("run more shards, with fewer bots each");
@@ -159,6 +171,7 @@ impl<P: Players> Driver<'_, P> {
 
     fn serve(&mut self, link: Link) {
         let Some(wire) = self.wires.get_mut(&link) else { return };
+        self.lag_ms = self.lag_ms.max(wire.queued_ms.map_or(0, |ms| unix_ms().saturating_sub(ms)));
         let Stage::Open(socket) = &mut wire.stage else { return self.greet(link) };
         // An error shows again on reading.
         let _ = socket.flush();
@@ -166,7 +179,7 @@ impl<P: Players> Driver<'_, P> {
             match socket.read() {
                 Ok(Message::Binary(frame)) => self.players.handle_frame(link, &frame, &unix_ms),
                 Ok(Message::Ping(_) | Message::Pong(_)) => {}
-                Err(error) if would_block(&error) => return wire.is_queued = false,
+                Err(error) if would_block(&error) => return wire.queued_ms = None,
                 _ => return self.lose(link),
             }
         }
@@ -187,7 +200,7 @@ impl<P: Players> Driver<'_, P> {
             Err(HandshakeError::Failure(_)) => return self.lose(link),
         };
         let is_open = matches!(stage, Stage::Open(_));
-        self.wires.insert(link, Wire { stage, is_queued: false });
+        self.wires.insert(link, Wire { stage, queued_ms: None });
         if is_open {
             self.players.handle_opened(link, unix_ms());
             self.wake(link);

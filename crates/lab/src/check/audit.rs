@@ -148,6 +148,11 @@ impl<'a> Audit<'a> {
             What::Caught { lie } => self.lied(witness, at_ms, lie),
             What::Held(certificate) => self.held(witness, at_ms, *certificate),
             What::Left { trouble } => *self.verdict.troubles.entry(trouble).or_default() += 1,
+            What::Lagged { ms } => {
+                if let Some(phase) = self.plan.phase_at(at_ms) {
+                    self.tally(phase).unread_ms.add(Some(ms.into()));
+                }
+            }
             What::Stalled => {}
         }
     }

@@ -258,6 +258,7 @@ impl Evidence<'_> {
             online: online.per_mille(500).unwrap_or(0),
             sent_percent: percent(sent, Plan::scheduled(phase, 1.0)),
             behind_ms: (&tally.behind_ms).into(),
+            unread_ms: (&tally.unread_ms).into(),
             certified_per_s: per_s(tally.certified),
             receipts_per_s: per_s(tally.receipts),
             changed_state_percent: percent(tally.changed_state, tally.certified),

@@ -56,6 +56,8 @@ pub struct PhaseReport {
     pub sent_percent: f64,
     /// How far the bots ran behind their schedule. It is part of the wait.
     pub behind_ms: Waits,
+    /// The longest that a busy thread of bots left a frame unread, in each 100 ms. Also part of it.
+    pub unread_ms: Spread,
     /// Honest actions of this phase that were certified, whenever that was.
     pub certified_per_s: f64,
     /// Receipts of honest actions that arrived during this phase.

@@ -97,6 +97,7 @@ pub struct Verdict {
 pub struct PhaseTally {
     pub sent: BTreeMap<Kind, u64>,
     pub behind_ms: Histogram,
+    pub unread_ms: Histogram,
     /// Of this phase's honest actions.
     pub certified: u64,
     pub changed_state: u64,
@@ -154,6 +155,7 @@ impl PhaseTally {
     fn merge(&mut self, other: Self) {
         merge(&mut self.sent, other.sent, |all, more| *all += more);
         self.behind_ms.merge(&other.behind_ms);
+        self.unread_ms.merge(&other.unread_ms);
         self.certified += other.certified;
         self.changed_state += other.changed_state;
         self.receipts += other.receipts;

@@ -1,6 +1,6 @@
 //! Many seeds side by side, and what makes one fail.
 
-use std::{collections::BTreeMap, fs, ops::Range, thread, time::Instant};
+use std::{collections::BTreeMap, fs, ops::Range, thread};
 
 use anyhow::Result;
 use parking_lot::Mutex;
@@ -166,11 +166,11 @@ pub fn run(seeds: Range<u64>, args: &Args) -> Result<bool> {
     let work = || {
         let _quiet = tracing::subscriber::set_default(tracing::subscriber::NoSubscriber::new());
         while let Some(seed) = { seeds.lock().next() } {
-            let began = Instant::now();
+            let began = thread_seconds();
             let outcome = run_seed(seed);
             let mut summary = summary.lock();
             summary.add(seed, &outcome);
-            summary.core_hours += began.elapsed().as_secs_f64() / 3_600.0;
+            summary.core_hours += (thread_seconds() - began) / 3_600.0;
         }
     };
     let threads = args.threads.unwrap_or(thread::available_parallelism()?.get());
@@ -193,6 +193,12 @@ pub fn run(seeds: Range<u64>, args: &Args) -> Result<bool> {
     }
     println!("seeds: {passed} passed, {} failed", summary.failed.len());
     Ok(summary.failed.is_empty())
+}
+
+/// The processor time that this thread has used.
+fn thread_seconds() -> f64 {
+    let time = rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime);
+    time.tv_sec as f64 + time.tv_nsec as f64 / 1e9
 }
 
 /// With all that there is to say about it.

@@ -1,0 +1,147 @@
+//! The witness, gateway, client, bots and checker together, in simulated time.
+
+use std::{collections::BTreeMap, process::Command};
+
+use hollowmere_lab::{
+    bots::record::{Kind, What},
+    sim::{self, Judged, Played, Setup},
+};
+
+fn lab(arguments: &[&str]) -> String {
+    let output = Command::new(env!("CARGO_BIN_EXE_hollowmere-lab")).args(arguments).output();
+    let output = output.unwrap();
+    let said = String::from_utf8(output.stdout).unwrap();
+    assert!(output.status.success(), "{said}{}", String::from_utf8_lossy(&output.stderr));
+    said
+}
+
+/// Plays it, and insists that it passes as a seed would have to.
+#[track_caller]
+fn story(witnesses: usize, rest: &str) -> (Played, Judged) {
+    let world = format!("witnesses = {witnesses}, citizens = 400, entities = 4000, state_mb = 1");
+    let workload = format!("name = 'story'\nseed = 1\nworld = {{ {world} }}\n{rest}");
+    let setup = Setup { sharing_nothing: 1, ..Setup::default() };
+    let played = sim::play(&workload.parse().unwrap(), setup).unwrap();
+    let judged = sim::judge(&played).unwrap();
+    assert!(judged.failures.is_empty(), "{:?}\n{}", judged.failures, judged.report);
+    (played, judged)
+}
+
+#[test]
+fn a_seed_gives_the_same_run_in_another_process() {
+    for seed in [204, 210, 226] {
+        let (played, _) = sim::run_seed(seed).unwrap();
+        let fingerprint = format!("fingerprint {:.16}", played.fingerprint);
+        assert!(lab(&["sim", "--seeds", &seed.to_string()]).contains(&fingerprint));
+    }
+}
+
+#[test]
+fn two_hundred_seeds_keep_every_promise() {
+    lab(&["sim", "--seeds", "1..240", "--witnesses-max", "7"]);
+}
+
+#[test]
+fn a_workload_file_leaves_a_folder_that_can_be_checked_again() {
+    let dir = tempfile::tempdir().unwrap();
+    let dir = dir.path().to_str().unwrap();
+    lab(&["sim", concat!(env!("CARGO_MANIFEST_DIR"), "/../../workloads/smoke.toml"), "--out", dir]);
+    assert!(lab(&["check", dir]).contains("Every promise was kept."));
+}
+
+#[test]
+fn bots_do_all_that_a_phase_asks_for() {
+    let (played, Judged { report, .. }) = story(
+        4,
+        "network = { round_trip_ms = 200 }
+        [[phase]]
+        for_s = 6
+        online = 100
+        actions_per_s = 200
+        mix = { move = 50, gather = 12, attack = 12, say = 6, craft = 5, trade = 5, stash = 3, build = 2, join = 1 }
+        citizen_skew = 3.0
+        gateway_skew = 2.0
+        crowd = 30
+        [[phase]]
+        for_s = 24
+        actions_per_s = 100
+        in_step_percent = 50
+        churn_per_s = 1
+        slow_reader_percent = 10
+        hostile = { duplicate = 5, replay = 5, equivocate = 5, forged = 5, malformed = 5, expired = 5, spam = 8 }
+        [[phase]]
+        for_s = 6
+        online = 60
+        slow_reader_percent = 0
+        hostile = {}",
+    );
+    for phase in &report.phases {
+        assert_eq!((phase.sent_percent, phase.never_certified), (100.0, 0), "{report}");
+        assert!(phase.changed_state_percent > 80.0, "{report}");
+    }
+    assert!((60..=64).contains(&report.phases[2].online), "{report}");
+    let hostile: Vec<_> = report.phases[1].hostile_sent.values().copied().collect();
+    // Duplicate, equivocate, expired, forged, malformed, replay, rival, spam.
+    assert_eq!(hostile, [240, 120, 120, 120, 120, 120, 120, 192]);
+
+    let count = |is: fn(&What) -> bool| played.bots.iter().filter(|it| is(&it.what)).count();
+    assert!(count(|what| matches!(what, What::Stalled)) >= 10);
+    assert!(count(|what| matches!(what, What::Rejected { .. })) > 10, "some rivals win");
+    assert!(count(|what| matches!(what, What::LoggedOn { .. })) > 100 + 24);
+
+    let (mut per_tick, mut crowd, mut first_witnesses) = (BTreeMap::new(), Vec::new(), [0; 4]);
+    for record in &played.bots {
+        let tick = played.plan.tick_at(record.at_ms);
+        match &record.what {
+            What::Sent(sent) if sent.kind == Kind::Honest => {
+                *per_tick.entry((record.citizen, tick)).or_insert(0) += 1;
+            }
+            What::Saw { tick: 25, view: Some(view), in_crowd: true, .. } => crowd.push(view.centre),
+            What::LoggedOn { .. } => first_witnesses[usize::from(record.witness)] += 1,
+            _ => {}
+        }
+    }
+    assert_eq!(per_tick.values().max(), Some(&2));
+    let area = played.plan.crowd_area();
+    assert!(crowd.iter().filter(|at| (at.x, at.y) == (area.x, area.y)).count() >= 20);
+    first_witnesses.sort_unstable();
+    assert!(first_witnesses[3] > 3 * first_witnesses[2], "{first_witnesses:?}");
+}
+
+#[test]
+fn at_a_round_trip_of_a_second_the_world_advances_late() {
+    let (_, Judged { report, .. }) = story(
+        7,
+        "network = { round_trip_ms = 1000 }
+        phase = [{ for_s = 40, online = 5, actions_per_s = 2 }, { for_s = 30 }]",
+    );
+    assert!(report.phases[1].tick_ms.max.is_some_and(|ms| ms < 6_000), "{report}");
+}
+
+#[test]
+fn after_a_spell_of_slow_links_the_world_speeds_up_again() {
+    let (_, Judged { report, .. }) = story(
+        7,
+        "network = { round_trip_ms = 200 }
+        phase = [{ for_s = 55, online = 5, actions_per_s = 2 }, { for_s = 10 }]
+        fault = [{ at_s = 5, do = 'slow', who = { all = true }, delay_ms = 400, for_s = 40 }]",
+    );
+    assert!(report.phases[1].tick_ms.max.is_some_and(|ms| ms < 500), "{report}");
+}
+
+#[test]
+fn clocks_that_are_seconds_off_on_a_third_change_nothing() {
+    for offset_ms in [-5_000, 5_000] {
+        let (_, Judged { report, .. }) = story(
+            7,
+            &format!(
+                "network = {{ round_trip_ms = 200 }}
+                phase = [{{ for_s = 8, online = 14, actions_per_s = 20 }}, {{ for_s = 15 }}]
+                fault = [{{ at_s = 3, do = 'clock_skew', who = {{ next_leaders = 2 }}, offset_ms = {offset_ms} }}]"
+            ),
+        );
+        assert_eq!(report.ticks_late, 0);
+        assert!(report.phases[1].tick_ms.max.is_some_and(|ms| ms < 500), "{report}");
+        assert!(report.phases[1].wait_ms.p99.is_some_and(|ms| ms < 2_000), "{report}");
+    }
+}
