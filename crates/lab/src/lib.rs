@@ -5,6 +5,7 @@ pub mod bots;
 pub mod check;
 pub mod faults;
 pub mod html;
+pub mod fuzz;
 pub mod run;
 pub mod schedule;
 pub mod sim;

@@ -11,6 +11,7 @@ use crate::{
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use hollowmere_protocol::{Certificate, Domain, Hash, decode, encode};
+use hollowmere_rules::PAGES_MAX;
 use std::{io, sync::Arc};
 
 const CHECKSUM: Domain = Domain::named("hollowmere/checkpoint-1");
@@ -143,11 +144,13 @@ pub(crate) fn read_index(disk: &dyn Disk, number: u64, file_length: u64) -> Opti
     disk.read(&file_name(number), end, &mut length).ok()?;
     let length = Some(u32::from_le_bytes(length)).filter(|&length| length <= INDEX_BYTES_MAX)?;
     let index: Index = read_checked(disk, number, end.checked_sub(length.into())?, length)?;
-    index.frames.iter().all(|frame| frame.block < BLOCKS_MAX).then_some(index)
+    let is_inside = |frame: &Frame| frame.offset.saturating_add(frame.length.into()) <= end;
+    index.frames.iter().all(|frame| frame.block < BLOCKS_MAX && is_inside(frame)).then_some(index)
 }
 
 pub(crate) fn read_frame(disk: &dyn Disk, number: u64, frame: &Frame) -> Option<Vec<Entry>> {
-    read_checked(disk, number, frame.offset, frame.length)
+    let entries: Vec<Entry> = read_checked(disk, number, frame.offset, frame.length)?;
+    entries.iter().all(|entry| entry.page_count <= PAGES_MAX).then_some(entries)
 }
 
 fn read_checked<T: BorshDeserialize>(

@@ -26,6 +26,10 @@ pub struct Setup {
     pub rehearse: bool,
 }
 
+impl Setup {
+    pub const PLAIN: Self = Self { threads: 1, reload_ticks: None, prefetch: false, rehearse: false };
+}
+
 pub struct Replica {
     pub world: World,
     pub header: Header,

@@ -26,7 +26,7 @@ use std::{
     sync::{Arc, LazyLock},
 };
 
-const PLAIN: Setup = Setup { threads: 1, reload_ticks: None, prefetch: false, rehearse: false };
+const PLAIN: Setup = Setup::PLAIN;
 const RELOADED: Setup = Setup { reload_ticks: Some(1), ..PLAIN };
 const AMENDMENT: Amendment = Amendment { version: 2, first_tick: 70 };
 

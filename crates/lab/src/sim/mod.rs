@@ -25,6 +25,8 @@ pub use draw::draw;
 use futures::executor::block_on;
 use hollowmere_history::Archive;
 pub use play::{Played, play};
+pub(crate) use drive::Drive;
+pub(crate) use process::{Life, Pace, Process};
 pub use seeds::{Judged, judge, run_seed};
 pub use stage::Setup;
 

@@ -1,0 +1,192 @@
+//! Whole witnesses in simulated time, for the decoders that only a running one reaches: votes,
+//! quorums, cuts, batches, previews, asks, and the logs that it reads as it starts.
+//!
+//! One run is slow, so one script spoils hundreds of messages.
+
+use super::{
+    Script,
+    honest::HONEST,
+    storage::{FRAME, forge_checksums},
+};
+use crate::sim::{Drive, Life, Pace, Process};
+use bytes::Bytes;
+use commonware_runtime::{
+    Clock, Runner, Supervisor,
+    deterministic::{self, Context},
+};
+use hollowmere_network::{Channel, Deliver, Inbox, Outbox, To};
+use hollowmere_ordering::{engine, lanes::Batch};
+use hollowmere_protocol::{Action, Domain, WitnessId, decode, keys::SecretKey};
+use hollowmere_rules::Verb;
+use hollowmere_state::{Threads, found};
+use hollowmere_witness::{Config, Handle, Role, Status};
+use parking_lot::Mutex;
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, LazyLock},
+    time::{Duration, UNIX_EPOCH},
+};
+
+const PACE: Pace = Pace { sync: Duration::ZERO, work: Duration::ZERO };
+
+struct Link {
+    from: WitnessId,
+    inboxes: Vec<Inbox>,
+    /// Empty for an honest witness.
+    script: Mutex<Vec<u8>>,
+}
+
+impl Outbox for Link {
+    fn send(&self, to: To, channel: Channel, message: Bytes) {
+        for (peer, inbox) in (0..).zip(&self.inboxes) {
+            if peer != self.from && [To::All, To::One(peer)].contains(&to) {
+                let sent = Script::resume(&self.script, |it| self.cheat(it, channel, &message));
+                sent.into_iter().for_each(|(channel, it)| inbox.deliver(self.from, channel, it));
+            }
+        }
+    }
+}
+
+impl Link {
+    fn cheat(&self, script: &mut Script, channel: Channel, honest: &Bytes) -> Vec<(Channel, Bytes)> {
+        let (choice, honest) = (script.byte(), (channel, honest.clone()));
+        if choice < 128 {
+            return vec![honest];
+        }
+        let mut spoilt = Bytes::from(script.spoil(&honest.1));
+        if channel == Channel::Batches
+            && let Some(Ok(body)) = spoilt.get(64..).map(decode::<hollowmere_ordering::lanes::BatchBody>)
+            && body.parent.height < u64::MAX
+        {
+            let key = HONEST.committee.keys[usize::from(self.from)].ed25519();
+            spoilt = Batch::seal(&Batch::namespace(&HONEST.founding), key, body).bytes;
+        }
+        match choice % 8 {
+            0 => vec![(*script.pick(&Channel::ALL), spoilt), honest],
+            1 => vec![(channel, spoilt)],
+            2..5 => vec![(channel, spoilt), honest],
+            _ => vec![honest, (channel, spoilt)],
+        }
+    }
+}
+
+struct Committee {
+    context: Context,
+    inboxes: Vec<Inbox>,
+    running: Vec<(Arc<Life>, Handle)>,
+}
+
+impl Committee {
+    fn new(context: Context) -> Self {
+        Self { context, inboxes: Vec::from_iter((0..4).map(|_| Inbox::new(4))), running: Vec::new() }
+    }
+
+    fn start(&mut self, from: WitnessId, drive: Drive, script: &[u8]) {
+        let life = Life::new(Arc::new(drive), PACE, from.into(), tracing::error_span!("witness", id = from));
+        let (inboxes, script) = (self.inboxes.clone(), Mutex::new(script.to_vec()));
+        let role = Role::Witness {
+            key: HONEST.committee.keys[usize::from(from)].clone(),
+            inbox: inboxes[usize::from(from)].clone(),
+            outbox: Arc::new(Link { from, inboxes, script }),
+        };
+        let (founding, archive) = (HONEST.founding.clone(), life.drive.archive());
+        let config = Config::new(founding, role, life.clone(), archive, Threads::ONE);
+        let context = self.context.child("witness").with_attribute("id", from);
+        let process = Process::new(context, life.clone());
+        let handle = hollowmere_witness::start(process, Config { checkpoint_ticks: 2, ..config });
+        self.running.push((life, handle));
+    }
+
+    /// Keeps every lane busy until `is_done`, or for 20 s. No two witnesses may ever show different
+    /// hashes for one tick. Fails with every status if it was not done.
+    async fn run(&self, is_done: impl Fn(&[u64]) -> bool) -> Result<(), Vec<Status>> {
+        let (founding, mut shown) = (&HONEST.founding, BTreeMap::new());
+        for _ in 0..100 {
+            self.context.sleep(Duration::from_millis(200)).await;
+            let now = hollowmere_ordering::now(&self.context);
+            let mut saved = Vec::new();
+            for (citizen, (_, handle)) in (0..).zip(&self.running) {
+                let key = SecretKey::of_founding_citizen(HONEST.params.seed, citizen);
+                let verb = Verb::Say { text: "Hello".into() }.encode().into();
+                let action = Action::sign(founding, &key, citizen, now / 200, 99, verb);
+                _ = handle.submit(action.check(founding).expect("it was just signed"));
+                for tick in &handle.recent().ticks {
+                    let header = tick.certified.header;
+                    assert_eq!(*shown.entry(header.tick).or_insert(header), header, "a fork");
+                }
+                saved.push(handle.recent().newest().map_or(0, |newest| newest.certified.tick()));
+            }
+            if is_done(&saved) {
+                return Ok(());
+            }
+        }
+        Err(self.running.iter().map(|(_, handle)| handle.status()).collect())
+    }
+}
+
+fn founded() -> Drive {
+    static FIRST: LazyLock<Arc<Life>> = LazyLock::new(|| {
+        let life = Life::new(Arc::default(), PACE, 0, tracing::Span::none());
+        found(&HONEST.founding.world, Some(life.clone()), &Threads::ONE, |_, _| ()).unwrap();
+        life
+    });
+    FIRST.drive.copy()
+}
+
+fn runner(starts_ms: u64) -> deterministic::Runner {
+    let config = deterministic::Config::new().with_cycle(Duration::from_micros(50));
+    deterministic::Runner::new(config.with_start_time(UNIX_EPOCH + Duration::from_millis(starts_ms)))
+}
+
+/// One of four cheats, as the leader or not, and one may have to download. The honest go on.
+pub fn peer(mut script: Script) {
+    let leaders = &HONEST.founding.leaders;
+    let (cheat, is_one_empty) = (leaders[script.below(2)], script.byte() >= 192);
+    assert_eq!(engine::leader_of(&HONEST.founding, 1), leaders[0]);
+    runner(0).start(|context| async move {
+        let mut committee = Committee::new(context);
+        for id in 0..4 {
+            let drive = if is_one_empty && id == leaders[3] { Drive::default() } else { founded() };
+            committee.start(id, drive, if id == cheat { script.0 } else { &[] });
+        }
+        let honest_go_on = |saved: &[u64]| (0..).zip(saved).all(|(id, &n)| id == cheat || n >= 4);
+        committee.run(honest_go_on).await.expect("one cheat stops no honest witness");
+    });
+}
+
+/// All four start again, one of them on logs with any edits, under good checksums too.
+pub fn restart(mut script: Script) {
+    static STOPPED: LazyLock<(u64, Vec<Drive>)> = LazyLock::new(|| {
+        runner(0).start(|context| async move {
+            let mut committee = Committee::new(context);
+            (0..4).for_each(|id| committee.start(id, founded(), &[]));
+            committee.run(|saved| saved.iter().all(|&tick| tick >= 3)).await.unwrap();
+            let drives = committee.running.iter().map(|(life, _)| life.drive.copy()).collect();
+            (hollowmere_ordering::now(&committee.context), drives)
+        })
+    });
+    let (damaged, drives) = (script.below(4), Vec::from_iter(STOPPED.1.iter().map(Drive::copy)));
+    for (partition, files) in drives[damaged].log.lock().iter() {
+        for file in files.values() {
+            let image = &mut file.lock().now;
+            let mut bytes = vec![0; image.length() as usize];
+            image.read(0, &mut bytes);
+            for _ in 0..script.byte() / 32 {
+                script.overwrite(&mut bytes);
+            }
+            match (script.byte(), partition.as_str()) {
+                (192.., _) => bytes = script.spoil(&bytes),
+                (_, "engine") => {}
+                (_, "history") => forge_checksums(&mut bytes, FRAME, 16),
+                _ => forge_checksums(&mut bytes, Domain::named("hollowmere/log"), 8),
+            }
+            image.resize(0);
+            image.write(0, &bytes);
+        }
+    }
+    runner(STOPPED.0).start(|context| async move {
+        let mut committee = Committee::new(context);
+        (0..).zip(drives).for_each(|(id, drive)| committee.start(id, drive, &[]));
+        committee.run(|saved| saved.iter().all(|&tick| tick >= 6)).await.expect("all come back");
+    });
+}

@@ -1,0 +1,135 @@
+//! The rules, the executor, and the founding record.
+
+use super::{
+    Script,
+    honest::{HONEST, TICKS},
+};
+use hollowmere_protocol::{FoundingRecord, decode, encode};
+use hollowmere_rules::{
+    self as rules, Outcome, Page, Params, Record, Sight, Verb,
+    testing::{Deed, Mob},
+};
+use hollowmere_state::{
+    Execute, Executor, Threads,
+    amendment::{self, Amendment},
+    replica, rules_params,
+};
+use serde_json::Value;
+use std::{collections::BTreeSet, sync::LazyLock};
+
+/// Every encoding of the game, and every function that a client or a diverged witness runs on one.
+pub fn values(mut script: Script) {
+    static SAMPLES: LazyLock<Vec<Vec<u8>>> = LazyLock::new(|| {
+        let ledger = replica::contents(&HONEST.newest().world, &HONEST.params);
+        let seen = ledger.records.values().filter_map(|record| rules::sights(0, record));
+        let seen = Vec::from_iter(seen.flat_map(|(_, parts)| parts).map(|(_, sight)| sight));
+        let played = HONEST.records.iter().flat_map(|record| {
+            let verbs = record.inputs.iter().map(|action| &action.verb);
+            verbs.filter(|verb| Verb::decode(verb).is_some()).chain(record.outcomes.iter().flatten())
+        });
+        let stored = ledger.records.into_values().chain(ledger.pages.into_values());
+        stored.chain(seen).chain(played.map(|bytes| bytes.to_vec())).collect()
+    });
+    let honest = script.pick(&SAMPLES);
+    let (bytes, tick, params) = (script.spoil(honest), script.number(), &HONEST.params);
+    let again = [
+        Verb::decode(&bytes).map(|it| it.encode()),
+        Outcome::decode(&bytes).map(|it| it.encode()),
+        Record::decode(&bytes).map(|it| it.encode()),
+        Sight::decode(&bytes).map(|it| it.encode()),
+        Page::decode(&bytes).inspect(|page| page.entries().for_each(drop)).map(|it| it.encode()),
+    ];
+    assert!(again.iter().flatten().all(|again| *again == bytes), "a value has one encoding");
+    assert!(bytes != *honest || again.iter().any(Option::is_some));
+
+    match Sight::decode(&bytes) {
+        Some(Sight::Citizen(walk)) => _ = walk.position(tick),
+        Some(Sight::Resource(resource)) => _ = resource.stock(tick),
+        Some(Sight::Creature(it)) => _ = (it.health(tick), it.position(params, 7, tick)),
+        _ => {}
+    }
+    // A bad build or a flipped bit may leave anything in a record, and a tick must still end.
+    let id = script.below(params.id_count() as usize) as u32;
+    let world = HONEST.newest().world.with_record(id, bytes);
+    let deeds = Mob::new(params, tick, 50).deeds(TICKS + 1, 20, |id| HONEST.newest().world.record(id));
+    let executor = Executor::new(HONEST.founding.clone(), Threads::ONE);
+    executor.execute(&world, &HONEST.newest().certified.header, &replica::inputs(deeds)).unwrap();
+}
+
+/// Any actions at all, through the executor: goods are conserved, and nothing applies twice.
+pub fn ticks(mut script: Script) {
+    let executor = Executor::new(HONEST.founding.clone(), Threads::ONE);
+    let (mut world, mut header) = (HONEST.newest().world.clone(), HONEST.newest().certified.header);
+    let (mut sent, mut applied) = (Vec::<Deed>::new(), BTreeSet::new());
+    while !script.is_over() {
+        header.tick += u64::from(*script.pick(&[0u8, 0, 0, 1, 7, 49, 99, 100]));
+        let tick = header.tick + 1;
+        let mut mob = Mob::new(&HONEST.params, script.number(), script.byte().into());
+        let mut deeds = mob.deeds(tick, script.below(16), |id| world.record(id));
+        for _ in 0..script.below(8) {
+            let model = if script.byte() < 64 { &sent } else { &deeds };
+            let deed = match model.get(script.below(model.len() + 1)) {
+                Some(deed) if script.byte() < 128 => decode(&script.spoil(&encode(deed))).ok(),
+                Some(deed) => Some(Deed { verb: script.spoil(&deed.verb), ..deed.clone() }),
+                None => Some(vote(&mut script, tick)),
+            };
+            deeds.extend(deed);
+        }
+        sent.extend(deeds.iter().cloned());
+        // The one honest way for a tick to fail is an amendment to rules that this build lacks.
+        let Ok(executed) = executor.execute(&world, &header, &replica::inputs(deeds)) else { break };
+        replica::audit(&world, &executed).expect("goods are conserved");
+        assert!(executed.receipts.iter().all(|(_, receipt)| applied.insert(receipt.action)));
+        (world, header) = (executed.world, executed.header);
+    }
+    let contents = replica::contents(&world, &HONEST.params);
+    assert_eq!(replica::roots_from_nothing(&contents), world.roots());
+}
+
+fn vote(script: &mut Script, tick: u64) -> Deed {
+    let witness = script.below(4);
+    let amendment = Amendment { version: script.below(4) as u32, first_tick: script.number() };
+    Deed {
+        citizen: amendment::voter_id(witness as u16),
+        key: HONEST.founding.witnesses[witness].ed25519.0,
+        sequence: script.number(),
+        expiry: tick,
+        verb: amendment.verb(),
+    }
+}
+
+fn with_other_numbers(record: &FoundingRecord, script: &mut Script) -> Option<FoundingRecord> {
+    fn change(value: &mut Value, script: &mut Script) {
+        match value {
+            Value::Number(number) if script.byte() >= 128 => *number = script.number().into(),
+            Value::Array(items) => items.iter_mut().for_each(|item| change(item, script)),
+            Value::Object(fields) => fields.values_mut().for_each(|field| change(field, script)),
+            _ => {}
+        }
+    }
+    let mut value = serde_json::to_value(record).ok()?;
+    change(&mut value, script);
+    serde_json::from_value(value).ok()
+}
+
+/// A founding record from a stranger, as JSON or with any of its numbers changed.
+pub fn founding(mut script: Script) {
+    let honest: &FoundingRecord = &HONEST.founding;
+    let is_honest = script.is_over();
+    let record = match script.byte() % 2 {
+        0 => serde_json::from_slice(&script.spoil(HONEST.founding.to_json().as_bytes())).ok(),
+        _ => with_other_numbers(honest, &mut script),
+    };
+    let Some(founding) = record.and_then(|record| record.check().ok()) else {
+        return assert!(!is_honest);
+    };
+    founding.tick_at(founding.boundary(script.number()));
+    founding.first_header().state_hash();
+
+    let params: Params = rules_params(&founding.world);
+    for id in [0, params.citizens, params.first_thing(), script.number() as u32, u32::MAX] {
+        let pages = rules::first_entity(&params, id, |_| [1; 32]).map_or(0, |it| it.pages);
+        assert!(pages <= rules::PAGES_MAX);
+        rules::first_page(&params, id, pages);
+    }
+}

@@ -1,0 +1,201 @@
+//! State and history, as a peer serves them and as a disk gives them back.
+
+use super::{
+    Script,
+    honest::{HONEST, TICKS},
+};
+use commonware_runtime::{Clock, Runner, Supervisor, deterministic};
+use futures::{FutureExt, TryStreamExt, executor::block_on};
+use hollowmere_history::{Archive, Config, History};
+use hollowmere_network::Peers;
+use hollowmere_protocol::{Domain, TickRecord, decode, encode};
+use hollowmere_state::{
+    Disk, MemoryDisk, Opened, Snapshot, Store, Threads, World,
+    catch_up::{Download, Shelf, Wanted},
+    replica::{Replica, Setup},
+};
+use object_store::{ObjectStoreExt, path::Path};
+use parking_lot::Mutex;
+use std::{
+    ops::Range,
+    sync::{Arc, LazyLock},
+    time::Duration,
+};
+
+fn open(disk: &Arc<MemoryDisk>) -> (Store, Opened) {
+    Store::open(disk.clone(), &HONEST.founding, &Threads::ONE).expect("damage is no error")
+}
+
+/// Downloads the newest tick from three peers, of whom the first spoils requests and answers.
+fn download(store: Store, local: World, script: &mut Script) -> (Arc<Store>, Snapshot) {
+    let (newest, mut shelf) = (HONEST.newest(), Shelf::default());
+    let snapshot = Snapshot::new(newest.world.clone(), newest.certified.clone()).unwrap();
+    drop(shelf.offer(snapshot, Duration::ZERO));
+    let (founding, store) = (HONEST.founding.clone(), Arc::new(store));
+    let mut download = Download::new(founding, store.clone(), local, &[1, 2, 3], Wanted::default());
+    for now in (0..3000).map(|step| Duration::from_millis(100 * step)) {
+        for ask in download.poll_asks(now) {
+            let mut spoil = |bytes: Vec<u8>| if ask.peer == 1 { script.spoil(&bytes) } else { bytes };
+            let request = decode(&spoil(encode(&ask.request)));
+            let answer = request.map(|request| encode(&shelf.prepare(request, now)()));
+            download.handle_answer(ask.id, &spoil(answer.unwrap_or_default()), now).unwrap();
+        }
+        if let Some(snapshot) = download.poll_finished(now, &Threads::ONE) {
+            return (store, snapshot);
+        }
+    }
+    panic!("two honest peers were not enough")
+}
+
+/// Each page reads as it was certified, or as damaged. Returns whether none is damaged.
+fn check_pages(snapshot: &Snapshot) -> bool {
+    let truth = &HONEST.ticks[snapshot.tick() as usize].world;
+    assert_eq!(snapshot.world().roots(), truth.roots());
+    let ids = 0..HONEST.params.id_count();
+    let pages = ids.flat_map(|id| (0..truth.page_hashes(id).len() as u32).map(move |n| (id, n)));
+    pages.fold(true, |is_whole, (id, number)| {
+        let page = snapshot.world().page(id, number);
+        assert!(page.is_err() || page == truth.page(id, number));
+        is_whole && page.is_ok()
+    })
+}
+
+/// Both sides of a download, from nothing or from an older tick.
+pub fn snapshot(mut script: Script) {
+    let (store, _) = open(&Arc::default());
+    let older = HONEST.ticks.get(script.below(8)).map(|tick| tick.world.clone());
+    assert!(check_pages(&download(store, older.unwrap_or_default(), &mut script).1));
+}
+
+struct File {
+    name: String,
+    bytes: Vec<u8>,
+    /// What each checksum covers. It follows at once.
+    parts: Vec<Range<usize>>,
+}
+
+/// Checkpoints with any edits, under good checksums too. A download then mends what was loaded.
+pub fn checkpoint(mut script: Script) {
+    const CHECKSUM: Domain = Domain::named("hollowmere/checkpoint-1");
+    static FILES: LazyLock<Vec<File>> = LazyLock::new(|| {
+        let disk = Arc::default();
+        let (store, _) = open(&disk);
+        for tick in &HONEST.ticks[1..4] {
+            // A page remembers where it was stored, and the honest world's must stay in memory.
+            let mut replica = Replica::new(HONEST.committee.clone(), Setup::PLAIN);
+            let records = &HONEST.records[..tick.certified.tick() as usize];
+            records.iter().for_each(|record| drop(replica.advance(&record.inputs)));
+            store.checkpoint(&replica.world, &tick.certified).unwrap();
+        }
+        let read = |(name, length): (String, u64)| {
+            let mut bytes = vec![0; length as usize];
+            disk.read(&name, 0, &mut bytes).unwrap();
+            let (mut parts, mut start) = (Vec::new(), 0);
+            for end in (0..bytes.len().saturating_sub(32)).filter(|_| name.starts_with("check")) {
+                if end > start && CHECKSUM.hash(&bytes[start..end]).0 == bytes[end..end + 32] {
+                    parts.push(std::mem::replace(&mut start, end + 32)..end);
+                }
+            }
+            File { name, bytes, parts }
+        };
+        let files: Vec<_> = disk.list().unwrap().into_iter().map(read).collect();
+        assert!(files.iter().any(|file| file.parts.len() > 1), "the checksums were found");
+        files
+    });
+    let (disk, is_honest) = (Arc::<MemoryDisk>::default(), script.is_over());
+    for File { name, bytes, parts } in &*FILES {
+        let mut bytes = bytes.clone();
+        for part in parts {
+            for _ in 0..script.byte() / 64 {
+                script.overwrite(&mut bytes[part.clone()]);
+                let checksum = CHECKSUM.hash(&bytes[part.clone()]).0;
+                bytes[part.end..][..32].copy_from_slice(&checksum);
+            }
+        }
+        match script.byte() {
+            ..192 => disk.write(name, 0, &bytes).unwrap(),
+            192..250 => disk.write(name, 0, &script.spoil(&bytes)).unwrap(),
+            _ => {}
+        }
+    }
+
+    let (store, opened) = open(&disk);
+    let is_whole = matches!(&opened, Opened::Whole(snapshot) if check_pages(snapshot));
+    assert!(is_whole || !is_honest);
+    let (store, mended) = download(store, opened.world().clone(), &mut Script(&[]));
+    store.checkpoint(mended.world(), mended.certified()).unwrap();
+    store.close();
+    let Opened::Whole(again) = open(&disk).1 else { panic!("the mended state does not load") };
+    check_pages(&again);
+}
+
+fn check_record(record: &TickRecord) {
+    let truth = &HONEST.records[record.tick() as usize - 1];
+    assert_eq!(record.certificate.header, truth.certificate.header);
+    assert_eq!((&record.inputs, &record.outcomes), (&truth.inputs, &truth.outcomes));
+}
+
+/// Gives a frame of history, or an entry of a log, the checksum of its body. Both start with the
+/// body's length.
+pub fn forge_checksums(mut bytes: &mut [u8], domain: Domain, checksum_bytes: usize) {
+    while let Some((length, rest)) = bytes.split_first_chunk_mut()
+        && let Some((checksum, rest)) = rest.split_at_mut_checked(checksum_bytes)
+        && let Some((body, rest)) = rest.split_at_mut_checked(u32::from_le_bytes(*length) as usize)
+    {
+        checksum.copy_from_slice(&domain.hash(body).0[..checksum_bytes]);
+        bytes = rest;
+    }
+}
+
+pub const FRAME: Domain = Domain::named("hollowmere/frame");
+
+/// An archive's segment and its name, read plainly and by a witness; requests; and answers.
+pub fn history(mut script: Script) {
+    static SEGMENT: LazyLock<(String, Vec<u8>)> = LazyLock::new(|| {
+        let archive = Archive::memory();
+        let mut writer = archive.write(&HONEST.founding);
+        HONEST.records.iter().for_each(|record| block_on(writer.push(record)).unwrap());
+        block_on(writer.finish()).unwrap();
+        let path = block_on(archive.store().list(None).try_next()).unwrap().unwrap().location;
+        let bytes = block_on(block_on(archive.store().get(&path)).unwrap().bytes()).unwrap();
+        (path.to_string(), bytes.into())
+    });
+    let (founding, is_honest) = (&HONEST.founding, script.is_over());
+    let mut bytes = script.spoil(&SEGMENT.1);
+    if let Some(frames) = bytes.get_mut(8 + 4 * (TICKS as usize + 1)..).filter(|_| script.byte() < 128) {
+        forge_checksums(frames, FRAME, 16);
+    }
+    let name = if script.byte() < 224 { SEGMENT.0.clone().into() } else { script.spoil(SEGMENT.0.as_ref()) };
+    let (archive, path) = (Archive::memory(), Path::from(&*String::from_utf8_lossy(&name)));
+    block_on(archive.store().put(&path, bytes.into())).unwrap();
+
+    if script.byte() >= 192 {
+        let mut reader = archive.read(founding, script.number());
+        while let Ok(Some(record)) = block_on(reader.next()) {
+            check_record(&record);
+        }
+        return;
+    }
+    let script = Arc::new(Mutex::new(script.0.to_vec()));
+    deterministic::Runner::seeded(0).start(|context| async move {
+        let config = Config::new(founding.clone(), archive);
+        let history = History::open(context.child("history"), config).await.unwrap();
+        // Only the newest tick is in its log, so it serves the others from the archive.
+        history.append(Arc::new(HONEST.records[TICKS as usize - 1].clone())).await.unwrap();
+        let serving = history.clone();
+        let peers = Peers::new([1], move |_, _, request| {
+            let (script, serving) = (script.clone(), serving.clone());
+            async move {
+                let request = Script::resume(&script, |script| script.spoil(&request));
+                let answer = serving.answer(request.into()).await;
+                Some(Script::resume(&script, |script| script.spoil(&answer)).into())
+            }
+        });
+        let mut fetch = history.fetch(&peers, 1);
+        context.sleep(Duration::from_millis(400)).await;
+        let fetched = std::iter::from_fn(|| fetch.next().now_or_never());
+        let count = fetched.inspect(|record| check_record(record)).count();
+        assert!(!is_honest || count > 0);
+        history.get(2).await.inspect(|record| check_record(record));
+    });
+}
