@@ -77,7 +77,11 @@ impl Log {
             return disk.remove(number).await;
         }
         let bytes = file.read(0, length.min(SEGMENT_BYTES_MAX) as usize).await?;
-        for (offset, frame) in segment::scan(&bytes, 0, founding) {
+        let mut frames = segment::scan(&bytes, 0, founding);
+        // The others are checked when they are read, but the newest tick is believed at once.
+        frames.sort_by_key(|(_, frame)| frame.tick);
+        while frames.pop_if(|(_, frame)| !frame.is_certified(founding)).is_some() {}
+        for (offset, frame) in frames {
             let place = Place { file: number, offset: offset as u64, length: frame.bytes.len() };
             self.places.insert(frame.tick, place);
         }

@@ -74,7 +74,8 @@ fn world(seed: u64, ticks: u64, totals: &Totals, is_over: impl Fn() -> bool) -> 
     let citizens = 500 + draw(0, 2500);
     let params = Params::derive(seed, citizens, citizens * (2 + draw(1, 6)), draw(2, 20));
     let committee = replica::committee(&params, 1 + draw(3, VERSION_NEWEST));
-    let [mut plain, mut busy] = [Setup::PLAIN, BUSY].map(|setup| Replica::new(committee.clone(), setup));
+    let [mut plain, mut busy] =
+        [Setup::PLAIN, BUSY].map(|setup| Replica::new(committee.clone(), setup));
     let mut mob = Mob::new(&params, seed, 2 + draw(4, 20));
     let mut whole = replica::contents(&plain.world, &params).audit();
 

@@ -27,7 +27,8 @@ pub struct Setup {
 }
 
 impl Setup {
-    pub const PLAIN: Self = Self { threads: 1, reload_ticks: None, prefetch: false, rehearse: false };
+    pub const PLAIN: Self =
+        Self { threads: 1, reload_ticks: None, prefetch: false, rehearse: false };
 }
 
 pub struct Replica {

@@ -48,14 +48,20 @@ impl Outbox for Link {
 }
 
 impl Link {
-    fn cheat(&self, script: &mut Script, channel: Channel, honest: &Bytes) -> Vec<(Channel, Bytes)> {
+    fn cheat(
+        &self,
+        script: &mut Script,
+        channel: Channel,
+        honest: &Bytes,
+    ) -> Vec<(Channel, Bytes)> {
         let (choice, honest) = (script.byte(), (channel, honest.clone()));
         if choice < 128 {
             return vec![honest];
         }
         let mut spoilt = Bytes::from(script.spoil(&honest.1));
         if channel == Channel::Batches
-            && let Some(Ok(body)) = spoilt.get(64..).map(decode::<hollowmere_ordering::lanes::BatchBody>)
+            && let Some(Ok(body)) =
+                spoilt.get(64..).map(decode::<hollowmere_ordering::lanes::BatchBody>)
             && body.parent.height < u64::MAX
         {
             let key = HONEST.committee.keys[usize::from(self.from)].ed25519();
@@ -78,11 +84,20 @@ struct Committee {
 
 impl Committee {
     fn new(context: Context) -> Self {
-        Self { context, inboxes: Vec::from_iter((0..4).map(|_| Inbox::new(4))), running: Vec::new() }
+        Self {
+            context,
+            inboxes: Vec::from_iter((0..4).map(|_| Inbox::new(4))),
+            running: Vec::new(),
+        }
     }
 
     fn start(&mut self, from: WitnessId, drive: Drive, script: &[u8]) {
-        let life = Life::new(Arc::new(drive), PACE, from.into(), tracing::error_span!("witness", id = from));
+        let life = Life::new(
+            Arc::new(drive),
+            PACE,
+            from.into(),
+            tracing::error_span!("witness", id = from),
+        );
         let (inboxes, script) = (self.inboxes.clone(), Mutex::new(script.to_vec()));
         let role = Role::Witness {
             key: HONEST.committee.keys[usize::from(from)].clone(),
@@ -135,7 +150,9 @@ fn founded() -> Drive {
 
 fn runner(starts_ms: u64) -> deterministic::Runner {
     let config = deterministic::Config::new().with_cycle(Duration::from_micros(50));
-    deterministic::Runner::new(config.with_start_time(UNIX_EPOCH + Duration::from_millis(starts_ms)))
+    deterministic::Runner::new(
+        config.with_start_time(UNIX_EPOCH + Duration::from_millis(starts_ms)),
+    )
 }
 
 /// One of four cheats, as the leader or not, and one may have to download. The honest go on.

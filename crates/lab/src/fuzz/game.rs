@@ -25,7 +25,9 @@ pub fn values(mut script: Script) {
         let seen = Vec::from_iter(seen.flat_map(|(_, parts)| parts).map(|(_, sight)| sight));
         let played = HONEST.records.iter().flat_map(|record| {
             let verbs = record.inputs.iter().map(|action| &action.verb);
-            verbs.filter(|verb| Verb::decode(verb).is_some()).chain(record.outcomes.iter().flatten())
+            verbs
+                .filter(|verb| Verb::decode(verb).is_some())
+                .chain(record.outcomes.iter().flatten())
         });
         let stored = ledger.records.into_values().chain(ledger.pages.into_values());
         stored.chain(seen).chain(played.map(|bytes| bytes.to_vec())).collect()
@@ -51,7 +53,8 @@ pub fn values(mut script: Script) {
     // A bad build or a flipped bit may leave anything in a record, and a tick must still end.
     let id = script.below(params.id_count() as usize) as u32;
     let world = HONEST.newest().world.with_record(id, bytes);
-    let deeds = Mob::new(params, tick, 50).deeds(TICKS + 1, 20, |id| HONEST.newest().world.record(id));
+    let deeds =
+        Mob::new(params, tick, 50).deeds(TICKS + 1, 20, |id| HONEST.newest().world.record(id));
     let executor = Executor::new(HONEST.founding.clone(), Threads::ONE);
     executor.execute(&world, &HONEST.newest().certified.header, &replica::inputs(deeds)).unwrap();
 }
@@ -77,7 +80,9 @@ pub fn ticks(mut script: Script) {
         }
         sent.extend(deeds.iter().cloned());
         // The one honest way for a tick to fail is an amendment to rules that this build lacks.
-        let Ok(executed) = executor.execute(&world, &header, &replica::inputs(deeds)) else { break };
+        let Ok(executed) = executor.execute(&world, &header, &replica::inputs(deeds)) else {
+            break;
+        };
         replica::audit(&world, &executed).expect("goods are conserved");
         assert!(executed.receipts.iter().all(|(_, receipt)| applied.insert(receipt.action)));
         (world, header) = (executed.world, executed.header);

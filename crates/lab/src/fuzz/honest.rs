@@ -23,7 +23,8 @@ pub static HONEST: LazyLock<Honest> = LazyLock::new(|| {
     let params = Params { citizen_slots: 1100, areas_per_side: 3, ..Params::derive(1, 8, 80, 0) };
     let committee = replica::committee(&params, 1);
     let founding = committee.founding.clone();
-    let (mut replica, mut mob) = (Replica::new(committee.clone(), Setup::PLAIN), Mob::new(&params, 1, 20));
+    let (mut replica, mut mob) =
+        (Replica::new(committee.clone(), Setup::PLAIN), Mob::new(&params, 1, 20));
     let saved = |certified, world, executed| {
         Arc::new(SavedTick { certified, world, executed, stages: Default::default() })
     };

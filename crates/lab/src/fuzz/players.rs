@@ -46,12 +46,14 @@ pub fn gateway(mut script: Script) {
                 _ => script.spoil(&model.verb),
             };
             let (sequence, expiry) = (script.number(), script.number());
-            let action = Action::sign(founding, &key(signer), citizen, sequence, expiry, verb.into());
+            let action =
+                Action::sign(founding, &key(signer), citizen, sequence, expiry, verb.into());
             Request::Submit(action)
         };
         session.handle_frame(&script.spoil(&encode(&request)), &recent, now, |action| {
             door.admit(action, &recent, now, |checked| {
-                let is_signed = |it: &ActionBody| matches!(&request, Request::Submit(a) if a.body == *it);
+                let is_signed =
+                    |it: &ActionBody| matches!(&request, Request::Submit(a) if a.body == *it);
                 assert!(is_signed(&checked.body) || is_small_order(&checked));
                 Ok(())
             })
@@ -196,10 +198,15 @@ pub fn proofs(mut script: Script) {
             let honest = newest.certified.certificate();
             let spoilt: Option<Certificate> = match script.byte() % 2 {
                 0 => decode(&script.spoil(&encode(honest))).ok(),
-                _ => serde_json::from_slice(&script.spoil(&serde_json::to_vec(honest).unwrap())).ok(),
+                _ => {
+                    serde_json::from_slice(&script.spoil(&serde_json::to_vec(honest).unwrap())).ok()
+                }
             };
             if let Some(certified) = spoilt.and_then(|it| it.verify(founding).ok()) {
-                assert_eq!(certified.header, HONEST.ticks[certified.tick() as usize].certified.header);
+                assert_eq!(
+                    certified.header,
+                    HONEST.ticks[certified.tick() as usize].certified.header
+                );
             }
         }
     }

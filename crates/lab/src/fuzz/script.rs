@@ -84,7 +84,9 @@ impl<'a> Script<'a> {
             2 => self.number().to_le_bytes()[..2].to_vec(),
             3 => self.number().to_le_bytes()[..4].to_vec(),
             4 | 5 => self.number().to_le_bytes().to_vec(),
-            6 => bytes[self.below(bytes.len())..].iter().take(self.byte().into()).copied().collect(),
+            6 => {
+                bytes[self.below(bytes.len())..].iter().take(self.byte().into()).copied().collect()
+            }
             7 => self.bytes().to_vec(),
             8 => return bytes.truncate(at),
             9 => return drop(bytes.splice(at..at, self.bytes().iter().copied())),

@@ -35,7 +35,8 @@ fn download(store: Store, local: World, script: &mut Script) -> (Arc<Store>, Sna
     let mut download = Download::new(founding, store.clone(), local, &[1, 2, 3], Wanted::default());
     for now in (0..3000).map(|step| Duration::from_millis(100 * step)) {
         for ask in download.poll_asks(now) {
-            let mut spoil = |bytes: Vec<u8>| if ask.peer == 1 { script.spoil(&bytes) } else { bytes };
+            let mut spoil =
+                |bytes: Vec<u8>| if ask.peer == 1 { script.spoil(&bytes) } else { bytes };
             let request = decode(&spoil(encode(&ask.request)));
             let answer = request.map(|request| encode(&shelf.prepare(request, now)()));
             download.handle_answer(ask.id, &spoil(answer.unwrap_or_default()), now).unwrap();
@@ -162,10 +163,16 @@ pub fn history(mut script: Script) {
     });
     let (founding, is_honest) = (&HONEST.founding, script.is_over());
     let mut bytes = script.spoil(&SEGMENT.1);
-    if let Some(frames) = bytes.get_mut(8 + 4 * (TICKS as usize + 1)..).filter(|_| script.byte() < 128) {
+    if let Some(frames) =
+        bytes.get_mut(8 + 4 * (TICKS as usize + 1)..).filter(|_| script.byte() < 128)
+    {
         forge_checksums(frames, FRAME, 16);
     }
-    let name = if script.byte() < 224 { SEGMENT.0.clone().into() } else { script.spoil(SEGMENT.0.as_ref()) };
+    let name = if script.byte() < 224 {
+        SEGMENT.0.clone().into()
+    } else {
+        script.spoil(SEGMENT.0.as_ref())
+    };
     let (archive, path) = (Archive::memory(), Path::from(&*String::from_utf8_lossy(&name)));
     block_on(archive.store().put(&path, bytes.into())).unwrap();
 

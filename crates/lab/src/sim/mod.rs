@@ -22,10 +22,10 @@ use std::{
 use anyhow::{Context, Result};
 use commonware_runtime::Clock;
 pub use draw::draw;
+pub(crate) use drive::Drive;
 use futures::executor::block_on;
 use hollowmere_history::Archive;
 pub use play::{Played, play};
-pub(crate) use drive::Drive;
 pub(crate) use process::{Life, Pace, Process};
 pub use seeds::{Judged, judge, run_seed};
 pub use stage::Setup;

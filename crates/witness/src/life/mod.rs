@@ -91,10 +91,12 @@ pub async fn live<E: Runtime>(
     let (promises, promised, log_failed) = Promises::open(context.child("promises")).await?;
     let history = History::open(context.child("history"), config.history.clone()).await?;
     let shown = promised.iter().filter_map(|promise| match promise {
-        Promise::Shown(certificate) => Some(certificate.header.tick),
+        Promise::Shown(certificate) => Some(certificate),
         Promise::Signed(_) => None,
     });
-    let known = watch::Sender::new(Some(shown.fold(history.newest(), Tick::max)));
+    // Checked, because a witness that believed in a tick that never was would chase it for ever.
+    let shown = shown.rev().find_map(|newest| newest.clone().verify(&founding).ok());
+    let known = watch::Sender::new(Some(history.newest().max(shown.map_or(0, |it| it.tick()))));
 
     // Ordering starts first, so that the batches of the ticks that pass during the load are held.
     let needed_after = history.newest();
