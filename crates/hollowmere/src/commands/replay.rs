@@ -3,7 +3,7 @@ use std::{env, fs, num::NonZeroUsize, path::PathBuf, time::Instant};
 use anyhow::{Context, ensure};
 use hollowmere_protocol::{Domain, ENTITY_DEPTH, EntityId, Founding, Tick};
 use hollowmere_rules::Record;
-use hollowmere_state::{Threads, World};
+use hollowmere_state::{ExecuteError, Threads, World};
 use indicatif::{ProgressBar, ProgressStyle};
 
 use crate::replay::{Differs, Replay, Source};
@@ -76,9 +76,10 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     };
     args.entity.iter().for_each(|&id| print_entity(world, id, tick));
 
-    // After a hole or a witness that went away, the same command goes on from here.
-    let unfinished =
-        result.is_err() && differs.is_none() && args.from.iter().any(|it| it.contains("://"));
+    // After a witness or a bucket went away, the same command goes on from here.
+    let is_remote = args.from.iter().any(|location| location.contains("://"));
+    let is_ours = |error: &anyhow::Error| error.is::<Differs>() || error.is::<ExecuteError>();
+    let unfinished = is_remote && result.as_ref().is_err_and(|error| !is_ours(error));
     let kept = match args.work.is_some() || unfinished {
         true => replay.save(),
         false => fs::remove_dir_all(&work).context("cannot remove the replayed state"),

@@ -14,7 +14,7 @@ use std::{
 };
 
 use anyhow::{Context, anyhow, bail, ensure};
-use hollowmere_protocol::{Action, Certified, Founding, Tick, TickRecord};
+use hollowmere_protocol::{Action, Certificate, Certified, Founding, Tick, TickRecord};
 use hollowmere_state::{self as state, Execute, Executed, Executor, Opened, Store, Threads, World};
 use rayon::prelude::*;
 
@@ -81,7 +81,10 @@ impl Replay {
     ) -> anyhow::Result<()> {
         let Self { founding, executor, store, world, certified } = self;
         let (founding, store, ticks) = (&**founding, &*store, certified.tick() + 1..=to);
-        thread::scope(|scope| {
+        // The source has checked every certificate. Only those that are kept are checked again.
+        let certify = |last: &Certificate| last.clone().verify(founding).expect("it passed before");
+        let mut last = certified.certificate().clone();
+        let result = thread::scope(|scope| {
             let (read, records) = mpsc::sync_channel(4);
             scope.spawn(move || {
                 for tick in ticks {
@@ -98,27 +101,29 @@ impl Replay {
             });
             let mut unsaved_inputs = 0;
             for read in records {
-                let (record, next) = read?;
-                let tick = next.tick();
+                let record = read?;
+                let tick = record.tick();
                 let executed = executor
-                    .execute(world, &certified.header, &record.inputs)
+                    .execute(world, &last.header, &record.inputs)
                     .with_context(|| format!("cannot execute tick {tick}"))?;
-                if executed.header != next.header {
+                if executed.header != record.certificate.header {
                     return Err(anyhow!(Differs { record, executed }));
                 }
                 each(&record, &executed);
-                (*world, *certified) = (executed.world, next);
+                (*world, last) = (executed.world, record.certificate.clone());
                 unsaved_inputs += record.inputs.len();
                 if unsaved_inputs >= CHECKPOINT_INPUTS || tick.is_multiple_of(CHECKPOINT_TICKS) {
                     unsaved_inputs = 0;
-                    if save.send((world.clone(), certified.clone())).is_err() {
+                    if save.send((world.clone(), certify(&last))).is_err() {
                         break;
                     }
                 }
             }
             drop(save);
             saver.join().expect("it does not panic").context("cannot write a checkpoint")
-        })
+        });
+        *certified = certify(&last);
+        result
     }
 
     /// So that the next replay in this folder starts after the last good tick.
@@ -132,15 +137,14 @@ fn read_checked(
     source: &mut Source,
     founding: &Founding,
     tick: Tick,
-) -> anyhow::Result<(Arc<TickRecord>, Certified)> {
+) -> anyhow::Result<Arc<TickRecord>> {
     let record = source.get(tick)?;
     let signed = |actions: &[Action]| Action::check_all(actions, founding, &mut rand::rng());
     ensure!(
         record.inputs.par_chunks(512).all(signed),
         "tick {tick} is bad: a quorum certified an action that its player did not sign"
     );
-    let certified = record.certificate.clone().verify(founding)?;
-    Ok((record, certified))
+    Ok(record)
 }
 
 impl std::fmt::Display for Differs {

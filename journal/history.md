@@ -1,0 +1,75 @@
+# Keeping history
+
+A saved tick must never disappear, though any disk may. At peak a tick is over 2 MB, so a day is over 300 GB, while
+the log's disk has about 9 GB to spare. After a day's halt the same code gets 144,000 ticks of 270 bytes as fast as they can
+be signed. [docs/history.md](../docs/history.md) has the result. All figures are from one 32-core machine that was shared
+with builds and other trials (load average 100 to 180), so times are pessimistic and good to about a factor of two.
+
+## One kind of damage
+
+A torn tail, a flipped bit, a lost file, a wiped disk and a start from a snapshot all leave the same thing: some ticks are absent.
+So there is one repair, a background task that computes `1..=newest` less what the log and the archive hold, and fetches it.
+Every read for the witness or a player checks the certificate and both roots again, so nothing depends on having noticed damage earlier.
+
+- **Not Commonware's journals.** We need gaps, ticks that come back out of order, and one bad tick not costing its neighbours, in bytes
+  that an outsider can read from our own document. A file of frames is 200 lines. This was a judgement, not a measurement.
+- **A run never writes to an earlier run's file.** Nothing is truncated, so recovery has no step that could itself be torn. The runtime
+  also remembers a failed sync for as long as a file lives, which would have made a reopened file fail for ever. Making a file costs three syncs,
+  so the next is made while the current one fills.
+- **Finding the next frame after damage is an attack surface.** The usual way, a marker and a checksum, lets a player put a false frame
+  inside an action, where it would wait for a torn tail and then claim tick 1,000,000. So a frame found by searching counts only with a valid
+  certificate, which does not fit in a verb. A test plants one.
+- **Segments end by size, not at fixed ticks.** A fixed count needs no listing, but 32 ticks are 9 KB when empty and over 300 MB in a surge. Names carry the range,
+  in folders of 10,000 ticks, so a lookup lists one folder, and memory holds only the holes and eight listings.
+
+| `examples/measure.rs`, each run | append, synced: p50 / p99 | all | log at most |
+| --- | --- | --- | --- |
+| 300 ticks of 18,000 uneven actions, one at a time | 5.7 / 11.1 ms; 5.6 / 13.5 ms | 1.8 s; 1.9 s | 685 MB; 480 MB |
+| 144,000 empty ticks, 256 in flight | 7.6 / 19.2 ms; 1.9 / 15.6 ms | 4.4 s; 2.1 s | 12 MB; 18 MB |
+| 20,000 empty ticks, one at a time | 0.6 / 8.0 ms | 30.2 s | 5 MB |
+
+Sharing a sync is worth 50 to 100 times. The first row runs at 100 times the world's pace, which the archive does not match; the log was back to 69 MB
+seconds later. The receipts of an old peak tick take 21 to 24 ms to read, verify and build (p99 33 ms), and 10 µs from the cache. A fate lookup over a whole
+life of 101 such ticks therefore costs 2 s of one core. That is the known weak spot: storing each tick's tree would cure it, at about half as much disk again.
+
+## Fetching
+
+The ticks ahead are cut into jobs of about 1 MB, up to 16 in flight. A job that is late is asked of a second peer too, and peers are ranked by
+how long they took. In simulated time, with 200 ms round trips and every record verified (`tests/history/fetch.rs`):
+
+| 150 ticks at peak, 1 Gbit/s | times the world's pace | bytes carried / needed |
+| --- | --- | --- |
+| 3 honest peers | 25.6 | 1.00 |
+| 3 peers, one dead | 12.8 | 1.00 |
+| 63 peers; 21 are dead, slow, flip bits, cut answers off or boast | 14.1 | 1.02 |
+
+The first version (12d0fe9) took a late answer for a slow *peer*. When the slow thing is our own link, asking again only lengthens the queue: at 10 Mbit/s
+it carried 1.70 times the bytes. Now the window shrinks whenever an answer took over a second, patience rises at once and falls slowly, and the same
+run carries 1.03 times. The three rows above did not change.
+
+## A day's halt: the leak that was not one
+
+The first run of `a_day_overdue` (03045d7) certified all 144,000 ticks in 514 s and failed: one witness grew steadily from 147 to 535 MB, while the others
+ended between 140 and 210.
+
+- First guess: 2.7 KB leaks for each tick on the leader. Second: something leaks with each snapshot, since that witness was the slowest, was outrun by the
+  other three, and downloaded 13 times.
+- Reading the process's memory refuted both: 85% of its resident pages were all zeros. They lay in huge pages that each held one buffer of about 300 KB,
+  which is a segment of empty ticks. The process had 117 threads, and the others about 60.
+- The runtime starts another blocking thread whenever none is idle, up to 512. The allocator keeps pages for each thread and size, and the kernel
+  makes each 2 MB. So every burst on a starved machine added threads, and every thread came to hold megabytes.
+
+The pool is now bounded at 24 threads plus two for each core. RESULTS
+
+## Wrong in the tests' first run
+
+A witness shows players a tick about 60 ms before its history has it. `replay --to` and `verify --tick` for the tick that a player had just seen therefore
+sometimes said that it did not exist. They now wait for a tick that is due.
+
+## Left open
+
+- The scrub reads 700 GB a day, so in an old and busy world a pass takes months.
+- Every archive holds everything, uncompressed. Most of it is keys and signatures.
+- The S3 server in the tests does not check version 4 signatures, and no real provider was tried.
+- A witness that fetches checks each certificate twice, the second time on one thread. While a quorum certifies over 400 empty ticks a second, the slowest
+  witness can fall behind and take a snapshot instead. It loses nothing, since the hole is filled.
