@@ -30,7 +30,8 @@ Every read for the witness or a player checks the certificate and both roots aga
 
 Sharing a sync is worth 50 to 100 times. The first row runs at 100 times the world's pace, which the archive does not match; the log was back to 69 MB
 seconds later. The receipts of an old peak tick take 21 to 24 ms to read, verify and build (p99 33 ms), and 10 µs from the cache. A fate lookup over a whole
-life of 101 such ticks therefore costs 2 s of one core. That is the known weak spot: storing each tick's tree would cure it, at about half as much disk again.
+life of 101 such ticks therefore costs 2 s of one core, and anybody may ask for one. So two such builds run at a time, and each rests for three times its cost:
+about half a core in all, and by arithmetic 4 s for that lookup. Storing each tick's tree would be quicker, for more disk.
 
 ## Fetching
 

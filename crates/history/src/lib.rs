@@ -42,6 +42,8 @@ const SEGMENT_BYTES: usize = 16 << 20;
 const ARCHIVE_TIME_MAX: Duration = Duration::from_secs(10);
 /// A receipt in memory, with its share of the tree.
 const RECEIPT_BYTES: usize = 256;
+/// About three times what it takes to check an input and put its receipt in a tree.
+const REST_PER_INPUT: Duration = Duration::from_micros(3);
 
 #[derive(Clone)]
 pub struct Config {
@@ -125,7 +127,7 @@ struct Shared {
     file_filled: Notify,
     /// Peers and players each get a few turns at the disk; the witness itself never waits for one.
     serving: Semaphore,
-    proving: Semaphore,
+    proving: Arc<Semaphore>,
     large_records: Mutex<Cache<Bytes>>,
     receipts: Mutex<Cache<Arc<TickReceipts>>>,
 }
@@ -151,7 +153,7 @@ impl History {
             survey: Mutex::default(),
             file_filled: Notify::new(),
             serving: Semaphore::new(4),
-            proving: Semaphore::new(2),
+            proving: Semaphore::new(2).into(),
             large_records: Mutex::new(Cache::new(32 << 20)),
             receipts: Mutex::new(Cache::new(config.receipts_cache_bytes)),
             config,
@@ -190,20 +192,28 @@ impl History {
         Some(Arc::new(self.shared.verified(tick).await?.0))
     }
 
-    /// Like [`Self::get`], but cached, and ready to prove.
+    /// Like [`Self::get`], but cached, and ready to prove. Anybody may cause this work, so all of it
+    /// together gets about half a core.
     pub async fn receipts(&self, tick: Tick) -> Option<Arc<TickReceipts>> {
-        let cache = || self.shared.receipts.lock().expect("no holder panics");
-        if let Some(found) = cache().get(tick) {
+        if let Some(found) = self.shared.receipts().get(tick) {
             return Some(found);
         }
-        let _turn = self.shared.proving.acquire().await;
+        let turn = self.shared.proving.clone().acquire_owned().await;
         // Players who resume together all want the same tick.
-        if let Some(found) = cache().get(tick) {
+        if let Some(found) = self.shared.receipts().get(tick) {
             return Some(found);
         }
-        let receipts = Arc::new(self.shared.verified(tick).await?.1);
-        cache().insert(tick, receipts.clone(), receipts.receipts.iter().len() * RECEIPT_BYTES);
-        Some(receipts)
+        let (shared, (sender, built)) = (self.shared.clone(), oneshot::channel());
+        // A task of its own keeps the turn, also for a player who hangs up.
+        self.shared.runtime.spawn("prove", async move {
+            let Some((record, receipts)) = shared.verified(tick).await else { return };
+            let (receipts, input_count) = (Arc::new(receipts), record.inputs.len());
+            shared.receipts().insert(tick, receipts.clone(), input_count * RECEIPT_BYTES);
+            drop((sender.send(receipts), record));
+            shared.runtime.sleep(REST_PER_INPUT * input_count as u32).await;
+            drop(turn);
+        });
+        built.await.ok()
     }
 
     /// Answers a peer's request on the history topic. It may wait 2 s for the next tick.
@@ -235,6 +245,10 @@ impl Shared {
 
     fn survey(&self) -> MutexGuard<'_, Survey> {
         self.survey.lock().expect("no holder panics")
+    }
+
+    fn receipts(&self) -> MutexGuard<'_, Cache<Arc<TickReceipts>>> {
+        self.receipts.lock().expect("no holder panics")
     }
 
     fn status(&self) -> Status {

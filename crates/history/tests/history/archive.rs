@@ -1,6 +1,6 @@
 use super::*;
-use futures::TryStreamExt;
 use futures::executor::block_on;
+use futures::{FutureExt, TryStreamExt};
 use hollowmere_history::ReadError;
 use object_store::{ObjectStoreExt, path::Path};
 
@@ -45,6 +45,22 @@ fn the_log_stays_small_and_old_receipts_stay_provable() {
             assert_eq!(proof.receipts.len(), count);
             assert_eq!(proof.verify(citizen, &chain.at(7).certificate.header), Ok(()));
         }
+    });
+}
+
+#[test]
+fn players_who_ask_for_old_ticks_and_hang_up_cannot_keep_the_processor_busy() {
+    let chain = Chain::new(20, |_| 10_000);
+    simulate(|context| async move {
+        let history = chain.open(&context, "a", &Archive::memory()).await;
+        chain.append(&history, 1..=20).await;
+        for tick in 1..=20 {
+            assert!(history.receipts(tick).now_or_never().is_none());
+        }
+        context.sleep(Duration::from_millis(20)).await;
+        let built = (1..=20).filter_map(|tick| history.receipts(tick).now_or_never());
+        assert_eq!(built.count(), 2);
+        assert!(history.receipts(20).await.is_some());
     });
 }
 
