@@ -1,7 +1,8 @@
 //! BLAKE3, keyed by the kind of thing hashed, so that no bytes can pass for another kind.
 
-use crate::encoding::{encode, hex_array};
+use crate::encoding::hex_array;
 use borsh::BorshSerialize;
+use std::io::{BufWriter, Write};
 
 hex_array!(Hash, 32);
 
@@ -43,7 +44,18 @@ impl Domain {
     }
 
     pub fn hash_encoded(&self, value: &(impl BorshSerialize + ?Sized)) -> Hash {
-        self.hash(&encode(value))
+        // Most values are small and hashed by the thousand, so they stay off the heap.
+        let mut small = [0; 256];
+        let mut free = &mut small[..];
+        if value.serialize(&mut free).is_ok() {
+            let unused = free.len();
+            return self.hash(&small[..small.len() - unused]);
+        }
+        let mut hasher = self.hasher();
+        let mut writer = BufWriter::with_capacity(32 << 10, &mut hasher);
+        value.serialize(&mut writer).and_then(|()| writer.flush()).expect("hashing cannot fail");
+        drop(writer);
+        Hash(hasher.finalize().into())
     }
 
     pub fn hasher(&self) -> blake3::Hasher {

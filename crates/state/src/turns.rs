@@ -84,11 +84,8 @@ impl<'a> Game<'a> {
     /// No leader and no timing can choose it.
     fn lot(&self, citizen: EntityId) -> u64 {
         const TURN: Domain = Domain::named("hollowmere/turn");
-        let mut bytes = [0; 44];
-        bytes[..32].copy_from_slice(&self.world_id.0);
-        bytes[32..40].copy_from_slice(&self.tick.to_le_bytes());
-        bytes[40..].copy_from_slice(&citizen.to_le_bytes());
-        u64::from_le_bytes(*TURN.hash(&bytes).0.first_chunk().expect("a hash is longer"))
+        let hash = TURN.hash_encoded(&(self.world_id, self.tick, citizen));
+        u64::from_le_bytes(*hash.0.first_chunk().expect("a hash is longer"))
     }
 
     /// Returns the turns with their lots. `outcomes` are those of just these stretches.
