@@ -20,6 +20,7 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 enum Command {
     Trial(trial::Args),
     Sim(sim::Args),
+    Leaders(sim::leaders::Args),
     /// Reads a workload file and prints it with every phase filled in.
     Explain {
         workload: PathBuf,
@@ -48,6 +49,7 @@ fn run(command: Command) -> Result<bool> {
         Command::Bots(args) => bots::run(&args).map(|()| true),
         Command::Trial(args) => trial::run(&args),
         Command::Sim(args) => sim::run(&args),
+        Command::Leaders(args) => sim::leaders::run(&args).map(|()| true),
         Command::Check { dir } => trial::conclude(&dir),
         Command::Prepare(args) => args.run().map(|()| true),
         Command::Host(args) => args.run().map(|()| true),

@@ -77,8 +77,18 @@ pub fn draw(seed: u64) -> (String, Setup) {
     draw.line(format!("citizens = 60\nentities = {entities}\nstate_mb = {state_mb}"));
     draw.network();
     let stormy_s = draw.rng.random_range(4..=18);
-    for _ in 0..draw.rng.random_range(1..=6) {
-        draw.fault(stormy_s.into());
+    if seed % 3 == 2 && witnesses < 17 {
+        // A hail of short faults of a few kinds, so that each strikes the recovery from another.
+        let kinds: Vec<_> = (0..3).map(|_| draw.kind()).chain(["power_loss"]).collect();
+        for _ in 0..draw.rng.random_range(8..=24) {
+            let kind = draw.pick(&kinds);
+            draw.fault(kind, stormy_s.into(), 3.0);
+        }
+    } else {
+        for _ in 0..draw.rng.random_range(1..=6) {
+            let kind = draw.kind();
+            draw.fault(kind, stormy_s.into(), 12.0);
+        }
     }
     draw.phases(stormy_s.into());
     let setup = draw.setup();
@@ -144,13 +154,16 @@ impl Draw {
         }
     }
 
-    fn fault(&mut self, stormy_s: f64) {
-        let kind =
-            FAULTS.choose_weighted(&mut self.rng, |kind| kind.1).expect("they have weight").0;
+    fn kind(&mut self) -> &'static str {
+        FAULTS.choose_weighted(&mut self.rng, |kind| kind.1).expect("they have weight").0
+    }
+
+    /// It starts within `stormy_s`, and nearly always lasts at most `usual_s`.
+    fn fault(&mut self, kind: &str, stormy_s: f64, usual_s: f64) {
         let at_s = self.rng.random_range(0..(stormy_s * 1000.0) as u32);
         let at_s = f64::from(at_s) / 1000.0;
         // Now and then long enough to fall behind by more than any witness keeps in memory.
-        let most_s = if self.percent(4) && self.witnesses < 17 { 90.0 } else { 12.0 };
+        let most_s = if self.percent(4) && self.witnesses < 17 { 7.5 * usual_s } else { usual_s };
         let mut for_s = Some(self.seconds(most_s / 40.0, most_s));
         self.line(format!("\n[[fault]]\nat_s = {at_s}\ndo = \"{kind}\""));
         let suspects = self.faults_max();
@@ -251,6 +264,7 @@ impl Draw {
             pace: Pace { sync, work },
             crashes_between_writes: true,
             varies_housekeeping: true,
+            ends_in_blackout: true,
             sharing_nothing: 0,
         }
     }

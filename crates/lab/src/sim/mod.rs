@@ -4,6 +4,7 @@
 mod draw;
 mod drive;
 mod gateway;
+pub mod leaders;
 mod log;
 mod machine;
 mod play;

@@ -129,7 +129,7 @@ impl Director {
         }
         let seen = observers.players.held_through();
         let (bots, observers) = (bots.finish(now), observers.finish(now));
-        let has_survived = self.black_out(seen).await;
+        let has_survived = !self.stage.setup.ends_in_blackout || self.black_out(seen).await;
         let Self { context, stage, machines, schedule, leaders, .. } = self;
         let drives = machines.into_iter().map(|machine| machine.into_drive(&stage)).collect();
         Played {

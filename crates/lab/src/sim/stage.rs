@@ -29,6 +29,8 @@ pub struct Setup {
     pub crashes_between_writes: bool,
     /// Whether each life checkpoints, seals and prunes at a pace of its own, and often.
     pub varies_housekeeping: bool,
+    /// Whether the run ends with a loss of power everywhere, and a restart.
+    pub ends_in_blackout: bool,
     /// How many bots check every certificate themselves.
     pub sharing_nothing: u32,
 }
@@ -40,6 +42,7 @@ impl Default for Setup {
             pace: Pace { sync: Duration::from_millis(2), work: Duration::from_millis(5) },
             crashes_between_writes: false,
             varies_housekeeping: false,
+            ends_in_blackout: true,
             sharing_nothing: 100,
         }
     }

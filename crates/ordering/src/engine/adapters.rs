@@ -1,8 +1,9 @@
 //! Everything that the engine calls: it asks us about cuts, reports to us, and uses our links.
 
-use super::{Digest, Final, Scheme, View};
+use super::{Digest, Final, Quorum, Scheme, View};
 use bytes::Bytes;
 use commonware_actor::{Feedback, Unreliable};
+use commonware_codec::Encode;
 use commonware_consensus::{
     Automaton, CertifiableAutomaton, Relay, Reporter, Viewable,
     simplex::{
@@ -38,6 +39,8 @@ pub enum Report {
     Propose(Question<Digest>),
     /// May this cut follow `parent`?
     Verify(Question<bool>, Hash),
+    /// The quorum, encoded.
+    Notarized(View, Bytes),
     Final(Final),
     Nullified(View),
 }
@@ -165,6 +168,9 @@ impl Reporter for Links {
 
     fn report(&mut self, activity: Self::Activity) -> Feedback {
         let report = match activity {
+            Activity::Notarization(quorum) => {
+                Report::Notarized(quorum.view().get(), Quorum::Notarization(quorum).encode())
+            }
             Activity::Finalization(finalization) => Report::Final(Final(finalization)),
             Activity::Nullification(nullification) => Report::Nullified(nullification.view().get()),
             _ => return Feedback::Ok,

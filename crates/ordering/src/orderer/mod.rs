@@ -273,6 +273,7 @@ impl Orderer {
                 3 => {
                     self.tally(rng, now);
                     self.prune();
+                    self.repeat_notarizations(now);
                     self.agenda_stale |= self.agenda_lacks;
                 }
                 _ => {}

@@ -7,12 +7,16 @@ use crate::{
     engine::{self, Digest, Question, Report, SLOT_MS, View},
     message::Message,
 };
-use hollowmere_network::To;
+use bytes::Bytes;
+use hollowmere_network::{Channel, To};
 use hollowmere_protocol::Hash;
 use std::{collections::BTreeMap, sync::Arc};
 
 /// How far a leader may seem to lag before it is refused: a hop, a fetch, and some clock error.
 const SLACK_MS: Millis = 600;
+const REPEAT_MS: Millis = 1_500;
+/// More views than can pass before the stall timeout ends a term.
+const NOTARIZED_MAX: usize = 6;
 
 /// The engine's open questions.
 #[derive(Default)]
@@ -21,6 +25,8 @@ pub struct Ballots {
     verifying: Vec<(Question<bool>, Hash, Demands)>,
     /// When each view's proposal arrived, until it is final.
     arrived: BTreeMap<View, Millis>,
+    /// The newest notarizations that are not final yet, and when each was last said.
+    notarized: BTreeMap<View, (Bytes, Millis)>,
 }
 
 impl Orderer {
@@ -50,12 +56,20 @@ impl Orderer {
                     self.due.demands(founding, self.parts.patience.stretch(SLACK_MS), now);
                 self.ballots.verifying.push((question, cut, demands));
             }
+            Report::Notarized(view, quorum) if view > self.final_view() => {
+                let notarized = &mut self.ballots.notarized;
+                notarized.insert(view, (quorum, now));
+                if notarized.len() > NOTARIZED_MAX {
+                    notarized.pop_first();
+                }
+            }
             Report::Final(finalization) if finalization.view() > self.final_view() => {
                 let view = finalization.view();
                 if let Some(&arrived) = self.ballots.arrived.get(&view) {
                     self.parts.patience.handle_final(now.saturating_sub(arrived));
                 }
                 self.ballots.arrived.retain(|&later, _| later > view);
+                self.ballots.notarized.retain(|&later, _| later > view);
                 self.view = self.view.max(view + 1);
                 self.newest_final = Some(finalization);
             }
@@ -71,7 +85,18 @@ impl Orderer {
                 }
                 tracing::info!(leader, alive, next = self.leader(), "the leader is replaced");
             }
-            Report::Final(_) | Report::Nullified(_) => {}
+            Report::Notarized(..) | Report::Final(_) | Report::Nullified(_) => {}
+        }
+    }
+
+    /// The engine says a notarization once, and gives whoever missed it half a second to fetch it.
+    /// On slower links that never succeeds, and voters stuck in different views can end no term.
+    pub(super) fn repeat_notarizations(&mut self, now: Millis) {
+        for (quorum, said_at) in self.ballots.notarized.values_mut() {
+            if now.abs_diff(*said_at) >= REPEAT_MS {
+                *said_at = now;
+                self.parts.outbox.send(To::All, Channel::Quorums, quorum.clone());
+            }
         }
     }
 

@@ -1,0 +1,81 @@
+//! The 2 s promise at its worst: how long the slowest tick takes when leaders fail in a row.
+
+use std::ops::Range;
+
+use anyhow::{Context, Result};
+use rayon::prelude::*;
+
+use super::{Setup, play, seed_range};
+use crate::{bots::record::What, workload::Workload};
+
+/// Simulates 64 witnesses, 200 ms apart, losing their leader. Prints each run's slowest tick as CSV.
+#[derive(clap::Args)]
+pub struct Args {
+    how: How,
+    /// How many fail at once.
+    #[arg(long, value_delimiter = ',', default_value = "21")]
+    counts: Vec<usize>,
+    /// A seed draws the line of leaders, the victims, and the moment within a tick.
+    #[arg(long, value_name = "A..B", value_parser = seed_range, default_value = "0..4")]
+    seeds: Range<u64>,
+}
+
+#[derive(Clone, Copy, Debug, clap::ValueEnum)]
+enum How {
+    /// The leader and those next in line are killed.
+    Dead,
+    /// The leader and those next in line stay connected and vote, but propose nothing.
+    Mute,
+    /// The leader and others drawn at random are killed.
+    Random,
+}
+
+pub fn run(&Args { how, ref counts, ref seeds }: &Args) -> Result<()> {
+    println!("how,count,seed,in_a_row,slowest_tick_ms");
+    let runs = counts.iter().flat_map(|&count| seeds.clone().map(move |seed| (count, seed)));
+    runs.par_bridge().try_for_each(|(count, seed)| {
+        let _quiet = tracing::subscriber::set_default(tracing::subscriber::NoSubscriber::new());
+        let (in_a_row, slowest_ms) = slowest_tick(&workload(how, count, seed)?)?;
+        println!("{how:?},{count},{seed},{in_a_row},{slowest_ms}");
+        Ok(())
+    })
+}
+
+fn workload(how: How, count: usize, seed: u64) -> Result<Workload> {
+    let fault = match how {
+        How::Dead => format!("do = 'kill', who = {{ next_leaders = {count} }}"),
+        How::Mute => {
+            format!("do = 'byzantine', how = 'withhold', who = {{ next_leaders = {count} }}")
+        }
+        How::Random => format!("do = 'kill', who = {{ leader = true, count = {count} }}"),
+    };
+    // Steps of the golden section cover a tick evenly, however few seeds there are.
+    let at_s = 0.6 * (seed as f64 * 0.618).fract();
+    format!(
+        "name = 'leaders'\nseed = {seed}
+        world = {{ witnesses = 64, citizens = 20, entities = 100, state_mb = 0 }}
+        network = {{ round_trip_ms = 200, jitter_ms = 10 }}
+        phase = [{{ for_s = 2, online = 8, actions_per_s = 8 }}]
+        fault = [{{ at_s = {at_s}, {fault} }}]"
+    )
+    .parse()
+}
+
+/// Also returns how many leaders in a row the fault hit.
+fn slowest_tick(workload: &Workload) -> Result<(usize, u64)> {
+    let setup = Setup { sharing_nothing: 0, ends_in_blackout: false, ..Setup::default() };
+    let played = play(workload, setup)?;
+    let (plan, fault) = (&played.plan, &played.faults.faults[0]);
+    let leader = played.leaders.iter().rfind(|(at_ms, _)| *at_ms <= fault.started_ms);
+    let line = plan.founding.leaders.iter().cycle();
+    let line = line.skip_while(|&id| leader.is_some_and(|(_, leader)| leader != id));
+    let took_ms = |tick| {
+        let mut held = played.observers.iter();
+        let held = held.find(|it| matches!(&it.what, What::Held(it) if it.header.tick == tick))?;
+        Some(held.at_ms - plan.founding.boundary_ms(tick))
+    };
+    let ticks = plan.tick_at(plan.start_ms)..=plan.tick_at(plan.end_ms());
+    let slowest_ms = ticks.map(took_ms).try_fold(0, |slowest, ms| Some(slowest.max(ms?)));
+    let in_a_row = line.take_while(|&&id| fault.hits(id.into())).count();
+    Ok((in_a_row, slowest_ms.context("a tick never came")?))
+}
