@@ -2,7 +2,7 @@
 
 use crate::{
     Agenda, Door, Error, Standing,
-    engine::{Engine, Links, Patience, Report},
+    engine::{Engine, Journal, Links, Report},
     lanes::{Batch, Checker, OwnLane},
     log::{Log, Opened},
     now,
@@ -81,13 +81,12 @@ async fn run(
     let me = founding.witness_with(&key.ed25519().public()).expect("the key is a witness's");
     let Opened { log, entries, mut writer } =
         Log::open(context.child("log"), "lanes", 16 << 20).await?;
-    let (engine, journaled) = Engine::open(&context, founding.clone(), &key).await?;
+    let journal = Journal::recover(log.clone(), &entries);
+    let (engine, journaled) = Engine::open(&context, founding.clone(), &key, journal).await;
     let (links, mut reports) = Links::new(&founding, me, outbox.clone(), inbox.clone());
     let mut checker = Checker::new(context.child("checker"), founding.clone(), threads.max(1));
     let own = OwnLane::new(&founding, me, key.ed25519().clone());
-    let patience = Patience::new(context.current());
-    let parts =
-        Parts { founding, me, outbox, log, door, links: links.clone(), engine, patience, held };
+    let parts = Parts { founding, me, outbox, log, door, links: links.clone(), engine, held };
     let started = now(&context);
     let mut orderer = Orderer::new(parts, own, *progress.borrow(), context.next_u64(), started);
     orderer.recover(entries, &mut context, started);
@@ -101,13 +100,8 @@ async fn run(
         let new_status = orderer.status();
         status.send_if_modified(|status| std::mem::replace(status, new_status) != new_status);
         if voting.is_none() && orderer.standing == Standing::Voting {
-            let Parts { engine, patience, .. } = &orderer.parts;
-            voting = Some(engine.start(
-                context.child("engine"),
-                orderer.newest_final(),
-                &links,
-                patience,
-            ));
+            let engine = &orderer.parts.engine;
+            voting = Some(engine.start(context.child("engine"), orderer.newest_final(), &links));
         }
         // Until the engine runs, its channels are ours to read.
         let (engine_stopped, overheard) = match &mut voting {

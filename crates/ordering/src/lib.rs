@@ -33,8 +33,6 @@ pub fn now(clock: &impl commonware_runtime::Clock) -> Millis {
 pub enum Error {
     #[error("the log failed: {0}")]
     Log(#[from] commonware_runtime::Error),
-    #[error("the ordering engine's journal failed: {0}")]
-    Journal(#[from] commonware_storage::journal::Error),
     #[error("the ordering engine stopped")]
     Engine,
 }

@@ -1,8 +1,8 @@
 //! A write-ahead log of opaque entries, in segments that are dropped whole.
 //!
-//! An entry is `length (u32) || checksum (8 bytes) || body`. Reading a segment stops at the first
-//! bad entry, whether a power cut tore it or a bit flipped. That is safe, since every start
-//! assumes that the disk has forgotten something. Each start writes to a new segment.
+//! An entry is `length (u32) || checksum (8 bytes) || body`. A bad one is skipped, whether a power
+//! cut tore it or a bit flipped. That is safe, since every start assumes that the disk has
+//! forgotten something. Each start writes to a new segment.
 
 use bytes::{Buf, Bytes};
 use commonware_runtime::{Blob, Error, Handle, ReadOptions, WriteOptions};
@@ -59,10 +59,8 @@ impl Log {
         segments.sort_unstable();
         let mut entries = Vec::new();
         for &segment in &segments {
-            let mut bytes = read_segment(&context, name, segment).await?;
-            entries.extend(
-                std::iter::from_fn(|| take_entry(&mut bytes)).map(|entry| (segment, entry)),
-            );
+            let bytes = read_segment(&context, name, segment).await?;
+            entries.extend(good_entries(segment, bytes).into_iter().map(|entry| (segment, entry)));
         }
         let segment = segments.last().map_or(0, |last| last.wrapping_add(1));
         let unwritten = Unwritten { segment, ..Default::default() };
@@ -83,7 +81,7 @@ impl Log {
             unwritten.segment += 1;
             unwritten.segment_length = 0;
         }
-        let segment = unwritten.segment;
+        let (segment, offset) = (unwritten.segment, unwritten.segment_length);
         unwritten.segment_length += 12 + length;
         if unwritten.chunks.last().is_none_or(|chunk| chunk.0 != segment) {
             unwritten.chunks.push((segment, Vec::new()));
@@ -93,8 +91,8 @@ impl Log {
         chunk.extend_from_slice(&(length as u32).to_le_bytes());
         chunk.extend_from_slice(&[0; 8]);
         parts.iter().for_each(|part| chunk.extend_from_slice(part));
-        let checksum = CHECKSUM.hash(&chunk[start + 12..]);
-        chunk[start + 4..start + 12].copy_from_slice(&checksum.0[..8]);
+        let checksum = checksum(segment, offset, &chunk[start + 12..]);
+        chunk[start + 4..start + 12].copy_from_slice(&checksum.to_le_bytes());
         if chunk.len() >= UNWRITTEN_BYTES_MAX || unwritten.chunks.len() > 1 {
             self.shared.1.notify_one();
         }
@@ -164,7 +162,7 @@ async fn read_segment(
 }
 
 /// Whether the bytes are wrong, as opposed to out of reach for now.
-pub(crate) fn is_damage(error: &Error) -> bool {
+fn is_damage(error: &Error) -> bool {
     use Error::*;
     matches!(
         error,
@@ -177,11 +175,23 @@ pub(crate) fn is_damage(error: &Error) -> bool {
     )
 }
 
-fn take_entry(bytes: &mut Bytes) -> Option<Bytes> {
-    let length = bytes.try_get_u32_le().ok()? as usize;
-    let checksum = bytes.try_get_u64_le().ok()?.to_le_bytes();
-    let entry = (length <= bytes.len()).then(|| bytes.split_to(length))?;
-    (CHECKSUM.hash(&entry).0[..8] == checksum).then_some(entry)
+/// It covers the entry's place, so that bytes which a player chose cannot pass for an entry.
+fn checksum(segment: Segment, offset: usize, body: &[u8]) -> u64 {
+    let mut hasher = CHECKSUM.hasher();
+    hasher.update(body).update(&segment.to_le_bytes()).update(&(offset as u64).to_le_bytes());
+    hasher.finalize().as_slice().get_u64_le()
+}
+
+fn good_entries(segment: Segment, mut bytes: Bytes) -> Vec<Bytes> {
+    let (mut entries, mut offset) = (Vec::new(), 0);
+    while let (Ok(length), Ok(stored)) = (bytes.try_get_u32_le(), bytes.try_get_u64_le())
+        && length as usize <= bytes.len()
+    {
+        let body = bytes.split_to(length as usize);
+        entries.extend((checksum(segment, offset, &body) == stored).then_some(body));
+        offset += 12 + length as usize;
+    }
+    entries
 }
 
 #[cfg(test)]
@@ -197,7 +207,7 @@ mod tests {
     }
 
     #[test]
-    fn a_power_cut_keeps_what_was_synced_and_a_flipped_bit_costs_one_segments_rest() {
+    fn a_power_cut_keeps_what_was_synced_and_a_flipped_bit_costs_one_entry() {
         let ((), disk) = deterministic::Runner::default().start_and_recover(|context| async move {
             let Opened { log, .. } = Log::open(context.child("log"), "test", 45).await.unwrap();
             write(&log, &["one", "two", "six", "ten"]).await;
@@ -208,7 +218,7 @@ mod tests {
             blob.write_at(15 + 12, b"T".to_vec(), WriteOptions::SYNC).await.unwrap();
             drop(blob);
             let opened = Log::open(context.child("log"), "test", 45).await.unwrap();
-            assert_eq!(opened.entries, [(0, "one".into()), (1, "ten".into())]);
+            assert_eq!(opened.entries, [(0, "one".into()), (0, "six".into()), (1, "ten".into())]);
         });
     }
 }

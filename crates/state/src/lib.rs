@@ -34,5 +34,5 @@ pub use first::found;
 pub use page::{Damaged, PageName};
 pub use scenes::SceneDeltas;
 pub use store::{Opened, Pace, Store};
-pub use threads::Threads;
+pub use threads::{Threads, yield_to_voting};
 pub use world::{Snapshot, World};

@@ -15,6 +15,7 @@ impl Threads {
             return Self::ONE;
         }
         let builder = rayon::ThreadPoolBuilder::new().thread_name(|index| format!("state-{index}"));
+        let builder = builder.start_handler(|_| yield_to_voting(8));
         // A machine that refuses more threads still gets the same answers.
         Self(builder.num_threads(count).build().ok().map(Arc::new))
     }
@@ -61,5 +62,13 @@ impl Threads {
             Some(pool) => pool.install(|| items.par_sort_unstable_by_key(key)),
             None => items.sort_unstable_by_key(key),
         }
+    }
+}
+
+/// Makes the calling thread this much nicer. A vote needs microseconds, and must not wait for a core.
+pub fn yield_to_voting(niceness: i32) {
+    // Elsewhere the call would slow the whole process.
+    if cfg!(target_os = "linux") {
+        let _ = rustix::process::nice(niceness);
     }
 }

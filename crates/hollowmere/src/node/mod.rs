@@ -138,8 +138,7 @@ impl Node {
         let gateways = self.public_urls();
         let gateway =
             Gateway::new(source, hollowmere_gateway::Config { limits: config.limits, gateways });
-        let public =
-            gateway.serve(config.listen_public, crate::page::routes(), config.threads.div_ceil(2));
+        let public = gateway.serve(config.listen_public, crate::page::routes(), config.threads);
         let public =
             public.with_context(|| cannot_listen(config.listen_public, "listen_public"))?;
         let listener = tokio::net::TcpListener::bind(config.listen_admin).await;

@@ -34,8 +34,15 @@ use tokio::sync::mpsc;
 /// More than a witness can cast in the views that are not settled yet, in one term.
 const VOTES_KEPT: usize = 8;
 
+/// Everybody gets the votes and makes its own notarizations and finalizations. Those that are sent
+/// are for the few who missed some, and each who learns one passes it on, so a few copies will do.
+const GOSSIP_PEERS: usize = 9;
+
+/// The first byte of that kind of quorum, in the engine's encoding.
+const NULLIFICATION: u8 = 1;
+
 pub enum Report {
-    /// Which cut should follow `parent`? Answering commits us to having it synced.
+    /// Which cut should follow `parent`? Answering is voting for it.
     Propose(Question<Digest>),
     /// May this cut follow `parent`?
     Verify(Question<bool>, Hash),
@@ -71,6 +78,8 @@ struct Heard {
     votes: Vec<VecDeque<Bytes>>,
     /// Those who sent something false. Closing their links would also cut their lanes and their way back.
     muted: BTreeSet<WitnessId>,
+    /// Where the next gossip starts, counted from this witness.
+    gossip_turn: usize,
 }
 
 impl Links {
@@ -82,8 +91,11 @@ impl Links {
     ) -> (Self, mpsc::UnboundedReceiver<Report>) {
         let keys: Vec<_> = founding.commonware_keys().collect();
         let ids = keys.iter().cloned().zip(founding.witness_ids()).collect();
-        let heard =
-            Mutex::new(Heard { votes: vec![VecDeque::new(); keys.len()], muted: BTreeSet::new() });
+        let heard = Mutex::new(Heard {
+            votes: vec![VecDeque::new(); keys.len()],
+            muted: BTreeSet::new(),
+            gossip_turn: 0,
+        });
         let (reports, receiver) = mpsc::unbounded_channel();
         (Self(Arc::new(Shared { me, keys, ids, outbox, inbox, reports, heard })), receiver)
     }
@@ -119,6 +131,15 @@ impl Links {
 
     pub fn unmute_all(&self) {
         self.heard().muted.clear();
+    }
+
+    /// The next few peers in turn.
+    fn gossip_peers(&self) -> Vec<To> {
+        let (count, me) = (self.0.keys.len(), usize::from(self.0.me));
+        let mut heard = self.heard();
+        let turns = heard.gossip_turn..heard.gossip_turn + GOSSIP_PEERS.min(count - 1);
+        heard.gossip_turn = turns.end % (count - 1);
+        turns.map(|turn| To::One(((me + 1 + turn % (count - 1)) % count) as WitnessId)).collect()
     }
 
     fn heard(&self) -> MutexGuard<'_, Heard> {
@@ -239,7 +260,12 @@ impl CheckedSender for Link {
 
     fn send(self, message: impl Into<IoBufs> + Send, _urgent: bool) -> Unreliable<Feedback> {
         let message = Bytes::from(message.into().coalesce());
-        self.to.iter().for_each(|&to| self.links.0.outbox.send(to, self.channel, message.clone()));
+        // A nullification changes the leader, so it is rare and urgent.
+        let is_routine =
+            self.channel == Channel::Quorums && message.first() != Some(&NULLIFICATION);
+        let to =
+            if is_routine && self.to == [To::All] { self.links.gossip_peers() } else { self.to };
+        to.iter().for_each(|&to| self.links.0.outbox.send(to, self.channel, message.clone()));
         Unreliable::new(Feedback::Ok)
     }
 }

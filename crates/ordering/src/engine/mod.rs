@@ -1,12 +1,14 @@
 //! Commonware's `simplex`, which agrees on one cut digest per view. This module is all that knows it.
 
 mod adapters;
+mod context;
+mod journal;
 mod patience;
 
 pub(crate) use adapters::{Links, Question, Report};
+pub(crate) use journal::Journal;
 pub(crate) use patience::Patience;
 
-use crate::{Error, log};
 use bytes::Bytes;
 use commonware_codec::{Decode, DecodeExt, Encode};
 use commonware_consensus::{
@@ -23,8 +25,8 @@ use commonware_cryptography::{
     ed25519::PublicKey,
 };
 use commonware_parallel::Sequential;
-use commonware_runtime::{Handle, ReadOptions, buffer::paged::CacheRef};
-use commonware_storage::journal::{self, segmented::variable};
+use commonware_runtime::{Handle, ReadOptions, Storage, buffer::paged::CacheRef};
+use commonware_storage::journal::{Error as JournalError, segmented::variable};
 use commonware_utils::{NZDuration, NZU16, NZU32, NZUsize, ordered::Set};
 use hollowmere_network::{Channel, Runtime};
 use hollowmere_protocol::{
@@ -92,6 +94,8 @@ impl Final {
 pub(crate) struct Engine {
     founding: Arc<Founding>,
     scheme: Scheme,
+    pub journal: Journal,
+    pub patience: Patience,
     /// The votes that its journal held at this start.
     remembered: BTreeSet<Bytes>,
 }
@@ -102,25 +106,29 @@ impl Engine {
         context: &impl Runtime,
         founding: Arc<Founding>,
         key: &WitnessKey,
-    ) -> Result<(Self, Option<Final>), Error> {
-        let mut engine =
-            Self { scheme: scheme(&founding, key), founding, remembered: BTreeSet::new() };
+        journal: Journal,
+    ) -> (Self, Option<Final>) {
+        let (scheme, patience) = (scheme(&founding, key), Patience::new(context.current()));
+        let mut engine = Self { scheme, founding, journal, patience, remembered: BTreeSet::new() };
         match engine.read_journal(context).await {
-            Ok(newest) => Ok((engine, newest)),
-            Err(journal::Error::Runtime(error)) if !log::is_damage(&error) => Err(error.into()),
+            Ok(newest) => (engine, newest),
             Err(error) => {
                 tracing::warn!(%error, "the journal of votes is damaged, and is treated as lost");
-                context.remove(JOURNAL, None).await?;
+                engine.journal.remove(JOURNAL, None).await.expect("it is in memory");
                 engine.remembered.clear();
-                Ok((engine, None))
+                (engine, None)
             }
         }
+    }
+
+    fn context<E>(&self, inner: E) -> context::Context<E> {
+        context::Context { inner, dial: self.patience.dial.clone(), journal: self.journal.clone() }
     }
 
     async fn read_journal(
         &mut self,
         context: &impl Runtime,
-    ) -> Result<Option<Final>, journal::Error> {
+    ) -> Result<Option<Final>, JournalError> {
         let config = variable::Config {
             partition: JOURNAL.into(),
             compression: None,
@@ -128,9 +136,11 @@ impl Engine {
             page_cache: page_cache(),
             write_buffer: NZUsize!(16 << 10),
         };
-        let journal =
-            variable::Journal::<_, Artifact<Scheme, Digest>>::init(context.child("recall"), config)
-                .await?;
+        let journal = variable::Journal::<_, Artifact<Scheme, Digest>>::init(
+            self.context(context.child("recall")),
+            config,
+        )
+        .await?;
         let mut replay = journal.replay(0, 0, NZUsize!(64 << 10), ReadOptions::default()).await?;
         let mut newest = None;
         while let Some(entry) = replay.next().await {
@@ -204,13 +214,7 @@ impl Engine {
     }
 
     /// Starts voting, after `floor`. The handle ends only if the disk fails.
-    pub fn start(
-        &self,
-        context: impl Runtime,
-        floor: Option<Final>,
-        links: &Links,
-        patience: &Patience,
-    ) -> Handle<()> {
+    pub fn start(&self, context: impl Runtime, floor: Option<Final>, links: &Links) -> Handle<()> {
         let first =
             || Floor::Genesis(Digest::from(crate::cuts::Cut::first(&self.founding).digest().0));
         let config = simplex::Config {
@@ -243,7 +247,7 @@ impl Engine {
         };
         let [votes, quorums, repair] = [Channel::Votes, Channel::Quorums, Channel::Repair]
             .map(|channel| links.channel(channel));
-        simplex::Engine::new(patience.slow(context), config).start(votes, quorums, repair)
+        simplex::Engine::new(self.context(context), config).start(votes, quorums, repair)
     }
 }
 

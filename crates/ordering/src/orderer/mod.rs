@@ -8,7 +8,7 @@ use crate::{
     Millis, Progress, Standing, Status,
     admission::Admission,
     cuts::{self, Agenda, Chain, Cut, Due, Verdict},
-    engine::{self, Engine, Final, Links, Patience, Report, View},
+    engine::{self, Engine, Final, Links, Report, View},
     lanes::{Batch, Door, Head, Lane, OwnLane},
     log::{Log, Segment},
     message::{Message, Wanted},
@@ -25,7 +25,7 @@ const ROUND_MS: Millis = 600;
 /// A peer that has been silent for longer is not asked for anything.
 const SILENT_MS: Millis = 3 * ROUND_MS;
 
-/// The first byte of a log entry.
+/// The first byte of a log entry. The engine's journal has the next number.
 const BATCH: u8 = 0;
 const CUT: u8 = 1;
 const FINAL: u8 = 2;
@@ -46,7 +46,6 @@ pub struct Parts {
     pub door: Door,
     pub links: Links,
     pub engine: Engine,
-    pub patience: Patience,
     /// Told of each batch, so that its pages can be read ahead. If it is full they are read later.
     pub held: tokio::sync::mpsc::Sender<Arc<Batch>>,
 }
@@ -392,7 +391,12 @@ impl Orderer {
             .iter_mut()
             .zip(&floor.heads)
             .filter_map(|(lane, head)| lane.prune(head.height));
-        let oldest = lanes.chain(self.chain.oldest_segment()).chain(self.final_segment).min();
+        let others = [
+            self.chain.oldest_segment(),
+            self.final_segment,
+            self.parts.engine.journal.oldest_segment(),
+        ];
+        let oldest = lanes.chain(others.into_iter().flatten()).min();
         self.parts.log.keep_from(oldest.unwrap_or(0));
     }
 

@@ -1,4 +1,5 @@
-//! Answering the engine. No answer that vouches for a cut leaves before the log is synced.
+//! Answering the engine. What an answer vouches for is in the log by then, and the engine syncs
+//! that same log before it sends the vote.
 
 use super::{Orderer, SILENT_MS};
 use crate::{
@@ -53,7 +54,7 @@ impl Orderer {
                 self.view = self.view.max(question.view);
                 self.ballots.arrived.insert(question.view, now);
                 let demands =
-                    self.due.demands(founding, self.parts.patience.stretch(SLACK_MS), now);
+                    self.due.demands(founding, self.parts.engine.patience.stretch(SLACK_MS), now);
                 self.ballots.verifying.push((question, cut, demands));
             }
             Report::Notarized(view, quorum) if view > self.final_view() => {
@@ -66,7 +67,7 @@ impl Orderer {
             Report::Final(finalization) if finalization.view() > self.final_view() => {
                 let view = finalization.view();
                 if let Some(&arrived) = self.ballots.arrived.get(&view) {
-                    self.parts.patience.handle_final(now.saturating_sub(arrived));
+                    self.parts.engine.patience.handle_final(now.saturating_sub(arrived));
                 }
                 self.ballots.arrived.retain(|&later, _| later > view);
                 self.ballots.notarized.retain(|&later, _| later > view);
@@ -79,9 +80,9 @@ impl Orderer {
                 let leader = engine::leader_of(founding, view);
                 let heard_at = self.peers[usize::from(leader)].heard_at;
                 let alive = leader == self.parts.me
-                    || now < heard_at + self.parts.patience.stretch(SILENT_MS / 2);
+                    || now < heard_at + self.parts.engine.patience.stretch(SILENT_MS / 2);
                 if alive {
-                    self.parts.patience.handle_failed_term();
+                    self.parts.engine.patience.handle_failed_term();
                 }
                 tracing::info!(leader, alive, next = self.leader(), "the leader is replaced");
             }
@@ -145,7 +146,8 @@ impl Orderer {
             unreachable!("a leader names only what it holds")
         };
         let digest = Digest::from(closed.digest.0);
-        self.vouch(&parent, &Arc::new(cut), closed, move || _ = question.reply.send(digest));
+        self.vouch(&parent, &Arc::new(cut), closed);
+        let _ = question.reply.send(digest);
         None
     }
 
@@ -179,7 +181,8 @@ impl Orderer {
         };
         match verdict {
             Verdict::Vote(closed) => {
-                self.vouch(&parent, &cut, closed, move || _ = question.reply.send(true))
+                self.vouch(&parent, &cut, closed);
+                let _ = question.reply.send(true);
             }
             Verdict::Wait(wanted) => {
                 self.want_batches(wanted, Some(leader), now);
@@ -193,16 +196,9 @@ impl Orderer {
         None
     }
 
-    fn vouch(
-        &mut self,
-        parent: &Arc<Cut>,
-        cut: &Arc<Cut>,
-        closed: Arc<ClosedCut>,
-        vote: impl FnOnce() + Send + 'static,
-    ) {
+    fn vouch(&mut self, parent: &Arc<Cut>, cut: &Arc<Cut>, closed: Arc<ClosedCut>) {
         self.keep(cut.parent, parent, false);
         self.keep(closed.digest, cut, false);
-        self.parts.log.after_sync(vote);
         self.lanes.iter_mut().zip(closed.lanes()).for_each(|(lane, batches)| lane.vouch(batches));
         self.voted_cut = Some(closed.digest);
         self.chain.set_closed(closed);
