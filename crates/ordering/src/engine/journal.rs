@@ -172,6 +172,12 @@ impl Blob for File {
     async fn start_sync(&self) -> Handle<()> {
         let (sender, synced) = oneshot::channel();
         self.journal.log.after_sync(move || _ = sender.send(()));
-        Handle::from_future(async { synced.await.map_err(|_| Error::Closed) })
+        // If the log fails, the witness starts again. An error would only make the engine panic first.
+        Handle::from_future(async {
+            match synced.await {
+                Ok(()) => Ok(()),
+                Err(_) => std::future::pending().await,
+            }
+        })
     }
 }
