@@ -1,5 +1,6 @@
 //! A hunt for the one-in-a-billion divergence: endless actions through two executors that are set
-//! up differently, compared and audited at every tick.
+//! up differently, compared and audited at every tick. Both guess turns side by side, so the rules
+//! also run a third time, strictly one action after another.
 //!
 //! Each seed is one small, crowded world, so a failure names a seed that repeats it in minutes.
 
@@ -73,11 +74,13 @@ fn world(seed: u64, ticks: u64, totals: &Totals, is_over: impl Fn() -> bool) -> 
     let draw = |purpose, bound| hollowmere_rules::hash(seed as u32, purpose, 0) % bound;
     let citizens = 500 + draw(0, 2500);
     let params = Params::derive(seed, citizens, citizens * (2 + draw(1, 6)), draw(2, 20));
-    let committee = replica::committee(&params, 1 + draw(3, VERSION_NEWEST));
+    let version = 1 + draw(3, VERSION_NEWEST);
+    let committee = replica::committee(&params, version);
     let [mut plain, mut busy] =
         [Setup::PLAIN, BUSY].map(|setup| Replica::new(committee.clone(), setup));
     let mut mob = Mob::new(&params, seed, 2 + draw(4, 20));
-    let mut whole = replica::contents(&plain.world, &params).audit();
+    let mut serial = replica::contents(&plain.world, &params);
+    let mut whole = serial.audit();
 
     for tick in (1..=ticks).take_while(|_| !is_over()) {
         let parent = plain.world.clone();
@@ -85,6 +88,9 @@ fn world(seed: u64, ticks: u64, totals: &Totals, is_over: impl Fn() -> bool) -> 
         let inputs = replica::inputs(mob.deeds(tick, count, |id| parent.record(id)));
         let executed = plain.advance(&inputs);
         ensure!(executed.header == busy.advance(&inputs).header, "tick {tick} diverged");
+        let rules = hollowmere_rules::Tick::new(&params, version, tick)?;
+        let agrees = replica::serial_agrees(&mut serial, rules, &inputs, &executed);
+        ensure!(agrees, "tick {tick} differs from one action after another");
         let Audit { sources, sinks, .. } = replica::audit(&parent, &executed)
             .map_err(|good| anyhow!("tick {tick} did not conserve {good:?}"))?;
         whole.sources.add_all(sources.iter());
@@ -99,6 +105,7 @@ fn world(seed: u64, ticks: u64, totals: &Totals, is_over: impl Fn() -> bool) -> 
     }
 
     let contents = replica::contents(&busy.world, &params);
+    ensure!(contents == serial, "the state differs from one action after another");
     ensure!(replica::roots_from_nothing(&contents) == busy.world.roots(), "a rebuild differs");
     whole.explains(&contents.audit()).map_err(|good| anyhow!("{good:?} was not conserved"))?;
     Ok(format!("tick {} is {:.16}", plain.header.tick, plain.header.state_hash()))

@@ -2,16 +2,17 @@
 //! opinions on its roots and on conservation. A witness uses none of this.
 
 use crate::{
-    Disk, Execute, Executed, Executor, MemoryDisk, Opened, Store, Threads, World, found,
+    Disk, Execute, Executed, Executor, MemoryDisk, Opened, Store, Threads, World, found, request,
     world_params,
 };
 use hollowmere_protocol::{
-    Action, ActionBody, Area, ENTITY_DEPTH, Header, Inputs, Roots, SCENE_DEPTH, Scene, entity_leaf,
+    Action, ActionBody, Area, Domain, ENTITY_DEPTH, Header, Inputs, Roots, SCENE_DEPTH, Scene,
+    entity_leaf,
     keys::{PublicKey, Signature},
     merkle, page_hash, pages_hash,
     testing::Committee,
 };
-use hollowmere_rules::{self as rules, Audit, Good, MemoryLedger, Outcome, testing::Deed};
+use hollowmere_rules::{self as rules, Audit, Good, Ledger, MemoryLedger, Outcome, testing::Deed};
 use std::{collections::BTreeMap, sync::Arc};
 
 /// How a replica runs.
@@ -142,6 +143,40 @@ pub fn roots_from_nothing(ledger: &MemoryLedger) -> Roots {
         entities: merkle::Tree::build(ENTITY_DEPTH, entities).root(),
         scenes: merkle::Tree::build(SCENE_DEPTH, scenes.collect()).root(),
     }
+}
+
+/// The places of the game's actions among the inputs, in the order that defines a tick.
+pub fn in_turn(inputs: &Inputs, header: &Header) -> Vec<usize> {
+    const TURN: Domain = Domain::named("hollowmere/turn");
+    let mut places =
+        Vec::from_iter((0..inputs.len()).filter(|&at| inputs[at].citizen < rules::IDS_MAX));
+    places.sort_by_cached_key(|&at| {
+        let lot = TURN.hash_encoded(&(header.world, header.tick, inputs[at].citizen));
+        u64::from_le_bytes(*lot.0.first_chunk().expect("a hash is longer"))
+    });
+    places
+}
+
+/// Plays the tick on `ledger`, one action after another and with no guessing. Says whether the
+/// executor gave the same outcomes and records.
+pub fn serial_agrees(
+    ledger: &mut MemoryLedger,
+    mut rules: rules::Tick,
+    inputs: &Inputs,
+    executed: &Executed,
+) -> bool {
+    let mut outcomes = vec![None; inputs.len()];
+    for at in in_turn(inputs, &executed.header) {
+        let Ok(outcome) = rules.apply(ledger, request(&inputs[at]));
+        outcomes[at] = outcome;
+    }
+    let ours = inputs.iter().zip(&outcomes);
+    let ours =
+        ours.filter_map(|(it, outcome)| Some((it.citizen, it.sequence, outcome.as_deref()?)));
+    let theirs = executed.receipts.iter().filter(|&(id, _)| id < rules::IDS_MAX);
+    let mut changed = executed.changed.iter().filter(|&&id| id < rules::IDS_MAX);
+    ours.eq(theirs.map(|(id, receipt)| (id, receipt.sequence, &receipt.outcome[..])))
+        && changed.all(|&id| ledger.record(id) == executed.world.record(id))
 }
 
 /// Checks that the tick's receipts explain every change in what is held. Returns their flows.

@@ -214,7 +214,7 @@ fn every_tick_conserves_goods_and_an_empty_one_changes_nothing() {
 /// A second executor in a dozen lines, which shares only the rules and the hash functions.
 #[test]
 fn a_plain_executor_that_rebuilds_its_roots_from_nothing_agrees() {
-    let (params, world_id) = (HISTORY.params, HISTORY.committee.founding.id());
+    let params = HISTORY.params;
     let first = Replica::new(HISTORY.committee.clone(), PLAIN).world;
     let mut ledger: MemoryLedger = replica::contents(&first, &params);
     let mut refusals = BTreeSet::new();
@@ -222,13 +222,7 @@ fn a_plain_executor_that_rebuilds_its_roots_from_nothing_agrees() {
         let tick = executed.header.tick;
         let version = if tick < AMENDMENT.first_tick { 1 } else { 2 };
         let mut rules = rules::Tick::new(&params, version, tick).unwrap();
-        let mut actions: Vec<_> = inputs.iter().filter(|a| a.citizen < rules::IDS_MAX).collect();
-        actions.sort_by_cached_key(|action| {
-            let lot =
-                Domain::named("hollowmere/turn").hash_encoded(&(world_id, tick, action.citizen));
-            decode::<u64>(&lot.0[..8]).unwrap()
-        });
-        for action in actions {
+        for action in replica::in_turn(inputs, &executed.header).into_iter().map(|at| &inputs[at]) {
             let advice =
                 rules::admit(&params, ledger.record(action.citizen), &request(action), tick);
             let Ok(outcome) = rules.apply(&mut ledger, request(action));

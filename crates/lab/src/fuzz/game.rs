@@ -11,7 +11,7 @@ use hollowmere_rules::{
 };
 use hollowmere_state::{
     Execute, Executor, Threads,
-    amendment::{self, Amendment},
+    amendment::{self, Amendment, Schedule},
     replica, rules_params,
 };
 use serde_json::Value;
@@ -64,6 +64,7 @@ pub fn ticks(mut script: Script) {
     let executor = Executor::new(HONEST.founding.clone(), Threads::ONE);
     let (mut world, mut header) = (HONEST.newest().world.clone(), HONEST.newest().certified.header);
     let (mut sent, mut applied) = (Vec::<Deed>::new(), BTreeSet::new());
+    let mut serial = replica::contents(&world, &HONEST.params);
     while !script.is_over() {
         header.tick += u64::from(*script.pick(&[0u8, 0, 0, 1, 7, 49, 99, 100]));
         let tick = header.tick + 1;
@@ -80,9 +81,12 @@ pub fn ticks(mut script: Script) {
         }
         sent.extend(deeds.iter().cloned());
         // The one honest way for a tick to fail is an amendment to rules that this build lacks.
-        let Ok(executed) = executor.execute(&world, &header, &replica::inputs(deeds)) else {
-            break;
-        };
+        let inputs = replica::inputs(deeds);
+        let Ok(executed) = executor.execute(&world, &header, &inputs) else { break };
+        let schedule =
+            Schedule::from_record(world.record(amendment::SCHEDULE_ID), &HONEST.founding);
+        let rules = rules::Tick::new(&HONEST.params, schedule.version_at(tick), tick).unwrap();
+        assert!(replica::serial_agrees(&mut serial, rules, &inputs, &executed));
         replica::audit(&world, &executed).expect("goods are conserved");
         assert!(executed.receipts.iter().all(|(_, receipt)| applied.insert(receipt.action)));
         (world, header) = (executed.world, executed.header);
