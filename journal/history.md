@@ -60,7 +60,10 @@ ended between 140 and 210.
 - The runtime starts another blocking thread whenever none is idle, up to 512. The allocator keeps pages for each thread and size, and the kernel
   makes each 2 MB. So every burst on a starved machine added threads, and every thread came to hold megabytes.
 
-The pool is now bounded at 24 threads plus two for each core. RESULTS
+The pool is now bounded at 24 threads plus two for each core. The second run (5f14826) took 327 s, or 440 ticks a second, with 35 threads.
+Its largest witness had 185 MB at tick 43,000 and 196 MB at the end, though one was again outrun four times; the log stayed under 10 MB. It was not pinned to five
+cores as the first was, so the two times do not compare. Turning huge pages off would probably work too, and was not tried. Both reports are in `bench/results/a-day-overdue/`.
+With 64 witnesses and 200 ms round trips, catching up was not measured.
 
 ## Wrong in the tests' first run
 

@@ -69,7 +69,8 @@ async fn watch_until(world: &World, node_count: usize, last: Tick) -> Vec<Sample
 
 /// The last quarter may exceed the first half by a fifth and a little, which is an allocator's noise.
 fn assert_flat(samples: &[Sample], last: Tick) {
-    let figures: [(&str, fn(&Sample) -> u64); 4] = [
+    type Figure = fn(&Sample) -> u64;
+    let figures: [(&str, Figure); 4] = [
         ("memory", |it| it.memory_mb),
         ("open files", |it| it.open_files),
         ("the log", |it| it.log_mb),
