@@ -19,6 +19,8 @@ pub const USAGE: &str = "usage.json";
 pub const CRASHES: &str = "crashes.json";
 /// For each witness: a line of `[tick, stages]` for each tick that it saved.
 pub const STAGES: &str = "stages.jsonl";
+/// A folder with a file for each machine, and in it a [`Load`] a line.
+pub const LOAD: &str = "load";
 pub const ARCHIVE: &str = "archive";
 
 /// The contents of [`RUN`].
@@ -42,6 +44,15 @@ pub struct Usage {
     pub rss_mb: f64,
     pub disk_mb: f64,
     pub mbit_s_out: f64,
+}
+
+/// How busy a whole machine was, with the trial and with anything else.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Load {
+    pub at_ms: u64,
+    pub busy_percent: f64,
+    /// The share of the time in which some thread waited for a core. 0 if the kernel does not say.
+    pub waiting_percent: f64,
 }
 
 /// A witness's process ended although no fault ended it.

@@ -16,7 +16,7 @@ use stages::Timings;
 
 use crate::{
     check::{PhaseReport, Promises, RecoveryReport, Report},
-    run::{self, Crash, Run, Usage, read_json},
+    run::{self, Crash, Load, Run, Usage, read_json},
     schedule::{FaultLog, Injected},
     workload::Harm,
 };
@@ -35,12 +35,31 @@ pub fn write(dir: &Path, report: &Report, crashes: &[Crash]) -> Result<PathBuf> 
         phase_ends_s,
     };
     let usage = read_json(&dir.join(run::USAGE)).unwrap_or_default();
-    let page = Page { report, crashes, start_ms, timeline, usage, timings: Timings::read(dir) };
+    let page = Page {
+        report,
+        crashes,
+        start_ms,
+        timeline,
+        usage,
+        loads: read_loads(dir),
+        timings: Timings::read(dir),
+    };
     let mut html = String::new();
     page.write(&mut html)?;
     let path = dir.join(PAGE);
     fs::write(&path, html)?;
     Ok(path)
+}
+
+fn read_loads(dir: &Path) -> BTreeMap<String, Vec<Load>> {
+    let mut loads = BTreeMap::<String, Vec<_>>::new();
+    for path in run::files_in(&dir.join(run::LOAD), "jsonl") {
+        let name = path.file_stem().unwrap_or_default().to_string_lossy();
+        let text = fs::read_to_string(&path).unwrap_or_default();
+        let samples = text.lines().filter_map(|line| serde_json::from_str::<Load>(line).ok());
+        loads.entry(name.split('-').take(1).collect()).or_default().extend(samples);
+    }
+    loads
 }
 
 fn band(fault: &Injected, start_ms: u64) -> Band {
@@ -68,6 +87,8 @@ struct Page<'a> {
     start_ms: u64,
     timeline: Timeline,
     usage: Vec<Usage>,
+    /// By what the machines ran: all, witnesses or bots.
+    loads: BTreeMap<String, Vec<Load>>,
     timings: Timings,
 }
 
@@ -86,6 +107,7 @@ impl Page<'_> {
         self.players(html)?;
         self.stages(html)?;
         self.witnesses(html)?;
+        self.machines(html)?;
         self.recoveries(html)
     }
 
@@ -258,29 +280,44 @@ impl Page<'_> {
         }
         write!(html, "<h2>What witnesses used</h2>")?;
         for (title, reading) in readings {
-            // Machines sample at their own moments.
-            let mut by_time = BTreeMap::<_, Vec<_>>::new();
-            for usage in &self.usage {
-                by_time
-                    .entry(usage.at_ms.next_multiple_of(2_000) - 1_000)
-                    .or_default()
-                    .push(reading(usage));
-            }
-            let line = |name, rank| {
-                let point = |(&at_ms, all): (&u64, &Vec<f64>)| {
-                    (since(self.start_ms, at_ms), percentile(all, rank))
-                };
-                Line::new(name, by_time.iter().map(point))
-            };
-            self.plot(
-                html,
-                title,
-                Style::Lines,
-                None,
-                vec![line("busiest", 100), line("median", 50)],
-            )?;
+            let samples = || self.usage.iter().map(|usage| (usage.at_ms, reading(usage)));
+            let lines =
+                vec![self.ranked("busiest", 100, samples()), self.ranked("median", 50, samples())];
+            self.plot(html, title, Style::Lines, None, lines)?;
         }
         Ok(())
+    }
+
+    fn machines(&self, html: &mut String) -> fmt::Result {
+        let lines = self.loads.iter().flat_map(|(role, loads)| {
+            let busy = loads.iter().map(|load| (load.at_ms, load.busy_percent));
+            let waiting = loads.iter().map(|load| (load.at_ms, load.waiting_percent));
+            [
+                self.ranked(&format!("{role}: cores busy"), 100, busy),
+                self.ranked(&format!("{role}: a thread waited for one"), 100, waiting),
+            ]
+        });
+        if self.loads.is_empty() {
+            return Ok(());
+        }
+        self.plot(html, "The busiest whole machine, %", Style::Lines, Some(100.0), lines.collect())
+    }
+
+    /// A percentile of each two seconds, since machines take their samples at their own moments.
+    fn ranked(
+        &self,
+        name: &str,
+        percent: usize,
+        samples: impl Iterator<Item = (u64, f64)>,
+    ) -> Line {
+        let mut by_time = BTreeMap::<_, Vec<_>>::new();
+        for (at_ms, value) in samples {
+            by_time.entry(at_ms / 2_000 * 2_000).or_default().push(value);
+        }
+        let point = |(at_ms, all): (u64, Vec<f64>)| {
+            (since(self.start_ms, at_ms), percentile(&all, percent))
+        };
+        Line::new(name, by_time.into_iter().map(point))
     }
 
     fn recoveries(&self, html: &mut String) -> fmt::Result {

@@ -23,7 +23,7 @@ pub struct Folders {
 }
 
 impl Folders {
-    /// The archive goes beside the log, since the state may all but fill its own disk.
+    /// History goes beside the log, since neither may be lost and the state may fill its disk.
     pub fn under(state_disk: &Path, log_disk: &Path) -> Self {
         let (state, archive) = (state_disk.join("state"), log_disk.join("archive"));
         Self { state, log: log_disk.join("log"), archive }

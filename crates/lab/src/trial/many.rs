@@ -20,7 +20,7 @@ use super::{
     folders::{self, Folders},
     machine::{self, Owned},
     site::{Layout, Site},
-    world,
+    usage, world,
 };
 use crate::{
     run::{self, Crash, Run, Usage, read_json, unix_ms, write_json},
@@ -30,7 +30,7 @@ use crate::{
 
 /// The world is founded this long before the first phase, so that it is ticking when bots log on.
 const AGE_AT_START_MS: u64 = 10_000;
-const EXPORT_EVERY: Duration = Duration::from_secs(10);
+const EXPORT_EVERY: Duration = Duration::from_secs(5);
 const ROOTS: &str = "roots.json";
 /// Each machine's run folder, within its working folder.
 const RECORDS: &str = "records";
@@ -79,6 +79,10 @@ pub struct Host {
     /// Adds the workload's delay and loss, for machines that are close together.
     #[arg(long)]
     add_distance: bool,
+    /// Only records the workload's faults, because something else really does them to the machines.
+    /// After each, the same command line goes on with the same trial.
+    #[arg(long)]
+    faults_from_outside: bool,
     /// How long it runs on after the last phase, for the bots' machines to fetch the history.
     #[arg(long, default_value_t = 900)]
     linger_s: u64,
@@ -95,6 +99,9 @@ pub struct Play {
     /// How many machines run bots.
     #[arg(long)]
     machines: u32,
+    /// The cores that the bots use: the same on every machine [default: all].
+    #[arg(long)]
+    threads: Option<u32>,
 }
 
 /// Many machines, step 3: joins the machines' records into one run, and checks it.
@@ -113,10 +120,12 @@ impl Prepare {
         let folders = Folders::under(&self.work, &self.work);
         let _ = fs::remove_file(self.work.join(ROOTS));
         folders.wipe()?;
+        let _ = fs::remove_dir_all(self.work.join(RECORDS));
         begin_run(&self.work.join(RECORDS), &fs::read(&self.workload)?)?;
         let state = (!self.bots).then(|| files_in(&folders.state));
         let roots = world::first_state(&workload, state.as_deref(), machine::cores())?;
         write_json(&self.work.join(ROOTS), &roots)?;
+        rustix::fs::syncfs(fs::File::open(&self.work)?)?;
         println!("first state {:.16} in {:.1?}", roots.entities, began.elapsed());
         Ok(())
     }
@@ -127,15 +136,25 @@ impl Common {
         self.work.join(RECORDS)
     }
 
-    fn found(&self) -> Result<(Workload, Founding)> {
-        let roots: Roots = read_json(&self.work.join(ROOTS)).context("run `prepare` first")?;
+    /// What `prepare` left is used up by one trial, and only that trial can go on with it.
+    fn roots_in_use(&self) -> PathBuf {
+        self.work.join(RECORDS).join(format!("roots-{}.json", self.start_ms))
+    }
+
+    fn found(&self, resumes: bool) -> Result<(Workload, Founding)> {
+        let path = if resumes { self.roots_in_use() } else { self.work.join(ROOTS) };
+        let roots: Roots = read_json(&path).context("run `prepare` before each trial")?;
         let workload = Workload::read(&self.records().join(run::WORKLOAD))?;
         let count = workload.world.witnesses;
         ensure!(self.addresses.len() == count, "give {count} addresses, one for each witness");
         let founding =
             world::founding(&workload, roots, self.start_ms.saturating_sub(AGE_AT_START_MS))?;
         let ahead_s = self.start_ms.saturating_sub(unix_ms()) / 1000;
-        ensure!((1..3_600).contains(&ahead_s), "--start-ms must be within the next hour");
+        ensure!(
+            resumes || (1..3_600).contains(&ahead_s),
+            "--start-ms must be within the next hour"
+        );
+        fs::rename(path, self.roots_in_use())?;
         fs::write(self.records().join(run::FOUNDING), founding.to_json())?;
         let (place, machines) = ("many-machines".into(), machine::describe());
         let run = Run { place, machines, commit: String::new(), start_ms: self.start_ms };
@@ -150,22 +169,39 @@ impl Common {
 impl Host {
     pub fn run(&self) -> Result<()> {
         let common = &self.common;
-        let (workload, founding) = common.found()?;
+        let resumes = self.faults_from_outside && common.roots_in_use().exists();
+        let (workload, founding) = common.found(resumes)?;
         ensure!(self.witness < workload.world.witnesses, "there is no such witness");
         let folders = Folders::under(&common.work, self.log_disk.as_ref().unwrap_or(&common.work));
         ensure!(folders.state.exists(), "this machine was prepared for bots");
-        // This state is about to leave tick 0, and a log that is there is another world's.
-        fs::remove_file(common.work.join(ROOTS))?;
-        [&folders.log, &folders.archive].into_iter().for_each(|old| _ = fs::remove_dir_all(old));
+        if !resumes {
+            // They are another world's.
+            for folder in [&folders.log, &folders.archive] {
+                let _ = fs::remove_dir_all(folder);
+            }
+            rustix::fs::syncfs(fs::File::open(&common.work)?)?;
+        }
         let layout = Layout {
             run: common.records(),
             gateways: common.addresses.clone(),
             witnesses: [(self.witness, folders)].into(),
             threads: self.threads.unwrap_or_else(machine::cores),
             real_network: !self.add_distance,
+            faults_from_outside: self.faults_from_outside,
             log_bytes_max: 500_000,
         };
+        usage::record_load(&layout.run, &format!("witnesses-{}", self.witness))?;
         let mut site = Site::start(&workload, &founding, &layout)?;
+        while unix_ms() + 2_000 < common.start_ms {
+            thread::sleep(Duration::from_millis(500));
+            if site.laggards(&founding).is_empty() {
+                println!(
+                    "ticking, {} ms before the start",
+                    common.start_ms.saturating_sub(unix_ms())
+                );
+                break;
+            }
+        }
         let end_ms = common.start_ms + workload.length_ms();
         let (records, out) = (common.records(), common.out.clone());
         // All along, so that a run can be looked into, and a lost machine costs little.
@@ -186,16 +222,18 @@ impl Host {
 
 impl Play {
     pub fn run(&self) -> Result<()> {
-        let Self { common, machine, machines } = self;
+        let Self { common, machine, machines, threads } = self;
         ensure!(machine < machines, "machines are numbered from 0 to --machines less one");
-        let (workload, _) = common.found()?;
+        let (workload, _) = common.found(false)?;
+        usage::record_load(&common.records(), &format!("bots-{machine}"))?;
         let own = workload.most_online().div_ceil(machines * BOTS_PER_PROCESS).max(1);
+        let threads = (threads.unwrap_or(machine::cores() as u32) / own).max(1);
         let log_on_ms = common.start_ms - AGE_AT_START_MS + 2_000;
         thread::sleep(Duration::from_millis(log_on_ms.saturating_sub(unix_ms())));
         let start = |shard| {
             let (dir, shards) = (common.records(), own * machines);
             let mut bots = super::bots(&dir, shard, shards, common.start_ms, &common.addresses);
-            bots.arg("--judge").spawn().map(Owned)
+            bots.arg("--judge").arg(format!("--threads={threads}")).spawn().map(Owned)
         };
         let mut bots =
             (machine * own..(machine + 1) * own).map(start).collect::<Result<Vec<_>, _>>()?;
@@ -246,9 +284,7 @@ impl Gather {
         let same_world = |parcel: &Parcel| parcel.get(run::FOUNDING) == first.get(run::FOUNDING);
         ensure!(parcels.iter().all(same_world), "these are the records of more than one run");
 
-        let workload = tempfile::NamedTempFile::new()?;
-        fs::write(&workload, first.get(run::WORKLOAD).context("the workload is missing")?)?;
-        begin_run(&self.out, &fs::read(workload.path())?)?;
+        begin_run(&self.out, first.get(run::WORKLOAD).context("the workload is missing")?)?;
         let mut machines = BTreeMap::<_, usize>::new();
         let (mut logs, mut usage, mut crashes) =
             (BTreeMap::new(), Vec::<Usage>::new(), Vec::<Crash>::new());
@@ -270,7 +306,7 @@ impl Gather {
                 crashes.extend(read_json::<Vec<Crash>>(&self.out.join(run::CRASHES))?);
             }
         }
-        let everybody = 0..Workload::read(workload.path())?.world.witnesses;
+        let everybody = 0..Workload::read(&self.out.join(run::WORKLOAD))?.world.witnesses;
         let missing: BTreeSet<_> =
             everybody.filter(|witness| !logs.contains_key(witness)).collect();
         let kinds = machines.iter().map(|((bots, kind), count)| {

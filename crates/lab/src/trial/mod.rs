@@ -77,6 +77,7 @@ pub fn run(args: &Args) -> Result<bool> {
         witnesses: (0..count).map(folders).collect(),
         threads: args.threads.unwrap_or((machine::cores() / count).clamp(1, 8)),
         real_network: false,
+        faults_from_outside: false,
         log_bytes_max: 20_000_000,
     };
 
@@ -84,6 +85,7 @@ pub fn run(args: &Args) -> Result<bool> {
     let roots = lay_first_state(&workload, &layout.witnesses)?;
     let founding = world::founding(&workload, roots, unix_ms() + 1_000)?;
     fs::write(args.out.join(run::FOUNDING), founding.to_json())?;
+    usage::record_load(&args.out, "all")?;
     let mut site = Site::start(&workload, &founding, &layout)?;
     await_witnesses(&site, &workload, &founding)?;
 
@@ -126,7 +128,7 @@ pub fn conclude(dir: &Path) -> Result<bool> {
 /// Only what a run writes is removed, so that a mistyped `--out` costs nothing.
 pub(crate) fn begin_run(dir: &Path, workload: &[u8]) -> Result<()> {
     if dir.join(run::WORKLOAD).exists() {
-        for folder in [run::ARCHIVE, "clients", "verdicts", "witnesses"] {
+        for folder in [run::ARCHIVE, run::LOAD, "clients", "verdicts", "witnesses"] {
             let _ = fs::remove_dir_all(dir.join(folder));
         }
         for file in [run::RUN, run::FAULTS, run::USAGE, run::CRASHES, check::REPORT, html::PAGE] {

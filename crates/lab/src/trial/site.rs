@@ -42,6 +42,8 @@ pub struct Layout {
     pub threads: usize,
     /// The witnesses are far apart already, so no distance is added.
     pub real_network: bool,
+    /// Something else does to this machine what the schedule says, which is only recorded here.
+    pub faults_from_outside: bool,
     pub log_bytes_max: u64,
 }
 
@@ -49,6 +51,7 @@ pub struct Site {
     workload: Workload,
     line_of_leaders: Vec<usize>,
     run: PathBuf,
+    faults_from_outside: bool,
     enquirer: Enquirer,
     keepers: BTreeMap<usize, (mpsc::Sender<Order>, JoinHandle<Result<()>>)>,
     crashes: Arc<Mutex<Vec<Crash>>>,
@@ -63,10 +66,13 @@ impl Site {
             workload: workload.clone(),
             line_of_leaders: founding.leaders.iter().map(|&id| id.into()).collect(),
             run: layout.run.clone(),
+            faults_from_outside: layout.faults_from_outside,
             enquirer: Enquirer::new(&layout.gateways)?,
             keepers: BTreeMap::new(),
             crashes: Arc::default(),
-            usage: Arc::default(),
+            usage: Arc::new(Mutex::new(
+                run::read_json(&layout.run.join(run::USAGE)).unwrap_or_default(),
+            )),
         };
         let mut watched = Vec::new();
         for (&witness, folders) in &layout.witnesses {
@@ -184,7 +190,10 @@ impl Site {
     }
 
     fn step(&self, schedule: &mut Schedule, observed: &Observed) {
-        let Some(step) = schedule.step(unix_ms(), observed) else { return };
+        let planned_ms = schedule.next_ms().filter(|_| self.faults_from_outside);
+        let Some(step) = schedule.step(planned_ms.unwrap_or_else(unix_ms), observed) else {
+            return;
+        };
         let (Step::Started(fault) | Step::Ended(fault)) = &step;
         for &witness in self.keepers.keys() {
             let hit =
@@ -201,7 +210,8 @@ impl Site {
     }
 
     fn order(&self, witness: usize, order: Order) {
-        if let Some((orders, _)) = self.keepers.get(&witness) {
+        if let Some((orders, _)) = self.keepers.get(&witness).filter(|_| !self.faults_from_outside)
+        {
             // A keeper that has failed is noticed elsewhere.
             let _ = orders.send(order);
         }

@@ -3,15 +3,18 @@
 use std::{
     collections::{HashMap, HashSet},
     fs,
+    io::{self, Write},
+    path::Path,
     sync::{
         Arc,
         atomic::{AtomicU32, Ordering},
     },
+    thread,
     time::{Duration, Instant},
 };
 
 use super::{folders::Folders, traffic};
-use crate::run::{Usage, unix_ms};
+use crate::run::{LOAD, Load, Usage, unix_ms};
 
 /// Reading the table of 80,000 sockets is not free.
 pub const INTERVAL: Duration = Duration::from_secs(2);
@@ -99,6 +102,37 @@ fn owners(pids: &[u32]) -> HashMap<u32, usize> {
         open_files.filter_map(inode).map(move |inode| (inode, place))
     };
     pids.iter().enumerate().flat_map(of_process).collect()
+}
+
+/// Records this machine's load under `name`, for as long as the process lives.
+pub fn record_load(run: &Path, name: &str) -> io::Result<()> {
+    fs::create_dir_all(run.join(LOAD))?;
+    let path = run.join(LOAD).join(format!("{name}.jsonl"));
+    let mut file = fs::File::options().create(true).append(true).open(path)?;
+    thread::spawn(move || -> Option<()> {
+        loop {
+            let (before, began) = (machine_times()?, Instant::now());
+            thread::sleep(INTERVAL);
+            let after = machine_times()?;
+            let [all, idle, waited_us] = [0, 1, 2].map(|at| after[at] - before[at]);
+            let busy_percent = (100.0 - 100.0 * idle / all.max(1.0)).round();
+            let waiting_percent = (waited_us / began.elapsed().as_secs_f64() / 1e4).round();
+            let load = Load { at_ms: unix_ms(), busy_percent, waiting_percent };
+            file.write_all((serde_json::to_string(&load).ok()? + "\n").as_bytes()).ok()?;
+        }
+    });
+    Ok(())
+}
+
+/// All processor time and the idle part of it, and the microseconds for which threads have waited.
+fn machine_times() -> Option<[f64; 3]> {
+    let stat = fs::read_to_string("/proc/stat").ok()?;
+    let times = stat.split_whitespace().skip(1).take(8).map(|time| time.parse().ok());
+    let times = times.collect::<Option<Vec<f64>>>()?;
+    let pressure = fs::read_to_string("/proc/pressure/cpu").unwrap_or_default();
+    let waited =
+        pressure.split_whitespace().find_map(|word| word.strip_prefix("total=")?.parse().ok());
+    Some([times.iter().sum(), times.get(3)? + times.get(4)?, waited.unwrap_or(0.0)])
 }
 
 fn cpu_s_and_rss(pid: u32) -> Option<(f64, u64)> {

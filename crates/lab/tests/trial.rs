@@ -1,0 +1,183 @@
+//! Real witness processes under real faults. Nothing here depends on how fast this machine is, so
+//! the promise of two seconds is left to the trials in `bench/`.
+
+use std::{
+    fs,
+    net::{TcpListener, UdpSocket},
+    path::Path,
+    process::{Child, Command},
+    thread,
+    time::Duration,
+};
+
+use hollowmere_lab::{
+    check::{Promise, Report},
+    run::{self, Crash, read_json, unix_ms},
+    tap::{self, Kind},
+};
+
+const SMOKE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../workloads/smoke.toml");
+const SMALL: &str = "name = 'small'\nseed = 11\nnetwork = { round_trip_ms = 40, witness_mbit_s = 200 }\n\
+    world = { witnesses = 4, citizens = 200, entities = 2_000, state_mb = 4 }\n";
+const LOAD: &str = "online = 20, actions_per_s = 20, mix = { move = 2, gather = 1, stash = 1 }";
+
+struct Lab(Child);
+
+impl Lab {
+    fn start(home: &Path, arguments: &str) -> Self {
+        let mut lab = Command::new(env!("CARGO_BIN_EXE_hollowmere-lab"));
+        Self(
+            lab.current_dir(home)
+                .env_remove("RUST_LOG")
+                .args(arguments.split(' '))
+                .spawn()
+                .unwrap(),
+        )
+    }
+
+    /// A late tick makes it exit with 1, which the report tells from other broken promises.
+    fn finish(mut self) {
+        assert!(matches!(self.0.wait().unwrap().code(), Some(0 | 1)));
+    }
+}
+
+impl Drop for Lab {
+    fn drop(&mut self) {
+        let _ = (self.0.kill(), self.0.wait());
+    }
+}
+
+fn home_with(workload: &str) -> tempfile::TempDir {
+    let home = tempfile::tempdir().unwrap();
+    fs::write(home.path().join("workload.toml"), workload).unwrap();
+    home
+}
+
+fn trial(home: &Path) -> Lab {
+    Lab::start(home, "trial workload.toml --out out --scratch scratch --threads 1")
+}
+
+fn kept_its_promises(out: &Path) -> Report {
+    let report: Report = read_json(&out.join("report.json")).unwrap();
+    assert!(report.findings.0.keys().all(|broken| *broken == Promise::TwoSeconds), "{report}");
+    assert!(report.phases.iter().all(|phase| phase.certified_per_s > 0.0), "{report}");
+    assert!(read_json::<Vec<Crash>>(&out.join(run::CRASHES)).unwrap().is_empty());
+    report
+}
+
+fn log_of(out: &Path, witness: usize) -> String {
+    fs::read_to_string(run::witness_folder(out, witness).join("log")).unwrap()
+}
+
+fn eventually(condition: impl Fn() -> bool) {
+    let happens = |_| {
+        condition() || {
+            thread::sleep(Duration::from_millis(100));
+            false
+        }
+    };
+    assert!((0..3_000).any(happens));
+}
+
+#[test]
+fn the_smoke_world_keeps_its_promises_through_its_leaders_death() {
+    let home = home_with(&fs::read_to_string(SMOKE).unwrap());
+    trial(home.path()).finish();
+    let out = home.path().join("out");
+    let report = kept_its_promises(&out);
+    assert_eq!(report.promises.replay, Some(true));
+    assert_eq!(log_of(&out, report.recoveries[0].witness).matches(" started ").count(), 2);
+    let signed = tap::read(&out).unwrap();
+    for kind in [Kind::Notarize, Kind::Nullify, Kind::Finalize, Kind::Preview, Kind::Attestation] {
+        assert!(signed.iter().any(|signed| signed.kind == kind), "the tap saw no {kind:?}");
+    }
+    assert!(fs::read_to_string(out.join("report.html")).unwrap().contains("<polygon"));
+    assert_eq!(fs::read_dir(home.path().join("scratch")).unwrap().count(), 0);
+}
+
+#[test]
+fn every_fault_of_a_machine_costs_only_time() {
+    let home = home_with(&format!(
+        "{SMALL}phase = [{{ for_s = 60, {LOAD} }}]\nfault = [
+        {{ at_s = 1, do = 'diverge', who = {{ ids = [0] }} }},
+        {{ at_s = 3, do = 'disk_full', who = {{ ids = [1] }}, for_s = 3 }},
+        {{ at_s = 3, do = 'clock_skew', offset_ms = -700, who = {{ busiest = 1 }}, for_s = 3 }},
+        {{ at_s = 9, do = 'corrupt_disk', bytes = 16, who = {{ ids = [2] }} }},
+        {{ at_s = 10, do = 'slow', delay_ms = 300, who = {{ leader = true }}, for_s = 3 }},
+        {{ at_s = 11, do = 'slow_disk', delay_ms = 200, who = {{ count = 1 }}, for_s = 3 }},
+        {{ at_s = 15, do = 'partition', sides = [2, 2], for_s = 7 }},
+        {{ at_s = 26, do = 'pause', who = {{ next_leaders = 1 }}, for_s = 3 }},
+        {{ at_s = 28, do = 'power_loss', who = {{ all = true }}, for_s = 1 }},
+        {{ at_s = 38, do = 'wipe', who = {{ ids = [3] }}, for_s = 1 }},
+        {{ at_s = 52, do = 'rollback', age_s = 20, who = {{ ids = [0] }}, for_s = 1 }},
+    ]"
+    ));
+    trial(home.path()).finish();
+    let out = home.path().join("out");
+    kept_its_promises(&out);
+    for (witness, felt) in [(0, "injected a wrong bit"), (1, "No space left"), (2, "loss of power")]
+    {
+        assert!(log_of(&out, witness).contains(felt), "witness {witness} never said {felt:?}");
+    }
+}
+
+#[test]
+fn a_trial_that_is_killed_leaves_no_process_and_no_scratch_data() {
+    let home = home_with(&format!(
+        "{SMALL}phase = [{{ for_s = 600, {LOAD} }}]\n\
+        fault = [{{ at_s = 0, do = 'pause', who = {{ count = 1 }} }}]"
+    ));
+    let processes = || {
+        let all = fs::read_dir("/proc").unwrap().flatten();
+        let here = home.path().canonicalize().unwrap();
+        all.filter(|entry| fs::read_link(entry.path().join("cwd")).is_ok_and(|cwd| cwd == here))
+            .count()
+    };
+    let trial = trial(home.path());
+    let faults = || fs::read_to_string(home.path().join("out").join(run::FAULTS));
+    eventually(|| faults().is_ok_and(|faults| faults.contains("pause")));
+    assert!(processes() >= 6);
+    drop(trial);
+    eventually(|| processes() == 0);
+    assert_eq!(fs::read_dir(home.path().join("scratch")).unwrap().count(), 0);
+}
+
+#[test]
+fn machines_that_share_only_command_lines_make_one_trial() {
+    let home = home_with(&format!(
+        "{SMALL}phase = [{{ for_s = 14, {LOAD} }}]\n\
+        fault = [{{ at_s = 3, do = 'kill', who = {{ ids = [1] }}, for_s = 2 }}]"
+    ));
+    let lab = |arguments: String| Lab::start(home.path(), &arguments);
+    (0..4).for_each(|n| lab(format!("prepare workload.toml --work w{n}")).finish());
+    (0..2).for_each(|n| lab(format!("prepare workload.toml --work b{n} --bots")).finish());
+
+    // Claimed as a trial claims them.
+    let free =
+        |port: &u16| (0..2).all(|next| TcpListener::bind(("127.0.0.1", port + next)).is_ok());
+    let claim = |port| UdpSocket::bind(("127.0.0.1", port)).ok();
+    let claims: Vec<_> =
+        (24_000..32_000).step_by(2).filter(free).filter_map(claim).take(4).collect();
+    let addresses: Vec<_> =
+        claims.iter().map(|claim| claim.local_addr().unwrap().to_string()).collect();
+    let all = format!(
+        "--threads 1 --addresses {} --start-ms {}",
+        addresses.join(","),
+        unix_ms() + 12_000
+    );
+    let host = |n| lab(format!("host --work w{n} --out all/w{n} --witness {n} {all}"));
+    let play = |n| lab(format!("play --work b{n} --out all/b{n} --machine {n} --machines 2 {all}"));
+    let _hosts = [0, 1, 2, 3].map(host);
+    [0, 1].map(play).into_iter().for_each(Lab::finish);
+
+    // A host's parcel is renewed every few seconds.
+    let judged_at = std::time::SystemTime::now();
+    let written_at =
+        |n| fs::metadata(home.path().join(format!("all/w{n}/records.zst")))?.modified();
+    eventually(|| (0..4).all(|n| written_at(n).is_ok_and(|at| at > judged_at)));
+    lab("gather all --out out".into()).finish();
+    let report = kept_its_promises(&home.path().join("out"));
+    assert_eq!((&*report.place, report.promises.replay), ("many-machines", None));
+    assert_eq!((report.recoveries.len(), report.recoveries[0].witness), (1, 1));
+    assert!(report.signatures_audited > 0);
+}
