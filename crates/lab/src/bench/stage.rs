@@ -110,7 +110,7 @@ impl Chores {
     pub fn start(stage: &Stage, cold: bool) -> Self {
         let (drops, dropped) = mpsc::channel();
         thread::spawn(|| dropped.into_iter().for_each(drop));
-        let (checkpoints, due) = mpsc::sync_channel::<(World, Certified)>(1);
+        let (checkpoints, due) = mpsc::sync_channel::<(World, Certified)>(0);
         let (store, disk, folder) = (stage.store.clone(), stage.disk.clone(), stage.folder.clone());
         let checkpoint = move |(world, certified): (World, Certified)| {
             let started = Instant::now();
@@ -127,8 +127,8 @@ impl Chores {
 
     pub fn handle_tick(&mut self, inputs: Inputs, executed: Executed, certified: &Certified) {
         if certified.tick().is_multiple_of(CHECKPOINT_TICKS) {
-            // If the checkpointer has failed, `finish` says why.
-            let _ = self.checkpoints.send((executed.world.clone(), certified.clone()));
+            // One at a time, as in a witness. If the checkpointer has failed, `finish` says why.
+            let _ = self.checkpoints.try_send((executed.world.clone(), certified.clone()));
         }
         self.kept.push_back((inputs, executed));
         if self.kept.len() > WORLDS_KEPT {

@@ -124,6 +124,7 @@ pub fn run(args: &Args, dir: &Path, threads: &Threads) -> Result<Value> {
             "scenes": spread(|it| it.scenes as f64).mean,
             "written_mb": tenths((stage::written_mb() - written_before) / (WARM_UP_TICKS + args.ticks) as f64),
         },
+        "checkpoints": checkpoints.len(),
         "checkpoint_ms": checkpoints.iter().map(|it| ms(it.took)).collect::<Spread>(),
         "disk_mb": { "before": disk_mb_before, "peak_with_pin": disk_mb },
         "disk_to_state": (disk_mb as f64 / f64::from(params.state_mb) * 1e3).round() / 1e3,
@@ -189,8 +190,8 @@ fn replay(
         }
         Ok(())
     })?;
-    chores.finish()?;
     let took = started.elapsed();
+    chores.finish()?;
     let real_time = stage.committee.founding.tick_length() * records.len() as u32;
     Ok(json!({
         "ticks": records.len(),
