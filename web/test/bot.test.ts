@@ -3,10 +3,11 @@
 import { execFile } from "node:child_process";
 import { promisify } from "node:util";
 import { afterAll, beforeAll, expect, onTestFinished, test } from "vitest";
-import { encode, toHex } from "../src/client/borsh.ts";
+import { encode, toHex, toUtf8 } from "../src/client/borsh.ts";
 import { Key, Verb, World, type Client, type Fate, type Proved } from "../src/client/index.ts";
 import { Action } from "../src/client/protocol/layouts.ts";
 import { startDevWorld, WEB, type DevWorld } from "./dev-world.ts";
+import { startProxy } from "./servers.ts";
 
 let dev: DevWorld;
 let world: World;
@@ -47,6 +48,19 @@ test("what the stream proved can be proved again by anyone, and so can a rejecti
   await proved(() => world.fate(unsent(1n, fate.tick + 50))).toMatchObject({ type: "displaced", tick: fate.tick });
   await proved(() => world.fate(unsent(99n, fate.tick))).toMatchObject({ type: "expired", tick: fate.tick });
   expect(await world.fate(unsent(99n, fate.tick + 10_000))).toBeNull();
+});
+
+test("one lookup goes on from a liar to an honest witness by itself", async () => {
+const liar = await startProxy(dev.witnesses[0]!.url);
+onTestFinished(liar.close);
+const { value: truth } = await world.entity(0);
+const name = truth?.type === "citizen" ? truth.name : "";
+liar.doctorAnswer = (answer) => (answer.proof = answer.proof.replace(toHex(toUtf8(name)), "58".repeat(name.length)));
+const wary = new World(world.founding, [liar.url, dev.witnesses[1]!.url]);
+const lies: unknown[] = [];
+wary.gateways.on("lie", (lie) => lies.push(lie));
+expect((await wary.entity(0)).value).toMatchObject({ name });
+expect(lies).toEqual([{ url: liar.url, lie: "the record is not the certified one" }]);
 });
 
 test("a burst beyond the allowance applies in full, each action once", async () => {

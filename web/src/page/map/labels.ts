@@ -7,15 +7,14 @@ type Kind = "name" | "name own" | "speech" | "hint" | "health";
 interface Label {
   element: HTMLElement;
   text: string;
-  width: number;
-  height: number;
   isUsed: boolean;
 }
 
 export class Labels {
   readonly element = document.createElement("div");
   readonly #labels = new Map<string, Label>();
-  #taken: { x: number; y: number; label: Label }[] = [];
+  /** Boxes by the middle of their lower edge. */
+  #taken: (Tile & { width: number; height: number })[] = [];
 
   constructor() {
     this.element.className = "labels";
@@ -31,23 +30,25 @@ export class Labels {
       kind === "speech" ? [Math.min(190, letters), 14 + 16 * Math.ceil(letters / 180)] : [letters, 17];
     const isBlocked = this.#taken.some(
       (other) =>
-        Math.abs(other.x - x) < (other.label.width + width) / 2 &&
-        y > other.y - other.label.height &&
-        y - height < other.y,
+        Math.abs(other.x - x) < (other.width + width) / 2 && y > other.y - other.height && y - height < other.y,
     );
     if (isBlocked && kind !== "health") return false;
     if (!label) {
-      label = { element: document.createElement("div"), text: "", width, height, isUsed: true };
+      label = { element: document.createElement("div"), text: "", isUsed: true };
       label.element.className = `label ${kind}`;
       this.element.append(label.element);
       this.#labels.set(key, label);
     }
     if (label.text !== text && kind === "health") label.element.style.setProperty("--share", text);
     else if (label.text !== text) label.element.textContent = text;
-    Object.assign(label, { text, width, height, isUsed: true });
+    Object.assign(label, { text, isUsed: true });
     label.element.style.transform = `translate(${Math.round(x)}px, ${Math.round(y)}px) translate(-50%, -100%)`;
-    if (kind !== "health") this.#taken.push({ x, y, label });
+    if (kind !== "health") this.keepClear({ x, y }, width, height);
     return true;
+  }
+
+  keepClear(point: Tile, width: number, height: number): void {
+    this.#taken.push({ ...point, width, height });
   }
 
   /** Removes those that were not put in this frame. */

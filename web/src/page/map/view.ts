@@ -19,6 +19,7 @@ import { Labels } from "./labels.ts";
 import { listenToPointers } from "./pointers.ts";
 import { textureOf } from "./textures.ts";
 
+const CROWD = 250;
 const NAMES_MAX = 16;
 const SPEECHES_MAX = 5;
 const ARROWS: Record<string, [number, number]> = {
@@ -186,6 +187,8 @@ export class MapView {
         this.#inView.push(figure);
       } else if (figure.sprite) figure.hide();
     }
+    // In a crowd, the player would be lost behind the others.
+    if (own?.sprite && this.#inView.length > CROWD) own.sprite.zIndex += 2 * TILE;
     this.#drawMarks(own, nowMs);
     this.#drawLabels(own);
   }
@@ -225,6 +228,7 @@ export class MapView {
       this.#inView.filter((figure) => figure.thing.type === "citizen" && figure !== own),
     );
     if (own) labels.put("name own", 0, thingInWords(own.thing, now), this.#above(own));
+    if (own) labels.keepClear(this.#camera.toScreen(own.at), 30, this.#camera.tilePixels * own.height);
     let speeches = 0;
     for (const figure of own ? [own, ...people] : people) {
       const { thing } = figure;
