@@ -51,16 +51,16 @@ test("what the stream proved can be proved again by anyone, and so can a rejecti
 });
 
 test("one lookup goes on from a liar to an honest witness by itself", async () => {
-const liar = await startProxy(dev.witnesses[0]!.url);
-onTestFinished(liar.close);
-const { value: truth } = await world.entity(0);
-const name = truth?.type === "citizen" ? truth.name : "";
-liar.doctorAnswer = (answer) => (answer.proof = answer.proof.replace(toHex(toUtf8(name)), "58".repeat(name.length)));
-const wary = new World(world.founding, [liar.url, dev.witnesses[1]!.url]);
-const lies: unknown[] = [];
-wary.gateways.on("lie", (lie) => lies.push(lie));
-expect((await wary.entity(0)).value).toMatchObject({ name });
-expect(lies).toEqual([{ url: liar.url, lie: "the record is not the certified one" }]);
+  const liar = await startProxy(dev.witnesses[0]!.url);
+  onTestFinished(liar.close);
+  const { value: truth } = await world.entity(0);
+  const name = truth?.type === "citizen" ? truth.name : "";
+  liar.doctorAnswer = (answer) => (answer.proof = answer.proof.replace(toHex(toUtf8(name)), "58".repeat(name.length)));
+  const wary = new World(world.founding, [liar.url, dev.witnesses[1]!.url]);
+  const lies: unknown[] = [];
+  wary.gateways.on("lie", (lie) => lies.push(lie));
+  expect((await wary.entity(0)).value).toMatchObject({ name });
+  expect(lies).toEqual([{ url: liar.url, lie: "the record is not the certified one" }]);
 });
 
 test("a burst beyond the allowance applies in full, each action once", async () => {

@@ -299,7 +299,9 @@ describe("a witness that lies is dropped, and its lie is never shown", () => {
     await expect.poll(lookAgain).toContain("dropped: the record is not the certified one");
     expect(await lookAgain()).not.toContain("Eve");
     honest.isShut = false;
-    await expect.poll(() => lookAgain().then(() => ada.page.locator(".result h3").textContent({ timeout: 5_000 }))).toMatch(/^\d+: Ada$/);
+    await expect
+      .poll(() => lookAgain().then(() => ada.page.locator(".result h3").textContent({ timeout: 5_000 })))
+      .toMatch(/^\d+: Ada$/);
   });
 });
 
@@ -343,13 +345,22 @@ test("a witness serves the page, without the controls of a dev world", async () 
   expect(await ada.page.getByRole("button", { name: /Split|Stop/ }).count()).toBe(0);
 });
 
+test("a page that is opened before any witness is up waits for them", async () => {
+  const witnesses = dev.witnesses.map(({ id }) => id);
+  await dev.control("stop", { witnesses });
+  const ada = await open();
+  await ada.sees("Still trying");
+  await dev.control("start", { witnesses });
+  await ada.join("Ada");
+});
+
 test("a link that names one witness is enough to find the others", async () => {
-const host = await hostPage(null);
-onTestFinished(host.close);
-const ada = await enter("Ada", `${host.url}/game/?world=${dev.id}&witness=${dev.witnesses[2]!.url}`);
-await dev.control("stop", { witnesses: [2] });
-await ada.say("Found another");
-await ada.hears("Found another");
+  const host = await hostPage(null);
+  onTestFinished(host.close);
+  const ada = await enter("Ada", `${host.url}/game/?world=${dev.id}&witness=${dev.witnesses[2]!.url}`);
+  await dev.control("stop", { witnesses: [2] });
+  await ada.say("Found another");
+  await ada.hears("Found another");
 });
 
 test("hosted as static files, the page plays the world that it is pinned to, and no other", async () => {

@@ -25,7 +25,9 @@ export function hostPage(world: { world: string; witnesses: string[] } | null) {
   const server = createServer(async ({ url }, response) => {
     const path = new URL(url!, "http://host").pathname.replace(/^\/game\//, "") || "index.html";
     const body =
-      path === "world.json" ? world && JSON.stringify(world) : await readFile(join(WEB, "dist", path)).catch(() => null);
+      path === "world.json"
+        ? world && JSON.stringify(world)
+        : await readFile(join(WEB, "dist", path)).catch(() => null);
     response.writeHead(body ? 200 : 404, { "content-type": TYPES[extname(path)] ?? "application/json" }).end(body);
   });
   return listen(server);

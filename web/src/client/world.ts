@@ -74,7 +74,9 @@ export class World {
         troubles.push(`${url}: ${(error as Error).message}`);
       }
     }
-    throw new Error(`No witness gave the founding record (${troubles.join("; ") || "no http address was given"}).`);
+    throw new Error(
+      `No witness gave the founding record (${troubles.slice(0, 3).join("; ") || "no http address was given"}).`,
+    );
   }
 
   /** Follows the 3 x 3 areas around one, or without an area only the certificates. */

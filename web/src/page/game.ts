@@ -77,10 +77,18 @@ export class Game extends Emitter<{ change: undefined; tick: Tick; outcome: Outc
     super();
   }
 
-  static async open(source: Source): Promise<Game> {
+  /** Keeps trying, since the witnesses may only be starting. */
+  static async open(source: Source, report: (trouble: string) => void): Promise<Game> {
     const game = new Game(source);
-    const { id, record, gateways } = await game.checker.call("open", source.addresses, source.pinned);
-    Object.assign(game, { id, record, gateways, land: new Land(record.world) });
+    for (let waitMs = 500; !game.record; waitMs = Math.min(10_000, 1.5 * waitMs)) {
+      try {
+        Object.assign(game, await game.checker.call("open", source.addresses, source.pinned));
+      } catch (error) {
+        report(`${(error as Error).message} Still trying.`);
+        await new Promise((resolve) => setTimeout(resolve, waitMs));
+      }
+    }
+    game.land = new Land(game.record.world);
     game.saved = game.#load();
     await game.#resume();
     return game;

@@ -15,7 +15,7 @@ document.querySelector<HTMLLinkElement>("link[rel=icon]")!.href = iconUrl("build
 
 async function start(): Promise<void> {
   render(<Notice text="Checking the founding record…" />, root);
-  const game = await Game.open(await findSource());
+  const game = await Game.open(await findSource(), (trouble) => render(<Notice text={trouble} isFailure />, root));
   render(<App game={game} />, root);
   await MapView.open(game, document.getElementById("map")!);
 }

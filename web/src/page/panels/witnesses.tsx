@@ -58,8 +58,10 @@ export function TickBar({ game }: Props) {
         <Seals game={game} certified={tick} />
         <span class="when">
           <b>
-            {tick?.signers.length ?? 0} of {record.witnesses.length} <span class="wide">signed</span></b>
-          <small class="wide">{tick ? "checked on this device" : `${record.quorum} are needed`}</small><small class="narrow">signed</small>
+            {tick?.signers.length ?? 0} of {record.witnesses.length} <span class="wide">signed</span>
+          </b>
+          <small class="wide">{tick ? "checked on this device" : `${record.quorum} are needed`}</small>
+          <small class="narrow">signed</small>
         </span>
       </button>
       <span class="via">{game.url && `via ${game.witnessName(game.url)}`}</span>
