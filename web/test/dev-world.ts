@@ -21,7 +21,11 @@ export async function startDevWorld(...flags: string[]) {
   const exited = once(child, "exit");
   const [line] = await Promise.race([once(createInterface(child.stdout), "line"), exited]);
   const url = /http:\S+?(?=\/?$)/.exec(String(line))?.[0];
-  if (!url) throw new Error(`hollowmere dev printed no address: ${line}`);
+  if (!url) {
+    child.kill();
+    await rm(folder, { recursive: true });
+    throw new Error(`hollowmere dev printed no address: ${line}`);
+  }
   const { world, witnesses } = await (await fetch(`${url}/dev`)).json();
 
   return {
