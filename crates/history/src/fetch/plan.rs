@@ -189,7 +189,11 @@ impl Plan {
                 let window = if delay < DELAY_QUEUED { self.window + 1 } else { self.window - 1 };
                 self.window = window.clamp(WINDOW_MIN, self.window_max);
                 let fit = (JOB_BYTES * records.len() / bytes.max(1)) as u64;
-                self.ticks_per_job = fit.clamp(1, ANSWER_TICKS_MAX);
+                // An answer ends with the peer's file. Where files are short, only many small jobs
+                // side by side are quicker than one file a round trip.
+                let is_short = records.len() < ask.count.into() && newest >= end;
+                let most = if is_short { 2 * records.len() as u64 } else { 4 * self.ticks_per_job };
+                self.ticks_per_job = fit.min(most).clamp(1, ANSWER_TICKS_MAX);
                 return self.finish_job(ask.from, records, now);
             }
             Outcome::Large if !ask.urgent => {

@@ -272,7 +272,7 @@ impl Orderer {
                 3 => {
                     self.tally(rng, now);
                     self.prune();
-                    self.repeat_notarizations(now);
+                    self.repeat_quorums(now);
                     self.agenda_stale |= self.agenda_lacks;
                 }
                 _ => {}

@@ -5,7 +5,7 @@ use super::{Orderer, SILENT_MS};
 use crate::{
     Millis,
     cuts::{self, ClosedCut, Cut, Demands, Verdict},
-    engine::{self, Digest, Question, Report, SLOT_MS, View},
+    engine::{self, Digest, Final, Question, Report, SLOT_MS, View},
     message::Message,
 };
 use bytes::Bytes;
@@ -26,8 +26,10 @@ pub struct Ballots {
     verifying: Vec<(Question<bool>, Hash, Demands)>,
     /// When each view's proposal arrived, until it is final.
     arrived: BTreeMap<View, Millis>,
-    /// The newest notarizations that are not final yet, and when each was last said.
-    notarized: BTreeMap<View, (Bytes, Millis)>,
+    /// The newest notarizations that are not final yet.
+    notarized: BTreeMap<View, Bytes>,
+    /// When a view last became final, or the quorums were last repeated.
+    news_at: Millis,
 }
 
 impl Orderer {
@@ -59,7 +61,7 @@ impl Orderer {
             }
             Report::Notarized(view, quorum) if view > self.final_view() => {
                 let notarized = &mut self.ballots.notarized;
-                notarized.insert(view, (quorum, now));
+                notarized.insert(view, quorum);
                 if notarized.len() > NOTARIZED_MAX {
                     notarized.pop_first();
                 }
@@ -71,6 +73,7 @@ impl Orderer {
                 }
                 self.ballots.arrived.retain(|&later, _| later > view);
                 self.ballots.notarized.retain(|&later, _| later > view);
+                self.ballots.news_at = now;
                 self.view = self.view.max(view + 1);
                 self.newest_final = Some(finalization);
             }
@@ -90,13 +93,14 @@ impl Orderer {
         }
     }
 
-    /// The engine says a notarization once, and gives whoever missed it half a second to fetch it.
-    /// On slower links that never succeeds, and voters stuck in different views can end no term.
-    pub(super) fn repeat_notarizations(&mut self, now: Millis) {
-        for (quorum, said_at) in self.ballots.notarized.values_mut() {
-            if now.abs_diff(*said_at) >= REPEAT_MS {
-                *said_at = now;
-                self.parts.outbox.send(To::All, Channel::Quorums, quorum.clone());
+    /// The engine says a quorum once, and gives whoever missed it half a second to fetch it. On
+    /// slower links that never succeeds, and voters stuck in different views can end no term.
+    pub(super) fn repeat_quorums(&mut self, now: Millis) {
+        if now.abs_diff(self.ballots.news_at) >= REPEAT_MS {
+            self.ballots.news_at = now;
+            let newest_final = self.newest_final.iter().map(Final::encode);
+            for quorum in newest_final.chain(self.ballots.notarized.values().cloned()) {
+                self.parts.outbox.send(To::All, Channel::Quorums, quorum);
             }
         }
     }
