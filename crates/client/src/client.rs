@@ -16,6 +16,8 @@ use std::{collections::VecDeque, sync::Arc};
 
 /// A tick that is not here this long after its boundary is worth asking another witness for.
 const OVERDUE_MS: Millis = 1300;
+/// Each client waits up to this much longer, or one late tick would bring every player knocking at once.
+const OVERDUE_SPREAD_MS: Millis = 1000;
 /// The world's own promise: with a quorum, no tick takes longer.
 const LATE_MS: Millis = 2000;
 /// A little short of an action's longest life, for a door that is a few ticks behind.
@@ -101,7 +103,9 @@ pub struct Client {
     events: VecDeque<Event>,
     seen: Option<Arc<Seen>>,
     seen_at: Millis,
-    overdue_ms: Millis,
+    spread_ms: Millis,
+    /// Ticks in a row that were not timely.
+    late_ticks: u32,
     health: Health,
     next_sequence: u64,
     /// First ticks that were turned down as old: how many, and the newest of them.
@@ -111,7 +115,7 @@ pub struct Client {
 impl Client {
     pub fn new(founding: Arc<Founding>, mut config: Config, now: Millis) -> Self {
         let mut links = Links::new(std::mem::take(&mut config.gateways), config.seed);
-        let overdue_ms = OVERDUE_MS - 400 + links.about(400);
+        let spread_ms = links.up_to(OVERDUE_SPREAD_MS);
         let mut client = Self {
             founding,
             config,
@@ -120,7 +124,8 @@ impl Client {
             events: VecDeque::new(),
             seen: None,
             seen_at: now,
-            overdue_ms,
+            spread_ms,
+            late_ticks: 0,
             health: Health::Connecting,
             next_sequence: 0,
             doubts: (0, 0),
@@ -271,10 +276,10 @@ impl Client {
         let is_near = last.is_none_or(|last| newest.saturating_add(1) >= last);
         if self.links.own.is_none() || (self.links.suspicion.is_some() && is_near) {
             self.promote(now);
-        } else if last.is_some_and(|last| newest <= last) {
+        } else if last.is_some_and(|last| newest < last.saturating_add(self.links.lead_wanted())) {
             self.links.dismiss_rival(now);
         }
-        // Otherwise it claims a newer tick, and wins by sending it.
+        // Otherwise it claims to be ahead, and wins by sending the next tick.
     }
 
     fn handle_refusal(&mut self, refusal: Refusal, now: Millis) {
@@ -318,7 +323,8 @@ impl Client {
             // Its hello no longer says what this client holds.
             self.links.close_rival();
         }
-        if self.is_timely(now) {
+        self.late_ticks = if self.is_timely(now) { 0 } else { self.late_ticks.saturating_add(1) };
+        if self.late_ticks == 0 {
             self.links.handle_timely();
         } else if now < self.seen_at + Millis::from(self.founding.tick_ms) / 2 {
             self.links.handle_gaining(now);
@@ -396,7 +402,9 @@ impl Client {
 
     fn overdue_at(&self) -> Millis {
         match self.seen {
-            Some(_) => self.next_boundary() + self.overdue_ms,
+            // Or a witness could keep every tick just short of this client's patience.
+            Some(_) if self.late_ticks >= 3 => self.next_boundary() + OVERDUE_MS,
+            Some(_) => self.next_boundary() + OVERDUE_MS + self.spread_ms,
             None => self.seen_at + LATE_MS,
         }
     }
@@ -404,7 +412,7 @@ impl Client {
     /// Whether the newest tick is as fresh as a healthy witness's.
     fn is_timely(&self, now: Millis) -> bool {
         let boundary = |seen: &Arc<Seen>| self.founding.boundary_ms(seen.tick());
-        self.seen.as_ref().is_some_and(|seen| now < boundary(seen) + self.overdue_ms)
+        self.seen.as_ref().is_some_and(|seen| now < boundary(seen) + OVERDUE_MS)
     }
 }
 

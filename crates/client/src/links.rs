@@ -170,6 +170,11 @@ impl Links {
         (was_own || lied).then_some(link.gateway)
     }
 
+    /// How many ticks a rival must be ahead. One proves little at first: the own link's copy may be on its way.
+    pub fn lead_wanted(&self) -> Tick {
+        if self.probes < 3 { 2 } else { 1 }
+    }
+
     /// The rival knows no more than the own link.
     pub fn dismiss_rival(&mut self, now: Millis) {
         self.close_rival();
@@ -219,7 +224,7 @@ impl Links {
     }
 
     fn deadline(&self, rival: &Link) -> Millis {
-        let patience = (4 * self.greeting_ms).clamp(600, 3000);
+        let patience = (4 * self.greeting_ms).clamp(1000, 3000);
         rival.heard + patience + 50 * Millis::from(self.failures.min(12)).pow(2)
     }
 
@@ -247,8 +252,12 @@ impl Links {
     }
 
     /// Within a quarter of `wait`, so that the clients of one witness do not all move in step.
-    pub fn about(&mut self, wait: Millis) -> Millis {
+    fn about(&mut self, wait: Millis) -> Millis {
+        wait - wait / 4 + self.up_to(wait / 2)
+    }
+
+    pub fn up_to(&mut self, most: Millis) -> Millis {
         self.random = self.random.wrapping_mul(0x9e37_79b9_7f4a_7c15).wrapping_add(0x1234_5677);
-        wait - wait / 4 + (self.random >> 33) % (wait / 2 + 1)
+        (self.random >> 33) % (most + 1)
     }
 }
