@@ -2,7 +2,7 @@
 //!
 //! A client has its *own* link, and for a short while a *rival*. From where it stands, a stale witness
 //! and a halted world look alike, so it never gives up a link that answers until a rival does better.
-//! A rival that has nothing newer is closed at once, and the next one is tried after a longer wait.
+//! A rival that is not clearly ahead is closed at once, and the next one is tried after a longer wait.
 
 use crate::{Lie, Millis};
 use bytes::Bytes;
