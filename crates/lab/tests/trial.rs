@@ -115,7 +115,8 @@ fn every_fault_of_a_machine_costs_only_time() {
     trial(home.path()).finish();
     let out = home.path().join("out");
     kept_its_promises(&out);
-    for (witness, felt) in [(0, "injected a wrong bit"), (1, "No space left"), (2, "loss of power")]
+    for (witness, felt) in
+        [(0, "injected a wrong bit"), (1, "No space left"), (2, "the power is cut")]
     {
         assert!(log_of(&out, witness).contains(felt), "witness {witness} never said {felt:?}");
     }

@@ -34,7 +34,7 @@ use crate::{
     workload::{Harm, Workload},
 };
 
-/// What is wrong with one witness's machine now. It outlives the witness's restarts where it can.
+/// What is wrong with one witness's machine now.
 #[derive(Clone)]
 pub struct Faults(Arc<Shared>);
 
@@ -76,8 +76,8 @@ impl Faults {
         self.0.conditions.read().clone()
     }
 
-    /// While the guard is held no write starts and no sync ends. Take its contents, stop the
-    /// witness, and call [`Unsynced::lose`] before it starts again.
+    /// While the guard is held no write starts and no sync ends. Take its contents, kill the
+    /// witness, and call [`Unsynced::lose`].
     pub fn cut_power(&self) -> MutexGuard<'_, Unsynced> {
         self.0.unsynced.as_ref().expect("the workload has a loss of power").lock()
     }

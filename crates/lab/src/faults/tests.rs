@@ -2,10 +2,10 @@ use std::time::SystemTime;
 
 use bytes::Bytes;
 use commonware_runtime::{
-    Blob, Clock, ReadOptions, Runner, Storage, Supervisor, WriteOptions, deterministic,
+    Blob, Clock, ReadOptions, Runner, Storage, Supervisor, WriteOptions, deterministic, tokio,
 };
 use hollowmere_network::{Channel, Deliver, Outbox, To};
-use hollowmere_state::{Disk, MemoryDisk};
+use hollowmere_state::{Disk, Folder};
 
 use super::*;
 use crate::workload::Network;
@@ -104,35 +104,31 @@ fn a_partition_drops_and_slowness_delays_even_what_is_sent_after_it_has_ended() 
 
 #[test]
 fn a_loss_of_power_takes_exactly_what_no_finished_sync_covered() {
-    simulate(|context| async move {
-        let (faults, bare_disk) = (faults(), Arc::new(MemoryDisk::default()));
-        let storage = FaultyContext::new(context.child("witness"), faults.clone());
-        let disk = FaultyDisk::new(bare_disk.clone(), faults.clone(), drop).unwrap();
-        let (blob, _) = storage.open("log", b"1").await.unwrap();
+    let (home, faults) = (tempfile::tempdir().unwrap(), faults());
+    let (log, state) = (home.path().join("log"), home.path().join("state"));
+    let runner = || tokio::Runner::new(tokio::Config::new().with_storage_directory(&log));
+    runner().start(async |context| {
+        let storage = FaultyContext::new(context, faults.clone());
+        let (blob, _) = storage.open("votes", b"1").await.unwrap();
         blob.write_at(0, &b"saved"[..], WriteOptions::default()).await.unwrap();
         let sync = blob.start_sync().await;
         blob.write_at(3, &b"LOST"[..], WriteOptions::default()).await.unwrap();
         sync.await.unwrap();
         blob.resize(1).await.unwrap();
-        // The operating system happened to write it all back, which must not save it.
-        let mut unsynced = std::mem::take(&mut *faults.cut_power());
-        blob.sync().await.unwrap();
-        drop(blob);
-        std::mem::swap(&mut *faults.cut_power(), &mut unsynced);
+    });
+    let disk =
+        FaultyDisk::new(Arc::new(Folder::open(&state).unwrap()), faults.clone(), drop).unwrap();
+    disk.write("draft", 0, b"saved").unwrap();
+    disk.sync("draft").unwrap();
+    disk.write("draft", 3, b"LOST").unwrap();
+    disk.rename("draft", "pages").unwrap();
 
-        disk.write("draft", 0, b"saved").unwrap();
-        disk.sync("draft").unwrap();
-        disk.write("draft", 3, b"LOST").unwrap();
-        disk.rename("draft", "state").unwrap();
-
-        let unsynced = std::mem::take(&mut *faults.cut_power());
-        assert_eq!(unsynced.lose(&context, &*bare_disk, |_| 0).await.unwrap(), 3);
-        let (blob, length) = context.open("log", b"1").await.unwrap();
-        let log = blob.read_at(0, length as usize, ReadOptions::default()).await.unwrap();
-        assert_eq!(log.freeze().coalesce().as_ref(), b"saved");
-        let mut state = [0; 7];
-        bare_disk.read("state", 0, &mut state).unwrap();
-        assert_eq!(&state, b"saved\0\0");
+    assert_eq!(std::mem::take(&mut *faults.cut_power()).lose(&log, &state).unwrap(), 3);
+    assert_eq!(std::fs::read(state.join("pages")).unwrap(), b"saved");
+    runner().start(async |context| {
+        let (blob, length) = context.open("votes", b"1").await.unwrap();
+        let votes = blob.read_at(0, length as usize, ReadOptions::default()).await.unwrap();
+        assert_eq!(votes.freeze().coalesce().as_ref(), b"saved");
     });
 }
 

@@ -1,15 +1,13 @@
-//! What a loss of power would take away.
+//! What a loss of power would take from real files. The simulator has disks of its own.
 //!
 //! Writes go straight to the disk, so that they cost what they cost and a killed process keeps them.
 //! Beside them this remembers what each one replaced, until a sync covers it. Losing power is then
-//! putting that back, newest first, before the witness starts again.
+//! putting that back, newest first, once the witness is dead.
 
-use std::{collections::BTreeMap, ops::Range};
+use std::{collections::BTreeMap, fs, io, ops::Range, os::unix::fs::FileExt, path::Path};
 
-use anyhow::Result;
 use borsh::{BorshDeserialize, BorshSerialize};
-use commonware_runtime::{Blob, BlobVersion, Storage, WriteOptions};
-use hollowmere_state::Disk;
+use commonware_runtime::BLOB_PAGE_SIZE;
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub(super) enum FileName {
@@ -39,8 +37,9 @@ struct Change {
 }
 
 impl Unsynced {
+    /// The runtime syncs what an earlier handle left, before it hands out a new one.
     pub(super) fn opened(&mut self, name: &FileName, length: u64) {
-        self.files.entry(name.clone()).or_default().length = length;
+        self.files.insert(name.clone(), File { length, changes: Vec::new() });
     }
 
     pub(super) fn length(&self, name: &FileName) -> u64 {
@@ -92,63 +91,27 @@ impl Unsynced {
         });
     }
 
-    /// Takes the unsynced changes back from the bare disks of a witness that is not running, and
-    /// returns how many they were. Of a file's `n` changes, the oldest `survivors(n)` stay.
-    pub async fn lose(
-        self,
-        storage: &impl Storage,
-        disk: &dyn Disk,
-        mut survivors: impl FnMut(usize) -> usize,
-    ) -> Result<usize> {
+    /// Takes the unsynced changes back from the files of a dead witness, and counts them. `log` is
+    /// the runtime's storage directory.
+    pub fn lose(self, log: &Path, state: &Path) -> io::Result<usize> {
         let mut lost_count = 0;
-        for (name, File { mut changes, .. }) in self.files {
-            let lost = changes.split_off(survivors(changes.len()).min(changes.len()));
-            if lost.is_empty() {
-                continue;
-            }
-            lost_count += lost.len();
-            match name {
+        for (name, File { changes, .. }) in self.files {
+            let (path, header_bytes) = match name {
                 FileName::Blob { partition, name } => {
-                    undo_in_blob(storage, &partition, &name, lost).await?;
+                    (log.join(partition).join(hex::encode(name)), BLOB_PAGE_SIZE.into())
                 }
-                FileName::State(name) => undo_in_state(disk, &name, &lost)?,
+                FileName::State(name) => (state.join(name), 0),
+            };
+            // A file may have been removed in the witness's last moment.
+            let (Some(oldest), true) = (changes.first(), path.exists()) else { continue };
+            let file = fs::File::options().write(true).open(path)?;
+            for change in changes.iter().rev() {
+                file.write_all_at(&change.old_bytes, header_bytes + change.offset)?;
             }
+            file.set_len(header_bytes + oldest.old_length)?;
+            file.sync_all()?;
+            lost_count += changes.len();
         }
         Ok(lost_count)
     }
-}
-
-async fn undo_in_blob(
-    storage: &impl Storage,
-    partition: &str,
-    name: &[u8],
-    lost: Vec<Change>,
-) -> Result<()> {
-    if !storage.scan(partition).await.unwrap_or_default().iter().any(|other| other == name) {
-        return Ok(());
-    }
-    let any_version = BlobVersion::new(0)..=BlobVersion::new(u16::MAX);
-    let (blob, ..) = storage.open_versioned(partition, name, any_version).await?;
-    for change in lost.into_iter().rev() {
-        if !change.old_bytes.is_empty() {
-            blob.write_at(change.offset, change.old_bytes, WriteOptions::default()).await?;
-        }
-        blob.resize(change.old_length).await?;
-    }
-    Ok(blob.sync().await?)
-}
-
-/// A [`Disk`] cannot shorten a file, so what was appended turns to zeros, as file systems may have it.
-fn undo_in_state(disk: &dyn Disk, name: &str, lost: &[Change]) -> Result<()> {
-    let Some((_, length)) = disk.list()?.into_iter().find(|(other, _)| other == name) else {
-        return Ok(());
-    };
-    for change in lost.iter().rev().filter(|change| !change.old_bytes.is_empty()) {
-        disk.write(name, change.offset, &change.old_bytes)?;
-    }
-    let zeros = vec![0; 1 << 20];
-    for offset in (lost[0].old_length..length).step_by(zeros.len()) {
-        disk.write(name, offset, &zeros[..zeros.len().min((length - offset) as usize)])?;
-    }
-    Ok(disk.sync(name)?)
 }

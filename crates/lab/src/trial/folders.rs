@@ -7,10 +7,11 @@ use std::{
     path::{Path, PathBuf},
 };
 
+use hollowmere::node::folder::files_in;
 use rand::{SeedableRng, rngs::Xoshiro256PlusPlus};
 use rayon::prelude::*;
 
-use crate::faults::flips;
+use crate::faults::{Unsynced, flips};
 
 const CHUNK_BYTES: usize = 1 << 20;
 
@@ -44,8 +45,14 @@ impl Folders {
         self.state.with_file_name("unsynced")
     }
 
+    /// A witness that was down already has left nothing: what it wrote counts as written back.
+    pub fn lose_unsynced(&self) -> io::Result<usize> {
+        let Ok(bytes) = fs::read(self.unsynced()) else { return Ok(0) };
+        fs::remove_file(self.unsynced())?;
+        borsh::from_slice::<Unsynced>(&bytes)?.lose(&files_in(&self.log), &files_in(&self.state))
+    }
+
     pub fn wipe(&self) -> io::Result<()> {
-        unless_missing(fs::remove_file(self.unsynced()))?;
         self.each().into_iter().try_for_each(|folder| unless_missing(fs::remove_dir_all(folder)))
     }
 

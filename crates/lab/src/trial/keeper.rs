@@ -173,6 +173,8 @@ impl Keeper {
             child.0.wait()?;
         }
         self.kill();
+        let lost_count = self.folders.lose_unsynced()?;
+        tracing::debug!("witness {} lost {lost_count} unsynced writes", self.witness);
         Ok(())
     }
 

@@ -11,17 +11,17 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail};
-use commonware_runtime::{Runner, Spawner, Storage, Supervisor};
+use commonware_runtime::{Runner, Spawner, Supervisor};
 use hollowmere::node::{self, Identity, Node, addresses::Address, key_file};
 use hollowmere_gateway::Limits;
 use hollowmere_network::Inbox;
-use hollowmere_state::{Disk, Folder};
+
 use hollowmere_witness::{Handle, Role};
 use rustix::process::{Signal, getpid, kill_process};
 
 use super::{keeper::Notice, machine, site::Layout, world};
 use crate::{
-    faults::{Arrivals, Faults, FaultyContext, Rig, Unsynced},
+    faults::{Arrivals, Faults, FaultyContext, Rig},
     run,
     tap::{self, Signed},
     workload::{Network, Workload},
@@ -105,6 +105,12 @@ pub fn run(args: Args) -> Result<()> {
         Faults::new(&workload, *id, node.addresses.iter().map(resolve).collect::<Result<_>>()?);
     // What is in force comes first, before anything touches a disk or a link.
     obey(&faults, &args.unsynced)?;
+    let obedient = faults.clone();
+    thread::spawn(move || {
+        loop {
+            obey(&obedient, &args.unsynced).unwrap_or_else(|error| give_up(&error));
+        }
+    });
 
     let records = run::witness_folder(&args.run, (*id).into());
     let append = |name| File::options().create(true).append(true).open(records.join(name));
@@ -119,13 +125,6 @@ pub fn run(args: Args) -> Result<()> {
     }
 
     node.runner().start(|context| async move {
-        lose_unsynced(&args.unsynced, &context, &Folder::open(node.state.files())?).await?;
-        let obedient = faults.clone();
-        thread::spawn(move || {
-            loop {
-                obey(&obedient, &args.unsynced).unwrap_or_else(|error| give_up(&error));
-            }
-        });
         let (count, seed) = (faults.witness_count(), workload.seed ^ u64::from(*id) << 32);
         let inbox = Inbox::new(count);
         let arrivals =
@@ -169,19 +168,11 @@ fn obey(faults: &Faults, unsynced: &Path) -> Result<()> {
         Notice::Conditions(conditions) => faults.set(conditions),
         Notice::PowerLoss => {
             let frozen = faults.cut_power();
+            tracing::info!("the power is cut");
             fs::write(unsynced, borsh::to_vec(&*frozen)?)?;
             kill_process(getpid(), Signal::KILL)?;
             bail!("SIGKILL did not end this process");
         }
-    }
-    Ok(())
-}
-
-async fn lose_unsynced(path: &Path, storage: &impl Storage, disk: &dyn Disk) -> Result<()> {
-    if let Ok(bytes) = fs::read(path) {
-        let lost = borsh::from_slice::<Unsynced>(&bytes)?.lose(storage, disk, |_| 0).await?;
-        fs::remove_file(path)?;
-        tracing::info!("the loss of power took {lost} unsynced writes");
     }
     Ok(())
 }
