@@ -17,7 +17,7 @@ use commonware_runtime::Handle;
 use hollowmere_history::History;
 use hollowmere_network::{Inbox, Peers, Runtime, watch};
 use hollowmere_ordering::{self as ordering, Agenda, Door, Progress};
-use hollowmere_protocol::{Founding, Tick};
+use hollowmere_protocol::{Certified, Founding, Tick};
 use hollowmere_state::{Divergence, Executed, Opened, Snapshot, Store, World, catch_up::Wanted};
 use parking_lot::Mutex;
 use promises::{Promise, Promises};
@@ -71,6 +71,8 @@ struct Life<E> {
     progress: watch::Sender<Progress>,
     /// The newest tick that is known to be certified. A follower's is `None` until a peer answers.
     known: watch::Sender<Option<Tick>>,
+    /// Certificates from the last life, of ticks that had not reached history. There may be no others.
+    shown: Vec<Certified>,
 }
 
 /// Why the state at hand will not do.
@@ -95,8 +97,10 @@ pub async fn live<E: Runtime>(
         Promise::Signed(_) => None,
     });
     // Checked, because a witness that believed in a tick that never was would chase it for ever.
-    let shown = shown.rev().find_map(|newest| newest.clone().verify(&founding).ok());
-    let known = watch::Sender::new(Some(history.newest().max(shown.map_or(0, |it| it.tick()))));
+    let unkept = shown.filter(|certificate| certificate.header.tick > history.newest());
+    let shown: Vec<_> = unkept.filter_map(|it| it.clone().verify(&founding).ok()).collect();
+    let known = shown.iter().map(Certified::tick).fold(history.newest(), Tick::max);
+    let known = watch::Sender::new(Some(known));
 
     // Ordering starts first, so that the batches of the ticks that pass during the load are held.
     let needed_after = history.newest();
@@ -168,6 +172,7 @@ pub async fn live<E: Runtime>(
         agenda,
         progress,
         known,
+        shown,
     };
     let ordering_failed = async {
         match ordering_failed {
@@ -234,7 +239,7 @@ impl<E: Runtime> Life<E> {
     }
 
     /// Handles one waiting message, if there is any, and returns the certificate that it brought.
-    fn hear(&mut self, now: ordering::Millis) -> Option<Option<hollowmere_protocol::Certified>> {
+    fn hear(&mut self, now: ordering::Millis) -> Option<Option<Certified>> {
         let known = self.known();
         let seat = self.seat.as_mut()?;
         let (from, message) = seat.inbox.try_recv(hollowmere_network::Channel::Attestations)?;
@@ -267,6 +272,13 @@ impl<E: Runtime> Life<E> {
 
     fn known(&self) -> Tick {
         self.known.borrow().unwrap_or(0)
+    }
+
+    /// The newest certified tick that can be had now. A crash everywhere can leave a later one that
+    /// is known and that nobody holds: only voting makes that again, so nobody may wait for it.
+    fn within_reach(&self, now: ordering::Millis) -> Tick {
+        let Some(seat) = &self.seat else { return self.known() };
+        seat.voice.saved_by_an_honest_peer(now).max(self.history.newest()).min(self.known())
     }
 
     fn learn(&self, certified: Tick) {

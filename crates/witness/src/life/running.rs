@@ -59,6 +59,8 @@ struct Running<'a, E> {
 
     /// When the base last moved, and since when it has known of a certified tick beyond it.
     moved_at: Millis,
+    unsettled_since: Option<Millis>,
+    /// Since when such a tick has been within reach, too.
     behind_since: Option<Millis>,
     executed_again_at: Millis,
     /// Its first result for the tick after the base, if it has since come to doubt it.
@@ -99,8 +101,10 @@ pub async fn run<E: Runtime>(life: &mut Life<E>, snapshot: Snapshot) -> Result<S
     let (events, mut inbox) = mpsc::unbounded_channel();
     let now = ordering::now(&life.context);
     let agenda = life.agenda.borrow_and_update().clone();
+    let mut pipeline = Pipeline::new(world, certified);
+    life.shown.drain(..).for_each(|certified| pipeline.handle_certificate(certified));
     let mut running = Running {
-        pipeline: Pipeline::new(world, certified),
+        pipeline,
         agenda,
         life,
         recent: Recent { ticks: [Arc::new(first)].into(), current: false },
@@ -113,6 +117,7 @@ pub async fn run<E: Runtime>(life: &mut Life<E>, snapshot: Snapshot) -> Result<S
         feed: None,
         local: BTreeSet::new(),
         moved_at: now,
+        unsettled_since: None,
         behind_since: None,
         executed_again_at: 0,
         doubted: None,
@@ -270,7 +275,8 @@ impl<E: Runtime> Running<'_, E> {
                             certified.header,
                         );
                     }
-                    (self.moved_at, self.behind_since, self.diverged) = (now, None, false);
+                    (self.moved_at, self.diverged) = (now, false);
+                    (self.unsettled_since, self.behind_since) = (None, None);
                     settled.push((run, certified));
                 }
                 // A passing fault is cured by executing again. Anything else needs the quorum's state.
@@ -317,28 +323,28 @@ impl<E: Runtime> Running<'_, E> {
     fn steer(&mut self, now: Millis) -> Option<Stranded> {
         let (base, known) = (self.pipeline.base_tick(), self.life.known());
         if base >= known && self.life.seat.is_some() {
-            self.behind_since = None;
+            (self.unsettled_since, self.behind_since) = (None, None);
             self.stop_feed();
             return None;
         }
-        let waited = if base < known {
-            now.saturating_sub(*self.behind_since.get_or_insert(now))
-        } else {
-            0
-        };
+        let is_behind = base < known && base < self.life.within_reach(now);
+        self.behind_since = is_behind.then(|| self.behind_since.unwrap_or(now));
+        let waited = self.behind_since.map_or(0, |since| now.saturating_sub(since));
+        let unsettled_ms = now.saturating_sub(*self.unsettled_since.get_or_insert(now));
         let replayable = base.max(self.life.history.newest()) + REPLAY_TICKS_MAX;
         // A chain of empty ticks can outrun that bound for a moment, and is quick to replay.
         let far_behind = known > replayable
             && (!self.recent.current || self.life.seat.is_none() && waited > 1_000);
         if self.stopped.is_none() && (far_behind || waited > DOWNLOAD_AFTER_MS && !self.executing) {
-            return Some(self.stranded(base + 1, None));
+            // Its own tick will do, or it would wait for ever if the peers lost theirs meanwhile.
+            return Some(self.stranded(base + Tick::from(far_behind), None));
         }
         let on_agenda =
             self.pipeline.executed_tick() > base || self.agenda.cut_of(base + 1).is_some();
         if self.feed.is_none()
             && (!on_agenda
                 || !self.pipeline.has_certificate(base + 1) && known > base + 2
-                || waited > FETCH_AFTER_MS)
+                || unsettled_ms > FETCH_AFTER_MS)
         {
             let (out, records) = mpsc::channel(4);
             let (founding, sources) =
@@ -482,7 +488,9 @@ impl<E: Runtime> Running<'_, E> {
             self.show();
         }
         // Cheats could certify a tick and leave the one before it open. Executing is then enough to vote.
-        let caught_up = informed && self.voting.poll(self.pipeline.executed_tick(), known, now);
+        let executed = self.pipeline.executed_tick();
+        let goal = if executed >= known { known } else { self.life.within_reach(now) };
+        let caught_up = informed && self.voting.poll(executed, goal, now);
         let saved = self.pipeline.base_tick();
         let progress = Progress {
             saved,

@@ -19,11 +19,19 @@ const SILENT_MS: Millis = 3_000;
 #[derive(Clone, Default)]
 struct Peer {
     heard_at: Option<Millis>,
+    /// By its own word.
+    saved: Tick,
     recalled: bool,
     /// Its certificates are not checked until then, since one was false.
     muted_until: Millis,
     convicted: bool,
     status: PeerStatus,
+}
+
+impl Peer {
+    fn is_live(&self, now: Millis) -> bool {
+        self.heard_at.is_some_and(|at| now < at + SILENT_MS)
+    }
 }
 
 /// What a message leaves for the caller to check or to record.
@@ -79,7 +87,7 @@ impl Voice {
         let peer = &mut self.peers[usize::from(from)];
         match decode(bytes) {
             Ok(Message::Report { saved, previews, attestations }) => {
-                peer.heard_at = Some(now);
+                (peer.heard_at, peer.saved) = (Some(now), saved.header.tick);
                 news.certificate = (now >= peer.muted_until).then_some(*saved);
                 for preview in previews.into_iter().take(WINDOW_TICKS as usize) {
                     peer.status.previewed = preview.tick;
@@ -140,6 +148,14 @@ impl Voice {
         self.is_quorum(|peer| peer.heard_at.is_some())
     }
 
+    /// A tick that more live peers have reached than may lie about it.
+    pub fn saved_by_an_honest_peer(&self, now: Millis) -> Tick {
+        let live = self.peers.iter().filter(|peer| peer.is_live(now));
+        let mut claims: Vec<_> = live.map(|peer| peer.saved).collect();
+        claims.sort_unstable();
+        claims.into_iter().nth_back(self.founding.faults_max()).unwrap_or(0)
+    }
+
     /// Whether enough peers have said what this key signed before this start.
     pub fn has_recalled(&self) -> bool {
         self.is_quorum(|peer| peer.recalled)
@@ -174,10 +190,9 @@ impl Voice {
     }
 
     pub fn peer_statuses(&self, now: Millis) -> Vec<PeerStatus> {
-        let connected = |peer: &Peer| peer.heard_at.is_some_and(|at| now < at + SILENT_MS);
         self.peers
             .iter()
-            .map(|peer| PeerStatus { connected: connected(peer), ..peer.status })
+            .map(|peer| PeerStatus { connected: peer.is_live(now), ..peer.status })
             .collect()
     }
 
