@@ -11,13 +11,15 @@ use std::{
 const QUARTERS: [u32; 8] = [4, 6, 9, 13, 20, 30, 45, 68];
 /// Failed terms of leaders that were alive. Fewer are more likely the leaders' own fault.
 const STRIKES_MAX: u32 = 5;
-/// Views in a row that would have passed at the level below.
+/// Views in a row that would have passed at a lower level.
 const EASY_VIEWS: u32 = 12;
 
 pub struct Patience {
     level: usize,
     strikes: u32,
     easy_views: u32,
+    /// The lowest level at which all of those would have passed.
+    enough: usize,
     pub(super) dial: Arc<Mutex<Dial>>,
 }
 
@@ -40,7 +42,7 @@ impl Dial {
 impl Patience {
     pub fn new(now: SystemTime) -> Self {
         let dial = Arc::new(Mutex::new(Dial { real: now, shown: now, quarters: QUARTERS[0] }));
-        Self { level: 0, strikes: 0, easy_views: 0, dial }
+        Self { level: 0, strikes: 0, easy_views: 0, enough: 0, dial }
     }
 
     pub fn stretch(&self, ms: Millis) -> Millis {
@@ -58,11 +60,16 @@ impl Patience {
 
     /// A view was final this long after its proposal arrived, which is two hops.
     pub fn handle_final(&mut self, took_ms: Millis) {
-        let below = self.level.saturating_sub(1);
-        let easy = took_ms <= 400 * Millis::from(QUARTERS[below]) / 4;
-        self.easy_views = if easy { self.easy_views + 1 } else { 0 };
+        let passes = |&quarters: &u32| took_ms <= 400 * Millis::from(quarters) / 4;
+        match QUARTERS.iter().position(passes).filter(|&enough| enough < self.level.max(1)) {
+            Some(enough) => {
+                self.enough = if self.easy_views == 0 { enough } else { self.enough.max(enough) };
+                self.easy_views += 1;
+            }
+            None => self.easy_views = 0,
+        }
         if self.easy_views >= EASY_VIEWS {
-            self.set_level(below);
+            self.set_level(self.enough);
         }
     }
 
@@ -72,5 +79,23 @@ impl Patience {
         }
         (self.level, self.strikes, self.easy_views) = (level, 0, 0);
         self.dial.lock().expect("no holder panics").quarters = QUARTERS[level];
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn timeouts_grow_while_terms_fail_and_fall_straight_back_to_what_is_enough() {
+        let mut patience = Patience::new(SystemTime::UNIX_EPOCH);
+        (0..4).for_each(|_| patience.handle_failed_term());
+        assert_eq!(patience.stretch(400), 400, "four bad leaders are not a slow network");
+        (0..9).for_each(|_| patience.handle_failed_term());
+        assert_eq!(patience.stretch(400), 3_000);
+        (0..EASY_VIEWS).for_each(|_| patience.handle_final(850));
+        assert_eq!(patience.stretch(400), 900);
+        (0..EASY_VIEWS).for_each(|_| patience.handle_final(210));
+        assert_eq!(patience.stretch(400), 400);
     }
 }

@@ -175,11 +175,14 @@ impl Lane {
         now: Millis,
     ) -> Vec<(WitnessId, Head)> {
         let mut counts = BTreeMap::from([(self.tip(), 1)]);
-        let mut unknown = Vec::new();
+        let (mut lacking, mut unknown) = (BTreeMap::new(), Vec::new());
         for &(peer, tip) in tips.iter().filter(|(_, tip)| tip.height > self.final_head.height) {
             *counts.entry(tip).or_default() += 1;
-            if let Path::Lacks(head) = self.path(self.final_head, tip) {
-                unknown.push((peer, head));
+            // Most peers name the same tip.
+            if let Path::Lacks(head) =
+                lacking.entry(tip).or_insert_with(|| self.path(self.final_head, tip))
+            {
+                unknown.push((peer, *head));
             }
         }
         for (head, held) in self.held.range_mut(self.final_head..).rev() {
