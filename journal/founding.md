@@ -45,3 +45,12 @@ The page's "split the network" button needs a way to cut links, and the shipped 
 and SIGSTOP cannot make two live sides. So `hollowmere dev` gives each witness its own address list, in which every peer is a relay in the
 parent process. That is n² ports, which is why a dev world has at most 64 witnesses. Its children end when their standard input
 closes, so that even a killed parent leaves no orphan holding a lock.
+
+Two things failed in use:
+
+- **Ports.** The first version found free ports by binding and letting go. On a busy machine another process took one before the witness did.
+  Now the parent keeps each port bound, without listening, for as long as the world runs.
+- **The morning after.** No tick is skipped, so a world that was off for eight hours has 48,000 overdue. It certified about 300 a second (4 witnesses,
+  a loaded machine), but the screen said "Halted" throughout: its observer and 40 bots had begun at tick 0, and were following every tick from history
+  through the limit of 100 requests a second for one address. `dev` now shows the progress, starts its clients once the world is on its clock, and lifts that limit.
+  The wait itself remains, and is under three minutes for a night.
