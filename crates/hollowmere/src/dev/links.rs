@@ -18,7 +18,7 @@ pub async fn relay(
     target: SocketAddr,
     sides: watch::Receiver<Sides>,
 ) -> std::io::Result<SocketAddr> {
-    let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await?;
+    let listener = listen_anywhere()?;
     let address = listener.local_addr()?;
     tokio::spawn(async move {
         loop {
@@ -54,12 +54,25 @@ pub struct ReservedPort {
 
 impl ReservedPort {
     pub fn new() -> std::io::Result<Self> {
-        let socket = TcpSocket::new_v4()?;
-        socket.bind((Ipv4Addr::LOCALHOST, 0).into())?;
+        let socket = bind_anywhere()?;
         socket.set_reuseaddr(true)?;
         Ok(Self {
             address: socket.local_addr()?,
             _socket: cfg!(target_os = "linux").then_some(socket),
         })
+    }
+}
+
+pub fn listen_anywhere() -> std::io::Result<TcpListener> {
+    bind_anywhere()?.listen(1024)
+}
+
+/// The system picks from the range of outgoing connections, which a trial's bots can use up.
+fn bind_anywhere() -> std::io::Result<TcpSocket> {
+    let socket = TcpSocket::new_v4()?;
+    let mut ports = (0..1).chain((0..100).map(|_| rand::random_range(10_000..32_768)));
+    match ports.any(|port| socket.bind((Ipv4Addr::LOCALHOST, port).into()).is_ok()) {
+        true => Ok(socket),
+        false => Err(std::io::Error::other("this machine has no free port on 127.0.0.1")),
     }
 }

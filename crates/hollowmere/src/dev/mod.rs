@@ -49,7 +49,10 @@ pub async fn run(
     node::raise_open_files_limit();
     let stop = node::stop_signal()?;
     let _lock = node::folder::lock(folder)?;
-    let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, port)).await;
+    let listener = match port {
+        0 => links::listen_anywhere(),
+        _ => TcpListener::bind((Ipv4Addr::LOCALHOST, port)).await,
+    };
     let listener =
         listener.with_context(|| format!("cannot listen on port {port}; name another --port"))?;
     let record = folder.join("founding.json");
