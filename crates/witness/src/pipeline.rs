@@ -89,6 +89,7 @@ impl Job {
     }
 }
 
+#[allow(clippy::large_enum_variant, reason = "it is taken apart at once")]
 pub enum Settled {
     Certified(Run, Certified),
     /// The same inputs on the same state gave the quorum another result.

@@ -125,7 +125,8 @@ impl Town {
                 let beat = self.now + citizen as Millis * 37 * STEP_MS;
                 if self.act_every_ms > 0 && beat.is_multiple_of(self.act_every_ms) {
                     let area = Area { x: (beat % 3) as u8, y: (beat % 7 % 4) as u8 };
-                    let verb = if beat % 4 == 0 { say("hello") } else { Verb::Travel { area } };
+                    let verb =
+                        if beat.is_multiple_of(4) { say("hello") } else { Verb::Travel { area } };
                     person.act(&verb, self.now);
                 }
                 self.connects += person.obey();

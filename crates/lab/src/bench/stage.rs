@@ -132,7 +132,9 @@ impl Chores {
         }
         self.kept.push_back((inputs, executed));
         if self.kept.len() > WORLDS_KEPT {
-            let _ = self.kept.pop_front().map(|oldest| self.drops.send(oldest));
+            if let Some(oldest) = self.kept.pop_front() {
+                let _ = self.drops.send(oldest);
+            }
         }
     }
 

@@ -128,11 +128,13 @@ impl Drop for Socket {
     }
 }
 
+type Queue<T> = (UnboundedSender<T>, UnboundedReceiver<T>);
+
 /// Players, and their ends of all their connections.
 pub struct Seats<P> {
     pub players: P,
     wires: BTreeMap<Link, (UnboundedSender<Bytes>, Arc<AtomicUsize>)>,
-    events: (UnboundedSender<(Link, Event)>, UnboundedReceiver<(Link, Event)>),
+    events: Queue<(Link, Event)>,
     /// What has come for each link that is not being read.
     unread: BTreeMap<Link, VecDeque<Event>>,
 }

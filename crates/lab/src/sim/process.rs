@@ -229,7 +229,10 @@ impl Storage for Process {
         self.life.change().await;
         let mut log = self.life.drive.log.lock();
         let folder = log.get_mut(partition).ok_or(Error::PartitionMissing(partition.into()))?;
-        let Some(name) = name else { return Ok(drop(log.remove(partition))) };
+        let Some(name) = name else {
+            log.remove(partition);
+            return Ok(());
+        };
         folder.remove(name).map(drop).ok_or(Error::BlobMissing(partition.into(), hex::encode(name)))
     }
 

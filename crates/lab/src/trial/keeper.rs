@@ -38,6 +38,7 @@ pub enum Notice {
     PowerLoss,
 }
 
+#[allow(clippy::large_enum_variant, reason = "a trial has few")]
 pub enum Order {
     /// The fault that has just hit this witness, and all that is now in force on it.
     Suffer(Option<Injected>, Conditions),

@@ -237,7 +237,9 @@ impl<E: Runtime> Running<'_, E> {
         match error {
             None => {}
             Some((ExecuteError::Damaged(damaged), world)) => {
-                if !self.life.snapshots.mend(&self.life.peers, &world, &damaged).await? {
+                let is_mended =
+                    self.life.snapshots.mend(&self.life.peers, &world, &damaged).await?;
+                if !is_mended {
                     return Ok(Some(self.stranded(self.pipeline.base_tick(), None)));
                 }
             }
