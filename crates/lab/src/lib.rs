@@ -2,6 +2,7 @@
 
 pub mod bench;
 pub mod bots;
+pub mod cheats;
 pub mod check;
 pub mod faults;
 pub mod fuzz;

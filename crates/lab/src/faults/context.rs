@@ -20,6 +20,7 @@ use commonware_runtime::{
 use rand::{TryCryptoRng, TryRng};
 
 use super::{Faults, unsynced::FileName};
+use crate::{cheats::RUSH_MS, workload::Cheat};
 
 pub struct FaultyContext<C> {
     pub(super) inner: C,
@@ -34,7 +35,9 @@ impl<C> FaultyContext<C> {
 
 impl<C: Clock> Clock for FaultyContext<C> {
     fn current(&self) -> SystemTime {
-        let offset_ms = self.faults.conditions().clock_offset_ms;
+        let conditions = self.faults.conditions();
+        let rushes = conditions.cheats.contains(&Cheat::RushClock);
+        let offset_ms = conditions.clock_offset_ms + i64::from(rushes) * RUSH_MS;
         let offset = Duration::from_millis(offset_ms.unsigned_abs());
         if offset_ms < 0 { self.inner.current() - offset } else { self.inner.current() + offset }
     }

@@ -2,11 +2,13 @@
 
 use std::{sync::Arc, time::Duration};
 
+use hollowmere_gateway::Source;
 use hollowmere_network::Runtime;
 use hollowmere_witness::{Config, Handle, Role};
 
 use super::{Faults, FaultyContext, FaultyDisk, FaultyExecutor, FaultyOutbox, faulty_archive};
 use crate::{
+    cheats::Cheater,
     tap::{Signed, Tap},
     workload::Network,
 };
@@ -18,16 +20,21 @@ pub struct Rig {
     pub tap: Box<dyn Fn(Signed) + Send + Sync>,
     /// See [`FaultyDisk::new`].
     pub wait: fn(Duration),
+    pub may_cheat: bool,
 }
 
 impl Rig {
     /// Starts a witness whose `context` and `config` are bare. What arrives for it should pass
     /// through [`Arrivals`](super::Arrivals).
     ///
-    /// A message goes: witness, tap, faulty links, the real outbox. A cheat belongs between the
-    /// first two, so that the tap sees what it really sends, and acts on `Conditions::cheats`.
-    pub fn start(self, context: impl Runtime, mut config: Config) -> std::io::Result<Handle> {
-        let Self { faults, network, tap, wait } = self;
+    /// A message goes: witness, cheat, tap, faulty links, the real outbox. Also returns what the
+    /// witness's gateway is to serve.
+    pub fn start(
+        self,
+        context: impl Runtime,
+        mut config: Config,
+    ) -> std::io::Result<(Handle, Arc<dyn Source>)> {
+        let Self { faults, network, tap, wait, may_cheat } = self;
         if let Role::Witness { outbox, .. } = &mut config.role {
             let links =
                 FaultyOutbox::new(context.child("out"), outbox.clone(), &network, faults.clone());
@@ -39,6 +46,13 @@ impl Rig {
         *archive = faulty_archive(context.child("archive"), archive, faults.clone());
         config.executor =
             Arc::new(FaultyExecutor::new(config.executor, config.founding.clone(), faults.clone()));
-        Ok(hollowmere_witness::start(FaultyContext::new(context, faults), config))
+        let cheating = context.child("cheat");
+        let cheater = may_cheat.then(|| Cheater::take_over(&cheating, &mut config, faults.clone()));
+        let handle = hollowmere_witness::start(FaultyContext::new(context, faults), config);
+        let source = match cheater.flatten() {
+            Some(cheater) => cheater.start(cheating, handle.clone(), network),
+            None => Arc::new(handle.clone()),
+        };
+        Ok((handle, source))
     }
 }

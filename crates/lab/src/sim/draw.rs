@@ -91,7 +91,7 @@ pub fn draw(seed: u64) -> (String, Setup) {
         }
     }
     draw.phases(stormy_s.into());
-    let setup = draw.setup();
+    let setup = Setup { has_twins: seed % 2 == 1, ..draw.setup() };
     (draw.text, setup)
 }
 
@@ -265,6 +265,7 @@ impl Draw {
             crashes_between_writes: true,
             varies_housekeeping: true,
             ends_in_blackout: true,
+            has_twins: false,
             sharing_nothing: 0,
         }
     }

@@ -16,7 +16,7 @@ use super::{
 use crate::{
     faults::Faults,
     schedule::{Conditions, Injected},
-    workload::Harm,
+    workload::{Cheat, Harm},
 };
 
 /// A process that is to die between two writes gets this long to make them.
@@ -24,6 +24,7 @@ const FUSE_MS: u64 = 400;
 
 pub struct Machine {
     witness: WitnessId,
+    is_twin: bool,
     drive: Arc<Drive>,
     faults: Faults,
     running: Option<Running>,
@@ -50,6 +51,7 @@ impl Machine {
         workload.faults.clear();
         Self {
             witness,
+            is_twin: false,
             drive: Arc::new(drive),
             faults: Faults::new(&workload, witness, Vec::new()),
             running: None,
@@ -59,6 +61,11 @@ impl Machine {
             lives: 0,
             rng: Xoshiro256PlusPlus::seed_from_u64(workload.seed << 8 ^ u64::from(witness)),
         }
+    }
+
+    /// A second machine with the same key, started from a copy of this one's drive.
+    pub fn twin(&self, stage: &Stage) -> Self {
+        Self { is_twin: true, ..Self::new(stage, self.witness, self.drive.copy()) }
     }
 
     pub fn gateway(&self) -> Option<&Gateway> {
@@ -94,7 +101,8 @@ impl Machine {
         }
     }
 
-    pub fn impose(&mut self, stage: &Stage, conditions: Conditions) {
+    pub fn impose(&mut self, stage: &Stage, mut conditions: Conditions) {
+        conditions.cheats.retain(|&cheat| cheat != Cheat::Equivocate || !stage.setup.has_twins);
         let before = self.faults.conditions();
         let has_new_build =
             before.bad_build_since_ms.is_some() && conditions.bad_build_since_ms.is_none();
@@ -126,7 +134,8 @@ impl Machine {
         self.lives += 1;
         // The last life's tasks are dropped only later, and must not hold the new one's files open.
         self.drive = Arc::new(self.drive.remount());
-        let span = tracing::info_span!("witness", id = self.witness);
+        let span =
+            tracing::info_span!("witness", id = self.witness, twin = self.is_twin.then_some(true));
         let life = Life::new(self.drive.clone(), stage.setup.pace, self.rng.random(), span);
         let context = context.child("witness").with_attribute("id", self.witness);
         let (sender, receiver) = std::sync::mpsc::channel();
@@ -136,7 +145,8 @@ impl Machine {
         });
         let process =
             Process::new(receiver.try_recv().expect("a task is made at once"), life.clone());
-        let source = stage.start_witness(&process, &life, &self.faults, &mut self.rng);
+        let source =
+            stage.start_witness(&process, &life, &self.faults, self.is_twin, &mut self.rng);
         let gateway = Gateway::new(process.child("gateway"), source);
         self.running = Some(Running { life, root, gateway });
     }
@@ -145,7 +155,7 @@ impl Machine {
         if let Some(Running { life, root, .. }) = self.running.take() {
             life.end();
             root.abort();
-            stage.switch.unplug(self.witness);
+            stage.switch.unplug(self.witness, self.is_twin);
         }
         self.dies_at_ms = None;
         if std::mem::take(&mut self.is_losing_power) {

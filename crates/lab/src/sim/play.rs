@@ -1,6 +1,10 @@
 //! One simulated run, from the founding to the drives that are left.
 
-use std::{collections::VecDeque, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    sync::Arc,
+    time::Duration,
+};
 
 use anyhow::{Context, Result};
 use commonware_macros::select;
@@ -18,6 +22,7 @@ use super::{
     now_ms,
     process::{Life, Process},
     stage::{Setup, Stage},
+    switch::Twins,
     time,
 };
 use crate::{
@@ -25,7 +30,7 @@ use crate::{
     schedule::{Conditions, FaultLog, Memento, Observed, Schedule, Step, mementos},
     tap::Signed,
     trial::world,
-    workload::Workload,
+    workload::{Cheat, Harm, Who, Workload},
 };
 
 const FOUNDED_MS: u64 = 1_800_000_000_000;
@@ -85,6 +90,7 @@ struct Director {
     context: deterministic::Context,
     stage: Stage,
     machines: Vec<Machine>,
+    twins: BTreeMap<usize, Machine>,
     schedule: Schedule,
     /// When to copy whose drives, and for which rollback.
     mementos: VecDeque<Memento>,
@@ -95,7 +101,14 @@ impl Director {
     fn new(context: deterministic::Context, stage: Stage, machines: Vec<Machine>) -> Self {
         let Plan { workload, start_ms, .. } = &*stage.plan;
         let (schedule, mementos) = (Schedule::new(workload, *start_ms), mementos(workload).into());
-        Self { context, stage, machines, schedule, mementos, leaders: Vec::new() }
+        // A copy that starts later is seldom let in to vote, so twins that are named are born together.
+        let named = workload.faults.iter().filter_map(|fault| match (&fault.harm, &fault.who) {
+            (Harm::Byzantine { how: Cheat::Equivocate }, Who::Ids(ids)) => Some(ids),
+            _ => None,
+        });
+        let named = named.flatten().filter(|_| stage.setup.has_twins);
+        let twins = named.map(|&id| (id, machines[id].twin(&stage))).collect();
+        Self { context, stage, machines, twins, schedule, mementos, leaders: Vec::new() }
     }
 
     async fn run(mut self) -> Played {
@@ -127,6 +140,10 @@ impl Director {
             now = now_ms(&self.context);
             log::set_time(now as i64 - plan.start_ms as i64);
         }
+        self.stage.switch.set_twins(Twins::default());
+        std::mem::take(&mut self.twins)
+            .into_values()
+            .for_each(|it| drop(it.into_drive(&self.stage)));
         let seen = observers.players.held_through();
         let (bots, observers) = (bots.finish(now), observers.finish(now));
         let has_survived = !self.stage.setup.ends_in_blackout || self.black_out(seen).await;
@@ -186,8 +203,30 @@ impl Director {
                 }
                 machine.impose(&self.stage, self.schedule.conditions(witness));
             }
+            if self.stage.setup.has_twins {
+                self.part_twins();
+            }
         }
-        self.machines.iter_mut().for_each(|machine| machine.tend(&self.context, &self.stage));
+        let machines = self.machines.iter_mut().chain(self.twins.values_mut());
+        machines.for_each(|machine| machine.tend(&self.context, &self.stage));
+    }
+
+    /// Twins stand on the far side of a partition, or else serve every other peer.
+    fn part_twins(&mut self) {
+        let is_doubled =
+            |&id: &usize| self.schedule.conditions(id).cheats.contains(&Cheat::Equivocate);
+        let (doubled, honest): (BTreeSet<_>, BTreeSet<_>) =
+            (0..self.machines.len()).partition(is_doubled);
+        for &id in &doubled {
+            let twin = self.twins.entry(id).or_insert_with(|| self.machines[id].twin(&self.stage));
+            twin.impose(&self.stage, self.schedule.conditions(id));
+        }
+        let cut_off = honest.first().map(|&first| self.schedule.conditions(first).cut_off_from);
+        let far_side = match cut_off.filter(|cut_off| !cut_off.is_empty()) {
+            Some(cut_off) => &cut_off - &doubled,
+            None => honest.into_iter().skip(1).step_by(2).collect(),
+        };
+        self.stage.switch.set_twins(Twins { doubled, far_side });
     }
 
     fn observe(&mut self, now_ms: u64) -> Observed {

@@ -16,6 +16,7 @@ use super::{
 };
 use crate::{
     bots::Plan,
+    cheats,
     faults::{Faults, Rig},
     tap::Signed,
     trial::world,
@@ -31,6 +32,8 @@ pub struct Setup {
     pub varies_housekeeping: bool,
     /// Whether the run ends with a loss of power everywhere, and a restart.
     pub ends_in_blackout: bool,
+    /// Whether a witness that is to equivocate does so as two honest copies on one key.
+    pub has_twins: bool,
     /// How many bots check every certificate themselves.
     pub sharing_nothing: u32,
 }
@@ -43,6 +46,7 @@ impl Default for Setup {
             crashes_between_writes: false,
             varies_housekeeping: false,
             ends_in_blackout: true,
+            has_twins: false,
             sharing_nothing: 100,
         }
     }
@@ -57,7 +61,13 @@ pub struct Stage {
 
 impl Stage {
     pub fn new(context: &Context, plan: Arc<Plan>, setup: Setup) -> Self {
-        Self { switch: Switch::new(context, &plan.workload), plan, setup, signed: Arc::default() }
+        let has_twins = setup.has_twins && cheats::are_in(&plan.workload);
+        Self {
+            switch: Switch::new(context, &plan.workload, has_twins),
+            plan,
+            setup,
+            signed: Arc::default(),
+        }
     }
 
     pub fn start_witness(
@@ -65,11 +75,12 @@ impl Stage {
         process: &Process,
         life: &Arc<Life>,
         faults: &Faults,
+        is_twin: bool,
         rng: &mut impl Rng,
     ) -> Arc<dyn Source> {
         let Plan { workload, founding, .. } = &*self.plan;
         let key = WitnessKey::from_seed(&world::key_seed(workload, faults.witness().into()));
-        let (outbox, inbox) = self.switch.plug_in(faults.witness(), life.clone(), rng);
+        let (outbox, inbox) = self.switch.plug_in(faults.witness(), is_twin, life.clone(), rng);
         let (role, archive) = (Role::Witness { key, outbox, inbox }, life.drive.archive());
         let mut config = Config::new(founding.clone(), role, life.clone(), archive, Threads::ONE);
         if self.setup.varies_housekeeping {
@@ -79,12 +90,22 @@ impl Stage {
             config.history.scrub_pause = Duration::from_secs(rng.random_range(5..60));
         }
         let (signed, sender) = (self.signed.clone(), life.clone());
+        let (switch, witness) = (self.switch.clone(), faults.witness());
         let tap = Box::new(move |entry: Signed| {
+            if is_twin && !switch.is_doubled(witness) {
+                return;
+            }
             tracing::debug!("sends {:?} {} {:.6}", entry.kind, entry.number, entry.digest);
             signed.lock().extend((!sender.is_dead()).then_some(entry));
         });
-        let rig = Rig { faults: faults.clone(), network: workload.network, tap, wait: |_| () };
-        Arc::new(rig.start(process.child("node"), config).expect("a drive can be listed"))
+        let rig = Rig {
+            faults: faults.clone(),
+            network: workload.network,
+            tap,
+            wait: |_| (),
+            may_cheat: cheats::are_in(workload),
+        };
+        rig.start(process.child("node"), config).expect("a drive can be listed").1
     }
 
     pub fn take_signed(&self) -> Vec<Signed> {

@@ -21,6 +21,7 @@ use rustix::process::{Signal, getpid, kill_process};
 
 use super::{keeper::Notice, machine, site::Layout, world};
 use crate::{
+    cheats,
     faults::{Arrivals, Faults, FaultyContext, Rig},
     run,
     tap::{self, Signed},
@@ -132,11 +133,12 @@ pub fn run(args: Args) -> Result<()> {
         let sockets = FaultyContext::new(context.child("sockets"), faults.clone());
         let outbox = node.connect(&sockets, key, Arc::new(arrivals))?;
         let config = node.witness_config(Role::Witness { key: key.clone(), outbox, inbox })?;
-        let rig = Rig { faults, network, tap, wait: thread::sleep };
-        let handle = rig.start(context.child("node"), config)?;
+        let rig =
+            Rig { faults, network, tap, wait: thread::sleep, may_cheat: cheats::are_in(&workload) };
+        let (handle, source) = rig.start(context.child("node"), config)?;
         let watched = handle.clone();
         context.child("stages").spawn(|_| record_stages(watched, stages));
-        node.serve(handle.clone(), Arc::new(handle)).await
+        node.serve(handle, source).await
     })
 }
 

@@ -1,0 +1,129 @@
+//! What a cheat sends unprompted: a flood, and the answers that it was slow with.
+
+use std::{sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use commonware_codec::Encode;
+use commonware_consensus::{
+    simplex::types::Nullify,
+    types::{Epoch, Round, View},
+};
+use commonware_runtime::Clock;
+use hollowmere_network::{Channel, To, Topic};
+use hollowmere_ordering::{
+    engine::{Digest, Vote},
+    lanes::{Batch, BatchBody},
+    message::{Message, Wanted},
+};
+use hollowmere_protocol::{Action, CheckedAction, Domain, Hash, encode, keys::SecretKey};
+use hollowmere_state::catch_up;
+use hollowmere_witness::message::Message as Voice;
+
+use super::Cheater;
+use crate::workload::{Cheat, Network};
+
+const ROUND_MS: u64 = 100;
+/// A slow answer comes after an asker has given it up, or nearly.
+const ROUNDS_PER_SLOW_ANSWER: u64 = 30;
+/// For each peer and round, on a link without a cap. On one machine more would measure the machine.
+const JUNK_BYTES_UNCAPPED: usize = 16 << 10;
+
+pub async fn run(clock: impl Clock, cheater: Arc<Cheater>, network: Network) {
+    let (mut useless, mut junk) = (Vec::new(), Bytes::new());
+    for round in 0.. {
+        clock.sleep(Duration::from_millis(ROUND_MS)).await;
+        if round % ROUNDS_PER_SLOW_ANSWER == 0 {
+            let slow = cheater.memory.lock().delayed.pop_front();
+            slow.into_iter().for_each(|(to, it)| cheater.outbox.send(to, Channel::Asks, it));
+        }
+        if !cheater.does(Cheat::Flood) {
+            continue;
+        }
+        if useless.is_empty() {
+            (useless, junk) = (cheater.useless_actions(), cheater.junk(&network));
+        }
+        let handle = cheater.handle.get().expect("it has started");
+        let room = useless.iter().take_while(|&action| handle.submit(action.clone()).is_ok());
+        if room.count() > 0 {
+            cheater.did("filled its lane");
+        }
+        for (channel, message) in cheater.noise(round, &useless[0], &junk) {
+            cheater.did("flooded");
+            cheater.outbox.send(To::All, channel, message);
+        }
+    }
+}
+
+impl Cheater {
+    /// A lane's quota of actions, well signed by a key that acts for nobody.
+    fn useless_actions(&self) -> Vec<CheckedAction> {
+        let key =
+            SecretKey::from_seed(&Domain::named("hollowmere/flood").hash_encoded(&self.me()).0);
+        let action = |n: u32| {
+            let action =
+                Action::sign(&self.founding, &key, n, n.into(), 0, Bytes::from_static(&[0]));
+            action.check(&self.founding).expect("it was just signed")
+        };
+        (0..self.founding.lane_quota).map(action).collect()
+    }
+
+    /// What its link carries to each peer in a round.
+    fn junk(&self, network: &Network) -> Bytes {
+        let peers = self.founding.witnesses.len() as f64 - 1.0;
+        let share = |mbit_s| (mbit_s * 125.0 * ROUND_MS as f64 / peers) as usize;
+        let length = network.witness_mbit_s.map_or(JUNK_BYTES_UNCAPPED, share);
+        let mut junk = vec![0; length.clamp(256, hollowmere_network::MESSAGE_BYTES_MAX)];
+        blake3::Hasher::new().finalize_xof().fill(&mut junk);
+        junk.into()
+    }
+
+    /// Each round has junk, bad signatures, and the requests that cost the most to answer.
+    fn noise(&self, round: u64, action: &Action, junk: &Bytes) -> Vec<(Channel, Bytes)> {
+        let (me, status) = (self.me(), self.handle.get().expect("it has started").status());
+        let heads = self.memory.lock().newest_cut().map_or(Vec::new(), |cut| cut.heads.clone());
+        let any_channel = Channel::ALL[round as usize % Channel::ALL.len()];
+        let mut noise = vec![(Channel::Batches, junk.clone()), (any_channel, junk.slice(..200))];
+        let mut add = |channel, bytes: Vec<u8>| noise.push((channel, bytes.into()));
+
+        // It is well formed and well sealed, so that its action's signature has to be checked.
+        let mut forged = action.clone();
+        forged.body.sequence = round;
+        let parent = heads.get(usize::from(me)).copied().unwrap_or_default();
+        let (actions, closing) = (vec![forged; 16], false);
+        let body = BatchBody { lane: me, parent, start: round, sealed_at: 0, closing, actions };
+        if round % 6 == 0 {
+            let batch = Batch::seal(&Batch::namespace(&self.founding), self.key.ed25519(), body);
+            add(Channel::Batches, batch.bytes.into());
+        }
+
+        let view = self.memory.lock().view;
+        let round_of_view = Round::new(Epoch::zero(), View::new(view + round % 2));
+        if let Some(vote) = Nullify::sign::<Digest>(&self.scheme, round_of_view) {
+            let mut vote = Vote::Nullify(vote).encode().to_vec();
+            *vote.iter_mut().nth_back(8).expect("it ends in a signature") ^= 1;
+            add(Channel::Votes, vote);
+        }
+        if let Some(newest) = self.handle.get().and_then(|it| it.recent().newest().cloned()) {
+            let mut saved = Box::new(newest.certified.certificate().clone());
+            (saved.header.tick, saved.header.entities) =
+                (status.saved + 2 + round % 5, Hash::EMPTY);
+            let report = Voice::Report { saved, previews: Vec::new(), attestations: Vec::new() };
+            add(Channel::Attestations, encode(&report));
+        }
+
+        let wanted = (0..).zip(heads).map(|(lane, head)| Wanted::Batches { lane, head, above: 0 });
+        add(Channel::Cuts, encode(&Message::Want(wanted.collect())));
+        add(Channel::Cuts, encode(&Message::RollCall { start: round }));
+        add(Channel::Attestations, encode(&Voice::Recall { start: round }));
+        let blocks = (0..8).map(|block| catch_up::BlockRequest { block, fingerprints: Vec::new() });
+        let blocks =
+            catch_up::Request::Blocks { tick: status.saved, salt: 0, blocks: blocks.collect() };
+        // From tick 1, as many as may be, the first piece, without waiting.
+        let history = (1u64, u16::MAX, 0u16, false);
+        match round % 2 {
+            0 => add(Channel::Asks, encode(&(Topic::Snapshot as u8, round, blocks))),
+            _ => add(Channel::Asks, encode(&(Topic::History as u8, round, history))),
+        }
+        noise
+    }
+}

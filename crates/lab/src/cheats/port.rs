@@ -1,0 +1,140 @@
+//! What a cheat's gateway is given to serve. The certificates stay true, since it can forge none.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use commonware_runtime::Spawner;
+use futures::future::BoxFuture;
+use hollowmere_gateway::{Recent, SavedTick, Source, Status, TickReceipts};
+use hollowmere_network::{Topic, watch};
+use hollowmere_protocol::{
+    CheckedAction, Founding, Hash, Receipt, Receipts, Tick, api::Reason, keys::PublicKey,
+};
+use hollowmere_rules::{Failure, Outcome, Record};
+use hollowmere_state::{Executed, rules_params};
+use hollowmere_witness::Handle;
+
+use super::Cheater;
+use crate::workload::Cheat;
+
+/// Long enough that stale ticks are noticed, and short enough that a fault of 9 s has every lie.
+const TICKS_PER_LIE: Tick = 3;
+
+pub struct Port {
+    cheater: Arc<Cheater>,
+    handle: Handle,
+    shown: watch::Sender<Arc<Recent>>,
+}
+
+impl Port {
+    pub fn start(context: &impl Spawner, cheater: Arc<Cheater>, handle: Handle) -> Arc<Self> {
+        let port = Arc::new(Self { cheater, shown: watch::Sender::new(handle.recent()), handle });
+        let (showing, mut truth) = (port.clone(), port.handle.watch());
+        context.child("port").spawn(|_| async move {
+            while truth.changed().await.is_ok() {
+                let recent = truth.borrow_and_update().clone();
+                let is_honest = !showing.cheater.does(Cheat::LieToClients);
+                let shown = if is_honest { Some(recent) } else { showing.lie_about(&recent) };
+                shown.into_iter().for_each(|shown| showing.shown.send_replace(shown));
+            }
+        });
+        port
+    }
+
+    /// `None` to stay on an old tick.
+    fn lie_about(&self, recent: &Recent) -> Option<Arc<Recent>> {
+        let newest = recent.newest()?;
+        let tick = newest.certified.tick();
+        let (parent, executed) = (recent.get(tick.checked_sub(1)?)?, newest.executed.as_deref()?);
+        let mut things = rules_params(&self.founding().world).first_thing()..;
+        let forged = match (tick / TICKS_PER_LIE + u64::from(self.cheater.me())) % 4 {
+            0 => {
+                self.cheater.did("forged receipts");
+                Executed { receipts: forge(&executed.receipts), ..executed.clone() }
+            }
+            1 => {
+                self.cheater.did("changed an entity");
+                let (id, mut resource) = things.take(4).find_map(|id| {
+                    let Record::Resource(it) = Record::decode(newest.world.record(id)?)? else {
+                        return None;
+                    };
+                    Some((id, it))
+                })?;
+                resource.full_at = u32::MAX;
+                executed.clone().with_record(&parent.world, id, Record::Resource(resource).encode())
+            }
+            2 => {
+                self.cheater.did("left out an entity");
+                executed.clone().with_record(&parent.world, things.next()?, Vec::new())
+            }
+            _ => {
+                self.cheater.did("stayed on a stale tick");
+                return None;
+            }
+        };
+        let (certified, world) = (newest.certified.clone(), forged.world.clone());
+        let executed = Some(Arc::new(forged));
+        let mut recent = recent.clone();
+        *recent.ticks.back_mut()? = Arc::new(SavedTick { certified, world, executed, ..**newest });
+        Some(Arc::new(recent))
+    }
+}
+
+/// Every other action has failed and the rest were never seen, which looks like a rejection.
+fn forge(receipts: &Receipts) -> Receipts {
+    let outcome = Bytes::from(Outcome::Failed(Failure::NotEnough).encode());
+    let invented = Receipt { action: Hash::EMPTY, key: PublicKey([0; 32]), sequence: 0, outcome };
+    let failed = |(citizen, receipt): (_, &Receipt)| {
+        (citizen, Receipt { outcome: invented.outcome.clone(), ..receipt.clone() })
+    };
+    Receipts::new([(0, invented.clone())].into_iter().chain(receipts.iter().step_by(2).map(failed)))
+}
+
+impl Source for Port {
+    fn founding(&self) -> &Arc<Founding> {
+        self.handle.founding()
+    }
+
+    fn watch(&self) -> watch::Receiver<Arc<Recent>> {
+        self.shown.subscribe()
+    }
+
+    fn submit(&self, action: CheckedAction) -> Result<(), Reason> {
+        if self.cheater.does(Cheat::Censor) {
+            self.cheater.did("dropped an action");
+            return Ok(());
+        }
+        if self.cheater.does(Cheat::LieToClients) {
+            let turn = self.cheater.did("forged a rejection") as usize;
+            // It lets half of them through all the same, so a client that believed it would be wrong.
+            _ = turn.is_multiple_of(2).then(|| self.handle.submit(action));
+            return Err([Reason::Expired, Reason::NumberUsed, Reason::Forged][turn % 3]);
+        }
+        Source::submit(&self.handle, action)
+    }
+
+    fn past(&self, tick: Tick) -> BoxFuture<'_, Option<Arc<TickReceipts>>> {
+        Box::pin(async move {
+            let past = self.handle.past(tick).await?;
+            if !self.cheater.does(Cheat::LieToClients) {
+                return Some(past);
+            }
+            let (certified, receipts) = (past.certified.clone(), forge(&past.receipts));
+            Some(Arc::new(TickReceipts { certified, receipts }))
+        })
+    }
+
+    fn status(&self) -> Status {
+        self.handle.status()
+    }
+
+    fn answer(&self, topic: Topic, request: Bytes) -> BoxFuture<'_, Bytes> {
+        Box::pin(async move {
+            let answer = self.handle.answer(topic, request).await;
+            match self.cheater.does(Cheat::BadSnapshot) {
+                true => self.cheater.spoil_answer(&answer).unwrap_or_default().into(),
+                false => answer,
+            }
+        })
+    }
+}

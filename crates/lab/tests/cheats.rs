@@ -1,0 +1,167 @@
+//! Each cheat really acts, and the world keeps every promise all the same. Two of seven cheat, the
+//! leader among them, which is all that seven can bear.
+
+use std::{io::Write, sync::Arc};
+
+use hollowmere_lab::{
+    schedule::FaultLog,
+    sim::{self, Judged, Played, Setup},
+    tap::{self, Kind},
+};
+use parking_lot::Mutex;
+
+#[derive(Clone, Default)]
+struct Log(Arc<Mutex<Vec<u8>>>);
+
+impl Write for Log {
+    fn write(&mut self, bytes: &[u8]) -> std::io::Result<usize> {
+        self.0.lock().write(bytes)
+    }
+
+    fn flush(&mut self) -> std::io::Result<()> {
+        Ok(())
+    }
+}
+
+struct Story {
+    played: Played,
+    judged: Judged,
+    log: String,
+}
+
+impl Story {
+    /// Insists that it passes as a seed would have to, and that no tick is late for any reason.
+    #[track_caller]
+    fn play(faults: &str, has_twins: bool) -> Self {
+        let workload = format!(
+            "name = 'cheats'
+            seed = 1
+            world = {{ witnesses = 7, citizens = 400, entities = 4000, state_mb = 2 }}
+            network = {{ round_trip_ms = 200 }}
+            phase = [{{ for_s = 36, measured = true, online = 40, actions_per_s = 40 }}]
+            fault = [{faults}]"
+        );
+        let log = Log::default();
+        let writer = log.clone();
+        let subscriber =
+            tracing_subscriber::fmt().with_ansi(false).with_writer(move || writer.clone());
+        let setup = Setup { sharing_nothing: 1, has_twins, ..Setup::default() };
+        let play = || sim::play(&workload.parse().unwrap(), setup).unwrap();
+        let played = tracing::subscriber::with_default(subscriber.finish(), play);
+        let judged = sim::judge(&played).unwrap();
+        let log = String::from_utf8_lossy(&log.0.lock()).into_owned();
+        assert!(judged.failures.is_empty(), "{:?}\n{}", judged.failures, judged.report);
+        assert_eq!((judged.report.ticks_late, judged.report.phases[0].never_certified), (0, 0));
+        Self { played, judged, log }
+    }
+
+    #[track_caller]
+    fn of(how: &str) -> Self {
+        Self::play(&cheat(how), false)
+    }
+
+    #[track_caller]
+    fn shows(&self, phrases: &[&str]) {
+        for phrase in phrases {
+            assert!(self.log.contains(phrase), "no `{phrase}` in\n{}", self.log);
+        }
+    }
+
+    fn double_signatures(&self, kind: Kind) -> usize {
+        let all = tap::contradictions(&self.played.signed, &FaultLog::default());
+        all.iter().filter(|case| case.1.kind == kind).count()
+    }
+
+    fn has_replaced_the_leader(&self) -> bool {
+        self.played.leaders.len() > 1
+    }
+}
+
+fn cheat(how: &str) -> String {
+    let who = "{ leader = true, count = 2 }";
+    format!("{{ at_s = 3, do = 'byzantine', how = '{how}', who = {who}, for_s = 12 }}")
+}
+
+#[test]
+fn two_stories_for_two_halves_make_no_fork() {
+    let story = Story::of("equivocate");
+    story.shows(&["forked its lane", "proposed two cuts", "voted twice"]);
+    assert!(story.double_signatures(Kind::Notarize) > 0);
+}
+
+#[test]
+fn a_silent_leader_is_replaced_and_withheld_batches_delay_no_tick() {
+    let story = Story::of("withhold");
+    story.shows(&["proposed nothing", "withheld a batch", "ignored a fetch"]);
+    assert!(story.has_replaced_the_leader());
+}
+
+#[test]
+fn a_censoring_leader_is_replaced_and_dropped_actions_get_through() {
+    let story = Story::of("censor");
+    story.shows(&["left out a batch", "dropped an action", "a quorum has long held"]);
+    assert!(story.has_replaced_the_leader());
+    assert!(story.judged.report.phases[0].wait_ms.p99.is_some_and(|ms| ms <= 6_000));
+}
+
+#[test]
+fn false_hashes_and_bad_shares_certify_nothing_and_leave_evidence() {
+    let story = Story::of("wrong_hash");
+    story.shows(&["signed a false hash", "evidence-"]);
+    assert!(story.double_signatures(Kind::Attestation) > 0);
+}
+
+#[test]
+fn votes_before_the_boundary_certify_no_tick_early() {
+    let Story { played, .. } = Story::of("rush_clock");
+    let is_early = |it: &&tap::Signed| {
+        it.kind == Kind::Preview && it.at_ms + 100 < played.plan.founding.boundary_ms(it.number)
+    };
+    let cheats = &played.faults.faults[0].witnesses;
+    let early: Vec<_> = played.signed.iter().filter(is_early).collect();
+    assert!(!early.is_empty() && early.iter().all(|it| cheats.contains(&it.witness)));
+}
+
+#[test]
+fn a_lying_witness_fools_no_client() {
+    let story = Story::of("lie_to_clients");
+    story.shows(&["forged receipts", "changed an entity", "left out an entity", "a stale tick"]);
+    assert!(story.judged.report.lies_caught > 0);
+}
+
+#[test]
+fn a_download_gets_past_false_short_and_slow_pieces() {
+    let cheat = "{ at_s = 1, do = 'byzantine', how = 'bad_snapshot', who = { ids = [0] } }";
+    let wipe = "{ at_s = 4, do = 'wipe', who = { ids = [1] }, for_s = 2 }";
+    Story::play(&format!("{cheat}, {wipe}"), false)
+        .shows(&["spoilt an answer", "downloaded a snapshot"]);
+}
+
+#[test]
+fn a_flood_makes_no_tick_late() {
+    let story = Story::of("flood");
+    story.shows(&["flooded", "filled its lane"]);
+    let quota = story.played.plan.founding.lane_quota as usize;
+    assert!(story.played.history.iter().any(|record| record.inputs.len() >= quota));
+}
+
+#[test]
+fn all_cheats_at_once_break_nothing() {
+    let hows = "equivocate withhold censor wrong_hash rush_clock lie_to_clients bad_snapshot flood";
+    let cheats =
+        hows.split(' ').map(|how| cheat(how).replace("leader = true, count = 2", "ids = [2, 5]"));
+    Story::play(&Vec::from_iter(cheats).join(", "), false);
+}
+
+#[test]
+fn twins_on_both_sides_of_a_split_make_no_fork() {
+    let who = "{ ids = [0, 1] }";
+    let twins =
+        format!("{{ at_s = 3, do = 'byzantine', how = 'equivocate', who = {who}, for_s = 14 }}");
+    let split =
+        format!("{{ at_s = 3, do = 'partition', sides = [3, 2], bridge = {who}, for_s = 14 }}");
+    let story = Story::play(&format!("{split}, {twins}"), true);
+    let mut signing = story.log.lines().filter(|line| line.contains("twin=true"));
+    assert!(signing.next().is_some(), "{}", story.log);
+    assert!(story.double_signatures(Kind::Nullify) + story.double_signatures(Kind::Finalize) > 0);
+}
