@@ -48,8 +48,9 @@ closes, so that even a killed parent leaves no orphan holding a lock.
 
 Two things failed in use:
 
-- **Ports.** The first version found free ports by binding and letting go. On a busy machine another process took one before the witness did.
-  Now the parent keeps each port bound, without listening, for as long as the world runs.
+- **Ports.** The first version found free ports by binding and letting go. On a busy machine a witness then found its port taken.
+  Now the parent keeps each port bound, without listening, for as long as the world runs. Later, beside a trial with 10,000 bots, a start failed once more with
+  "address in use"; we believe that the range of outgoing ports was used up, did not reproduce it, and fall back on ports below that range.
 - **The morning after.** No tick is skipped, so a world that was off for eight hours has 48,000 overdue. It certified about 300 a second (4 witnesses,
   a loaded machine), but the screen said "Halted" throughout: its observer and 40 bots had begun at tick 0, and were following every tick from history
   through the limit of 100 requests a second for one address. `dev` now shows the progress, starts its clients once the world is on its clock, and lifts that limit.

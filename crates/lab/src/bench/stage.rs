@@ -131,10 +131,10 @@ impl Chores {
             let _ = self.checkpoints.try_send((executed.world.clone(), certified.clone()));
         }
         self.kept.push_back((inputs, executed));
-        if self.kept.len() > WORLDS_KEPT {
-            if let Some(oldest) = self.kept.pop_front() {
-                let _ = self.drops.send(oldest);
-            }
+        if self.kept.len() > WORLDS_KEPT
+            && let Some(oldest) = self.kept.pop_front()
+        {
+            let _ = self.drops.send(oldest);
         }
     }
 
