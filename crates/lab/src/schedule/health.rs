@@ -29,6 +29,7 @@ pub struct Health {
     witnesses: usize,
     quorum: usize,
     state_mb: u64,
+    from_outside: bool,
     /// Each fault, and when its allowance is over.
     faults: Vec<(Injected, u64)>,
 }
@@ -40,6 +41,7 @@ impl Health {
             witnesses: world.witnesses,
             quorum: world.quorum(),
             state_mb: world.state_mb,
+            from_outside: log.from_outside,
             faults: Vec::new(),
         };
         let over = |fault: &Injected| match fault.ended_ms {
@@ -138,7 +140,7 @@ impl Health {
             })
             .partition(|fault| !fault.sides.is_empty());
         let running = (0..self.witnesses).filter(|&id| !others.iter().any(|fault| fault.hits(id)));
-        largest_group(running.collect(), &partitions).len() < self.quorum
+        !self.from_outside && largest_group(running.collect(), &partitions).len() < self.quorum
     }
 
     /// A row for each witness and fault that was undone, except those on a side with a quorum.

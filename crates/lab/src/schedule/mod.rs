@@ -23,6 +23,9 @@ use crate::workload::{Cheat, Fault, Harm, Who, Workload};
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct FaultLog {
     pub faults: Vec<Injected>,
+    /// Something else did them, at some time within these spans. They excuse, but prove nothing.
+    #[serde(default)]
+    pub from_outside: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -244,7 +247,9 @@ impl FaultLog {
     /// believed only about itself, so the result is what was done even if they saw different leaders.
     pub fn gather(logs: impl IntoIterator<Item = (usize, FaultLog)>) -> Self {
         let mut faults = BTreeMap::<usize, Injected>::new();
+        let mut from_outside = false;
         for (witness, log) in logs {
+            from_outside |= log.from_outside;
             for own in log.faults.into_iter().filter(|fault| fault.hits(witness)) {
                 let blank = Injected { witnesses: Vec::new(), ..own.clone() };
                 let all = faults.entry(own.index).or_insert(blank);
@@ -253,7 +258,7 @@ impl FaultLog {
                 all.ended_ms = all.ended_ms.max(own.ended_ms);
             }
         }
-        Self { faults: faults.into_values().collect() }
+        Self { faults: faults.into_values().collect(), from_outside }
     }
 }
 

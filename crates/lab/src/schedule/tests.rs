@@ -76,6 +76,14 @@ fn a_restart_is_excused_for_its_allowance_and_no_longer() {
 }
 
 #[test]
+fn a_fault_from_outside_excuses_its_whole_span_but_may_have_been_shorter() {
+    let workload = workload("{ at_s = 10, do = 'power_loss', who = { all = true }, for_s = 10 }");
+    let own = FaultLog { from_outside: true, ..run(&workload, 99).log };
+    let health = Health::new(&workload, &FaultLog::gather((0..7).map(|id| (id, own.clone()))));
+    assert!(!health.quorum_connected(10_000, 12_000) && !health.quorum_impossible(10_000, 19_999));
+}
+
+#[test]
 fn a_side_that_holds_a_quorum_is_never_excused() {
     let split =
         |sides| health(&format!("{{ at_s = 10, do = 'partition', sides = {sides}, for_s = 10 }}"));

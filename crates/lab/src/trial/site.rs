@@ -23,7 +23,7 @@ use super::{
 };
 use crate::{
     run::{self, Crash, Usage, unix_ms},
-    schedule::{Memento, Observed, Schedule, Step, mementos},
+    schedule::{FaultLog, Memento, Observed, Schedule, Step, mementos},
     workload::{Who, Workload},
 };
 
@@ -229,7 +229,8 @@ impl Site {
     }
 
     fn save(&self, schedule: &Schedule) -> Result<()> {
-        run::write_json(&self.run.join(run::FAULTS), schedule.log())?;
+        let log = FaultLog { from_outside: self.faults_from_outside, ..schedule.log().clone() };
+        run::write_json(&self.run.join(run::FAULTS), &log)?;
         run::write_json(&self.run.join(run::CRASHES), &self.crashes())?;
         let usage = self.usage.lock().clone();
         run::write_json(&self.run.join(run::USAGE), &usage)
