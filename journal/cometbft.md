@@ -57,5 +57,5 @@ just before the run, which includes the run before it.
 
 - **That lower priority for the builds would keep the machine quiet enough.** It did not: the scheduler shared the cores between terminal sessions first. The same settings gave
   a p99 of 1.85 s and of 6.45 s a quarter of an hour apart.
-- **That the shared disk's syncs were the cause.** With the data in memory (`-in-memory`), the runs were no steadier, and one was the worst of its kind. It was the processor.
+- **That the shared disk's syncs were the cause.** With the data in memory (`-in-memory`), the runs were no steadier, and one was the worst of its kind. So it was most likely the processor.
 - **That dropping the pause would help a lot.** With 4 validators it gains about 0.2 s at p99, since a block takes 0.46 to 0.53 s anyway. With 64, a block already takes longer than 600 ms.

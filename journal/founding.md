@@ -55,3 +55,9 @@ Two things failed in use:
   a loaded machine), but the screen said "Halted" throughout: its observer and 40 bots had begun at tick 0, and were following every tick from history
   through the limit of 100 requests a second for one address. `dev` now shows the progress, starts its clients once the world is on its clock, and lifts that limit.
   The wait itself remains, and is under three minutes for a night.
+
+## TLS: a proxy, not our own
+
+Certificates need renewing and operators already run a proxy, so the witness speaks plain HTTP and `deploy/nginx.conf` is the documented way. It was tried by hand, with nginx 1.22
+before a follower: a citizen joined and acted over `wss://`, forged `X-Forwarded-For` headers did not get round the limit, and a second address had its own.
+No test repeats that. The systemd unit was only parsed by `systemd-analyze verify`, and the dashboard's queries run against Prometheus, but Grafana has never drawn it.
