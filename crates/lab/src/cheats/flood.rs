@@ -91,7 +91,7 @@ impl Cheater {
         let parent = heads.get(usize::from(me)).copied().unwrap_or_default();
         let (actions, closing) = (vec![forged; 16], false);
         let body = BatchBody { lane: me, parent, start: round, sealed_at: 0, closing, actions };
-        if round % 6 == 0 {
+        if round.is_multiple_of(6) {
             let batch = Batch::seal(&Batch::namespace(&self.founding), self.key.ed25519(), body);
             add(Channel::Batches, batch.bytes.into());
         }

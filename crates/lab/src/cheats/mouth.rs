@@ -172,7 +172,7 @@ impl Cheater {
         let batch = (is_new_batch && self.does(Cheat::Withhold)).then(|| message.clone());
         let batch = Batch::parse(batch?, &self.founding)?;
         self.did("withheld a batch");
-        Some(self.founding.tick_at_ms(batch.sealed_at) / 2 % 2 == 0)
+        Some((self.founding.tick_at_ms(batch.sealed_at) / 2).is_multiple_of(2))
     }
 
     /// The message that contradicts this one, and the half of the honest that gets it instead.
