@@ -82,6 +82,15 @@ impl Plan {
         (phase.actions_per_s * phase.for_s * part).round() as u64
     }
 
+    /// The least active seats that are filled in every phase. Each check costs their thread a
+    /// millisecond, and the most active would spend it while all others wait to be read.
+    pub fn seats_sharing_nothing(&self, share: Share) -> Range<usize> {
+        let count = self.sharing_nothing.div_ceil(share.troupes) as usize;
+        let seats = |phase: &Phase| share.of(phase.online.into(), phase.online) as usize;
+        let end = self.workload.phases.iter().map(seats).fold(usize::MAX, usize::min).max(count);
+        end - count..end
+    }
+
     pub fn home(&self, place_skew: f64, rng: &mut impl Rng) -> Area {
         self.params.area(self.areas[rank(self.areas.len(), place_skew, rng)] as u32)
     }

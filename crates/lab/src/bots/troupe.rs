@@ -172,7 +172,7 @@ impl Troupe {
         let (plan, number) = (&self.plan, self.bots.len() as u32);
         let key = SecretKey::of_founding_citizen(plan.params.seed, citizen);
         let gateways = plan.gateways(self.settings.gateway_skew, &mut self.chance);
-        let shares_checks = seat >= plan.sharing_nothing.div_ceil(self.share.troupes) as usize;
+        let shares_checks = !plan.seats_sharing_nothing(self.share).contains(&seat);
         self.out.record(citizen, gateways[0] as u16, What::LoggedOn { shares_checks });
         let config = Config {
             certificates: shares_checks.then(|| self.certificates.clone()),
