@@ -1,10 +1,11 @@
 //! What a cheat's gateway is given to serve. The certificates stay true, since it can forge none.
 
-use std::sync::Arc;
+use std::{future::pending, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use commonware_runtime::Spawner;
-use futures::future::BoxFuture;
+use commonware_macros::select;
+use commonware_runtime::{Clock, Spawner};
+use futures::future::{BoxFuture, OptionFuture};
 use hollowmere_gateway::{Recent, SavedTick, Source, Status, TickReceipts};
 use hollowmere_network::{Topic, watch};
 use hollowmere_protocol::{
@@ -27,14 +28,30 @@ pub struct Port {
 }
 
 impl Port {
-    pub fn start(context: &impl Spawner, cheater: Arc<Cheater>, handle: Handle) -> Arc<Self> {
+    pub fn start(
+        context: &(impl Spawner + Clock),
+        cheater: Arc<Cheater>,
+        handle: Handle,
+    ) -> Arc<Self> {
         let port = Arc::new(Self { cheater, shown: watch::Sender::new(handle.recent()), handle });
         let (showing, mut truth) = (port.clone(), port.handle.watch());
-        context.child("port").spawn(|_| async move {
-            while truth.changed().await.is_ok() {
+        context.child("port").spawn(|clock| async move {
+            let mut is_lying = false;
+            loop {
+                // A lie must end with its fault, even if no new tick comes to replace it.
+                let turned_honest = async {
+                    while showing.cheater.does(Cheat::LieToClients) {
+                        clock.sleep(Duration::from_millis(100)).await;
+                    }
+                    OptionFuture::from((!is_lying).then(pending::<()>)).await
+                };
+                select! {
+                    changed = truth.changed() => if changed.is_err() { return },
+                    _ = turned_honest => {},
+                }
                 let recent = truth.borrow_and_update().clone();
-                let is_honest = !showing.cheater.does(Cheat::LieToClients);
-                let shown = if is_honest { Some(recent) } else { showing.lie_about(&recent) };
+                is_lying = showing.cheater.does(Cheat::LieToClients);
+                let shown = if is_lying { showing.lie_about(&recent) } else { Some(recent) };
                 shown.into_iter().for_each(|shown| showing.shown.send_replace(shown));
             }
         });
