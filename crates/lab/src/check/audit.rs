@@ -40,6 +40,8 @@ struct Session {
     /// Until its first tick arrives.
     logging_on_since_ms: Option<u64>,
     seen: Option<Tick>,
+    /// When it stopped reading its present connection. What it reads later may be as old as that.
+    stalled_at_ms: Option<u64>,
     traffic: Traffic,
 }
 
@@ -145,15 +147,26 @@ impl<'a> Audit<'a> {
                 self.told(citizen, action, Fate::Rejected(tick), at_ms);
             }
             What::Refused { reason } => *self.verdict.refusals.entry(reason).or_default() += 1,
-            What::Caught { lie } => self.lied(witness, at_ms, lie),
+            What::Caught { lie } => {
+                let stalled_at_ms =
+                    self.sessions.get_mut(&citizen).and_then(|it| it.stalled_at_ms.take());
+                self.lied(witness, stalled_at_ms.unwrap_or(at_ms), at_ms, lie);
+            }
             What::Held(certificate) => self.held(witness, at_ms, *certificate),
-            What::Left { trouble } => *self.verdict.troubles.entry(trouble).or_default() += 1,
+            What::Left { trouble } => {
+                self.sessions.entry(citizen).and_modify(|it| it.stalled_at_ms = None);
+                *self.verdict.troubles.entry(trouble).or_default() += 1;
+            }
             What::Lagged { ms } => {
                 if let Some(phase) = self.plan.phase_at(at_ms) {
                     self.tally(phase).unread_ms.add(Some(ms.into()));
                 }
             }
-            What::Stalled => {}
+            What::Stalled => {
+                self.sessions
+                    .entry(citizen)
+                    .and_modify(|it| _ = it.stalled_at_ms.get_or_insert(at_ms));
+            }
         }
     }
 
@@ -245,8 +258,8 @@ impl<'a> Audit<'a> {
         self.verdict.findings.add(Promise::ExactlyOnce, case);
     }
 
-    fn lied(&mut self, witness: WitnessId, at_ms: u64, lie: String) {
-        self.verdict.lies.entry((witness, at_ms / 1000)).or_insert(lie);
+    fn lied(&mut self, witness: WitnessId, sent_after_ms: u64, at_ms: u64, lie: String) {
+        self.verdict.lies.entry((witness, sent_after_ms / 1000, at_ms / 1000)).or_insert(lie);
     }
 
     fn held(&mut self, witness: WitnessId, at_ms: u64, certificate: Certificate) {
@@ -260,7 +273,7 @@ impl<'a> Audit<'a> {
                 self.observed.insert(key, witness);
                 self.verdict.held_ms.entry(tick).or_insert(at_ms);
             }
-            Err(error) => self.lied(witness, at_ms, error.to_string()),
+            Err(error) => self.lied(witness, at_ms, at_ms, error.to_string()),
         }
     }
 

@@ -233,8 +233,8 @@ impl Evidence<'_> {
 
     /// That the client was not fooled does not excuse an honest witness.
     fn judge_lies(&self, findings: &mut Findings) {
-        for (&(witness, second), lie) in &self.verdict.lies {
-            if !self.cheats(witness.into(), second * 1000..(second + 1) * 1000) {
+        for (&(witness, first, second), lie) in &self.verdict.lies {
+            if !self.cheats(witness.into(), first * 1000..(second + 1) * 1000) {
                 let at_s = second.saturating_sub(self.plan.start_ms / 1000);
                 let case = format!("honest witness {witness} failed a check at {at_s} s: {lie}");
                 findings.add(Promise::CertifiedOnly, case);

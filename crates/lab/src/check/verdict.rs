@@ -81,8 +81,8 @@ pub struct Verdict {
     pub watchers: BTreeMap<Tick, Histogram>,
     /// Surroundings as bots saw them, for the replay to confirm. In a large run, a sample.
     pub views: BTreeSet<(Tick, View)>,
-    /// By witness and Unix second, the first thing it sent that failed a check. Cheats may.
-    pub lies: BTreeMap<(WitnessId, u64), String>,
+    /// By witness and the Unix seconds between which it was sent, the first thing it sent that failed a check. Cheats may.
+    pub lies: BTreeMap<(WitnessId, u64, u64), String>,
     pub refusals: BTreeMap<String, u64>,
     /// Why clients left witnesses.
     pub troubles: BTreeMap<String, u64>,
