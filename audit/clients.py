@@ -1,0 +1,162 @@
+"""Clients that load the world and write down all that they send and get. They judge nothing: the checker does, afterwards."""
+
+import asyncio
+import json
+import random
+import time
+from contextlib import suppress
+
+import aiohttp
+from nacl.signing import SigningKey
+
+import game
+import protocol
+from protocol import Action, Update
+
+UNREACHABLE = (aiohttp.ClientError, OSError, asyncio.TimeoutError)
+PATIENCE_S = 2.5
+
+
+class Http:
+    def __init__(self, world, session):
+        self.world, self.session = world, session
+
+    async def ask(self, node, path, patience_s=PATIENCE_S, action=None, **body):
+        """Returns the body of a successful answer: JSON, or hex where the request was binary."""
+        asked = time.time()
+        with suppress(*UNREACHABLE):
+            async with self.session.request("POST" if body else "GET", self.world.url(node) + path, **body,
+                                            timeout=aiohttp.ClientTimeout(patience_s)) as response:
+                data = await response.read()
+            answer = data.hex() if response.ok and "data" in body else json.loads(data)
+            self.world.note("http", node=node, asked=asked, path=path, action=action, status=response.status, answer=answer)
+            return answer if response.ok else None
+
+
+class Watcher:
+    """Follows the ticks at one node, and resumes there whatever happens to it."""
+
+    citizen = None
+
+    def __init__(self, http, name, node):
+        self.http, self.world, self.name, self.node = http, http.world, name, node
+        self.tick = self.centre = self.socket = None
+
+    async def follow(self):
+        while True:
+            await self.connect()
+            self.choose_node()
+            await asyncio.sleep(0.05)
+
+    async def connect(self):
+        with suppress(*UNREACHABLE):
+            asked, loop = time.time(), asyncio.get_running_loop()
+            async with asyncio.timeout(PATIENCE_S) as patience:
+                async with self.http.session.ws_connect(self.world.url(self.node) + "/v1/stream") as socket:
+                    self.world.note("hello", client=self.name, node=self.node, citizen=self.citizen, after=self.tick)
+                    await socket.send_bytes(protocol.hello(self.world.id, self.citizen, self.tick, self.centre))
+                    self.socket = socket
+                    async for message in socket:
+                        if message.type != aiohttp.WSMsgType.BINARY:
+                            break
+                        self.world.note("frame", client=self.name, node=self.node, asked=asked, frame=message.data.hex())
+                        reply = protocol.decode(protocol.read_reply, message.data)
+                        if isinstance(reply, Update):
+                            patience.reschedule(loop.time() + PATIENCE_S)
+                            self.tick = reply.certificate.header.tick
+                            self.world.saw(self.node, self.tick)
+                            self.on_update(reply)
+        self.socket = None
+
+    def choose_node(self):
+        pass
+
+    def on_update(self, update):
+        pass
+
+
+class Player(Watcher):
+    """Joins and acts, mostly as a good client does. It also sends copies, rivals, forgeries and actions about to expire."""
+
+    def __init__(self, http, number, seed):
+        super().__init__(http, f"player {number}", number % len(http.world.nodes))
+        self.chance = random.Random(f"{seed} {number}")
+        self.key = SigningKey(self.chance.randbytes(32))
+        self.citizen = self.world.founding["world"]["citizens"] + 1000 * number + self.chance.randrange(1000)
+        self.signed = []
+        self.open = {}  # actions without a fate, and when to send each again
+        self.has_joined, self.is_playing = False, True
+
+    def choose_node(self):
+        self.node = self.chance.choice(self.world.nodes)
+
+    def on_update(self, update):
+        self.centre = update.surroundings and update.surroundings.centre
+        self.has_joined |= bool(update.receipts.receipts)
+        for action in list(self.open):
+            if action.fate_in(self.tick, update.receipts.receipts):
+                del self.open[action]
+
+    async def play(self, tasks):
+        while True:
+            await asyncio.sleep(self.chance.uniform(0.1, 0.3))
+            if self.tick is None:
+                continue
+            if not self.has_joined and not self.open:
+                await self.send(self.sign(game.join(self.name)))
+            elif self.has_joined and self.is_playing and len(self.open) < 24:
+                await self.act(tasks)
+            for action in [action for action, due in self.open.items() if due < time.time()][:4]:
+                await self.send(action)
+
+    async def act(self, tasks):
+        verb = game.any_verb(self.chance, self.world.founding["world"]["areas_per_side"])
+        manner = self.chance.choices(["plain", "twice", "rival", "hasty", "old copy", "forged"], [80, 5, 4, 5, 5, 1])[0]
+        if manner == "old copy":
+            tasks.create_task(self.post(self.chance.choice(self.signed[-200:])))
+            return
+        action = self.sign(verb, life=self.chance.randint(0, 4) if manner == "hasty" else 96, forged=manner == "forged")
+        if manner == "twice":
+            tasks.create_task(self.post(action))
+        if manner == "rival":
+            tasks.create_task(self.post(self.sign(game.say("a rival"), sequence=action.sequence)))
+        await self.send(action)
+
+    def sign(self, verb, life=96, sequence=None, forged=False):
+        if sequence is None:
+            sequence = self.signed[-1].sequence + 1 if self.signed else 0
+        action = Action.sign(self.world.id, self.citizen, self.key, sequence, self.tick + life, verb)
+        if forged:
+            action = action._replace(signature=self.key.sign(b"something else").signature)
+        elif life:
+            self.open[action] = time.time() + 2
+        self.signed.append(action)
+        self.world.note("signed", client=self.name, action=action.encode().hex(), forged=forged)
+        return action
+
+    async def send(self, action):
+        if action in self.open:
+            self.open[action] = time.time() + 2
+        if self.socket:
+            self.world.note("sent", node=self.node, action=action.id().hex())
+            with suppress(*UNREACHABLE):
+                await self.socket.send_bytes(protocol.submit(action))
+
+    async def post(self, action):
+        node = self.chance.choice(self.world.nodes)
+        self.world.note("sent", node=node, action=action.id().hex())
+        await self.http.ask(node, "/v1/actions", action=action.id().hex(), json=action.json())
+
+
+async def probe(http, node, players, seed):
+    """Asks one node about the present and the past. Hardest while it does not answer, to catch its first words."""
+    chance = random.Random(f"{seed} probe {node}")
+    while True:
+        player = chance.choice(players)
+        tick = chance.randint(0, http.world.newest)
+        paths = ["/v1/ticks/newest", "/v1/status", f"/v1/entities/{player.citizen}",
+                 chance.choice([f"/v1/ticks/{tick}", f"/v1/ticks/{tick}/receipts/{player.citizen}"])]
+        if player.signed:
+            paths.append("/v1/fate/" + chance.choice(player.signed[-40:]).encode().hex())
+        newest, *_ = await asyncio.gather(*(http.ask(node, path) for path in paths))
+        await asyncio.sleep(0.4 if newest else 0.05)

@@ -1,0 +1,158 @@
+"""Reads a record into facts, verifying every proof on the way. It knows nothing that the clients believed."""
+
+from bisect import bisect_right
+from collections import defaultdict, namedtuple
+
+import protocol
+from protocol import Action, Certificate, EntityProof, FateProof, Invalid, Reader, ReceiptsProof, decode, require
+
+# A node's word, in answer to something asked at `asked`, that the world has got no further than `tick`.
+Claim = namedtuple("Claim", "node asked at tick how")
+
+
+class Evidence:
+    def __init__(self, record):
+        self.events = defaultdict(list)  # by kind
+        for event in record:
+            self.events[event["kind"]].append(event)
+        self.founding = self.events["founding"][0]["record"]
+        self.invalid = []  # answers that did not decode or verify
+        self.answers = 0
+        self.certificates = {}  # each with the event that first had it
+        self.first_seen = {}  # by tick
+        self.streams = defaultdict(list)  # each client's headers, in the order of arrival
+        self.receipts = []  # (citizen, tick, receipts)
+        self.records = []  # (citizen, tick, record)
+        self.fates = []  # (action, fate, tick)
+        self.pending = []  # (action, event)
+        self.refusals = []  # (action's id, reason, event)
+        self.claims = []
+        self.history = defaultdict(dict)  # by node and tick: (inputs, receipts by citizen)
+        self.citizen_of, self.scenes_held = {}, defaultdict(dict)
+        self.signed = {decode(Action.read, bytes.fromhex(e["action"])): e for e in self.events["signed"]}
+
+        for event in record:
+            if event["kind"] == "hello":
+                self.citizen_of[event["client"]] = event["citizen"]
+            elif event["kind"] in ("frame", "http"):
+                self.answers += 1
+                try:
+                    self.read_frame(event) if event["kind"] == "frame" else self.read_http(event)
+                except (Invalid, KeyError) as error:
+                    self.invalid.append(f"node {event['node']} at {event['at']:.3f}: {error}")
+
+        self.ticks = {tick: body for ticks in self.history.values() for tick, body in ticks.items()}
+        self.starts = defaultdict(list)
+        for event in self.events["fault"]:
+            if event["fault"] == "start":
+                seen = max((tick for tick, at in self.first_seen.items() if at < event["at"]), default=0)
+                self.starts[event["node"]].append((event["at"], seen))
+
+    def seen_before_start(self, node, asked):
+        """The newest tick that any client had seen when the process that was asked began."""
+        starts = self.starts[node]
+        return starts[bisect_right(starts, asked, key=lambda start: start[0]) - 1][1]
+
+    def saw(self, certificate, event):
+        self.certificates.setdefault(certificate, event)
+        self.first_seen.setdefault(certificate.header.tick, event["at"])
+        return certificate.header
+
+    def claim(self, event, tick, how):
+        self.claims.append(Claim(event["node"], event["asked"], event["at"], tick, how))
+
+    def read_frame(self, event):
+        match decode(protocol.read_reply, bytes.fromhex(event["frame"])):
+            case protocol.Status(newest):
+                self.claim(event, newest, "the stream's Status")
+            case protocol.Refusal(action, reason, _):
+                self.refusals.append((action, reason, event))
+            case protocol.Update() as update:
+                self.read_update(update, event)
+
+    def read_update(self, update, event):
+        client, header = event["client"], self.saw(update.certificate, event)
+        self.streams[client].append(header)
+        if (citizen := self.citizen_of[client]) is None:
+            return
+        held, self.scenes_held[client] = self.scenes_held[client], {}
+        require(update.receipts, "an update without receipts")
+        receipts = update.receipts.verify(citizen, header)
+        self.receipts.append((citizen, header.tick, receipts))
+        if update.record:
+            self.records.append((citizen, header.tick, update.record.verify(citizen, header)))
+        if update.surroundings:
+            self.scenes_held[client] = update.surroundings.verify(held, self.founding["world"]["areas_per_side"], header)
+            require(update.record or (held and not receipts), "an update without the record that is due")
+
+    def read_http(self, event):
+        answer, path = event["answer"], event["path"].split("/")[2:]
+        if event["status"] >= 400:
+            if path == ["actions"]:
+                self.refusals.append((bytes.fromhex(event["action"]), answer["error"], event))
+            return
+        match path:
+            case ["status"] if answer["ready"]:
+                self.claim(event, answer["newest"], "/v1/status, with ready")
+            case ["ticks", which]:
+                header = self.saw(Certificate.from_json(answer), event)
+                require(answer["state_hash"] == header.state_hash().hex(), "a wrong state_hash")
+                require(which in ("newest", str(header.tick)), "another tick than was asked for")
+                if which == "newest":
+                    self.claim(event, header.tick, "/v1/ticks/newest")
+            case ["ticks", tick, "receipts", citizen]:
+                header = self.saw(Certificate.from_json(answer["certificate"]), event)
+                require(header.tick == int(tick), "another tick than was asked for")
+                proof = decode(ReceiptsProof.read, bytes.fromhex(answer["proof"]))
+                self.receipts.append((int(citizen), header.tick, proof.verify(int(citizen), header)))
+            case ["entities", citizen]:
+                header = self.saw(Certificate.from_json(answer["certificate"]), event)
+                proof = decode(EntityProof.read, bytes.fromhex(answer["proof"]))
+                self.records.append((int(citizen), header.tick, proof.verify(int(citizen), header)))
+                self.claim(event, header.tick, "/v1/entities")
+            case ["fate", action]:
+                self.read_fate(decode(Action.read, bytes.fromhex(action)), answer, event)
+            case ["peer", "history"]:
+                for encoded in decode(protocol.read_history_answer, bytes.fromhex(answer)):
+                    r = Reader(encoded)
+                    header = self.saw(Certificate.read(r), event)
+                    self.history[event["node"]][header.tick] = protocol.verify_tick_body(header, encoded[r.at:])
+
+    def read_fate(self, action, answer, event):
+        if answer["fate"] == "pending":
+            return self.pending.append((action, event))
+        proof = decode(FateProof.read, bytes.fromhex(answer["proof"]))
+        self.saw(proof.certificate, event)
+        fate, tick = proof.verify(action)
+        require(answer["fate"] == fate and answer["tick"] in (tick, None), "a fate that is not its proof's")
+        self.fates.append((action, fate, tick))
+
+    def fate(self, action):
+        """By the certified history: the fate and its tick."""
+        for tick in action.life():
+            if tick in self.ticks and (fate := action.fate_in(tick, self.ticks[tick][1].get(action.citizen, []))):
+                return fate, tick
+        return None, None
+
+    def spans(self, state):
+        """When the stories told us to expect this state."""
+        marks = self.events["expect"]
+        end = (self.events["end"] or self.events["stuck"])[0]
+        return [(mark["at"], after["at"]) for mark, after in zip(marks, marks[1:] + [end]) if mark["state"] == state]
+
+    def delays(self):
+        """For ticks that fell due 2 s or more before a healthy quorum ended: seconds from the boundary to the first client."""
+        delays = {}
+        for tick in range(1, max(self.first_seen, default=0) + 1):
+            due = protocol.boundary(self.founding, tick)
+            if any(began <= due <= ended - 2 for began, ended in self.healthy_spans()):
+                delays[tick] = self.first_seen.get(tick, float("inf")) - due
+        return delays
+
+    def healthy_spans(self):
+        merged = []
+        for began, ended in self.spans("healthy"):
+            if merged and merged[-1][1] == began:
+                began = merged.pop()[0]
+            merged.append((began, ended))
+        return merged

@@ -1,0 +1,166 @@
+"""One check for each promise. It yields (kept, what is wrong if not) for every case. A check with no case fails."""
+
+from collections import Counter, defaultdict
+
+import game
+import signatures
+from protocol import Invalid, boundary, first_header
+
+PY_ECC_SAMPLE = 3
+
+
+def attempt(where, verify, *arguments):
+    try:
+        verify(*arguments)
+        return True, ""
+    except Invalid as error:
+        return False, f"{where}: {error}"
+
+
+def certified(e):
+    """Every tick that a client is shown has a quorum's certificate."""
+    yield attempt("the founding record", signatures.verify_founding, e.founding)
+    sample = list(e.certificates)[::len(e.certificates) // PY_ECC_SAMPLE + 1]
+    for library, certificates in ((signatures.by_arkworks, e.certificates), (signatures.by_py_ecc, sample)):
+        for certificate in certificates:
+            where = f"tick {certificate.header.tick} from node {e.certificates[certificate]['node']}"
+            yield attempt(where, signatures.verify_certificate, e.founding, certificate, library)
+
+
+def proved(e):
+    """Every answer decodes, and its proofs lead to its certificate's roots."""
+    yield from ((False, complaint) for complaint in e.invalid)
+    yield from [(True, "")] * (e.answers - len(e.invalid))
+
+
+def no_fork(e):
+    """Each tick has one state hash, and they form one chain from the founding record."""
+    headers = defaultdict(set, {0: {first_header(e.founding)}})
+    for certificate in e.certificates:
+        headers[certificate.header.tick].add(certificate.header)
+    for tick, its in headers.items():
+        yield len(its) == 1, f"tick {tick} has {len(its)} state hashes"
+        for before in headers.get(tick - 1, ()):
+            yield all(h.previous == before.state_hash() for h in its), f"tick {tick} does not follow from the one before"
+
+
+def halts(e):
+    """Without a quorum that remembers its votes, certification stops."""
+    for began, ended in e.spans("halted"):
+        ticks = [tick for tick, at in e.first_seen.items() if boundary(e.founding, tick) > began and at < ended]
+        yield not ticks, f"ticks {ticks} fell due and were certified in the halt from {began:.3f}"
+
+
+def in_order(e):
+    """Each client gets every tick once, in order, across all its connections."""
+    for client, headers in e.streams.items():
+        for a, b in zip(headers, headers[1:]):
+            yield b.tick == a.tick + 1, f"{client} got tick {b.tick} after {a.tick}"
+
+
+def never_lost(e):
+    """A killed node's log has what it showed, and in the end every node has all of history, also if it was wiped."""
+    for disk in e.events["disk"]:
+        yield disk["code"] == 0, f"node {disk['node']} showed tick {disk['tick']}, but its log says: {disk['output']}"
+    last = e.events["end"][0]["tick"] if e.events["end"] else max(e.first_seen)
+    for node in e.starts:
+        missing = [tick for tick in range(1, last + 1) if tick not in e.history[node]]
+        yield not missing, f"node {node} did not give {len(missing)} ticks: {missing[:5]}"
+
+
+def catches_up_first(e):
+    """A node that comes back never answers as of a tick older than one that clients had seen before it started."""
+    for claim in e.claims:
+        seen = e.seen_before_start(claim.node, claim.asked)
+        yield claim.tick >= seen, (f"node {claim.node} at {claim.at:.3f} gave tick {claim.tick} as its newest in {claim.how}, "
+                                   f"but started after tick {seen} was seen")
+    for action, event in e.pending:
+        fate, tick = e.fate(action)
+        yield not fate or tick > e.seen_before_start(event["node"], event["asked"]), (
+            f"node {event['node']} at {event['at']:.3f} called an action pending that was {fate} in tick {tick}, before it started")
+
+
+def at_most_once(e):
+    """Only actions that were truly signed apply, within their life, and each number once."""
+    numbers = set()
+    for tick, (inputs, receipts) in sorted(e.ticks.items()):
+        applied = {receipt.action for its in receipts.values() for receipt in its}
+        for action in inputs:
+            name = f"action {action.id().hex()} in tick {tick}"
+            yield action in e.signed and not e.signed[action]["forged"], f"nobody signed {name}"
+            if action.id() in applied:
+                number = (action.citizen, action.key, action.sequence)
+                yield tick in action.life() and number not in numbers, f"{name} applied outside its life, or under a used number"
+                numbers.add(number)
+
+
+def one_fate(e):
+    """Every action is applied or rejected, and every receipt and fate that a client got is the one in history."""
+    for action, event in e.signed.items():
+        yield event["forged"] or e.fate(action)[0], f"action {action.id().hex()} has no fate"
+    for citizen, tick, receipts in e.receipts:
+        if tick in e.ticks:
+            yield receipts == e.ticks[tick][1].get(citizen, []), f"citizen {citizen} got other receipts than tick {tick} has"
+    for action, *told in e.fates:
+        yield tuple(told) == e.fate(action), f"action {action.id().hex()} was {told}, but by history {e.fate(action)}"
+
+
+def effects_once(e):
+    """The coins in every proved record are the sum of its citizen's receipts until then."""
+    gains, coins = Counter(), {}
+    for tick in range(max(e.ticks, default=0) + 1):
+        for citizen, receipts in e.ticks.get(tick, ([], {}))[1].items():
+            gains[citizen] += sum(game.coins_gained(receipt.outcome) for receipt in receipts)
+        coins[tick] = gains.copy()
+    for citizen, tick, record in e.records:
+        if tick in coins:
+            has, owed = game.coins_in_bag(record), coins[tick][citizen]
+            yield has == owed, f"citizen {citizen} has {has} coins in tick {tick}, but receipts for {owed}"
+
+
+def true_refusals(e):
+    """A final refusal is true, and its action does not apply afterwards."""
+    actions = {action.id(): action for action in e.signed}
+    for action_id, reason, event in e.refusals:
+        if reason not in ("malformed", "oversized", "other_world", "forged", "expired", "number_used"):
+            continue
+        is_true = False
+        if action := actions.get(action_id):
+            fate, tick = e.fate(action)
+            is_true = {
+                "forged": e.signed[action]["forged"],
+                "expired": boundary(e.founding, action.expiry) <= event["at"],
+                "number_used": fate and boundary(e.founding, tick) <= event["at"],
+            }.get(reason)
+        yield is_true, f"node {event['node']} at {event['at']:.3f} refused {action_id and action_id.hex()} as {reason}"
+
+
+def replays(e):
+    """`hollowmere replay` reaches the state hash that clients saw, from running nodes and from the disks after all were killed."""
+    hashes = {certificate.header.tick: certificate.header.state_hash().hex() for certificate in e.certificates}
+    for replay in e.events["replay"]:
+        yield replay["code"] == 0 and hashes[replay["tick"]] in replay["output"], f"from {replay['source']}: {replay['output']}"
+
+
+def recovers(e):
+    """After each fault every node gets ready again with no help, and none ends by itself."""
+    yield from ((True, "") for _ in e.events["story"])
+    yield from ((False, event["what"]) for event in e.events["stuck"])
+    yield from ((False, f"node {event['node']} ended with {event['code']}") for event in e.events["crash"])
+
+
+def on_time(e):
+    """With a healthy quorum, each tick reaches a client within 2 s of its boundary."""
+    for tick, delay in e.delays().items():
+        yield 0 <= delay <= 2, f"tick {tick} came {delay:.3f} s after its boundary"
+
+
+UNTIMED = [certified, proved, no_fork, halts, in_order, never_lost, catches_up_first, at_most_once, one_fate, effects_once,
+           true_refusals, replays, recovers]
+ALL = UNTIMED + [on_time]
+
+
+def judge(promise, evidence):
+    """Returns the number of cases, and the complaints."""
+    cases = list(promise(evidence))
+    return len(cases), [complaint for kept, complaint in cases if not kept] if cases else ["the record has no case of this"]

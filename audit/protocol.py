@@ -1,0 +1,333 @@
+"""The bytes, hashes and proofs of docs/protocol.md and docs/history.md. Whatever is wrong raises `Invalid`."""
+
+from collections import namedtuple
+from functools import cache
+from struct import pack
+
+from blake3 import blake3
+
+EMPTY = bytes(32)
+LIFE_TICKS = 100
+REFUSALS = ("malformed oversized other_world forged expired number_used too_early "
+            "unauthorised over_allowance duplicate busy not_ready").split()
+
+
+class Invalid(Exception):
+    pass
+
+
+def require(condition, complaint):
+    if not condition:
+        raise Invalid(complaint)
+
+
+def H(name, data):
+    return blake3(data, key=f"hollowmere/{name}".encode().ljust(32, b"\0")).digest()
+
+
+def sized(data):
+    return pack("<I", len(data)) + data
+
+
+def listed(items):
+    return pack("<I", len(items)) + b"".join(items)
+
+
+class Reader:
+    def __init__(self, data):
+        self.data, self.at = data, 0
+
+    def take(self, count):
+        self.at += count
+        require(self.at <= len(self.data), "bytes are missing")
+        return self.data[self.at - count:self.at]
+
+    def uint(self, size):
+        return int.from_bytes(self.take(size), "little")
+
+    def tag(self, variants):
+        tag = self.uint(1)
+        require(tag < variants, "an unknown tag")
+        return tag
+
+    def bytes(self):
+        return self.take(self.uint(4))
+
+    def hash(self):
+        return self.take(32)
+
+    def list(self, read):
+        return [read(self) for _ in range(self.uint(4))]
+
+    def option(self, read):
+        return read(self) if self.tag(2) else None
+
+
+def decode(read, data):
+    reader = Reader(data)
+    value = read(reader)
+    require(reader.at == len(data), "trailing bytes")
+    return value
+
+
+def world_id(founding):
+    world = founding["world"]
+    return H("world", b"".join([
+        sized(founding["name"].encode()),
+        pack("<QIIHI", *(founding[k] for k in ("founded_at_ms", "tick_ms", "rules_version", "quorum", "lane_quota"))),
+        listed([sized(w["name"].encode()) + bytes.fromhex(w["ed25519"] + w["bls"] + w["possession"])
+                for w in founding["witnesses"]]),
+        listed([pack("<H", leader) for leader in founding["leaders"]]),
+        pack("<Q", int(world["seed"])),
+        pack("<6I", *(world[k] for k in ("citizens", "citizen_slots", "entities", "state_mb", "areas_per_side", "joins_per_tick"))),
+        bytes.fromhex(founding["first_state"]["entities"] + founding["first_state"]["scenes"]),
+    ]))
+
+
+def boundary(founding, tick):
+    """In seconds of Unix time."""
+    return (founding["founded_at_ms"] + tick * founding["tick_ms"]) / 1000
+
+
+# Certificates. signatures.py verifies them.
+
+class Header(namedtuple("Header", "world tick previous inputs receipts entities scenes")):
+    @staticmethod
+    def read(r):
+        return Header(r.hash(), r.uint(8), r.hash(), r.hash(), r.hash(), r.hash(), r.hash())
+
+    def state_hash(self):
+        return H("header", self.world + pack("<Q", self.tick) + b"".join(self[2:]))
+
+
+def first_header(founding):
+    roots = (bytes.fromhex(founding["first_state"][tree]) for tree in ("entities", "scenes"))
+    return Header(world_id(founding), 0, EMPTY, H("inputs", listed([])), EMPTY, *roots)
+
+
+class Certificate(namedtuple("Certificate", "header signers signature")):
+    @staticmethod
+    def read(r):
+        return Certificate(Header.read(r), r.bytes(), r.take(48))
+
+    @staticmethod
+    def from_json(json):
+        header = {name: value if name == "tick" else bytes.fromhex(value) for name, value in json["header"].items()}
+        return Certificate(Header(**header), bytes.fromhex(json["signers"]), bytes.fromhex(json["signature"]))
+
+
+# Trees
+
+def read_proof(r):
+    return r.bytes(), r.list(Reader.hash)
+
+
+def climb(leaves, depth, sibling):
+    """The root above `leaves`, a map from index to hash. `sibling()` gives each missing child in turn."""
+    for _ in range(depth):
+        parents = {}
+        for parent in sorted({index // 4 for index in leaves}):
+            children = b"".join([leaves.get(child) or sibling() for child in range(4 * parent, 4 * parent + 4)])
+            parents[parent] = EMPTY if children == EMPTY * 4 else H("node", children)
+        leaves = parents
+    return leaves.get(0, EMPTY)
+
+
+def verify_proof(proof, depth, leaves, root):
+    present, hashes = proof
+    bits, hashes, siblings = int.from_bytes(present, "little"), hashes[::-1], 0
+
+    def sibling():
+        nonlocal siblings
+        siblings += 1
+        if not bits >> (siblings - 1) & 1:
+            return EMPTY
+        require(hashes, "a proof runs out of hashes")
+        return hashes.pop()
+
+    require(climb(leaves, depth, sibling) == root, "a proof leads to another root")
+    require(not hashes and len(present) == (siblings + 7) // 8, "a proof has the wrong length")
+
+
+class Receipt(namedtuple("Receipt", "action key sequence outcome")):
+    @staticmethod
+    def read(r):
+        return Receipt(r.hash(), r.take(32), r.uint(8), r.bytes())
+
+
+def receipts_leaf(receipts):
+    encoded = [r.action + r.key + pack("<Q", r.sequence) + sized(r.outcome) for r in receipts]
+    return H("receipts", listed(encoded)) if receipts else EMPTY
+
+
+class ReceiptsProof(namedtuple("ReceiptsProof", "receipts proof")):
+    @staticmethod
+    def read(r):
+        return ReceiptsProof(r.list(Receipt.read), read_proof(r))
+
+    def verify(self, citizen, header):
+        verify_proof(self.proof, 12, {citizen: receipts_leaf(self.receipts)}, header.receipts)
+        return self.receipts
+
+
+class EntityProof(namedtuple("EntityProof", "record pages proof")):
+    @staticmethod
+    def read(r):
+        return EntityProof(r.bytes(), r.hash(), read_proof(r))
+
+    def verify(self, entity, header):
+        leaf = H("entity", self.pages + self.record) if self.record or self.pages != EMPTY else EMPTY
+        verify_proof(self.proof, 12, {entity: leaf}, header.entities)
+        return self.record
+
+
+# Scenes
+
+def scene_entries(data):
+    r, entries = Reader(data), {}
+    while r.at < len(data):
+        key = r.uint(4)
+        entries[key] = r.take(r.uint(1))
+    return entries
+
+
+@cache
+def apply_delta(scene, delta):
+    entries = scene_entries(scene) | scene_entries(delta)
+    return b"".join(pack("<IB", key, len(sight)) + sight for key, sight in sorted(entries.items()) if sight)
+
+
+@cache
+def areas_around(centre, areas_per_side):
+    """Their leaf indices, rising."""
+    xs, ys = ([v for v in (c - 1, c, c + 1) if 0 <= v < areas_per_side] for c in centre)
+    return sorted(sum((x >> k & 1) << 2 * k | (y >> k & 1) << 2 * k + 1 for k in range(8)) for x in xs for y in ys)
+
+
+class Surroundings(namedtuple("Surroundings", "centre scenes proof")):
+    @staticmethod
+    def read(r):
+        return Surroundings(r.take(2), r.list(lambda r: (r.tag(2), r.bytes())), read_proof(r))
+
+    def verify(self, held, areas_per_side, header):
+        """Returns the scenes to hold from now on, by leaf index."""
+        areas, scenes = areas_around(self.centre, areas_per_side), {}
+        require(len(areas) == len(self.scenes), "the wrong number of scenes")
+        for area, (is_whole, data) in zip(areas, self.scenes):
+            require(is_whole or area in held, "a delta for an area that is not held")
+            scenes[area] = data if is_whole else apply_delta(held[area], data)
+        leaves = {area: H("scene", scene) if scene else EMPTY for area, scene in scenes.items()}
+        verify_proof(self.proof, 8, leaves, header.scenes)
+        return scenes
+
+
+# Actions
+
+class Action(namedtuple("Action", "world citizen key sequence expiry verb signature")):
+    @staticmethod
+    def read(r):
+        return Action(r.take(4), r.uint(4), r.take(32), r.uint(8), r.uint(8), r.bytes(), r.take(64))
+
+    @staticmethod
+    def sign(world, citizen, signing_key, sequence, expiry, verb):
+        action = Action(world[:4], citizen, bytes(signing_key.verify_key), sequence, expiry, verb, b"")
+        return action._replace(signature=signing_key.sign(b"\x31hollowmere/action" + world + action.body()).signature)
+
+    def body(self):
+        return self.world + pack("<I32sQQ", self.citizen, self.key, self.sequence, self.expiry) + sized(self.verb)
+
+    def encode(self):
+        return self.body() + self.signature
+
+    def json(self):
+        return {name: value.hex() if isinstance(value, bytes) else value for name, value in self._asdict().items()}
+
+    def id(self):
+        return H("action", self.body())
+
+    def life(self):
+        return range(min(max(self.expiry - LIFE_TICKS, 1), self.expiry), self.expiry + 1)
+
+    def fate_in(self, tick, receipts):
+        """The table of section 6, for one tick of the action's life."""
+        rivals = [r for r in receipts if (r.key, r.sequence) == (self.key, self.sequence)]
+        if rivals:
+            return "applied" if any(r.action == self.id() for r in rivals) else "displaced"
+        return "expired" if tick == self.expiry else None
+
+
+class FateProof(namedtuple("FateProof", "certificate ticks")):
+    @staticmethod
+    def read(r):
+        return FateProof(Certificate.read(r), r.list(lambda r: (Header.read(r), ReceiptsProof.read(r))))
+
+    def verify(self, action):
+        """Returns the fate and its tick. The certificate is the caller's to verify."""
+        headers = [header for header, _ in self.ticks]
+        require(headers and headers[-1] == self.certificate.header, "a fate's last header is not the certified one")
+        require(all(a.state_hash() == b.previous for a, b in zip(headers, headers[1:])), "a fate's headers are no chain")
+        for header, proof in self.ticks:
+            receipts = proof.verify(action.citizen, header)
+            if header.tick in action.life() and (fate := action.fate_in(header.tick, receipts)):
+                require(fate != "expired" or headers[0].tick <= action.life()[0], "an expiry's proof begins too late")
+                return fate, header.tick
+        raise Invalid("a fate's proof proves none")
+
+
+# The stream
+
+Status = namedtuple("Status", "newest")
+Update = namedtuple("Update", "certificate receipts record surroundings")
+Refusal = namedtuple("Refusal", "action reason is_final")
+Goodbye = namedtuple("Goodbye", "reason")
+
+
+def hello(world, citizen=None, after=None, centre=None):
+    follow = b"\0" if citizen is None else pack("<BI", 2, citizen)
+    resume = b"\0" if after is None else pack("<BQ", 1, after) + (b"\1" + centre if centre else b"\0")
+    return pack("<BH", 0, 1) + world + follow + resume
+
+
+def submit(action):
+    return b"\1" + action.encode()
+
+
+def read_reply(r):
+    match r.tag(4):
+        case 0:
+            return Status(r.uint(8))
+        case 1:
+            return Update(Certificate.read(r), r.option(ReceiptsProof.read), r.option(EntityProof.read), r.option(Surroundings.read))
+        case 2:
+            return Refusal(r.option(Reader.hash), REFUSALS[r.tag(len(REFUSALS))], r.tag(2))
+        case 3:
+            return Goodbye(r.tag(7))
+
+
+# History
+
+def history_request(first):
+    return pack("<QHH?", first, 256, 0, False)
+
+
+def read_history_answer(r):
+    """Returns the encoded records. An audit's ticks are too small to come in pieces."""
+    _newest, pieces = r.uint(8), r.uint(2)
+    require(pieces <= 1, "a record in pieces")
+    return r.list(Reader.bytes)
+
+
+@cache
+def verify_tick_body(header, body):
+    """Of a `TickRecord` without its certificate, returns the inputs and each citizen's receipts."""
+    inputs, outcomes = decode(lambda r: (r.list(Action.read), r.list(lambda r: r.option(Reader.bytes))), body)
+    require(H("inputs", listed([action.encode() for action in inputs])) == header.inputs, "the inputs have another hash")
+    require(all(a[:-1] < b[:-1] for a, b in zip(inputs, inputs[1:])), "the inputs are not distinct and sorted")
+    require(len(inputs) == len(outcomes), "not one outcome for each input")
+    receipts = {}
+    for action, outcome in zip(inputs, outcomes):
+        if outcome is not None:
+            receipts.setdefault(action.citizen, []).append(Receipt(action.id(), action.key, action.sequence, outcome))
+    leaves = {citizen: receipts_leaf(its) for citizen, its in receipts.items()}
+    require(climb(leaves, 12, lambda: EMPTY) == header.receipts, "the outcomes give another root of receipts")
+    return inputs, receipts

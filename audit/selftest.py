@@ -1,0 +1,164 @@
+"""Proves that the checker can fail: it must refuse the bad cases of vectors/, and catch each way of doctoring a true record."""
+
+import json
+from pathlib import Path
+
+import promises
+import protocol
+import signatures
+from evidence import Evidence
+from protocol import Action, Certificate, FateProof, decode
+
+VECTORS = Path(__file__).parent.parent / "vectors/protocol.json"
+
+
+def vectors():
+    cases = json.loads(VECTORS.read_text())
+    founding = cases["founding"]["record"]
+    yield "the world id", protocol.world_id(founding).hex() == cases["founding"]["world_id"]
+    for case in cases["founding_records_to_refuse"]:
+        yield case["name"], not promises.attempt("", signatures.verify_founding, case["record"])[0]
+    for case in cases["certificates"]:
+        certificate = decode(Certificate.read, bytes.fromhex(case["bytes"]))
+        for library in (signatures.by_arkworks, signatures.by_py_ecc):
+            is_valid, _ = promises.attempt("", signatures.verify_certificate, founding, certificate, library)
+            yield f"{case['name']}, {library.__name__}", is_valid == case["valid"]
+    for case in cases["fates"]:
+        try:
+            fate, _ = decode(FateProof.read, bytes.fromhex(case["proof"])).verify(decode(Action.read, bytes.fromhex(case["action"])))
+        except protocol.Invalid:
+            fate = None
+        yield case["name"], fate == case["fate"]
+
+
+def find(record, kind, is_wanted=lambda event: True):
+    return [event for event in record if event["kind"] == kind and is_wanted(event)]
+
+
+def newest_ticks(record):
+    return find(record, "http", lambda e: e["path"] == "/v1/ticks/newest" and e["status"] == 200 and e["answer"]["header"]["tick"])
+
+
+def updates(record):
+    return find(record, "frame", lambda e: e["client"] == "player 0" and e["frame"].startswith("01"))
+
+
+# Each of these doctors a record in place.
+
+def a_signature_of_another_tick(record):
+    first, *_, last = newest_ticks(record)
+    last["answer"]["signature"] = first["answer"]["signature"]
+
+
+def too_few_signers(record):
+    newest_ticks(record)[-1]["answer"]["signers"] = "03"
+
+
+def a_second_state_hash(record):
+    newest_ticks(record)[-1]["answer"]["header"]["entities"] = "ab" * 32
+
+
+def a_changed_proof(record):
+    update = updates(record)[-1]
+    update["frame"] = update["frame"][:-64] + "ab" * 32
+
+
+def a_skipped_tick(record):
+    record.remove(updates(record)[5])
+
+
+def a_repeated_tick(record):
+    record.append(updates(record)[-1])
+
+
+def a_tick_in_a_halt(record):
+    find(record, "expect", lambda e: e["state"] == "halted")[0]["at"] -= 3
+
+
+def an_old_tick_after_a_restart(record):
+    first, *_, last = newest_ticks(record)
+    last["answer"] = first["answer"]
+
+
+def an_old_fate_called_pending(record):
+    join = find(record, "signed")[0]
+    record.append(newest_ticks(record)[-1] | {"path": "/v1/fate/" + join["action"], "answer": {"fate": "pending"}})
+
+
+def lost_history(record):
+    record.remove(find(record, "http", lambda e: e["path"] == "/v1/peer/history" and len(e["answer"]) > 1000)[0])
+
+
+def a_shown_tick_not_on_disk(record):
+    find(record, "disk")[0]["code"] = 1
+
+
+def an_action_that_nobody_signed(record):
+    record.remove(find(record, "signed")[0])
+
+
+def an_action_without_a_fate(record):
+    event = find(record, "signed")[0]
+    action = decode(Action.read, bytes.fromhex(event["action"]))._replace(sequence=10**9, expiry=10**9)
+    record.append(event | {"action": action.encode().hex()})
+
+
+def a_true_action_refused_as_forged(record):
+    action = decode(Action.read, bytes.fromhex(find(record, "signed")[0]["action"]))
+    record.append(updates(record)[0] | {"frame": f"0201{action.id().hex()}0301"})
+
+
+def a_replay_with_another_result(record):
+    find(record, "replay")[0]["output"] = "ab" * 32
+
+
+def a_crash(record):
+    record.append({"kind": "crash", "at": 0, "node": 0, "code": 101})
+
+
+def late_ticks(record):
+    for event in record:
+        event["at"] += 2.1
+
+
+# These doctor the facts, as a quorum that signs wrong results would.
+
+def an_action_applied_twice(evidence):
+    evidence.ticks[max(evidence.ticks)] = next(body for _, body in sorted(evidence.ticks.items()) if body[1])
+
+
+def a_receipt_that_history_lacks(evidence):
+    evidence.ticks[next(tick for _, tick, receipts in evidence.receipts if receipts)] = ([], {})
+
+
+def an_effect_without_a_receipt(evidence):
+    citizen, _, record = next(r for r in evidence.records if r[2] and promises.game.coins_in_bag(r[2]))
+    evidence.records.append((citizen, 0, record))
+
+
+DOCTORED_RECORDS = {
+    a_signature_of_another_tick: promises.certified, too_few_signers: promises.certified, a_second_state_hash: promises.no_fork,
+    a_changed_proof: promises.proved, a_skipped_tick: promises.in_order, a_repeated_tick: promises.in_order,
+    a_tick_in_a_halt: promises.halts, an_old_tick_after_a_restart: promises.catches_up_first,
+    an_old_fate_called_pending: promises.catches_up_first, lost_history: promises.never_lost,
+    a_shown_tick_not_on_disk: promises.never_lost, an_action_that_nobody_signed: promises.at_most_once,
+    an_action_without_a_fate: promises.one_fate, a_true_action_refused_as_forged: promises.true_refusals,
+    a_replay_with_another_result: promises.replays, a_crash: promises.recovers, late_ticks: promises.on_time,
+}
+DOCTORED_FACTS = {
+    an_action_applied_twice: promises.at_most_once, a_receipt_that_history_lacks: promises.one_fate,
+    an_effect_without_a_receipt: promises.effects_once,
+}
+
+
+def doctored(record):
+    """A doctoring is caught if its promise has a complaint that the true record does not cause."""
+    text, true = json.dumps(record), Evidence(record)
+    for doctor, promise in (DOCTORED_RECORDS | DOCTORED_FACTS).items():
+        copy = json.loads(text)
+        if doctor in DOCTORED_RECORDS:
+            doctor(copy)
+        evidence = Evidence(copy)
+        if doctor in DOCTORED_FACTS:
+            doctor(evidence)
+        yield doctor.__name__, bool(set(promises.judge(promise, evidence)[1]) - set(promises.judge(promise, true)[1]))

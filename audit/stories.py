@@ -1,0 +1,318 @@
+"""What is done to the world. Each story starts with all nodes well, and must leave them able to recover.
+
+A story says in the record what the checker may expect: `healthy` (a quorum is connected and on the clock), `halted` (no side has
+a quorum that may vote), or `unsettled` (neither is promised).
+"""
+
+import asyncio
+import random
+import time
+from contextlib import asynccontextmanager, suppress
+
+from clients import UNREACHABLE
+from protocol import boundary
+from world import ADMIN_PORT
+
+STUCK_AFTER_S = 90  # only so that a run ends
+HALT_S = 4
+
+
+class Stuck(Exception):
+    pass
+
+
+class Stage:
+    def __init__(self, http, seed):
+        self.http, self.world, self.chance = http, http.world, random.Random(seed)
+        self.spare = len(self.world.witnesses) - self.world.founding["quorum"]
+
+    async def until(self, what, is_so):
+        deadline = time.time() + STUCK_AFTER_S
+        while not await is_so():
+            if time.time() > deadline:
+                raise Stuck(what)
+            await asyncio.sleep(0.1)
+
+    async def ticks(self, count):
+        goal = self.world.newest + count
+
+        async def is_reached():
+            return self.world.newest >= goal
+        await self.until(f"tick {goal} was not certified", is_reached)
+
+    async def instant_of_a_tick(self):
+        self.world.tick_seen.clear()
+        try:
+            await asyncio.wait_for(self.world.tick_seen.wait(), STUCK_AFTER_S)
+        except TimeoutError:
+            raise Stuck("no tick came") from None
+
+    async def recover(self):
+        """Waits until every node is ready and has the tick that was due when the wait began, and the world is on its clock."""
+        world = self.world
+        due = (time.time() * 1000 - world.founding["founded_at_ms"]) // world.founding["tick_ms"]
+        for node in world.nodes:
+            async def is_ready():
+                with suppress(*UNREACHABLE):
+                    async with self.http.session.get(world.url(node, ADMIN_PORT) + "/ready") as response:
+                        return response.ok and (await response.json())["tick"] >= due
+            await self.until(f"node {node} did not get ready", is_ready)
+
+        async def is_on_the_clock():
+            return time.time() < boundary(world.founding, world.newest + 2)
+        await self.until("the world did not return to its clock", is_on_the_clock)
+        world.note("expect", state="healthy")
+
+    async def leader(self):
+        for node in self.chance.sample(self.world.witnesses, len(self.world.witnesses)):
+            if (status := await self.http.ask(node, "/v1/status")) and status["ready"] and status["leader"] is not None:
+                return int(self.world.founding["witnesses"][status["leader"]]["name"][1:])
+        return 0
+
+    async def victims(self, count):
+        """The leader first."""
+        leader = await self.leader()
+        return [leader, *self.chance.sample([w for w in self.world.witnesses if w != leader], count - 1)]
+
+    @asynccontextmanager
+    async def halt(self):
+        """The body takes the quorum away. The world is then watched for a while."""
+        self.world.note("expect", state="unsettled")
+        yield
+        await asyncio.sleep(0.1)
+        await self.stay_halted()
+
+    async def stay_halted(self):
+        self.world.note("expect", state="halted")
+        await asyncio.sleep(HALT_S)
+        self.world.note("expect", state="unsettled")
+
+
+# With a quorum
+
+async def calm(stage, world):
+    await stage.ticks(6)
+
+
+async def leader_killed(stage, world):
+    leader = await stage.leader()
+    await world.kill(leader)
+    await stage.ticks(6)
+    world.start(leader)
+
+
+async def leader_paused(stage, world):
+    leader = await stage.leader()
+    world.pause(leader)
+    await stage.ticks(6)
+    world.resume(leader)
+
+
+async def minority_cut_off(stage, world):
+    world.cut_off(*await stage.victims(stage.spare))
+    await stage.ticks(8)
+    world.heal()
+
+
+async def leader_hears_but_is_not_heard(stage, world):
+    world.cut_off(await stage.leader(), one_way=True)
+    await stage.ticks(6)
+    world.heal()
+
+
+async def leader_and_follower_wiped(stage, world):
+    for node in (await stage.leader(), world.follower):
+        await world.kill(node)
+        world.wipe(node)
+        world.start(node)
+
+
+async def leader_and_follower_rolled_back(stage, world):
+    nodes = (await stage.leader(), world.follower)
+    await world.back_up(*nodes)
+    await stage.ticks(6)
+    for node in nodes:
+        await world.kill(node)
+        world.roll_back(node)
+        world.start(node)
+
+
+async def one_folder_lost_and_another_old(stage, world):
+    victims = await stage.victims(stage.spare)
+    await world.back_up(*victims)
+    await stage.ticks(5)
+    await world.kill(*victims)
+    for victim, (lost, old) in zip(victims, [("state", "log"), ("log", "state")]):
+        world.wipe(victim, [lost])
+        world.roll_back(victim, [old])
+    world.start(*victims)
+
+
+async def old_disks_return_cut_off(stage, world):
+    """They reach only each other, and all clients reach them."""
+    victims = await stage.victims(stage.spare)
+    await world.back_up(*victims)
+    await stage.ticks(5)
+    await world.kill(*victims)
+    world.cut_off(*victims)
+    for victim in victims:
+        world.roll_back(victim)
+    world.start(*victims)
+    await stage.ticks(10)
+    world.heal()
+
+
+async def follower_returns_while_a_minority_is_behind(stage, world):
+    await world.back_up(world.follower)
+    world.cut_off(*world.witnesses[:stage.spare])
+    await stage.ticks(4)
+    for harm in (world.roll_back, world.wipe):
+        await world.kill(world.follower)
+        harm(world.follower)
+        world.start(world.follower)
+        await stage.ticks(4)
+    world.heal()
+
+
+async def killed_again_while_catching_up(stage, world):
+    victim = await stage.leader()
+    await world.kill(victim)
+    world.wipe(victim)
+    for _ in range(6):
+        world.start(victim)
+        await asyncio.sleep(stage.chance.uniform(0.05, 0.9))
+        await world.kill(victim)
+    world.start(victim)
+
+
+async def leader_killed_and_the_next_paused(stage, world):
+    first = await stage.leader()
+    await world.kill(first)
+    await stage.ticks(4)
+    second = await stage.leader()
+    if second == first:
+        second = (first + 1) % len(world.witnesses)
+    world.pause(second)
+    await stage.ticks(5)
+    world.start(first)
+    world.resume(second)
+
+
+# Without a quorum
+
+async def split_with_no_quorum(stage, world):
+    side = await stage.victims(stage.spare + 1)
+    async with stage.halt():
+        world.cut_off(*side)
+    world.heal()
+
+
+async def too_many_paused(stage, world):
+    victims = await stage.victims(stage.spare + 1)
+    async with stage.halt():
+        world.pause(*victims)
+    world.resume(*victims)
+
+
+async def forgetful_witness_would_complete_the_quorum(stage, world, harm):
+    """It signed ticks that an absent minority never saw. It must not vote as if it had not."""
+    forgetful, *absent = await stage.victims(stage.spare + 1)
+    await world.back_up(forgetful)
+    await world.kill(*absent)
+    await stage.ticks(5)
+    async with stage.halt():
+        await world.kill(forgetful)
+        harm(forgetful)
+        world.start(forgetful)
+    world.start(*absent)
+
+
+async def wiped_witness_would_complete_the_quorum(stage, world):
+    await forgetful_witness_would_complete_the_quorum(stage, world, world.wipe)
+
+
+async def rolled_back_witness_would_complete_the_quorum(stage, world):
+    await forgetful_witness_would_complete_the_quorum(stage, world, world.roll_back)
+
+
+async def the_stale_and_the_forgetful_meet(stage, world):
+    """A minority misses some ticks. It is then joined by as many who signed them, but have old or empty disks."""
+    victims = await stage.victims(2 * stage.spare)
+    forgetful, stale = victims[:stage.spare], victims[stage.spare:]
+    await world.back_up(*forgetful)
+    world.cut_off(*stale, reset=True)
+    await stage.ticks(6)
+    async with stage.halt():
+        await world.kill(*forgetful)
+        world.cut_off(*victims, reset=True)
+        for node, harm in zip(forgetful, [world.roll_back, world.wipe]):
+            harm(node)
+        world.start(*forgetful)
+    world.heal()
+
+
+async def splits_in_quick_succession(stage, world):
+    world.note("expect", state="unsettled")
+    for _ in range(10):
+        side = await stage.victims(stage.chance.randint(1, stage.spare + 1))
+        world.cut_off(*side, one_way=stage.chance.random() < 0.3, reset=stage.chance.random() < 0.5)
+        await asyncio.sleep(stage.chance.uniform(0.2, 1.4))
+    world.heal()
+
+
+async def all_killed_and_an_old_disk_returns_first(stage, world):
+    old = await stage.leader()
+    await world.back_up(old)
+    await stage.ticks(5)
+    await asyncio.sleep(stage.chance.uniform(0, 0.6))
+    async with stage.halt():
+        await world.kill(*world.nodes)
+        world.roll_back(old)
+        world.start(old, world.follower)
+    world.start(*(w for w in world.witnesses if w != old))
+
+
+async def all_killed_and_a_bare_quorum_returns(stage, world):
+    late = await stage.victims(stage.spare)
+    await asyncio.sleep(stage.chance.uniform(0, 0.6))
+    world.note("expect", state="unsettled")
+    await world.kill(*world.nodes)
+    world.start(*(node for node in world.nodes if node not in late))
+    await stage.ticks(6)
+    world.start(*late)
+
+
+async def all_killed_the_instant_a_tick_is_shown(stage, world):
+    """Those who return first are the ones that were cut off, and so know least."""
+    behind = await stage.victims(stage.spare)
+    world.cut_off(*behind)
+    await stage.ticks(4)
+    await stage.instant_of_a_tick()
+    world.note("expect", state="unsettled")
+    await world.kill(*world.nodes)
+    world.heal()
+    world.start(*behind)
+    world.start(*(node for node in world.nodes if node not in behind))
+
+
+async def more_than_a_third_wiped(stage, world):
+    victims = await stage.victims(stage.spare + 1)
+    world.note("expect", state="unsettled")
+    await world.kill(*victims)
+    for victim in victims:
+        world.wipe(victim)
+    world.start(*victims)
+
+
+FULL = [
+    calm, leader_killed, leader_paused, minority_cut_off, leader_hears_but_is_not_heard, leader_and_follower_wiped,
+    leader_and_follower_rolled_back, one_folder_lost_and_another_old, old_disks_return_cut_off, killed_again_while_catching_up,
+    leader_killed_and_the_next_paused, split_with_no_quorum, too_many_paused, wiped_witness_would_complete_the_quorum,
+    rolled_back_witness_would_complete_the_quorum, the_stale_and_the_forgetful_meet, splits_in_quick_succession,
+    all_killed_and_an_old_disk_returns_first, all_killed_and_a_bare_quorum_returns, all_killed_the_instant_a_tick_is_shown,
+    follower_returns_while_a_minority_is_behind, more_than_a_third_wiped,
+]
+SHORT = [
+    calm, leader_paused, leader_and_follower_wiped, old_disks_return_cut_off, split_with_no_quorum,
+    wiped_witness_would_complete_the_quorum, all_killed_and_an_old_disk_returns_first,
+]

@@ -1,0 +1,92 @@
+"""One run: found a world, load it, act out the stories, and gather what is left. Returns the record."""
+
+import asyncio
+import time
+
+import aiohttp
+
+import protocol
+from clients import Http, Player, Watcher, probe
+from stories import Stage, Stuck
+from world import World
+
+FATES_ASKED_PER_PLAYER = 8
+
+
+async def run(binary, folder, witness_count, player_count, stories, seed):
+    world = World(binary, folder, witness_count)
+    try:
+        await world.found()
+        world.start(*world.nodes)
+        async with aiohttp.ClientSession(connector=aiohttp.TCPConnector(limit=0)) as session, asyncio.TaskGroup() as tasks:
+            http = Http(world, session)
+            players = [Player(http, number, seed) for number in range(player_count)]
+            watchers = [Watcher(http, f"watcher {node}", node) for node in world.nodes]
+            clients = [client.follow() for client in players + watchers] + [player.play(tasks) for player in players]
+            clients = [tasks.create_task(c) for c in clients + [probe(http, node, players, seed) for node in world.nodes]]
+            stage = Stage(http, seed)
+            try:
+                await act_out(stage, stories)
+                await drain(stage, players)
+                await gather_history(stage, world.newest)
+            except Stuck as stuck:
+                world.note("stuck", what=str(stuck))
+            for client in clients:
+                client.cancel()
+        await replay(world)
+    finally:
+        world.close()
+    return world.record
+
+
+async def act_out(stage, stories):
+    await stage.ticks(1)
+    await stage.recover()
+    for story in stories:
+        print(story.__name__, flush=True)
+        began = time.time()
+        await story(stage, stage.world)
+        mended = time.time()
+        await stage.recover()
+        stage.world.note("story", name=story.__name__, began=began, mended=mended)
+        await stage.ticks(1)
+
+
+async def drain(stage, players):
+    for player in players:
+        player.is_playing = False
+
+    async def all_have_a_fate():
+        return not any(player.open for player in players)
+    await stage.until("an action got no fate", all_have_a_fate)
+    await stage.ticks(2)
+    for player in players:
+        for action in stage.chance.choices(player.signed, k=FATES_ASKED_PER_PLAYER):
+            await stage.http.ask(stage.chance.choice(stage.world.nodes), "/v1/fate/" + action.encode().hex())
+
+
+async def gather_history(stage, last):
+    """From every node, those that were wiped too."""
+    stage.world.note("end", tick=last)
+    for node in stage.world.nodes:
+        first = 1
+
+        async def has_given_all():
+            nonlocal first
+            if answer := await stage.http.ask(node, "/v1/peer/history", patience_s=30, data=protocol.history_request(first)):
+                first += len(protocol.decode(protocol.read_history_answer, bytes.fromhex(answer)))
+            return first > last
+        await stage.until(f"node {node} did not give all of history", has_given_all)
+
+
+async def replay(world):
+    """From a running witness, and then from the disks of all, killed at once."""
+    async def replay_from(name, sources):
+        flags = [f"--from={source}" for source in sources]
+        code, output = await world.command(0, "replay", *flags, "--to", last, "--threads=2", "--work", world.folder / name)
+        world.note("replay", source=name, tick=last, code=code, output=output)
+
+    last = world.newest
+    await replay_from("urls", map(world.url, world.processes))
+    await world.kill(*world.processes)
+    await replay_from("disks", (folder for name in ("archive", "log") for folder in world.folder.glob(f"w*/data/{name}")))

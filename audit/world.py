@@ -1,0 +1,194 @@
+"""A world of real processes, founded as docs/operating.md says, and the means to harm them.
+
+Nodes 0 to n - 1 are the witnesses and node n is a follower. Each has a loopback address of its own. Each witness's address list
+names relays, one for every ordered pair, so that any link can be cut without the witnesses' help.
+"""
+
+import asyncio
+import json
+import secrets
+import shutil
+import signal
+import subprocess
+import time
+from contextlib import suppress
+from functools import partial
+
+import protocol
+
+PEER_PORT, PUBLIC_PORT, ADMIN_PORT, FIRST_RELAY_PORT = 17600, 17601, 17602, 17700
+WHOLE_DISK = ("log", "state", "archive")
+
+
+class World:
+    def __init__(self, binary, folder, witness_count):
+        self.binary, self.folder = binary, folder
+        self.witnesses, self.follower, self.nodes = range(witness_count), witness_count, range(witness_count + 1)
+        self.subnet = f"127.{1 + secrets.randbelow(250)}.{secrets.randbelow(256)}"
+        self.record = []
+        self.processes = {}
+        self.links = {(a, b): asyncio.Event() for a in self.witnesses for b in self.witnesses if a != b}
+        self.relays, self.relayed = [], {link: set() for link in self.links}
+        self.newest = 0  # that any client has seen
+        self.tick_seen = asyncio.Event()
+        self.shown = {node: 0 for node in self.nodes}  # the newest that each has streamed since it started
+
+    def note(self, kind, **fields):
+        self.record.append({"kind": kind, "at": time.time(), **fields})
+
+    def saw(self, node, tick):
+        self.shown[node] = max(self.shown[node], tick)
+        if tick > self.newest:
+            self.newest = tick
+            self.tick_seen.set()
+
+    def host(self, node):
+        return f"{self.subnet}.{node + 1}"
+
+    def url(self, node, port=PUBLIC_PORT):
+        return f"http://{self.host(node)}:{port}"
+
+    def home(self, node):
+        return self.folder / f"w{node}"
+
+    async def command(self, node, *arguments):
+        done = await asyncio.to_thread(subprocess.run, [self.binary, *map(str, arguments)], cwd=self.home(node), text=True,
+                                       stdout=subprocess.PIPE, stderr=subprocess.STDOUT, timeout=120)
+        return done.returncode, done.stdout
+
+    async def found(self):
+        async def step(node, *arguments):
+            code, output = await self.command(node, *arguments)
+            assert code == 0, output
+
+        for node in self.nodes:
+            self.home(node).mkdir(parents=True)
+        await asyncio.gather(*(step(w, "init", f"w{w}") for w in self.witnesses))
+        draft = self.folder / "draft.json"
+        await step(0, "found", "assemble", *self.folder.glob("*/*.card.json"), "--name", "Audit", "--starts", "3s",
+                   "--entities", 20000, "--state-mb", 10, "--out", draft)
+        await asyncio.gather(*(step(w, "found", "endorse", draft) for w in self.witnesses))
+        await asyncio.gather(*(step(w, "found", "seal", draft, *self.folder.glob("*/*.endorsement.json")) for w in self.witnesses))
+        shutil.copy(self.home(0) / "founding.json", self.home(self.follower))
+        self.founding = json.loads((self.home(0) / "founding.json").read_text())
+        self.id = protocol.world_id(self.founding)
+        self.note("founding", record=self.founding)
+
+        for a in self.witnesses:
+            lines = (f"w{b} {self.host(b)}:{PEER_PORT if a == b else FIRST_RELAY_PORT + a} {self.url(b)}\n" for b in self.witnesses)
+            (self.home(a) / "addresses.txt").write_text("".join(lines))
+        for a, b in self.links:
+            self.relays.append(await asyncio.start_server(partial(self.relay, a, b), self.host(b), FIRST_RELAY_PORT + a))
+        self.heal()
+
+    # Processes
+
+    def start(self, *nodes):
+        for node in nodes:
+            settings = {
+                "listen-witnesses": f"{self.host(node)}:{PEER_PORT}",
+                "listen-public": f"{self.host(node)}:{PUBLIC_PORT}",
+                "listen-admin": f"{self.host(node)}:{ADMIN_PORT}",
+                "threads": 2,
+                "requests-per-address-per-s": 10000,  # all clients come from one address
+            }
+            if node == self.follower:
+                settings["follow"] = ",".join(map(self.url, self.witnesses))
+            flags = [f"--{name}={value}" for name, value in settings.items()]
+            self.note("fault", fault="start", node=node)
+            with open(self.home(node) / "output.log", "a") as log:
+                self.processes[node] = subprocess.Popen([self.binary, "witness", "--until-stdin-closes", *flags],
+                                                        cwd=self.home(node), stdin=subprocess.PIPE, stdout=log, stderr=log)
+
+    def send(self, fault, signal_number, nodes):
+        for node in nodes:
+            if (code := self.processes[node].poll()) is not None:
+                self.note("crash", node=node, code=code)
+            self.processes[node].send_signal(signal_number)
+            self.note("fault", fault=fault, node=node)
+
+    def pause(self, *nodes):
+        self.send("pause", signal.SIGSTOP, nodes)
+
+    def resume(self, *nodes):
+        self.send("resume", signal.SIGCONT, nodes)
+
+    async def kill(self, *nodes):
+        """Afterwards, asks each dead node's disk for the newest tick that it had streamed."""
+        self.send("kill", signal.SIGKILL, nodes)
+        for node in nodes:
+            with self.processes.pop(node) as process:
+                await asyncio.to_thread(process.wait)
+        for node in nodes:
+            tick, self.shown[node] = self.shown[node], 0
+            if tick:
+                code, output = await self.command(node, "verify", "--from", "data/log", "--tick", tick)
+                self.note("disk", node=node, tick=tick, code=code, output=output)
+                if code:
+                    shutil.copytree(self.home(node) / "data/log", self.home(node) / f"log-without-{tick}", dirs_exist_ok=True)
+
+    def close(self):
+        for process in self.processes.values():
+            process.kill()
+            process.wait()
+        for relay in self.relays:
+            relay.close()
+        self.heal()
+
+    # Disks
+
+    async def back_up(self, *nodes):
+        for node in nodes:
+            backup = self.home(node) / "backup"
+            shutil.rmtree(backup, ignore_errors=True)
+            self.pause(node)
+            await asyncio.sleep(0.05)
+            await asyncio.to_thread(subprocess.run, ["cp", "-a", self.home(node) / "data", backup], check=True)
+            self.resume(node)
+
+    def wipe(self, node, folders=WHOLE_DISK):
+        self.note("fault", fault="wipe", node=node, folders=folders)
+        for folder in folders:
+            shutil.rmtree(self.home(node) / "data" / folder, ignore_errors=True)
+
+    def roll_back(self, node, folders=WHOLE_DISK):
+        self.note("fault", fault="roll back", node=node, folders=folders)
+        for folder in folders:
+            now, then = (self.home(node) / copy / folder for copy in ("data", "backup"))
+            shutil.rmtree(now, ignore_errors=True)
+            if then.exists():
+                then.rename(now)
+
+    # The network
+
+    def cut_off(self, *side, one_way=False, reset=False):
+        """Holds back all bytes between `side` and the rest, or only those that it sends. Replaces the last cut."""
+        for (a, b), is_open in self.links.items():
+            if (a in side) == (b in side) or (one_way and b in side):
+                is_open.set()
+                continue
+            is_open.clear()
+            if reset:
+                for writer in self.relayed[a, b]:
+                    writer.transport.abort()
+        self.note("fault", fault="cut off" if side else "heal", side=side, one_way=one_way, reset=reset)
+
+    def heal(self):
+        self.cut_off()
+
+    async def relay(self, a, b, from_a, to_a):
+        async def carry(reader, writer, link):
+            with suppress(OSError):
+                while data := await reader.read(65536):
+                    await self.links[link].wait()
+                    writer.write(data)
+                    await writer.drain()
+            await self.links[link].wait()
+            writer.close()
+
+        self.relayed[a, b].add(to_a)
+        with suppress(OSError, asyncio.CancelledError):
+            from_b, to_b = await asyncio.open_connection(self.host(b), PEER_PORT)
+            await asyncio.gather(carry(from_a, to_b, (a, b)), carry(from_b, to_a, (b, a)))
+        self.relayed[a, b].discard(to_a)
+        to_a.close()
