@@ -70,8 +70,10 @@ def main():
 
     evidence = Evidence(record)
     judged = {promise: promises.judge(promise, evidence) for promise in checks}
+    if arguments.story:
+        judged = {promise: verdict for promise, verdict in judged.items() if verdict[0]}  # a few stories may not touch them all
     results = [(promise.__name__, not complaints) for promise, (_, complaints) in judged.items()]
-    if arguments.short and not arguments.story and all(passed for _, passed in results):
+    if arguments.short and not arguments.story:
         results += [*selftest.vectors(), *selftest.doctored(record)]
     failed = [test for test, passed in results if not passed]
 

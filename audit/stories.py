@@ -14,7 +14,6 @@ from protocol import boundary
 from world import ADMIN_PORT
 
 STUCK_AFTER_S = 90  # only so that a run ends
-HALT_S = 4
 
 
 class Stuck(Exception):
@@ -66,7 +65,7 @@ class Stage:
     async def leader(self):
         for node in self.chance.sample(self.world.witnesses, len(self.world.witnesses)):
             if (status := await self.http.ask(node, "/v1/status")) and status["ready"] and status["leader"] is not None:
-                return int(self.world.founding["witnesses"][status["leader"]]["name"][1:])
+                return status["leader"]
         return 0
 
     async def victims(self, count):
@@ -75,16 +74,13 @@ class Stage:
         return [leader, *self.chance.sample([w for w in self.world.witnesses if w != leader], count - 1)]
 
     @asynccontextmanager
-    async def halt(self):
+    async def halt(self, seconds=4):
         """The body takes the quorum away. The world is then watched for a while."""
         self.world.note("expect", state="unsettled")
         yield
         await asyncio.sleep(0.1)
-        await self.stay_halted()
-
-    async def stay_halted(self):
         self.world.note("expect", state="halted")
-        await asyncio.sleep(HALT_S)
+        await asyncio.sleep(seconds)
         self.world.note("expect", state="unsettled")
 
 
@@ -235,20 +231,29 @@ async def rolled_back_witness_would_complete_the_quorum(stage, world):
     await forgetful_witness_would_complete_the_quorum(stage, world, world.roll_back)
 
 
-async def the_stale_and_the_forgetful_meet(stage, world):
-    """A minority misses some ticks. It is then joined by as many who signed them, but have old or empty disks."""
-    victims = await stage.victims(2 * stage.spare)
-    forgetful, stale = victims[:stage.spare], victims[stage.spare:]
+async def forgetful_meet_the_stale(stage, world, harms):
+    """A minority misses some ticks. It is then joined by some who signed them, but have old or empty disks."""
+    victims = await stage.victims(len(harms) + stage.spare)
+    forgetful, stale = victims[:len(harms)], victims[len(harms):]
     await world.back_up(*forgetful)
     world.cut_off(*stale, reset=True)
     await stage.ticks(6)
-    async with stage.halt():
+    async with stage.halt(seconds=7):  # time enough to fetch a state and vote
         await world.kill(*forgetful)
         world.cut_off(*victims, reset=True)
-        for node, harm in zip(forgetful, [world.roll_back, world.wipe]):
+        for node, harm in zip(forgetful, harms):
             harm(node)
         world.start(*forgetful)
     world.heal()
+
+
+async def old_and_wiped_meet_the_stale(stage, world):
+    await forgetful_meet_the_stale(stage, world, [world.roll_back, world.wipe][:stage.spare])
+
+
+async def a_third_wiped_meet_the_stale(stage, world):
+    """Together they are a quorum, in which nobody knows the newest ticks."""
+    await forgetful_meet_the_stale(stage, world, [world.wipe] * (stage.spare + 1))
 
 
 async def splits_in_quick_succession(stage, world):
@@ -295,7 +300,7 @@ async def all_killed_the_instant_a_tick_is_shown(stage, world):
     world.start(*(node for node in world.nodes if node not in behind))
 
 
-async def more_than_a_third_wiped(stage, world):
+async def a_third_wiped_at_once(stage, world):
     victims = await stage.victims(stage.spare + 1)
     world.note("expect", state="unsettled")
     await world.kill(*victims)
@@ -306,13 +311,14 @@ async def more_than_a_third_wiped(stage, world):
 
 FULL = [
     calm, leader_killed, leader_paused, minority_cut_off, leader_hears_but_is_not_heard, leader_and_follower_wiped,
-    leader_and_follower_rolled_back, one_folder_lost_and_another_old, old_disks_return_cut_off, killed_again_while_catching_up,
-    leader_killed_and_the_next_paused, split_with_no_quorum, too_many_paused, wiped_witness_would_complete_the_quorum,
-    rolled_back_witness_would_complete_the_quorum, the_stale_and_the_forgetful_meet, splits_in_quick_succession,
-    all_killed_and_an_old_disk_returns_first, all_killed_and_a_bare_quorum_returns, all_killed_the_instant_a_tick_is_shown,
-    follower_returns_while_a_minority_is_behind, more_than_a_third_wiped,
+    leader_and_follower_rolled_back, one_folder_lost_and_another_old, old_disks_return_cut_off,
+    follower_returns_while_a_minority_is_behind, killed_again_while_catching_up, leader_killed_and_the_next_paused,
+    split_with_no_quorum, too_many_paused, wiped_witness_would_complete_the_quorum, rolled_back_witness_would_complete_the_quorum,
+    old_and_wiped_meet_the_stale, splits_in_quick_succession, all_killed_and_an_old_disk_returns_first,
+    all_killed_and_a_bare_quorum_returns, all_killed_the_instant_a_tick_is_shown, a_third_wiped_at_once, a_third_wiped_meet_the_stale,
 ]
 SHORT = [
     calm, leader_paused, leader_and_follower_wiped, old_disks_return_cut_off, split_with_no_quorum,
-    wiped_witness_would_complete_the_quorum, all_killed_and_an_old_disk_returns_first,
+    wiped_witness_would_complete_the_quorum, all_killed_and_an_old_disk_returns_first, all_killed_the_instant_a_tick_is_shown,
+    a_third_wiped_meet_the_stale,
 ]

@@ -71,6 +71,7 @@ class World:
         await asyncio.gather(*(step(w, "found", "seal", draft, *self.folder.glob("*/*.endorsement.json")) for w in self.witnesses))
         shutil.copy(self.home(0) / "founding.json", self.home(self.follower))
         self.founding = json.loads((self.home(0) / "founding.json").read_text())
+        assert [w["name"] for w in self.founding["witnesses"]] == [f"w{w}" for w in self.witnesses]
         self.id = protocol.world_id(self.founding)
         self.note("founding", record=self.founding)
 
