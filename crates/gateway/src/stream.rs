@@ -184,8 +184,9 @@ impl Stream {
 
     async fn past(&mut self, tick: Tick) -> Reply {
         let gateway = &self.gateway;
-        while !gateway.addresses.request(self.visitor.address, gateway.now()) {
-            sleep(Duration::from_millis(50)).await;
+        // Over its address's limit a stream still gains on the world, or it would stay behind for ever.
+        if !gateway.addresses.request(self.visitor.address, gateway.now()) {
+            sleep(gateway.source.founding().tick_length() / 4).await;
         }
         let past = gateway.source.past(tick).await;
         self.session.handle_past(past.as_deref(), &gateway.recent())

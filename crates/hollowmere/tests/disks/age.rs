@@ -147,15 +147,17 @@ async fn a_day_under_load() {
         samples = watch_until(&world, 5, ticks) => samples,
         () = load => unreachable!("it runs for ever"),
     };
-    let diary = players.finish().await;
-    let (fates, applied) = (diary.fates.len(), diary.applied_count());
-    let report = json!({
-        "ticks": ticks, "tick_ms": tick_ms, "offered_per_s": per_s, "samples": samples,
-        "players": { "ticks_seen": diary.hashes.len(), "fates": fates, "applied": applied },
-    });
+    let report =
+        json!({ "ticks": ticks, "tick_ms": tick_ms, "offered_per_s": per_s, "samples": samples });
     println!("{report}");
+    let diary = players.finish().await;
+    println!("{} of the players' {} actions applied", diary.applied_count(), diary.fates.len());
     crate::stop(&mut world, diary.last_tick(), 0..=FOLLOWER).await;
-    println!("{}", world.run(0, &["replay", "--from", "data/archive", "--from", "data/log"]));
+    let replayed = world.run(0, &["replay", "--from", "data/archive", "--from", "data/log"]);
+    println!("{replayed}");
+    let actions: u64 = replayed.split(' ').nth(4).unwrap().parse().unwrap();
+    let offered = per_s * ticks * u64::from(tick_ms) / 1000;
+    assert!(actions > offered / 2, "there was no load: {actions} of {offered} actions");
     diary.holds_against_disk_of(&world, FOLLOWER);
     assert_flat(&samples, ticks);
 }
