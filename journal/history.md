@@ -65,6 +65,19 @@ Its largest witness had 185 MB at tick 43,000 and 196 MB at the end, though one 
 cores as the first was, so the two times do not compare. Turning huge pages off would probably work too, and was not tried. Both reports are in `bench/results/a-day-overdue/`.
 With 64 witnesses and 200 ms round trips, catching up was not measured.
 
+## A day under load
+
+`a_day_under_load` runs four witnesses and a follower for 144,000 short ticks, with 2,000 uneven actions a second and ten real clients.
+
+- **At 10 ms a tick** the test was wrong: an action's whole life was one second, and all 40 of the clients' actions expired before a cut named them.
+  Ticks are now 15 ms, and the test asserts that the replay finds at least half of the offered actions.
+- **The first full run (5f14826) failed.** The world certified all its ticks, through a spell at a load average of 350, but the clients did not get their last fates
+  within two minutes. A stream that falls 16 ticks behind is fed from history, and each such tick counted against its address's 100 requests a second. Two clients on one address
+  needed 134, so once behind they stayed behind. At the real tick length, 60 players behind one router would have done the same, though 256 are allowed. Now a stream over its limit
+  still gets four times the world's pace (5521125). That cause was read from the code, since the run's samples were lost with it.
+- What was seen of that run from outside: the log stayed between 57 and 83 MB and the state at 80 MB. The largest witness had 232 MB of memory at tick 7,000, 240 at 45,000,
+  279 at 85,000 and 319 at 124,000, and the follower rose from 111 to 257. That is not flat.
+
 ## Wrong in the tests' first run
 
 A witness shows players a tick about 60 ms before its history has it. `replay --to` and `verify --tick` for the tick that a player had just seen therefore

@@ -114,6 +114,27 @@ async fn behind_a_proxy_the_limits_go_by_the_address_that_the_proxy_saw() {
 }
 
 #[tokio::test]
+async fn a_stream_catches_up_though_its_address_may_read_less_than_the_world_makes() {
+    let limits = Limits { requests_per_address_per_s: 1, ..Limits::default() };
+    let (backstage, serving) = Backstage::serve(Stage::new(4, 4, 0), limits, 1);
+    let mut newest = 30;
+    (0..newest).for_each(|_| backstage.advance());
+    let mut stream = Raw::open(&serving).await;
+    stream.send(Request::Hello(backstage.hello(Follow::Ticks, Some(0)))).await;
+    let mut seen = 0;
+    while seen < newest {
+        tokio::select! {
+            tick = stream.tick() => seen = tick.unwrap(),
+            () = sleep(Duration::from_millis(600)) => {
+                backstage.advance();
+                newest += 1;
+                assert!(newest < 40, "it is still at tick {seen}");
+            }
+        }
+    }
+}
+
+#[tokio::test]
 async fn a_flood_of_frames_ends_its_connection() {
     let limits = Limits { frames_per_connection_per_s: 2, ..Limits::default() };
     let (_, serving) = Backstage::serve(Stage::new(4, 4, 0), limits, 1);
