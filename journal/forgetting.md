@@ -45,6 +45,19 @@ none has shown a vote that
 
 One that is shown such a vote waits until the world has finalized that view without it.
 
+### A fork that this allowed
+
+The outside audit cut off 2 of 7 witnesses, let the other 5 certify six ticks, wiped 3 of those, and started
+them on the stale pair's side. Each wiped one took the other two's "I have seen no vote of yours" as evidence,
+and the five certified other hashes for the same ticks. Three is more than the two faults that 7 witnesses
+allow, and we had filed it under "forgot unnoticed". That was lazy: an old disk cannot know that it is old,
+but an empty one knows that it is empty.
+
+Now a witness that has not voted on its present disk vouches for nothing. Its answers to a roll call and its
+reports of how far the world is count only while nobody knows of any closed tick, that is, at the founding.
+And a witness that is shown a certificate which contradicts the tick before it stops and keeps both,
+where it used to take the difference for its own divergence and follow the fork.
+
 ## Attestations
 
 Signing two hashes for a tick needs two different quorums of previews, so it takes a bad build as
@@ -62,7 +75,8 @@ later view, or a batch in its lane that it did not seal, makes it refuse and say
 
 - A witness that forgot, in a halted world, whose lost vote reached none of the 42 that answered (or
   only ones that have restarted since, as peers keep votes in memory), counts among the 21 faults.
-- If 22 or more are *shown* to have forgotten at once, the rest are no quorum and the world stays
-  halted. That is the price of never guessing. Restarting the others clears what they remember, and
-  is the operators' deliberate way of accepting the risk above.
+- 22 or more *rolled back* together, and joined only to 21 that are as stale, can still fork the world. From
+  inside, that is a bare quorum after a power cut.
+- If 22 or more are wiped, or *shown* to have forgotten, at once, the rest are no quorum and the world stays
+  halted. That is the price of never guessing.
 - Twins on opposite sides of a split cannot see each other, and count as one cheat.

@@ -43,6 +43,8 @@ pub struct Progress {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Status {
     pub standing: Standing,
+    /// False until it has voted on this disk.
+    pub remembers: bool,
     pub leader: WitnessId,
     /// The newest tick whose inputs are final.
     pub ordered: Tick,

@@ -4,11 +4,12 @@
 //! It draws a random number and puts it in its lane. A final cut that holds the number was proposed
 //! after this start, so nothing that it signed before can concern a later view. If no cut comes,
 //! because the world is halted, it may instead trust its disk, once all but the possible cheats
-//! have answered its roll call and none has shown a vote that the disk lacks.
+//! have answered its roll call and none has shown a vote that the disk lacks. Those with an empty
+//! disk cannot speak for it, except at the founding, when every disk is empty.
 
 use crate::{Millis, engine::View};
 use hollowmere_protocol::WitnessId;
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 
 /// No new cut for this long, and the world is taken to be halted.
 const HALT_MS: Millis = 2_500;
@@ -31,7 +32,9 @@ pub struct Admission {
     start: u64,
     /// How many others must answer: with this witness, a quorum.
     answers_needed: usize,
-    answered: BTreeSet<WitnessId>,
+    /// With whether each remembers having voted.
+    answered: BTreeMap<WitnessId, bool>,
+    has_past: bool,
     /// The newest view in which its key signed something that the disk lacks.
     forgotten: View,
     /// The first finalization that held `start`, and when it was seen.
@@ -46,7 +49,8 @@ impl Admission {
         Self {
             start,
             answers_needed: quorum - 1,
-            answered: BTreeSet::new(),
+            answered: BTreeMap::new(),
+            has_past: false,
             forgotten: 0,
             held: None,
             last_cut_at: now,
@@ -70,10 +74,15 @@ impl Admission {
     }
 
     /// Call after the answer's votes were handled.
-    pub fn handle_answer(&mut self, from: WitnessId, start: u64) {
+    pub fn handle_answer(&mut self, from: WitnessId, start: u64, remembers: bool) {
         if start == self.start {
-            self.answered.insert(from);
+            self.answered.insert(from, remembers);
         }
+    }
+
+    /// The world has closed a tick.
+    pub fn handle_past(&mut self) {
+        self.has_past = true;
     }
 
     /// A checked signature of its own key, which its disk lacks.
@@ -113,7 +122,8 @@ impl Admission {
         let halted = !begun || now >= self.last_cut_at + HALT_MS;
         let moved_on =
             self.held.is_some_and(|(view, at)| final_view > view && now >= at + TWIN_WATCH_MS);
-        let vouched = halted && self.answered.len() >= self.answers_needed;
+        let answers = self.answered.values().filter(|&&remembers| remembers || !self.has_past);
+        let vouched = halted && answers.count() >= self.answers_needed;
         if self.forgotten > final_view {
             return if halted { Standing::Forgot } else { Standing::Joining };
         }
@@ -128,7 +138,7 @@ mod tests {
 
     fn answered_by(count: WitnessId) -> Admission {
         let mut admission = Admission::new(7, 43, 0);
-        (0..count).for_each(|peer| admission.handle_answer(peer, 7));
+        (0..count).for_each(|peer| admission.handle_answer(peer, 7, true));
         admission
     }
 
@@ -146,10 +156,23 @@ mod tests {
     #[test]
     fn in_a_halted_world_it_needs_42_answers_to_this_very_roll_call() {
         let mut admission = answered_by(41);
-        admission.handle_answer(50, 6);
+        admission.handle_answer(50, 6, true);
         assert_eq!(admission.poll(5, true, true, 9_000), Standing::Joining);
-        admission.handle_answer(50, 7);
+        admission.handle_answer(50, 7, true);
         assert_eq!(admission.poll(5, true, true, 9_000), Standing::Voting);
+    }
+
+    #[test]
+    fn the_wiped_cannot_vouch_for_each_other_once_the_world_has_a_past() {
+        let among_the_wiped = || {
+            let mut admission = answered_by(21);
+            (21..42).for_each(|peer| admission.handle_answer(peer, 7, false));
+            admission
+        };
+        assert_eq!(among_the_wiped().poll(0, true, true, 9_000), Standing::Voting);
+        let mut admission = among_the_wiped();
+        admission.handle_past();
+        assert_eq!(admission.poll(5, true, true, 9_000), Standing::Joining);
     }
 
     #[test]

@@ -23,7 +23,8 @@ pub enum Message {
     RollCall {
         start: u64,
     },
-    /// The caller's last votes, and the newest finalization, in the engine's encoding.
+    /// The caller's last votes, and the newest finalization, in the engine's encoding. One that has
+    /// not voted on its present disk shows no finalization.
     Present {
         start: u64,
         votes: Vec<Bytes>,

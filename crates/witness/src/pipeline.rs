@@ -94,6 +94,8 @@ pub enum Settled {
     Certified(Run, Certified),
     /// The same inputs on the same state gave the quorum another result.
     Diverged(Run),
+    /// The next certificate does not follow the base's. Nothing that a witness does can mend that.
+    Forked(Certified),
 }
 
 pub struct Pipeline {
@@ -206,8 +208,11 @@ impl Pipeline {
 
     pub fn poll_settled(&mut self) -> Option<Settled> {
         let tick = self.base_tick() + 1;
-        let (own, certified) =
-            (self.ahead.front()?.header(), self.certificates.get(&tick)?.clone());
+        let certified = self.certificates.get(&tick)?.clone();
+        if certified.header.previous != self.certified.header.state_hash() {
+            return Some(Settled::Forked(certified));
+        }
+        let own = self.ahead.front()?.header();
         if own != certified.header {
             let run = self.undo_from(tick).expect("it is the front");
             // Other inputs are no divergence: it had executed a proposal that lost.

@@ -43,7 +43,7 @@ pub enum Phase {
     /// A quorum is there, but no state hash has a quorum of previews.
     SplitVote,
     Diverged,
-    /// This build cannot execute the next tick.
+    /// It cannot go on: this build lacks the next tick's rules, or it has seen a fork.
     Stopped(String),
 }
 

@@ -171,7 +171,8 @@ impl Orderer {
             Message::Holds(_) => {}
             Message::Want(wanted) => self.serve(from, &wanted, now),
             Message::RollCall { start } => {
-                let finalization = self.newest_final.as_ref().map(Final::encode);
+                let finalization =
+                    self.newest_final.as_ref().filter(|_| self.remembers()).map(Final::encode);
                 let present = Message::Present {
                     start,
                     votes: self.parts.links.votes_of(from),
@@ -181,6 +182,7 @@ impl Orderer {
             }
             Message::Present { .. } if self.standing == Standing::Voting => {}
             Message::Present { start, votes, finalization } => {
+                let remembers = finalization.is_some();
                 finalization
                     .into_iter()
                     .for_each(|bytes| self.handle_quorum(from, bytes, rng, now));
@@ -190,7 +192,7 @@ impl Orderer {
                         self.admission.handle_unknown_vote(view, now);
                     }
                 }
-                self.admission.handle_answer(from, start);
+                self.admission.handle_answer(from, start, remembers);
             }
         }
     }
@@ -239,6 +241,12 @@ impl Orderer {
         let agenda = std::mem::take(&mut self.agenda_stale).then(|| self.agenda(now));
         self.poll_wants(rng, now);
 
+        if self.progress.saved > 0
+            || self.final_tick() > 0
+            || self.newest_final.as_ref().is_some_and(|newest| newest.cut() != self.final_cut.0)
+        {
+            self.admission.handle_past();
+        }
         let begun = now >= self.parts.founding.boundary_ms(1);
         let standing = self.admission.poll(self.final_view(), self.progress.caught_up, begun, now);
         match (std::mem::replace(&mut self.standing, standing), standing) {
@@ -427,6 +435,11 @@ impl Orderer {
         self.newest_final.clone()
     }
 
+    /// Whether it has taken part on this disk. If not, it may have been wiped, and vouches for nothing.
+    fn remembers(&self) -> bool {
+        self.parts.engine.journal.oldest_segment().is_some()
+    }
+
     fn final_view(&self) -> View {
         self.newest_final.as_ref().map_or(0, Final::view)
     }
@@ -443,6 +456,7 @@ impl Orderer {
         let (spread_ms, check_ms) = self.timings.last;
         Status {
             standing: self.standing,
+            remembers: self.remembers(),
             leader: self.leader(),
             ordered: self.final_tick(),
             spread_ms,

@@ -282,6 +282,19 @@ impl<E: Runtime> Running<'_, E> {
                     settled.push((run, certified));
                 }
                 // A passing fault is cured by executing again. Anything else needs the quorum's state.
+                Settled::Forked(certified) => {
+                    let why = format!(
+                        "the certificate of tick {} contradicts the tick before it",
+                        certified.tick()
+                    );
+                    if self.stopped.is_none() {
+                        tracing::error!("{why}: over a third of the witnesses cheated or forgot");
+                        let both = serde_json::json!([**self.pipeline.base().1, *certified]);
+                        self.life.write_report(format!("fork-{}.json", certified.tick()), || both);
+                    }
+                    self.stopped = Some(why);
+                    break;
+                }
                 Settled::Diverged(run) if self.diverged => {
                     stranded = Some(self.stranded(run.header().tick, Some(run.executed)));
                 }
@@ -381,7 +394,10 @@ impl<E: Runtime> Running<'_, E> {
         let Some(seat) = &mut self.life.seat else { return };
         let voice = &mut seat.voice;
         let overdue = |ms| now >= self.moved_at.max(self.life.founding.boundary_ms(next)) + ms;
-        if seat.status.borrow().standing == Standing::Voting && voice.has_recalled() {
+        if seat.status.borrow().standing == Standing::Voting
+            && voice.has_recalled()
+            && self.stopped.is_none()
+        {
             let attestations = voice.attester.poll_sign(&voice.syncing);
             if !attestations.is_empty() {
                 voice.syncing.extend(attestations.iter().map(|attestation| attestation.tick));
@@ -402,7 +418,10 @@ impl<E: Runtime> Running<'_, E> {
             }));
         }
         let saved = &self.recent.newest().expect("there is always one").certified;
-        voice.poll_send(saved, overdue(700), now);
+        // Until it has voted on this disk, all that it knows is hearsay, which must not reassure others.
+        let hearsay =
+            (!seat.status.borrow().remembers).then(|| Certified::of_founding(&self.life.founding));
+        voice.poll_send(hearsay.as_ref().unwrap_or(saved), overdue(700), now);
 
         let disputed = voice.attester.comparison(next) == Comparison::Disputed;
         if disputed
@@ -480,8 +499,8 @@ impl<E: Runtime> Running<'_, E> {
 
     fn publish_progress(&mut self, now: Millis) {
         let known = self.life.known();
-        let informed = match &self.life.seat {
-            Some(seat) => seat.voice.has_heard_quorum(),
+        let informed = match &mut self.life.seat {
+            Some(seat) => seat.voice.poll_informed(known),
             None => self.life.known.borrow().is_some(),
         };
         let current =

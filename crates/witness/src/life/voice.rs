@@ -47,6 +47,7 @@ pub struct Voice {
     founding: Arc<Founding>,
     outbox: Arc<dyn Outbox>,
     start: u64,
+    informed: bool,
     peers: Vec<Peer>,
     /// Signed, and on their way to the disk.
     pub syncing: BTreeSet<Tick>,
@@ -72,6 +73,7 @@ impl Voice {
             founding,
             outbox,
             start,
+            informed: false,
             peers,
             syncing,
             previews,
@@ -144,8 +146,11 @@ impl Voice {
     }
 
     /// Whether enough peers have reported for it to know how far the world is.
-    pub fn has_heard_quorum(&self) -> bool {
-        self.is_quorum(|peer| peer.heard_at.is_some())
+    /// One with an empty disk reports tick 0, which counts only at the founding.
+    pub fn poll_informed(&mut self, known: Tick) -> bool {
+        self.informed |=
+            self.is_quorum(|peer| peer.saved > 0 || known == 0 && peer.heard_at.is_some());
+        self.informed
     }
 
     /// A tick that more live peers have reached than may lie about it.
