@@ -110,6 +110,8 @@ async fn run(
             Some(engine) => (Either::Left(engine), Either::Left(pending())),
             None => (Either::Right(pending()), Either::Right(overhear(&links))),
         };
+        let wake_at =
+            checker.poll(orderer.waits_for_batches(), time).map_or(wake_at, |at| at.min(wake_at));
         let sleep = context.sleep(Duration::from_millis(wake_at.saturating_sub(now(&context))));
         select! {
             error = &mut writer => return Err(error.unwrap_or_else(|error| error).into()),

@@ -3,7 +3,7 @@
 use rayon::prelude::*;
 use std::sync::Arc;
 
-/// With one thread, everything runs on the caller's and none is started.
+/// [`Threads::ONE`] starts no thread: everything runs on the caller's.
 #[derive(Clone, Default)]
 pub struct Threads(Option<Arc<rayon::ThreadPool>>);
 
@@ -11,23 +11,28 @@ impl Threads {
     pub const ONE: Self = Self(None);
 
     pub fn new(count: usize) -> Self {
-        if count <= 1 {
-            return Self::ONE;
-        }
         let builder = rayon::ThreadPoolBuilder::new().thread_name(|index| format!("state-{index}"));
         let builder = builder.start_handler(|_| yield_to_voting(8));
         // A machine that refuses more threads still gets the same answers.
-        Self(builder.num_threads(count).build().ok().map(Arc::new))
+        Self(builder.num_threads(count.max(1)).build().ok().map(Arc::new))
     }
 
     pub fn count(&self) -> usize {
         self.0.as_ref().map_or(1, |pool| pool.current_num_threads())
     }
 
+    /// Runs all of `work` on these threads, which yield to voting, and waits for it.
+    pub fn run<T: Send>(&self, work: impl FnOnce() -> T + Send) -> T {
+        match &self.0 {
+            Some(pool) => pool.install(work),
+            None => work(),
+        }
+    }
+
     /// Itself if there are enough items to be worth waking a thread.
     pub(crate) fn for_items(&self, count: usize) -> &Self {
         static ONE: Threads = Threads::ONE;
-        if count < 512 { &ONE } else { self }
+        if count < 512 || self.count() == 1 { &ONE } else { self }
     }
 
     pub(crate) fn join<A: Send, B: Send>(

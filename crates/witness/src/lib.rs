@@ -46,7 +46,9 @@ impl Config {
     ) -> Self {
         let history = hollowmere_history::Config::new(founding.clone(), archive);
         let executor = Arc::new(hollowmere_state::Executor::new(founding.clone(), threads.clone()));
-        Self { founding, role, disk, history, executor, threads, checkpoint_ticks: 50 }
+        // A small state loads at once, so replaying is most of its restart.
+        let checkpoint_ticks = (20 + Tick::from(founding.world.state_mb) / 100).min(50);
+        Self { founding, role, disk, history, executor, threads, checkpoint_ticks }
     }
 }
 

@@ -12,6 +12,9 @@ use std::{collections::VecDeque, sync::Arc};
 /// Larger pools gain little, and keep the first batch in them waiting.
 const POOL_ACTIONS_MAX: usize = 768;
 
+/// How long a batch may wait for others to share its check, while no vote waits for it.
+const GATHER_MS: Millis = 12;
+
 pub struct Arrival {
     pub batch: Arc<Batch>,
     pub at: Millis,
@@ -41,9 +44,14 @@ impl<E: Runtime> Checker<E> {
         self.waiting.push_back(arrival);
     }
 
-    /// The next verdicts. Loses nothing if dropped while it waits.
-    pub async fn next(&mut self) -> Vec<(Arrival, bool)> {
-        while self.running.len() < self.threads && !self.waiting.is_empty() {
+    /// Starts the checks that are due, and says when the next will be.
+    pub fn poll(&mut self, hurry: bool, now: Millis) -> Option<Millis> {
+        while self.running.len() < self.threads {
+            let oldest = self.waiting.front()?.at;
+            let waiting: usize = self.waiting.iter().map(|one| one.batch.actions.len()).sum();
+            if !hurry && waiting < POOL_ACTIONS_MAX && (oldest..oldest + GATHER_MS).contains(&now) {
+                return Some(oldest + GATHER_MS);
+            }
             let mut action_count = 0;
             let fitting = self.waiting.iter().take_while(|arrival| {
                 let fits = action_count < POOL_ACTIONS_MAX;
@@ -56,6 +64,11 @@ impl<E: Runtime> Checker<E> {
             self.running
                 .push_back(job.spawn(|mut rng| async move { check(pool, &founding, &mut rng) }));
         }
+        None
+    }
+
+    /// The next verdicts. Loses nothing if dropped while it waits.
+    pub async fn next(&mut self) -> Vec<(Arrival, bool)> {
         match self.running.next().await {
             Some(Ok(verdicts)) => verdicts,
             // Either there is nothing to check, or the witness is being stopped.

@@ -105,6 +105,11 @@ impl Orderer {
         }
     }
 
+    /// Whether a proposal, a vote or a final tick may depend on the next batch.
+    pub fn waits_for_batches(&self) -> bool {
+        self.leader() == self.parts.me || !self.ballots.verifying.is_empty() || self.agenda_lacks
+    }
+
     /// Answers what can be answered, and says when time alone may change that.
     pub(super) fn poll_ballots(&mut self, now: Millis) -> Option<Millis> {
         for (question, slot) in std::mem::take(&mut self.ballots.proposing) {

@@ -13,6 +13,7 @@ use tokio::sync::mpsc;
 
 /// Reads wait on the disk, not on the processor, so several can overlap.
 const PREFETCHES_MAX: usize = 8;
+const BATCHES_AT_ONCE: usize = 32;
 
 pub struct Fed {
     pub record: Arc<TickRecord>,
@@ -60,7 +61,12 @@ pub async fn prefetch(
 ) {
     let mut reading = FuturesUnordered::new();
     let mut batches = Vec::new();
-    while held.recv_many(&mut batches, 8).await > 0 {
+    while held.recv_many(&mut batches, BATCHES_AT_ONCE).await > 0 {
+        // Batches come in bursts, and waking a thread costs more than a small one's reads.
+        if batches.iter().map(|batch| batch.actions.len()).sum::<usize>() < 512 {
+            context.sleep(Duration::from_millis(10)).await;
+            batches.extend(std::iter::from_fn(|| held.try_recv().ok()).take(BATCHES_AT_ONCE));
+        }
         let batches = std::mem::take(&mut batches);
         let Some(newest) = recent.borrow().newest().cloned() else { continue };
         let executor = executor.clone();

@@ -214,12 +214,13 @@ impl<E: Runtime> Running<'_, E> {
         }
         let Some(job) = self.pipeline.next_job(&self.agenda) else { return };
         let (executor, founding) = (self.life.config.executor.clone(), self.life.founding.clone());
+        let threads = self.life.config.threads.clone();
         self.executing = true;
         self.work.push(self.life.context.child("execute").shared(true).spawn(|clock| async move {
             let since = |tick, at: Option<Millis>| {
                 since_boundary(&founding, tick, at.unwrap_or_else(|| ordering::now(&clock)))
             };
-            Event::Executed(job.run(&*executor, since))
+            Event::Executed(threads.run(|| job.run(&*executor, since)))
         }));
     }
 
