@@ -1,0 +1,54 @@
+# The ordering engine
+
+## The problem
+
+64 strangers must agree on each tick's inputs in three hops, through a leader's death, and we may not write our own consensus.
+
+## The engine
+
+| Option | Figures, 64 nodes at 200 ms | |
+| --- | --- | --- |
+| CometBFT | certified p99 2.07 s at 500 actions/s at best; see [cometbft.md](cometbft.md) | the result is signed a block later |
+| Malachite | not built | a dead proposer costs a whole timeout and two hops, every time; no deterministic runtime |
+| `simplex`, rotating leaders | 324 ms healthy; worst tick 2,034 ms with 21 dead | the dead keep their turns |
+| **`simplex`, a stable leader, a proposal every 300 ms** | 323 ms healthy; worst tick 1,468 ms with 21 dead | chosen |
+
+The `simplex` rows are from simulations made before this code, without lanes or execution.
+
+## What we built around it
+
+**The proposal between boundaries is the parent's digest again.** It exists only so that timeouts can be shorter than a tick. As a real cut it
+would need sending and syncing, and a long split vote would leave a chain of thousands for a newcomer to walk. As a repeat it needs no data,
+and the chain holds only cuts that close ticks: at most 128 beyond certification. We do not use the engine's `marshal` for that reason.
+
+**Timeouts grow by slowing the engine's clock.** They never grow by themselves, and at 300 ms a hop nothing was ever final. A watchdog
+that restarts the engine with longer ones would lose the votes in memory on all witnesses at once. So the engine gets a context whose clock runs up to 17
+times slower after five live leaders have failed. Our first version came back one level at a time, which took 20 s after an overload; it now drops straight to what the last 12 views needed.
+
+**The engine's journal goes through our log.** It makes, syncs and removes a file for every view, and the batches needed a sync of their own before it.
+Its files now live in memory and its writes in the lanes' log, so a vote costs one sync, which covers what it vouches for.
+
+**Routine quorums go to 9 peers, not 63.** Everybody makes its own from the votes. The copies were 2.8 KB each, four a tick on every link.
+
+**Execution yields to voting**, by thread priority. A vote needs microseconds, and was waiting behind four busy cores.
+
+| Milliseconds after the boundary, p50, on 4-core machines at 30,000 actions/s | proposal judged | final | certified |
+| --- | --- | --- | --- |
+| 8 witnesses, before those three changes (`5ea5005`) | 126 | 369 | 483 |
+| 32 witnesses, after (`c7e56be`) | 113 | 346 | 458 |
+| The links alone (200 ms and up to 10 of jitter) | 100 to 105 | 300 to 315 | 400 to 420 |
+
+The two runs differ in more than these changes (the committee, and a quicker executor), so the table does not apportion the gain.
+
+**A refusal is `false`, not silence.** The engine asks that `false` be kept for what all would refuse. Lagging and censoring are local judgements, but
+they only ever become more true, and the engine treats `false` as a timeout that came early. Staying silent would cost 800 ms for each cheating leader, against about 300.
+
+**Nobody is banned.** The engine's bans close the link, which also carries the peer's lane and its way back. A peer that sends something false is not heard on the engine's channels for up to 2.4 s.
+
+## What remains
+
+We gave a view 680 ms to be notarized, not the 550 of the first simulations, so that one fetch of a withheld batch fits inside it. The price is that a leader
+who proposes something that cannot gather a quorum costs about 800 ms. The README gives the worst cases.
+
+An elector that skips leaders who are silent closes the gap for crashes (846 ms for 21 in a row, in the first simulations). It needs `elect` to be impure, which the
+engine's contract forbids, so we left it.
