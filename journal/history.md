@@ -62,7 +62,7 @@ ended between 140 and 210.
 
 The pool is now bounded at 24 threads plus two for each core. The second run (5f14826) took 327 s, or 440 ticks a second, with 35 threads.
 Its largest witness had 185 MB at tick 43,000 and 196 MB at the end, though one was again outrun four times; the log stayed under 10 MB. It was not pinned to five
-cores as the first was, so the two times do not compare. Turning huge pages off would probably work too, and was not tried. Both reports are in `bench/results/a-day-overdue/`.
+cores as the first was, so the two times do not compare. Turning huge pages off was not tried on it. Both reports are in `bench/results/a-day-overdue/`.
 With 64 witnesses and 200 ms round trips, catching up was not measured.
 
 ## A day under load
@@ -77,6 +77,9 @@ With 64 witnesses and 200 ms round trips, catching up was not measured.
   still gets four times the world's pace (5521125). That cause was read from the code, since the run's samples were lost with it.
 - What was seen of that run from outside: the log stayed between 57 and 83 MB and the state at 80 MB. The largest witness had 232 MB of memory at tick 7,000, 240 at 45,000,
   279 at 85,000 and 319 at 124,000, and the follower rose from 111 to 257. That is not flat.
+- **A run of 40,000 ticks** with the fix and with huge pages off passed, though its clients were stopped for 4 s. It certified 1,120,021 actions, which replayed to every hash in 16 s.
+  The largest node had 180 MB at tick 12,000, 232 at most, and 181 at the end; the log stayed under 87 MB. A run with huge pages on had 208 MB at tick 42,000, so this is too short
+  to say whether they cause the growth. The runs are in `bench/results/a-day-under-load/`.
 
 ## Wrong in the tests' first run
 
