@@ -4,6 +4,7 @@ import argparse
 import asyncio
 import json
 import shutil
+import signal
 import time
 from collections import Counter
 from hashlib import sha256
@@ -39,6 +40,8 @@ def figures(e):
     yield f"- {max(e.first_seen, default=0)} ticks, {len(e.certificates)} distinct certificates, {e.answers} answers."
     for name, counts in (("Actions", fates), ("Refusals", refusals), ("Faults", faults)):
         yield f"- {name}: " + ", ".join(f"{count} {what}" for what, count in counts.most_common()) + "."
+    disks = e.events["disk"]
+    yield f"- Of {len(disks)} disks examined after a kill, {sum(d['revived'] for d in disks)} lacked the last record until started, alone."
     yield f"- From boundary to first client, with a healthy quorum: median {delays[len(delays) // 2]:.3f} s, most {delays[-1]:.3f} s."
     yield "\n| Story | Began | Lasted, s | Then all were ready in, s |\n| --- | --- | --- | --- |"
     for story in e.events["story"]:
@@ -62,6 +65,7 @@ def main():
     if arguments.story:
         plot = [getattr(stories, story) for story in arguments.story]
 
+    signal.signal(signal.SIGTERM, signal.default_int_handler)  # so that no paused witness is left behind
     folder.mkdir(parents=True)
     binary = Path(shutil.copy(arguments.binary, folder))  # a build may replace the original meanwhile
     record = asyncio.run(trial.run(binary, folder, witnesses, players, plot, arguments.seed))

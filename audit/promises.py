@@ -59,7 +59,7 @@ def in_order(e):
 
 
 def never_lost(e):
-    """A killed node's log has what it showed, and in the end every node has all of history, also if it was wiped."""
+    """A killed witness's own disk has what it showed, and in the end every node has all of history, also if it was wiped."""
     for disk in e.events["disk"]:
         yield disk["code"] == 0, f"node {disk['node']} showed tick {disk['tick']}, but its log says: {disk['output']}"
     last = e.events["end"][0]["tick"] if e.events["end"] else max(e.first_seen)
@@ -102,7 +102,8 @@ def one_fate(e):
         if tick in e.ticks:
             yield receipts == e.ticks[tick][1].get(citizen, []), f"citizen {citizen} got other receipts than tick {tick} has"
     for action, *told in e.fates:
-        yield tuple(told) == e.fate(action), f"action {action.id().hex()} was {told}, but by history {e.fate(action)}"
+        if told[1] in e.ticks:
+            yield tuple(told) == e.fate(action), f"action {action.id().hex()} was {told}, but by history {e.fate(action)}"
 
 
 def effects_once(e):

@@ -182,6 +182,7 @@ async def killed_again_while_catching_up(stage, world):
 
 
 async def leader_killed_and_the_next_paused(stage, world):
+    assert stage.spare >= 2, "this needs the full run's 7 witnesses"
     first = await stage.leader()
     await world.kill(first)
     await stage.ticks(4)
@@ -266,13 +267,15 @@ async def splits_in_quick_succession(stage, world):
 
 
 async def all_killed_and_an_old_disk_returns_first(stage, world):
+    """The follower returns with it, on a disk as old."""
     old = await stage.leader()
-    await world.back_up(old)
+    await world.back_up(old, world.follower)
     await stage.ticks(5)
     await asyncio.sleep(stage.chance.uniform(0, 0.6))
     async with stage.halt():
         await world.kill(*world.nodes)
         world.roll_back(old)
+        world.roll_back(world.follower)
         world.start(old, world.follower)
     world.start(*(w for w in world.witnesses if w != old))
 

@@ -34,6 +34,7 @@ async def run(binary, folder, witness_count, player_count, stories, seed):
             for client in clients:
                 client.cancel()
         await replay(world)
+        await asyncio.gather(*(world.revive_alone(*disk) for disk in world.to_revive))
     finally:
         world.close()
     return world.record

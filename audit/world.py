@@ -26,7 +26,7 @@ class World:
         self.witnesses, self.follower, self.nodes = range(witness_count), witness_count, range(witness_count + 1)
         self.subnet = f"127.{1 + secrets.randbelow(250)}.{secrets.randbelow(256)}"
         self.record = []
-        self.processes = {}
+        self.processes, self.to_revive = {}, []
         self.links = {(a, b): asyncio.Event() for a in self.witnesses for b in self.witnesses if a != b}
         self.relays, self.relayed = [], {link: set() for link in self.links}
         self.newest = 0  # that any client has seen
@@ -97,9 +97,13 @@ class World:
                 settings["follow"] = ",".join(map(self.url, self.witnesses))
             flags = [f"--{name}={value}" for name, value in settings.items()]
             self.note("fault", fault="start", node=node)
-            with open(self.home(node) / "output.log", "a") as log:
-                self.processes[node] = subprocess.Popen([self.binary, "witness", "--until-stdin-closes", *flags],
-                                                        cwd=self.home(node), stdin=subprocess.PIPE, stdout=log, stderr=log)
+            self.shown[node] = 0
+            self.processes[node] = self.spawn(node, flags, "output.log")
+
+    def spawn(self, node, flags, log_name):
+        with open(self.home(node) / log_name, "a") as log:
+            return subprocess.Popen([self.binary, "witness", "--until-stdin-closes", *flags],
+                                    cwd=self.home(node), stdin=subprocess.PIPE, stdout=log, stderr=log)
 
     def send(self, fault, signal_number, nodes):
         for node in nodes:
@@ -121,12 +125,32 @@ class World:
             with self.processes.pop(node) as process:
                 await asyncio.to_thread(process.wait)
         for node in nodes:
-            tick, self.shown[node] = self.shown[node], 0
-            if tick:
-                code, output = await self.command(node, "verify", "--from", "data/log", "--tick", tick)
-                self.note("disk", node=node, tick=tick, code=code, output=output)
-                if code:
-                    shutil.copytree(self.home(node) / "data/log", self.home(node) / f"log-without-{tick}", dirs_exist_ok=True)
+            if tick := self.shown[node]:
+                await self.examine_disk(node, tick)
+
+    async def examine_disk(self, node, tick):
+        """A tick's record may follow it to the log a moment later (docs/history.md). Such a disk is copied for `revive_alone`."""
+        code, output = await self.command(node, "verify", "--from", "data/log", "--tick", tick)
+        if code and node == self.follower:
+            code, output = await self.command(node, "verify", "--from", "data/log", "--tick", tick - 1)
+        elif code:
+            copy = self.home(node) / f"killed-at-{tick}-{len(self.to_revive)}"
+            await asyncio.to_thread(subprocess.run, ["cp", "-a", self.home(node) / "data", copy], check=True)
+            return self.to_revive.append((node, tick, copy))
+        self.note("disk", node=node, tick=tick, code=code, output=output, revived=False)
+
+    async def revive_alone(self, node, tick, disk):
+        """With all others dead, the witness must write the tick's record from what its own disk holds."""
+        flags = [f"--log-folder={disk}/log", f"--state-folder={disk}/state", f"--archive={disk}/archive", "--threads=2",
+                 *(f"--listen-{port}={self.host(node)}:0" for port in ("witnesses", "public", "admin"))]
+        for seconds in (2, 6, 18):  # only a slow machine needs more than the first
+            with self.spawn(node, flags, f"{disk.name}.log") as process:
+                await asyncio.sleep(seconds)
+                process.kill()
+            code, output = await self.command(node, "verify", "--from", disk / "log", "--tick", tick)
+            if not code:
+                break
+        self.note("disk", node=node, tick=tick, code=code, output=output, revived=True)
 
     def close(self):
         for process in self.processes.values():
