@@ -40,3 +40,9 @@ A follower's door checks an action as a witness's does, and passes what it admit
 These were reasoned, not measured against each other. A witness's refusal is not passed back to the player: the follower's own door has given the same advice,
 and only the stream settles a fate. `tests/disks` starts a follower from the founding record alone, lets 24 players act only through it while two witnesses and the follower itself
 are killed in turn, and then replays its disk from tick 0 against every hash and receipt that they were shown.
+
+## A follower that believed a stale source
+
+The audit restarted a follower on an old disk beside one witness that was as old. The witness rightly said that it was not ready, but answered
+requests for history, and the follower took its newest tick for the world's. A follower has no quorum of reports to go by. It now serves players only once
+it has reached a tick whose boundary is later than its own start. So one that starts during a halt serves history, but no players, until the world moves.

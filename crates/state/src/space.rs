@@ -11,11 +11,18 @@ pub(crate) fn slot_length(page_length: usize) -> u64 {
     (page_length as u64).max(1).next_multiple_of(GRAIN)
 }
 
-/// Best fit, with neighbouring gaps merged. Unlike free lists by size, this keeps working when
-/// pages grow or shrink over the years.
+/// A shorter run of free space is not worth a write of its own, while there is room to spare.
+const RUN_MIN: u64 = 64 << 10;
+
+/// Pages are written in long runs while little is free, and by best fit once too much is.
+/// Neighbouring gaps are merged. Unlike free lists by size, this keeps working when pages grow or
+/// shrink over the years.
 #[derive(Default)]
 pub(crate) struct Space {
     end: u64,
+    free: u64,
+    /// Where the last slot ended.
+    next: u64,
     gaps_by_offset: BTreeMap<u64, u64>,
     gaps_by_length: BTreeSet<(u64, u64)>,
 }
@@ -26,14 +33,27 @@ impl Space {
     }
 
     pub fn take(&mut self, length: u64) -> u64 {
-        let Some(&(gap_length, offset)) = self.gaps_by_length.range((length, 0)..).next() else {
+        let Some((gap_length, offset)) = self.choose_gap(length) else {
             return self.take_from_end(length);
         };
+        self.next = offset + length;
         self.remove_gap(offset, gap_length);
         if gap_length > length {
             self.add_gap(offset + length, gap_length - length);
         }
         offset
+    }
+
+    fn choose_gap(&self, length: u64) -> Option<(u64, u64)> {
+        let next = self.gaps_by_offset.get(&self.next).map(|&gap_length| (gap_length, self.next));
+        let longest = || self.gaps_by_length.last().copied().filter(|gap| gap.0 >= RUN_MIN);
+        let best = || self.gaps_by_length.range((length, 0)..).next().copied();
+        // A thirty-second of a large file, but up to half of a small one.
+        let used = self.end - self.free;
+        let spare = (used / 32).max((used / 2).min(128 << 20));
+        next.filter(|gap| gap.0 >= length)
+            .or_else(longest)
+            .or_else(|| best().filter(|_| self.free > spare))
     }
 
     pub fn take_from_end(&mut self, length: u64) -> u64 {
@@ -68,11 +88,13 @@ impl Space {
     }
 
     fn add_gap(&mut self, offset: u64, length: u64) {
+        self.free += length;
         self.gaps_by_offset.insert(offset, length);
         self.gaps_by_length.insert((length, offset));
     }
 
     fn remove_gap(&mut self, offset: u64, length: u64) {
+        self.free -= length;
         self.gaps_by_offset.remove(&offset);
         self.gaps_by_length.remove(&(length, offset));
     }

@@ -58,6 +58,7 @@ struct Seat {
 
 struct Life<E> {
     context: E,
+    started_at: ordering::Millis,
     config: Config,
     founding: Arc<Founding>,
     peers: Peers,
@@ -89,7 +90,7 @@ pub async fn live<E: Runtime>(
     peers: Peers,
     outlets: Outlets,
 ) -> Result<Infallible, Error> {
-    let founding = config.founding.clone();
+    let (founding, started_at) = (config.founding.clone(), ordering::now(&context));
     let (promises, promised, log_failed) = Promises::open(context.child("promises")).await?;
     let history = History::open(context.child("history"), config.history.clone()).await?;
     let shown = promised.iter().filter_map(|promise| match promise {
@@ -159,6 +160,7 @@ pub async fn live<E: Runtime>(
     let scrub_from = context.next_u32() % founding.world.entities.max(1);
     let scrub = (snapshots.clone(), peers.clone());
     let life = Life {
+        started_at,
         context,
         config,
         founding,

@@ -502,7 +502,8 @@ impl<E: Runtime> Running<'_, E> {
         let known = self.life.known();
         let informed = match &mut self.life.seat {
             Some(seat) => seat.voice.poll_informed(known),
-            None => self.life.known.borrow().is_some(),
+            // A follower's sources may be as stale as its own disk, so it must see the world move.
+            None => self.life.founding.boundary_ms(known) > self.life.started_at,
         };
         let current =
             informed && self.serving.poll(self.saved_tick(), known, now) && self.stopped.is_none();
