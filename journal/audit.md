@@ -1,0 +1,42 @@
+# The audit
+
+**The problem.** The lab's checker was written by those who wrote the witness, and shares its types and its beliefs. So a second client and
+checker were written in Python from the brief and `docs/` alone, against the shipped program: [audit/PROMISES.md](../audit/PROMISES.md).
+Its reports, the failing ones too, are in `audit/reports/`.
+
+## Findings
+
+| | On | What | Story |
+| --- | --- | --- | --- |
+| 1 | `292899c4` | A witness killed within 50 ms of showing a tick did not have it in its history log (5 of 5; 0 of 28 later kills), against a sentence in `docs/history.md` | any kill just after a tick |
+| 2 | `292899c4` | **A fork, with no cheat.** Of 7, two were cut off at tick 18 and five went on to 24. Three of the five were wiped and started beside the two. They vouched for each other, and certified other hashes from tick 19. Afterwards a witness with the true ticks "repaired" itself onto the fork | `a_third_wiped_meet_the_stale` |
+| 3 | `292899c4` | A follower on an old disk served tick 3 as the newest after tick 8 had been seen, on the word of a witness that was not ready itself | `all_killed_and_an_old_disk_returns_first` |
+| 4 | `30e42da4` | In 2 of 5 tries a wiped witness completed a quorum in a halt, where the guide says that it waits for a quorum of the others. No fork came of it | `wiped_witness_would_complete_the_quorum` |
+
+Finding 1 was a wrong sentence: the certificate and the inputs are on disk, in other files. The check was replaced by one of the corrected
+sentence: a copy of such a disk, started with every peer dead, must write the tick's record. It asks less of a follower, which may lack that one tick.
+Finding 2 was fixed in `30e42da4`.
+
+The story of finding 2 also forks with three disks **rolled back**. To those five, that is the same as a bare quorum that restarts, which
+must work. The only other choice is to wait for everybody after each restart, so it is a stated limit: old logs count among the third.
+
+**The documents** were enough: hashes, proofs, frames and signatures all worked at the first try. They did not give the order of a citizen's
+receipts, what `ready` means in `/v1/status`, what a running witness answers while cut off, or the limit on old logs. One link was dead.
+`docs/rules.md` still does not define "the order of citizens in the tick", so the rules cannot be executed from it alone.
+
+## Choices
+
+- arkworks verifies every certificate. py-ecc is far slower, and verifies three of each run and the vectors.
+- Clients only record. All judging is afterwards, so that a slow check cannot change the run, and so that a record can be doctored.
+- "Old" has no tolerance: an answer is old if any client had seen a newer tick before that process started. One tick of slack would have hidden
+  the first sign of finding 3, which was 29 against 30.
+- A halt is judged by cause, not by speed: no tick that *fell due* in it may be seen in it. So CI can check it on a slow machine.
+
+## Wrong guesses
+
+- I expected trouble from single faults and from the bytes. There was none; three of the four findings needed overlapping faults.
+- I thought that finding 1 would lose a tick if all were killed at that instant. The same tick came back every time.
+- I thought that a third of the witnesses wiped at once would halt the world for good. It resumed in 4 s, and asking how it could led to finding 2.
+- I first blamed finding 4 on the fix for 2. It is a race, and three clean tries on the older program show nothing.
+- Recoveries of 15 and 20 s looked like the protocol. The processes had waited that long to start, on a busy machine.
+- One story took two witnesses away and expected ticks. With 4 witnesses that is a halt; it now refuses to run with fewer than 7.
