@@ -55,6 +55,8 @@ but an empty one knows that it is empty.
 
 Now a witness that has not voted on its present disk vouches for nothing. Its answers to a roll call and its
 reports of how far the world is count only while nobody knows of any closed tick, that is, at the founding.
+Nor does it ever take the second way itself: the audit's next pass showed that it did, in 2 runs of 5, when its last vote
+happened to be settled. The price is that a witness which starts for the first time after tick 1 cannot end a halt either.
 And a witness that is shown a certificate which contradicts the tick before it stops and keeps both,
 where it used to take the difference for its own divergence and follow the fork.
 

@@ -4,8 +4,8 @@
 //! It draws a random number and puts it in its lane. A final cut that holds the number was proposed
 //! after this start, so nothing that it signed before can concern a later view. If no cut comes,
 //! because the world is halted, it may instead trust its disk, once all but the possible cheats
-//! have answered its roll call and none has shown a vote that the disk lacks. Those with an empty
-//! disk cannot speak for it, except at the founding, when every disk is empty.
+//! have answered its roll call and none has shown a vote that the disk lacks. An empty disk
+//! can neither be trusted nor speak for another, except at the founding, when every disk is empty.
 
 use crate::{Millis, engine::View};
 use hollowmere_protocol::WitnessId;
@@ -21,7 +21,7 @@ const TWIN_MEMORY_MS: Millis = 10_000;
 pub enum Standing {
     #[default]
     Joining,
-    /// Peers showed a vote that the disk lacks, in a view that is not settled yet.
+    /// Its disk is empty, or lacks a vote that peers showed, and the world is halted.
     Forgot,
     /// Its key signed something after this start, and it did not.
     Twin,
@@ -34,6 +34,8 @@ pub struct Admission {
     answers_needed: usize,
     /// With whether each remembers having voted.
     answered: BTreeMap<WitnessId, bool>,
+    /// Whether its own disk holds any vote, and whether the world has closed a tick.
+    remembers: bool,
     has_past: bool,
     /// The newest view in which its key signed something that the disk lacks.
     forgotten: View,
@@ -45,11 +47,12 @@ pub struct Admission {
 }
 
 impl Admission {
-    pub fn new(start: u64, quorum: usize, now: Millis) -> Self {
+    pub fn new(start: u64, quorum: usize, remembers: bool, now: Millis) -> Self {
         Self {
             start,
             answers_needed: quorum - 1,
             answered: BTreeMap::new(),
+            remembers,
             has_past: false,
             forgotten: 0,
             held: None,
@@ -124,7 +127,8 @@ impl Admission {
             self.held.is_some_and(|(view, at)| final_view > view && now >= at + TWIN_WATCH_MS);
         let answers = self.answered.values().filter(|&&remembers| remembers || !self.has_past);
         let vouched = halted && answers.count() >= self.answers_needed;
-        if self.forgotten > final_view {
+        let wiped = self.has_past && !self.remembers && !moved_on;
+        if wiped || self.forgotten > final_view {
             return if halted { Standing::Forgot } else { Standing::Joining };
         }
         self.voting = caught_up && (moved_on || vouched);
@@ -137,7 +141,7 @@ mod tests {
     use super::*;
 
     fn answered_by(count: WitnessId) -> Admission {
-        let mut admission = Admission::new(7, 43, 0);
+        let mut admission = Admission::new(7, 43, true, 0);
         (0..count).for_each(|peer| admission.handle_answer(peer, 7, true));
         admission
     }
@@ -173,6 +177,15 @@ mod tests {
         let mut admission = among_the_wiped();
         admission.handle_past();
         assert_eq!(admission.poll(5, true, true, 9_000), Standing::Joining);
+    }
+
+    #[test]
+    fn an_empty_disk_never_restarts_a_halted_world() {
+        let mut admission = Admission { remembers: false, ..answered_by(63) };
+        admission.handle_past();
+        assert_eq!(admission.poll(5, true, true, 60_000), Standing::Forgot);
+        admission.handle_cut(8, Some(7), 61_000);
+        assert_eq!(admission.poll(10, true, true, 62_000), Standing::Voting);
     }
 
     #[test]

@@ -121,6 +121,11 @@ impl Engine {
         }
     }
 
+    /// Whether it has taken part on this disk. If not, it may have been wiped, and vouches for nothing.
+    pub fn remembers(&self) -> bool {
+        self.journal.oldest_segment().is_some()
+    }
+
     fn context<E>(&self, inner: E) -> context::Context<E> {
         context::Context { inner, dial: self.patience.dial.clone(), journal: self.journal.clone() }
     }

@@ -95,7 +95,7 @@ impl Orderer {
             chain: Chain::new(founding),
             peers: vec![Peer::default(); founding.witnesses.len()],
             wants: Wants::default(),
-            admission: Admission::new(start, founding.quorum(), now),
+            admission: Admission::new(start, founding.quorum(), parts.engine.remembers(), now),
             standing: Standing::Joining,
             progress,
             newest_final: None,
@@ -171,8 +171,11 @@ impl Orderer {
             Message::Holds(_) => {}
             Message::Want(wanted) => self.serve(from, &wanted, now),
             Message::RollCall { start } => {
-                let finalization =
-                    self.newest_final.as_ref().filter(|_| self.remembers()).map(Final::encode);
+                let finalization = self
+                    .newest_final
+                    .as_ref()
+                    .filter(|_| self.parts.engine.remembers())
+                    .map(Final::encode);
                 let present = Message::Present {
                     start,
                     votes: self.parts.links.votes_of(from),
@@ -435,11 +438,6 @@ impl Orderer {
         self.newest_final.clone()
     }
 
-    /// Whether it has taken part on this disk. If not, it may have been wiped, and vouches for nothing.
-    fn remembers(&self) -> bool {
-        self.parts.engine.journal.oldest_segment().is_some()
-    }
-
     fn final_view(&self) -> View {
         self.newest_final.as_ref().map_or(0, Final::view)
     }
@@ -456,7 +454,7 @@ impl Orderer {
         let (spread_ms, check_ms) = self.timings.last;
         Status {
             standing: self.standing,
-            remembers: self.remembers(),
+            remembers: self.parts.engine.remembers(),
             leader: self.leader(),
             ordered: self.final_tick(),
             spread_ms,
