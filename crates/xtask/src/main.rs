@@ -1,5 +1,8 @@
 //! The repository's chores. No dependencies, so that it starts at once on a fresh machine.
 
+mod bugs;
+mod planted;
+
 use std::{
     env,
     os::unix::process::CommandExt,
@@ -11,7 +14,8 @@ use std::{
 const USAGE: &str = "\
 cargo xtask dev [FLAGS]   build the page and the program, and run a small world
 cargo xtask build         build the page and both programs
-cargo xtask test          run every check and test";
+cargo xtask test          run every check and test
+cargo xtask planted [BUG] plant bugs in a copy, and see which seed catches each";
 
 type Result = std::result::Result<(), String>;
 
@@ -23,6 +27,7 @@ fn main() -> ExitCode {
         Some((chore, flags)) if chore == "dev" => dev(flags),
         Some((chore, [])) if chore == "build" => build(),
         Some((chore, [])) if chore == "test" => test(),
+        Some((chore, names)) if chore == "planted" => planted::run(names),
         _ => Err(USAGE.into()),
     };
     match done {

@@ -136,6 +136,16 @@ impl Drive {
         [self.state.lock().values().cloned().collect(), log]
     }
 
+    /// Whether these bytes stand somewhere in this part of the log, and would survive a loss of power.
+    pub fn has_synced(&self, partition: &str, wanted: &[u8]) -> bool {
+        self.log.lock().get(partition).into_iter().flat_map(Folder::values).any(|file| {
+            let synced = &file.lock().synced;
+            let mut bytes = vec![0; synced.length];
+            synced.read(0, &mut bytes).is_some()
+                && bytes.windows(wanted.len()).any(|it| it == wanted)
+        })
+    }
+
     pub fn lose_power(&self, rng: &mut impl Rng) {
         self.files().iter().flatten().for_each(|file| file.lock().lose_power(rng));
     }

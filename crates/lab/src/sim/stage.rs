@@ -18,8 +18,9 @@ use crate::{
     bots::Plan,
     cheats,
     faults::{Faults, Rig},
-    tap::Signed,
+    tap::{Kind, Signed},
     trial::world,
+    workload::Harm,
 };
 
 /// What a seed chooses beyond its workload.
@@ -91,11 +92,19 @@ impl Stage {
         }
         let (signed, sender) = (self.signed.clone(), life.clone());
         let (switch, witness) = (self.switch.clone(), faults.witness());
+        let rots = workload.faults.iter().any(|it| matches!(it.harm, Harm::CorruptDisk { .. }));
+        let own_faults = faults.clone();
         let tap = Box::new(move |entry: Signed| {
             if is_twin && !switch.is_doubled(witness) {
                 return;
             }
             tracing::debug!("sends {:?} {} {:.6}", entry.kind, entry.number, entry.digest);
+            // A witness that forgot would most likely sign the same hash again, so look at the disk.
+            let is_honest = own_faults.conditions().cheats.is_empty();
+            if entry.kind == Kind::Attestation && is_honest && !rots && !sender.is_dead() {
+                let is_synced = sender.drive.has_synced("promises", &entry.digest.0);
+                assert!(is_synced, "witness {witness} sent tick {} before its sync", entry.number);
+            }
             signed.lock().extend((!sender.is_dead()).then_some(entry));
         });
         let rig = Rig {

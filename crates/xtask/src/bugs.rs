@@ -1,0 +1,68 @@
+//! The bugs that `cargo xtask planted` plants. `journal/planted-bugs.md` says how each was caught.
+
+pub struct Bug {
+    pub name: &'static str,
+    /// A file under `crates/`, a text that it holds once, and what replaces that. There `OLD` stands
+    /// for the text, and `BUG` for whether this bug is switched on.
+    pub edits: &'static [(&'static str, &'static str, &'static str)],
+}
+
+const ATTESTER: &str = "witness/src/attester/mod.rs";
+const CLIENT: &str = "client/src/verify.rs";
+const VOTE: &str = "ordering/src/cuts/vote.rs";
+
+#[rustfmt::skip]
+pub const BUGS: &[Bug] = &[
+    Bug { name: "quorum-one-too-small", edits: &[
+        ("protocol/src/founding.rs", "self.record.quorum.into()", "usize::from(self.record.quorum) - usize::from(BUG)"),
+    ] },
+    Bug { name: "signs-before-finality", edits: &[
+        (ATTESTER, "if !round.is_final ||", "if !(round.is_final || BUG && round.own.is_some()) ||"),
+    ] },
+    Bug { name: "signs-without-comparing", edits: &[
+        (ATTESTER, "round.matching_previews() < self.founding.quorum()", "OLD && !BUG"),
+    ] },
+    Bug { name: "signs-before-the-sync", edits: &[
+        ("witness/src/life/promises.rs", "self.log.after_sync(then);", "if BUG { then(); self.log.after_sync(|| ()) } else { OLD }"),
+    ] },
+    Bug { name: "votes-are-never-synced", edits: &[
+        ("ordering/src/log.rs", "blob.write_at(offset, chunk, WriteOptions::SYNC)",
+            "blob.write_at(offset, chunk, if BUG && name != \"promises\" { WriteOptions::default() } else { WriteOptions::SYNC })"),
+    ] },
+    Bug { name: "history-is-never-synced", edits: &[
+        ("history/src/runtime.rs", "self.sync().await", "if BUG { Ok(()) } else { OLD }"),
+    ] },
+    Bug { name: "votes-right-after-a-wipe", edits: &[
+        ("ordering/src/admission.rs", "if self.voting {\n            return", "self.voting |= BUG; OLD"),
+    ] },
+    Bug { name: "votes-before-the-boundary", edits: &[
+        (VOTE, "founding.boundary_ms(cut.closed) > now + 1_000", "OLD && !BUG"),
+        (VOTE, "cut.closed > founding.tick_at_ms(now).min(saved + TICKS_AHEAD_MAX)", "OLD && !BUG"),
+    ] },
+    Bug { name: "timeouts-never-grow", edits: &[
+        ("ordering/src/engine/patience.rs", "self.strikes += 1;", "self.strikes += u32::from(!BUG);"),
+    ] },
+    Bug { name: "batches-are-not-checked", edits: &[
+        ("ordering/src/lanes/checker.rs", "keys::verify_all(", "BUG || OLD"),
+    ] },
+    Bug { name: "no-sequence-window", edits: &[
+        ("rules/src/tick.rs", "key.window.is_used(request.sequence)", "OLD && !BUG"),
+    ] },
+    Bug { name: "actions-never-expire", edits: &[
+        ("rules/src/tick.rs", "request.expiry.checked_sub(tick)", "OLD.or(BUG.then_some(0))"),
+    ] },
+    Bug { name: "turns-in-hash-map-order", edits: &[
+        ("state/src/turns.rs", "let hash = TURN.",
+            "if BUG { return std::hash::BuildHasher::hash_one(&std::hash::RandomState::new(), citizen); } OLD"),
+    ] },
+    Bug { name: "snapshot-is-not-checked", edits: &[
+        ("state/src/catch_up/replica.rs", "root_of(&theirs) != self.target_of(block)", "OLD && !BUG"),
+        ("state/src/world.rs", "world.roots() == roots", "OLD || BUG"),
+    ] },
+    Bug { name: "client-trusts-scenes", edits: &[
+        (CLIENT, "update.proof.verify(SCENE_DEPTH, &leaves, &header.scenes)", "(if BUG { Ok(()) } else { OLD })"),
+    ] },
+    Bug { name: "client-trusts-receipts", edits: &[
+        (CLIENT, "proof.verify(citizen, header)", "(if BUG { Ok(()) } else { OLD })"),
+    ] },
+];

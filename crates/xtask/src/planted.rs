@@ -1,0 +1,126 @@
+//! Shows that the checks can fail. Every bug of [`BUGS`] goes into one copy of the source, each
+//! behind a switch, so that one build serves all and none comes near the build that ships.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    env, fs,
+    path::Path,
+    process::Command,
+    sync::Mutex,
+    thread,
+};
+
+use crate::{
+    Result,
+    bugs::{BUGS, Bug},
+};
+
+const COPY: &str = "target/planted";
+const SEEDS_MAX: u64 = 1_000;
+const SEEDS_AT_ONCE: u64 = 4;
+/// A bug is not caught by a tick that it happened to make late.
+const ONLY_TIMING: [&str; 2] = ["TwoSeconds", "Recovery"];
+const SWITCH: &str = r#"
+fn planted(bug: &str) -> bool {
+    extern crate std;
+    static BUG: std::sync::OnceLock<std::string::String> = std::sync::OnceLock::new();
+    BUG.get_or_init(|| std::env::var("PLANTED_BUG").unwrap_or_default()) == bug
+}
+"#;
+
+/// Tries the bugs of these names, or all.
+pub fn run(names: &[String]) -> Result {
+    if let Some(name) = names.iter().find(|&name| BUGS.iter().all(|bug| bug.name != name)) {
+        return Err(format!("no bug is called {name}"));
+    }
+    copy_with_bugs().map_err(|error| error.to_string())?;
+    crate::run(COPY, "cargo build --release --locked --target-dir target --bin hollowmere-lab")?;
+
+    let is_wanted = |bug: &&Bug| names.is_empty() || names.iter().any(|name| name == bug.name);
+    let bugs: Vec<_> = BUGS.iter().filter(is_wanted).collect();
+    let caught = hunt(&bugs);
+    println!("\n| Bug | Caught by seed | As |\n| --- | ---: | --- |");
+    for Bug { name, .. } in &bugs {
+        match caught.get(name) {
+            Some((seed, how)) => println!("| `{name}` | {seed} | {how:.150} |"),
+            None => println!("| `{name}` | none of {SEEDS_MAX} | |"),
+        }
+    }
+    let missed = bugs.len() - caught.len();
+    println!("\nplanted: {} passed, {missed} failed", caught.len());
+    if missed == 0 { Ok(()) } else { Err("a planted bug went unnoticed".into()) }
+}
+
+/// Leaves unchanged files alone, so that a second run builds little.
+fn copy_with_bugs() -> std::result::Result<(), Box<dyn std::error::Error>> {
+    let listed = Command::new("git")
+        .args(["ls-files", "--cached", "--others", "--exclude-standard"])
+        .output()?;
+    let mut files = BTreeMap::new();
+    for path in String::from_utf8(listed.stdout)?.lines() {
+        files.extend(fs::read(path).map(|bytes| (path.to_owned(), bytes)));
+    }
+    let mut switched = BTreeSet::new();
+    for Bug { name, edits } in BUGS {
+        for (path, old, new) in *edits {
+            let bytes =
+                files.get_mut(&format!("crates/{path}")).ok_or(format!("{path} is gone"))?;
+            let text = String::from_utf8_lossy(bytes);
+            if text.matches(old).count() != 1 {
+                return Err(format!("{name} no longer fits: {path} must have `{old}` once").into());
+            }
+            let new = new.replace("BUG", &format!("planted({name:?})")).replace("OLD", old);
+            let switch = if switched.insert(path) { SWITCH } else { "" };
+            *bytes = (text.replace(old, &new) + switch).into();
+        }
+    }
+    for (path, bytes) in files {
+        let copy = Path::new(COPY).join(path);
+        if fs::read(&copy).ok().as_ref() != Some(&bytes) {
+            fs::create_dir_all(copy.parent().expect("it is in the copy"))?;
+            fs::write(copy, bytes)?;
+        }
+    }
+    Ok(())
+}
+
+/// For each bug, the lowest seed that fails with it and passes without, and how it fails.
+fn hunt(bugs: &[&'static Bug]) -> BTreeMap<&'static str, (u64, String)> {
+    let firsts = (1..=SEEDS_MAX).step_by(SEEDS_AT_ONCE as usize);
+    let jobs = Mutex::new(firsts.flat_map(|first| bugs.iter().map(move |bug| (bug.name, first))));
+    let caught = Mutex::new(BTreeMap::<_, (u64, String)>::new());
+    let work = || {
+        while let Some((name, first)) = { jobs.lock().expect("no holder panics").next() } {
+            if caught.lock().expect("no holder panics").get(name).is_some_and(|it| it.0 < first) {
+                continue;
+            }
+            let is_the_bugs = |(seed, _): &(u64, String)| failures("", *seed, 1).is_empty();
+            if let Some(found) = failures(name, first, SEEDS_AT_ONCE).into_iter().find(is_the_bugs)
+            {
+                eprintln!("{name}: seed {}: {:.150}", found.0, found.1);
+                let mut caught = caught.lock().expect("no holder panics");
+                let best = caught.entry(name).or_insert(found.clone());
+                *best = found.min(best.clone());
+            }
+        }
+    };
+    let cores = thread::available_parallelism().map_or(1, usize::from);
+    thread::scope(|scope| (0..cores).for_each(|_| drop(scope.spawn(work))));
+    caught.into_inner().expect("no holder panics")
+}
+
+/// Of the seeds from `first` on. Large committees are left out: they cost most and show no more.
+fn failures(bug: &str, first: u64, count: u64) -> Vec<(u64, String)> {
+    let lab =
+        env::current_dir().unwrap_or_default().join(COPY).join("target/release/hollowmere-lab");
+    let seeds = format!("--seeds={first}..{}", first + count);
+    let mut sim = Command::new(lab);
+    sim.env("PLANTED_BUG", bug).args(["sim", &seeds, "--threads=1", "--witnesses-max=10"]);
+    let said = sim.output().expect("it was just built").stdout;
+    let failure = |line: &str| {
+        let (seed, reasons) = line.strip_prefix("seed ")?.split_once(" FAILED: ")?;
+        let is_timing = |reason: &str| ONLY_TIMING.iter().any(|word| reason.starts_with(word));
+        Some((seed.parse().ok()?, reasons.split("; ").find(|it| !is_timing(it))?.to_owned()))
+    };
+    String::from_utf8_lossy(&said).lines().filter_map(failure).collect()
+}
