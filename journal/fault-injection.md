@@ -81,3 +81,18 @@ trial holds the UDP port of the same number, so nobody takes a dead witness's po
 - **A check that fired falsely.** With `--faults-from-outside` the written span of a power cut is wider than the real one, so
   "certified while no side held a quorum" fired. It is not judged for such runs.
 - With 150 ms syncs on every witness, ticks take 2.0 s. After a restart five leaders fail before the timeouts have grown again.
+
+## The three fault trials on a quieter machine
+
+At `c7e56be`, with some other work still running:
+
+| Trial | Outcome |
+| --- | --- |
+| `box-rejoin` | Met. Wait p99 1,165 and 1,304 ms. Signing again after a wipe of 1 GB in 14.7 s, a rollback in 4.7, a full disk in 2.5. |
+| `box-split-vote` | Met. Nothing was certified or signed twice during the split, and the 32 were back 3.0 to 5.9 s after their new build. |
+| `box-outage` | **Missed**: 19 late ticks, and restarts up to 2.5 s over their allowance. Every other promise held, and no tick was late with 21 down or in a split. |
+
+Both misses of `box-outage` are restarts. The 21 replayed about 90 ticks each on 11 to 15 cores and grew by 18 GB in 8 s, with the machine 97% busy.
+The other 43 were all needed; the slowest had executed 1 s after the boundary, and six live leaders timed out. After the power cut, 10.9 s went to
+starting (0.9), opening (1.5), replaying 60 to 70 ticks (5.5) and failed leaders (about 3). Both shrink with a checkpoint's age.
+Later runs are in `bench/results/`.
