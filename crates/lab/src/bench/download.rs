@@ -50,16 +50,13 @@ pub fn run(args: &Args, dir: &Path, threads: &Threads) -> Result<Value> {
         if args.discard { Arc::new(WithoutPages(folder)) } else { Arc::new(folder) };
     let store = Arc::new(Store::open(disk, &stage.committee.founding, threads)?.0);
     let (done, tip) = (AtomicBool::new(false), AtomicU64::new(0));
-    let mut result = runner(dir).start(async |context| {
-        let network = Network::new(&context, &stage, args.peers, args.stalling, threads);
-        thread::scope(|scope| {
-            let playing = scope.spawn(|| play(args, &stage, &network, threads, &done, &tip));
-            let result = futures::executor::block_on(network.download(
-                &stage,
-                store,
-                World::default(),
-                threads,
-            ));
+    let (stage, done, tip) = (&stage, &done, &tip);
+    let mut result = thread::scope(|scope| {
+        runner(dir).start(async |context| {
+            let network = Network::new(&context, stage, args.peers, args.stalling, threads);
+            let served = network.clone();
+            let playing = scope.spawn(move || play(args, stage, &served, threads, done, tip));
+            let result = network.download(stage, store, World::default(), threads).await;
             done.store(true, Relaxed);
             playing.join().expect("it does not panic").and(result)
         })
