@@ -125,6 +125,7 @@ pub fn hear<'a>(
 ) -> Verdict {
     // Even without any records, the history's own chain is checked.
     audits.push(Audit::new(plan));
+    let began = std::time::Instant::now();
     let heard = history.try_for_each(|record| {
         let record = record?;
         let (header, receipts) = (&record.certificate.header, record.receipts()?);
@@ -132,6 +133,7 @@ pub fn hear<'a>(
         anyhow::Ok(())
     });
     let mut verdict = Verdict::default();
+    tracing::info!("the records were held against the history in {:.1?}", began.elapsed());
     if let Err(error) = heard {
         verdict.findings.add(Promise::Saved, format!("{error:#}"));
     }

@@ -52,6 +52,8 @@ struct Draw {
     text: String,
     /// When the last allowance is over, in seconds.
     healthy_s: f64,
+    /// Whether the links are quick and every fault ends.
+    recovers_fully: bool,
 }
 
 pub fn draw(seed: u64) -> (String, Setup) {
@@ -70,7 +72,8 @@ pub fn draw(seed: u64) -> (String, Setup) {
         FoundingRecord::leaders(seed, witnesses).into_iter().map(usize::from).collect();
     let in_line = rng.random_range(0..=3);
     ranked[in_line..].shuffle(&mut rng);
-    let mut draw = Draw { rng, witnesses, ranked, text: String::new(), healthy_s: 0.0 };
+    let mut draw =
+        Draw { rng, witnesses, ranked, text: String::new(), healthy_s: 0.0, recovers_fully: true };
 
     let (entities, state_mb) = (draw.pick(&[120, 400, 1_700]), draw.pick(&[0, 0, 1]));
     draw.line(format!("name = \"seed-{seed}\"\nseed = {seed}\n\n[world]\nwitnesses = {witnesses}"));
@@ -89,6 +92,9 @@ pub fn draw(seed: u64) -> (String, Setup) {
             let kind = draw.kind();
             draw.fault(kind, stormy_s.into(), 12.0);
         }
+    }
+    if seed % 4 >= 2 && draw.recovers_fully {
+        draw.aftershock(seed);
     }
     draw.phases(stormy_s.into());
     let setup = Setup { has_twins: seed % 2 == 1, ..draw.setup() };
@@ -123,6 +129,7 @@ impl Draw {
             55..96 => self.rng.random_range(1..=240),
             _ => self.rng.random_range(260..=1_000),
         };
+        self.recovers_fully = round_trip_ms <= 240;
         let jitter_ms = self.pick(&[0, 10, 10]);
         self.line(format!("\n[network]\nround_trip_ms = {round_trip_ms}\njitter_ms = {jitter_ms}"));
         if self.percent(10) {
@@ -172,7 +179,7 @@ impl Draw {
             "wipe" | "rollback" | "corrupt_disk" | "byzantine" => Some(self.ids(suspects)),
             "diverge" => Some(self.ids(self.witnesses - suspects - 1)),
             _ if self.percent(8) => {
-                for_s = None;
+                (for_s, self.recovers_fully) = (None, false);
                 Some(self.ids(suspects))
             }
             _ => Some(self.anybody()),
@@ -203,6 +210,15 @@ impl Draw {
             _ => 10.0,
         };
         self.healthy_s = self.healthy_s.max(at_s + for_s.unwrap_or(0.0) + allowance_s);
+    }
+
+    /// As soon as all count as healthy, the leader and as many others as may fail do. Whoever only
+    /// seemed to be back must then carry the quorum, on time.
+    fn aftershock(&mut self, seed: u64) {
+        let (at_s, count) = (self.healthy_s.ceil() + (seed % 6) as f64 / 10.0, self.faults_max());
+        self.line(format!("[[fault]]\nat_s = {at_s}\ndo = \"kill\"\nfor_s = 4"));
+        self.line(format!("who = {{ leader = true, count = {count} }}\n"));
+        self.healthy_s = at_s + 2.0;
     }
 
     fn partition(&mut self) -> String {

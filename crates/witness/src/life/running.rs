@@ -271,7 +271,7 @@ impl<E: Runtime> Running<'_, E> {
                     if let Some(ours) =
                         self.doubted.take().filter(|ours| ours.header != certified.header)
                     {
-                        self.note_divergence();
+                        self.note_divergence(certified.tick());
                         self.life.report_divergence(
                             ours,
                             run.executed.world.clone(),
@@ -300,7 +300,7 @@ impl<E: Runtime> Running<'_, E> {
                     stranded = Some(self.stranded(run.header().tick, Some(run.executed)));
                 }
                 Settled::Diverged(run) => {
-                    self.note_divergence();
+                    self.note_divergence(run.header().tick);
                     self.doubted = Some(run.executed);
                 }
             }
@@ -325,12 +325,9 @@ impl<E: Runtime> Running<'_, E> {
         stranded
     }
 
-    fn note_divergence(&mut self) {
+    fn note_divergence(&mut self, tick: Tick) {
         if !std::mem::replace(&mut self.diverged, true) {
-            tracing::error!(
-                tick = self.pipeline.base_tick() + 1,
-                "this witness's hash differs from the quorum's"
-            );
+            tracing::error!(tick, "this witness's hash differs from the quorum's");
             self.life.outlets.status.send_modify(|status| status.divergences += 1);
         }
     }

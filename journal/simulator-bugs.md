@@ -1,0 +1,81 @@
+# Bugs that the simulator found
+
+A seed repeats its run exactly on one commit. On a later one it draws the same faults, but the
+timing shifts, so it may no longer hit the same spot. Each entry names a commit on which it fails or,
+failing that, the commit before its fix. The seeds stay in `crates/lab/tests/simulator.rs`.
+Those that cheats found are in [cheats.md](cheats.md).
+
+None of these gave a wrong answer. Four would have stopped a witness or the whole world for good.
+
+## In the system
+
+### Seed 210: a witness never came back from a full disk
+
+A peer was asking for history just as the disk failed. The answer waited for work on a task that had
+been aborted, so it waited for ever, and it held the history log open. Every restart from the disk then
+failed with "blob already open". Only killing the process would have helped.
+
+Answers and players' reads now end when the stores they use are closed (d75f2cb). The simulated drive
+refuses a second open only because the runtime's documentation says that the real one does.
+
+### Seeds 783 and 12812: on slow links, a term that could not end
+
+Round trips of 575 and 880 ms, and a restart. Two witnesses were in view 33 and two in view 31, each
+pair voting to nullify its own view, so neither vote had a quorum. The engine says a quorum once;
+whoever missed it fetches it, with a timeout of 500 ms. Our timeouts grow when terms fail, and this
+term never failed. So no answer ever came in time.
+
+| Option | Why not, or why |
+| --- | --- |
+| A longer fetch timeout | Moves the cliff, and makes each fetch from a dead peer slower on good links. |
+| Grow the timeouts while nothing happens | They would also grow through every partition, and slow the recovery from it. |
+| **While nothing becomes final, say the newest finalization and the notarizations after it again** | Costs nothing in a healthy world, and works at any distance. |
+
+The first fix (483d6d9) repeated only notarizations. Seed 12812 showed a witness that lacked what the
+others had since finalized and dropped (e3e1f16). 783 fails on d75f2cb and 12812 on 21cd947; later commits draw 12812 differently.
+
+### Seed 2801: after a crash everywhere, all downloaded from each other for ever
+
+All seven disks filled up in the 60 ms between showing tick 8 and writing it to history, and then the
+power failed a few times. Each witness knew from its log of promises that tick 8 was certified, but
+took only the number from that log and threw the certificate away. Being "behind" for 8 s, each began
+to download tick 8 or later, and a downloading witness neither executes nor votes. Fails on 483d6d9.
+
+Three changes (af9aecb), since each closes another way into the same trap:
+
+- The certificates in the log go back into the pipeline, so a witness remakes the tick from its own disk.
+- A witness waits for, or downloads, only a tick that more live peers hold than may lie. If nobody holds it, it votes.
+- A download that began for slowness accepts the witness's own tick, in case the peers lose theirs meanwhile.
+
+About 4,000 seeds with one to six faults had passed without finding it. It took a hail of 19 short ones.
+
+### Seeds 204 and 11185: catching up at ten ticks a second
+
+After 75 s away, a witness needed 11 s to sign again, against an allowance of 10. A history answer ends
+with the peer's file; the fetch asked for 256 ticks at a time, got two, and asked for the rest one round trip
+later. Seeds use files as small as 1 KB, so that sealing and pruning happen at all. Real files are
+short only around restarts, so this one was mild. Jobs now shrink to what answers hold, and run side by side (e3e1f16).
+
+### Seeds 204 and 210 again: the same seed gave different runs
+
+They failed among 600 and passed alone. `tokio::sync::watch` spreads its receivers over eight lists, by
+the thread's random numbers, so it wakes them in a different order each time. We had taken all of
+`tokio::sync` for deterministic. The first guess was that logging changed the run.
+
+Seeding tokio's generator needs an unstable flag. Sorting wake-ups inside the simulator would have left
+the order within a task's own `FuturesUnordered`. So `hollowmere_network::watch` replaces it, and clippy
+bans the other (d75f2cb). A test compares fingerprints between two processes.
+
+## In the checks
+
+A check that fails wrongly is replaced by one as strict. There were three.
+
+- **Seeds 3, 6, 9 and 20 more of the first 187: "the history lacks the last tick".** The run cut all power and read the
+  history logs. But the newest tick is, by design, only in the logs of lanes and promises for 60 ms. Now all witnesses
+  restart after that cut, and must come to the same hashes and move on (82c3f40). So every seed also tests a blackout.
+- **Seed 226: a witness voted twice in one view.** It had been rolled back while all its peers restarted, so none
+  remembered its vote. That is the unnoticed forgetter of [forgetting.md](forgetting.md), who counts among the 21. The audit now counts
+  such a pair of *votes* instead of failing, but only if that witness lost its disk between the two, and the faults left a quorum
+  without word of the first. Two attestations are never excused.
+- **Seed 5821: an "honest" witness showed false scenes.** It had been told to lie, and the world halted before a true tick replaced its
+  last lie. The check was right; the injection now ends with its fault (04933f3).
