@@ -189,16 +189,28 @@ impl Evidence<'_> {
         };
         let while_sent =
             |fault: &&Injected| between(fault) && fault.started_ms <= first.at_ms + RECONNECT_MS;
+        let just_before = |fault: &&Injected| {
+            between(fault) && fault.ended_ms.is_some_and(|ended_ms| ended_ms <= first.at_ms)
+        };
         let lost_disk = |fault: &Injected| {
             matches!(fault.harm, Harm::Wipe | Harm::Rollback { .. } | Harm::CorruptDisk { .. })
         };
         let was_unheard = self.faults_on(first.witness).any(|fault| match fault.harm {
             Harm::Slow { .. } => while_sent(&fault),
-            _ => between(&fault) && fault.started_ms <= first.at_ms,
+            // Its links were still coming up.
+            Harm::Pause | Harm::Diverge { bad_build: true } => just_before(&fault),
+            ref harm => harm.kills() && just_before(&fault),
         });
         let may_not_know = |&peer: &usize| {
             self.faults_on(peer).filter(between).any(|fault| match fault.harm {
-                Harm::Partition { .. } | Harm::Pause => while_sent(&fault),
+                Harm::Pause => while_sent(&fault),
+                Harm::Partition { .. } => {
+                    let has_both =
+                        |side: &Vec<usize>| side.contains(&peer) && side.contains(&first.witness);
+                    while_sent(&fault)
+                        && fault.hits(first.witness)
+                        && !fault.sides.iter().any(has_both)
+                }
                 Harm::DiskFull | Harm::Byzantine { .. } | Harm::Diverge { bad_build: true } => true,
                 ref harm => harm.kills(),
             })

@@ -197,6 +197,25 @@ fn one_hash_breaks_on_a_certificate_while_no_quorum_can_meet() {
 }
 
 #[test]
+fn one_hash_breaks_on_a_forgotten_vote_unless_the_peers_had_lost_it_too() {
+    let forget = |story: &mut Story, kind| {
+        let vote =
+            |at_ms, byte| Signed { at_ms, witness: 3, kind, number: 99, digest: Hash([byte; 32]) };
+        story.signed.extend([vote(3_000, 1), vote(9_000, 2)]);
+        story.fault(Harm::Wipe, &[3], 4_000, 5_000);
+        story.fault(Harm::SlowDisk { delay_ms: 50 }, &[3], 2_000, 3_500);
+        story.fault(Harm::Kill, &[0], 6_000, 6_100);
+    };
+    breaks(&[OneHash], |story| forget(story, tap::Kind::Notarize));
+    for (kind, broken) in [(tap::Kind::Notarize, &[][..]), (tap::Kind::Attestation, &[OneHash])] {
+        breaks(broken, |story| {
+            forget(story, kind);
+            story.fault(Harm::Kill, &[1], 7_000, 7_100);
+        });
+    }
+}
+
+#[test]
 fn replay_breaks_on_a_certified_hash_that_the_inputs_do_not_give() {
     breaks(&[Replay], |story| story.append_false_tick(Vec::new()));
 }
