@@ -30,6 +30,8 @@ pub enum Message {
         votes: Vec<Bytes>,
         finalization: Option<Bytes>,
     },
+    /// The leader's signed proposal, from a voter that heard a vote for another.
+    PassedOn(Bytes),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

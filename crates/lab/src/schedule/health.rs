@@ -68,7 +68,7 @@ impl Health {
     }
 
     /// After a wipe or a rollback the allowance runs only while a quorum of the others is up.
-    /// One that is itself still waiting for its memory is not.
+    /// One that is itself still waiting for its memory is not, nor one that cannot start for a full disk.
     fn run_allowances_of_the_forgetful(&mut self) {
         let edges = |(fault, over_ms): &(Injected, u64)| {
             [fault.started_ms, fault.ended_ms.unwrap_or(NEVER), *over_ms]
@@ -99,7 +99,7 @@ impl Health {
     fn up_at(&self, at_ms: u64) -> usize {
         let stops = |(fault, over_ms): &&(Injected, u64)| match fault.harm {
             _ if forgets(fault) => (fault.started_ms..*over_ms).contains(&at_ms),
-            Harm::Kill | Harm::PowerLoss | Harm::Pause => fault.in_force_at(at_ms),
+            Harm::Kill | Harm::PowerLoss | Harm::Pause | Harm::DiskFull => fault.in_force_at(at_ms),
             _ => false,
         };
         let stopped = |id| self.faults.iter().filter(stops).any(|(fault, _)| fault.hits(id));

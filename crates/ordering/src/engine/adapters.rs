@@ -1,6 +1,7 @@
 //! Everything that the engine calls: it asks us about cuts, reports to us, and uses our links.
 
-use super::{Digest, Final, Quorum, Scheme, View};
+use super::{Digest, Final, Quorum, Scheme, View, proposals::Proposals};
+use crate::message::Message;
 use bytes::Bytes;
 use commonware_actor::{Feedback, Unreliable};
 use commonware_codec::Encode;
@@ -71,6 +72,7 @@ struct Shared {
     /// Holds a few reports per view, and the engine passes a view only with our answer or a quorum.
     reports: mpsc::UnboundedSender<Report>,
     heard: Mutex<Heard>,
+    proposals: Mutex<Proposals>,
 }
 
 struct Heard {
@@ -84,7 +86,7 @@ struct Heard {
 
 impl Links {
     pub fn new(
-        founding: &Founding,
+        founding: &Arc<Founding>,
         me: WitnessId,
         outbox: Arc<dyn Outbox>,
         inbox: Inbox,
@@ -96,8 +98,12 @@ impl Links {
             muted: BTreeSet::new(),
             gossip_turn: 0,
         });
+        let proposals = Mutex::new(Proposals::new(founding.clone()));
         let (reports, receiver) = mpsc::unbounded_channel();
-        (Self(Arc::new(Shared { me, keys, ids, outbox, inbox, reports, heard })), receiver)
+        (
+            Self(Arc::new(Shared { me, keys, ids, outbox, inbox, reports, heard, proposals })),
+            receiver,
+        )
     }
 
     pub fn channel(&self, channel: Channel) -> (Link, Link) {
@@ -114,6 +120,9 @@ impl Links {
                 // A copy, since the message may be a slice of a large buffer.
                 votes.push_front(Bytes::copy_from_slice(&message));
                 votes.truncate(VOTES_KEPT);
+                if let Some(proposal) = self.proposals().handle_vote(from, &votes[0]) {
+                    Message::PassedOn(proposal).send(&*self.0.outbox, To::All);
+                }
             }
             if !heard.muted.contains(&from) {
                 return (from, message);
@@ -140,6 +149,10 @@ impl Links {
         let turns = heard.gossip_turn..heard.gossip_turn + GOSSIP_PEERS.min(count - 1);
         heard.gossip_turn = turns.end % (count - 1);
         turns.map(|turn| To::One(((me + 1 + turn % (count - 1)) % count) as WitnessId)).collect()
+    }
+
+    pub fn proposals(&self) -> MutexGuard<'_, Proposals> {
+        self.0.proposals.lock().expect("no holder panics")
     }
 
     fn heard(&self) -> MutexGuard<'_, Heard> {

@@ -15,11 +15,15 @@ use std::{
     sync::{Arc, Mutex},
     time::{Duration, SystemTime},
 };
+use tokio::sync::Notify;
 
 pub struct Context<E> {
     pub inner: E,
     pub dial: Arc<Mutex<Dial>>,
     pub journal: Journal,
+    /// Ends the voter's present timeout. That is always safe, and the engine has no call for it.
+    pub give_up: Arc<Notify>,
+    pub is_voter: bool,
 }
 
 impl<E: Clock> Clock for Context<E> {
@@ -39,7 +43,16 @@ impl<E: Clock> Clock for Context<E> {
     ) -> impl Future<Output = ()> + Send + 'static + use<E> {
         let left = deadline.duration_since(self.current()).unwrap_or_default();
         // Rounding must not wake the engine just before its deadline, again and again.
-        self.sleep(if left.is_zero() { left } else { left + Duration::from_micros(50) })
+        let sleep =
+            self.sleep(if left.is_zero() { left } else { left + Duration::from_micros(50) });
+        let give_up = self.is_voter.then(|| self.give_up.clone());
+        async move {
+            let Some(give_up) = give_up else { return sleep.await };
+            commonware_macros::select! {
+                () = sleep => {},
+                () = give_up.notified() => {},
+            }
+        }
     }
 }
 
@@ -63,6 +76,8 @@ impl<E: Supervisor> Supervisor for Context<E> {
             inner: self.inner.child(label),
             dial: self.dial.clone(),
             journal: self.journal.clone(),
+            give_up: self.give_up.clone(),
+            is_voter: label == "voter",
         }
     }
 
@@ -86,8 +101,8 @@ impl<E: Spawner> Spawner for Context<E> {
         Fut: Future<Output = T> + Send + 'static,
         T: Send + 'static,
     {
-        let Self { inner, dial, journal } = self;
-        inner.spawn(move |inner| task(Self { inner, dial, journal }))
+        let Self { inner, dial, journal, give_up, is_voter } = self;
+        inner.spawn(move |inner| task(Self { inner, dial, journal, give_up, is_voter }))
     }
 
     fn stop(

@@ -4,6 +4,7 @@ mod adapters;
 mod context;
 mod journal;
 mod patience;
+mod proposals;
 
 pub(crate) use adapters::{Links, Question, Report};
 pub(crate) use journal::Journal;
@@ -16,7 +17,7 @@ use commonware_consensus::{
     simplex::{
         self, Floor, ForwardPolicy, SkipBudget, SkipPolicy,
         elector::{self, Scheduled, Terms},
-        types::{Artifact, Attributable, Certificate},
+        types::{Artifact, Attributable, Certificate, Notarize},
     },
     types::{Epoch, Participant, Round, TermLength, ViewDelta},
 };
@@ -35,6 +36,7 @@ use hollowmere_protocol::{
 };
 use rand::CryptoRng;
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use tokio::sync::Notify;
 
 pub type Digest = commonware_cryptography::blake3::Digest;
 pub type Scheme = simplex::scheme::ed25519::Scheme;
@@ -98,6 +100,7 @@ pub(crate) struct Engine {
     pub patience: Patience,
     /// The votes that its journal held at this start.
     remembered: BTreeSet<Bytes>,
+    give_up: Arc<Notify>,
 }
 
 impl Engine {
@@ -109,7 +112,8 @@ impl Engine {
         journal: Journal,
     ) -> (Self, Option<Final>) {
         let (scheme, patience) = (scheme(&founding, key), Patience::new(context.current()));
-        let mut engine = Self { scheme, founding, journal, patience, remembered: BTreeSet::new() };
+        let (remembered, give_up) = Default::default();
+        let mut engine = Self { scheme, founding, journal, patience, remembered, give_up };
         match engine.read_journal(context).await {
             Ok(newest) => (engine, newest),
             Err(error) => {
@@ -127,7 +131,18 @@ impl Engine {
     }
 
     fn context<E>(&self, inner: E) -> context::Context<E> {
-        context::Context { inner, dial: self.patience.dial.clone(), journal: self.journal.clone() }
+        let (dial, journal) = (self.patience.dial.clone(), self.journal.clone());
+        context::Context { inner, dial, journal, give_up: self.give_up.clone(), is_voter: false }
+    }
+
+    /// Times out the present view now, if its term's leader really signed this.
+    pub fn convict(&self, vote: &Notarize<Scheme, Digest>, rng: &mut impl CryptoRng) -> bool {
+        let leader = leader_of(&self.founding, vote.view().get());
+        let signer = self.scheme.participants().get(usize::from(vote.signer()));
+        let is_guilty = signer == self.founding.commonware_keys().nth(leader.into()).as_ref()
+            && vote.proposal.round.epoch() == Epoch::zero()
+            && vote.verify(rng, &self.scheme, &Sequential);
+        is_guilty.then(|| self.give_up.notify_one()).is_some()
     }
 
     async fn read_journal(

@@ -169,6 +169,7 @@ impl Orderer {
                 self.peers[usize::from(from)].holds = heads
             }
             Message::Holds(_) => {}
+            Message::PassedOn(proposal) => self.handle_passed_on(from, &proposal, rng),
             Message::Want(wanted) => self.serve(from, &wanted, now),
             Message::RollCall { start } => {
                 let finalization = self

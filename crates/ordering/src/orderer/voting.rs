@@ -3,14 +3,15 @@
 
 use super::{Orderer, SILENT_MS};
 use crate::{
-    Millis,
+    Millis, Standing,
     cuts::{self, ClosedCut, Cut, Demands, Verdict},
     engine::{self, Digest, Final, Question, Report, SLOT_MS, View},
     message::Message,
 };
 use bytes::Bytes;
 use hollowmere_network::{Channel, To};
-use hollowmere_protocol::Hash;
+use hollowmere_protocol::{Hash, WitnessId};
+use rand::CryptoRng;
 use std::{collections::BTreeMap, sync::Arc};
 
 /// How far a leader may seem to lag before it is refused: a hop, a fetch, and some clock error.
@@ -30,6 +31,8 @@ pub struct Ballots {
     notarized: BTreeMap<View, Bytes>,
     /// When a view last became final, or the quorums were last repeated.
     news_at: Millis,
+    /// Where the last term ends whose leader was caught proposing two cuts.
+    convicted: View,
 }
 
 impl Orderer {
@@ -90,6 +93,27 @@ impl Orderer {
                 tracing::info!(leader, alive, next = self.leader(), "the leader is replaced");
             }
             Report::Notarized(..) | Report::Final(_) | Report::Nullified(_) => {}
+        }
+    }
+
+    pub(super) fn handle_passed_on(
+        &mut self,
+        from: WitnessId,
+        bytes: &Bytes,
+        rng: &mut impl CryptoRng,
+    ) {
+        let Some((view, vote)) = self.parts.links.proposals().handle_passed_on(from, bytes) else {
+            return;
+        };
+        let term = engine::next_term(view);
+        let is_news = term == engine::next_term(self.view) && term != self.ballots.convicted;
+        if is_news && self.standing == Standing::Voting && self.parts.engine.convict(&vote, rng) {
+            self.ballots.convicted = term;
+            tracing::warn!(
+                leader = self.leader(),
+                view,
+                "the leader signed two proposals for one view"
+            );
         }
     }
 
