@@ -15,7 +15,8 @@ use std::collections::BTreeMap;
 const HALT_MS: Millis = 2_500;
 /// How long to watch for another process on this key, before the first vote.
 const TWIN_WATCH_MS: Millis = 700;
-const TWIN_MEMORY_MS: Millis = 10_000;
+/// A live twin shows itself again within a second. One that was stopped must not cost the whole allowance.
+const TWIN_MEMORY_MS: Millis = 5_000;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Standing {
