@@ -81,8 +81,10 @@ async fn run(
 ) -> Result<Infallible, Error> {
     let Config { founding, key, outbox, inbox, door, threads, mut progress } = config;
     let me = founding.witness_with(&key.ed25519().public()).expect("the key is a witness's");
+    // All witnesses log the same bytes. With equal segments they would all be busy in the same tick.
+    let segment_bytes = (8 << 20) + context.next_u32() as usize % (8 << 20);
     let Opened { log, entries, mut writer } =
-        Log::open(context.child("log"), "lanes", 16 << 20).await?;
+        Log::open(context.child("log"), "lanes", segment_bytes).await?;
     let journal = Journal::recover(log.clone(), &entries);
     let (engine, journaled) = Engine::open(&context, founding.clone(), &key, journal).await;
     let (links, mut reports) = Links::new(&founding, me, outbox.clone(), inbox.clone());

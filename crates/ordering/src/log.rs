@@ -12,7 +12,7 @@ use std::{
     collections::VecDeque,
     sync::{Arc, Mutex, MutexGuard},
 };
-use tokio::sync::Notify;
+use tokio::sync::{Notify, mpsc};
 
 const CHECKSUM: Domain = Domain::named("hollowmere/log");
 /// This much is written without being asked, which keeps the sync before a vote small.
@@ -67,7 +67,10 @@ impl Log {
         let log = Self { shared: Arc::new((Mutex::new(unwritten), Notify::new())), segment_bytes };
         let writing = log.clone();
         let writer = context.spawn(move |context| async move {
-            let Err(error) = writing.write(context, name, segment, segments.into()).await;
+            let (doomed, to_remove) = mpsc::unbounded_channel();
+            let write = writing.write(&context, name, segment, segments.into(), doomed);
+            let Err(error) =
+                futures::future::try_join(write, remove(&context, name, to_remove)).await;
             error
         });
         Ok(Opened { log, entries, writer })
@@ -116,10 +119,11 @@ impl Log {
 
     async fn write(
         self,
-        context: impl Runtime,
+        context: &impl Runtime,
         name: &str,
         mut segment: Segment,
         mut older: VecDeque<Segment>,
+        doomed: mpsc::UnboundedSender<Segment>,
     ) -> Result<std::convert::Infallible, Error> {
         let (mut blob, mut length) = context.open(name, &segment.to_be_bytes()).await?;
         loop {
@@ -140,10 +144,22 @@ impl Log {
             }
             waiters.into_iter().for_each(|then| then());
             while let Some(old) = older.pop_front_if(|old| *old < keep_from) {
-                context.remove(name, Some(&old.to_be_bytes())).await?;
+                let _ = doomed.send(old);
             }
         }
     }
+}
+
+/// Beside the writer, since freeing a large file can take longer than a vote may wait.
+async fn remove(
+    context: &impl Runtime,
+    name: &str,
+    mut segments: mpsc::UnboundedReceiver<Segment>,
+) -> Result<(), Error> {
+    while let Some(segment) = segments.recv().await {
+        context.remove(name, Some(&segment.to_be_bytes())).await?;
+    }
+    Ok(())
 }
 
 async fn read_segment(

@@ -92,7 +92,10 @@ pub async fn live<E: Runtime>(
 ) -> Result<Infallible, Error> {
     let (founding, started_at) = (config.founding.clone(), ordering::now(&context));
     let (promises, promised, log_failed) = Promises::open(context.child("promises")).await?;
-    let history = History::open(context.child("history"), config.history.clone()).await?;
+    // Uneven sizes keep the witnesses from all archiving in the same tick.
+    let mut history = config.history.clone();
+    history.segment_bytes -= context.next_u32() as usize % history.segment_bytes.div_ceil(2);
+    let history = History::open(context.child("history"), history).await?;
     let shown = promised.iter().filter_map(|promise| match promise {
         Promise::Shown(certificate) => Some(certificate),
         Promise::Signed(_) => None,
