@@ -19,7 +19,7 @@ const COPY: &str = "target/planted";
 const SEEDS_MAX: u64 = 1_000;
 const SEEDS_AT_ONCE: u64 = 4;
 /// A bug is not caught by a tick that it happened to make late.
-const ONLY_TIMING: [&str; 2] = ["TwoSeconds", "Recovery"];
+const ONLY_TIMING: [&str; 2] = ["TwoSeconds:", "Recovery:"];
 const SWITCH: &str = r#"
 fn planted(bug: &str) -> bool {
     extern crate std;
@@ -119,8 +119,11 @@ fn failures(bug: &str, first: u64, count: u64) -> Vec<(u64, String)> {
     let said = sim.output().expect("it was just built").stdout;
     let failure = |line: &str| {
         let (seed, reasons) = line.strip_prefix("seed ")?.split_once(" FAILED: ")?;
-        let is_timing = |reason: &str| ONLY_TIMING.iter().any(|word| reason.starts_with(word));
-        Some((seed.parse().ok()?, reasons.split("; ").find(|it| !is_timing(it))?.to_owned()))
+        let is_timing = |reason: &&str| ONLY_TIMING.iter().any(|word| reason.starts_with(word));
+        let mut reasons = reasons.split("; ").filter(|it| it.starts_with(char::is_uppercase));
+        // A failed assertion is the cause of whatever else broke.
+        let panic = reasons.clone().find(|it| it.starts_with("Panic"));
+        Some((seed.parse().ok()?, panic.or(reasons.find(|it| !is_timing(it)))?.to_owned()))
     };
     String::from_utf8_lossy(&said).lines().filter_map(failure).collect()
 }

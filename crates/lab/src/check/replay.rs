@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, path::Path, sync::Arc};
 
 use anyhow::Result;
 use hollowmere::replay::{Replay, Source};
-use hollowmere_protocol::{Founding, Tick, TickRecord};
+use hollowmere_protocol::{Action, Founding, Tick, TickRecord};
 use hollowmere_state::{Execute, Executed, Executor, Threads, World};
 
 use super::{Findings, Promise, Verdict};
@@ -41,6 +41,10 @@ pub fn replay_in_memory(
     let executor = Executor::new(founding.clone(), Threads::ONE);
     let mut state = (World::first(&founding.world, &Threads::ONE), founding.first_header());
     for record in history {
+        if !Action::check_all(record.inputs.iter(), founding, &mut rand::rng()) {
+            let case = format!("tick {} holds an action that its key did not sign", record.tick());
+            findings.add(Promise::Replay, case);
+        }
         let executed = executor.execute(&state.0, &state.1, &record.inputs).ok();
         let Some(executed) = executed.filter(|it| it.header == record.certificate.header) else {
             let case = format!("executing tick {} does not give the certified hash", record.tick());
