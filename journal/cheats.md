@@ -35,7 +35,11 @@ The machine was shared throughout.
 | The same as real processes, while the load on 32 cores rose to 400 | wait p99 5.0 s, and every promise but the 2 s: **71 late ticks**. One is the same tick as above, at 2,513 ms, where both cheats led in turn. The rest began at 87 s, and may be the machine's: ticks took 690 ms before any cheat |
 | `box-cheats` with 100 bots, 21 of 64, simulated | stopped for time during the last cheat, so never judged. Until then no witness had reported a lost quorum |
 
-`box-cheats` itself was not run for this entry.
+**`box-cheats` itself failed its only run**, at 78a7014: 188 late ticks, and 140 charges against honest witnesses. Nothing forked, was lost or applied twice.
+The machine was busy: the 64 witnesses got 11 to 17 cores between them, and ticks were late at 49 s already, with no cheat in force.
+The charges that the report lists are false scenes from 4 s after `lie_to_clients` ended. The bots read their frames up to 29 s late (22 s at the 99th
+percentile), so those were probably sent during the fault, but that is not proved. The long run of late ticks begins with `wrong_hash`, which makes each witness
+check up to 21 shares one by one: by arithmetic, 2.5 more cores in all. It needs a quiet machine before it says anything about the code.
 
 ## What they found
 
