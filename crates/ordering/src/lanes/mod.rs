@@ -6,6 +6,7 @@ mod checker;
 mod door;
 mod lane;
 mod own;
+mod throttle;
 mod timing;
 
 pub use batch::{Batch, BatchBody, Head};
@@ -13,6 +14,7 @@ pub(crate) use checker::{Arrival, Checker};
 pub use door::{Busy, Door};
 pub(crate) use lane::{Lane, Path};
 pub(crate) use own::OwnLane;
+pub(crate) use throttle::Throttle;
 pub(crate) use timing::{Lags, next_seal};
 
 /// The most batches of one lane in one cut, and the most that an owner has in flight.

@@ -39,12 +39,19 @@ impl Orderer {
         for batch in
             self.own.seal(self.parts.door.take(), self.admission.start(), announce, now, closing)
         {
+            self.throttle.count(batch.actions.len());
             self.parts.outbox.send(To::All, Channel::Batches, batch.bytes.clone());
             self.hold(batch);
         }
         if closing || self.door_opened_at + Millis::from(founding.tick_ms) < now {
             self.door_opened_at = now;
-            self.parts.door.open_for(if self.progress.caught_up { self.own.room() } else { 0 });
+            let waiting = self.final_tick().saturating_sub(self.progress.saved);
+            let limit = self.throttle.next_limit(waiting, founding.lane_quota as usize);
+            self.parts.door.open_for(if self.progress.caught_up {
+                self.own.room().min(limit)
+            } else {
+                0
+            });
         }
         lanes::next_seal(&founding, now, lead_ms).0
     }
