@@ -223,8 +223,12 @@ impl Plan {
         let job_end = job.expect("an ask in flight has its job").end;
         if job_end == self.unplanned.start {
             self.unplanned.start = end;
-        } else if end < job_end {
-            self.jobs.insert(end, Job { end: job_end, large: false, records: Vec::new() });
+        } else {
+            // As one job, the rest would come one short answer at a time.
+            for start in (end..job_end).step_by(self.ticks_per_job as usize) {
+                let end = job_end.min(start + self.ticks_per_job);
+                self.jobs.insert(start, Job { end, large: false, records: Vec::new() });
+            }
         }
     }
 }
