@@ -12,10 +12,16 @@ Its reports, the failing ones too, are in `audit/reports/`.
 | 2 | `292899c4` | **A fork, with no cheat.** Of 7, two were cut off at tick 18 and five went on to 24. Three of the five were wiped and started beside the two. They vouched for each other, and certified other hashes from tick 19. Afterwards a witness with the true ticks "repaired" itself onto the fork | `a_third_wiped_meet_the_stale` |
 | 3 | `292899c4` | A follower on an old disk served tick 3 as the newest after tick 8 had been seen, on the word of a witness that was not ready itself | `all_killed_and_an_old_disk_returns_first` |
 | 4 | `30e42da4` | In 2 of 5 tries a wiped witness completed a quorum in a halt, where the guide says that it waits for a quorum of the others. No fork came of it | `wiped_witness_would_complete_the_quorum` |
+| 5 | `30e42da4` | On a machine with a busy disk, nodes took up to 97 s from their start to their first line of log | any start |
+| 6 | `598915d0` | After the fix for 4, more than a third wiped at once halt the world for good, with all connected and the others holding every tick | `a_third_wiped_at_once` |
+| 7 | `598915d0` | With 7 witnesses, one that had forgotten its votes still completed a quorum in a halt | `…_would_complete_the_quorum` |
+| 8 | `598915d0` | A rolled-back witness served tick 77 as the newest after 79 had been seen, while its peers were starting | `all_killed_and_an_old_disk_returns_first` |
+| 9 | `598915d0` | One disk of 18, started alone, did not write the record of the last tick that its witness had shown | a kill just after a tick |
 
 Finding 1 was a wrong sentence: the certificate and the inputs are on disk, in other files. The check was replaced by one of the corrected
 sentence: a copy of such a disk, started with every peer dead, must write the tick's record. It asks less of a follower, which may lack that one tick.
-Finding 2 was fixed in `30e42da4`.
+Finding 2 was fixed in `30e42da4`, and 3 in `598915d0`. The late ticks in the report on `30e42da4` fell while the machine had five times more work than cores.
+A run that gets stuck gathers no history, so the checks that need it fail too, as in the report on `598915d0`.
 
 The story of finding 2 also forks with three disks **rolled back**. To those five, that is the same as a bare quorum that restarts, which
 must work. The only other choice is to wait for everybody after each restart, so it is a stated limit: old logs count among the third.
@@ -34,7 +40,7 @@ receipts, what `ready` means in `/v1/status`, what a running witness answers whi
 
 ## Wrong guesses
 
-- I expected trouble from single faults and from the bytes. There was none; three of the four findings needed overlapping faults.
+- I expected trouble from single faults and from the bytes. There was none; most findings needed overlapping faults.
 - I thought that finding 1 would lose a tick if all were killed at that instant. The same tick came back every time.
 - I thought that a third of the witnesses wiped at once would halt the world for good. It resumed in 4 s, and asking how it could led to finding 2.
 - I first blamed finding 4 on the fix for 2. It is a race, and three clean tries on the older program show nothing.
