@@ -66,9 +66,28 @@ Seeding tokio's generator needs an unstable flag. Sorting wake-ups inside the si
 the order within a task's own `FuturesUnordered`. So `hollowmere_network::watch` replaces it, and clippy
 bans the other (d75f2cb). A test compares fingerprints between two processes.
 
+### Seed 20116: the same, once more
+
+That fix shrank only new jobs. One that was planned large still came a short answer at a time, and its finished pieces filled the
+window. The rest of a short answer is now cut into jobs at once (8373b55). This also helps where empty ticks are followed by busy ones.
+The cause was read from the code: the seed fails on cf8ec7b, but had stopped failing before this change.
+
+### Seeds 20256, 23014 and 23328: two equivocating leaders in a row made a tick late
+
+By 110 to 320 ms, in three of about 6,500 seeds at c7e56be. Where neither cut gets a quorum, the engine waits out its longest timeout, 680 ms, and
+then a hop. The known miss begins only at four leaders in a row. Now a voter that hears a vote for another cut passes on the proposal that it
+was given, and whoever holds two, both signed by the leader, times out at once (dd29d5c). The engine has no call for that, so we end its
+voter's sleep early; a timeout is local policy, and never unsafe. The first idea, to set the engine's clock forward, would also have aged its record of who was last
+heard, and could have made it skip the next leader.
+
+### Seed 25277: a witness sat out its whole allowance for a twin that was gone
+
+It refused to sign for 10 s after the last sign of another process on its key, and the allowance is 10 s. A live twin
+shows itself again within a second, so now it is 5 s (ca35d11). Fails on dd29d5c.
+
 ## In the checks
 
-A check that fails wrongly is replaced by one as strict. There were three.
+A check that fails wrongly is replaced by one as strict. Each change was read by somebody who had not made it.
 
 - **Seeds 3, 6, 9 and 20 more of the first 187: "the history lacks the last tick".** The run cut all power and read the
   history logs. But the newest tick is, by design, only in the logs of lanes and promises for 60 ms. Now all witnesses
@@ -76,6 +95,9 @@ A check that fails wrongly is replaced by one as strict. There were three.
 - **Seed 226: a witness voted twice in one view.** It had been rolled back while all its peers restarted, so none
   remembered its vote. That is the unnoticed forgetter of [forgetting.md](forgetting.md), who counts among the 21. The audit now counts
   such a pair of *votes* instead of failing, but only if that witness lost its disk between the two, and the faults left a quorum
-  without word of the first. Two attestations are never excused.
+  without word of the first. Two attestations are never excused. The review found the first version too wide, since it took a slow disk or a wrong clock
+  for faults that silence a witness.
 - **Seed 5821: an "honest" witness showed false scenes.** It had been told to lie, and the world halted before a true tick replaced its
   last lie. The check was right; the injection now ends with its fault (04933f3).
+- **Seed 23776: a wiped witness was "overdue" while five others had full disks.** It waited, as designed, for a quorum of the others. Its allowance
+  runs only while they are up, and a witness that cannot start for a full disk had counted as up. This change is more lenient, in that overlap alone.

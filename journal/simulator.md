@@ -36,3 +36,47 @@ Computing takes no simulated time beyond a fixed few milliseconds, so it says no
 transport and the gateway's server are covered by trials alone. A state checkpoint happens in one instant, so a fuse seldom lands inside one; the
 state crate's own tests do that. `hollowmere-lab sim workloads/smoke.toml` gives a wait p99 of 1,135 ms where the first real trial gave 1,299.
 
+## The 2 s promise at its worst
+
+`hollowmere-lab leaders`: 64 simulated witnesses, 200 ms apart, with next to no computing time. A healthy tick takes 430 ms, so add whatever
+more a real one takes. The slowest tick in ms, least and most over four moments within a tick ([all runs](../bench/results/leaders)):
+
+| Leaders in a row | 1 | 2 | 3 | 4 | 6 | 8 | 9 | 14 | 21 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| dead | 545-846 | 653-1,350 | 760-1,458 | 867-1,566 | 1,085-1,781 | 1,302-1,997 | 1,410-**2,105** | 1,958-**2,654** | **3,151-3,448** |
+| mute: they vote, and propose nothing | 546-844 | 1,052-1,349 | 1,558-1,856 | **2,064-2,361** | **3,074-3,373** | **4,486-4,784** | **5,490-5,790** | **13,519-13,817** | **49,660-49,959** |
+
+With the leader and 20 others killed at random, over 500 seeds: median 857 ms, p99 1,474, worst 1,694, none late. The longest run of dead leaders drawn was five.
+
+A dead leader costs a hop, and a mute one 500 ms. From the sixth mute one on it gets much worse, and that is our own doing: five failed terms
+of leaders that were alive look like a slow network, so the timeouts grow. Without that, 21 would take about 11 s. The two could be told apart, since on a
+slow network a proposal does come, only late. We did not try it: a mistake there stops a slow world for good, and a cheat could propose late as well.
+
+Ways to shorten it that we looked at:
+
+| Way | Verdict |
+| --- | --- |
+| Elect only among those who seem alive | Breaks the engine's rule that electing is pure. |
+| Vote ahead, outside the engine, to nullify the terms of leaders who seem dead | The engine would not know of those votes, and could finalize in such a term. Unsafe. |
+| End the term once a third have voted to nullify | Saves nothing in the cases above, where all time out together. And a laggard could hit the next term instead. |
+| **End the term on proof that the leader signed two proposals** | Built. Two equivocating leaders in a row: 2,525 ms before, 1,354 after. |
+
+What remains beside the table: a cheat that proposes at the last moment and names a batch which nobody can fetch would use the whole 680 ms
+and a hop. By arithmetic, two such leaders in a row can make a tick late. None of our cheats does this.
+
+## Slow networks and wrong clocks
+
+64 simulated witnesses at 8373b55, one run each, from [bench/slow-networks](../bench/slow-networks). Times in ms.
+
+| Workload | Slowest tick while adapting | Then: tick p50 / max | Wait p99 |
+| --- | --- | --- | --- |
+| round trip 400 ms | 828 | 826 / 828 | 1,663 |
+| round trip 600 ms | 2,274 | 1,237 / 1,243 | 2,154 |
+| round trip 1 s | 5,185 | 2,026 / 2,027 | 3,140 |
+| 200 ms, then 1 s for 34 s | 7,653 | 2,026 / 2,027 | 3,191 |
+| ...and 200 ms again | 643 | 426 / 427 | 1,295 |
+| the leader and 20 others 5 s ahead | 620 | 433 / 434 | 1,320 |
+| the leader and 20 others 5 s behind | 1,150 | 433 / 434 | 1,173 |
+
+So the world settles at four hops on any of these links. No tick was certified before its boundary. As the clocks jumped back, a few
+actions waited 3.6 s.
