@@ -1,0 +1,55 @@
+# Planted bugs
+
+Ten thousand passing seeds mean little unless a seed can fail. `cargo xtask planted [BUG…]` plants sixteen bugs, one at a time, and
+runs the simulator's seeds from 1 upwards until one fails. **Fifteen are caught. One is not, so the command fails.**
+
+## How
+
+Features or `cfg`s would put the bugs into the source that ships. A patch for each would cost sixteen builds of two minutes, and
+break whenever a neighbouring line moved. So [`bugs.rs`](../crates/xtask/src/bugs.rs) names a short text and its replacement for each.
+All go into one copy under `target/`, each behind a switch in the environment. A text that no longer fits stops the command, by name.
+
+A seed counts only if it passes without the bug, and not if it merely has a late tick or a slow recovery. Seeds with more
+than ten witnesses are skipped.
+
+## Results
+
+At `552ff74`. The build took two minutes and the hunt under three, on 24 shared cores. Seed numbers move when the code does.
+
+| Bug | First seed | Seen as |
+| --- | ---: | --- |
+| a quorum one too small (42 of 64) | 15 | a tick that a player saw is not in the history |
+| signs before the inputs are final | 6 | two hashes signed for one tick |
+| signs without comparing previews | 1 | two hashes signed for one tick |
+| sends an attestation before its sync | 2 | the attestation is not on the disk |
+| never syncs its lanes and votes | 1 | actions without a fate |
+| never syncs history | 1 | a tick that a player saw is not in the history |
+| votes at once after a start, also a wipe | 1 | two votes in one view |
+| votes for a tick before its boundary | 114 | a certificate before its boundary |
+| timeouts never grow | 6 | actions without a fate |
+| does not check a batch's signatures | 2 | a certified action that its key did not sign |
+| no sequence window | 1 | a number used twice |
+| actions never expire | 1 | an expired action applied |
+| citizens take turns in hash-map order | 1 | actions without a fate |
+| a client does not check scenes | 11 | a bot was shown false scenes |
+| a client does not check receipts | 169 | a bot was told a fate that the history denies |
+| **a snapshot's entities are not checked** | **none of 1,000** | |
+
+## What it found
+
+- **The simulator's replay never checked players' signatures**, though `hollowmere replay` does. A witness that let forged actions into
+  a tick passed some 480 seeds. With the check, seed 2 catches it.
+- **Sending before the sync needed a check of its own.** A witness that forgets an attestation computes the same hash again, so we
+  expected nothing outside to change, and did not try without. The simulator now looks at the synced bytes of the drive as each
+  attestation leaves, except in seeds that corrupt disks. It fired in none of 187 seeds without a bug.
+- The first hunt also missed the early vote, by our own mistake: it took "certified before its boundary" for a late tick.
+
+## The miss
+
+At `0f26d2d` seed 191 caught the unchecked snapshot: a witness served scenes that were not the certified ones. After other changes to the
+code and the seeds, none of 1,000 does. A download must be under way while another witness cheats, and the cheat flips one random bit in
+only a third of its answers. Two workloads written for it (ten witnesses, two such cheats, one wipe and then four) ran the very same with and
+without the bug, so no false entity reached the check. We did not find out where those bits went. So **the seeds say almost nothing about
+this check**, and the `bad_snapshot` cheat should learn to forge a well-formed entity.
+
+Two of the others needed over a hundred seeds, so a few hundred are the least that is worth running.
