@@ -40,10 +40,12 @@ witness may instead trust its disk, if 42 others have answered a roll call that 
 none has shown a vote that
 
 - its key really signed (so a cheat cannot keep it out with a lie),
-- is in a view after the newest finalization that anybody showed, and
+- is in a view after its own journal's newest finalization, and
 - its journal lacks.
 
-One that is shown such a vote waits until the world has finalized that view without it.
+One that is shown such a vote knows that its disk is old, and is treated like one whose disk is empty (below).
+At first we looked only at views that *nobody* knew to be final, since older votes can do no harm. The audit showed what that misses:
+an old vote is harmless in itself, but it proves that there may be newer ones which nobody has shown.
 
 ### A fork that this allowed
 
@@ -55,8 +57,12 @@ but an empty one knows that it is empty.
 
 Now a witness that has not voted on its present disk vouches for nothing. Its answers to a roll call and its
 reports of how far the world is count only while nobody knows of any closed tick, that is, at the founding.
-Nor does it ever take the second way itself: the audit's next pass showed that it did, in 2 runs of 5, when its last vote
-happened to be settled. The price is that a witness which starts for the first time after tick 1 cannot end a halt either.
+Nor may it take the second way on a mere quorum's word: the audit's next pass showed that it did, in 2 runs of 5.
+
+Our first fix for that barred it for good, and the pass after found the other ditch: with 2 of 4 wiped the world never resumed, although everybody was there.
+So there is a third way. If **every** other witness has answered, and at least 22 remember, then nobody is left who could know more. It writes the votes that
+they showed into its journal, so that the engine contradicts none, and goes on.
+
 And a witness that is shown a certificate which contradicts the tick before it stops and keeps both,
 where it used to take the difference for its own divergence and follow the fork.
 
@@ -79,6 +85,6 @@ later view, or a batch in its lane that it did not seal, makes it refuse and say
   only ones that have restarted since, as peers keep votes in memory), counts among the 21 faults.
 - 22 or more *rolled back* together, and joined only to 21 that are as stale, can still fork the world. From
   inside, that is a bare quorum after a power cut.
-- If 22 or more are wiped, or *shown* to have forgotten, at once, the rest are no quorum and the world stays
-  halted. That is the price of never guessing.
+- If 22 or more are known to have forgotten at once, the world stays halted until all 64 are connected, and one cheat that stays
+  silent can prolong that. If 43 or more have, it stays halted. That is the price of never guessing.
 - Twins on opposite sides of a split cannot see each other, and count as one cheat.

@@ -43,7 +43,7 @@ pub struct Progress {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Status {
     pub standing: Standing,
-    /// False until it has voted on this disk.
+    /// False for a disk that is known to be empty or old, until it votes again.
     pub remembers: bool,
     pub leader: WitnessId,
     /// The newest tick whose inputs are final.
@@ -104,8 +104,9 @@ async fn run(
         let new_status = orderer.status();
         status.send_if_modified(|status| std::mem::replace(status, new_status) != new_status);
         if voting.is_none() && orderer.standing == Standing::Voting {
-            let engine = &orderer.parts.engine;
-            voting = Some(engine.start(context.child("engine"), orderer.newest_final(), &links));
+            let (floor, engine) = (orderer.newest_final(), &mut orderer.parts.engine);
+            engine.adopt_recalled(&context).await.map_err(|_| Error::Engine)?;
+            voting = Some(engine.start(context.child("engine"), floor, &links));
         }
         // Until the engine runs, its channels are ours to read.
         let (engine_stopped, overheard) = match &mut voting {

@@ -4,11 +4,12 @@
 //! It draws a random number and puts it in its lane. A final cut that holds the number was proposed
 //! after this start, so nothing that it signed before can concern a later view. If no cut comes,
 //! because the world is halted, it may instead trust its disk, once all but the possible cheats
-//! have answered its roll call and none has shown a vote that the disk lacks. An empty disk
-//! can neither be trusted nor speak for another, except at the founding, when every disk is empty.
+//! have answered its roll call and none has shown a vote that the disk lacks. A disk that is
+//! known to be empty or old can neither be trusted nor speak for another. Then only an answer from
+//! *every* other witness will do, since nobody is left who could know more.
 
 use crate::{Millis, engine::View};
-use hollowmere_protocol::WitnessId;
+use hollowmere_protocol::{Founding, WitnessId};
 use std::collections::BTreeMap;
 
 /// No new cut for this long, and the world is taken to be halted.
@@ -31,12 +32,13 @@ pub enum Standing {
 
 pub struct Admission {
     start: u64,
-    /// How many others must answer: with this witness, a quorum.
-    answers_needed: usize,
+    witness_count: usize,
+    quorum: usize,
     /// With whether each remembers having voted.
     answered: BTreeMap<WitnessId, bool>,
-    /// Whether its own disk holds any vote, and whether the world has closed a tick.
+    /// Whether its disk holds votes, and has not been shown to lack any.
     remembers: bool,
+    /// Whether the world has closed a tick. Until then every disk is empty, and rightly so.
     has_past: bool,
     /// The newest view in which its key signed something that the disk lacks.
     forgotten: View,
@@ -48,10 +50,11 @@ pub struct Admission {
 }
 
 impl Admission {
-    pub fn new(start: u64, quorum: usize, remembers: bool, now: Millis) -> Self {
+    pub fn new(start: u64, founding: &Founding, remembers: bool, now: Millis) -> Self {
         Self {
             start,
-            answers_needed: quorum - 1,
+            witness_count: founding.witnesses.len(),
+            quorum: founding.quorum(),
             answered: BTreeMap::new(),
             remembers,
             has_past: false,
@@ -72,9 +75,15 @@ impl Admission {
         !self.voting && self.held.is_none()
     }
 
-    /// Votes up to this view would tell it nothing new.
-    pub fn settled_view(&self, final_view: View) -> View {
-        self.held.map_or(final_view, |(held, _)| final_view.min(held + 1)).max(self.forgotten)
+    /// Whether others may rely on what it says of the past.
+    pub fn remembers(&self) -> bool {
+        self.remembers || self.voting
+    }
+
+    /// Votes up to this view would tell it nothing new. `journaled` is its disk's newest final view.
+    pub fn settled_view(&self, journaled: View, final_view: View) -> View {
+        let settled = if self.remembers { journaled } else { final_view };
+        self.held.map_or(settled, |(held, _)| settled.min(held + 1))
     }
 
     /// Call after the answer's votes were handled.
@@ -89,9 +98,14 @@ impl Admission {
         self.has_past = true;
     }
 
-    /// A checked signature of its own key, which its disk lacks.
-    pub fn handle_unknown_vote(&mut self, view: View, now: Millis) {
+    /// A checked vote of its own key, which its disk lacks.
+    pub fn handle_forgotten_vote(&mut self, view: View, now: Millis) {
+        self.remembers = false;
         self.forgotten = self.forgotten.max(view);
+        self.handle_own_signature(view, now);
+    }
+
+    pub fn handle_own_signature(&mut self, view: View, now: Millis) {
         // An earlier life can have voted one view ahead of the cut that holds the number, but no more.
         if self.held.is_some_and(|(held, _)| view > held + 1) {
             self.twin_until = now + TWIN_MEMORY_MS;
@@ -126,13 +140,19 @@ impl Admission {
         let halted = !begun || now >= self.last_cut_at + HALT_MS;
         let moved_on =
             self.held.is_some_and(|(view, at)| final_view > view && now >= at + TWIN_WATCH_MS);
-        let answers = self.answered.values().filter(|&&remembers| remembers || !self.has_past);
-        let vouched = halted && answers.count() >= self.answers_needed;
-        let wiped = self.has_past && !self.remembers && !moved_on;
-        if wiped || self.forgotten > final_view {
-            return if halted { Standing::Forgot } else { Standing::Joining };
+        let remembering =
+            self.answered.values().filter(|&&remembers| remembers || !self.has_past).count();
+        let forgot = self.has_past && !self.remembers || self.forgotten > final_view;
+        let by_quorum = !forgot && remembering + 1 >= self.quorum;
+        // Every quorum that ever signed has a member among so many.
+        let by_everybody = self.answered.len() + 1 == self.witness_count
+            && remembering + usize::from(!forgot) > self.witness_count - self.quorum;
+        let may_vote =
+            moved_on && self.forgotten <= final_view || halted && (by_quorum || by_everybody);
+        if !may_vote && forgot && halted {
+            return Standing::Forgot;
         }
-        self.voting = caught_up && (moved_on || vouched);
+        self.voting = caught_up && may_vote;
         if self.voting { Standing::Voting } else { Standing::Joining }
     }
 }
@@ -140,9 +160,10 @@ impl Admission {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use hollowmere_protocol::testing::Committee;
 
     fn answered_by(count: WitnessId) -> Admission {
-        let mut admission = Admission::new(7, 43, true, 0);
+        let mut admission = Admission::new(7, &Committee::of(64).founding, true, 0);
         (0..count).for_each(|peer| admission.handle_answer(peer, 7, true));
         admission
     }
@@ -181,27 +202,35 @@ mod tests {
     }
 
     #[test]
-    fn an_empty_disk_never_restarts_a_halted_world() {
-        let mut admission = Admission { remembers: false, ..answered_by(63) };
-        admission.handle_past();
-        assert_eq!(admission.poll(5, true, true, 60_000), Standing::Forgot);
-        admission.handle_cut(8, Some(7), 61_000);
-        assert_eq!(admission.poll(10, true, true, 62_000), Standing::Voting);
+    fn an_empty_or_old_disk_waits_while_anybody_is_missing_until_the_world_moves_without_it() {
+        let empty = Admission { remembers: false, ..answered_by(62) };
+        let mut old = answered_by(62);
+        old.handle_forgotten_vote(3, 100);
+        for mut admission in [empty, old] {
+            admission.handle_past();
+            assert_eq!(admission.poll(5, true, true, 60_000), Standing::Forgot);
+            admission.handle_cut(8, Some(7), 61_000);
+            assert_eq!(admission.poll(10, true, true, 62_000), Standing::Voting);
+        }
     }
 
     #[test]
-    fn one_shown_to_have_forgotten_waits_until_the_world_moves_without_it() {
-        let mut admission = answered_by(63);
-        admission.handle_unknown_vote(6, 100);
-        assert_eq!(admission.poll(5, true, true, 60_000), Standing::Forgot);
-        assert_eq!(admission.poll(6, true, true, 60_000), Standing::Voting);
+    fn the_wiped_end_a_halt_only_if_everybody_answers_and_22_remember() {
+        let standing = |remembering| {
+            let mut admission = Admission { remembers: false, ..answered_by(remembering) };
+            (remembering..63).for_each(|peer| admission.handle_answer(peer, 7, false));
+            admission.handle_past();
+            admission.handle_forgotten_vote(6, 100);
+            admission.poll(5, true, true, 60_000)
+        };
+        assert_eq!([standing(21), standing(22)], [Standing::Forgot, Standing::Voting]);
     }
 
     #[test]
     fn a_newcomer_on_a_key_in_use_refuses_to_vote() {
         let mut admission = answered_by(63);
         admission.handle_cut(10, Some(7), 1_000);
-        admission.handle_unknown_vote(12, 1_500);
+        admission.handle_forgotten_vote(12, 1_500);
         assert_eq!(admission.poll(13, true, true, 2_000), Standing::Twin);
     }
 }

@@ -31,6 +31,7 @@ pub struct Run {
     pub inputs: Inputs,
     /// The cut that its inputs came from, until they are known to be final.
     pub tentative: Option<Hash>,
+    pub from_cut: bool,
     pub stages: Stages,
 }
 
@@ -80,7 +81,7 @@ impl Job {
             stages.executed = Some(since_boundary(tick, None));
             (self.world, self.header) = (executed.world.clone(), executed.header);
             action_count += inputs.len();
-            runs.push(Run { executed, inputs, tentative, stages });
+            runs.push(Run { executed, inputs, tentative, from_cut: tentative.is_some(), stages });
             if action_count > JOB_ACTIONS_MAX {
                 break;
             }

@@ -107,7 +107,12 @@ impl Cheater {
             let mut saved = Box::new(newest.certified.certificate().clone());
             (saved.header.tick, saved.header.entities) =
                 (status.saved + 2 + round % 5, Hash::EMPTY);
-            let report = Voice::Report { saved, previews: Vec::new(), attestations: Vec::new() };
+            let report = Voice::Report {
+                saved,
+                whole: true,
+                previews: Vec::new(),
+                attestations: Vec::new(),
+            };
             add(Channel::Attestations, encode(&report));
         }
 

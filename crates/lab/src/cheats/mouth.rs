@@ -146,7 +146,8 @@ impl Cheater {
     }
 
     fn with_wrong_hashes(&self, message: &[u8]) -> Option<Bytes> {
-        let Voice::Report { saved, mut previews, attestations } = decode(message).ok()? else {
+        let Voice::Report { saved, whole, mut previews, attestations } = decode(message).ok()?
+        else {
             return None;
         };
         let wrong = |tick: Tick| Domain::named("hollowmere/cheat").hash_encoded(&tick);
@@ -163,7 +164,7 @@ impl Cheater {
                 _ => shares.extend([false_share, honest]),
             }
         }
-        Some(encode(&Voice::Report { saved, previews, attestations: shares }).into())
+        Some(encode(&Voice::Report { saved, whole, previews, attestations: shares }).into())
     }
 
     /// Whether this batch goes to the leader alone, or to all but the leader. `None` for neither.

@@ -100,6 +100,10 @@ pub(crate) struct Engine {
     pub patience: Patience,
     /// The votes that its journal held at this start.
     remembered: BTreeSet<Bytes>,
+    /// The journal's newest final view at this start.
+    pub journaled: View,
+    /// Its votes that peers showed and the journal lacks.
+    recalled: Vec<Artifact<Scheme, Digest>>,
     give_up: Arc<Notify>,
 }
 
@@ -112,10 +116,13 @@ impl Engine {
         journal: Journal,
     ) -> (Self, Option<Final>) {
         let (scheme, patience) = (scheme(&founding, key), Patience::new(context.current()));
-        let (remembered, give_up) = Default::default();
-        let mut engine = Self { scheme, founding, journal, patience, remembered, give_up };
+        let (remembered, journaled, recalled, give_up) = Default::default();
+        let mut engine =
+            Self { scheme, founding, journal, patience, remembered, journaled, recalled, give_up };
         match engine.read_journal(context).await {
-            Ok(newest) => (engine, newest),
+            Ok(newest) => {
+                (Self { journaled: newest.as_ref().map_or(0, Final::view), ..engine }, newest)
+            }
             Err(error) => {
                 tracing::warn!(%error, "the journal of votes is damaged, and is treated as lost");
                 engine.journal.remove(JOURNAL, None).await.expect("it is in memory");
@@ -125,8 +132,7 @@ impl Engine {
         }
     }
 
-    /// Whether it has taken part on this disk. If not, it may have been wiped, and vouches for nothing.
-    pub fn remembers(&self) -> bool {
+    pub fn has_voted(&self) -> bool {
         self.journal.oldest_segment().is_some()
     }
 
@@ -145,10 +151,24 @@ impl Engine {
         is_guilty.then(|| self.give_up.notify_one()).is_some()
     }
 
-    async fn read_journal(
-        &mut self,
-        context: &impl Runtime,
-    ) -> Result<Option<Final>, JournalError> {
+    /// Writes the votes that peers showed into the journal, so that the engine contradicts none.
+    pub async fn adopt_recalled(&mut self, context: &impl Runtime) -> Result<(), JournalError> {
+        if self.recalled.is_empty() {
+            return Ok(());
+        }
+        let mut replay = self.replay_journal(context).await?;
+        while replay.next().await.transpose()?.is_some() {}
+        let mut journal = replay.finish()?;
+        for vote in self.recalled.drain(..) {
+            (journal, _, _) = journal.append(vote.view().get(), &vote).await?;
+        }
+        journal.sync_all().await.map(drop)
+    }
+
+    async fn replay_journal<E: Runtime>(
+        &self,
+        context: &E,
+    ) -> Result<variable::Replay<context::Context<E>, Artifact<Scheme, Digest>>, JournalError> {
         let config = variable::Config {
             partition: JOURNAL.into(),
             compression: None,
@@ -156,12 +176,16 @@ impl Engine {
             page_cache: page_cache(),
             write_buffer: NZUsize!(16 << 10),
         };
-        let journal = variable::Journal::<_, Artifact<Scheme, Digest>>::init(
-            self.context(context.child("recall")),
-            config,
-        )
-        .await?;
-        let mut replay = journal.replay(0, 0, NZUsize!(64 << 10), ReadOptions::default()).await?;
+        let journal =
+            variable::Journal::init(self.context(context.child("recall")), config).await?;
+        journal.replay(0, 0, NZUsize!(64 << 10), ReadOptions::default()).await
+    }
+
+    async fn read_journal(
+        &mut self,
+        context: &impl Runtime,
+    ) -> Result<Option<Final>, JournalError> {
+        let mut replay = self.replay_journal(context).await?;
         let mut newest = None;
         while let Some(entry) = replay.next().await {
             let vote = match entry?.3 {
@@ -209,7 +233,7 @@ impl Engine {
 
     /// The view of a vote after `view` that this key really signed, and that the journal lacks.
     pub fn check_forgotten(
-        &self,
+        &mut self,
         bytes: &Bytes,
         view: View,
         rng: &mut impl CryptoRng,
@@ -230,7 +254,14 @@ impl Engine {
                 self.is_me(vote.signer()) && vote.verify(rng, scheme, &Sequential)
             }
         };
-        signed.then(|| vote.view().get())
+        let view = signed.then(|| vote.view().get())?;
+        self.remembered.insert(vote.encode());
+        self.recalled.push(match vote {
+            Vote::Notarize(vote) => Artifact::Notarize(vote),
+            Vote::Nullify(vote) => Artifact::Nullify(vote),
+            Vote::Finalize(vote) => Artifact::Finalize(vote),
+        });
+        Some(view)
     }
 
     /// Starts voting, after `floor`. The handle ends only if the disk fails.

@@ -97,7 +97,7 @@ impl Orderer {
             chain: Chain::new(founding),
             peers: vec![Peer::default(); founding.witnesses.len()],
             wants: Wants::default(),
-            admission: Admission::new(start, founding.quorum(), parts.engine.remembers(), now),
+            admission: Admission::new(start, founding, parts.engine.has_voted(), now),
             standing: Standing::Joining,
             progress,
             newest_final: None,
@@ -177,7 +177,7 @@ impl Orderer {
                 let finalization = self
                     .newest_final
                     .as_ref()
-                    .filter(|_| self.parts.engine.remembers())
+                    .filter(|_| self.admission.remembers())
                     .map(Final::encode);
                 let present = Message::Present {
                     start,
@@ -192,10 +192,11 @@ impl Orderer {
                 finalization
                     .into_iter()
                     .for_each(|bytes| self.handle_quorum(from, bytes, rng, now));
-                let settled = self.admission.settled_view(self.final_view());
                 for vote in votes.iter().take(16) {
+                    let settled =
+                        self.admission.settled_view(self.parts.engine.journaled, self.final_view());
                     if let Some(view) = self.parts.engine.check_forgotten(vote, settled, rng) {
-                        self.admission.handle_unknown_vote(view, now);
+                        self.admission.handle_forgotten_vote(view, now);
                     }
                 }
                 self.admission.handle_answer(from, start, remembers);
@@ -222,7 +223,7 @@ impl Orderer {
         match self.parts.engine.check_final(bytes, self.final_view(), rng) {
             Ok(Some(finalization)) => {
                 if self.parts.engine.has_signed(&finalization) {
-                    self.admission.handle_unknown_vote(finalization.view(), now);
+                    self.admission.handle_own_signature(finalization.view(), now);
                 }
                 self.handle_report(Report::Final(finalization), now);
             }
@@ -457,7 +458,7 @@ impl Orderer {
         let (spread_ms, check_ms) = self.timings.last;
         Status {
             standing: self.standing,
-            remembers: self.parts.engine.remembers(),
+            remembers: self.admission.remembers(),
             leader: self.leader(),
             ordered: self.final_tick(),
             spread_ms,

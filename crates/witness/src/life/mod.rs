@@ -59,6 +59,8 @@ struct Seat {
 struct Life<E> {
     context: E,
     started_at: ordering::Millis,
+    /// The newest tick that its disk says it showed before this start.
+    shown_before: Tick,
     config: Config,
     founding: Arc<Founding>,
     peers: Peers,
@@ -103,8 +105,8 @@ pub async fn live<E: Runtime>(
     // Checked, because a witness that believed in a tick that never was would chase it for ever.
     let unkept = shown.filter(|certificate| certificate.header.tick > history.newest());
     let shown: Vec<_> = unkept.filter_map(|it| it.clone().verify(&founding).ok()).collect();
-    let known = shown.iter().map(Certified::tick).fold(history.newest(), Tick::max);
-    let known = watch::Sender::new(Some(known));
+    let shown_before = shown.iter().map(Certified::tick).fold(history.newest(), Tick::max);
+    let known = watch::Sender::new(Some(shown_before));
 
     // Ordering starts first, so that the batches of the ticks that pass during the load are held.
     let needed_after = history.newest();
@@ -164,6 +166,7 @@ pub async fn live<E: Runtime>(
     let scrub = (snapshots.clone(), peers.clone());
     let life = Life {
         started_at,
+        shown_before,
         context,
         config,
         founding,
@@ -234,7 +237,7 @@ impl<E: Runtime> Life<E> {
             let now = ordering::now(&self.context);
             while self.hear(now).is_some() {}
             if let Some(seat) = &mut self.seat {
-                seat.voice.poll_send(&first, false, now);
+                seat.voice.poll_send(&first, false, false, now);
             }
             let known = self.known();
             self.progress.send_modify(|progress| {

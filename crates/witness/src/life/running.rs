@@ -5,6 +5,7 @@ use super::{
     feeds::{self, Fed},
     keeper::{Keep, Keeper},
     promises::Promise,
+    voice::Informed,
 };
 use crate::{
     Phase, Recent, SavedTick, Stages,
@@ -56,6 +57,8 @@ struct Running<'a, E> {
     feed: Option<(Handle<()>, mpsc::Receiver<Fed>)>,
     /// Ticks that came from its own history, and need not be written there again.
     local: BTreeSet<Tick>,
+    /// Saved ticks whose inputs no vote of its own has synced. They are shown once history has them.
+    withheld: BTreeSet<Tick>,
 
     /// When the base last moved, and since when it has known of a certified tick beyond it.
     moved_at: Millis,
@@ -116,6 +119,7 @@ pub async fn run<E: Runtime>(life: &mut Life<E>, snapshot: Snapshot) -> Result<S
         kept,
         feed: None,
         local: BTreeSet::new(),
+        withheld: BTreeSet::new(),
         moved_at: now,
         unsettled_since: None,
         behind_since: None,
@@ -176,6 +180,10 @@ impl<E: Runtime> Running<'_, E> {
                     self.agenda = self.life.agenda.borrow_and_update().clone();
                     None
                 },
+                _ = or_never((!self.withheld.is_empty()).then(|| self.kept.changed())) => {
+                    self.show();
+                    None
+                },
                 fed = or_never(fed) => {
                     match fed {
                         Some(fed) => self.handle_fed(fed),
@@ -230,7 +238,7 @@ impl<E: Runtime> Running<'_, E> {
     ) -> Result<Option<Stranded>, Error> {
         self.executing = false;
         for run in runs {
-            let (header, from_cut) = (run.header(), run.tentative.is_some());
+            let (header, from_cut) = (run.header(), run.from_cut);
             if self.pipeline.handle_run(run) && from_cut {
                 self.life.seat.iter_mut().for_each(|seat| seat.voice.preview(header));
             }
@@ -416,10 +424,11 @@ impl<E: Runtime> Running<'_, E> {
             }));
         }
         let saved = &self.recent.newest().expect("there is always one").certified;
-        // Until it has voted on this disk, all that it knows is hearsay, which must not reassure others.
+        // On an empty or old disk all that it knows is hearsay, which must not reassure others.
         let hearsay =
             (!seat.status.borrow().remembers).then(|| Certified::of_founding(&self.life.founding));
-        voice.poll_send(hearsay.as_ref().unwrap_or(saved), overdue(700), now);
+        let whole = saved.tick() >= self.life.shown_before;
+        voice.poll_send(hearsay.as_ref().unwrap_or(saved), whole, overdue(700), now);
 
         let disputed = voice.attester.comparison(next) == Comparison::Disputed;
         if disputed
@@ -461,7 +470,7 @@ impl<E: Runtime> Running<'_, E> {
     fn handle_saved(&mut self, ticks: Vec<(Run, Certified)>, now: Millis) {
         let ordering =
             self.life.seat.as_ref().map(|seat| *seat.status.borrow()).unwrap_or_default();
-        for (Run { executed, inputs, stages, .. }, certified) in ticks {
+        for (Run { executed, inputs, stages, from_cut, .. }, certified) in ticks {
             let tick = certified.tick();
             let saved = Some(since_boundary(&self.life.founding, tick, now));
             let stages = Stages {
@@ -481,14 +490,27 @@ impl<E: Runtime> Running<'_, E> {
             let is_full = self.recent.ticks.len() > Recent::TICKS_MAX;
             let expired = self.recent.ticks.pop_front_if(|_| is_full);
             let inputs = (!self.local.remove(&tick)).then_some(inputs);
+            if inputs.is_some() && !(from_cut && ordering.standing == Standing::Voting) {
+                self.withheld.insert(tick);
+            }
             let _ = self.keep.send(Keep { saved, inputs, expired });
         }
         self.local = self.local.split_off(&self.saved_tick());
         self.show();
     }
 
-    fn show(&self) {
-        self.life.outlets.recent.send_replace(Arc::new(self.recent.clone()));
+    fn show(&mut self) {
+        self.withheld = self.withheld.split_off(&(*self.kept.borrow_and_update() + 1));
+        let mut shown = self.recent.clone();
+        shown.ticks.retain(|saved| saved.certified.tick() <= self.shown_tick());
+        if shown.ticks.is_empty() {
+            shown.ticks = self.life.outlets.recent.borrow().ticks.clone();
+        }
+        self.life.outlets.recent.send_replace(Arc::new(shown));
+    }
+
+    fn shown_tick(&self) -> Tick {
+        self.withheld.first().map_or(self.saved_tick(), |first| first - 1)
     }
 
     fn saved_tick(&self) -> Tick {
@@ -500,17 +522,21 @@ impl<E: Runtime> Running<'_, E> {
         let informed = match &mut self.life.seat {
             Some(seat) => seat.voice.poll_informed(known),
             // A follower's sources may be as stale as its own disk, so it must see the world move.
-            None => self.life.founding.boundary_ms(known) > self.life.started_at,
+            None => Informed {
+                to_vote: false,
+                to_serve: self.life.founding.boundary_ms(known) > self.life.started_at,
+            },
         };
-        let current =
-            informed && self.serving.poll(self.saved_tick(), known, now) && self.stopped.is_none();
+        let current = informed.to_serve
+            && self.serving.poll(self.shown_tick(), known, now)
+            && self.stopped.is_none();
         if std::mem::replace(&mut self.recent.current, current) != current {
             self.show();
         }
         // Cheats could certify a tick and leave the one before it open. Executing is then enough to vote.
         let executed = self.pipeline.executed_tick();
         let goal = if executed >= known { known } else { self.life.within_reach(now) };
-        let caught_up = informed && self.voting.poll(executed, goal, now);
+        let caught_up = informed.to_vote && self.voting.poll(executed, goal, now);
         let saved = self.pipeline.base_tick();
         let progress = Progress {
             saved,

@@ -21,6 +21,7 @@ struct Peer {
     heard_at: Option<Millis>,
     /// By its own word.
     saved: Tick,
+    whole: bool,
     recalled: bool,
     /// Its certificates are not checked until then, since one was false.
     muted_until: Millis,
@@ -42,12 +43,21 @@ pub struct News {
     pub recalled: Vec<Attestation>,
 }
 
+/// Whether enough peers have reported for it to know how far the world is. Neither is ever taken back.
+#[derive(Clone, Copy, Default)]
+pub struct Informed {
+    /// After a crash everywhere, the last tick that was shown may have to be voted for again.
+    pub to_vote: bool,
+    /// Players must not be shown an older tick than anybody was before.
+    pub to_serve: bool,
+}
+
 pub struct Voice {
     pub attester: Attester,
     founding: Arc<Founding>,
     outbox: Arc<dyn Outbox>,
     start: u64,
-    informed: bool,
+    informed: Informed,
     peers: Vec<Peer>,
     /// Signed, and on their way to the disk.
     pub syncing: BTreeSet<Tick>,
@@ -73,7 +83,7 @@ impl Voice {
             founding,
             outbox,
             start,
-            informed: false,
+            informed: Informed::default(),
             peers,
             syncing,
             previews,
@@ -88,7 +98,8 @@ impl Voice {
         let mut news = News::default();
         let peer = &mut self.peers[usize::from(from)];
         match decode(bytes) {
-            Ok(Message::Report { saved, previews, attestations }) => {
+            Ok(Message::Report { saved, whole, previews, attestations }) => {
+                peer.whole = whole;
                 (peer.heard_at, peer.saved) = (Some(now), saved.header.tick);
                 news.certificate = (now >= peer.muted_until).then_some(*saved);
                 for preview in previews.into_iter().take(WINDOW_TICKS as usize) {
@@ -145,11 +156,20 @@ impl Voice {
         self.peers[usize::from(peer)].convicted = true;
     }
 
-    /// Whether enough peers have reported for it to know how far the world is.
-    /// One with an empty disk reports tick 0, which counts only at the founding.
-    pub fn poll_informed(&mut self, known: Tick) -> bool {
-        self.informed |=
-            self.is_quorum(|peer| peer.saved > 0 || known == 0 && peer.heard_at.is_some());
+    /// One whose disk is empty or old reports tick 0. That counts only at the founding, or if all have reported.
+    pub fn poll_informed(&mut self, known: Tick) -> Informed {
+        let enough = |counts: fn(&Peer) -> bool| {
+            let reporting = self.peers.iter().filter(|peer| counts(peer));
+            let remembering = reporting.clone().filter(|peer| peer.saved > 0 || known == 0).count();
+            let everybody = reporting.count() + 1 == self.peers.len();
+            remembering + 1 >= self.founding.quorum()
+                || everybody && remembering > self.founding.faults_max()
+        };
+        let Informed { to_vote, to_serve } = self.informed;
+        self.informed = Informed {
+            to_vote: to_vote || enough(|peer| peer.heard_at.is_some()),
+            to_serve: to_serve || enough(|peer| peer.whole),
+        };
         self.informed
     }
 
@@ -171,7 +191,7 @@ impl Voice {
     }
 
     /// `stuck` is whether the oldest unsettled tick has waited for longer than it should.
-    pub fn poll_send(&mut self, saved: &Certificate, stuck: bool, now: Millis) {
+    pub fn poll_send(&mut self, saved: &Certificate, whole: bool, stuck: bool, now: Millis) {
         if stuck && now.abs_diff(self.repeated_at) >= ROUND_MS / 2 {
             self.repeated_at = now;
             (self.previews, self.attestations) = self.attester.unsettled();
@@ -185,7 +205,7 @@ impl Voice {
                 (std::mem::take(&mut self.previews), std::mem::take(&mut self.attestations));
             self.send(
                 To::All,
-                &Message::Report { saved: Box::new(saved.clone()), previews, attestations },
+                &Message::Report { saved: Box::new(saved.clone()), whole, previews, attestations },
             );
         }
         if !self.has_recalled() && now.abs_diff(self.recalled_at) >= ROUND_MS / 2 {
