@@ -45,7 +45,8 @@ a replay, which trusts neither the proofs nor the client. A client that accepted
 ## Two steps
 
 A history record carries each action's outcome under the certified receipts root. So a bot machine can judge every fate without
-the 20 GB state, and hands on only a verdict: 330 KB for 6,700 bots and 90 s, in the first run on many machines.
+the 20 GB state, and hands on only a verdict: 330 KB for 6,700 bots and 90 s, in the first run on many machines. In a later one, fetching
+the history and holding a shard's records against it took 1.2 to 2.0 s.
 
 Scenes do need the state. A verdict therefore carries a sample of the views, about 200,000 for a run and all of them in a small one, and the replay
 confirms those. Where the replay is left out, only the client's own check of the scenes remains.

@@ -5,7 +5,7 @@ timing shifts, so it may no longer hit the same spot. Each entry names a commit 
 failing that, the commit before its fix. The seeds stay in `crates/lab/tests/simulator.rs`.
 Those that cheats found are in [cheats.md](cheats.md).
 
-None of these gave a wrong answer. Four would have stopped a witness or the whole world for good.
+None of these gave a wrong answer. Three would have stopped a witness or the whole world for good.
 
 ## In the system
 
@@ -84,6 +84,20 @@ heard, and could have made it skip the next leader.
 
 It refused to sign for 10 s after the last sign of another process on its key, and the allowance is 10 s. A live twin
 shows itself again within a second, so now it is 5 s (ca35d11). Fails on dd29d5c.
+
+## Still open
+
+The seven of 10,000 that fail at bc0a32a. All are late ticks or a late recovery. They were looked into on a slightly later build, on which five fail again. The fixes named are untried.
+
+| Seed | Witnesses | What fails | Why |
+| --- | --- | --- | --- |
+| 4050 | 64 | a tick of 3.3 s | After many restarts at once, a dozen leaders who were up but not yet voting were skipped, a hop each. Each skip counted as a failed term of a live leader, so within a second some timeouts had grown elevenfold. A term that ends sooner than a timeout says nothing of a slow network, and should not count. |
+| 6576 | 7 | a tick of 2.3 s | Two equivocating leaders in a row. Both were caught, but one cut was notarized all the same, so the voters entered the next view and waited out its timeout. A convicted leader's later views should be given up too. |
+| 2150 | 64 | a tick of 3.9 s | Two equivocating leaders, at 400 and 1,000 ms as in 6576, and then three more failed terms. Why those three failed is not known. |
+| 5000 | 64 | a tick of 2.07 s | A leader was replaced while many were down and 0.1% of packets were lost, and two dead ones followed. Probably a resend that a bare quorum could not spare. |
+| 3738 | 4 | a halt of 60 s | A wiped witness was needed for the quorum on its side of a 3/1 split. It was shown votes that it had forgotten, and waited for the heal, as designed. The allowance counts the witness beyond the split as up, so by the letter the ticks are late. The check was left as it is. |
+| 1977 | 9 | signing again 0.8 s over the allowance | A twin, a full disk and a halt together. It does not fail on the later build, and was not diagnosed. |
+| 7250 | 64 | a tick of 2.7 s | About 15 s after a loss of power on most machines, with 0.1% loss. It does not fail on the later build, and was not diagnosed. |
 
 ## In the checks
 

@@ -30,6 +30,15 @@ each life's own pace of checkpoints and pruning lie outside the file.
 faults, in every third seed, found the worst one. And since most of a stormy seed lies inside somebody's allowance, where no tick counts as late, half
 now end with an *aftershock*: the leader and a third die the moment that all count as healthy.
 
+## Ten thousand seeds
+
+Seeds 0 to 9,999 at bc0a32a ([summary](../bench/results/sim/2027-01-01-bc0a32a.json)): **9,993 pass and 7 fail**, so the goal of 10,000 is missed. Of the 200 with 64
+witnesses, 196 pass. All seven fail on time alone, and are listed in [simulator-bugs.md](simulator-bugs.md#still-open). None broke any of the other five promises.
+
+That is 104 simulated hours, 671,000 ticks, 79,000 faults and 22 million audited signatures, in 7.9 core hours: 2.8 s a seed, and about 30 s with 64 witnesses.
+The known misses: slow links made ticks late in 151 seeds, and four or more faulty leaders in a row in 3. In 46 seeds a witness that had lost
+its disk voted twice unnoticed, which the threat model counts among the 21; no attestation was ever contradicted.
+
 ## What it cannot show
 
 Computing takes no simulated time beyond a fixed few milliseconds, so it says nothing about load. It has no sockets, HTTP or threads: Commonware's
@@ -59,7 +68,7 @@ Ways to shorten it that we looked at:
 | Elect only among those who seem alive | Breaks the engine's rule that electing is pure. |
 | Vote ahead, outside the engine, to nullify the terms of leaders who seem dead | The engine would not know of those votes, and could finalize in such a term. Unsafe. |
 | End the term once a third have voted to nullify | Saves nothing in the cases above, where all time out together. And a laggard could hit the next term instead. |
-| **End the term on proof that the leader signed two proposals** | Built. Two equivocating leaders in a row: 2,525 ms before, 1,354 after. |
+| **End the term on proof that the leader signed two proposals** | Built. Two equivocating leaders in a row: 2,525 ms before, 1,354 after in that run, but [not always](simulator-bugs.md#still-open). |
 
 What remains beside the table: a cheat that proposes at the last moment and names a batch which nobody can fetch would use the whole 680 ms
 and a hop. By arithmetic, two such leaders in a row can make a tick late. None of our cheats does this.
