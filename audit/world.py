@@ -131,9 +131,7 @@ class World:
     async def examine_disk(self, node, tick):
         """A tick's record may follow it to the log a moment later (docs/history.md). Such a disk is copied for `revive_alone`."""
         code, output = await self.command(node, "verify", "--from", "data/log", "--tick", tick)
-        if code and node == self.follower:
-            code, output = await self.command(node, "verify", "--from", "data/log", "--tick", tick - 1)
-        elif code:
+        if code and node != self.follower:
             copy = self.home(node) / f"killed-at-{tick}-{len(self.to_revive)}"
             await asyncio.to_thread(subprocess.run, ["cp", "-a", self.home(node) / "data", copy], check=True)
             return self.to_revive.append((node, tick, copy))
