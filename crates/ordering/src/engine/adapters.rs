@@ -134,6 +134,16 @@ impl Links {
         self.heard().votes[usize::from(witness)].iter().cloned().collect()
     }
 
+    /// Whether it was heard to vote for a cut in the term of `view`.
+    pub fn has_proposed(&self, leader: WitnessId, view: View) -> bool {
+        let mut votes =
+            self.votes_of(leader).into_iter().filter_map(|vote| super::decode_vote(&vote));
+        votes.any(|vote| {
+            !matches!(vote, super::Vote::Nullify(_))
+                && super::next_term(vote.view().get()) == super::next_term(view)
+        })
+    }
+
     pub fn mute(&self, witness: WitnessId) {
         self.heard().muted.insert(witness);
     }

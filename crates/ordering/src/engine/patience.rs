@@ -9,7 +9,7 @@ use std::{
 
 /// How many times slower the clock runs, at each level, in quarters.
 const QUARTERS: [u32; 8] = [4, 6, 9, 13, 20, 30, 45, 68];
-/// Failed terms of leaders that were alive. Fewer are more likely the leaders' own fault.
+/// Failed terms of leaders that did propose. Fewer are more likely the leaders' own fault.
 const STRIKES_MAX: u32 = 5;
 /// Views in a row that would have passed at a lower level.
 const EASY_VIEWS: u32 = 12;

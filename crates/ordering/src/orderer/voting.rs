@@ -1,7 +1,7 @@
 //! Answering the engine. What an answer vouches for is in the log by then, and the engine syncs
 //! that same log before it sends the vote.
 
-use super::{Orderer, SILENT_MS};
+use super::Orderer;
 use crate::{
     Millis, Standing,
     cuts::{self, ClosedCut, Cut, Demands, Verdict},
@@ -84,13 +84,13 @@ impl Orderer {
                 self.view = engine::next_term(view);
                 self.ballots.arrived.clear();
                 let leader = engine::leader_of(founding, view);
-                let heard_at = self.peers[usize::from(leader)].heard_at;
-                let alive = leader == self.parts.me
-                    || now < heard_at + self.parts.engine.patience.stretch(SILENT_MS / 2);
-                if alive {
+                // A leader that proposed nothing is dead, mute or still joining. That says nothing of the network.
+                let proposed =
+                    leader == self.parts.me || self.parts.links.has_proposed(leader, view);
+                if proposed {
                     self.parts.engine.patience.handle_failed_term();
                 }
-                tracing::info!(leader, alive, next = self.leader(), "the leader is replaced");
+                tracing::info!(leader, proposed, next = self.leader(), "the leader is replaced");
             }
             Report::Notarized(..) | Report::Final(_) | Report::Nullified(_) => {}
         }
