@@ -70,6 +70,13 @@ async fn torn_tails_and_flipped_bits_in_logs_and_archives_cost_only_time() {
             bytes[at] ^= 1 << chance.random_range(0..8);
         }
     };
+    // Archiving begins up to two seconds after a file is full, and there must be a segment to damage.
+    for id in WITNESSES {
+        let is_segment = |file: &std::path::PathBuf| !file.to_string_lossy().contains('#');
+        let archived =
+            async || world.nodes[id].files("archive").iter().any(is_segment).then_some(());
+        until("a segment in the archive", archived).await;
+    }
     // Each in another way, and each must then do its share, since the next one is down.
     for id in WITNESSES {
         world.kill(id);
