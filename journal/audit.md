@@ -19,8 +19,8 @@ Its reports, the failing ones too, are in `audit/reports/`.
 | 9 | `598915d0` | One disk of 18, started alone, did not write the record of the last tick that its witness had shown | a kill just after a tick |
 
 Finding 1 was a wrong sentence: the certificate and the inputs are on disk, in other files. The check was replaced by one of the corrected
-sentence: a copy of such a disk, started with every peer dead, must write the tick's record. It asks less of a follower, which may lack that one tick.
-Finding 2 was fixed in `30e42da4`, and 3 in `598915d0`. The late ticks in the report on `30e42da4` fell while the machine had five times more work than cores.
+sentence: a copy of such a disk, started with every peer dead, must write the tick's record. At first it asked less of a follower, which might lack that one tick; a review undid that, and followers now write first.
+Finding 2 was fixed in `30e42da4`, 3 in `598915d0`, and 4 and 6 to 9 in `964add1` ([forgetting.md](forgetting.md)). **5 is open**: the runtime syncs its whole file system at each start, so give the log a disk of its own. The late ticks in the report on `30e42da4` fell while the machine had five times more work than cores.
 A run that gets stuck gathers no history, so the checks that need it fail too, as in the report on `598915d0`.
 
 The story of finding 2 also forks with three disks **rolled back**. To those five, that is the same as a bare quorum that restarts, which
@@ -28,7 +28,7 @@ must work. The only other choice is to wait for everybody after each restart, so
 
 **The documents** were enough: hashes, proofs, frames and signatures all worked at the first try. They did not give the order of a citizen's
 receipts, what `ready` means in `/v1/status`, what a running witness answers while cut off, or the limit on old logs. One link was dead.
-`docs/rules.md` still does not define "the order of citizens in the tick", so the rules cannot be executed from it alone.
+`docs/rules.md` did not define "the order of citizens in the tick". It does now, but nobody has executed the rules from it.
 
 ## Choices
 

@@ -66,6 +66,9 @@ they showed into its journal, so that the engine contradicts none, and goes on.
 And a witness that is shown a certificate which contradicts the tick before it stops and keeps both,
 where it used to take the difference for its own divergence and follow the fork.
 
+A second lesson from the same pass: after a crash everywhere, peers report the tick of their checkpoint while they replay, and a witness on an old
+disk took that for the newest. A report now says whether its sender is back at the last tick that it showed, and only such reports let a witness serve players.
+
 ## Attestations
 
 Signing two hashes for a tick needs two different quorums of previews, so it takes a bad build as

@@ -79,7 +79,9 @@ With 64 witnesses and 200 ms round trips, catching up was not measured.
   279 at 85,000 and 319 at 124,000, and the follower rose from 111 to 257. That is not flat.
 - **A run of 40,000 ticks** with the fix and with huge pages off passed, though its clients were stopped for 4 s. It certified 1,120,021 actions, which replayed to every hash in 16 s.
   The largest node had 180 MB at tick 12,000, 232 at most, and 181 at the end; the log stayed under 87 MB. A run with huge pages on had 208 MB at tick 42,000, so this is too short
-  to say whether they cause the growth. The runs are in `bench/results/a-day-under-load/`.
+  to say whether they cause the growth.
+- **The second full run (5521125) passed**: 144,000 ticks in 36 minutes. Memory moved between 246 and 368 MB, and was 302 at tick 14,000 and 297 at the end. The log stayed under
+  87 MB and the state at 81. The runs are in `bench/results/a-day-under-load/`.
 
 ## Wrong in the tests' first run
 

@@ -48,3 +48,11 @@ On 4-core machines at 30,000 actions/s the closing batches took 112 ms to spread
 The design had every batch carry its sender's holdings. That is 2.5 KB on top of a batch that is often
 smaller, three times a tick, for a figure that is needed only to judge delays of two ticks. One report a
 tick is enough, and a lane with no actions then sends nothing.
+
+## Overload
+
+We had thought that quotas were the answer to overload. They are not: a quota must be several times an even share, so all lanes together admit far more than a machine can execute.
+At 90,000 actions/s on 4 cores (`half-surge`, `78a7014`) nobody was told "busy" in time, ticks fell 40 s behind, and players then ran from witness to witness.
+
+So each witness also keeps a limit of its own. When two or more ticks are ordered and not certified, twice running, it admits three quarters of what it last did; otherwise an eighth
+more. It needs no agreement, as all see the same backlog. We did not key it on lateness by the clock, since a change of leader would then shut every door just when players retry.

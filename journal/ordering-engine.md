@@ -23,7 +23,7 @@ and the chain holds only cuts that close ticks: at most 128 beyond certification
 
 **Timeouts grow by slowing the engine's clock.** They never grow by themselves, and at 300 ms a hop nothing was ever final. A watchdog
 that restarts the engine with longer ones would lose the votes in memory on all witnesses at once. So the engine gets a context whose clock runs up to 17
-times slower after five live leaders have failed. Our first version came back one level at a time, which took 20 s after an overload; it now drops straight to what the last 12 views needed.
+times slower after five leaders have failed although they proposed. (At first any live leader counted, so 21 mute ones in a row were taken for a slow network and cost 50 s.) Our first version came back one level at a time, which took 20 s after an overload; it now drops straight to what the last 12 views needed.
 
 **The engine's journal goes through our log.** It makes, syncs and removes a file for every view, and the batches needed a sync of their own before it.
 Its files now live in memory and its writes in the lanes' log, so a vote costs one sync, which covers what it vouches for.
@@ -39,6 +39,13 @@ Its files now live in memory and its writes in the lanes' log, so a vote costs o
 | The links alone (200 ms and up to 10 of jitter) | 100 to 105 | 300 to 315 | 400 to 420 |
 
 The two runs differ in more than these changes (the committee, and a quicker executor), so the table does not apportion the gain.
+
+**Witnesses are kept out of step.** In `box-peak` the leader was replaced every 24 ticks, exactly. All 64 log the same bytes, so all began a new segment and freed an
+old one in the same tick, on the path of the vote. Each now draws its own segment size, and frees old ones beside the writer (`598915d`).
+
+**Checkpoints were the first bottleneck, twice.** On separate machines one large sync of 60,000 scattered pages held up every vote's sync for seconds (wait p99 6.8 s,
+`5c95c43`), so they are now written a little at a time. On one machine we blamed the processor for `box-peak`'s 3.5 s, and pooled checks and changed priorities to no effect
+(`30e42da`). The stage times showed syncs of 40 to 100 ms from the first checkpoint on. Writing pages in long runs gave 1.8 s (`78a7014`).
 
 **A refusal is `false`, not silence.** The engine asks that `false` be kept for what all would refuse. Lagging and censoring are local judgements, but
 they only ever become more true, and the engine treats `false` as a timeout that came early. Staying silent would cost 800 ms for each cheating leader, against about 300.
