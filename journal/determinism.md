@@ -60,3 +60,5 @@ the comparison with a serial run in `ticks`.
 | `proofs` | 3,417,213 | 1,956 | | | |
 
 The last two start four whole witnesses for each run, so they are the least explored, and would repay hours.
+
+**The i686 build paid for itself late.** A loop that only touches memory, to overlap cache misses, summed ids in a `usize`. On 32 bits that overflowed, and the first tick panicked.

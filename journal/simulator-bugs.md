@@ -91,7 +91,7 @@ The seven of 10,000 that fail at bc0a32a. All are late ticks or a late recovery.
 
 | Seed | Witnesses | What fails | Why |
 | --- | --- | --- | --- |
-| 4050 | 64 | a tick of 3.3 s | After many restarts at once, a dozen leaders who were up but not yet voting were skipped, a hop each. Each skip counted as a failed term of a live leader, so within a second some timeouts had grown elevenfold. A term that ends sooner than a timeout says nothing of a slow network, and should not count. |
+| 4050 | 64 | a tick of 3.3 s | After many restarts at once, a dozen leaders who were up but not yet voting were skipped, a hop each. Each skip counted as a failed term of a live leader, so within a second some timeouts had grown elevenfold. A term that ends sooner than a timeout says nothing of a slow network, and should not count. Since 531a103 only a leader that proposed counts, and the seed's four late ticks are the known miss of faulty leaders in a row. |
 | 6576 | 7 | a tick of 2.3 s | Two equivocating leaders in a row. Both were caught, but one cut was notarized all the same, so the voters entered the next view and waited out its timeout. A convicted leader's later views should be given up too. |
 | 2150 | 64 | a tick of 3.9 s | Two equivocating leaders, at 400 and 1,000 ms as in 6576, and then three more failed terms. Why those three failed is not known. |
 | 5000 | 64 | a tick of 2.07 s | A leader was replaced while many were down and 0.1% of packets were lost, and two dead ones followed. Probably a resend that a bare quorum could not spare. |
@@ -110,7 +110,8 @@ A check that fails wrongly is replaced by one as strict. Each change was read by
   remembered its vote. That is the unnoticed forgetter of [forgetting.md](forgetting.md), who counts among the 21. The audit now counts
   such a pair of *votes* instead of failing, but only if that witness lost its disk between the two, and the faults left a quorum
   without word of the first. Two attestations are never excused. The review found the first version too wide, since it took a slow disk or a wrong clock
-  for faults that silence a witness.
+  for faults that silence a witness. **A second review finds it still too wide, and that is open:** a wipe that ended up to a second *before* the first vote
+  is enough, any `slow` or cheating peer counts as silenced, and it does not ask that the world was halted. It excused 46 of 10,000 seeds.
 - **Seed 5821: an "honest" witness showed false scenes.** It had been told to lie, and the world halted before a true tick replaced its
   last lie. The check was right; the injection now ends with its fault (04933f3).
 - **Seed 23776: a wiped witness was "overdue" while five others had full disks.** It waited, as designed, for a quorum of the others. Its allowance

@@ -144,7 +144,7 @@ impl<'a> Game<'a> {
     fn touch<'t>(&self, turns: impl Iterator<Item = &'t Turn<'t>> + Clone) {
         let edits = |turn: &'t Turn| turn.edits.iter().flatten();
         touch(turns.clone().map(|turn| {
-            turn.actions.end ^ edits(turn).map(|edit| edit.id as usize).sum::<usize>()
+            edits(turn).fold(turn.actions.end, |mixed, edit| mixed ^ edit.id as usize)
         }));
         let unguessed = turns.filter(|turn| !turn.is_guessed);
         let actions = unguessed.clone().flat_map(|turn| &self.actions[turn.actions.clone()]);
