@@ -61,7 +61,8 @@ Nor may it take the second way on a mere quorum's word: the audit's next pass sh
 
 Our first fix for that barred it for good, and the pass after found the other ditch: with 2 of 4 wiped the world never resumed, although everybody was there.
 So there is a third way. If **every** other witness has answered, and at least 22 remember, then nobody is left who could know more. It writes the votes that
-they showed into its journal, so that the engine contradicts none, and goes on.
+they showed into its journal, so that the engine contradicts none, and goes on. A vote to finalize must come with its notarization: without,
+the engine panicked in 5 of 1,008 fresh seeds (30186 on 531a103).
 
 And a witness that is shown a certificate which contradicts the tick before it stops and keeps both,
 where it used to take the difference for its own divergence and follow the fork.

@@ -104,6 +104,8 @@ pub(crate) struct Engine {
     pub journaled: View,
     /// Its votes that peers showed and the journal lacks.
     recalled: Vec<Artifact<Scheme, Digest>>,
+    /// The views that the journal shows as notarized and accepted, or will once those are adopted.
+    accepted: BTreeSet<View>,
     give_up: Arc<Notify>,
 }
 
@@ -116,9 +118,18 @@ impl Engine {
         journal: Journal,
     ) -> (Self, Option<Final>) {
         let (scheme, patience) = (scheme(&founding, key), Patience::new(context.current()));
-        let (remembered, journaled, recalled, give_up) = Default::default();
-        let mut engine =
-            Self { scheme, founding, journal, patience, remembered, journaled, recalled, give_up };
+        let (remembered, journaled, recalled, accepted, give_up) = Default::default();
+        let mut engine = Self {
+            scheme,
+            founding,
+            journal,
+            patience,
+            remembered,
+            journaled,
+            recalled,
+            accepted,
+            give_up,
+        };
         match engine.read_journal(context).await {
             Ok(newest) => {
                 (Self { journaled: newest.as_ref().map_or(0, Final::view), ..engine }, newest)
@@ -127,6 +138,7 @@ impl Engine {
                 tracing::warn!(%error, "the journal of votes is damaged, and is treated as lost");
                 engine.journal.remove(JOURNAL, None).await.expect("it is in memory");
                 engine.remembered.clear();
+                engine.accepted.clear();
                 (engine, None)
             }
         }
@@ -149,6 +161,15 @@ impl Engine {
             && vote.proposal.round.epoch() == Epoch::zero()
             && vote.verify(rng, &self.scheme, &Sequential);
         is_guilty.then(|| self.give_up.notify_one()).is_some()
+    }
+
+    /// The views after `view` in which it voted to finalize, and whose notarization it still lacks.
+    /// The engine panics on a journal that has the one without the other.
+    pub fn unexplained(&self, view: View) -> impl Iterator<Item = View> {
+        let finalizes = self.recalled.iter().filter(|vote| matches!(vote, Artifact::Finalize(_)));
+        finalizes
+            .map(|vote| vote.view().get())
+            .filter(move |at| *at > view && !self.accepted.contains(at))
     }
 
     /// Writes the votes that peers showed into the journal, so that the engine contradicts none.
@@ -196,6 +217,10 @@ impl Engine {
                     newest = Some(Final(finalization));
                     continue;
                 }
+                Artifact::Certification(round, true) => {
+                    self.accepted.insert(round.view().get());
+                    continue;
+                }
                 _ => continue,
             };
             self.remembered.insert(vote.encode());
@@ -206,7 +231,7 @@ impl Engine {
 
     /// `Ok(None)` for a quorum that is no finalization after `view`, and an error for a false one.
     pub fn check_final(
-        &self,
+        &mut self,
         bytes: Bytes,
         view: View,
         rng: &mut impl CryptoRng,
@@ -218,6 +243,20 @@ impl Engine {
                 let valid = new.proposal.round.epoch() == Epoch::zero()
                     && new.verify(rng, &self.scheme, &Sequential);
                 valid.then_some(Some(Final(new))).ok_or(Forged)
+            }
+            Quorum::Notarization(new)
+                if self.unexplained(view).any(|at| at == new.view().get()) =>
+            {
+                let round = new.proposal.round;
+                if round.epoch() != Epoch::zero() || !new.verify(rng, &self.scheme, &Sequential) {
+                    return Err(Forged);
+                }
+                self.accepted.insert(round.view().get());
+                self.recalled.splice(
+                    ..0,
+                    [Artifact::Notarization(new), Artifact::Certification(round, true)],
+                );
+                Ok(None)
             }
             _ => Ok(None),
         }

@@ -220,7 +220,8 @@ impl Orderer {
         rng: &mut impl CryptoRng,
         now: Millis,
     ) {
-        match self.parts.engine.check_final(bytes, self.final_view(), rng) {
+        let final_view = self.final_view();
+        match self.parts.engine.check_final(bytes, final_view, rng) {
             Ok(Some(finalization)) => {
                 if self.parts.engine.has_signed(&finalization) {
                     self.admission.handle_own_signature(finalization.view(), now);
@@ -254,8 +255,10 @@ impl Orderer {
         {
             self.admission.handle_past();
         }
+        let ready = self.progress.caught_up
+            && self.parts.engine.unexplained(self.final_view()).next().is_none();
         let begun = now >= self.parts.founding.boundary_ms(1);
-        let standing = self.admission.poll(self.final_view(), self.progress.caught_up, begun, now);
+        let standing = self.admission.poll(self.final_view(), ready, begun, now);
         match (std::mem::replace(&mut self.standing, standing), standing) {
             (before, after) if before == after => {}
             (_, Standing::Twin) => tracing::error!(
