@@ -57,9 +57,9 @@ more a real one takes. The slowest tick in ms, least and most over four moments 
 
 With the leader and 20 others killed at random, over 500 seeds: median 857 ms, p99 1,474, worst 1,694, none late. The longest run of dead leaders drawn was five.
 
-A dead leader costs a hop, and a mute one 500 ms. From the sixth mute one on it gets much worse, and that is our own doing: five failed terms
-of leaders that were alive look like a slow network, so the timeouts grow. Without that, 21 would take about 11 s. The two could be told apart, since on a
-slow network a proposal does come, only late. We did not try it: a mistake there stops a slow world for good, and a cheat could propose late as well.
+A dead leader costs a hop, and a mute one 500 ms. In the table (78a7014) it gets much worse from the sixth mute one on, and that was our own doing: five failed terms
+of leaders that were alive looked like a slow network, so the timeouts grew. On a slow network a proposal does come, only late, so since 531a103 only a leader
+that proposed counts. The slowest tick is then 1,856 ms for 3 mute leaders, 2,362 for 4, 4,382 for 8 and 10,956 for 21. A cheat can still propose late.
 
 Ways to shorten it that we looked at:
 
