@@ -178,9 +178,18 @@ impl Engine {
             return Ok(());
         }
         let mut replay = self.replay_journal(context).await?;
-        while replay.next().await.transpose()?.is_some() {}
+        // Two lives of one key may have voted both to finalize and to nullify a view, and the engine
+        // panics on such a journal. The key counts among the faulty already, so the first vote will do.
+        let mut decided = BTreeSet::new();
+        let mut decides_again = |vote: &Artifact<Scheme, Digest>| {
+            matches!(vote, Artifact::Nullify(_) | Artifact::Finalize(_))
+                && !decided.insert(vote.view())
+        };
+        while let Some(entry) = replay.next().await {
+            decides_again(&entry?.3);
+        }
         let mut journal = replay.finish()?;
-        for vote in self.recalled.drain(..) {
+        for vote in self.recalled.drain(..).filter(|vote| !decides_again(vote)) {
             (journal, _, _) = journal.append(vote.view().get(), &vote).await?;
         }
         journal.sync_all().await.map(drop)
