@@ -87,11 +87,11 @@ shows itself again within a second, so now it is 5 s (ca35d11). Fails on dd29d5c
 
 ## Still open
 
-Of the new seeds 40000..50000, 15 fail at 39ceda1 ([report](../bench/results/sim/2027-01-01-39ceda1.json)). None is diagnosed.
+Of the new seeds 40000..50000, 15 fail at 39ceda1 ([report](../bench/results/sim/2027-01-01-39ceda1.json)).
 
-- **41075 and 47927: the engine panics as it starts,** on a journal with a vote to finalize and a vote to nullify in one view. We suspect that
-  adopting the votes that peers recall joins two lives of one key. Whether a later start gets past it is not known. This is the first to fix.
-- **Thirteen are late ticks or late recoveries.** Five are halts of 13 to 37 s (41049, 42018, 43020, 44065, 49842), and in 48269 and 49650 a witness was
+- **41075 and 47927: the engine panics as it starts,** on a journal with a vote to finalize and a vote to nullify in one view. Adopting
+  the votes that peers recall had joined two lives of one key. Since 4098bc2 only the first is adopted, and both seeds pass. How the key came to sign both was not traced.
+- **Thirteen are late ticks or late recoveries,** and none is diagnosed. Five are halts of 13 to 37 s (41049, 42018, 43020, 44065, 49842), and in 48269 and 49650 a witness was
   not signing again when the run ended. That is more than the seven below, on other seeds: the stricter rules for forgetting, made in between, may be why.
 
 Earlier, the seven of 10,000 that failed at bc0a32a. All are late ticks or a late recovery. They were looked into on a slightly later build, on which five fail again. The fixes named are untried.
