@@ -95,4 +95,5 @@ At `c7e56be`, with some other work still running:
 Both misses of `box-outage` are restarts. The 21 replayed about 90 ticks each on 11 to 15 cores and grew by 18 GB in 8 s, with the machine 97% busy.
 The other 43 were all needed; the slowest had executed 1 s after the boundary, and six live leaders timed out. After the power cut, 10.9 s went to
 starting (0.9), opening (1.5), replaying 60 to 70 ticks (5.5) and failed leaders (about 3). Both shrink with a checkpoint's age.
-Later runs are in `bench/results/`.
+`30e42da` checkpoints small states sooner and lets execution yield to voting. The same workload then met its limits, in one run: wait p99 1,916 ms, no late tick.
+The machine's other work differed between the runs too, so we cannot say how much of the gain is the code's.

@@ -62,7 +62,9 @@ Nor may it take the second way on a mere quorum's word: the audit's next pass sh
 Our first fix for that barred it for good, and the pass after found the other ditch: with 2 of 4 wiped the world never resumed, although everybody was there.
 So there is a third way. If **every** other witness has answered, and at least 22 remember, then nobody is left who could know more. It writes the votes that
 they showed into its journal, so that the engine contradicts none, and goes on. A vote to finalize must come with its notarization: without,
-the engine panicked in 5 of 1,008 fresh seeds (30186 on 531a103).
+the engine panicked in 5 of 1,008 fresh seeds (30186 on 531a103). It also panicked, in 2 of 10,000, on a vote to finalize and a vote to nullify in
+one view. Since 4098bc2 only the first is adopted. Waiting for that view to pass was the other way, untried: in a halted world it may never pass.
+The price is that such a key may go on to contradict the vote left out. Having signed both, it counts among the faulty third already.
 
 And a witness that is shown a certificate which contradicts the tick before it stops and keeps both,
 where it used to take the difference for its own divergence and follow the fork.
