@@ -15,6 +15,9 @@ import { HOLLOWMERE, startDevWorld, type DevWorld } from "./dev-world.ts";
 import { DESKTOP, launch, PHONE, Player } from "./player.ts";
 import { hostPage, startProxy } from "./servers.ts";
 
+const MIDDLE = { x: DESKTOP.viewport.width / 2, y: DESKTOP.viewport.height / 2 };
+const TILE_PIXELS_ZOOMED_OUT = 26;
+
 let dev: DevWorld;
 let world: World;
 let browser: Browser;
@@ -89,19 +92,22 @@ test("a newcomer is led through the game, and reaches every verb", async () => {
   const watcher = world.play(await citizenOf(ada));
   onTestFinished(() => watcher.close());
   await watcher.next();
-  /** Moves the mouse over the thing until the page names it, and clicks. */
-  const clickOn = (hint: string, test: (thing: Thing, now: number) => boolean) =>
-    expect
-      .poll(async () => {
-        const [here, { at }] = [watcher.position, watcher.nearest(test)!];
-        const within = (tiles: number, most: number) => Math.max(-most, Math.min(most, tiles));
-        await page.mouse.move(640 + 52 * within(at.x - here.x, 5), 395 + 52 * within(at.y - here.y, 5));
-        await watcher.next();
-        const isNamed = (await page.locator(".hint").allTextContents()).join().includes(hint);
-        if (isNamed || distance(here, at) > 5) await page.mouse.down().then(() => page.mouse.up());
-        return isNamed;
-      })
-      .toBe(true);
+  await page.mouse.move(MIDDLE.x, MIDDLE.y);
+  await page.mouse.wheel(0, 1_000);
+  /** Clicks on bare ground towards the nearest such thing, and on the thing once it is near and the page names it. */
+  async function clickOn(hint: string, test: (thing: Thing, now: number) => boolean): Promise<void> {
+    for (let turn = 0; ; turn++) {
+      await watcher.next(({ things }) => things);
+      const [here, { at }] = [watcher.position, watcher.nearest(test)!];
+      // Both vary, because another thing may stand in the way.
+      const [reach, height] = [10 - (turn % 4), (turn % 3) * 0.3];
+      const within = (tiles: number) => Math.max(-reach, Math.min(reach, tiles));
+      const x = MIDDLE.x + TILE_PIXELS_ZOOMED_OUT * within(at.x - here.x);
+      const y = MIDDLE.y + TILE_PIXELS_ZOOMED_OUT * (within(at.y - here.y) - height);
+      if (distance(here, at) > reach) await ada.clickIf(x, y, (named) => named === "");
+      else if (await ada.clickIf(x, y, (named) => named.startsWith(hint))) return;
+    }
+  }
 
   await ada.sees("Take a walk");
   await ada.press("Travel");
@@ -134,13 +140,14 @@ test("a newcomer is led through the game, and reaches every verb", async () => {
   await page.getByLabel("Price each").fill("999");
   await ada.press("Sell");
   await ada.press("Cancel");
-  await ada.sees("Got back 1 wood");
   await ada.press("Bank");
   await ada.press("Deposit");
   await expect.poll(() => ada.carries("coin")).toBe(12);
   await ada.press("Withdraw");
   await expect.poll(() => ada.carries("coin")).toBe(22);
   await ada.sees("Take nobody's word");
+  await ada.press("Proofs");
+  await page.locator(".entries").getByText("Got back 1 wood").waitFor();
 });
 
 test("a reload keeps the citizen, and its key can be taken elsewhere and replaced", async () => {
@@ -166,7 +173,10 @@ test("a reload keeps the citizen, and its key can be taken elsewhere and replace
 
   await ada.save("Add a second key", join(dev.folder, "second.json"));
   await ada.press("Revoke");
+  const ownKey = () => ada.page.getByRole("listitem").filter({ hasText: "this browser" }).textContent();
+  const oldKey = await ownKey();
   await ada.press("Replace this key");
+  await expect.poll(ownKey).not.toBe(oldKey);
   await elsewhere.sees("This key was revoked");
   await ada.page.reload();
   await ada.say("With my new key");
@@ -204,6 +214,7 @@ test("a split halts the world, a click stays pending, and a heal goes on without
   const shown = await ada.noteTicks();
   await ada.press("Witnesses");
   await ada.press("Split the network");
+  await ada.sees("Heal the network");
   await ada.sees("No quorum: the world has stopped");
 
   const haltedAt = await ada.tick();
@@ -243,7 +254,7 @@ describe("a witness that lies is dropped, and its lie is never shown", () => {
       "a tampered receipt",
       "the receipts are not the certified ones",
       ({ receipts }) =>
-        receipts!.receipts.forEach(
+        receipts?.receipts.forEach(
           (each) => (each.outcome = encode(Outcome, { type: "gathered", good: "coin", amount: 99 })),
         ),
     ],
@@ -326,6 +337,15 @@ test("the explorer proves an action, and saves a certificate that `hollowmere ve
     JSON.stringify({ ...real.certificate, header: { ...real.certificate.header, tick: 4 } }),
   );
   await expect(verify()).rejects.toThrow();
+});
+
+test("a lookup that no witness could answer is made again", async () => {
+  const ada = await enter("Ada");
+  await ada.press("Proofs");
+  const toCome = (await ada.tick()) + 10;
+  await ada.page.getByLabel("What to look up").fill(`${toCome}`);
+  await ada.press("Find");
+  await ada.sees(`Proved as of tick ${toCome.toLocaleString("en")},`);
 });
 
 test("names and chat are never markup", async () => {

@@ -37,6 +37,26 @@ export class Player {
     return this.page.getByRole("listitem", { name: row, exact: true }).getByRole("button", { name }).click();
   }
 
+  /**
+   * Points at the map, and clicks if what the page names there passes the test ("" is bare ground). The picture is held
+   * still from the look to the click, or on a slow machine the click would hit whatever had moved there since.
+   */
+  async clickIf(x: number, y: number, test: (named: string) => boolean): Promise<boolean> {
+    const { page } = this;
+    await page.mouse.move(x, y);
+    const held = await page.evaluateHandle(async () => {
+      const [request, waiting] = [window.requestAnimationFrame.bind(window), [] as FrameRequestCallback[]];
+      window.requestAnimationFrame = (draw) => (waiting.push(draw), 0);
+      await new Promise(request);
+      return { release: () => waiting.forEach((window.requestAnimationFrame = request)) };
+    });
+    const isOnMap = await page.evaluate(({ x, y }) => document.elementFromPoint(x, y)?.tagName === "CANVAS", { x, y });
+    const isWanted = isOnMap && test((await page.locator(".hint").allTextContents()).join());
+    if (isWanted) await page.mouse.down().then(() => page.mouse.up());
+    await held.evaluate(({ release }) => release());
+    return isWanted;
+  }
+
   async say(text: string): Promise<void> {
     await this.page.getByLabel("Say something").fill(text);
     await this.page.keyboard.press("Enter");

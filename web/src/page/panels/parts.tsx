@@ -7,6 +7,8 @@ import { iconUrl, type IconName } from "../art/icons.ts";
 import type { Game } from "../game.ts";
 import { count, figure } from "../words.ts";
 
+const LOOK_AGAIN_MS = 2_000;
+
 export type Props = { game: Game };
 
 export const Icon = ({ name }: { name: IconName }) => <img class="icon" src={iconUrl(name)} alt="" />;
@@ -74,7 +76,10 @@ export const ProvedAt = ({ certified }: { certified: Certified }) => (
   </p>
 );
 
-/** Looks `subject` up, and again whenever `round` changes. An answer for another subject is never shown. */
+/**
+ * Looks `subject` up, and again whenever `round` changes or the last try failed: the witnesses may only be a tick
+ * behind. An answer for another subject is never shown.
+ */
 export function useLookup<T>(
   subject: string,
   round: unknown,
@@ -94,6 +99,11 @@ export function useLookup<T>(
       )
       .finally(() => setBusy(false));
   });
+  useEffect(() => {
+    if (state?.trouble === undefined) return;
+    const timer = setTimeout(() => setAsked(undefined), LOOK_AGAIN_MS);
+    return () => clearTimeout(timer);
+  }, [state]);
   return state?.subject === subject ? state : {};
 }
 
