@@ -94,7 +94,7 @@ async fn act(Args { deed, sign_only, playing }: Args) -> anyhow::Result<()> {
     let visit = playing.visit().await?;
     let (citizen, path) = (visit.citizen()?, &playing.citizen_file);
     let mut player = visit.player(Follow::Citizen(citizen.citizen), Some(citizen.key()));
-    let seen = visit.arrive(&mut player).await?;
+    let seen = visit.catch_up(&mut player).await?;
     let record = seen.record.as_ref().and_then(|(_, record)| Citizen::decode(record));
     let record = record.context("this citizen has not joined")?;
     let key = record.keys.live(&citizen.key().public().0);

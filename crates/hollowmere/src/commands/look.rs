@@ -63,7 +63,7 @@ async fn look(Args { what, playing }: Args) -> anyhow::Result<()> {
         What::Entity { id } => entity(&visit, id).await?,
         What::Around => {
             let mut player = visit.player(Follow::Citizen(visit.citizen()?.citizen), None);
-            let seen = visit.arrive(&mut player).await?;
+            let seen = visit.catch_up(&mut player).await?;
             let around = seen.surroundings.as_ref().context("this citizen has not joined")?;
             let sights: Vec<json::Sight> = around.sights().map(Into::into).collect();
             json!({ "tick": seen.tick(), "centre": around.centre, "sights": sights })

@@ -12,10 +12,16 @@ use hollowmere_gateway::json;
 use hollowmere_protocol::{Founding, Hash, keys::SecretKey};
 use rand::seq::SliceRandom;
 use serde_json::Value;
-use std::{path::PathBuf, sync::Arc, time::Duration};
-use tokio::time::timeout;
+use std::{
+    path::PathBuf,
+    sync::Arc,
+    time::{Duration, SystemTime},
+};
+use tokio::time::{Instant, timeout, timeout_at};
 
 const PATIENCE: Duration = Duration::from_secs(15);
+/// Beyond this the world has halted or this clock is ahead: a witness that lags so far turns players away.
+const CATCH_UP_MAX: Duration = Duration::from_secs(3);
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Where and as whom")]
@@ -105,7 +111,21 @@ impl Visit {
         Player::new(self.founding.clone(), urls.into(), config)
     }
 
-    /// Waits for the first tick that is not from history.
+    /// Waits for a tick that has all that earlier commands did. The witness that confirmed those
+    /// may be ahead of this one, so that is the tick due now, unless it fails to come.
+    pub async fn catch_up(&self, player: &mut Player) -> anyhow::Result<Arc<Seen>> {
+        let due = self.founding.tick_at(SystemTime::now());
+        let mut seen = self.arrive(player).await?;
+        let deadline = Instant::now() + CATCH_UP_MAX;
+        while seen.tick() < due
+            && let Ok(newer) = timeout_at(deadline, self.arrive(player)).await
+        {
+            seen = newer?;
+        }
+        Ok(seen)
+    }
+
+    /// Waits for the next tick that is not from history.
     pub async fn arrive(&self, player: &mut Player) -> anyhow::Result<Arc<Seen>> {
         let mut trouble = "none could be reached".to_owned();
         let first = async {
