@@ -56,7 +56,7 @@ pub const BUGS: &[Bug] = &[
             "if BUG { return std::hash::BuildHasher::hash_one(&std::hash::RandomState::new(), citizen); } OLD"),
     ] },
     Bug { name: "snapshot-is-not-checked", edits: &[
-        ("state/src/catch_up/replica.rs", "root_of(&theirs) != self.target_of(block)", "OLD && !BUG"),
+        ("state/src/catch_up/local.rs", "root_of(&theirs) != self.target_of(block)", "OLD && !BUG"),
         ("state/src/world.rs", "world.roots() == roots", "OLD || BUG"),
     ] },
     Bug { name: "client-trusts-scenes", edits: &[

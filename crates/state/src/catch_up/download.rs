@@ -1,13 +1,13 @@
 //! Who is asked for what, and when. Answers and the time go in, and requests come out.
 //!
-//! A round asks every peer which snapshots it holds, picks one, and works until the replica matches
+//! A round asks every peer which snapshots it holds, picks one, and works until the local copy matches
 //! it. Work is always either in a queue or in a request that is not yet overdue. An overdue request
 //! has its work queued again but may still be answered, so a peer that stalls holds up nothing, and
 //! a slow link wastes little.
 
 use super::{
+    local::{False, LocalCopy, PagePlace},
     message::*,
-    replica::{False, PagePlace, Replica},
     sources::{Source, choose},
 };
 use crate::{PageName, Snapshot, Store, Threads, World, checkpoint::Claim, entity::Entities};
@@ -98,7 +98,7 @@ pub struct Download {
     wanted: Wanted,
     /// Only for its scenes, so that just those that differ are derived again.
     local: World,
-    replica: Replica,
+    copy: LocalCopy,
     round: Round,
     last_round_took: Duration,
     pages: VecDeque<PagePlace>,
@@ -128,14 +128,14 @@ impl Download {
         peers: &[WitnessId],
         wanted: Wanted,
     ) -> Self {
-        let replica = Replica::new(local.entities.clone());
+        let copy = LocalCopy::new(local.entities.clone());
         Self {
             founding,
             store,
             wanted,
             local,
-            pages: replica.missing_pages().into(),
-            replica,
+            pages: copy.missing_pages().into(),
+            copy,
             round: Round::default(),
             last_round_took: Duration::MAX,
             sources: peers.iter().map(|&peer| (peer, Source::default())).collect(),
@@ -218,8 +218,8 @@ impl Download {
     pub fn poll_finished(&mut self, now: Duration, threads: &Threads) -> Option<Snapshot> {
         let certified = self.round.certified.clone()?;
         // Answers that came late may have done what is queued.
-        while self.round.blocks.pop_front_if(|block| !self.replica.differs(*block)).is_some() {}
-        while self.pages.pop_front_if(|at| self.replica.missing_page(*at).is_none()).is_some() {}
+        while self.round.blocks.pop_front_if(|block| !self.copy.differs(*block)).is_some() {}
+        while self.pages.pop_front_if(|at| self.copy.missing_page(*at).is_none()).is_some() {}
         let is_awaited = |flight: &Flight| match flight.work {
             Work::Blocks(_) => !flight.overdue && flight.round == self.progress.rounds,
             Work::Pages(_) => !flight.overdue,
@@ -235,7 +235,7 @@ impl Download {
             return None;
         }
         let from = |world: &World| {
-            let world = world.with_entities(self.replica.entities.clone(), threads).0;
+            let world = world.with_entities(self.copy.entities.clone(), threads).0;
             Snapshot::new(world, certified.clone())
         };
         // The local scenes may be the very thing that went wrong.
@@ -253,7 +253,7 @@ impl Download {
             return None;
         }
         let is_new = std::mem::replace(&mut self.saved, (now, fetched)).1 != fetched;
-        is_new.then(|| Unsaved(self.store.clone(), self.replica.entities.clone()))
+        is_new.then(|| Unsaved(self.store.clone(), self.copy.entities.clone()))
     }
 
     pub fn progress(&self, now: Duration) -> Progress {
@@ -341,13 +341,12 @@ impl Download {
         // A few blocks are spread over many peers, since one block can fill an answer.
         let count = (self.round.blocks.len() / IN_FLIGHT_MAX).clamp(1, BLOCKS_PER_REQUEST);
         let blocks = std::iter::from_fn(|| self.round.blocks.pop_front());
-        let blocks: Vec<_> =
-            blocks.filter(|&block| self.replica.differs(block)).take(count).collect();
+        let blocks: Vec<_> = blocks.filter(|&block| self.copy.differs(block)).take(count).collect();
         if !blocks.is_empty() {
             return Some(Work::Blocks(blocks));
         }
         let places = std::iter::from_fn(|| self.pages.pop_front());
-        let names = places.filter_map(|place| Some(self.replica.missing_page(place)?.0));
+        let names = places.filter_map(|place| Some(self.copy.missing_page(place)?.0));
         let names: Vec<_> = names.take(PAGES_PER_REQUEST).collect();
         (!names.is_empty()).then_some(Work::Pages(names))
     }
@@ -360,7 +359,7 @@ impl Download {
             Work::Ticks => Request::Ticks,
             Work::Top => Request::Top { tick },
             Work::Blocks(blocks) => {
-                let blocks = blocks.iter().map(|&block| self.replica.request(block, salt));
+                let blocks = blocks.iter().map(|&block| self.copy.request(block, salt));
                 Request::Blocks { tick, salt, blocks: blocks.collect() }
             }
             Work::Pages(names) => Request::Pages { tick: Some(tick), names: names.clone() },
@@ -389,13 +388,11 @@ impl Download {
     fn requeue(&mut self, round: u32, work: &Work) {
         match work {
             Work::Blocks(blocks) if round == self.progress.rounds => {
-                self.round
-                    .blocks
-                    .extend(blocks.iter().filter(|&&block| self.replica.differs(block)));
+                self.round.blocks.extend(blocks.iter().filter(|&&block| self.copy.differs(block)));
             }
             Work::Pages(names) => {
                 let places = names.iter().map(|name| (name.entity, name.number));
-                self.pages.extend(places.filter(|&at| self.replica.missing_page(at).is_some()));
+                self.pages.extend(places.filter(|&at| self.copy.missing_page(at).is_some()));
             }
             _ => {}
         }
@@ -410,7 +407,7 @@ impl Download {
             let certified = certificate.verify(&self.founding).ok();
             let certified =
                 certified.filter(|it| Some(it.tick()) == self.round.tick).ok_or(False)?;
-            self.round.blocks = self.replica.aim(blocks, &certified.header.entities)?.into();
+            self.round.blocks = self.copy.aim(blocks, &certified.header.entities)?.into();
             self.round.certified = Some(certified);
         }
         Ok(true)
@@ -423,8 +420,8 @@ impl Download {
     ) -> Result<bool, False> {
         let mut useful = false;
         for (&block, changes) in asked.iter().zip(blocks) {
-            useful |= !self.replica.differs(block)
-                || self.replica.adopt(block, changes, &mut self.pages)?;
+            useful |=
+                !self.copy.differs(block) || self.copy.adopt(block, changes, &mut self.pages)?;
         }
         Ok(useful)
     }
@@ -440,7 +437,7 @@ impl Download {
         }
         let useful = given.clone().next().is_some();
         let wanted = given.filter_map(|(name, bytes)| {
-            let (_, page) = self.replica.missing_page((name.entity, name.number))?;
+            let (_, page) = self.copy.missing_page((name.entity, name.number))?;
             (page.hash == name.hash).then_some((*name, &**page, &bytes[..]))
         });
         self.store.fill(wanted.collect())?;

@@ -12,8 +12,8 @@
 //! checkpointed like any other, and when peers drop a snapshot, the next costs only the difference.
 
 mod download;
+mod local;
 mod message;
-mod replica;
 mod serve;
 mod sources;
 

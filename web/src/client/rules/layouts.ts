@@ -120,7 +120,6 @@ export type Citizen = Extract<EntityRecord, { type: "citizen" }>;
 export type Resource = Extract<EntityRecord, { type: "resource" }>;
 export type Creature = Extract<EntityRecord, { type: "creature" }>;
 export type Plot = Extract<EntityRecord, { type: "plot" }>;
-export type Book = Extract<EntityRecord, { type: "book" }>;
 
 const scroll = { written: b.u32, scroll: b.bytes };
 export const Page = b.union({ vault: { holds: Goods, ...scroll }, journal: scroll, house: scroll });

@@ -19,13 +19,13 @@ pub(super) type PagePlace = (EntityId, u32);
 /// A piece that does not lead to the certified root.
 pub(super) struct False;
 
-pub(super) struct Replica {
+pub(super) struct LocalCopy {
     pub entities: Entities,
     /// What each block should be. Those that are left out should be vacant.
     target: BTreeMap<u32, Hash>,
 }
 
-impl Replica {
+impl LocalCopy {
     pub fn new(entities: Entities) -> Self {
         Self { entities, target: BTreeMap::new() }
     }
