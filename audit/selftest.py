@@ -72,7 +72,9 @@ def a_repeated_tick(record):
 
 
 def a_tick_in_a_halt(record):
-    find(record, "expect", lambda e: e["state"] == "halted")[0]["at"] -= 3
+    halt = find(record, "expect", lambda e: e["state"] == "halted")[0]
+    last = max(e["answer"]["header"]["tick"] for e in newest_ticks(record) if e["at"] < halt["at"])
+    halt["at"] = protocol.boundary(find(record, "founding")[0]["record"], last) - 0.001
 
 
 def an_old_tick_after_a_restart(record):
