@@ -78,6 +78,7 @@ fn all_196_cases_of_zip_215_are_accepted() {
 
 /// Our library signs only messages that begin with a namespace and its length, and few of
 /// Wycheproof's read that way. The rest are put to zebra as they are, and to all within a namespace.
+/// `.ci/library-vectors` puts all of them to the library, from inside.
 #[test]
 fn wycheproof_cases_get_the_verdicts_of_zip_215() {
     let (mut cases, mut as_they_are) = (0, 0);
