@@ -303,6 +303,17 @@ async def all_killed_the_instant_a_tick_is_shown(stage, world):
     world.start(*(node for node in world.nodes if node not in behind))
 
 
+async def all_killed_and_the_first_to_show_a_tick_return_last(stage, world):
+    """The others may have signed that tick and never seen its certificate."""
+    await stage.instant_of_a_tick()
+    late = sorted(world.witnesses, key=world.shown.get)[-stage.spare:]
+    world.note("expect", state="unsettled")
+    await world.kill(*world.nodes)
+    world.start(*(node for node in world.nodes if node not in late))
+    await stage.ticks(2)
+    world.start(*late)
+
+
 async def a_third_wiped_at_once(stage, world):
     victims = await stage.victims(stage.spare + 1)
     world.note("expect", state="unsettled")
@@ -318,7 +329,8 @@ FULL = [
     follower_returns_while_a_minority_is_behind, killed_again_while_catching_up, leader_killed_and_the_next_paused,
     split_with_no_quorum, too_many_paused, wiped_witness_would_complete_the_quorum, rolled_back_witness_would_complete_the_quorum,
     old_and_wiped_meet_the_stale, splits_in_quick_succession, all_killed_and_an_old_disk_returns_first,
-    all_killed_and_a_bare_quorum_returns, all_killed_the_instant_a_tick_is_shown, a_third_wiped_at_once, a_third_wiped_meet_the_stale,
+    all_killed_and_a_bare_quorum_returns, all_killed_the_instant_a_tick_is_shown, all_killed_and_the_first_to_show_a_tick_return_last,
+    a_third_wiped_at_once, a_third_wiped_meet_the_stale,
 ]
 SHORT = [
     calm, leader_paused, leader_and_follower_wiped, old_disks_return_cut_off, split_with_no_quorum,

@@ -9,7 +9,7 @@ pub enum Message {
     Report {
         /// The sender's newest saved tick, which is how certificates spread.
         saved: Box<Certificate>,
-        /// False while it is still replaying up to the ticks that it showed before this start.
+        /// False until it has saved the ticks that it showed or signed before this start.
         whole: bool,
         previews: Vec<Preview>,
         attestations: Vec<Attestation>,

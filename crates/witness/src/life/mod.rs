@@ -59,7 +59,7 @@ struct Seat {
 struct Life<E> {
     context: E,
     started_at: ordering::Millis,
-    /// The newest tick that its disk says it showed before this start.
+    /// The newest tick that it showed before this start, or signed: another alone may have shown that.
     shown_before: Tick,
     config: Config,
     founding: Arc<Founding>,
@@ -107,6 +107,7 @@ pub async fn live<E: Runtime>(
     let shown: Vec<_> = unkept.filter_map(|it| it.clone().verify(&founding).ok()).collect();
     let shown_before = shown.iter().map(Certified::tick).fold(history.newest(), Tick::max);
     let known = watch::Sender::new(Some(shown_before));
+    let shown_before = promised.iter().map(Promise::tick).fold(shown_before, Tick::max);
 
     // Ordering starts first, so that the batches of the ticks that pass during the load are held.
     let needed_after = history.newest();

@@ -16,7 +16,7 @@ pub enum Promise {
 }
 
 impl Promise {
-    fn tick(&self) -> Tick {
+    pub fn tick(&self) -> Tick {
         match self {
             Self::Signed(attestation) => attestation.tick,
             Self::Shown(certificate) => certificate.header.tick,

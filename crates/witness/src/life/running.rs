@@ -528,6 +528,7 @@ impl<E: Runtime> Running<'_, E> {
             },
         };
         let current = informed.to_serve
+            && self.shown_tick() >= self.life.shown_before
             && self.serving.poll(self.shown_tick(), known, now)
             && self.stopped.is_none();
         if std::mem::replace(&mut self.recent.current, current) != current {
