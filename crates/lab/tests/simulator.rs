@@ -41,7 +41,7 @@ fn a_seed_gives_the_same_run_in_another_process() {
 fn seeds_that_found_bugs_pass() {
     for seed in [
         204, 210, 226, 783, 2_801, 11_185, 20_116, 20_256, 23_014, 23_328, 25_277, 30_186, 41_075,
-        47_927,
+        47_927, 6_576, 43_996, 44_908, 47_928, 48_269, 48_830, 49_842,
     ] {
         assert_eq!(sim::run_seed(seed).unwrap().1.failures, [""; 0], "seed {seed}");
     }

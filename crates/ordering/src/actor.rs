@@ -87,7 +87,7 @@ async fn run(
         Log::open(context.child("log"), "lanes", segment_bytes).await?;
     let journal = Journal::recover(log.clone(), &entries);
     let (engine, journaled) = Engine::open(&context, founding.clone(), &key, journal).await;
-    let (links, mut reports) = Links::new(&founding, me, outbox.clone(), inbox.clone());
+    let (links, mut reports) = Links::new(&engine, me, outbox.clone(), inbox.clone());
     let mut checker = Checker::new(context.child("checker"), founding.clone(), threads.max(1));
     let own = OwnLane::new(&founding, me, key.ed25519().clone());
     let parts = Parts { founding, me, outbox, log, door, links: links.clone(), engine, held };
@@ -105,7 +105,11 @@ async fn run(
         status.send_if_modified(|status| std::mem::replace(status, new_status) != new_status);
         if voting.is_none() && orderer.standing == Standing::Voting {
             let (floor, engine) = (orderer.newest_final(), &mut orderer.parts.engine);
-            engine.adopt_recalled(&context).await.map_err(|_| Error::Engine)?;
+            // A sync of a log that has failed never ends.
+            select! {
+                error = &mut writer => return Err(error.unwrap_or_else(|error| error).into()),
+                adopted = engine.adopt_recalled(&context) => adopted.map_err(|_| Error::Engine)?,
+            }
             voting = Some(engine.start(context.child("engine"), floor, &links));
         }
         // Until the engine runs, its channels are ours to read.

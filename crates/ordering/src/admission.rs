@@ -134,6 +134,10 @@ impl Admission {
         if self.voting {
             return Standing::Voting;
         }
+        // The clock may have been set back.
+        self.last_cut_at = self.last_cut_at.min(now);
+        self.held = self.held.map(|(view, at)| (view, at.min(now)));
+        self.twin_until = self.twin_until.min(now + TWIN_MEMORY_MS);
         if now < self.twin_until {
             return Standing::Twin;
         }

@@ -26,6 +26,8 @@ enum How {
     Dead,
     /// The leader and those next in line stay connected and vote, but propose nothing.
     Mute,
+    /// The leader and those next in line propose two cuts each.
+    Equivocating,
     /// The leader and others drawn at random are killed.
     Random,
 }
@@ -46,6 +48,9 @@ fn workload(how: How, count: usize, seed: u64) -> Result<Workload> {
         How::Dead => format!("do = 'kill', who = {{ next_leaders = {count} }}"),
         How::Mute => {
             format!("do = 'byzantine', how = 'withhold', who = {{ next_leaders = {count} }}")
+        }
+        How::Equivocating => {
+            format!("do = 'byzantine', how = 'equivocate', who = {{ next_leaders = {count} }}")
         }
         How::Random => format!("do = 'kill', who = {{ leader = true, count = {count} }}"),
     };

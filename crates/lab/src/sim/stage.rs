@@ -98,7 +98,7 @@ impl Stage {
             if is_twin && !switch.is_doubled(witness) {
                 return;
             }
-            tracing::debug!("sends {:?} {} {:.6}", entry.kind, entry.number, entry.digest);
+            tracing::debug!(witness, "sends {:?} {} {:.6}", entry.kind, entry.number, entry.digest);
             // A witness that forgot would most likely sign the same hash again, so look at the disk.
             let is_honest = own_faults.conditions().cheats.is_empty();
             if entry.kind == Kind::Attestation && is_honest && !rots && !sender.is_dead() {

@@ -1,6 +1,6 @@
 //! Everything that the engine calls: it asks us about cuts, reports to us, and uses our links.
 
-use super::{Digest, Final, Quorum, Scheme, View, proposals::Proposals};
+use super::{Digest, Engine, Final, Quorum, Scheme, View, Vote, proposals::Proposals};
 use crate::message::Message;
 use bytes::Bytes;
 use commonware_actor::{Feedback, Unreliable};
@@ -16,13 +16,15 @@ use commonware_cryptography::ed25519::PublicKey;
 use commonware_p2p::{
     BlockedSubscription, Blocker, CheckedSender, LimitedSender, Receiver, Recipients,
 };
+use commonware_parallel::Sequential;
 use commonware_runtime::{IoBuf, IoBufs};
 use commonware_utils::{
     NZUsize,
     channel::{oneshot, ring},
 };
 use hollowmere_network::{Channel, Inbox, Outbox, To};
-use hollowmere_protocol::{Founding, Hash, WitnessId};
+use hollowmere_protocol::{Hash, WitnessId};
+use rand::{SeedableRng, rngs::StdRng};
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
     convert::Infallible,
@@ -38,6 +40,9 @@ const VOTES_KEPT: usize = 8;
 /// Everybody gets the votes and makes its own notarizations and finalizations. Those that are sent
 /// are for the few who missed some, and each who learns one passes it on, so a few copies will do.
 const GOSSIP_PEERS: usize = 9;
+
+/// More votes to nullify than an honest peer sends between two pardons.
+const NULLIFY_CHECKS_MAX: u8 = 32;
 
 /// The first byte of that kind of quorum, in the engine's encoding.
 const NULLIFICATION: u8 = 1;
@@ -65,6 +70,7 @@ pub struct Links(Arc<Shared>);
 
 struct Shared {
     me: WitnessId,
+    scheme: Scheme,
     keys: Vec<PublicKey>,
     ids: BTreeMap<PublicKey, WitnessId>,
     outbox: Arc<dyn Outbox>,
@@ -80,28 +86,42 @@ struct Heard {
     votes: Vec<VecDeque<Bytes>>,
     /// Those who sent something false. Closing their links would also cut their lanes and their way back.
     muted: BTreeSet<WitnessId>,
+    /// How many of each peer's votes to nullify were checked since the last pardon.
+    nullify_checks: Vec<u8>,
     /// Where the next gossip starts, counted from this witness.
     gossip_turn: usize,
 }
 
 impl Links {
     pub fn new(
-        founding: &Arc<Founding>,
+        engine: &Engine,
         me: WitnessId,
         outbox: Arc<dyn Outbox>,
         inbox: Inbox,
     ) -> (Self, mpsc::UnboundedReceiver<Report>) {
+        let (founding, scheme) = (&engine.founding, engine.scheme.clone());
         let keys: Vec<_> = founding.commonware_keys().collect();
         let ids = keys.iter().cloned().zip(founding.witness_ids()).collect();
         let heard = Mutex::new(Heard {
             votes: vec![VecDeque::new(); keys.len()],
             muted: BTreeSet::new(),
+            nullify_checks: vec![0; keys.len()],
             gossip_turn: 0,
         });
-        let proposals = Mutex::new(Proposals::new(founding.clone()));
+        let proposals = Mutex::new(Proposals::new(founding.clone(), me, engine.hints.clone()));
         let (reports, receiver) = mpsc::unbounded_channel();
         (
-            Self(Arc::new(Shared { me, keys, ids, outbox, inbox, reports, heard, proposals })),
+            Self(Arc::new(Shared {
+                me,
+                scheme,
+                keys,
+                ids,
+                outbox,
+                inbox,
+                reports,
+                heard,
+                proposals,
+            })),
             receiver,
         )
     }
@@ -124,10 +144,27 @@ impl Links {
                     Message::PassedOn(proposal).send(&*self.0.outbox, To::All);
                 }
             }
-            if !heard.muted.contains(&from) {
-                return (from, message);
+            if heard.muted.contains(&from) {
+                continue;
             }
+            if channel == Channel::Votes
+                && self.is_false_nullify(&message, &mut heard.nullify_checks[usize::from(from)])
+            {
+                heard.muted.insert(from);
+                continue;
+            }
+            return (from, message);
         }
+    }
+
+    /// The engine keeps a peer's first vote to nullify a view, even a false one, and refuses any
+    /// other. If the view cannot end without that peer, it would not end once the peer is mended either.
+    fn is_false_nullify(&self, message: &Bytes, checks: &mut u8) -> bool {
+        let Some(Vote::Nullify(vote)) = super::decode_vote(message) else { return false };
+        *checks = checks.saturating_add(1);
+        // One signature is checked without random numbers.
+        let rng = &mut StdRng::from_seed([0; 32]);
+        *checks <= NULLIFY_CHECKS_MAX && !vote.verify::<_, Digest>(rng, &self.0.scheme, &Sequential)
     }
 
     pub fn votes_of(&self, witness: WitnessId) -> Vec<Bytes> {
@@ -139,7 +176,7 @@ impl Links {
         let mut votes =
             self.votes_of(leader).into_iter().filter_map(|vote| super::decode_vote(&vote));
         votes.any(|vote| {
-            !matches!(vote, super::Vote::Nullify(_))
+            !matches!(vote, Vote::Nullify(_))
                 && super::next_term(vote.view().get()) == super::next_term(view)
         })
     }
@@ -149,7 +186,9 @@ impl Links {
     }
 
     pub fn unmute_all(&self) {
-        self.heard().muted.clear();
+        let mut heard = self.heard();
+        heard.muted.clear();
+        heard.nullify_checks.fill(0);
     }
 
     /// The next few peers in turn.
@@ -211,6 +250,13 @@ impl Reporter for Links {
     type Activity = Activity<Scheme, Digest>;
 
     fn report(&mut self, activity: Self::Activity) -> Feedback {
+        let entered = match &activity {
+            Activity::Certification(quorum) => Some(quorum.view().get() + 1),
+            Activity::Finalization(quorum) => Some(quorum.view().get() + 1),
+            Activity::Nullification(quorum) => Some(super::next_term(quorum.view().get())),
+            _ => None,
+        };
+        entered.into_iter().for_each(|view| self.proposals().handle_entered(view));
         let report = match activity {
             Activity::Notarization(quorum) => {
                 Report::Notarized(quorum.view().get(), Quorum::Notarization(quorum).encode())

@@ -3,6 +3,7 @@
 use super::{
     journal::{File, Journal},
     patience::Dial,
+    proposals::Hints,
 };
 use commonware_runtime::{
     BlobVersion, Clock, Error, Handle, Metrics, Name, Spawner, Storage, Supervisor,
@@ -12,17 +13,18 @@ use commonware_runtime::{
 use rand::{TryCryptoRng, TryRng};
 use std::{
     ops::RangeInclusive,
-    sync::{Arc, Mutex},
+    sync::{Arc, Mutex, atomic::Ordering},
     time::{Duration, SystemTime},
 };
-use tokio::sync::Notify;
+
+/// With this on top, the leader's timeout outlasts one resend of a lost packet.
+const RESEND: Duration = Duration::from_millis(150);
 
 pub struct Context<E> {
     pub inner: E,
     pub dial: Arc<Mutex<Dial>>,
     pub journal: Journal,
-    /// Ends the voter's present timeout. That is always safe, and the engine has no call for it.
-    pub give_up: Arc<Notify>,
+    pub hints: Arc<Hints>,
     pub is_voter: bool,
 }
 
@@ -41,16 +43,24 @@ impl<E: Clock> Clock for Context<E> {
         &self,
         deadline: SystemTime,
     ) -> impl Future<Output = ()> + Send + 'static + use<E> {
-        let left = deadline.duration_since(self.current()).unwrap_or_default();
-        // Rounding must not wake the engine just before its deadline, again and again.
-        let sleep =
-            self.sleep(if left.is_zero() { left } else { left + Duration::from_micros(50) });
-        let give_up = self.is_voter.then(|| self.give_up.clone());
+        let until = |deadline: SystemTime| {
+            let left = deadline.duration_since(self.current()).unwrap_or_default();
+            // Rounding must not wake the engine just before its deadline, again and again.
+            self.sleep(if left.is_zero() { left } else { left + Duration::from_micros(50) })
+        };
+        let sleep = until(deadline);
+        let voter = self.is_voter.then(|| (self.hints.clone(), until(deadline + RESEND)));
         async move {
-            let Some(give_up) = give_up else { return sleep.await };
+            let Some((hints, longer)) = voter else { return sleep.await };
+            let timeout = async {
+                sleep.await;
+                if hints.is_under_way.load(Ordering::Relaxed) {
+                    longer.await;
+                }
+            };
             commonware_macros::select! {
-                () = sleep => {},
-                () = give_up.notified() => {},
+                () = timeout => {},
+                () = hints.give_up.notified() => {},
             }
         }
     }
@@ -76,7 +86,7 @@ impl<E: Supervisor> Supervisor for Context<E> {
             inner: self.inner.child(label),
             dial: self.dial.clone(),
             journal: self.journal.clone(),
-            give_up: self.give_up.clone(),
+            hints: self.hints.clone(),
             is_voter: label == "voter",
         }
     }
@@ -101,8 +111,8 @@ impl<E: Spawner> Spawner for Context<E> {
         Fut: Future<Output = T> + Send + 'static,
         T: Send + 'static,
     {
-        let Self { inner, dial, journal, give_up, is_voter } = self;
-        inner.spawn(move |inner| task(Self { inner, dial, journal, give_up, is_voter }))
+        let Self { inner, dial, journal, hints, is_voter } = self;
+        inner.spawn(move |inner| task(Self { inner, dial, journal, hints, is_voter }))
     }
 
     fn stop(

@@ -36,7 +36,6 @@ use hollowmere_protocol::{
 };
 use rand::CryptoRng;
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
-use tokio::sync::Notify;
 
 pub type Digest = commonware_cryptography::blake3::Digest;
 pub type Scheme = simplex::scheme::ed25519::Scheme;
@@ -98,15 +97,15 @@ pub(crate) struct Engine {
     scheme: Scheme,
     pub journal: Journal,
     pub patience: Patience,
-    /// The votes that its journal held at this start.
-    remembered: BTreeSet<Bytes>,
+    /// The votes that its journal held at this start, and those that it was shown since.
+    remembered: BTreeSet<Slot>,
     /// The journal's newest final view at this start.
     pub journaled: View,
     /// Its votes that peers showed and the journal lacks.
     recalled: Vec<Artifact<Scheme, Digest>>,
     /// The views that the journal shows as notarized and accepted, or will once those are adopted.
     accepted: BTreeSet<View>,
-    give_up: Arc<Notify>,
+    hints: Arc<proposals::Hints>,
 }
 
 impl Engine {
@@ -118,7 +117,7 @@ impl Engine {
         journal: Journal,
     ) -> (Self, Option<Final>) {
         let (scheme, patience) = (scheme(&founding, key), Patience::new(context.current()));
-        let (remembered, journaled, recalled, accepted, give_up) = Default::default();
+        let (remembered, journaled, recalled, accepted, hints) = Default::default();
         let mut engine = Self {
             scheme,
             founding,
@@ -128,7 +127,7 @@ impl Engine {
             journaled,
             recalled,
             accepted,
-            give_up,
+            hints,
         };
         match engine.read_journal(context).await {
             Ok(newest) => {
@@ -150,17 +149,16 @@ impl Engine {
 
     fn context<E>(&self, inner: E) -> context::Context<E> {
         let (dial, journal) = (self.patience.dial.clone(), self.journal.clone());
-        context::Context { inner, dial, journal, give_up: self.give_up.clone(), is_voter: false }
+        context::Context { inner, dial, journal, hints: self.hints.clone(), is_voter: false }
     }
 
-    /// Times out the present view now, if its term's leader really signed this.
-    pub fn convict(&self, vote: &Notarize<Scheme, Digest>, rng: &mut impl CryptoRng) -> bool {
+    /// Whether the leader of its view really signed this.
+    pub fn is_proposal(&self, vote: &Notarize<Scheme, Digest>, rng: &mut impl CryptoRng) -> bool {
         let leader = leader_of(&self.founding, vote.view().get());
         let signer = self.scheme.participants().get(usize::from(vote.signer()));
-        let is_guilty = signer == self.founding.commonware_keys().nth(leader.into()).as_ref()
+        signer == self.founding.commonware_keys().nth(leader.into()).as_ref()
             && vote.proposal.round.epoch() == Epoch::zero()
-            && vote.verify(rng, &self.scheme, &Sequential);
-        is_guilty.then(|| self.give_up.notify_one()).is_some()
+            && vote.verify(rng, &self.scheme, &Sequential)
     }
 
     /// The views after `view` in which it voted to finalize, and whose notarization it still lacks.
@@ -178,18 +176,9 @@ impl Engine {
             return Ok(());
         }
         let mut replay = self.replay_journal(context).await?;
-        // Two lives of one key may have voted both to finalize and to nullify a view, and the engine
-        // panics on such a journal. The key counts among the faulty already, so the first vote will do.
-        let mut decided = BTreeSet::new();
-        let mut decides_again = |vote: &Artifact<Scheme, Digest>| {
-            matches!(vote, Artifact::Nullify(_) | Artifact::Finalize(_))
-                && !decided.insert(vote.view())
-        };
-        while let Some(entry) = replay.next().await {
-            decides_again(&entry?.3);
-        }
+        while replay.next().await.transpose()?.is_some() {}
         let mut journal = replay.finish()?;
-        for vote in self.recalled.drain(..).filter(|vote| !decides_again(vote)) {
+        for vote in self.recalled.drain(..) {
             (journal, _, _) = journal.append(vote.view().get(), &vote).await?;
         }
         journal.sync_all().await.map(drop)
@@ -232,7 +221,7 @@ impl Engine {
                 }
                 _ => continue,
             };
-            self.remembered.insert(vote.encode());
+            self.remembered.insert(slot(&vote));
         }
         replay.finish()?;
         Ok(newest)
@@ -280,6 +269,9 @@ impl Engine {
     }
 
     /// The view of a vote after `view` that this key really signed, and that the journal lacks.
+    ///
+    /// One that contradicts a vote in the journal is ignored. No later life of this disk can have cast
+    /// it, so it does not show the disk to be old, and the engine could not hold both.
     pub fn check_forgotten(
         &mut self,
         bytes: &Bytes,
@@ -287,7 +279,7 @@ impl Engine {
         rng: &mut impl CryptoRng,
     ) -> Option<View> {
         let vote = decode_vote(bytes).filter(|vote| vote.view().get() > view)?;
-        if self.remembered.contains(&vote.encode()) {
+        if self.remembered.contains(&slot(&vote)) {
             return None;
         }
         let scheme = &self.scheme;
@@ -303,7 +295,7 @@ impl Engine {
             }
         };
         let view = signed.then(|| vote.view().get())?;
-        self.remembered.insert(vote.encode());
+        self.remembered.insert(slot(&vote));
         self.recalled.push(match vote {
             Vote::Notarize(vote) => Artifact::Notarize(vote),
             Vote::Nullify(vote) => Artifact::Nullify(vote),
@@ -351,6 +343,13 @@ impl Engine {
 }
 
 pub(crate) struct Forged;
+
+/// In each view an honest key votes once to notarize, and once either to finalize or to nullify.
+type Slot = (View, bool);
+
+fn slot(vote: &Vote) -> Slot {
+    (vote.view().get(), matches!(vote, Vote::Notarize(_)))
+}
 
 fn page_cache() -> CacheRef {
     CacheRef::new(NZU16!(4084), NZUsize!(16))

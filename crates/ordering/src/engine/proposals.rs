@@ -3,17 +3,44 @@
 //! If no cut gets a quorum, the engine would wait out its longest timeout, and two such leaders in a
 //! row would make a tick late. So a voter that hears a vote for another cut passes on the proposal
 //! that it was given. Whoever then holds two, both signed by the leader, gives up the term at once.
+//!
+//! It also notices a proposal that others have and this voter lacks. With a bare quorum, one voter
+//! that gave up on a packet which is being resent would end the term of a good leader.
 
-use super::{Digest, Scheme, View, Vote, decode_vote, leader_of};
+use super::{Digest, Scheme, View, Vote, decode_vote, leader_of, next_term};
 use bytes::Bytes;
 use commonware_consensus::{Viewable, simplex::types::Notarize};
-use hollowmere_protocol::{Founding, WitnessId};
-use std::{collections::BTreeMap, sync::Arc};
+use futures::FutureExt;
+use hollowmere_protocol::{Founding, Hash, WitnessId};
+use std::{
+    collections::BTreeMap,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+};
+use tokio::sync::Notify;
+
+/// For the clock of the engine's voter. Timeouts are always safe to move, and the engine has no call for it.
+#[derive(Default)]
+pub struct Hints {
+    /// Ends the present timeout.
+    pub give_up: Notify,
+    /// Whether a peer has voted for a proposal of the present view, which has not arrived here.
+    pub is_under_way: AtomicBool,
+}
 
 pub struct Proposals {
     founding: Arc<Founding>,
-    /// The newest that each witness sent here for a view that it leads.
-    newest: BTreeMap<WitnessId, Given>,
+    me: WitnessId,
+    /// The newest that each witness sent here for an odd and an even view that it leads, since the
+    /// next proposal may overtake the proof against this one.
+    newest: BTreeMap<(WitnessId, View), Given>,
+    /// The view that the engine is in.
+    view: View,
+    /// Where the last term ends whose leader was caught.
+    convicted: View,
+    hints: Arc<Hints>,
 }
 
 struct Given {
@@ -25,20 +52,53 @@ struct Given {
 }
 
 impl Proposals {
-    pub fn new(founding: Arc<Founding>) -> Self {
-        Self { founding, newest: BTreeMap::new() }
+    pub fn new(founding: Arc<Founding>, me: WitnessId, hints: Arc<Hints>) -> Self {
+        Self { founding, me, newest: BTreeMap::new(), view: 1, convicted: 0, hints }
+    }
+
+    pub fn is_convicted(&self, view: View) -> bool {
+        next_term(view) == self.convicted
+    }
+
+    /// Returns the cut that was proposed here, and that proposal if it is still to be passed on.
+    pub fn convict(&mut self, view: View) -> Option<(Hash, Option<Bytes>)> {
+        self.convicted = next_term(view);
+        self.give_up_if_convicted();
+        let given = self.newest.get_mut(&self.place(view))?;
+        Some((Hash(given.vote.proposal.payload.0), given.bytes.take()))
+    }
+
+    /// One of the two cuts may be notarized all the same, so the term's later views are given up too.
+    pub fn handle_entered(&mut self, view: View) {
+        if view > self.view {
+            self.view = view;
+            self.hints.is_under_way.store(false, Ordering::Relaxed);
+            self.give_up_if_convicted();
+        }
+    }
+
+    fn give_up_if_convicted(&self) {
+        if self.is_convicted(self.view) {
+            self.hints.give_up.notify_one();
+        } else {
+            // A call that the engine has not heard yet must not hit the next leader.
+            self.hints.give_up.notified().now_or_never();
+        }
     }
 
     /// Returns a proposal to pass on to all.
     pub fn handle_vote(&mut self, from: WitnessId, bytes: &Bytes) -> Option<Bytes> {
         let Vote::Notarize(vote) = decode_vote(bytes)? else { return None };
-        let leader = leader_of(&self.founding, vote.view().get());
-        if from != leader {
-            return self.differing_from(leader, &vote)?.bytes.take();
+        let place @ (leader, _) = self.place(vote.view().get());
+        let is_new = self.newest.get(&place).is_none_or(|given| given.vote.view() < vote.view());
+        if is_new && vote.view().get() == self.view && leader != self.me {
+            self.hints.is_under_way.store(from != leader, Ordering::Relaxed);
         }
-        if self.newest.get(&leader).is_none_or(|given| given.vote.view() < vote.view()) {
-            self.newest
-                .insert(leader, Given { vote, bytes: Some(bytes.clone()), accusers: vec![] });
+        if from != leader {
+            return self.differing_from(&vote)?.bytes.take();
+        }
+        if is_new {
+            self.newest.insert(place, Given { vote, bytes: Some(bytes.clone()), accusers: vec![] });
         }
         None
     }
@@ -52,19 +112,19 @@ impl Proposals {
     ) -> Option<(View, Notarize<Scheme, Digest>)> {
         let Vote::Notarize(vote) = decode_vote(bytes)? else { return None };
         let view = vote.view().get();
-        let accusers = &mut self.differing_from(leader_of(&self.founding, view), &vote)?.accusers;
+        let accusers = &mut self.differing_from(&vote)?.accusers;
         (!accusers.contains(&from)).then(|| {
             accusers.push(from);
             (view, vote)
         })
     }
 
-    fn differing_from(
-        &mut self,
-        leader: WitnessId,
-        vote: &Notarize<Scheme, Digest>,
-    ) -> Option<&mut Given> {
-        let given = self.newest.get_mut(&leader)?;
+    fn place(&self, view: View) -> (WitnessId, View) {
+        (leader_of(&self.founding, view), view % 2)
+    }
+
+    fn differing_from(&mut self, vote: &Notarize<Scheme, Digest>) -> Option<&mut Given> {
+        let given = self.newest.get_mut(&self.place(vote.view().get()))?;
         (given.vote.view() == vote.view() && given.vote.proposal != vote.proposal).then_some(given)
     }
 }

@@ -31,8 +31,6 @@ pub struct Ballots {
     notarized: BTreeMap<View, Bytes>,
     /// When a view last became final, or the quorums were last repeated.
     news_at: Millis,
-    /// Where the last term ends whose leader was caught proposing two cuts.
-    convicted: View,
 }
 
 impl Orderer {
@@ -58,6 +56,7 @@ impl Orderer {
             Report::Verify(question, cut) => {
                 self.view = self.view.max(question.view);
                 self.ballots.arrived.insert(question.view, now);
+                tracing::trace!(view = question.view, ?cut, parent = ?question.parent, "a proposal");
                 let demands =
                     self.due.demands(founding, self.parts.engine.patience.stretch(SLACK_MS), now);
                 self.ballots.verifying.push((question, cut, demands));
@@ -105,10 +104,16 @@ impl Orderer {
         let Some((view, vote)) = self.parts.links.proposals().handle_passed_on(from, bytes) else {
             return;
         };
-        let term = engine::next_term(view);
-        let is_news = term == engine::next_term(self.view) && term != self.ballots.convicted;
-        if is_news && self.standing == Standing::Voting && self.parts.engine.convict(&vote, rng) {
-            self.ballots.convicted = term;
+        let is_news = engine::next_term(view) == engine::next_term(self.view)
+            && !self.parts.links.proposals().is_convicted(view);
+        if is_news && self.standing == Standing::Voting && self.parts.engine.is_proposal(&vote, rng)
+        {
+            let Some((cut, proposal)) = self.parts.links.proposals().convict(view) else { return };
+            // Either cut may be notarized, and then the next leader has no time to fetch it.
+            let cut = self.chain.get(&cut).map(|cut| Message::Cuts(vec![(*cut).clone()]));
+            for message in proposal.map(Message::PassedOn).into_iter().chain(cut) {
+                self.send(To::All, &message);
+            }
             tracing::warn!(
                 leader = self.leader(),
                 view,
