@@ -1,6 +1,6 @@
 //! What witnesses say on [`Channel::Cuts`]. None of it is signed: the link names the sender.
 
-use crate::{cuts::Cut, lanes::Head};
+use crate::{Millis, cuts::Cut, lanes::Head};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use hollowmere_network::{Channel, Outbox, To};
@@ -32,6 +32,12 @@ pub enum Message {
     },
     /// The leader's signed proposal, from a voter that heard a vote for another.
     PassedOn(Bytes),
+    /// Measures the round trip. The answer repeats the sender's time.
+    Ping(Millis),
+    Pong {
+        at: Millis,
+        is_voting: bool,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

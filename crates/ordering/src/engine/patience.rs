@@ -1,5 +1,6 @@
 //! The engine's timeouts never grow, so on a slow network nothing would ever be final. Timeouts are
-//! local policy, so we give the engine a clock that runs slower while views keep failing.
+//! local policy, so we give the engine a clock that runs slower while views keep failing, or
+//! while the nearest quorum is measured to be far away.
 
 use crate::Millis;
 use std::{
@@ -13,9 +14,14 @@ const QUARTERS: [u32; 8] = [4, 6, 9, 13, 20, 30, 45, 68];
 const STRIKES_MAX: u32 = 5;
 /// Views in a row that would have passed at a lower level.
 const EASY_VIEWS: u32 = 12;
+/// The longest round trip that the timeouts allow for as they are, with room for a fetch.
+const ROUND_TRIP_MS: Millis = 330;
+const FAR_MAX: usize = 4;
 
 pub struct Patience {
     level: usize,
+    /// The level that the distance alone calls for. The higher of the two holds.
+    far: usize,
     strikes: u32,
     easy_views: u32,
     /// The lowest level at which all of those would have passed.
@@ -42,11 +48,22 @@ impl Dial {
 impl Patience {
     pub fn new(now: SystemTime) -> Self {
         let dial = Arc::new(Mutex::new(Dial { real: now, shown: now, quarters: QUARTERS[0] }));
-        Self { level: 0, strikes: 0, easy_views: 0, enough: 0, dial }
+        Self { level: 0, far: 0, strikes: 0, easy_views: 0, enough: 0, dial }
     }
 
     pub fn stretch(&self, ms: Millis) -> Millis {
-        ms * Millis::from(QUARTERS[self.level]) / 4
+        ms * Millis::from(QUARTERS[self.level.max(self.far)]) / 4
+    }
+
+    pub fn is_far(&self) -> bool {
+        self.far > 0
+    }
+
+    /// One too long for any level is more likely a pause's, and changes nothing.
+    pub fn handle_round_trip(&mut self, took_ms: Millis) {
+        let fits = |&quarters: &u32| took_ms <= ROUND_TRIP_MS * Millis::from(quarters) / 4;
+        self.far = QUARTERS[..=FAR_MAX].iter().position(fits).unwrap_or(self.far);
+        self.turn_dial();
     }
 
     pub fn handle_failed_term(&mut self) {
@@ -54,7 +71,7 @@ impl Patience {
         self.strikes += 1;
         // Once the network is known to be slow, believe it sooner.
         if self.strikes >= if self.level == 0 { STRIKES_MAX } else { 2 } {
-            self.set_level((self.level + 1).min(QUARTERS.len() - 1));
+            self.set_level((self.level.max(self.far) + 1).min(QUARTERS.len() - 1));
         }
     }
 
@@ -74,11 +91,16 @@ impl Patience {
     }
 
     fn set_level(&mut self, level: usize) {
-        if level != self.level {
-            tracing::info!(percent = QUARTERS[level] * 25, "ordering timeouts change");
-        }
         (self.level, self.strikes, self.easy_views) = (level, 0, 0);
-        self.dial.lock().expect("no holder panics").quarters = QUARTERS[level];
+        self.turn_dial();
+    }
+
+    fn turn_dial(&self) {
+        let quarters = QUARTERS[self.level.max(self.far)];
+        let dial = &mut *self.dial.lock().expect("no holder panics");
+        if std::mem::replace(&mut dial.quarters, quarters) != quarters {
+            tracing::info!(percent = quarters * 25, "ordering timeouts change");
+        }
     }
 }
 
@@ -97,5 +119,15 @@ mod tests {
         assert_eq!(patience.stretch(400), 900);
         (0..EASY_VIEWS).for_each(|_| patience.handle_final(210));
         assert_eq!(patience.stretch(400), 400);
+    }
+
+    #[test]
+    fn timeouts_follow_the_measured_distance_at_once_but_not_a_pause() {
+        let mut patience = Patience::new(SystemTime::UNIX_EPOCH);
+        let mut stretched = |round_trip_ms| {
+            patience.handle_round_trip(round_trip_ms);
+            patience.stretch(400)
+        };
+        assert_eq!([1_000, 250, 9_000].map(&mut stretched), [1_300, 400, 400]);
     }
 }

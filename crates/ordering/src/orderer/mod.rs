@@ -36,6 +36,7 @@ struct Peer {
     holds: Vec<Head>,
     /// What it was sent on request in this round.
     served_bytes: usize,
+    pong: Option<voting::Pong>,
 }
 
 pub struct Parts {
@@ -172,6 +173,15 @@ impl Orderer {
             }
             Message::Holds(_) => {}
             Message::PassedOn(proposal) => self.handle_passed_on(from, &proposal, rng),
+            Message::Ping(at) => {
+                let is_voting = self.standing == Standing::Voting;
+                self.send(To::One(from), &Message::Pong { at, is_voting })
+            }
+            Message::Pong { at, is_voting } => {
+                let pong =
+                    voting::Pong { heard_at: now, round_trip_ms: now.abs_diff(at), is_voting };
+                self.handle_pong(from, pong)
+            }
             Message::Want(wanted) => self.serve(from, &wanted, now),
             Message::RollCall { start } => {
                 let finalization = self
@@ -291,6 +301,7 @@ impl Orderer {
                     self.tally(rng, now);
                     self.prune();
                     self.repeat_quorums(now);
+                    self.ping(now);
                     self.agenda_stale |= self.agenda_lacks;
                 }
                 _ => {}

@@ -1,7 +1,7 @@
 //! Answering the engine. What an answer vouches for is in the log by then, and the engine syncs
 //! that same log before it sends the vote.
 
-use super::Orderer;
+use super::{Orderer, SILENT_MS};
 use crate::{
     Millis, Standing,
     cuts::{self, ClosedCut, Cut, Demands, Verdict},
@@ -31,6 +31,14 @@ pub struct Ballots {
     notarized: BTreeMap<View, Bytes>,
     /// When a view last became final, or the quorums were last repeated.
     news_at: Millis,
+    final_at: Millis,
+}
+
+#[derive(Clone, Copy)]
+pub struct Pong {
+    pub heard_at: Millis,
+    pub round_trip_ms: Millis,
+    pub is_voting: bool,
 }
 
 impl Orderer {
@@ -75,7 +83,7 @@ impl Orderer {
                 }
                 self.ballots.arrived.retain(|&later, _| later > view);
                 self.ballots.notarized.retain(|&later, _| later > view);
-                self.ballots.news_at = now;
+                (self.ballots.news_at, self.ballots.final_at) = (now, now);
                 self.view = self.view.max(view + 1);
                 self.newest_final = Some(finalization);
             }
@@ -131,6 +139,27 @@ impl Orderer {
             for quorum in newest_final.chain(self.ballots.notarized.values().cloned()) {
                 self.parts.outbox.send(To::All, Channel::Quorums, quorum);
             }
+        }
+    }
+
+    /// Failed terms would show a slow network too, but only after longer than a recovery may take.
+    pub(super) fn ping(&mut self, now: Millis) {
+        if now.abs_diff(self.ballots.final_at) >= REPEAT_MS || self.parts.engine.patience.is_far() {
+            self.send(To::All, &Message::Ping(now));
+        }
+    }
+
+    /// What counts is the nearest quorum, of voters if there is one. Cheats cannot make it seem
+    /// further away unless it needs them.
+    pub(super) fn handle_pong(&mut self, from: WitnessId, pong: Pong) {
+        self.peers[usize::from(from)].pong = Some(pong);
+        let pongs = self.peers.iter().filter_map(|peer| peer.pong);
+        let mut pongs: Vec<_> =
+            pongs.filter(|it| pong.heard_at < it.heard_at + SILENT_MS).collect();
+        pongs.sort_by_key(|it| (!it.is_voting, it.round_trip_ms));
+        let nearest = pongs.get(..self.parts.founding.quorum() - 1).unwrap_or_default();
+        if let Some(round_trip_ms) = nearest.iter().map(|it| it.round_trip_ms).max() {
+            self.parts.engine.patience.handle_round_trip(round_trip_ms);
         }
     }
 
