@@ -56,7 +56,9 @@ pub const BUGS: &[Bug] = &[
             "if BUG { return std::hash::BuildHasher::hash_one(&std::hash::RandomState::new(), citizen); } OLD"),
     ] },
     Bug { name: "snapshot-is-not-checked", edits: &[
-        ("state/src/catch_up/local.rs", "root_of(&theirs) != self.target_of(block)", "OLD && !BUG"),
+        // Leaving the comparison out is not enough: a block that still differs is fetched again.
+        ("state/src/catch_up/local.rs", "if root_of(&theirs) != self.target_of(block)",
+            "if BUG { self.target.insert(block, root_of(&theirs)); } OLD"),
         ("state/src/world.rs", "world.roots() == roots", "OLD || BUG"),
     ] },
     Bug { name: "client-trusts-scenes", edits: &[

@@ -16,6 +16,7 @@ use hollowmere_ordering::{
     message::Message,
 };
 use hollowmere_protocol::{Attestation, Domain, Hash, Tick, WitnessId, decode, encode};
+use hollowmere_state::catch_up::{Answer, Change};
 use hollowmere_witness::message::Message as Voice;
 
 use super::{Cheater, side};
@@ -136,6 +137,10 @@ impl Cheater {
             let count = self.did("spoilt an answer");
             let chance = hollowmere_rules::hash(self.me().into(), count as u32, 0) as usize;
             let place = chance % answer.len();
+            if let Some(forged) = forge_entity(&answer).filter(|_| chance.is_multiple_of(2)) {
+                self.did("forged an entity");
+                return Some(forged);
+            }
             match (count + u64::from(self.me())) % 3 {
                 0 => answer[place] ^= 1,
                 1 => answer.truncate(place),
@@ -231,4 +236,15 @@ impl Cheater {
             _ => None,
         }
     }
+}
+
+/// A piece of a snapshot that is well formed, so that only its hash can give it away.
+fn forge_entity(answer: &[u8]) -> Option<Vec<u8>> {
+    let Answer::Blocks(mut blocks) = decode(answer).ok()? else { return None };
+    let last_byte = blocks.iter_mut().flatten().rev().find_map(|(_, change)| match change {
+        Change::Entity { record, .. } => record.last_mut(),
+        Change::LeftOut(_) => None,
+    })?;
+    *last_byte ^= 1;
+    Some(encode(&Answer::Blocks(blocks)))
 }

@@ -93,6 +93,9 @@ pub fn draw(seed: u64) -> (String, Setup) {
             draw.fault(kind, stormy_s.into(), 12.0);
         }
     }
+    if seed % 16 == 5 && draw.faults_max() > 1 {
+        draw.ambush();
+    }
     if seed % 4 >= 2 && draw.recovers_fully {
         draw.aftershock(seed);
     }
@@ -212,6 +215,17 @@ impl Draw {
         self.healthy_s = self.healthy_s.max(at_s + for_s.unwrap_or(0.0) + allowance_s);
     }
 
+    /// One suspect downloads while the others serve false snapshots. Chance alone seldom lines that up.
+    fn ambush(&mut self) {
+        let (wiped, cheats) = (self.ranked[0], self.ranked[1..self.faults_max()].to_vec());
+        self.line(format!(
+            "[[fault]]\nat_s = 1\ndo = \"wipe\"\nfor_s = 1\nwho = {{ ids = [{wiped}] }}\n"
+        ));
+        self.line("[[fault]]\nat_s = 1\ndo = \"byzantine\"\nhow = \"bad_snapshot\"\nfor_s = 11");
+        self.line(format!("who = {{ ids = {cheats:?} }}\n"));
+        self.healthy_s = self.healthy_s.max(22.0);
+    }
+
     /// As soon as all count as healthy, the leader and as many others as may fail do. Whoever only
     /// seemed to be back must then carry the quorum, on time.
     fn aftershock(&mut self, seed: u64) {
@@ -283,6 +297,32 @@ impl Draw {
             ends_in_blackout: true,
             has_twins: false,
             sharing_nothing: 0,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use crate::workload::{Harm, Who, Workload};
+
+    #[test]
+    fn cheats_and_forgetters_together_stay_within_the_fault_bound() {
+        for seed in 0..2_000 {
+            let Workload { world, faults, .. } = super::draw(seed).0.parse().unwrap();
+            let mut faulty = BTreeSet::new();
+            for fault in faults {
+                if let Harm::Byzantine { .. }
+                | Harm::Wipe
+                | Harm::Rollback { .. }
+                | Harm::CorruptDisk { .. } = fault.harm
+                {
+                    let Who::Ids(ids) = fault.who else { panic!("seed {seed} leaves it open") };
+                    faulty.extend(ids);
+                }
+            }
+            assert!(faulty.len() <= world.witnesses - world.quorum(), "seed {seed}");
         }
     }
 }
