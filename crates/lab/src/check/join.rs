@@ -10,7 +10,7 @@ use crate::{
     bots::{Plan, record::Kind},
     run::{Run, Usage},
     schedule::{FaultLog, Health, Injected, Recovery},
-    tap::{self, Contradiction, Signed},
+    tap::{self, Signed},
     workload::{Harm, Phase},
 };
 
@@ -21,8 +21,6 @@ const CLOCK_TOLERANCE_MS: u64 = 100;
 const ONSET_MS: u64 = 500;
 /// How long after a cheat was ended its last lies may still be under way.
 const LIES_LINGER_MS: u64 = 3_000;
-/// How long after a fault a link may still be down.
-const RECONNECT_MS: u64 = 1_000;
 /// A witness that signs none of this many ticks in a row has stopped signing.
 const SILENT_TICKS: Tick = 5;
 
@@ -163,7 +161,7 @@ impl Evidence<'_> {
         }
     }
 
-    fn faults_on(&self, witness: usize) -> impl Iterator<Item = &Injected> {
+    pub(super) fn faults_on(&self, witness: usize) -> impl Iterator<Item = &Injected> {
         self.faults.faults.iter().filter(move |fault| fault.hits(witness))
     }
 
@@ -179,54 +177,10 @@ impl Evidence<'_> {
         self.signed.iter().filter(|signed| signed.kind == tap::Kind::Attestation)
     }
 
-    /// The design lets a witness that lost its disk vote again in a halted world, if a quorum with
-    /// it knows of no vote that it forgot. It then counts among the faults. This says whether the
-    /// faults left that many peers without word of the first vote. It never excuses an attestation.
-    fn forgot_unnoticed(&self, Contradiction(first, second): &Contradiction) -> bool {
-        let between = |fault: &&Injected| {
-            fault.started_ms <= second.at_ms
-                && fault.ended_ms.is_none_or(|ended_ms| first.at_ms <= ended_ms + RECONNECT_MS)
-        };
-        let while_sent =
-            |fault: &&Injected| between(fault) && fault.started_ms <= first.at_ms + RECONNECT_MS;
-        let just_before = |fault: &&Injected| {
-            between(fault) && fault.ended_ms.is_some_and(|ended_ms| ended_ms <= first.at_ms)
-        };
-        let lost_disk = |fault: &Injected| {
-            matches!(fault.harm, Harm::Wipe | Harm::Rollback { .. } | Harm::CorruptDisk { .. })
-        };
-        let was_unheard = self.faults_on(first.witness).any(|fault| match fault.harm {
-            Harm::Slow { .. } => while_sent(&fault),
-            // Its links were still coming up.
-            Harm::Pause | Harm::Diverge { bad_build: true } => just_before(&fault),
-            ref harm => harm.kills() && just_before(&fault),
-        });
-        let may_not_know = |&peer: &usize| {
-            self.faults_on(peer).filter(between).any(|fault| match fault.harm {
-                Harm::Pause => while_sent(&fault),
-                Harm::Partition { .. } => {
-                    let has_both =
-                        |side: &Vec<usize>| side.contains(&peer) && side.contains(&first.witness);
-                    while_sent(&fault)
-                        && fault.hits(first.witness)
-                        && !fault.sides.iter().any(has_both)
-                }
-                Harm::DiskFull | Harm::Byzantine { .. } | Harm::Diverge { bad_build: true } => true,
-                ref harm => harm.kills(),
-            })
-        };
-        let peers = (0..self.plan.founding.witnesses.len()).filter(|&peer| peer != first.witness);
-        first.kind != tap::Kind::Attestation
-            && self.faults_on(first.witness).filter(between).any(lost_disk)
-            && (was_unheard
-                || peers.filter(may_not_know).count() + 1 >= self.plan.founding.quorum())
-    }
-
     /// No honest key contradicts itself, the history, or another honest key. Returns how many
     /// votes were excused.
     fn judge_signatures(&self, findings: &mut Findings) -> usize {
-        let all = tap::contradictions(self.signed, self.faults).into_iter();
-        let (excused, others): (Vec<_>, Vec<_>) = all.partition(|it| self.forgot_unnoticed(it));
+        let (excused, others) = self.sort_out(tap::contradictions(self.signed, self.faults));
         others.iter().for_each(|case| findings.add(Promise::OneHash, case.to_string()));
         let mut agreed: BTreeMap<Tick, _> =
             (0..).zip(self.verdict.hashes.iter().copied()).collect();

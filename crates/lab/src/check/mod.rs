@@ -5,6 +5,7 @@
 //! [`judge`] joins the verdicts with the faults, the signatures and the replay into a [`Report`].
 
 mod audit;
+mod forgetting;
 mod histogram;
 mod join;
 mod replay;

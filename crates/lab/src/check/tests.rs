@@ -197,22 +197,29 @@ fn one_hash_breaks_on_a_certificate_while_no_quorum_can_meet() {
 }
 
 #[test]
-fn one_hash_breaks_on_a_forgotten_vote_unless_the_peers_had_lost_it_too() {
-    let forget = |story: &mut Story, kind| {
-        let vote =
-            |at_ms, byte| Signed { at_ms, witness: 3, kind, number: 99, digest: Hash([byte; 32]) };
-        story.signed.extend([vote(3_000, 1), vote(9_000, 2)]);
-        story.fault(Harm::Wipe, &[3], 4_000, 5_000);
-        story.fault(Harm::SlowDisk { delay_ms: 50 }, &[3], 2_000, 3_500);
-        story.fault(Harm::Kill, &[0], 6_000, 6_100);
+fn one_hash_breaks_on_a_forgotten_vote_unless_nobody_could_have_noticed() {
+    // Witness 3 votes, all go down, and it votes again before any later tick is certified.
+    let forgets = |promises, change: fn(&mut Story)| {
+        breaks(promises, |story| {
+            let (witness, kind) = (3, tap::Kind::Notarize);
+            let vote =
+                |at_ms, byte| Signed { at_ms, witness, kind, number: 99, digest: Hash([byte; 32]) };
+            story.signed.splice(..0, [vote(3_000, 1), vote(3_900, 2)]);
+            story.fault(Harm::Wipe, &[3], 3_500, 3_600);
+            story.fault(Harm::Kill, &[0, 1, 2], 3_500, 3_600);
+            change(story);
+        })
     };
-    breaks(&[OneHash], |story| forget(story, tap::Kind::Notarize));
-    for (kind, broken) in [(tap::Kind::Notarize, &[][..]), (tap::Kind::Attestation, &[OneHash])] {
-        breaks(broken, |story| {
-            forget(story, kind);
-            story.fault(Harm::Kill, &[1], 7_000, 7_100);
-        });
-    }
+    assert_eq!(forgets(&[], |_| ()).votes_forgotten_unnoticed, 1);
+    let changes: [fn(&mut Story); 6] = [
+        |story| story.signed[..2].iter_mut().for_each(|it| it.kind = tap::Kind::Attestation),
+        |story| story.signed[1].at_ms = 4_100,
+        |story| story.faults.faults[0].started_ms = 2_900,
+        |story| story.faults.faults[0].harm = Harm::Rollback { age_ms: 400 },
+        |story| story.faults.faults[1].witnesses = vec![0, 1],
+        |story| story.fault(Harm::Byzantine { how: Cheat::Censor }, &[0], 9_000, 9_100),
+    ];
+    changes.into_iter().for_each(|change| drop(forgets(&[OneHash], change)));
 }
 
 #[test]

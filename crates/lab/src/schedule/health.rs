@@ -29,7 +29,6 @@ pub struct Health {
     witnesses: usize,
     quorum: usize,
     state_mb: u64,
-    from_outside: bool,
     /// Each fault, and when its allowance is over.
     faults: Vec<(Injected, u64)>,
 }
@@ -41,7 +40,6 @@ impl Health {
             witnesses: world.witnesses,
             quorum: world.quorum(),
             state_mb: world.state_mb,
-            from_outside: log.from_outside,
             faults: Vec::new(),
         };
         let over = |fault: &Injected| match fault.ended_ms {
@@ -68,7 +66,7 @@ impl Health {
     }
 
     /// After a wipe or a rollback the allowance runs only while a quorum of the others is up.
-    /// One that is itself still waiting for its memory is not, nor one that cannot start for a full disk.
+    /// One that is itself still waiting for its memory is not.
     fn run_allowances_of_the_forgetful(&mut self) {
         let edges = |(fault, over_ms): &(Injected, u64)| {
             [fault.started_ms, fault.ended_ms.unwrap_or(NEVER), *over_ms]
@@ -99,7 +97,7 @@ impl Health {
     fn up_at(&self, at_ms: u64) -> usize {
         let stops = |(fault, over_ms): &&(Injected, u64)| match fault.harm {
             _ if forgets(fault) => (fault.started_ms..*over_ms).contains(&at_ms),
-            Harm::Kill | Harm::PowerLoss | Harm::Pause | Harm::DiskFull => fault.in_force_at(at_ms),
+            Harm::Kill | Harm::PowerLoss | Harm::Pause => fault.in_force_at(at_ms),
             _ => false,
         };
         let stopped = |id| self.faults.iter().filter(stops).any(|(fault, _)| fault.hits(id));
@@ -140,7 +138,7 @@ impl Health {
             })
             .partition(|fault| !fault.sides.is_empty());
         let running = (0..self.witnesses).filter(|&id| !others.iter().any(|fault| fault.hits(id)));
-        !self.from_outside && largest_group(running.collect(), &partitions).len() < self.quorum
+        largest_group(running.collect(), &partitions).len() < self.quorum
     }
 
     /// A row for each witness and fault that was undone, except those on a side with a quorum.

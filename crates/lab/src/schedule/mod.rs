@@ -12,6 +12,7 @@ mod tests;
 use std::{
     cmp::Reverse,
     collections::{BTreeMap, BTreeSet, VecDeque},
+    ops::Range,
 };
 
 pub use health::{Health, Recovery};
@@ -23,7 +24,7 @@ use crate::workload::{Cheat, Fault, Harm, Who, Workload};
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct FaultLog {
     pub faults: Vec<Injected>,
-    /// Something else did them, at some time within these spans. They excuse, but prove nothing.
+    /// Something else did them, to each machine at its own time.
     #[serde(default)]
     pub from_outside: bool,
 }
@@ -243,16 +244,30 @@ impl FaultLog {
         self.faults.iter().filter(|fault| fault.ended_ms.is_none())
     }
 
+    /// For faults from outside. One that kills counts only while the machine was really down, so not
+    /// at all if none of the `outages` began within its span. All others count exactly as written.
+    pub fn as_suffered(&self, outages: &[Range<u64>]) -> Self {
+        let suffered = |fault: &Injected| {
+            if !fault.harm.kills() || fault.ended_ms.is_none() {
+                return Some(fault.clone());
+            }
+            let outage = outages.iter().find(|outage| fault.in_force_at(outage.start))?;
+            Some(Injected { started_ms: outage.start, ended_ms: Some(outage.end), ..fault.clone() })
+        };
+        Self { faults: self.faults.iter().filter_map(suffered).collect(), from_outside: true }
+    }
+
     /// Joins the logs of witnesses that each followed the schedule on their own machine. Each is
     /// believed only about itself, so the result is what was done even if they saw different leaders.
     pub fn gather(logs: impl IntoIterator<Item = (usize, FaultLog)>) -> Self {
-        let mut faults = BTreeMap::<usize, Injected>::new();
+        let mut faults = BTreeMap::<_, Injected>::new();
         let mut from_outside = false;
         for (witness, log) in logs {
             from_outside |= log.from_outside;
             for own in log.faults.into_iter().filter(|fault| fault.hits(witness)) {
                 let blank = Injected { witnesses: Vec::new(), ..own.clone() };
-                let all = faults.entry(own.index).or_insert(blank);
+                let own_time = (log.from_outside && own.harm.kills()).then_some(witness);
+                let all = faults.entry((own.index, own_time)).or_insert(blank);
                 all.witnesses = sorted(all.witnesses.iter().copied().chain([witness]));
                 all.started_ms = all.started_ms.min(own.started_ms);
                 all.ended_ms = all.ended_ms.max(own.ended_ms);

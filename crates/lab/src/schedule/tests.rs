@@ -76,11 +76,18 @@ fn a_restart_is_excused_for_its_allowance_and_no_longer() {
 }
 
 #[test]
-fn a_fault_from_outside_excuses_its_whole_span_but_may_have_been_shorter() {
+fn a_fault_from_outside_counts_exactly_while_each_machine_was_down() {
     let workload = workload("{ at_s = 10, do = 'power_loss', who = { all = true }, for_s = 10 }");
-    let own = FaultLog { from_outside: true, ..run(&workload, 99).log };
-    let health = Health::new(&workload, &FaultLog::gather((0..7).map(|id| (id, own.clone()))));
-    assert!(!health.quorum_connected(10_000, 12_000) && !health.quorum_impossible(10_000, 19_999));
+    let written = run(&workload, 99).log;
+    let health = |down: usize| {
+        let outage = |id| (id < down).then_some(12_000 + 500 * id as u64..17_000);
+        let logs = (0..7).map(|id| (id, written.as_suffered(outage(id).as_slice())));
+        Health::new(&workload, &FaultLog::gather(logs))
+    };
+    assert!(health(2).quorum_connected(0, 100_000));
+    let health = health(7);
+    assert!(health.quorum_connected(10_000, 12_999) && health.quorum_connected(29_500, 31_500));
+    assert!(health.quorum_impossible(13_000, 16_999) && !health.quorum_impossible(12_999, 13_500));
 }
 
 #[test]
@@ -100,6 +107,8 @@ fn the_allowance_after_a_wipe_waits_for_a_quorum_of_the_others() {
     assert_eq!(due_ms(wipe), 44_000);
     let pause = "{ at_s = 20, do = 'pause', who = { ids = [1, 2] }, for_s = 50 }";
     assert_eq!(due_ms(&format!("{wipe}, {pause}")), 94_000);
+    // One with a full disk is up, so the allowance runs on.
+    assert_eq!(due_ms(&format!("{wipe}, {}", pause.replace("pause", "disk_full"))), 44_000);
 }
 
 #[test]

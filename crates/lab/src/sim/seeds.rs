@@ -12,7 +12,8 @@ use crate::{
     check::{self, Audit, Evidence, Promise, Report, TickPoint},
     run,
     schedule::Health,
-    workload::Workload,
+    tap::Kind,
+    workload::{Harm, Workload},
 };
 
 /// The two known misses: beyond either, ticks may be late.
@@ -42,8 +43,7 @@ pub fn judge(played: &Played) -> Result<Judged> {
     let report =
         check::judge(Evidence { plan, run, faults, usage: &[], signed, verdict, replayed: true })?;
 
-    let network = plan.workload.network;
-    let has_slow_links = network.round_trip_ms + network.jitter_ms > ROUND_TRIP_MAX_MS;
+    let has_slow_links = plan.workload.network.round_trip_ms > ROUND_TRIP_MAX_MS;
     let health = Health::new(&plan.workload, faults);
     let (mut late_for_slow_links, mut late_for_faulty_leaders, mut failures) = (0, 0, Vec::new());
     for point in report.series.ticks.iter().filter(|point| point.late) {
@@ -53,7 +53,12 @@ pub fn judge(played: &Played) -> Result<Judged> {
             late_for_faulty_leaders += 1;
         } else if failures.is_empty() {
             let TickPoint { tick, at_s, tick_ms, .. } = point;
-            failures.push(format!("TwoSeconds: tick {tick}, at {at_s} s, took {tick_ms:?} ms"));
+            let hint = match needs_a_forgetter(played, &health, point) {
+                true => ", and its quorum needs a witness that lost its disk",
+                false => "",
+            };
+            failures
+                .push(format!("TwoSeconds: tick {tick}, at {at_s} s, took {tick_ms:?} ms{hint}"));
         }
     }
     for (promise, breaches) in &report.findings.0 {
@@ -62,7 +67,7 @@ pub fn judge(played: &Played) -> Result<Judged> {
         }
     }
     failures.extend(played.panics.first().map(|panic| format!("Panic: {panic}")));
-    let overdue = report.recoveries.iter().find(|row| row.overdue && !has_slow_links);
+    let overdue = report.recoveries.iter().find(|row| row.overdue);
     failures.extend(overdue.map(|row| format!("Recovery: {row:?}")));
     let mut in_phases =
         report.series.ticks.iter().filter(|it| it.tick <= plan.tick_at(plan.end_ms()));
@@ -84,6 +89,24 @@ fn met_faulty_leaders(played: &Played, health: &Health, point: &TickPoint) -> bo
         let line = founding.leaders.iter().cycle().skip_while(|id| *id != leader);
         line.take(FAULTY_LEADERS_MAX + 1).all(|&id| !healthy.contains(&id.into()))
     })
+}
+
+/// Whether the healthy were a quorum only with one that has signed nothing since it lost its disk.
+/// Such a one waits for the world to move without it. This explains a failure, and excuses none.
+fn needs_a_forgetter(played: &Played, health: &Health, point: &TickPoint) -> bool {
+    let at_ms = played.plan.founding.boundary_ms(point.tick);
+    let waits = |id: usize| {
+        let signed = played
+            .signed
+            .iter()
+            .rfind(|it| it.witness == id && it.at_ms < at_ms && it.kind != Kind::Preview);
+        let since_ms = signed.map_or(0, |signed| signed.at_ms);
+        let mut since =
+            played.faults.faults.iter().filter(|it| (since_ms..at_ms).contains(&it.started_ms));
+        since.any(|it| it.hits(id) && matches!(it.harm, Harm::Wipe | Harm::Rollback { .. }))
+    };
+    let healthy = health.connected(at_ms, at_ms + 2_000);
+    healthy.into_iter().filter(|&id| !waits(id)).count() < played.plan.founding.quorum()
 }
 
 pub fn run_seed(seed: u64) -> Result<(Played, Judged)> {

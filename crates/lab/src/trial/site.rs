@@ -4,6 +4,7 @@
 use std::{
     collections::BTreeMap,
     fs,
+    ops::Range,
     path::PathBuf,
     sync::{Arc, atomic::AtomicU32, mpsc},
     thread::{self, JoinHandle},
@@ -17,13 +18,14 @@ use parking_lot::Mutex;
 use super::{
     folders::Folders,
     keeper::{Keeper, Log, Order},
+    outages,
     status::{self, Enquirer},
     usage::{self, Meter, Watched},
     witness,
 };
 use crate::{
     run::{self, Crash, Usage, unix_ms},
-    schedule::{FaultLog, Memento, Observed, Schedule, Step, mementos},
+    schedule::{Memento, Observed, Schedule, Step, mementos},
     workload::{Who, Workload},
 };
 
@@ -51,7 +53,8 @@ pub struct Site {
     workload: Workload,
     line_of_leaders: Vec<usize>,
     run: PathBuf,
-    faults_from_outside: bool,
+    /// When this machine was down, if its faults come from outside.
+    outages: Option<Vec<Range<u64>>>,
     enquirer: Enquirer,
     keepers: BTreeMap<usize, (mpsc::Sender<Order>, JoinHandle<Result<()>>)>,
     crashes: Arc<Mutex<Vec<Crash>>>,
@@ -66,7 +69,7 @@ impl Site {
             workload: workload.clone(),
             line_of_leaders: founding.leaders.iter().map(|&id| id.into()).collect(),
             run: layout.run.clone(),
-            faults_from_outside: layout.faults_from_outside,
+            outages: layout.faults_from_outside.then(|| outages::watch(&layout.run)).transpose()?,
             enquirer: Enquirer::new(&layout.gateways)?,
             keepers: BTreeMap::new(),
             crashes: Arc::default(),
@@ -190,7 +193,7 @@ impl Site {
     }
 
     fn step(&self, schedule: &mut Schedule, observed: &Observed) {
-        let planned_ms = schedule.next_ms().filter(|_| self.faults_from_outside);
+        let planned_ms = schedule.next_ms().filter(|_| self.outages.is_some());
         let Some(step) = schedule.step(planned_ms.unwrap_or_else(unix_ms), observed) else {
             return;
         };
@@ -210,8 +213,7 @@ impl Site {
     }
 
     fn order(&self, witness: usize, order: Order) {
-        if let Some((orders, _)) = self.keepers.get(&witness).filter(|_| !self.faults_from_outside)
-        {
+        if let Some((orders, _)) = self.keepers.get(&witness).filter(|_| self.outages.is_none()) {
             // A keeper that has failed is noticed elsewhere.
             let _ = orders.send(order);
         }
@@ -229,8 +231,8 @@ impl Site {
     }
 
     fn save(&self, schedule: &Schedule) -> Result<()> {
-        let log = FaultLog { from_outside: self.faults_from_outside, ..schedule.log().clone() };
-        run::write_json(&self.run.join(run::FAULTS), &log)?;
+        let suffered = self.outages.as_ref().map(|outages| schedule.log().as_suffered(outages));
+        run::write_json(&self.run.join(run::FAULTS), suffered.as_ref().unwrap_or(schedule.log()))?;
         run::write_json(&self.run.join(run::CRASHES), &self.crashes())?;
         let usage = self.usage.lock().clone();
         run::write_json(&self.run.join(run::USAGE), &usage)

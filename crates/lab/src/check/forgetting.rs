@@ -1,0 +1,109 @@
+//! The one case in which an honest key may vote twice. A witness that lost its disk votes again in a
+//! halted world if its peers know of no vote that it forgot, and then counts among the faults.
+
+use std::collections::BTreeSet;
+
+use super::Evidence;
+use crate::{
+    schedule::Injected,
+    tap::{Contradiction, Kind, Signed},
+    workload::{Cheat, Harm},
+};
+
+/// How long after a fault a link may still be down.
+const RECONNECT_MS: u64 = 1_000;
+
+impl Evidence<'_> {
+    /// Those of unnoticed forgetters, and the others. If with the cheats they are more than may be
+    /// faulty, nobody is excused.
+    pub(super) fn sort_out(
+        &self,
+        all: Vec<Contradiction>,
+    ) -> (Vec<Contradiction>, Vec<Contradiction>) {
+        let is_unnoticed = |Contradiction(first, second): &Contradiction| {
+            first.kind != Kind::Attestation
+                && self.has_forgotten(first, second)
+                && self.was_halted(first, second)
+                && self.may_be_unknown(first, second)
+        };
+        let cheats =
+            self.faults.faults.iter().filter(|it| matches!(it.harm, Harm::Byzantine { .. }));
+        let forgetters = all.iter().filter(|it| is_unnoticed(it)).map(|it| &it.0.witness);
+        let faulty: BTreeSet<_> = cheats.flat_map(|it| &it.witnesses).chain(forgetters).collect();
+        let is_within_bound = faulty.len() <= self.plan.founding.faults_max();
+        all.into_iter().partition(|it| is_within_bound && is_unnoticed(it))
+    }
+
+    /// Whether a fault took the first vote off its disk before the second.
+    fn has_forgotten(&self, first: &Signed, second: &Signed) -> bool {
+        self.faults_between(first.witness, first, second).any(|fault| match fault.harm {
+            Harm::Wipe => first.at_ms <= fault.started_ms,
+            Harm::Rollback { age_ms } => {
+                (first.at_ms..=first.at_ms + age_ms).contains(&fault.started_ms)
+            }
+            // A log ends at its first damaged entry, so later ones are lost too.
+            Harm::CorruptDisk { .. } => true,
+            _ => false,
+        })
+    }
+
+    /// No tick that came due after the first vote was certified before the second, or before a slow
+    /// disk or a pause held it back.
+    fn was_halted(&self, first: &Signed, second: &Signed) -> bool {
+        let delays = self.faults_between(first.witness, first, second);
+        let delays = delays.filter(|it| matches!(it.harm, Harm::SlowDisk { .. } | Harm::Pause));
+        let until_ms = delays.map(|fault| fault.started_ms).fold(second.at_ms, u64::min);
+        let mut later = self.verdict.held_ms.range(self.plan.tick_at(first.at_ms) + 1..);
+        later.all(|(_, &held_ms)| until_ms <= held_ms)
+    }
+
+    /// Whether the faults left all the peers that it had to ask without word of the first vote.
+    fn may_be_unknown(&self, first: &Signed, second: &Signed) -> bool {
+        let own = || self.faults_between(first.witness, first, second);
+        let while_sent = |fault: &Injected| fault.started_ms <= first.at_ms + RECONNECT_MS;
+        let just_before = |fault: &Injected| fault.ended_ms.is_some_and(|ms| ms <= first.at_ms);
+        let was_unheard = own().any(|fault| match fault.harm {
+            Harm::Slow { .. } => fault.in_force_at(first.at_ms),
+            // Its links were still coming up.
+            Harm::Pause | Harm::Diverge { bad_build: true } => just_before(fault),
+            ref harm => harm.kills() && just_before(fault),
+        });
+        let may_not_know = |&peer: &usize| {
+            self.faults_between(peer, first, second).any(|fault| match fault.harm {
+                Harm::Pause => while_sent(fault),
+                Harm::Partition { .. } => {
+                    let has_both =
+                        |side: &Vec<usize>| side.contains(&peer) && side.contains(&first.witness);
+                    while_sent(fault)
+                        && fault.hits(first.witness)
+                        && !fault.sides.iter().any(has_both)
+                }
+                // Peers keep votes in memory. These restart them, or may answer through a twin.
+                Harm::DiskFull
+                | Harm::Diverge { bad_build: true }
+                | Harm::Byzantine { how: Cheat::Equivocate } => true,
+                ref harm => harm.kills(),
+            })
+        };
+        // Once the world has a past, an empty disk must hear from everybody.
+        let founding = &self.plan.founding;
+        let has_past = self.verdict.held_ms.range(1..).any(|(_, &held_ms)| held_ms <= first.at_ms);
+        let is_empty = own().any(|it| it.harm == Harm::Wipe && first.at_ms <= it.started_ms)
+            && !own().any(|it| matches!(it.harm, Harm::Rollback { .. }));
+        let asked = if has_past && is_empty { founding.witnesses.len() } else { founding.quorum() };
+        let peers = (0..founding.witnesses.len()).filter(|&peer| peer != first.witness);
+        was_unheard || peers.filter(may_not_know).count() + 1 >= asked
+    }
+
+    fn faults_between(
+        &self,
+        witness: usize,
+        first: &Signed,
+        second: &Signed,
+    ) -> impl Iterator<Item = &Injected> {
+        self.faults_on(witness).filter(move |fault| {
+            fault.started_ms <= second.at_ms
+                && fault.ended_ms.is_none_or(|ended_ms| first.at_ms <= ended_ms + RECONNECT_MS)
+        })
+    }
+}
