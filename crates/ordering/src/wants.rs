@@ -59,7 +59,9 @@ impl Wants {
     ) -> BTreeMap<WitnessId, Vec<Wanted>> {
         self.0.retain(|_, want| now < want.lapse_at);
         let mut asks = BTreeMap::<_, Vec<_>>::new();
-        for want in self.0.values_mut().filter(|want| want.ask_at <= now) {
+        // A time further ahead was set before the clock was set back.
+        let is_due = |want: &&mut Want| !(now + 1..=now + RETRY_MS).contains(&want.ask_at);
+        for want in self.0.values_mut().filter(is_due) {
             let others = if want.needed {
                 (want.tries + usize::from(want.holder.is_none())).min(3)
             } else {

@@ -342,6 +342,9 @@ impl<E: Runtime> Running<'_, E> {
 
     /// Chooses the way forward when the agenda alone does not bring it: history, or a snapshot.
     fn steer(&mut self, now: Millis) -> Option<Stranded> {
+        // The clock may have been set back.
+        let sinces = [&mut self.unsettled_since, &mut self.behind_since].into_iter().flatten();
+        sinces.chain([&mut self.moved_at]).for_each(|since| *since = now.min(*since));
         let (base, known) = (self.pipeline.base_tick(), self.life.known());
         if base >= known && self.life.seat.is_some() {
             (self.unsettled_since, self.behind_since) = (None, None);
