@@ -19,6 +19,8 @@ use super::links::{self, ReservedPort, Sides};
 use crate::node::config;
 
 pub struct Witnesses {
+    /// Noted at the start: once a build has replaced this program, the system no longer gives its path.
+    program: PathBuf,
     all: Vec<Witness>,
     sides: watch::Sender<Sides>,
     _ports: Vec<ReservedPort>,
@@ -71,7 +73,7 @@ impl Witnesses {
             let (url, admin_url) = (format!("http://{public}"), format!("http://{admin}"));
             all.push(Witness { name: name.to_string(), folder, url, admin_url, process: None });
         }
-        Ok(Self { all, sides, _ports: reserved })
+        Ok(Self { program: std::env::current_exe()?, all, sides, _ports: reserved })
     }
 
     pub fn view(&mut self) -> Vec<WitnessView> {
@@ -89,7 +91,7 @@ impl Witnesses {
 
     pub fn start(&mut self, ids: &[usize]) -> anyhow::Result<()> {
         self.check(ids)?;
-        ids.iter().try_for_each(|&id| self.all[id].start())
+        ids.iter().try_for_each(|&id| self.all[id].start(&self.program))
     }
 
     /// As a crash would: without warning.
@@ -144,11 +146,11 @@ impl Witness {
         self.folder.join("witness.log")
     }
 
-    fn start(&mut self) -> anyhow::Result<()> {
+    fn start(&mut self, program: &Path) -> anyhow::Result<()> {
         if self.is_running() {
             return Ok(());
         }
-        let mut command = Command::new(std::env::current_exe()?);
+        let mut command = Command::new(program);
         // Settings meant for a real witness on this machine must not reach this one.
         for (name, _) in std::env::vars_os() {
             let text = name.to_string_lossy();
