@@ -112,8 +112,11 @@ async fn a_bucket_that_was_down_gets_all_history_and_answers_for_it() {
     let (mut world, mut server) = (World::found(CITIZENS, 600, 2 * OVERDUE), s3::Server::new());
     let bucket = format!("s3://{}/witness-0", s3::BUCKET);
     (world.environment, world.nodes[0].archive) = (server.environment(), bucket.clone());
-    WITNESSES.for_each(|id| world.start(id));
+    // Without the fourth, the rest cannot leave witness 0 behind, so every tick goes through its log.
+    (0..3).for_each(|id| world.start(id));
     world.recovers(1).await;
+    world.start(3);
+    world.recovers(3).await;
     let players = Players::start(&world.founding, world.urls([0]), 0..8);
     let diary = players.finish().await;
     let node = &world.nodes[0];
