@@ -26,7 +26,7 @@ use anyhow::{Context, Result, ensure};
 use folders::Folders;
 use hollowmere::{node::folder::files_in, replay::Source};
 use hollowmere_history::Archive;
-use hollowmere_protocol::{Founding, Roots};
+use hollowmere_protocol::{Founding, Roots, Tick};
 pub use machine::prepare_process;
 use machine::{Owned, Scratch};
 use rayon::prelude::*;
@@ -106,8 +106,10 @@ pub fn run(args: &Args) -> Result<bool> {
         have_ended(&mut bots)
     })?;
 
+    let founding = Arc::new(founding);
+    await_history(&founding, &layout, site.newest_shown());
     drop(site);
-    gather_history(&Arc::new(founding), &layout)?;
+    gather_history(&founding, &layout)?;
     drop(scratch);
     tracing::info!("checking");
     conclude(&args.out)
@@ -186,6 +188,17 @@ fn have_ended(bots: &mut [Owned]) -> Result<bool> {
         all &= status.is_some();
     }
     Ok(all)
+}
+
+/// A witness killed between showing a tick and writing its record writes it at its next start
+/// (`docs/history.md`), and these will have none. A record that does not come is the checker's to name.
+fn await_history(founding: &Arc<Founding>, layout: &Layout, shown: Tick) {
+    let urls: Vec<_> = layout.gateways.iter().map(|address| format!("http://{address}")).collect();
+    let is_written = || Source::open(founding, &urls).is_ok_and(|all| all.newest() >= shown);
+    let deadline = Instant::now() + Duration::from_secs(10);
+    while !is_written() && Instant::now() < deadline {
+        thread::sleep(Duration::from_millis(50));
+    }
 }
 
 /// From the disks of the dead witnesses, so what clients saw must really have been written. A tick

@@ -12,7 +12,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail};
-use hollowmere_protocol::Founding;
+use hollowmere_protocol::{Founding, Tick};
 use parking_lot::Mutex;
 
 use super::{
@@ -115,6 +115,12 @@ impl Site {
         let due = founding.tick_at(std::time::SystemTime::now());
         let on_time = |status: &status::Status| status.ready && status.newest + 1 >= due.max(3);
         self.keepers.keys().copied().filter(|id| !statuses.get(id).is_some_and(on_time)).collect()
+    }
+
+    /// By any witness of this machine that answers.
+    pub fn newest_shown(&self) -> Tick {
+        let statuses = self.enquirer.ask(self.keepers.keys().copied(), LOOK_AFAR);
+        statuses.values().map(|status| status.newest).max().unwrap_or(0)
     }
 
     pub fn crashes(&self) -> Vec<Crash> {
