@@ -145,10 +145,20 @@ fn a_trial_that_is_killed_leaves_no_process_and_no_scratch_data() {
 
 #[test]
 fn machines_that_share_only_command_lines_make_one_trial() {
-    let home = home_with(&format!(
-        "{SMALL}phase = [{{ for_s = 14, {LOAD} }}]\n\
-        fault = [{{ at_s = 3, do = 'kill', who = {{ ids = [1] }}, for_s = 2 }}]"
-    ));
+    let report = on_many_machines("at_s = 3, do = 'kill', who = { ids = [1] }, for_s = 2", false);
+    assert_eq!((report.recoveries.len(), report.recoveries[0].witness), (1, 1));
+}
+
+#[test]
+fn a_fault_from_outside_is_held_against_those_that_it_really_hit() {
+    let report = on_many_machines("at_s = 1, do = 'kill', who = { all = true }, for_s = 10", true);
+    assert!(report.recoveries.iter().map(|row| row.witness).eq([0, 1]));
+}
+
+/// If the fault is `from_outside`, the hosts of witnesses 0 and 1 are killed and started again.
+fn on_many_machines(fault: &str, from_outside: bool) -> Report {
+    let home =
+        home_with(&format!("{SMALL}phase = [{{ for_s = 14, {LOAD} }}]\nfault = [{{ {fault} }}]"));
     let lab = |arguments: String| Lab::start(home.path(), &arguments);
     (0..4).for_each(|n| lab(format!("prepare workload.toml --work w{n}")).finish());
     (0..2).for_each(|n| lab(format!("prepare workload.toml --work b{n} --bots")).finish());
@@ -161,15 +171,19 @@ fn machines_that_share_only_command_lines_make_one_trial() {
         (24_000..32_000).step_by(2).filter(free).filter_map(claim).take(4).collect();
     let addresses: Vec<_> =
         claims.iter().map(|claim| claim.local_addr().unwrap().to_string()).collect();
-    let all = format!(
-        "--threads 1 --addresses {} --start-ms {}",
-        addresses.join(","),
-        unix_ms() + 12_000
-    );
-    let host = |n| lab(format!("host --work w{n} --out all/w{n} --witness {n} {all}"));
+    let start_ms = unix_ms() + 12_000;
+    let all = format!("--threads 1 --addresses {} --start-ms {start_ms}", addresses.join(","));
+    let flag = if from_outside { " --faults-from-outside" } else { "" };
+    let host = |n| lab(format!("host --work w{n} --out all/w{n} --witness {n} {all}{flag}"));
     let play = |n| lab(format!("play --work b{n} --out all/b{n} --machine {n} --machines 2 {all}"));
-    let _hosts = [0, 1, 2, 3].map(host);
-    [0, 1].map(play).into_iter().for_each(Lab::finish);
+    let (mut hosts, plays) = (Vec::from([0, 1, 2, 3].map(host)), [0, 1].map(play));
+    if from_outside {
+        eventually(|| unix_ms() > start_ms + 2_000);
+        hosts.drain(..2);
+        thread::sleep(Duration::from_secs(3));
+        hosts.extend([0, 1].map(host));
+    }
+    plays.into_iter().for_each(Lab::finish);
 
     // A host's parcel is renewed every few seconds.
     let judged_at = std::time::SystemTime::now();
@@ -179,6 +193,6 @@ fn machines_that_share_only_command_lines_make_one_trial() {
     lab("gather all --out out".into()).finish();
     let report = kept_its_promises(&home.path().join("out"));
     assert_eq!((&*report.place, report.promises.replay), ("many-machines", None));
-    assert_eq!((report.recoveries.len(), report.recoveries[0].witness), (1, 1));
     assert!(report.signatures_audited > 0);
+    report
 }
