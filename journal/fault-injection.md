@@ -79,7 +79,7 @@ trial holds the UDP port of the same number, so nobody takes a dead witness's po
   here 64 witnesses and the builds share one file system. We read that in its source and did not trace it. With those eight away, the
   43/21 split had no quorum. An operator should give the log a file system of its own.
 - **A check that fired falsely.** With `--faults-from-outside` the written span of a power cut is wider than the real one, so
-  "certified while no side held a quorum" fired. It is not judged for such runs.
+  "certified while no side held a quorum" fired. At first it was not judged for such runs. Now the hosts record the real span.
 - With 150 ms syncs on every witness, ticks take 2.0 s. After a restart five leaders fail before the timeouts have grown again.
 
 ## The three fault trials on a quieter machine

@@ -63,8 +63,8 @@ Our first fix for that barred it for good, and the pass after found the other di
 So there is a third way. If **every** other witness has answered, and at least 22 remember, then nobody is left who could know more. It writes the votes that
 they showed into its journal, so that the engine contradicts none, and goes on. A vote to finalize must come with its notarization: without,
 the engine panicked in 5 of 1,008 fresh seeds (30186 on 531a103). It also panicked, in 2 of 10,000, on a vote to finalize and a vote to nullify in
-one view. Since 4098bc2 only the first is adopted. Waiting for that view to pass was the other way, untried: in a halted world it may never pass.
-The price is that such a key may go on to contradict the vote left out. Having signed both, it counts among the faulty third already.
+one view, which twins had cast. So a vote that contradicts one which it has is ignored. Waiting for that view to pass was the other way, but in a halted world it may never pass.
+The key may go on to contradict the vote left out. Having signed both, it counts among the faulty third already.
 
 And a witness that is shown a certificate which contradicts the tick before it stops and keeps both,
 where it used to take the difference for its own divergence and follow the fork.
@@ -95,4 +95,6 @@ later view, or a batch in its lane that it did not seal, makes it refuse and say
   inside, that is a bare quorum after a power cut.
 - If 22 or more are known to have forgotten at once, the world stays halted until all 64 are connected, and one cheat that stays
   silent can prolong that. If 43 or more have, it stays halted. That is the price of never guessing.
+- A witness known to have forgotten cannot be the 43rd while the other 21 are out of reach. It could not tell that from this: with 21 cheats and the
+  far 21 it has certified ticks that it forgot, the cheats now deny them, and the near 21 never heard. Its vote would fork the world. So the world halts until one of the 21 is back.
 - Twins on opposite sides of a split cannot see each other, and count as one cheat.

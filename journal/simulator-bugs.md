@@ -5,7 +5,7 @@ timing shifts, so it may no longer hit the same spot. Each entry names a commit 
 failing that, the commit before its fix. The seeds stay in `crates/lab/tests/simulator.rs`.
 Those that cheats found are in [cheats.md](cheats.md).
 
-None of these gave a wrong answer. Three would have stopped a witness or the whole world for good.
+None of these gave a wrong answer. Four would have stopped a witness or the whole world for good.
 
 ## In the system
 
@@ -85,26 +85,29 @@ heard, and could have made it skip the next leader.
 It refused to sign for 10 s after the last sign of another process on its key, and the allowance is 10 s. A live twin
 shows itself again within a second, so now it is 5 s (ca35d11). Fails on dd29d5c.
 
+### Seeds 40000..50000
+
+Fifteen failed at 39ceda1 ([report](../bench/results/sim/2027-01-01-39ceda1.json)). We had blamed the stricter rules for forgetting, which explains four, below.
+The others, with some that had been left over from the first 10,000, fail on cd0a26f or 39ceda1:
+
+| Seeds | Seen | Cause | Fix |
+| --- | --- | --- | --- |
+| 48269, 49650 | A witness says that it signs, and never does | Its disk filled as it wrote the votes that peers had recalled. It waited for that sync for ever, and no longer watched the log. | It watches the log meanwhile, and starts again. |
+| 49842 | A halt of 33 s | Two cheats sent votes to nullify with false signatures. The engine keeps a peer's first such vote, so once they were honest again, and needed, their true ones were "conflicting". | Such votes are checked before the engine sees them. |
+| 48830 | 7 s late to vote | It started with its clock 6.6 s ahead. Once that was mended, its waits for a halt and for history began in the future. | No wait may have begun after now. Mending only the first of the two passed the seed once, by luck. |
+| 41075, 47927 | The engine panics on a vote to finalize and one to nullify | Twins had cast one each, so no honest key signed both. The first fix (4098bc2) was sound, but still let two votes to notarize into the journal, and led to the next row. | |
+| 47928 | A mended cheat waits as if it had forgotten | It was shown the second vote that it had cast as a cheat. | A vote that contradicts the journal is ignored: no later life of that disk can have cast it. |
+| 43996, 44908, 6576, 2150 | Ticks of 2.1 to 3.9 s under equivocating leaders | One of the two cuts was notarized, and the next view waited out its timeout. The next leader lacked that cut. Half of the voters got the proof only after the next proposal had replaced its other half. | The whole term is given up, both cuts are passed on, and two proposals are kept. Three such leaders in a row now take 1,464 to 1,669 ms (8 runs of `leaders equivocating`). |
+| 49800, 5000 | Ticks of 2.1 and 2.4 s with a bare quorum and 0.1% loss | One copy of a proposal was resent, which takes 250 ms where the timeout leaves 200. One vote to nullify then ends a good term. | A voter that hears a vote for a proposal which it lacks waits 150 ms more. A longer timeout for all would make three mute leaders late: they still take 1,858 ms at most. |
+| 49995, 40235 and 55 more | Late recoveries on slow links, or with a slow witness in a bare quorum | Timeouts grew only after five failed terms, and anew after each restart. | While nothing becomes final, witnesses measure the round trip to the nearest quorum of voters, and set the timeouts by it. |
+
 ## Still open
 
-Of the new seeds 40000..50000, 15 fail at 39ceda1 ([report](../bench/results/sim/2027-01-01-39ceda1.json)).
-
-- **41075 and 47927: the engine panics as it starts,** on a journal with a vote to finalize and a vote to nullify in one view. Adopting
-  the votes that peers recall had joined two lives of one key. Since 4098bc2 only the first is adopted, and both seeds pass. How the key came to sign both was not traced.
-- **Thirteen are late ticks or late recoveries,** and none is diagnosed. Five are halts of 13 to 37 s (41049, 42018, 43020, 44065, 49842), and in 48269 and 49650 a witness was
-  not signing again when the run ended. That is more than the seven below, on other seeds: the stricter rules for forgetting, made in between, may be why.
-
-Earlier, the seven of 10,000 that failed at bc0a32a. All are late ticks or a late recovery. They were looked into on a slightly later build, on which five fail again. The fixes named are untried.
-
-| Seed | Witnesses | What fails | Why |
-| --- | --- | --- | --- |
-| 4050 | 64 | a tick of 3.3 s | After many restarts at once, a dozen leaders who were up but not yet voting were skipped, a hop each. Each skip counted as a failed term of a live leader, so within a second some timeouts had grown elevenfold. A term that ends sooner than a timeout says nothing of a slow network, and should not count. Since 531a103 only a leader that proposed counts, and the seed's four late ticks are the known miss of faulty leaders in a row. |
-| 6576 | 7 | a tick of 2.3 s | Two equivocating leaders in a row. Both were caught, but one cut was notarized all the same, so the voters entered the next view and waited out its timeout. A convicted leader's later views should be given up too. |
-| 2150 | 64 | a tick of 3.9 s | Two equivocating leaders, at 400 and 1,000 ms as in 6576, and then three more failed terms. Why those three failed is not known. |
-| 5000 | 64 | a tick of 2.07 s | A leader was replaced while many were down and 0.1% of packets were lost, and two dead ones followed. Probably a resend that a bare quorum could not spare. |
-| 3738 | 4 | a halt of 60 s | A wiped witness was needed for the quorum on its side of a 3/1 split. It was shown votes that it had forgotten, and waited for the heal, as designed. The allowance counts the witness beyond the split as up, so by the letter the ticks are late. The check was left as it is. |
-| 1977 | 9 | signing again 0.8 s over the allowance | A twin, a full disk and a halt together. It does not fail on the later build, and was not diagnosed. |
-| 7250 | 64 | a tick of 2.7 s | About 15 s after a loss of power on most machines, with 0.1% loss. It does not fail on the later build, and was not diagnosed. |
+- **A forgetter that its quorum needs** (3738, 41049, 42018, 43020, 44065 in a split; 23776 with a third of the disks full). A wiped or rolled-back witness waits for
+  the world to move without it, or for everybody's answer. Neither can come until the other fault ends, but the others count as up, so the ticks are late.
+  [No rule can end that halt safely](forgetting.md#limits). We kept the rule and the check, so these seeds fail, and say why.
+- **45291:** after a minute away, on links of 934 ms, a witness signs again 1.3 s over its allowance. It takes 7.6 s to fetch and replay 100 ticks.
+- 1977 and 7250 failed on time at bc0a32a, have passed since, and were never diagnosed.
 
 ## In the checks
 
@@ -117,9 +120,12 @@ A check that fails wrongly is replaced by one as strict. Each change was read by
   remembered its vote. That is the unnoticed forgetter of [forgetting.md](forgetting.md), who counts among the 21. The audit now counts
   such a pair of *votes* instead of failing, but only if that witness lost its disk between the two, and the faults left a quorum
   without word of the first. Two attestations are never excused. The review found the first version too wide, since it took a slow disk or a wrong clock
-  for faults that silence a witness. **A second review finds it still too wide, and that is open:** a wipe that ended up to a second *before* the first vote
-  is enough, any `slow` or cheating peer counts as silenced, and it does not ask that the world was halted. It excused 46 of 10,000 seeds.
+  for faults that silence a witness. A second review found it still too wide: it excused 78 of 10,000 seeds. Now
+  ([forgetting.rs](../crates/lab/src/check/forgetting.rs)) the fault must have erased that very vote, the world must have stood still, a wiped witness's peers must *all*
+  have lacked word, and cheats and such forgetters together must stay within the bound. All 78 meet that: most are a leader whose last proposal no peer remembers.
 - **Seed 5821: an "honest" witness showed false scenes.** It had been told to lie, and the world halted before a true tick replaced its
   last lie. The check was right; the injection now ends with its fault (04933f3).
-- **Seed 23776: a wiped witness was "overdue" while five others had full disks.** It waited, as designed, for a quorum of the others. Its allowance
-  runs only while they are up, and a witness that cannot start for a full disk had counted as up. This change is more lenient, in that overlap alone.
+- **Seed 23776: a wiped witness was "overdue" while five others had full disks.** It waited, as designed, for a quorum of the others. For a while we counted a full disk
+  as not up. That was more lenient than the definition, and is undone, so the seed fails again.
+- **Slow links excused late recoveries too**, though the known miss is late ticks alone. Without that excuse, 56 of the 175 seeds that had used the miss failed. See the table above.
+- **Faults from outside** excused their whole written span, and forbade no certificate. Now each host records when it was really down, and exactly that is judged, like an injected fault.
