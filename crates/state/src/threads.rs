@@ -11,8 +11,18 @@ impl Threads {
     pub const ONE: Self = Self(None);
 
     pub fn new(count: usize) -> Self {
-        let builder = rayon::ThreadPoolBuilder::new().thread_name(|index| format!("state-{index}"));
-        let builder = builder.start_handler(|_| yield_to_voting(8));
+        Self::start("state", count, 8)
+    }
+
+    /// Others, which run only when a core has nothing else to do. [`Self::ONE`] has none.
+    pub fn at_leisure(&self) -> Self {
+        if self.0.is_some() { Self::start("leisure", 2, 19) } else { Self::ONE }
+    }
+
+    fn start(name: &'static str, count: usize, niceness: i32) -> Self {
+        let builder = rayon::ThreadPoolBuilder::new()
+            .thread_name(move |index| format!("{name}-{index}"))
+            .start_handler(move |_| yield_to_voting(niceness));
         // A machine that refuses more threads still gets the same answers.
         Self(builder.num_threads(count.max(1)).build().ok().map(Arc::new))
     }

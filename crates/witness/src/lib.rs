@@ -32,6 +32,8 @@ pub struct Config {
     pub history: hollowmere_history::Config,
     pub executor: Arc<dyn Execute>,
     pub threads: Threads,
+    /// For what can wait until a core is idle.
+    pub leisure: Threads,
     /// How often the state goes to the disk. A restart replays at most about this many ticks.
     pub checkpoint_ticks: Tick,
 }
@@ -48,7 +50,8 @@ impl Config {
         let executor = Arc::new(hollowmere_state::Executor::new(founding.clone(), threads.clone()));
         // A small state loads at once, so replaying is most of its restart.
         let checkpoint_ticks = (20 + Tick::from(founding.world.state_mb) / 100).min(50);
-        Self { founding, role, disk, history, executor, threads, checkpoint_ticks }
+        let leisure = threads.at_leisure();
+        Self { founding, role, disk, history, executor, threads, leisure, checkpoint_ticks }
     }
 }
 

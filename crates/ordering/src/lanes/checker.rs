@@ -10,14 +10,27 @@ use rand::CryptoRng;
 use std::{collections::VecDeque, sync::Arc};
 
 /// Larger pools gain little, and keep the first batch in them waiting.
-const POOL_ACTIONS_MAX: usize = 768;
+const POOL_ACTIONS_MAX: usize = 3072;
+/// A smaller one is not worth a thread of its own.
+const POOL_ACTIONS_MIN: usize = 256;
 
-/// How long a batch may wait for others to share its check, while no vote waits for it.
-const GATHER_MS: Millis = 12;
+/// How long a batch may wait for others to share its check, while no vote waits for it. That also
+/// moves the checks out of the way of a tick's execution, and of its delivery to the players.
+const GATHER_MS: Millis = 135;
+/// Closing batches come just before the boundary, and are needed one hop after it.
+const GATHER_CLOSING_MS: Millis = 25;
 
 pub struct Arrival {
     pub batch: Arc<Batch>,
     pub at: Millis,
+    /// Its lane had a bad batch lately. It is checked alone, so that it cannot spoil a pool.
+    pub suspect: bool,
+}
+
+impl Arrival {
+    fn due(&self) -> Millis {
+        self.at + if self.batch.closing { GATHER_CLOSING_MS } else { GATHER_MS }
+    }
 }
 
 pub struct Checker<E> {
@@ -47,15 +60,17 @@ impl<E: Runtime> Checker<E> {
     /// Starts the checks that are due, and says when the next will be.
     pub fn poll(&mut self, hurry: bool, now: Millis) -> Option<Millis> {
         while self.running.len() < self.threads {
-            let oldest = self.waiting.front()?.at;
+            let due = self.waiting.iter().map(Arrival::due).min()?;
             let waiting: usize = self.waiting.iter().map(|one| one.batch.actions.len()).sum();
-            if !hurry && waiting < POOL_ACTIONS_MAX && (oldest..oldest + GATHER_MS).contains(&now) {
-                return Some(oldest + GATHER_MS);
+            if !hurry && waiting < POOL_ACTIONS_MAX && (now + 1..=now + GATHER_MS).contains(&due) {
+                return Some(due);
             }
+            let share = waiting.div_ceil(self.threads - self.running.len());
+            let pool_size = share.clamp(POOL_ACTIONS_MIN, POOL_ACTIONS_MAX);
             let mut action_count = 0;
             let fitting = self.waiting.iter().take_while(|arrival| {
-                let fits = action_count < POOL_ACTIONS_MAX;
-                action_count += arrival.batch.actions.len() + 1;
+                let fits = action_count <= pool_size;
+                action_count += arrival.batch.actions.len().max(1);
                 fits
             });
             let pool: Vec<_> = self.waiting.drain(..fitting.count()).collect();
@@ -83,16 +98,16 @@ fn check(
     rng: &mut impl CryptoRng,
 ) -> Vec<(Arrival, bool)> {
     let namespace = Batch::namespace(founding);
-    let mut all_valid = |arrivals: &[Arrival]| {
+    let mut all_valid = |arrivals: &[&Arrival]| {
         let signed: Option<Vec<_>> =
             arrivals.iter().map(|one| one.batch.signatures(&namespace, founding)).collect();
         signed.is_some_and(|signed| {
             keys::verify_all(&signed.into_iter().flatten().collect::<Vec<_>>(), rng)
         })
     };
-    let verdicts: Vec<bool> = match all_valid(&pool) {
-        false if pool.len() > 1 => pool.chunks(1).map(all_valid).collect(),
-        verdict => vec![verdict; pool.len()],
-    };
+    let trusted: Vec<_> = pool.iter().filter(|one| !one.suspect).collect();
+    let is_clean = all_valid(&trusted);
+    let verdicts: Vec<_> =
+        pool.iter().map(|one| is_clean && !one.suspect || all_valid(&[one])).collect();
     pool.into_iter().zip(verdicts).collect()
 }

@@ -12,6 +12,7 @@ use std::{
 const ORPHAN_TICKS: Tick = 512;
 /// Even an empty batch costs something to check and to keep.
 const BATCH_COST: usize = 16;
+const SUSPECT_MS: Millis = 60_000;
 
 /// A batch whose signatures were checked, and which is in the log.
 pub struct Held {
@@ -37,6 +38,7 @@ pub struct Lane {
     held: BTreeMap<Head, Held>,
     checking: BTreeSet<Head>,
     bad: VecDeque<Head>,
+    suspect_until: Millis,
     final_head: Head,
     final_tick: Tick,
     /// How many more actions may be checked without a cut that needs them.
@@ -55,6 +57,7 @@ impl Lane {
             held: BTreeMap::new(),
             checking: BTreeSet::new(),
             bad: VecDeque::new(),
+            suspect_until: 0,
             final_head: Head::default(),
             final_tick: 0,
             allowance: QUOTAS_MAX * quota,
@@ -120,7 +123,12 @@ impl Lane {
         self.held.insert(held.batch.head, held);
     }
 
-    pub fn reject(&mut self, head: Head) {
+    pub fn is_suspect(&self, now: Millis) -> bool {
+        now < self.suspect_until
+    }
+
+    pub fn reject(&mut self, head: Head, now: Millis) {
+        self.suspect_until = now + SUSPECT_MS;
         self.checking.remove(&head);
         self.bad.push_front(head);
         self.bad.truncate(BATCHES_MAX);

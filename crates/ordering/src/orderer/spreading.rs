@@ -73,6 +73,7 @@ impl Orderer {
         if want.is_none() && from != batch.lane || !lane.admit(&batch, needed) {
             return None;
         }
+        let suspect = lane.is_suspect(now);
         // Its ancestors are right behind it, and must be let in for the same reason.
         if let Some(Wanted::Batches { lane: id, above, .. }) = want.map(|want| want.wanted)
             && batch.parent.height > above
@@ -85,13 +86,13 @@ impl Orderer {
                 now,
             );
         }
-        Some(Arrival { batch: Arc::new(batch), at: now })
+        Some(Arrival { batch: Arc::new(batch), at: now, suspect })
     }
 
-    pub fn handle_checked(&mut self, Arrival { batch, at }: Arrival, valid: bool, now: Millis) {
+    pub fn handle_checked(&mut self, Arrival { batch, at, .. }: Arrival, valid: bool, now: Millis) {
         let lane = &mut self.lanes[usize::from(batch.lane)];
         if !valid {
-            return lane.reject(batch.head);
+            return lane.reject(batch.head, now);
         }
         if batch.closing {
             lane.lags.record(batch.sealed_at, now);

@@ -5,11 +5,12 @@
 
 use super::{Error, blocking};
 use crate::SavedTick;
+use commonware_runtime::Handle;
 use futures::{FutureExt, future::try_join_all};
 use hollowmere_history::History;
 use hollowmere_network::{Runtime, watch};
 use hollowmere_protocol::{Inputs, Tick, TickRecord};
-use hollowmere_state::{Pace, Store};
+use hollowmere_state::{Pace, Store, Threads};
 use std::{sync::Arc, time::Duration};
 use tokio::sync::mpsc;
 
@@ -29,6 +30,7 @@ pub struct Keep {
 pub struct Keeper {
     pub history: History,
     pub store: Arc<Store>,
+    pub leisure: Threads,
     pub checkpoint_ticks: Tick,
     pub next_checkpoint: Tick,
     /// Bounded by the pipeline, which waits when `kept` falls far behind.
@@ -40,6 +42,7 @@ impl Keeper {
     /// Ends once its sender is gone and all is on the disk.
     pub async fn run(mut self, context: impl Runtime) -> Result<(), Error> {
         let mut checkpoint = None;
+        let mut freeing: Option<Handle<()>> = None;
         let mut checkpoint_after = context.current();
         let mut work = Vec::new();
         while self.work.recv_many(&mut work, 64).await > 0 {
@@ -47,7 +50,15 @@ impl Keeper {
                 context.sleep(PAUSE).await;
             }
             let newest = work.last().expect("something was received").saved.clone();
-            let work = std::mem::take(&mut work);
+            let mut work = std::mem::take(&mut work);
+            let expired: Vec<_> = work.iter_mut().filter_map(|keep| keep.expired.take()).collect();
+            // Freeing waits for an idle core, unless it has fallen behind.
+            if freeing.as_mut().is_none_or(|last| last.now_or_never().is_some()) {
+                let leisure = self.leisure.clone();
+                freeing = Some(blocking(&context, move || leisure.run(|| drop(expired))));
+            } else {
+                blocking(&context, || drop(expired)).await?;
+            }
             let records: Vec<_> =
                 blocking(&context, || work.into_iter().filter_map(record).collect()).await?;
             try_join_all(records.into_iter().map(|record| self.history.append(record))).await?;
@@ -77,8 +88,7 @@ impl Keeper {
     }
 }
 
-fn record(Keep { saved, inputs, expired }: Keep) -> Option<Arc<TickRecord>> {
-    drop(expired);
+fn record(Keep { saved, inputs, .. }: Keep) -> Option<Arc<TickRecord>> {
     let certificate = saved.certified.certificate().clone();
     Some(Arc::new(TickRecord::new(certificate, inputs?, &saved.executed.as_ref()?.receipts)))
 }

@@ -85,6 +85,7 @@ pub async fn run<E: Runtime>(life: &mut Life<E>, snapshot: Snapshot) -> Result<S
     let keeper = Keeper {
         history: life.history.clone(),
         store: life.store.clone(),
+        leisure: life.config.leisure.clone(),
         checkpoint_ticks,
         // At a random point, so that the witnesses do not all write at once.
         next_checkpoint: tick + 1 + life.context.next_u64() % checkpoint_ticks,
