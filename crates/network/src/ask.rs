@@ -6,6 +6,7 @@
 use crate::{Channel, Inbox, MESSAGE_BYTES_MAX, Outbox, To};
 use bytes::{Buf, Bytes};
 use commonware_macros::select;
+use commonware_runtime::Clock;
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use hollowmere_protocol::WitnessId;
 use std::{
@@ -14,11 +15,17 @@ use std::{
         Arc, Mutex,
         atomic::{AtomicU64, Ordering},
     },
+    time::{Duration, SystemTime},
 };
 use tokio::sync::oneshot;
 
 const ANSWER: u8 = 0;
 const HEAD_BYTES: usize = 9;
+/// What the rest of a quorum sends to one asker between them: more than its link of 1 Gbit/s takes.
+/// Cheats are half as many, so all of them together cannot fill one witness's link with answers.
+const QUORUM_BYTES_PER_S: f64 = 180e6;
+/// A short fetch is not slowed at all.
+const CREDIT: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Topic {
@@ -64,6 +71,23 @@ impl Peers {
     }
 }
 
+/// What one peer has been asking for.
+#[derive(Default)]
+struct Account {
+    in_flight: usize,
+    owed: Duration,
+    as_of: Option<SystemTime>,
+}
+
+impl Account {
+    /// Returns how long it will be until all is paid for.
+    fn charge(&mut self, cost: Duration, now: SystemTime) -> Duration {
+        let passed = self.as_of.replace(now).and_then(|then| now.duration_since(then).ok());
+        self.owed = self.owed.saturating_sub(passed.unwrap_or_default()) + cost;
+        self.owed
+    }
+}
+
 /// Both ends of [`Channel::Asks`].
 pub struct Asker {
     outbox: Arc<dyn Outbox>,
@@ -92,14 +116,17 @@ impl Asker {
         })
     }
 
-    /// Runs for ever. Requests are answered side by side.
+    /// Runs for ever. Requests are answered side by side, each peer's at its own pace.
     pub async fn serve<F: Future<Output = Bytes>>(
         &self,
+        clock: &impl Clock,
+        quorum: usize,
         inbox: &Inbox,
         answer: impl Fn(Topic, Bytes) -> F,
     ) {
         let mut answering = FuturesUnordered::new();
-        let mut in_flight = BTreeMap::<WitnessId, usize>::new();
+        let mut accounts = BTreeMap::<WitnessId, Account>::new();
+        let bytes_per_s = QUORUM_BYTES_PER_S / (quorum as f64 - 1.0).max(1.0);
         loop {
             let answered = async {
                 match answering.next().await {
@@ -110,17 +137,27 @@ impl Asker {
             select! {
                 answered = answered => {
                     let (peer, number, body): (_, _, Bytes) = answered;
-                    *in_flight.entry(peer).or_default() -= 1;
+                    let account = accounts.entry(peer).or_default();
+                    account.in_flight -= 1;
+                    let cost = Duration::from_secs_f64(body.len() as f64 / bytes_per_s);
+                    account.charge(cost, clock.current());
                     self.send(peer, ANSWER, number, &body);
                 },
                 (peer, mut body) = inbox.recv(Channel::Asks) => {
                     let (Ok(kind), Ok(number)) = (body.try_get_u8(), body.try_get_u64_le()) else { continue };
                     let topic = [Topic::History, Topic::Snapshot].into_iter().find(|&topic| topic as u8 == kind);
-                    let count = in_flight.entry(peer).or_default();
+                    let account = accounts.entry(peer).or_default();
                     match topic {
-                        Some(topic) if *count < Peers::IN_FLIGHT_MAX => {
-                            *count += 1;
-                            answering.push(answer(topic, body).map(move |body| (peer, number, body)));
+                        Some(topic) if account.in_flight < Peers::IN_FLIGHT_MAX => {
+                            account.in_flight += 1;
+                            let owed = account.charge(Duration::ZERO, clock.current());
+                            let (wait, answer) = (owed.saturating_sub(CREDIT), &answer);
+                            answering.push(async move {
+                                if !wait.is_zero() {
+                                    clock.sleep(wait).await;
+                                }
+                                (peer, number, answer(topic, body).await)
+                            });
                         }
                         Some(_) => {}
                         None => self.handle_answer(peer, number, body),

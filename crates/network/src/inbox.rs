@@ -41,6 +41,14 @@ impl Inbox {
         }
     }
 
+    /// Drops all that a peer sends on the channels for bulk data, or stops dropping it.
+    pub fn shun(&self, peer: WitnessId, is_shunned: bool) {
+        for channel in Channel::ALL.into_iter().filter(|channel| !channel.is_urgent()) {
+            let mut queue = self.0[channel as usize].0.lock().expect("no holder panics");
+            queue.peers[usize::from(peer)].is_shunned = is_shunned;
+        }
+    }
+
     pub fn try_recv(&self, channel: Channel) -> Option<(WitnessId, Bytes)> {
         self.0[channel as usize].0.lock().expect("no holder panics").pop()
     }
@@ -65,6 +73,7 @@ struct Queue {
 struct Waiting {
     messages: VecDeque<Bytes>,
     bytes: usize,
+    is_shunned: bool,
 }
 
 impl Waiting {
@@ -77,7 +86,7 @@ impl Queue {
     /// When a peer's share is full its oldest message goes, since the newest says the most.
     fn push(&mut self, from: WitnessId, message: Bytes) {
         let Some(waiting) = self.peers.get_mut(usize::from(from)) else { return };
-        if message.len() > self.bytes_max {
+        if message.len() > self.bytes_max || waiting.is_shunned {
             return;
         }
         if waiting.messages.is_empty() {

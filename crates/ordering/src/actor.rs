@@ -90,7 +90,19 @@ async fn run(
     let (links, mut reports) = Links::new(&engine, me, outbox.clone(), inbox.clone());
     let mut checker = Checker::new(context.child("checker"), founding.clone(), threads.max(1));
     let own = OwnLane::new(&founding, me, key.ed25519().clone());
-    let parts = Parts { founding, me, outbox, log, door, links: links.clone(), engine, held };
+    // An earlier life may have ended while it shunned somebody.
+    founding.witness_ids().for_each(|peer| inbox.shun(peer, false));
+    let parts = Parts {
+        founding,
+        me,
+        outbox,
+        inbox: inbox.clone(),
+        log,
+        door,
+        links: links.clone(),
+        engine,
+        held,
+    };
     let started = now(&context);
     let mut orderer = Orderer::new(parts, own, *progress.borrow(), context.next_u64(), started);
     orderer.recover(entries, &mut context, started);

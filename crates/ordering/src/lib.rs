@@ -12,6 +12,7 @@ pub mod lanes;
 pub mod log;
 pub mod message;
 mod orderer;
+mod serving;
 #[cfg(test)]
 mod testing;
 mod wants;

@@ -97,8 +97,9 @@ pub fn start(mut context: impl Runtime, config: Config) -> Handle {
             let asker = Asker::new(outbox.clone(), context.next_u64() >> 1);
             let peers = asker.peers(founding.witness_ids().filter(|&id| Some(id) != me));
             let (inbox, handle) = (inbox.clone(), handle.clone());
-            context.child("asks").spawn(|_| async move {
-                asker.serve(&inbox, |topic, request| handle.answer(topic, request)).await;
+            context.child("asks").spawn(|clock| async move {
+                let answer = |topic, request| handle.answer(topic, request);
+                asker.serve(&clock, handle.founding.quorum(), &inbox, answer).await;
             });
             peers
         }

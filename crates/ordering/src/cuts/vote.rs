@@ -221,7 +221,7 @@ mod tests {
         let mut cut = proposal(&scene, 600);
         cut.heads[1] = scene.batch(1, Head::default(), 1).head;
         assert_eq!(verdict(&scene, &cut, NO_DEMANDS, 600), "fetch");
-        scene.lanes[1].reject(cut.heads[1], 0);
+        scene.lanes[1].reject(cut.heads[1]);
         assert_eq!(
             verdict(&scene, &cut, NO_DEMANDS, 600),
             "a head does not extend its lane by good batches"

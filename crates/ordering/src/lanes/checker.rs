@@ -5,7 +5,7 @@ use crate::Millis;
 use commonware_runtime::Handle;
 use futures::{StreamExt, stream::FuturesOrdered};
 use hollowmere_network::Runtime;
-use hollowmere_protocol::{Founding, keys};
+use hollowmere_protocol::{Founding, WitnessId, keys};
 use rand::CryptoRng;
 use std::{collections::VecDeque, sync::Arc};
 
@@ -22,6 +22,7 @@ const GATHER_CLOSING_MS: Millis = 25;
 
 pub struct Arrival {
     pub batch: Arc<Batch>,
+    pub from: WitnessId,
     pub at: Millis,
     /// Its lane had a bad batch lately. It is checked alone, so that it cannot spoil a pool.
     pub suspect: bool,

@@ -12,7 +12,7 @@ use std::{
 const ORPHAN_TICKS: Tick = 512;
 /// Even an empty batch costs something to check and to keep.
 const BATCH_COST: usize = 16;
-const SUSPECT_MS: Millis = 60_000;
+const SUSPECT_MS: Millis = 20_000;
 
 /// A batch whose signatures were checked, and which is in the log.
 pub struct Held {
@@ -105,13 +105,17 @@ impl Lane {
         self.allowance >= BATCH_COST
     }
 
-    /// Charges the owner for a message of no use.
-    pub fn charge(&mut self, byte_count: usize) {
-        self.allowance = self.allowance.saturating_sub(BATCH_COST.max(byte_count / 128));
+    /// Its owner was caught cheating. For a while the lane gets a quarter of its quota.
+    pub fn suspect(&mut self, now: Millis) {
+        (self.suspect_until, self.allowance) = (now + SUSPECT_MS, 0);
     }
 
-    pub fn refill(&mut self, tick_count: usize) {
-        let per_tick = self.quota + 4 * BATCH_COST;
+    pub fn is_suspect(&self, now: Millis) -> bool {
+        now < self.suspect_until
+    }
+
+    pub fn refill(&mut self, tick_count: usize, now: Millis) {
+        let per_tick = self.quota / if self.is_suspect(now) { 4 } else { 1 } + 4 * BATCH_COST;
         self.allowance =
             (self.allowance + tick_count * per_tick).min(QUOTAS_MAX.max(tick_count) * per_tick);
     }
@@ -123,12 +127,7 @@ impl Lane {
         self.held.insert(held.batch.head, held);
     }
 
-    pub fn is_suspect(&self, now: Millis) -> bool {
-        now < self.suspect_until
-    }
-
-    pub fn reject(&mut self, head: Head, now: Millis) {
-        self.suspect_until = now + SUSPECT_MS;
+    pub fn reject(&mut self, head: Head) {
         self.checking.remove(&head);
         self.bad.push_front(head);
         self.bad.truncate(BATCHES_MAX);

@@ -12,10 +12,11 @@ use crate::{
     lanes::{Batch, Door, Head, Lane, OwnLane, Throttle},
     log::{Log, Segment},
     message::{Message, Wanted},
+    serving::Serving,
     wants::Wants,
 };
 use bytes::{Buf, Bytes};
-use hollowmere_network::{Outbox, To};
+use hollowmere_network::{Inbox, Outbox, To};
 use hollowmere_protocol::{Founding, Hash, Tick, WitnessId, decode, encode};
 use rand::{CryptoRng, RngExt};
 use std::sync::Arc;
@@ -34,8 +35,8 @@ const FINAL: u8 = 2;
 struct Peer {
     heard_at: Millis,
     holds: Vec<Head>,
-    /// What it was sent on request in this round.
-    served_bytes: usize,
+    /// It sent a batch that no honest witness sends, so until then it is neither heard nor served in bulk.
+    shunned_until: Option<Millis>,
     pong: Option<voting::Pong>,
 }
 
@@ -43,6 +44,7 @@ pub struct Parts {
     pub founding: Arc<Founding>,
     pub me: WitnessId,
     pub outbox: Arc<dyn Outbox>,
+    pub inbox: Inbox,
     pub log: Log,
     pub door: Door,
     pub links: Links,
@@ -59,6 +61,7 @@ pub struct Orderer {
     chain: Chain,
     peers: Vec<Peer>,
     wants: Wants,
+    serving: Serving,
     admission: Admission,
     pub standing: Standing,
     progress: Progress,
@@ -98,6 +101,7 @@ impl Orderer {
             chain: Chain::new(founding),
             peers: vec![Peer::default(); founding.witnesses.len()],
             wants: Wants::default(),
+            serving: Serving::new(founding.witnesses.len()),
             admission: Admission::new(start, founding, parts.engine.has_voted(), now),
             standing: Standing::Joining,
             progress,

@@ -16,8 +16,8 @@ use std::sync::Arc;
 pub const FIRST_LEAD_MS: i64 = 130;
 /// Voters must have checked the leader's own last batch by the time that its proposal arrives.
 const LEADER_LEAD_MS: i64 = 25;
-/// What one peer can make this witness send in a round.
-const SERVED_BYTES_MAX: usize = 1_500_000;
+/// Short, since a witness that was mended may be needed for a quorum.
+const SHUNNED_MS: Millis = 3_000;
 
 /// How long the closing batches took to arrive and to be checked, for the operator.
 #[derive(Default)]
@@ -62,9 +62,8 @@ impl Orderer {
         if !self.lanes[sender].has_allowance() && self.wants.is_empty() {
             return None;
         }
-        let length = bytes.len();
         let Some(batch) = Batch::parse(bytes, &self.parts.founding) else {
-            self.lanes[sender].charge(length);
+            self.shun(from, now);
             return None;
         };
         let want = self.wants.take(&batch.head.digest);
@@ -86,13 +85,19 @@ impl Orderer {
                 now,
             );
         }
-        Some(Arrival { batch: Arc::new(batch), at: now, suspect })
+        Some(Arrival { batch: Arc::new(batch), from, at: now, suspect })
     }
 
-    pub fn handle_checked(&mut self, Arrival { batch, at, .. }: Arrival, valid: bool, now: Millis) {
+    pub fn handle_checked(
+        &mut self,
+        Arrival { batch, from, at, .. }: Arrival,
+        valid: bool,
+        now: Millis,
+    ) {
         let lane = &mut self.lanes[usize::from(batch.lane)];
         if !valid {
-            return lane.reject(batch.head, now);
+            lane.reject(batch.head);
+            return self.shun(from, now);
         }
         if batch.closing {
             lane.lags.record(batch.sealed_at, now);
@@ -107,6 +112,13 @@ impl Orderer {
             self.wants.want(wanted, false, Some(batch.lane), now);
         }
         self.hold(batch);
+    }
+
+    /// An honest witness sends only batches that it made or checked, and the link names the sender.
+    fn shun(&mut self, peer: WitnessId, now: Millis) {
+        self.peers[usize::from(peer)].shunned_until = Some(now + SHUNNED_MS);
+        self.parts.inbox.shun(peer, true);
+        self.lanes[usize::from(peer)].suspect(now);
     }
 
     fn hold(&mut self, batch: Arc<Batch>) {
@@ -132,16 +144,16 @@ impl Orderer {
 
     pub(super) fn serve(&mut self, to: WitnessId, wanted: &[Wanted], now: Millis) {
         let leading = self.leader() == self.parts.me;
-        let served_bytes = &mut self.peers[usize::from(to)].served_bytes;
+        let is_shunned = self.peers[usize::from(to)].shunned_until.is_some();
         for wanted in wanted.iter().take(4 * self.lanes.len()) {
-            if *served_bytes > SERVED_BYTES_MAX {
+            if is_shunned || !self.serving.allows(to, leading) {
                 return;
             }
-            *served_bytes += 256;
+            self.serving.count(to, 256);
             match *wanted {
                 Wanted::Cut(digest) => {
                     let cuts = self.chain.answer(&digest);
-                    *served_bytes += cuts.len() * self.lanes.len() * 40;
+                    self.serving.count(to, cuts.len() * self.lanes.len() * 40);
                     if !cuts.is_empty() {
                         Message::Cuts(cuts).send(&*self.parts.outbox, To::One(to));
                     }
@@ -157,7 +169,11 @@ impl Orderer {
                         .take(BATCHES_MAX)
                         .take_while(|held| held.batch.head.height > above)
                     {
-                        *served_bytes += held.batch.bytes.len();
+                        let is_open = held.batch.head.height > lane.final_head().height;
+                        if !self.serving.allows(to, leading && is_open) {
+                            break;
+                        }
+                        self.serving.count(to, held.batch.bytes.len());
                         self.parts.outbox.send(
                             To::One(to),
                             Channel::Batches,
@@ -177,7 +193,7 @@ impl Orderer {
             .zip(&self.peers)
             .filter(|(_, peer)| now < peer.heard_at + SILENT_MS);
         for (id, lane) in founding.witness_ids().zip(&mut self.lanes) {
-            lane.refill(ROUND_MS.div_ceil(founding.tick_ms.into()) as usize);
+            lane.refill(ROUND_MS.div_ceil(founding.tick_ms.into()) as usize, now);
             let tips = reporting
                 .clone()
                 .filter_map(|(from, peer)| Some((from, *peer.holds.get(usize::from(id))?)));
@@ -197,7 +213,14 @@ impl Orderer {
                 );
             }
         }
-        self.peers.iter_mut().for_each(|peer| peer.served_bytes = 0);
+        self.serving.next_round();
+        for (id, peer) in founding.witness_ids().zip(&mut self.peers) {
+            // Also if the clock was set back.
+            let is_over = |until: &mut Millis| !(now + 1..=now + SHUNNED_MS).contains(until);
+            if peer.shunned_until.take_if(is_over).is_some() {
+                self.parts.inbox.shun(id, false);
+            }
+        }
         let samples = std::mem::take(&mut self.timings.samples);
         let median = |mut values: Vec<i64>| {
             values.sort_unstable();
