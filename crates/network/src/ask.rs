@@ -24,6 +24,8 @@ const HEAD_BYTES: usize = 9;
 /// What the rest of a quorum sends to one asker between them: more than its link of 1 Gbit/s takes.
 /// Cheats are half as many, so all of them together cannot fill one witness's link with answers.
 const QUORUM_BYTES_PER_S: f64 = 180e6;
+/// Between the starts of any two answers, so that a burst of requests cannot take every core.
+const GAP: Duration = Duration::from_millis(3);
 /// A short fetch is not slowed at all.
 const CREDIT: Duration = Duration::from_secs(1);
 
@@ -126,6 +128,7 @@ impl Asker {
     ) {
         let mut answering = FuturesUnordered::new();
         let mut accounts = BTreeMap::<WitnessId, Account>::new();
+        let mut everybody = Account::default();
         let bytes_per_s = QUORUM_BYTES_PER_S / (quorum as f64 - 1.0).max(1.0);
         loop {
             let answered = async {
@@ -148,15 +151,17 @@ impl Asker {
                     let topic = [Topic::History, Topic::Snapshot].into_iter().find(|&topic| topic as u8 == kind);
                     let account = accounts.entry(peer).or_default();
                     match topic {
-                        Some(topic) if account.in_flight < Peers::IN_FLIGHT_MAX => {
+                        Some(topic) if account.in_flight < Peers::IN_FLIGHT_MAX && !inbox.shuns(peer) => {
                             account.in_flight += 1;
                             let owed = account.charge(Duration::ZERO, clock.current());
-                            let (wait, answer) = (owed.saturating_sub(CREDIT), &answer);
+                            let turn = everybody.charge(GAP, clock.current()) - GAP;
+                            let (wait, answer) = (turn.max(owed.saturating_sub(CREDIT)), &answer);
                             answering.push(async move {
                                 if !wait.is_zero() {
                                     clock.sleep(wait).await;
                                 }
-                                (peer, number, answer(topic, body).await)
+                                let body = if inbox.shuns(peer) { Bytes::new() } else { answer(topic, body).await };
+                                (peer, number, body)
                             });
                         }
                         Some(_) => {}

@@ -5,7 +5,7 @@ use bytes::Bytes;
 use hollowmere_protocol::WitnessId;
 use std::{
     collections::VecDeque,
-    sync::{Arc, Mutex},
+    sync::{Arc, Mutex, MutexGuard},
 };
 use tokio::sync::Notify;
 
@@ -41,12 +41,17 @@ impl Inbox {
         }
     }
 
-    /// Drops all that a peer sends on the channels for bulk data, or stops dropping it.
+    /// Says whether a peer was lately caught cheating. Its requests then go unanswered.
     pub fn shun(&self, peer: WitnessId, is_shunned: bool) {
-        for channel in Channel::ALL.into_iter().filter(|channel| !channel.is_urgent()) {
-            let mut queue = self.0[channel as usize].0.lock().expect("no holder panics");
-            queue.peers[usize::from(peer)].is_shunned = is_shunned;
-        }
+        self.asks().peers[usize::from(peer)].is_shunned = is_shunned;
+    }
+
+    pub fn shuns(&self, peer: WitnessId) -> bool {
+        self.asks().peers[usize::from(peer)].is_shunned
+    }
+
+    fn asks(&self) -> MutexGuard<'_, Queue> {
+        self.0[Channel::Asks as usize].0.lock().expect("no holder panics")
     }
 
     pub fn try_recv(&self, channel: Channel) -> Option<(WitnessId, Bytes)> {
@@ -86,7 +91,7 @@ impl Queue {
     /// When a peer's share is full its oldest message goes, since the newest says the most.
     fn push(&mut self, from: WitnessId, message: Bytes) {
         let Some(waiting) = self.peers.get_mut(usize::from(from)) else { return };
-        if message.len() > self.bytes_max || waiting.is_shunned {
+        if message.len() > self.bytes_max {
             return;
         }
         if waiting.messages.is_empty() {

@@ -105,7 +105,7 @@ impl Lane {
         self.allowance >= BATCH_COST
     }
 
-    /// Its owner was caught cheating. For a while the lane gets a quarter of its quota.
+    /// Its owner was caught cheating. For a while the lane is on probation, with a quarter of its quota.
     pub fn suspect(&mut self, now: Millis) {
         (self.suspect_until, self.allowance) = (now + SUSPECT_MS, 0);
     }
@@ -215,7 +215,7 @@ impl Lane {
 
     /// On probation, a batch is named only once a quorum holds it.
     pub fn is_on_probation(&self, now: Millis) -> bool {
-        now < self.probation_until
+        now < self.probation_until || self.is_suspect(now)
     }
 
     /// Keeps what a vote is about to vouch for from being taken for an orphan.

@@ -35,7 +35,7 @@ const FINAL: u8 = 2;
 struct Peer {
     heard_at: Millis,
     holds: Vec<Head>,
-    /// It sent a batch that no honest witness sends, so until then it is neither heard nor served in bulk.
+    /// It sent a batch that no honest witness sends, so until then its requests go unanswered.
     shunned_until: Option<Millis>,
     pong: Option<voting::Pong>,
 }
