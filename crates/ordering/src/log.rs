@@ -16,7 +16,7 @@ use tokio::sync::{Notify, mpsc};
 
 const CHECKSUM: Domain = Domain::named("hollowmere/log");
 /// This much is written without being asked, which keeps the sync before a vote small.
-const UNWRITTEN_BYTES_MAX: usize = 512 << 10;
+const UNWRITTEN_BYTES_MAX: usize = 96 << 10;
 
 pub type Segment = u64;
 

@@ -70,10 +70,6 @@ pub(super) fn command(workload: &Workload, layout: &Layout, witness: usize) -> R
     let (host, port) = split(&layout.gateways[witness])?;
     let ip = if host == "127.0.0.1" { host } else { "0.0.0.0" };
     let mut command = machine::this_program("witness");
-    if layout.witnesses.len() > 8 {
-        // So many heaps of huge pages take half a machine, which then stalls to find more.
-        command.env("MIMALLOC_ALLOW_THP", "0");
-    }
     for (flag, path) in [
         ("--run", &layout.run),
         ("--unsynced", &folders.unsynced()),
