@@ -73,6 +73,7 @@ A second lesson from the same pass: after a crash everywhere, peers report the t
 disk took that for the newest. A report now says whether its sender is back at the last tick that it showed, and only such reports let a witness serve players.
 That was too little: one witness is enough to show a tick, and a quorum can come back without it. But any quorum holds some who *signed* that
 tick, so a witness now also waits for the last tick that it signed. A cheat gains nothing by this, since each holds back only its own report.
+Nor does a report count while its sender is catching up on ticks that it knows of.
 
 ## Attestations
 

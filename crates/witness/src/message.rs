@@ -9,7 +9,7 @@ pub enum Message {
     Report {
         /// The sender's newest saved tick, which is how certificates spread.
         saved: Box<Certificate>,
-        /// False until it has saved the ticks that it showed or signed before this start.
+        /// False until it has saved the ticks that it showed or signed before this start, and while it catches up.
         whole: bool,
         previews: Vec<Preview>,
         attestations: Vec<Attestation>,

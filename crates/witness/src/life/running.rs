@@ -431,7 +431,9 @@ impl<E: Runtime> Running<'_, E> {
         // On an empty or old disk all that it knows is hearsay, which must not reassure others.
         let hearsay =
             (!seat.status.borrow().remembers).then(|| Certified::of_founding(&self.life.founding));
-        let whole = saved.tick() >= self.life.shown_before;
+        // One that was wiped may vote while it knows of ticks that it lacks, but must not speak for them.
+        let is_behind = !self.recent.current && Some(saved.tick()) < *self.life.known.borrow();
+        let whole = saved.tick() >= self.life.shown_before && (hearsay.is_some() || !is_behind);
         voice.poll_send(hearsay.as_ref().unwrap_or(saved), whole, overdue(700), now);
 
         let disputed = voice.attester.comparison(next) == Comparison::Disputed;
