@@ -40,7 +40,8 @@ pub const BUGS: &[Bug] = &[
         (VOTE, "cut.closed > founding.tick_at_ms(now).min(saved + TICKS_AHEAD_MAX)", "OLD && !BUG"),
     ] },
     Bug { name: "timeouts-never-grow", edits: &[
-        ("ordering/src/engine/patience.rs", "self.strikes += 1;", "self.strikes += u32::from(!BUG);"),
+        ("ordering/src/engine/patience.rs", "let quarters = QUARTERS[self.level.max(self.far)];",
+            "OLD let quarters = if BUG { QUARTERS[0] } else { quarters };"),
     ] },
     Bug { name: "batches-are-not-checked", edits: &[
         ("ordering/src/lanes/checker.rs", "keys::verify_all(", "BUG || OLD"),
