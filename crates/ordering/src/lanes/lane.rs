@@ -12,7 +12,8 @@ use std::{
 const ORPHAN_TICKS: Tick = 512;
 /// Even an empty batch costs something to check and to keep.
 const BATCH_COST: usize = 16;
-const SUSPECT_MS: Millis = 20_000;
+/// A mended owner must get its lane back in time to rejoin through it.
+const SUSPECT_MS: Millis = 5_000;
 
 /// A batch whose signatures were checked, and which is in the log.
 pub struct Held {
