@@ -16,6 +16,8 @@ use hollowmere_protocol::{Founding, Tick, WitnessId, keys::WitnessKey};
 use std::{convert::Infallible, future::pending, sync::Arc, time::Duration};
 use tokio::sync::mpsc;
 
+pub const LOG: &str = "lanes";
+
 pub struct Config {
     pub founding: Arc<Founding>,
     pub key: WitnessKey,
@@ -84,7 +86,7 @@ async fn run(
     // All witnesses log the same bytes. With equal segments they would all be busy in the same tick.
     let segment_bytes = (8 << 20) + context.next_u32() as usize % (8 << 20);
     let Opened { log, entries, mut writer } =
-        Log::open(context.child("log"), "lanes", segment_bytes).await?;
+        Log::open(context.child("log"), LOG, segment_bytes).await?;
     let journal = Journal::recover(log.clone(), &entries);
     let (engine, journaled) = Engine::open(&context, founding.clone(), &key, journal).await;
     let (links, mut reports) = Links::new(&engine, me, outbox.clone(), inbox.clone());

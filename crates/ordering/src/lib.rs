@@ -13,6 +13,7 @@ pub mod log;
 pub mod message;
 mod orderer;
 mod serving;
+mod stand_by;
 #[cfg(test)]
 mod testing;
 mod wants;
@@ -21,6 +22,7 @@ pub use actor::{Config, Ordering, Progress, Status, start};
 pub use admission::Standing;
 pub use cuts::{Agenda, ClosedCut, TICKS_AHEAD_MAX};
 pub use lanes::{Busy, Door};
+pub use stand_by::stand_by;
 
 /// Milliseconds since the Unix epoch, by this witness's own clock.
 pub type Millis = u64;

@@ -48,20 +48,7 @@ impl Log {
         name: &'static str,
         segment_bytes: usize,
     ) -> Result<Opened, Error> {
-        let names = match context.scan(name).await {
-            Err(Error::PartitionMissing(_)) => Vec::new(),
-            names => names?,
-        };
-        let mut segments: Vec<Segment> = names
-            .into_iter()
-            .filter_map(|name| Some(u64::from_be_bytes(name.try_into().ok()?)))
-            .collect();
-        segments.sort_unstable();
-        let mut entries = Vec::new();
-        for &segment in &segments {
-            let bytes = read_segment(&context, name, segment).await?;
-            entries.extend(good_entries(segment, bytes).into_iter().map(|entry| (segment, entry)));
-        }
+        let (segments, entries) = read(&context, name).await?;
         let segment = segments.last().map_or(0, |last| last.wrapping_add(1));
         let unwritten = Unwritten { segment, ..Default::default() };
         let log = Self { shared: Arc::new((Mutex::new(unwritten), Notify::new())), segment_bytes };
@@ -74,6 +61,15 @@ impl Log {
             error
         });
         Ok(Opened { log, entries, writer })
+    }
+
+    /// For a disk that cannot be written. What is appended is never written, and no sync ends.
+    pub async fn open_to_read(
+        context: &impl Runtime,
+        name: &str,
+    ) -> Result<(Self, Vec<(Segment, Bytes)>), Error> {
+        let log = Self { shared: Arc::default(), segment_bytes: usize::MAX };
+        Ok((log, read(context, name).await?.1))
     }
 
     /// Not durable until a later [`Self::after_sync`] has called back.
@@ -160,6 +156,27 @@ async fn remove(
         context.remove(name, Some(&segment.to_be_bytes())).await?;
     }
     Ok(())
+}
+
+async fn read(
+    context: &impl Runtime,
+    name: &str,
+) -> Result<(Vec<Segment>, Vec<(Segment, Bytes)>), Error> {
+    let names = match context.scan(name).await {
+        Err(Error::PartitionMissing(_)) => Vec::new(),
+        names => names?,
+    };
+    let mut segments: Vec<Segment> = names
+        .into_iter()
+        .filter_map(|name| Some(u64::from_be_bytes(name.try_into().ok()?)))
+        .collect();
+    segments.sort_unstable();
+    let mut entries = Vec::new();
+    for &segment in &segments {
+        let bytes = read_segment(context, name, segment).await?;
+        entries.extend(good_entries(segment, bytes).into_iter().map(|entry| (segment, entry)));
+    }
+    Ok((segments, entries))
 }
 
 async fn read_segment(

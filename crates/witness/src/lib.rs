@@ -128,6 +128,16 @@ async fn supervise(context: impl Runtime, config: Config, peers: Peers, outlets:
         let store = outlets.store.lock().take();
         let close = |_| async move { store.inspect(|store| store.close()) };
         let _ = context.child("close").shared(true).spawn(close).await;
-        context.sleep(Duration::from_secs(1)).await;
+        let stand_by = async {
+            let Role::Witness { key, outbox, inbox } = &config.role else {
+                return std::future::pending().await;
+            };
+            let context = context.child("stand_by");
+            hollowmere_ordering::stand_by(context, &config.founding, key, (&**outbox, inbox)).await
+        };
+        commonware_macros::select! {
+            () = context.sleep(Duration::from_secs(1)) => {},
+            () = stand_by => {},
+        }
     }
 }

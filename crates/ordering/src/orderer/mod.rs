@@ -29,7 +29,7 @@ const SILENT_MS: Millis = 3 * ROUND_MS;
 /// The first byte of a log entry. The engine's journal has the next number.
 const BATCH: u8 = 0;
 const CUT: u8 = 1;
-const FINAL: u8 = 2;
+pub const FINAL: u8 = 2;
 
 #[derive(Clone, Default)]
 struct Peer {

@@ -1,0 +1,52 @@
+//! A witness whose disk is full still answers roll calls. In a halted world one that lost its disk
+//! needs everybody's answer, and would otherwise wait until that disk is mended.
+
+use crate::{
+    actor::LOG,
+    engine::{Engine, Journal},
+    log::Log,
+    message::Message,
+    orderer::FINAL,
+};
+use bytes::Bytes;
+use commonware_runtime::Error;
+use hollowmere_network::{Channel, Inbox, Outbox, Runtime, To};
+use hollowmere_protocol::{Founding, decode, keys::WitnessKey};
+use std::sync::Arc;
+
+/// For the time between two lives. It says just what the next would say first, and writes nothing.
+pub async fn stand_by(
+    mut context: impl Runtime,
+    founding: &Arc<Founding>,
+    key: &WitnessKey,
+    (outbox, inbox): (&dyn Outbox, &Inbox),
+) -> ! {
+    let mut known = None;
+    loop {
+        let (from, message) = inbox.recv(Channel::Cuts).await;
+        let Ok(Message::RollCall { start }) = decode(&message) else { continue };
+        if known.is_none() {
+            known = Some(newest_final(&mut context, founding, key).await);
+        }
+        if let Some(Ok(finalization)) = &known {
+            let (votes, finalization) = (Vec::new(), finalization.clone());
+            Message::Present { start, votes, finalization }.send(outbox, To::One(from));
+        }
+    }
+}
+
+/// `None` unless it has voted on this disk.
+async fn newest_final(
+    context: &mut impl Runtime,
+    founding: &Arc<Founding>,
+    key: &WitnessKey,
+) -> Result<Option<Bytes>, Error> {
+    let (log, entries) = Log::open_to_read(context, LOG).await?;
+    let journal = Journal::recover(log, &entries);
+    let (mut engine, journaled) = Engine::open(context, founding.clone(), key, journal).await;
+    let logged = entries.iter().rfind(|(_, entry)| entry.first() == Some(&FINAL));
+    let view = engine.journaled;
+    let newer =
+        logged.and_then(|(_, entry)| engine.check_final(entry.slice(1..), view, context).ok()?);
+    Ok(newer.or(journaled).filter(|_| engine.has_voted()).map(|newest| newest.encode()))
+}
