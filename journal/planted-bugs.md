@@ -1,7 +1,7 @@
 # Planted bugs
 
 Ten thousand passing seeds mean little unless a seed can fail. `cargo xtask planted [BUG…]` plants sixteen bugs, one at a time, and
-runs the simulator's seeds from 1 upwards until one fails. **Fifteen are caught. One is not, so the command fails.**
+runs the simulator's seeds from 1 upwards until one fails. **All sixteen are caught.**
 
 ## How
 
@@ -14,26 +14,26 @@ than ten witnesses are skipped.
 
 ## Results
 
-At `552ff74`. The build took two minutes and the hunt under three, on 24 shared cores. Seed numbers move when the code does.
+At `91ae1f6`, except for the timeouts, which were planted anew and run alone just after. The build took seven minutes and the hunt three, on 8 shared cores. Seed numbers move when the code does.
 
 | Bug | First seed | Seen as |
 | --- | ---: | --- |
 | a quorum one too small (42 of 64) | 15 | a tick that a player saw is not in the history |
-| signs before the inputs are final | 6 | two hashes signed for one tick |
+| signs before the inputs are final | 14 | two hashes signed for one tick |
 | signs without comparing previews | 1 | two hashes signed for one tick |
 | sends an attestation before its sync | 2 | the attestation is not on the disk |
-| never syncs its lanes and votes | 1 | actions without a fate |
-| never syncs history | 1 | a tick that a player saw is not in the history |
+| never syncs its lanes and votes | 1 | two votes in one view |
+| never syncs history | 5 | a tick that a player saw is not in the history |
 | votes at once after a start, also a wipe | 1 | two votes in one view |
 | votes for a tick before its boundary | 114 | a certificate before its boundary |
 | timeouts never grow | 6 | actions without a fate |
 | does not check a batch's signatures | 2 | a certified action that its key did not sign |
 | no sequence window | 1 | a number used twice |
 | actions never expire | 1 | an expired action applied |
-| citizens take turns in hash-map order | 1 | actions without a fate |
+| citizens take turns in hash-map order | 1 | a replay gives another hash |
 | a client does not check scenes | 11 | a bot was shown false scenes |
 | a client does not check receipts | 169 | a bot was told a fate that the history denies |
-| **a snapshot's entities are not checked** | **none of 1,000** | |
+| a snapshot's entities are not checked | 53 | an honest witness served scenes that were not the certified ones |
 
 ## What it found
 
@@ -44,12 +44,12 @@ At `552ff74`. The build took two minutes and the hunt under three, on 24 shared 
   attestation leaves, except in seeds that corrupt disks. It fired in none of 187 seeds without a bug.
 - The first hunt also missed the early vote, by our own mistake: it took "certified before its boundary" for a late tick.
 
-## The miss
+## Two bugs that did nothing
 
-At `0f26d2d` seed 191 caught the unchecked snapshot: a witness served scenes that were not the certified ones. After other changes to the
-code and the seeds, none of 1,000 does. A download must be under way while another witness cheats, and the cheat flips one random bit in
-only a third of its answers. Two workloads written for it (ten witnesses, two such cheats, one wipe and then four) ran the very same with and
-without the bug, so no false entity reached the check. We did not find out where those bits went. So **the seeds say almost nothing about
-this check**, and the `bad_snapshot` cheat should learn to forge a well-formed entity.
+For a while none of 1,000 seeds caught the unchecked snapshot, nor did two workloads written for it. We had removed the comparison of a piece with its hash,
+but the download compares again to see what is left to do, and so fetched the false piece anew. The planted bug now also takes the piece for done. Besides, the
+`bad_snapshot` cheat now forges well-formed entities, and every 16th seed wipes a witness while others cheat so, which chance seldom lined up.
 
-Two of the others needed over a hundred seeds, so a few hundred are the least that is worth running.
+The same happened to the timeouts once they also followed the measured distance: stopping one of two ways to grow them went unnoticed. Now the bug stops both.
+
+Two bugs needed over a hundred seeds, so a few hundred are the least that is worth running.

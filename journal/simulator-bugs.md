@@ -101,10 +101,17 @@ The others, with some that had been left over from the first 10,000, fail on cd0
 | 49800, 5000 | Ticks of 2.1 and 2.4 s with a bare quorum and 0.1% loss | One copy of a proposal was resent, which takes 250 ms where the timeout leaves 200. One vote to nullify then ends a good term. | A voter that hears a vote for a proposal which it lacks waits 150 ms more. A longer timeout for all would make three mute leaders late: they still take 1,858 ms at most. |
 | 49995, 40235 and 55 more | Late recoveries on slow links, or with a slow witness in a bare quorum | Timeouts grew only after five failed terms, and anew after each restart. | While nothing becomes final, witnesses measure the round trip to the nearest quorum of voters, and set the timeouts by it. |
 
+Then, of 50000..55000:
+
+| Seeds | Seen | Cause | Fix |
+| --- | --- | --- | --- |
+| 50254, and the older 23776 | Halts of 21 and 26 s | A wiped witness needed everybody's answer, and one with a full disk could not start, so gave none. | Between its tries it answers roll calls, from what it can read. |
+| 51624 | A mended flooder 42 ms over its allowance | Its lane kept a quarter of its quota for 20 s, and it rejoins through that lane. | 5 s. |
+
 ## Still open
 
-- **A forgetter that its quorum needs** (3738, 41049, 42018, 43020, 44065 in a split; 23776 with a third of the disks full). A wiped or rolled-back witness waits for
-  the world to move without it, or for everybody's answer. Neither can come until the other fault ends, but the others count as up, so the ticks are late.
+- **A forgetter that its side of a split needs for a quorum** (3738, 41049, 42018, 43020, 44065, 51626). A wiped or rolled-back witness waits for
+  the world to move without it, or for everybody's answer. Neither can come until the heal, but those beyond the split count as up, so the ticks are late.
   [No rule can end that halt safely](forgetting.md#limits). We kept the rule and the check, so these seeds fail, and say why.
 - **45291:** after a minute away, on links of 934 ms, a witness signs again 1.3 s over its allowance. It takes 7.6 s to fetch and replay 100 ticks.
 - 1977 and 7250 failed on time at bc0a32a, have passed since, and were never diagnosed.
@@ -123,9 +130,10 @@ A check that fails wrongly is replaced by one as strict. Each change was read by
   for faults that silence a witness. A second review found it still too wide: it excused 78 of 10,000 seeds. Now
   ([forgetting.rs](../crates/lab/src/check/forgetting.rs)) the fault must have erased that very vote, the world must have stood still, a wiped witness's peers must *all*
   have lacked word, and cheats and such forgetters together must stay within the bound. All 78 meet that: most are a leader whose last proposal no peer remembers.
+  Our first version asked for a halt right up to the second vote, and wrongly failed 41552 and 52692, where that vote lagged behind the first new certificate.
 - **Seed 5821: an "honest" witness showed false scenes.** It had been told to lie, and the world halted before a true tick replaced its
   last lie. The check was right; the injection now ends with its fault (04933f3).
 - **Seed 23776: a wiped witness was "overdue" while five others had full disks.** It waited, as designed, for a quorum of the others. For a while we counted a full disk
-  as not up. That was more lenient than the definition, and is undone, so the seed fails again.
+  as not up. That was more lenient than the definition, and is undone, and the system is mended instead.
 - **Slow links excused late recoveries too**, though the known miss is late ticks alone. Without that excuse, 56 of the 175 seeds that had used the miss failed. See the table above.
 - **Faults from outside** excused their whole written span, and forbade no certificate. Now each host records when it was really down, and exactly that is judged, like an injected fault.

@@ -12,6 +12,8 @@ use crate::{
 
 /// How long after a fault a link may still be down.
 const RECONNECT_MS: u64 = 1_000;
+/// How long the world must stand still after a start, before a witness trusts its disk.
+const HALT_MS: u64 = 2_500;
 
 impl Evidence<'_> {
     /// Those of unnoticed forgetters, and the others. If with the cheats they are more than may be
@@ -22,8 +24,9 @@ impl Evidence<'_> {
     ) -> (Vec<Contradiction>, Vec<Contradiction>) {
         let is_unnoticed = |Contradiction(first, second): &Contradiction| {
             first.kind != Kind::Attestation
-                && self.has_forgotten(first, second)
-                && self.was_halted(first, second)
+                && self
+                    .forgot_at_ms(first, second)
+                    .is_some_and(|at_ms| self.was_halted(first, second.at_ms.min(at_ms + HALT_MS)))
                 && self.may_be_unknown(first, second)
         };
         let cheats =
@@ -34,9 +37,9 @@ impl Evidence<'_> {
         all.into_iter().partition(|it| is_within_bound && is_unnoticed(it))
     }
 
-    /// Whether a fault took the first vote off its disk before the second.
-    fn has_forgotten(&self, first: &Signed, second: &Signed) -> bool {
-        self.faults_between(first.witness, first, second).any(|fault| match fault.harm {
+    /// When it first had a disk again from which a fault had taken the first vote.
+    fn forgot_at_ms(&self, first: &Signed, second: &Signed) -> Option<u64> {
+        let erases = |fault: &&Injected| match fault.harm {
             Harm::Wipe => first.at_ms <= fault.started_ms,
             Harm::Rollback { age_ms } => {
                 (first.at_ms..=first.at_ms + age_ms).contains(&fault.started_ms)
@@ -44,16 +47,14 @@ impl Evidence<'_> {
             // A log ends at its first damaged entry, so later ones are lost too.
             Harm::CorruptDisk { .. } => true,
             _ => false,
-        })
+        };
+        let faults = self.faults_between(first.witness, first, second);
+        faults.filter(erases).filter_map(|fault| fault.ended_ms).min()
     }
 
-    /// No tick that came due after the first vote was certified before the second, or before a slow
-    /// disk or a pause held it back.
-    fn was_halted(&self, first: &Signed, second: &Signed) -> bool {
-        let delays = self.faults_between(first.witness, first, second);
-        let delays = delays.filter(|it| matches!(it.harm, Harm::SlowDisk { .. } | Harm::Pause));
-        let until_ms = delays.map(|fault| fault.started_ms).fold(second.at_ms, u64::min);
-        let mut later = self.verdict.held_ms.range(self.plan.tick_at(first.at_ms) + 1..);
+    /// No tick that came due after the vote was certified until then.
+    fn was_halted(&self, vote: &Signed, until_ms: u64) -> bool {
+        let mut later = self.verdict.held_ms.range(self.plan.tick_at(vote.at_ms) + 1..);
         later.all(|(_, &held_ms)| until_ms <= held_ms)
     }
 
