@@ -101,18 +101,20 @@ The others, with some that had been left over from the first 10,000, fail on cd0
 | 49800, 5000 | Ticks of 2.1 and 2.4 s with a bare quorum and 0.1% loss | One copy of a proposal was resent, which takes 250 ms where the timeout leaves 200. One vote to nullify then ends a good term. | A voter that hears a vote for a proposal which it lacks waits 150 ms more. A longer timeout for all would make three mute leaders late: they still take 1,858 ms at most. |
 | 49995, 40235 and 55 more | Late recoveries on slow links, or with a slow witness in a bare quorum | Timeouts grew only after five failed terms, and anew after each restart. | While nothing becomes final, witnesses measure the round trip to the nearest quorum of voters, and set the timeouts by it. |
 
-Then, of 50000..55000:
+Then 5 of 50000..55000 failed, a few commits after 91ae1f6. Two are further down, and these are the others:
 
 | Seeds | Seen | Cause | Fix |
 | --- | --- | --- | --- |
 | 50254, and the older 23776 | Halts of 21 and 26 s | A wiped witness needed everybody's answer, and one with a full disk could not start, so gave none. | Between its tries it answers roll calls, from what it can read. |
 | 51624 | A mended flooder 42 ms over its allowance | Its lane kept a quarter of its quota for 20 s, and it rejoins through that lane. | 5 s. |
+| 54400 | A tick of 2.1 s: a good leader failed before two mute ones | Voters had just asked a withholding owner for a batch, and asked the leader only when that request's retry came. | They ask at once when a vote needs it. |
 
 ## Still open
 
 - **A forgetter that its side of a split needs for a quorum** (3738, 41049, 42018, 43020, 44065, 51626). A wiped or rolled-back witness waits for
   the world to move without it, or for everybody's answer. Neither can come until the heal, but those beyond the split count as up, so the ticks are late.
   [No rule can end that halt safely](forgetting.md#limits). We kept the rule and the check, so these seeds fail, and say why.
+- **2150:** three equivocating leaders in a row, at 500 ms each, and then a fetch of a forked batch. It took 3.9 s, and now 2,045 ms, or on some commits just under 2 s.
 - **45291:** after a minute away, on links of 934 ms, a witness signs again 1.3 s over its allowance. It takes 7.6 s to fetch and replay 100 ticks.
 - 1977 and 7250 failed on time at bc0a32a, have passed since, and were never diagnosed.
 

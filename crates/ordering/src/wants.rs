@@ -34,6 +34,10 @@ impl Wants {
         let new = Want { wanted, needed, holder, ask_at: now + GRACE_MS, lapse_at: 0, tries: 0 };
         let want = self.0.entry(digest).or_insert(new);
         if needed {
+            // An owner that withholds it was asked in vain, and a vote cannot wait for the retry.
+            if !want.needed {
+                want.ask_at = want.ask_at.min(now + GRACE_MS);
+            }
             (want.wanted, want.needed, want.holder) = (wanted, true, holder.or(want.holder));
         }
         want.lapse_at = now + LAPSE_MS;
