@@ -352,6 +352,8 @@ impl Orderer {
         let Some(cut) = self.cut(digest, None, now) else { return };
         self.keep(digest, &cut, true);
         self.final_segment = Some(self.parts.log.append(&[&[FINAL], &finalization.encode()]));
+        // Its ticks will be shown, and no later vote may come to sync this.
+        self.parts.log.after_sync(|| ());
         let (me, own_head) = (usize::from(self.parts.me), cut.heads[usize::from(self.parts.me)]);
         let moved = own_head != self.lanes[me].final_head();
         let own_batch = self.own.handle_final(own_head);

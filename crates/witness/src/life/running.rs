@@ -476,7 +476,7 @@ impl<E: Runtime> Running<'_, E> {
     fn handle_saved(&mut self, ticks: Vec<(Run, Certified)>, now: Millis) {
         let ordering =
             self.life.seat.as_ref().map(|seat| *seat.status.borrow()).unwrap_or_default();
-        for (Run { executed, inputs, stages, from_cut, .. }, certified) in ticks {
+        for (Run { executed, inputs, stages, from_cut, tentative }, certified) in ticks {
             let tick = certified.tick();
             let saved = Some(since_boundary(&self.life.founding, tick, now));
             let stages = Stages {
@@ -496,7 +496,8 @@ impl<E: Runtime> Running<'_, E> {
             let is_full = self.recent.ticks.len() > Recent::TICKS_MAX;
             let expired = self.recent.ticks.pop_front_if(|_| is_full);
             let inputs = (!self.local.remove(&tick)).then_some(inputs);
-            if inputs.is_some() && !(from_cut && ordering.standing == Standing::Voting) {
+            let is_final_cut = from_cut && tentative.is_none();
+            if inputs.is_some() && !(is_final_cut && ordering.standing == Standing::Voting) {
                 self.withheld.insert(tick);
             }
             let _ = self.keep.send(Keep { saved, inputs, expired });
