@@ -107,8 +107,11 @@ pub fn run(args: &Args) -> Result<bool> {
     })?;
 
     let founding = Arc::new(founding);
-    await_history(&founding, &layout, site.newest_shown());
+    let newest = site.newest_shown();
     drop(site);
+    if let Some(newest) = newest {
+        revive_alone(&workload, &founding, &layout, newest, &scratch.path.join("revived"))?;
+    }
     gather_history(&founding, &layout)?;
     drop(scratch);
     tracing::info!("checking");
@@ -153,8 +156,12 @@ fn lay_first_state(workload: &Workload, witnesses: &BTreeMap<usize, Folders>) ->
     Ok(roots)
 }
 
+fn start_time_max(workload: &Workload) -> Duration {
+    Duration::from_millis(90_000 + workload.world.state_mb * 10)
+}
+
 fn await_witnesses(site: &Site, workload: &Workload, founding: &Founding) -> Result<()> {
-    let deadline = Instant::now() + Duration::from_millis(90_000 + workload.world.state_mb * 10);
+    let deadline = Instant::now() + start_time_max(workload);
     loop {
         ensure!(site.crashes().is_empty(), "a witness stopped before the trial began");
         let laggards = site.laggards(founding);
@@ -191,25 +198,48 @@ fn have_ended(bots: &mut [Owned]) -> Result<bool> {
 }
 
 /// A witness killed between showing a tick and writing its record writes it at its next start
-/// (`docs/history.md`), and these will have none. A record that does not come is the checker's to name.
-fn await_history(founding: &Arc<Founding>, layout: &Layout, shown: Tick) {
-    let urls: Vec<_> = layout.gateways.iter().map(|address| format!("http://{address}")).collect();
-    let is_written = || Source::open(founding, &urls).is_ok_and(|all| all.newest() >= shown);
-    let deadline = Instant::now() + Duration::from_secs(10);
-    while !is_written() && Instant::now() < deadline {
-        thread::sleep(Duration::from_millis(50));
+/// (`docs/history.md`). It gets that start alone. A record that does not come is the checker's to name.
+fn revive_alone(
+    workload: &Workload,
+    founding: &Arc<Founding>,
+    layout: &Layout,
+    (witness, shown): (usize, Tick),
+    records: &Path,
+) -> Result<()> {
+    let is_written = || open_disks(founding, layout).is_ok_and(|all| all.newest() >= shown);
+    if is_written() {
+        return Ok(());
     }
+    tracing::info!("starting witness {witness} alone, since no log has tick {shown} yet");
+    begin_run(records, &fs::read(layout.run.join(run::WORKLOAD))?)?;
+    fs::write(records.join(run::FOUNDING), founding.to_json())?;
+    let alone = Layout {
+        run: records.into(),
+        gateways: layout.gateways.clone(),
+        witnesses: [(witness, layout.witnesses[&witness].clone())].into(),
+        ..*layout
+    };
+    let _site = Site::start(workload, founding, &alone)?;
+    let deadline = Instant::now() + start_time_max(workload);
+    while !is_written() && Instant::now() < deadline {
+        thread::sleep(Duration::from_millis(250));
+    }
+    Ok(())
+}
+
+fn open_disks(founding: &Arc<Founding>, layout: &Layout) -> Result<Source> {
+    let folders = layout.witnesses.values().flat_map(|folders| [&folders.archive, &folders.log]);
+    let holds_something = |folder: &&PathBuf| !folders::files(folder).is_empty();
+    let places: Vec<_> =
+        folders.filter(holds_something).map(|folder| folder.to_string_lossy()).collect();
+    Source::open(founding, &places)
 }
 
 /// From the disks of the dead witnesses, so what clients saw must really have been written. A tick
 /// that no disk has ends the archive, and the checker names it.
 fn gather_history(founding: &Arc<Founding>, layout: &Layout) -> Result<()> {
-    let folders = layout.witnesses.values().flat_map(|folders| [&folders.archive, &folders.log]);
-    let holds_something = |folder: &&PathBuf| !folders::files(folder).is_empty();
-    let places: Vec<_> =
-        folders.filter(holds_something).map(|folder| folder.to_string_lossy()).collect();
     let archive = Archive::folder(&layout.run.join(run::ARCHIVE))?;
-    if let Err(error) = Source::open(founding, &places).and_then(|mut all| all.copy_to(&archive)) {
+    if let Err(error) = open_disks(founding, layout).and_then(|mut all| all.copy_to(&archive)) {
         tracing::error!("the history is not whole: {error:#}");
     }
     Ok(())

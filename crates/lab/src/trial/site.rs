@@ -117,10 +117,10 @@ impl Site {
         self.keepers.keys().copied().filter(|id| !statuses.get(id).is_some_and(on_time)).collect()
     }
 
-    /// By any witness of this machine that answers.
-    pub fn newest_shown(&self) -> Tick {
+    /// Of the witnesses of this machine that answer, the one that shows the newest tick, and that tick.
+    pub fn newest_shown(&self) -> Option<(usize, Tick)> {
         let statuses = self.enquirer.ask(self.keepers.keys().copied(), LOOK_AFAR);
-        statuses.values().map(|status| status.newest).max().unwrap_or(0)
+        statuses.iter().map(|(&id, status)| (id, status.newest)).max_by_key(|&(_, tick)| tick)
     }
 
     pub fn crashes(&self) -> Vec<Crash> {
