@@ -41,7 +41,7 @@ const VOTES_KEPT: usize = 8;
 /// are for the few who missed some, and each who learns one passes it on, so a few copies will do.
 const GOSSIP_PEERS: usize = 9;
 
-/// More votes to nullify than an honest peer sends between two pardons.
+/// More votes to nullify than an honest peer sends in one term, between two pardons.
 const NULLIFY_CHECKS_MAX: u8 = 32;
 
 /// The first byte of that kind of quorum, in the engine's encoding.
@@ -86,7 +86,7 @@ struct Heard {
     votes: Vec<VecDeque<Bytes>>,
     /// Those who sent something false. Closing their links would also cut their lanes and their way back.
     muted: BTreeSet<WitnessId>,
-    /// How many of each peer's votes to nullify were checked since the last pardon.
+    /// How many of each peer's votes to nullify were checked since the last pardon or term.
     nullify_checks: Vec<u8>,
     /// Where the next gossip starts, counted from this witness.
     gossip_turn: usize,
@@ -159,12 +159,13 @@ impl Links {
 
     /// The engine keeps a peer's first vote to nullify a view, even a false one, and refuses any
     /// other. If the view cannot end without that peer, it would not end once the peer is mended either.
+    /// One that there is no time to check counts as false.
     fn is_false_nullify(&self, message: &Bytes, checks: &mut u8) -> bool {
         let Some(Vote::Nullify(vote)) = super::decode_vote(message) else { return false };
         *checks = checks.saturating_add(1);
         // One signature is checked without random numbers.
         let rng = &mut StdRng::from_seed([0; 32]);
-        *checks <= NULLIFY_CHECKS_MAX && !vote.verify::<_, Digest>(rng, &self.0.scheme, &Sequential)
+        *checks > NULLIFY_CHECKS_MAX || !vote.verify::<_, Digest>(rng, &self.0.scheme, &Sequential)
     }
 
     pub fn votes_of(&self, witness: WitnessId) -> Vec<Bytes> {
@@ -256,6 +257,9 @@ impl Reporter for Links {
             Activity::Nullification(quorum) => Some(super::next_term(quorum.view().get())),
             _ => None,
         };
+        if matches!(activity, Activity::Nullification(_)) {
+            self.heard().nullify_checks.fill(0);
+        }
         entered.into_iter().for_each(|view| self.proposals().handle_entered(view));
         let report = match activity {
             Activity::Notarization(quorum) => {

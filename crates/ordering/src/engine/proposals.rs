@@ -13,7 +13,7 @@ use commonware_consensus::{Viewable, simplex::types::Notarize};
 use futures::FutureExt;
 use hollowmere_protocol::{Founding, Hash, WitnessId};
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering},
@@ -26,7 +26,7 @@ use tokio::sync::Notify;
 pub struct Hints {
     /// Ends the present timeout.
     pub give_up: Notify,
-    /// Whether a peer has voted for a proposal of the present view, which has not arrived here.
+    /// Whether more peers than may cheat have voted for a proposal of the present view, which has not arrived here.
     pub is_under_way: AtomicBool,
 }
 
@@ -38,6 +38,8 @@ pub struct Proposals {
     newest: BTreeMap<(WitnessId, View), Given>,
     /// The view that the engine is in.
     view: View,
+    /// Who voted for a proposal in it, before one arrived here.
+    voters: BTreeSet<WitnessId>,
     /// Where the last term ends whose leader was caught.
     convicted: View,
     hints: Arc<Hints>,
@@ -53,7 +55,15 @@ struct Given {
 
 impl Proposals {
     pub fn new(founding: Arc<Founding>, me: WitnessId, hints: Arc<Hints>) -> Self {
-        Self { founding, me, newest: BTreeMap::new(), view: 1, convicted: 0, hints }
+        Self {
+            founding,
+            me,
+            newest: BTreeMap::new(),
+            view: 1,
+            voters: BTreeSet::new(),
+            convicted: 0,
+            hints,
+        }
     }
 
     pub fn is_convicted(&self, view: View) -> bool {
@@ -72,6 +82,7 @@ impl Proposals {
     pub fn handle_entered(&mut self, view: View) {
         if view > self.view {
             self.view = view;
+            self.voters.clear();
             self.hints.is_under_way.store(false, Ordering::Relaxed);
             self.give_up_if_convicted();
         }
@@ -92,7 +103,9 @@ impl Proposals {
         let place @ (leader, _) = self.place(vote.view().get());
         let is_new = self.newest.get(&place).is_none_or(|given| given.vote.view() < vote.view());
         if is_new && vote.view().get() == self.view && leader != self.me {
-            self.hints.is_under_way.store(from != leader, Ordering::Relaxed);
+            self.voters.insert(from);
+            let is_under_way = from != leader && self.voters.len() > self.founding.faults_max();
+            self.hints.is_under_way.store(is_under_way, Ordering::Relaxed);
         }
         if from != leader {
             return self.differing_from(&vote)?.bytes.take();

@@ -252,7 +252,10 @@ impl<E: Runtime> Life<E> {
         let known = self.known();
         let seat = self.seat.as_mut()?;
         let (from, message) = seat.inbox.try_recv(hollowmere_network::Channel::Attestations)?;
-        let news = seat.voice.handle_message(from, &message, now);
+        let mut news = seat.voice.handle_message(from, &message, now);
+        // One from the future, of a key that once cheated, would keep every later life from serving.
+        let due = known.max(self.founding.tick_at_ms(now));
+        news.recalled.retain(|attestation| attestation.tick <= due);
         if !news.recalled.is_empty() {
             self.promises.record(news.recalled.into_iter().map(Promise::Signed), || ());
         }
