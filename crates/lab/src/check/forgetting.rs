@@ -61,13 +61,19 @@ impl Evidence<'_> {
     /// Whether the faults left all the peers that it had to ask without word of the first vote.
     fn may_be_unknown(&self, first: &Signed, second: &Signed) -> bool {
         let own = || self.faults_between(first.witness, first, second);
-        let while_sent = |fault: &Injected| fault.started_ms <= first.at_ms + RECONNECT_MS;
+        let delay_ms = |fault: &Injected| match fault.harm {
+            Harm::Slow { delay_ms } if fault.in_force_at(first.at_ms) => delay_ms,
+            _ => 0,
+        };
+        let left_ms = first.at_ms + own().map(delay_ms).sum::<u64>();
+        let while_sent = |fault: &Injected| fault.started_ms <= left_ms + RECONNECT_MS;
         let just_before = |fault: &Injected| fault.ended_ms.is_some_and(|ms| ms <= first.at_ms);
-        let was_unheard = own().any(|fault| match fault.harm {
-            Harm::Slow { .. } => fault.in_force_at(first.at_ms),
-            // Its links were still coming up.
-            Harm::Pause | Harm::Diverge { bad_build: true } => just_before(fault),
-            ref harm => harm.kills() && just_before(fault),
+        // Its links were still coming up, or it stopped while the vote was held back.
+        let was_unheard = own().any(|fault| {
+            let stops = fault.harm.kills() || fault.harm == Harm::Pause;
+            let restarts = fault.harm == Harm::Diverge { bad_build: true };
+            (stops || restarts) && just_before(fault)
+                || stops && first.at_ms < left_ms && fault.started_ms < left_ms
         });
         let may_not_know = |&peer: &usize| {
             self.faults_between(peer, first, second).any(|fault| match fault.harm {

@@ -8,10 +8,11 @@ use hollowmere_protocol::Tick;
 use super::{Findings, Histogram, PhaseTally, Promise, Verdict, report::*};
 use crate::{
     bots::{Plan, record::Kind},
+    cheats::RUSH_MS,
     run::{Run, Usage},
     schedule::{FaultLog, Health, Injected, Recovery},
     tap::{self, Signed},
-    workload::{Harm, Phase},
+    workload::{Cheat, Harm, Phase},
 };
 
 const PROMISED_MS: u64 = 2_000;
@@ -137,8 +138,10 @@ impl Evidence<'_> {
     /// Nothing is certified before its boundary, or while no side holds a quorum.
     fn judge_early_certificates(&self, health: &Health, findings: &mut Findings) {
         let founding = &self.plan.founding;
-        let hurries = |fault: &Injected| {
-            matches!(fault.harm, Harm::ClockSkew { offset_ms: 1.. } | Harm::Byzantine { .. })
+        let lead_ms = |fault: &Injected| match fault.harm {
+            Harm::ClockSkew { offset_ms } => offset_ms.max(0) as u64,
+            Harm::Byzantine { how: Cheat::RushClock } => RUSH_MS as u64,
+            _ => 0,
         };
         for (&tick, &held_ms) in self.verdict.held_ms.range(1..) {
             let boundary_ms = founding.boundary_ms(tick);
@@ -147,8 +150,14 @@ impl Evidence<'_> {
             {
                 continue;
             }
+            // Those whose clocks can have shown this boundary before their fault ended.
             let hurried = (0..founding.witnesses.len()).filter(|&witness| {
-                self.faults_on(witness).any(|fault| fault.started_ms <= held_ms && hurries(fault))
+                let ahead = || {
+                    self.faults_on(witness).filter(|it| it.started_ms <= held_ms && lead_ms(it) > 0)
+                };
+                let most_ms: u64 = ahead().map(lead_ms).sum();
+                ahead()
+                    .any(|it| it.ended_ms.is_none_or(|ended_ms| boundary_ms <= ended_ms + most_ms))
             });
             if hurried.count() >= founding.quorum() {
                 continue;

@@ -211,7 +211,11 @@ fn one_hash_breaks_on_a_forgotten_vote_unless_nobody_could_have_noticed() {
         })
     };
     assert_eq!(forgets(&[], |_| ()).votes_forgotten_unnoticed, 1);
-    let changes: [fn(&mut Story); 6] = [
+    let changes: [fn(&mut Story); 7] = [
+        |story| {
+            story.faults.faults.pop();
+            story.fault(Harm::Slow { delay_ms: 20 }, &[3], 2_000, 3_500);
+        },
         |story| story.signed[..2].iter_mut().for_each(|it| it.kind = tap::Kind::Attestation),
         |story| story.signed[1].at_ms = 4_100,
         |story| story.faults.faults[0].started_ms = 2_900,

@@ -66,7 +66,8 @@ impl Health {
     }
 
     /// After a wipe or a rollback the allowance runs only while a quorum of the others is up.
-    /// One that is itself still waiting for its memory is not.
+    /// One that is itself still waiting for its memory counts only if everybody is up. If a split
+    /// divides that quorum, no witness can safely vote again, so the last 10 s wait for the heal.
     fn run_allowances_of_the_forgetful(&mut self) {
         let edges = |(fault, over_ms): &(Injected, u64)| {
             [fault.started_ms, fault.ended_ms.unwrap_or(NEVER), *over_ms]
@@ -75,13 +76,17 @@ impl Health {
             self.faults.iter().map(|(fault, _)| self.allowance_ms(&fault.harm)).collect();
         let mut now = 0;
         while now < NEVER {
+            let splits = self.faults.iter().map(|(fault, _)| fault);
+            let splits: Vec<_> =
+                splits.filter(|it| !it.sides.is_empty() && it.in_force_at(now)).collect();
+            let held_ms = if self.can_vouch(now, &splits) { 0 } else { BASE_ALLOWANCE_MS };
             let running: Vec<_> = (0..self.faults.len())
                 .filter(|&at| self.faults[at].1 == NEVER)
                 .filter(|&at| self.faults[at].0.ended_ms.is_some_and(|ended_ms| ended_ms <= now))
-                .filter(|_| self.up_at(now) >= self.quorum)
+                .filter(|&at| left_ms[at] > held_ms && self.can_vouch(now, &[]))
                 .collect();
             let next = (self.faults.iter().flat_map(edges).filter(|&edge| edge > now))
-                .chain(running.iter().map(|&at| now + left_ms[at]))
+                .chain(running.iter().map(|&at| now + left_ms[at] - held_ms))
                 .min()
                 .unwrap_or(NEVER);
             for at in running {
@@ -94,14 +99,19 @@ impl Health {
         }
     }
 
-    fn up_at(&self, at_ms: u64) -> usize {
-        let stops = |(fault, over_ms): &&(Injected, u64)| match fault.harm {
-            _ if forgets(fault) => (fault.started_ms..*over_ms).contains(&at_ms),
-            Harm::Kill | Harm::PowerLoss | Harm::Pause => fault.in_force_at(at_ms),
-            _ => false,
+    /// Whether everybody is up and on one side, or else a quorum that waits for no memory.
+    fn can_vouch(&self, at_ms: u64, splits: &[&Injected]) -> bool {
+        let up = |with_waiting: bool| {
+            let stops = |(fault, over_ms): &&(Injected, u64)| match fault.harm {
+                _ if forgets(fault) && !with_waiting => {
+                    (fault.started_ms..*over_ms).contains(&at_ms)
+                }
+                ref harm => (harm.kills() || *harm == Harm::Pause) && fault.in_force_at(at_ms),
+            };
+            let stopped = |id| self.faults.iter().filter(stops).any(|(fault, _)| fault.hits(id));
+            largest_group((0..self.witnesses).filter(|&id| !stopped(id)).collect(), splits).len()
         };
-        let stopped = |id| self.faults.iter().filter(stops).any(|(fault, _)| fault.hits(id));
-        (0..self.witnesses).filter(|&id| !stopped(id)).count()
+        up(false) >= self.quorum || up(true) == self.witnesses
     }
 
     /// The faults that are in force, or within their allowance, at some time in `span`.

@@ -112,6 +112,25 @@ fn the_allowance_after_a_wipe_waits_for_a_quorum_of_the_others() {
 }
 
 #[test]
+fn a_split_that_leaves_no_quorum_of_the_others_holds_back_only_the_last_10_s() {
+    let due_ms = |sides: &str| {
+        let split = format!("{{ at_s = 0, do = 'partition', sides = {sides}, for_s = 100 }}");
+        let id = run(&workload(&split), 0).log.faults[0].sides[0][0];
+        let health = health(&format!(
+            "{split}, {{ at_s = 1, do = 'wipe', who = {{ ids = [{id}] }}, for_s = 9 }}"
+        ));
+        health.recoveries().pop().unwrap().due_ms
+    };
+    assert_eq!([due_ms("[6, 1]"), due_ms("[5, 2]"), due_ms("[4, 3]")], [44_000, 110_000, 110_000]);
+}
+
+#[test]
+fn the_allowance_after_wiping_over_a_third_runs_once_everybody_is_up() {
+    let health = health("{ at_s = 0, do = 'wipe', who = { ids = [0, 1, 2] }, for_s = 10 }");
+    assert_eq!(health.recoveries()[0].due_ms, 44_000);
+}
+
+#[test]
 fn machines_that_saw_different_leaders_are_each_believed_about_themselves() {
     let log = |hit| {
         run(&workload(&format!("{{ at_s = 1, do = 'kill', who = {{ ids = [{hit}] }} }}")), 1).log

@@ -12,8 +12,7 @@ use crate::{
     check::{self, Audit, Evidence, Promise, Report, TickPoint},
     run,
     schedule::Health,
-    tap::Kind,
-    workload::{Harm, Workload},
+    workload::Workload,
 };
 
 /// The two known misses: beyond either, ticks may be late.
@@ -53,12 +52,7 @@ pub fn judge(played: &Played) -> Result<Judged> {
             late_for_faulty_leaders += 1;
         } else if failures.is_empty() {
             let TickPoint { tick, at_s, tick_ms, .. } = point;
-            let hint = match needs_a_forgetter(played, &health, point) {
-                true => ", and its quorum needs a witness that lost its disk",
-                false => "",
-            };
-            failures
-                .push(format!("TwoSeconds: tick {tick}, at {at_s} s, took {tick_ms:?} ms{hint}"));
+            failures.push(format!("TwoSeconds: tick {tick}, at {at_s} s, took {tick_ms:?} ms"));
         }
     }
     for (promise, breaches) in &report.findings.0 {
@@ -84,29 +78,15 @@ fn met_faulty_leaders(played: &Played, health: &Health, point: &TickPoint) -> bo
     let from_ms = founding.boundary_ms(point.tick);
     let healthy = health.connected(from_ms, from_ms + 2_000);
     let first = played.leaders.partition_point(|&(at_ms, _)| at_ms + 1_200 <= from_ms);
-    let met = played.leaders[first.saturating_sub(1)..].iter();
-    met.take_while(|&&(at_ms, _)| at_ms <= from_ms + tick_ms).any(|(_, leader)| {
-        let line = founding.leaders.iter().cycle().skip_while(|id| *id != leader);
-        line.take(FAULTY_LEADERS_MAX + 1).all(|&id| !healthy.contains(&id.into()))
-    })
-}
-
-/// Whether the healthy were a quorum only with one that has signed nothing since it lost its disk.
-/// Such a one waits for the world to move without it. This explains a failure, and excuses none.
-fn needs_a_forgetter(played: &Played, health: &Health, point: &TickPoint) -> bool {
-    let at_ms = played.plan.founding.boundary_ms(point.tick);
-    let waits = |id: usize| {
-        let signed = played
-            .signed
-            .iter()
-            .rfind(|it| it.witness == id && it.at_ms < at_ms && it.kind != Kind::Preview);
-        let since_ms = signed.map_or(0, |signed| signed.at_ms);
-        let mut since =
-            played.faults.faults.iter().filter(|it| (since_ms..at_ms).contains(&it.started_ms));
-        since.any(|it| it.hits(id) && matches!(it.harm, Harm::Wipe | Harm::Rollback { .. }))
-    };
-    let healthy = health.connected(at_ms, at_ms + 2_000);
-    healthy.into_iter().filter(|&id| !waits(id)).count() < played.plan.founding.quorum()
+    let changes = played.leaders[first.saturating_sub(1)..].windows(2);
+    let changes = changes.take_while(|change| change[1].0 <= from_ms + tick_ms);
+    // The lead is only looked at now and then, and may have passed several in between.
+    let passed = changes.flat_map(|change| {
+        let line = founding.leaders.iter().cycle().skip_while(|&&id| id != change[0].1);
+        line.take_while(|&&id| id != change[1].1)
+    });
+    let is_faulty: Vec<_> = passed.map(|&id| !healthy.contains(&id.into())).collect();
+    is_faulty.windows(FAULTY_LEADERS_MAX + 1).any(|run| !run.contains(&false))
 }
 
 pub fn run_seed(seed: u64) -> Result<(Played, Judged)> {
