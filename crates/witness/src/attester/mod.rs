@@ -160,7 +160,7 @@ impl Attester {
             if round.shares.contains_key(&self.me) || pending.contains(&tick) {
                 continue;
             }
-            if !round.is_final {
+            if !round.is_final || round.matching_previews() < self.founding.quorum() {
                 break;
             }
             let sign = || Attestation::sign(&self.founding, &self.key, tick, round.own_hash);

@@ -137,7 +137,7 @@ impl Voice {
     }
 
     pub fn preview(&mut self, header: Header) {
-        self.attester.handle_executed(header);
+        self.previews.push(self.attester.handle_executed(header));
     }
 
     /// Only for one that is on the disk.
