@@ -141,7 +141,6 @@ async fn run(
             verdicts = checker.next() => {
                 let time = now(&context);
                 verdicts.into_iter().for_each(|(arrival, valid)| orderer.handle_checked(arrival, valid, time));
-                orderer.acknowledge(time);
             },
             changed = progress.changed() => {
                 changed.map_err(|_| Error::Engine)?;

@@ -30,7 +30,7 @@ pub fn propose(
         let mut action_count = 0;
         let named = lane.after(base).take(BATCHES_MAX).take_while(|held| {
             action_count += held.batch.actions.len();
-            action_count <= room && held.quorum_since.is_some()
+            action_count <= room && (held.quorum_since.is_some() || !lane.is_on_probation(now))
         });
         named.last().map_or(base, |held| held.batch.head)
     });

@@ -18,7 +18,7 @@ const POOL_ACTIONS_MIN: usize = 256;
 /// moves the checks out of the way of a tick's execution, and of its delivery to the players.
 const GATHER_MS: Millis = 135;
 /// Closing batches come just before the boundary, and are needed one hop after it.
-const GATHER_CLOSING_MS: Millis = 6;
+const GATHER_CLOSING_MS: Millis = 25;
 
 pub struct Arrival {
     pub batch: Arc<Batch>,

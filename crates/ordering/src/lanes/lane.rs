@@ -196,9 +196,6 @@ impl Lane {
         for (head, held) in self.held.range_mut(self.final_head..).rev() {
             held.holders = counts.get(head).copied().unwrap_or(0);
             *counts.entry(held.batch.parent).or_default() += held.holders;
-            if held.batch.closing && held.holders >= quorum && held.quorum_since.is_none() {
-                self.lags.record(held.batch.sealed_at, now);
-            }
             held.quorum_since = (held.holders >= quorum).then(|| held.quorum_since.unwrap_or(now));
         }
         self.askers.clear();

@@ -173,10 +173,7 @@ impl Orderer {
             }
             Message::Cuts(cuts) => self.handle_cuts(from, cuts),
             Message::Holds(heads) if heads.len() == self.lanes.len() => {
-                self.peers[usize::from(from)].holds = heads;
-                if self.leader() == self.parts.me {
-                    self.count_holders(now);
-                }
+                self.peers[usize::from(from)].holds = heads
             }
             Message::Holds(_) => {}
             Message::PassedOn(proposal) => self.handle_passed_on(from, &proposal, rng),

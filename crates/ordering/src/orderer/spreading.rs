@@ -13,7 +13,9 @@ use rand::{CryptoRng, RngExt};
 use std::sync::Arc;
 
 /// Until a leader has said better.
-pub const FIRST_LEAD_MS: i64 = 240;
+pub const FIRST_LEAD_MS: i64 = 130;
+/// Voters must have checked the leader's own last batch by the time that its proposal arrives.
+const LEADER_LEAD_MS: i64 = 25;
 /// Short, since a witness that was mended may be needed for a quorum.
 const SHUNNED_MS: Millis = 3_000;
 
@@ -26,7 +28,7 @@ pub struct Timings {
 
 impl Orderer {
     pub(super) fn poll_seal(&mut self, now: Millis) -> Millis {
-        let lead_ms = self.lead_ms;
+        let lead_ms = if self.leader() == self.parts.me { LEADER_LEAD_MS } else { self.lead_ms };
         let founding = self.parts.founding.clone();
         let (at, closing) = lanes::next_seal(&founding, self.sealed_at.min(now), lead_ms);
         if now < at {
@@ -98,6 +100,7 @@ impl Orderer {
             return self.shun(from, now);
         }
         if batch.closing {
+            lane.lags.record(batch.sealed_at, now);
             self.timings
                 .samples
                 .push((at.wrapping_sub(batch.sealed_at) as i64, now as i64 - at as i64));
@@ -116,23 +119,6 @@ impl Orderer {
         self.peers[usize::from(peer)].shunned_until = Some(now + SHUNNED_MS);
         self.parts.inbox.shun(peer, true);
         self.lanes[usize::from(peer)].suspect(now);
-    }
-
-    /// Tells the leader at once of all that it has checked.
-    pub fn acknowledge(&mut self, now: Millis) {
-        if self.leader() == self.parts.me {
-            return self.count_holders(now);
-        }
-        let tips = self.lanes.iter().map(lanes::Lane::tip).collect();
-        self.send(To::One(self.leader()), &Message::Holds(tips));
-    }
-
-    pub(super) fn count_holders(&mut self, now: Millis) {
-        for (id, lane) in self.lanes.iter_mut().enumerate() {
-            let peers = self.parts.founding.witness_ids().zip(&self.peers);
-            let tips = peers.filter_map(|(from, peer)| Some((from, *peer.holds.get(id)?)));
-            lane.tally(&tips.collect::<Vec<_>>(), self.parts.founding.quorum(), now);
-        }
     }
 
     fn hold(&mut self, batch: Arc<Batch>) {

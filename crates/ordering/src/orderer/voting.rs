@@ -205,8 +205,7 @@ impl Orderer {
             let _ = question.reply.send(Digest::from(question.parent.0));
             return None;
         };
-        let leads_ms: Vec<_> = self.lanes.iter().map(|lane| lane.lags.lead_ms()).collect();
-        self.lead_ms = leads_ms[usize::from(self.parts.me)].map_or(self.lead_ms, i64::from);
+        let leads_ms = self.lanes.iter().map(|lane| lane.lags.lead_ms()).collect();
         self.send(To::All, &Message::Proposal { cut: cut.clone(), leads_ms });
         let Verdict::Vote(closed) =
             cuts::close(&self.parts.founding, &parent, &cut, &self.lanes, now)
