@@ -4,12 +4,14 @@
 //! It signs `length of namespace (one byte) || namespace || message`. BLS is BLS12-381 with
 //! signatures in G1 and proofs of possession.
 
+mod without_ifma;
+
 use crate::{Domain, Hash, encoding::hex_array};
 use blst::{BLST_ERROR::BLST_SUCCESS, min_sig};
 use commonware_codec::DecodeExt;
 use commonware_cryptography::{BatchEntry, BatchVerifier};
 use commonware_cryptography_curve25519::signing;
-use rand::CryptoRng;
+use rand::{CryptoRng, SeedableRng, rngs::StdRng};
 
 hex_array!(PublicKey, 32);
 hex_array!(Signature, 64);
@@ -82,6 +84,16 @@ pub fn verify_all(signed: &[Signed], rng: &mut impl CryptoRng) -> bool {
             .iter()
             .all(|one| one.key.verify(one.namespace, &one.message, &one.signature));
     }
+    // So that a simulation draws the same numbers on any processor.
+    let rng = &mut StdRng::from_rng(rng);
+    if without_ifma::is_quicker() {
+        without_ifma::verify_all(signed, rng)
+    } else {
+        verify_batch(signed, rng)
+    }
+}
+
+fn verify_batch(signed: &[Signed], rng: &mut impl CryptoRng) -> bool {
     let parsed: Vec<(&Signed, signing::VerifyingKey, signing::Signature)> = signed
         .iter()
         .map(|one| (one, from_array(&one.key.0), from_array(&one.signature.0)))

@@ -39,7 +39,9 @@ fn verdict(key: PublicKey, namespace: &Namespace, message: &[u8], signature: Sig
             |(key, signature)| Signed { namespace, message: message.into(), key, signature };
         let batch: Vec<_> = batch.into_iter().map(signed).collect();
         let mut rng = StdRng::seed_from_u64(size.into());
-        assert_eq!(verify_all(&batch, &mut rng), single, "{key} {signature} among {size}");
+        for check in [verify_all, verify_batch, without_ifma::verify_all] {
+            assert_eq!(check(&batch, &mut rng), single, "{key} {signature} among {size}");
+        }
     }
     single
 }

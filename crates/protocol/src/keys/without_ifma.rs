@@ -1,0 +1,47 @@
+//! The batch check for x86 processors that lack AVX-512 IFMA. There our main library falls back on
+//! plain code, while this one has AVX2 and can reuse a key's point. Their verdicts are the same.
+
+use super::{PublicKey, Signed, from_array};
+use commonware_cryptography::{BatchEntry, BatchVerifier, ed25519};
+use rand::CryptoRng;
+use std::sync::{LazyLock, Mutex};
+
+/// Each key has one place, by its first two bytes. Keys that share one only cost time.
+type Points = Vec<Mutex<Option<Box<ed25519::PublicKey>>>>;
+static POINTS: LazyLock<Points> =
+    LazyLock::new(|| (0..=u16::MAX).map(|_| Mutex::default()).collect());
+
+pub fn is_quicker() -> bool {
+    #[cfg(target_arch = "x86_64")]
+    return is_x86_feature_detected!("avx2") && !is_x86_feature_detected!("avx512ifma");
+    #[cfg(not(target_arch = "x86_64"))]
+    false
+}
+
+pub fn verify_all(signed: &[Signed], rng: &mut impl CryptoRng) -> bool {
+    let parsed: Option<Vec<(&Signed, ed25519::PublicKey, ed25519::Signature)>> = signed
+        .iter()
+        .map(|one| Some((one, point_of(&one.key)?, from_array(&one.signature.0))))
+        .collect();
+    let Some(parsed) = parsed else { return false };
+    ed25519::PublicKey::verify_batch(
+        rng,
+        &parsed,
+        |_, (one, public_key, signature)| BatchEntry {
+            namespace: &one.namespace.0,
+            message: &one.message,
+            public_key,
+            signature,
+        },
+        &commonware_parallel::Sequential,
+    )
+}
+
+fn point_of(key: &PublicKey) -> Option<ed25519::PublicKey> {
+    let place = &POINTS[usize::from(u16::from_le_bytes([key.0[0], key.0[1]]))];
+    let mut known = place.lock().expect("no holder panics");
+    if known.as_deref().is_none_or(|point| point[..] != key.0) {
+        *known = Some(Box::new(key.for_commonware()?));
+    }
+    known.as_deref().cloned()
+}
