@@ -126,10 +126,18 @@ impl Asker {
         inbox: &Inbox,
         answer: impl Fn(Topic, Bytes) -> F,
     ) {
-        let mut answering = FuturesUnordered::new();
         let mut accounts = BTreeMap::<WitnessId, Account>::new();
-        let mut everybody = Account::default();
-        let bytes_per_s = QUORUM_BYTES_PER_S / (quorum as f64 - 1.0).max(1.0);
+        let everybody = Mutex::new(Account::default());
+        let others = (quorum as u32 - 1).max(1);
+        // Paid in advance, so that cheats together can take only half of the starts.
+        let least_cost = GAP * others;
+        let in_turn = async |peer, owed: Duration, topic, request| {
+            wait(clock, owed.saturating_sub(CREDIT)).await;
+            let turn = everybody.lock().expect("no holder panics").charge(GAP, clock.current());
+            wait(clock, turn - GAP).await;
+            if inbox.shuns(peer) { Bytes::new() } else { answer(topic, request).await }
+        };
+        let mut answering = FuturesUnordered::new();
         loop {
             let answered = async {
                 match answering.next().await {
@@ -142,8 +150,8 @@ impl Asker {
                     let (peer, number, body): (_, _, Bytes) = answered;
                     let account = accounts.entry(peer).or_default();
                     account.in_flight -= 1;
-                    let cost = Duration::from_secs_f64(body.len() as f64 / bytes_per_s);
-                    account.charge(cost, clock.current());
+                    let cost = Duration::from_secs_f64(body.len() as f64 / QUORUM_BYTES_PER_S) * others;
+                    account.charge(cost.saturating_sub(least_cost), clock.current());
                     self.send(peer, ANSWER, number, &body);
                 },
                 (peer, mut body) = inbox.recv(Channel::Asks) => {
@@ -151,20 +159,13 @@ impl Asker {
                     let topic = [Topic::History, Topic::Snapshot].into_iter().find(|&topic| topic as u8 == kind);
                     let account = accounts.entry(peer).or_default();
                     match topic {
-                        Some(topic) if account.in_flight < Peers::IN_FLIGHT_MAX && !inbox.shuns(peer) => {
+                        Some(_) if account.in_flight == Peers::IN_FLIGHT_MAX || inbox.shuns(peer) => {}
+                        Some(topic) => {
                             account.in_flight += 1;
-                            let owed = account.charge(Duration::ZERO, clock.current());
-                            let turn = everybody.charge(GAP, clock.current()) - GAP;
-                            let (wait, answer) = (turn.max(owed.saturating_sub(CREDIT)), &answer);
-                            answering.push(async move {
-                                if !wait.is_zero() {
-                                    clock.sleep(wait).await;
-                                }
-                                let body = if inbox.shuns(peer) { Bytes::new() } else { answer(topic, body).await };
-                                (peer, number, body)
-                            });
+                            let owed = account.charge(least_cost, clock.current());
+                            let answer = in_turn(peer, owed, topic, body);
+                            answering.push(answer.map(move |body| (peer, number, body)));
                         }
-                        Some(_) => {}
                         None => self.handle_answer(peer, number, body),
                     }
                 },
@@ -182,5 +183,11 @@ impl Asker {
     fn send(&self, peer: WitnessId, kind: u8, number: u64, body: &[u8]) {
         let message = [&[kind][..], &number.to_le_bytes(), body].concat();
         self.outbox.send(To::One(peer), Channel::Asks, message.into());
+    }
+}
+
+async fn wait(clock: &impl Clock, duration: Duration) {
+    if !duration.is_zero() {
+        clock.sleep(duration).await;
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! Whoever needs one says so again and again while it does. A want that nobody repeats lapses.
 
-use crate::{Millis, message::Wanted};
+use crate::{Millis, lanes::Head, message::Wanted};
 use hollowmere_protocol::{Hash, WitnessId};
 use std::collections::BTreeMap;
 
@@ -23,16 +23,24 @@ pub struct Want {
 }
 
 #[derive(Default)]
-pub struct Wants(BTreeMap<Hash, Want>);
+pub struct Wants(BTreeMap<Name, Want>);
+
+/// A batch's lane and height are part of its name. With the digest alone, a cheat could announce a
+/// forgery as its own, and then have it charged to another lane, or let in at any height.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+pub enum Name {
+    Cut(Hash),
+    Batch(WitnessId, Head),
+}
 
 impl Wants {
     pub fn want(&mut self, wanted: Wanted, needed: bool, holder: Option<WitnessId>, now: Millis) {
-        let digest = match wanted {
-            Wanted::Cut(digest) => digest,
-            Wanted::Batches { head, .. } => head.digest,
+        let name = match wanted {
+            Wanted::Cut(digest) => Name::Cut(digest),
+            Wanted::Batches { lane, head, .. } => Name::Batch(lane, head),
         };
         let new = Want { wanted, needed, holder, ask_at: now + GRACE_MS, lapse_at: 0, tries: 0 };
-        let want = self.0.entry(digest).or_insert(new);
+        let want = self.0.entry(name).or_insert(new);
         if needed {
             // An owner that withholds it was asked in vain, and a vote cannot wait for the retry.
             if !want.needed {
@@ -43,8 +51,8 @@ impl Wants {
         want.lapse_at = now + LAPSE_MS;
     }
 
-    pub fn take(&mut self, digest: &Hash) -> Option<Want> {
-        self.0.remove(digest)
+    pub fn take(&mut self, name: Name) -> Option<Want> {
+        self.0.remove(&name)
     }
 
     pub fn is_empty(&self) -> bool {
@@ -80,5 +88,19 @@ impl Wants {
             want.ask_at = now + RETRY_MS;
         }
         asks
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_wanted_digest_lets_in_no_batch_of_another_lane_or_height() {
+        let (mut wants, head) = (Wants::default(), Head { height: 5, digest: Hash([7; 32]) });
+        wants.want(Wanted::Batches { lane: 1, head, above: 4 }, true, None, 0);
+        assert!(wants.take(Name::Batch(2, head)).is_none());
+        assert!(wants.take(Name::Batch(1, Head { height: 1 << 40, ..head })).is_none());
+        assert!(wants.take(Name::Batch(1, head)).is_some());
     }
 }

@@ -13,7 +13,7 @@ use crate::{
     log::{Log, Segment},
     message::{Message, Wanted},
     serving::Serving,
-    wants::Wants,
+    wants::{Name, Wants},
 };
 use bytes::{Buf, Bytes};
 use hollowmere_network::{Inbox, Outbox, To};
@@ -220,7 +220,7 @@ impl Orderer {
 
     fn handle_cuts(&mut self, from: WitnessId, cuts: Vec<Cut>) {
         for cut in cuts.into_iter().take(Chain::ANSWER_MAX) {
-            self.wants.take(&cut.digest());
+            self.wants.take(Name::Cut(cut.digest()));
             self.chain.offer(from, cut);
         }
         self.agenda_stale |= self.agenda_lacks;

@@ -5,6 +5,7 @@ use crate::{
     Millis,
     lanes::{self, Arrival, BATCHES_MAX, Batch},
     message::{Message, Wanted},
+    wants::Name,
 };
 use bytes::Bytes;
 use hollowmere_network::{Channel, To};
@@ -66,7 +67,10 @@ impl Orderer {
             self.shun(from, now);
             return None;
         };
-        let want = self.wants.take(&batch.head.digest);
+        if from != batch.lane && self.peers[sender].shunned_until.is_some() {
+            return None;
+        }
+        let want = self.wants.take(Name::Batch(batch.lane, batch.head));
         let lane = &mut self.lanes[usize::from(batch.lane)];
         let needed = want.as_ref().is_some_and(|want| want.needed);
         if want.is_none() && from != batch.lane || !lane.admit(&batch, needed) {
