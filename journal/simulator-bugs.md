@@ -109,7 +109,7 @@ Then 5 of 50000..55000 failed, a few commits after 91ae1f6. Two are further down
 | 51624 | A mended flooder 42 ms over its allowance | Its lane kept a quarter of its quota for 20 s, and it rejoins through that lane. | 5 s. |
 | 54400 | A tick of 2.1 s: a good leader failed before two mute ones | Voters had just asked a withholding owner for a batch, and asked the leader only when that request's retry came. | They ask at once when a vote needs it. |
 
-Seeds 60000..61500 then all passed at bec5645, 30 of them with 64 witnesses.
+Seeds 60000..61500 then all passed at bec5645, and 70000..70700 at 6c4b17d; 44 of them had 64 witnesses.
 
 ## Still open
 
