@@ -44,12 +44,13 @@ At `91ae1f6`, except for the timeouts, which were planted anew and run alone jus
   attestation leaves, except in seeds that corrupt disks. It fired in none of 187 seeds without a bug.
 - The first hunt also missed the early vote, by our own mistake: it took "certified before its boundary" for a late tick.
 
-## Two bugs that did nothing
+## Bugs that did nothing
 
 For a while none of 1,000 seeds caught the unchecked snapshot, nor did two workloads written for it. We had removed the comparison of a piece with its hash,
 but the download compares again to see what is left to do, and so fetched the false piece anew. The planted bug now also takes the piece for done. Besides, the
 `bad_snapshot` cheat now forges well-formed entities, and every 16th seed wipes a witness while others cheat so, which chance seldom lined up.
 
 The same happened to the timeouts once they also followed the measured distance: stopping one of two ways to grow them went unnoticed. Now the bug stops both.
+And once junk cost a flooder its lane's allowance, its forged batch was never looked at, so that now goes first.
 
 Two bugs needed over a hundred seeds, so a few hundred are the least that is worth running.

@@ -113,8 +113,8 @@ Seeds 60000..61500 then all passed at bec5645, and 70000..70700 at 6c4b17d; 44 o
 
 ## Still open
 
-- **2150:** three equivocating leaders in a row, at 500 ms each, and then a fetch of a forked batch. It took 3.9 s, and now 2,045 ms, or on some commits just under 2 s.
-- **45291:** after a minute away, on links of 934 ms, a witness signs again 1.3 s over its allowance. It takes 7.6 s to fetch and replay 100 ticks.
+- **2150:** three equivocating leaders in a row, at 500 ms each, and then a fetch of a forked batch. It took 3.9 s, and now 2,094 ms, or on some commits just under 2 s.
+- **45291:** after a minute away, on links of 934 ms, a witness votes again only after 11 s, or 14 s at 6c4b17d. Fetching and replaying 100 ticks takes 8 to 10 of them.
 - 1977 and 7250 failed on time at bc0a32a, have passed since, and were never diagnosed.
 
 ## In the checks

@@ -39,7 +39,8 @@ pub async fn run(clock: impl Clock, cheater: Arc<Cheater>, network: Network) {
         if !cheater.does(Cheat::Flood) {
             continue;
         }
-        if useless.is_empty() {
+        let is_first = useless.is_empty();
+        if is_first {
             (useless, junk) = (cheater.useless_actions(), cheater.junk(&network));
         }
         let handle = cheater.handle.get().expect("it has started");
@@ -47,7 +48,7 @@ pub async fn run(clock: impl Clock, cheater: Arc<Cheater>, network: Network) {
         if room.count() > 0 {
             cheater.did("filled its lane");
         }
-        for (channel, message) in cheater.noise(round, &useless[0], &junk) {
+        for (channel, message) in cheater.noise(round, is_first, &useless[0], &junk) {
             cheater.did("flooded");
             cheater.outbox.send(To::All, channel, message);
         }
@@ -78,12 +79,17 @@ impl Cheater {
     }
 
     /// Each round has junk, bad signatures, and the requests that cost the most to answer.
-    fn noise(&self, round: u64, action: &Action, junk: &Bytes) -> Vec<(Channel, Bytes)> {
+    fn noise(
+        &self,
+        round: u64,
+        is_first: bool,
+        action: &Action,
+        junk: &Bytes,
+    ) -> Vec<(Channel, Bytes)> {
         let (me, status) = (self.me(), self.handle.get().expect("it has started").status());
         let heads = self.memory.lock().newest_cut().map_or(Vec::new(), |cut| cut.heads.clone());
         let any_channel = Channel::ALL[round as usize % Channel::ALL.len()];
         let mut noise = vec![(Channel::Batches, junk.clone()), (any_channel, junk.slice(..200))];
-        let mut add = |channel, bytes: Vec<u8>| noise.push((channel, bytes.into()));
 
         // It is well formed and well sealed, so that its action's signature has to be checked.
         let mut forged = action.clone();
@@ -91,10 +97,12 @@ impl Cheater {
         let parent = heads.get(usize::from(me)).copied().unwrap_or_default();
         let (actions, closing) = (vec![forged; 16], false);
         let body = BatchBody { lane: me, parent, start: round, sealed_at: 0, closing, actions };
-        if round.is_multiple_of(6) {
+        if is_first || round.is_multiple_of(6) {
             let batch = Batch::seal(&Batch::namespace(&self.founding), self.key.ed25519(), body);
-            add(Channel::Batches, batch.bytes.into());
+            // Ahead of the junk, after which peers would not even look at it.
+            noise.insert(0, (Channel::Batches, batch.bytes));
         }
+        let mut add = |channel, bytes: Vec<u8>| noise.push((channel, bytes.into()));
 
         let view = self.memory.lock().view;
         let round_of_view = Round::new(Epoch::zero(), View::new(view + round % 2));
