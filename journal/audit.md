@@ -19,7 +19,7 @@ Its reports, the failing ones too, are in `audit/reports/`.
 | 9 | `598915d0` | One disk of 18, started alone, did not write the record of the last tick that its witness had shown | a kill just after a tick |
 | 10 | `b34951e` | All were killed when one witness alone had shown tick 93. The other three came back first, were a quorum, and served 92 as the newest. In 1 short run of 3 on two cores | `all_killed_and_the_first_to_show_a_tick_return_last` |
 | 11 | `7fab5bc` | After a heal, one of two wiped witnesses voted again and reported tick 100 while it knew of 106. On its word and a stale peer's, the other served 100 as the newest. In 1 short run of 4 | `a_third_wiped_meet_the_stale` |
-| 12 | `9df388d` | One disk, started alone, had the certificate of the last tick shown and could not execute it. We infer that the cut's finalization was not in its log: that waited for a later vote's sync, and the leader was paused. Now it is synced at once, though showing does not wait for that, and a tick certified before it is final here waits for its record | a kill just after a tick |
+| 12 | `9df388d` | One disk, started alone, had the certificate of the last tick shown and could not execute it. We infer that the cut's finalization was not in its log: that waited for a later vote's sync, and the leader was paused. Now it is synced at once, and a tick that is certified before that waits for its record | a kill just after a tick |
 
 Finding 1 was a wrong sentence: the certificate and the inputs are on disk, in other files. The check was replaced by one of the corrected
 sentence: a copy of such a disk, started with every peer dead, must write the tick's record. At first it asked less of a follower, which might lack that one tick; a review undid that, and followers now write first.

@@ -93,7 +93,7 @@ impl Cheater {
 
         // It is well formed and well sealed, so that its action's signature has to be checked.
         let mut forged = action.clone();
-        forged.body.sequence = round;
+        forged.body.sequence = round + 1;
         let parent = heads.get(usize::from(me)).copied().unwrap_or_default();
         let (actions, closing) = (vec![forged; 16], false);
         let body = BatchBody { lane: me, parent, start: round, sealed_at: 0, closing, actions };

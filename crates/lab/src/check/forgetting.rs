@@ -14,6 +14,7 @@ use crate::{
 const RECONNECT_MS: u64 = 1_000;
 /// How long the world must stand still after a start, before a witness trusts its disk.
 const HALT_MS: u64 = 2_500;
+const LAG_MS: u64 = 2_000;
 
 impl Evidence<'_> {
     /// Those of unnoticed forgetters, and the others. If with the cheats they are more than may be
@@ -27,6 +28,7 @@ impl Evidence<'_> {
                 && self
                     .forgot_at_ms(first, second)
                     .is_some_and(|at_ms| self.was_halted(first, second.at_ms.min(at_ms + HALT_MS)))
+                && self.was_halted(first, second.at_ms.saturating_sub(self.lag_ms(first, second)))
                 && self.may_be_unknown(first, second)
         };
         let cheats =
@@ -50,6 +52,16 @@ impl Evidence<'_> {
         };
         let faults = self.faults_between(first.witness, first, second);
         faults.filter(erases).filter_map(|fault| fault.ended_ms).min()
+    }
+
+    /// How long a vote that was admitted in a halt may lag behind the first new certificate.
+    fn lag_ms(&self, first: &Signed, second: &Signed) -> u64 {
+        let own = self.faults_between(first.witness, first, second);
+        let stalls = own.filter(|it| {
+            matches!(it.harm, Harm::Pause | Harm::SlowDisk { .. } | Harm::Slow { .. })
+        });
+        let length_ms = |it: &Injected| it.ended_ms.unwrap_or(second.at_ms) - it.started_ms;
+        LAG_MS + stalls.map(length_ms).sum::<u64>()
     }
 
     /// No tick that came due after the vote was certified until then.

@@ -145,24 +145,30 @@ impl Evidence<'_> {
         };
         for (&tick, &held_ms) in self.verdict.held_ms.range(1..) {
             let boundary_ms = founding.boundary_ms(tick);
-            let is_early = held_ms + CLOCK_TOLERANCE_MS < boundary_ms;
-            if !is_early && !health.quorum_impossible(boundary_ms.saturating_sub(ONSET_MS), held_ms)
-            {
+            // For a quorum whose clocks are this far ahead.
+            let is_early = |ahead_ms| held_ms + ahead_ms + CLOCK_TOLERANCE_MS < boundary_ms;
+            let is_wrong = |ahead_ms| {
+                let due_ms = boundary_ms.saturating_sub(ahead_ms + ONSET_MS);
+                is_early(ahead_ms) || health.quorum_impossible(due_ms, held_ms)
+            };
+            if !is_wrong(0) {
                 continue;
             }
-            // Those whose clocks can have shown this boundary before their fault ended.
+            // Those whose clocks can have shown this boundary in time, and before their fault ended.
             let hurried = (0..founding.witnesses.len()).filter(|&witness| {
                 let ahead = || {
                     self.faults_on(witness).filter(|it| it.started_ms <= held_ms && lead_ms(it) > 0)
                 };
                 let most_ms: u64 = ahead().map(lead_ms).sum();
-                ahead()
-                    .any(|it| it.ended_ms.is_none_or(|ended_ms| boundary_ms <= ended_ms + most_ms))
+                !is_wrong(most_ms)
+                    && ahead().any(|it| {
+                        it.ended_ms.is_none_or(|ended_ms| boundary_ms <= ended_ms + most_ms)
+                    })
             });
             if hurried.count() >= founding.quorum() {
                 continue;
             }
-            let (promise, how) = match is_early {
+            let (promise, how) = match is_early(0) {
                 true => (Promise::TwoSeconds, "before its boundary"),
                 false => (Promise::OneHash, "while no side held a quorum"),
             };

@@ -19,7 +19,10 @@ use bytes::{Buf, Bytes};
 use hollowmere_network::{Inbox, Outbox, To};
 use hollowmere_protocol::{Founding, Hash, Tick, WitnessId, decode, encode};
 use rand::{CryptoRng, RngExt};
-use std::sync::Arc;
+use std::sync::{
+    Arc,
+    atomic::{AtomicU64, Ordering::Release},
+};
 
 /// Chores come round this often: reporting holdings, counting holders, pruning, the roll call.
 const ROUND_MS: Millis = 600;
@@ -70,6 +73,7 @@ pub struct Orderer {
     /// The newest final cut that is held, which may lag `newest_final`, and where the log says so.
     final_cut: (Hash, Arc<Cut>),
     final_segment: Option<Segment>,
+    synced_tick: Arc<AtomicU64>,
     /// The newest cut that it voted for, which is worth executing before it is final.
     voted_cut: Option<Hash>,
     view: View,
@@ -108,6 +112,7 @@ impl Orderer {
             newest_final: None,
             final_cut: (first.digest(), Arc::new(first)),
             final_segment: None,
+            synced_tick: Arc::default(),
             voted_cut: None,
             view: 1,
             due: Due::default(),
@@ -353,7 +358,8 @@ impl Orderer {
         self.keep(digest, &cut, true);
         self.final_segment = Some(self.parts.log.append(&[&[FINAL], &finalization.encode()]));
         // Its ticks will be shown, and no later vote may come to sync this.
-        self.parts.log.after_sync(|| ());
+        let (synced_tick, tick) = (self.synced_tick.clone(), cut.closed);
+        self.parts.log.after_sync(move || synced_tick.store(tick, Release));
         let (me, own_head) = (usize::from(self.parts.me), cut.heads[usize::from(self.parts.me)]);
         let moved = own_head != self.lanes[me].final_head();
         let own_batch = self.own.handle_final(own_head);
@@ -369,7 +375,11 @@ impl Orderer {
 
     /// Walks back from the newest cut to the ticks that are no longer needed, asking for what it lacks.
     fn agenda(&mut self, now: Millis) -> Agenda {
-        let mut agenda = Agenda { cuts: Vec::new(), final_tick: self.final_cut.1.closed };
+        let mut agenda = Agenda {
+            cuts: Vec::new(),
+            final_tick: self.final_tick(),
+            synced_tick: self.synced_tick.clone(),
+        };
         self.agenda_lacks = false;
         let mut next = Some(self.final_cut.clone());
         // Far behind, the batches are gone from the peers' memory, and history is the way.

@@ -496,7 +496,7 @@ impl<E: Runtime> Running<'_, E> {
             let is_full = self.recent.ticks.len() > Recent::TICKS_MAX;
             let expired = self.recent.ticks.pop_front_if(|_| is_full);
             let inputs = (!self.local.remove(&tick)).then_some(inputs);
-            let is_final_cut = from_cut && tentative.is_none();
+            let is_final_cut = from_cut && tentative.is_none() && self.agenda.is_synced(tick);
             if inputs.is_some() && !(is_final_cut && ordering.standing == Standing::Voting) {
                 self.withheld.insert(tick);
             }
