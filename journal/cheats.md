@@ -41,6 +41,8 @@ The charges that the report lists are false scenes from 4 s after `lie_to_client
 percentile), so those were probably sent during the fault, but that is not proved. The long run of late ticks begins with `wrong_hash`, which makes each witness
 check up to 21 shares one by one: by arithmetic, 2.5 more cores in all. It needs a quiet machine before it says anything about the code.
 
+On a quiet machine it was the flood, and not `wrong_hash`: see [floods.md](floods.md). `box-cheats` now meets its limits.
+
 ## What they found
 
 - **Two equivocating leaders in a row break the 2 s** (seed 20256: 2,317 ms). A dead leader costs a hop, but one whose two cuts both miss the quorum

@@ -10,6 +10,18 @@ machine for each of 64 validators got 2.07 s at 500/s, 2.95 s at 5,000/s and 9.0
 Most of the gap is structure, not speed. A block carries the previous block's state hash, so an action waits for the next block to start, for that block, and
 for one more. Even with 4 validators, 2,000 actions/s, no pause between blocks and free syncs, a block took 0.46 s and p99 was 1.55 s.
 
+## Side by side on a quiet machine
+
+Later the two took turns on one machine of 32 cores (AMD EPYC, no IFMA) that ran nothing else, with 64 members each. Wait p99 in seconds, [three runs each](../bench/results/box-steps/beside-cometbft.json):
+
+| Actions a second | Hollowmere | CometBFT |
+| --- | --- | --- |
+| 500 | 1.19, 1.18, 1.19 | 8.05, 3.37, 5.10 |
+| 2,000 | 1.21, 1.24, 1.20 | 3.34, 3.36, 3.40 |
+| 5,000 | 1.22, 1.26, 1.25 | never, in all three: 2 to 45% were not certified |
+
+So quiet did not help it. It used 20 to 25 cores, and at 500/s the full mesh, its best setting on the first machine, was probably the wrong one here. The study with a machine for each validator remains the fairest to it.
+
 ## Tuning
 
 Gossip and flush pauses are 10 ms, packets 32 KiB, rates 100 MiB/s and blocks up to 8 MiB. Indexer, RPC and peer exchange are off. The mempool is the application's own, sent every

@@ -24,12 +24,16 @@ changes the leader, and the brief asks for agreement on inputs first. We built t
 A proposal arrives at 100 ms and the inputs are final at 300. A preview needs one hop, so it is free
 while execution takes under 100 ms, and costs the excess beyond that. Without previews, execution would be
 free up to 200 ms. Every witness records both moments (`ordered` and `compared` in `report.html`), so the
-price can be read off any run and we did not build a second, unsafe path to measure it:
+price can be read off any run:
 
 | Run (8 witnesses on 4-core machines, 30,000 actions/s, 20 GB) | execute p50 | final p50 | compared p50 | price |
 | --- | --- | --- | --- | --- |
 | first run | 213 ms | 378 ms | 467 ms | about 90 ms |
 | after batched lookups and parallel turns (`bf474c3`) | 115 ms | 369 ms | 356 ms | none |
+
+We built signing without previews as well (`b969366`). In a short `box-peak` the median tick took 490 ms, against 539 with them. That is one run each on a
+busy machine, where execution ended at 264 and 290 ms, and its wait p99 was the worse (2,969 against 1,657). On a quiet one the previews agree before the inputs are final, so there is nothing to gain.
+In a simulated split vote of 2 against 2, the world without previews never certified again, and the one with them resumed 2 s after the fix.
 
 ## Details that turned out to matter
 

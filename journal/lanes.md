@@ -19,6 +19,16 @@ had to ask the leader for its batches it is **on probation**: named only when a 
 Probation starts at 4 s and doubles, because after a healed split every honest lane looks guilty once.
 Holdings are reported once a tick, so probation costs that lane's players one or two ticks, not one hop.
 
+We built the second too (`517a370`): every voter tells the leader at once what it has checked, and lanes seal early enough for both hops.
+With 16 witnesses on one machine at 7,500 uneven actions a second (`sixteen-withhold`), two runs each, in ms:
+
+| | Wait p50 | Wait p99 | While 5 withhold: wait p99 | and the worst tick |
+| --- | --- | --- | --- | --- |
+| optimistic | 877, 874 | **1,163, 1,150** | 2,899, 2,888 | 773, 774 |
+| acknowledged | 1,094, 1,095 | 1,307, 1,308 | 4,136, 4,156 | **476, 466** |
+
+Acknowledging keeps ticks perfectly even under attack, and costs every player 150 ms at p99 all the time. We had expected it to win the third column too.
+
 ## Timing the last batch
 
 Only the last batch before a boundary matters. We considered a fixed lead (wrong on any other network),

@@ -1,0 +1,55 @@
+# Half a core for each witness
+
+**Problem.** `box-peak` puts 64 witnesses on 32 cores, and its wait p99 was 1,498 ms against a limit of 1,300. A witness used only 190 of its 300 ms a tick,
+so it was not the amount of work. We sorted a profile's samples by kind, and by the time since the last boundary:
+
+| Work | ms a tick | When it ran |
+| --- | --- | --- |
+| executing | 45 | from 130 to 370 ms, where 90 ms would do |
+| checking signatures | 42 | a third of it from 200 to 300 ms |
+| freeing the state of 16 ticks ago | 11 | from 50 to 300 ms |
+| links and the runtime | 40 | all along |
+
+Execution yields to voting, so it also yielded to all else. Work that nobody was waiting for pushed it 130 ms past its place, and the previews with it.
+
+## Steps
+
+`box-peak` cut to 40 s (`bench/results/box-peak-short`), one run each. Four of the cores had other work, and **the noise is as large as most differences**.
+
+| What | Executed at, p50 | Tick p50 | Wait p99 | Kept |
+| --- | --- | --- | --- | --- |
+| before (60 s; a first run had a wait p99 of 2,557) | 368 | 621 | 1,557 | |
+| checks wait up to 135 ms for company; old states are freed on idle cores (`af0613b`) | 245 | 491 | 1,323 | yes |
+| and link-time optimisation | 265 | 508 | 1,361 | no |
+| and huge pages, which the trial had turned off (two runs) | 236, 255 | 492, 502 | 1,264, 1,335 | yes |
+| or, instead of huge pages, an allocator that returns memory after 20 s | 305 | 552 | 1,408 | no |
+| huge pages and long scheduler slices for execution | 243 | 493 | 1,307 | no |
+| huge pages and `SCHED_IDLE` for execution | 269 | 514 | 1,305 | no |
+
+With other work in the background, 602b4d1 also had a run of 1,657. On a quiet machine the whole workload gave **1,251 and 1,263 ms**.
+
+We defer the checks and do not lower their priority, since a vote may come to need one, and a thread cannot take its niceness back. The leader never defers.
+
+## A processor without IFMA
+
+On a second machine (AMD EPYC, AVX2 only) the baseline and the new code both collapsed. We had put that down to slower cores. A profile showed over a third of
+the machine in the signature library's plain fallback. Commonware's older Ed25519 has AVX2 code and can reuse a key's point, so batches now go to it there (`57a0936`).
+Our research had found such a cache not worth having, which is true only with IFMA. The price is a second library that decides validity: both follow ZIP-215, and every outside vector is put to both.
+
+| `box-peak` there, in turn with the baseline | Wait p99, ms | Late ticks |
+| --- | --- | --- |
+| baseline, six runs | 20,531 and worse | 127 to 180 |
+| `9df388d`, with the steps above | 39,111; 22,865; 18,589 | 88; 80; 72 |
+| `53b5f16`, with the second library | 10,857; **1,505**; 3,954 | 0; 0; 1 |
+
+The three differ as the time that the host took from the machine did (66, 2 and 15 s). It keeps up, with nothing to spare, and misses the limit.
+
+## Not built
+
+Each lane need only be checked by 43 witnesses, since any quorum then holds an honest checker. That saves a third of the checks, but a witness would execute
+actions on another's word.
+
+## Wrong guesses
+
+- That the syncs were the 37 ms by which votes are late. They take 1 to 12 ms, and neither scheduler setting moved it. We do not know where the rest goes.
+- That huge pages would take half the machine. A witness grew from about 600 to 675 MB.
