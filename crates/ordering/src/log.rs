@@ -217,12 +217,16 @@ fn checksum(segment: Segment, offset: usize, body: &[u8]) -> u64 {
 
 fn good_entries(segment: Segment, mut bytes: Bytes) -> Vec<Bytes> {
     let (mut entries, mut offset) = (Vec::new(), 0);
-    while let (Ok(length), Ok(stored)) = (bytes.try_get_u32_le(), bytes.try_get_u64_le())
-        && length as usize <= bytes.len()
-    {
-        let body = bytes.split_to(length as usize);
-        entries.extend((checksum(segment, offset, &body) == stored).then_some(body));
-        offset += 12 + length as usize;
+    while let (Ok(length), Ok(stored)) = (bytes.try_get_u32_le(), bytes.try_get_u64_le()) {
+        let fits = |length: &usize| {
+            bytes.get(..*length).is_some_and(|body| checksum(segment, offset, body) == stored)
+        };
+        // A bit that flips in a length would hide every later entry, also those still to be written.
+        let flipped = (0..u32::BITS).map(|bit| length ^ 1 << bit);
+        let good = [length].into_iter().chain(flipped).map(|it| it as usize).find(fits);
+        let body = bytes.split_to(good.unwrap_or(length as usize).min(bytes.len()));
+        offset += 12 + body.len();
+        entries.extend(good.map(|_| body));
     }
     entries
 }
@@ -237,6 +241,19 @@ mod tests {
         let (sender, synced) = tokio::sync::oneshot::channel();
         log.after_sync(move || _ = sender.send(()));
         synced.await.unwrap();
+    }
+
+    #[test]
+    fn a_flipped_bit_in_a_length_hides_no_later_entry() {
+        let unwritten = Unwritten::default();
+        let log =
+            Log { shared: Arc::new((Mutex::new(unwritten), Notify::new())), segment_bytes: 99 };
+        ["one", "two"].iter().for_each(|entry| _ = log.append(&[entry.as_bytes()]));
+        for bit in 0..32 {
+            let mut bytes = log.lock().chunks[0].1.clone();
+            bytes[bit / 8] ^= 1 << (bit % 8);
+            assert_eq!(good_entries(0, bytes.into()), ["one", "two"]);
+        }
     }
 
     #[test]
