@@ -34,8 +34,8 @@ use std::{
 };
 use tokio::sync::mpsc;
 
-/// More than a witness can cast in the views that are not settled yet, in one term.
-const VOTES_KEPT: usize = 8;
+/// Covers the views that are not settled yet, also while some fifteen terms fail in a row.
+pub(crate) const VOTES_KEPT: usize = 40;
 
 /// Everybody gets the votes and makes its own notarizations and finalizations. Those that are sent
 /// are for the few who missed some, and each who learns one passes it on, so a few copies will do.

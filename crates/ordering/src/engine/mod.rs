@@ -6,7 +6,7 @@ mod journal;
 mod patience;
 mod proposals;
 
-pub(crate) use adapters::{Links, Question, Report};
+pub(crate) use adapters::{Links, Question, Report, VOTES_KEPT};
 pub(crate) use journal::Journal;
 pub(crate) use patience::Patience;
 

@@ -211,7 +211,7 @@ impl Orderer {
                 finalization
                     .into_iter()
                     .for_each(|bytes| self.handle_quorum(from, bytes, rng, now));
-                for vote in votes.iter().take(16) {
+                for vote in votes.iter().take(engine::VOTES_KEPT) {
                     let settled =
                         self.admission.settled_view(self.parts.engine.journaled, self.final_view());
                     if let Some(view) = self.parts.engine.check_forgotten(vote, settled, rng) {
