@@ -85,7 +85,7 @@ pub struct Agenda {
     pub cuts: Vec<Arc<ClosedCut>>,
     /// Ticks after this one are only proposed, and may yet get other inputs.
     pub final_tick: Tick,
-    /// Rises as finalizations reach the disk, which needs no new agenda.
+    /// Rises as final cuts and their batches reach the disk, which needs no new agenda.
     pub(crate) synced_tick: Arc<AtomicU64>,
 }
 

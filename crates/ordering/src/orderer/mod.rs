@@ -73,6 +73,7 @@ pub struct Orderer {
     /// The newest final cut that is held, which may lag `newest_final`, and where the log says so.
     final_cut: (Hash, Arc<Cut>),
     final_segment: Option<Segment>,
+    syncing_tick: Tick,
     synced_tick: Arc<AtomicU64>,
     /// The newest cut that it voted for, which is worth executing before it is final.
     voted_cut: Option<Hash>,
@@ -112,6 +113,7 @@ impl Orderer {
             newest_final: None,
             final_cut: (first.digest(), Arc::new(first)),
             final_segment: None,
+            syncing_tick: 0,
             synced_tick: Arc::default(),
             voted_cut: None,
             view: 1,
@@ -357,9 +359,6 @@ impl Orderer {
         let Some(cut) = self.cut(digest, None, now) else { return };
         self.keep(digest, &cut, true);
         self.final_segment = Some(self.parts.log.append(&[&[FINAL], &finalization.encode()]));
-        // Its ticks will be shown, and no later vote may come to sync this.
-        let (synced_tick, tick) = (self.synced_tick.clone(), cut.closed);
-        self.parts.log.after_sync(move || synced_tick.store(tick, Release));
         let (me, own_head) = (usize::from(self.parts.me), cut.heads[usize::from(self.parts.me)]);
         let moved = own_head != self.lanes[me].final_head();
         let own_batch = self.own.handle_final(own_head);
@@ -413,6 +412,13 @@ impl Orderer {
             next = Some((cut.parent, parent));
         }
         agenda.cuts.reverse();
+        // These ticks will be shown, and no later vote may come to sync their finalization or their
+        // batches, which a witness that lags fetches only afterwards.
+        if !self.agenda_lacks && agenda.final_tick > self.syncing_tick {
+            self.syncing_tick = agenda.final_tick;
+            let (synced_tick, tick) = (self.synced_tick.clone(), agenda.final_tick);
+            self.parts.log.after_sync(move || synced_tick.store(tick, Release));
+        }
 
         let mut proposed = Vec::new();
         let mut at = self.voted_cut;
