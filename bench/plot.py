@@ -50,7 +50,7 @@ lines = [
     ("#1a7f4b", "Hollowmere, 32 witnesses on 4-core machines, 20 GB", hollowmere(sys.argv[1])),
     ("#5fb88a", "Hollowmere, 64 witnesses on one quiet machine, worst of 3", side_by_side()[0]),
     ("#c2571a", "CometBFT, 64 validators on 2-core machines (earlier study)", COMETBFT_64_MACHINES),
-    ("#b08a00", "CometBFT, 64 validators on that same machine, best of 3 (at 5,000/s it fell behind)", side_by_side()[1]),
+    ("#b08a00", "CometBFT, 64 validators on that quiet machine, best of 3 (at 5,000/s it fell behind)", side_by_side()[1]),
     ("#5566bb", "CometBFT, 4 validators on one busy machine", cometbft(4)),
 ]
 svg = ['<svg xmlns="http://www.w3.org/2000/svg" viewBox="0 0 700 480" font-family="sans-serif" font-size="13">']
@@ -58,7 +58,7 @@ svg += ['<rect width="700" height="480" fill="white"/>', text(8, 18, "The slowes
 for seconds in (1, 2, 3, 5, 10):
     svg += [f'<path d="M60 {y(seconds)}H680" stroke="#e4e4e4"/>', text(52, y(seconds) + 4, f"{seconds} s", anchor="end")]
 svg += [text(x(rate), 348, f"{rate:,}", anchor="middle") for rate in (500, 2_000, 5_000, 10_000, 30_000, 60_000)]
-svg += [text(680, 368, "actions a second", anchor="end"), text(64, y(FLOOR_S) - 5, f"our floor, {FLOOR_S} s", "#777")]
+svg += [text(680, 368, "actions a second", anchor="end"), text(680, y(FLOOR_S) - 4, f"our floor, {FLOOR_S} s", "#777", "end")]
 svg += [f'<path d="M60 {y(FLOOR_S)}H680" stroke="#777" stroke-dasharray="5 4"/>']
 for row, (colour, name, points) in enumerate(lines):
     places = [(x(rate), y(min(wait, 12))) for rate, wait in points]

@@ -28,6 +28,8 @@ Execution yields to voting, so it also yielded to all else. Work that nobody was
 
 With other work in the background, 602b4d1 also had a run of 1,657. On a quiet machine the whole workload gave **1,251 and 1,263 ms**.
 
+The settings were tried on top of `04d1f6b`, whose name their reports carry.
+
 We defer the checks and do not lower their priority, since a vote may come to need one, and a thread cannot take its niceness back. The leader never defers.
 
 ## A processor without IFMA

@@ -111,8 +111,16 @@ Then 5 of 50000..55000 failed, a few commits after 91ae1f6. Two are further down
 
 Seeds 60000..61500 then all passed at bec5645, and 70000..70700 at 6c4b17d; 44 of them had 64 witnesses.
 
+Of about 6,000 from 100000 on, at 2ab52e6, three failed. Two were honest keys that **voted twice**; neither forked the world:
+
+| Seed | Cause | Fix |
+| --- | --- | --- |
+| 103284 | A bit flipped in the length of a log entry. That hid all that was written after it, and 25 s later a blackout showed that the synced votes were gone. | The reader tries each length that is one bit away. Two flips in one length still hide the rest of a segment. |
+| 104533 | Peers kept a witness's last 8 votes. While terms failed in a row, votes to nullify pushed out one that a rollback had erased. | They keep 40. That is still a bound: some fifteen failed terms. |
+
 ## Still open
 
+- **232 and 100114**, at 2ab52e6: a witness signs again 2.8 and 0.9 s over its allowance. The first has links of 743 ms. Neither was diagnosed.
 - **2150:** three equivocating leaders in a row, at 500 ms each, and then a fetch of a forked batch. It took 3.9 s, and now 2,094 ms, or on some commits just under 2 s.
 - **45291:** after a minute away, on links of 934 ms, a witness votes again only after 11 s, or 14 s at 6c4b17d. Fetching and replaying 100 ticks takes 8 to 10 of them.
 - 1977 and 7250 failed on time at bc0a32a, have passed since, and were never diagnosed.
