@@ -120,6 +120,12 @@ Of about 6,000 from 100000 on, at 2ab52e6, three failed. Two were honest keys th
 
 ## Still open
 
+Of [10,000 new seeds at 6676c14](../bench/results/sim/2027-01-01-6676c14.json), 9,996 pass, 200 of them with 64 witnesses, in 104 simulated hours.
+81 had late ticks on slow links and 1 for four faulty leaders, the two known misses, and 82 had an unnoticed forgetter. The four that fail come first:
+
+- **200429:** a key voted both to nullify and to finalize one view. It was rolled back while all its peers restarted, which is the stated limit. We think that the check
+  does not see the halt, because clocks 7.5 s ahead had certified its ticks in advance. The check was left as it is, so the seed fails.
+- **204648, 205888:** a witness signs again 1.4 and 0.5 s over its allowance. **209091:** a tick of 2,076 ms. None was diagnosed.
 - **232 and 100114**, at 2ab52e6: a witness signs again 2.8 and 0.9 s over its allowance. The first has links of 743 ms. Neither was diagnosed.
 - **2150:** three equivocating leaders in a row, at 500 ms each, and then a fetch of a forked batch. It took 3.9 s, and now 2,094 ms, or on some commits just under 2 s.
 - **45291:** after a minute away, on links of 934 ms, a witness votes again only after 11 s, or 14 s at 6c4b17d. Fetching and replaying 100 ticks takes 8 to 10 of them.
