@@ -26,6 +26,8 @@ class Evidence:
         self.fates = []  # (action, fate, tick)
         self.pending = []  # (action, event)
         self.refusals = []  # (action's id, reason, event)
+        self.finalities = []  # (reason, whether it was called final, event)
+        self.views = []  # (citizen, tick, the centre's scene if there were surroundings, event), unless the id was proved vacant
         self.claims = []
         self.history = defaultdict(dict)  # by node and tick: (inputs, receipts by citizen)
         self.citizen_of, self.scenes_held = {}, defaultdict(dict)
@@ -65,8 +67,9 @@ class Evidence:
         match decode(protocol.read_reply, bytes.fromhex(event["frame"])):
             case protocol.Status(newest):
                 self.claim(event, newest, "the stream's Status")
-            case protocol.Refusal(action, reason, _):
+            case protocol.Refusal(action, reason, is_final):
                 self.refusals.append((action, reason, event))
+                self.finalities.append((reason, is_final, event))
             case protocol.Update() as update:
                 self.read_update(update, event)
 
@@ -84,12 +87,16 @@ class Evidence:
         if update.surroundings:
             self.scenes_held[client] = update.surroundings.verify(held, self.founding["world"]["areas_per_side"], header)
             require(update.record or (held and not receipts), "an update without the record that is due")
+            self.views.append((citizen, header.tick, self.scenes_held[client][protocol.area_index(*update.surroundings.centre)], event))
+        elif not update.record or update.record.record:
+            self.views.append((citizen, header.tick, None, event))
 
     def read_http(self, event):
         answer, path = event["answer"], event["path"].split("/")[2:]
         if event["status"] >= 400:
             if path == ["actions"]:
                 self.refusals.append((bytes.fromhex(event["action"]), answer["error"], event))
+                self.finalities.append((answer["error"], answer["final"], event))
             return
         match path:
             case ["status"] if answer["ready"]:
@@ -110,6 +117,10 @@ class Evidence:
                 proof = decode(EntityProof.read, bytes.fromhex(answer["proof"]))
                 self.records.append((int(citizen), header.tick, proof.verify(int(citizen), header)))
                 self.claim(event, header.tick, "/v1/entities")
+            case ["entities", entity, "pages", number]:
+                header = self.saw(Certificate.from_json(answer["certificate"]), event)
+                decode(protocol.PageProof.read, bytes.fromhex(answer["proof"])).verify(int(entity), int(number), header)
+                self.claim(event, header.tick, "a page")
             case ["fate", action]:
                 self.read_fate(decode(Action.read, bytes.fromhex(action)), answer, event)
             case ["peer", "history"]:

@@ -4,9 +4,11 @@ from collections import Counter, defaultdict
 
 import game
 import signatures
-from protocol import Invalid, boundary, first_header
+from protocol import FINAL_REFUSALS, Invalid, boundary, first_header, scene_entries
 
 PY_ECC_SAMPLE = 3
+ALLOWANCE_S, ALLOWANCE_AFTER_A_HARMED_DISK_S = 10, 20  # without their share for the state's size, which is small here
+LONG_LIFE_S = 40
 
 
 def attempt(where, verify, *arguments):
@@ -123,7 +125,7 @@ def true_refusals(e):
     """A final refusal is true, and its action does not apply afterwards."""
     actions = {action.id(): action for action in e.signed}
     for action_id, reason, event in e.refusals:
-        if reason not in ("malformed", "oversized", "other_world", "forged", "expired", "number_used"):
+        if reason not in FINAL_REFUSALS:
             continue
         is_true = False
         if action := actions.get(action_id):
@@ -156,9 +158,63 @@ def on_time(e):
         yield 0 <= delay <= 2, f"tick {tick} came {delay:.3f} s after its boundary"
 
 
+def in_allowance(e):
+    """All are ready and on the clock 10 s after a fault's end, or 20 s if a disk was harmed."""
+    harms = [event["at"] for event in e.events["fault"] if event["fault"] in ("wipe", "roll back", "damage")]
+    for story in e.events["story"]:
+        allowance = ALLOWANCE_AFTER_A_HARMED_DISK_S if any(story["began"] <= at <= story["mended"] for at in harms) else ALLOWANCE_S
+        took = story["at"] - story["mended"]
+        yield took <= allowance, f"after {story['name']} all were ready in {took:.1f} s"
+
+
+def gets_through(e):
+    """An honest action with a long life, sent again until it has a fate, does not expire."""
+    for action, event in e.signed.items():
+        if not event["forged"] and boundary(e.founding, action.expiry) - event["at"] > LONG_LIFE_S:
+            yield e.fate(action)[0] != "expired", f"action {action.id().hex()}, signed at {event['at']:.3f}, expired"
+
+
+def never_back(e):
+    """A node never gives an older tick as its newest than it had given before it was asked."""
+    for node in e.starts:
+        claims = [claim for claim in e.claims if claim.node == node]
+        answered, newest = sorted(claims, key=lambda claim: -claim.at), None
+        for claim in sorted(claims, key=lambda claim: claim.asked):
+            while answered and answered[-1].at < claim.asked:
+                earlier = answered.pop()
+                if not newest or earlier.tick > newest.tick:
+                    newest = earlier
+            if newest:
+                yield claim.tick >= newest.tick, (f"node {node} at {claim.at:.3f} gave tick {claim.tick} in {claim.how}, "
+                                                  f"after {newest.tick} at {newest.at:.3f} in {newest.how}")
+
+
+def final_is_certified(e):
+    """Only the six final reasons are called final, and none rests on a tick that a halt has kept from being certified."""
+    for reason, is_final, event in e.finalities:
+        yield is_final == (reason in FINAL_REFUSALS), f"node {event['node']} at {event['at']:.3f} gave {reason} with final = {is_final}"
+    actions, halted = {action.id(): action for action in e.signed}, e.spans("halted")
+    for action_id, reason, event in e.refusals:
+        if reason in ("expired", "number_used") and (action := actions.get(action_id)):
+            tick = action.expiry if reason == "expired" else e.fate(action)[1] or action.expiry
+            yield not any(began < boundary(e.founding, tick) and began < event["at"] < ended for began, ended in halted), (
+                f"node {event['node']} at {event['at']:.3f}, in a halt, refused {action_id.hex()} as {reason} by tick {tick}")
+
+
+def in_sight(e):
+    """A citizen's surroundings are centred on it, and come with every tick that is under six ticks old."""
+    for citizen, tick, scene, event in e.views:
+        where = f"node {event['node']} at {event['at']:.3f} gave citizen {citizen} tick {tick}"
+        if scene is None:
+            age = event["at"] - boundary(e.founding, tick)
+            yield event["at"] >= boundary(e.founding, tick + 6), f"{where} without surroundings, {age:.2f} s after its boundary"
+        else:
+            yield citizen * 256 in scene_entries(scene), f"{where} with a centre that does not list it"
+
+
 UNTIMED = [certified, proved, no_fork, halts, in_order, never_lost, catches_up_first, at_most_once, one_fate, effects_once,
            true_refusals, replays, recovers]
-ALL = UNTIMED + [on_time]
+ALL = UNTIMED + [on_time, in_allowance, gets_through, never_back, final_is_certified, in_sight]
 
 
 def judge(promise, evidence):

@@ -10,6 +10,7 @@ EMPTY = bytes(32)
 LIFE_TICKS = 100
 REFUSALS = ("malformed oversized other_world forged expired number_used too_early "
             "unauthorised over_allowance duplicate busy not_ready").split()
+FINAL_REFUSALS = REFUSALS[:6]
 
 
 class Invalid(Exception):
@@ -181,6 +182,17 @@ class EntityProof(namedtuple("EntityProof", "record pages proof")):
         return self.record
 
 
+class PageProof(namedtuple("PageProof", "entity hashes page")):
+    @staticmethod
+    def read(r):
+        return PageProof(EntityProof.read(r), r.list(Reader.hash), r.bytes())
+
+    def verify(self, entity, number, header):
+        self.entity.verify(entity, header)
+        require(H("pages", b"".join(self.hashes)) == self.entity.pages, "the pages' hashes are not the entity's")
+        require(self.hashes[number:number + 1] == [H("page", self.page)], "a page has another hash")
+
+
 # Scenes
 
 def scene_entries(data):
@@ -197,11 +209,15 @@ def apply_delta(scene, delta):
     return b"".join(pack("<IB", key, len(sight)) + sight for key, sight in sorted(entries.items()) if sight)
 
 
+def area_index(x, y):
+    return sum((x >> k & 1) << 2 * k | (y >> k & 1) << 2 * k + 1 for k in range(8))
+
+
 @cache
 def areas_around(centre, areas_per_side):
     """Their leaf indices, rising."""
     xs, ys = ([v for v in (c - 1, c, c + 1) if 0 <= v < areas_per_side] for c in centre)
-    return sorted(sum((x >> k & 1) << 2 * k | (y >> k & 1) << 2 * k + 1 for k in range(8)) for x in xs for y in ys)
+    return sorted(area_index(x, y) for x in xs for y in ys)
 
 
 class Surroundings(namedtuple("Surroundings", "centre scenes proof")):

@@ -11,7 +11,7 @@ from contextlib import asynccontextmanager, suppress
 
 from clients import UNREACHABLE
 from protocol import boundary
-from world import ADMIN_PORT
+from world import ADMIN_PORT, rot, tear
 
 STUCK_AFTER_S = 90  # only so that a run ends
 
@@ -195,6 +195,61 @@ async def leader_killed_and_the_next_paused(stage, world):
     world.resume(second)
 
 
+async def every_disk_harmed_in_turn(stage, world):
+    """Each pair goes the moment that the last is ready, so the mended must carry the quorum. In the end no disk is untouched."""
+    assert stage.spare == 2, "this needs the full run's 7 witnesses"
+    order = await stage.victims(len(world.witnesses))
+    swapped, rotten, torn, rotten_alive = order[:2], order[2:4], order[4:6], [order[6], world.follower]
+    await stage.ticks(4)
+    players = {event["citizen"] for event in world.record if event["kind"] == "hello"} - {None}
+    things = range(world.founding["world"]["citizen_slots"], world.founding["world"]["citizen_slots"] + 20000, 41)
+    paths = [f"/v1/entities/{entity}/pages/0" for entity in [*sorted(players), *things]]
+    paths = [path for path in paths if await stage.http.ask(world.follower, path)]
+    assert paths, "no entity has a page"
+
+    async def serve_and_certify(nodes):
+        async def gives_all_pages(node):
+            missing = list(paths)
+
+            async def has_given_all():
+                missing[:] = [path for path in missing if not await stage.http.ask(node, path)]
+                return not missing
+            await stage.until(f"node {node} did not give every page", has_given_all)
+        await asyncio.gather(stage.ticks(4), *map(gives_all_pages, nodes))
+
+    async def mend(what, began):
+        mended = time.time()
+        await stage.recover()
+        world.note("story", name=f"every_disk_harmed_in_turn: {what}", began=began, mended=mended)
+
+    began = time.time()
+    await world.kill(*swapped, gently=True)
+    for node in swapped:
+        world.wipe(node, ["log", "archive"])
+    world.swap_states(*swapped)
+    world.start(*swapped)
+    await mend("another's state", began)
+
+    for nodes, harm, last in ((rotten, rot, swapped), (torn, tear, rotten)):
+        began = time.time()
+        await world.kill(*nodes)
+        await serve_and_certify(last)
+        for node in nodes:
+            world.damage(node, harm, stage.chance)
+        world.start(*nodes)
+        await mend(harm.__name__, began)
+
+    began = time.time()
+    for node in rotten_alive:
+        world.damage(node, rot, stage.chance)
+    await serve_and_certify(torn + rotten_alive)
+    await mend("rot while running", began)
+
+    await world.kill(*swapped)
+    await stage.ticks(6)
+    world.start(*swapped)
+
+
 # Without a quorum
 
 async def split_with_no_quorum(stage, world):
@@ -330,7 +385,7 @@ FULL = [
     split_with_no_quorum, too_many_paused, wiped_witness_would_complete_the_quorum, rolled_back_witness_would_complete_the_quorum,
     old_and_wiped_meet_the_stale, splits_in_quick_succession, all_killed_and_an_old_disk_returns_first,
     all_killed_and_a_bare_quorum_returns, all_killed_the_instant_a_tick_is_shown, all_killed_and_the_first_to_show_a_tick_return_last,
-    a_third_wiped_at_once, a_third_wiped_meet_the_stale,
+    a_third_wiped_at_once, a_third_wiped_meet_the_stale, every_disk_harmed_in_turn,
 ]
 SHORT = [
     calm, leader_paused, leader_and_follower_wiped, old_disks_return_cut_off, split_with_no_quorum,

@@ -20,6 +20,17 @@ PEER_PORT, PUBLIC_PORT, ADMIN_PORT, FIRST_RELAY_PORT = 17600, 17601, 17602, 1770
 WHOLE_DISK = ("log", "state", "archive")
 
 
+def rot(file, size, chance):
+    """Four spots in a file. In the pages, enough that readers meet some."""
+    for _ in range(size // 32768 if file.name.endswith("/pages") else 4):
+        file.seek(chance.randrange(size - 8))
+        file.write(chance.randbytes(8))
+
+
+def tear(file, size, chance):
+    file.truncate(chance.randrange(size // 2, size))
+
+
 class World:
     def __init__(self, binary, folder, witness_count):
         self.binary, self.folder = binary, folder
@@ -118,12 +129,13 @@ class World:
     def resume(self, *nodes):
         self.send("resume", signal.SIGCONT, nodes)
 
-    async def kill(self, *nodes):
+    async def kill(self, *nodes, gently=False):
         """Afterwards, asks each dead node's disk for the newest tick that it had streamed."""
-        self.send("kill", signal.SIGKILL, nodes)
+        self.send(*(("stop", signal.SIGTERM) if gently else ("kill", signal.SIGKILL)), nodes)
         for node in nodes:
             with self.processes.pop(node) as process:
-                await asyncio.to_thread(process.wait)
+                if (code := await asyncio.to_thread(process.wait)) and gently:
+                    self.note("crash", node=node, code=code)
         for node in nodes:
             if tick := self.shown[node]:
                 await self.examine_disk(node, tick)
@@ -181,6 +193,20 @@ class World:
             shutil.rmtree(now, ignore_errors=True)
             if then.exists():
                 then.rename(now)
+
+    def swap_states(self, a, b):
+        first, second, aside = self.home(a) / "data/state", self.home(b) / "data/state", self.home(a) / "aside"
+        for source, target in ((first, aside), (second, first), (aside, second)):
+            source.rename(target)
+
+    def damage(self, node, harm, chance):
+        """Every file but the folders' labels: a build that cannot read those refuses to start, as docs/operating.md says."""
+        self.note("fault", fault="damage", node=node, how=harm.__name__)
+        for path in sorted((self.home(node) / "data").rglob("*")):
+            with suppress(FileNotFoundError):  # a running node removes files
+                if path.is_file() and path.name != "label" and (size := path.stat().st_size) > 8:
+                    with open(path, "r+b") as file:
+                        harm(file, size, chance)
 
     # The network
 
