@@ -20,6 +20,8 @@ Its reports, the failing ones too, are in `audit/reports/`.
 | 10 | `b34951e` | All were killed when one witness alone had shown tick 93. The other three came back first, were a quorum, and served 92 as the newest. In 1 short run of 3 on two cores | `all_killed_and_the_first_to_show_a_tick_return_last` |
 | 11 | `7fab5bc` | After a heal, one of two wiped witnesses voted again and reported tick 100 while it knew of 106. On its word and a stale peer's, the other served 100 as the newest. In 1 short run of 4 | `a_third_wiped_meet_the_stale` |
 | 12 | `9df388d` | One disk, started alone, had the certificate of the last tick shown and could not execute it. We infer that the cut's finalization was not in its log: that waited for a later vote's sync, and the leader was paused. Now it is synced at once, and a tick that is certified before that waits for its record | a kill just after a tick |
+| 13 | `2ab52e6` | **Open.** A witness that lagged after a pause showed ticks 146 and 147 together and was killed 31 ms later. Its disk had the header of 147, but 38 of its 203 inputs were in no file, so alone it never wrote the record. The others had the tick. 1 disk of 166 | `too_many_paused`, then a kill; seed 1 |
+| 14 | `2ab52e6` | **Open.** Seven ticks came late, the worst by 5.9 s, with five of seven up. After a halt one witness's timeouts stayed at 750% while the others' fell back, and two changes of leader took 3 s each; we infer that the bare quorum waited for it. All had said that they were ready, but it was within the 10 s that the lab allows after a wake. The machine had more work than cores | `too_many_paused`, then two kills; seed 2 |
 
 Finding 1 was a wrong sentence: the certificate and the inputs are on disk, in other files. The check was replaced by one of the corrected
 sentence: a copy of such a disk, started with every peer dead, must write the tick's record. At first it asked less of a follower, which might lack that one tick; a review undid that, and followers now write first.
@@ -32,6 +34,9 @@ must work. The only other choice is to wait for everybody after each restart, so
 **The documents** were enough: hashes, proofs, frames and signatures all worked at the first try. They did not give the order of a citizen's
 receipts, what `ready` means in `/v1/status`, what a running witness answers while cut off, or the limit on old logs. One link was dead.
 `docs/rules.md` did not define "the order of citizens in the tick". It does now, but nobody has executed the rules from it.
+
+**A second auditor**, who had not read the program either, made the pass on `2ab52e6`. It added damaged disks, pages and five checks to the full run;
+none of those found anything. Each new check was seen to fail on doctored facts, once and by hand: `selftest.py` does not cover them.
 
 ## Choices
 
