@@ -20,8 +20,9 @@ Its reports, the failing ones too, are in `audit/reports/`.
 | 10 | `b34951e` | All were killed when one witness alone had shown tick 93. The other three came back first, were a quorum, and served 92 as the newest. In 1 short run of 3 on two cores | `all_killed_and_the_first_to_show_a_tick_return_last` |
 | 11 | `7fab5bc` | After a heal, one of two wiped witnesses voted again and reported tick 100 while it knew of 106. On its word and a stale peer's, the other served 100 as the newest. In 1 short run of 4 | `a_third_wiped_meet_the_stale` |
 | 12 | `9df388d` | One disk, started alone, had the certificate of the last tick shown and could not execute it. We infer that the cut's finalization was not in its log: that waited for a later vote's sync, and the leader was paused. Now it is synced at once, and a tick that is certified before that waits for its record | a kill just after a tick |
-| 13 | `2ab52e6` | **Open.** A witness that lagged after a pause showed ticks 146 and 147 together and was killed 31 ms later. Its disk had the header of 147, but 38 of its 203 inputs were in no file, so alone it never wrote the record. The others had the tick. 1 disk of 166 | `too_many_paused`, then a kill; seed 1 |
-| 14 | `2ab52e6` | **Open.** Seven ticks came late, the worst by 5.9 s, with five of seven up. After a halt one witness's timeouts stayed at 750% while the others' fell back, and two changes of leader took 3 s each; we infer that the bare quorum waited for it. All had said that they were ready, but it was within the 10 s that the lab allows after a wake. The machine had more work than cores | `too_many_paused`, then two kills; seed 2 |
+| 13 | `2ab52e6` | A witness that lagged after a pause showed ticks 146 and 147 together and was killed 31 ms later. Its disk had the header of 147, but 38 of its 203 inputs were in no file, so alone it never wrote the record. The others had the tick. 1 disk of 166. Fixed in `6676c14`: a tick is shown only once the batches fetched for it are synced too. One full run on it, seed 1, found none in 75 disks, which is too few to prove the fix | `too_many_paused`, then a kill; seed 1 |
+| 14 | `2ab52e6` | **Open.** Seven ticks came late, the worst by 5.9 s, with five of seven up. After a halt one witness's timeouts stayed at 750% while the others' fell back, and two changes of leader took 3 s each; we infer that the bare quorum waited for it. All had said that they were ready, but it was within the 10 s that the lab allows after a wake. The machine had more work than cores. Not fixed in `6676c14`: with seed 1 none of 205 ticks was late (at most 0.73 s), but seed 2 was not run | `too_many_paused`, then two kills; seed 2 |
+| 15 | `6676c14` | **Open.** A follower, wiped and started 2.6 s before, gave two citizens tick 100 without surroundings, 3.4 and 3.5 s after its boundary. `docs/protocol.md` says that a tick under six ticks old (3.6 s) cannot be from history. We infer that it had that tick only as history. 2 of 25,754 cases; no answer was false | `follower_returns_while_a_minority_is_behind`; seed 1 |
 
 Finding 1 was a wrong sentence: the certificate and the inputs are on disk, in other files. The check was replaced by one of the corrected
 sentence: a copy of such a disk, started with every peer dead, must write the tick's record. At first it asked less of a follower, which might lack that one tick; a review undid that, and followers now write first.
