@@ -26,7 +26,7 @@ Execution yields to voting, so it also yielded to all else. Work that nobody was
 | huge pages and long scheduler slices for execution | 243 | 493 | 1,307 | no |
 | huge pages and `SCHED_IDLE` for execution | 269 | 514 | 1,305 | no |
 
-With other work in the background, 602b4d1 also had a run of 1,657. On a quiet machine the whole workload gave **1,251 and 1,263 ms**.
+With other work in the background, 602b4d1 also had a run of 1,657. On a quiet machine the whole workload gave **1,251, 1,263 and 1,272 ms**, and 1,679 in a run that came straight after a large build.
 
 The settings were tried on top of `04d1f6b`, whose name their reports carry.
 
