@@ -222,7 +222,9 @@ fn good_entries(segment: Segment, mut bytes: Bytes) -> Vec<Bytes> {
             bytes.get(..*length).is_some_and(|body| checksum(segment, offset, body) == stored)
         };
         // A bit that flips in a length would hide every later entry, also those still to be written.
-        let flipped = (0..u32::BITS).map(|bit| length ^ 1 << bit);
+        // Zeros are no entry, and to search at each of them would take time by the square.
+        let bit_count = if stored == 0 { 0 } else { u32::BITS };
+        let flipped = (0..bit_count).map(|bit| length ^ 1 << bit);
         let good = [length].into_iter().chain(flipped).map(|it| it as usize).find(fits);
         let body = bytes.split_to(good.unwrap_or(length as usize).min(bytes.len()));
         offset += 12 + body.len();
