@@ -1,0 +1,87 @@
+//! Signing the state hashes that a quorum previewed, and adding signatures up to certificates.
+
+use super::{Event, Running};
+use crate::{
+    attester::{Assembled, Comparison},
+    life::{blocking, promises::Promise},
+};
+use hollowmere_network::Runtime;
+use hollowmere_ordering::{Millis, Standing};
+use hollowmere_protocol::{Attestation, Certified};
+
+const EXECUTE_AGAIN_MS: Millis = 2_000;
+
+impl<E: Runtime> Running<'_, E> {
+    pub(super) fn attest(&mut self, now: Millis) {
+        let next = self.pipeline.base_tick() + 1;
+        let Some(seat) = &mut self.life.seat else { return };
+        let voice = &mut seat.voice;
+        let overdue = |ms| now >= self.moved_at.max(self.life.founding.boundary_ms(next)) + ms;
+        if seat.status.borrow().standing == Standing::Voting
+            && voice.has_recalled()
+            && self.stopped.is_none()
+        {
+            let attestations = voice.attester.poll_sign(&voice.syncing);
+            if !attestations.is_empty() {
+                voice.syncing.extend(attestations.iter().map(|attestation| attestation.tick));
+                let (events, promises) =
+                    (self.events.clone(), attestations.clone().into_iter().map(Promise::Signed));
+                self.life.promises.record(promises, move || {
+                    _ = events.send(Event::AttestationsSynced(attestations))
+                });
+            }
+        }
+        while self.assembly_count < self.life.config.threads.count()
+            && let Some(assembly) = voice.attester.poll_assembly()
+        {
+            let founding = self.life.founding.clone();
+            self.assembly_count += 1;
+            self.work.push(blocking(&self.life.context, move || {
+                Event::Assembled(assembly.run(&founding))
+            }));
+        }
+        let saved = &self.recent.newest().expect("there is always one").certified;
+        // On an empty or old disk all that it knows is hearsay, which must not reassure others.
+        let hearsay =
+            (!seat.status.borrow().remembers).then(|| Certified::of_founding(&self.life.founding));
+        // One that was wiped may vote while it knows of ticks that it lacks, but must not speak for them.
+        let is_behind = !self.recent.current && Some(saved.tick()) < *self.life.known.borrow();
+        let whole = saved.tick() >= self.life.shown_before && (hearsay.is_some() || !is_behind);
+        voice.poll_send(hearsay.as_ref().unwrap_or(saved), whole, overdue(700), now);
+
+        let disputed = voice.attester.comparison(next) == Comparison::Disputed;
+        if disputed
+            && overdue(EXECUTE_AGAIN_MS / 2)
+            && now.abs_diff(self.executed_again_at) >= EXECUTE_AGAIN_MS
+        {
+            tracing::warn!(tick = next, "no state hash has a quorum of previews: executing again");
+            self.executed_again_at = now;
+            voice.attester.handle_undone(next);
+            let first = self.pipeline.undo_from(next).map(|run| run.executed);
+            self.pipeline.take_undone();
+            self.doubted = self.doubted.take().or(first);
+            return self.execute();
+        }
+        let tick = self.pipeline.executed_tick();
+        if voice.attester.comparison(tick) == Comparison::Agreed {
+            self.stamp(tick, now, |stages| &mut stages.compared);
+        }
+    }
+
+    pub(super) fn handle_attested(&mut self, attestations: Vec<Attestation>, now: Millis) {
+        for attestation in attestations {
+            self.stamp(attestation.tick, now, |stages| &mut stages.attested);
+            self.attested = self.attested.max(attestation.tick);
+            self.life.seat.iter_mut().for_each(|seat| seat.voice.attest(attestation));
+        }
+    }
+
+    pub(super) fn handle_assembled(&mut self, assembled: Assembled) {
+        self.assembly_count -= 1;
+        self.life.seat.iter_mut().for_each(|seat| seat.voice.attester.handle_assembled(&assembled));
+        assembled
+            .certified
+            .into_iter()
+            .for_each(|certified| self.pipeline.handle_certificate(certified));
+    }
+}

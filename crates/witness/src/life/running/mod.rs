@@ -1,0 +1,229 @@
+//! A tick's way through a witness: execute, preview, sign, assemble, save, show.
+//!
+//! This file holds the loop and its state. Each turn of it goes through the files beside it.
+
+mod attest;
+mod execute;
+mod show;
+mod steer;
+
+use super::{
+    Error, Life, Stranded,
+    feeds::Fed,
+    keeper::{Keep, Keeper},
+};
+use crate::{
+    Recent, SavedTick, Stages,
+    attester::Assembled,
+    pace::Pace,
+    pipeline::{Done, Pipeline, Run},
+};
+use commonware_macros::select;
+use commonware_runtime::Handle;
+use futures::{StreamExt, stream::FuturesUnordered};
+use hollowmere_network::{Channel, Runtime, watch};
+use hollowmere_ordering::{self as ordering, Agenda, Millis};
+use hollowmere_protocol::{Attestation, Certified, Founding, Tick};
+use hollowmere_state::{Executed, Snapshot};
+use std::{collections::BTreeSet, future::pending, sync::Arc, time::Duration};
+use tokio::sync::mpsc;
+
+enum Event {
+    Executed(Done),
+    Assembled(Assembled),
+    AttestationsSynced(Vec<Attestation>),
+    CertificatesSynced(Vec<(Run, Certified)>),
+}
+
+struct Running<'a, E> {
+    life: &'a mut Life<E>,
+    pipeline: Pipeline,
+    agenda: Arc<Agenda>,
+    recent: Recent,
+    /// Results of blocking work and of syncs. Each is asked for a bounded number of times.
+    events: mpsc::UnboundedSender<Event>,
+    work: FuturesUnordered<Handle<Event>>,
+    executing: bool,
+    assembly_count: usize,
+    keep: mpsc::UnboundedSender<Keep>,
+    kept: watch::Receiver<Tick>,
+    feed: Option<(Handle<()>, mpsc::Receiver<Fed>)>,
+    /// Ticks that came from its own history, and need not be written there again.
+    local: BTreeSet<Tick>,
+    /// Saved ticks whose inputs no vote of its own has synced. They are shown once history has them.
+    withheld: BTreeSet<Tick>,
+
+    /// When the base last moved, and since when it has known of a certified tick beyond it.
+    moved_at: Millis,
+    unsettled_since: Option<Millis>,
+    /// Since when such a tick has been within reach, too.
+    behind_since: Option<Millis>,
+    executed_again_at: Millis,
+    /// Its first result for the tick after the base, if it has since come to doubt it.
+    doubted: Option<Arc<Executed>>,
+    diverged: bool,
+    stopped: Option<String>,
+    serving: Pace,
+    voting: Pace,
+    attested: Tick,
+}
+
+/// Runs until the state at hand will not do.
+pub async fn run<E: Runtime>(life: &mut Life<E>, snapshot: Snapshot) -> Result<Stranded, Error> {
+    let (world, certified) = snapshot.into_parts();
+    let tick = certified.tick();
+    let (keep, work) = mpsc::unbounded_channel();
+    let (kept_sender, kept) = watch::channel(tick);
+    let checkpoint_ticks = life.config.checkpoint_ticks.max(1);
+    let keeper = Keeper {
+        history: life.history.clone(),
+        store: life.store.clone(),
+        leisure: life.config.leisure.clone(),
+        checkpoint_ticks,
+        // At a random point, so that the witnesses do not all write at once.
+        next_checkpoint: tick + 1 + life.context.next_u64() % checkpoint_ticks,
+        work,
+        kept: kept_sender,
+    };
+    let mut keeper = life.context.child("keeper").spawn(|context| keeper.run(context));
+    life.snapshots.offer(world.clone(), certified.clone());
+    life.learn(tick);
+    life.seat.iter_mut().for_each(|seat| seat.voice.handle_new_base(tick));
+    let first = SavedTick {
+        certified: certified.clone(),
+        world: world.clone(),
+        executed: None,
+        stages: Stages::default(),
+    };
+    let (events, mut inbox) = mpsc::unbounded_channel();
+    let now = ordering::now(&life.context);
+    let agenda = life.agenda.borrow_and_update().clone();
+    let mut pipeline = Pipeline::new(world, certified);
+    life.shown.drain(..).for_each(|certified| pipeline.handle_certificate(certified));
+    let mut running = Running {
+        pipeline,
+        agenda,
+        life,
+        recent: Recent { ticks: [Arc::new(first)].into(), current: false },
+        events,
+        work: FuturesUnordered::new(),
+        executing: false,
+        assembly_count: 0,
+        keep,
+        kept,
+        feed: None,
+        local: BTreeSet::new(),
+        withheld: BTreeSet::new(),
+        moved_at: now,
+        unsettled_since: None,
+        behind_since: None,
+        executed_again_at: 0,
+        doubted: None,
+        diverged: false,
+        stopped: None,
+        serving: Pace::default(),
+        voting: Pace::default(),
+        attested: 0,
+    };
+    running.show();
+    let stranded = select! {
+        result = &mut keeper => return Err(result?.expect_err("its sender is still here")),
+        stranded = running.run(&mut inbox) => stranded?,
+    };
+    running.stop_feed();
+    // A checkpoint that is still being written must not land on top of the download.
+    drop(running);
+    keeper.await??;
+    Ok(stranded)
+}
+
+impl<E: Runtime> Running<'_, E> {
+    async fn run(
+        &mut self,
+        synced: &mut mpsc::UnboundedReceiver<Event>,
+    ) -> Result<Stranded, Error> {
+        let inbox = self.life.seat.as_ref().map(|seat| seat.inbox.clone());
+        let mut chores_at = 0;
+        loop {
+            let now = ordering::now(&self.life.context);
+            for _ in 0..64 {
+                let Some(certified) = self.life.hear(now) else { break };
+                certified
+                    .into_iter()
+                    .for_each(|certified| self.pipeline.handle_certificate(certified));
+            }
+            if let Some(stranded) = self.settle(now).or_else(|| self.steer(now)) {
+                return Ok(stranded);
+            }
+            self.execute();
+            self.attest(now);
+            self.publish_progress(now);
+            if now.abs_diff(chores_at) >= 100 {
+                chores_at = now;
+                self.publish_status(now);
+            }
+
+            let wants_records = self.pipeline.wants_records();
+            let fed =
+                self.feed.as_mut().filter(|_| wants_records).map(|(_, records)| records.recv());
+            let working = (!self.work.is_empty()).then(|| self.work.next());
+            let event = select! {
+                event = synced.recv() => event,
+                result = or_never(working) => result.transpose()?,
+                _ = self.life.agenda.changed() => {
+                    self.agenda = self.life.agenda.borrow_and_update().clone();
+                    None
+                },
+                _ = or_never((!self.withheld.is_empty()).then(|| self.kept.changed())) => {
+                    self.show();
+                    None
+                },
+                fed = or_never(fed) => {
+                    match fed {
+                        Some(fed) => self.handle_fed(fed),
+                        None => self.stop_feed(),
+                    }
+                    None
+                },
+                () = or_never(inbox.as_ref().map(|inbox| inbox.ready(Channel::Attestations))) => None,
+                () = self.life.context.sleep(Duration::from_millis(100)) => None,
+            };
+            let now = ordering::now(&self.life.context);
+            match event {
+                Some(Event::Executed(done)) => {
+                    if let Some(stranded) = self.handle_executed(done).await? {
+                        return Ok(stranded);
+                    }
+                }
+                Some(Event::Assembled(assembled)) => self.handle_assembled(assembled),
+                Some(Event::AttestationsSynced(attestations)) => {
+                    self.handle_attested(attestations, now)
+                }
+                Some(Event::CertificatesSynced(ticks)) => self.handle_saved(ticks, now),
+                None => {}
+            }
+        }
+    }
+
+    fn stamp(
+        &mut self,
+        tick: Tick,
+        now: Millis,
+        stage: impl FnOnce(&mut Stages) -> &mut Option<i64>,
+    ) {
+        if let Some(run) = self.pipeline.run_mut(tick) {
+            stage(&mut run.stages).get_or_insert(since_boundary(&self.life.founding, tick, now));
+        }
+    }
+}
+
+fn since_boundary(founding: &Founding, tick: Tick, now: Millis) -> i64 {
+    now.wrapping_sub(founding.boundary_ms(tick)) as i64
+}
+
+async fn or_never<F: Future>(future: Option<F>) -> F::Output {
+    match future {
+        Some(future) => future.await,
+        None => pending().await,
+    }
+}

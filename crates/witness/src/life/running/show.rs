@@ -1,0 +1,132 @@
+//! What leaves the loop: saved ticks for players and history, progress for ordering, and status.
+
+use super::{Running, since_boundary};
+use crate::{
+    Phase, Recent, SavedTick, Stages,
+    life::{keeper::Keep, voice::Informed},
+    pipeline::Run,
+};
+use hollowmere_network::Runtime;
+use hollowmere_ordering::{Millis, Progress, Standing};
+use hollowmere_protocol::{Certified, Tick};
+use std::sync::Arc;
+
+/// Batches are kept a little beyond need, for peers that are just behind.
+const SPARE_TICKS: Tick = 16;
+
+impl<E: Runtime> Running<'_, E> {
+    /// Their certificates are on the disk, so players may see them.
+    pub(super) fn handle_saved(&mut self, ticks: Vec<(Run, Certified)>, now: Millis) {
+        let ordering =
+            self.life.seat.as_ref().map(|seat| *seat.status.borrow()).unwrap_or_default();
+        for (Run { executed, inputs, stages, from_cut, tentative }, certified) in ticks {
+            let tick = certified.tick();
+            let saved = Some(since_boundary(&self.life.founding, tick, now));
+            let stages = Stages {
+                saved,
+                spread_ms: ordering.spread_ms,
+                check_ms: ordering.check_ms,
+                ..stages
+            };
+            self.life.snapshots.offer(executed.world.clone(), certified.clone());
+            let saved = Arc::new(SavedTick {
+                certified,
+                world: executed.world.clone(),
+                executed: Some(executed),
+                stages,
+            });
+            self.recent.ticks.push_back(saved.clone());
+            let is_full = self.recent.ticks.len() > Recent::TICKS_MAX;
+            let expired = self.recent.ticks.pop_front_if(|_| is_full);
+            let inputs = (!self.local.remove(&tick)).then_some(inputs);
+            let is_final_cut = from_cut && tentative.is_none() && self.agenda.is_synced(tick);
+            if inputs.is_some() && !(is_final_cut && ordering.standing == Standing::Voting) {
+                self.withheld.insert(tick);
+            }
+            let _ = self.keep.send(Keep { saved, inputs, expired });
+        }
+        self.local = self.local.split_off(&self.saved_tick());
+        self.show();
+    }
+
+    pub(super) fn show(&mut self) {
+        self.withheld = self.withheld.split_off(&(*self.kept.borrow_and_update() + 1));
+        let mut shown = self.recent.clone();
+        shown.ticks.retain(|saved| saved.certified.tick() <= self.shown_tick());
+        if shown.ticks.is_empty() {
+            shown.ticks = self.life.outlets.recent.borrow().ticks.clone();
+        }
+        self.life.outlets.recent.send_replace(Arc::new(shown));
+    }
+
+    fn shown_tick(&self) -> Tick {
+        self.withheld.first().map_or(self.saved_tick(), |first| first - 1)
+    }
+
+    fn saved_tick(&self) -> Tick {
+        self.recent.newest().expect("there is always one").certified.tick()
+    }
+
+    pub(super) fn publish_progress(&mut self, now: Millis) {
+        let known = self.life.known();
+        let informed = match &mut self.life.seat {
+            Some(seat) => seat.voice.poll_informed(known),
+            // A follower's sources may be as stale as its own disk, so it must see the world move.
+            None => Informed {
+                to_vote: false,
+                to_serve: self.life.founding.boundary_ms(known) > self.life.started_at,
+            },
+        };
+        let current = informed.to_serve
+            && self.shown_tick() >= self.life.shown_before
+            && self.serving.poll(self.shown_tick(), known, now)
+            && self.stopped.is_none();
+        if std::mem::replace(&mut self.recent.current, current) != current {
+            self.show();
+        }
+        // Cheats could certify a tick and leave the one before it open. Executing is then enough to vote.
+        let executed = self.pipeline.executed_tick();
+        let goal = if executed >= known { known } else { self.life.within_reach(now) };
+        let caught_up = informed.to_vote && self.voting.poll(executed, goal, now);
+        let saved = self.pipeline.base_tick();
+        let progress = Progress {
+            saved,
+            needed_after: saved.max(self.life.history.newest()),
+            keep_after: self.kept.borrow().saturating_sub(SPARE_TICKS),
+            caught_up,
+        };
+        self.life.progress.send_if_modified(|old| std::mem::replace(old, progress) != progress);
+    }
+
+    pub(super) fn publish_status(&mut self, now: Millis) {
+        self.life.promises.forget_through(*self.kept.borrow());
+        let next = self.pipeline.base_tick() + 1;
+        let halted = now >= self.moved_at.max(self.life.founding.boundary_ms(next)) + 2_500;
+        let ordering = self.life.seat.as_ref().map(|seat| *seat.status.borrow());
+        let phase = match (&self.stopped, ordering.map(|ordering| ordering.standing)) {
+            (Some(why), _) => Phase::Stopped(why.clone()),
+            _ if self.diverged => Phase::Diverged,
+            (_, Some(Standing::Twin)) => Phase::Twin,
+            (_, Some(Standing::Forgot)) => Phase::Forgot,
+            _ if self.life.known() >= next && !self.recent.current => Phase::CatchingUp,
+            _ if halted && self.doubted.is_some() => Phase::SplitVote,
+            _ if halted => Phase::NoQuorum,
+            (_, Some(Standing::Joining)) => Phase::Joining,
+            (_, Some(Standing::Voting)) => Phase::Signing,
+            (_, None) if self.recent.current => Phase::Following,
+            (_, None) => Phase::CatchingUp,
+        };
+        self.life.outlets.status.send_modify(|status| {
+            if status.phase != phase {
+                tracing::info!(tick = next - 1, "now {phase:?}");
+            }
+            status.phase = phase;
+            status.leader = ordering.map(|ordering| ordering.leader);
+            status.ordered = ordering.map_or(next - 1, |ordering| ordering.ordered);
+            (status.executed, status.saved) = (self.pipeline.executed_tick(), self.saved_tick());
+            status.attested = status.attested.max(self.attested);
+            status.peers =
+                self.life.seat.as_ref().map_or(Vec::new(), |seat| seat.voice.peer_statuses(now));
+        });
+    }
+}
