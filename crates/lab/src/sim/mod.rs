@@ -53,6 +53,9 @@ pub struct Args {
     /// Leave out the seeds that draw a larger committee.
     #[arg(long, default_value_t = 64, value_name = "COUNT")]
     witnesses_max: usize,
+    /// Leave out the seeds that draw a shorter round trip.
+    #[arg(long, default_value_t = 0.0, value_name = "MS")]
+    round_trip_min: f64,
     /// How many seeds to run side by side. By default, one for each core.
     #[arg(long)]
     threads: Option<usize>,

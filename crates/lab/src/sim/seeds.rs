@@ -9,7 +9,7 @@ use serde::Serialize;
 use super::{Args, Played, draw, facts, keep, play};
 use crate::{
     bots::record::Record,
-    check::{self, Audit, Evidence, Promise, Report, TickPoint},
+    check::{self, Audit, Evidence, Promise, RecoveryReport, Report, TickPoint},
     run,
     schedule::Health,
     workload::Workload,
@@ -18,6 +18,9 @@ use crate::{
 /// The two known misses: beyond either, ticks may be late.
 const ROUND_TRIP_MAX_MS: f64 = 250.0;
 const FAULTY_LEADERS_MAX: usize = 3;
+/// A seed that passes with less than this to spare shows what will fail among ten times as many.
+const CLOSE_TICK_MS: u64 = 300;
+const CLOSE_RECOVERY_S: f64 = 3.0;
 
 pub struct Judged {
     pub report: Report,
@@ -25,6 +28,7 @@ pub struct Judged {
     pub failures: Vec<String>,
     pub late_for_slow_links: u64,
     pub late_for_faulty_leaders: u64,
+    pub close_calls: Vec<String>,
 }
 
 /// Beyond the promises, every witness must be back in time, and the world on its clock at the end.
@@ -68,7 +72,32 @@ pub fn judge(played: &Played) -> Result<Judged> {
     let stalled = in_phases.find(|point| point.tick_ms.is_none());
     failures.extend(stalled.map(|point| format!("Stalled: tick {} never came", point.tick)));
     failures.extend((!played.has_survived).then(|| "Stalled: after the last blackout".to_owned()));
-    Ok(Judged { report, failures, late_for_slow_links, late_for_faulty_leaders })
+    let close_calls = close_calls(played, &health, &report);
+    Ok(Judged { report, failures, late_for_slow_links, late_for_faulty_leaders, close_calls })
+}
+
+/// The slowest tick and the slowest recovery, if they nearly failed the seed.
+fn close_calls(played: &Played, health: &Health, report: &Report) -> Vec<String> {
+    let round_trip_ms = played.plan.workload.network.round_trip_ms;
+    let ticks = report.series.ticks.iter().filter(|point| {
+        let from_ms = played.plan.founding.boundary_ms(point.tick);
+        round_trip_ms <= ROUND_TRIP_MAX_MS
+            && point.tick_ms.is_some_and(|ms| (2_000 - CLOSE_TICK_MS..=2_000).contains(&ms))
+            && health.quorum_connected(from_ms, from_ms + 2_000)
+            && !met_faulty_leaders(played, health, point)
+    });
+    let tick = ticks.filter_map(|point| Some((point.tick_ms?, point.at_s))).max_by_key(|it| it.0);
+    let rows = report.recoveries.iter().filter(|row| !row.overdue);
+    let spares = rows.filter_map(|row| Some((row.due_s - row.signing_again_s?, row)));
+    let recovery = spares
+        .filter(|(spare_s, _)| (0.0..CLOSE_RECOVERY_S).contains(spare_s))
+        .min_by(|one, other| one.0.total_cmp(&other.0));
+    let tick = tick.map(|(ms, at_s)| format!("the tick at {at_s} s took {ms} ms"));
+    let recovery = recovery.map(|(spare_s, RecoveryReport { witness, fault, .. })| {
+        format!("witness {witness} had {spare_s:.1} s to spare after {fault}")
+    });
+    let said = tick.into_iter().chain(recovery);
+    said.map(|call| format!("{call}, on links of {round_trip_ms} ms")).collect()
 }
 
 /// Whether the lead passed through four or more faulty witnesses in a row while this tick waited.
@@ -108,6 +137,7 @@ struct Summary {
     late_for_faulty_leaders: BTreeMap<u64, u64>,
     /// Seeds in which a witness that lost its disk voted twice, as the threat model allows.
     forgot_unnoticed: Vec<u64>,
+    close_calls: BTreeMap<u64, String>,
     faults: BTreeMap<&'static str, u64>,
     ticks: u64,
     signatures_audited: u64,
@@ -143,6 +173,11 @@ impl Summary {
                 seeds.insert(seed, count);
             }
         }
+        if !judged.close_calls.is_empty() {
+            let calls = judged.close_calls.join("; ");
+            println!("seed {seed} was close: {calls}");
+            self.close_calls.insert(seed, calls);
+        }
         self.forgot_unnoticed.extend((judged.report.votes_forgotten_unnoticed > 0).then_some(seed));
         for fault in &played.faults.faults {
             *self.faults.entry(fault.harm.name()).or_default() += 1;
@@ -163,7 +198,10 @@ pub fn run(seeds: Range<u64>, args: &Args) -> Result<bool> {
         ..Summary::default()
     };
     let is_wanted = |&seed: &u64| {
-        draw(seed).0.parse().is_ok_and(|it: Workload| it.world.witnesses <= args.witnesses_max)
+        draw(seed).0.parse().is_ok_and(|it: Workload| {
+            it.world.witnesses <= args.witnesses_max
+                && it.network.round_trip_ms >= args.round_trip_min
+        })
     };
     let (summary, seeds) = (Mutex::new(summary), Mutex::new(seeds.filter(is_wanted)));
     let work = || {
