@@ -64,10 +64,11 @@ impl Evidence<'_> {
         LAG_MS + stalls.map(length_ms).sum::<u64>()
     }
 
-    /// No tick that came due after the vote was certified until then.
+    /// No tick that came due after the vote was certified between the vote and then. One that clocks
+    /// which ran ahead had certified before the vote says nothing of the time after it.
     fn was_halted(&self, vote: &Signed, until_ms: u64) -> bool {
         let mut later = self.verdict.held_ms.range(self.plan.tick_at(vote.at_ms) + 1..);
-        later.all(|(_, &held_ms)| until_ms <= held_ms)
+        later.all(|(_, held_ms)| !(vote.at_ms..until_ms).contains(held_ms))
     }
 
     /// Whether the faults left all the peers that it had to ask without word of the first vote.

@@ -224,6 +224,14 @@ fn one_hash_breaks_on_a_forgotten_vote_unless_nobody_could_have_noticed() {
         |story| story.fault(Harm::Byzantine { how: Cheat::Censor }, &[0], 9_000, 9_100),
     ];
     changes.into_iter().for_each(|change| drop(forgets(&[OneHash], change)));
+
+    // Clocks that ran ahead certify the next tick before the first vote, or else just after it.
+    fn hurry(story: &mut Story, held_ms: u64) {
+        story.fault(Harm::ClockSkew { offset_ms: 1_000 }, &[0, 1, 2], 2_500, 3_100);
+        story.observers[4..6].iter_mut().for_each(|it| it.at_ms = held_ms);
+    }
+    assert_eq!(forgets(&[], |story| hurry(story, 2_999)).votes_forgotten_unnoticed, 1);
+    forgets(&[OneHash], |story| hurry(story, 3_000));
 }
 
 #[test]
