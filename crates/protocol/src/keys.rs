@@ -98,9 +98,17 @@ fn verify_batch(signed: &[Signed], rng: &mut impl CryptoRng) -> bool {
         .iter()
         .map(|one| (one, from_array(&one.key.0), from_array(&one.signature.0)))
         .collect();
-    signing::VerifyingKey::verify_batch(
+    verify_parsed(&parsed, rng)
+}
+
+/// Both libraries take a batch in the same form, each with its own types of key and signature.
+fn verify_parsed<Key: BatchVerifier>(
+    parsed: &[(&Signed, Key, Key::Signature)],
+    rng: &mut impl CryptoRng,
+) -> bool {
+    Key::verify_batch(
         rng,
-        &parsed,
+        parsed,
         |_, (one, public_key, signature)| BatchEntry {
             namespace: &one.namespace.0,
             message: &one.message,

@@ -1,8 +1,8 @@
 //! The batch check for x86 processors that lack AVX-512 IFMA. There our main library falls back on
 //! plain code, while this one has AVX2 and can reuse a key's point. Their verdicts are the same.
 
-use super::{PublicKey, Signed, from_array};
-use commonware_cryptography::{BatchEntry, BatchVerifier, ed25519};
+use super::{PublicKey, Signed, from_array, verify_parsed};
+use commonware_cryptography::ed25519;
 use rand::CryptoRng;
 use std::sync::{LazyLock, Mutex};
 
@@ -23,18 +23,7 @@ pub fn verify_all(signed: &[Signed], rng: &mut impl CryptoRng) -> bool {
         .iter()
         .map(|one| Some((one, point_of(&one.key)?, from_array(&one.signature.0))))
         .collect();
-    let Some(parsed) = parsed else { return false };
-    ed25519::PublicKey::verify_batch(
-        rng,
-        &parsed,
-        |_, (one, public_key, signature)| BatchEntry {
-            namespace: &one.namespace.0,
-            message: &one.message,
-            public_key,
-            signature,
-        },
-        &commonware_parallel::Sequential,
-    )
+    parsed.is_some_and(|parsed| verify_parsed(&parsed, rng))
 }
 
 fn point_of(key: &PublicKey) -> Option<ed25519::PublicKey> {
