@@ -115,7 +115,11 @@ impl Lane {
         now < self.suspect_until
     }
 
+    /// Called once a round.
     pub fn refill(&mut self, tick_count: usize, now: Millis) {
+        // A clock that is set back must not lengthen a penalty by as much.
+        self.suspect_until = self.suspect_until.min(now + SUSPECT_MS);
+        self.probation_until = self.probation_until.min(now + self.probation_ms);
         let per_tick = self.quota / if self.is_suspect(now) { 4 } else { 1 } + 4 * BATCH_COST;
         self.allowance =
             (self.allowance + tick_count * per_tick).min(QUOTAS_MAX.max(tick_count) * per_tick);
@@ -244,5 +248,23 @@ impl Lane {
     pub fn prune(&mut self, height: u64) -> Option<Segment> {
         self.held.retain(|head, _| head.height > height);
         self.held.values().map(|held| held.segment).min()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn penalties_end_in_time_although_the_clock_is_set_back() {
+        const HOUR_MS: Millis = 3_600_000;
+        let (mut cheat, mut withholder) = (Lane::new(100), Lane::new(100));
+        cheat.suspect(2 * HOUR_MS);
+        (0..2).for_each(|asker| withholder.handle_asked(asker, 1, 2 * HOUR_MS));
+        for mut lane in [cheat, withholder] {
+            lane.refill(1, HOUR_MS);
+            assert!(lane.is_on_probation(HOUR_MS));
+            assert!(!lane.is_on_probation(HOUR_MS + SUSPECT_MS));
+        }
     }
 }
