@@ -4,7 +4,7 @@ use crate::{Channel, Deliver, MESSAGE_BYTES_MAX};
 use bytes::Bytes;
 use hollowmere_protocol::WitnessId;
 use std::{
-    collections::VecDeque,
+    collections::{BTreeMap, VecDeque},
     sync::{Arc, Mutex, MutexGuard},
 };
 use tokio::sync::Notify;
@@ -12,15 +12,19 @@ use tokio::sync::Notify;
 const MESSAGES_PER_PEER_MAX: usize = 256;
 
 #[derive(Clone)]
-pub struct Inbox(Arc<[(Mutex<Queue>, Notify); Channel::ALL.len()]>);
+pub struct Inbox {
+    channels: Arc<[(Mutex<Queue>, Notify); Channel::ALL.len()]>,
+    shunned_until_ms: Arc<Mutex<BTreeMap<WitnessId, u64>>>,
+}
 
 impl Inbox {
     pub fn new(witness_count: usize) -> Self {
-        Self(Arc::new(Channel::ALL.map(|channel| {
+        let channels = Channel::ALL.map(|channel| {
             let bytes_max = if channel.is_urgent() { 256 << 10 } else { 4 * MESSAGE_BYTES_MAX };
             let peers = vec![Waiting::default(); witness_count];
             (Mutex::new(Queue { peers, turns: VecDeque::new(), bytes_max }), Notify::new())
-        })))
+        });
+        Self { channels: Arc::new(channels), shunned_until_ms: Arc::default() }
     }
 
     /// Loses nothing if dropped while it waits. A channel has one reader at a time.
@@ -29,39 +33,44 @@ impl Inbox {
             if let Some(message) = self.try_recv(channel) {
                 return message;
             }
-            self.0[channel as usize].1.notified().await;
+            self.channels[channel as usize].1.notified().await;
         }
     }
 
     /// Waits until [`Self::try_recv`] has something.
     pub async fn ready(&self, channel: Channel) {
-        let (queue, arrived) = &self.0[channel as usize];
+        let (queue, arrived) = &self.channels[channel as usize];
         while queue.lock().expect("no holder panics").turns.is_empty() {
             arrived.notified().await;
         }
     }
 
-    /// Says whether a peer was lately caught cheating. Its requests then go unanswered.
-    pub fn shun(&self, peer: WitnessId, is_shunned: bool) {
-        self.asks().peers[usize::from(peer)].is_shunned = is_shunned;
+    /// The peer was caught cheating. Its requests go unanswered until it is forgiven.
+    pub fn shun(&self, peer: WitnessId, until_ms: u64) {
+        self.shunned().insert(peer, until_ms);
     }
 
     pub fn shuns(&self, peer: WitnessId) -> bool {
-        self.asks().peers[usize::from(peer)].is_shunned
+        self.shunned().contains_key(&peer)
     }
 
-    fn asks(&self) -> MutexGuard<'_, Queue> {
-        self.0[Channel::Asks as usize].0.lock().expect("no holder panics")
+    /// The inbox has no clock, so whoever shuns also says whose time is over.
+    pub fn forgive(&self, is_over: impl Fn(u64) -> bool) {
+        self.shunned().retain(|_, until_ms| !is_over(*until_ms));
+    }
+
+    fn shunned(&self) -> MutexGuard<'_, BTreeMap<WitnessId, u64>> {
+        self.shunned_until_ms.lock().expect("no holder panics")
     }
 
     pub fn try_recv(&self, channel: Channel) -> Option<(WitnessId, Bytes)> {
-        self.0[channel as usize].0.lock().expect("no holder panics").pop()
+        self.channels[channel as usize].0.lock().expect("no holder panics").pop()
     }
 }
 
 impl Deliver for Inbox {
     fn deliver(&self, from: WitnessId, channel: Channel, message: Bytes) {
-        let (queue, arrived) = &self.0[channel as usize];
+        let (queue, arrived) = &self.channels[channel as usize];
         queue.lock().expect("no holder panics").push(from, message);
         arrived.notify_one();
     }
@@ -78,7 +87,6 @@ struct Queue {
 struct Waiting {
     messages: VecDeque<Bytes>,
     bytes: usize,
-    is_shunned: bool,
 }
 
 impl Waiting {

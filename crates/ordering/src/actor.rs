@@ -93,7 +93,7 @@ async fn run(
     let mut checker = Checker::new(context.child("checker"), founding.clone(), threads.max(1));
     let own = OwnLane::new(&founding, me, key.ed25519().clone());
     // An earlier life may have ended while it shunned somebody.
-    founding.witness_ids().for_each(|peer| inbox.shun(peer, false));
+    inbox.forgive(|_| true);
     let parts = Parts {
         founding,
         me,

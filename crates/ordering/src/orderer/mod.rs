@@ -1,28 +1,27 @@
 //! One witness's part in ordering: messages and the time go in, messages and an agenda come out.
 //! It never waits. The link and the log only queue what they are given.
 
+mod agenda;
+mod chores;
 mod spreading;
 mod voting;
 
 use crate::{
     Millis, Progress, Standing, Status,
     admission::Admission,
-    cuts::{self, Agenda, Chain, Cut, Due, Verdict},
+    cuts::{Agenda, Chain, Cut, Due},
     engine::{self, Engine, Final, Links, Report, View},
     lanes::{Batch, Door, Head, Lane, OwnLane, Throttle},
     log::{Log, Segment},
-    message::{Message, Wanted},
+    message::Message,
     serving::Serving,
     wants::{Name, Wants},
 };
 use bytes::{Buf, Bytes};
 use hollowmere_network::{Inbox, Outbox, To};
-use hollowmere_protocol::{Founding, Hash, Tick, WitnessId, decode, encode};
-use rand::{CryptoRng, RngExt};
-use std::sync::{
-    Arc,
-    atomic::{AtomicU64, Ordering::Release},
-};
+use hollowmere_protocol::{Founding, Hash, Tick, WitnessId, decode};
+use rand::CryptoRng;
+use std::sync::{Arc, atomic::AtomicU64};
 
 /// Chores come round this often: reporting holdings, counting holders, pruning, the roll call.
 const ROUND_MS: Millis = 600;
@@ -38,9 +37,13 @@ pub const FINAL: u8 = 2;
 struct Peer {
     heard_at: Millis,
     holds: Vec<Head>,
-    /// It sent a batch that no honest witness sends, so until then its requests go unanswered.
-    shunned_until: Option<Millis>,
     pong: Option<voting::Pong>,
+}
+
+impl Peer {
+    fn is_alive(&self, now: Millis) -> bool {
+        now < self.heard_at + SILENT_MS
+    }
 }
 
 pub struct Parts {
@@ -295,179 +298,6 @@ impl Orderer {
             .flatten()
             .fold(seal_at.min(chores_at), Millis::min);
         (agenda, wake_at)
-    }
-
-    /// Each chore has its own quarter of the round, away from the boundary where it would cost time.
-    fn poll_chores(&mut self, rng: &mut impl CryptoRng, now: Millis) -> Millis {
-        const QUARTER_MS: Millis = ROUND_MS / 4;
-        let offset = self.parts.founding.founded_at_ms % ROUND_MS;
-        let quarter = (now + ROUND_MS - offset) / QUARTER_MS;
-        let last = std::mem::replace(&mut self.chores_at, quarter);
-        for quarter in (last.max(quarter.saturating_sub(4)) + 1)..=quarter {
-            match quarter % 4 {
-                1 => {
-                    self.send(To::All, &Message::Holds(self.lanes.iter().map(Lane::tip).collect()))
-                }
-                3 => {
-                    self.tally(rng, now);
-                    self.prune();
-                    self.repeat_quorums(now);
-                    self.ping(now);
-                    self.agenda_stale |= self.agenda_lacks;
-                }
-                _ => {}
-            }
-            if quarter % 2 == 1 && self.standing != Standing::Voting {
-                self.send(To::All, &Message::RollCall { start: self.admission.start() });
-            }
-            if quarter % 16 == 3 {
-                self.parts.links.unmute_all();
-            }
-        }
-        ((quarter + 1) * QUARTER_MS + offset).saturating_sub(ROUND_MS)
-    }
-
-    fn poll_wants(&mut self, rng: &mut impl CryptoRng, now: Millis) {
-        let peers = self.parts.founding.witness_ids().zip(&self.peers);
-        let alive = peers.filter(|(_, peer)| now < peer.heard_at + SILENT_MS);
-        let asks = self.wants.poll(now, |wanted| {
-            let claims = |peer: &Peer| match *wanted {
-                Wanted::Cut(_) => true,
-                Wanted::Batches { lane, head, .. } => {
-                    peer.holds.get(usize::from(lane)).is_some_and(|tip| tip.height >= head.height)
-                }
-            };
-            // Cheats may claim everything, so half the picks ignore the claims.
-            let by_claim = rng.random_bool(0.5) && alive.clone().any(|(_, peer)| claims(peer));
-            let likely: Vec<_> =
-                alive.clone().filter(|(_, peer)| !by_claim || claims(peer)).collect();
-            (!likely.is_empty()).then(|| likely[rng.random_range(0..likely.len())].0)
-        });
-        for (peer, wanted) in asks {
-            self.send(To::One(peer), &Message::Want(wanted));
-        }
-    }
-
-    /// Once the newest final cut's body is here, moves the lanes up to it.
-    fn adopt_final_cut(&mut self, now: Millis) {
-        let Some(finalization) =
-            self.newest_final.clone().filter(|new| new.cut() != self.final_cut.0)
-        else {
-            return;
-        };
-        let digest = finalization.cut();
-        let Some(cut) = self.cut(digest, None, now) else { return };
-        self.keep(digest, &cut, true);
-        self.final_segment = Some(self.parts.log.append(&[&[FINAL], &finalization.encode()]));
-        let (me, own_head) = (usize::from(self.parts.me), cut.heads[usize::from(self.parts.me)]);
-        let moved = own_head != self.lanes[me].final_head();
-        let own_batch = self.own.handle_final(own_head);
-        let start = own_batch.map_or(!self.admission.start(), |batch| batch.start);
-        self.admission.handle_cut(finalization.view(), moved.then_some(start), now);
-        self.lanes
-            .iter_mut()
-            .zip(&cut.heads)
-            .for_each(|(lane, &head)| lane.handle_final(head, cut.closed));
-        self.final_cut = (digest, cut);
-        self.agenda_stale = true;
-    }
-
-    /// Walks back from the newest cut to the ticks that are no longer needed, asking for what it lacks.
-    fn agenda(&mut self, now: Millis) -> Agenda {
-        let mut agenda = Agenda {
-            cuts: Vec::new(),
-            final_tick: self.final_tick(),
-            synced_tick: self.synced_tick.clone(),
-        };
-        self.agenda_lacks = false;
-        let mut next = Some(self.final_cut.clone());
-        // Far behind, the batches are gone from the peers' memory, and history is the way.
-        let floor = self
-            .progress
-            .needed_after
-            .max(agenda.final_tick.saturating_sub(cuts::TICKS_AHEAD_MAX + 32));
-        while let Some((digest, cut)) = next.take().filter(|(_, cut)| cut.closed > floor) {
-            let Some(parent) = self.cut(cut.parent, None, now) else {
-                self.agenda_lacks = true;
-                break;
-            };
-            self.keep(cut.parent, &parent, true);
-            let close = || cuts::close(&self.parts.founding, &parent, &cut, &self.lanes, now);
-            match self.chain.closed(&digest).map_or_else(close, Verdict::Vote) {
-                Verdict::Vote(closed) => {
-                    self.chain.set_closed(closed.clone());
-                    agenda.cuts.push(closed);
-                }
-                Verdict::Wait(wanted) => {
-                    self.agenda_lacks = true;
-                    if cut.closed <= self.progress.needed_after + 32 {
-                        self.want_batches(wanted, None, now);
-                    }
-                }
-                Verdict::Refuse(why) => tracing::error!(
-                    why,
-                    "a final cut is invalid: over a third of the witnesses cheat"
-                ),
-            }
-            next = Some((cut.parent, parent));
-        }
-        agenda.cuts.reverse();
-        // These ticks will be shown, and no later vote may come to sync their finalization or their
-        // batches, which a witness that lags fetches only afterwards.
-        if !self.agenda_lacks && agenda.final_tick > self.syncing_tick {
-            self.syncing_tick = agenda.final_tick;
-            let (synced_tick, tick) = (self.synced_tick.clone(), agenda.final_tick);
-            self.parts.log.after_sync(move || synced_tick.store(tick, Release));
-        }
-
-        let mut proposed = Vec::new();
-        let mut at = self.voted_cut;
-        while let Some(closed) = at
-            .and_then(|digest| self.chain.closed(&digest))
-            .filter(|closed| *closed.ticks.start() > agenda.final_tick)
-        {
-            at = self.chain.get(&closed.digest).map(|cut| cut.parent);
-            proposed.push(closed);
-        }
-        if at == Some(self.final_cut.0) {
-            agenda.cuts.extend(proposed.into_iter().rev());
-        }
-        agenda
-    }
-
-    fn prune(&mut self) {
-        let Some(floor) = self.chain.prune(self.progress.keep_after) else { return };
-        let lanes = self
-            .lanes
-            .iter_mut()
-            .zip(&floor.heads)
-            .filter_map(|(lane, head)| lane.prune(head.height));
-        let others = [
-            self.chain.oldest_segment(),
-            self.final_segment,
-            self.parts.engine.journal.oldest_segment(),
-        ];
-        let oldest = lanes.chain(others.into_iter().flatten()).min();
-        self.parts.log.keep_from(oldest.unwrap_or(0));
-    }
-
-    /// The cut, or else a request for it.
-    fn cut(&mut self, digest: Hash, holder: Option<WitnessId>, now: Millis) -> Option<Arc<Cut>> {
-        let cut = self.chain.get(&digest);
-        if cut.is_none() {
-            self.wants.want(
-                Wanted::Cut(digest),
-                true,
-                holder.filter(|&holder| holder != self.parts.me),
-                now,
-            );
-        }
-        cut
-    }
-
-    fn keep(&mut self, digest: Hash, cut: &Arc<Cut>, is_final: bool) {
-        self.chain
-            .keep(digest, cut, is_final, || self.parts.log.append(&[&[CUT], &encode(&**cut)]));
     }
 
     fn send(&self, to: To, message: &Message) {

@@ -1,6 +1,6 @@
 //! Batches: sealing its own, taking in the others', and fetching and serving those that went astray.
 
-use super::{BATCH, Orderer, ROUND_MS, SILENT_MS};
+use super::{BATCH, Orderer, ROUND_MS};
 use crate::{
     Millis,
     lanes::{self, Arrival, BATCHES_MAX, Batch},
@@ -59,15 +59,14 @@ impl Orderer {
 
     /// Returns the batch if its signatures are worth checking.
     pub fn handle_batch(&mut self, from: WitnessId, bytes: Bytes, now: Millis) -> Option<Arrival> {
-        let sender = usize::from(from);
-        if !self.lanes[sender].has_allowance() && self.wants.is_empty() {
+        if !self.lanes[usize::from(from)].has_allowance() && self.wants.is_empty() {
             return None;
         }
         let Some(batch) = Batch::parse(bytes, &self.parts.founding) else {
             self.shun(from, now);
             return None;
         };
-        if from != batch.lane && self.peers[sender].shunned_until.is_some() {
+        if from != batch.lane && self.parts.inbox.shuns(from) {
             return None;
         }
         let want = self.wants.take(Name::Batch(batch.lane, batch.head));
@@ -120,8 +119,7 @@ impl Orderer {
 
     /// An honest witness sends only batches that it made or checked, and the link names the sender.
     fn shun(&mut self, peer: WitnessId, now: Millis) {
-        self.peers[usize::from(peer)].shunned_until = Some(now + SHUNNED_MS);
-        self.parts.inbox.shun(peer, true);
+        self.parts.inbox.shun(peer, now + SHUNNED_MS);
         self.lanes[usize::from(peer)].suspect(now);
     }
 
@@ -148,7 +146,7 @@ impl Orderer {
 
     pub(super) fn serve(&mut self, to: WitnessId, wanted: &[Wanted], now: Millis) {
         let leading = self.leader() == self.parts.me;
-        let is_shunned = self.peers[usize::from(to)].shunned_until.is_some();
+        let is_shunned = self.parts.inbox.shuns(to);
         for wanted in wanted.iter().take(4 * self.lanes.len()) {
             if is_shunned || !self.serving.allows(to, leading) {
                 return;
@@ -192,10 +190,8 @@ impl Orderer {
     /// Once a round: counts who holds what, and fetches what an owner or an honest peer has and it lacks.
     pub(super) fn tally(&mut self, rng: &mut impl CryptoRng, now: Millis) {
         let founding = &self.parts.founding;
-        let reporting = founding
-            .witness_ids()
-            .zip(&self.peers)
-            .filter(|(_, peer)| now < peer.heard_at + SILENT_MS);
+        let reporting =
+            founding.witness_ids().zip(&self.peers).filter(|(_, peer)| peer.is_alive(now));
         for (id, lane) in founding.witness_ids().zip(&mut self.lanes) {
             lane.refill(ROUND_MS.div_ceil(founding.tick_ms.into()) as usize, now);
             let tips = reporting
@@ -218,13 +214,8 @@ impl Orderer {
             }
         }
         self.serving.next_round();
-        for (id, peer) in founding.witness_ids().zip(&mut self.peers) {
-            // Also if the clock was set back.
-            let is_over = |until: &mut Millis| !(now + 1..=now + SHUNNED_MS).contains(until);
-            if peer.shunned_until.take_if(is_over).is_some() {
-                self.parts.inbox.shun(id, false);
-            }
-        }
+        // An end that is too far off means that the clock was set back.
+        self.parts.inbox.forgive(|until| until <= now || until > now + SHUNNED_MS);
         let samples = std::mem::take(&mut self.timings.samples);
         let median = |mut values: Vec<i64>| {
             values.sort_unstable();

@@ -18,6 +18,7 @@ use tasks::Tasks;
 use tokio::sync::Semaphore;
 
 /// Serving yields to voting: it gets half of a link of 1 Gbit/s, and at most two threads.
+/// This bounds all askers together, followers included. `network` gives each witness its own share.
 const SERVED_BYTES_PER_S: u64 = 60_000_000;
 const SERVED_AT_ONCE: usize = 2;
 /// No honest request is longer.

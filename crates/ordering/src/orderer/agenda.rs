@@ -1,0 +1,143 @@
+//! From final cuts to the agenda: which ticks there are to execute, and with which batches.
+
+use super::{CUT, FINAL, Orderer};
+use crate::{
+    Millis,
+    cuts::{self, Agenda, ClosedCut, Cut, Verdict},
+    message::Wanted,
+};
+use hollowmere_protocol::{Hash, WitnessId, encode};
+use std::sync::{Arc, atomic::Ordering::Release};
+
+impl Orderer {
+    /// Once the newest final cut's body is here, moves the lanes up to it.
+    pub(super) fn adopt_final_cut(&mut self, now: Millis) {
+        let Some(finalization) =
+            self.newest_final.clone().filter(|new| new.cut() != self.final_cut.0)
+        else {
+            return;
+        };
+        let digest = finalization.cut();
+        let Some(cut) = self.cut(digest, None, now) else { return };
+        self.keep(digest, &cut, true);
+        self.final_segment = Some(self.parts.log.append(&[&[FINAL], &finalization.encode()]));
+        let (me, own_head) = (usize::from(self.parts.me), cut.heads[usize::from(self.parts.me)]);
+        let moved = own_head != self.lanes[me].final_head();
+        let own_batch = self.own.handle_final(own_head);
+        let start = own_batch.map_or(!self.admission.start(), |batch| batch.start);
+        self.admission.handle_cut(finalization.view(), moved.then_some(start), now);
+        self.lanes
+            .iter_mut()
+            .zip(&cut.heads)
+            .for_each(|(lane, &head)| lane.handle_final(head, cut.closed));
+        self.final_cut = (digest, cut);
+        self.agenda_stale = true;
+    }
+
+    /// Walks back from the newest cut to the ticks that are no longer needed, asking for what it lacks.
+    pub(super) fn agenda(&mut self, now: Millis) -> Agenda {
+        let mut agenda = Agenda {
+            cuts: Vec::new(),
+            final_tick: self.final_tick(),
+            synced_tick: self.synced_tick.clone(),
+        };
+        self.agenda_lacks = false;
+        let mut next = Some(self.final_cut.clone());
+        // Far behind, the batches are gone from the peers' memory, and history is the way.
+        let floor = self
+            .progress
+            .needed_after
+            .max(agenda.final_tick.saturating_sub(cuts::TICKS_AHEAD_MAX + 32));
+        while let Some((digest, cut)) = next.take().filter(|(_, cut)| cut.closed > floor) {
+            let Some(parent) = self.cut(cut.parent, None, now) else {
+                self.agenda_lacks = true;
+                break;
+            };
+            self.keep(cut.parent, &parent, true);
+            let close = || cuts::close(&self.parts.founding, &parent, &cut, &self.lanes, now);
+            match self.chain.closed(&digest).map_or_else(close, Verdict::Vote) {
+                Verdict::Vote(closed) => {
+                    self.chain.set_closed(closed.clone());
+                    agenda.cuts.push(closed);
+                }
+                Verdict::Wait(wanted) => {
+                    self.agenda_lacks = true;
+                    if cut.closed <= self.progress.needed_after + 32 {
+                        self.want_batches(wanted, None, now);
+                    }
+                }
+                Verdict::Refuse(why) => tracing::error!(
+                    why,
+                    "a final cut is invalid: over a third of the witnesses cheat"
+                ),
+            }
+            next = Some((cut.parent, parent));
+        }
+        agenda.cuts.reverse();
+        // These ticks will be shown, and no later vote may come to sync their finalization or their
+        // batches, which a witness that lags fetches only afterwards.
+        if !self.agenda_lacks && agenda.final_tick > self.syncing_tick {
+            self.syncing_tick = agenda.final_tick;
+            let (synced_tick, tick) = (self.synced_tick.clone(), agenda.final_tick);
+            self.parts.log.after_sync(move || synced_tick.store(tick, Release));
+        }
+
+        agenda.cuts.extend(self.proposed_cuts());
+        agenda
+    }
+
+    /// The cuts up to the one that it last voted for, oldest first, if they extend the final cut.
+    fn proposed_cuts(&self) -> Vec<Arc<ClosedCut>> {
+        let mut proposed = Vec::new();
+        let mut at = self.voted_cut;
+        while let Some(closed) = at
+            .and_then(|digest| self.chain.closed(&digest))
+            .filter(|closed| *closed.ticks.start() > self.final_tick())
+        {
+            at = self.chain.get(&closed.digest).map(|cut| cut.parent);
+            proposed.push(closed);
+        }
+        proposed.reverse();
+        if at == Some(self.final_cut.0) { proposed } else { Vec::new() }
+    }
+
+    pub(super) fn prune(&mut self) {
+        let Some(floor) = self.chain.prune(self.progress.keep_after) else { return };
+        let lanes = self
+            .lanes
+            .iter_mut()
+            .zip(&floor.heads)
+            .filter_map(|(lane, head)| lane.prune(head.height));
+        let others = [
+            self.chain.oldest_segment(),
+            self.final_segment,
+            self.parts.engine.journal.oldest_segment(),
+        ];
+        let oldest = lanes.chain(others.into_iter().flatten()).min();
+        self.parts.log.keep_from(oldest.unwrap_or(0));
+    }
+
+    /// The cut, or else a request for it.
+    pub(super) fn cut(
+        &mut self,
+        digest: Hash,
+        holder: Option<WitnessId>,
+        now: Millis,
+    ) -> Option<Arc<Cut>> {
+        let cut = self.chain.get(&digest);
+        if cut.is_none() {
+            self.wants.want(
+                Wanted::Cut(digest),
+                true,
+                holder.filter(|&holder| holder != self.parts.me),
+                now,
+            );
+        }
+        cut
+    }
+
+    pub(super) fn keep(&mut self, digest: Hash, cut: &Arc<Cut>, is_final: bool) {
+        self.chain
+            .keep(digest, cut, is_final, || self.parts.log.append(&[&[CUT], &encode(&**cut)]));
+    }
+}
