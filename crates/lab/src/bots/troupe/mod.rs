@@ -3,30 +3,31 @@
 //! The online bots sit in *seats*, from the most active down. A seat decides a bot's role, so churn
 //! changes who plays a part and never the shape of the load.
 
+mod beats;
+mod seats;
+
 use std::{
     cmp::Reverse,
     collections::{BinaryHeap, VecDeque},
     sync::Arc,
 };
 
-use hollowmere_client::{CertificateCache, Client, Config, Follow, LinkId};
-use hollowmere_protocol::{EntityId, keys::SecretKey};
-use hollowmere_rules::play;
+use hollowmere_client::{CertificateCache, Client, LinkId};
+use hollowmere_protocol::EntityId;
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus as Chance, seq::SliceRandom};
 
 use super::{
     Link, Output, Plan, Players,
     bot::{Bot, Due, Role},
     hostile::{self, Attacker},
-    plan::{self, Metronome, Share},
+    plan::{Metronome, Share},
     record::{Kind, What},
 };
 use crate::workload::Phase;
 
 /// When many are to log on at once, they take this long between them.
 const RAMP_MS: u64 = 2_000;
-/// Actions wait this long into a phase for its bots to log on, with their clocks running.
-const RAMP_PATIENCE_MS: u64 = 10_000;
+/// An action that waited for a tick goes within this time of it.
 const IN_STEP_MS: u64 = 50;
 /// So long that no witness that a client accepts still has the citizen's old sequence numbers.
 const OFFLINE_MS: u64 = 16_000;
@@ -57,6 +58,7 @@ pub struct Troupe {
     duplicates: Vec<Due>,
     /// When to send a bot's held action that was due at the given time.
     releases: BinaryHeap<Reverse<(u64, u32, u64)>>,
+    /// When each bot's client wants to be woken. An entry is stale unless it is the bot's `wake_ms`.
     timers: BinaryHeap<Reverse<(u64, u32)>>,
     attacker: Attacker,
 }
@@ -142,64 +144,6 @@ impl Troupe {
         self.logins = empty.iter().enumerate().map(|(turn, &seat)| (at_ms(turn), seat)).collect();
     }
 
-    /// Gives the bot in this seat its part in the present phase.
-    fn cast(&mut self, seat: usize) {
-        let Some(number) = self.seats[seat] else { return };
-        let (phase, seats) = (&self.settings, self.seats.len());
-        // Whether the seat is among `count` that are spread evenly over all.
-        let is_among =
-            |seat: usize, count: usize| (seat + 1) * count / seats > seat * count / seats;
-        let slow_readers = (seats as f64 * phase.slow_reader_percent / 100.0).round() as usize;
-        let has_spam = self.plan.workload.phases.iter().any(|phase| phase.hostile.spam > 0.0);
-        let bot = self.bots[number as usize].as_mut().expect("a seated bot is online");
-        bot.role = match () {
-            () if has_spam && seat % 100 == 1 => Role::Spammer,
-            () if is_among(seats - 1 - seat, slow_readers) => Role::SlowReader,
-            () => Role::Honest,
-        };
-        bot.is_stalled &= bot.role == Role::SlowReader;
-        bot.in_crowd = is_among(seat, self.share.of(phase.crowd.into(), phase.online) as usize);
-        let mut chance = chance_for(self.plan.workload.seed, self.share, "home", number);
-        bot.home = match bot.in_crowd {
-            true => self.plan.crowd_area(),
-            false => self.plan.home(phase.place_skew, &mut chance),
-        };
-        self.pump(number);
-    }
-
-    fn log_on(&mut self, seat: usize, citizen: EntityId, join: Option<Due>) {
-        self.vacate(seat);
-        let (plan, number) = (&self.plan, self.bots.len() as u32);
-        let key = SecretKey::of_founding_citizen(plan.params.seed, citizen);
-        let gateways = plan.gateways(self.settings.gateway_skew, &mut self.chance);
-        let shares_checks = !plan.seats_sharing_nothing(self.share).contains(&seat);
-        self.out.record(citizen, gateways[0] as u16, What::LoggedOn { shares_checks });
-        let config = Config {
-            certificates: shares_checks.then(|| self.certificates.clone()),
-            ..Config::new(Follow::Citizen(citizen), Some(key.clone()), gateways)
-        };
-        let client = Client::new(plan.founding.clone(), config, self.out.now_ms);
-        let mut bot = Bot::new(number, citizen, key, client, plan.crowd_area());
-        bot.join = join;
-        self.bots.push(Some(Box::new(bot)));
-        self.seats[seat] = Some(number);
-        self.cast(seat);
-    }
-
-    /// Seats a citizen who was offline, if there is one.
-    fn replace(&mut self, seat: usize) {
-        let now_ms = self.out.now_ms;
-        if let Some((citizen, _)) = self.offline.pop_front_if(|(_, from_ms)| *from_ms <= now_ms) {
-            self.log_on(seat, citizen, None);
-        }
-    }
-
-    fn vacate(&mut self, seat: usize) {
-        let Some(number) = self.seats[seat].take() else { return };
-        self.bot(number).expect("a seated bot is online").is_leaving = true;
-        self.pump(number);
-    }
-
     fn bot(&mut self, number: u32) -> Option<&mut Bot> {
         self.bots.get_mut(number as usize)?.as_deref_mut()
     }
@@ -227,124 +171,6 @@ impl Troupe {
         if wake_ms < bot.wake_ms && !bot.is_stalled {
             bot.wake_ms = wake_ms;
             self.timers.push(Reverse((wake_ms, number)));
-        }
-    }
-
-    /// A seated bot that suits: by the skew if a few draws find one, or else the next that does.
-    fn draw(&mut self, skew: f64, suits: impl Fn(&Bot) -> bool) -> Option<usize> {
-        let count = self.seats.len();
-        let anywhere = self.chance.random_range(0..count.max(1));
-        let drawn = std::iter::repeat_with(|| plan::rank(count, skew, &mut self.chance)).take(16);
-        drawn.chain(anywhere..count).chain(0..anywhere).find(|&seat| {
-            let number = self.seats.get(seat).copied().flatten();
-            number.and_then(|number| self.bots[number as usize].as_deref()).is_some_and(&suits)
-        })
-    }
-
-    fn draw_bot(&mut self, skew: f64, suits: impl Fn(&Bot) -> bool) -> Option<u32> {
-        self.draw(skew, suits).and_then(|seat| self.seats[seat])
-    }
-
-    fn beat(&mut self, beat: Beat, due: Due) {
-        let tick = self.plan.tick_at(self.out.now_ms);
-        match beat {
-            Beat::Honest => {
-                if self.chance.random::<f64>() * 100.0 < self.settings.in_step_percent
-                    && self.backlog.is_empty()
-                    && let Some(number) =
-                        self.draw_bot(self.settings.citizen_skew, |it| it.has_room(tick))
-                {
-                    self.bot(number).expect("it was just drawn").held.push(due);
-                    // The loop is open: if no tick comes, it goes all the same.
-                    let at_ms = due.at_ms + 2 * self.plan.tick_ms();
-                    self.releases.push(Reverse((at_ms, number, due.at_ms)));
-                } else {
-                    self.backlog.push_back(due);
-                    self.work_off_backlog();
-                }
-            }
-            Beat::Churn => {
-                if let Some(seat) = self.draw(0.0, |bot| bot.role != Role::Spammer) {
-                    self.replace(seat);
-                }
-            }
-            Beat::Hostile(Kind::Duplicate) => self.duplicates.push(due),
-            Beat::Hostile(Kind::Replay) => self.attacker.replay(due, &mut self.out),
-            Beat::Hostile(kind) => self.attack(kind, due, tick),
-        }
-    }
-
-    fn attack(&mut self, kind: Kind, due: Due, tick: u64) {
-        let suits = |bot: &Bot| match kind {
-            Kind::Spam => bot.role == Role::Spammer,
-            // One more than an honest bot's two stays within the allowance.
-            Kind::Equivocate => bot.has_room(tick + 1) && bot.equivocated_in != Some(tick),
-            _ => true,
-        };
-        let Some(number) = self.draw_bot(0.0, |bot| bot.is_ready() && suits(bot)) else { return };
-        let bot = self.bots[number as usize].as_mut().expect("it was just drawn");
-        match kind {
-            Kind::Spam => self.attacker.spam(bot, &self.plan, due, &mut self.out),
-            Kind::Equivocate => {
-                bot.equivocated_in = Some(tick);
-                self.attacker.equivocate(bot, due, &mut self.out);
-                self.pump(number);
-            }
-            _ => self.attacker.spoil(bot, kind, due, &mut self.out),
-        }
-    }
-
-    fn work_off_backlog(&mut self) {
-        let (now_ms, tick) = (self.out.now_ms, self.plan.tick_at(self.out.now_ms));
-        while let Some(&due) = self.backlog.front().filter(|_| now_ms >= self.retry_ms) {
-            let skew = self.plan.workload.phases[due.phase as usize].citizen_skew;
-            let Some(number) = self.draw_bot(skew, |bot| bot.has_room(tick)) else {
-                self.retry_ms = now_ms + 10;
-                // Beyond that the schedule asks for more than two a tick of all, and goes unsent.
-                let began_ms = self.plan.span(due.phase).map_or(0, |span| span.start);
-                if now_ms > began_ms + RAMP_PATIENCE_MS {
-                    let stale = |due: &Due| due.at_ms + self.plan.tick_ms() < now_ms;
-                    self.backlog.drain(..self.backlog.partition_point(stale));
-                }
-                return;
-            };
-            self.backlog.pop_front();
-            self.act(number, due);
-        }
-    }
-
-    fn release(&mut self, number: u32, held_ms: u64, at_ms: u64) {
-        let tick = self.plan.tick_at(self.out.now_ms);
-        let Some(bot) = self.bot(number) else { return };
-        let Some(at) = bot.held.iter().position(|due| due.at_ms == held_ms) else { return };
-        let due = Due { at_ms, ..bot.held.remove(at) };
-        if bot.has_room(tick) {
-            self.act(number, due);
-        } else {
-            self.pump(number);
-            self.backlog.push_back(due);
-        }
-    }
-
-    fn act(&mut self, number: u32, due: Due) {
-        let phase = &self.plan.workload.phases[due.phase as usize];
-        let (kind, target_skew) = (plan::kind(&phase.mix, &mut self.chance), phase.target_skew);
-        if kind.is_none()
-            && !self.vacant.is_empty()
-            && let Some(seat) = self.draw(0.0, |bot| bot.role == Role::Honest && bot.is_ready())
-            && let Some(citizen) = self.vacant.pop()
-        {
-            return self.log_on(seat, citizen, Some(due));
-        }
-        let bot = self.bots[number as usize].as_mut().expect("it has room");
-        let kind = kind.unwrap_or(play::Kind::Move);
-        let verb = bot.choose(&self.plan, kind, target_skew, &mut self.chance);
-        bot.count_action(self.plan.tick_at(self.out.now_ms));
-        let (action, witness) = (bot.act(&verb, Kind::Honest, due, &mut self.out), bot.witness());
-        self.pump(number);
-        let Some(action) = action else { return };
-        for due in self.duplicates.drain(..) {
-            self.attacker.duplicate(&action, witness, due, &mut self.out);
         }
     }
 

@@ -1,0 +1,70 @@
+//! Who is online: logging on and off, and each seat's part in the phase.
+
+use hollowmere_client::{Client, Config, Follow};
+use hollowmere_protocol::{EntityId, keys::SecretKey};
+
+use super::{Troupe, chance_for};
+use crate::bots::{
+    bot::{Bot, Due, Role},
+    record::What,
+};
+
+impl Troupe {
+    /// Gives the bot in this seat its part in the present phase.
+    pub(super) fn cast(&mut self, seat: usize) {
+        let Some(number) = self.seats[seat] else { return };
+        let (phase, seats) = (&self.settings, self.seats.len());
+        // Whether the seat is among `count` that are spread evenly over all.
+        let is_among =
+            |seat: usize, count: usize| (seat + 1) * count / seats > seat * count / seats;
+        let slow_readers = (seats as f64 * phase.slow_reader_percent / 100.0).round() as usize;
+        let has_spam = self.plan.workload.phases.iter().any(|phase| phase.hostile.spam > 0.0);
+        let bot = self.bots[number as usize].as_mut().expect("a seated bot is online");
+        bot.role = match () {
+            () if has_spam && seat % 100 == 1 => Role::Spammer,
+            () if is_among(seats - 1 - seat, slow_readers) => Role::SlowReader,
+            () => Role::Honest,
+        };
+        bot.is_stalled &= bot.role == Role::SlowReader;
+        bot.in_crowd = is_among(seat, self.share.of(phase.crowd.into(), phase.online) as usize);
+        let mut chance = chance_for(self.plan.workload.seed, self.share, "home", number);
+        bot.home = match bot.in_crowd {
+            true => self.plan.crowd_area(),
+            false => self.plan.home(phase.place_skew, &mut chance),
+        };
+        self.pump(number);
+    }
+
+    pub(super) fn log_on(&mut self, seat: usize, citizen: EntityId, join: Option<Due>) {
+        self.vacate(seat);
+        let (plan, number) = (&self.plan, self.bots.len() as u32);
+        let key = SecretKey::of_founding_citizen(plan.params.seed, citizen);
+        let gateways = plan.gateways(self.settings.gateway_skew, &mut self.chance);
+        let shares_checks = !plan.seats_sharing_nothing(self.share).contains(&seat);
+        self.out.record(citizen, gateways[0] as u16, What::LoggedOn { shares_checks });
+        let config = Config {
+            certificates: shares_checks.then(|| self.certificates.clone()),
+            ..Config::new(Follow::Citizen(citizen), Some(key.clone()), gateways)
+        };
+        let client = Client::new(plan.founding.clone(), config, self.out.now_ms);
+        let mut bot = Bot::new(number, citizen, key, client, plan.crowd_area());
+        bot.join = join;
+        self.bots.push(Some(Box::new(bot)));
+        self.seats[seat] = Some(number);
+        self.cast(seat);
+    }
+
+    /// Seats a citizen who was offline, if there is one.
+    pub(super) fn replace(&mut self, seat: usize) {
+        let now_ms = self.out.now_ms;
+        if let Some((citizen, _)) = self.offline.pop_front_if(|(_, from_ms)| *from_ms <= now_ms) {
+            self.log_on(seat, citizen, None);
+        }
+    }
+
+    pub(super) fn vacate(&mut self, seat: usize) {
+        let Some(number) = self.seats[seat].take() else { return };
+        self.bot(number).expect("a seated bot is online").is_leaving = true;
+        self.pump(number);
+    }
+}
