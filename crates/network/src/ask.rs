@@ -73,7 +73,7 @@ impl Peers {
     }
 }
 
-/// What one peer has been asking for.
+/// What one peer has been asking for. Its debt is time, and so pays itself off.
 #[derive(Default)]
 struct Account {
     in_flight: usize,
@@ -155,8 +155,7 @@ impl Asker {
                     self.send(peer, ANSWER, number, &body);
                 },
                 (peer, mut body) = inbox.recv(Channel::Asks) => {
-                    let (Ok(kind), Ok(number)) = (body.try_get_u8(), body.try_get_u64_le()) else { continue };
-                    let topic = [Topic::History, Topic::Snapshot].into_iter().find(|&topic| topic as u8 == kind);
+                    let Some((topic, number)) = take_head(&mut body) else { continue };
                     let account = accounts.entry(peer).or_default();
                     match topic {
                         Some(_) if account.in_flight == Peers::IN_FLIGHT_MAX || inbox.shuns(peer) => {}
@@ -184,6 +183,13 @@ impl Asker {
         let message = [&[kind][..], &number.to_le_bytes(), body].concat();
         self.outbox.send(To::One(peer), Channel::Asks, message.into());
     }
+}
+
+/// Without a topic it is an answer.
+fn take_head(message: &mut Bytes) -> Option<(Option<Topic>, u64)> {
+    let (kind, number) = (message.try_get_u8().ok()?, message.try_get_u64_le().ok()?);
+    let topic = [Topic::History, Topic::Snapshot].into_iter().find(|&topic| topic as u8 == kind);
+    Some((topic, number))
 }
 
 async fn wait(clock: &impl Clock, duration: Duration) {

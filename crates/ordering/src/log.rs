@@ -15,6 +15,8 @@ use std::{
 use tokio::sync::{Notify, mpsc};
 
 const CHECKSUM: Domain = Domain::named("hollowmere/log");
+/// The length and the checksum.
+const HEAD_BYTES: usize = 12;
 /// This much is written without being asked, which keeps the sync before a vote small.
 const UNWRITTEN_BYTES_MAX: usize = 96 << 10;
 
@@ -81,7 +83,7 @@ impl Log {
             unwritten.segment_length = 0;
         }
         let (segment, offset) = (unwritten.segment, unwritten.segment_length);
-        unwritten.segment_length += 12 + length;
+        unwritten.segment_length += HEAD_BYTES + length;
         if unwritten.chunks.last().is_none_or(|chunk| chunk.0 != segment) {
             unwritten.chunks.push((segment, Vec::new()));
         }
@@ -90,8 +92,8 @@ impl Log {
         chunk.extend_from_slice(&(length as u32).to_le_bytes());
         chunk.extend_from_slice(&[0; 8]);
         parts.iter().for_each(|part| chunk.extend_from_slice(part));
-        let checksum = checksum(segment, offset, &chunk[start + 12..]);
-        chunk[start + 4..start + 12].copy_from_slice(&checksum.to_le_bytes());
+        let checksum = checksum(segment, offset, &chunk[start + HEAD_BYTES..]);
+        chunk[start + 4..start + HEAD_BYTES].copy_from_slice(&checksum.to_le_bytes());
         if chunk.len() >= UNWRITTEN_BYTES_MAX || unwritten.chunks.len() > 1 {
             self.shared.1.notify_one();
         }
@@ -227,7 +229,7 @@ fn good_entries(segment: Segment, mut bytes: Bytes) -> Vec<Bytes> {
         let flipped = (0..bit_count).map(|bit| length ^ 1 << bit);
         let good = [length].into_iter().chain(flipped).map(|it| it as usize).find(fits);
         let body = bytes.split_to(good.unwrap_or(length as usize).min(bytes.len()));
-        offset += 12 + body.len();
+        offset += HEAD_BYTES + body.len();
         entries.extend(good.map(|_| body));
     }
     entries

@@ -6,10 +6,10 @@
 //! as after a power cut. So there is only one recovery path, and every restart tests it.
 
 mod attester;
+mod chase;
 mod handle;
 mod life;
 pub mod message;
-mod pace;
 mod pipeline;
 pub mod snapshot;
 mod status;
@@ -111,9 +111,10 @@ pub fn start(mut context: impl Runtime, config: Config) -> Handle {
 
 async fn supervise(context: impl Runtime, config: Config, peers: Peers, outlets: life::Outlets) {
     loop {
-        let parts = (config.clone(), peers.clone(), outlets.clone());
-        let life =
-            context.child("life").spawn(|context| life::live(context, parts.0, parts.1, parts.2));
+        let life = context.child("life").spawn({
+            let (config, peers, outlets) = (config.clone(), peers.clone(), outlets.clone());
+            |context| life::live(context, config, peers, outlets)
+        });
         match life.await {
             Ok(Err(error)) => tracing::error!(%error, "starting again from the disk"),
             Err(error) => tracing::error!(%error, "a task failed: starting again from the disk"),

@@ -42,7 +42,7 @@ impl Orderer {
 
     pub(super) fn poll_wants(&mut self, rng: &mut impl CryptoRng, now: Millis) {
         let peers = self.parts.founding.witness_ids().zip(&self.peers);
-        let alive = peers.filter(|(_, peer)| peer.is_alive(now));
+        let alive = peers.filter(|(_, peer)| peer.is_live(now));
         let asks = self.wants.poll(now, |wanted| {
             let claims = |peer: &Peer| match *wanted {
                 Wanted::Cut(_) => true,

@@ -41,7 +41,7 @@ struct Peer {
 }
 
 impl Peer {
-    fn is_alive(&self, now: Millis) -> bool {
+    fn is_live(&self, now: Millis) -> bool {
         now < self.heard_at + SILENT_MS
     }
 }

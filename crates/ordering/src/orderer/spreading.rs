@@ -191,7 +191,7 @@ impl Orderer {
     pub(super) fn tally(&mut self, rng: &mut impl CryptoRng, now: Millis) {
         let founding = &self.parts.founding;
         let reporting =
-            founding.witness_ids().zip(&self.peers).filter(|(_, peer)| peer.is_alive(now));
+            founding.witness_ids().zip(&self.peers).filter(|(_, peer)| peer.is_live(now));
         for (id, lane) in founding.witness_ids().zip(&mut self.lanes) {
             lane.refill(ROUND_MS.div_ceil(founding.tick_ms.into()) as usize, now);
             let tips = reporting

@@ -10,7 +10,7 @@ use crate::{
 };
 use bytes::Bytes;
 use hollowmere_network::{Channel, To};
-use hollowmere_protocol::{Hash, WitnessId};
+use hollowmere_protocol::{Founding, Hash, WitnessId};
 use rand::CryptoRng;
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -49,17 +49,8 @@ impl Orderer {
                 self.view = self.view.max(question.view);
                 // Voters are already counting down at the start of a term.
                 let new_term = question.view == engine::next_term(question.view - 1);
-                let tick_ms = Millis::from(founding.tick_ms);
-                let slot_count = tick_ms.div_ceil(SLOT_MS);
-                let into_tick = (now + tick_ms - founding.founded_at_ms % tick_ms) % tick_ms;
-                let slots = (1..=slot_count).map(|slot| slot * tick_ms / slot_count);
-                let slot = slots
-                    .into_iter()
-                    .find(|&slot| slot > into_tick)
-                    .expect("the last slot is the boundary");
-                self.ballots
-                    .proposing
-                    .push((question, if new_term { now } else { now + slot - into_tick }));
+                let slot = if new_term { now } else { next_slot(founding, now) };
+                self.ballots.proposing.push((question, slot));
             }
             Report::Verify(question, cut) => {
                 self.view = self.view.max(question.view);
@@ -271,4 +262,13 @@ impl Orderer {
         self.chain.set_closed(closed);
         self.agenda_stale = true;
     }
+}
+
+/// A tick is cut into equal slots, and at the end of each the leader proposes.
+fn next_slot(founding: &Founding, now: Millis) -> Millis {
+    let tick_ms = Millis::from(founding.tick_ms);
+    let slot_count = tick_ms.div_ceil(SLOT_MS);
+    let into_tick = (now + tick_ms - founding.founded_at_ms % tick_ms) % tick_ms;
+    let mut ends = (1..=slot_count).map(|slot| slot * tick_ms / slot_count);
+    now + ends.find(|&end| end > into_tick).expect("the last slot is the boundary") - into_tick
 }

@@ -41,7 +41,7 @@ pub struct Keeper {
 impl Keeper {
     /// Ends once its sender is gone and all is on the disk.
     pub async fn run(mut self, context: impl Runtime) -> Result<(), Error> {
-        let mut checkpoint = None;
+        let mut checkpoint: Option<Handle<std::io::Result<()>>> = None;
         let mut freeing: Option<Handle<()>> = None;
         let mut checkpoint_after = context.current();
         let mut work = Vec::new();
@@ -65,9 +65,9 @@ impl Keeper {
             let tick = newest.certified.tick();
             self.kept.send_replace(tick);
 
-            if let Some(result) = checkpoint.as_mut().and_then(FutureExt::now_or_never) {
+            if let Some(ended) = checkpoint.as_mut().and_then(FutureExt::now_or_never) {
                 checkpoint = None;
-                Result::<std::io::Result<()>, _>::map_err(result, Error::Task)??;
+                ended??;
             }
             if checkpoint.is_none()
                 && tick >= self.next_checkpoint

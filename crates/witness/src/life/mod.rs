@@ -105,9 +105,9 @@ pub async fn live<E: Runtime>(
     // Checked, because a witness that believed in a tick that never was would chase it for ever.
     let unkept = shown.filter(|certificate| certificate.header.tick > history.newest());
     let shown: Vec<_> = unkept.filter_map(|it| it.clone().verify(&founding).ok()).collect();
-    let shown_before = shown.iter().map(Certified::tick).fold(history.newest(), Tick::max);
-    let known = watch::Sender::new(Some(shown_before));
-    let shown_before = promised.iter().map(Promise::tick).fold(shown_before, Tick::max);
+    let newest_certified = shown.iter().map(Certified::tick).fold(history.newest(), Tick::max);
+    let known = watch::Sender::new(Some(newest_certified));
+    let shown_before = promised.iter().map(Promise::tick).fold(newest_certified, Tick::max);
 
     // Ordering starts first, so that the batches of the ticks that pass during the load are held.
     let needed_after = history.newest();
@@ -164,7 +164,7 @@ pub async fn live<E: Runtime>(
     history.mend_from(&peers);
 
     let scrub_from = context.next_u32() % founding.world.entities.max(1);
-    let scrub = (snapshots.clone(), peers.clone());
+    let (scrubber, scrub_peers) = (snapshots.clone(), peers.clone());
     let life = Life {
         started_at,
         shown_before,
@@ -192,7 +192,7 @@ pub async fn live<E: Runtime>(
     select! {
         error = log_failed => Err(Error::Log(error?)),
         error = ordering_failed => Err(error?.into()),
-        error = scrub.0.scrub(&scrub.1, scrub_from) => Err(error.into()),
+        error = scrubber.scrub(&scrub_peers, scrub_from) => Err(error.into()),
         result = life.run(opened) => result,
     }
 }
@@ -293,6 +293,7 @@ impl<E: Runtime> Life<E> {
         seat.voice.saved_by_an_honest_peer(now).max(self.history.newest()).min(self.known())
     }
 
+    /// Wakes nobody, since `known` is only ever read. A follower's stays `None` until a peer answers.
     fn learn(&self, certified: Tick) {
         self.known.send_if_modified(|known| {
             *known = known.map(|known| known.max(certified));
@@ -315,11 +316,17 @@ impl<E: Runtime> Life<E> {
             "this witness had computed a wrong state, and is repaired"
         );
         self.write_report(name, move || {
-            let divergence = (header.tick == tick).then(|| Divergence::between((&ours.world, &ours.header), (&world, &header)));
-            let ids = divergence.iter().flat_map(|divergence| &divergence.entities).map(|entity| entity.id.to_string());
-            let entities: String = ids.map(|id| format!(" --entity {id}")).collect();
-            let command = format!("hollowmere replay --founding FOUNDING --from ARCHIVE --from LOG_FOLDER --to {tick}{entities}");
-            serde_json::json!({ "tick": tick, "our_header": ours.header, "divergence": divergence, "reproduce": command })
+            let divergence = (header.tick == tick)
+                .then(|| Divergence::between((&ours.world, &ours.header), (&world, &header)));
+            let differing = divergence.iter().flat_map(|divergence| &divergence.entities);
+            let entities: String = differing.map(|it| format!(" --entity {}", it.id)).collect();
+            let replay = "hollowmere replay --founding FOUNDING --from ARCHIVE --from LOG_FOLDER";
+            serde_json::json!({
+                "tick": tick,
+                "our_header": ours.header,
+                "divergence": divergence,
+                "reproduce": format!("{replay} --to {tick}{entities}"),
+            })
         });
     }
 

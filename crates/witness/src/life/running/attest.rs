@@ -9,14 +9,22 @@ use hollowmere_network::Runtime;
 use hollowmere_ordering::{Millis, Standing};
 use hollowmere_protocol::{Attestation, Certified};
 
+/// Once the next tick is this late, all that it said of the unsettled ticks is said again.
+const STUCK_MS: Millis = 700;
 const EXECUTE_AGAIN_MS: Millis = 2_000;
 
 impl<E: Runtime> Running<'_, E> {
+    /// A follower has no seat, and does none of this.
     pub(super) fn attest(&mut self, now: Millis) {
-        let next = self.pipeline.base_tick() + 1;
+        self.sign();
+        self.assemble();
+        self.report(now);
+        self.compare(now);
+    }
+
+    fn sign(&mut self) {
         let Some(seat) = &mut self.life.seat else { return };
         let voice = &mut seat.voice;
-        let overdue = |ms| now >= self.moved_at.max(self.life.founding.boundary_ms(next)) + ms;
         if seat.status.borrow().standing == Standing::Voting
             && voice.has_recalled()
             && self.stopped.is_none()
@@ -31,8 +39,12 @@ impl<E: Runtime> Running<'_, E> {
                 });
             }
         }
+    }
+
+    fn assemble(&mut self) {
+        let Some(seat) = &mut self.life.seat else { return };
         while self.assembly_count < self.life.config.threads.count()
-            && let Some(assembly) = voice.attester.poll_assembly()
+            && let Some(assembly) = seat.voice.attester.poll_assembly()
         {
             let founding = self.life.founding.clone();
             self.assembly_count += 1;
@@ -40,6 +52,11 @@ impl<E: Runtime> Running<'_, E> {
                 Event::Assembled(assembly.run(&founding))
             }));
         }
+    }
+
+    fn report(&mut self, now: Millis) {
+        let is_stuck = self.is_overdue(STUCK_MS, now);
+        let Some(seat) = &mut self.life.seat else { return };
         let saved = &self.recent.newest().expect("there is always one").certified;
         // On an empty or old disk all that it knows is hearsay, which must not reassure others.
         let hearsay =
@@ -47,13 +64,17 @@ impl<E: Runtime> Running<'_, E> {
         // One that was wiped may vote while it knows of ticks that it lacks, but must not speak for them.
         let is_behind = !self.recent.current && Some(saved.tick()) < *self.life.known.borrow();
         let whole = saved.tick() >= self.life.shown_before && (hearsay.is_some() || !is_behind);
-        voice.poll_send(hearsay.as_ref().unwrap_or(saved), whole, overdue(700), now);
+        seat.voice.poll_send(hearsay.as_ref().unwrap_or(saved), whole, is_stuck, now);
+    }
 
-        let disputed = voice.attester.comparison(next) == Comparison::Disputed;
-        if disputed
-            && overdue(EXECUTE_AGAIN_MS / 2)
-            && now.abs_diff(self.executed_again_at) >= EXECUTE_AGAIN_MS
-        {
+    /// If the previews stay split, the fault may be its own and a passing one, so it executes again.
+    fn compare(&mut self, now: Millis) {
+        let next = self.pipeline.base_tick() + 1;
+        let has_waited = self.is_overdue(EXECUTE_AGAIN_MS / 2, now)
+            && now.abs_diff(self.executed_again_at) >= EXECUTE_AGAIN_MS;
+        let Some(seat) = &mut self.life.seat else { return };
+        let voice = &mut seat.voice;
+        if voice.attester.comparison(next) == Comparison::Disputed && has_waited {
             tracing::warn!(tick = next, "no state hash has a quorum of previews: executing again");
             self.executed_again_at = now;
             voice.attester.handle_undone(next);

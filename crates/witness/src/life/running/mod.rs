@@ -15,7 +15,7 @@ use super::{
 use crate::{
     Recent, SavedTick, Stages,
     attester::Assembled,
-    pace::Pace,
+    chase::Chase,
     pipeline::{Done, Pipeline, Run},
 };
 use commonware_macros::select;
@@ -37,6 +37,7 @@ enum Event {
 
 struct Running<'a, E> {
     life: &'a mut Life<E>,
+    /// Its *base* is the newest state that is both executed and certified.
     pipeline: Pipeline,
     agenda: Arc<Agenda>,
     recent: Recent,
@@ -46,6 +47,7 @@ struct Running<'a, E> {
     executing: bool,
     assembly_count: usize,
     keep: mpsc::UnboundedSender<Keep>,
+    /// The newest tick that history has synced.
     kept: watch::Receiver<Tick>,
     feed: Option<(Handle<()>, mpsc::Receiver<Fed>)>,
     /// Ticks that came from its own history, and need not be written there again.
@@ -63,8 +65,9 @@ struct Running<'a, E> {
     doubted: Option<Arc<Executed>>,
     diverged: bool,
     stopped: Option<String>,
-    serving: Pace,
-    voting: Pace,
+    /// Whether it keeps up well enough to serve players, and to vote.
+    serving: Chase,
+    voting: Chase,
     attested: Tick,
 }
 
@@ -121,8 +124,8 @@ pub async fn run<E: Runtime>(life: &mut Life<E>, snapshot: Snapshot) -> Result<S
         doubted: None,
         diverged: false,
         stopped: None,
-        serving: Pace::default(),
-        voting: Pace::default(),
+        serving: Chase::default(),
+        voting: Chase::default(),
         attested: 0,
     };
     running.show();
@@ -205,6 +208,13 @@ impl<E: Runtime> Running<'_, E> {
         }
     }
 
+    /// Whether the tick after the base has been due for so long, with the base standing still.
+    fn is_overdue(&self, by_ms: Millis, now: Millis) -> bool {
+        let boundary = self.life.founding.boundary_ms(self.pipeline.base_tick() + 1);
+        now >= self.moved_at.max(boundary) + by_ms
+    }
+
+    /// Notes when a tick first got through a stage, for the operator.
     fn stamp(
         &mut self,
         tick: Tick,

@@ -13,6 +13,8 @@ use std::sync::Arc;
 
 /// Batches are kept a little beyond need, for peers that are just behind.
 const SPARE_TICKS: Tick = 16;
+/// Once the next tick is this late, the status speaks of a halt.
+const HALT_MS: Millis = 2_500;
 
 impl<E: Runtime> Running<'_, E> {
     /// Their certificates are on the disk, so players may see them.
@@ -101,7 +103,7 @@ impl<E: Runtime> Running<'_, E> {
     pub(super) fn publish_status(&mut self, now: Millis) {
         self.life.promises.forget_through(*self.kept.borrow());
         let next = self.pipeline.base_tick() + 1;
-        let halted = now >= self.moved_at.max(self.life.founding.boundary_ms(next)) + 2_500;
+        let halted = self.is_overdue(HALT_MS, now);
         let ordering = self.life.seat.as_ref().map(|seat| *seat.status.borrow());
         let phase = match (&self.stopped, ordering.map(|ordering| ordering.standing)) {
             (Some(why), _) => Phase::Stopped(why.clone()),

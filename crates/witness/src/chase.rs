@@ -7,13 +7,13 @@ use hollowmere_protocol::Tick;
 const BEHIND_MS_MAX: Millis = 2_000;
 
 #[derive(Default)]
-pub struct Pace {
+pub struct Chase {
     /// A tick known to be certified, and since when it has been trying to reach it.
     goal: Option<(Tick, Millis)>,
     keeps_up: bool,
 }
 
-impl Pace {
+impl Chase {
     pub fn poll(&mut self, reached: Tick, known: Tick, now: Millis) -> bool {
         let (goal, since) = *self.goal.get_or_insert((known, now));
         let in_time = now <= since + BEHIND_MS_MAX;
@@ -36,11 +36,11 @@ mod tests {
 
     #[test]
     fn it_keeps_up_through_a_burst_but_not_while_replaying_or_stuck() {
-        let mut pace = Pace::default();
-        assert!(!pace.poll(10, 500, 0));
-        assert!(!pace.poll(500, 560, 30_000));
-        assert!(pace.poll(560, 561, 31_000));
-        assert!(pace.poll(561, 650, 31_500));
-        assert!(!pace.poll(600, 650, 34_000));
+        let mut chase = Chase::default();
+        assert!(!chase.poll(10, 500, 0));
+        assert!(!chase.poll(500, 560, 30_000));
+        assert!(chase.poll(560, 561, 31_000));
+        assert!(chase.poll(561, 650, 31_500));
+        assert!(!chase.poll(600, 650, 34_000));
     }
 }
