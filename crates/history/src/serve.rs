@@ -1,4 +1,4 @@
-//! What peers ask and are told. One answer costs at most one read of a few MB, and no signature check.
+//! What peers ask and are told. One answer costs a few MB of reading at most, and no signature check.
 
 use crate::Shared;
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -9,6 +9,9 @@ use std::time::Duration;
 /// A tick at peak fits in one answer. A larger record comes in pieces of this size.
 pub(crate) const ANSWER_BYTES_MAX: usize = 3 << 20;
 pub(crate) const ANSWER_TICKS_MAX: u64 = 256;
+/// An answer this short goes on into the next file, since each costs the asker a round trip.
+const SHORT_BYTES: usize = 64 << 10;
+const READS_MAX: usize = 32;
 const WAIT_MAX: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
@@ -47,6 +50,25 @@ impl Shared {
         encode(&answer).into()
     }
 
+    async fn read_across_files(&self, from: Tick, count: u64) -> Vec<Bytes> {
+        let end = from.saturating_add(count).min(self.newest.borrow().saturating_add(1));
+        let (mut records, mut byte_count) = (Vec::new(), 0);
+        for _ in 0..READS_MAX {
+            let next = from + records.len() as Tick;
+            if next >= end || byte_count >= SHORT_BYTES {
+                break;
+            }
+            let frames = self.read(next, end - next, ANSWER_BYTES_MAX - byte_count).await;
+            byte_count += frames.iter().map(|frame| frame.bytes.len()).sum::<usize>();
+            // A record that is too large must come alone.
+            if frames.is_empty() || next > from && byte_count > ANSWER_BYTES_MAX {
+                break;
+            }
+            records.extend(frames.iter().map(|frame| frame.record_bytes()));
+        }
+        records
+    }
+
     async fn read_for(&self, request: Request) -> Answer {
         let _turn = self.serving.acquire().await;
         let large = || self.large_records.lock().expect("no holder panics");
@@ -55,8 +77,7 @@ impl Shared {
             Some(record) => vec![record],
             None => {
                 let count = u64::from(request.count).clamp(1, ANSWER_TICKS_MAX);
-                let frames = self.read(request.from, count, ANSWER_BYTES_MAX).await;
-                frames.iter().map(|frame| frame.record_bytes()).collect()
+                self.read_across_files(request.from, count).await
             }
         };
         match &records[..] {

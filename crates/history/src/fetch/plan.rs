@@ -94,7 +94,7 @@ impl Plan {
             first_peer: first_peer % peer_count.max(1),
             window: window_max.min(4),
             window_max,
-            ticks_per_job: 8,
+            ticks_per_job: 64,
             usual_delay: Duration::ZERO,
             tick_length,
         }
@@ -189,8 +189,8 @@ impl Plan {
                 let window = if delay < DELAY_QUEUED { self.window + 1 } else { self.window - 1 };
                 self.window = window.clamp(WINDOW_MIN, self.window_max);
                 let fit = (JOB_BYTES * records.len() / bytes.max(1)) as u64;
-                // An answer ends with the peer's file. Where files are short, only many small jobs
-                // side by side are quicker than one file a round trip.
+                // An answer ends after a few of the peer's files. Where those are short, only many small
+                // jobs side by side are quicker than one answer a round trip.
                 let is_short = records.len() < ask.count.into() && newest >= end;
                 let most = if is_short { 2 * records.len() as u64 } else { 4 * self.ticks_per_job };
                 self.ticks_per_job = fit.min(most).clamp(1, ANSWER_TICKS_MAX);

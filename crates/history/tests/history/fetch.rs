@@ -146,6 +146,25 @@ fn peers_that_each_hold_a_part_give_the_whole() {
 }
 
 #[test]
+fn a_minute_of_ticks_in_tiny_files_comes_in_a_few_round_trips() {
+    let chain = Chain::new(100, |_| 3);
+    simulate(|context| async move {
+        let config = Config { segment_bytes: 1_000, ..chain.config("a", &Archive::memory()) };
+        let history = History::open(context.child("history"), config).await.unwrap();
+        for tick in 1..=100 {
+            chain.append(&history, tick..=tick).await;
+        }
+        let (peers, _) = network(&context, &history, vec![Peer::Honest; 3], 1_000);
+        let (start, mut fetch) = (context.current(), history.fetch(&peers, 1));
+        for tick in 1..=100 {
+            assert_eq!(fetch.next().await, chain.at(tick));
+        }
+        let took = context.current().duration_since(start).unwrap();
+        assert!(took < 7 * HOP, "{took:?}");
+    });
+}
+
+#[test]
 fn a_follower_gets_each_new_tick_one_hop_after_its_peers() {
     let chain = Chain::new(100, |_| 50);
     simulate(|context| async move {

@@ -82,7 +82,9 @@ impl Download {
             let is_top = |flight: &&Flight| {
                 matches!(flight.work, Work::Top) && flight.round == self.progress.rounds
             };
-            return (awaited.filter(is_top).count() < 3).then_some(Work::Top);
+            // If it is gone, most must say so before the round ends, and by threes that takes long.
+            let gone = self.sources.values().filter(|source| source.dropped_it).count();
+            return (awaited.filter(is_top).count() < 3 + 4 * gone).then_some(Work::Top);
         }
         // A few blocks are spread over many peers, since one block can fill an answer.
         let count = (self.round.blocks.len() / IN_FLIGHT_MAX).clamp(1, BLOCKS_PER_REQUEST);
