@@ -16,7 +16,7 @@ pub struct Chase {
 impl Chase {
     pub fn poll(&mut self, reached: Tick, known: Tick, now: Millis) -> bool {
         let (goal, since) = *self.goal.get_or_insert((known, now));
-        let in_time = now <= since + BEHIND_MS_MAX;
+        let in_time = now.abs_diff(since) <= BEHIND_MS_MAX;
         if reached >= known {
             (self.goal, self.keeps_up) = (None, true);
         } else if reached >= goal {

@@ -69,6 +69,8 @@ impl Keeper {
                 checkpoint = None;
                 ended??;
             }
+            // The clock may have been set back.
+            checkpoint_after = checkpoint_after.min(context.current() + CHECKPOINT_PAUSE);
             if checkpoint.is_none()
                 && tick >= self.next_checkpoint
                 && context.current() >= checkpoint_after

@@ -101,7 +101,8 @@ impl Voice {
             Ok(Message::Report { saved, whole, previews, attestations }) => {
                 peer.whole = whole;
                 (peer.heard_at, peer.saved) = (Some(now), saved.header.tick);
-                news.certificate = (now >= peer.muted_until).then_some(*saved);
+                let is_muted = (now + 1..=now + SILENT_MS).contains(&peer.muted_until);
+                news.certificate = (!is_muted).then_some(*saved);
                 for preview in previews.into_iter().take(WINDOW_TICKS as usize) {
                     peer.status.previewed = preview.tick;
                     self.attester.handle_preview(from, preview);
