@@ -4,6 +4,7 @@ use std::{collections::BTreeMap, process::Command};
 
 use hollowmere_lab::{
     bots::record::{Kind, What},
+    check::RecoveryReport,
     sim::{self, Judged, Played, Setup},
 };
 
@@ -42,7 +43,8 @@ fn seeds_that_found_bugs_pass() {
     for seed in [
         204, 210, 226, 783, 2_801, 11_185, 20_116, 20_256, 23_014, 23_328, 25_277, 30_186, 41_075,
         47_927, 6_576, 43_996, 44_908, 47_928, 48_269, 48_830, 49_842, 49_995, 50_254, 51_624,
-        44_065, 40_235, 41_552, 103_284, 104_533,
+        44_065, 40_235, 41_552, 103_284, 104_533, 232, 45_291, 100_114, 200_429, 204_648, 205_888,
+        209_091, 314_711, 315_162,
     ] {
         assert_eq!(sim::run_seed(seed).unwrap().1.failures, [""; 0], "seed {seed}");
     }
@@ -139,6 +141,42 @@ fn after_a_spell_of_slow_links_the_world_speeds_up_again() {
         fault = [{ at_s = 5, do = 'slow', who = { all = true }, delay_ms = 400, for_s = 40 }]",
     );
     assert!(report.phases[1].tick_ms.max.is_some_and(|ms| ms < 500), "{report}");
+}
+
+#[test]
+fn three_faulty_leaders_in_a_row_leave_time_to_spare_on_the_longest_links() {
+    for (how, most_ms) in [("withhold", 1_900), ("equivocate", 1_950)] {
+        for at_s in [3.0, 3.2, 3.4] {
+            let (_, Judged { report, .. }) = story(
+                10,
+                &format!(
+                    "network = {{ round_trip_ms = 240 }}
+                    phase = [{{ for_s = 7, online = 10, actions_per_s = 20 }}]
+                    fault = [{{ at_s = {at_s}, do = 'byzantine', how = '{how}', who = {{ next_leaders = 3 }} }}]"
+                ),
+            );
+            assert!(report.phases[0].tick_ms.max.is_some_and(|ms| ms < most_ms), "{report}");
+        }
+    }
+}
+
+#[test]
+fn at_a_round_trip_of_a_second_a_restart_leaves_time_to_spare() {
+    for (who, for_s) in [("count = 1", 10), ("count = 1", 70), ("all = true", 1)] {
+        for at_s in [8.0, 8.2, 8.4] {
+            let (_, Judged { report, .. }) = story(
+                4,
+                &format!(
+                    "network = {{ round_trip_ms = 1000 }}
+                    phase = [{{ for_s = {}, online = 5, actions_per_s = 5 }}]
+                    fault = [{{ at_s = {at_s}, do = 'kill', who = {{ {who} }}, for_s = {for_s} }}]",
+                    for_s + 20
+                ),
+            );
+            let is_quick = |row: &RecoveryReport| row.signing_again_s.is_some_and(|s| s < 7.0);
+            assert!(report.recoveries.iter().all(is_quick), "{report}");
+        }
+    }
 }
 
 #[test]

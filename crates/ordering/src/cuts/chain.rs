@@ -46,10 +46,13 @@ impl Chain {
     }
 
     pub fn offer(&mut self, from: WitnessId, cut: Cut) {
-        if cut.heads.len() == self.offered.len() {
+        let digest = cut.digest();
+        if cut.heads.len() == self.offered.len() && !self.kept.contains_key(&digest) {
             let offered = &mut self.offered[usize::from(from)];
-            offered.push_front((cut.digest(), Arc::new(cut)));
-            offered.truncate(Self::ANSWER_MAX + 4);
+            offered.retain(|(known, _)| *known != digest);
+            offered.push_front((digest, Arc::new(cut)));
+            // On slow links a want is answered several times, which must not push out the proposals.
+            offered.truncate(2 * Self::ANSWER_MAX);
         }
     }
 
@@ -91,5 +94,23 @@ impl Chain {
 
     pub fn oldest_segment(&self) -> Option<Segment> {
         self.kept.values().map(|kept| kept.segment).min()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use hollowmere_protocol::testing::Committee;
+
+    #[test]
+    fn an_answer_that_comes_again_and_again_pushes_out_no_proposal() {
+        let founding = Committee::of(4).founding;
+        let cut = |closed| Cut { closed, ..Cut::first(&founding) };
+        let mut chain = Chain::new(&founding);
+        (20..24).for_each(|closed| chain.offer(1, cut(closed)));
+        for _ in 0..4 {
+            (1..=Chain::ANSWER_MAX as Tick).for_each(|closed| chain.offer(1, cut(closed)));
+        }
+        assert!((20..24).all(|closed| chain.get(&cut(closed).digest()).is_some()));
     }
 }

@@ -29,6 +29,7 @@ use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
     convert::Infallible,
     num::NonZeroUsize,
+    ops::Range,
     sync::{Arc, Mutex, MutexGuard},
     time::SystemTime,
 };
@@ -52,8 +53,8 @@ pub enum Report {
     Propose(Question<Digest>),
     /// May this cut follow `parent`?
     Verify(Question<bool>, Hash),
-    /// The quorum, encoded.
-    Notarized(View, Bytes),
+    /// A notarization or a nullification, encoded.
+    Quorum(View, Bytes),
     Final(Final),
     Nullified(View),
 }
@@ -182,6 +183,12 @@ impl Links {
         })
     }
 
+    /// Whether its newest vote was to nullify one of these views.
+    pub fn has_nullified(&self, peer: WitnessId, views: &Range<View>) -> bool {
+        let newest = self.heard().votes[usize::from(peer)].front().and_then(super::decode_vote);
+        matches!(newest, Some(Vote::Nullify(vote)) if views.contains(&vote.view().get()))
+    }
+
     pub fn mute(&self, witness: WitnessId) {
         self.heard().muted.insert(witness);
     }
@@ -263,10 +270,14 @@ impl Reporter for Links {
         entered.into_iter().for_each(|view| self.proposals().handle_entered(view));
         let report = match activity {
             Activity::Notarization(quorum) => {
-                Report::Notarized(quorum.view().get(), Quorum::Notarization(quorum).encode())
+                Report::Quorum(quorum.view().get(), Quorum::Notarization(quorum).encode())
             }
             Activity::Finalization(finalization) => Report::Final(Final(finalization)),
-            Activity::Nullification(nullification) => Report::Nullified(nullification.view().get()),
+            Activity::Nullification(quorum) => {
+                let view = quorum.view().get();
+                let _ = self.0.reports.send(Report::Nullified(view));
+                Report::Quorum(view, Quorum::Nullification(quorum).encode())
+            }
             _ => return Feedback::Ok,
         };
         self.0.reports.send(report).map_or(Feedback::Closed, |()| Feedback::Ok)

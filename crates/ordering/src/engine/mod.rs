@@ -63,6 +63,10 @@ pub(crate) fn next_term(view: View) -> View {
     view.next_multiple_of(TERM_VIEWS.into()) + 1
 }
 
+pub(crate) fn first_of_term(view: View) -> View {
+    view - view.saturating_sub(1) % View::from(TERM_VIEWS)
+}
+
 pub fn decode_vote(bytes: &Bytes) -> Option<Vote> {
     Vote::decode(bytes.clone()).ok()
 }

@@ -3,11 +3,12 @@
 //! If no cut gets a quorum, the engine would wait out its longest timeout, and two such leaders in a
 //! row would make a tick late. So a voter that hears a vote for another cut passes on the proposal
 //! that it was given. Whoever then holds two, both signed by the leader, gives up the term at once.
+//! A term's first proposal is passed on without such a reason, which saves two hops for each cheat in a row.
 //!
 //! It also notices a proposal that others have and this voter lacks. With a bare quorum, one voter
 //! that gave up on a packet which is being resent would end the term of a good leader.
 
-use super::{Digest, Scheme, View, Vote, decode_vote, leader_of, next_term};
+use super::{Digest, Scheme, View, Vote, decode_vote, first_of_term, leader_of, next_term};
 use bytes::Bytes;
 use commonware_consensus::{Viewable, simplex::types::Notarize};
 use futures::FutureExt;
@@ -88,6 +89,22 @@ impl Proposals {
         }
     }
 
+    /// Ends a term whose first proposal has reached neither this voter nor, by their votes, the others.
+    pub fn give_up_if_mute(&self, view: View) {
+        let given = self.newest.get(&self.place(view));
+        let has_arrived = given.is_some_and(|given| given.vote.view().get() == view);
+        if !has_arrived && !self.hints.is_under_way.load(Ordering::Relaxed) {
+            self.give_up_before(view + 1);
+        }
+    }
+
+    /// The caller may not have heard yet that the engine has moved on.
+    pub fn give_up_before(&self, end: View) {
+        if self.view < end {
+            self.hints.give_up.notify_one();
+        }
+    }
+
     fn give_up_if_convicted(&self) {
         if self.is_convicted(self.view) {
             self.hints.give_up.notify_one();
@@ -110,10 +127,13 @@ impl Proposals {
         if from != leader {
             return self.differing_from(&vote)?.bytes.take();
         }
-        if is_new {
-            self.newest.insert(place, Given { vote, bytes: Some(bytes.clone()), accusers: vec![] });
+        if !is_new {
+            return None;
         }
-        None
+        let view = vote.view().get();
+        self.newest.insert(place, Given { vote, bytes: Some(bytes.clone()), accusers: vec![] });
+        let is_due = [self.view, next_term(self.view)].contains(&view);
+        (is_due && view == first_of_term(view)).then(|| bytes.clone())
     }
 
     /// A proposal that a peer passed on, if it differs from the one given here, with its view.

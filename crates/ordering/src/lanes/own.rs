@@ -37,6 +37,11 @@ impl OwnLane {
         (QUOTAS_MAX * self.quota).saturating_sub(in_flight + self.unsealed.len()).min(self.quota)
     }
 
+    /// The batch in flight that was sealed only for its `start`. It is small enough to repeat.
+    pub fn announcement(&self) -> Option<&Arc<Batch>> {
+        self.in_flight.front().filter(|batch| batch.actions.is_empty())
+    }
+
     /// With `announce`, makes sure that a batch bearing `start` is in flight, even an empty one.
     pub fn seal(
         &mut self,

@@ -30,8 +30,10 @@ impl Orderer {
                 }
                 _ => {}
             }
-            if quarter % 2 == 1 && self.standing != Standing::Voting {
-                self.send(To::All, &Message::RollCall { start: self.admission.start() });
+            match (quarter % 2, self.standing) {
+                (0, _) => {}
+                (_, Standing::Voting) => self.give_up_lost_term(now),
+                _ => self.send(To::All, &Message::RollCall { start: self.admission.start() }),
             }
             if quarter % 16 == 3 {
                 self.parts.links.unmute_all();

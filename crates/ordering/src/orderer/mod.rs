@@ -4,6 +4,7 @@
 mod agenda;
 mod chores;
 mod spreading;
+mod terms;
 mod voting;
 
 use crate::{
@@ -13,7 +14,7 @@ use crate::{
     engine::{self, Engine, Final, Links, Report, View},
     lanes::{Batch, Door, Head, Lane, OwnLane, Throttle},
     log::{Log, Segment},
-    message::Message,
+    message::{Message, Wanted},
     serving::Serving,
     wants::{Name, Wants},
 };
@@ -83,6 +84,7 @@ pub struct Orderer {
     view: View,
     due: Due,
     ballots: voting::Ballots,
+    term: terms::Term,
 
     lead_ms: i64,
     sealed_at: Millis,
@@ -122,6 +124,7 @@ impl Orderer {
             view: 1,
             due: Due::default(),
             ballots: voting::Ballots::default(),
+            term: terms::Term::default(),
             lead_ms: spreading::FIRST_LEAD_MS,
             sealed_at: now,
             door_opened_at: 0,
@@ -174,10 +177,10 @@ impl Orderer {
         self.peers[usize::from(from)].heard_at = now;
         match message {
             Message::Proposal { cut, leads_ms } => {
-                if let Some(&Some(lead_ms)) =
-                    leads_ms.get(usize::from(self.parts.me)).filter(|_| from == self.leader())
-                {
-                    self.lead_ms = lead_ms.into();
+                if from == self.leader() {
+                    self.term.handle_leader_at_work();
+                    let lead_ms = leads_ms.get(usize::from(self.parts.me)).copied().flatten();
+                    self.lead_ms = lead_ms.map_or(self.lead_ms, i64::from);
                 }
                 self.handle_cuts(from, vec![cut]);
             }
@@ -196,7 +199,12 @@ impl Orderer {
                     voting::Pong { heard_at: now, round_trip_ms: now.abs_diff(at), is_voting };
                 self.handle_pong(from, pong)
             }
-            Message::Want(wanted) => self.serve(from, &wanted, now),
+            Message::Want(wanted) => {
+                if from == self.leader() && matches!(wanted[..], [Wanted::Cut(_)]) {
+                    self.term.handle_leader_at_work();
+                }
+                self.serve(from, &wanted, now)
+            }
             Message::RollCall { start } => {
                 let finalization = self
                     .newest_final

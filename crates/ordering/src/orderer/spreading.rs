@@ -36,7 +36,12 @@ impl Orderer {
             return at;
         }
         self.sealed_at = now;
-        let announce = self.admission.is_announcing() && self.progress.caught_up;
+        // Its way into a final cut takes four hops or more, which may as well pass while it catches up.
+        let heard = self.peers.iter().filter(|peer| peer.is_live(now)).count();
+        let announce = self.admission.is_announcing() && heard + 1 >= founding.quorum();
+        if let Some(batch) = self.own.announcement().filter(|_| announce && closing) {
+            self.parts.outbox.send(To::All, Channel::Batches, batch.bytes.clone());
+        }
         for batch in
             self.own.seal(self.parts.door.take(), self.admission.start(), announce, now, closing)
         {

@@ -6,19 +6,23 @@ use crate::{
     Millis, Standing,
     cuts::{self, ClosedCut, Cut, Demands, Verdict},
     engine::{self, Digest, Final, Question, Report, SLOT_MS, View},
-    message::Message,
+    message::{Message, Wanted},
 };
 use bytes::Bytes;
 use hollowmere_network::{Channel, To};
 use hollowmere_protocol::{Founding, Hash, WitnessId};
 use rand::CryptoRng;
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 /// How far a leader may seem to lag before it is refused: a hop, a fetch, and some clock error.
 const SLACK_MS: Millis = 600;
-const REPEAT_MS: Millis = 1_500;
+/// No view has become final for this long, and something is wrong.
+const QUIET_MS: Millis = 1_500;
 /// More views than can pass before the stall timeout ends a term.
-const NOTARIZED_MAX: usize = 6;
+const QUORUMS_MAX: usize = 6;
 
 /// The engine's open questions.
 #[derive(Default)]
@@ -27,10 +31,8 @@ pub struct Ballots {
     verifying: Vec<(Question<bool>, Hash, Demands)>,
     /// When each view's proposal arrived, until it is final.
     arrived: BTreeMap<View, Millis>,
-    /// The newest notarizations that are not final yet.
-    notarized: BTreeMap<View, Bytes>,
-    /// When a view last became final, or the quorums were last repeated.
-    news_at: Millis,
+    /// The newest notarizations and nullifications after the final view.
+    quorums: BTreeSet<(View, Bytes)>,
     final_at: Millis,
 }
 
@@ -48,7 +50,10 @@ impl Orderer {
             Report::Propose(question) => {
                 self.view = self.view.max(question.view);
                 // Voters are already counting down at the start of a term.
-                let new_term = question.view == engine::next_term(question.view - 1);
+                let new_term = question.view == engine::first_of_term(question.view);
+                if new_term && self.chain.get(&question.parent).is_none() {
+                    self.send(To::All, &Message::Want(vec![Wanted::Cut(question.parent)]));
+                }
                 let slot = if new_term { now } else { next_slot(founding, now) };
                 self.ballots.proposing.push((question, slot));
             }
@@ -60,11 +65,11 @@ impl Orderer {
                     self.due.demands(founding, self.parts.engine.patience.stretch(SLACK_MS), now);
                 self.ballots.verifying.push((question, cut, demands));
             }
-            Report::Notarized(view, quorum) if view > self.final_view() => {
-                let notarized = &mut self.ballots.notarized;
-                notarized.insert(view, quorum);
-                if notarized.len() > NOTARIZED_MAX {
-                    notarized.pop_first();
+            Report::Quorum(view, quorum) if view > self.final_view() => {
+                let quorums = &mut self.ballots.quorums;
+                quorums.insert((view, quorum));
+                if quorums.len() > QUORUMS_MAX {
+                    quorums.pop_first();
                 }
             }
             Report::Final(finalization) if finalization.view() > self.final_view() => {
@@ -73,14 +78,15 @@ impl Orderer {
                     self.parts.engine.patience.handle_final(now.saturating_sub(arrived));
                 }
                 self.ballots.arrived.retain(|&later, _| later > view);
-                self.ballots.notarized.retain(|&later, _| later > view);
-                (self.ballots.news_at, self.ballots.final_at) = (now, now);
+                self.ballots.quorums.retain(|(later, _)| *later > view);
+                self.ballots.final_at = now;
                 self.view = self.view.max(view + 1);
                 self.newest_final = Some(finalization);
             }
             Report::Nullified(view) if engine::next_term(view) > self.view => {
                 self.view = engine::next_term(view);
                 self.ballots.arrived.clear();
+                self.term.handle_began(self.view, now);
                 let leader = engine::leader_of(founding, view);
                 // A leader that proposed nothing is dead, mute or still joining. That says nothing of the network.
                 let proposed =
@@ -90,7 +96,7 @@ impl Orderer {
                 }
                 tracing::info!(leader, proposed, next = self.leader(), "the leader is replaced");
             }
-            Report::Notarized(..) | Report::Final(_) | Report::Nullified(_) => {}
+            Report::Quorum(..) | Report::Final(_) | Report::Nullified(_) => {}
         }
     }
 
@@ -121,21 +127,27 @@ impl Orderer {
         }
     }
 
+    pub(super) fn is_quiet(&self, now: Millis) -> bool {
+        now.abs_diff(self.ballots.final_at) >= QUIET_MS
+    }
+
     /// The engine says a quorum once, and gives whoever missed it half a second to fetch it. On
     /// slower links that never succeeds, and voters stuck in different views can end no term.
     pub(super) fn repeat_quorums(&mut self, now: Millis) {
-        if now.abs_diff(self.ballots.news_at) >= REPEAT_MS {
-            self.ballots.news_at = now;
+        if self.is_quiet(now) {
             let newest_final = self.newest_final.iter().map(Final::encode);
-            for quorum in newest_final.chain(self.ballots.notarized.values().cloned()) {
+            let later = self.ballots.quorums.iter().map(|(_, quorum)| quorum.clone());
+            for quorum in newest_final.chain(later) {
                 self.parts.outbox.send(To::All, Channel::Quorums, quorum);
             }
         }
     }
 
     /// Failed terms would show a slow network too, but only after longer than a recovery may take.
+    /// One that is joining must know before its first view, or it would vote to nullify each.
     pub(super) fn ping(&mut self, now: Millis) {
-        if now.abs_diff(self.ballots.final_at) >= REPEAT_MS || self.parts.engine.patience.is_far() {
+        let is_joining = self.standing != Standing::Voting;
+        if self.is_quiet(now) || is_joining || self.parts.engine.patience.is_far() {
             self.send(To::All, &Message::Ping(now));
         }
     }
@@ -164,6 +176,8 @@ impl Orderer {
         for (question, slot) in std::mem::take(&mut self.ballots.proposing) {
             if !question.reply.is_closed() {
                 let open = self.try_propose(question, now >= slot, now);
+                // The clock may have been set back.
+                let slot = slot.min(now + SLOT_MS);
                 self.ballots.proposing.extend(open.map(|question| (question, slot)));
             }
         }
@@ -173,10 +187,12 @@ impl Orderer {
                 self.ballots.verifying.extend(open.map(|question| (question, cut, demands)));
             }
         }
+        let first_proposal = self.poll_first_proposal(now);
         let founding = &self.parts.founding;
         let boundary = founding.boundary_ms(founding.tick_at_ms(now) + 1);
         let slots = self.ballots.proposing.iter().map(|(_, slot)| *slot).filter(|&slot| slot > now);
-        slots.chain((!self.ballots.verifying.is_empty()).then_some(boundary)).min()
+        let boundary = (!self.ballots.verifying.is_empty()).then_some(boundary);
+        slots.chain(boundary).chain(first_proposal).min()
     }
 
     /// Gives the question back if it must stay open.

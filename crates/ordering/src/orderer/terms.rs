@@ -1,0 +1,67 @@
+//! Ending a term sooner than the engine would. A timeout is local policy, so none of this is unsafe.
+
+use super::Orderer;
+use crate::{
+    Millis,
+    engine::{self, View},
+};
+
+/// A new leader proposes at once, where the engine's timeout also allows for a wait for the next slot.
+const FIRST_PROPOSAL_MS: Millis = 300;
+
+#[derive(Default)]
+pub struct Term {
+    /// Its first view and when it began, until its leader is seen at work or is given up.
+    awaited: Option<(View, Millis)>,
+    /// Whether the engine was already running at the last look.
+    was_voting: bool,
+}
+
+impl Term {
+    pub fn handle_began(&mut self, view: View, now: Millis) {
+        self.awaited = Some((view, now));
+    }
+
+    /// It sent a cut, which leaves ahead of its sync, or asks for the parent. It keeps the whole timeout.
+    pub fn handle_leader_at_work(&mut self) {
+        self.awaited = None;
+    }
+}
+
+impl Orderer {
+    /// Returns when to call again.
+    pub(super) fn poll_first_proposal(&mut self, now: Millis) -> Option<Millis> {
+        let (view, began_at) = self.term.awaited?;
+        let due = began_at + FIRST_PROPOSAL_MS;
+        if (began_at..due).contains(&now) {
+            return Some(due);
+        }
+        self.term.awaited = None;
+        // On slow links a term lost by mistake costs seconds, and no tick is on time anyway.
+        let is_near = self.parts.engine.patience.stretch(FIRST_PROPOSAL_MS) == FIRST_PROPOSAL_MS;
+        if is_near && self.leader() != self.parts.me {
+            self.parts.links.proposals().give_up_if_mute(view);
+        }
+        None
+    }
+
+    /// After a crash or a split, voters time out one by one, and on slow links that takes seconds.
+    pub(super) fn give_up_lost_term(&mut self, now: Millis) {
+        // The engine repeats no vote for a cut, so a term that it finds halted seldom goes on.
+        let is_found = !std::mem::replace(&mut self.term.was_voting, true) && self.final_tick() > 0;
+        if self.is_quiet(now) && (is_found || self.lacks_voters(now)) {
+            self.parts.links.proposals().give_up_before(engine::next_term(self.view));
+        }
+    }
+
+    /// Whether some have given up this term, and without them no quorum is left.
+    fn lacks_voters(&self, now: Millis) -> bool {
+        let first = engine::first_of_term(self.view).max(self.final_view() + 1);
+        let views = first..engine::next_term(self.view);
+        let peers = self.parts.founding.witness_ids().zip(&self.peers);
+        let live = peers.filter(|(_, peer)| peer.is_live(now));
+        let (gone, left): (Vec<_>, Vec<_>) =
+            live.partition(|(id, _)| self.parts.links.has_nullified(*id, &views));
+        !gone.is_empty() && left.len() + 1 < self.parts.founding.quorum()
+    }
+}
