@@ -77,7 +77,8 @@ export class Chunks {
         if (terrain === "boulder") texture = textureOf(`boulder ${variety}`, () => boulder(variety));
         else if (terrain === "road" && isWaystone({ x, y })) texture = textureOf("waystone", () => waystone);
         else continue;
-        const sprite = new Sprite({ texture, x: x * TILE, y: y * TILE + 8, zIndex: y * TILE });
+        // Just behind its row, or the waystone would hide whoever stands on its tile.
+        const sprite = new Sprite({ texture, x: x * TILE, y: y * TILE + 8, zIndex: y * TILE - 1 });
         if (terrain === "boulder") sprite.scale.set(0.8 + 0.25 * scatter(x, y, 4));
         scenery.push(this.standing.addChild(sprite));
       }

@@ -175,7 +175,7 @@ export function Witnesses({ game }: Props) {
           return (
             <li aria-label={witness.name}>
               <span class="seals">
-                <i class={hasSigned ? "signed" : ""} />
+                <i class={hasSigned && state?.running !== false ? "signed" : ""} />
               </span>
               <div>
                 <b>{witness.name}</b>
