@@ -69,7 +69,10 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
 
 async fn send(folder: &Path, verb: &str, order: &Order) -> anyhow::Result<View> {
     let absent = || {
-        format!("no dev world is running in {}; start one with `hollowmere dev`", folder.display())
+        let folder = folder.display();
+        format!(
+            "no dev world is running in {folder}; start one with `hollowmere dev`, or pass its --dir"
+        )
     };
     let address = std::fs::read_to_string(folder.join(dev::ADDRESS_FILE)).with_context(absent)?;
     let request = super::local_http()?.post(format!("{address}dev/{verb}")).json(order);

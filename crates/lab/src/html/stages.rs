@@ -18,7 +18,7 @@ const ENDS: [(&str, Reading); 7] = [
     ("compare", |stages| stages.compared),
     ("sign and sync", |stages| stages.attested),
     ("certify", |stages| stages.certified),
-    ("sync", |stages| stages.saved),
+    ("save", |stages| stages.saved),
 ];
 
 const DURATIONS: [(&str, Reading); 3] = [
