@@ -1,0 +1,40 @@
+# The journal
+
+One file for each decision: the problem, the options with their figures, what failed, and the wrong guesses. A figure is of the commit
+named beside it, and [bench/](../bench/README.md) has the present ones. Where a losing design was built, `git show` its commit.
+
+| | The question |
+| --- | --- |
+| **An action's way** | |
+| [signatures](signatures.md) | Which signatures, certificates and hashes? |
+| [lanes](lanes.md) | How do 2 MB a tick reach 64 witnesses in one hop? |
+| [ordering-engine](ordering-engine.md) | Whose consensus, and what had to be built around it? |
+| [cometbft](cometbft.md) | Would an engine off the shelf have done? |
+| [execution](execution.md) | How do 18,000 actions run in 100 ms? |
+| [compare-before-signing](compare-before-signing.md) | How does the world survive a split vote? |
+| [receipts](receipts.md) | How is it proved that an action never applied? |
+| [crowds](crowds.md) | How does a tick reach 15,000 players, or 7,000 in one place? |
+| [failover](failover.md) | When should a client leave its witness? |
+| [browser](browser.md) | Can a page check every tick while it draws a crowd? |
+| **The world** | |
+| [lazy-rules](lazy-rules.md) | How do 3 million things live without being touched? |
+| [exactly-once](exactly-once.md) | What must be remembered so that nothing applies twice? |
+| [state-tree](state-tree.md) | How is one state undone, read and saved all at once? |
+| [storage-layout](storage-layout.md) | How do 20 GB lie on a disk? |
+| [history](history.md) | How is every tick kept, though any disk may be lost? |
+| [founding](founding.md) | How do strangers start a world? |
+| [amendments](amendments.md) | How do they change its rules? |
+| **Under strain** | |
+| [forgetting](forgetting.md) | When may a witness vote whose disk may be old? |
+| [catch-up](catch-up.md) | How does it get 20 GB from peers who may lie? |
+| [followers](followers.md) | How are more players served without more votes? |
+| [floods](floods.md) | What can 21 cheats make the rest do? |
+| [half-a-core](half-a-core.md) | How do 64 witnesses fit on one machine? |
+| **How we know** | |
+| [checker](checker.md) | How do bots and a checker avoid flattering us? |
+| [fault-injection](fault-injection.md) | How are real processes broken, with no switch in what ships? |
+| [cheats](cheats.md) | How is a witness made to cheat plausibly? |
+| [simulator](simulator.md), [simulator-bugs](simulator-bugs.md) | What do thousands of seeds show, and what did they find? |
+| [planted-bugs](planted-bugs.md) | Can those checks fail at all? |
+| [determinism](determinism.md) | Does every machine compute the same bits? |
+| [audit](audit.md) | What did a checker find that was written from the documents alone? |
