@@ -15,6 +15,8 @@ pub struct OwnLane {
     quota: usize,
     final_head: Head,
     in_flight: VecDeque<Arc<Batch>>,
+    /// How many of those, from the first, an earlier life sealed.
+    resumed_count: usize,
     unsealed: Vec<Action>,
 }
 
@@ -27,6 +29,7 @@ impl OwnLane {
             quota: founding.lane_quota as usize,
             final_head: Head::default(),
             in_flight: VecDeque::new(),
+            resumed_count: 0,
             unsealed: Vec::new(),
         }
     }
@@ -38,8 +41,19 @@ impl OwnLane {
     }
 
     /// The batch in flight that was sealed only for its `start`. It is small enough to repeat.
-    pub fn announcement(&self) -> Option<&Arc<Batch>> {
-        self.in_flight.front().filter(|batch| batch.actions.is_empty())
+    pub fn announcement(&self, start: u64) -> Option<&Arc<Batch>> {
+        self.in_flight.iter().find(|batch| batch.start == start && batch.actions.is_empty())
+    }
+
+    /// Goes on from what an earlier life `left` after the final head, if nothing is in flight yet,
+    /// and returns that. A fork beside those batches would lose to them, and cost a whole try.
+    pub fn resume(&mut self, left: impl Iterator<Item = Arc<Batch>>) -> Vec<Arc<Batch>> {
+        if !self.in_flight.is_empty() {
+            return Vec::new();
+        }
+        self.in_flight.extend(left.take(BATCHES_MAX - 1));
+        self.resumed_count = self.in_flight.len();
+        self.in_flight.iter().cloned().collect()
     }
 
     /// With `announce`, makes sure that a batch bearing `start` is in flight, even an empty one.
@@ -81,11 +95,12 @@ impl OwnLane {
             return None;
         }
         if let Some(at) = self.in_flight.iter().position(|batch| batch.head == head) {
+            self.resumed_count = self.resumed_count.saturating_sub(at + 1);
             return self.in_flight.drain(..=at).next_back();
         }
         // A branch from before this start won. Go on from it, and carry the actions over.
-        let lost = self.in_flight.drain(..).flat_map(|batch| batch.actions.clone());
-        self.unsealed.splice(..0, lost);
+        let lost = self.in_flight.drain(..).skip(std::mem::take(&mut self.resumed_count));
+        self.unsealed.splice(..0, lost.flat_map(|batch| batch.actions.clone()));
         None
     }
 }
@@ -105,5 +120,25 @@ mod tests {
         let [again] = &own.seal(Vec::new(), 7, true, 0, true)[..] else { panic!("one batch") };
         assert_eq!((again.parent, again.actions.len()), (forgotten.head, 3));
         assert_eq!(own.handle_final(again.head).map(|batch| batch.start), Some(7));
+    }
+
+    #[test]
+    fn a_restarted_owner_announces_itself_after_the_batches_that_it_left() {
+        let scene = Scene::new();
+        let left = scene.batch(0, Head::default(), 1);
+        let restart = || {
+            let mut own = OwnLane::new(&scene.founding, 0, scene.keys[0].ed25519().clone());
+            own.resume([left.clone()].into_iter());
+            assert_eq!(own.seal(Vec::new(), 7, true, 0, true)[0].parent, left.head);
+            own
+        };
+        let mut own = restart();
+        own.handle_final(left.head);
+        assert!(own.seal(Vec::new(), 7, true, 0, true).is_empty(), "its number is still in flight");
+
+        let (mut own, rival) = (restart(), scene.batch(0, Head::default(), 2));
+        own.handle_final(rival.head);
+        let again = &own.seal(Vec::new(), 7, true, 0, true)[0];
+        assert_eq!((again.parent, again.actions.len()), (rival.head, 0));
     }
 }

@@ -39,8 +39,14 @@ impl Orderer {
         // Its way into a final cut takes four hops or more, which may as well pass while it catches up.
         let heard = self.peers.iter().filter(|peer| peer.is_live(now)).count();
         let announce = self.admission.is_announcing() && heard + 1 >= founding.quorum();
-        if let Some(batch) = self.own.announcement().filter(|_| announce && closing) {
-            self.parts.outbox.send(To::All, Channel::Batches, batch.bytes.clone());
+        if announce {
+            let lane = &self.lanes[usize::from(self.parts.me)];
+            let left = lane.after(lane.final_head()).map(|held| held.batch.clone());
+            let resumed = self.own.resume(left);
+            let repeated = self.own.announcement(self.admission.start()).filter(|_| closing);
+            for batch in resumed.iter().chain(repeated) {
+                self.parts.outbox.send(To::All, Channel::Batches, batch.bytes.clone());
+            }
         }
         for batch in
             self.own.seal(self.parts.door.take(), self.admission.start(), announce, now, closing)

@@ -21,6 +21,7 @@ use std::{
 const SLACK_MS: Millis = 600;
 /// No view has become final for this long, and something is wrong.
 const QUIET_MS: Millis = 1_500;
+const INHERITED_MAX: usize = 3;
 /// More views than can pass before the stall timeout ends a term.
 const QUORUMS_MAX: usize = 6;
 
@@ -203,6 +204,12 @@ impl Orderer {
         now: Millis,
     ) -> Option<Question<Digest>> {
         let Some(parent) = self.cut(question.parent, None, now) else { return Some(question) };
+        if question.view == engine::first_of_term(question.view) {
+            // What a failed leader left behind may not have reached everybody.
+            let mut inherited = self.chain.answer(&question.parent);
+            inherited.truncate(INHERITED_MAX);
+            self.send(To::All, &Message::Cuts(inherited));
+        }
         let Some(cut) =
             cuts::propose(&self.parts.founding, &parent, &self.lanes, self.progress.saved, now)
         else {
