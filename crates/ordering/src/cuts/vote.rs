@@ -20,6 +20,7 @@ pub fn propose(
     founding: &Founding,
     parent: &Cut,
     lanes: &[Lane],
+    holders_min: usize,
     saved: Tick,
     now: Millis,
 ) -> Option<Cut> {
@@ -30,7 +31,8 @@ pub fn propose(
         let mut action_count = 0;
         let named = lane.after(base).take(BATCHES_MAX).take_while(|held| {
             action_count += held.batch.actions.len();
-            action_count <= room && (held.quorum_since.is_some() || !lane.is_on_probation(now))
+            let is_trusted = held.quorum_since.is_some() || !lane.is_on_probation(now);
+            action_count <= room && is_trusted && held.holders >= holders_min
         });
         named.last().map_or(base, |held| held.batch.head)
     });
@@ -171,7 +173,7 @@ mod tests {
     }
 
     fn proposal(scene: &Scene, now: Millis) -> Cut {
-        propose(&scene.founding, &Cut::first(&scene.founding), &scene.lanes, 0, now).unwrap()
+        propose(&scene.founding, &Cut::first(&scene.founding), &scene.lanes, 0, 0, now).unwrap()
     }
 
     #[test]
@@ -238,6 +240,16 @@ mod tests {
         assert_eq!(proposal(&scene, 600).heads[3], Head::default());
         scene.lanes[3].tally(&[(1, head), (2, head)], 3, 0);
         assert_eq!(proposal(&scene, 600).heads[3], head);
+    }
+
+    #[test]
+    fn a_leader_can_leave_out_what_few_hold() {
+        let mut scene = Scene::new();
+        let common = scene.hold(3, Head::default(), 1);
+        scene.hold(3, common, 1);
+        scene.lanes[3].tally(&[(1, common)], 3, 0);
+        let cut = propose(&scene.founding, &Cut::first(&scene.founding), &scene.lanes, 2, 0, 600);
+        assert_eq!(cut.unwrap().heads[3], common);
     }
 
     #[test]

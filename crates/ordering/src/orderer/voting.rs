@@ -210,8 +210,11 @@ impl Orderer {
             inherited.truncate(INHERITED_MAX);
             self.send(To::All, &Message::Cuts(inherited));
         }
-        let Some(cut) =
-            cuts::propose(&self.parts.founding, &parent, &self.lanes, self.progress.saved, now)
+        let (founding, saved) = (&self.parts.founding, self.progress.saved);
+        // After a halt no view has time for a fetch. What so many hold, all have fetched already,
+        // and a voter can demand nothing else.
+        let holders_min = if self.is_quiet(now) { founding.faults_max() + 1 } else { 0 };
+        let Some(cut) = cuts::propose(founding, &parent, &self.lanes, holders_min, saved, now)
         else {
             if !slot_come {
                 return Some(question);
