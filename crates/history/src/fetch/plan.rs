@@ -14,6 +14,8 @@ use std::time::Duration;
 const JOB_BYTES: usize = 1 << 20;
 const WINDOW_MIN: usize = 2;
 const ASKS_PER_JOB_MAX: usize = 3;
+/// After so many, the first answer may be a large one on a thin link.
+const ASKS_IN_VAIN_MAX: u32 = 6;
 const ASKS_PER_PEER_MAX: usize = 8;
 const DELAY_UNKNOWN: Duration = Duration::from_millis(500);
 /// An answer that took longer stood in a queue, where more asks would only stand behind it.
@@ -73,6 +75,9 @@ pub(super) struct Plan {
     window_max: usize,
     ticks_per_job: u64,
     usual_delay: Duration,
+    /// Whether the last answer was large, and how many jobs were asked again since.
+    is_heavy: bool,
+    asks_in_vain: u32,
     tick_length: Duration,
 }
 
@@ -96,6 +101,8 @@ impl Plan {
             window_max,
             ticks_per_job: 64,
             usual_delay: Duration::ZERO,
+            is_heavy: false,
+            asks_in_vain: 0,
             tick_length,
         }
     }
@@ -124,7 +131,10 @@ impl Plan {
         let ask =
             self.jobs.iter().take(self.window).enumerate().find_map(|(at, (&from, job))| {
                 let urgent = at == 0;
-                let patience = patience * self.asks_for(from).count() as u32;
+                let ask_count = self.asks_for(from).count() as u32;
+                // Asking again is cheap unless answers are large, and a few dead peers must not add up.
+                let is_cheap = !self.is_heavy && self.asks_in_vain < ASKS_IN_VAIN_MAX;
+                let patience = patience * if is_cheap { 1 } else { ask_count };
                 let due = self.asks_for(from).all(|(_, ask)| now >= ask.at + patience);
                 if !due || !job.records.is_empty() || !urgent && (job.large || from > horizon) {
                     return None;
@@ -135,6 +145,7 @@ impl Plan {
             })?;
         let earlier: Vec<u64> = self.asks_for(ask.from).map(|(number, _)| number).collect();
         if !earlier.is_empty() {
+            self.asks_in_vain = self.asks_in_vain.saturating_add(1);
             // It may be our own link that is slow, and then more asks only make it worse.
             self.window = (self.window * 3 / 4).max(WINDOW_MIN);
         }
@@ -188,6 +199,7 @@ impl Plan {
                 self.usual_delay = delay.max((self.usual_delay * 7 + delay) / 8);
                 let window = if delay < DELAY_QUEUED { self.window + 1 } else { self.window - 1 };
                 self.window = window.clamp(WINDOW_MIN, self.window_max);
+                (self.is_heavy, self.asks_in_vain) = (bytes > JOB_BYTES / 4, 0);
                 let fit = (JOB_BYTES * records.len() / bytes.max(1)) as u64;
                 // An answer ends after a few of the peer's files. Where those are short, only many small
                 // jobs side by side are quicker than one answer a round trip.

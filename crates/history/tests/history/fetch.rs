@@ -165,6 +165,16 @@ fn a_minute_of_ticks_in_tiny_files_comes_in_a_few_round_trips() {
 }
 
 #[test]
+fn dead_peers_in_a_row_cost_a_second_each() {
+    let chain = Chain::new(10, |_| 3);
+    for honest in 0..6 {
+        let mut kinds = vec![Peer::Dead; 6];
+        kinds[honest] = Peer::Honest;
+        assert!(race(&chain, kinds, 1_000).0 > 1.0);
+    }
+}
+
+#[test]
 fn a_follower_gets_each_new_tick_one_hop_after_its_peers() {
     let chain = Chain::new(100, |_| 50);
     simulate(|context| async move {

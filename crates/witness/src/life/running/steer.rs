@@ -32,9 +32,14 @@ impl<E: Runtime> Running<'_, E> {
             return None;
         }
         let is_behind = base < known && base < self.life.within_reach(now);
+        let has_come_in_reach = is_behind && self.behind_since.is_none();
         self.behind_since = is_behind.then(|| self.behind_since.unwrap_or(now));
         let waited = self.behind_since.map_or(0, |since| now.saturating_sub(since));
         let unsettled_ms = now.saturating_sub(*self.unsettled_since.get_or_insert(now));
+        if has_come_in_reach && unsettled_ms > FETCH_AFTER_MS {
+            // It has asked in vain so far, and would go on waiting for answers that were lost.
+            self.stop_feed();
+        }
         let replayable = base.max(self.life.history.newest()) + REPLAY_TICKS_MAX;
         // A chain of empty ticks can outrun that bound for a moment, and is quick to replay.
         let far_behind = known > replayable
