@@ -42,8 +42,8 @@ impl Wants {
         let new = Want { wanted, needed, holder, ask_at: now + GRACE_MS, lapse_at: 0, tries: 0 };
         let want = self.0.entry(name).or_insert(new);
         if needed {
-            // An owner that withholds it was asked in vain, and a vote cannot wait for the retry.
-            if !want.needed {
+            // Whoever was asked may withhold it or send too little, and a vote cannot wait for the retry.
+            if !want.needed || holder.is_some() && holder != want.holder {
                 want.ask_at = want.ask_at.min(now + GRACE_MS);
             }
             (want.wanted, want.needed, want.holder) = (wanted, true, holder.or(want.holder));
@@ -102,5 +102,15 @@ mod tests {
         assert!(wants.take(Name::Batch(2, head)).is_none());
         assert!(wants.take(Name::Batch(1, Head { height: 1 << 40, ..head })).is_none());
         assert!(wants.take(Name::Batch(1, head)).is_some());
+    }
+
+    #[test]
+    fn a_leader_that_names_a_batch_is_asked_at_once_though_another_just_was() {
+        let (mut wants, head) = (Wants::default(), Head { height: 5, digest: Hash([7; 32]) });
+        let mut asked = |holder, now| {
+            wants.want(Wanted::Batches { lane: 1, head, above: 4 }, true, Some(holder), now);
+            Vec::from_iter(wants.poll(now + GRACE_MS, |_| None).into_keys())
+        };
+        assert_eq!([asked(2, 0), asked(2, 50), asked(3, 100)], [vec![2], vec![], vec![3]]);
     }
 }

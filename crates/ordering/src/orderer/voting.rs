@@ -204,16 +204,18 @@ impl Orderer {
         now: Millis,
     ) -> Option<Question<Digest>> {
         let Some(parent) = self.cut(question.parent, None, now) else { return Some(question) };
-        if question.view == engine::first_of_term(question.view) {
+        let is_first = question.view == engine::first_of_term(question.view);
+        if is_first {
             // What a failed leader left behind may not have reached everybody.
             let mut inherited = self.chain.answer(&question.parent);
             inherited.truncate(INHERITED_MAX);
             self.send(To::All, &Message::Cuts(inherited));
         }
         let (founding, saved) = (&self.parts.founding, self.progress.saved);
-        // After a halt no view has time for a fetch. What so many hold, all have fetched already,
+        // After a halt, or a change of leader on slow links, no view has time for a fetch. What so many hold, all have fetched already,
         // and a voter can demand nothing else.
-        let holders_min = if self.is_quiet(now) { founding.faults_max() + 1 } else { 0 };
+        let is_tight = self.is_quiet(now) || is_first && self.parts.engine.patience.is_far();
+        let holders_min = if is_tight { founding.faults_max() + 1 } else { 0 };
         let Some(cut) = cuts::propose(founding, &parent, &self.lanes, holders_min, saved, now)
         else {
             if !slot_come {
