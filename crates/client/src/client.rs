@@ -22,8 +22,6 @@ const OVERDUE_SPREAD_MS: Millis = 1000;
 const LATE_MS: Millis = 2000;
 /// A little short of an action's longest life, for a door that is a few ticks behind.
 const LIFE_TICKS: Tick = Action::LIFE_TICKS - 4;
-/// Fewer than any witness keeps in memory: a tick younger than this never comes from history.
-const RECENT_TICKS: Tick = 6;
 const PENDING_MAX: usize = 256;
 
 #[derive(Clone)]
@@ -330,7 +328,7 @@ impl Client {
             self.links.handle_gaining(now);
         }
         self.seen_at = now;
-        if !is_complete && tick + RECENT_TICKS > self.tick_at(now) {
+        if !is_complete && tick + api::YOUNG_TICKS > self.tick_at(now) {
             return Err(Trouble::Withholding);
         }
         self.resend_overdue(tick, now);
@@ -342,7 +340,7 @@ impl Client {
     fn check_first(&mut self, tick: Tick, now: Millis) -> Result<(), Trouble> {
         let (count, newest) = self.doubts;
         self.doubts = (count + 1, newest.max(tick));
-        let is_recent = tick + 4 * RECENT_TICKS > self.tick_at(now);
+        let is_recent = tick + 4 * api::YOUNG_TICKS > self.tick_at(now);
         let is_confirmed = count + 1 >= self.links.gateway_count().min(3) && tick >= newest;
         if is_recent || is_confirmed { Ok(()) } else { Err(Trouble::Stale) }
     }

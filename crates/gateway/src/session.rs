@@ -140,11 +140,23 @@ impl Session {
         }
     }
 
-    pub fn handle_past(&mut self, past: Option<&TickReceipts>, recent: &Recent) -> Reply {
+    pub fn handle_past(
+        &mut self,
+        past: Option<&TickReceipts>,
+        recent: &Recent,
+        unix_ms: u64,
+    ) -> Reply {
         let Some(past) = past else { return Reply::Goodbye(Goodbye::NoHistory) };
         assert_eq!(past.certified.tick(), self.next, "history gives the tick that was asked for");
         if let Some(saved) = recent.get(self.next) {
             return self.update(saved, &past.receipts);
+        }
+        // Just after a start or a download, memory begins at a young tick. The one before it has no
+        // surroundings here, and must wait until it is old, by a tick more for the player's clock.
+        let newest = recent.newest().map_or(0, |newest| newest.certified.tick());
+        let age = newest.max(self.founding.tick_at_ms(unix_ms)).saturating_sub(self.next);
+        if age <= api::YOUNG_TICKS && self.follow != Some(Follow::Ticks) {
+            return Reply::Goodbye(Goodbye::NotReady);
         }
         self.next += 1;
         self.centre = None;

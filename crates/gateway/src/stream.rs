@@ -19,7 +19,7 @@ use std::{
         Arc,
         atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed},
     },
-    time::Duration,
+    time::{Duration, UNIX_EPOCH},
 };
 use tokio::{
     runtime::Handle,
@@ -189,7 +189,8 @@ impl Stream {
             sleep(gateway.source.founding().tick_length() / 4).await;
         }
         let past = gateway.source.past(tick).await;
-        self.session.handle_past(past.as_deref(), &gateway.recent())
+        let unix_ms = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+        self.session.handle_past(past.as_deref(), &gateway.recent(), unix_ms)
     }
 
     async fn handle_message(&mut self, message: Received) -> Result<(), Ended> {

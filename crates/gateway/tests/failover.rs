@@ -117,6 +117,27 @@ fn after_a_long_absence_every_tick_comes_from_history() {
 }
 
 #[test]
+fn a_witness_that_has_just_started_gives_no_young_tick_from_history() {
+    for is_halted in [false, true] {
+        let mut town = Town::new(4, 8, 1);
+        town.run(3450);
+        town.moods.fill(Mood::Paused);
+        town.run(1200);
+        let first = town.stage.newest();
+        town.moods.fill(Mood::StartedAt(first));
+        town.halted_until = if is_halted { Millis::MAX / 2 } else { 0 };
+        // The tick that the players lack turns six ticks old just after this.
+        town.run(town.stage.founding.boundary_ms(first - 1 + 6) - town.now - 10);
+        assert!(town.people.iter().all(|person| person.ticks_from_history == 0));
+        town.run(8000);
+        for person in &town.people {
+            assert_eq!(person.ticks_from_history, 1);
+            assert_eq!(person.client.seen().unwrap().tick(), town.stage.newest());
+        }
+    }
+}
+
+#[test]
 fn an_action_that_no_door_lets_in_is_proved_expired() {
     let mut town = Town::new(4, 1, 1);
     town.act_every_ms = 0;

@@ -17,6 +17,8 @@ pub const REQUEST_BYTES_MAX: usize = 1024;
 pub const REPLY_BYTES_MAX: usize = 32 << 20;
 /// A gateway that has no update to send says its [`Status`] this often, so silence means trouble.
 pub const HEARTBEAT_MS: u64 = 800;
+/// A tick younger than this never comes from history, so a witness cannot hide its surroundings.
+pub const YOUNG_TICKS: Tick = 6;
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Request {

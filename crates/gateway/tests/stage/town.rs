@@ -32,6 +32,8 @@ pub enum Mood {
     Censor,
     Busy,
     CatchingUp,
+    /// It loaded or downloaded this tick, and has those before it only as history.
+    StartedAt(Tick),
     Liar(fn(&mut Update)),
 }
 
@@ -152,7 +154,11 @@ impl Town {
             Mood::Stale(ticks) => self.stage.newest().saturating_sub(ticks),
             _ => self.stage.newest(),
         };
-        Recent { current: !matches!(mood, Mood::CatchingUp), ..self.stage.recent(newest) }
+        let mut ticks = self.stage.recent(newest).ticks;
+        if let Mood::StartedAt(first) = mood {
+            ticks.retain(|saved| saved.certified.tick() >= first);
+        }
+        Recent { ticks, current: !matches!(mood, Mood::CatchingUp) }
     }
 
     fn exchange(&mut self, person: &mut Person, recents: &[Recent]) {
@@ -199,7 +205,9 @@ impl Town {
             replies.push(match session.poll(recent) {
                 Next::Idle => break,
                 Next::Send(reply) => reply,
-                Next::Past(tick) => session.handle_past(self.stage.past(tick).as_ref(), recent),
+                Next::Past(tick) => {
+                    session.handle_past(self.stage.past(tick).as_ref(), recent, now)
+                }
             });
         }
         if replies.is_empty() && now >= wire.heartbeat_at && session.follow().is_some() {

@@ -101,7 +101,7 @@ async fn serve(
                 Next::Send(reply) => reply,
                 Next::Past(tick) => {
                     let past = source.past(tick).await;
-                    session.handle_past(past.as_deref(), &watch.borrow())
+                    session.handle_past(past.as_deref(), &watch.borrow(), now_ms(clock))
                 }
             })?;
             silence = heartbeat();
