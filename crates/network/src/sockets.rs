@@ -27,6 +27,9 @@ use std::{
 /// The runtime's read and write timeout. After a split TCP would wait for many seconds before it
 /// tried again, and a dead connection blocks a new one, so a silent link is dropped and dialled anew.
 pub const SILENCE_MAX: Duration = Duration::from_secs(5);
+/// The library reads nothing from a link for half this time after two pings in a row, and any pause
+/// or split queues two up if they are frequent. So an empty message keeps a link alive instead.
+const PING_EVERY: Duration = Duration::from_hours(1);
 
 /// Where a witness listens: `host:port`, by name or number.
 #[derive(Clone, Debug)]
@@ -85,13 +88,22 @@ pub fn connect<E: Spawner + Clock + rand::CryptoRng + Network + Resolver + Metri
         let (ids, inbox) = (ids.clone(), inbox.clone());
         context.child("receive").spawn(move |_| async move {
             while let Ok((from, message)) = receiver.recv().await {
-                inbox.deliver(ids[&from], channel, message.into());
+                if !message.is_empty() {
+                    inbox.deliver(ids[&from], channel, message.into());
+                }
             }
         });
         Mutex::new(sender)
     });
     network.start();
-    Arc::new(Sockets { keys, senders, _oracle: Mutex::new(oracle) })
+    let sockets = Arc::new(Sockets { keys, senders, _oracle: Mutex::new(oracle) });
+    let alive = Arc::downgrade(&sockets);
+    context.child("alive").spawn(move |clock| async move {
+        while alive.upgrade().map(|it| it.send(To::All, Channel::Votes, Bytes::new())).is_some() {
+            clock.sleep(SILENCE_MAX / 2).await;
+        }
+    });
+    sockets
 }
 
 type Handshake = Cups<Sake<commonware_cryptography::ed25519::PrivateKey>, ChaCha20Poly1305>;
@@ -123,7 +135,7 @@ fn config(founding: &Founding, key: &WitnessKey, listen: SocketAddr) -> lookup::
         // Many witnesses may share one address.
         allowed_handshake_rate_per_ip: Quota::per_second(NZU32!(256)),
         allowed_handshake_rate_per_subnet: Quota::per_second(NZU32!(256)),
-        ping_frequency: SILENCE_MAX / 2,
+        ping_frequency: PING_EVERY,
         dial_frequency: Duration::from_secs(1) / founding.witnesses.len().max(16) as u32,
         tracked_peer_sets: NZUsize!(1),
         block_duration: Duration::from_secs(2),
@@ -146,5 +158,95 @@ impl<S: Sender<PublicKey = PublicKey>, O: Send + 'static> Outbox for Sockets<S, 
         };
         let mut sender = self.senders[channel as usize].lock().expect("no holder panics");
         sender.send(recipients, message, channel.is_urgent());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use commonware_runtime::{Listener, Runner, Sink, Stream, Supervisor, deterministic};
+    use hollowmere_protocol::testing::Committee;
+    use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+
+    #[derive(Default)]
+    struct Wire {
+        is_held: AtomicBool,
+        carried_bytes: AtomicUsize,
+        delivered: AtomicUsize,
+    }
+
+    impl Deliver for Wire {
+        fn deliver(&self, _: WitnessId, _: Channel, _: Bytes) {
+            self.delivered.fetch_add(1, Relaxed);
+        }
+    }
+
+    async fn carry(clock: impl Clock, wire: Arc<Wire>, mut from: impl Stream, mut to: impl Sink) {
+        while let Ok(byte) = from.recv(1).await {
+            while wire.is_held.load(Relaxed) {
+                clock.sleep(Duration::from_millis(10)).await;
+            }
+            let rest = from.peek(usize::MAX).len();
+            wire.carried_bytes.fetch_add(1 + rest, Relaxed);
+            let _ = to.send(byte).await;
+            if rest > 0 {
+                let _ = to.send(from.recv(rest).await.unwrap()).await;
+            }
+        }
+    }
+
+    /// Two witnesses, which reach each other only through the wire.
+    async fn pair(context: &deterministic::Context, wire: &Arc<Wire>) -> Vec<Arc<dyn Outbox>> {
+        let Committee { founding, keys } = Committee::of(4);
+        let at = |port: u16| SocketAddr::from(([127, 0, 0, 1], port));
+        let relays: Vec<_> = (2000..2004).map(|port| at(port).into()).collect();
+        let mut outboxes = Vec::new();
+        for (id, key) in (0..2).zip(&keys) {
+            let own = context.child("witness").with_attribute("id", id);
+            outboxes.push(connect(own, &founding, key, at(1000 + id), &relays, wire.clone()));
+            let (mut listener, wire) = (context.bind(at(2000 + id)).await.unwrap(), wire.clone());
+            context.child("relay").spawn(move |context| async move {
+                while let Ok((_, back, from)) = listener.accept().await {
+                    let Ok((to, answers)) = context.dial(at(1000 + id)).await else { continue };
+                    let (out, home) = (wire.clone(), wire.clone());
+                    context.child("out").spawn(|clock| carry(clock, out, from, to));
+                    context.child("home").spawn(|clock| carry(clock, home, answers, back));
+                }
+            });
+        }
+        context.sleep(Duration::from_secs(3)).await;
+        outboxes
+    }
+
+    #[test]
+    fn a_link_that_was_held_up_gives_all_that_waited_at_once() {
+        deterministic::Runner::default().start(|context| async move {
+            let wire = Arc::<Wire>::default();
+            let outboxes = pair(&context, &wire).await;
+            for round in 1..=5 {
+                wire.is_held.store(true, Relaxed);
+                for _ in 0..45 {
+                    outboxes[0].send(To::One(1), Channel::Votes, "vote".into());
+                    context.sleep(Duration::from_millis(100)).await;
+                }
+                wire.is_held.store(false, Relaxed);
+                context.sleep(Duration::from_millis(400)).await;
+                assert_eq!(wire.delivered.load(Relaxed), 45 * round);
+            }
+        });
+    }
+
+    #[test]
+    fn an_idle_link_is_never_silent_for_long_and_delivers_nothing() {
+        deterministic::Runner::default().start(|context| async move {
+            let wire = Arc::<Wire>::default();
+            let _outboxes = pair(&context, &wire).await;
+            for _ in 0..5 {
+                wire.carried_bytes.store(0, Relaxed);
+                context.sleep(SILENCE_MAX * 3 / 5).await;
+                assert!(wire.carried_bytes.load(Relaxed) > 0);
+            }
+            assert_eq!(wire.delivered.load(Relaxed), 0);
+        });
     }
 }
