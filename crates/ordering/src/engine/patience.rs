@@ -12,6 +12,8 @@ use std::{
 const QUARTERS: [u32; 8] = [4, 6, 9, 13, 20, 30, 45, 68];
 /// Failed terms of leaders that did propose. Fewer are more likely the leaders' own fault.
 const STRIKES_MAX: u32 = 5;
+/// A slow term ends sooner than this after the last final view. One that outlasts it had no quorum.
+const HALT_MS: Millis = 2_000;
 /// Views in a row that would have passed at a lower level.
 const EASY_VIEWS: u32 = 12;
 /// The longest round trip that the timeouts allow for as they are, with room for a fetch.
@@ -23,6 +25,8 @@ pub struct Patience {
     /// The level that the distance alone calls for. The higher of the two holds.
     far: usize,
     strikes: u32,
+    /// Whether a term has failed since the last final view.
+    is_failing: bool,
     easy_views: u32,
     /// The lowest level at which all of those would have passed.
     enough: usize,
@@ -48,7 +52,7 @@ impl Dial {
 impl Patience {
     pub fn new(now: SystemTime) -> Self {
         let dial = Arc::new(Mutex::new(Dial { real: now, shown: now, quarters: QUARTERS[0] }));
-        Self { level: 0, far: 0, strikes: 0, easy_views: 0, enough: 0, dial }
+        Self { level: 0, far: 0, strikes: 0, is_failing: false, easy_views: 0, enough: 0, dial }
     }
 
     pub fn stretch(&self, ms: Millis) -> Millis {
@@ -66,7 +70,12 @@ impl Patience {
         self.turn_dial();
     }
 
-    pub fn handle_failed_term(&mut self) {
+    /// Nothing has become final for `quiet_ms`.
+    pub fn handle_failed_term(&mut self, quiet_ms: Millis) {
+        // Every halt ends a term, which says nothing of the network. If that is slow, the next fails too.
+        if !std::mem::replace(&mut self.is_failing, true) && quiet_ms > self.stretch(HALT_MS) {
+            return;
+        }
         self.easy_views = 0;
         self.strikes += 1;
         // Once the network is known to be slow, believe it sooner.
@@ -77,6 +86,7 @@ impl Patience {
 
     /// A view was final this long after its proposal arrived, which is two hops.
     pub fn handle_final(&mut self, took_ms: Millis) {
+        self.is_failing = false;
         let passes = |&quarters: &u32| took_ms <= 400 * Millis::from(quarters) / 4;
         match QUARTERS.iter().position(passes).filter(|&enough| enough < self.level.max(1)) {
             Some(enough) => {
@@ -111,14 +121,26 @@ mod tests {
     #[test]
     fn timeouts_grow_while_terms_fail_and_fall_straight_back_to_what_is_enough() {
         let mut patience = Patience::new(SystemTime::UNIX_EPOCH);
-        (0..4).for_each(|_| patience.handle_failed_term());
+        (0..4).for_each(|_| patience.handle_failed_term(1_000));
         assert_eq!(patience.stretch(400), 400, "four bad leaders are not a slow network");
-        (0..9).for_each(|_| patience.handle_failed_term());
+        (0..9).for_each(|_| patience.handle_failed_term(1_000));
         assert_eq!(patience.stretch(400), 3_000);
         (0..EASY_VIEWS).for_each(|_| patience.handle_final(850));
         assert_eq!(patience.stretch(400), 900);
         (0..EASY_VIEWS).for_each(|_| patience.handle_final(210));
         assert_eq!(patience.stretch(400), 400);
+    }
+
+    #[test]
+    fn halts_are_no_slow_network_but_long_terms_that_fail_in_a_row_are() {
+        let mut patience = Patience::new(SystemTime::UNIX_EPOCH);
+        for _ in 0..20 {
+            patience.handle_final(10);
+            patience.handle_failed_term(4_000);
+        }
+        assert_eq!(patience.stretch(400), 400);
+        (2..7).for_each(|term| patience.handle_failed_term(term * 4_000));
+        assert_eq!(patience.stretch(400), 600);
     }
 
     #[test]

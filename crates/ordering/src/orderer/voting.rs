@@ -1,7 +1,7 @@
 //! Answering the engine. What an answer vouches for is in the log by then, and the engine syncs
 //! that same log before it sends the vote.
 
-use super::{Orderer, SILENT_MS};
+use super::{Orderer, ROUND_MS, SILENT_MS};
 use crate::{
     Millis, Standing,
     cuts::{self, ClosedCut, Cut, Demands, Verdict},
@@ -22,6 +22,7 @@ const SLACK_MS: Millis = 600;
 /// No view has become final for this long, and something is wrong.
 const QUIET_MS: Millis = 1_500;
 const INHERITED_MAX: usize = 3;
+const BURST_MS: Millis = 50;
 /// More views than can pass before the stall timeout ends a term.
 const QUORUMS_MAX: usize = 6;
 
@@ -35,6 +36,7 @@ pub struct Ballots {
     /// The newest notarizations and nullifications after the final view.
     quorums: BTreeSet<(View, Bytes)>,
     final_at: Millis,
+    has_new_pongs: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -93,7 +95,10 @@ impl Orderer {
                 let proposed =
                     leader == self.parts.me || self.parts.links.has_proposed(leader, view);
                 if proposed {
-                    self.parts.engine.patience.handle_failed_term();
+                    self.parts
+                        .engine
+                        .patience
+                        .handle_failed_term(now.abs_diff(self.ballots.final_at));
                 }
                 tracing::info!(leader, proposed, next = self.leader(), "the leader is replaced");
             }
@@ -153,13 +158,23 @@ impl Orderer {
         }
     }
 
+    pub(super) fn handle_pong(&mut self, from: WitnessId, mut pong: Pong) {
+        let last = &mut self.peers[usize::from(from)].pong;
+        // Pings leave a round apart. Answers in a burst were held up, even the last by up to a round.
+        if last.is_some_and(|last| pong.heard_at.abs_diff(last.heard_at) < BURST_MS) {
+            pong.round_trip_ms = pong.round_trip_ms.saturating_sub(ROUND_MS);
+        }
+        (*last, self.ballots.has_new_pongs) = (Some(pong), true);
+    }
+
     /// What counts is the nearest quorum, of voters if there is one. Cheats cannot make it seem
     /// further away unless it needs them.
-    pub(super) fn handle_pong(&mut self, from: WitnessId, pong: Pong) {
-        self.peers[usize::from(from)].pong = Some(pong);
+    fn poll_distance(&mut self, now: Millis) {
+        if !std::mem::take(&mut self.ballots.has_new_pongs) {
+            return;
+        }
         let pongs = self.peers.iter().filter_map(|peer| peer.pong);
-        let mut pongs: Vec<_> =
-            pongs.filter(|it| pong.heard_at < it.heard_at + SILENT_MS).collect();
+        let mut pongs: Vec<_> = pongs.filter(|it| now < it.heard_at + SILENT_MS).collect();
         pongs.sort_by_key(|it| (!it.is_voting, it.round_trip_ms));
         let nearest = pongs.get(..self.parts.founding.quorum() - 1).unwrap_or_default();
         if let Some(round_trip_ms) = nearest.iter().map(|it| it.round_trip_ms).max() {
@@ -174,6 +189,7 @@ impl Orderer {
 
     /// Answers what can be answered, and says when time alone may change that.
     pub(super) fn poll_ballots(&mut self, now: Millis) -> Option<Millis> {
+        self.poll_distance(now);
         for (question, slot) in std::mem::take(&mut self.ballots.proposing) {
             if !question.reply.is_closed() {
                 let open = self.try_propose(question, now >= slot, now);
