@@ -223,15 +223,12 @@ mod tests {
         deterministic::Runner::default().start(|context| async move {
             let wire = Arc::<Wire>::default();
             let outboxes = pair(&context, &wire).await;
-            for round in 1..=5 {
-                wire.is_held.store(true, Relaxed);
-                for _ in 0..45 {
-                    outboxes[0].send(To::One(1), Channel::Votes, "vote".into());
-                    context.sleep(Duration::from_millis(100)).await;
-                }
-                wire.is_held.store(false, Relaxed);
-                context.sleep(Duration::from_millis(400)).await;
-                assert_eq!(wire.delivered.load(Relaxed), 45 * round);
+            for step in 0..400 {
+                let is_held = step % 67 < 40;
+                wire.is_held.store(is_held, Relaxed);
+                outboxes[0].send(To::One(1), Channel::Votes, "vote".into());
+                context.sleep(Duration::from_millis(100)).await;
+                assert!(is_held || wire.delivered.load(Relaxed) == step + 1, "step {step}");
             }
         });
     }
