@@ -180,6 +180,24 @@ fn at_a_round_trip_of_a_second_a_restart_leaves_time_to_spare() {
 }
 
 #[test]
+fn after_many_halts_a_bare_quorum_changes_its_leader_as_quickly_as_ever() {
+    let pause = |n: usize| {
+        let (at_s, ids) = (3 + 6 * n, [0, 1, 2].map(|id| (3 * n + id) % 7));
+        format!("{{ at_s = {at_s}, do = 'pause', who = {{ ids = {ids:?} }}, for_s = 4 }},")
+    };
+    let (_, Judged { report, .. }) = story(
+        7,
+        &format!(
+            "network = {{ round_trip_ms = 20 }}
+            phase = [{{ for_s = 58, online = 5, actions_per_s = 2 }}, {{ for_s = 8 }}]
+            fault = [{} {{ at_s = 58, do = 'kill', who = {{ next_leaders = 2 }} }}]",
+            String::from_iter((0..9).map(pause))
+        ),
+    );
+    assert!(report.phases[1].tick_ms.max.is_some_and(|ms| ms < 1_200), "{report}");
+}
+
+#[test]
 fn clocks_that_are_seconds_off_on_a_third_change_nothing() {
     for offset_ms in [-5_000, 5_000] {
         let (_, Judged { report, .. }) = story(

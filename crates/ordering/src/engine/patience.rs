@@ -25,12 +25,18 @@ pub struct Patience {
     /// The level that the distance alone calls for. The higher of the two holds.
     far: usize,
     strikes: u32,
-    /// Whether a term has failed since the last final view.
-    is_failing: bool,
+    /// What ended the first term that has failed since the last final view.
+    trouble: Option<Trouble>,
     easy_views: u32,
     /// The lowest level at which all of those would have passed.
     enough: usize,
     pub(super) dial: Arc<Mutex<Dial>>,
+}
+
+#[derive(PartialEq)]
+enum Trouble {
+    Timeout,
+    Halt,
 }
 
 /// The slow clock showed `shown` at the real time `real`.
@@ -52,7 +58,7 @@ impl Dial {
 impl Patience {
     pub fn new(now: SystemTime) -> Self {
         let dial = Arc::new(Mutex::new(Dial { real: now, shown: now, quarters: QUARTERS[0] }));
-        Self { level: 0, far: 0, strikes: 0, is_failing: false, easy_views: 0, enough: 0, dial }
+        Self { level: 0, far: 0, strikes: 0, trouble: None, easy_views: 0, enough: 0, dial }
     }
 
     pub fn stretch(&self, ms: Millis) -> Millis {
@@ -73,9 +79,11 @@ impl Patience {
     /// Nothing has become final for `quiet_ms`.
     pub fn handle_failed_term(&mut self, quiet_ms: Millis) {
         // Every halt ends a term, which says nothing of the network. If that is slow, the next fails too.
-        if !std::mem::replace(&mut self.is_failing, true) && quiet_ms > self.stretch(HALT_MS) {
+        if self.trouble.is_none() && quiet_ms > self.stretch(HALT_MS) {
+            self.trouble = Some(Trouble::Halt);
             return;
         }
+        self.trouble.get_or_insert(Trouble::Timeout);
         self.easy_views = 0;
         self.strikes += 1;
         // Once the network is known to be slow, believe it sooner.
@@ -86,8 +94,11 @@ impl Patience {
 
     /// A view was final this long after its proposal arrived, which is two hops.
     pub fn handle_final(&mut self, took_ms: Millis) {
-        self.is_failing = false;
         let passes = |&quarters: &u32| took_ms <= 400 * Millis::from(quarters) / 4;
+        // Links come back one by one, and the terms that failed meanwhile were not slow either.
+        if self.trouble.take() == Some(Trouble::Halt) && passes(&QUARTERS[0]) {
+            self.strikes = 0;
+        }
         match QUARTERS.iter().position(passes).filter(|&enough| enough < self.level.max(1)) {
             Some(enough) => {
                 self.enough = if self.easy_views == 0 { enough } else { self.enough.max(enough) };
@@ -135,11 +146,11 @@ mod tests {
     fn halts_are_no_slow_network_but_long_terms_that_fail_in_a_row_are() {
         let mut patience = Patience::new(SystemTime::UNIX_EPOCH);
         for _ in 0..20 {
+            [4_000, 4_700, 5_400].into_iter().for_each(|ms| patience.handle_failed_term(ms));
             patience.handle_final(10);
-            patience.handle_failed_term(4_000);
         }
         assert_eq!(patience.stretch(400), 400);
-        (2..7).for_each(|term| patience.handle_failed_term(term * 4_000));
+        (1..7).for_each(|term| patience.handle_failed_term(term * 4_000));
         assert_eq!(patience.stretch(400), 600);
     }
 
