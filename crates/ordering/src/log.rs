@@ -19,6 +19,8 @@ const CHECKSUM: Domain = Domain::named("hollowmere/log");
 const HEAD_BYTES: usize = 12;
 /// This much is written without being asked, which keeps the sync before a vote small.
 const UNWRITTEN_BYTES_MAX: usize = 96 << 10;
+/// After so many bad entries in a row, what follows is no longer searched for a flipped length.
+const MISSES_MAX: usize = 32;
 
 pub type Segment = u64;
 
@@ -218,18 +220,19 @@ fn checksum(segment: Segment, offset: usize, body: &[u8]) -> u64 {
 }
 
 fn good_entries(segment: Segment, mut bytes: Bytes) -> Vec<Bytes> {
-    let (mut entries, mut offset) = (Vec::new(), 0);
+    let (mut entries, mut offset, mut misses) = (Vec::new(), 0, 0);
     while let (Ok(length), Ok(stored)) = (bytes.try_get_u32_le(), bytes.try_get_u64_le()) {
         let fits = |length: &usize| {
             bytes.get(..*length).is_some_and(|body| checksum(segment, offset, body) == stored)
         };
         // A bit that flips in a length would hide every later entry, also those still to be written.
-        // Zeros are no entry, and to search at each of them would take time by the square.
-        let bit_count = if stored == 0 { 0 } else { u32::BITS };
+        // To search all through a run of zeros, or of a batch's bytes, would take time by the square.
+        let bit_count = if stored == 0 || misses >= MISSES_MAX { 0 } else { u32::BITS };
         let flipped = (0..bit_count).map(|bit| length ^ 1 << bit);
         let good = [length].into_iter().chain(flipped).map(|it| it as usize).find(fits);
         let body = bytes.split_to(good.unwrap_or(length as usize).min(bytes.len()));
         offset += HEAD_BYTES + body.len();
+        misses = if good.is_some() { 0 } else { misses + usize::from(stored != 0) };
         entries.extend(good.map(|_| body));
     }
     entries
@@ -257,6 +260,17 @@ mod tests {
             let mut bytes = log.lock().chunks[0].1.clone();
             bytes[bit / 8] ^= 1 << (bit % 8);
             assert_eq!(good_entries(0, bytes.into()), ["one", "two"]);
+        }
+    }
+
+    /// A search at each of them would hash terabytes.
+    #[test]
+    fn megabytes_that_look_like_empty_entries_are_read_past() {
+        for stored in [0, 1] {
+            let mut bytes = [0, 0, 0, 0, stored, 0, 0, 0, 0, 0, 0, 0].repeat(1 << 20);
+            let checksum = checksum(0, bytes.len(), b"one").to_le_bytes();
+            bytes.extend([&3u32.to_le_bytes()[..], &checksum, b"one"].concat());
+            assert_eq!(good_entries(0, bytes.into()), ["one"]);
         }
     }
 
