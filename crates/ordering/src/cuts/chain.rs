@@ -68,6 +68,17 @@ impl Chain {
         self.kept.entry(digest).or_insert_with(new).is_final |= is_final;
     }
 
+    pub fn set_final(&mut self, digest: Hash) {
+        self.kept.entry(digest).and_modify(|kept| kept.is_final = true);
+    }
+
+    /// Of those that closed no tick after `tick`.
+    pub fn newest_final(&self, tick: Tick) -> Option<(Hash, Arc<Cut>)> {
+        let old = self.kept.iter().filter(|(_, kept)| kept.is_final && kept.cut.closed <= tick);
+        let (&digest, kept) = old.max_by_key(|(_, kept)| kept.cut.closed)?;
+        Some((digest, kept.cut.clone()))
+    }
+
     pub fn closed(&self, digest: &Hash) -> Option<Arc<ClosedCut>> {
         self.kept.get(digest)?.closed.clone()
     }
@@ -86,8 +97,7 @@ impl Chain {
 
     /// Forgets all before the newest final cut that closed no tick after `tick`, and returns that cut.
     pub fn prune(&mut self, tick: Tick) -> Option<Arc<Cut>> {
-        let old = self.kept.values().filter(|kept| kept.is_final && kept.cut.closed <= tick);
-        let floor = old.map(|kept| &kept.cut).max_by_key(|cut| cut.closed)?.clone();
+        let (_, floor) = self.newest_final(tick)?;
         self.kept.retain(|_, kept| kept.cut.closed >= floor.closed);
         Some(floor)
     }

@@ -264,6 +264,14 @@ impl Engine {
         }
     }
 
+    /// Its signatures were checked before it was logged.
+    pub fn cut_of_logged_final(&self, bytes: Bytes) -> Option<Hash> {
+        match Quorum::decode_cfg(bytes, &self.scheme.certificate_codec_config()).ok()? {
+            Quorum::Finalization(finalization) => Some(Final(finalization).cut()),
+            _ => None,
+        }
+    }
+
     pub fn has_signed(&self, finalization: &Final) -> bool {
         finalization.0.certificate.signers.iter().any(|signer| self.is_me(signer))
     }

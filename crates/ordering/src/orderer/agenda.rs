@@ -50,8 +50,9 @@ impl Orderer {
             .max(agenda.final_tick.saturating_sub(cuts::TICKS_AHEAD_MAX + 32));
         while let Some((digest, cut)) = next.take().filter(|(_, cut)| cut.closed > floor) {
             let Some(parent) = self.cut(cut.parent, None, now) else {
-                self.agenda_lacks = true;
-                break;
+                // Ticks that it has shown may lie behind the gap, and no peer may be left to fill it.
+                (self.agenda_lacks, next) = (true, self.chain.newest_final(cut.closed - 1));
+                continue;
             };
             self.keep(cut.parent, &parent, true);
             let close = || cuts::close(&self.parts.founding, &parent, &cut, &self.lanes, now);

@@ -5,6 +5,8 @@ mod agenda;
 mod chores;
 mod spreading;
 mod terms;
+#[cfg(test)]
+mod tests;
 mod voting;
 
 use crate::{
@@ -152,7 +154,11 @@ impl Orderer {
                     let Ok(cut) = decode::<Cut>(&entry) else { continue };
                     self.chain.keep(cut.digest(), &Arc::new(cut), false, || segment);
                 }
-                Ok(FINAL) => finalization = Some(entry),
+                Ok(FINAL) => {
+                    let cut = self.parts.engine.cut_of_logged_final(entry.clone());
+                    cut.into_iter().for_each(|cut| self.chain.set_final(cut));
+                    finalization = Some(entry);
+                }
                 _ => {}
             }
         }
@@ -266,8 +272,11 @@ impl Orderer {
     }
 
     pub fn handle_progress(&mut self, progress: Progress) {
-        self.agenda_stale |=
-            progress.needed_after < self.progress.needed_after || self.agenda_lacks;
+        self.agenda_stale |= self.agenda_lacks;
+        // After a download it needs ticks that it had passed over, whose batches may be still to fetch.
+        if progress.needed_after < self.progress.needed_after {
+            (self.agenda_stale, self.syncing_tick, self.synced_tick) = (true, 0, Arc::default());
+        }
         self.progress = progress;
     }
 

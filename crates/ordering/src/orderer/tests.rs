@@ -79,8 +79,10 @@ impl Laggard {
         let cut = self.ticks[tick as usize].0.clone();
         let round = Round::new(Epoch::zero(), View::new(tick));
         let proposal = Proposal::new(round, View::new(tick - 1), cut.digest().0.into());
-        let schemes: Vec<_> =
-            self.scene.keys[..3].iter().map(|it| engine::scheme(&self.scene.founding, it)).collect();
+        let schemes: Vec<_> = self.scene.keys[..3]
+            .iter()
+            .map(|it| engine::scheme(&self.scene.founding, it))
+            .collect();
         let votes = schemes.iter().map(|it| Finalize::sign(it, proposal.clone()).unwrap());
         let votes = NonEmpty::try_new(votes).unwrap();
         let quorum = Finalization::from_owned_finalizes(&schemes[0], votes, &Sequential).unwrap();
