@@ -201,7 +201,7 @@ impl Town {
                 })
             }));
         }
-        loop {
+        while !matches!(replies.last(), Some(Reply::Goodbye(_))) {
             replies.push(match session.poll(recent) {
                 Next::Idle => break,
                 Next::Send(reply) => reply,
