@@ -11,6 +11,7 @@ use std::{fs, path::Path};
 
 use hollowmere_client::{Config, Follow, Player};
 use hollowmere_protocol::Tick;
+use hollowmere_witness::Phase;
 use players::Players;
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use world::{FOLLOWER, WITNESSES, World, until};
@@ -58,6 +59,26 @@ async fn history_replays_from_tick_0_after_every_witness_was_wiped_in_turn() {
     stop(&mut world, diary.last_tick(), WITNESSES).await;
     assert_eq!(diary.applied_count(), diary.fates.len());
     WITNESSES.for_each(|id| diary.holds_against_disk_of(&world, id));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_wiped_witness_shows_no_tick_that_its_log_lacks() {
+    let mut world = World::found(CITIZENS, 600, 0);
+    world.start_all().await;
+    // In a halt, the state that it downloads stays the newest.
+    world.kill(2);
+    world.wipe(3);
+    world.start(3);
+    let is_waiting = async || {
+        let status = world.nodes[3].report().await?.status;
+        (status.saved > 0 && matches!(status.phase, Phase::Forgot | Phase::NoQuorum)).then_some(())
+    };
+    until("the download and the halt", is_waiting).await;
+    if let Some(tick) = world.nodes[3].shown().await {
+        world.run(3, &["verify", "--from", "data/log", "--tick", &tick.to_string()]);
+    }
+    world.start(2);
+    until("an answer", async || world.nodes[3].shown().await).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -160,6 +160,13 @@ impl Node {
         self.admin("/status").await?.json().await.ok()
     }
 
+    /// The newest tick that it gives to players, if it answers them.
+    pub async fn shown(&self) -> Option<Tick> {
+        let client = reqwest::Client::builder().tls_certs_only([]).build().unwrap();
+        let answer = client.get(format!("{}/v1/ticks/newest", self.url)).send().await.ok()?;
+        answer.json::<serde_json::Value>().await.ok()?["header"]["tick"].as_u64()
+    }
+
     pub async fn metric(&self, name: &str) -> Option<f64> {
         let text = self.admin("/metrics").await?.text().await.ok()?;
         let name = format!("hollowmere_{name} ");

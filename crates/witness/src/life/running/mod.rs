@@ -54,6 +54,8 @@ struct Running<'a, E> {
     local: BTreeSet<Tick>,
     /// Saved ticks whose inputs no vote of its own has synced. They are shown once history has them.
     withheld: BTreeSet<Tick>,
+    /// A state that was downloaded, or that outlived its log, comes without its tick's inputs.
+    first_shown: Tick,
 
     /// When the base last moved, and since when it has known of a certified tick beyond it.
     moved_at: Millis,
@@ -106,6 +108,7 @@ pub async fn run<E: Runtime>(life: &mut Life<E>, snapshot: Snapshot) -> Result<S
     let mut running = Running {
         pipeline,
         agenda,
+        first_shown: tick + Tick::from(life.history.newest() < tick),
         life,
         recent: Recent { ticks: [Arc::new(first)].into(), current: false },
         events,

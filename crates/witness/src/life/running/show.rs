@@ -54,7 +54,8 @@ impl<E: Runtime> Running<'_, E> {
     pub(super) fn show(&mut self) {
         self.withheld = self.withheld.split_off(&(*self.kept.borrow_and_update() + 1));
         let mut shown = self.recent.clone();
-        shown.ticks.retain(|saved| saved.certified.tick() <= self.shown_tick());
+        let ticks = self.first_shown..=self.shown_tick();
+        shown.ticks.retain(|saved| ticks.contains(&saved.certified.tick()));
         if shown.ticks.is_empty() {
             shown.ticks = self.life.outlets.recent.borrow().ticks.clone();
         }
@@ -80,7 +81,7 @@ impl<E: Runtime> Running<'_, E> {
             },
         };
         let current = informed.to_serve
-            && self.shown_tick() >= self.life.shown_before
+            && self.shown_tick() >= self.life.shown_before.max(self.first_shown)
             && self.serving.poll(self.shown_tick(), known, now)
             && self.stopped.is_none();
         if std::mem::replace(&mut self.recent.current, current) != current {
