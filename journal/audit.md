@@ -20,13 +20,14 @@ Its reports, the failing ones too, are in `audit/reports/`.
 | 10 | `b34951e` | All were killed when one witness alone had shown tick 93. The other three came back first, were a quorum, and served 92 as the newest. In 1 short run of 3 on two cores | `all_killed_and_the_first_to_show_a_tick_return_last` |
 | 11 | `7fab5bc` | After a heal, one of two wiped witnesses voted again and reported tick 100 while it knew of 106. On its word and a stale peer's, the other served 100 as the newest. In 1 short run of 4 | `a_third_wiped_meet_the_stale` |
 | 12 | `9df388d` | One disk, started alone, had the certificate of the last tick shown and could not execute it. We infer that the cut's finalization was not in its log: that waited for a later vote's sync, and the leader was paused. Now it is synced at once, and a tick that is certified before that waits for its record | a kill just after a tick |
-| 13 | `2ab52e6` | A witness that lagged after a pause showed ticks 146 and 147 together and was killed 31 ms later. Its disk had the header of 147, but 38 of its 203 inputs were in no file, so alone it never wrote the record. The others had the tick. 1 disk of 166. Fixed in `6676c14`: a tick is shown only once the batches fetched for it are synced too. One full run on it, seed 1, found none in 75 disks, which is too few to prove the fix | `too_many_paused`, then a kill; seed 1 |
-| 14 | `2ab52e6` | **Open.** Seven ticks came late, the worst by 5.9 s, with five of seven up. After a halt one witness's timeouts stayed at 750% while the others' fell back, and two changes of leader took 3 s each; we infer that the bare quorum waited for it. All had said that they were ready, but it was within the 10 s that the lab allows after a wake. The machine had more work than cores. Not fixed in `6676c14`: with seed 1 none of 205 ticks was late (at most 0.73 s), but seed 2 was not run | `too_many_paused`, then two kills; seed 2 |
-| 15 | `6676c14` | **Open.** A follower, wiped and started 2.6 s before, gave two citizens tick 100 without surroundings, 3.4 and 3.5 s after its boundary. `docs/protocol.md` says that a tick under six ticks old (3.6 s) cannot be from history. We infer that it had that tick only as history. 2 of 25,754 cases; no answer was false | `follower_returns_while_a_minority_is_behind`; seed 1 |
+| 13 | `2ab52e6` | A witness that lagged after a pause showed ticks 146 and 147 together and was killed 31 ms later. Its disk had the header of 147, but 38 of its 203 inputs were in no file, so alone it never wrote the record. The others had the tick. 1 disk of 166. Fixed in `6676c14`: a tick is shown only once the batches fetched for it are synced too. It now has a test (`orderer/tests.rs`), and writing that showed two more holes: see below | `too_many_paused`, then a kill; seed 1 |
+| 14 | `2ab52e6` | Seven ticks came late, the worst by 5.9 s, with five of seven up. Each halt had counted as a slow network, until one witness's timeouts stood at 750%, and after a pause each link stalled for 1.25 s. Fixed in `b77f1dc` to `d123d45`: [ordering-engine.md](ordering-engine.md#a-halt-is-not-a-slow-network) | `too_many_paused`, then two kills; seed 2 |
+| 15 | `6676c14` | A follower, wiped 2.6 s before, gave a tick 3.5 s old without surroundings, against `docs/protocol.md`. Any node could, just after a start or a download, to a player who resumed before its first state. Since `976d29f` it says `not_ready` until that tick is seven ticks old. Staying unready that long for everybody would have added 4 s to many starts | `follower_returns_while_a_minority_is_behind`; seed 1 |
+| 16 | before `b43212b` | A wiped witness showed the tick of the state that it had downloaded, and was killed. That tick's inputs were on the others' disks only, against `docs/history.md`. Since `b43212b` it answers from the next tick on, so in a halt not at all | `killed_again_while_catching_up`; seed 3, in a developer's run |
 
 Finding 1 was a wrong sentence: the certificate and the inputs are on disk, in other files. The check was replaced by one of the corrected
 sentence: a copy of such a disk, started with every peer dead, must write the tick's record. At first it asked less of a follower, which might lack that one tick; a review undid that, and followers now write first.
-Finding 2 was fixed in `30e42da4`, 3 in `598915d0`, and 4 and 6 to 9 in `964add1`, and 10 to 12 right after the commits named ([forgetting.md](forgetting.md)). **5 is open**: the runtime syncs its whole file system at each start, so give the log a disk of its own. The late ticks in the report on `30e42da4` fell while the machine had five times more work than cores.
+Finding 2 was fixed in `30e42da4`, 3 in `598915d0`, and 4 and 6 to 9 in `964add1`, and 10 to 12 right after the commits named ([forgetting.md](forgetting.md)). **5 is open**: see below. The late ticks in the report on `30e42da4` fell while the machine had five times more work than cores.
 A run that gets stuck gathers no history, so the checks that need it fail too, as in the report on `598915d0`.
 
 The story of finding 2 also forks with three disks **rolled back**. To those five, that is the same as a bare quorum that restarts, which
@@ -38,6 +39,21 @@ receipts, what `ready` means in `/v1/status`, what a running witness answers whi
 
 **A second auditor**, who had not read the program either, made the pass on `2ab52e6`. It added damaged disks, pages and five checks to the full run;
 none of those found anything. Each new check was seen to fail on doctored facts, once and by hand: `selftest.py` does not cover them.
+
+**Finding 5 stays.** Commonware's runtime calls `syncfs` on the log's file system before any of our code runs, so that what a killed process
+left in the cache is durable before it is read. It has no setting for that, and its storage cannot be had without it. It costs time only, and none on a disk of its own.
+
+| Option | Why not |
+| --- | --- |
+| Define our own `syncfs`, which syncs only the log's files | 25 lines, but it replaces a libc function for the whole process, and would be our only `unsafe` |
+| Start the runtime in a folder in memory, then make that a link to the log | if the link is ever cleaned away, the runtime makes the folder anew, and votes are "synced" to memory |
+| Our own storage, or a patched copy of the runtime | we would maintain the code on which every vote's safety rests |
+
+**A second reading** of the fixes after `2ab52e6` found three holes. Each has a test.
+
+- Ticks that became final during a download counted as synced, although their batches were fetched later (`7d00356`).
+- A witness that had shown a tick and then skipped some cuts could not find that tick again alone: the walk back from its newest cut ended at the gap (`7d00356`).
+- The search for a flipped length in a log was still quadratic in any run of small numbers other than zeros (`64df12a`).
 
 ## Choices
 

@@ -52,6 +52,27 @@ they only ever become more true, and the engine treats `false` as a timeout that
 
 **Nobody is banned.** The engine's bans close the link, which also carries the peer's lane and its way back. A peer that sends something false is not heard on the engine's channels for up to 2.4 s.
 
+## A halt is not a slow network
+
+The audit found ticks 5.9 s late with a bare quorum, and one witness's timeouts at 750%. Pausing three of seven processes six times in a row brought
+them to 1,700%, and the logs showed three causes.
+
+1. **Every halt ends a term**, often two or three while links come back, and each counted as a strike. Now a term that ends over 2 s after the last
+   final view is no strike, and if the next view is quick, the ones that followed it are forgotten. On a slow network terms go on failing, and still count.
+2. **Pings that had waited out the halt** were answered in a burst, and read as round trips of up to 1.6 s. The next strike then added a level to that, and kept it.
+   Now an answer in a burst counts for one round less, and the distance is judged after the burst.
+3. **After a pause each link stalled for exactly 1.25 s.** The p2p library limits its own pings, and stops reading a link when two arrive together. Any hold-up
+   of 2.5 s or so queues two. It now pings once an hour, and an empty message keeps the link alive. The simulator has no such pings, so it could not see this.
+
+| Worst tick when two leaders die 2, 3 and 4 s after nine halts (simulated, 7 witnesses, 20 ms) | ms |
+| --- | --- |
+| before (`d9772ec`) | 1,407; 3,108; 2,520 |
+| the halt's own term is no strike (`0330b3d`); timeouts still reached 225% | 1,307; not run; not run |
+| and the terms after it are forgotten (`d123d45`); they stayed at 100% | 308; 307; 609 |
+
+We had guessed that timeouts fell too slowly, and that the stall was a link being dialled anew. The first test of the stall passed without the fix: its
+holds were in step with the pings.
+
 ## What remains
 
 We gave a view 680 ms to be notarized, not the 550 of the first simulations, so that one fetch of a withheld batch fits inside it. The price is that a leader
