@@ -1,4 +1,5 @@
 //! Where admitted actions wait for the next batch. When it is full the player is told "busy".
+//! This is the inner side of the door. `gateway::Door` is the outer one, which decides what is admitted.
 
 use hollowmere_protocol::{Action, CheckedAction};
 use std::sync::{Arc, Mutex, MutexGuard};
