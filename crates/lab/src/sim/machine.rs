@@ -106,7 +106,9 @@ impl Machine {
         let before = self.faults.conditions();
         let has_new_build =
             before.bad_build_since_ms.is_some() && conditions.bad_build_since_ms.is_none();
-        if has_new_build || (before.down && !conditions.down) {
+        // A twin suffers no faults, but the log says that a key which is down signs nothing.
+        let is_dead_twin = self.is_twin && conditions.down;
+        if has_new_build || is_dead_twin || (before.down && !conditions.down) {
             self.kill(stage);
         }
         let woke = (before.paused && !conditions.paused).then(|| 0..self.faults.witness_count());
