@@ -31,8 +31,8 @@ pub fn propose(
         let mut action_count = 0;
         let named = lane.after(base).take(BATCHES_MAX).take_while(|held| {
             action_count += held.batch.actions.len();
-            let is_trusted = held.quorum_since.is_some() || !lane.is_on_probation(now);
-            action_count <= room && is_trusted && held.holders >= holders_min
+            let is_trusted = !lane.is_on_probation(now) && held.holders >= holders_min;
+            action_count <= room && (is_trusted || held.may_be_demanded(now))
         });
         named.last().map_or(base, |held| held.batch.head)
     });
@@ -240,6 +240,17 @@ mod tests {
         assert_eq!(proposal(&scene, 600).heads[3], Head::default());
         scene.lanes[3].tally(&[(1, head), (2, head)], 3, 0);
         assert_eq!(proposal(&scene, 600).heads[3], head);
+    }
+
+    #[test]
+    fn a_batch_on_probation_is_named_if_peers_may_hold_it_under_batches_that_the_leader_lacks() {
+        let mut scene = Scene::new();
+        let head = scene.hold(3, Head::default(), 1);
+        let further = scene.batch(3, head, 1).head;
+        (1..=2).for_each(|asker| scene.lanes[3].handle_asked(asker, 1, 0));
+        scene.lanes[3].tally(&[(1, head), (2, further)], 3, 0);
+        assert_eq!(proposal(&scene, 600).heads[3], Head::default());
+        assert_eq!(proposal(&scene, 750).heads[3], head);
     }
 
     #[test]

@@ -15,6 +15,9 @@ const BATCH_COST: usize = 16;
 /// A mended owner must get its lane back in time to rejoin through it.
 const SUSPECT_MS: Millis = 5_000;
 
+/// Two tallies. By then a tip that only seemed to follow a batch has usually been fetched.
+const PERHAPS_MS: Millis = 650;
+
 /// A batch whose signatures were checked, and which is in the log.
 pub struct Held {
     pub batch: Arc<Batch>,
@@ -24,6 +27,16 @@ pub struct Held {
     /// How many witnesses hold it, by their own word.
     pub holders: usize,
     pub quorum_since: Option<Millis>,
+    /// The same, counting also those whose tips it cannot follow down to this height.
+    perhaps_since: Option<Millis>,
+}
+
+impl Held {
+    /// Whether voters who know more of the lane may soon refuse a cut that leaves it out.
+    pub fn may_be_demanded(&self, now: Millis) -> bool {
+        let is_lasting = |since: Millis| now.abs_diff(since) >= PERHAPS_MS;
+        self.quorum_since.is_some() || self.perhaps_since.is_some_and(is_lasting)
+    }
 }
 
 pub enum Path {
@@ -127,8 +140,8 @@ impl Lane {
 
     pub fn hold(&mut self, batch: Arc<Batch>, segment: Segment) {
         self.checking.remove(&batch.head);
-        let held =
-            Held { batch, segment, used_at: self.final_tick, holders: 0, quorum_since: None };
+        let (used_at, quorum_since, perhaps_since) = (self.final_tick, None, None);
+        let held = Held { batch, segment, used_at, holders: 0, quorum_since, perhaps_since };
         self.held.insert(held.batch.head, held);
     }
 
@@ -201,6 +214,9 @@ impl Lane {
             held.holders = counts.get(head).copied().unwrap_or(0);
             *counts.entry(held.batch.parent).or_default() += held.holders;
             held.quorum_since = (held.holders >= quorum).then(|| held.quorum_since.unwrap_or(now));
+            let above = unknown.iter().filter(|(_, lacked)| lacked.height > head.height).count();
+            held.perhaps_since =
+                (held.holders + above >= quorum).then(|| held.perhaps_since.unwrap_or(now));
         }
         self.askers.clear();
         unknown.retain(|(_, head)| !self.knows(head));
