@@ -73,6 +73,10 @@ them to 1,700%, and the logs showed three causes.
 We had guessed that timeouts fell too slowly, and that the stall was a link being dialled anew. The first test of the stall passed without the fix: its
 holds were in step with the pings.
 
+**Slow disks were not taken for slow.** With 700 ms for every sync, each leader's proposal left after its term had ended, so it seemed mute and was no strike:
+the worst tick took 82 s (simulated). Counting leaders who had sent a cut gave 51 s. Now any failed term counts while the witness's own last sync was slow,
+which no cheat can bring about: 30 s. At 1.5 s a sync it is still 83 s.
+
 ## What remains
 
 We gave a view 680 ms to be notarized, not the 550 of the first simulations, so that one fetch of a withheld batch fits inside it. The price is that a leader

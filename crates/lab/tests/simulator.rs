@@ -133,6 +133,17 @@ fn at_a_round_trip_of_a_second_the_world_advances_late() {
 }
 
 #[test]
+fn on_disks_that_take_longer_than_a_leader_may_the_world_advances_late() {
+    let (_, Judged { report, .. }) = story(
+        7,
+        "network = { round_trip_ms = 20 }
+        phase = [{ for_s = 60, online = 5, actions_per_s = 2 }]
+        fault = [{ at_s = 3, do = 'slow_disk', who = { all = true }, delay_ms = 700, for_s = 57 }]",
+    );
+    assert!(report.phases[0].tick_ms.max.is_some_and(|ms| ms < 45_000), "{report}");
+}
+
+#[test]
 fn after_a_spell_of_slow_links_the_world_speeds_up_again() {
     let (_, Judged { report, .. }) = story(
         7,

@@ -4,6 +4,7 @@
 //! cut tore it or a bit flipped. That is safe, since every start assumes that the disk has
 //! forgotten something. Each start writes to a new segment.
 
+use crate::{Millis, now};
 use bytes::{Buf, Bytes};
 use commonware_runtime::{Blob, Error, Handle, ReadOptions, WriteOptions};
 use hollowmere_network::Runtime;
@@ -37,6 +38,7 @@ struct Unwritten {
     chunks: Vec<(Segment, Vec<u8>)>,
     waiters: Vec<Box<dyn FnOnce() + Send>>,
     keep_from: Segment,
+    sync_ms: Millis,
 }
 
 pub struct Opened {
@@ -113,6 +115,11 @@ impl Log {
         self.lock().keep_from = segment;
     }
 
+    /// How long the last write took.
+    pub fn sync_ms(&self) -> Millis {
+        self.lock().sync_ms
+    }
+
     fn lock(&self) -> MutexGuard<'_, Unwritten> {
         self.shared.0.lock().expect("no holder panics")
     }
@@ -138,9 +145,10 @@ impl Log {
                     older.push_back(std::mem::replace(&mut segment, chunk_segment));
                     (blob, length) = context.open(name, &segment.to_be_bytes()).await?;
                 }
-                let offset = length;
+                let (offset, began_at) = (length, now(context));
                 length += chunk.len() as u64;
                 blob.write_at(offset, chunk, WriteOptions::SYNC).await?;
+                self.lock().sync_ms = now(context).saturating_sub(began_at);
             }
             waiters.into_iter().for_each(|then| then());
             while let Some(old) = older.pop_front_if(|old| *old < keep_from) {

@@ -22,7 +22,10 @@ const SLACK_MS: Millis = 600;
 /// No view has become final for this long, and something is wrong.
 const QUIET_MS: Millis = 1_500;
 const INHERITED_MAX: usize = 3;
+/// Pongs closer together than this did not travel apart.
 const BURST_MS: Millis = 50;
+/// Two syncs of this length use up a leader's time.
+const SLOW_SYNC_MS: Millis = 200;
 /// More views than can pass before the stall timeout ends a term.
 const QUORUMS_MAX: usize = 6;
 
@@ -94,11 +97,10 @@ impl Orderer {
                 // A leader that proposed nothing is dead, mute or still joining. That says nothing of the network.
                 let proposed =
                     leader == self.parts.me || self.parts.links.has_proposed(leader, view);
-                if proposed {
-                    self.parts
-                        .engine
-                        .patience
-                        .handle_failed_term(now.abs_diff(self.ballots.final_at));
+                // But if its disk is as slow as this one, its proposal is still waiting for a sync.
+                let patience = &mut self.parts.engine.patience;
+                if proposed || self.parts.log.sync_ms() > patience.stretch(SLOW_SYNC_MS) {
+                    patience.handle_failed_term(now.abs_diff(self.ballots.final_at));
                 }
                 tracing::info!(leader, proposed, next = self.leader(), "the leader is replaced");
             }
