@@ -18,7 +18,7 @@ use std::{
 };
 
 /// With this on top, the leader's timeout outlasts one resend of a lost packet.
-const RESEND: Duration = Duration::from_millis(150);
+const RESEND: Duration = Duration::from_millis(280);
 
 pub struct Context<E> {
     pub inner: E,

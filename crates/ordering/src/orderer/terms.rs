@@ -8,6 +8,9 @@ use crate::{
 
 /// A new leader proposes at once, where the engine's timeout also allows for a wait for the next slot.
 const FIRST_PROPOSAL_MS: Millis = 300;
+/// One that voted to end the last term lives. If it entered a hop late and its proposal is being
+/// resent, the others' votes for it take this long.
+const FIRST_PROPOSAL_OF_LIVE_MS: Millis = 340;
 
 #[derive(Default)]
 pub struct Term {
@@ -32,7 +35,9 @@ impl Orderer {
     /// Returns when to call again.
     pub(super) fn poll_first_proposal(&mut self, now: Millis) -> Option<Millis> {
         let (view, began_at) = self.term.awaited?;
-        let due = began_at + FIRST_PROPOSAL_MS;
+        let last_term = engine::first_of_term(view - 1)..view;
+        let lives = self.parts.links.has_nullified(self.leader(), &last_term);
+        let due = began_at + if lives { FIRST_PROPOSAL_OF_LIVE_MS } else { FIRST_PROPOSAL_MS };
         if (began_at..due).contains(&now) {
             return Some(due);
         }

@@ -55,12 +55,12 @@ impl Orderer {
         match report {
             Report::Propose(question) => {
                 self.view = self.view.max(question.view);
-                // Voters are already counting down at the start of a term.
-                let new_term = question.view == engine::first_of_term(question.view);
-                if new_term && self.chain.get(&question.parent).is_none() {
+                let place = question.view - engine::first_of_term(question.view);
+                if place == 0 && self.chain.get(&question.parent).is_none() {
                     self.send(To::All, &Message::Want(vec![Wanted::Cut(question.parent)]));
                 }
-                let slot = if new_term { now } else { next_slot(founding, now) };
+                // A term's first two views are not asked for ahead, so voters are already counting down.
+                let slot = if place < 2 { now } else { next_slot(founding, now) };
                 self.ballots.proposing.push((question, slot));
             }
             Report::Verify(question, cut) => {
@@ -224,10 +224,7 @@ impl Orderer {
         let Some(parent) = self.cut(question.parent, None, now) else { return Some(question) };
         let is_first = question.view == engine::first_of_term(question.view);
         if is_first {
-            // What a failed leader left behind may not have reached everybody.
-            let mut inherited = self.chain.answer(&question.parent);
-            inherited.truncate(INHERITED_MAX);
-            self.send(To::All, &Message::Cuts(inherited));
+            self.send_inherited(&question.parent, now);
         }
         let (founding, saved) = (&self.parts.founding, self.progress.saved);
         // After a halt, or a change of leader on slow links, no view has time for a fetch. What so many hold, all have fetched already,
@@ -253,6 +250,17 @@ impl Orderer {
         self.vouch(&parent, &Arc::new(cut), closed);
         let _ = question.reply.send(digest);
         None
+    }
+
+    /// What a failed leader left behind may not have reached everybody, nor in a halt what is final.
+    /// No more than that, since each packet that is lost holds up the proposal behind it.
+    fn send_inherited(&self, parent: &Hash, now: Millis) {
+        let mut cuts = self.chain.answer(parent);
+        cuts.truncate(INHERITED_MAX);
+        cuts.retain(|cut| cut.closed > self.final_tick() || self.is_quiet(now));
+        if !cuts.is_empty() {
+            self.send(To::All, &Message::Cuts(cuts));
+        }
     }
 
     fn try_verify(
