@@ -4,7 +4,8 @@ use crate::{Channel, Deliver, MESSAGE_BYTES_MAX, Outbox, To};
 use bytes::Bytes;
 use commonware_cryptography::{ChaCha20Poly1305, ed25519::PublicKey};
 use commonware_p2p::{
-    AddressableManager, Ingress, Receiver, Recipients, Sender, authenticated::lookup,
+    AddressableManager, AddressableTrackedPeers, Ingress, Receiver, Recipients, Sender,
+    authenticated::lookup,
 };
 use commonware_runtime::{Clock, Metrics, Network, Quota, Resolver, Spawner};
 use commonware_stream::{
@@ -30,6 +31,7 @@ pub const SILENCE_MAX: Duration = Duration::from_secs(5);
 /// The library reads nothing from a link for half this time after two pings in a row, and any pause
 /// or split queues two up if they are frequent. So an empty message keeps a link alive instead.
 const PING_EVERY: Duration = Duration::from_hours(1);
+const DIAL_ALL_EVERY: Duration = Duration::from_secs(4);
 
 /// Where a witness listens: `host:port`, by name or number.
 #[derive(Clone, Debug)]
@@ -69,15 +71,29 @@ pub fn connect<E: Spawner + Clock + rand::CryptoRng + Network + Resolver + Metri
 ) -> Arc<dyn Outbox> {
     assert_eq!(addresses.len(), founding.witnesses.len());
     let keys: Vec<PublicKey> = founding.commonware_keys().collect();
-    let (mut network, mut oracle) =
-        lookup::Network::new(context.child("p2p"), config(founding, key, listen));
+    let config = config(founding, key, listen);
+    let dial_round = config.dial_frequency * keys.len() as u32;
+    let (mut network, mut oracle) = lookup::Network::new(context.child("p2p"), config);
     let directory = keys.iter().zip(addresses).map(|(key, address)| {
         // Keys are what admits a peer, so where it dials from does not matter.
         let address =
             commonware_p2p::Address::Asymmetric { ingress: address.0.clone(), egress: listen };
         (key.clone(), address)
     });
-    oracle.track(0, Map::from_iter_dedup(directory));
+    let all = Map::from_iter_dedup(directory.clone());
+    let me = founding.witness_with(&key.ed25519().public()).map_or(0, usize::from);
+    let later = Map::from_iter_dedup(directory.skip(me));
+    oracle.track(0, all.clone());
+    // A witness refuses a peer that it has just dialled itself, and two who both keep dialling can
+    // go on so for many seconds. So it mostly leaves that to those before it, who may lack its address.
+    context.child("dial").spawn(move |clock| async move {
+        for turn in (1..).step_by(2) {
+            clock.sleep(dial_round).await;
+            oracle.track(turn, AddressableTrackedPeers::new(later.clone(), all.clone()));
+            clock.sleep(DIAL_ALL_EVERY).await;
+            oracle.track(turn + 1, all.clone());
+        }
+    });
 
     let ids: Arc<BTreeMap<_, _>> =
         Arc::new(keys.iter().cloned().zip(founding.witness_ids()).collect());
@@ -96,7 +112,7 @@ pub fn connect<E: Spawner + Clock + rand::CryptoRng + Network + Resolver + Metri
         Mutex::new(sender)
     });
     network.start();
-    let sockets = Arc::new(Sockets { keys, senders, _oracle: Mutex::new(oracle) });
+    let sockets = Arc::new(Sockets { keys, senders });
     let alive = Arc::downgrade(&sockets);
     context.child("alive").spawn(move |clock| async move {
         while alive.upgrade().map(|it| it.send(To::All, Channel::Votes, Bytes::new())).is_some() {
@@ -143,13 +159,12 @@ fn config(founding: &Founding, key: &WitnessKey, listen: SocketAddr) -> lookup::
     }
 }
 
-struct Sockets<S, O> {
+struct Sockets<S> {
     keys: Vec<PublicKey>,
     senders: [Mutex<S>; Channel::ALL.len()],
-    _oracle: Mutex<O>,
 }
 
-impl<S: Sender<PublicKey = PublicKey>, O: Send + 'static> Outbox for Sockets<S, O> {
+impl<S: Sender<PublicKey = PublicKey>> Outbox for Sockets<S> {
     fn send(&self, to: To, channel: Channel, message: Bytes) {
         let key_of = |witness: WitnessId| self.keys[usize::from(witness)].clone();
         let recipients = match to {
@@ -244,6 +259,65 @@ mod tests {
                 assert!(wire.carried_bytes.load(Relaxed) > 0);
             }
             assert_eq!(wire.delivered.load(Relaxed), 0);
+        });
+    }
+
+    #[test]
+    fn two_that_start_together_do_not_keep_refusing_each_other() {
+        let link_ms = |seed: u64| {
+            deterministic::Runner::seeded(seed).start(|context| async move {
+                let (Committee { founding, keys }, wire) =
+                    (Committee::of(4), Arc::<Wire>::default());
+                let at = |id: usize| SocketAddr::from(([127, 0, 0, 1], 1000 + id as u16));
+                let addresses: Vec<_> = (0..4).map(|id| at(id).into()).collect();
+                let mut outboxes = Vec::new();
+                for id in [seed as usize % 2, 1 - seed as usize % 2] {
+                    context.sleep(Duration::from_millis(seed * 7 % 500)).await;
+                    let (own, inbox) =
+                        (context.child("witness").with_attribute("id", id), wire.clone());
+                    outboxes.push(connect(own, &founding, &keys[id], at(id), &addresses, inbox));
+                }
+                let mut waited_ms = 0;
+                while wire.delivered.load(Relaxed) == 0 {
+                    outboxes[0].send(To::All, Channel::Votes, "vote".into());
+                    context.sleep(Duration::from_millis(50)).await;
+                    waited_ms += 50;
+                }
+                waited_ms
+            })
+        };
+        let mut waits: Vec<u64> = (0..300).map(link_ms).collect();
+        waits.sort_unstable();
+        assert!(waits[299] <= 2_000, "median {}, and {:?}", waits[150], &waits[285..]);
+    }
+
+    #[test]
+    fn one_that_has_moved_dials_those_who_lack_its_address() {
+        deterministic::Runner::default().start(|context| async move {
+            let (Committee { founding, keys }, wire) = (Committee::of(4), Arc::<Wire>::default());
+            let at = |id: usize| SocketAddr::from(([127, 0, 0, 1], 1000 + id as u16));
+            let addresses: Vec<_> = (0..4).map(|id| at(id).into()).collect();
+            let moved = connect(
+                context.child("moved"),
+                &founding,
+                &keys[3],
+                at(9),
+                &addresses,
+                wire.clone(),
+            );
+            context.sleep(Duration::from_secs(2)).await;
+            let _first = connect(
+                context.child("first"),
+                &founding,
+                &keys[0],
+                at(0),
+                &addresses,
+                wire.clone(),
+            );
+            context.sleep(Duration::from_secs(60)).await;
+            moved.send(To::All, Channel::Votes, "vote".into());
+            context.sleep(Duration::from_millis(100)).await;
+            assert_eq!(wire.delivered.load(Relaxed), 1);
         });
     }
 }
