@@ -29,6 +29,8 @@ no view after *v*, with one exception: the engine lets a voter run one view ahea
 under a leader that equivocated it can have voted in *v* + 1. The engine is therefore started from a
 finalization of *v* + 1 or later, and never looks at or below its floor.
 
+Nothing in that depends on how far it has caught up, so it announces the number at once, and catches up meanwhile.
+
 Until then no engine runs at all. The witness checks finalizations itself, executes, and serves
 players. (The first plan was to run the engine as a verifier and restart it as a signer. Its replay
 asserts that the journal's votes are its own, so the two could not share a journal.)

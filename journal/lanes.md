@@ -15,7 +15,7 @@ link for every 600 ms tick. And each hop between a player and the cut adds 100 m
 
 The last has a weakness that the second lacks: an owner can give a batch to the leader alone, and cost
 every voter a round trip. So both are in the code. A lane starts optimistic, and once 22 voters have
-had to ask the leader for its batches it is **on probation**: named only when a quorum holds the batch.
+had to ask the leader for its batches it is **on probation**: named only when a quorum holds the batch, or may.
 Probation starts at 4 s and doubles, because after a healed split every honest lane looks guilty once.
 Holdings are reported once a tick, so probation costs that lane's players one or two ticks, not one hop.
 

@@ -118,17 +118,44 @@ Of about 6,000 from 100000 on, at 2ab52e6, three failed. Two were honest keys th
 | 103284 | A bit flipped in the length of a log entry. That hid all that was written after it, and 25 s later a blackout showed that the synced votes were gone. | The reader tries each length that is one bit away. Two flips in one length still hide the rest of a segment. |
 | 104533 | Peers kept a witness's last 8 votes. While terms failed in a row, votes to nullify pushed out one that a rollback had erased. | They keep 40. That is still a bound: some fifteen failed terms. |
 
+### Seeds 200000..210000, and the close calls
+
+[Four failed at 6676c14](../bench/results/sim/2027-01-01-6676c14.json), and four older ones still did. Mending eight seeds says little about the next 10,000, so the
+simulator now also prints *close calls*. Nearly all were recoveries on links slower than 500 ms, under 3% of the seeds, where 10 s is only some twelve round trips. `--round-trip-min` runs those alone.
+
+| Seeds | Seen | Cause | Fix |
+| --- | --- | --- | --- |
+| 204648, 100114 | A restart took 11 s on links of 1 s | It put its number in its lane only once it had caught up, and then waited four round trips. It also voted to nullify each view, not knowing how far its peers were. | It announces and measures as soon as it hears a quorum (3de5608). |
+| 204648, 205888 | It executed in bursts, 2 to 4 s apart | Read from the code: one want for a cut got several answers, which pushed out the leader's newest proposals, which were then wanted. | A cut is offered once. |
+| 45291, 205888 | 7 s to fetch 120 ticks | An answer still ended with the peer's file, and the first asked for 8 ticks. | A short answer goes on into the next files, and the first asks for 64 (af7669e). |
+| 232 | A download of 8 s, in two rounds | Read from the code: its snapshot was gone, and peers were asked three at a time until most had said so. | After the first "gone", many are asked. |
+| 320540, 325832 | After a blackout, 3 s for each lost term | Only some knew of the last nullification. They timed out in the next term before the others got there, who then waited out their own timeouts. | In a halt nullifications are repeated too, and a voter gives up a term that has no quorum left. |
+| 311513, 312763 | 8 s to be let in | Its number forked its lane beside its last life's batches, and lost. | It goes on from them (af15deb). |
+| 654635, 608891 | Good leaders timed out after a halt | Voters had to fetch the parent cut, and then batches. A view has time for one fetch. | A new leader sends the cuts that it inherits, and after a halt names only batches that over a third hold (9d2d2ea). |
+| 649742 | 8 s without a tick that two peers held | Asks that a split had lost made the next ones wait 2 s and 3 s. | The fetch starts afresh when holders come into reach, and waits 1 s unless answers are large (78c4359). |
+| 209091 | A tick of 2,076 ms | Three leaders in a row died a moment apart, too late for the engine to skip them. Each cost 400 ms and a hop. | A new leader that shows no sign of work gets 300 ms, or 340 if it has just voted. |
+| 2150 | A tick of 2,094 ms | Each of three equivocators cost five hops, since half of the voters had to fetch before a second cut came to light. | A term's first proposal is passed on at once, which makes it three. |
+| 406343 | A tick of 2,948 ms, at 3de5608 | A mended flooder's lane was on probation. Two witnesses held 13 batches of it and the rest one, so only those two saw a quorum hold the first. They refused three honest leaders. | A leader also counts those whose tips it cannot follow (c4085ac). |
+| 404902 | 1,940 ms with 54 witnesses, a bare quorum and 0.1% loss | One lost packet ended a new term. Its second view waited for a slot while the voters counted down. | It is proposed at once, and a proposal that others have voted for gets 280 ms more (720cddf). |
+
+Two of these fixes did harm at first. The 300 ms, stretched on slow links, was less than a leader needs to fetch its parent, and a stale timer hit the next leader: 314711
+failed by it. Now a leader that asks for its parent keeps the whole timeout, as does any on slow links. And sending three inherited cuts with every first proposal put six more packets
+in front of it. With 64 witnesses, 21 killed and 0.1% loss, the slowest tick of 72 runs was then 2,090 ms, and is 1,811 at 720cddf.
+
+| Seeds, of at most 10 witnesses | Code | Runs | Failed | Close calls |
+| --- | --- | --- | --- | --- |
+| 310000..330000, links of 700 ms or more | d8c46c8 | 316 | 2 | 18 |
+| | 3de5608, which was tuned on them | 316 | 0 | 2 |
+| 600000..660000, 500 ms or more | 3de5608 | 1,531 | 1 | 21 |
+| | 9d2d2ea, tuned on them | 1,531 | 0 | 6 |
+| 660000..720000, 500 ms or more | 720cddf | 1,558 | 0 | 11 |
+
 ## Still open
 
-Of [10,000 new seeds at 6676c14](../bench/results/sim/2027-01-01-6676c14.json), 9,996 pass, 200 of them with 64 witnesses, in 104 simulated hours.
-81 had late ticks on slow links and 1 for four faulty leaders, the two known misses, and 82 had an unnoticed forgetter. The four that fail come first:
-
-- **200429:** a key voted both to nullify and to finalize one view. It was rolled back while all its peers restarted, which is the stated limit. We think that the check
-  does not see the halt, because clocks 7.5 s ahead had certified its ticks in advance. The check was left as it is, so the seed fails.
-- **204648, 205888:** a witness signs again 1.4 and 0.5 s over its allowance. **209091:** a tick of 2,076 ms. None was diagnosed.
-- **232 and 100114**, at 2ab52e6: a witness signs again 2.8 and 0.9 s over its allowance. The first has links of 743 ms. Neither was diagnosed.
-- **2150:** three equivocating leaders in a row, at 500 ms each, and then a fetch of a forked batch. It took 3.9 s, and now 2,094 ms, or on some commits just under 2 s.
-- **45291:** after a minute away, on links of 934 ms, a witness votes again only after 11 s, or 14 s at 6c4b17d. Fetching and replaying 100 ticks takes 8 to 10 of them.
+- Cheats that claim a batch to the voters and deny it to the leader could bring about 406343 on purpose, while its lane is on probation. None of our cheats does this.
+- On links of nearly 1 s, a recovery can still use all of its 10 s: 680178 and 700541 have 0.1 s or less to spare.
+- When a quorum's clocks run ahead and are set back, nothing is due for that long. In 400305 that took 7.7 s of the 10.
+- Three faulty leaders in a row on links of 240 ms leave under 100 ms to spare.
 - 1977 and 7250 failed on time at bc0a32a, have passed since, and were never diagnosed.
 
 ## In the checks
@@ -158,3 +185,6 @@ A check that fails wrongly is replaced by one as strict. Each change was read by
   unheard only if it stopped before the vote left.
 - **Slow links excused late recoveries too**, though the known miss is late ticks alone. Without that excuse, 56 of the 175 seeds that had used the miss failed. See the table above.
 - **Faults from outside** excused their whole written span, and forbade no certificate. Now each host records when it was really down, and exactly that is judged, like an injected fault.
+- **Seed 200429: a rolled-back witness voted twice, and the check saw no halt.** It voted while its peers were down or dying, and all restarted: the stated limit. The world then stood still for 9 s,
+  but clocks 7.5 s ahead had certified those ticks *before* the vote. Only a certificate that appears after the vote now ends the halt (72caa3e). No rule avoids that vote: everybody would have to sit out the newest view.
+- **Seed 404031: a tick was certified "while no side held a quorum".** The seventh vote came from the twin of a witness that had been killed. The check was right by the log of faults; now a kill hits the twin too (10c7224).

@@ -60,6 +60,7 @@ With the leader and 20 others killed at random, over 500 seeds: median 857 ms, p
 A dead leader costs a hop, and a mute one 500 ms. In the table (78a7014) it gets much worse from the sixth mute one on, and that was our own doing: five failed terms
 of leaders that were alive looked like a slow network, so the timeouts grew. On a slow network a proposal does come, only late, so since 531a103 only a leader
 that proposed counts. The slowest tick is then 1,856 ms for 3 mute leaders, 2,362 for 4, 4,382 for 8 and 10,956 for 21. A cheat can still propose late.
+At 720cddf a new leader has 340 ms, not 400. [The slowest tick](../bench/results/leaders/2027-01-01-720cddf.csv) is 1,742 ms for 3 mute leaders, 2,188 for 4 and 9,793 for 21; for 8, 9 and 21 dead ones 1,899, 2,010 and 3,354.
 
 Ways to shorten it that we looked at:
 
@@ -67,8 +68,8 @@ Ways to shorten it that we looked at:
 | --- | --- |
 | Elect only among those who seem alive | Breaks the engine's rule that electing is pure. |
 | Vote ahead, outside the engine, to nullify the terms of leaders who seem dead | The engine would not know of those votes, and could finalize in such a term. Unsafe. |
-| End the term once a third have voted to nullify | Saves nothing in the cases above, where all time out together. And a laggard could hit the next term instead. |
-| **End the term on proof that the leader signed two proposals** | Built. Two equivocating leaders in a row: 2,525 ms before, 1,354 after in that run, but [not always](simulator-bugs.md#still-open). |
+| End the term once a third have voted to nullify | Saves nothing in the cases above, where all time out together. Built later for halts, where they do not. |
+| **End the term on proof that the leader signed two proposals** | Built. Two equivocating leaders in a row: 2,525 ms before, 1,354 after in that run. Three take 1,463 at 720cddf. |
 
 What remains beside the table: a cheat that proposes at the last moment and names a batch which nobody can fetch would use the whole 680 ms
 and a hop. By arithmetic, two such leaders in a row can make a tick late. None of our cheats does this.
