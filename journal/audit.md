@@ -46,7 +46,7 @@ left in the cache is durable before it is read. It has no setting for that, and 
 
 | Option | Why not |
 | --- | --- |
-| Define our own `syncfs`, which syncs only the log's files | 25 lines, but it replaces a libc function for the whole process, and would be our only `unsafe` |
+| Define our own `syncfs`, which syncs only the log's files | 25 lines, but it replaces a libc function for the whole process, in `unsafe` code |
 | Start the runtime in a folder in memory, then make that a link to the log | if the link is ever cleaned away, the runtime makes the folder anew, and votes are "synced" to memory |
 | Our own storage, or a patched copy of the runtime | we would maintain the code on which every vote's safety rests |
 

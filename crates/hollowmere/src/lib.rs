@@ -9,6 +9,7 @@ pub mod dev;
 pub mod files;
 pub mod follower;
 pub mod logging;
+pub mod memory;
 pub mod node;
 pub mod page;
 pub mod playing;

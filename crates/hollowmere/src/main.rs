@@ -17,6 +17,7 @@ struct Cli {
 }
 
 fn main() -> ExitCode {
+    hollowmere::memory::keep_what_is_freed();
     let cli = Cli::parse();
     cli.logging.init();
     match cli.command.run() {

@@ -55,7 +55,10 @@ fn run(command: Command) -> Result<bool> {
         Command::Host(args) => args.run().map(|()| true),
         Command::Play(args) => args.run().map(|()| true),
         Command::Gather(args) => args.run(),
-        Command::Witness(args) => trial::witness::run(*args).map(|()| true),
+        Command::Witness(args) => {
+            hollowmere::memory::keep_what_is_freed();
+            trial::witness::run(*args).map(|()| true)
+        }
         Command::Explain { workload } => {
             println!("{:#?}", Workload::read(&workload)?);
             Ok(true)

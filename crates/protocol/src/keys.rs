@@ -64,6 +64,19 @@ impl SecretKey {
 
 impl PublicKey {
     pub fn verify(&self, namespace: &Namespace, message: &[u8], signature: &Signature) -> bool {
+        if without_ifma::is_quicker() {
+            without_ifma::verify(self, namespace, message, signature)
+        } else {
+            self.verify_anywhere(namespace, message, signature)
+        }
+    }
+
+    fn verify_anywhere(
+        &self,
+        namespace: &Namespace,
+        message: &[u8],
+        signature: &Signature,
+    ) -> bool {
         let key: signing::VerifyingKey = from_array(&self.0);
         key.verify(&namespace.0, message, &from_array(&signature.0))
     }

@@ -26,6 +26,9 @@ fn verdict(key: PublicKey, namespace: &Namespace, message: &[u8], signature: Sig
     let single = key.verify(namespace, message, &signature);
     let framed = [&[namespace.0.len() as u8], &namespace.0[..], message].concat();
     assert_eq!(single, zebra_accepts(&key.0, &framed, &signature.0), "{key} {signature}");
+    for check in [PublicKey::verify_anywhere, without_ifma::verify] {
+        assert_eq!(check(&key, namespace, message, &signature), single, "{key} {signature}");
+    }
 
     // Sizes on both sides of the library's changes of method.
     for size in [1, 3, 9, 70] {

@@ -1,8 +1,8 @@
-//! The batch check for x86 processors that lack AVX-512 IFMA. There our main library falls back on
+//! The checks for x86 processors that lack AVX-512 IFMA. There our main library falls back on
 //! plain code, while this one has AVX2 and can reuse a key's point. Their verdicts are the same.
 
-use super::{PublicKey, Signed, from_array, verify_parsed};
-use commonware_cryptography::ed25519;
+use super::{Namespace, PublicKey, Signature, Signed, from_array, verify_parsed};
+use commonware_cryptography::{Verifier, ed25519};
 use rand::CryptoRng;
 use std::sync::{LazyLock, Mutex};
 
@@ -16,6 +16,15 @@ pub fn is_quicker() -> bool {
     return is_x86_feature_detected!("avx2") && !is_x86_feature_detected!("avx512ifma");
     #[cfg(not(target_arch = "x86_64"))]
     false
+}
+
+pub fn verify(
+    key: &PublicKey,
+    namespace: &Namespace,
+    message: &[u8],
+    signature: &Signature,
+) -> bool {
+    point_of(key).is_some_and(|key| key.verify(&namespace.0, message, &from_array(&signature.0)))
 }
 
 pub fn verify_all(signed: &[Signed], rng: &mut impl CryptoRng) -> bool {
