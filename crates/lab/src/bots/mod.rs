@@ -33,8 +33,9 @@ pub use troupe::Troupe;
 
 use crate::{check, run::unix_ms};
 
-/// A thread's worth: a tick's updates for this many take it some tens of milliseconds.
-const BOTS_PER_TROUPE: u32 = 1_250;
+/// A thread's worth. Real players have a device each, and the last bot of a thread waits for all
+/// the others' updates: about 40 ms with this many.
+const BOTS_PER_TROUPE: u32 = 400;
 
 /// Names one connection. Names are never used again.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -111,7 +112,7 @@ pub struct Args {
     /// Each witness's gateway as host:port, in the order of the founding record.
     #[arg(long, value_delimiter = ',', required = true)]
     addresses: Vec<String>,
-    /// The same for every shard. By default, one for each 1,250 bots.
+    /// The same for every shard. By default, one for each 400 bots, and 16 at most.
     #[arg(long)]
     threads: Option<u32>,
     /// Afterwards, fetch the history from the witnesses and write this shard's verdict.
