@@ -24,7 +24,7 @@ Its reports, the failing ones too, are in `audit/reports/`.
 | 14 | `2ab52e6` | Seven ticks came late, the worst by 5.9 s, with five of seven up. Each halt had counted as a slow network, until one witness's timeouts stood at 750%, and after a pause each link stalled for 1.25 s. Fixed in `b77f1dc` to `d123d45`: [ordering-engine.md](ordering-engine.md#a-halt-is-not-a-slow-network) | `too_many_paused`, then two kills; seed 2 |
 | 15 | `6676c14` | A follower, wiped 2.6 s before, gave a tick 3.5 s old without surroundings, against `docs/protocol.md`. Any node could, just after a start or a download, to a player who resumed before its first state. Since `976d29f` it says `not_ready` until that tick is seven ticks old. Staying unready that long for everybody would have added 4 s to many starts | `follower_returns_while_a_minority_is_behind`; seed 1 |
 | 16 | before `b43212b` | A wiped witness showed the tick of the state that it had downloaded, and was killed. That tick's inputs were on the others' disks only, against `docs/history.md`. Since `b43212b` it answers from the next tick on, so in a halt not at all | `killed_again_while_catching_up`; seed 3, in a developer's run |
-| 17 | before `4567beb` | Ticks came up to 5.1 s late with a bare quorum, two of whom had started together. Ordering went on and signing did not, so we infer that those two had no link. The p2p library refuses a peer that it dialled in the last 500 ms, and both keep dialling: in 300 simulated starts a link took up to 4.5 s. Now the later of two dials only at its start and every 4 s, and it is 1.65 s at most. A shorter wait would help on loopback only: over long links the dial itself takes as long | `every_disk_harmed_in_turn`; seed 5, in a developer's run |
+| 17 | before `d75195c` | Ticks came up to 5.1 s late with a bare quorum, two of whom had started together. Ordering went on and signing did not, so we infer that those two had no link. The p2p library refuses a peer that it dialled in the last 500 ms, and both keep dialling: in 300 simulated starts a link took up to 4.5 s. Now the later of two dials only at its start and every 4 s, and it is 1.65 s at most. A shorter wait would help on loopback only: over long links the dial itself takes as long | `every_disk_harmed_in_turn`; seed 5, in a developer's run |
 
 Finding 1 was a wrong sentence: the certificate and the inputs are on disk, in other files. The check was replaced by one of the corrected
 sentence: a copy of such a disk, started with every peer dead, must write the tick's record. At first it asked less of a follower, which might lack that one tick; a review undid that, and followers now write first.
@@ -55,6 +55,16 @@ left in the cache is durable before it is read. It has no setting for that, and 
 - Ticks that became final during a download counted as synced, although their batches were fetched later (`7d00356`).
 - A witness that had shown a tick and then skipped some cuts could not find that tick again alone: the walk back from its newest cut ended at the gap (`7d00356`).
 - The search for a flipped length in a log was still quadratic in any run of small numbers other than zeros (`64df12a`).
+
+**A developer's full runs** while fixing these, on a shared machine. They are no independent pass, and their reports are not kept.
+
+| Code | Seeds that passed | Failed |
+| --- | --- | --- |
+| with the fixes for 14 and 15 | | 2: five ticks late, by up to 0.57 s, as three leaders in a row failed with a bare quorum. The machine had about three times more work than cores; the cause is not known |
+| and those of the second reading | 1, 2; then 2 | 3: finding 16 |
+| `b43212b` | 1, 2, 3, 4 | |
+| about `4567beb` | 2, 6, 7 | 5: finding 17 |
+| `d75195c` | 1, 5 | |
 
 ## Choices
 
