@@ -64,7 +64,7 @@ left in the cache is durable before it is read. It has no setting for that, and 
 | and those of the second reading | 1, 2; then 2 | 3: finding 16 |
 | `b43212b` | 1, 2, 3, 4 | |
 | about `4567beb` | 2, 6, 7 | 5: finding 17 |
-| `d75195c` | 1, 5 | |
+| `d75195c` | 1, 5, 8, 9 | |
 
 ## Choices
 
