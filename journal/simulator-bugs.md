@@ -132,6 +132,7 @@ simulator now also prints *close calls*. Nearly all were recoveries on links slo
 | 320540, 325832 | After a blackout, 3 s for each lost term | Only some knew of the last nullification. They timed out in the next term before the others got there, who then waited out their own timeouts. | In a halt nullifications are repeated too, and a voter gives up a term that has no quorum left. |
 | 311513, 312763 | 8 s to be let in | Its number forked its lane beside its last life's batches, and lost. | It goes on from them (af15deb). |
 | 654635, 608891 | Good leaders timed out after a halt | Voters had to fetch the parent cut, and then batches. A view has time for one fetch. | A new leader sends the cuts that it inherits, and after a halt names only batches that over a third hold (9d2d2ea). |
+| 700541 | The same, with no time to spare | The leader itself fetched the parent, so its proposal took three hops. | On slow links, voters that see it ask wait longer. |
 | 649742 | 8 s without a tick that two peers held | Asks that a split had lost made the next ones wait 2 s and 3 s. | The fetch starts afresh when holders come into reach, and waits 1 s unless answers are large (78c4359). |
 | 209091 | A tick of 2,076 ms | Three leaders in a row died a moment apart, too late for the engine to skip them. Each cost 400 ms and a hop. | A new leader that shows no sign of work gets 300 ms, or 340 if it has just voted. |
 | 2150 | A tick of 2,094 ms | Each of three equivocators cost five hops, since half of the voters had to fetch before a second cut came to light. | A term's first proposal is passed on at once, which makes it three. |
@@ -153,7 +154,7 @@ in front of it. With 64 witnesses, 21 killed and 0.1% loss, the slowest tick of 
 ## Still open
 
 - Cheats that claim a batch to the voters and deny it to the leader could bring about 406343 on purpose, while its lane is on probation. None of our cheats does this.
-- On links of nearly 1 s, a recovery can still use all of its 10 s: 680178 and 700541 have 0.1 s or less to spare.
+- On links of nearly 1 s, a recovery can still use all of its 10 s: 680178 has 0.1 s to spare.
 - When a quorum's clocks run ahead and are set back, nothing is due for that long. In 400305 that took 7.7 s of the 10.
 - Three faulty leaders in a row on links of 240 ms leave under 100 ms to spare.
 - 1977 and 7250 failed on time at bc0a32a, have passed since, and were never diagnosed.

@@ -89,11 +89,20 @@ impl Proposals {
         }
     }
 
+    /// Gives this view's proposal the extra time of one that others have voted for.
+    pub fn expect(&self, view: View) {
+        if view == self.view && !self.has_arrived(view) {
+            self.hints.is_under_way.store(true, Ordering::Relaxed);
+        }
+    }
+
+    fn has_arrived(&self, view: View) -> bool {
+        self.newest.get(&self.place(view)).is_some_and(|given| given.vote.view().get() == view)
+    }
+
     /// Ends a term whose first proposal has reached neither this voter nor, by their votes, the others.
     pub fn give_up_if_mute(&self, view: View) {
-        let given = self.newest.get(&self.place(view));
-        let has_arrived = given.is_some_and(|given| given.vote.view().get() == view);
-        if !has_arrived && !self.hints.is_under_way.load(Ordering::Relaxed) {
+        if !self.has_arrived(view) && !self.hints.is_under_way.load(Ordering::Relaxed) {
             self.give_up_before(view + 1);
         }
     }

@@ -207,7 +207,7 @@ impl Orderer {
             }
             Message::Want(wanted) => {
                 if from == self.leader() && matches!(wanted[..], [Wanted::Cut(_)]) {
-                    self.term.handle_leader_at_work();
+                    self.handle_leader_fetching();
                 }
                 self.serve(from, &wanted, now)
             }

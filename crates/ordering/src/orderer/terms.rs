@@ -25,16 +25,28 @@ impl Term {
         self.awaited = Some((view, now));
     }
 
-    /// It sent a cut, which leaves ahead of its sync, or asks for the parent. It keeps the whole timeout.
+    /// It sent a cut, which leaves ahead of its sync. It keeps the whole timeout.
     pub fn handle_leader_at_work(&mut self) {
         self.awaited = None;
     }
 }
 
 impl Orderer {
+    /// It asks for the parent. With the proposal that makes three hops, which on slow links may not
+    /// fit into the leader's timeout.
+    pub(super) fn handle_leader_fetching(&mut self) {
+        if let Some((view, _)) = self.term.awaited.take()
+            && self.parts.engine.patience.is_far()
+        {
+            self.parts.links.proposals().expect(view);
+        }
+    }
+
     /// Returns when to call again.
     pub(super) fn poll_first_proposal(&mut self, now: Millis) -> Option<Millis> {
-        let (view, began_at) = self.term.awaited?;
+        // On slow links a term lost by mistake costs seconds, and no tick is on time anyway.
+        let is_near = self.parts.engine.patience.stretch(FIRST_PROPOSAL_MS) == FIRST_PROPOSAL_MS;
+        let (view, began_at) = self.term.awaited.filter(|_| is_near)?;
         let last_term = engine::first_of_term(view - 1)..view;
         let lives = self.parts.links.has_nullified(self.leader(), &last_term);
         let due = began_at + if lives { FIRST_PROPOSAL_OF_LIVE_MS } else { FIRST_PROPOSAL_MS };
@@ -42,9 +54,7 @@ impl Orderer {
             return Some(due);
         }
         self.term.awaited = None;
-        // On slow links a term lost by mistake costs seconds, and no tick is on time anyway.
-        let is_near = self.parts.engine.patience.stretch(FIRST_PROPOSAL_MS) == FIRST_PROPOSAL_MS;
-        if is_near && self.leader() != self.parts.me {
+        if self.leader() != self.parts.me {
             self.parts.links.proposals().give_up_if_mute(view);
         }
         None
