@@ -85,8 +85,10 @@ impl Evidence<'_> {
         let was_unheard = own().any(|fault| {
             let stops = fault.harm.kills() || fault.harm == Harm::Pause;
             let restarts = fault.harm == Harm::Diverge { bad_build: true };
+            // A bad build's process is replaced when its fault ends.
+            let is_replaced = restarts && fault.ended_ms.is_some_and(|ms| ms < left_ms);
             (stops || restarts) && just_before(fault)
-                || stops && first.at_ms < left_ms && fault.started_ms < left_ms
+                || first.at_ms < left_ms && (stops && fault.started_ms < left_ms || is_replaced)
         });
         let may_not_know = |&peer: &usize| {
             self.faults_between(peer, first, second).any(|fault| match fault.harm {

@@ -225,6 +225,15 @@ fn one_hash_breaks_on_a_forgotten_vote_unless_nobody_could_have_noticed() {
     ];
     changes.into_iter().for_each(|change| drop(forgets(&[OneHash], change)));
 
+    // The vote is held back until 3.3 s, and a new build replaces the process just before or just then.
+    fn replace(story: &mut Story, at_ms: u64) {
+        story.faults.faults.pop();
+        story.fault(Harm::Slow { delay_ms: 300 }, &[3], 2_000, 3_100);
+        story.fault(Harm::Diverge { bad_build: true }, &[3], 2_000, at_ms);
+    }
+    assert_eq!(forgets(&[], |story| replace(story, 3_299)).votes_forgotten_unnoticed, 1);
+    forgets(&[OneHash], |story| replace(story, 3_300));
+
     // Clocks that ran ahead certify the next tick before the first vote, or else just after it.
     fn hurry(story: &mut Story, held_ms: u64) {
         story.fault(Harm::ClockSkew { offset_ms: 1_000 }, &[0, 1, 2], 2_500, 3_100);
