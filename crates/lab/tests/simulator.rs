@@ -156,7 +156,7 @@ fn after_a_spell_of_slow_links_the_world_speeds_up_again() {
 
 #[test]
 fn three_faulty_leaders_in_a_row_leave_time_to_spare_on_the_longest_links() {
-    for how in ["withhold", "equivocate"] {
+    for (how, most_ms) in [("withhold", 1_900), ("equivocate", 1_950)] {
         for at_s in [3.0, 3.2, 3.4] {
             let (_, Judged { report, .. }) = story(
                 10,
@@ -166,7 +166,7 @@ fn three_faulty_leaders_in_a_row_leave_time_to_spare_on_the_longest_links() {
                     fault = [{{ at_s = {at_s}, do = 'byzantine', how = '{how}', who = {{ next_leaders = 3 }} }}]"
                 ),
             );
-            assert!(report.phases[0].tick_ms.max.is_some_and(|ms| ms < 1_950), "{report}");
+            assert!(report.phases[0].tick_ms.max.is_some_and(|ms| ms < most_ms), "{report}");
         }
     }
 }
