@@ -251,6 +251,13 @@ mod tests {
         scene.lanes[3].tally(&[(1, head), (2, further)], 3, 0);
         assert_eq!(proposal(&scene, 600).heads[3], Head::default());
         assert_eq!(proposal(&scene, 750).heads[3], head);
+
+        // It fetches their tip, which turns out to stand on another batch.
+        let rival = scene.batch(3, Head::default(), 2).head;
+        let fetched = scene.hold(3, rival, 1);
+        let tip = scene.batch(3, fetched, 1).head;
+        scene.lanes[3].tally(&[(1, tip), (2, tip)], 3, 600);
+        assert_eq!(proposal(&scene, 750).heads[3], Head::default());
     }
 
     #[test]

@@ -27,7 +27,7 @@ pub struct Held {
     /// How many witnesses hold it, by their own word.
     pub holders: usize,
     pub quorum_since: Option<Millis>,
-    /// The same, counting also those whose tips it cannot follow down to this height.
+    /// The same, counting also those whose tips it cannot follow down to this height, unless it knows of a fork.
     perhaps_since: Option<Millis>,
 }
 
@@ -210,13 +210,20 @@ impl Lane {
                 unknown.push((peer, *head));
             }
         }
+        // What it holds at each height, or knows to lie under something that it holds.
+        let open = self.above(self.final_head.height);
+        let seen: BTreeSet<_> = open.flat_map(|it| [it.batch.head, it.batch.parent]).collect();
+        let is_forked = |height: u64| {
+            let from = Head { height, ..Head::default() };
+            seen.range(from..).nth(1).is_some_and(|second| second.height == height)
+        };
         for (head, held) in self.held.range_mut(self.final_head..).rev() {
             held.holders = counts.get(head).copied().unwrap_or(0);
             *counts.entry(held.batch.parent).or_default() += held.holders;
             held.quorum_since = (held.holders >= quorum).then(|| held.quorum_since.unwrap_or(now));
             let above = unknown.iter().filter(|(_, lacked)| lacked.height > head.height).count();
-            held.perhaps_since =
-                (held.holders + above >= quorum).then(|| held.perhaps_since.unwrap_or(now));
+            let perhaps = held.holders + above >= quorum && !is_forked(head.height);
+            held.perhaps_since = perhaps.then(|| held.perhaps_since.unwrap_or(now));
         }
         self.askers.clear();
         unknown.retain(|(_, head)| !self.knows(head));
