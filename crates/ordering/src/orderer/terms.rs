@@ -16,8 +16,8 @@ const FIRST_PROPOSAL_OF_LIVE_MS: Millis = 340;
 pub struct Term {
     /// Its first view and when it began, until its leader is seen at work or is given up.
     awaited: Option<(View, Millis)>,
-    /// Whether the engine was already running at the last look.
-    was_voting: bool,
+    /// The final view when the engine was first seen running.
+    found: Option<View>,
 }
 
 impl Term {
@@ -63,7 +63,14 @@ impl Orderer {
     /// After a crash or a split, voters time out one by one, and on slow links that takes seconds.
     pub(super) fn give_up_lost_term(&mut self, now: Millis) {
         // The engine repeats no vote for a cut, so a term that it finds halted seldom goes on.
-        let is_found = !std::mem::replace(&mut self.term.was_voting, true) && self.final_tick() > 0;
+        let is_found = self.term.found.is_none() && self.final_tick() > 0;
+        let final_view = self.final_view();
+        // It may have voted to finalize this very view, so it should first hear what became of it.
+        if *self.term.found.get_or_insert(final_view) == final_view
+            && self.admission.has_forgotten()
+        {
+            return;
+        }
         if self.is_quiet(now) && (is_found || self.lacks_voters(now)) {
             self.parts.links.proposals().give_up_before(engine::next_term(self.view));
         }
