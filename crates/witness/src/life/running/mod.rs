@@ -62,6 +62,8 @@ struct Running<'a, E> {
     unsettled_since: Option<Millis>,
     /// Since when such a tick has been within reach, too.
     behind_since: Option<Millis>,
+    /// Who claims such a tick, while too few do for it to be within reach. Only they are asked.
+    few_holders: BTreeSet<hollowmere_protocol::WitnessId>,
     executed_again_at: Millis,
     /// Its first result for the tick after the base, if it has since come to doubt it.
     doubted: Option<Arc<Executed>>,
@@ -123,6 +125,7 @@ pub async fn run<E: Runtime>(life: &mut Life<E>, snapshot: Snapshot) -> Result<S
         moved_at: now,
         unsettled_since: None,
         behind_since: None,
+        few_holders: BTreeSet::new(),
         executed_again_at: 0,
         doubted: None,
         diverged: false,

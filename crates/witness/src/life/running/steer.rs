@@ -5,7 +5,7 @@ use crate::life::{
     Stranded,
     feeds::{self, Fed},
 };
-use hollowmere_network::Runtime;
+use hollowmere_network::{Peers, Runtime};
 use hollowmere_ordering::Millis;
 use hollowmere_protocol::Tick;
 use hollowmere_state::{Executed, catch_up::Wanted};
@@ -16,6 +16,7 @@ use tokio::sync::mpsc;
 const REPLAY_TICKS_MAX: Tick = 400;
 /// A certified tick that the agenda has not brought within this time is fetched from history.
 const FETCH_AFTER_MS: Millis = 350;
+const FEW_HOLDERS_AFTER_MS: Millis = 1_000;
 /// If history does not bring it either, a snapshot will.
 const DOWNLOAD_AFTER_MS: Millis = 8_000;
 
@@ -28,6 +29,7 @@ impl<E: Runtime> Running<'_, E> {
         let (base, known) = (self.pipeline.base_tick(), self.life.known());
         if base >= known && self.life.seat.is_some() {
             (self.unsettled_since, self.behind_since) = (None, None);
+            self.few_holders.clear();
             self.stop_feed();
             return None;
         }
@@ -40,6 +42,7 @@ impl<E: Runtime> Running<'_, E> {
             // It has asked in vain so far, and would go on waiting for answers that were lost.
             self.stop_feed();
         }
+        self.look_for_few_holders(is_behind, unsettled_ms, now);
         let replayable = base.max(self.life.history.newest()) + REPLAY_TICKS_MAX;
         // A chain of empty ticks can outrun that bound for a moment, and is quick to replay.
         let far_behind = known > replayable
@@ -57,7 +60,7 @@ impl<E: Runtime> Running<'_, E> {
         {
             let (out, records) = mpsc::channel(4);
             let (founding, sources) =
-                (self.life.founding.clone(), (self.life.history.clone(), self.life.peers.clone()));
+                (self.life.founding.clone(), (self.life.history.clone(), self.sources()));
             let task =
                 self.life.context.child("feed").spawn(move |context| {
                     feeds::records(context, founding, sources, base + 1, out)
@@ -65,6 +68,30 @@ impl<E: Runtime> Running<'_, E> {
             self.feed = Some((task, records));
         }
         None
+    }
+
+    /// After a crash everywhere one peer alone may hold the next tick, and asking all in turn takes a
+    /// second each. The set only grows meanwhile, so a cheat can restart the fetch but once.
+    fn look_for_few_holders(&mut self, is_behind: bool, unsettled_ms: Millis, now: Millis) {
+        let count = self.few_holders.len();
+        if is_behind {
+            self.few_holders.clear();
+        } else if let Some(seat) = &self.life.seat
+            && unsettled_ms > FEW_HOLDERS_AFTER_MS
+        {
+            self.few_holders.extend(seat.voice.ahead_of(self.pipeline.base_tick(), now));
+        }
+        if self.few_holders.len() != count {
+            self.stop_feed();
+        }
+    }
+
+    fn sources(&self) -> Peers {
+        let all = self.life.peers.clone();
+        if self.few_holders.is_empty() {
+            return all;
+        }
+        Peers::new(self.few_holders.clone(), move |peer, topic, body| all.ask(peer, topic, body))
     }
 
     pub(super) fn handle_fed(&mut self, Fed { record, certified, is_local }: Fed) {
