@@ -130,16 +130,17 @@ simulator now also prints *close calls*. Nearly all were recoveries on links slo
 | 45291, 205888 | 7 s to fetch 120 ticks | An answer still ended with the peer's file, and the first asked for 8 ticks. | A short answer goes on into the next files, and the first asks for 64 (af7669e). |
 | 232 | A download of 8 s, in two rounds | Read from the code: its snapshot was gone, and peers were asked three at a time until most had said so. | After the first "gone", many are asked. |
 | 320540, 325832 | After a blackout, 3 s for each lost term | Only some knew of the last nullification. They timed out in the next term before the others got there, who then waited out their own timeouts. | In a halt nullifications are repeated too, and a voter gives up a term that has no quorum left. |
-| 311513, 312763 | 8 s to be let in | Its number forked its lane beside its last life's batches, and lost. | It goes on from them (af15deb). |
+| 311513, 312763 | 8 s to be let in | Its number forked its lane beside its last life's batches, and lost. | It goes on from them (af15deb), unless they hold over a quota: behind a flood, it took 10 s (417124). |
 | 654635, 608891 | Good leaders timed out after a halt | Voters had to fetch the parent cut, and then batches. A view has time for one fetch. | A new leader sends the cuts that it inherits, and after a halt names only batches that over a third hold (9d2d2ea). |
 | 700541 | The same, with no time to spare | The leader itself fetched the parent, so its proposal took three hops. | On slow links, voters that see it ask wait longer. |
 | 649742 | 8 s without a tick that two peers held | Asks that a split had lost made the next ones wait 2 s and 3 s. | The fetch starts afresh when holders come into reach, and waits 1 s unless answers are large (78c4359). |
+| 739199 | A halt of 11 s after a blackout | One witness alone held five ticks, and the others asked all their peers in turn. | They ask those who claim the tick. |
 | 209091 | A tick of 2,076 ms | Three leaders in a row died a moment apart, too late for the engine to skip them. Each cost 400 ms and a hop. | A new leader that shows no sign of work gets 300 ms, or 340 if it has just voted. |
 | 2150 | A tick of 2,094 ms | Each of three equivocators cost five hops, since half of the voters had to fetch before a second cut came to light. | A term's first proposal is passed on at once, which makes it three. |
-| 406343 | A tick of 2,948 ms, at 3de5608 | A mended flooder's lane was on probation. Two witnesses held 13 batches of it and the rest one, so only those two saw a quorum hold the first. They refused three honest leaders. | A leader also counts those whose tips it cannot follow (c4085ac). |
+| 406343 | A tick of 2,948 ms, at 3de5608 | A mended flooder's lane was on probation. Two witnesses held 13 batches of it and the rest one, so only those two saw a quorum hold the first. They refused three honest leaders. | A leader also counts those whose tips it cannot follow (c4085ac), unless it knows of a fork: a review showed that a cheat could else get round the probation. |
 | 404902 | 1,940 ms with 54 witnesses, a bare quorum and 0.1% loss | One lost packet ended a new term. Its second view waited for a slot while the voters counted down. | It is proposed at once, and a proposal that others have voted for gets 280 ms more (720cddf). |
 
-Two of these fixes did harm at first. The 300 ms, stretched on slow links, was less than a leader needs to fetch its parent, and a stale timer hit the next leader: 314711
+Two more of these fixes did harm at first. The 300 ms, stretched on slow links, was less than a leader needs to fetch its parent, and a stale timer hit the next leader: 314711
 failed by it. Now a leader that asks for its parent keeps the whole timeout, as does any on slow links. And sending three inherited cuts with every first proposal put six more packets
 in front of it. With 64 witnesses, 21 killed and 0.1% loss, the slowest tick of 72 runs was then 2,090 ms, and is 1,811 at 720cddf.
 
@@ -150,11 +151,13 @@ in front of it. With 64 witnesses, 21 killed and 0.1% loss, the slowest tick of 
 | 600000..660000, 500 ms or more | 3de5608 | 1,531 | 1 | 21 |
 | | 9d2d2ea, tuned on them | 1,531 | 0 | 6 |
 | 660000..720000, 500 ms or more | 720cddf | 1,558 | 0 | 11 |
+| 730000..790000, 500 ms or more | after the fix for 700541 | 1,507 | 2: 739199, 760122 | 8 |
 
 ## Still open
 
 - Cheats that claim a batch to the voters and deny it to the leader could bring about 406343 on purpose, while its lane is on probation. None of our cheats does this.
-- On links of nearly 1 s, a recovery can still use all of its 10 s: 680178 has 0.1 s to spare.
+- On links of nearly 1 s, a recovery can still use all of its 10 s. 680178 has 0.1 s to spare. 561774 was 65 ms late at a49bda7, and was not diagnosed.
+- 760122 was 0.2 s late, on links of 950 ms, and has passed since by chance: a mended flooder was shunned for so long that it began a download, whose first round came to nothing.
 - When a quorum's clocks run ahead and are set back, nothing is due for that long. In 400305 that took 7.7 s of the 10.
 - Three faulty leaders in a row on links of 240 ms leave under 100 ms to spare.
 - 1977 and 7250 failed on time at bc0a32a, have passed since, and were never diagnosed.
@@ -189,3 +192,5 @@ A check that fails wrongly is replaced by one as strict. Each change was read by
 - **Seed 200429: a rolled-back witness voted twice, and the check saw no halt.** It voted while its peers were down or dying, and all restarted: the stated limit. The world then stood still for 9 s,
   but clocks 7.5 s ahead had certified those ticks *before* the vote. Only a certificate that appears after the vote now ends the halt (72caa3e). No rule avoids that vote: everybody would have to sit out the newest view.
 - **Seed 404031: a tick was certified "while no side held a quorum".** The seventh vote came from the twin of a witness that had been killed. The check was right by the log of faults; now a kill hits the twin too (10c7224).
+- **Seed 501580: a wiped witness voted to nullify a view that it had voted to finalize.** A `slow` fault held the first vote back, and a new build replaced the process before it left, so nobody
+  could know of it. The check counted only kills and pauses as such a stop. It had also hurried the second vote, by giving up a halted term at once, which one that lost its disk no longer does.

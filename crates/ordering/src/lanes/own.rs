@@ -52,6 +52,10 @@ impl OwnLane {
             return Vec::new();
         }
         self.in_flight.extend(left.take(BATCHES_MAX - 1));
+        // Behind a backlog, which peers may have refused, its number would wait for many ticks.
+        if self.in_flight.iter().map(|batch| batch.actions.len()).sum::<usize>() > self.quota {
+            self.in_flight.clear();
+        }
         self.resumed_count = self.in_flight.len();
         self.in_flight.iter().cloned().collect()
     }
@@ -140,5 +144,15 @@ mod tests {
         own.handle_final(rival.head);
         let again = &own.seal(Vec::new(), 7, true, 0, true)[0];
         assert_eq!((again.parent, again.actions.len()), (rival.head, 0));
+    }
+
+    #[test]
+    fn a_restarted_owner_does_not_queue_behind_a_backlog() {
+        let scene = Scene::new();
+        let first = scene.batch(0, Head::default(), 300);
+        let left = [first.clone(), scene.batch(0, first.head, 300)];
+        let mut own = OwnLane::new(&scene.founding, 0, scene.keys[0].ed25519().clone());
+        assert!(own.resume(left.into_iter()).is_empty());
+        assert_eq!(own.seal(Vec::new(), 7, true, 0, true)[0].parent, Head::default());
     }
 }
