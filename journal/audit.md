@@ -66,6 +66,9 @@ left in the cache is durable before it is read. It has no setting for that, and 
 | about `4567beb` | 2, 6, 7 | 5: finding 17 |
 | `d75195c` | 1, 5, 8, 9 | |
 
+A review then found that **one cheat could panic every orderer**, with an unchecked vote for a view near 2^64, whose term's end overflowed: once when passed on,
+and once when its sender's term failed. The sum now saturates, and a test sends the largest numbers in every message of ordering (`lab/src/fuzz/committee.rs`).
+
 ## Choices
 
 - arkworks verifies every certificate. py-ecc is far slower, and verifies three of each run and the vectors.

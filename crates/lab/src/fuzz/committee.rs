@@ -207,3 +207,81 @@ pub fn restart(mut script: Script) {
         committee.run(|saved| saved.iter().all(|&tick| tick >= 6)).await.expect("all come back");
     });
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use commonware_codec::Encode;
+    use commonware_consensus::{
+        simplex::types::{Finalize, Notarize, Nullify, Proposal},
+        types::{Epoch, Round, View},
+    };
+    use hollowmere_ordering::{
+        cuts::Cut,
+        engine::{Digest, Vote},
+        lanes::{BatchBody, Head},
+        message::{Message, Wanted},
+    };
+    use hollowmere_protocol::encode;
+
+    /// All that this witness can say of ordering with this number in it, well formed and signed.
+    fn sayings(cheat: WitnessId, number: u64) -> Vec<(Channel, Bytes)> {
+        let (founding, key) = (&HONEST.founding, &HONEST.committee.keys[usize::from(cheat)]);
+        let scheme = engine::scheme(founding, key);
+        let round = Round::new(Epoch::zero(), View::new(number));
+        let proposal = |byte| Proposal::new(round, View::new(number - 1), [byte; 32].into());
+        let notarize = |byte| Vote::Notarize(Notarize::sign(&scheme, proposal(byte)).unwrap());
+        let votes = [
+            notarize(1).encode(),
+            Vote::Finalize(Finalize::sign(&scheme, proposal(1)).unwrap()).encode(),
+            Vote::Nullify(Nullify::sign::<Digest>(&scheme, round).unwrap()).encode(),
+        ];
+        let head = Head { height: number, ..Head::default() };
+        let cut = Cut { closed: number, heads: vec![head; 4], ..Cut::first(founding) };
+        let messages = [
+            Message::PassedOn(notarize(2).encode()),
+            Message::Proposal { cut, leads_ms: vec![Some(i16::MIN); 4] },
+            Message::Holds(vec![head; 4]),
+            Message::Want(vec![Wanted::Batches { lane: cheat, head, above: number }]),
+            Message::Present { start: number, votes: votes.to_vec(), finalization: None },
+            Message::Ping(number),
+            Message::Pong { at: number, is_voting: true },
+        ];
+        let (parent, actions) = (Head { height: number - 1, ..head }, Vec::new());
+        let (start, sealed_at) = (number, number);
+        let body = BatchBody { lane: cheat, parent, start, sealed_at, closing: true, actions };
+        let batch = Batch::seal(&Batch::namespace(founding), key.ed25519(), body).bytes;
+        // The engine's request for a view's quorum: an id, a tag, and the view.
+        let repair = [&[0; 9][..], &number.to_be_bytes()].concat().into();
+        let votes = votes.into_iter().map(|vote| (Channel::Votes, vote));
+        let messages = messages.iter().map(|it| (Channel::Cuts, encode(it).into()));
+        votes
+            .chain(messages)
+            .chain([(Channel::Batches, batch), (Channel::Repair, repair)])
+            .collect()
+    }
+
+    #[test]
+    fn a_cheat_that_sends_the_largest_numbers_stops_nobody() {
+        let founding = &HONEST.founding;
+        // The first leader's term fails, and the other one leads the last view that there is.
+        for cheat in [founding.leaders[0], engine::leader_of(founding, u64::MAX)] {
+            for number in [u64::MAX, u64::MAX - 1, 1 << 63] {
+                runner(0).start(|context| async move {
+                    let mut committee = Committee::new(context);
+                    let honest = || (0..4).filter(|&id| id != cheat);
+                    honest().for_each(|id| committee.start(id, founded(), &[]));
+                    for _ in 0..10 {
+                        for (channel, bytes) in sayings(cheat, number) {
+                            for inbox in &committee.inboxes {
+                                inbox.deliver(cheat, channel, bytes.clone());
+                            }
+                            committee.context.sleep(Duration::from_millis(20)).await;
+                        }
+                    }
+                    committee.run(|saved| saved.iter().all(|&tick| tick >= 8)).await.unwrap();
+                });
+            }
+        }
+    }
+}

@@ -59,8 +59,9 @@ pub fn leader_of(founding: &Founding, view: View) -> WitnessId {
     founding.leaders[(term % founding.leaders.len() as u64) as usize]
 }
 
+/// Any view will do, also one from a vote that nobody has checked.
 pub(crate) fn next_term(view: View) -> View {
-    view.next_multiple_of(TERM_VIEWS.into()) + 1
+    view.div_ceil(TERM_VIEWS.into()).saturating_mul(TERM_VIEWS.into()).saturating_add(1)
 }
 
 pub(crate) fn first_of_term(view: View) -> View {

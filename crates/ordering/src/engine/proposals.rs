@@ -127,7 +127,11 @@ impl Proposals {
     pub fn handle_vote(&mut self, from: WitnessId, bytes: &Bytes) -> Option<Bytes> {
         let Vote::Notarize(vote) = decode_vote(bytes)? else { return None };
         let place @ (leader, _) = self.place(vote.view().get());
-        let is_new = self.newest.get(&place).is_none_or(|given| given.vote.view() < vote.view());
+        // One from the far future must not hide all that its sender proposes until then.
+        let far = next_term(next_term(self.view));
+        let is_new = self.newest.get(&place).map(|given| given.vote.view()).is_none_or(|given| {
+            given < vote.view() || given.get() >= far && vote.view().get() < far
+        });
         if is_new && vote.view().get() == self.view && leader != self.me {
             self.voters.insert(from);
             let is_under_way = from != leader && self.voters.len() > self.founding.faults_max();
