@@ -128,7 +128,7 @@ simulator now also prints *close calls*. Nearly all were recoveries on links slo
 | 204648, 100114 | A restart took 11 s on links of 1 s | It put its number in its lane only once it had caught up, and then waited four round trips. It also voted to nullify each view, not knowing how far its peers were. | It announces and measures as soon as it hears a quorum (3de5608). |
 | 204648, 205888 | It executed in bursts, 2 to 4 s apart | Read from the code: one want for a cut got several answers, which pushed out the leader's newest proposals, which were then wanted. | A cut is offered once. |
 | 45291, 205888 | 7 s to fetch 120 ticks | An answer still ended with the peer's file, and the first asked for 8 ticks. | A short answer goes on into the next files, and the first asks for 64 (af7669e). |
-| 232 | A download of 8 s, in two rounds | Read from the code: its snapshot was gone, and peers were asked three at a time until most had said so. | After the first "gone", many are asked. |
+| 232, 760122 | A download of 8 or 10 s, in two rounds | A halt ended, and its snapshot was dropped. Second offers had replaced the first, so no holder was left to say so. We first blamed asking three peers at a time (af7669e). | A round ends when no peer offers its snapshot any more. That took 4 s off 760122. |
 | 320540, 325832 | After a blackout, 3 s for each lost term | Only some knew of the last nullification. They timed out in the next term before the others got there, who then waited out their own timeouts. | In a halt nullifications are repeated too, and a voter gives up a term that has no quorum left. |
 | 311513, 312763 | 8 s to be let in | Its number forked its lane beside its last life's batches, and lost. | It goes on from them (af15deb), unless they hold over a quota: behind a flood, it took 10 s (417124). |
 | 654635, 608891 | Good leaders timed out after a halt | Voters had to fetch the parent cut, and then batches. A view has time for one fetch. | A new leader sends the cuts that it inherits, and after a halt names only batches that over a third hold (9d2d2ea). |
@@ -152,12 +152,12 @@ in front of it. With 64 witnesses, 21 killed and 0.1% loss, the slowest tick of 
 | | 9d2d2ea, tuned on them | 1,531 | 0 | 6 |
 | 660000..720000, 500 ms or more | 720cddf | 1,558 | 0 | 11 |
 | 730000..790000, 500 ms or more | after the fix for 700541 | 1,507 | 2: 739199, 760122 | 8 |
+| 810000..870000, 500 ms or more | 7f93c43 | 1,540 | 0 | 11 |
 
 ## Still open
 
 - Cheats that claim a batch to the voters and deny it to the leader could bring about 406343 on purpose, while its lane is on probation. None of our cheats does this.
 - On links of nearly 1 s, a recovery can still use all of its 10 s. 680178 has 0.1 s to spare. 561774 was 65 ms late at a49bda7, and was not diagnosed.
-- 760122 was 0.2 s late, on links of 950 ms, and has passed since by chance: a mended flooder was shunned for so long that it began a download, whose first round came to nothing.
 - When a quorum's clocks run ahead and are set back, nothing is due for that long. In 400305 that took 7.7 s of the 10.
 - Three faulty leaders in a row on links of 240 ms leave under 100 ms to spare.
 - 1977 and 7250 failed on time at bc0a32a, have passed since, and were never diagnosed.

@@ -51,8 +51,9 @@ impl Download {
             return;
         };
         let holders = offers.filter(|(.., ticks)| ticks.contains(&tick));
-        let is_gone =
-            2 * holders.clone().filter(|holder| holder.1.dropped_it).count() > holders.count();
+        // On slow links a second offer replaces the first, and may leave no holder to say "gone".
+        let gone = holders.clone().filter(|holder| holder.1.dropped_it).count();
+        let is_gone = holders.clone().next().is_none() || 2 * gone > holders.count();
         if is_gone || now - self.round.progressed_at > STUCK + 4 * self.latency {
             self.start_round(now);
         }
