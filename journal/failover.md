@@ -52,3 +52,13 @@ under one core for each witness, and said nothing.
 - The longest waits are runs of bad luck: with a third failed, one client in 243 meets five bad witnesses in a row. A censor costs 1.8 s each, a paused one 1 s and more.
 - A liar is put last for the client's lifetime. A censor is not, since it cannot be told from a busy witness.
 - When to worry goes by the local clock. One that is seconds ahead asks rivals now and then for nothing, and never reports `Live`. Nothing false is ever shown.
+
+## Dialling after a move, and pings (audit finding 18)
+
+The fix of finding 17 let the later of two witnesses dial once in 4 s. But a peer that is dialling the old address refuses most tries, so the last of seven
+needed 27 s for all its links after a move (median of 20 simulated runs; the worst had not finished at 60 s). Now it dials for over a second and pauses for one, and
+the library's wait between tries is 200 ms instead of 500: median 3.0 s, worst 10.8 s. Two that start together link in 1.55 s at most (300 runs; 1.65 s before).
+All this is with short links and an old address that refuses at once. One that swallows packets leaves fewer gaps, and was not measured.
+
+The library's pings go by the wall clock, and two close together stop a link for half their period. A step of the clock could bring an hourly one
+forward, so the period is now a year. Nothing needs them. The test checks only the setting, since the simulated clock cannot step.

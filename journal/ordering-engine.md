@@ -62,7 +62,7 @@ them to 1,700%, and the logs showed three causes.
 2. **Pings that had waited out the halt** were answered in a burst, and read as round trips of up to 1.6 s. The next strike then added a level to that, and kept it.
    Now an answer in a burst counts for one round less, and the distance is judged after the burst.
 3. **After a pause each link stalled for exactly 1.25 s.** The p2p library limits its own pings, and stops reading a link when two arrive together. Any hold-up
-   of 2.5 s or so queues two. It now pings once an hour, and an empty message keeps the link alive. The simulator has no such pings, so it could not see this.
+   of 2.5 s or so queues two. It now pings once a year, and an empty message keeps the link alive. The simulator has no such pings, so it could not see this.
 
 | Worst tick when two leaders die 2, 3 and 4 s after nine halts (simulated, 7 witnesses, 20 ms) | ms |
 | --- | --- |

@@ -30,8 +30,10 @@ use std::{
 pub const SILENCE_MAX: Duration = Duration::from_secs(5);
 /// The library reads nothing from a link for half this time after two pings in a row, and any pause
 /// or split queues two up if they are frequent. So an empty message keeps a link alive instead.
-const PING_EVERY: Duration = Duration::from_hours(1);
-const DIAL_ALL_EVERY: Duration = Duration::from_secs(4);
+/// Pings go by the wall clock, so this must also be far more than any step of it.
+const PING_EVERY: Duration = Duration::from_hours(365 * 24);
+/// How long a witness dials everybody, and then how long it leaves that to those before it.
+const DIAL_TURN: Duration = Duration::from_secs(1);
 
 /// Where a witness listens: `host:port`, by name or number.
 #[derive(Clone, Debug)]
@@ -85,12 +87,13 @@ pub fn connect<E: Spawner + Clock + rand::CryptoRng + Network + Resolver + Metri
     let later = Map::from_iter_dedup(directory.skip(me));
     oracle.track(0, all.clone());
     // A witness refuses a peer that it has just dialled itself, and two who both keep dialling can
-    // go on so for many seconds. So it mostly leaves that to those before it, who may lack its address.
+    // go on so for many seconds. So it keeps pausing for those before it. But they may lack its address,
+    // and refuse it while they dial the old one, so each turn has room for several tries.
     context.child("dial").spawn(move |clock| async move {
         for turn in (1..).step_by(2) {
-            clock.sleep(dial_round).await;
+            clock.sleep(DIAL_TURN + dial_round).await;
             oracle.track(turn, AddressableTrackedPeers::new(later.clone(), all.clone()));
-            clock.sleep(DIAL_ALL_EVERY).await;
+            clock.sleep(DIAL_TURN).await;
             oracle.track(turn + 1, all.clone());
         }
     });
@@ -147,7 +150,7 @@ fn config(founding: &Founding, key: &WitnessKey, listen: SocketAddr) -> lookup::
         bypass_ip_check: true,
         handshake_timeout: Duration::from_secs(3),
         dial_timeout: Duration::from_secs(4),
-        peer_connection_cooldown: Duration::from_millis(500),
+        peer_connection_cooldown: Duration::from_millis(200),
         // Many witnesses may share one address.
         allowed_handshake_rate_per_ip: Quota::per_second(NZU32!(256)),
         allowed_handshake_rate_per_subnet: Quota::per_second(NZU32!(256)),
@@ -319,5 +322,40 @@ mod tests {
             context.sleep(Duration::from_millis(100)).await;
             assert_eq!(wire.delivered.load(Relaxed), 1);
         });
+    }
+
+    #[test]
+    fn the_last_witness_is_back_within_seconds_of_a_move() {
+        let link_ms = |count: usize, seed: u64| {
+            deterministic::Runner::seeded(seed).start(|context| async move {
+                let Committee { founding, keys } = Committee::of(count);
+                let at = |id: usize| SocketAddr::from(([127, 0, 0, 1], 1000 + id as u16));
+                let addresses: Vec<_> = (0..count).map(|id| at(id).into()).collect();
+                let wire = Arc::<Wire>::default();
+                let start = |id: usize, listen| {
+                    let own = context.child("witness").with_attribute("id", id);
+                    connect(own, &founding, &keys[id], listen, &addresses, wire.clone())
+                };
+                let _others: Vec<_> = (0..count - 1).map(|id| start(id, at(id))).collect();
+                context.sleep(Duration::from_millis(3_000 + seed * 37)).await;
+                let (moved, mut waited_ms) = (start(count - 1, at(999)), 0);
+                while wire.delivered.swap(0, Relaxed) < count - 1 && waited_ms < 60_000 {
+                    moved.send(To::All, Channel::Votes, "vote".into());
+                    context.sleep(Duration::from_millis(100)).await;
+                    waited_ms += 100;
+                }
+                waited_ms
+            })
+        };
+        let mut waits: Vec<u64> = (0..20).map(|seed| link_ms(7, seed)).collect();
+        waits.sort_unstable();
+        assert!(waits[10] <= 5_000 && waits[19] <= 12_000, "{waits:?}");
+    }
+
+    #[test]
+    fn no_likely_step_of_the_clock_brings_a_ping_forward() {
+        let Committee { founding, keys } = Committee::of(4);
+        let config = config(&founding, &keys[0], SocketAddr::from(([127, 0, 0, 1], 0)));
+        assert!(config.ping_frequency / 2 > Duration::from_hours(31 * 24));
     }
 }
