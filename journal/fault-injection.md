@@ -97,3 +97,10 @@ The other 43 were all needed; the slowest had executed 1 s after the boundary, a
 starting (0.9), opening (1.5), replaying 60 to 70 ticks (5.5) and failed leaders (about 3). Both shrink with a checkpoint's age.
 `30e42da` checkpoints small states sooner and lets execution yield to voting. The same workload then met its limits, in one run: wait p99 1,916 ms, no late tick.
 The machine's other work differed between the runs too, so we cannot say how much of the gain is the code's.
+
+## A disk that works again (audit finding 19)
+
+After 3 s of failed writes, a witness started again from its disk once a second, for ever. The runtime remembers a failed sync for each file
+until the runtime itself ends; the lab's failing disk sits above it, so no trial saw that. Removing the file would clear it, and lose what was synced.
+So after two failures while both folders take a test write, `hollowmere witness` executes itself anew, which to the disk is a kill.
+It first drops the log's cached pages, which a failed sync may have left unwritten; no test covers that step. The lab's witness process does none of this.

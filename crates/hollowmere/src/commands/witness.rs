@@ -2,7 +2,7 @@
 
 use std::{io, sync::Arc};
 
-use anyhow::ensure;
+use anyhow::{Context as _, ensure};
 use commonware_runtime::{Runner, Supervisor, tokio::Context};
 use futures::{
     FutureExt,
@@ -13,7 +13,7 @@ use hollowmere_witness::{self as witness, Handle, Role};
 
 use crate::{
     follower,
-    node::{Identity, Node, config},
+    node::{Identity, Node, afresh, config},
     remote::Remotes,
 };
 
@@ -36,6 +36,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             None => start_follower(&context, node)?,
         };
         tokio::select! {
+            error = afresh::when_stuck(node, handle.clone()) => {
+                Err(error).context("cannot start afresh after a disk error")
+            }
             stopped = node.serve(handle.clone(), Arc::new(handle)) => stopped,
             () = forwarding => unreachable!("it runs for ever"),
             () = stdin_closed(), if args.until_stdin_closes => Ok(()),

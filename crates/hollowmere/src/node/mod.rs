@@ -4,6 +4,7 @@
 //! its own wrappers between them.
 
 pub mod addresses;
+pub mod afresh;
 pub mod config;
 pub mod folder;
 pub mod key_file;

@@ -202,3 +202,25 @@ async fn a_follower_with_only_the_founding_record_serves_players_and_keeps_all_h
     diary.holds_against_disk_of(&world, FOLLOWER);
     early.holds_against_disk_of(&world, FOLLOWER);
 }
+
+#[cfg(target_os = "linux")]
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_witness_goes_on_by_itself_once_its_disk_takes_writes_again() {
+    use rustix::process::{Pid, Resource, Rlimit, getrlimit, prlimit};
+    let mut world = World::found(CITIZENS, 600, 0);
+    world.writes_may_fail = true;
+    world.start_all().await;
+    let limit = |id: usize, current| {
+        let process = Pid::from_raw(world.nodes[id].process_id() as i32);
+        let limit = Rlimit { current, ..getrlimit(Resource::Fsize) };
+        prlimit(process, Resource::Fsize, limit).unwrap();
+    };
+    for id in WITNESSES {
+        limit(id, Some(0));
+        let has_failed =
+            async || (world.nodes[id].report().await?.status.restarts > 2).then_some(());
+        until("its writes to fail", has_failed).await;
+        limit(id, getrlimit(Resource::Fsize).current);
+        world.recovers(id).await;
+    }
+}

@@ -29,6 +29,8 @@ pub struct World {
     pub nodes: Vec<Node>,
     /// For every process that is started from now on.
     pub environment: Vec<(String, String)>,
+    /// Likewise: it outlives a limit on the size of files, and has no log file.
+    pub writes_may_fail: bool,
     home: TempDir,
 }
 
@@ -74,11 +76,15 @@ impl World {
             fs::write(node.folder.join("founding.json"), founding.to_json()).unwrap();
             fs::write(node.folder.join("addresses.txt"), &addresses).unwrap();
         }
-        Self { founding, nodes, environment: Vec::new(), home }
+        Self { founding, nodes, environment: Vec::new(), writes_may_fail: false, home }
     }
 
     fn command(&self, id: usize) -> Command {
-        let mut command = Command::new(env!("CARGO_BIN_EXE_hollowmere"));
+        let program = env!("CARGO_BIN_EXE_hollowmere");
+        let mut command = Command::new(if self.writes_may_fail { "sh" } else { program });
+        if self.writes_may_fail {
+            command.args(["-c", r#"trap '' XFSZ; exec "$0" "$@" 2>/dev/null"#, program]);
+        }
         command.current_dir(&self.nodes[id].folder).envs(self.environment.clone());
         command.env("XDG_CACHE_HOME", self.home.path().join("cache"));
         command
