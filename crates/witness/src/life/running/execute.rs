@@ -91,7 +91,7 @@ impl<E: Runtime> Running<'_, E> {
                         );
                     }
                     (self.moved_at, self.diverged) = (now, false);
-                    (self.unsettled_since, self.behind_since) = (None, None);
+                    self.lag.handle_base_moved();
                     settled.push((run, certified));
                 }
                 Settled::Forked(certified) => {

@@ -4,6 +4,7 @@
 
 mod attest;
 mod execute;
+mod lag;
 mod show;
 mod steer;
 
@@ -57,13 +58,9 @@ struct Running<'a, E> {
     /// A state that was downloaded, or that outlived its log, comes without its tick's inputs.
     first_shown: Tick,
 
-    /// When the base last moved, and since when it has known of a certified tick beyond it.
+    /// When the base last moved.
     moved_at: Millis,
-    unsettled_since: Option<Millis>,
-    /// Since when such a tick has been within reach, too.
-    behind_since: Option<Millis>,
-    /// Who claims such a tick, while too few do for it to be within reach. Only they are asked.
-    few_holders: BTreeSet<hollowmere_protocol::WitnessId>,
+    lag: lag::Lag,
     executed_again_at: Millis,
     /// Its first result for the tick after the base, if it has since come to doubt it.
     doubted: Option<Arc<Executed>>,
@@ -123,9 +120,7 @@ pub async fn run<E: Runtime>(life: &mut Life<E>, snapshot: Snapshot) -> Result<S
         local: BTreeSet::new(),
         withheld: BTreeSet::new(),
         moved_at: now,
-        unsettled_since: None,
-        behind_since: None,
-        few_holders: BTreeSet::new(),
+        lag: lag::Lag::default(),
         executed_again_at: 0,
         doubted: None,
         diverged: false,
