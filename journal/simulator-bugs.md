@@ -144,6 +144,9 @@ Two more of these fixes did harm at first. The 300 ms, stretched on slow links, 
 failed by it. Now a leader that asks for its parent keeps the whole timeout, as does any on slow links. And sending three inherited cuts with every first proposal put six more packets
 in front of it. With 64 witnesses, 21 killed and 0.1% loss, the slowest tick of 72 runs was then 2,090 ms, and is 1,811 at 720cddf.
 
+A review of the fix for 739199 found that cheats could stall a witness: claims that came and went restarted its fetch and its wait for a download, and one false claimant hid the real holders.
+Now a tick comes within reach only once, and claimants who bring nothing for 3 s give way to all peers ([lag.rs](../crates/witness/src/life/running/lag.rs)). Only unit tests play these cheats.
+
 | Seeds, of at most 10 witnesses | Code | Runs | Failed | Close calls |
 | --- | --- | --- | --- | --- |
 | 310000..330000, links of 700 ms or more | d8c46c8 | 316 | 2 | 18 |
@@ -194,3 +197,4 @@ A check that fails wrongly is replaced by one as strict. Each change was read by
 - **Seed 404031: a tick was certified "while no side held a quorum".** The seventh vote came from the twin of a witness that had been killed. The check was right by the log of faults; now a kill hits the twin too (10c7224).
 - **Seed 501580: a wiped witness voted to nullify a view that it had voted to finalize.** A `slow` fault held the first vote back, and a new build replaced the process before it left, so nobody
   could know of it. The check counted only kills and pauses as such a stop. It had also hurried the second vote, by giving up a halted term at once, which one that lost its disk no longer does.
+  The review found that change too wide. A vote now counts as heard if a second bad build kept the process, or if it was to nullify, which the new process repeats.

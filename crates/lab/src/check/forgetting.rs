@@ -85,8 +85,18 @@ impl Evidence<'_> {
         let was_unheard = own().any(|fault| {
             let stops = fault.harm.kills() || fault.harm == Harm::Pause;
             let restarts = fault.harm == Harm::Diverge { bad_build: true };
-            // A bad build's process is replaced when its fault ends.
-            let is_replaced = restarts && fault.ended_ms.is_some_and(|ms| ms < left_ms);
+            // A bad build's process is replaced when its fault ends, unless another such fault
+            // still holds. The new process repeats a vote to nullify from its journal.
+            let is_replaced = restarts
+                && first.kind != Kind::Nullify
+                && fault.ended_ms.is_some_and(|ms| {
+                    ms < left_ms
+                        && !own().any(|it| {
+                            it.harm == fault.harm
+                                && it.started_ms <= ms
+                                && it.ended_ms.is_none_or(|end| end > ms)
+                        })
+                });
             (stops || restarts) && just_before(fault)
                 || first.at_ms < left_ms && (stops && fault.started_ms < left_ms || is_replaced)
         });

@@ -233,6 +233,16 @@ fn one_hash_breaks_on_a_forgotten_vote_unless_nobody_could_have_noticed() {
     }
     assert_eq!(forgets(&[], |story| replace(story, 3_299)).votes_forgotten_unnoticed, 1);
     forgets(&[OneHash], |story| replace(story, 3_300));
+    // A second bad build keeps the process, so the vote leaves.
+    forgets(&[OneHash], |story| {
+        replace(story, 3_299);
+        story.fault(Harm::Diverge { bad_build: true }, &[3], 2_000, 9_000);
+    });
+    // The new process repeats a vote to nullify from its journal.
+    forgets(&[OneHash], |story| {
+        replace(story, 3_299);
+        (story.signed[0].kind, story.signed[1].kind) = (tap::Kind::Nullify, tap::Kind::Finalize);
+    });
 
     // Clocks that ran ahead certify the next tick before the first vote, or else just after it.
     fn hurry(story: &mut Story, held_ms: u64) {
