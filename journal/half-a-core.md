@@ -46,10 +46,28 @@ Our research had found such a cache not worth having, which is true only with IF
 
 The three differ as the time that the host took from the machine did (66, 2 and 15 s). It keeps up, with nothing to spare, and misses the limit.
 
+### A second look
+
+A profile taken there has 31% of the machine in Ed25519, a third of that in one square root for each signature. The rest is flat, and 85% of the machine is busy at best.
+Two small things stood out. The allocator gave memory back after a second and the kernel cleared it again (9 ms a tick here, and up to 5.5% of the machine there). And with ticks of 0.8 s
+the wait was 2.9 s, because 8 threads of *bots* had to share cores with 64 witnesses and left updates unread for seconds.
+
+| `box-peak` cut to 45 s, in turn ([all runs](../bench/results/box-peak-short/without-ifma.json)) | Wait p99, ms | Cores, busiest witness |
+| --- | --- | --- |
+| `3de5608` | 17,290; 9,446; 2,930 | 0.48; 0.47; 0.46 |
+| the same, never giving memory back | 6,153; 1,503; 18,788 (the host took 430 s) | 0.45; 0.45; 0.41 |
+| `a49bda7` | 29,675; 14,491; 1,543 | 0.49; 0.43; 0.46 |
+| memory kept for 30 s, single checks with AVX2 (`c6979cd`), and 26 threads of bots (`fe903d0`) | 3,446; 1,721; 3,706 | 0.43; 0.45; 0.43 |
+
+We kept all three. The ranges overlap, so this shows no more than that the collapses are shallower, and **part of that is the tester's and not the witness's**. The limit is still missed there.
+Keeping memory costs a witness about 100 MB, and the project its only `unsafe` line.
+
 ## Not built
 
-Each lane need only be checked by 43 witnesses, since any quorum then holds an honest checker. That saves a third of the checks, but a witness would execute
-actions on another's word.
+- **Checking each lane on fewer witnesses.** With 43 checkers any quorum holds an honest one, which saves a third. With 22 and their word passed on beside the proposal, it saves half and costs no hop.
+  But today it takes 43 cheats to forge a player's action, and then it would take 22. The measure also forbids witnesses to share checks.
+- **Sending each signature's x-coordinate along**, so that a witness checks the square root instead of taking it. That is a tenth of the machine, for 32 bytes an action. Neither library can build a point
+  from its coordinates, and we will not write curve arithmetic.
 
 ## Wrong guesses
 
