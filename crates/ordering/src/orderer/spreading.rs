@@ -31,7 +31,9 @@ impl Orderer {
     pub(super) fn poll_seal(&mut self, now: Millis) -> Millis {
         let lead_ms = if self.leader() == self.parts.me { LEADER_LEAD_MS } else { self.lead_ms };
         let founding = self.parts.founding.clone();
-        let (at, closing) = lanes::next_seal(&founding, self.sealed_at.min(now), lead_ms);
+        // Or a lead that has shrunk a little would bring the last seal round again.
+        let gap_ms = Millis::from(founding.tick_ms) / 40;
+        let (at, closing) = lanes::next_seal(&founding, self.sealed_at.min(now) + gap_ms, lead_ms);
         if now < at {
             return at;
         }
@@ -65,7 +67,7 @@ impl Orderer {
                 0
             });
         }
-        lanes::next_seal(&founding, now, lead_ms).0
+        lanes::next_seal(&founding, now + gap_ms, lead_ms).0
     }
 
     /// Returns the batch if its signatures are worth checking.
