@@ -239,8 +239,7 @@ impl Orderer {
             let _ = question.reply.send(Digest::from(question.parent.0));
             return None;
         };
-        let leads_ms =
-            self.lanes.iter().map(|lane| lane.lags.lead_ms(&self.parts.founding, now)).collect();
+        let leads_ms = self.lanes.iter().map(|lane| lane.lags.lead_ms()).collect();
         self.send(To::All, &Message::Proposal { cut: cut.clone(), leads_ms });
         let Verdict::Vote(closed) =
             cuts::close(&self.parts.founding, &parent, &cut, &self.lanes, now)
