@@ -30,13 +30,15 @@ class Http:
                 data = await response.read()
             answer = data.hex() if response.ok and "data" in body else json.loads(data)
             self.world.note("http", node=node, asked=asked, path=path, action=action, status=response.status, answer=answer)
+            if response.ok and (path == "/v1/ticks/newest" or path.startswith(("/v1/entities", "/v1/scenes"))):
+                self.world.gave(node, asked, answer.get("certificate", answer)["header"]["tick"])
             return answer if response.ok else None
 
 
 class Watcher:
     """Follows the ticks at one node, and resumes there whatever happens to it."""
 
-    citizen = None
+    citizen = area = None
 
     def __init__(self, http, name, node):
         self.http, self.world, self.name, self.node = http, http.world, name, node
@@ -53,8 +55,9 @@ class Watcher:
             asked, loop = time.time(), asyncio.get_running_loop()
             async with asyncio.timeout(PATIENCE_S) as patience:
                 async with self.http.session.ws_connect(self.world.url(self.node) + "/v1/stream") as socket:
-                    self.world.note("hello", client=self.name, node=self.node, citizen=self.citizen, after=self.tick)
-                    await socket.send_bytes(protocol.hello(self.world.id, self.citizen, self.tick, self.centre))
+                    self.world.note("hello", client=self.name, node=self.node, citizen=self.citizen, after=self.tick,
+                                    area=self.area and self.area.hex())
+                    await socket.send_bytes(protocol.hello(self.world.id, self.citizen, self.tick, self.centre, self.area))
                     self.socket = socket
                     async for message in socket:
                         if message.type != aiohttp.WSMsgType.BINARY:
@@ -66,6 +69,8 @@ class Watcher:
                             self.tick = reply.certificate.header.tick
                             self.world.saw(self.node, self.tick)
                             self.on_update(reply)
+        if self.socket:
+            self.world.note("closed", client=self.name, node=self.node, asked=asked)
         self.socket = None
 
     def choose_node(self):
@@ -73,6 +78,25 @@ class Watcher:
 
     def on_update(self, update):
         pass
+
+
+class Onlooker(Watcher):
+    """Follows an area, at another node after each failure, and asks for its scene over HTTP too."""
+
+    def __init__(self, http, node, area):
+        super().__init__(http, f"onlooker {node}", node)
+        self.area = area
+
+    def choose_node(self):
+        self.node = (self.node + 1) % len(self.world.nodes)
+
+    def on_update(self, update):
+        self.centre = update.surroundings and update.surroundings.centre
+
+    async def ask_for_scenes(self):
+        while True:
+            await self.http.ask(self.node, "/v1/scenes/{}/{}".format(*self.area))
+            await asyncio.sleep(0.5)
 
 
 class Player(Watcher):

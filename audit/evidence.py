@@ -28,14 +28,16 @@ class Evidence:
         self.refusals = []  # (action's id, reason, event)
         self.finalities = []  # (reason, whether it was called final, event)
         self.views = []  # (citizen, tick, the centre's scene if there were surroundings, event), unless the id was proved vacant
+        self.area_views = []  # (area, tick, the surroundings' centre if there were any, event)
+        self.connections = defaultdict(list)  # by client and when it connected: (its hello, reply, event)
         self.claims = []
         self.history = defaultdict(dict)  # by node and tick: (inputs, receipts by citizen)
-        self.citizen_of, self.scenes_held = {}, defaultdict(dict)
+        self.hello_of, self.scenes_held = {}, defaultdict(dict)
         self.signed = {decode(Action.read, bytes.fromhex(e["action"])): e for e in self.events["signed"]}
 
         for event in record:
             if event["kind"] == "hello":
-                self.citizen_of[event["client"]] = event["citizen"]
+                self.hello_of[event["client"]] = event
             elif event["kind"] in ("frame", "http"):
                 self.answers += 1
                 try:
@@ -64,7 +66,9 @@ class Evidence:
         self.claims.append(Claim(event["node"], event["asked"], event["at"], tick, how))
 
     def read_frame(self, event):
-        match decode(protocol.read_reply, bytes.fromhex(event["frame"])):
+        reply = decode(protocol.read_reply, bytes.fromhex(event["frame"]))
+        self.connections[event["client"], event["asked"]].append((self.hello_of[event["client"]], reply, event))
+        match reply:
             case protocol.Status(newest):
                 self.claim(event, newest, "the stream's Status")
             case protocol.Refusal(action, reason, is_final):
@@ -76,9 +80,13 @@ class Evidence:
     def read_update(self, update, event):
         client, header = event["client"], self.saw(update.certificate, event)
         self.streams[client].append(header)
-        if (citizen := self.citizen_of[client]) is None:
-            return
         held, self.scenes_held[client] = self.scenes_held[client], {}
+        if area := self.hello_of[client]["area"]:
+            if update.surroundings:
+                self.scenes_held[client] = update.surroundings.verify(held, self.founding["world"]["areas_per_side"], header)
+            self.area_views.append((area, header.tick, update.surroundings and update.surroundings.centre.hex(), event))
+        if (citizen := self.hello_of[client]["citizen"]) is None:
+            return
         require(update.receipts, "an update without receipts")
         receipts = update.receipts.verify(citizen, header)
         self.receipts.append((citizen, header.tick, receipts))
@@ -121,6 +129,10 @@ class Evidence:
                 header = self.saw(Certificate.from_json(answer["certificate"]), event)
                 decode(protocol.PageProof.read, bytes.fromhex(answer["proof"])).verify(int(entity), int(number), header)
                 self.claim(event, header.tick, "a page")
+            case ["scenes", x, y]:
+                header = self.saw(Certificate.from_json(answer["certificate"]), event)
+                decode(protocol.SceneProof.read, bytes.fromhex(answer["proof"])).verify(int(x), int(y), header)
+                self.claim(event, header.tick, "a scene")
             case ["fate", action]:
                 self.read_fate(decode(Action.read, bytes.fromhex(action)), answer, event)
             case ["peer", "history"]:

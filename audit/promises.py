@@ -1,14 +1,16 @@
 """One check for each promise. It yields (kept, what is wrong if not) for every case. A check with no case fails."""
 
+from bisect import bisect_left
 from collections import Counter, defaultdict
 
 import game
 import signatures
-from protocol import FINAL_REFUSALS, Invalid, boundary, first_header, scene_entries
+from protocol import FINAL_REFUSALS, Goodbye, Invalid, Refusal, Status, Update, boundary, first_header, scene_entries
 
 PY_ECC_SAMPLE = 3
 ALLOWANCE_S, ALLOWANCE_AFTER_A_HARMED_DISK_S = 10, 20  # without their share for the state's size, which is small here
 LONG_LIFE_S = 40
+SILENCE_S = 1.3  # after which a good client looks for another witness
 
 
 def attempt(where, verify, *arguments):
@@ -202,7 +204,7 @@ def final_is_certified(e):
 
 
 def in_sight(e):
-    """A citizen's surroundings are centred on it, and come with every tick that is under six ticks old."""
+    """Surroundings are centred on the citizen or area that is followed, and come with every tick that is under six ticks old."""
     for citizen, tick, scene, event in e.views:
         where = f"node {event['node']} at {event['at']:.3f} gave citizen {citizen} tick {tick}"
         if scene is None:
@@ -210,11 +212,48 @@ def in_sight(e):
             yield event["at"] >= boundary(e.founding, tick + 6), f"{where} without surroundings, {age:.2f} s after its boundary"
         else:
             yield citizen * 256 in scene_entries(scene), f"{where} with a centre that does not list it"
+    for area, tick, centre, event in e.area_views:
+        is_kept = centre == area if centre else event["at"] >= boundary(e.founding, tick + 6)
+        yield is_kept, f"node {event['node']} at {event['at']:.3f} gave tick {tick} of area {area} with the centre {centre}"
+
+
+def greets(e):
+    """A hello gets a Status and then the tick that it asked for, and a good client is sent away only as not ready or for want of history."""
+    for (client, _), frames in e.connections.items():
+        hello, replies = frames[0][0], [reply for _, reply, _ in frames if not isinstance(reply, Refusal)]
+        where = f"node {hello['node']}, to the hello of {client} at {hello['at']:.3f},"
+        ticks = [reply.certificate.header.tick for reply in replies if isinstance(reply, Update)]
+        if ticks and not isinstance(replies[0], Status):
+            yield False, f"{where} gave no Status"
+        elif ticks:
+            yield ticks[0] >= replies[0].newest if hello["after"] is None else ticks[0] == hello["after"] + 1, f"{where} began at tick {ticks[0]}"
+        for reply in replies:
+            if isinstance(reply, Goodbye):
+                yield reply.reason in ("not_ready", "no_history") and reply is replies[-1], f"{where} said {reply.reason}, or went on after it"
+
+
+def keeps_talking(e):
+    """A stream is never silent for 1.3 s, even in a halt, unless its node is paused."""
+    pauses = defaultdict(list)
+    for event in e.events["fault"]:
+        if event["fault"] == "pause":
+            pauses[event["node"]].append([event["at"], float("inf")])
+        elif event["fault"] == "resume":
+            pauses[event["node"]][-1][1] = event["at"]
+    moments = sorted(event["at"] for events in e.events.values() for event in events)
+    closed = {(event["client"], event["asked"]): [event["at"]] for event in e.events["closed"]}
+    for connection, frames in e.connections.items():
+        node, times = frames[0][0]["node"], [event["at"] for _, _, event in frames] + closed.get(connection, [])
+        for a, b in zip(times, times[1:]):
+            if not any(began < b and a < ended for began, ended in pauses[node]):
+                awake = moments[bisect_left(moments, a):bisect_left(moments, b) + 1] if b - a > SILENCE_S else []
+                our_own_stall = max((y - x for x, y in zip(awake, awake[1:])), default=0)
+                yield b - a - our_own_stall <= SILENCE_S, f"node {node} was silent to {connection[0]} for {b - a:.2f} s from {a:.3f}"
 
 
 UNTIMED = [certified, proved, no_fork, halts, in_order, never_lost, catches_up_first, at_most_once, one_fate, effects_once,
-           true_refusals, replays, recovers]
-ALL = UNTIMED + [on_time, in_allowance, gets_through, never_back, final_is_certified, in_sight]
+           true_refusals, replays, recovers, greets]
+ALL = UNTIMED + [on_time, in_allowance, gets_through, never_back, final_is_certified, in_sight, keeps_talking]
 
 
 def judge(promise, evidence):

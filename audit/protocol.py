@@ -11,6 +11,7 @@ LIFE_TICKS = 100
 REFUSALS = ("malformed oversized other_world forged expired number_used too_early "
             "unauthorised over_allowance duplicate busy not_ready").split()
 FINAL_REFUSALS = REFUSALS[:6]
+GOODBYES = "version other_world bad_hello oversized not_ready busy no_history".split()
 
 
 class Invalid(Exception):
@@ -220,6 +221,15 @@ def areas_around(centre, areas_per_side):
     return sorted(area_index(x, y) for x in xs for y in ys)
 
 
+class SceneProof(namedtuple("SceneProof", "scene proof")):
+    @staticmethod
+    def read(r):
+        return SceneProof(r.bytes(), read_proof(r))
+
+    def verify(self, x, y, header):
+        verify_proof(self.proof, 8, {area_index(x, y): H("scene", self.scene) if self.scene else EMPTY}, header.scenes)
+
+
 class Surroundings(namedtuple("Surroundings", "centre scenes proof")):
     @staticmethod
     def read(r):
@@ -298,8 +308,8 @@ Refusal = namedtuple("Refusal", "action reason is_final")
 Goodbye = namedtuple("Goodbye", "reason")
 
 
-def hello(world, citizen=None, after=None, centre=None):
-    follow = b"\0" if citizen is None else pack("<BI", 2, citizen)
+def hello(world, citizen=None, after=None, centre=None, area=None):
+    follow = b"\1" + area if area else b"\0" if citizen is None else pack("<BI", 2, citizen)
     resume = b"\0" if after is None else pack("<BQ", 1, after) + (b"\1" + centre if centre else b"\0")
     return pack("<BH", 0, 1) + world + follow + resume
 
@@ -317,7 +327,7 @@ def read_reply(r):
         case 2:
             return Refusal(r.option(Reader.hash), REFUSALS[r.tag(len(REFUSALS))], r.tag(2))
         case 3:
-            return Goodbye(r.tag(7))
+            return Goodbye(GOODBYES[r.tag(len(GOODBYES))])
 
 
 # History

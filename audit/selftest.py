@@ -123,6 +123,49 @@ def late_ticks(record):
         event["at"] += 2.1
 
 
+def no_status(record):
+    record[:] = [event for event in record if not event.get("frame", "").startswith("00")]
+
+
+def a_resumption_elsewhere(record):
+    for hello in find(record, "hello", lambda e: e["after"]):
+        hello["after"] -= 1
+
+
+def a_goodbye_without_cause(record):
+    record.append(updates(record)[-1] | {"frame": "0302"})
+
+
+def silence_in_a_halt(record):
+    record[:] = [event for event in record if not (event.get("frame", "").startswith("00") and event["at"] > event["asked"] + 0.3)]
+
+
+def an_area_without_surroundings(record):
+    for hello in find(record, "hello", lambda e: e["client"] == "watcher 0"):
+        hello["area"] = "0000"
+    for event in find(record, "frame"):
+        event["at"] = 0
+
+
+def a_false_scene(record):
+    event = newest_ticks(record)[-1]
+    proof = protocol.sized(b"a scene") + protocol.sized(bytes(3)) + protocol.listed([])
+    record.append(event | {"path": "/v1/scenes/0/0", "answer": {"certificate": event["answer"], "proof": proof.hex()}})
+
+
+def a_step_back(record):
+    first, *_, last = newest_ticks(record)
+    record.append(last | {"asked": last["at"] + 1, "at": last["at"] + 2, "answer": first["answer"]})
+
+
+def a_slow_recovery(record):
+    find(record, "story")[0]["at"] += 21
+
+
+def busy_called_final(record):
+    record.append(updates(record)[0] | {"frame": "02000a01"})
+
+
 # These doctor the facts, as a quorum that signs wrong results would.
 
 def an_action_applied_twice(evidence):
@@ -138,6 +181,10 @@ def an_effect_without_a_receipt(evidence):
     evidence.records.append((citizen, 0, record))
 
 
+def an_honest_action_dropped(evidence):
+    evidence.ticks = {tick: ([], {}) for tick in range(max(evidence.ticks) + 200)}
+
+
 DOCTORED_RECORDS = {
     a_signature_of_another_tick: promises.certified, too_few_signers: promises.certified, a_second_state_hash: promises.no_fork,
     a_changed_proof: promises.proved, a_skipped_tick: promises.in_order, a_repeated_tick: promises.in_order,
@@ -146,10 +193,13 @@ DOCTORED_RECORDS = {
     a_shown_tick_not_on_disk: promises.never_lost, an_action_that_nobody_signed: promises.at_most_once,
     an_action_without_a_fate: promises.one_fate, a_true_action_refused_as_forged: promises.true_refusals,
     a_replay_with_another_result: promises.replays, a_crash: promises.recovers, late_ticks: promises.on_time,
+    no_status: promises.greets, a_resumption_elsewhere: promises.greets, a_goodbye_without_cause: promises.greets,
+    silence_in_a_halt: promises.keeps_talking, an_area_without_surroundings: promises.in_sight, a_false_scene: promises.proved,
+    a_slow_recovery: promises.in_allowance, busy_called_final: promises.final_is_certified, a_step_back: promises.never_back,
 }
 DOCTORED_FACTS = {
     an_action_applied_twice: promises.at_most_once, a_receipt_that_history_lacks: promises.one_fate,
-    an_effect_without_a_receipt: promises.effects_once,
+    an_effect_without_a_receipt: promises.effects_once, an_honest_action_dropped: promises.gets_through,
 }
 
 

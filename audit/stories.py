@@ -9,9 +9,9 @@ import random
 import time
 from contextlib import asynccontextmanager, suppress
 
-from clients import UNREACHABLE
+from clients import UNREACHABLE, Onlooker
 from protocol import boundary
-from world import ADMIN_PORT, rot, tear
+from world import ADMIN_PORT, UNKNOWN_PEER_PORT, rot, tear
 
 STUCK_AFTER_S = 90  # only so that a run ends
 
@@ -62,6 +62,12 @@ class Stage:
         await self.until("the world did not return to its clock", is_on_the_clock)
         world.note("expect", state="healthy")
 
+    async def mend(self, name, began):
+        """Ends a story, or a part of one that is timed by itself."""
+        mended = time.time()
+        await self.recover()
+        self.world.note("story", name=name, began=began, mended=mended)
+
     async def leader(self):
         for node in self.chance.sample(self.world.witnesses, len(self.world.witnesses)):
             if (status := await self.http.ask(node, "/v1/status")) and status["ready"] and status["leader"] is not None:
@@ -72,6 +78,18 @@ class Stage:
         """The leader first."""
         leader = await self.leader()
         return [leader, *self.chance.sample([w for w in self.world.witnesses if w != leader], count - 1)]
+
+    @asynccontextmanager
+    async def onlookers(self):
+        """One starts at each node."""
+        side = self.world.founding["world"]["areas_per_side"]
+        clients = [Onlooker(self.http, node, bytes(self.chance.choices(range(side), k=2))) for node in self.world.nodes]
+        tasks = [asyncio.create_task(work) for client in clients for work in (client.follow(), client.ask_for_scenes())]
+        try:
+            yield
+        finally:
+            for task in tasks:
+                task.cancel()
 
     @asynccontextmanager
     async def halt(self, seconds=4):
@@ -218,9 +236,7 @@ async def every_disk_harmed_in_turn(stage, world):
         await asyncio.gather(stage.ticks(4), *map(gives_all_pages, nodes))
 
     async def mend(what, began):
-        mended = time.time()
-        await stage.recover()
-        world.note("story", name=f"every_disk_harmed_in_turn: {what}", began=began, mended=mended)
+        await stage.mend(f"every_disk_harmed_in_turn: {what}", began)
 
     began = time.time()
     await world.kill(*swapped, gently=True)
@@ -248,6 +264,47 @@ async def every_disk_harmed_in_turn(stage, world):
     await world.kill(*swapped)
     await stage.ticks(6)
     world.start(*swapped)
+
+
+async def first_and_last_move_house(stage, world):
+    """Nobody learns the new address, so the mover must dial them all. It then carries the quorum."""
+    async with stage.onlookers():
+        for mover in (world.witnesses[0], world.witnesses[-1]):
+            began = time.time()
+            await world.kill(mover, gently=True)
+            world.start(mover, peer_port=UNKNOWN_PEER_PORT)
+            await stage.mend(f"first_and_last_move_house: {mover} moves", began)
+            began, absent = time.time(), stage.chance.sample(world.witnesses[1:-1], stage.spare)
+            await world.kill(*absent)
+            await stage.ticks(5)
+            world.note("expect", state="unsettled")
+            await world.kill(mover, gently=True)
+            world.start(mover, *absent)
+            await stage.mend(f"first_and_last_move_house: {mover} is back", began)
+
+
+async def writes_fail(stage, world):
+    """First at a minority and the follower, then everywhere. Nobody is started again by hand."""
+    world.note("expect", state="unsettled")
+    await world.kill(*world.nodes)
+    world.start(*world.nodes, disk_may_fail=True)
+    await stage.recover()
+
+    began, victims = time.time(), [*await stage.victims(stage.spare), world.follower]
+    for node in victims:
+        world.limit_files(node, 0)
+    await stage.ticks(6)
+    await world.kill(victims[0])  # what it showed meanwhile must be on its disk
+    world.start(victims[0], disk_may_fail=True)
+    for node in victims[1:]:
+        world.limit_files(node)
+    await stage.mend("writes_fail: at a minority", began)
+
+    async with stage.halt():
+        for node in world.nodes:
+            world.limit_files(node, 0)
+    for node in world.nodes:
+        world.limit_files(node)
 
 
 # Without a quorum
@@ -378,6 +435,20 @@ async def a_third_wiped_at_once(stage, world):
     world.start(*victims)
 
 
+async def wiped_in_a_halt_and_killed(stage, world):
+    """They can download a state, but no tick follows it. Whatever they show must be on their own disks."""
+    wiped, *paused = await stage.victims(stage.spare + 1)
+    async with stage.halt():
+        world.pause(*paused)
+        await world.kill(wiped, world.follower)
+        for node in (wiped, world.follower):
+            world.wipe(node)
+            world.start(node)
+    await world.kill(wiped, world.follower)
+    world.start(wiped, world.follower)
+    world.resume(*paused)
+
+
 FULL = [
     calm, leader_killed, leader_paused, minority_cut_off, leader_hears_but_is_not_heard, leader_and_follower_wiped,
     leader_and_follower_rolled_back, one_folder_lost_and_another_old, old_disks_return_cut_off,
@@ -385,7 +456,8 @@ FULL = [
     split_with_no_quorum, too_many_paused, wiped_witness_would_complete_the_quorum, rolled_back_witness_would_complete_the_quorum,
     old_and_wiped_meet_the_stale, splits_in_quick_succession, all_killed_and_an_old_disk_returns_first,
     all_killed_and_a_bare_quorum_returns, all_killed_the_instant_a_tick_is_shown, all_killed_and_the_first_to_show_a_tick_return_last,
-    a_third_wiped_at_once, a_third_wiped_meet_the_stale, every_disk_harmed_in_turn,
+    a_third_wiped_at_once, a_third_wiped_meet_the_stale, every_disk_harmed_in_turn, wiped_in_a_halt_and_killed,
+    first_and_last_move_house, writes_fail,
 ]
 SHORT = [
     calm, leader_paused, leader_and_follower_wiped, old_disks_return_cut_off, split_with_no_quorum,

@@ -47,9 +47,7 @@ async def act_out(stage, stories):
         print(story.__name__, flush=True)
         began = time.time()
         await story(stage, stage.world)
-        mended = time.time()
-        await stage.recover()
-        stage.world.note("story", name=story.__name__, began=began, mended=mended)
+        await stage.mend(story.__name__, began)
         await stage.ticks(1)
 
 

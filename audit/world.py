@@ -6,6 +6,7 @@ names relays, one for every ordered pair, so that any link can be cut without th
 
 import asyncio
 import json
+import resource
 import secrets
 import shutil
 import signal
@@ -16,7 +17,7 @@ from functools import partial
 
 import protocol
 
-PEER_PORT, PUBLIC_PORT, ADMIN_PORT, FIRST_RELAY_PORT = 17600, 17601, 17602, 17700
+PEER_PORT, PUBLIC_PORT, ADMIN_PORT, UNKNOWN_PEER_PORT, FIRST_RELAY_PORT = 17600, 17601, 17602, 17603, 17700
 WHOLE_DISK = ("log", "state", "archive")
 
 
@@ -43,6 +44,7 @@ class World:
         self.newest = 0  # that any client has seen
         self.tick_seen = asyncio.Event()
         self.shown = {node: 0 for node in self.nodes}  # the newest that each has streamed since it started
+        self.given, self.started = {}, {}  # the same over HTTP, and when that was
 
     def note(self, kind, **fields):
         self.record.append({"kind": kind, "at": time.time(), **fields})
@@ -52,6 +54,10 @@ class World:
         if tick > self.newest:
             self.newest = tick
             self.tick_seen.set()
+
+    def gave(self, node, asked, tick):
+        if asked > self.started[node]:
+            self.given[node] = max(self.given[node], tick)
 
     def host(self, node):
         return f"{self.subnet}.{node + 1}"
@@ -95,10 +101,10 @@ class World:
 
     # Processes
 
-    def start(self, *nodes):
+    def start(self, *nodes, peer_port=PEER_PORT, disk_may_fail=False):
         for node in nodes:
             settings = {
-                "listen-witnesses": f"{self.host(node)}:{PEER_PORT}",
+                "listen-witnesses": f"{self.host(node)}:{peer_port}",
                 "listen-public": f"{self.host(node)}:{PUBLIC_PORT}",
                 "listen-admin": f"{self.host(node)}:{ADMIN_PORT}",
                 "threads": 2,
@@ -108,12 +114,14 @@ class World:
                 settings["follow"] = ",".join(map(self.url, self.witnesses))
             flags = [f"--{name}={value}" for name, value in settings.items()]
             self.note("fault", fault="start", node=node)
-            self.shown[node] = 0
-            self.processes[node] = self.spawn(node, flags, "output.log")
+            self.shown[node], self.given[node], self.started[node] = 0, 0, time.time()
+            self.processes[node] = self.spawn(node, flags, "output.log", disk_may_fail)
 
-    def spawn(self, node, flags, log_name):
+    def spawn(self, node, flags, log_name, disk_may_fail=False):
+        """For `limit_files`: SIGXFSZ is ignored, so that a write fails and does not kill, and the output goes through a pipe."""
+        shell = ["bash", "-c", 'trap "" XFSZ; exec "$@" > >(cat) 2>&1', "-"] if disk_may_fail else []
         with open(self.home(node) / log_name, "a") as log:
-            return subprocess.Popen([self.binary, "witness", "--until-stdin-closes", *flags],
+            return subprocess.Popen([*shell, self.binary, "witness", "--until-stdin-closes", *flags],
                                     cwd=self.home(node), stdin=subprocess.PIPE, stdout=log, stderr=log)
 
     def send(self, fault, signal_number, nodes):
@@ -130,7 +138,7 @@ class World:
         self.send("resume", signal.SIGCONT, nodes)
 
     async def kill(self, *nodes, gently=False):
-        """Afterwards, asks each dead node's disk for the newest tick that it had streamed."""
+        """Afterwards, asks each dead node's disk for the newest tick that it had streamed, and that it had given over HTTP."""
         self.send(*(("stop", signal.SIGTERM) if gently else ("kill", signal.SIGKILL)), nodes)
         for node in nodes:
             with self.processes.pop(node) as process:
@@ -139,6 +147,8 @@ class World:
         for node in nodes:
             if tick := self.shown[node]:
                 await self.examine_disk(node, tick)
+            if self.given[node] > tick:
+                await self.examine_disk(node, self.given[node])
 
     async def examine_disk(self, node, tick):
         """A tick's record may follow it to the log a moment later (docs/history.md). Such a disk is copied for `revive_alone`."""
@@ -193,6 +203,12 @@ class World:
             shutil.rmtree(now, ignore_errors=True)
             if then.exists():
                 then.rename(now)
+
+    def limit_files(self, node, size=resource.RLIM_INFINITY):
+        """Writes beyond this size fail from now on, as on a full disk."""
+        self.note("fault", fault="make room" if size == resource.RLIM_INFINITY else "fail writes", node=node)
+        with suppress(ProcessLookupError):
+            resource.prlimit(self.processes[node].pid, resource.RLIMIT_FSIZE, (size, resource.RLIM_INFINITY))
 
     def swap_states(self, a, b):
         first, second, aside = self.home(a) / "data/state", self.home(b) / "data/state", self.home(a) / "aside"
