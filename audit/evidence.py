@@ -160,7 +160,7 @@ class Evidence:
     def spans(self, state):
         """When the stories told us to expect this state."""
         marks = self.events["expect"]
-        end = (self.events["end"] or self.events["stuck"])[0]
+        end = (self.events["end"] or self.events["stuck"])[-1]
         return [(mark["at"], after["at"]) for mark, after in zip(marks, marks[1:] + [end]) if mark["state"] == state]
 
     def delays(self):

@@ -238,8 +238,8 @@ def keeps_talking(e):
     for event in e.events["fault"]:
         if event["fault"] == "pause":
             pauses[event["node"]].append([event["at"], float("inf")])
-        elif event["fault"] == "resume":
-            pauses[event["node"]][-1][1] = event["at"]
+        elif event["fault"] in ("resume", "kill") and (its := pauses[event["node"]]):
+            its[-1][1] = min(its[-1][1], event["at"])
     moments = sorted(event["at"] for events in e.events.values() for event in events)
     closed = {(event["client"], event["asked"]): [event["at"]] for event in e.events["closed"]}
     for connection, frames in e.connections.items():

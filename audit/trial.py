@@ -46,9 +46,22 @@ async def act_out(stage, stories):
     for story in stories:
         print(story.__name__, flush=True)
         began = time.time()
-        await story(stage, stage.world)
-        await stage.mend(story.__name__, began)
-        await stage.ticks(1)
+        try:
+            await story(stage, stage.world)
+            await stage.mend(story.__name__, began)
+            await stage.ticks(1)
+        except Stuck as stuck:
+            stage.world.note("stuck", what=f"in {story.__name__}, {stuck}")
+            await start_all_anew(stage, stage.world)
+
+
+async def start_all_anew(stage, world):
+    """The run has failed already. It goes on, so that the other promises can be judged."""
+    world.note("expect", state="unsettled")
+    await world.kill(*world.processes)
+    world.heal()
+    world.start(*world.nodes)
+    await stage.recover()
 
 
 async def drain(stage, players):
