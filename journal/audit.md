@@ -25,6 +25,8 @@ Its reports, the failing ones too, are in `audit/reports/`.
 | 15 | `6676c14` | A follower, wiped 2.6 s before, gave a tick 3.5 s old without surroundings, against `docs/protocol.md`. Any node could, just after a start or a download, to a player who resumed before its first state. Since `976d29f` it says `not_ready` until that tick is seven ticks old. Staying unready that long for everybody would have added 4 s to many starts | `follower_returns_while_a_minority_is_behind`; seed 1 |
 | 16 | before `b43212b` | A wiped witness showed the tick of the state that it had downloaded, and was killed. That tick's inputs were on the others' disks only, against `docs/history.md`. Since `b43212b` it answers from the next tick on, so in a halt not at all | `killed_again_while_catching_up`; seed 3, in a developer's run |
 | 17 | before `d75195c` | Ticks came up to 5.1 s late with a bare quorum, two of whom had started together. Ordering went on and signing did not, so we infer that those two had no link. The p2p library refuses a peer that it dialled in the last 500 ms, and both keep dialling: in 300 simulated starts a link took up to 4.5 s. Now the later of two dials only at its start and every 4 s, and it is 1.65 s at most. A shorter wait would help on loopback only: over long links the dial itself takes as long | `every_disk_harmed_in_turn`; seed 5, in a developer's run |
+| 18 | `5667d09` | The last witness moved to an address that nobody knew. It took 15.2 s to sign again, and when it had to carry the quorum two ticks came up to 0.7 s late. We infer that the fix for 17 let it dial one peer every 4 s. Fixed by `db6a172`, with dialling in turns of 1 s | `first_and_last_move_house` |
+| 19 | `5667d09` | Writes failed for 3 s. A witness and a follower then repeated the old error for 90 s, until killed, although the disk worked. Nothing was lost. Since `db6a172` the program then runs itself anew | `writes_fail` |
 
 Finding 1 was a wrong sentence: the certificate and the inputs are on disk, in other files. The check was replaced by one of the corrected
 sentence: a copy of such a disk, started with every peer dead, must write the tick's record. At first it asked less of a follower, which might lack that one tick; a review undid that, and followers now write first.
@@ -39,7 +41,7 @@ receipts, what `ready` means in `/v1/status`, what a running witness answers whi
 `docs/rules.md` did not define "the order of citizens in the tick". It does now, but nobody has executed the rules from it.
 
 **A second auditor**, who had not read the program either, made the pass on `2ab52e6`. It added damaged disks, pages and five checks to the full run;
-none of those found anything. Each new check was seen to fail on doctored facts, once and by hand: `selftest.py` does not cover them.
+none of those found anything. Each new check was seen to fail on doctored facts, once and by hand; `selftest.py` now has a case for each.
 
 **Finding 5 stays.** Commonware's runtime calls `syncfs` on the log's file system before any of our code runs, so that what a killed process
 left in the cache is durable before it is read. It has no setting for that, and its storage cannot be had without it. It costs time only, and none on a disk of its own.
@@ -68,6 +70,19 @@ left in the cache is durable before it is read. It has no setting for that, and 
 
 A review then found that **one cheat could panic every orderer**, with an unchecked vote for a view near 2^64, whose term's end overflowed: once when passed on,
 and once when its sender's term failed. The sum now saturates, and a test sends the largest numbers in every message of ordering (`lab/src/fuzz/committee.rs`).
+
+## The last pass
+
+A third auditor, who had not read the program, added three stories, clients that follow an area, and the checks `greets` and `keeps_talking`. The stories come
+last, so a seed's earlier faults are drawn as before. A run that is stuck in a story still fails, but now starts all nodes anew, so that the other promises can be judged.
+
+| Code | Run | Verdict |
+| --- | --- | --- |
+| `5667d09` | full, before the additions, seed 3; short | passed |
+| `5667d09` | the three new stories | **failed**: findings 18 and 19. It got stuck, so the checks that need history failed too |
+| `5667d09` | the second half of `writes_fail` alone, from an edited copy; no report is kept | **failed**: 19 again |
+| `5eb104f` | full, seeds 1, 2, 678908 and 655681, the last two drawn at random; none repeated | all passed; the slowest tick with a healthy quorum took 0.72 s |
+| `5eb104f` | short | passed |
 
 ## Choices
 
