@@ -7,7 +7,7 @@ use crate::{
     lanes::{BATCHES_MAX, Lane, Path, QUOTAS_MAX},
     message::Wanted,
 };
-use hollowmere_protocol::{Founding, Tick};
+use hollowmere_protocol::{Founding, Tick, WitnessId};
 use std::{collections::VecDeque, sync::Arc};
 
 /// The most actions that one lane may put into a cut.
@@ -16,19 +16,20 @@ fn room(founding: &Founding, tick_count: Tick) -> usize {
 }
 
 /// The cut after `parent`, or `None` if no tick is due. `saved` is the newest certified tick.
+/// `holders_min` is how many must hold a batch of that lane before it is named.
 pub fn propose(
     founding: &Founding,
     parent: &Cut,
     lanes: &[Lane],
-    holders_min: usize,
+    holders_min: impl Fn(WitnessId) -> usize,
     saved: Tick,
     now: Millis,
 ) -> Option<Cut> {
     // Between what voters demand and what they allow, since their `saved` differs a little.
     let closed = founding.tick_at_ms(now).min(saved + TICKS_AHEAD_MAX * 3 / 4);
     let room = room(founding, closed.checked_sub(parent.closed).filter(|&count| count > 0)?);
-    let heads = lanes.iter().zip(&parent.heads).map(|(lane, &base)| {
-        let mut action_count = 0;
+    let heads = founding.witness_ids().zip(lanes).zip(&parent.heads).map(|((id, lane), &base)| {
+        let (holders_min, mut action_count) = (holders_min(id), 0);
         let named = lane.after(base).take(BATCHES_MAX).take_while(|held| {
             action_count += held.batch.actions.len();
             let is_trusted = !lane.is_on_probation(now) && held.holders >= holders_min;
@@ -173,7 +174,7 @@ mod tests {
     }
 
     fn proposal(scene: &Scene, now: Millis) -> Cut {
-        propose(&scene.founding, &Cut::first(&scene.founding), &scene.lanes, 0, 0, now).unwrap()
+        propose(&scene.founding, &Cut::first(&scene.founding), &scene.lanes, |_| 0, 0, now).unwrap()
     }
 
     #[test]
@@ -266,7 +267,8 @@ mod tests {
         let common = scene.hold(3, Head::default(), 1);
         scene.hold(3, common, 1);
         scene.lanes[3].tally(&[(1, common)], 3, 0);
-        let cut = propose(&scene.founding, &Cut::first(&scene.founding), &scene.lanes, 2, 0, 600);
+        let cut =
+            propose(&scene.founding, &Cut::first(&scene.founding), &scene.lanes, |_| 2, 0, 600);
         assert_eq!(cut.unwrap().heads[3], common);
     }
 

@@ -230,7 +230,10 @@ impl Orderer {
         // After a halt, or a change of leader on slow links, no view has time for a fetch. What so many hold, all have fetched already,
         // and a voter can demand nothing else.
         let is_tight = self.is_quiet(now) || is_first && self.parts.engine.patience.is_far();
-        let holders_min = if is_tight { founding.faults_max() + 1 } else { 0 };
+        // Nobody fetches a silent owner's batches on one holder's word, so voters may lack a long run of them.
+        let is_silent = |id| id != self.parts.me && !self.peers[usize::from(id)].is_live(now);
+        let holders_min =
+            |id| if is_tight || is_silent(id) { founding.faults_max() + 1 } else { 0 };
         let Some(cut) = cuts::propose(founding, &parent, &self.lanes, holders_min, saved, now)
         else {
             if !slot_come {
