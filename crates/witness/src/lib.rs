@@ -18,8 +18,8 @@ pub use handle::{Handle, Recent, SavedTick};
 pub use hollowmere_ordering::{Busy, Door};
 pub use status::{PeerStatus, Phase, Stages, Status};
 
-use hollowmere_network::{Asker, Inbox, Outbox, Peers, Runtime, watch};
-use hollowmere_protocol::{Founding, Tick, keys::WitnessKey};
+use hollowmere_network::{Asker, Channel, Inbox, Outbox, Peers, Runtime, To, watch};
+use hollowmere_protocol::{Founding, Tick, encode, keys::WitnessKey};
 use hollowmere_state::{Disk, Execute, Threads};
 use std::{sync::Arc, time::Duration};
 
@@ -133,6 +133,9 @@ async fn supervise(context: impl Runtime, config: Config, peers: Peers, outlets:
             let Role::Witness { key, outbox, inbox } = &config.role else {
                 return std::future::pending().await;
             };
+            // One that lost its disk waits to hear from everybody, if only that they vouch for nothing.
+            let report = encode(&message::Message::empty_report(&config.founding));
+            outbox.send(To::All, Channel::Attestations, report.into());
             let context = context.child("stand_by");
             hollowmere_ordering::stand_by(context, &config.founding, key, (&**outbox, inbox)).await
         };

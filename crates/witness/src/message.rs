@@ -1,7 +1,7 @@
 //! What witnesses say on [`Channel::Attestations`](hollowmere_network::Channel::Attestations).
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use hollowmere_protocol::{Attestation, Certificate, Hash, Tick};
+use hollowmere_protocol::{Attestation, Certificate, Certified, Founding, Hash, Tick};
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum Message {
@@ -22,6 +22,14 @@ pub enum Message {
         start: u64,
         attestations: Vec<Attestation>,
     },
+}
+
+impl Message {
+    /// It claims no tick, as an empty disk would.
+    pub fn empty_report(founding: &Founding) -> Self {
+        let saved = Box::new(Certified::of_founding(founding).certificate().clone());
+        Self::Report { saved, whole: false, previews: Vec::new(), attestations: Vec::new() }
+    }
 }
 
 /// "With these inputs I get this hash." It is not signed, so it can be taken back, and can never
