@@ -83,6 +83,14 @@ last, so a seed's earlier faults are drawn as before. A run that is stuck in a s
 | `5667d09` | the second half of `writes_fail` alone, from an edited copy; no report is kept | **failed**: 19 again |
 | `5eb104f` | full, seeds 1, 2, 678908 and 655681, the last two drawn at random; none repeated | all passed; the slowest tick with a healthy quorum took 0.72 s |
 | `5eb104f` | short | passed |
+| `fcacf59` | full, seeds 1, 2 and 291058, the last drawn at random; none repeated | all passed; the slowest ticks with a healthy quorum took 0.41, 0.25 and 1.59 s. The cause of the last is not known |
+| `fcacf59` | full, seed 686153, drawn at random | **no verdict**: stopped for lack of time while its record was being judged |
+
+A fourth auditor, who had not read the program either, made the pass on `fcacf59`, changed no check, and read the third's additions. None weakens
+an older check: a stuck story always fails `recovers`. Two of the new checks have blind spots, found by reading:
+
+- `keeps_talking` takes the longest gap in the whole record for a stall of the audit itself, and subtracts it. That can excuse all nodes falling silent together.
+- `greets` and `keeps_talking` see only connections that got a frame, so neither catches a hello that is never answered.
 
 ## Choices
 
