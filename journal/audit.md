@@ -27,6 +27,8 @@ Its reports, the failing ones too, are in `audit/reports/`.
 | 17 | before `d75195c` | Ticks came up to 5.1 s late with a bare quorum, two of whom had started together. Ordering went on and signing did not, so we infer that those two had no link. The p2p library refuses a peer that it dialled in the last 500 ms, and both keep dialling: in 300 simulated starts a link took up to 4.5 s. Now the later of two dials only at its start and every 4 s, and it is 1.65 s at most. A shorter wait would help on loopback only: over long links the dial itself takes as long | `every_disk_harmed_in_turn`; seed 5, in a developer's run |
 | 18 | `5667d09` | The last witness moved to an address that nobody knew. It took 15.2 s to sign again, and when it had to carry the quorum two ticks came up to 0.7 s late. We infer that the fix for 17 let it dial one peer every 4 s. Fixed by `db6a172`, with dialling in turns of 1 s | `first_and_last_move_house` |
 | 19 | `5667d09` | Writes failed for 3 s. A witness and a follower then repeated the old error for 90 s, until killed, although the disk worked. Nothing was lost. Since `db6a172` the program then runs itself anew | `writes_fail` |
+| 20 | `fcacf59`, `4d310d7` | **Open.** A witness's files were overwritten in spots while it ran. It went on, and was killed 13 s later (in the other run, stopped after 24 s). Started alone, its disk ended one tick before the last that it had shown. In the end every node had that tick. We infer that it went on writing to files that the damage had made unreadable: both starts found a history file with a broken header. If so, it is unsettled whether the program or the check asks the wrong thing of a damaged disk | `every_disk_harmed_in_turn`, then a kill or a stop; seeds 686153 and 1 |
+| 21 | `4d310d7` | **Open.** Writes failed for 3.5 s. A witness started again from its disk three times, the last just as the disk worked again. It logged `CatchingUp`, then nothing for 90 s, and never got ready, against `docs/operating.md`. A new process signed in 3 s. The world went on, and nothing was lost. The cause is not known | `writes_fail`; seed 2 |
 
 Finding 1 was a wrong sentence: the certificate and the inputs are on disk, in other files. The check was replaced by one of the corrected
 sentence: a copy of such a disk, started with every peer dead, must write the tick's record. At first it asked less of a follower, which might lack that one tick; a review undid that, and followers now write first.
@@ -84,13 +86,18 @@ last, so a seed's earlier faults are drawn as before. A run that is stuck in a s
 | `5eb104f` | full, seeds 1, 2, 678908 and 655681, the last two drawn at random; none repeated | all passed; the slowest tick with a healthy quorum took 0.72 s |
 | `5eb104f` | short | passed |
 | `fcacf59` | full, seeds 1, 2 and 291058, the last drawn at random; none repeated | all passed; the slowest ticks with a healthy quorum took 0.41, 0.25 and 1.59 s. The cause of the last is not known |
-| `fcacf59` | full, seed 686153, drawn at random | **no verdict**: stopped for lack of time while its record was being judged |
+| `fcacf59` | full, seed 686153, drawn at random | **failed** `never_lost`: finding 20. It was stopped for lack of time, and its record was judged afterwards |
+| `4d310d7` | full, seed 1 | **failed** `never_lost`: finding 20 |
+| `4d310d7` | full, seed 2 | **failed** `recovers`: finding 21. The second half of `writes_fail` was not reached |
+| `4d310d7` | full, seeds 459195 and 225081, drawn at random | both passed; the slowest ticks with a healthy quorum took 1.14 and 0.86 s |
 
 A fourth auditor, who had not read the program either, made the pass on `fcacf59`, changed no check, and read the third's additions. None weakens
 an older check: a stuck story always fails `recovers`. Two of the new checks have blind spots, found by reading:
 
 - `keeps_talking` takes the longest gap in the whole record for a stall of the audit itself, and subtracts it. That can excuse all nodes falling silent together.
 - `greets` and `keeps_talking` see only connections that got a frame, so neither catches a hello that is never answered.
+
+A fifth, who had not read the program either, made the pass on `4d310d7`, changed no check and repeated no run.
 
 ## Choices
 
