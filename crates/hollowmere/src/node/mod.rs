@@ -8,6 +8,7 @@ pub mod afresh;
 pub mod config;
 pub mod folder;
 pub mod key_file;
+mod padding;
 
 use std::{
     net::{SocketAddr, TcpListener},
@@ -86,6 +87,7 @@ impl Node {
         // Check both before labelling either, or a refused start would mislabel the empty one.
         labels.iter().try_for_each(|(folder, label)| folder.check(label))?;
         labels.iter().for_each(|(folder, label)| folder.claim(label));
+        padding::clear(&log.files());
         raise_open_files_limit();
         Ok(Self { config, founding, identity, addresses, log, state })
     }
