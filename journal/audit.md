@@ -29,6 +29,7 @@ Its reports, the failing ones too, are in `audit/reports/`.
 | 19 | `5667d09` | Writes failed for 3 s. A witness and a follower then repeated the old error for 90 s, until killed, although the disk worked. Nothing was lost. Since `db6a172` the program then runs itself anew | `writes_fail` |
 | 20 | `fcacf59`, `4d310d7` | **Open.** A witness's files were overwritten in spots while it ran. It went on, and was killed 13 s later (in the other run, stopped after 24 s). Started alone, its disk ended one tick before the last that it had shown. In the end every node had that tick. We infer that it went on writing to files that the damage had made unreadable: both starts found a history file with a broken header. If so, it is unsettled whether the program or the check asks the wrong thing of a damaged disk | `every_disk_harmed_in_turn`, then a kill or a stop; seeds 686153 and 1 |
 | 21 | `4d310d7` | **Open.** Writes failed for 3.5 s. A witness started again from its disk three times, the last just as the disk worked again. It logged `CatchingUp`, then nothing for 90 s, and never got ready, against `docs/operating.md`. A new process signed in 3 s. The world went on, and nothing was lost. The cause is not known | `writes_fail`; seed 2 |
+| 22 | `a8f428e` | **Open.** Seven ticks came late, the worst by 5.9 s. A witness had moved house 2 s before, and two others were killed, so it had to carry the quorum. All five logged `NoQuorum`, replaced four leaders, and went on by themselves. The cause is not known. Four runs shared the machine, at a load of about 18 on 32 cores | `first_and_last_move_house`; seed 1 |
 
 Finding 1 was a wrong sentence: the certificate and the inputs are on disk, in other files. The check was replaced by one of the corrected
 sentence: a copy of such a disk, started with every peer dead, must write the tick's record. At first it asked less of a follower, which might lack that one tick; a review undid that, and followers now write first.
@@ -90,6 +91,9 @@ last, so a seed's earlier faults are drawn as before. A run that is stuck in a s
 | `4d310d7` | full, seed 1 | **failed** `never_lost`: finding 20 |
 | `4d310d7` | full, seed 2 | **failed** `recovers`: finding 21. The second half of `writes_fail` was not reached |
 | `4d310d7` | full, seeds 459195 and 225081, drawn at random | both passed; the slowest ticks with a healthy quorum took 1.14 and 0.86 s |
+| `a8f428e` | full, seed 686153 | **failed** `never_lost`: finding 20 again. A witness was stopped 27 s after its files were overwritten in spots. It had shown tick 357; started alone, it mended a file's header, but its disk ended at 353. In the end every node had all ticks |
+| `a8f428e` | full, seed 1 | **failed** `on_time`: finding 22 |
+| `a8f428e` | full, seeds 2 and 547989, the last drawn at random | both passed; the slowest ticks with a healthy quorum took 0.44 and 0.55 s |
 
 A fourth auditor, who had not read the program either, made the pass on `fcacf59`, changed no check, and read the third's additions. None weakens
 an older check: a stuck story always fails `recovers`. Two of the new checks have blind spots, found by reading:
@@ -98,6 +102,7 @@ an older check: a stuck story always fails `recovers`. Two of the new checks hav
 - `greets` and `keeps_talking` see only connections that got a frame, so neither catches a hello that is never answered.
 
 A fifth, who had not read the program either, made the pass on `4d310d7`, changed no check and repeated no run.
+A sixth did the same on `a8f428e`, with the four runs at once. Finding 21 showed in none of them.
 
 ## Choices
 
