@@ -30,6 +30,7 @@ named beside it, and [bench/](../bench/README.md) has the present ones. Where a 
 | [followers](followers.md) | How are more players served without more votes? |
 | [floods](floods.md) | What can 21 cheats make the rest do? |
 | [half-a-core](half-a-core.md) | How do 64 witnesses fit on one machine? |
+| [full-size](full-size.md) | What holds on 64 machines, and what gives way first? |
 | **How we know** | |
 | [checker](checker.md) | How do bots and a checker avoid flattering us? |
 | [fault-injection](fault-injection.md) | How are real processes broken, with no switch in what ships? |

@@ -157,6 +157,13 @@ Now a tick comes within reach only once, and claimants who bring nothing for 3 s
 | 730000..790000, 500 ms or more | after the fix for 700541 | 1,507 | 2: 739199, 760122 | 8 |
 | 810000..870000, 500 ms or more | 7f93c43 | 1,540 | 0 | 11 |
 
+### Seeds 900000 and up
+
+| Seed | Seen | Cause | Fix |
+| --- | --- | --- | --- |
+| 902816 | A tick of 2,262 ms with a bare quorum, at 5eb104f | A lost packet ended a term. The new leader alone held nine batches of a dead witness's lane, and named them. Voters needed two fetches, and that term ended too. | A silent owner's batches are named only once over a third hold them (fcacf59). |
+| 923217 | A halt of 35 s, at fcacf59 | Two rolled-back witnesses needed word from everybody. Two with full disks answered their roll calls, but never reported how far they had come. | Between its tries, such a witness reports, and claims no tick (4d310d7). |
+
 ## Still open
 
 - Cheats that claim a batch to the voters and deny it to the leader could bring about 406343 on purpose, while its lane is on probation. None of our cheats does this.
