@@ -27,8 +27,8 @@ Its reports, the failing ones too, are in `audit/reports/`.
 | 17 | before `d75195c` | Ticks came up to 5.1 s late with a bare quorum, two of whom had started together. Ordering went on and signing did not, so we infer that those two had no link. The p2p library refuses a peer that it dialled in the last 500 ms, and both keep dialling: in 300 simulated starts a link took up to 4.5 s. Now the later of two dials only at its start and every 4 s, and it is 1.65 s at most. A shorter wait would help on loopback only: over long links the dial itself takes as long | `every_disk_harmed_in_turn`; seed 5, in a developer's run |
 | 18 | `5667d09` | The last witness moved to an address that nobody knew. It took 15.2 s to sign again, and when it had to carry the quorum two ticks came up to 0.7 s late. We infer that the fix for 17 let it dial one peer every 4 s. Fixed by `db6a172`, with dialling in turns of 1 s | `first_and_last_move_house` |
 | 19 | `5667d09` | Writes failed for 3 s. A witness and a follower then repeated the old error for 90 s, until killed, although the disk worked. Nothing was lost. Since `db6a172` the program then runs itself anew | `writes_fail` |
-| 20 | `fcacf59`, `4d310d7` | **Open.** A witness's files were overwritten in spots while it ran. It went on, and was killed 13 s later (in the other run, stopped after 24 s). Started alone, its disk ended one tick before the last that it had shown. In the end every node had that tick. We infer that it went on writing to files that the damage had made unreadable: both starts found a history file with a broken header. If so, it is unsettled whether the program or the check asks the wrong thing of a damaged disk | `every_disk_harmed_in_turn`, then a kill or a stop; seeds 686153 and 1 |
-| 21 | `4d310d7` | **Open.** Writes failed for 3.5 s. A witness started again from its disk three times, the last just as the disk worked again. It logged `CatchingUp`, then nothing for 90 s, and never got ready, against `docs/operating.md`. A new process signed in 3 s. The world went on, and nothing was lost. The cause is not known | `writes_fail`; seed 2 |
+| 20 | `fcacf59`, `4d310d7`, `a8f428e` | **Open.** A witness's files were overwritten in spots while it ran. It went on, and was killed 13 s later (in the other run, stopped after 24 s). Started alone, its disk ended one tick before the last that it had shown. In the end every node had that tick. We infer that it went on writing to files that the damage had made unreadable: both starts found a history file with a broken header. If so, it is unsettled whether the program or the check asks the wrong thing of a damaged disk. `a8f428e` clears rot from the padding of those headers, which was a real loss. **That was not the cause, or not all of it:** on it a disk ended four ticks short. The next guess is a damaged page, which a witness cannot mend alone | `every_disk_harmed_in_turn`, then a kill or a stop; seeds 686153 and 1 |
+| 21 | `4d310d7` | **Worked round, not understood.** Writes failed for 3.5 s. A witness started again from its disk three times, the last just as the disk worked again. It logged `CatchingUp`, then nothing for 90 s, and never got ready, against `docs/operating.md`. A new process signed in 3 s. The world went on, and nothing was lost. The cause is not known; its ordering never began. Since `a8f428e` a recovery that stands still for 4 s starts the program afresh. Only a unit test has seen that, since the hang did not recur | `writes_fail`; seed 2 |
 | 22 | `a8f428e` | **Open.** Seven ticks came late, the worst by 5.9 s. A witness had moved house 2 s before, and two others were killed, so it had to carry the quorum. All five logged `NoQuorum`, replaced four leaders, and went on by themselves. The cause is not known. Four runs shared the machine, at a load of about 18 on 32 cores | `first_and_last_move_house`; seed 1 |
 
 Finding 1 was a wrong sentence: the certificate and the inputs are on disk, in other files. The check was replaced by one of the corrected
