@@ -78,6 +78,11 @@ impl Handle {
         Status { download, ..self.status.borrow().clone() }
     }
 
+    /// Without the progress of a download.
+    pub fn watch_status(&self) -> watch::Receiver<Status> {
+        self.status.clone()
+    }
+
     /// Puts an action into this witness's lane. That is no promise: only a receipt is.
     pub fn submit(&self, action: CheckedAction) -> Result<(), Busy> {
         self.door.submit(action)

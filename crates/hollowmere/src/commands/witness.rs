@@ -36,7 +36,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             None => start_follower(&context, node)?,
         };
         tokio::select! {
-            error = afresh::when_stuck(node, handle.clone()) => {
+            error = afresh::when_stuck(node, handle.watch_status()) => {
                 Err(error).context("cannot start afresh after a disk error")
             }
             stopped = node.serve(handle.clone(), Arc::new(handle)) => stopped,

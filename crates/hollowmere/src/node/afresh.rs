@@ -3,63 +3,61 @@
 
 use std::{
     env,
-    fs::{self, File},
+    fs::File,
+    future::pending,
     io::{self, Write},
     os::unix::process::CommandExt,
     path::{Path, PathBuf},
     process::Command,
-    time::Duration,
 };
 
-use hollowmere_witness::{Handle, Phase, Status};
+use hollowmere_network::watch;
+use hollowmere_witness::{Phase, Status};
 
-use super::Node;
+use super::{Node, folder::files_under};
 
 /// The first may still be the fault of a disk that has only just recovered.
 const FAILURES_ON_GOOD_DISKS_MAX: u32 = 2;
-const LOOK_EVERY: Duration = Duration::from_millis(100);
-/// A start after an error can also hang, and say nothing. So many looks without progress are a failure.
-const STILL_LOOKS_MAX: u32 = 20;
-
-#[derive(Default)]
-struct Watch {
-    last: Status,
-    /// From an error until the witness is back.
-    is_recovering: bool,
-    still_looks: u32,
-}
-
-impl Watch {
-    fn poll_failed(&mut self, status: &Status) -> bool {
-        let last = std::mem::replace(&mut self.last, status.clone());
-        let has_restarted = status.restarts != last.restarts;
-        let is_back = matches!(status.phase, Phase::Signing | Phase::Following);
-        self.is_recovering = has_restarted || self.is_recovering && !is_back;
-        let is_still = status.phase == Phase::CatchingUp && status.saved == last.saved;
-        self.still_looks = if self.is_recovering && is_still { self.still_looks + 1 } else { 0 };
-        has_restarted || self.still_looks > 0 && self.still_looks.is_multiple_of(STILL_LOOKS_MAX)
-    }
-}
 
 /// Replaces this process when that is needed, keeping its id. Returns only if it could not.
-pub async fn when_stuck(node: &Node, handle: Handle) -> io::Error {
-    let (mut watch, mut failures) = (Watch::default(), 0);
-    while failures < FAILURES_ON_GOOD_DISKS_MAX {
-        tokio::time::sleep(LOOK_EVERY).await;
-        if watch.poll_failed(&handle.status()) {
-            let folders = [node.config.log_folder.clone(), node.config.state_folder.clone()];
-            let probe = move || folders.iter().try_for_each(|folder| try_a_write(folder));
-            let works = matches!(tokio::task::spawn_blocking(probe).await, Ok(Ok(())));
-            failures = if works { failures + 1 } else { 0 };
-        }
+pub async fn when_stuck(node: &Node, status: watch::Receiver<Status>) -> io::Error {
+    let disks_work = async || {
+        let folders = [node.config.log_folder.clone(), node.config.state_folder.clone()];
+        let probe = move || folders.iter().try_for_each(|folder| try_a_write(folder));
+        matches!(tokio::task::spawn_blocking(probe).await, Ok(Ok(())))
+    };
+    if until_stuck(status, disks_work).await.is_err() {
+        // The witness has ended, and that ends the process.
+        return pending().await;
     }
     tracing::warn!("the disks take writes again: starting the program afresh");
-    forget_cached(&node.log.files());
+    files_under(&node.log.files()).iter().for_each(|file| drop(forget_cached(file)));
     let mut arguments = env::args_os();
     let name = PathBuf::from(arguments.next().unwrap_or_default());
     // An upgrade may have replaced the file that is running.
     let program = env::current_exe().ok().filter(|path| path.exists()).unwrap_or(name);
     Command::new(program).args(arguments).exec()
+}
+
+async fn until_stuck(
+    mut status: watch::Receiver<Status>,
+    mut disks_work: impl AsyncFnMut() -> bool,
+) -> Result<(), watch::Closed> {
+    let (mut restarts, mut failures) = (0, 0);
+    while failures < FAILURES_ON_GOOD_DISKS_MAX {
+        status.changed().await?;
+        let (has_failed, is_back) = {
+            let status = status.borrow();
+            let has_failed = std::mem::replace(&mut restarts, status.restarts) != status.restarts;
+            (has_failed, matches!(status.phase, Phase::Signing | Phase::Following))
+        };
+        if has_failed {
+            failures = if disks_work().await { failures + 1 } else { 0 };
+        } else if is_back {
+            failures = 0;
+        }
+    }
+    Ok(())
 }
 
 fn try_a_write(folder: &Path) -> io::Result<()> {
@@ -69,37 +67,32 @@ fn try_a_write(folder: &Path) -> io::Result<()> {
 }
 
 /// After a failed sync, Linux may go on showing bytes that never reached the disk.
-fn forget_cached(path: &Path) {
-    if let Ok(entries) = fs::read_dir(path) {
-        entries.flatten().for_each(|entry| forget_cached(&entry.path()));
-    } else if let Ok(file) = File::open(path) {
-        let _ = file.sync_data();
-        #[cfg(target_os = "linux")]
-        let _ = rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed);
-    }
+fn forget_cached(path: &Path) -> io::Result<()> {
+    let file = File::open(path)?;
+    let synced = file.sync_data();
+    #[cfg(target_os = "linux")]
+    rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed)?;
+    synced
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use futures::FutureExt;
+    use std::{cell::Cell, pin::pin};
 
     #[test]
-    fn standing_still_is_a_failure_only_between_a_disk_error_and_being_back() {
-        let mut watch = Watch::default();
-        let mut failures = |restarts, phase: Phase, saved: fn(u64) -> u64| {
-            let status = |look| Status {
-                restarts,
-                phase: phase.clone(),
-                saved: saved(look),
-                ..Status::default()
-            };
-            (0..50).filter(|&look| watch.poll_failed(&status(look))).count()
+    fn only_failures_in_a_row_on_disks_that_work_need_a_new_process() {
+        let ((status, watched), disks_work) = (watch::channel(Status::default()), Cell::new(false));
+        let mut stuck = pin!(until_stuck(watched, async || disks_work.get()));
+        let mut is_stuck = |restarts, phase| {
+            status.send_replace(Status { restarts, phase, ..Status::default() });
+            stuck.as_mut().now_or_never().is_some()
         };
-        assert_eq!(failures(0, Phase::CatchingUp, |_| 0), 0, "it is only cut off");
-        assert_eq!(failures(1, Phase::Opening, |_| 0), 1, "a large state takes long to open");
-        assert_eq!(failures(1, Phase::CatchingUp, |look| look), 0);
-        assert_eq!(failures(1, Phase::CatchingUp, |_| 374), 2);
-        assert_eq!(failures(1, Phase::Signing, |_| 400), 0);
-        assert_eq!(failures(1, Phase::CatchingUp, |_| 400), 0);
+        assert!((1..=5).all(|restarts| !is_stuck(restarts, Phase::Opening)));
+        disks_work.set(true);
+        assert!(!is_stuck(6, Phase::Opening) && !is_stuck(6, Phase::Signing));
+        assert!(!is_stuck(7, Phase::Opening) && !is_stuck(7, Phase::CatchingUp));
+        assert!(is_stuck(8, Phase::Opening));
     }
 }

@@ -1,12 +1,9 @@
 //! The runtime refuses a whole file if one bit of its header's padding is set, and with it all that was
 //! synced there, even after the damage. Our entries have their own checksums, so we clear the padding.
 
-use std::{
-    fs::{self, File},
-    io,
-    os::unix::fs::FileExt,
-    path::Path,
-};
+use std::{fs::File, io, os::unix::fs::FileExt, path::Path};
+
+use super::folder::files_under;
 
 /// Names the layout for which the runtime promises never to change these two offsets.
 const MAGIC: &[u8] = b"CWIK";
@@ -15,10 +12,7 @@ const HEADER_BYTES: usize = 4096;
 
 /// For every file under `path`, before the runtime starts. One that cannot be mended counts as lost.
 pub fn clear(path: &Path) {
-    match fs::read_dir(path) {
-        Ok(entries) => entries.flatten().for_each(|entry| clear(&entry.path())),
-        Err(_) => drop(clear_in_file(path)),
-    }
+    files_under(path).iter().for_each(|file| drop(clear_in_file(file)));
 }
 
 fn clear_in_file(path: &Path) -> io::Result<()> {

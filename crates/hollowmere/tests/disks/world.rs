@@ -3,7 +3,7 @@
 use std::{
     fs,
     net::SocketAddr,
-    path::{Path, PathBuf},
+    path::PathBuf,
     process::{Child, Command, Stdio},
     sync::Arc,
     time::Duration,
@@ -12,7 +12,10 @@ use std::{
 use hollowmere::{
     admin::Report,
     dev::ReservedPort,
-    node::{folder::files_in, key_file},
+    node::{
+        folder::{files_in, files_under},
+        key_file,
+    },
 };
 use hollowmere_client::now_ms;
 use hollowmere_protocol::{Founding, FoundingRecord, Tick, testing::Committee};
@@ -202,13 +205,7 @@ impl Node {
 
     /// Every file under a folder in `data/`, by name.
     pub fn files(&self, folder: &str) -> Vec<PathBuf> {
-        fn under(path: &Path) -> Vec<PathBuf> {
-            let Ok(entries) = path.read_dir() else {
-                return Vec::from_iter(path.is_file().then(|| path.to_owned()));
-            };
-            entries.flatten().flat_map(|entry| under(&entry.path())).collect()
-        }
-        let mut files = under(&self.folder.join("data").join(folder));
+        let mut files = files_under(&self.folder.join("data").join(folder));
         files.sort();
         files
     }

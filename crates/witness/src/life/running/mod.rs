@@ -174,11 +174,11 @@ impl<E: Runtime> Running<'_, E> {
             let event = select! {
                 event = synced.recv() => event,
                 result = or_never(working) => result.transpose()?,
-                _ = self.life.agenda.changed() => {
+                () = changed(&mut self.life.agenda) => {
                     self.agenda = self.life.agenda.borrow_and_update().clone();
                     None
                 },
-                _ = or_never((!self.withheld.is_empty()).then(|| self.kept.changed())) => {
+                () = or_never((!self.withheld.is_empty()).then(|| changed(&mut self.kept))) => {
                     self.show();
                     None
                 },
@@ -230,6 +230,13 @@ impl<E: Runtime> Running<'_, E> {
 
 fn since_boundary(founding: &Founding, tick: Tick, now: Millis) -> i64 {
     now.wrapping_sub(founding.boundary_ms(tick)) as i64
+}
+
+/// A sender that is gone has failed, and its error ends this life, but only once this task yields.
+async fn changed<T>(watch: &mut watch::Receiver<T>) {
+    if watch.changed().await.is_err() {
+        pending().await
+    }
 }
 
 async fn or_never<F: Future>(future: Option<F>) -> F::Output {

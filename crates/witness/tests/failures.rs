@@ -1,0 +1,66 @@
+//! A part of a witness fails on one thread while another is at work. The simulator has only one.
+
+use bytes::Bytes;
+use commonware_runtime::{Runner, Supervisor, tokio as runtime};
+use hollowmere_history::Archive;
+use hollowmere_network::{Channel, Inbox, Outbox, To};
+use hollowmere_protocol::testing::Committee;
+use hollowmere_state::{self as state, MemoryDisk, Threads, testing::Town};
+use hollowmere_witness::{Config, Role};
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::SeqCst},
+        mpsc,
+    },
+    thread,
+    time::{Duration, SystemTime},
+};
+
+/// Holds the witness's loop in its first report, until ordering has failed in a send of its own.
+#[derive(Default)]
+struct Trap {
+    is_holding: AtomicBool,
+    has_sprung: AtomicBool,
+}
+
+impl Outbox for Trap {
+    fn send(&self, _: To, channel: Channel, _: Bytes) {
+        if channel == Channel::Attestations && !self.is_holding.swap(true, SeqCst) {
+            tokio::task::block_in_place(|| {
+                while !self.has_sprung.load(SeqCst) {
+                    thread::sleep(Duration::from_millis(10));
+                }
+                // Time for the panic to unwind.
+                thread::sleep(Duration::from_millis(500));
+            });
+        } else if channel == Channel::Cuts && self.is_holding.load(SeqCst) {
+            assert!(self.has_sprung.swap(true, SeqCst), "ordering fails, as it should here");
+        }
+    }
+}
+
+#[test]
+fn a_witness_starts_again_if_ordering_fails_while_its_loop_is_at_work() {
+    let (params, disk) = (Town::params(100, 1), Arc::new(MemoryDisk::default()));
+    let roots = state::found(&params, Some(disk.clone()), &Threads::ONE, |_, _| ()).unwrap();
+    let now_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
+    let Committee { founding, keys } = Committee::new(4, now_ms, params, roots);
+    let (key, outbox, inbox) = (keys[0].clone(), Arc::new(Trap::default()), Inbox::new(4));
+    let role = Role::Witness { key, outbox, inbox };
+    let config = Config::new(founding, role, disk, Archive::memory(), Threads::ONE);
+
+    let log = tempfile::tempdir().unwrap();
+    let settings = runtime::Config::new().with_storage_directory(log.path());
+    let (sender, restarted) = mpsc::channel();
+    // A runtime with a task that never yields would not end, and neither would the test.
+    thread::spawn(move || {
+        runtime::Runner::new(settings.with_catch_panics(true)).start(|context| async move {
+            let mut status =
+                hollowmere_witness::start(context.child("node"), config).watch_status();
+            status.wait_for(|status| status.restarts > 0).await.unwrap();
+        });
+        sender.send(())
+    });
+    restarted.recv_timeout(Duration::from_secs(30)).expect("it hangs");
+}
