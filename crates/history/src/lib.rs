@@ -22,14 +22,17 @@ mod serve;
 pub use archive::{Archive, ArchiveError};
 pub use fetch::{Fetch, newest_of};
 pub use plain::{ReadError, Reader, Writer, read_log};
+pub use segment::Draft;
 
 use archive::Shelf;
 use bytes::Bytes;
 use cache::Cache;
 use commonware_runtime::{Clock, Spawner, Storage};
 use hollowmere_network::{Peers, watch};
-use hollowmere_protocol::{Certified, Founding, Inputs, Receipts, Tick, TickRecord, decode};
-use log::{Log, Stage};
+use hollowmere_protocol::{
+    Certificate, Certified, Founding, Inputs, Receipts, Tick, TickRecord, decode,
+};
+use log::{Log, Stage, Write};
 use mend::Survey;
 use runtime::{Disk, Partition, Runtime};
 use segment::{Frame, Span};
@@ -111,7 +114,7 @@ impl Status {
 #[derive(Clone)]
 pub struct History {
     shared: Arc<Shared>,
-    appends: mpsc::UnboundedSender<log::Append>,
+    writes: mpsc::UnboundedSender<Write>,
 }
 
 struct Shared {
@@ -158,11 +161,11 @@ impl History {
             receipts: Mutex::new(Cache::new(config.receipts_cache_bytes)),
             config,
         });
-        let (appends, receiver) = mpsc::unbounded_channel();
-        let writer = log::Writer { shared: shared.clone(), appends: receiver };
+        let (writes, receiver) = mpsc::unbounded_channel();
+        let writer = log::Writer { shared: shared.clone(), writes: receiver };
         shared.runtime.spawn("write", writer.run(number, file));
         shared.runtime.spawn("seal", seal::run(shared.clone()));
-        Ok(Self { shared, appends })
+        Ok(Self { shared, writes })
     }
 
     /// Starts filling holes and scrubbing. Call it once.
@@ -177,8 +180,23 @@ impl History {
         &self,
         record: Arc<TickRecord>,
     ) -> impl Future<Output = Result<(), DiskError>> + Send + use<> {
+        self.append_draft(Draft::new(&record.inputs, &record.outcomes), record.certificate.clone())
+    }
+
+    /// Writes most of what will probably be appended next, so that little is left to wait for then.
+    /// Until that append the bytes count for nothing, and any other append replaces them.
+    pub fn write_ahead(&self, draft: Draft) {
+        let _ = self.writes.send(Write::Ahead(draft));
+    }
+
+    /// Like [`Self::append`], for a record that is in two parts.
+    pub fn append_draft(
+        &self,
+        draft: Draft,
+        certificate: Certificate,
+    ) -> impl Future<Output = Result<(), DiskError>> + Send + use<> {
         let (done, result) = oneshot::channel();
-        let _ = self.appends.send((record, done));
+        let _ = self.writes.send(Write::Append { draft, certificate: certificate.into(), done });
         async { result.await.unwrap_or(Err(commonware_runtime::Error::Closed.into())) }
     }
 

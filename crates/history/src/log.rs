@@ -1,13 +1,13 @@
 //! The newest history, in files of frames on the witness's own disk.
 //!
 //! A file is written by one run only. So a torn tail is never written over or cut off: it is
-//! damage like any other, which [`segment::scan`] steps over.
+//! damage like any other, which [`segment::scan`] steps over. A draft that never got its head is such a tail.
 
 use crate::runtime::{Disk, File};
-use crate::segment::{self, Frame, SEGMENT_BYTES_MAX};
+use crate::segment::{self, Draft, SEGMENT_BYTES_MAX};
 use crate::{DiskError, Shared};
 use commonware_runtime::Error;
-use hollowmere_protocol::{Founding, Tick, TickRecord};
+use hollowmere_protocol::{Certificate, Founding, Tick};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use tokio::sync::{mpsc, oneshot};
@@ -16,7 +16,12 @@ use tokio::sync::{mpsc, oneshot};
 const FILE_TICKS_MAX: usize = 1_000;
 const ARCHIVED_FILES_MAX: usize = 16;
 
-pub(crate) type Append = (Arc<TickRecord>, oneshot::Sender<Result<(), DiskError>>);
+pub(crate) enum Write {
+    Ahead(Draft),
+    Append { draft: Draft, certificate: Box<Certificate>, done: Done },
+}
+
+type Done = oneshot::Sender<Result<(), DiskError>>;
 
 #[derive(Default)]
 pub(crate) struct Log {
@@ -134,7 +139,7 @@ impl Log {
 /// not keep the next run from opening them.
 pub(crate) struct Writer {
     pub shared: Arc<Shared>,
-    pub appends: mpsc::UnboundedReceiver<Append>,
+    pub writes: mpsc::UnboundedReceiver<Write>,
 }
 
 impl Drop for Writer {
@@ -156,8 +161,10 @@ impl Writer {
                 Err(error) => break error,
             }
         };
-        while let Some((_, done)) = self.appends.recv().await {
-            let _ = done.send(Err(error.clone()));
+        while let Some(write) = self.writes.recv().await {
+            if let Write::Append { done, .. } = write {
+                let _ = done.send(Err(error.clone()));
+            }
         }
     }
 
@@ -166,30 +173,37 @@ impl Writer {
         let entry = |bytes, stage| LogFile { file: file.clone(), bytes, stage };
         let is_full =
             |bytes, ticks| bytes >= shared.config.segment_bytes || ticks >= FILE_TICKS_MAX;
-        let (mut length, mut ticks) = (0, 0);
+        let head_bytes = Draft::head_bytes(&shared.config.founding);
+        let mut tail = Tail { file: file.clone(), head_bytes, ahead: None };
+        let (mut length, mut ticks, mut next) = (0, 0, None);
         while !is_full(length, ticks) {
-            let mut next = Some(self.appends.recv().await.ok_or(Error::Closed)?);
-            let (mut bytes, mut places, mut waiting) = (Vec::new(), Vec::new(), Vec::new());
+            if next.is_none() {
+                next = Some(self.writes.recv().await.ok_or(Error::Closed)?);
+            }
+            if let Some(Write::Ahead(draft)) = next.take_if(|it| matches!(it, Write::Ahead(_))) {
+                tail.write_ahead(length, draft).await?;
+                continue;
+            }
+            let (mut frames, mut places, mut waiting) = (Vec::new(), Vec::new(), Vec::new());
+            let start = length;
             // One sync serves all that is waiting.
-            while let Some((record, done)) = next.take() {
+            while let Some(Write::Append { draft, certificate, done }) =
+                next.take_if(|it| matches!(it, Write::Append { .. }))
+            {
                 waiting.push(done);
-                if record.tick() > 0 && !shared.log().places.contains_key(&record.tick()) {
-                    let frame = Frame::new(&record);
-                    let offset = (length + bytes.len()) as u64;
-                    let place = Place { file: number, offset, length: frame.bytes.len() };
-                    places.push((frame.tick, place));
-                    bytes.extend_from_slice(&frame.bytes);
+                let tick = certificate.header.tick;
+                if tick > 0 && !shared.log().places.contains_key(&tick) {
+                    let (head, offset) = (draft.head(&certificate), length as u64);
+                    let place = Place { file: number, offset, length: head.len() + draft.0.len() };
+                    (length, ticks) = (length + place.length, ticks + 1);
+                    places.push((tick, place));
+                    frames.push((head, draft));
                 }
-                if !is_full(length + bytes.len(), ticks + places.len()) {
-                    next = self.appends.try_recv().ok();
+                if !is_full(length, ticks) {
+                    next = self.writes.try_recv().ok();
                 }
             }
-            let mut result = Ok(());
-            if !places.is_empty() {
-                let offset = length as u64;
-                (length, ticks) = (length + bytes.len(), ticks + places.len());
-                result = file.write_and_sync(offset, bytes).await.map_err(DiskError::from);
-            }
+            let result = tail.append(start, &frames).await.map_err(DiskError::from);
             if result.is_ok() {
                 let mut log = shared.log();
                 log.files.insert(number, entry(length as u64, Stage::Open));
@@ -202,5 +216,46 @@ impl Writer {
         shared.log().files.insert(number, entry(length as u64, Stage::Full));
         shared.file_filled.notify_one();
         Ok(())
+    }
+}
+
+/// The end of the open file, where a draft may lie behind room for its head.
+struct Tail {
+    file: Arc<dyn File>,
+    head_bytes: usize,
+    ahead: Option<Draft>,
+}
+
+impl Tail {
+    async fn write_ahead(&mut self, offset: usize, draft: Draft) -> Result<(), Error> {
+        self.write_over(offset, &[(vec![0; self.head_bytes], draft.clone())]).await?;
+        self.ahead = Some(draft);
+        Ok(())
+    }
+
+    async fn append(&mut self, offset: usize, frames: &[(Vec<u8>, Draft)]) -> Result<(), Error> {
+        match (frames, &self.ahead) {
+            ([], _) => Ok(()),
+            ([(head, draft)], Some(ahead))
+                if head.len() == self.head_bytes && draft.0 == ahead.0 =>
+            {
+                self.ahead = None;
+                self.file.write_and_sync(offset as u64, head.clone()).await
+            }
+            _ => self.write_over(offset, frames).await,
+        }
+    }
+
+    /// Blanks the rest of a longer draft, or bytes that a player chose would lie where a frame may start.
+    async fn write_over(
+        &mut self,
+        offset: usize,
+        frames: &[(Vec<u8>, Draft)],
+    ) -> Result<(), Error> {
+        let parts = frames.iter().flat_map(|(head, draft)| [&head[..], &draft.0[..]]);
+        let mut bytes = Vec::from_iter(parts).concat();
+        let drafted = self.ahead.take().map_or(0, |ahead| self.head_bytes + ahead.0.len());
+        bytes.resize(drafted.max(bytes.len()), 0);
+        self.file.write_and_sync(offset as u64, bytes).await
     }
 }

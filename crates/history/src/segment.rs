@@ -3,7 +3,9 @@
 //! A checksum only finds accidents, cheaply. Whoever relies on a record checks its certificate.
 
 use bytes::Bytes;
-use hollowmere_protocol::{Certificate, Domain, Founding, Hash, Tick, TickRecord, decode, encode};
+use hollowmere_protocol::{
+    Certificate, Domain, Founding, Hash, Inputs, Tick, TickRecord, decode, encode,
+};
 use std::ops::Range;
 
 const FRAME: Domain = Domain::named("hollowmere/frame");
@@ -24,11 +26,33 @@ pub(crate) struct Frame {
     pub bytes: Bytes,
 }
 
+/// A record's inputs and outcomes, encoded: all of it that is known before its certificate.
+#[derive(Clone)]
+pub struct Draft(pub(crate) Bytes);
+
+impl Draft {
+    pub fn new(inputs: &Inputs, outcomes: &[Option<Bytes>]) -> Self {
+        Self(encode(&(inputs, outcomes)).into())
+    }
+
+    /// What comes before it in its frame.
+    pub(crate) fn head(&self, certificate: &Certificate) -> Vec<u8> {
+        let certificate = encode(certificate);
+        let length = ((certificate.len() + self.0.len()) as u32).to_le_bytes();
+        let checksum = FRAME.hasher().update(&certificate).update(&self.0).finalize();
+        [&length, &checksum.as_bytes()[..16], &certificate].concat()
+    }
+
+    /// The same for every tick of a world.
+    pub(crate) fn head_bytes(founding: &Founding) -> usize {
+        FRAME_HEAD_BYTES + encode(&Certificate::of_founding(founding)).len()
+    }
+}
+
 impl Frame {
     pub fn new(record: &TickRecord) -> Self {
-        let body = encode(record);
-        let length = (body.len() as u32).to_le_bytes();
-        let bytes = [&length, &FRAME.hash(&body).0[..16], &body].concat();
+        let draft = Draft::new(&record.inputs, &record.outcomes);
+        let bytes = [&draft.head(&record.certificate), &draft.0[..]].concat();
         Self { tick: record.tick(), bytes: bytes.into() }
     }
 

@@ -20,8 +20,8 @@ const CHECKSUM: Domain = Domain::named("hollowmere/log");
 const HEAD_BYTES: usize = 12;
 /// This much is written without being asked, which keeps the sync before a vote small.
 const UNWRITTEN_BYTES_MAX: usize = 96 << 10;
-/// After so many bad entries in a row, what follows is no longer searched for a flipped length.
-const MISSES_MAX: usize = 32;
+/// After damage, the search for a foothold tries no longer entries, which keeps it linear.
+const FOOTHOLD_BYTES_MAX: usize = 4 << 10;
 
 pub type Segment = u64;
 
@@ -227,21 +227,31 @@ fn checksum(segment: Segment, offset: usize, body: &[u8]) -> u64 {
     hasher.finalize().as_slice().get_u64_le()
 }
 
-fn good_entries(segment: Segment, mut bytes: Bytes) -> Vec<Bytes> {
-    let (mut entries, mut offset, mut misses) = (Vec::new(), 0, 0);
-    while let (Ok(length), Ok(stored)) = (bytes.try_get_u32_le(), bytes.try_get_u64_le()) {
-        let fits = |length: &usize| {
-            bytes.get(..*length).is_some_and(|body| checksum(segment, offset, body) == stored)
-        };
-        // A bit that flips in a length would hide every later entry, also those still to be written.
-        // To search all through a run of zeros, or of a batch's bytes, would take time by the square.
-        let bit_count = if stored == 0 || misses >= MISSES_MAX { 0 } else { u32::BITS };
-        let flipped = (0..bit_count).map(|bit| length ^ 1 << bit);
-        let good = [length].into_iter().chain(flipped).map(|it| it as usize).find(fits);
-        let body = bytes.split_to(good.unwrap_or(length as usize).min(bytes.len()));
-        offset += HEAD_BYTES + body.len();
-        misses = if good.is_some() { 0 } else { misses + usize::from(stored != 0) };
-        entries.extend(good.map(|_| body));
+/// Damage must not hide the entries behind it: the writer knows nothing of it, and goes on there.
+fn good_entries(segment: Segment, bytes: Bytes) -> Vec<Bytes> {
+    let length_at = |offset: usize| Some(bytes.get(offset..)?.try_get_u32_le().ok()? as usize);
+    let body = |offset: usize, length: usize| {
+        let (head, body) = bytes.get(offset..)?.split_first_chunk::<HEAD_BYTES>()?;
+        let body = body.get(..length)?;
+        (checksum(segment, offset, body).to_le_bytes() == head[4..]).then(|| bytes.slice_ref(body))
+    };
+    let starts_entry = |offset, length_max| {
+        let length = length_at(offset).filter(|length| (1..=length_max).contains(length));
+        length.and_then(|length| body(offset, length)).is_some()
+    };
+    let (mut entries, mut offset) = (Vec::new(), 0);
+    while let Some(length) = length_at(offset) {
+        let flipped = (0..u32::BITS).map(|bit| length ^ 1 << bit);
+        if let Some(good) = [length].into_iter().chain(flipped).find_map(|it| body(offset, it)) {
+            offset += HEAD_BYTES + good.len();
+            entries.push(good);
+        } else if starts_entry(offset + HEAD_BYTES + length, usize::MAX) {
+            offset += HEAD_BYTES + length;
+        } else {
+            let foothold =
+                (offset + 1..bytes.len()).find(|&at| starts_entry(at, FOOTHOLD_BYTES_MAX));
+            offset = foothold.unwrap_or(bytes.len());
+        }
     }
     entries
 }
@@ -268,6 +278,22 @@ mod tests {
             let mut bytes = log.lock().chunks[0].1.clone();
             bytes[bit / 8] ^= 1 << (bit % 8);
             assert_eq!(good_entries(0, bytes.into()), ["one", "two"]);
+        }
+    }
+
+    #[test]
+    fn an_overwritten_spot_hides_only_the_entries_that_it_touches() {
+        let log = Log { shared: Arc::default(), segment_bytes: 99 };
+        let entries = ["one", "two", "six", "ten"];
+        entries.iter().for_each(|entry| _ = log.append(&[entry.as_bytes()]));
+        for (at, byte) in (0..=4 * 15 - 8).flat_map(|at| [(at, 0x55), (at, 0xff)]) {
+            let mut bytes = log.lock().chunks[0].1.clone();
+            bytes[at..at + 8].fill(byte);
+            let untouched = (0..4).filter(|it| !(at / 15..=(at + 7) / 15).contains(it));
+            assert_eq!(
+                good_entries(0, bytes.into()),
+                Vec::from_iter(untouched.map(|it| entries[it]))
+            );
         }
     }
 

@@ -44,6 +44,21 @@ impl Inputs {
     pub fn root(&self) -> Hash {
         Domain::INPUTS.hash_encoded(self)
     }
+
+    /// As a [`TickRecord`] holds them.
+    pub fn outcomes(&self, receipts: &Receipts) -> Vec<Option<Bytes>> {
+        let mut receipts = receipts.iter().peekable();
+        let outcomes = self.iter().map(|action| {
+            let own = receipts.next_if(|(citizen, receipt)| {
+                (*citizen, receipt.sequence) == (action.citizen, action.sequence)
+                    && receipt.action == action.id()
+            });
+            own.map(|(_, receipt)| receipt.outcome.clone())
+        });
+        let outcomes = outcomes.collect();
+        assert!(receipts.next().is_none(), "receipts are in the order of the inputs");
+        outcomes
+    }
 }
 
 impl Deref for Inputs {
@@ -65,16 +80,7 @@ pub struct TickRecord {
 
 impl TickRecord {
     pub fn new(certificate: Certificate, inputs: Inputs, receipts: &Receipts) -> Self {
-        let mut receipts = receipts.iter().peekable();
-        let outcomes = inputs.iter().map(|action| {
-            let own = receipts.next_if(|(citizen, receipt)| {
-                (*citizen, receipt.sequence) == (action.citizen, action.sequence)
-                    && receipt.action == action.id()
-            });
-            own.map(|(_, receipt)| receipt.outcome.clone())
-        });
-        let outcomes = outcomes.collect();
-        assert!(receipts.next().is_none(), "receipts are in the order of the inputs");
+        let outcomes = inputs.outcomes(receipts);
         Self { certificate, inputs, outcomes }
     }
 

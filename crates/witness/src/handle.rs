@@ -12,7 +12,7 @@ use hollowmere_protocol::{Certified, CheckedAction, Founding, Tick};
 use hollowmere_state::{Executed, World};
 use std::{collections::VecDeque, sync::Arc};
 
-/// A tick that is certified, and whose certificate is on this witness's disk.
+/// A tick that is certified, and whose record is on this witness's disk.
 pub struct SavedTick {
     pub certified: Certified,
     pub world: World,

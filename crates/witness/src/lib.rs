@@ -1,5 +1,5 @@
 //! A witness executes the ticks that ordering agreed on, compares its result with its peers',
-//! signs it, and shows a tick once its certificate is on the disk. A follower does the same
+//! signs it, and shows a tick once its record is on the disk. A follower does the same
 //! from certified history, and signs nothing.
 //!
 //! It has one way to handle a failed disk: drop everything and start again from what was synced,

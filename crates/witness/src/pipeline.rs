@@ -28,7 +28,7 @@ pub enum Source {
 /// An executed tick.
 pub struct Run {
     pub executed: Arc<Executed>,
-    pub inputs: Inputs,
+    pub inputs: Arc<Inputs>,
     /// The cut that its inputs came from, until they are known to be final.
     pub tentative: Option<Hash>,
     pub from_cut: bool,
@@ -81,7 +81,8 @@ impl Job {
             stages.executed = Some(since_boundary(tick, None));
             (self.world, self.header) = (executed.world.clone(), executed.header);
             action_count += inputs.len();
-            runs.push(Run { executed, inputs, tentative, from_cut: tentative.is_some(), stages });
+            let (inputs, from_cut) = (Arc::new(inputs), tentative.is_some());
+            runs.push(Run { executed, inputs, tentative, from_cut, stages });
             if action_count > JOB_ACTIONS_MAX {
                 break;
             }

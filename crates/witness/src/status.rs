@@ -70,6 +70,6 @@ pub struct Stages {
     /// Its own attestation is synced and sent.
     pub attested: Option<i64>,
     pub certified: Option<i64>,
-    /// The certificate is synced, and players may see it.
+    /// Its record is synced, and players may see it.
     pub saved: Option<i64>,
 }

@@ -1,7 +1,8 @@
 use super::*;
 use commonware_runtime::deterministic::{FaultConfig, PartialWriteMode, WriteConfig};
-use commonware_runtime::{Blob, ReadOptions, Spawner, Storage, WriteOptions};
+use commonware_runtime::{Blob, Metrics, ReadOptions, Spawner, Storage, WriteOptions};
 use commonware_utils::probability;
+use hollowmere_history::Draft;
 use hollowmere_protocol::{Domain, encode};
 use rand::RngExt;
 
@@ -49,7 +50,14 @@ fn every_confirmed_tick_survives_power_cuts_that_tear_the_tail() {
             let history = chain.open(&context, "history", archive).await;
             assert!(history.newest() >= confirmed);
             assert_eq!(chain.absent(&history, 1..=confirmed).await, NONE);
-            while confirmed < 120 && history.append(chain.at(confirmed + 1)).await.is_ok() {
+            while confirmed < 120 {
+                let record = chain.at(confirmed + 1);
+                if confirmed % 3 == 0 {
+                    history.write_ahead(draft_of(&record));
+                }
+                if history.append(record).await.is_err() {
+                    break;
+                }
                 confirmed += 1;
             }
             confirmed
@@ -120,5 +128,62 @@ fn after_a_failed_sync_it_opens_again_though_an_old_handle_lives() {
         })
         .await;
         assert!(kept.recv().unwrap().append(chain.at(5)).await.is_err());
+    });
+}
+
+fn draft_of(record: &TickRecord) -> Draft {
+    Draft::new(&record.inputs, &record.outcomes)
+}
+
+async fn first_file(context: &Context) -> Vec<u8> {
+    let (file, length) = context.open("history", &0u64.to_be_bytes()).await.unwrap();
+    let bytes = file.read_at(0, length as usize, ReadOptions::default()).await.unwrap();
+    bytes.coalesce().as_ref().to_vec()
+}
+
+#[test]
+fn a_draft_counts_only_with_its_certificate_and_a_wrong_one_leaves_nothing_behind() {
+    let chain = Chain::new(4, |tick| [2, 1, 9, 3][tick as usize - 1]);
+    simulate(|context| async move {
+        life(&context, &chain, async |chain, history| {
+            history.write_ahead(draft_of(&chain.at(1)));
+            chain.append(&history, 1..=1).await;
+            history.write_ahead(draft_of(&chain.at(3)));
+            chain.append(&history, 2..=2).await;
+        })
+        .await;
+        let frame_bytes = |tick| 20 + encode(&*chain.at(tick)).len();
+        let tail = first_file(&context).await.split_off(frame_bytes(1) + frame_bytes(2));
+        assert_eq!(tail, vec![0; frame_bytes(3) - frame_bytes(2)]);
+
+        life(&context, &chain, async |chain, history| {
+            history.write_ahead(draft_of(&chain.at(3)));
+            // An append that is a repeat writes nothing, and so only waits for the draft.
+            chain.append(&history, 2..=2).await;
+        })
+        .await;
+        life(&context, &chain, async |chain, history| {
+            assert_eq!((history.newest(), chain.absent(&history, 1..=4).await), (2, vec![3, 4]));
+        })
+        .await;
+    });
+}
+
+#[test]
+fn after_a_draft_only_the_head_of_its_frame_is_left_to_write() {
+    let chain = Chain::new(2, |_| 100);
+    simulate(|context| async move {
+        let written = || {
+            let metrics = context.encode();
+            let bytes = metrics.lines().find_map(|line| line.split_once("write_bytes_total "));
+            bytes.unwrap().1.parse::<usize>().unwrap()
+        };
+        let history = chain.open(&context, "history", &Archive::memory()).await;
+        history.write_ahead(draft_of(&chain.at(1)));
+        seconds(&context, 1).await;
+        let before = written();
+        chain.append(&history, 1..=1).await;
+        assert_eq!(written() - before, 20 + encode(&chain.at(1).certificate).len());
+        assert_eq!(chain.absent(&history, 1..=1).await, NONE);
     });
 }

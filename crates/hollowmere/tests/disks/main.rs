@@ -82,6 +82,23 @@ async fn a_wiped_witness_shows_no_tick_that_its_log_lacks() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_witness_killed_as_it_shows_a_tick_has_its_record_in_the_log() {
+    let mut world = World::found(CITIZENS, 600, 0);
+    world.start_all().await;
+    let _players = Players::start(&world.founding, world.urls(WITNESSES), 0..24);
+    for id in WITNESSES {
+        let config = Config::new(Follow::Citizen(0), None, vec![0]);
+        let mut player = Player::new(world.founding.clone(), world.urls([id]), config);
+        player.next_tick().await;
+        let shown = player.next_tick().await.tick();
+        world.kill(id);
+        world.run(id, &["verify", "--from", "data/log", "--tick", &shown.to_string()]);
+        world.start(id);
+        world.recovers(id).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn torn_tails_and_flipped_bits_in_logs_and_archives_cost_only_time() {
     let (mut world, players) = running_world().await;
     let mut chance = StdRng::seed_from_u64(3);

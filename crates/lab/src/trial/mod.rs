@@ -26,7 +26,7 @@ use anyhow::{Context, Result, ensure};
 use folders::Folders;
 use hollowmere::{node::folder::files_in, replay::Source};
 use hollowmere_history::Archive;
-use hollowmere_protocol::{Founding, Roots, Tick};
+use hollowmere_protocol::{Founding, Roots};
 pub use machine::prepare_process;
 use machine::{Owned, Scratch};
 use rayon::prelude::*;
@@ -107,11 +107,7 @@ pub fn run(args: &Args) -> Result<bool> {
     })?;
 
     let founding = Arc::new(founding);
-    let newest = site.newest_shown();
     drop(site);
-    if let Some(newest) = newest {
-        revive_alone(&workload, &founding, &layout, newest, &scratch.path.join("revived"))?;
-    }
     gather_history(&founding, &layout)?;
     drop(scratch);
     tracing::info!("checking");
@@ -195,36 +191,6 @@ fn have_ended(bots: &mut [Owned]) -> Result<bool> {
         all &= status.is_some();
     }
     Ok(all)
-}
-
-/// A witness killed between showing a tick and writing its record writes it at its next start
-/// (`docs/history.md`). It gets that start alone. A record that does not come is the checker's to name.
-fn revive_alone(
-    workload: &Workload,
-    founding: &Arc<Founding>,
-    layout: &Layout,
-    (witness, shown): (usize, Tick),
-    records: &Path,
-) -> Result<()> {
-    let is_written = || open_disks(founding, layout).is_ok_and(|all| all.newest() >= shown);
-    if is_written() {
-        return Ok(());
-    }
-    tracing::info!("starting witness {witness} alone, since no log has tick {shown} yet");
-    begin_run(records, &fs::read(layout.run.join(run::WORKLOAD))?)?;
-    fs::write(records.join(run::FOUNDING), founding.to_json())?;
-    let alone = Layout {
-        run: records.into(),
-        gateways: layout.gateways.clone(),
-        witnesses: [(witness, layout.witnesses[&witness].clone())].into(),
-        ..*layout
-    };
-    let _site = Site::start(workload, founding, &alone)?;
-    let deadline = Instant::now() + start_time_max(workload);
-    while !is_written() && Instant::now() < deadline {
-        thread::sleep(Duration::from_millis(250));
-    }
-    Ok(())
 }
 
 fn open_disks(founding: &Arc<Founding>, layout: &Layout) -> Result<Source> {

@@ -12,7 +12,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail};
-use hollowmere_protocol::{Founding, Tick};
+use hollowmere_protocol::Founding;
 use parking_lot::Mutex;
 
 use super::{
@@ -115,12 +115,6 @@ impl Site {
         let due = founding.tick_at(std::time::SystemTime::now());
         let on_time = |status: &status::Status| status.ready && status.newest + 1 >= due.max(3);
         self.keepers.keys().copied().filter(|id| !statuses.get(id).is_some_and(on_time)).collect()
-    }
-
-    /// Of the witnesses of this machine that answer, the one that shows the newest tick, and that tick.
-    pub fn newest_shown(&self) -> Option<(usize, Tick)> {
-        let statuses = self.enquirer.ask(self.keepers.keys().copied(), LOOK_AFAR);
-        statuses.iter().map(|(&id, status)| (id, status.newest)).max_by_key(|&(_, tick)| tick)
     }
 
     pub fn crashes(&self) -> Vec<Crash> {

@@ -16,13 +16,7 @@ use crate::{
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use hollowmere_protocol::{Domain, Founding, Hash, Inputs, Tick};
-use std::{
-    ops::RangeInclusive,
-    sync::{
-        Arc,
-        atomic::{AtomicU64, Ordering::Acquire},
-    },
-};
+use std::{ops::RangeInclusive, sync::Arc};
 
 /// Ordering stops this far ahead of certification, which bounds what a split vote can pile up.
 pub const TICKS_AHEAD_MAX: Tick = 128;
@@ -85,16 +79,9 @@ pub struct Agenda {
     pub cuts: Vec<Arc<ClosedCut>>,
     /// Ticks after this one are only proposed, and may yet get other inputs.
     pub final_tick: Tick,
-    /// Rises as final cuts and their batches reach the disk, which needs no new agenda.
-    pub(crate) synced_tick: Arc<AtomicU64>,
 }
 
 impl Agenda {
-    /// Whether this witness's disk alone can tell this tick's inputs, and that they are final.
-    pub fn is_synced(&self, tick: Tick) -> bool {
-        tick <= self.synced_tick.load(Acquire)
-    }
-
     pub fn cut_of(&self, tick: Tick) -> Option<&Arc<ClosedCut>> {
         let at = self.cuts.partition_point(|cut| *cut.ticks.end() < tick);
         self.cuts.get(at).filter(|cut| cut.ticks.contains(&tick))

@@ -7,7 +7,7 @@ use crate::{
     message::Wanted,
 };
 use hollowmere_protocol::{Hash, WitnessId, encode};
-use std::sync::{Arc, atomic::Ordering::Release};
+use std::sync::Arc;
 
 impl Orderer {
     /// Once the newest final cut's body is here, moves the lanes up to it.
@@ -36,11 +36,7 @@ impl Orderer {
 
     /// Walks back from the newest cut to the ticks that are no longer needed, asking for what it lacks.
     pub(super) fn agenda(&mut self, now: Millis) -> Agenda {
-        let mut agenda = Agenda {
-            cuts: Vec::new(),
-            final_tick: self.final_tick(),
-            synced_tick: self.synced_tick.clone(),
-        };
+        let mut agenda = Agenda { cuts: Vec::new(), final_tick: self.final_tick() };
         self.agenda_lacks = false;
         let mut next = Some(self.final_cut.clone());
         // Far behind, the batches are gone from the peers' memory, and history is the way.
@@ -50,7 +46,7 @@ impl Orderer {
             .max(agenda.final_tick.saturating_sub(cuts::TICKS_AHEAD_MAX + 32));
         while let Some((digest, cut)) = next.take().filter(|(_, cut)| cut.closed > floor) {
             let Some(parent) = self.cut(cut.parent, None, now) else {
-                // Ticks that it has shown may lie behind the gap, and no peer may be left to fill it.
+                // Ticks that it has signed may lie behind the gap, and no peer may be left to fill it.
                 (self.agenda_lacks, next) = (true, self.chain.newest_final(cut.closed - 1));
                 continue;
             };
@@ -75,14 +71,6 @@ impl Orderer {
             next = Some((cut.parent, parent));
         }
         agenda.cuts.reverse();
-        // These ticks will be shown, and no later vote may come to sync their finalization or their
-        // batches, which a witness that lags fetches only afterwards.
-        if !self.agenda_lacks && agenda.final_tick > self.syncing_tick {
-            self.syncing_tick = agenda.final_tick;
-            let (synced_tick, tick) = (self.synced_tick.clone(), agenda.final_tick);
-            self.parts.log.after_sync(move || synced_tick.store(tick, Release));
-        }
-
         agenda.cuts.extend(self.proposed_cuts());
         agenda
     }

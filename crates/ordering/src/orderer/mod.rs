@@ -24,7 +24,7 @@ use bytes::{Buf, Bytes};
 use hollowmere_network::{Inbox, Outbox, To};
 use hollowmere_protocol::{Founding, Hash, Tick, WitnessId, decode};
 use rand::CryptoRng;
-use std::sync::{Arc, atomic::AtomicU64};
+use std::sync::Arc;
 
 /// Chores come round this often: reporting holdings, counting holders, pruning, the roll call.
 const ROUND_MS: Millis = 600;
@@ -79,8 +79,6 @@ pub struct Orderer {
     /// The newest final cut that is held, which may lag `newest_final`, and where the log says so.
     final_cut: (Hash, Arc<Cut>),
     final_segment: Option<Segment>,
-    syncing_tick: Tick,
-    synced_tick: Arc<AtomicU64>,
     /// The newest cut that it voted for, which is worth executing before it is final.
     voted_cut: Option<Hash>,
     view: View,
@@ -120,8 +118,6 @@ impl Orderer {
             newest_final: None,
             final_cut: (first.digest(), Arc::new(first)),
             final_segment: None,
-            syncing_tick: 0,
-            synced_tick: Arc::default(),
             voted_cut: None,
             view: 1,
             due: Due::default(),
@@ -274,9 +270,7 @@ impl Orderer {
     pub fn handle_progress(&mut self, progress: Progress) {
         self.agenda_stale |= self.agenda_lacks;
         // After a download it needs ticks that it had passed over, whose batches may be still to fetch.
-        if progress.needed_after < self.progress.needed_after {
-            (self.agenda_stale, self.syncing_tick, self.synced_tick) = (true, 0, Arc::default());
-        }
+        self.agenda_stale |= progress.needed_after < self.progress.needed_after;
         self.progress = progress;
     }
 

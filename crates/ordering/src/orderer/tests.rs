@@ -1,4 +1,4 @@
-//! A witness that lags, and what its disk must hold before it may show a tick.
+//! A witness that lags, and which ticks its agenda then has.
 
 use super::{Orderer, Parts};
 use crate::{
@@ -102,62 +102,35 @@ impl Laggard {
         self.poll();
     }
 
-    async fn let_the_disk_work(&mut self) {
-        self.context.sleep(Duration::from_secs(1)).await;
-        self.poll();
-    }
-
-    fn may_show(&self, tick: Tick) -> bool {
-        self.agenda.cut_of(tick).is_some() && self.agenda.is_synced(tick)
+    fn has_inputs_of(&self, tick: Tick) -> bool {
+        self.agenda.cut_of(tick).is_some_and(|cut| cut.inputs(tick).len() == 1)
     }
 }
 
-/// The power fails as the story ends. Alone, the witness must then know the first tick's inputs.
-fn survives_a_power_cut(story: impl AsyncFnOnce(&mut Laggard)) {
-    let ((), disk) = deterministic::Runner::default()
-        .start_and_recover(|context| async { story(&mut Laggard::start(context).await).await });
-    deterministic::Runner::from(disk).start(|context| async {
-        let Laggard { agenda, .. } = Laggard::start(context).await;
-        assert!(agenda.final_tick >= 1);
-        assert_eq!(agenda.cut_of(1).map(|cut| cut.inputs(1).len()), Some(1));
-    });
-}
-
 #[test]
-fn a_tick_is_shown_only_once_the_batches_fetched_for_it_are_synced() {
-    survives_a_power_cut(async |laggard| {
-        laggard.hear_final(1);
-        laggard.let_the_disk_work().await;
-        laggard.fetch_batch(1);
-        assert!(laggard.agenda.cut_of(1).is_some() && !laggard.may_show(1));
-        laggard.let_the_disk_work().await;
-        assert!(laggard.may_show(1));
-    });
-}
-
-#[test]
-fn so_is_one_that_became_final_during_a_download() {
-    survives_a_power_cut(async |laggard| {
+fn a_tick_that_became_final_during_a_download_is_on_the_agenda_once_it_is_needed() {
+    deterministic::Runner::default().start(|context| async {
+        let mut laggard = Laggard::start(context).await;
         laggard.need_after(1);
         laggard.hear_final(1);
-        laggard.let_the_disk_work().await;
         laggard.need_after(0);
+        assert!(!laggard.has_inputs_of(1));
         laggard.fetch_batch(1);
-        assert!(laggard.agenda.cut_of(1).is_some() && !laggard.may_show(1));
-        laggard.let_the_disk_work().await;
-        assert!(laggard.may_show(1));
+        assert!(laggard.has_inputs_of(1));
     });
 }
 
 #[test]
-fn a_shown_tick_is_found_again_behind_cuts_that_never_came() {
-    survives_a_power_cut(async |laggard| {
+fn after_a_power_cut_a_final_tick_is_found_again_behind_cuts_that_never_came() {
+    let ((), disk) = deterministic::Runner::default().start_and_recover(|context| async {
+        let mut laggard = Laggard::start(context).await;
         laggard.fetch_batch(1);
         laggard.hear_final(1);
-        laggard.let_the_disk_work().await;
-        assert!(laggard.may_show(1));
         laggard.hear_final(4);
         laggard.orderer.parts.log.after_sync(|| ());
-        laggard.let_the_disk_work().await;
+        laggard.context.sleep(Duration::from_secs(1)).await;
+    });
+    deterministic::Runner::from(disk).start(|context| async {
+        assert!(Laggard::start(context).await.has_inputs_of(1));
     });
 }

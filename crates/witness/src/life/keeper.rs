@@ -1,15 +1,13 @@
-//! Work that follows a tick at leisure: history, checkpoints, and freeing old states.
+//! Work that follows a saved tick at leisure: checkpoints, and freeing old states.
 //!
-//! The order is what keeps inputs from being lost. A tick's batches stay in the ordering log until
-//! history has synced the tick, and only then may a checkpoint pass it.
+//! History has synced every tick that comes here, so a checkpoint never passes history.
 
 use super::{Error, blocking};
 use crate::SavedTick;
 use commonware_runtime::Handle;
-use futures::{FutureExt, future::try_join_all};
-use hollowmere_history::History;
+use futures::FutureExt;
 use hollowmere_network::{Runtime, watch};
-use hollowmere_protocol::{Inputs, Tick, TickRecord};
+use hollowmere_protocol::Tick;
 use hollowmere_state::{Pace, Store, Threads};
 use std::{sync::Arc, time::Duration};
 use tokio::sync::mpsc;
@@ -21,14 +19,11 @@ const CHECKPOINT_PAUSE: Duration = Duration::from_secs(2);
 
 pub struct Keep {
     pub saved: Arc<SavedTick>,
-    /// `None` if history has it already.
-    pub inputs: Option<Inputs>,
     /// To be dropped here, since freeing a state takes a while.
     pub expired: Option<Arc<SavedTick>>,
 }
 
 pub struct Keeper {
-    pub history: History,
     pub store: Arc<Store>,
     pub leisure: Threads,
     pub checkpoint_ticks: Tick,
@@ -50,8 +45,7 @@ impl Keeper {
                 context.sleep(PAUSE).await;
             }
             let newest = work.last().expect("something was received").saved.clone();
-            let mut work = std::mem::take(&mut work);
-            let expired: Vec<_> = work.iter_mut().filter_map(|keep| keep.expired.take()).collect();
+            let expired: Vec<_> = work.drain(..).filter_map(|keep| keep.expired).collect();
             // Freeing waits for an idle core, unless it has fallen behind.
             if freeing.as_mut().is_none_or(|last| last.now_or_never().is_some()) {
                 let leisure = self.leisure.clone();
@@ -59,9 +53,6 @@ impl Keeper {
             } else {
                 blocking(&context, || drop(expired)).await?;
             }
-            let records: Vec<_> =
-                blocking(&context, || work.into_iter().filter_map(record).collect()).await?;
-            try_join_all(records.into_iter().map(|record| self.history.append(record))).await?;
             let tick = newest.certified.tick();
             self.kept.send_replace(tick);
 
@@ -88,9 +79,4 @@ impl Keeper {
         }
         Ok(())
     }
-}
-
-fn record(Keep { saved, inputs, .. }: Keep) -> Option<Arc<TickRecord>> {
-    let certificate = saved.certified.certificate().clone();
-    Some(Arc::new(TickRecord::new(certificate, inputs?, &saved.executed.as_ref()?.receipts)))
 }

@@ -7,6 +7,7 @@ mod feeds;
 mod keeper;
 mod promises;
 mod running;
+mod scribe;
 mod voice;
 
 use crate::{
@@ -20,7 +21,7 @@ use hollowmere_ordering::{self as ordering, Agenda, Door, Progress};
 use hollowmere_protocol::{Certified, Founding, Tick};
 use hollowmere_state::{Divergence, Executed, Opened, Snapshot, Store, World, catch_up::Wanted};
 use parking_lot::Mutex;
-use promises::{Promise, Promises};
+use promises::Promises;
 use std::{convert::Infallible, future::pending, io, sync::Arc};
 use voice::Voice;
 
@@ -74,8 +75,6 @@ struct Life<E> {
     progress: watch::Sender<Progress>,
     /// The newest tick that is known to be certified. A follower's is `None` until a peer answers.
     known: watch::Sender<Option<Tick>>,
-    /// Certificates from the last life, of ticks that had not reached history. There may be no others.
-    shown: Vec<Certified>,
 }
 
 /// Why the state at hand will not do.
@@ -98,16 +97,8 @@ pub async fn live<E: Runtime>(
     let mut history = config.history.clone();
     history.segment_bytes -= context.next_u32() as usize % history.segment_bytes.div_ceil(2);
     let history = History::open(context.child("history"), history).await?;
-    let shown = promised.iter().filter_map(|promise| match promise {
-        Promise::Shown(certificate) => Some(certificate),
-        Promise::Signed(_) => None,
-    });
-    // Checked, because a witness that believed in a tick that never was would chase it for ever.
-    let unkept = shown.filter(|certificate| certificate.header.tick > history.newest());
-    let shown: Vec<_> = unkept.filter_map(|it| it.clone().verify(&founding).ok()).collect();
-    let newest_certified = shown.iter().map(Certified::tick).fold(history.newest(), Tick::max);
-    let known = watch::Sender::new(Some(newest_certified));
-    let shown_before = promised.iter().map(Promise::tick).fold(newest_certified, Tick::max);
+    let known = watch::Sender::new(Some(history.newest()));
+    let shown_before = promised.iter().map(|signed| signed.tick).fold(history.newest(), Tick::max);
 
     // Ordering starts first, so that the batches of the ticks that pass during the load are held.
     let needed_after = history.newest();
@@ -119,11 +110,7 @@ pub async fn live<E: Runtime>(
         (config.role.clone(), outlets.status.borrow().witness)
     {
         let mut attester = Attester::new(founding.clone(), me, key.clone(), 0);
-        for promise in promised {
-            if let Promise::Signed(attestation) = promise {
-                attester.remember(attestation);
-            }
-        }
+        promised.into_iter().for_each(|signed| attester.remember(signed));
         let voice = Voice::new(attester, founding.clone(), outbox.clone(), context.next_u64());
         let ordering = ordering::Config {
             founding: founding.clone(),
@@ -181,7 +168,6 @@ pub async fn live<E: Runtime>(
         agenda,
         progress,
         known,
-        shown,
     };
     let ordering_failed = async {
         match ordering_failed {
@@ -257,7 +243,7 @@ impl<E: Runtime> Life<E> {
         let due = known.max(self.founding.tick_at_ms(now));
         news.recalled.retain(|attestation| attestation.tick <= due);
         if !news.recalled.is_empty() {
-            self.promises.record(news.recalled.into_iter().map(Promise::Signed), || ());
+            self.promises.record(news.recalled, || ());
         }
         let checked = news
             .certificate

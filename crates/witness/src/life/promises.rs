@@ -1,27 +1,17 @@
-//! The small log of what this witness has promised: the hashes that it signed, and the
-//! certificates that it showed. Each is synced here before anybody else sees it.
+//! The small log of the hashes that this witness has signed. Each is synced here before it is sent.
 
 use super::Error;
 use borsh::{BorshDeserialize, BorshSerialize};
 use commonware_runtime::Handle;
 use hollowmere_network::Runtime;
 use hollowmere_ordering::log::{Log, Opened, Segment};
-use hollowmere_protocol::{Attestation, Certificate, Tick, decode, encode};
+use hollowmere_protocol::{Attestation, Tick, decode, encode};
 use std::collections::BTreeMap;
 
+/// Earlier builds wrote a second kind, which is passed over.
 #[derive(BorshSerialize, BorshDeserialize)]
-pub enum Promise {
+enum Promise {
     Signed(Attestation),
-    Shown(Box<Certificate>),
-}
-
-impl Promise {
-    pub fn tick(&self) -> Tick {
-        match self {
-            Self::Signed(attestation) => attestation.tick,
-            Self::Shown(certificate) => certificate.header.tick,
-        }
-    }
 }
 
 pub struct Promises {
@@ -34,25 +24,23 @@ impl Promises {
     /// Also returns what it held, and a task that ends only when the disk fails.
     pub async fn open(
         context: impl Runtime,
-    ) -> Result<(Self, Vec<Promise>, Handle<commonware_runtime::Error>), Error> {
+    ) -> Result<(Self, Vec<Attestation>, Handle<commonware_runtime::Error>), Error> {
         let Opened { log, entries, writer } =
             Log::open(context, "promises", 256 << 10).await.map_err(Error::Log)?;
         let mut promises = Self { log, newest: BTreeMap::new() };
         let held = entries.into_iter().filter_map(|(segment, entry)| {
-            decode(&entry).ok().inspect(|promise| promises.note(segment, promise))
+            let Promise::Signed(attestation) = decode(&entry).ok()?;
+            promises.note(segment, attestation.tick);
+            Some(attestation)
         });
         let held = held.collect();
         Ok((promises, held, writer))
     }
 
-    pub fn record(
-        &mut self,
-        promises: impl IntoIterator<Item = Promise>,
-        then: impl FnOnce() + Send + 'static,
-    ) {
-        for promise in promises {
-            let segment = self.log.append(&[&encode(&promise)]);
-            self.note(segment, &promise);
+    pub fn record(&mut self, signed: Vec<Attestation>, then: impl FnOnce() + Send + 'static) {
+        for attestation in signed {
+            let segment = self.log.append(&[&encode(&Promise::Signed(attestation))]);
+            self.note(segment, attestation.tick);
         }
         self.log.after_sync(then);
     }
@@ -67,8 +55,8 @@ impl Promises {
         self.log.keep_from(self.newest.first_key_value().map_or(0, |(&segment, _)| segment));
     }
 
-    fn note(&mut self, segment: Segment, promise: &Promise) {
+    fn note(&mut self, segment: Segment, tick: Tick) {
         let newest = self.newest.entry(segment).or_default();
-        *newest = promise.tick().max(*newest);
+        *newest = tick.max(*newest);
     }
 }

@@ -3,7 +3,7 @@
 use super::{Event, Running};
 use crate::{
     attester::{Assembled, Comparison},
-    life::{blocking, promises::Promise},
+    life::{blocking, scribe::Write},
 };
 use hollowmere_network::Runtime;
 use hollowmere_ordering::{Millis, Standing};
@@ -32,9 +32,8 @@ impl<E: Runtime> Running<'_, E> {
             let attestations = voice.attester.poll_sign(&voice.syncing);
             if !attestations.is_empty() {
                 voice.syncing.extend(attestations.iter().map(|attestation| attestation.tick));
-                let (events, promises) =
-                    (self.events.clone(), attestations.clone().into_iter().map(Promise::Signed));
-                self.life.promises.record(promises, move || {
+                let events = self.events.clone();
+                self.life.promises.record(attestations.clone(), move || {
                     _ = events.send(Event::AttestationsSynced(attestations))
                 });
             }
@@ -94,6 +93,12 @@ impl<E: Runtime> Running<'_, E> {
             self.stamp(attestation.tick, now, |stages| &mut stages.attested);
             self.attested = self.attested.max(attestation.tick);
             self.life.seat.iter_mut().for_each(|seat| seat.voice.attest(attestation));
+            // No earlier, since the attestation's own sync must not queue behind this one.
+            if attestation.tick == self.pipeline.base_tick() + 1
+                && let Some(run) = self.pipeline.run_mut(attestation.tick)
+            {
+                let _ = self.write.send(Write::Ahead(run.executed.clone(), run.inputs.clone()));
+            }
         }
     }
 

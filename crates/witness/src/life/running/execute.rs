@@ -2,7 +2,7 @@
 
 use super::{Event, Running, since_boundary};
 use crate::{
-    life::{Error, Stranded, promises::Promise},
+    life::{Error, Stranded, scribe::Write},
     pipeline::{Done, Settled},
 };
 use hollowmere_network::Runtime;
@@ -11,7 +11,7 @@ use hollowmere_protocol::Tick;
 use hollowmere_state::ExecuteError;
 use std::time::Duration;
 
-/// History may lag this far before execution waits for it.
+/// History and the keeper may lag this far before execution waits for them.
 const UNKEPT_TICKS_MAX: Tick = 256;
 
 impl<E: Runtime> Running<'_, E> {
@@ -125,15 +125,12 @@ impl<E: Runtime> Running<'_, E> {
         }
         if !settled.is_empty() {
             self.life.learn(base);
-            let shown: Vec<_> = settled
-                .iter()
-                .map(|(_, certified)| Promise::Shown(Box::new((**certified).clone())))
-                .collect();
-            let events = self.events.clone();
-            self.life
-                .promises
-                .record(shown, move || _ = events.send(Event::CertificatesSynced(settled)));
         }
+        for (run, certified) in settled {
+            let is_in_history = self.local.contains(&certified.tick());
+            let _ = self.write.send(Write::Certified { run, certified, is_in_history });
+        }
+        self.local = self.local.split_off(&(base + 1));
         stranded
     }
 

@@ -12,19 +12,20 @@ use super::{
     Error, Life, Stranded,
     feeds::Fed,
     keeper::{Keep, Keeper},
+    scribe::{Scribe, Write},
 };
 use crate::{
     Recent, SavedTick, Stages,
     attester::Assembled,
     chase::Chase,
-    pipeline::{Done, Pipeline, Run},
+    pipeline::{Done, Pipeline},
 };
 use commonware_macros::select;
 use commonware_runtime::Handle;
 use futures::{StreamExt, stream::FuturesUnordered};
 use hollowmere_network::{Channel, Runtime, watch};
 use hollowmere_ordering::{self as ordering, Agenda, Millis};
-use hollowmere_protocol::{Attestation, Certified, Founding, Tick};
+use hollowmere_protocol::{Attestation, Founding, Tick};
 use hollowmere_state::{Executed, Snapshot};
 use std::{collections::BTreeSet, future::pending, sync::Arc, time::Duration};
 use tokio::sync::mpsc;
@@ -33,7 +34,7 @@ enum Event {
     Executed(Done),
     Assembled(Assembled),
     AttestationsSynced(Vec<Attestation>),
-    CertificatesSynced(Vec<(Run, Certified)>),
+    Saved(Vec<SavedTick>),
 }
 
 struct Running<'a, E> {
@@ -47,14 +48,13 @@ struct Running<'a, E> {
     work: FuturesUnordered<Handle<Event>>,
     executing: bool,
     assembly_count: usize,
+    write: mpsc::UnboundedSender<Write>,
     keep: mpsc::UnboundedSender<Keep>,
-    /// The newest tick that history has synced.
+    /// The newest tick that the keeper is done with.
     kept: watch::Receiver<Tick>,
     feed: Option<(Handle<()>, mpsc::Receiver<Fed>)>,
     /// Ticks that came from its own history, and need not be written there again.
     local: BTreeSet<Tick>,
-    /// Saved ticks whose inputs no vote of its own has synced. They are shown once history has them.
-    withheld: BTreeSet<Tick>,
     /// A state that was downloaded, or that outlived its log, comes without its tick's inputs.
     first_shown: Tick,
 
@@ -80,7 +80,6 @@ pub async fn run<E: Runtime>(life: &mut Life<E>, snapshot: Snapshot) -> Result<S
     let (kept_sender, kept) = watch::channel(tick);
     let checkpoint_ticks = life.config.checkpoint_ticks.max(1);
     let keeper = Keeper {
-        history: life.history.clone(),
         store: life.store.clone(),
         leisure: life.config.leisure.clone(),
         checkpoint_ticks,
@@ -90,6 +89,11 @@ pub async fn run<E: Runtime>(life: &mut Life<E>, snapshot: Snapshot) -> Result<S
         kept: kept_sender,
     };
     let mut keeper = life.context.child("keeper").spawn(|context| keeper.run(context));
+    let (events, mut inbox) = mpsc::unbounded_channel();
+    let ((write, work), saved) = (mpsc::unbounded_channel(), events.clone());
+    let saved = move |ticks| _ = saved.send(Event::Saved(ticks));
+    let scribe = Scribe { history: life.history.clone(), work };
+    let mut scribe = life.context.child("scribe").spawn(|context| scribe.run(context, saved));
     life.snapshots.offer(world.clone(), certified.clone());
     life.learn(tick);
     life.seat.iter_mut().for_each(|seat| seat.voice.handle_new_base(tick));
@@ -99,13 +103,10 @@ pub async fn run<E: Runtime>(life: &mut Life<E>, snapshot: Snapshot) -> Result<S
         executed: None,
         stages: Stages::default(),
     };
-    let (events, mut inbox) = mpsc::unbounded_channel();
     let now = ordering::now(&life.context);
     let agenda = life.agenda.borrow_and_update().clone();
-    let mut pipeline = Pipeline::new(world, certified);
-    life.shown.drain(..).for_each(|certified| pipeline.handle_certificate(certified));
     let mut running = Running {
-        pipeline,
+        pipeline: Pipeline::new(world, certified),
         agenda,
         first_shown: tick + Tick::from(life.history.newest() < tick),
         life,
@@ -114,11 +115,11 @@ pub async fn run<E: Runtime>(life: &mut Life<E>, snapshot: Snapshot) -> Result<S
         work: FuturesUnordered::new(),
         executing: false,
         assembly_count: 0,
+        write,
         keep,
         kept,
         feed: None,
         local: BTreeSet::new(),
-        withheld: BTreeSet::new(),
         moved_at: now,
         lag: lag::Lag::default(),
         executed_again_at: 0,
@@ -132,11 +133,13 @@ pub async fn run<E: Runtime>(life: &mut Life<E>, snapshot: Snapshot) -> Result<S
     running.show();
     let stranded = select! {
         result = &mut keeper => return Err(result?.expect_err("its sender is still here")),
+        result = &mut scribe => return Err(result?.expect_err("its sender is still here")),
         stranded = running.run(&mut inbox) => stranded?,
     };
     running.stop_feed();
     // A checkpoint that is still being written must not land on top of the download.
     drop(running);
+    scribe.await??;
     keeper.await??;
     Ok(stranded)
 }
@@ -178,10 +181,6 @@ impl<E: Runtime> Running<'_, E> {
                     self.agenda = self.life.agenda.borrow_and_update().clone();
                     None
                 },
-                () = or_never((!self.withheld.is_empty()).then(|| changed(&mut self.kept))) => {
-                    self.show();
-                    None
-                },
                 fed = or_never(fed) => {
                     match fed {
                         Some(fed) => self.handle_fed(fed),
@@ -203,7 +202,7 @@ impl<E: Runtime> Running<'_, E> {
                 Some(Event::AttestationsSynced(attestations)) => {
                     self.handle_attested(attestations, now)
                 }
-                Some(Event::CertificatesSynced(ticks)) => self.handle_saved(ticks, now),
+                Some(Event::Saved(ticks)) => self.handle_saved(ticks, now),
                 None => {}
             }
         }

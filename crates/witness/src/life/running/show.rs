@@ -1,14 +1,13 @@
-//! What leaves the loop: saved ticks for players and history, progress for ordering, and status.
+//! What leaves the loop: saved ticks for players, progress for ordering, and status.
 
 use super::{Running, since_boundary};
 use crate::{
-    Phase, Recent, SavedTick, Stages,
+    Phase, Recent, SavedTick,
     life::{keeper::Keep, voice::Informed},
-    pipeline::Run,
 };
 use hollowmere_network::Runtime;
 use hollowmere_ordering::{Millis, Progress, Standing};
-use hollowmere_protocol::{Certified, Tick};
+use hollowmere_protocol::Tick;
 use std::sync::Arc;
 
 /// Batches are kept a little beyond need, for peers that are just behind.
@@ -17,53 +16,31 @@ const SPARE_TICKS: Tick = 16;
 const HALT_MS: Millis = 2_500;
 
 impl<E: Runtime> Running<'_, E> {
-    /// Their certificates are on the disk, so players may see them.
-    pub(super) fn handle_saved(&mut self, ticks: Vec<(Run, Certified)>, now: Millis) {
+    /// Their records are on the disk, so players may see them.
+    pub(super) fn handle_saved(&mut self, ticks: Vec<SavedTick>, now: Millis) {
         let ordering =
             self.life.seat.as_ref().map(|seat| *seat.status.borrow()).unwrap_or_default();
-        for (Run { executed, inputs, stages, from_cut, tentative }, certified) in ticks {
-            let tick = certified.tick();
-            let saved = Some(since_boundary(&self.life.founding, tick, now));
-            let stages = Stages {
-                saved,
-                spread_ms: ordering.spread_ms,
-                check_ms: ordering.check_ms,
-                ..stages
-            };
-            self.life.snapshots.offer(executed.world.clone(), certified.clone());
-            let saved = Arc::new(SavedTick {
-                certified,
-                world: executed.world.clone(),
-                executed: Some(executed),
-                stages,
-            });
+        for mut saved in ticks {
+            let stages = &mut saved.stages;
+            stages.saved = Some(since_boundary(&self.life.founding, saved.certified.tick(), now));
+            (stages.spread_ms, stages.check_ms) = (ordering.spread_ms, ordering.check_ms);
+            self.life.snapshots.offer(saved.world.clone(), saved.certified.clone());
+            let saved = Arc::new(saved);
             self.recent.ticks.push_back(saved.clone());
             let is_full = self.recent.ticks.len() > Recent::TICKS_MAX;
             let expired = self.recent.ticks.pop_front_if(|_| is_full);
-            let inputs = (!self.local.remove(&tick)).then_some(inputs);
-            let is_final_cut = from_cut && tentative.is_none() && self.agenda.is_synced(tick);
-            if inputs.is_some() && !(is_final_cut && ordering.standing == Standing::Voting) {
-                self.withheld.insert(tick);
-            }
-            let _ = self.keep.send(Keep { saved, inputs, expired });
+            let _ = self.keep.send(Keep { saved, expired });
         }
-        self.local = self.local.split_off(&self.saved_tick());
         self.show();
     }
 
     pub(super) fn show(&mut self) {
-        self.withheld = self.withheld.split_off(&(*self.kept.borrow_and_update() + 1));
         let mut shown = self.recent.clone();
-        let ticks = self.first_shown..=self.shown_tick();
-        shown.ticks.retain(|saved| ticks.contains(&saved.certified.tick()));
+        shown.ticks.retain(|saved| saved.certified.tick() >= self.first_shown);
         if shown.ticks.is_empty() {
             shown.ticks = self.life.outlets.recent.borrow().ticks.clone();
         }
         self.life.outlets.recent.send_replace(Arc::new(shown));
-    }
-
-    fn shown_tick(&self) -> Tick {
-        self.withheld.first().map_or(self.saved_tick(), |first| first - 1)
     }
 
     fn saved_tick(&self) -> Tick {
@@ -81,8 +58,8 @@ impl<E: Runtime> Running<'_, E> {
             },
         };
         let current = informed.to_serve
-            && self.shown_tick() >= self.life.shown_before.max(self.first_shown)
-            && self.serving.poll(self.shown_tick(), known, now)
+            && self.saved_tick() >= self.life.shown_before.max(self.first_shown)
+            && self.serving.poll(self.saved_tick(), known, now)
             && self.stopped.is_none();
         if std::mem::replace(&mut self.recent.current, current) != current {
             self.show();
