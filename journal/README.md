@@ -12,6 +12,7 @@ named beside it, and [bench/](../bench/README.md) has the present ones. Where a 
 | [cometbft](cometbft.md) | Would an engine off the shelf have done? |
 | [execution](execution.md) | How do 18,000 actions run in 100 ms? |
 | [compare-before-signing](compare-before-signing.md) | How does the world survive a split vote? |
+| [showing](showing.md) | What must be on the disk before a player sees a tick? |
 | [receipts](receipts.md) | How is it proved that an action never applied? |
 | [crowds](crowds.md) | How does a tick reach 15,000 players, or 7,000 in one place? |
 | [failover](failover.md) | When should a client leave its witness? |

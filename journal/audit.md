@@ -27,12 +27,12 @@ Its reports, the failing ones too, are in `audit/reports/`.
 | 17 | before `d75195c` | Ticks came up to 5.1 s late with a bare quorum, two of whom had started together. Ordering went on and signing did not, so we infer that those two had no link. The p2p library refuses a peer that it dialled in the last 500 ms, and both keep dialling: in 300 simulated starts a link took up to 4.5 s. Now the later of two dials only at its start and every 4 s, and it is 1.65 s at most. A shorter wait would help on loopback only: over long links the dial itself takes as long | `every_disk_harmed_in_turn`; seed 5, in a developer's run |
 | 18 | `5667d09` | The last witness moved to an address that nobody knew. It took 15.2 s to sign again, and when it had to carry the quorum two ticks came up to 0.7 s late. We infer that the fix for 17 let it dial one peer every 4 s. Fixed by `db6a172`, with dialling in turns of 1 s | `first_and_last_move_house` |
 | 19 | `5667d09` | Writes failed for 3 s. A witness and a follower then repeated the old error for 90 s, until killed, although the disk worked. Nothing was lost. Since `db6a172` the program then runs itself anew | `writes_fail` |
-| 20 | `fcacf59`, `4d310d7`, `a8f428e` | **Open.** A witness's files were overwritten in spots while it ran. It went on, and was killed 13 s later (in the other run, stopped after 24 s). Started alone, its disk ended one tick before the last that it had shown. In the end every node had that tick. We infer that it went on writing to files that the damage had made unreadable: both starts found a history file with a broken header. If so, it is unsettled whether the program or the check asks the wrong thing of a damaged disk. `a8f428e` clears rot from the padding of those headers, which was a real loss. **That was not the cause, or not all of it:** on it a disk ended four ticks short. The next guess is a damaged page, which a witness cannot mend alone | `every_disk_harmed_in_turn`, then a kill or a stop; seeds 686153 and 1 |
-| 21 | `4d310d7` | **Worked round, not understood.** Writes failed for 3.5 s. A witness started again from its disk three times, the last just as the disk worked again. It logged `CatchingUp`, then nothing for 90 s, and never got ready, against `docs/operating.md`. A new process signed in 3 s. The world went on, and nothing was lost. The cause is not known; its ordering never began. Since `a8f428e` a recovery that stands still for 4 s starts the program afresh. Only a unit test has seen that, since the hang did not recur | `writes_fail`; seed 2 |
+| 20 | `fcacf59`, `4d310d7`, `a8f428e` | A witness's files were overwritten in spots while it ran. It went on, and was killed 13 s later (in the other run, stopped after 24 s). Started alone, its disk ended one tick before the last that it had shown. In the end every node had that tick. On `a8f428e` one ended four ticks short. It had to execute them again, and a rotten checkpoint, or a rotten length in a log, kept it from that. Now a tick is shown only once its record is synced: [showing.md](showing.md) | `every_disk_harmed_in_turn`, then a kill or a stop; seeds 686153 and 1 |
+| 21 | `4d310d7` | Writes failed for 3.5 s. A witness started again from its disk three times, the last just as the disk worked again. It logged `CatchingUp`, then nothing for 90 s, and never got ready, against `docs/operating.md`. A new process signed in 3 s. The world went on, and nothing was lost. Ordering had failed, and the witness's loop spun without yielding, so nobody saw the error: see below | `writes_fail`; seed 2 |
 | 22 | `a8f428e` | **Open.** Seven ticks came late, the worst by 5.9 s. A witness had moved house 2 s before, and two others were killed, so it had to carry the quorum. All five logged `NoQuorum`, replaced four leaders, and went on by themselves. The cause is not known. Four runs shared the machine, at a load of about 18 on 32 cores | `first_and_last_move_house`; seed 1 |
 
-Finding 1 was a wrong sentence: the certificate and the inputs are on disk, in other files. The check was replaced by one of the corrected
-sentence: a copy of such a disk, started with every peer dead, must write the tick's record. At first it asked less of a follower, which might lack that one tick; a review undid that, and followers now write first.
+We took finding 1 for a wrong sentence: the certificate and the inputs were on disk, in other files. The check was replaced by one of the corrected
+sentence: a copy of such a disk, started with every peer dead, must write the tick's record. At first it asked less of a follower, which might lack that one tick; a review undid that, and followers now write first. Since finding 20 witnesses do too, so the first sentence is true after all.
 Finding 2 was fixed in `30e42da4`, 3 in `598915d0`, and 4 and 6 to 9 in `964add1`, and 10 to 12 right after the commits named ([forgetting.md](forgetting.md)). **5 is open**: see below. The late ticks in the report on `30e42da4` fell while the machine had five times more work than cores.
 A run that gets stuck gathers no history, so the checks that need it fail too, as in the report on `598915d0`.
 
@@ -54,6 +54,11 @@ left in the cache is durable before it is read. It has no setting for that, and 
 | Define our own `syncfs`, which syncs only the log's files | 25 lines, but it replaces a libc function for the whole process, in `unsafe` code |
 | Start the runtime in a folder in memory, then make that a link to the log | if the link is ever cleaned away, the runtime makes the folder anew, and votes are "synced" to memory |
 | Our own storage, or a patched copy of the runtime | we would maintain the code on which every vote's safety rests |
+
+**Finding 21 was a busy loop.** The witness's loop waits, among other things, for a new agenda from ordering. When ordering fails, that wait ends at once, at every turn.
+The error is watched one level up, in the same task, and is seen first unless it comes while the loop is at work on another thread. So the simulator, with its one thread, could never show it.
+We failed all nodes' writes, up to twelve times in a run. On `73123db` a witness hung in both of two runs, with one thread at 100% in that loop; after the fix none did in 24 such spells.
+Those two hung before any restart, where the watchdog of `a8f428e` did not even look. It is gone, and `witness/tests/failures.rs` forces the race.
 
 **A second reading** of the fixes after `2ab52e6` found three holes. Each has a test.
 
@@ -119,4 +124,6 @@ A sixth did the same on `a8f428e`, with the four runs at once. Finding 21 showed
 - I thought that a third of the witnesses wiped at once would halt the world for good. It resumed in 4 s, and asking how it could led to finding 2.
 - I first blamed finding 4 on the fix for 2. It is a race, and three clean tries on the older program show nothing.
 - Recoveries of 15 and 20 s looked like the protocol. The processes had waited that long to start, on a busy machine.
+- We blamed finding 20 on the padding of headers, then on a page, and finding 21 on a lock in the storage library, and shipped two fixes without having reproduced either.
+  Aimed at the instant that mattered, each showed within three minutes.
 - One story took two witnesses away and expected ticks. With 4 witnesses that is a halt; it now refuses to run with fewer than 7.

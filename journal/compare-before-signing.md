@@ -47,7 +47,7 @@ In a simulated split vote of 2 against 2, the world without previews never certi
 - **Certificates spread inside the reports** that previews and attestations travel in, as the sender's
   newest saved tick. So gossip costs no message, and no check unless the receiver is behind.
 - **Showing a tick waits for a 260-byte sync, not for its 2 MB of inputs.** At least 22 honest voters have
-  those in their logs, and none lets them go before its own history has synced the tick.
+  those in their logs, and none lets them go before its own history has synced the tick. The record is now [written ahead](showing.md), so that sync completes it.
 
 ## Limits
 

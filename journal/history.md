@@ -85,7 +85,7 @@ With 64 witnesses and 200 ms round trips, catching up was not measured.
 
 ## Wrong in the tests' first run
 
-A witness shows players a tick about 60 ms before its history has it. `replay --to` and `verify --tick` for the tick that a player had just seen therefore
+A witness showed players a tick about 60 ms before its history had it ([no longer](showing.md)). `replay --to` and `verify --tick` for the tick that a player had just seen therefore
 sometimes said that it did not exist. They now wait for a tick that is due.
 
 ## Left open

@@ -74,7 +74,7 @@ impl Source {
         self.newest
     }
 
-    /// A witness shows players a tick a moment before its history has it, so that one is worth a wait.
+    /// Another witness may have shown a tick a moment before these get it, so that one is worth a wait.
     pub fn may_have(&self, tick: Tick) -> bool {
         tick <= self.newest
             || self.peers.is_some() && tick <= self.founding.tick_at(SystemTime::now())
