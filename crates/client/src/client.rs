@@ -2,7 +2,7 @@
 
 use crate::{
     CertificateCache, Command, Gateway, Lie, LinkId, Millis, Seen, Trouble, links::Links,
-    pending::Pending,
+    pace::Pace, pending::Pending,
 };
 use bytes::Bytes;
 use hollowmere_protocol::{
@@ -98,6 +98,7 @@ pub struct Client {
     config: Config,
     links: Links,
     pending: Pending,
+    pace: Pace,
     events: VecDeque<Event>,
     seen: Option<Arc<Seen>>,
     seen_at: Millis,
@@ -119,6 +120,7 @@ impl Client {
             config,
             links,
             pending: Pending::default(),
+            pace: Pace::default(),
             events: VecDeque::new(),
             seen: None,
             seen_at: now,
@@ -176,8 +178,8 @@ impl Client {
         // In a long halt, an expiry near the last tick would pass in the rush that follows it.
         let expiry = (seen.tick() + LIFE_TICKS).max(self.tick_at(now) + LIFE_TICKS / 4);
         let action = Action::sign(&self.founding, key, citizen, sequence, expiry, verb);
-        self.submit(action.clone());
-        self.pending.push(action.clone(), self.due(now), !self.is_timely(now));
+        self.pending.hold(action.clone());
+        self.send_held(now);
         Ok(action)
     }
 
@@ -281,9 +283,16 @@ impl Client {
     }
 
     fn handle_refusal(&mut self, refusal: Refusal, now: Millis) {
-        if let Some(action) = refusal.action.filter(|_| refusal.reason != api::Reason::Duplicate) {
-            let next = self.last_tick().unwrap_or(0).saturating_add(1).max(self.tick_at(now));
-            self.pending.handle_refusal(action, next);
+        match (refusal.action, refusal.reason) {
+            (None, _) | (_, api::Reason::Duplicate) => {}
+            (Some(action), api::Reason::Busy) => {
+                self.pending.hold_again(action);
+                self.pace.handle_busy();
+            }
+            (Some(action), _) => {
+                let next = self.last_tick().unwrap_or(0).saturating_add(1).max(self.tick_at(now));
+                self.pending.handle_refusal(action, next);
+            }
         }
         self.events.push_back(Event::Refused(refusal));
     }
@@ -354,12 +363,22 @@ impl Client {
     }
 
     fn resend_overdue(&mut self, tick: Tick, now: Millis) {
-        let overdue = self.pending.overdue(tick, self.due(now));
-        if overdue.is_blamed && self.is_timely(now) && self.links.gateway_count() > 1 {
-            // The next witness gets them all.
+        let is_swallowing = self.pending.hold_overdue(tick);
+        let (round, is_holding) = (self.tick_at(now), self.pending.is_holding());
+        self.pace.handle_round(round, is_holding, |most| self.links.up_to(most));
+        let is_blamed = self.pace.loses_patience() || is_swallowing;
+        if is_blamed && self.is_timely(now) && self.links.gateway_count() > 1 {
+            // The next witness gets them.
             self.links.suspicion = Some(Trouble::Swallowing);
         } else {
-            overdue.resend.into_iter().for_each(|action| self.submit(action));
+            self.send_held(now);
+        }
+    }
+
+    fn send_held(&mut self, now: Millis) {
+        let (due, is_excused) = (self.due(now), !self.is_timely(now));
+        for action in self.pending.release(due, is_excused, || self.pace.take()) {
+            self.send_untracked(encode(&Request::Submit(action)).into());
         }
     }
 
@@ -367,18 +386,14 @@ impl Client {
         let left = self.links.promote(now);
         self.events.extend(left.map(|(gateway, trouble)| Event::Left { gateway, trouble }));
         self.events.extend(self.gateway().map(Event::Joined));
-        let (due, is_excused) = (self.due(now), !self.is_timely(now));
-        let waiting: Vec<_> = self.pending.restart(due, is_excused).cloned().collect();
-        waiting.into_iter().for_each(|action| self.submit(action));
+        self.pending.hold_all();
+        self.pace.handle_move();
+        self.send_held(now);
     }
 
     fn leave(&mut self, link: LinkId, trouble: Trouble, now: Millis) {
         let left = self.links.fail(link, trouble, now);
         self.events.extend(left.map(|gateway| Event::Left { gateway, trouble }));
-    }
-
-    fn submit(&mut self, action: Action) {
-        self.send_untracked(encode(&Request::Submit(action)).into());
     }
 
     fn last_tick(&self) -> Option<Tick> {

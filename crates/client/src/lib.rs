@@ -6,6 +6,7 @@
 
 mod client;
 mod links;
+mod pace;
 mod pending;
 mod player;
 mod verify;

@@ -13,19 +13,11 @@ pub struct Pending(Vec<Waiting>);
 
 struct Waiting {
     action: Action,
-    /// The tick by which it should have its receipt.
-    due: Tick,
+    /// The tick by which it should have its receipt. `None` while it is held, to be sent.
+    due: Option<Tick>,
     misses: u32,
     /// Its last copy was refused, or sent while the world was not on time: a miss is then no surprise.
     is_excused: bool,
-}
-
-/// What a tick showed about the actions that are still waiting.
-#[derive(Default)]
-pub struct Overdue {
-    pub resend: Vec<Action>,
-    /// The witness seems to swallow or refuse actions.
-    pub is_blamed: bool,
 }
 
 impl Pending {
@@ -33,8 +25,51 @@ impl Pending {
         self.0.len()
     }
 
-    pub fn push(&mut self, action: Action, due: Tick, is_excused: bool) {
-        self.0.push(Waiting { action, due, misses: 0, is_excused });
+    pub fn is_holding(&self) -> bool {
+        self.0.iter().any(|waiting| waiting.due.is_none())
+    }
+
+    pub fn hold(&mut self, action: Action) {
+        self.0.push(Waiting { action, due: None, misses: 0, is_excused: false });
+    }
+
+    pub fn hold_again(&mut self, action: ActionId) {
+        if let Some(waiting) = self.find(action) {
+            waiting.due = None;
+        }
+    }
+
+    /// For a new witness.
+    pub fn hold_all(&mut self) {
+        self.0.iter_mut().for_each(|waiting| waiting.due = None);
+    }
+
+    /// Holds those that `tick` should have settled. Returns whether the witness seems to swallow or refuse actions.
+    pub fn hold_overdue(&mut self, tick: Tick) -> bool {
+        let mut is_blamed = false;
+        let late = self.0.iter_mut().filter(|waiting| waiting.due.is_some_and(|due| due <= tick));
+        for waiting in late.take(RESENDS_PER_TICK_MAX) {
+            is_blamed |= !waiting.is_excused || waiting.misses > 0;
+            waiting.misses += 1;
+            waiting.due = None;
+        }
+        is_blamed
+    }
+
+    /// The held actions, oldest first, while `may_send` agrees. Each should have its receipt by `due`.
+    pub fn release(
+        &mut self,
+        due: Tick,
+        is_excused: bool,
+        mut may_send: impl FnMut() -> bool,
+    ) -> Vec<Action> {
+        let held = self.0.iter_mut().filter(|waiting| waiting.due.is_none());
+        let release = |waiting: &mut Waiting| {
+            waiting.due = Some(due + backoff(waiting.misses));
+            waiting.is_excused = is_excused;
+            waiting.action.clone()
+        };
+        held.take_while(|_| may_send()).map(release).collect()
     }
 
     /// Every tick must pass through here, or an expiry would prove nothing.
@@ -51,33 +86,14 @@ impl Pending {
     }
 
     pub fn handle_refusal(&mut self, action: ActionId, next_tick: Tick) {
-        if let Some(waiting) = self.0.iter_mut().find(|waiting| waiting.action.id() == action) {
+        if let Some(waiting) = self.find(action) {
             waiting.is_excused = true;
-            waiting.due = waiting.due.min(next_tick + backoff(waiting.misses));
+            waiting.due = waiting.due.map(|due| due.min(next_tick + backoff(waiting.misses)));
         }
     }
 
-    /// `due` is the tick by which an action that is sent now should have its receipt.
-    pub fn overdue(&mut self, tick: Tick, due: Tick) -> Overdue {
-        let mut overdue = Overdue::default();
-        let late = self.0.iter_mut().filter(|waiting| waiting.due <= tick);
-        for waiting in late.take(RESENDS_PER_TICK_MAX) {
-            overdue.is_blamed |= !waiting.is_excused || waiting.misses > 0;
-            waiting.misses += 1;
-            waiting.is_excused = false;
-            waiting.due = due + backoff(waiting.misses);
-            overdue.resend.push(waiting.action.clone());
-        }
-        overdue
-    }
-
-    /// All of them, for a new witness.
-    pub fn restart(&mut self, due: Tick, is_excused: bool) -> impl Iterator<Item = &Action> {
-        self.0.iter_mut().map(move |waiting| {
-            waiting.due = due + backoff(waiting.misses);
-            waiting.is_excused = is_excused;
-            &waiting.action
-        })
+    fn find(&mut self, action: ActionId) -> Option<&mut Waiting> {
+        self.0.iter_mut().find(|waiting| waiting.action.id() == action)
     }
 }
 

@@ -136,6 +136,10 @@ impl Gateway {
     }
 
     pub(crate) fn admit(&self, action: Action, recent: &Recent) -> Result<(), Reason> {
+        // Unchecked, or an overload would spend on signatures the time that execution lacks.
+        if recent.current && self.source.is_busy() {
+            return Err(Reason::Busy);
+        }
         self.door.admit(action, recent, self.now(), |action| self.source.submit(action))?;
         self.counters.admitted.fetch_add(1, Relaxed);
         Ok(())

@@ -15,6 +15,9 @@ pub trait Source: Send + Sync + 'static {
 
     fn watch(&self) -> watch::Receiver<Arc<Recent>>;
 
+    /// Whether the next action would be refused, whatever it is.
+    fn is_busy(&self) -> bool;
+
     fn submit(&self, action: CheckedAction) -> Result<(), Reason>;
 
     /// A tick from history.
@@ -33,6 +36,10 @@ impl Source for Handle {
 
     fn watch(&self) -> watch::Receiver<Arc<Recent>> {
         self.watch()
+    }
+
+    fn is_busy(&self) -> bool {
+        self.door().is_full()
     }
 
     fn submit(&self, action: CheckedAction) -> Result<(), Reason> {

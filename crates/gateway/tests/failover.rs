@@ -99,6 +99,25 @@ fn a_halt_is_called_one_and_brings_no_storm() {
 }
 
 #[test]
+fn an_overload_is_not_multiplied_by_those_whom_it_refuses() {
+    let mut town = Town::new(16, 120, 1);
+    town.run(3500);
+    // They offer 54 actions a tick.
+    (town.capacity, town.knocks, town.admitted, town.connects) = (30, 0, 0, 0);
+    town.run(30_000);
+    let (knocks, admitted, connects) = (town.knocks, town.admitted, town.connects);
+    town.capacity = usize::MAX;
+    town.run(9000);
+    let waiting: usize = town.people.iter().map(|person| person.client.waiting()).sum();
+    println!("{knocks} knocks, {admitted} admitted, {connects} connections, {waiting} waiting");
+    assert!(admitted > 50 * 30 * 9 / 10, "the doors were kept full");
+    assert!(knocks < 3 * admitted && connects < 7 * 120);
+    assert!(waiting < 120, "the backlog is gone");
+    town.finish();
+    assert!(town.people.iter().all(|person| person.rejections.is_empty()));
+}
+
+#[test]
 fn after_a_long_absence_every_tick_comes_from_history() {
     let mut town = Town::new(4, 8, 1);
     town.run(3450);

@@ -61,6 +61,10 @@ impl Source for Backstage {
         self.recent.subscribe()
     }
 
+    fn is_busy(&self) -> bool {
+        self.lane.lock().is_none()
+    }
+
     fn submit(&self, action: CheckedAction) -> Result<(), Reason> {
         self.admissions.lock().push((action.sequence, SystemTime::now()));
         self.lane.lock().as_mut().ok_or(Reason::Busy).map(|lane| lane.push(action.into_action()))

@@ -46,7 +46,10 @@ pub struct Town {
     pub halted_until: Millis,
     /// Each person acts this often; 0 for never.
     pub act_every_ms: Millis,
+    /// All doors together say "busy" once this many actions wait for a tick.
+    pub capacity: usize,
     pub connects: usize,
+    pub knocks: usize,
     pub admitted: usize,
     doors: Vec<Door>,
     lanes: Vec<(Millis, Action)>,
@@ -94,7 +97,9 @@ impl Town {
             now: 0,
             halted_until: 0,
             act_every_ms: 1330,
+            capacity: usize::MAX,
             connects: 0,
+            knocks: 0,
             admitted: 0,
             lanes: Vec::new(),
         }
@@ -190,8 +195,10 @@ impl Town {
         let mut replies = Vec::new();
         for frame in wire.requests.drain(..) {
             replies.extend(session.handle_frame(&frame, recent, now, |action| {
+                self.knocks += 1;
                 self.doors[wire.witness].admit(action, recent, now, |action| match mood {
                     Mood::Busy => Err(Reason::Busy),
+                    _ if self.lanes.len() >= self.capacity => Err(Reason::Busy),
                     Mood::Censor | Mood::CutOff(_) => Ok(()),
                     _ => {
                         self.admitted += 1;

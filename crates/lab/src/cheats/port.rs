@@ -116,6 +116,10 @@ impl Source for Port {
         self.shown.subscribe()
     }
 
+    fn is_busy(&self) -> bool {
+        !self.cheater.does(Cheat::Censor) && self.handle.is_busy()
+    }
+
     fn submit(&self, action: CheckedAction) -> Result<(), Reason> {
         if self.cheater.does(Cheat::Censor) {
             self.cheater.did("dropped an action");

@@ -26,6 +26,10 @@ impl Door {
         Ok(())
     }
 
+    pub fn is_full(&self) -> bool {
+        self.lock().room == 0
+    }
+
     pub fn take(&self) -> Vec<Action> {
         std::mem::take(&mut self.lock().actions)
     }
