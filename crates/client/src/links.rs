@@ -63,6 +63,7 @@ const FAILURES_WITHOUT_WAIT: u32 = 6;
 /// Between rivals. Short at first, since the next few may be among a third that are cut off too.
 const RESTS_MS: [Millis; 9] = [300, 400, 500, 800, 1200, 2000, 3200, 5000, 8000];
 
+pub static K: std::sync::LazyLock<String> = std::sync::LazyLock::new(|| std::env::var("K").unwrap_or_default());
 pub struct Link {
     pub id: LinkId,
     pub gateway: Gateway,
@@ -90,6 +91,9 @@ pub struct Links {
     /// No rival is opened before this.
     rest_until: Millis,
     random: u64,
+    flights: usize,
+    fled_at: Millis,
+    grace_until: Millis,
 }
 
 impl Links {
@@ -109,6 +113,7 @@ impl Links {
             greeting_ms: 500,
             rest_until: 0,
             random: seed,
+ flights: 0, fled_at: 0, grace_until: 0,
         }
     }
 
@@ -133,9 +138,10 @@ impl Links {
 
     /// A tick came on time, so all is well again.
     pub fn handle_timely(&mut self) {
-        (self.failures, self.probes) = (0, 0);
+        if K.contains('d') { self.failures = self.failures.saturating_sub(1); self.probes = self.probes.saturating_sub(1);} else {
+        (self.failures, self.probes) = (0, 0); }
         if self.suspicion.is_none() {
-            self.rest_until = 0;
+            if !K.contains('k') { self.rest_until = 0; }
             self.close_rival();
         }
     }
@@ -167,6 +173,7 @@ impl Links {
             Some(beyond) => now + self.about(125 << beyond.min(doublings_max)),
             None => now,
         };
+        if K.contains('r') && self.own.is_some() && trouble == Trouble::Silent { self.rest(now); }
         (was_own || lied).then_some(link.gateway)
     }
 
@@ -193,6 +200,12 @@ impl Links {
         let left = std::mem::replace(&mut self.own, rival);
         self.rest(now);
         let left = left?;
+        if matches!(trouble, Trouble::Silent | Trouble::Stale) {
+            if now > self.fled_at + 30_000 { self.flights = 0; }
+            let g = if K.contains('g') { [0, 3000, 8000, 16000] } else if K.contains('h') { [3000, 8000, 16000, 16000] } else if K.contains('i') { [0, 8000, 8000, 8000] } else { [0; 4] };
+            self.grace_until = now + self.about(g[self.flights.min(3)]);
+            (self.flights, self.fled_at) = (self.flights + 1, now);
+        }
         self.commands.push_back(Command::Close { link: left.id });
         Some((left.gateway, trouble))
     }
@@ -219,8 +232,10 @@ impl Links {
     }
 
     fn open_at(&self, overdue_at: Millis) -> Millis {
+        if K.contains('n') && self.own.is_some() { return Millis::MAX; }
         let is_content = self.own.is_some() && self.suspicion.is_none();
-        self.rest_until.max(if is_content { overdue_at } else { 0 })
+        let grace = if self.own.is_some() && self.suspicion != Some(Trouble::Swallowing) { self.grace_until } else { 0 };
+        self.rest_until.max(grace).max(if is_content { overdue_at } else { 0 })
     }
 
     fn deadline(&self, rival: &Link) -> Millis {
@@ -247,7 +262,8 @@ impl Links {
     }
 
     fn rest(&mut self, now: Millis) {
-        self.rest_until = now + self.about(RESTS_MS[self.probes]);
+        let rests = if K.contains('l') { [300,400,1000,3000,8000,15000,15000,15000,15000] } else { RESTS_MS };
+        self.rest_until = now + self.about(rests[self.probes]);
         self.probes = (self.probes + 1).min(RESTS_MS.len() - 1);
     }
 
