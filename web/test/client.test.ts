@@ -54,7 +54,7 @@ function act(): { fate?: Fate } {
 
 const everyTick = () => Array.from({ length: script.newest - START + 1 }, (_, i) => START + i);
 
-test.each(["dead", "silent", "censoring", "bare"] as const)(
+test.each(["dead", "silent", "censoring", "bare", "busy"] as const)(
   "with a %s witness, no tick is lost or doubled and an action applies once",
   async (fault) => {
     await play();
@@ -69,6 +69,17 @@ test.each(["dead", "silent", "censoring", "bare"] as const)(
     expect(client.tick!.things).toHaveLength(1);
   },
 );
+
+test("when every door is busy we knock seldom, and catch up afterwards", async () => {
+  await play();
+  for (const witness of script.witnesses) witness.is = "busy";
+  const actions = Array.from({ length: 10 }, act);
+  await pass(40);
+  expect(script.knocks).toBeLessThan(10 + 40);
+  for (const witness of script.witnesses) witness.is = "honest";
+  await pass(50);
+  expect(actions.map(({ fate }) => fate?.type)).toEqual(Array(10).fill("applied"));
+});
 
 test("a receipt is not lost with the witness that was about to send it", async () => {
   await play();

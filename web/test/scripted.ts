@@ -67,7 +67,7 @@ function lone(leaf: Uint8Array, depth: number) {
 
 export interface Witness {
   url: string;
-  is: "honest" | "dead" | "silent" | "censoring" | "bare";
+  is: "honest" | "dead" | "silent" | "censoring" | "bare" | "busy";
   /** It has no tick after this one. */
   stuckAt: number;
 }
@@ -88,6 +88,7 @@ export class ScriptedWorld {
   readonly links = new Set<Link>();
   /** What the next tick will hold. */
   waiting: ActionBody[] = [];
+  knocks = 0;
   readonly applied: ActionBody[] = [];
   readonly #updates = new Map<number, Update>();
 
@@ -142,13 +143,21 @@ export class ScriptedWorld {
       close: () => this.links.delete(link),
       send: (frame) => {
         const request = decode(Request, frame);
-        if (request.type === "submit") return link.witness.is === "honest" && this.waiting.push(request.action.body);
+        if (request.type === "submit") return this.#knock(link, request.action.body);
         link.next = request.resume ? request.resume.after + 1 : Math.min(this.newest, link.witness.stuckAt);
         link.isTicksOnly = request.follow.type === "ticks";
         setTimeout(() => this.#serve(link), 10);
       },
     };
   };
+
+  #knock(link: Link, body: ActionBody): void {
+    this.knocks++;
+    if (link.witness.is === "honest") this.waiting.push(body);
+    if (link.witness.is !== "busy") return;
+    const refusal = encode(Reply, { type: "refusal", action: actionId(body), reason: "busy", is_final: false });
+    setTimeout(() => this.links.has(link) && link.handlers.frame(refusal), 10);
+  }
 
   #serve(link: Link): void {
     const { witness, handlers } = link;

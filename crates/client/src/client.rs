@@ -274,7 +274,6 @@ impl Client {
         }
         let last = self.last_tick();
         let is_near = last.is_none_or(|last| newest.saturating_add(1) >= last);
-        if crate::links::K.contains('s') && self.links.own.is_some() && self.links.suspicion == Some(Trouble::Silent) && last.is_none_or(|last| newest > last) { return; }
         if self.links.own.is_none() || (self.links.suspicion.is_some() && is_near) {
             self.promote(now);
         } else if last.is_some_and(|last| newest < last.saturating_add(self.links.lead_wanted())) {

@@ -63,7 +63,12 @@ const FAILURES_WITHOUT_WAIT: u32 = 6;
 /// Between rivals. Short at first, since the next few may be among a third that are cut off too.
 const RESTS_MS: [Millis; 9] = [300, 400, 500, 800, 1200, 2000, 3200, 5000, 8000];
 
-pub static K: std::sync::LazyLock<String> = std::sync::LazyLock::new(|| std::env::var("K").unwrap_or_default());
+/// How long to stay, after each in a row of moves from a slow witness. If the next is slow too, the fault is
+/// probably the player's own line, and a move only throws away what is on its way through it.
+const STAYS_MS: [Millis; 3] = [2000, 6000, 16_000];
+/// A move after this long is the first in a row again.
+const SETTLED_MS: Millis = 30_000;
+
 pub struct Link {
     pub id: LinkId,
     pub gateway: Gateway,
@@ -90,10 +95,9 @@ pub struct Links {
     greeting_ms: Millis,
     /// No rival is opened before this.
     rest_until: Millis,
+    /// The last move from a slow witness: its place in their row, and until when to stay.
+    flight: Option<(usize, Millis)>,
     random: u64,
-    flights: usize,
-    fled_at: Millis,
-    grace_until: Millis,
 }
 
 impl Links {
@@ -112,8 +116,8 @@ impl Links {
             probes: 0,
             greeting_ms: 500,
             rest_until: 0,
+            flight: None,
             random: seed,
- flights: 0, fled_at: 0, grace_until: 0,
         }
     }
 
@@ -138,10 +142,9 @@ impl Links {
 
     /// A tick came on time, so all is well again.
     pub fn handle_timely(&mut self) {
-        if K.contains('d') { self.failures = self.failures.saturating_sub(1); self.probes = self.probes.saturating_sub(1);} else {
-        (self.failures, self.probes) = (0, 0); }
+        (self.failures, self.probes) = (0, 0);
         if self.suspicion.is_none() {
-            if !K.contains('k') { self.rest_until = 0; }
+            self.rest_until = 0;
             self.close_rival();
         }
     }
@@ -173,7 +176,6 @@ impl Links {
             Some(beyond) => now + self.about(125 << beyond.min(doublings_max)),
             None => now,
         };
-        if K.contains('r') && self.own.is_some() && trouble == Trouble::Silent { self.rest(now); }
         (was_own || lied).then_some(link.gateway)
     }
 
@@ -200,11 +202,10 @@ impl Links {
         let left = std::mem::replace(&mut self.own, rival);
         self.rest(now);
         let left = left?;
-        if matches!(trouble, Trouble::Silent | Trouble::Stale) {
-            if now > self.fled_at + 30_000 { self.flights = 0; }
-            let g = if K.contains('g') { [0, 3000, 8000, 16000] } else if K.contains('h') { [3000, 8000, 16000, 16000] } else if K.contains('i') { [0, 8000, 8000, 8000] } else { [0; 4] };
-            self.grace_until = now + self.about(g[self.flights.min(3)]);
-            (self.flights, self.fled_at) = (self.flights + 1, now);
+        if trouble != Trouble::Swallowing {
+            let recent = self.flight.filter(|&(_, until)| now < until + SETTLED_MS);
+            let place = recent.map_or(0, |(place, _)| (place + 1).min(STAYS_MS.len() - 1));
+            self.flight = Some((place, now + self.about(STAYS_MS[place])));
         }
         self.commands.push_back(Command::Close { link: left.id });
         Some((left.gateway, trouble))
@@ -232,10 +233,12 @@ impl Links {
     }
 
     fn open_at(&self, overdue_at: Millis) -> Millis {
-        if K.contains('n') && self.own.is_some() { return Millis::MAX; }
-        let is_content = self.own.is_some() && self.suspicion.is_none();
-        let grace = if self.own.is_some() && self.suspicion != Some(Trouble::Swallowing) { self.grace_until } else { 0 };
-        self.rest_until.max(grace).max(if is_content { overdue_at } else { 0 })
+        let stay_until = self.flight.map_or(0, |(_, until)| until);
+        self.rest_until.max(match (&self.own, self.suspicion) {
+            (Some(_), None) => stay_until.max(overdue_at),
+            (Some(_), Some(Trouble::Silent)) => stay_until,
+            _ => 0,
+        })
     }
 
     fn deadline(&self, rival: &Link) -> Millis {
@@ -262,8 +265,7 @@ impl Links {
     }
 
     fn rest(&mut self, now: Millis) {
-        let rests = if K.contains('l') { [300,400,1000,3000,8000,15000,15000,15000,15000] } else { RESTS_MS };
-        self.rest_until = now + self.about(rests[self.probes]);
+        self.rest_until = now + self.about(RESTS_MS[self.probes]);
         self.probes = (self.probes + 1).min(RESTS_MS.len() - 1);
     }
 

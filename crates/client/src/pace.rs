@@ -6,8 +6,8 @@
 
 use hollowmere_protocol::Tick;
 
-/// One action in eight ticks, on average.
-const LEVEL_MIN: i8 = -3;
+/// One action in four ticks, on average.
+const LEVEL_MIN: i8 = -2;
 /// At sixteen a tick, a citizen's allowance is the limit again.
 const LEVEL_CALM: i8 = 4;
 /// How long to wait at each busy witness in turn. Short at first, since it may be the only one, or a cheat.

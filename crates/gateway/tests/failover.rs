@@ -118,6 +118,23 @@ fn an_overload_is_not_multiplied_by_those_whom_it_refuses() {
 }
 
 #[test]
+fn a_player_whose_own_line_is_slow_soon_stops_running_from_witness_to_witness() {
+    let mut town = Town::new(4, 1, 1);
+    town.run(3500);
+    // Whichever witness it has falls silent, and any other answers.
+    for _ in 0..300 {
+        town.moods.fill(Mood::Honest);
+        town.moods[town.people[0].client.gateway().unwrap()] = Mood::Paused;
+        town.run(100);
+    }
+    let moves = town.people[0].troubles.len();
+    assert!((3..=5).contains(&moves), "{moves} moves");
+    town.moods.fill(Mood::Honest);
+    town.finish();
+    assert!(town.people[0].rejections.is_empty());
+}
+
+#[test]
 fn after_a_long_absence_every_tick_comes_from_history() {
     let mut town = Town::new(4, 8, 1);
     town.run(3450);

@@ -3,6 +3,7 @@
 import { decode, encode, toHex, type Hex } from "./borsh.ts";
 import { Emitter } from "./emitter.ts";
 import type { Gateways } from "./gateways.ts";
+import { Pace } from "./pace.ts";
 import { fateIn, VERB_BYTES_MAX, type Fate as RawFate, type Key } from "./protocol/actions.ts";
 import type { Certified, Founding } from "./protocol/founding.ts";
 import { actionId } from "./protocol/hashes.ts";
@@ -53,6 +54,8 @@ interface Pending {
   sentTick: number;
   sentAt: number;
   refusal: Reason | null;
+  /** It waits for its turn to be sent. */
+  isHeld: boolean;
   resolve(fate: Fate): void;
   reject(error: Error): void;
 }
@@ -70,6 +73,7 @@ export class Client extends Emitter<ClientEvents> {
   tick: Tick | null = null;
   readonly #stream: Stream;
   readonly #pending = new Map<Hex, Pending>();
+  readonly #pace = new Pace();
   readonly #decoded = new WeakMap<Scene, Thing[]>();
   #sequence = 0n;
   #isClosed = false;
@@ -93,12 +97,15 @@ export class Client extends Emitter<ClientEvents> {
     stream.on("health", (health) => this.emit("health", health));
     stream.on("left", (left) => this.emit("left", left));
     stream.on("connected", (connected) => {
-      for (const pending of this.#pending.values()) this.#send(pending);
+      for (const pending of this.#pending.values()) pending.isHeld = true;
+      this.#pace.handleMove();
+      this.#sendHeld();
       this.emit("connected", connected);
     });
     stream.on("refused", (refused) => {
       const pending = this.#pending.get(refused.action);
-      if (pending) pending.refusal = refused.reason;
+      if (pending) Object.assign(pending, { refusal: refused.reason, isHeld: refused.reason === "busy" });
+      if (refused.reason === "busy") this.#pace.handleBusy();
       this.emit("refused", refused);
     });
   }
@@ -149,9 +156,9 @@ export class Client extends Emitter<ClientEvents> {
     const expiry = this.tick!.tick + EXPIRY_TICKS;
     const action = key.sign(this.founding.id, { citizen, sequence: this.#sequence++, expiry, verb: bytes });
     return new Promise((resolve, reject) => {
-      const pending = { action, sentTick: 0, sentAt: 0, refusal: null, resolve, reject };
+      const pending = { action, sentTick: 0, sentAt: 0, refusal: null, isHeld: true, resolve, reject };
       this.#pending.set(actionId(action.body), pending);
-      this.#send(pending);
+      this.#sendHeld();
     });
   }
 
@@ -190,9 +197,12 @@ export class Client extends Emitter<ClientEvents> {
     this.emit("closed", undefined);
   }
 
-  #send(pending: Pending): void {
-    Object.assign(pending, { sentTick: this.tick!.tick, sentAt: performance.now(), refusal: null });
-    this.#stream.submit(pending.action);
+  #sendHeld(): void {
+    for (const pending of this.#pending.values()) {
+      if (!pending.isHeld || !this.#pace.take()) continue;
+      Object.assign(pending, { sentTick: this.tick!.tick, sentAt: performance.now(), refusal: null, isHeld: false });
+      this.#stream.submit(pending.action);
+    }
   }
 
   #handleVerified({ certified, receipts, record, surroundings }: Verified): void {
@@ -219,15 +229,17 @@ export class Client extends Emitter<ClientEvents> {
 
   /** A witness can drop an action without a word, so one that takes too long is carried to another. */
   #chase(now: number): void {
-    for (const { action, sentTick, sentAt, refusal } of this.#pending.values()) {
+    const pending = [...this.#pending.values()];
+    if (this.#pace.handleTick(pending.some(({ isHeld }) => isHeld))) return this.#stream.leave("it was busy");
+    for (const { action, sentTick, sentAt, refusal } of pending.filter(({ isHeld }) => !isHeld)) {
       // Counted on both clocks, because ticks come in a rush after a halt.
       const waited = Math.min(now - sentTick, (performance.now() - sentAt) / this.founding.record.tick_ms);
-      const isBusy = refusal === "busy" || refusal === "not_ready";
-      if (isBusy || waited >= (refusal ? PATIENCE_TICKS_IF_REFUSED : PATIENCE_TICKS)) {
+      if (refusal === "not_ready" || waited >= (refusal ? PATIENCE_TICKS_IF_REFUSED : PATIENCE_TICKS)) {
         return this.#stream.leave(refusal ? `it refused an action: ${refusal}` : "an action got no receipt");
       }
       if (refusal && waited >= 0.5) this.#stream.submit(action);
     }
+    this.#sendHeld();
   }
 
   #thingsIn(scene: Scene): Thing[] {
