@@ -1,6 +1,10 @@
 //! BLAKE3, keyed by the kind of thing hashed, so that no bytes can pass for another kind.
 
 use crate::encoding::hex_array;
+use blake3::{
+    IncrementCounter,
+    platform::{Platform, words_from_le_bytes_32},
+};
 use borsh::BorshSerialize;
 use std::io::{BufWriter, Write};
 
@@ -41,6 +45,26 @@ impl Domain {
 
     pub fn hash(&self, bytes: &[u8]) -> Hash {
         Hash(*blake3::keyed_hash(&self.0, bytes).as_bytes())
+    }
+
+    /// As [`Self::hash`] of each, but up to sixteen at once, in the lanes of the processor's vectors.
+    pub(crate) fn hash_each(&self, inputs: &[&[u8; 128]]) -> Vec<Hash> {
+        // BLAKE3's flags for an input of one chunk: on every block, on the first, and on the last.
+        const KEYED: u8 = 16;
+        const CHUNK_START: u8 = 1;
+        const CHUNK_END_AND_ROOT: u8 = 2 | 8;
+        let mut hashes = vec![[0; 32]; inputs.len()];
+        Platform::detect().hash_many(
+            inputs,
+            &words_from_le_bytes_32(&self.0),
+            0,
+            IncrementCounter::No,
+            KEYED,
+            CHUNK_START,
+            CHUNK_END_AND_ROOT,
+            hashes.as_flattened_mut(),
+        );
+        hashes.into_iter().map(Hash).collect()
     }
 
     pub fn hash_encoded(&self, value: &(impl BorshSerialize + ?Sized)) -> Hash {

@@ -13,6 +13,14 @@ pub fn parent(children: &[Hash; 4]) -> Hash {
     Domain::NODE.hash(children.map(|child| child.0).as_flattened())
 }
 
+/// As [`parent`] of each, at about a fifth of the cost.
+pub fn parents(families: &[[Hash; 4]]) -> Vec<Hash> {
+    let bytes: Vec<_> = families.iter().map(|family| family.map(|child| child.0)).collect();
+    let inputs: Vec<_> = bytes.as_flattened().as_flattened().as_chunks().0.iter().collect();
+    let or_empty = |(hash, input)| if input == &[0; 128] { Hash::EMPTY } else { hash };
+    Domain::NODE.hash_each(&inputs).into_iter().zip(inputs).map(or_empty).collect()
+}
+
 /// The siblings needed to get from some leaves to the root: level by level, left to right.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Proof {
@@ -100,17 +108,19 @@ impl Tree {
     pub fn build(depth: u8, leaves: Vec<(u32, Hash)>) -> Self {
         assert!(leaves.is_sorted_by(|a, b| a.0 < b.0), "leaves rise strictly");
         assert!(leaves.last().is_none_or(|last| u64::from(last.0) >> (2 * depth) == 0));
-        let (mut levels, mut nodes) = (Vec::new(), leaves);
-        for _ in 0..depth {
-            let parents = nodes.chunk_by(|a, b| a.0 / 4 == b.0 / 4).map(|family| {
-                let mut children = [Hash::EMPTY; 4];
-                family.iter().for_each(|&(index, hash)| children[index as usize % 4] = hash);
-                (family[0].0 / 4, parent(&children))
-            });
-            let parents = parents.collect();
-            levels.push(std::mem::replace(&mut nodes, parents).into_iter().unzip());
+        let mut levels: Vec<(Vec<u32>, Vec<Hash>)> = vec![leaves.into_iter().unzip()];
+        for level in 0..usize::from(depth) {
+            let (indexes, hashes) = &levels[level];
+            let (mut above, mut families) = (Vec::new(), Vec::new());
+            for (&index, &hash) in indexes.iter().zip(hashes) {
+                if above.last() != Some(&(index / 4)) {
+                    above.push(index / 4);
+                    families.push([Hash::EMPTY; 4]);
+                }
+                families[above.len() - 1][index as usize % 4] = hash;
+            }
+            levels.push((above, families.chunks(64).flat_map(parents).collect()));
         }
-        levels.push(nodes.into_iter().unzip());
         Self { levels }
     }
 
@@ -155,6 +165,17 @@ mod tests {
         assert_eq!(verify(&[(1, Hash::EMPTY), (2, Hash::EMPTY), leaf(64)]), Err(BadProof));
         assert_eq!(verify(&[leaf(1), (2, Hash::EMPTY), (65, leaf(64).1)]), Err(BadProof));
         assert_eq!(verify(&[]), Err(BadProof));
+    }
+
+    #[test]
+    fn parents_hashed_together_are_those_hashed_alone() {
+        let child = |at: u32| if at % 23 < 8 { Hash::EMPTY } else { leaf(at).1 };
+        let families: Vec<_> = (0..50).map(|at| [0, 1, 2, 3].map(|i| child(4 * at + i))).collect();
+        let alone: Vec<_> = families.iter().map(parent).collect();
+        assert!(alone.contains(&Hash::EMPTY));
+        for count in 0..=families.len() {
+            assert_eq!(parents(&families[..count]), alone[..count]);
+        }
     }
 
     #[test]

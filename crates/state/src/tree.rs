@@ -1,15 +1,15 @@
 //! The tree of `protocol::merkle` as a persistent value: an update copies the paths that it
 //! changes and shares the rest, so old versions stay readable and two versions compare quickly.
 
-use crate::{
-    Threads,
-    cache::{BATCH, touch},
-};
+use crate::{Threads, cache::touch};
 use hollowmere_protocol::{
     Hash,
     merkle::{self, Proof},
 };
 use std::sync::Arc;
+
+/// Few enough for their paths to stay in the cache.
+const LEAVES_AT_ONCE: usize = 256;
 
 pub(crate) struct Tree<T> {
     depth: u8,
@@ -59,10 +59,7 @@ impl<T: Send + Sync> Tree<T> {
     }
 
     pub fn get(&self, index: u32) -> Option<&T> {
-        match &self.find(1, index / 4)?.children {
-            Children::Leaves(leaves) => leaves[index as usize % 4].as_deref(),
-            Children::Nodes(_) => unreachable!("level 1 holds the leaves"),
-        }
+        self.find(1, index / 4)?.leaves()[index as usize % 4].as_deref()
     }
 
     /// As `get` for each, but level by level, so that the waits for memory overlap.
@@ -151,9 +148,6 @@ impl<T: Send + Sync> Tree<T> {
         let Some(last) = leaves.last() else { return self.clone() };
         assert!(last.index >> (2 * self.depth) == 0, "leaf {} is outside the tree", last.index);
         assert!(leaves.is_sorted_by(|a, b| a.index < b.index), "leaves rise strictly");
-        if leaves.len() <= BATCH {
-            touch_paths(self.root.as_deref(), self.depth, &leaves);
-        }
         let (hash, root) = update(self.root.as_deref(), self.depth, &mut leaves, threads);
         Self { depth: self.depth, hash, root }
     }
@@ -167,11 +161,15 @@ impl<T> Node<T> {
         }
     }
 
-    fn leaf(&self, branch: usize) -> Option<(&Hash, &T)> {
+    fn leaves(&self) -> &[Link<T>; 4] {
         match &self.children {
-            Children::Leaves(leaves) => Some((&self.hashes[branch], leaves[branch].as_deref()?)),
+            Children::Leaves(leaves) => leaves,
             Children::Nodes(_) => unreachable!("level 1 holds the leaves"),
         }
+    }
+
+    fn leaf(&self, branch: usize) -> Option<(&Hash, &T)> {
+        Some((&self.hashes[branch], self.leaves()[branch].as_deref()?))
     }
 }
 
@@ -181,60 +179,82 @@ fn update<T: Send + Sync>(
     mut leaves: &mut [Leaf<T>],
     threads: &Threads,
 ) -> (Hash, Link<Node<T>>) {
-    let mut hashes = old.map_or([Hash::EMPTY; 4], |old| old.hashes);
-    let children = if level == 1 {
-        let mut values = match old.map(|old| &old.children) {
-            Some(Children::Leaves(values)) => values.clone(),
-            _ => Default::default(),
-        };
-        for leaf in leaves {
-            let branch = branch(leaf.index, 1);
-            (hashes[branch], values[branch]) = (leaf.hash, leaf.value.take());
+    if leaves.len() <= LEAVES_AT_ONCE {
+        return update_by_levels(old, level, leaves);
+    }
+    let [a, b, c, d] = [0, 1, 2, 3].map(|child| {
+        let count = leaves.partition_point(|leaf| branch(leaf.index, level) == child);
+        let own = leaves.split_off_mut(..count).expect("the count is within the slice");
+        let hash = old.map_or(Hash::EMPTY, |old| old.hashes[child]);
+        let link = old.and_then(|old| old.nodes()[child].as_ref());
+        move || match own {
+            [] => (hash, link.cloned()),
+            own => update(link.map(Arc::as_ref), level - 1, own, threads),
         }
-        Children::Leaves(values)
-    } else {
-        let (threads, is_touched) = (threads.for_items(leaves.len()), leaves.len() <= BATCH);
-        let [a, b, c, d] = [0, 1, 2, 3].map(|child| {
-            let count = leaves.partition_point(|leaf| branch(leaf.index, level) == child);
-            let own = leaves.split_off_mut(..count).expect("the count is within the slice");
-            let (hash, link) = (hashes[child], old.and_then(|old| old.nodes()[child].as_ref()));
-            move || match own {
-                [] => (hash, link.cloned()),
-                own => {
-                    let old = link.map(Arc::as_ref);
-                    if !is_touched && own.len() <= BATCH {
-                        touch_paths(old, level - 1, own);
-                    }
-                    update(old, level - 1, own, threads)
-                }
-            }
-        });
-        let ((a, b), (c, d)) = threads.join(|| threads.join(a, b), || threads.join(c, d));
-        hashes = [a.0, b.0, c.0, d.0];
-        Children::Nodes([a.1, b.1, c.1, d.1])
-    };
+    });
+    let ((a, b), (c, d)) = threads.join(|| threads.join(a, b), || threads.join(c, d));
+    let (hashes, children) = ([a.0, b.0, c.0, d.0], Children::Nodes([a.1, b.1, c.1, d.1]));
     let hash = merkle::parent(&hashes);
     (hash, (hash != Hash::EMPTY).then(|| Arc::new(Node { children, hashes })))
 }
 
-/// Brings in what `update` will read: the nodes above these leaves, and their children's counts.
-fn touch_paths<T>(top: Option<&Node<T>>, top_level: u8, leaves: &[Leaf<T>]) {
-    let mut nodes = [top; BATCH];
-    for level in (1..=top_level).rev() {
-        let found = nodes.iter().take(leaves.len()).flatten();
-        touch(found.map(|node| {
-            let counts = match &node.children {
-                Children::Nodes(nodes) => {
-                    nodes.iter().flatten().map(Arc::strong_count).sum::<usize>()
-                }
-                Children::Leaves(leaves) => leaves.iter().flatten().map(Arc::strong_count).sum(),
-            };
-            counts ^ usize::from(node.hashes[1].0[0] ^ node.hashes[2].0[16] ^ node.hashes[3].0[31])
-        }));
-        for (node, leaf) in nodes.iter_mut().zip(leaves).filter(|_| level > 1) {
-            *node = node.and_then(|node| node.nodes()[branch(leaf.index, level)].as_deref());
+/// Down and up again a level at a time, so that the waits for memory overlap, and the hashing too.
+fn update_by_levels<T>(
+    top: Option<&Node<T>>,
+    top_level: u8,
+    leaves: &mut [Leaf<T>],
+) -> (Hash, Link<Node<T>>) {
+    let mut olds = vec![vec![top]];
+    for level in (2..=top_level).rev() {
+        let mut below = Vec::with_capacity(leaves.len());
+        let families = leaves.chunk_by(|a, b| (a.index ^ b.index) >> (2 * level) == 0);
+        for (node, family) in olds[olds.len() - 1].iter().zip(families) {
+            let children = family.chunk_by(|a, b| branch(a.index ^ b.index, level) == 0);
+            below.extend(
+                children.map(|own| (*node)?.nodes()[branch(own[0].index, level)].as_deref()),
+            );
         }
+        olds.push(below);
     }
+    let mut nodes = parents(&olds.pop().unwrap(), leaves, Node::leaves, Children::Leaves);
+    while let Some(olds) = olds.pop() {
+        nodes = parents(&olds, &mut nodes, Node::nodes, Children::Nodes);
+    }
+    (nodes[0].hash, nodes[0].value.take())
+}
+
+/// The new parents of some changed leaves or nodes. `olds` are those that they replace.
+fn parents<T, C>(
+    olds: &[Option<&Node<T>>],
+    changed: &mut [Leaf<C>],
+    links: impl Fn(&Node<T>) -> &[Link<C>; 4],
+    children: impl Fn([Link<C>; 4]) -> Children<T>,
+) -> Vec<Leaf<Node<T>>> {
+    let found = || olds.iter().flatten();
+    touch(found().map(|old| (old.hashes[1].0[0] ^ old.hashes[2].0[16] ^ old.hashes[3].0[31]).into()));
+    touch(found().flat_map(|old| links(old)).flatten().map(Arc::strong_count));
+    let families = changed.chunk_by_mut(|a, b| a.index / 4 == b.index / 4).zip(olds);
+    let (hashes, rest): (Vec<_>, Vec<_>) = families
+        .map(|(family, old)| {
+            let mut hashes = old.map_or([Hash::EMPTY; 4], |old| old.hashes);
+            let links = std::array::from_fn(|at| {
+                match family.iter_mut().find(|child| child.index as usize % 4 == at) {
+                    Some(child) => {
+                        hashes[at] = child.hash;
+                        child.value.take()
+                    }
+                    None => links((*old)?)[at].clone(),
+                }
+            });
+            (hashes, (family[0].index / 4, children(links)))
+        })
+        .unzip();
+    let nodes = merkle::parents(&hashes).into_iter().zip(hashes).zip(rest);
+    let nodes = nodes.map(|((hash, hashes), (index, children))| {
+        let value = (hash != Hash::EMPTY).then(|| Arc::new(Node { children, hashes }));
+        Leaf { index, hash, value }
+    });
+    nodes.collect()
 }
 
 fn same<T>(a: Option<&T>, b: Option<&T>) -> bool {
