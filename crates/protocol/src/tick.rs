@@ -1,7 +1,7 @@
 //! A tick: what went in, and the header whose hash the witnesses sign.
 
 use crate::{
-    Action, Certificate, CertificateError, Certified, Domain, ENTITY_DEPTH, Founding, Hash,
+    Action, ActionBody, Certificate, CertificateError, Certified, Domain, ENTITY_DEPTH, Founding, Hash,
     Receipt, Receipts, Tick,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -34,10 +34,24 @@ impl Header {
 pub struct Inputs(Vec<Action>);
 
 impl Inputs {
-    pub fn new(mut actions: Vec<Action>) -> Self {
-        actions.sort_unstable();
-        actions.dedup_by(|later, earlier| later.body == earlier.body);
-        Self(actions)
+    pub fn new(actions: Vec<Action>) -> Self {
+        Self::of(&actions)
+    }
+
+    /// All of a tick waits for this. So it sorts pointers, nearly always without following them, and
+    /// copies the verbs into one buffer, where cloning each would allocate.
+    pub fn of<'a>(actions: impl IntoIterator<Item = &'a Action>) -> Self {
+        let start = |a: &Action| u64::from(u32::from_be_bytes(a.world)) << 32 | u64::from(a.citizen);
+        let mut sorted: Vec<_> = actions.into_iter().map(|a| (start(a), a)).collect();
+        sorted.sort_unstable();
+        sorted.dedup_by(|later, earlier| later.0 == earlier.0 && later.1.body == earlier.1.body);
+        let verbs: Vec<_> = sorted.iter().map(|(_, action)| &action.verb[..]).collect();
+        let mut verbs = Bytes::from(verbs.concat());
+        let copies = sorted.into_iter().map(|(_, Action { body, signature })| Action {
+            body: ActionBody { verb: verbs.split_to(body.verb.len()), ..*body },
+            signature: *signature,
+        });
+        Self(copies.collect())
     }
 
     /// Covers the signatures too, so inputs under a certificate need no second check.
@@ -48,10 +62,13 @@ impl Inputs {
     /// As a [`TickRecord`] holds them.
     pub fn outcomes(&self, receipts: &Receipts) -> Vec<Option<Bytes>> {
         let mut receipts = receipts.iter().peekable();
-        let outcomes = self.iter().map(|action| {
+        let outcomes = self.iter().enumerate().map(|(at, action)| {
+            let name = |a: &Action| (a.citizen, a.key, a.sequence);
+            // Only among actions of one name, which are neighbours, does it take a hash to tell.
+            let is_last = self.get(at + 1).is_none_or(|next| name(next) != name(action));
             let own = receipts.next_if(|(citizen, receipt)| {
-                (*citizen, receipt.sequence) == (action.citizen, action.sequence)
-                    && receipt.action == action.id()
+                (*citizen, receipt.key, receipt.sequence) == name(action)
+                    && (is_last || receipt.action == action.id())
             });
             own.map(|(_, receipt)| receipt.outcome.clone())
         });

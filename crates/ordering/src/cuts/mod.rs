@@ -61,15 +61,9 @@ impl ClosedCut {
     pub fn inputs(&self, tick: Tick) -> Inputs {
         assert!(self.ticks.contains(&tick));
         let earlier = (tick - self.ticks.start()) as usize * self.quota;
-        let of_lane = |lane: &'_ Vec<Arc<Batch>>| -> Vec<_> {
-            lane.iter()
-                .flat_map(|batch| &batch.actions)
-                .skip(earlier)
-                .take(self.quota)
-                .cloned()
-                .collect()
-        };
-        Inputs::new(self.lanes.iter().flat_map(of_lane).collect())
+        Inputs::of(self.lanes.iter().flat_map(|lane| {
+            lane.iter().flat_map(|batch| &batch.actions).skip(earlier).take(self.quota)
+        }))
     }
 }
 
