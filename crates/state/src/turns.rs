@@ -1,9 +1,9 @@
 //! Running the game's actions. The result is defined as: citizen after citizen, in an order drawn
 //! by lot, and each citizen's actions in the order of the inputs.
 //!
-//! Most turns touch only their own citizen and perhaps one tree or creature. So all turns are first
-//! guessed side by side, each against the parent alone. Then, in order, a guess is taken if nothing
-//! that it looked at has been written by then, and otherwise the turn runs again. The rules' hints
+//! Most turns touch only their own citizen and perhaps one tree or creature. So turns are first
+//! guessed side by side, each against the parent alone. One thread follows behind, in order. It takes a
+//! guess if nothing that it looked at has been written by then, and otherwise runs the turn again. The rules' hints
 //! only say what to guess with: a turn that strays beyond them loses its guess.
 
 use crate::{
@@ -28,6 +28,9 @@ pub(crate) struct Game<'a> {
     pub actions: &'a [Action],
 }
 
+/// Turns that are guessed while as many earlier ones are settled.
+const WAVE: usize = 32 * BATCH;
+
 /// One citizen's actions in this tick.
 struct Turn<'a> {
     actions: Range<usize>,
@@ -38,47 +41,56 @@ struct Turn<'a> {
 
 type Edits<'a> = [Option<Edit<'a>>; 2];
 
+/// Some consecutive turns, and an outcome for each of their actions.
+type Guesses<'a> = (Vec<Turn<'a>>, Outcomes);
+
 impl<'a> Game<'a> {
-    pub fn play(mut self, threads: &Threads) -> Result<(Draft<'a>, Outcomes), Damaged> {
-        let mut outcomes = vec![None; self.actions.len()];
+    pub fn play(&self, threads: &Threads) -> Result<(Draft<'a>, Outcomes), Damaged> {
         let mut end = 0;
         let stretches = self.actions.chunk_by(|a, b| a.citizen == b.citizen).map(|own| {
             end += own.len();
-            end - own.len()..end
+            (own[0].citizen, end - own.len()..end)
         });
-        let stretches: Vec<_> = stretches.collect();
-        let mut rest = &mut outcomes[..];
-        let batches = stretches.chunks(BATCH).map(|batch| {
-            let count = batch[batch.len() - 1].end - batch[0].start;
-            (batch, rest.split_off_mut(..count).expect("there is an outcome for each action"))
-        });
-        let mut batches =
-            threads.map(batches.collect(), |(batch, outcomes)| self.guess(batch, outcomes));
+        let mut order = threads.map(stretches.collect(), |(citizen, own)| (self.lot(citizen), own));
+        threads.sort(&mut order, |(lot, own)| (*lot, own.start));
 
-        let turns = batches.iter_mut().flat_map(|(lots, turns)| lots.iter().copied().zip(turns));
-        let mut turns: Vec<_> =
-            turns.enumerate().map(|(at, (lot, turn))| ((lot, at), turn)).collect();
-        threads.sort(&mut turns, |turn| turn.0);
-        let mut draft = Draft::new(self.parent, self.actions.len());
-        for turns in turns.chunks_mut(BATCH) {
-            self.touch(turns.iter().map(|turn| &*turn.1));
-            for (_, turn) in turns {
-                if turn.is_guessed
-                    && turn.edits.iter().flatten().all(|edit| !draft.has_written(edit.id))
-                {
-                    turn.edits
-                        .iter_mut()
-                        .filter_map(Option::take)
-                        .for_each(|edit| draft.take(edit));
-                    continue;
-                }
-                turn.edits.iter().flatten().for_each(|edit| draft.expect(edit));
-                for at in turn.actions.clone() {
-                    outcomes[at] = self.rules.apply(&mut draft, request(&self.actions[at]))?;
-                }
-            }
+        let (mut rules, mut draft) = (self.rules.clone(), Draft::new(self.parent, self.actions.len()));
+        let (mut outcomes, mut guessed) = (vec![None; self.actions.len()], Vec::new());
+        for wave in order.chunks(WAVE).chain([&[][..]]) {
+            let settle = |guesses| self.settle(guesses, &mut rules, &mut draft, &mut outcomes);
+            let (settled, next) = threads.join(
+                || guessed.into_iter().try_for_each(settle),
+                || threads.map(wave.chunks(BATCH).collect(), |batch| self.guess(batch)),
+            );
+            guessed = settled.map(|()| next)?;
         }
         Ok((draft, outcomes))
+    }
+
+    /// Takes each guess that still holds, and runs the other turns again.
+    fn settle(
+        &self,
+        (turns, guessed): Guesses<'a>,
+        rules: &mut rules::Tick,
+        draft: &mut Draft<'a>,
+        outcomes: &mut Outcomes,
+    ) -> Result<(), Damaged> {
+        let unguessed = turns.iter().filter(|turn| !turn.is_guessed);
+        self.touch(unguessed.clone().map(|turn| &turn.actions));
+        touch_bytes(unguessed.flat_map(|turn| turn.edits.iter().flatten()).map(Edit::record));
+        let mut guessed = guessed.into_iter();
+        for Turn { actions, edits, is_guessed } in turns {
+            actions.clone().zip(&mut guessed).for_each(|(at, outcome)| outcomes[at] = outcome);
+            if is_guessed && edits.iter().flatten().all(|edit| !draft.has_written(edit.id)) {
+                edits.into_iter().flatten().for_each(|edit| draft.take(edit));
+                continue;
+            }
+            edits.iter().flatten().for_each(|edit| draft.expect(edit));
+            for at in actions {
+                outcomes[at] = rules.apply(draft, request(&self.actions[at]))?;
+            }
+        }
+        Ok(())
     }
 
     /// No leader and no timing can choose it.
@@ -88,16 +100,11 @@ impl<'a> Game<'a> {
         u64::from_le_bytes(*hash.0.first_chunk().expect("a hash is longer"))
     }
 
-    /// Returns the turns with their lots. `outcomes` are those of just these stretches.
-    fn guess(
-        &self,
-        stretches: &[Range<usize>],
-        outcomes: &mut [Option<Vec<u8>>],
-    ) -> (Vec<u64>, Vec<Turn<'a>>) {
-        let first = stretches[0].start;
-        touch_bytes(self.actions[first..][..outcomes.len()].iter().map(|action| &action.verb[..]));
+    fn guess(&self, batch: &[(u64, Range<usize>)]) -> Guesses<'a> {
+        let stretches = batch.iter().map(|(_, stretch)| stretch);
+        self.touch(stretches.clone());
         let mut pages = Vec::new();
-        let wanted = stretches.iter().map(|stretch| {
+        let wanted = stretches.clone().map(|stretch| {
             let citizen = self.actions[stretch.start].citizen;
             let mut target = None;
             for action in &self.actions[stretch.clone()] {
@@ -112,18 +119,20 @@ impl<'a> Game<'a> {
         let ids: Vec<_> = wanted.iter().flatten().flatten().copied().collect();
         let mut found = self.parent.look_up(&ids).into_iter();
 
-        let turns = stretches.iter().zip(wanted).map(|(stretch, ids)| {
+        let mut outcomes = Vec::with_capacity(2 * BATCH);
+        let turns = stretches.zip(wanted).map(|(stretch, ids)| {
+            let first = outcomes.len();
+            outcomes.resize(first + stretch.len(), None);
             let mut alone = Alone {
                 edits: ids.map(|id| Some(Edit::new(id?, found.next()?))),
                 strayed: Cell::new(false),
             };
             // An order book is wanted by so many that a guess would be wasted.
             let is_guessed = ids[1].is_none_or(|target| target >= self.params.first_thing())
-                && self.run_alone(&mut alone, stretch, &mut outcomes[stretch.start - first..]);
-            let turn = Turn { actions: stretch.clone(), edits: alone.edits, is_guessed };
-            (self.lot(self.actions[stretch.start].citizen), turn)
+                && self.run_alone(&mut alone, stretch, &mut outcomes[first..]);
+            Turn { actions: stretch.clone(), edits: alone.edits, is_guessed }
         });
-        turns.unzip()
+        (turns.collect(), outcomes)
     }
 
     /// Says whether the guess is any good. A join is not, since joins in a tick are counted.
@@ -141,15 +150,10 @@ impl<'a> Game<'a> {
         !alone.strayed.get() && rules == self.rules
     }
 
-    fn touch<'t>(&self, turns: impl Iterator<Item = &'t Turn<'t>> + Clone) {
-        let edits = |turn: &'t Turn| turn.edits.iter().flatten();
-        touch(turns.clone().map(|turn| {
-            edits(turn).fold(turn.actions.end, |mixed, edit| mixed ^ edit.id as usize)
-        }));
-        let unguessed = turns.filter(|turn| !turn.is_guessed);
-        let actions = unguessed.clone().flat_map(|turn| &self.actions[turn.actions.clone()]);
+    fn touch<'s>(&self, stretches: impl Iterator<Item = &'s Range<usize>> + Clone) {
+        let actions = stretches.flat_map(|stretch| &self.actions[stretch.clone()]);
+        touch(actions.clone().map(|action| action.verb.len() ^ action.citizen as usize));
         touch_bytes(actions.map(|action| &action.verb[..]));
-        touch_bytes(unguessed.flat_map(edits).map(Edit::record));
     }
 }
 
