@@ -2,7 +2,8 @@
 
 use crate::encoding::hex_array;
 use blake3::{
-    IncrementCounter,
+    CHUNK_LEN, IncrementCounter,
+    hazmat::{HasherExt, Mode, merge_subtrees_non_root, merge_subtrees_root},
     platform::{Platform, words_from_le_bytes_32},
 };
 use borsh::BorshSerialize;
@@ -48,23 +49,55 @@ impl Domain {
     }
 
     /// As [`Self::hash`] of each, but up to sixteen at once, in the lanes of the processor's vectors.
-    pub(crate) fn hash_each(&self, inputs: &[&[u8; 128]]) -> Vec<Hash> {
-        // BLAKE3's flags for an input of one chunk: on every block, on the first, and on the last.
-        const KEYED: u8 = 16;
-        const CHUNK_START: u8 = 1;
-        const CHUNK_END_AND_ROOT: u8 = 2 | 8;
-        let mut hashes = vec![[0; 32]; inputs.len()];
-        Platform::detect().hash_many(
-            inputs,
-            &words_from_le_bytes_32(&self.0),
-            0,
-            IncrementCounter::No,
-            KEYED,
-            CHUNK_START,
-            CHUNK_END_AND_ROOT,
-            hashes.as_flattened_mut(),
-        );
-        hashes.into_iter().map(Hash).collect()
+    pub(crate) fn hash_nodes(&self, inputs: &[&[u8; 128]]) -> Vec<Hash> {
+        self.chunks(inputs, 0, true).into_iter().map(Hash).collect()
+    }
+
+    /// As [`Self::hash`] of each. An input of a few chunks cannot fill the lanes, but several can.
+    pub(crate) fn hash_each(&self, inputs: &[&[u8]]) -> Vec<Hash> {
+        const CHUNKS_MAX: usize = 8;
+        let is_medium = |input: &[u8]| (2 * CHUNK_LEN..CHUNKS_MAX * CHUNK_LEN).contains(&input.len());
+        let medium = || inputs.iter().filter(|input| is_medium(input));
+        let mut by_number: [_; CHUNKS_MAX] = std::array::from_fn(|number| {
+            let whole = medium().filter_map(|input| input.as_chunks::<CHUNK_LEN>().0.get(number));
+            self.chunks(&whole.collect::<Vec<_>>(), number as u64, false).into_iter()
+        });
+        let hash = |input: &&[u8]| {
+            if !is_medium(input) {
+                return self.hash(input);
+            }
+            let (mut values, mut count) = ([[0; 32]; CHUNKS_MAX], input.len().div_ceil(CHUNK_LEN));
+            for (number, chunk) in input.chunks(CHUNK_LEN).enumerate() {
+                values[number] = if chunk.len() == CHUNK_LEN {
+                    by_number[number].next().expect("it was hashed above")
+                } else {
+                    let offset = (number * CHUNK_LEN) as u64;
+                    self.hasher().set_input_offset(offset).update(chunk).finalize_non_root()
+                };
+            }
+            let mode = Mode::KeyedHash(&self.0);
+            while count > 2 {
+                for at in 0..count.div_ceil(2) {
+                    values[at] = match &values[2 * at..count] {
+                        [left, right, ..] => merge_subtrees_non_root(left, right, mode),
+                        odd => odd[0],
+                    };
+                }
+                count = count.div_ceil(2);
+            }
+            Hash(merge_subtrees_root(&values[0], &values[1], mode).into())
+        };
+        inputs.iter().map(hash).collect()
+    }
+
+    /// Of chunks that each have this number in their input. `N` is a multiple of 64.
+    fn chunks<const N: usize>(&self, chunks: &[&[u8; N]], number: u64, is_root: bool) -> Vec<[u8; 32]> {
+        // BLAKE3's flags: on every block, on the first, and on the last.
+        let (keyed, start, end) = (16, 1, if is_root { 2 | 8 } else { 2 });
+        let (key, mut values) = (words_from_le_bytes_32(&self.0), vec![[0; 32]; chunks.len()]);
+        let out = values.as_flattened_mut();
+        Platform::detect().hash_many(chunks, &key, number, IncrementCounter::No, keyed, start, end, out);
+        values
     }
 
     pub fn hash_encoded(&self, value: &(impl BorshSerialize + ?Sized)) -> Hash {

@@ -93,6 +93,13 @@ impl Scene {
         if self.0.is_empty() { Hash::EMPTY } else { Domain::SCENE.hash(&self.0) }
     }
 
+    /// As [`Self::hash`] of each, but quicker.
+    pub fn hash_each(scenes: &[Self]) -> impl Iterator<Item = Hash> {
+        let bytes: Vec<_> = scenes.iter().map(|scene| &scene.0[..]).collect();
+        let hashes = Domain::SCENE.hash_each(&bytes).into_iter().zip(scenes);
+        hashes.map(|(hash, scene)| if scene.0.is_empty() { Hash::EMPTY } else { hash })
+    }
+
     pub fn sights(&self) -> impl Iterator<Item = (SightKey, &[u8])> {
         entries(&self.0)
     }

@@ -103,12 +103,14 @@ pub(crate) fn follow(
         touch(olds.iter().flatten().map(|old| old.0.len()));
         touch_bytes(olds.iter().flatten().map(|old| &old.0[..]));
         touch_bytes(areas.iter().copied().flatten().map(|change| change.2));
-        let changed = areas.iter().zip(olds).map(|(changes, old)| {
-            let index = changes[0].0;
+        let applied = areas.iter().zip(olds).map(|(changes, old)| {
             let delta = SceneDelta::new(changes.iter().map(|&(_, key, sight)| (key, sight)));
             let scene = old.unwrap_or(&Scene::default()).apply(&delta);
-            let scene = scene.expect("the keys are distinct and sorted");
-            let hash = scene.hash();
+            (scene.expect("the keys are distinct and sorted"), (changes[0].0, delta))
+        });
+        let (news, deltas): (Vec<_>, Vec<_>) = applied.unzip();
+        let hashes: Vec<_> = Scene::hash_each(&news).collect();
+        let changed = news.into_iter().zip(hashes).zip(deltas).map(|((scene, hash), (index, delta))| {
             (
                 Leaf { index, hash, value: (hash != Hash::EMPTY).then(|| Arc::new(scene)) },
                 (index, delta),
