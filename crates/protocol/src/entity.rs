@@ -25,12 +25,6 @@ pub fn entity_leaf(record: &[u8], pages: &Hash) -> Hash {
     if record.is_empty() && *pages == Hash::EMPTY {
         return Hash::EMPTY;
     }
-    let mut small = [0; 384];
-    if let Some(joined) = small.get_mut(..32 + record.len()) {
-        joined[..32].copy_from_slice(&pages.0);
-        joined[32..].copy_from_slice(record);
-        return Domain::ENTITY.hash(joined);
-    }
     Hash(Domain::ENTITY.hasher().update(&pages.0).update(record).finalize().into())
 }
 

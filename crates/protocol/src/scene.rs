@@ -132,8 +132,7 @@ impl Scene {
 impl SceneDelta {
     /// `changes` must rise strictly by key. An empty sight removes its key.
     pub fn new<S: AsRef<[u8]>>(changes: impl IntoIterator<Item = (SightKey, S)>) -> Self {
-        let changes = changes.into_iter();
- let mut bytes = Vec::with_capacity(changes.size_hint().0 * 24);
+        let mut bytes = Vec::new();
         for (key, sight) in changes {
             let sight = sight.as_ref();
             bytes.extend_from_slice(&key.0.to_le_bytes());

@@ -81,7 +81,7 @@ impl<'a> Draft<'a> {
             touch(edits.iter().map(|(_, edit)| edit.old.record.len()));
             touch_bytes(edits.iter().flat_map(|(_, edit)| [&edit.old.record, edit.record()]));
             touch(edits.iter().map(|(_, edit)| edit.old.pages.len()));
-            let (mut leaves, mut sights) = (Vec::with_capacity(edits.len()), Sights::with_capacity(edits.len()));
+            let (mut leaves, mut sights) = (Vec::with_capacity(edits.len()), Sights::default());
             for (id, edit) in edits {
                 if let Some(new) = edit.finish() {
                     sights.compare(*id, &edit.old.record, &new.record);

@@ -207,13 +207,9 @@ fn next_world(
 fn receipts(inputs: &Inputs, outcomes: Vec<Option<Vec<u8>>>, threads: &Threads) -> Receipts {
     let applied =
         inputs.iter().zip(outcomes).filter_map(|(action, outcome)| Some((action, outcome?)));
-    let applied: Vec<_> = applied.collect();
-    let batches = threads.map(applied.chunks(256).collect(), |applied| {
-        let outcomes: Vec<_> = applied.iter().map(|it| &it.1[..]).collect();
-        let mut outcomes = Bytes::from(outcomes.concat());
-        applied.iter().map(|(action, outcome)| (action.citizen, Receipt::new(action, outcomes.split_to(outcome.len())))).collect::<Vec<_>>()
-    });
-    Receipts::new(batches.into_iter().flatten())
+    Receipts::new(threads.map(applied.collect(), |(action, outcome)| {
+        (action.citizen, Receipt::new(action, Bytes::from(outcome)))
+    }))
 }
 
 impl Executed {

@@ -57,8 +57,6 @@ impl Seen {
 }
 
 impl Sights {
-    pub fn with_capacity(n: usize) -> Self { Self { changes: Vec::with_capacity(2 * n), bytes: Vec::with_capacity(64 * n), old: Vec::new() } }
-
     /// A vacant id has an empty record.
     pub fn compare(&mut self, id: EntityId, old_record: &[u8], new_record: &[u8]) {
         let Self { changes, bytes, old } = self;
