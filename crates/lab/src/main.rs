@@ -45,7 +45,10 @@ enum Command {
 fn run(command: Command) -> Result<bool> {
     match command {
         Command::Soak(args) => Ok(hollowmere_lab::soak::run(&args)),
-        Command::Bench(args) => hollowmere_lab::bench::run(&args).map(|()| true),
+        Command::Bench(args) => {
+            hollowmere::memory::keep_what_is_freed();
+            hollowmere_lab::bench::run(&args).map(|()| true)
+        }
         Command::Bots(args) => bots::run(&args).map(|()| true),
         Command::Trial(args) => trial::run(&args),
         Command::Sim(args) => sim::run(&args),
