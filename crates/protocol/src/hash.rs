@@ -1,4 +1,7 @@
 //! BLAKE3, keyed by the kind of thing hashed, so that no bytes can pass for another kind.
+//!
+//! The library hashes several chunks at once, in the lanes of the processor's vectors, but only those of
+//! one long input. A tick has thousands of short ones, so two functions here fill the lanes themselves.
 
 use crate::encoding::hex_array;
 use blake3::{
@@ -48,7 +51,7 @@ impl Domain {
         Hash(*blake3::keyed_hash(&self.0, bytes).as_bytes())
     }
 
-    /// As [`Self::hash`] of each, but up to sixteen at once, in the lanes of the processor's vectors.
+    /// As [`Self::hash`] of each, but up to sixteen at once.
     pub(crate) fn hash_nodes(&self, inputs: &[&[u8; 128]]) -> Vec<Hash> {
         self.chunks(inputs, 0, true).into_iter().map(Hash).collect()
     }
@@ -56,7 +59,8 @@ impl Domain {
     /// As [`Self::hash`] of each. An input of a few chunks cannot fill the lanes, but several can.
     pub(crate) fn hash_each(&self, inputs: &[&[u8]]) -> Vec<Hash> {
         const CHUNKS_MAX: usize = 8;
-        let is_medium = |input: &[u8]| (2 * CHUNK_LEN..CHUNKS_MAX * CHUNK_LEN).contains(&input.len());
+        let is_medium =
+            |input: &[u8]| (2 * CHUNK_LEN..CHUNKS_MAX * CHUNK_LEN).contains(&input.len());
         let medium = || inputs.iter().filter(|input| is_medium(input));
         let mut by_number: [_; CHUNKS_MAX] = std::array::from_fn(|number| {
             let whole = medium().filter_map(|input| input.as_chunks::<CHUNK_LEN>().0.get(number));
@@ -75,6 +79,7 @@ impl Domain {
                     self.hasher().set_input_offset(offset).update(chunk).finalize_non_root()
                 };
             }
+            // Pairing from the left gives BLAKE3's tree.
             let mode = Mode::KeyedHash(&self.0);
             while count > 2 {
                 for at in 0..count.div_ceil(2) {
@@ -91,12 +96,26 @@ impl Domain {
     }
 
     /// Of chunks that each have this number in their input. `N` is a multiple of 64.
-    fn chunks<const N: usize>(&self, chunks: &[&[u8; N]], number: u64, is_root: bool) -> Vec<[u8; 32]> {
+    fn chunks<const N: usize>(
+        &self,
+        chunks: &[&[u8; N]],
+        number: u64,
+        is_root: bool,
+    ) -> Vec<[u8; 32]> {
         // BLAKE3's flags: on every block, on the first, and on the last.
         let (keyed, start, end) = (16, 1, if is_root { 2 | 8 } else { 2 });
         let (key, mut values) = (words_from_le_bytes_32(&self.0), vec![[0; 32]; chunks.len()]);
         let out = values.as_flattened_mut();
-        Platform::detect().hash_many(chunks, &key, number, IncrementCounter::No, keyed, start, end, out);
+        Platform::detect().hash_many(
+            chunks,
+            &key,
+            number,
+            IncrementCounter::No,
+            keyed,
+            start,
+            end,
+            out,
+        );
         values
     }
 
@@ -117,5 +136,21 @@ impl Domain {
 
     pub fn hasher(&self) -> blake3::Hasher {
         blake3::Hasher::new_keyed(&self.0)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn inputs_of_every_length_hash_together_as_they_do_alone() {
+        let mut bytes = vec![0; 20_000];
+        Domain::PAGE.hasher().finalize_xof().fill(&mut bytes);
+        let inputs: Vec<_> = (0..10_000).map(|at| &bytes[at..][..at * 37 % 10_000]).collect();
+        for batch in inputs.chunks(61).chain(inputs.chunks(3)) {
+            let alone: Vec<_> = batch.iter().map(|input| Domain::SCENE.hash(input)).collect();
+            assert_eq!(Domain::SCENE.hash_each(batch), alone);
+        }
     }
 }

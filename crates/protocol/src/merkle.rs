@@ -13,7 +13,7 @@ pub fn parent(children: &[Hash; 4]) -> Hash {
     Domain::NODE.hash(children.map(|child| child.0).as_flattened())
 }
 
-/// As [`parent`] of each, at about a fifth of the cost.
+/// As [`parent`] of each, but quicker.
 pub fn parents(families: &[[Hash; 4]]) -> Vec<Hash> {
     let bytes: Vec<_> = families.iter().map(|family| family.map(|child| child.0)).collect();
     let inputs: Vec<_> = bytes.as_flattened().as_flattened().as_chunks().0.iter().collect();

@@ -94,10 +94,10 @@ impl Scene {
     }
 
     /// As [`Self::hash`] of each, but quicker.
-    pub fn hash_each(scenes: &[Self]) -> impl Iterator<Item = Hash> {
+    pub fn hash_each(scenes: &[Self]) -> Vec<Hash> {
         let bytes: Vec<_> = scenes.iter().map(|scene| &scene.0[..]).collect();
         let hashes = Domain::SCENE.hash_each(&bytes).into_iter().zip(scenes);
-        hashes.map(|(hash, scene)| if scene.0.is_empty() { Hash::EMPTY } else { hash })
+        hashes.map(|(hash, scene)| if scene.0.is_empty() { Hash::EMPTY } else { hash }).collect()
     }
 
     pub fn sights(&self) -> impl Iterator<Item = (SightKey, &[u8])> {

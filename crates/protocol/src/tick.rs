@@ -1,8 +1,8 @@
 //! A tick: what went in, and the header whose hash the witnesses sign.
 
 use crate::{
-    Action, ActionBody, Certificate, CertificateError, Certified, Domain, ENTITY_DEPTH, Founding, Hash,
-    Receipt, Receipts, Tick,
+    Action, ActionBody, Certificate, CertificateError, Certified, Domain, ENTITY_DEPTH, Founding,
+    Hash, Receipt, Receipts, Tick,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
@@ -41,7 +41,8 @@ impl Inputs {
     /// All of a tick waits for this. So it sorts pointers, nearly always without following them, and
     /// copies the verbs into one buffer, where cloning each would allocate.
     pub fn of<'a>(actions: impl IntoIterator<Item = &'a Action>) -> Self {
-        let start = |a: &Action| u64::from(u32::from_be_bytes(a.world)) << 32 | u64::from(a.citizen);
+        let start =
+            |a: &Action| u64::from(u32::from_be_bytes(a.world)) << 32 | u64::from(a.citizen);
         let mut sorted: Vec<_> = actions.into_iter().map(|a| (start(a), a)).collect();
         sorted.sort_unstable();
         sorted.dedup_by(|later, earlier| later.0 == earlier.0 && later.1.body == earlier.1.body);
@@ -141,4 +142,49 @@ pub enum RecordError {
     Inputs(Tick),
     #[error("the outcomes of tick {0} are not the certified ones")]
     Outcomes(Tick),
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{
+        encode,
+        keys::{PublicKey, Signature},
+    };
+
+    /// Few values in each field, so that many actions tie far into the comparison.
+    fn action(seed: u32) -> Action {
+        let [a, b, c, d, e, f, g, ..] = Domain::PAGE.hash_encoded(&seed).0;
+        let body = ActionBody {
+            world: [a % 2, 0, 0, a / 2 % 2],
+            citizen: u32::from(b % 3) * 255,
+            key: PublicKey([c % 2; 32]),
+            sequence: u64::from(d % 2),
+            expiry: u64::from(e % 2),
+            verb: vec![f % 2; usize::from(f % 3)].into(),
+        };
+        Action { body, signature: Signature([g; 64]) }
+    }
+
+    #[test]
+    fn inputs_are_sorted_by_every_field_and_keep_the_lowest_signature_of_a_body() {
+        let mut actions: Vec<_> = (0..1_000).map(action).collect();
+        let inputs = Inputs::of(&actions);
+        actions.sort();
+        actions.dedup_by(|later, earlier| later.body == earlier.body);
+        assert_eq!(*inputs, *actions);
+    }
+
+    #[test]
+    fn a_record_gives_each_outcome_to_its_own_action_among_those_of_one_number() {
+        let inputs = Inputs::new((0..1_000).map(action).filter(|a| a.world == [0; 4]).collect());
+        for every in 1..9 {
+            let outcome = |at: usize| at.is_multiple_of(every).then(|| encode(&(at as u32)).into());
+            let outcomes: Vec<Option<Bytes>> = (0..inputs.len()).map(outcome).collect();
+            let applied = inputs.iter().zip(outcomes.clone());
+            let receipts =
+                Receipts::new(applied.filter_map(|(a, o)| Some((a.citizen, Receipt::new(a, o?)))));
+            assert_eq!(inputs.outcomes(&receipts), outcomes);
+        }
+    }
 }

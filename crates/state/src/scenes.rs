@@ -109,13 +109,14 @@ pub(crate) fn follow(
             (scene.expect("the keys are distinct and sorted"), (changes[0].0, delta))
         });
         let (news, deltas): (Vec<_>, Vec<_>) = applied.unzip();
-        let hashes: Vec<_> = Scene::hash_each(&news).collect();
-        let changed = news.into_iter().zip(hashes).zip(deltas).map(|((scene, hash), (index, delta))| {
-            (
-                Leaf { index, hash, value: (hash != Hash::EMPTY).then(|| Arc::new(scene)) },
-                (index, delta),
-            )
-        });
+        let hashes = Scene::hash_each(&news);
+        let changed =
+            news.into_iter().zip(hashes).zip(deltas).map(|((scene, hash), (index, delta))| {
+                (
+                    Leaf { index, hash, value: (hash != Hash::EMPTY).then(|| Arc::new(scene)) },
+                    (index, delta),
+                )
+            });
         changed.collect::<Vec<_>>()
     });
     let (changed, (leaves, deltas)) = batches.into_iter().flatten().unzip();

@@ -216,7 +216,8 @@ fn update_by_levels<T>(
         }
         olds.push(below);
     }
-    let mut nodes = parents(&olds.pop().unwrap(), leaves, Node::leaves, Children::Leaves);
+    let lowest = olds.pop().expect("it began with the top");
+    let mut nodes = parents(&lowest, leaves, Node::leaves, Children::Leaves);
     while let Some(olds) = olds.pop() {
         nodes = parents(&olds, &mut nodes, Node::nodes, Children::Nodes);
     }
@@ -231,7 +232,9 @@ fn parents<T, C>(
     children: impl Fn([Link<C>; 4]) -> Children<T>,
 ) -> Vec<Leaf<Node<T>>> {
     let found = || olds.iter().flatten();
-    touch(found().map(|old| (old.hashes[1].0[0] ^ old.hashes[2].0[16] ^ old.hashes[3].0[31]).into()));
+    touch(
+        found().map(|old| (old.hashes[1].0[0] ^ old.hashes[2].0[16] ^ old.hashes[3].0[31]).into()),
+    );
     touch(found().flat_map(|old| links(old)).flatten().map(Arc::strong_count));
     let families = changed.chunk_by_mut(|a, b| a.index / 4 == b.index / 4).zip(olds);
     let (hashes, rest): (Vec<_>, Vec<_>) = families

@@ -54,8 +54,10 @@ impl<'a> Game<'a> {
         let mut order = threads.map(stretches.collect(), |(citizen, own)| (self.lot(citizen), own));
         threads.sort(&mut order, |(lot, own)| (*lot, own.start));
 
-        let (mut rules, mut draft) = (self.rules.clone(), Draft::new(self.parent, self.actions.len()));
+        let (mut rules, mut draft) =
+            (self.rules.clone(), Draft::new(self.parent, self.actions.len()));
         let (mut outcomes, mut guessed) = (vec![None; self.actions.len()], Vec::new());
+        // The empty wave is for settling the last.
         for wave in order.chunks(WAVE).chain([&[][..]]) {
             let settle = |guesses| self.settle(guesses, &mut rules, &mut draft, &mut outcomes);
             let (settled, next) = threads.join(
