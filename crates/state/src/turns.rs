@@ -2,9 +2,9 @@
 //! by lot, and each citizen's actions in the order of the inputs.
 //!
 //! Most turns touch only their own citizen and perhaps one tree or creature. So turns are first
-//! guessed side by side, each against the parent alone. One thread follows behind, in order. It takes a
-//! guess if nothing that it looked at has been written by then, and otherwise runs the turn again. The rules' hints
-//! only say what to guess with: a turn that strays beyond them loses its guess.
+//! guessed side by side, each against the parent alone. One thread follows behind, in order: it
+//! takes a guess if nothing that it looked at has been written by then, and otherwise runs the turn
+//! again. The rules' hints only say what to guess with: a turn that strays beyond them loses its guess.
 
 use crate::{
     Damaged, Threads, World,
