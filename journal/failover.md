@@ -59,6 +59,7 @@ The fix of finding 17 let the later of two witnesses dial once in 4 s. But a pee
 needed 27 s for all its links after a move (median of 20 simulated runs; the worst had not finished at 60 s). Now it dials for over a second and pauses for one, and
 the library's wait between tries is 200 ms instead of 500: median 3.0 s, worst 10.8 s. Two that start together link in 1.55 s at most (300 runs; 1.65 s before).
 All this is with short links and an old address that refuses at once. One that swallows packets leaves fewer gaps, and was not measured.
+That was not enough, and the turns are gone: see [links.md](links.md).
 
 The library's pings go by the wall clock, and two close together stop a link for half their period. A step of the clock could bring an hourly one
 forward, so the period is now a year. Nothing needs them. The test checks only the setting, since the simulated clock cannot step.

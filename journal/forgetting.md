@@ -86,7 +86,7 @@ record, so it can repeat them and sign nothing else for those ticks.
 
 ## Two processes on one key
 
-Links refuse a second connection from a key, so the newcomer usually hears nobody and signs nothing.
+Links refuse a second call from a key, and a link in use is not given up for a new one, so the newcomer usually hears nobody and signs nothing.
 If it does get links, it watches for 700 ms after its number is final. A signature of its key in a
 later view, or a batch in its lane that it did not seal, makes it refuse and say why.
 
