@@ -29,7 +29,7 @@ Its reports, the failing ones too, are in `audit/reports/`.
 | 19 | `5667d09` | Writes failed for 3 s. A witness and a follower then repeated the old error for 90 s, until killed, although the disk worked. Nothing was lost. Since `db6a172` the program then runs itself anew | `writes_fail` |
 | 20 | `fcacf59`, `4d310d7`, `a8f428e` | A witness's files were overwritten in spots while it ran. It went on, and was killed 13 s later (in the other run, stopped after 24 s). Started alone, its disk ended one tick before the last that it had shown. In the end every node had that tick. On `a8f428e` one ended four ticks short. It had to execute them again, and a rotten checkpoint, or a rotten length in a log, kept it from that. Now a tick is shown only once its record is synced: [showing.md](showing.md) | `every_disk_harmed_in_turn`, then a kill or a stop; seeds 686153 and 1 |
 | 21 | `4d310d7` | Writes failed for 3.5 s. A witness started again from its disk three times, the last just as the disk worked again. It logged `CatchingUp`, then nothing for 90 s, and never got ready, against `docs/operating.md`. A new process signed in 3 s. The world went on, and nothing was lost. Ordering had failed, and the witness's loop spun without yielding, so nobody saw the error: see below | `writes_fail`; seed 2 |
-| 22 | `a8f428e` | **Open.** Seven ticks came late, the worst by 5.9 s. A witness had moved house 2 s before, and two others were killed, so it had to carry the quorum. All five logged `NoQuorum`, replaced four leaders, and went on by themselves. The cause is not known. Four runs shared the machine, at a load of about 18 on 32 cores | `first_and_last_move_house`; seed 1 |
+| 22 | `a8f428e` | Seven ticks came late, the worst by 5.9 s. A witness had moved house 2 s before, and two others were killed, so it had to carry the quorum. Acted out again, the mover signed with a link missing in 7 of 24 moves: peers who were dialling its old address refused its calls, as in 17 and 18. Since `e0df50d` dialling and answering are separate, and it has all links in 0.05 s: [links.md](links.md) | `first_and_last_move_house`; seed 1 |
 
 We took finding 1 for a wrong sentence: the certificate and the inputs were on disk, in other files. The check was replaced by one of the corrected
 sentence: a copy of such a disk, started with every peer dead, must write the tick's record. At first it asked less of a follower, which might lack that one tick; a review undid that, and followers now write first. Since finding 20 witnesses do too, so the first sentence is true after all.
@@ -108,6 +108,21 @@ an older check: a stuck story always fails `recovers`. Two of the new checks hav
 
 A fifth, who had not read the program either, made the pass on `4d310d7`, changed no check and repeated no run.
 A sixth did the same on `a8f428e`, with the four runs at once. Finding 21 showed in none of them.
+
+## The slowest ticks
+
+A developer's full runs after the fix for 22, on a shared machine. They are no independent pass, and their reports are not kept.
+
+| Code | Seeds | Verdict |
+| --- | --- | --- |
+| `e0df50d` | 291058, 765270 | passed; the slowest ticks with a healthy quorum took 0.55 and 0.57 s |
+| `e0df50d` | 233702, 381811, 729543 | all **failed** `on_time` (by up to 3.8 s), `in_allowance` and `keeps_talking`, within the same three minutes. A trial of 64 witnesses ran beside them, at a load near 300 on 32 cores. In the recovery that we read, three processes took 35 s to their first line of log, as in finding 5 |
+| `32d8ba1` | 84154, 650915 | passed; 0.48 and 0.36 s |
+
+The logs of the runs with 1.14 and 1.59 s are gone, so their cause stays unknown. There are two likely ones. A mover's missing link gave ticks of 0.9, 1.0 and 1.2 s in other runs.
+And **the audit's own process carries every link, and stands still** whenever Python collects its garbage: for 0.2 s halfway through a full run, and up to 0.8 s near its end. To the witnesses
+that is a dead network, while the record says "healthy". A leader has 0.1 s to spare, so such a pause can cost a term. Of four slow ticks traced with the engine's log, each fell on a gap in the audit's
+record: three of about 0.4 s, and one of 1.9 s, which made a tick 2.35 s late as that trial started. One live leader lost its term twice more, just after a peer's restart; those were not traced.
 
 ## Choices
 

@@ -3,8 +3,8 @@
 ## The problem
 
 [Audit finding 22](audit.md): a witness had moved house, two others were killed, and ticks came 5.9 s late. That run's logs were not kept, so we
-acted the story out 24 times on `73123db`, with the p2p library's log on. In 7, the last witness signed before it had all six links, and in 2 it had not got
-them when it was stopped. Ticks came up to 3.1 s late. In each of the five slowest stretches the mover lacked one link, and the tick came when that link did.
+acted the story out 24 times on `73123db`, with the p2p library's log on. In 7, the last witness signed before it had all six links, and in 2 it never got
+them all. Ticks came up to 3.1 s late. In each of the five slowest stretches the mover lacked one link, and the tick came soon after that link.
 
 The library holds one connection to a peer. It refuses that peer's call while it is dialling the peer itself, and for a cooldown after each try. Those who dial a mover's
 old address do so all the time, so the mover gets in only through the gaps. Findings 17 and 18 had this cause too. Both fixes only rearranged the gaps.
@@ -55,7 +55,7 @@ All eight runs failed `in_order`, for onlookers only: when that story is repeate
 - A cheat can send its quota on each of two links. The inbox's bound for each peer is unchanged.
 
 Our first version always preferred the link that the earlier witness had dialled. But then a twin that starts at the old address draws peers away from
-the one that moved. Now a link that has served for 1.5 s stays in use until it breaks.
+the one that moved. Now a link that has served for 1.5 s stays in use until it breaks. Both tables above, and the first `box-outage` with the fix, are of that first version.
 
 ## Recoveries with 64 witnesses
 
@@ -76,7 +76,7 @@ but only a run on a quiet machine can show it.
 
 ## Wrong guesses
 
-- We blamed the shared machine. It only made the gaps narrower.
+- We blamed the shared machine. It happens in simulated time too.
 - After finding 18 we took "median 3 s, worst 10.8 s" for good enough, and wrote a test that allowed 12 s.
 - With the fix, live leaders were still replaced now and then, and we suspected the new links of losing a proposal. Each time, the audit's own record had a gap
-  of 0.35 s or more at that moment. Its one process carries every link, so when it stands still the network does.
+  of 0.35 s or more at that moment. Its one process carries every link, so when it stands still the network does: see [the audit](audit.md#the-slowest-ticks).
