@@ -57,8 +57,8 @@ left in the cache is durable before it is read. It has no setting for that, and 
 
 **Finding 21 was a busy loop.** The witness's loop waits, among other things, for a new agenda from ordering. When ordering fails, that wait ends at once, at every turn.
 The error is watched one level up, in the same task, and is seen first unless it comes while the loop is at work on another thread. So the simulator, with its one thread, could never show it.
-We failed all nodes' writes, up to twelve times in a run. On `73123db` a witness hung in both of two runs, with one thread at 100% in that loop; after the fix none did in 24 such spells.
-Those two hung before any restart, where the watchdog of `a8f428e` did not even look. It is gone, and `witness/tests/failures.rs` forces the race.
+We failed all nodes' writes, up to twelve times in a run. On `73123db` a witness hung in both of two runs, and in the one that we looked into, a thread was at 100% in that loop; after the fix none did in 24 such spells.
+Neither of the two had restarted in that spell, so the watchdog of `a8f428e` did not even look. It is gone, and `witness/tests/failures.rs` forces the race.
 
 **A second reading** of the fixes after `2ab52e6` found three holes. Each has a test.
 

@@ -12,10 +12,10 @@ a running witness, wait 22 ticks, and kill it at the instant that it shows one. 
 | Disks | What stopped them |
 | --- | --- |
 | 5 | A rotten frame in a checkpoint. Checkpoints are increments, and nobody reads an old one while the witness runs. At the start the state is scrap, and needs a peer |
-| 1 | Eight bytes across an entry's length and checksum in the log of certificates. The reader mended one flipped bit in a length, but here it lost its place, and with it 10 KB that were synced **after** the damage |
+| 1 | Eight bytes across an entry's length and checksum in the log of certificates. The reader mended one flipped bit in a length, but here it lost its place, and with it all that was synced **after** the damage |
 | 1 | The same, we infer: its state loaded and it lacked the certificate, but that start removed the file |
 
-Neither guess had been right. Rot in the padding of headers is common, and clearing it stays, since it would cost a whole file of votes or ticks. Damaged pages stopped none of the 21.
+Neither guess had been right. Rot in the padding of headers is common, and clearing it stays, since it would cost a whole file of votes or ticks. We saw no damaged page stop one.
 
 ## Options
 
@@ -44,6 +44,17 @@ All four kept every promise.
 | after | 3; 3 | 20; 20 | 437; 440 | 881; 887 | 1,221; 1,255 |
 
 So it is not free: a tick at peak takes 2 to 4 ms longer, in part for the frame's checksum, which covers the certificate and so must wait for it. It was not measured on 64 machines.
+
+## Runs after the fix
+
+A developer's, so no independent pass, and their reports are not kept. None was repeated.
+
+| | |
+| --- | --- |
+| The aimed kills | 7 of 7 disks had the record at once |
+| Full audits, seeds 686153 and 2, and on `30f810f` the new seeds 206392, 561813 and 967182 | all passed. The slowest healthy ticks took 0.4 to 0.6 s, and once 1.3 s |
+| The stories of harmed disks, moving house and failing writes, 4 new seeds | all passed |
+| Simulator, seeds from 1,200,000, stopped for time at about 1,201,440 | none failed |
 
 ## Limits
 
