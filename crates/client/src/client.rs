@@ -285,9 +285,9 @@ impl Client {
     fn handle_refusal(&mut self, refusal: Refusal, now: Millis) {
         match (refusal.action, refusal.reason) {
             (None, _) | (_, api::Reason::Duplicate) => {}
-            (Some(action), api::Reason::Busy) => {
+            (Some(action), api::Reason::Busy | api::Reason::OverAllowance) => {
                 self.pending.hold_again(action);
-                self.pace.handle_busy();
+                self.pace.handle_refusal();
             }
             (Some(action), _) => {
                 let next = self.last_tick().unwrap_or(0).saturating_add(1).max(self.tick_at(now));

@@ -1,4 +1,4 @@
-//! How fast to send once a door has said "busy".
+//! How fast to send once a door has said "busy" or "over the allowance".
 //!
 //! In an overload every player is refused at once. If each sent all that waits again in every tick, or ran
 //! to the next witness with it, the refusals alone would be many times the load. So a refused client
@@ -8,9 +8,10 @@ use hollowmere_protocol::Tick;
 
 /// One action in four ticks, on average.
 const LEVEL_MIN: i8 = -2;
-/// At sixteen a tick, a citizen's allowance is the limit again.
+/// A backlog goes at four a tick, which is a citizen's allowance.
+const LEVEL_BACKLOG_MAX: i8 = 2;
 const LEVEL_CALM: i8 = 4;
-/// How long to wait at each busy witness in turn. Short at first, since it may be the only one, or a cheat.
+/// How many ticks with a refusal to bear at each witness in turn. Few at first, since it may be the only one, or a cheat.
 const PATIENCE_TICKS: [u32; 7] = [2, 2, 2, 2, 8, 32, 64];
 
 /// `None` while no door is busy.
@@ -25,8 +26,8 @@ struct Strain {
     room: u32,
     has_sent: bool,
     is_refused: bool,
-    /// Rounds that began with actions held back, at this witness.
-    waited: u32,
+    /// Rounds with a refusal, at this witness.
+    refusals: u32,
     moves: usize,
 }
 
@@ -39,14 +40,14 @@ impl Pace {
         true
     }
 
-    pub fn handle_busy(&mut self) {
+    pub fn handle_refusal(&mut self) {
         let strain = self.0.get_or_insert(Strain {
             level: LEVEL_CALM,
             round: 0,
             room: 0,
             has_sent: true,
             is_refused: false,
-            waited: 0,
+            refusals: 0,
             moves: 0,
         });
         (strain.room, strain.is_refused) = (0, true);
@@ -57,8 +58,11 @@ impl Pace {
         let Some(strain) = self.0.as_mut().filter(|strain| strain.round != round) else { return };
         if strain.is_refused {
             strain.level = (strain.level - 1).clamp(LEVEL_MIN, 0);
-        } else if strain.has_sent || !is_holding {
+            strain.refusals += 1;
+        } else if !is_holding {
             strain.level += 1;
+        } else if strain.has_sent {
+            strain.level = (strain.level + 1).min(LEVEL_BACKLOG_MAX);
         }
         let two_to_the_level = 1 << strain.level.unsigned_abs();
         strain.room = match strain.level {
@@ -67,15 +71,14 @@ impl Pace {
             _ => (luck(u64::from(two_to_the_level) - 1) == 0).into(),
         };
         (strain.round, strain.has_sent, strain.is_refused) = (round, false, false);
-        strain.waited += u32::from(is_holding);
     }
 
-    /// Whether this witness has kept actions waiting for so long that another is worth a try.
+    /// Whether this witness has refused so often that another is worth a try.
     pub fn loses_patience(&mut self) -> bool {
         let Some(strain) = &mut self.0 else { return false };
-        let is_lost = strain.waited >= PATIENCE_TICKS[strain.moves];
+        let is_lost = strain.refusals >= PATIENCE_TICKS[strain.moves];
         if is_lost {
-            strain.waited = 0;
+            strain.refusals = 0;
         }
         is_lost
     }
@@ -84,6 +87,6 @@ impl Pace {
     pub fn handle_move(&mut self) {
         let Some(strain) = &mut self.0 else { return };
         (strain.level, strain.room, strain.is_refused) = (strain.level.max(0), 1, false);
-        (strain.waited, strain.moves) = (0, (strain.moves + 1).min(PATIENCE_TICKS.len() - 1));
+        (strain.refusals, strain.moves) = (0, (strain.moves + 1).min(PATIENCE_TICKS.len() - 1));
     }
 }

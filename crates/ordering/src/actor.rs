@@ -34,6 +34,8 @@ pub struct Config {
 pub struct Progress {
     /// The newest tick that is executed and certified here.
     pub saved: Tick,
+    /// How long the newest tick that was shown took to execute.
+    pub execute_ms: u32,
     /// The agenda need not go back to this tick.
     pub needed_after: Tick,
     /// The batches of later ticks stay in memory and in the log.

@@ -73,3 +73,9 @@ pub struct Stages {
     /// Its record is synced, and players may see it.
     pub saved: Option<i64>,
 }
+
+impl Stages {
+    pub(crate) fn execute_ms(&self) -> Option<u32> {
+        (self.executed? - self.executing?).try_into().ok()
+    }
+}

@@ -60,7 +60,9 @@ impl Orderer {
         if closing || self.door_opened_at + Millis::from(founding.tick_ms) < now {
             self.door_opened_at = now;
             let waiting = self.final_tick().saturating_sub(self.progress.saved);
-            let limit = self.throttle.next_limit(waiting, founding.lane_quota as usize);
+            let busy_percent = self.progress.execute_ms.saturating_mul(100) / founding.tick_ms;
+            let limit =
+                self.throttle.next_limit(waiting, busy_percent, founding.lane_quota as usize);
             self.parts.door.open_for(if self.progress.caught_up {
                 self.own.room().min(limit)
             } else {

@@ -71,6 +71,7 @@ impl<E: Runtime> Running<'_, E> {
         let saved = self.pipeline.base_tick();
         let progress = Progress {
             saved,
+            execute_ms: self.recent.newest().and_then(|it| it.stages.execute_ms()).unwrap_or(0),
             needed_after: saved.max(self.life.history.newest()),
             keep_after: self.kept.borrow().saturating_sub(SPARE_TICKS),
             caught_up,
