@@ -111,7 +111,8 @@ impl Gateway {
             .worker_threads(threads.max(1))
             .max_blocking_threads(4)
             .thread_name("gateway")
-            .on_thread_start(|| hollowmere_state::yield_to_voting(4))
+            // Behind execution too, or in an overload the refusals would starve the ticks.
+            .on_thread_start(|| hollowmere_state::yield_to_voting(8))
             .enable_all()
             .build()?;
         let serving = Serving { gateway: self.clone(), address, runtime: Some(runtime) };

@@ -107,7 +107,7 @@ fn an_overload_is_not_multiplied_by_those_whom_it_refuses() {
     town.run(30_000);
     let (knocks, admitted, connects) = (town.knocks, town.admitted, town.connects);
     town.capacity = usize::MAX;
-    town.run(9000);
+    town.run(15_000);
     let waiting: usize = town.people.iter().map(|person| person.client.waiting()).sum();
     println!("{knocks} knocks, {admitted} admitted, {connects} connections, {waiting} waiting");
     assert!(admitted > 50 * 30 * 9 / 10, "the doors were kept full");

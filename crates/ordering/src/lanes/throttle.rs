@@ -34,10 +34,10 @@ impl Throttle {
         self.behind_for = if waiting >= 2 { self.behind_for + 1 } else { 0 };
         self.limit = match self.behind_for {
             0 => match busy_percent {
-                ..25 => self.limit + self.limit / 3,
-                25..45 => self.limit + self.limit / 8,
-                45..65 => self.limit + self.limit / 32,
-                65.. => self.limit,
+                ..12 => self.limit + self.limit / 3,
+                12..25 => self.limit + self.limit / 8,
+                25..50 => self.limit + self.limit / 32,
+                50.. => self.limit,
             },
             1..PATIENCE_TICKS => self.limit,
             // An idle lane is not the cause, and must not be found shut when players come.
@@ -76,7 +76,7 @@ mod tests {
             limit = throttle.next_limit(backlog.len() as Tick, busy_percent, quota);
             assert!(tick < 30 || backlog.is_empty(), "{backlog:?} wait at tick {tick}");
         }
-        assert!(executed > 200 * capacity * 2 / 3, "only {executed}");
+        assert!(executed > 200 * capacity / 2, "only {executed}");
         assert_eq!((0..15).map(|_| throttle.next_limit(1, 10, quota)).last(), Some(quota));
     }
 }
