@@ -31,6 +31,7 @@ named beside it, and [bench/](../bench/README.md) has the present ones. Where a 
 | [catch-up](catch-up.md) | How does it get 20 GB from peers who may lie? |
 | [followers](followers.md) | How are more players served without more votes? |
 | [floods](floods.md) | What can 21 cheats make the rest do? |
+| [overload](overload.md) | What happens when players ask for more than it can do? |
 | [half-a-core](half-a-core.md) | How do 64 witnesses fit on one machine? |
 | [full-size](full-size.md) | What holds on 64 machines, and what gives way first? |
 | **How we know** | |

@@ -68,4 +68,4 @@ So each witness also keeps a limit of its own. When two or more ticks are ordere
 more. It needs no agreement, as all see the same backlog. We did not key it on lateness by the clock, since a change of leader would then shut every door just when players retry.
 
 With it, `load-steps` (32 witnesses of 4 cores, 531a103) had no late tick up to 90,000 actions/s offered. The wait's p99 was 1,244 ms at 30,000, 1,383 at 60,000
-and 2,320 in the last, unmeasured step. That step had 60,000 online, not 120,000, and `half-surge` itself was not run again. With 120,000 online, [`full-surge` collapsed](full-size.md#the-surge) for another reason.
+and 2,320 in the last, unmeasured step. That step had 60,000 online, not 120,000, and `half-surge` itself was not run again. With 120,000 online, [`full-surge` collapsed](full-size.md#the-surge), and the rule was [changed](overload.md).
