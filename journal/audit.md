@@ -117,7 +117,7 @@ A developer's full runs after the fix for 22, on a shared machine. They are no i
 | --- | --- | --- |
 | `e0df50d` | 291058, 765270 | passed; the slowest ticks with a healthy quorum took 0.55 and 0.57 s |
 | `e0df50d` | 233702, 381811, 729543 | all **failed** `on_time` (by up to 3.8 s), `in_allowance` and `keeps_talking`, within the same three minutes. A trial of 64 witnesses ran beside them, at a load near 300 on 32 cores. In the recovery that we read, three processes took 35 s to their first line of log, as in finding 5 |
-| `32d8ba1` | 84154, 650915 | passed; 0.48 and 0.36 s |
+| `32d8ba1` | 84154, 650915, 820926, 1 | passed; 0.48, 0.36, 0.42 and 0.44 s |
 
 The logs of the runs with 1.14 and 1.59 s are gone, so their cause stays unknown. There are two likely ones. A mover's missing link gave ticks of 0.9, 1.0 and 1.2 s in other runs.
 And **the audit's own process carries every link, and stands still** whenever Python collects its garbage: for 0.2 s halfway through a full run, and up to 0.8 s near its end. To the witnesses
