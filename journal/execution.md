@@ -37,9 +37,9 @@ deep queue without a pool of threads.
 | Block-STM, with versions and repeated validation | much machinery, for conflicts that sit on twelve order books and are serial anyway |
 | **Guess once, in parallel; then in order, take or redo** | built |
 
-Every turn is first run against the parent alone, with only its citizen and its one target in view. Then one thread goes through the turns in order. It takes a guess if nobody
+Every turn is first run against the parent alone, with only its citizen and its one target in view. One thread goes through the turns in order. It takes a guess if nobody
 has written what the turn looked at, and otherwise runs it again. Trades are not guessed at all. Hints decide only what is worth guessing, never the result.
-The wasted guesses cost nothing measurable, since guessing goes by rising id and so walks the tree in order. That is why one thread does the same, and there is one code path.
+The wasted guesses cost nothing measurable, so one thread does the same, and there is one code path.
 The tests and the soak compare it, tick by tick, with a ledger that runs the actions strictly one by one.
 
 ## What did not help
@@ -47,12 +47,6 @@ The tests and the soak compare it, tick by tick, with a ledger that runs the act
 - **Another allocator.** A tenth of the time is in `malloc`, on cold free lists, and I expected jemalloc's per-thread cache to remove it. Two runs each: mimalloc 173 and 169 ms,
   jemalloc 180 and 170. The C library's took 263 and 305 in a busier hour, when mimalloc took 210 and 201.
 - **The first profiles misled me.** Their two hottest spots were the benchmark's own bots, reading cold records. Only a profile of the pool's threads alone was of use.
-
-## What is left
-
-The profile is flat: a quarter hashing, a tenth waiting for memory in the batches, a tenth allocating, 6% copying scenes and pages. BLAKE3 could hash sixteen tree nodes at once, for perhaps 7%,
-but only through an interface that its authors hide. Link-time optimisation was not tried. A changed scene is copied and hashed whole, 5,800 of them in a tick; that is fixed by the protocol, and
-is what makes a player's check simple.
 
 On the same real machines, a whole witness with `a75a0d2` went from a proposal to its state hash in about 115 ms at the median, where it had taken about 205, and about 73 ms in a later run of 32 witnesses at `c7e56be`. That includes gathering and sorting the
 inputs, with signatures being checked on the same four cores.
