@@ -51,11 +51,12 @@ class Watcher:
             await asyncio.sleep(0.05)
 
     async def connect(self):
-        with suppress(*UNREACHABLE):
-            asked, loop = time.time(), asyncio.get_running_loop()
-            async with asyncio.timeout(PATIENCE_S) as patience:
-                async with self.http.session.ws_connect(self.world.url(self.node) + "/v1/stream") as socket:
-                    self.world.note("hello", client=self.name, node=self.node, citizen=self.citizen, after=self.tick,
+        asked, loop, ended_by = time.time(), asyncio.get_running_loop(), "client"
+        patience, self.has_submitted = asyncio.timeout(PATIENCE_S), False
+        try:
+            with suppress(*UNREACHABLE):
+                async with patience, self.http.session.ws_connect(self.world.url(self.node) + "/v1/stream") as socket:
+                    self.world.note("hello", client=self.name, node=self.node, asked=asked, citizen=self.citizen, after=self.tick,
                                     area=self.area and self.area.hex())
                     await socket.send_bytes(protocol.hello(self.world.id, self.citizen, self.tick, self.centre, self.area))
                     self.socket = socket
@@ -69,9 +70,11 @@ class Watcher:
                             self.tick = reply.certificate.header.tick
                             self.world.saw(self.node, self.tick)
                             self.on_update(reply)
-        if self.socket:
-            self.world.note("closed", client=self.name, node=self.node, asked=asked)
-        self.socket = None
+                    ended_by = "node"
+        finally:
+            if self.socket:
+                self.world.note("closed", client=self.name, node=self.node, asked=asked, by=ended_by, submitted=self.has_submitted)
+            self.socket = None
 
     def choose_node(self):
         pass
@@ -162,6 +165,7 @@ class Player(Watcher):
         if action in self.open:
             self.open[action] = time.time() + 2
         if self.socket:
+            self.has_submitted = True
             self.world.note("sent", node=self.node, action=action.id().hex())
             with suppress(*UNREACHABLE):
                 await self.socket.send_bytes(protocol.submit(action))

@@ -163,6 +163,25 @@ class Evidence:
         end = (self.events["end"] or self.events["stuck"])[-1]
         return [(mark["at"], after["at"]) for mark, after in zip(marks, marks[1:] + [end]) if mark["state"] == state]
 
+    def hellos(self):
+        """Each hello that went out, its first reply that is no refusal, if any, and its connection's end."""
+        ends = {(event["client"], event["asked"]): event for event in self.events["closed"]}
+        for hello in self.events["hello"]:
+            if end := ends.get(connection := (hello["client"], hello["asked"])):
+                frames = self.connections.get(connection, [])
+                yield hello, next((event for _, reply, event in frames if not isinstance(reply, protocol.Refusal)), None), end
+
+    def outages(self):
+        """By node: from a kill or a stop to its start, and from failing writes, after which it runs itself anew, until it is well."""
+        outages = defaultdict(list)
+        for event in self.events["fault"]:
+            if event["fault"] in ("kill", "stop", "fail writes"):
+                ends = [at for at, _ in self.starts[event["node"]]]
+                if event["fault"] == "fail writes":
+                    ends += [story["at"] for story in self.events["story"]]
+                outages[event["node"]].append((event["at"], min((at for at in ends if at > event["at"]), default=float("inf"))))
+        return outages
+
     def delays(self):
         """For ticks that fell due 2 s or more before a healthy quorum ended: seconds from the boundary to the first client."""
         delays = {}

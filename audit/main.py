@@ -8,6 +8,7 @@ import signal
 import time
 from collections import Counter
 from hashlib import sha256
+from itertools import pairwise
 from pathlib import Path
 
 import promises
@@ -40,8 +41,8 @@ def figures(e):
     yield f"- {max(e.first_seen, default=0)} ticks, {len(e.certificates)} distinct certificates, {e.answers} answers."
     for name, counts in (("Actions", fates), ("Refusals", refusals), ("Faults", faults)):
         yield f"- {name}: " + ", ".join(f"{count} {what}" for what, count in counts.most_common()) + "."
-    disks = e.events["disk"]
-    yield f"- Of {len(disks)} disks examined after a kill, {sum(d['revived'] for d in disks)} lacked the last record until started, alone."
+    pulses = [event["at"] for event in e.events["pulse"]]
+    yield f"- {len(e.events['disk'])} logs examined after a kill. The audit itself stood still for {max(b - a for a, b in pairwise(pulses)):.2f} s at most."
     yield f"- From boundary to first client, with a healthy quorum: median {delays[len(delays) // 2]:.3f} s, most {delays[-1]:.3f} s."
     yield "\n| Story | Began | Lasted, s | Then all were ready in, s |\n| --- | --- | --- | --- |"
     for story in e.events["story"]:

@@ -63,7 +63,7 @@ def in_order(e):
 
 
 def never_lost(e):
-    """A killed witness's own disk has what it showed, and in the end every node has all of history, also if it was wiped."""
+    """A killed node's own log has what it showed, and in the end every node has all of history, also if it was wiped."""
     for disk in e.events["disk"]:
         yield disk["code"] == 0, f"node {disk['node']} showed tick {disk['tick']}, but its log says: {disk['output']}"
     last = e.events["end"][0]["tick"] if e.events["end"] else max(e.first_seen)
@@ -230,10 +230,16 @@ def greets(e):
         for reply in replies:
             if isinstance(reply, Goodbye):
                 yield reply.reason in ("not_ready", "no_history") and reply is replies[-1], f"{where} said {reply.reason}, or went on after it"
+    outages = e.outages()
+    for hello, answer, end in e.hellos():
+        # A client that gave up is a matter of time, for `keeps_talking`. One whose own write failed may have lost the goodbye.
+        if end["by"] == "node" and not end["submitted"]:
+            is_excused = any(began < end["at"] and hello["asked"] < ended for began, ended in outages[hello["node"]])
+            yield answer or is_excused, f"node {hello['node']} hung up on the hello of {hello['client']} at {hello['at']:.3f}"
 
 
 def keeps_talking(e):
-    """A stream is never silent for 1.3 s, even in a halt, unless its node is paused."""
+    """No hello waits and no stream is silent for 1.3 s, even in a halt, unless its node is paused."""
     pauses = defaultdict(list)
     for event in e.events["fault"]:
         if event["fault"] == "pause":
@@ -242,13 +248,15 @@ def keeps_talking(e):
             its[-1][1] = min(its[-1][1], event["at"])
     moments = sorted(event["at"] for events in e.events.values() for event in events)
     closed = {(event["client"], event["asked"]): [event["at"]] for event in e.events["closed"]}
+    waits = [(hello, "left a hello unanswered", hello["at"], (answer or end)["at"]) for hello, answer, end in e.hellos()]
     for connection, frames in e.connections.items():
-        node, times = frames[0][0]["node"], [event["at"] for _, _, event in frames] + closed.get(connection, [])
-        for a, b in zip(times, times[1:]):
-            if not any(began < b and a < ended for began, ended in pauses[node]):
-                awake = moments[bisect_left(moments, a):bisect_left(moments, b) + 1] if b - a > SILENCE_S else []
-                our_own_stall = max((y - x for x, y in zip(awake, awake[1:])), default=0)
-                yield b - a - our_own_stall <= SILENCE_S, f"node {node} was silent to {connection[0]} for {b - a:.2f} s from {a:.3f}"
+        times = [event["at"] for _, _, event in frames] + closed.get(connection, [])
+        waits += [(frames[0][0], "was silent", a, b) for a, b in zip(times, times[1:])]
+    for hello, what, a, b in waits:
+        if not any(began < b and a < ended for began, ended in pauses[hello["node"]]):
+            awake = moments[bisect_left(moments, a):bisect_left(moments, b) + 1] if b - a > SILENCE_S else []
+            our_own_stall = max((y - x for x, y in zip(awake, awake[1:])), default=0)  # a gap in the audit's pulse too
+            yield b - a - our_own_stall <= SILENCE_S, f"node {hello['node']} {what} for {b - a:.2f} s from {a:.3f}, to {hello['client']}"
 
 
 UNTIMED = [certified, proved, no_fork, halts, in_order, never_lost, catches_up_first, at_most_once, one_fate, effects_once,

@@ -95,6 +95,10 @@ def a_shown_tick_not_on_disk(record):
     find(record, "disk")[0]["code"] = 1
 
 
+def a_shown_tick_that_the_log_lacks(record):
+    find(record, "control")[0]["kind"] = "disk"
+
+
 def an_action_that_nobody_signed(record):
     record.remove(find(record, "signed")[0])
 
@@ -138,6 +142,35 @@ def a_goodbye_without_cause(record):
 
 def silence_in_a_halt(record):
     record[:] = [event for event in record if not (event.get("frame", "").startswith("00") and event["at"] > event["asked"] + 0.3)]
+
+
+def all_silent_together(record):
+    """In the halts nothing is left but what the audit does itself."""
+    marks, kept = find(record, "expect"), ("pulse", "fault", "closed")
+    halts = [(mark["at"], after["at"]) for mark, after in zip(marks, marks[1:]) if mark["state"] == "halted"]
+    record[:] = [e for e in record if e["kind"] in kept or not any(began < e["at"] < ended for began, ended in halts)]
+
+
+def add_an_unanswered_hello(record, by, seconds):
+    """Before the run began, so that no fault and no stall excuses it."""
+    connection = {"client": "a stranger", "node": 0, "asked": 0}
+    record.append(connection | {"kind": "hello", "at": 0, "citizen": None, "after": None, "area": None})
+    record.extend({"kind": "pulse", "at": n / 50} for n in range(int(seconds * 50)))
+    record.append(connection | {"kind": "closed", "at": seconds, "by": by, "submitted": False})
+    return connection
+
+
+def a_hello_hung_up_on(record):
+    add_an_unanswered_hello(record, "node", 0.01)
+
+
+def a_hello_never_answered(record):
+    add_an_unanswered_hello(record, "client", 2.5)
+
+
+def a_hello_that_gets_only_refusals(record):
+    connection = add_an_unanswered_hello(record, "client", 2.5)
+    record.extend(connection | {"kind": "frame", "at": n / 2, "frame": "02000a00"} for n in range(1, 5))
 
 
 def an_area_without_surroundings(record):
@@ -196,6 +229,8 @@ DOCTORED_RECORDS = {
     no_status: promises.greets, a_resumption_elsewhere: promises.greets, a_goodbye_without_cause: promises.greets,
     silence_in_a_halt: promises.keeps_talking, an_area_without_surroundings: promises.in_sight, a_false_scene: promises.proved,
     a_slow_recovery: promises.in_allowance, busy_called_final: promises.final_is_certified, a_step_back: promises.never_back,
+    a_shown_tick_that_the_log_lacks: promises.never_lost, all_silent_together: promises.keeps_talking, a_hello_hung_up_on: promises.greets,
+    a_hello_never_answered: promises.keeps_talking, a_hello_that_gets_only_refusals: promises.keeps_talking,
 }
 DOCTORED_FACTS = {
     an_action_applied_twice: promises.at_most_once, a_receipt_that_history_lacks: promises.one_fate,

@@ -11,6 +11,7 @@ from stories import Stage, Stuck
 from world import World
 
 FATES_ASKED_PER_PLAYER = 8
+PULSE_S = 0.02
 
 
 async def run(binary, folder, witness_count, player_count, stories, seed):
@@ -22,7 +23,7 @@ async def run(binary, folder, witness_count, player_count, stories, seed):
             http = Http(world, session)
             players = [Player(http, number, seed) for number in range(player_count)]
             watchers = [Watcher(http, f"watcher {node}", node) for node in world.nodes]
-            clients = [client.follow() for client in players + watchers] + [player.play(tasks) for player in players]
+            clients = [client.follow() for client in players + watchers] + [player.play(tasks) for player in players] + [pulse(world)]
             clients = [tasks.create_task(c) for c in clients + [probe(http, node, players, seed) for node in world.nodes]]
             stage = Stage(http, seed)
             try:
@@ -34,10 +35,17 @@ async def run(binary, folder, witness_count, player_count, stories, seed):
             for client in clients:
                 client.cancel()
         await replay(world)
-        await asyncio.gather(*(world.revive_alone(*disk) for disk in world.to_revive))
+        await world.examine_disk(0, world.newest + 1000, kind="control")  # for selftest.py: a tick that no log has
     finally:
         world.close()
     return world.record
+
+
+async def pulse(world):
+    """So that the record has a gap only where the audit itself stood still, however silent the nodes are."""
+    while True:
+        world.note("pulse")
+        await asyncio.sleep(PULSE_S)
 
 
 async def act_out(stage, stories):

@@ -38,7 +38,7 @@ class World:
         self.witnesses, self.follower, self.nodes = range(witness_count), witness_count, range(witness_count + 1)
         self.subnet = f"127.{1 + secrets.randbelow(250)}.{secrets.randbelow(256)}"
         self.record = []
-        self.processes, self.to_revive = {}, []
+        self.processes = {}
         self.links = {(a, b): asyncio.Event() for a in self.witnesses for b in self.witnesses if a != b}
         self.relays, self.relayed = [], {link: set() for link in self.links}
         self.newest = 0  # that any client has seen
@@ -115,12 +115,12 @@ class World:
             flags = [f"--{name}={value}" for name, value in settings.items()]
             self.note("fault", fault="start", node=node)
             self.shown[node], self.given[node], self.started[node] = 0, 0, time.time()
-            self.processes[node] = self.spawn(node, flags, "output.log", disk_may_fail)
+            self.processes[node] = self.spawn(node, flags, disk_may_fail)
 
-    def spawn(self, node, flags, log_name, disk_may_fail=False):
+    def spawn(self, node, flags, disk_may_fail):
         """For `limit_files`: SIGXFSZ is ignored, so that a write fails and does not kill, and the output goes through a pipe."""
         shell = ["bash", "-c", 'trap "" XFSZ; exec "$@" > >(cat) 2>&1', "-"] if disk_may_fail else []
-        with open(self.home(node) / log_name, "a") as log:
+        with open(self.home(node) / "output.log", "a") as log:
             return subprocess.Popen([*shell, self.binary, "witness", "--until-stdin-closes", *flags],
                                     cwd=self.home(node), stdin=subprocess.PIPE, stdout=log, stderr=log)
 
@@ -150,27 +150,12 @@ class World:
             if self.given[node] > tick:
                 await self.examine_disk(node, self.given[node])
 
-    async def examine_disk(self, node, tick):
-        """A tick's record may follow it to the log a moment later (docs/history.md). Such a disk is copied for `revive_alone`."""
+    async def examine_disk(self, node, tick, kind="disk"):
+        """The log alone must have the tick's record, at once (docs/history.md). One that lacks it is copied, as evidence."""
         code, output = await self.command(node, "verify", "--from", "data/log", "--tick", tick)
-        if code and node != self.follower:
-            copy = self.home(node) / f"killed-at-{tick}-{len(self.to_revive)}"
-            await asyncio.to_thread(subprocess.run, ["cp", "-a", self.home(node) / "data", copy], check=True)
-            return self.to_revive.append((node, tick, copy))
-        self.note("disk", node=node, tick=tick, code=code, output=output, revived=False)
-
-    async def revive_alone(self, node, tick, disk):
-        """With all others dead, the witness must write the tick's record from what its own disk holds."""
-        flags = [f"--log-folder={disk}/log", f"--state-folder={disk}/state", f"--archive={disk}/archive", "--threads=2",
-                 *(f"--listen-{port}={self.host(node)}:0" for port in ("witnesses", "public", "admin"))]
-        for seconds in (2, 6, 18):  # only a slow machine needs more than the first
-            with self.spawn(node, flags, f"{disk.name}.log") as process:
-                await asyncio.sleep(seconds)
-                process.kill()
-            code, output = await self.command(node, "verify", "--from", disk / "log", "--tick", tick)
-            if not code:
-                break
-        self.note("disk", node=node, tick=tick, code=code, output=output, revived=True)
+        self.note(kind, node=node, tick=tick, code=code, output=output)
+        if code and kind == "disk":
+            await asyncio.to_thread(subprocess.run, ["cp", "-a", self.home(node) / "data", self.home(node) / f"killed-at-{tick}"])
 
     def close(self):
         for process in self.processes.values():
