@@ -99,15 +99,29 @@ last, so a seed's earlier faults are drawn as before. A run that is stuck in a s
 | `a8f428e` | full, seed 686153 | **failed** `never_lost`: finding 20 again. A witness was stopped 27 s after its files were overwritten in spots. It had shown tick 357; started alone, it mended a file's header, but its disk ended at 353. In the end every node had all ticks |
 | `a8f428e` | full, seed 1 | **failed** `on_time`: finding 22 |
 | `a8f428e` | full, seeds 2 and 547989, the last drawn at random | both passed; the slowest ticks with a healthy quorum took 0.44 and 0.55 s |
+| `337a70f` | full, with stricter checks, seeds 1, 686153 and 329352, the last drawn at random; none repeated | all passed; the slowest ticks with a healthy quorum took 0.47, 0.88 and 0.72 s. All 286 logs examined after a kill had the tick shown |
+| `337a70f` | short | passed |
 
 A fourth auditor, who had not read the program either, made the pass on `fcacf59`, changed no check, and read the third's additions. None weakens
-an older check: a stuck story always fails `recovers`. Two of the new checks have blind spots, found by reading:
+an older check: a stuck story always fails `recovers`. Two of the new checks had blind spots, found by reading and closed [later](#stricter-checks):
 
-- `keeps_talking` takes the longest gap in the whole record for a stall of the audit itself, and subtracts it. That can excuse all nodes falling silent together.
-- `greets` and `keeps_talking` see only connections that got a frame, so neither catches a hello that is never answered.
+- `keeps_talking` took the longest gap in the whole record for a stall of the audit itself, and subtracted it. That could excuse all nodes falling silent together.
+- `greets` and `keeps_talking` saw only connections that got a frame, so neither caught a hello that is never answered.
 
 A fifth, who had not read the program either, made the pass on `4d310d7`, changed no check and repeated no run.
 A sixth did the same on `a8f428e`, with the four runs at once. Finding 21 showed in none of them.
+
+### Stricter checks
+
+A seventh auditor, who had not read the program either, tightened three checks and then made the pass on `337a70f`, with the four runs at once, at a load of 93 to 233 on 32 cores.
+No story, limit or seed changed. Each change has a case in `selftest.py`; they were tried first on one run of two stories, whose report is not kept.
+
+- `never_lost` no longer starts a disk alone to give it a second chance. On `a8f428e`, 31 of 96 disks in one run had needed that.
+- The audit notes a pulse every 20 ms, so a gap in the record is now its own stall. With all nodes silenced in a halt, `keeps_talking` has 11 complaints; without the pulse it has none.
+  The longest stall of these runs was 0.53 s.
+- A hello must be answered in 1.3 s (`keeps_talking`), and a node may not hang up on it without a word (`greets`). Only the second is in the short run, as it needs no clock.
+
+A seed fixes the draws, but not who leads or where a kill falls. So passing seeds 1 and 686153 is evidence about findings 20 and 22, but no replay of them.
 
 ## The slowest ticks
 
