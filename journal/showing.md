@@ -32,6 +32,8 @@ A follower, or a witness that gets the certificate before it has signed, writes 
 
 That removed the second copy of certificates, the ticks that were held back, ordering's extra sync at each finalization, and the lab's start of a lone witness after a trial.
 The logs of votes and batches now also find their place again after any damage, by searching for the next small entry whose checksum fits its offset.
+At first that opened a hole, which a review found. The search goes through a torn batch, and anybody could compute the checksum, so a player who guessed where her verb would lie
+could forge an entry, such as a change to the journal of votes. The checksums are now masked with a secret that comes from the witness's key.
 
 ## What it costs
 

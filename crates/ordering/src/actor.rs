@@ -88,7 +88,7 @@ async fn run(
     // All witnesses log the same bytes. With equal segments they would all be busy in the same tick.
     let segment_bytes = (8 << 20) + context.next_u32() as usize % (8 << 20);
     let Opened { log, entries, mut writer } =
-        Log::open(context.child("log"), LOG, segment_bytes).await?;
+        Log::open(context.child("log"), LOG, segment_bytes, key.secret_number()).await?;
     let journal = Journal::recover(log.clone(), &entries);
     let (engine, journaled) = Engine::open(&context, founding.clone(), &key, journal).await;
     let (links, mut reports) = Links::new(&engine, me, outbox.clone(), inbox.clone());

@@ -3,6 +3,9 @@
 //! An entry is `length (u32) || checksum (8 bytes) || body`. A bad one is skipped, whether a power
 //! cut tore it or a bit flipped. That is safe, since every start assumes that the disk has
 //! forgotten something. Each start writes to a new segment.
+//!
+//! After damage the reader searches bytes that a player may have chosen. So each checksum is masked
+//! with a *secret*, which may be 0 only for a log that holds no stranger's bytes.
 
 use crate::{Millis, now};
 use bytes::{Buf, Bytes};
@@ -29,6 +32,7 @@ pub type Segment = u64;
 pub struct Log {
     shared: Arc<(Mutex<Unwritten>, Notify)>,
     segment_bytes: usize,
+    secret: u64,
 }
 
 #[derive(Default)]
@@ -53,11 +57,13 @@ impl Log {
         context: impl Runtime,
         name: &'static str,
         segment_bytes: usize,
+        secret: u64,
     ) -> Result<Opened, Error> {
-        let (segments, entries) = read(&context, name).await?;
+        let (segments, entries) = read(&context, name, secret).await?;
         let segment = segments.last().map_or(0, |last| last.wrapping_add(1));
         let unwritten = Unwritten { segment, ..Default::default() };
-        let log = Self { shared: Arc::new((Mutex::new(unwritten), Notify::new())), segment_bytes };
+        let shared = Arc::new((Mutex::new(unwritten), Notify::new()));
+        let log = Self { shared, segment_bytes, secret };
         let writing = log.clone();
         let writer = context.spawn(move |context| async move {
             let (doomed, to_remove) = mpsc::unbounded_channel();
@@ -73,9 +79,10 @@ impl Log {
     pub async fn open_to_read(
         context: &impl Runtime,
         name: &str,
+        secret: u64,
     ) -> Result<(Self, Vec<(Segment, Bytes)>), Error> {
-        let log = Self { shared: Arc::default(), segment_bytes: usize::MAX };
-        Ok((log, read(context, name).await?.1))
+        let log = Self { shared: Arc::default(), segment_bytes: usize::MAX, secret };
+        Ok((log, read(context, name, secret).await?.1))
     }
 
     /// Not durable until a later [`Self::after_sync`] has called back.
@@ -96,7 +103,7 @@ impl Log {
         chunk.extend_from_slice(&(length as u32).to_le_bytes());
         chunk.extend_from_slice(&[0; 8]);
         parts.iter().for_each(|part| chunk.extend_from_slice(part));
-        let checksum = checksum(segment, offset, &chunk[start + HEAD_BYTES..]);
+        let checksum = checksum(segment, offset, &chunk[start + HEAD_BYTES..]) ^ self.secret;
         chunk[start + 4..start + HEAD_BYTES].copy_from_slice(&checksum.to_le_bytes());
         if chunk.len() >= UNWRITTEN_BYTES_MAX || unwritten.chunks.len() > 1 {
             self.shared.1.notify_one();
@@ -173,6 +180,7 @@ async fn remove(
 async fn read(
     context: &impl Runtime,
     name: &str,
+    secret: u64,
 ) -> Result<(Vec<Segment>, Vec<(Segment, Bytes)>), Error> {
     let names = match context.scan(name).await {
         Err(Error::PartitionMissing(_)) => Vec::new(),
@@ -186,7 +194,8 @@ async fn read(
     let mut entries = Vec::new();
     for &segment in &segments {
         let bytes = read_segment(context, name, segment).await?;
-        entries.extend(good_entries(segment, bytes).into_iter().map(|entry| (segment, entry)));
+        entries
+            .extend(good_entries(segment, bytes, secret).into_iter().map(|entry| (segment, entry)));
     }
     Ok((segments, entries))
 }
@@ -220,7 +229,7 @@ fn is_damage(error: &Error) -> bool {
     )
 }
 
-/// It covers the entry's place, so that bytes which a player chose cannot pass for an entry.
+/// It covers the entry's place, so that an entry counts nowhere else.
 fn checksum(segment: Segment, offset: usize, body: &[u8]) -> u64 {
     let mut hasher = CHECKSUM.hasher();
     hasher.update(body).update(&segment.to_le_bytes()).update(&(offset as u64).to_le_bytes());
@@ -228,21 +237,24 @@ fn checksum(segment: Segment, offset: usize, body: &[u8]) -> u64 {
 }
 
 /// Damage must not hide the entries behind it: the writer knows nothing of it, and goes on there.
-fn good_entries(segment: Segment, bytes: Bytes) -> Vec<Bytes> {
+fn good_entries(segment: Segment, bytes: Bytes, secret: u64) -> Vec<Bytes> {
     let length_at = |offset: usize| Some(bytes.get(offset..)?.try_get_u32_le().ok()? as usize);
-    let body = |offset: usize, length: usize| {
+    let body = |offset: usize, length: usize, masks: &[u64]| {
         let (head, body) = bytes.get(offset..)?.split_first_chunk::<HEAD_BYTES>()?;
         let body = body.get(..length)?;
-        (checksum(segment, offset, body).to_le_bytes() == head[4..]).then(|| bytes.slice_ref(body))
+        let mask = checksum(segment, offset, body) ^ (&head[4..]).get_u64_le();
+        masks.contains(&mask).then(|| bytes.slice_ref(body))
     };
     let starts_entry = |offset, length_max| {
         let length = length_at(offset).filter(|length| (1..=length_max).contains(length));
-        length.and_then(|length| body(offset, length)).is_some()
+        length.and_then(|length| body(offset, length, &[secret])).is_some()
     };
-    let (mut entries, mut offset) = (Vec::new(), 0);
+    // Earlier builds used no mask, which can be believed where a good entry has just ended.
+    let (mut entries, mut offset, masks) = (Vec::new(), 0, [secret, 0]);
     while let Some(length) = length_at(offset) {
         let flipped = (0..u32::BITS).map(|bit| length ^ 1 << bit);
-        if let Some(good) = [length].into_iter().chain(flipped).find_map(|it| body(offset, it)) {
+        let good = [length].into_iter().chain(flipped).find_map(|it| body(offset, it, &masks));
+        if let Some(good) = good {
             offset += HEAD_BYTES + good.len();
             entries.push(good);
         } else if starts_entry(offset + HEAD_BYTES + length, usize::MAX) {
@@ -261,6 +273,8 @@ mod tests {
     use super::*;
     use commonware_runtime::{Runner, Storage, Supervisor, deterministic};
 
+    const SECRET: u64 = 0x5ec7e7;
+
     async fn write(log: &Log, entries: &[&str]) {
         entries.iter().for_each(|entry| _ = log.append(&[entry.as_bytes()]));
         let (sender, synced) = tokio::sync::oneshot::channel();
@@ -271,19 +285,22 @@ mod tests {
     #[test]
     fn a_flipped_bit_in_a_length_hides_no_later_entry() {
         let unwritten = Unwritten::default();
-        let log =
-            Log { shared: Arc::new((Mutex::new(unwritten), Notify::new())), segment_bytes: 99 };
+        let log = Log {
+            shared: Arc::new((Mutex::new(unwritten), Notify::new())),
+            segment_bytes: 99,
+            secret: SECRET,
+        };
         ["one", "two"].iter().for_each(|entry| _ = log.append(&[entry.as_bytes()]));
         for bit in 0..32 {
             let mut bytes = log.lock().chunks[0].1.clone();
             bytes[bit / 8] ^= 1 << (bit % 8);
-            assert_eq!(good_entries(0, bytes.into()), ["one", "two"]);
+            assert_eq!(good_entries(0, bytes.into(), SECRET), ["one", "two"]);
         }
     }
 
     #[test]
     fn an_overwritten_spot_hides_only_the_entries_that_it_touches() {
-        let log = Log { shared: Arc::default(), segment_bytes: 99 };
+        let log = Log { shared: Arc::default(), segment_bytes: 99, secret: SECRET };
         let entries = ["one", "two", "six", "ten"];
         entries.iter().for_each(|entry| _ = log.append(&[entry.as_bytes()]));
         for (at, byte) in (0..=4 * 15 - 8).flat_map(|at| [(at, 0x55), (at, 0xff)]) {
@@ -291,10 +308,33 @@ mod tests {
             bytes[at..at + 8].fill(byte);
             let untouched = (0..4).filter(|it| !(at / 15..=(at + 7) / 15).contains(it));
             assert_eq!(
-                good_entries(0, bytes.into()),
+                good_entries(0, bytes.into(), SECRET),
                 Vec::from_iter(untouched.map(|it| entries[it]))
             );
         }
+    }
+
+    #[test]
+    fn a_player_who_knows_where_her_bytes_will_lie_cannot_forge_an_entry() {
+        let read_after_a_power_cut = |secret| {
+            let log = Log { shared: Arc::default(), segment_bytes: 99, secret };
+            let checksum = checksum(0, 15 + HEAD_BYTES, b"lie").to_le_bytes();
+            log.append(&[b"one"]);
+            log.append(&[&3u32.to_le_bytes(), &checksum, b"lie", b"and the rest of a batch"]);
+            let mut bytes = log.lock().chunks[0].1.clone();
+            bytes.pop();
+            good_entries(0, bytes.into(), secret)
+        };
+        assert_eq!(read_after_a_power_cut(0), ["one", "lie"]);
+        assert_eq!(read_after_a_power_cut(SECRET), ["one"]);
+    }
+
+    #[test]
+    fn a_log_from_before_the_secret_is_still_read() {
+        let log = Log { shared: Arc::default(), segment_bytes: 99, secret: 0 };
+        ["one", "two"].iter().for_each(|entry| _ = log.append(&[entry.as_bytes()]));
+        let bytes = log.lock().chunks[0].1.clone();
+        assert_eq!(good_entries(0, bytes.into(), SECRET), ["one", "two"]);
     }
 
     /// A search at each of them would hash terabytes.
@@ -302,16 +342,17 @@ mod tests {
     fn megabytes_that_look_like_empty_entries_are_read_past() {
         for stored in [0, 1] {
             let mut bytes = [0, 0, 0, 0, stored, 0, 0, 0, 0, 0, 0, 0].repeat(1 << 20);
-            let checksum = checksum(0, bytes.len(), b"one").to_le_bytes();
+            let checksum = (checksum(0, bytes.len(), b"one") ^ SECRET).to_le_bytes();
             bytes.extend([&3u32.to_le_bytes()[..], &checksum, b"one"].concat());
-            assert_eq!(good_entries(0, bytes.into()), ["one"]);
+            assert_eq!(good_entries(0, bytes.into(), SECRET), ["one"]);
         }
     }
 
     #[test]
     fn a_power_cut_keeps_what_was_synced_and_a_flipped_bit_costs_one_entry() {
         let ((), disk) = deterministic::Runner::default().start_and_recover(|context| async move {
-            let Opened { log, .. } = Log::open(context.child("log"), "test", 45).await.unwrap();
+            let Opened { log, .. } =
+                Log::open(context.child("log"), "test", 45, SECRET).await.unwrap();
             write(&log, &["one", "two", "six", "ten"]).await;
             log.append(&[b"never synced"]);
         });
@@ -319,7 +360,7 @@ mod tests {
             let (blob, _) = context.open("test", &0u64.to_be_bytes()).await.unwrap();
             blob.write_at(15 + 12, b"T".to_vec(), WriteOptions::SYNC).await.unwrap();
             drop(blob);
-            let opened = Log::open(context.child("log"), "test", 45).await.unwrap();
+            let opened = Log::open(context.child("log"), "test", 45, SECRET).await.unwrap();
             assert_eq!(opened.entries, [(0, "one".into()), (0, "six".into()), (1, "ten".into())]);
         });
     }

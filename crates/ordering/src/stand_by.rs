@@ -41,7 +41,7 @@ async fn newest_final(
     founding: &Arc<Founding>,
     key: &WitnessKey,
 ) -> Result<Option<Bytes>, Error> {
-    let (log, entries) = Log::open_to_read(context, LOG).await?;
+    let (log, entries) = Log::open_to_read(context, LOG, key.secret_number()).await?;
     let journal = Journal::recover(log, &entries);
     let (mut engine, journaled) = Engine::open(context, founding.clone(), key, journal).await;
     let logged = entries.iter().rfind(|(_, entry)| entry.first() == Some(&FINAL));

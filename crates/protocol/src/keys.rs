@@ -165,6 +165,12 @@ impl WitnessKey {
         from_array(&self.ed25519_seed)
     }
 
+    /// The same at every start, and known to nobody else.
+    pub fn secret_number(&self) -> u64 {
+        let hash = Domain::named("hollowmere/witness/secret").hash(&self.ed25519_seed);
+        u64::from_le_bytes(*hash.0.first_chunk().expect("a hash is longer"))
+    }
+
     pub fn card(&self, name: &str) -> crate::Card {
         let bls = BlsPublicKey(self.bls.sk_to_pk().compress());
         let possession = BlsSignature(self.bls.sign(&bls.0, BLS_POSSESSION_TAG, &[]).compress());

@@ -54,7 +54,7 @@ impl Laggard {
             ticks.push((Cut { parent: parent.digest(), closed, heads }, batch));
         }
         let Opened { log, entries, .. } =
-            Log::open(context.child("log"), "lanes", 1 << 20).await.unwrap();
+            Log::open(context.child("log"), "lanes", 1 << 20, 1).await.unwrap();
         let journal = Journal::recover(log.clone(), &entries);
         let (engine, _) = Engine::open(&context, founding.clone(), key, journal).await;
         let (outbox, inbox) = (Arc::new(Nobody), Inbox::new(4));
@@ -131,6 +131,7 @@ fn after_a_power_cut_a_final_tick_is_found_again_behind_cuts_that_never_came() {
         laggard.context.sleep(Duration::from_secs(1)).await;
     });
     deterministic::Runner::from(disk).start(|context| async {
-        assert!(Laggard::start(context).await.has_inputs_of(1));
+        let laggard = Laggard::start(context).await;
+        assert!(laggard.agenda.final_tick >= 1 && laggard.has_inputs_of(1));
     });
 }

@@ -26,7 +26,7 @@ impl Promises {
         context: impl Runtime,
     ) -> Result<(Self, Vec<Attestation>, Handle<commonware_runtime::Error>), Error> {
         let Opened { log, entries, writer } =
-            Log::open(context, "promises", 256 << 10).await.map_err(Error::Log)?;
+            Log::open(context, "promises", 256 << 10, 0).await.map_err(Error::Log)?;
         let mut promises = Self { log, newest: BTreeMap::new() };
         let held = entries.into_iter().filter_map(|(segment, entry)| {
             let Promise::Signed(attestation) = decode(&entry).ok()?;
