@@ -366,8 +366,9 @@ impl Client {
         let is_swallowing = self.pending.hold_overdue(tick);
         let (round, is_holding) = (self.tick_at(now), self.pending.is_holding());
         self.pace.handle_round(round, is_holding, |most| self.links.up_to(most));
-        let is_blamed = self.pace.loses_patience() || is_swallowing;
-        if is_blamed && self.is_timely(now) && self.links.gateway_count() > 1 {
+        // A late tick does not renew its patience, or a cheat would make just that one late.
+        let is_blamed = self.is_timely(now) && (self.pace.loses_patience() || is_swallowing);
+        if is_blamed && self.links.gateway_count() > 1 {
             // The next witness gets them.
             self.links.suspicion = Some(Trouble::Swallowing);
         } else {

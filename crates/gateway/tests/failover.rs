@@ -62,6 +62,21 @@ fn a_witness_that_stalls_refuses_or_swallows_is_left() {
 }
 
 #[test]
+fn a_cheat_cannot_keep_those_whom_it_refuses_by_making_every_other_tick_late() {
+    let mut town = Town::new(4, 40, 1);
+    town.run(3500);
+    town.capacity = 0;
+    for _ in 0..800 {
+        let late = (town.now - 1310) / 600;
+        town.moods[0] = Mood::CutOff((late | 1).min(town.stage.newest()));
+        town.run(10);
+    }
+    for person in town.people.iter().step_by(4) {
+        assert!(!person.troubles.is_empty());
+    }
+}
+
+#[test]
 fn a_lie_is_never_shown_and_its_teller_is_left() {
     type Tell = fn(&mut Update);
     let lies: [(Tell, Trouble); 4] = [
