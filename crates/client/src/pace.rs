@@ -12,7 +12,8 @@ const LEVEL_MIN: i8 = -2;
 const LEVEL_BACKLOG_MAX: i8 = 2;
 const LEVEL_CALM: i8 = 4;
 /// How many ticks with a refusal to bear at each witness in turn. Few at first, since it may be the only one, or a cheat.
-const PATIENCE_TICKS: [u32; 7] = [2, 2, 2, 2, 8, 32, 64];
+/// At the lowest rate the last is still less than an action's life.
+const PATIENCE_TICKS: [u32; 6] = [2, 2, 2, 2, 8, 16];
 
 /// `None` while no door is busy.
 #[derive(Default)]

@@ -32,6 +32,9 @@ pub const BUGS: &[Bug] = &[
     Bug { name: "history-is-never-synced", edits: &[
         ("history/src/runtime.rs", "self.sync().await", "if BUG { Ok(()) } else { OLD }"),
     ] },
+    Bug { name: "shows-before-the-sync", edits: &[
+        ("witness/src/life/scribe.rs", "try_join_all(appends).await?;", "if BUG && !saved.is_empty() { then(std::mem::take(&mut saved)); } OLD"),
+    ] },
     Bug { name: "votes-right-after-a-wipe", edits: &[
         ("ordering/src/admission.rs", "if self.voting {\n            return", "self.voting |= BUG; OLD"),
     ] },

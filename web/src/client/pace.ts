@@ -6,7 +6,7 @@ const RATE_MIN = 1 / 4;
 const RATE_BACKLOG_MAX = 4;
 const RATE_CALM = 16;
 /** How many ticks with a refusal to bear at each witness in turn. Few at first, since it may be the only one. */
-const PATIENCE_TICKS = [2, 2, 2, 2, 8, 32, 64];
+const PATIENCE_TICKS = [2, 2, 2, 2, 8, 16];
 
 export class Pace {
   /** Actions a tick. Below 1, the chance of one. */

@@ -37,7 +37,8 @@ impl Throttle {
                 ..12 => self.limit + self.limit / 3,
                 12..25 => self.limit + self.limit / 8,
                 25..50 => self.limit + self.limit / 32,
-                50.. => self.limit,
+                50..85 => self.limit + self.limit.div_ceil(64),
+                85.. => self.limit,
             },
             1..PATIENCE_TICKS => self.limit,
             // An idle lane is not the cause, and must not be found shut when players come.
@@ -76,7 +77,7 @@ mod tests {
             limit = throttle.next_limit(backlog.len() as Tick, busy_percent, quota);
             assert!(tick < 30 || backlog.is_empty(), "{backlog:?} wait at tick {tick}");
         }
-        assert!(executed > 200 * capacity / 2, "only {executed}");
+        assert!(executed > 200 * capacity * 3 / 4, "only {executed}");
         assert_eq!((0..15).map(|_| throttle.next_limit(1, 10, quota)).last(), Some(quota));
     }
 }
