@@ -101,6 +101,8 @@ last, so a seed's earlier faults are drawn as before. A run that is stuck in a s
 | `a8f428e` | full, seeds 2 and 547989, the last drawn at random | both passed; the slowest ticks with a healthy quorum took 0.44 and 0.55 s |
 | `337a70f` | full, with stricter checks, seeds 1, 686153 and 329352, the last drawn at random; none repeated | all passed; the slowest ticks with a healthy quorum took 0.47, 0.88 and 0.72 s. All 286 logs examined after a kill had the tick shown |
 | `337a70f` | short | passed |
+| `3650234` | full, seeds 1, 686153, 713846 and 288429, the last two drawn at random; none repeated | all passed; the slowest ticks with a healthy quorum took 0.41, 0.41, 0.44 and 0.56 s. All 385 logs examined after a kill had the tick shown |
+| `3650234` | short | passed |
 
 A fourth auditor, who had not read the program either, made the pass on `fcacf59`, changed no check, and read the third's additions. None weakens
 an older check: a stuck story always fails `recovers`. Two of the new checks had blind spots, found by reading and closed [later](#stricter-checks):
@@ -122,6 +124,16 @@ No story, limit or seed changed. Each change has a case in `selftest.py`; they w
 - A hello must be answered in 1.3 s (`keeps_talking`), and a node may not hang up on it without a word (`greets`). Only the second is in the short run, as it needs no clock.
 
 A seed fixes the draws, but not who leads or where a kill falls. So passing seeds 1 and 686153 is evidence about findings 20 and 22, but no replay of them.
+
+An eighth auditor, who had not read the program either, made the pass on `3650234`, with the four full runs at once at a load of about 20, changed no check, and reviewed these changes (`5c6a94d`).
+**Every check is at least as strict as before, and each changed one can fail**: the short run caught all 35 doctorings. On four real logs, `verify` also refused the very next tick after the last.
+
+The excuse for a wordless close weakens nothing, since no such close was judged before. Of 40,708 hellos it excused nine: two at a kill, and seven after failed writes.
+Those seven came 1.2 to 2.1 s after the disk worked again, one to a node, and the node answered again within 0.07 s. We infer that it was running itself anew. Three blind spots remain:
+
+- After failed writes the excuse lasts until all are ready, here up to 9.5 s, although running anew takes an instant. A node that hung up on everybody for that long would pass `greets`.
+- A close with no goodbye *after* the `Status` is not judged. In these records, every one was of a node that was killed or stopped.
+- A hello that could not be sent, or whose client had also submitted, may be hung up on. These records have neither case.
 
 ## The slowest ticks
 
