@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use commonware_runtime::{Handle, Spawner, Supervisor, deterministic::Context};
-use hollowmere_protocol::WitnessId;
+use hollowmere_protocol::{Tick, WitnessId};
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
 
 use super::{
@@ -42,6 +42,10 @@ struct Running {
     /// All the process's tasks end with this one.
     root: Handle<()>,
     gateway: Gateway,
+    /// The newest tick that it was seen to show.
+    shown: Tick,
+    /// The drive at its start, all of which the real runtime then syncs.
+    inherited: Drive,
 }
 
 impl Machine {
@@ -130,6 +134,28 @@ impl Machine {
             self.start(context, stage);
         }
         self.running.iter().for_each(|running| running.life.set_paused(conditions.paused));
+        let faults = &stage.plan.workload.faults;
+        if !faults.iter().any(|fault| matches!(fault.harm, Harm::CorruptDisk { .. })) {
+            self.assert_shown_is_synced();
+        }
+    }
+
+    /// A tick that was shown too early would come back from the peers, so look at the disk.
+    fn assert_shown_is_synced(&mut self) {
+        let Some(running) = self.running.as_mut().filter(|it| !it.life.is_dead()) else { return };
+        let recent = running.gateway.source().watch().borrow().clone();
+        let Some(tick) = recent.newest().map(|saved| saved.certified.tick()) else { return };
+        let has = |drive: &Drive, tick| {
+            let previous = recent.get(tick).map(|saved| saved.certified.header.previous);
+            previous.is_some_and(|previous| drive.has_synced("history", &previous.0))
+        };
+        if std::mem::replace(&mut running.shown, tick) < tick && tick > 1 {
+            // If the tick before it is gone too, both may have moved on to the archive.
+            let is_safe = has(&self.drive, tick)
+                || has(&running.inherited, tick)
+                || !has(&self.drive, tick - 1);
+            assert!(is_safe, "witness {} showed tick {tick} before its sync", self.witness);
+        }
     }
 
     fn start(&mut self, context: &Context, stage: &Stage) {
@@ -150,7 +176,8 @@ impl Machine {
         let source =
             stage.start_witness(&process, &life, &self.faults, self.is_twin, &mut self.rng);
         let gateway = Gateway::new(process.child("gateway"), source);
-        self.running = Some(Running { life, root, gateway });
+        self.running =
+            Some(Running { life, root, gateway, shown: 0, inherited: self.drive.copy() });
     }
 
     fn kill(&mut self, stage: &Stage) {

@@ -164,8 +164,7 @@ impl Director {
         }
     }
 
-    /// The newest ticks are in no history yet, only in the logs from which a restart makes them
-    /// again. So all restart, free of faults, and run until they are well beyond the tick `seen`.
+    /// All lose power and restart, free of faults, and must get well beyond the tick `seen`.
     async fn black_out(&mut self, seen: Tick) -> bool {
         tracing::info!("the power fails everywhere");
         self.machines.iter_mut().for_each(|machine| machine.cut_power(&self.stage));
