@@ -107,12 +107,14 @@ impl Gateway {
     ) -> io::Result<Serving> {
         let listener = listen(address)?;
         let address = listener.local_addr()?;
+        // Behind execution, or in an overload the refusals would starve the ticks. But a witness
+        // with one thread probably shares its machine, and would yield to everybody's execution.
+        let niceness = if threads > 1 { 12 } else { 4 };
         let runtime = tokio::runtime::Builder::new_multi_thread()
             .worker_threads(threads.max(1))
             .max_blocking_threads(4)
             .thread_name("gateway")
-            // Behind execution too, or in an overload the refusals would starve the ticks.
-            .on_thread_start(|| hollowmere_state::yield_to_voting(8))
+            .on_thread_start(move || hollowmere_state::yield_to_voting(niceness))
             .enable_all()
             .build()?;
         let serving = Serving { gateway: self.clone(), address, runtime: Some(runtime) };

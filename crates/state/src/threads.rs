@@ -11,7 +11,7 @@ impl Threads {
     pub const ONE: Self = Self(None);
 
     pub fn new(count: usize) -> Self {
-        Self::start("state", count, 4)
+        Self::start("state", count, 8)
     }
 
     /// Others, which run only when a core has nothing else to do. [`Self::ONE`] has none.
