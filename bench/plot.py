@@ -21,6 +21,12 @@ def full_peak():
     return [max((point for path in (BENCH / "results/full-peak").glob("*.json") for point in hollowmere(path)), key=lambda point: point[1])]
 
 
+def full_surge():
+    """The measured phase and the one beyond it."""
+    phases = json.loads((BENCH / "results/full-surge/2027-01-01-80d04f2.json").read_text())["phases"][1:]
+    return [(phase["certified_per_s"], phase["wait_ms"]["p99"] / 1000) for phase in phases]
+
+
 def cometbft(validators):
     """Its best run at each load."""
     best = {}
@@ -40,7 +46,7 @@ def side_by_side():
 
 
 def x(rate):
-    return round(60 + 620 * math.log(rate / 400) / math.log(80_000 / 400))
+    return round(60 + 620 * math.log(rate / 400) / math.log(200_000 / 400))
 
 
 def y(seconds):
@@ -53,17 +59,18 @@ def text(left, top, words, colour="#444", anchor="start"):
 
 lines = [
     ("#000000", "Hollowmere, 64 witnesses on 4-core machines, 20 GB, worst of 3", full_peak()),
+    ("#8a3fa0", "Hollowmere, 64 witnesses on 8-core machines, 20 GB, 120,000 online, one run", full_surge()),
     ("#1a7f4b", "Hollowmere, 32 witnesses on 4-core machines, 20 GB", hollowmere(sys.argv[1])),
     ("#5fb88a", "Hollowmere, 64 witnesses on one quiet machine, worst of 3", side_by_side()[0]),
     ("#c2571a", "CometBFT, 64 validators on 2-core machines (earlier study)", COMETBFT_64_MACHINES),
     ("#b08a00", "CometBFT, 64 validators on that quiet machine, best of 3 (at 5,000/s it fell behind)", side_by_side()[1]),
     ("#5566bb", "CometBFT, 4 validators on one busy machine", cometbft(4)),
 ]
-svg = ['<svg xmlns="http://www.w3.org/2000/svg" viewBox="0 0 700 500" font-family="sans-serif" font-size="13">']
-svg += ['<rect width="700" height="500" fill="white"/>', text(8, 18, "The slowest 1%'s wait for a certified result, at 200 ms round trips")]
+svg = ['<svg xmlns="http://www.w3.org/2000/svg" viewBox="0 0 700 520" font-family="sans-serif" font-size="13">']
+svg += ['<rect width="700" height="520" fill="white"/>', text(8, 18, "The slowest 1%'s wait for a certified result, at 200 ms round trips")]
 for seconds in (1, 2, 3, 5, 10):
     svg += [f'<path d="M60 {y(seconds)}H680" stroke="#e4e4e4"/>', text(52, y(seconds) + 4, f"{seconds} s", anchor="end")]
-svg += [text(x(rate), 348, f"{rate:,}", anchor="middle") for rate in (500, 2_000, 5_000, 10_000, 30_000, 60_000)]
+svg += [text(x(rate), 348, f"{rate:,}", anchor="middle") for rate in (500, 2_000, 5_000, 10_000, 30_000, 90_000, 150_000)]
 svg += [text(680, 368, "actions a second", anchor="end"), text(680, y(FLOOR_S) - 4, f"our floor, {FLOOR_S} s", "#777", "end")]
 svg += [f'<path d="M60 {y(FLOOR_S)}H680" stroke="#777" stroke-dasharray="5 4"/>']
 for row, (colour, name, points) in enumerate(lines):

@@ -66,13 +66,24 @@ some with nothing for 14 s. **Many players behind one lossy link make each other
 
 ## The surge
 
-`full-surge` asks for 8 cores. We had 4, and 63 witnesses, since one machine was lost at the start. **It collapsed** ([report](../bench/results/full-surge)): the median wait was 1.2 to 1.6 s for half a minute, and then half of the actions were never certified.
+**On 8 cores it is met**, after the [work on overload](overload.md). One run each at `80d04f2`, on Intel machines of 32 GiB; every promise that was checked was kept, and no tick was late.
+
+| | Online | 90,000/s: wait p99 | Tick p99 | Execution | 150,000/s: wait p99 | Tick p99 | Execution | "Busy" |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `full-surge`, with 18 machines of bots | 120,000 | **1,358** | 512 | 110 | 1,562 | 603 | 240 | 0 |
+| `sixteen-surge`, with 12 | 60,000 | 1,372 | 458 | 125 | 2,324 | 1,439 | 250 to 370 | 6,849 |
+
+All 150,000 a second were certified, so the full run never reached the throttle, and says nothing about it. The busiest witness used 2.8 cores, 7.0 GB and 24.5 GB of disk at 90,000.
+At 150,000 it had 3.9 cores, **9.2 GB and 26.3 GB**, which is over the peak's limits, and sent 930 Mbit/s. Execution no longer hides behind the votes there. The clocks are again not to be trusted for the ticks:
+by the witnesses' own, they took about 60 ms longer. 8,000 players changed witness with no fault in force; we did not find out why.
+
+**The first try** had only 4 cores, and 63 witnesses, since one machine was lost at the start. **It collapsed** ([report](../bench/results/full-surge)): the median wait was 1.2 to 1.6 s for half a minute, and then half of the actions were never certified.
 
 - Executing took 300 to 600 ms a tick, so the [throttle](lanes.md#overload) began to refuse. The witnesses kept ticking: the median one mostly saved a tick 0.7 to 1.9 s after its boundary, also with 150,000 actions a second offered.
 - The observers saw those ticks 1 to 2 s later still, and 287 were late. We infer a standing queue in their machine's tunnel.
 - **Our own client multiplies the load.** It sends a refused action again within a tick or two, and all that are waiting whenever it changes witness. There were 85 million refusals and a million moves. The door also checks a signature before it says "busy".
 
-The bottleneck is execution on 4 cores, and the collapse is the client's. Not built: a client that has been told "busy" should send one action until that gets through, and a full door should refuse unchecked.
+We blamed execution for the overload and the client for the collapse. The throttle and the threads' priorities [had their part too](overload.md). It has not been run on 4 cores since.
 
 ## Two cores
 

@@ -33,6 +33,11 @@ about a quarter of it and its host 9 to 18%. One run each ([reports](../bench/re
   Now it stops cutting once the backlog shrinks, and grows by how long the last tick took to execute. Its trigger is the same, so it does not fire at the peak.
 - Execution had a lower priority than the players' connections. So it got a fifth of a core while refusals were being sent, and a tick's cost jumped from 230 ms to 900. The two changed places.
   That and the slower opening went in together, so we cannot say which did more.
+- Changing places also moved execution nearer to voting. With 64 witnesses on one machine, `box-outage` and `box-cheats` then had a late tick each (`80d04f2`). Both times every honest vote was needed, the machine was
+  nearly full, and an honest leader lost its term. So since `3a4dc7d` execution is back where it was, and the connections go behind it only on a witness with several threads. We did not prove that the priority was the cause.
+- After these runs, a review found that the throttle's test had been eased to pass. The limit now creeps on until execution takes 85% of a tick, and the test has its old floor. `overload` was not run again.
+
+The review also found that a cheat could keep a refused client for ever, by making every other tick late (`70996f1`). A held `RevokeKey` still waits behind older actions.
 
 **Still missed:** the 13 late ticks are the first seconds. A step to three and a half times the load is admitted for about four ticks before anybody knows. After that the median witness saved each sampled tick within 1.8 s.
 A limit from the measured cost of an action would not have caught it: at 20,000 a second that predicts room for 120,000.

@@ -1,7 +1,7 @@
 # Planted bugs
 
-Ten thousand passing seeds mean little unless a seed can fail. `cargo xtask planted [BUG…]` plants sixteen bugs, one at a time, and
-runs the simulator's seeds from 1 upwards until one fails. **All sixteen are caught.**
+Ten thousand passing seeds mean little unless a seed can fail. `cargo xtask planted [BUG…]` plants seventeen bugs, one at a time, and
+runs the simulator's seeds from 1 upwards until one fails. **Sixteen are caught.** The unchecked snapshot was, and [is no longer](#a-second-hunt).
 
 ## How
 
@@ -54,3 +54,12 @@ The same happened to the timeouts once they also followed the measured distance:
 And once junk cost a flooder its lane's allowance, its forged batch was never looked at, so that now goes first.
 
 Two bugs needed over a hundred seeds, so a few hundred are the least that is worth running.
+
+## A second hunt
+
+At `3650234`, with a new bug: a tick is shown before its record is synced. Fifteen were caught, and two were not in 1,000 seeds.
+
+- **The early showing** changes nothing outside, since the tick comes back from the peers. The simulator now looks at the drive when a tick is shown (`80d04f2`), and seed 2 catches it.
+  The first form of that check failed 10 of 299 seeds without a bug. The three that we read were restarts that showed what the killed process had written but not synced, which the real runtime syncs at its start.
+- **The unchecked snapshot** is a gap in the seeds, and open, so `cargo xtask planted` fails. Of the 63 seeds with an ambush, 27 download nothing or are too large for the hunt, and 12 meet a false answer, which is refused for another reason.
+  We guessed that the bug hid because a downloaded state is no longer shown at once, but planting that too did not help.
