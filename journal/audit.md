@@ -103,6 +103,8 @@ last, so a seed's earlier faults are drawn as before. A run that is stuck in a s
 | `337a70f` | short | passed |
 | `3650234` | full, seeds 1, 686153, 713846 and 288429, the last two drawn at random; none repeated | all passed; the slowest ticks with a healthy quorum took 0.41, 0.41, 0.44 and 0.56 s. All 385 logs examined after a kill had the tick shown |
 | `3650234` | short | passed |
+| `3a4dc7d` | full, seeds 1, 282221, 746808 and 390881, the last three drawn at random; none repeated | all passed; the slowest ticks with a healthy quorum took 0.49, 0.41, 0.42 and 0.41 s. All 384 logs examined after a kill had the tick shown |
+| `3a4dc7d` | short | passed |
 
 A fourth auditor, who had not read the program either, made the pass on `fcacf59`, changed no check, and read the third's additions. None weakens
 an older check: a stuck story always fails `recovers`. Two of the new checks had blind spots, found by reading and closed [later](#stricter-checks):
@@ -134,6 +136,9 @@ Those seven came 1.2 to 2.1 s after the disk worked again, one to a node, and th
 - After failed writes the excuse lasts until all are ready, here up to 9.5 s, although running anew takes an instant. A node that hung up on everybody for that long would pass `greets`.
 - A close with no goodbye *after* the `Status` is not judged. In these records, every one was of a node that was killed or stopped.
 - A hello that could not be sent, or whose client had also submitted, may be hung up on. These records have neither case.
+
+A ninth auditor, who had not read the program either, made the pass on `3a4dc7d`, with all five runs at once, and changed no check. By its developers' account, the program
+differs from `3650234` only in the priority of two kinds of thread. The load was 4 to 17 on 32 cores, so this pass says little about those priorities when cores are short.
 
 ## The slowest ticks
 
