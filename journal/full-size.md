@@ -57,9 +57,13 @@ which `box-peak` cannot spare. Had we run the kept setting only first, we would 
 | --- | --- | --- | --- | --- | --- |
 | `5667d09` | 8 | 1,471; 1,860 | 28 to 54 s | 191 s | **19,275**, and 152 actions had no fate |
 | `fcacf59` | 12 | 1,455; 1,803 | 25 to 55 s | 193 s | 1,282 |
+| `3a4dc7d` | 13 | 1,600; 1,987 | 27 to **64 s** | 193 s | 1,279 |
 
-No tick was late in either. In the first, one bots' machine lost much of its processor to its host, and its links timed out 615,000 times, against about 20 on four of its twins. Only its verdict stands out.
-We left that machine out of the second run. The restarts use up to 55 s of their 60, which is too little slack.
+No tick was late in any. In the first, one bots' machine lost much of its processor to its host, and its links timed out 615,000 times, against about 20 on four of its twins. Only its verdict stands out.
+We left that machine out of the second run. The restarts used up to 55 s of their 60, and in the third run **one took 64. That is open.**
+
+Its bottleneck is fetching the missed ticks. Executing its 212 ticks took 20 s, as on the others, but for some 35 s it got them no faster than the world made them, and often waited over a second for two.
+We guess that the fetch takes an answer of over 1 s for a queue and falls back to two requests at a time, while 2 MB on a cold connection of 200 ms simply take that long. Nothing has been tried.
 
 With 13 witnesses ([`thirteen-outage`](../bench/results/thirteen-outage)) we saw the same weakness from nearer. One tick of 1.5 s sent thousands of players to ask a rival, the tunnels of three bots' machines dropped packets, and TCP's backoff left
 some with nothing for 14 s. **Many players behind one lossy link make each other worse.**

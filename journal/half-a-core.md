@@ -73,3 +73,13 @@ Keeping memory costs a witness about 100 MB, and the project its only `unsafe` l
 
 - That the syncs were the 37 ms by which votes are late. They take 1 to 12 ms, and neither scheduler setting moved it. We do not know where the rest goes.
 - That huge pages would take half the machine. A witness grew from about 600 to 675 MB.
+
+## The margin is gone
+
+After a round of fixes, `box-peak` gave 1,290, 1,298, 1,316 and 1,327 ms, where it had given 1,251 to 1,288. A fifth run, 1,833, had long stalls in its syncs while large files were being deleted.
+The bottleneck is still the processor: the machine is three quarters busy on average, and all 64 check the closing batches and execute at the same moments.
+
+Two of the fixes add work to every tick. A tick is now [shown only once its record is synced](showing.md), which is one more large write for each of 64 witnesses on one disk, and each runs [the network library twice](links.md).
+Both mend audit findings, so both stay. We have not measured which costs what, nor tried to win it back.
+
+With the same change, a restart in `box-outage` takes up to 7.7 to 9.0 s of its 10.25, where it took 6.9.

@@ -82,10 +82,12 @@ With 64 witnesses and 200 ms round trips, catching up was not measured.
   to say whether they cause the growth.
 - **The second full run (5521125) passed**: 144,000 ticks in 36 minutes. Memory moved between 246 and 368 MB, and was 302 at tick 14,000 and 297 at the end. The log stayed under
   87 MB and the state at 81. The runs are in `bench/results/a-day-under-load/`.
-- **The third full run failed**, and is open. It had the [quicker execution](execution.md#a-second-look) on top of 73123db, without the later changes to the log and the client. Everything was confined to 4 cores, shared with builds and
-  other trials at a load average of 60 to 380. The world certified all its ticks, but the clients did not get every fate within two minutes, so the replay and the later checks never ran. We have not found out why, and did not run it again.
+- **The third full run failed.** It had the [quicker execution](execution.md#a-second-look) on top of 73123db, without the later changes to the log and the client. Everything was confined to 4 cores, shared with builds and
+  other trials at a load average of 60 to 380. The world certified all its ticks, but the clients did not get every fate within two minutes, so the replay and the later checks never ran. We have not found out why.
   The nodes were short of time throughout: leaders were replaced often, and the follower was outrun and took snapshots. The archive reached 187 MB instead of 790, so most of the load never got in.
   Memory moved between 332 and 506 MB, with at most 458 in the first half; the log stayed under 64 MB and the state under 117. That is within the test's bound for flat, but at a lighter load and with more memory than before.
+- **The fourth (3650234) passed**, on 8 cores of its own. All 71,900 of the clients' actions applied, and 4.4 million replayed to every hash. Memory was 433 MB at tick 21,600, 472 at most and 466 at the end; the log stayed at 83 MB and the state at 118.
+  So starvation probably failed the third.
 
 ## Wrong in the tests' first run
 
