@@ -76,8 +76,9 @@ Keeping memory costs a witness about 100 MB, and the project its only `unsafe` l
 
 ## The margin is gone
 
-After a round of fixes, `box-peak` gave 1,290, 1,298, 1,316 and 1,327 ms, where it had given 1,251 to 1,288. A fifth run, 1,833, had long stalls in its syncs while large files were being deleted.
-The bottleneck is still the processor: the machine is three quarters busy on average, and all 64 check the closing batches and execute at the same moments.
+After a round of fixes, `box-peak` gave 1,290, 1,298, 1,316 and 1,327 ms, where it had given 1,251 to 1,288. **Two more runs gave 1,833 and 1,965.** We first blamed files that were being deleted,
+but the second had a quiet machine, and `a8f428e` gave 1,245 just before it. In both, from about tick 65 on, the stages that wait for a sync stalled by hundreds of ms; in the second the processor had a quarter to spare. So we suspect the one disk.
+In the other runs the bottleneck is still the processor: the machine is three quarters busy on average, and all 64 check the closing batches and execute at the same moments.
 
 Two of the fixes add work to every tick. A tick is now [shown only once its record is synced](showing.md), which is one more large write for each of 64 witnesses on one disk, and each runs [the network library twice](links.md).
 Both mend audit findings, so both stay. We have not measured which costs what, nor tried to win it back.
