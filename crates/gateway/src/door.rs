@@ -51,15 +51,20 @@ impl Door {
         Self { params: rules_params(&founding.world), founding, shards, joins: Mutex::default() }
     }
 
-    /// Hands the action to `submit` if it passes.
+    /// Hands the action to `submit` if it passes. `is_busy` says that `submit` would refuse any.
     pub fn admit(
         &self,
         action: Action,
         recent: &Recent,
         now: Millis,
+        is_busy: bool,
         submit: impl FnOnce(CheckedAction) -> Result<(), Reason>,
     ) -> Result<(), Reason> {
-        // First, so that a forgery is called one, and never spends its victim's allowance.
+        // Unchecked, or an overload would spend on signatures the time that execution lacks.
+        if is_busy && recent.current {
+            return Err(Reason::Busy);
+        }
+        // Before the rest, so that a forgery is called one, and never spends its victim's allowance.
         let action = action.check(&self.founding).map_err(|error| match error {
             ActionError::Oversized => Reason::Oversized,
             ActionError::OtherWorld => Reason::OtherWorld,

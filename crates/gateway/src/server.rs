@@ -139,11 +139,8 @@ impl Gateway {
     }
 
     pub(crate) fn admit(&self, action: Action, recent: &Recent) -> Result<(), Reason> {
-        // Unchecked, or an overload would spend on signatures the time that execution lacks.
-        if recent.current && self.source.is_busy() {
-            return Err(Reason::Busy);
-        }
-        self.door.admit(action, recent, self.now(), |action| self.source.submit(action))?;
+        let submit = |action| self.source.submit(action);
+        self.door.admit(action, recent, self.now(), self.source.is_busy(), submit)?;
         self.counters.admitted.fetch_add(1, Relaxed);
         Ok(())
     }

@@ -25,18 +25,32 @@ use tokio::{
 use tokio_tungstenite::tungstenite::Message;
 
 fn knock(door: &Door, stage: &Stage, action: &Action, now: u64) -> Result<(), Reason> {
-    door.admit(action.clone(), &stage.recent(stage.newest()), now, |_| Ok(()))
+    door.admit(action.clone(), &stage.recent(stage.newest()), now, false, |_| Ok(()))
 }
 
 #[test]
 fn a_copy_is_dropped_at_first_and_let_through_later() {
     let stage = Stage::new(4, 4, 0);
     let (door, action) = (Door::new(stage.founding.clone()), stage.sign(0, 0, 50, &say("hi")));
-    let full = door.admit(action.clone(), &stage.recent(0), 0, |_| Err(Reason::Busy));
+    let full = door.admit(action.clone(), &stage.recent(0), 0, false, |_| Err(Reason::Busy));
     assert_eq!(full, Err(Reason::Busy));
     assert_eq!(knock(&door, &stage, &action, 1), Ok(()), "a refused copy is not remembered");
     assert_eq!(knock(&door, &stage, &action, 900), Err(Reason::Duplicate));
     assert_eq!(knock(&door, &stage, &action, 1100), Ok(()));
+}
+
+#[test]
+fn a_full_door_spends_no_time_on_a_signature() {
+    let stage = Stage::new(4, 4, 0);
+    let (door, mut forged) = (Door::new(stage.founding.clone()), stage.sign(1, 0, 50, &say("hi")));
+    forged.body.citizen = 0;
+    let at_full_door = |action, current| {
+        let recent = Recent { current, ..stage.recent(0) };
+        door.admit(action, &recent, 0, true, |_| unreachable!())
+    };
+    assert_eq!(at_full_door(forged, true), Err(Reason::Busy));
+    // The lane of a witness that is catching up is closed too, but its players should not wait for it.
+    assert_eq!(at_full_door(stage.sign(0, 0, 50, &say("hi")), false), Err(Reason::NotReady));
 }
 
 #[test]

@@ -10,7 +10,7 @@ use hollowmere_client::{
 use hollowmere_gateway::{Door, Limits, Next, Recent, Session};
 use hollowmere_protocol::{
     Action, ActionId, Tick,
-    api::{HEARTBEAT_MS, Reason, Reply, Update},
+    api::{HEARTBEAT_MS, Reply, Update},
     encode,
 };
 use hollowmere_rules::{Area, Verb};
@@ -196,9 +196,8 @@ impl Town {
         for frame in wire.requests.drain(..) {
             replies.extend(session.handle_frame(&frame, recent, now, |action| {
                 self.knocks += 1;
-                self.doors[wire.witness].admit(action, recent, now, |action| match mood {
-                    Mood::Busy => Err(Reason::Busy),
-                    _ if self.lanes.len() >= self.capacity => Err(Reason::Busy),
+                let is_busy = matches!(mood, Mood::Busy) || self.lanes.len() >= self.capacity;
+                self.doors[wire.witness].admit(action, recent, now, is_busy, |action| match mood {
                     Mood::Censor | Mood::CutOff(_) => Ok(()),
                     _ => {
                         self.admitted += 1;

@@ -51,7 +51,7 @@ pub fn gateway(mut script: Script) {
             Request::Submit(action)
         };
         session.handle_frame(&script.spoil(&encode(&request)), &recent, now, |action| {
-            door.admit(action, &recent, now, |checked| {
+            door.admit(action, &recent, now, false, |checked| {
                 let is_signed =
                     |it: &ActionBody| matches!(&request, Request::Submit(a) if a.body == *it);
                 assert!(is_signed(&checked.body) || is_small_order(&checked));

@@ -84,7 +84,8 @@ async fn serve(
             changed = watch.changed() => changed.ok()?,
             frame = socket.frames.recv() => {
                 let (recent, now) = (watch.borrow().clone(), now_ms(clock));
-                let admit = |action| door.admit(action, &recent, now, |it| source.submit(it));
+                let submit = |action| source.submit(action);
+                let admit = |action| door.admit(action, &recent, now, source.is_busy(), submit);
                 if let Some(reply) = session.handle_frame(&frame?, &recent, now, admit) {
                     socket.send(&reply)?;
                 }
