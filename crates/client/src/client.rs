@@ -120,7 +120,7 @@ impl Client {
             config,
             links,
             pending: Pending::default(),
-            pace: Pace::default(),
+            pace: Pace::CALM,
             events: VecDeque::new(),
             seen: None,
             seen_at: now,

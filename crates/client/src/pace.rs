@@ -6,22 +6,18 @@
 
 use hollowmere_protocol::Tick;
 
-/// One action in four ticks, on average.
-const LEVEL_MIN: i8 = -2;
-/// A backlog goes at four a tick, which is a citizen's allowance.
-const LEVEL_BACKLOG_MAX: i8 = 2;
-const LEVEL_CALM: i8 = 4;
+const RATE_MIN: f32 = 0.25;
+/// A citizen's allowance.
+const RATE_BACKLOG_MAX: f32 = 4.0;
+/// At this rate no door is busy, and nothing is counted.
+const RATE_CALM: f32 = 16.0;
 /// How many ticks with a refusal to bear at each witness in turn. Few at first, since it may be the only one, or a cheat.
 /// At the lowest rate the last is still less than an action's life.
 const PATIENCE_TICKS: [u32; 6] = [2, 2, 2, 2, 8, 16];
 
-/// `None` while no door is busy.
-#[derive(Default)]
-pub struct Pace(Option<Strain>);
-
-struct Strain {
-    /// A round allows two to the power of this many actions. Below 0, that is the chance of one.
-    level: i8,
+pub struct Pace {
+    /// Actions a round, always a power of two. Below 1, the chance of one.
+    rate: f32,
     /// Rounds go by the clock. Ticks can come in a rush, faster than a refusal.
     round: Tick,
     room: u32,
@@ -33,61 +29,67 @@ struct Strain {
 }
 
 impl Pace {
+    pub const CALM: Self = Self {
+        rate: RATE_CALM,
+        round: 0,
+        room: 0,
+        has_sent: false,
+        is_refused: false,
+        refusals: 0,
+        moves: 0,
+    };
+
     /// Whether one more action may be sent now.
     pub fn take(&mut self) -> bool {
-        let Some(strain) = &mut self.0 else { return true };
-        let Some(room) = strain.room.checked_sub(1) else { return false };
-        (strain.room, strain.has_sent) = (room, true);
+        let Some(room) = self.room.checked_sub(1) else { return self.is_calm() };
+        (self.room, self.has_sent) = (room, true);
         true
     }
 
     pub fn handle_refusal(&mut self) {
-        let strain = self.0.get_or_insert(Strain {
-            level: LEVEL_CALM,
-            round: 0,
-            room: 0,
-            has_sent: true,
-            is_refused: false,
-            refusals: 0,
-            moves: 0,
-        });
-        (strain.room, strain.is_refused) = (0, true);
+        (self.rate, self.room, self.is_refused) = (self.rate.min(RATE_CALM / 2.0), 0, true);
     }
 
     /// A tick has come. `luck` draws a number from 0 up to the one that it is given.
     pub fn handle_round(&mut self, round: Tick, is_holding: bool, luck: impl FnOnce(u64) -> u64) {
-        let Some(strain) = self.0.as_mut().filter(|strain| strain.round != round) else { return };
-        if strain.is_refused {
-            strain.level = (strain.level - 1).clamp(LEVEL_MIN, 0);
-            strain.refusals += 1;
-        } else if !is_holding {
-            strain.level += 1;
-        } else if strain.has_sent {
-            strain.level = (strain.level + 1).min(LEVEL_BACKLOG_MAX);
+        if self.is_calm() || round == self.round {
+            return;
         }
-        let two_to_the_level = 1 << strain.level.unsigned_abs();
-        strain.room = match strain.level {
-            LEVEL_CALM.. => return self.0 = None,
-            0.. => two_to_the_level,
-            _ => (luck(u64::from(two_to_the_level) - 1) == 0).into(),
-        };
-        (strain.round, strain.has_sent, strain.is_refused) = (round, false, false);
+        if self.is_refused {
+            self.rate = (self.rate / 2.0).clamp(RATE_MIN, 1.0);
+            self.refusals += 1;
+        } else if !is_holding {
+            self.rate *= 2.0;
+        } else if self.has_sent {
+            self.rate = (self.rate * 2.0).min(RATE_BACKLOG_MAX);
+        }
+        let is_lucky = self.rate >= 1.0 || luck(self.rate.recip() as u64 - 1) == 0;
+        self.room = if is_lucky { self.rate.ceil() as u32 } else { 0 };
+        (self.round, self.has_sent, self.is_refused) = (round, false, false);
+        if self.is_calm() {
+            *self = Self::CALM;
+        }
     }
 
     /// Whether this witness has refused so often that another is worth a try.
     pub fn loses_patience(&mut self) -> bool {
-        let Some(strain) = &mut self.0 else { return false };
-        let is_lost = strain.refusals >= PATIENCE_TICKS[strain.moves];
+        let is_lost = self.refusals >= PATIENCE_TICKS[self.moves];
         if is_lost {
-            strain.refusals = 0;
+            self.refusals = 0;
         }
         is_lost
     }
 
     /// A new witness is tried with one action at once.
     pub fn handle_move(&mut self) {
-        let Some(strain) = &mut self.0 else { return };
-        (strain.level, strain.room, strain.is_refused) = (strain.level.max(0), 1, false);
-        (strain.refusals, strain.moves) = (0, (strain.moves + 1).min(PATIENCE_TICKS.len() - 1));
+        if self.is_calm() {
+            return;
+        }
+        (self.rate, self.room, self.is_refused) = (self.rate.max(1.0), 1, false);
+        (self.refusals, self.moves) = (0, (self.moves + 1).min(PATIENCE_TICKS.len() - 1));
+    }
+
+    fn is_calm(&self) -> bool {
+        self.rate >= RATE_CALM
     }
 }
