@@ -37,7 +37,9 @@ about a quarter of it and its host 9 to 18%. One run each ([reports](../bench/re
   nearly full, and an honest leader lost its term. So since `3a4dc7d` execution is back where it was, and the connections go behind it only on a witness with several threads. We did not prove that the priority was the cause.
 - After these runs, a review found that the throttle's test had been eased to pass. The limit now creeps on until execution takes 85% of a tick, and the test has its old floor. `overload` was not run again.
 
-The review also found that a cheat could keep a refused client for ever, by making every other tick late (`70996f1`). A held `RevokeKey` still waits behind older actions.
+The review also found that a cheat could keep a refused client for ever, by making every other tick late (`70996f1`).
+And a held `RevokeKey` waited behind older actions. Both clients now send changes of keys first, at the same pace. Adding counts too, or a revocation could overtake the key that it names, and fail.
+The price: what a key still has waiting when it revokes or replaces itself will expire.
 
 **Still missed:** the 13 late ticks are the first seconds. A step to three and a half times the load is admitted for about four ticks before anybody knows. After that the median witness saved each sampled tick within 1.8 s.
 A limit from the measured cost of an action would not have caught it: at 20,000 a second that predicts room for 120,000.
@@ -61,6 +63,21 @@ Logging in fills it too. One run each, on a busy machine; the variants are in `b
 | **stay 2, 6, 16 s** (`211bf50`) | 14,046 | 9,346 | 1,360 | 9,900 |
 
 To a client, a frame that is half here is silence. So it left, and the next witness began the same bytes again. I expected longer rests to cure that, but one timely tick ends them.
-Staying halves the wait in the cut, and leaves [the figures for failed witnesses](failover.md) exactly as they were. Its price: a witness that falls silent just after such a move is left only when the stay is over.
+Staying halves the wait in the cut, and leaves [the figures for failed witnesses](failover.md) exactly as they were. Its price: a witness that falls silent just after such a move is left only when the stay is over (but see below).
 A closed link, a lie and a swallowed action still make a client leave at once. The TypeScript client already grew more patient with each silence, and is unchanged in this.
 Ticks were seen late in every run, since the observers were behind the same link.
+
+### A stay has an end
+
+After three moves, a witness that gave nothing could keep a player for 20 s. How soon can a stay end? The same trial on 6 cores of a very busy machine, so the first row was run again:
+
+| A stay ends after | Wait p99 in the 20 s with the cut, ms | The worst p99 of the two phases after | Moves |
+| --- | --- | --- | --- |
+| its full time, two runs | 12,139; 11,765 | 1,600; 1,369 | 10,700; 10,500 |
+| 3 s of silence | 14,452 | 7,478 | 17,500 |
+| 5 s of silence | 13,489 | 11,384 | 16,300 |
+| 8 s of silence, two runs | 11,819; 12,320 | 1,334; 1,375 | 10,900; 10,900 |
+| **8 s without a tick**, two runs | 10,670; 12,293 | 1,384; 1,439 | 10,500; 11,100 |
+
+Below 8 s the running about came back, in one run each. We count ticks and not frames, since a witness that is cut off, or cheats, still sends heartbeats.
+A cheat that gives one tick every 7 s can still use the whole stay. No tick is lost by that: the next witness sends them all.

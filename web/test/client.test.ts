@@ -2,6 +2,7 @@
 
 import { afterEach, beforeEach, expect, test, vi } from "vitest";
 import type { Client, Fate, Health } from "../src/client/index.ts";
+import { actionId } from "../src/client/protocol/hashes.ts";
 import { FOUNDING, KEY, ScriptedWorld } from "./scripted.ts";
 
 const START = 1_000;
@@ -79,6 +80,19 @@ test("when every door is busy we knock seldom, and catch up afterwards", async (
   for (const witness of script.witnesses) witness.is = "honest";
   await pass(50);
   expect(actions.map(({ fate }) => fate?.type)).toEqual(Array(10).fill("applied"));
+});
+
+test("a revocation waits behind no routine action, and overtakes no change of keys", async () => {
+  await play();
+  for (const witness of script.witnesses) witness.is = "busy";
+  Array.from({ length: 10 }, act);
+  await pass(5);
+  const key = "09".repeat(32);
+  const fates = [client.act({ type: "add_key", key, owner: false }), client.act({ type: "revoke_key", key })];
+  for (const witness of script.witnesses) witness.is = "honest";
+  await pass(60);
+  expect(script.applied).toHaveLength(12);
+  expect(script.applied.slice(0, 2).map(actionId)).toEqual((await Promise.all(fates)).map(({ id }) => id));
 });
 
 test("a receipt is not lost with the witness that was about to send it", async () => {

@@ -324,6 +324,7 @@ impl Client {
         }
         let is_complete = seen.is_complete(follow);
         self.show(seen);
+        self.links.handle_tick(now);
         if self.links.is_rival(id) {
             self.promote(now);
         } else if last.is_none() || !is_complete {

@@ -66,6 +66,8 @@ const RESTS_MS: [Millis; 9] = [300, 400, 500, 800, 1200, 2000, 3200, 5000, 8000]
 /// How long to stay, after each in a row of moves from a slow witness. If the next is slow too, the fault is
 /// probably the player's own line, and a move only throws away what is on its way through it.
 const STAYS_MS: [Millis; 3] = [2000, 6000, 16_000];
+/// A stay ends after this long without a tick. With 5 s, players on a narrow line began to run again.
+const HUNGER_MS: Millis = 8000;
 /// A move after this long is the first in a row again.
 const SETTLED_MS: Millis = 30_000;
 
@@ -97,6 +99,8 @@ pub struct Links {
     rest_until: Millis,
     /// The last move from a slow witness: its place in their row, and until when to stay.
     flight: Option<(usize, Millis)>,
+    /// The last new tick, or move.
+    fed_at: Millis,
     random: u64,
 }
 
@@ -117,6 +121,7 @@ impl Links {
             greeting_ms: 500,
             rest_until: 0,
             flight: None,
+            fed_at: 0,
             random: seed,
         }
     }
@@ -138,6 +143,10 @@ impl Links {
             own.heard = now;
             self.suspicion.take_if(|trouble| *trouble == Trouble::Silent);
         }
+    }
+
+    pub fn handle_tick(&mut self, now: Millis) {
+        self.fed_at = now;
     }
 
     /// A tick came on time, so all is well again.
@@ -200,6 +209,7 @@ impl Links {
         let rival = self.rival.take().map(|rival| Link { heard: now, ..rival });
         let trouble = self.suspicion.take().unwrap_or(Trouble::Stale);
         let left = std::mem::replace(&mut self.own, rival);
+        self.fed_at = now;
         self.rest(now);
         let left = left?;
         if trouble != Trouble::Swallowing {
@@ -233,7 +243,7 @@ impl Links {
     }
 
     fn open_at(&self, overdue_at: Millis) -> Millis {
-        let stay_until = self.flight.map_or(0, |(_, until)| until);
+        let stay_until = self.flight.map_or(0, |(_, until)| until.min(self.fed_at + HUNGER_MS));
         self.rest_until.max(match (&self.own, self.suspicion) {
             (Some(_), None) => stay_until.max(overdue_at),
             (Some(_), Some(Trouble::Silent)) => stay_until,

@@ -4,6 +4,7 @@
 //! admits travels to all witnesses. So an action is sent again only when a tick that should have held it did not.
 
 use hollowmere_protocol::{Action, ActionId, Fate, Receipt, Tick};
+use hollowmere_rules::Verb;
 
 /// As many as a citizen's allowance lets through at once.
 const RESENDS_PER_TICK_MAX: usize = 16;
@@ -29,8 +30,13 @@ impl Pending {
         self.0.iter().any(|waiting| waiting.due.is_none())
     }
 
+    /// A change of keys goes before all else, since a thief may be using the old one.
     pub fn hold(&mut self, action: Action) {
-        self.0.push(Waiting { action, due: None, misses: 0, is_excused: false });
+        let place = match changes_keys(&action) {
+            true => self.0.partition_point(|waiting| changes_keys(&waiting.action)),
+            false => self.0.len(),
+        };
+        self.0.insert(place, Waiting { action, due: None, misses: 0, is_excused: false });
     }
 
     pub fn hold_again(&mut self, action: ActionId) {
@@ -56,7 +62,7 @@ impl Pending {
         is_blamed
     }
 
-    /// The held actions, oldest first, while `may_send` agrees. Each should have its receipt by `due`.
+    /// The held actions, in their order, while `may_send` agrees. Each should have its receipt by `due`.
     pub fn release(
         &mut self,
         due: Tick,
@@ -95,6 +101,14 @@ impl Pending {
     fn find(&mut self, action: ActionId) -> Option<&mut Waiting> {
         self.0.iter_mut().find(|waiting| waiting.action.id() == action)
     }
+}
+
+/// Adding counts too, or a revocation could overtake the key that it names.
+fn changes_keys(action: &Action) -> bool {
+    matches!(
+        Verb::decode(&action.verb),
+        Some(Verb::AddKey { .. } | Verb::RevokeKey { .. } | Verb::ReplaceKey { .. })
+    )
 }
 
 /// Extra ticks of patience. None at first: with a third cheating, four bad witnesses in a row do happen.

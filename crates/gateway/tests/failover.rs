@@ -133,6 +133,26 @@ fn an_overload_is_not_multiplied_by_those_whom_it_refuses() {
 }
 
 #[test]
+fn a_revocation_waits_behind_no_routine_action_and_overtakes_no_change_of_keys() {
+    let mut town = Town::new(4, 1, 1);
+    town.act_every_ms = 0;
+    town.run(2000);
+    town.capacity = 0;
+    for _ in 0..10 {
+        town.people[0].act(&say("routine"), town.now).unwrap();
+    }
+    town.run(3000);
+    let key = town.stage.key(1).public().0;
+    let changes = [Verb::AddKey { key, owner: false }, Verb::RevokeKey { key }]
+        .map(|verb| town.people[0].act(&verb, town.now).unwrap().id());
+    town.capacity = 1;
+    town.finish();
+    let ticks = town.stage.ticks.iter().filter_map(|saved| saved.executed.as_ref());
+    let applied: Vec<_> = ticks.flat_map(|it| it.receipts.of(0)).map(|it| it.action).collect();
+    assert_eq!((applied.len(), &applied[..2]), (12, &changes[..]));
+}
+
+#[test]
 fn a_player_whose_own_line_is_slow_soon_stops_running_from_witness_to_witness() {
     let mut town = Town::new(4, 1, 1);
     town.run(3500);
@@ -147,6 +167,27 @@ fn a_player_whose_own_line_is_slow_soon_stops_running_from_witness_to_witness() 
     town.moods.fill(Mood::Honest);
     town.finish();
     assert!(town.people[0].rejections.is_empty());
+}
+
+#[test]
+fn after_many_moves_a_witness_that_gives_no_tick_is_still_left_within_eight_seconds() {
+    for is_silent in [true, false] {
+        let mut town = Town::new(4, 1, 1);
+        town.act_every_ms = 0;
+        town.run(3500);
+        for _ in 0..6 {
+            let (own, since) = (town.people[0].client.gateway().unwrap(), town.now);
+            let last = town.people[0].client.seen().unwrap().tick();
+            town.moods.fill(Mood::Honest);
+            town.moods[own] = if is_silent { Mood::Paused } else { Mood::CutOff(last) };
+            while town.people[0].client.gateway() == Some(own) {
+                assert!(town.now <= since + 8100, "it stays (silent: {is_silent})");
+                town.run(10);
+            }
+        }
+        town.run(1000);
+        assert_eq!(town.people[0].client.seen().unwrap().tick(), town.stage.newest());
+    }
 }
 
 #[test]

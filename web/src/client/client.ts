@@ -23,6 +23,8 @@ const RESTART_GAP = 32n;
 const PATIENCE_TICKS = 4;
 /** Refusals that pass by themselves, or that every honest witness would give. */
 const PATIENCE_TICKS_IF_REFUSED = 12;
+/** Sent before all else, since a thief may be using the old key. Adding too, or its revocation could overtake it. */
+const KEY_VERBS: Verb["type"][] = ["add_key", "revoke_key", "replace_key"];
 
 /** One certified tick, with all that it proved. */
 export interface Tick extends Certified {
@@ -56,6 +58,7 @@ interface Pending {
   refusal: Reason | null;
   /** It waits for its turn to be sent. */
   isHeld: boolean;
+  changesKeys: boolean;
   resolve(fate: Fate): void;
   reject(error: Error): void;
 }
@@ -156,7 +159,8 @@ export class Client extends Emitter<ClientEvents> {
     const expiry = this.tick!.tick + EXPIRY_TICKS;
     const action = key.sign(this.founding.id, { citizen, sequence: this.#sequence++, expiry, verb: bytes });
     return new Promise((resolve, reject) => {
-      const pending = { action, sentTick: 0, sentAt: 0, refusal: null, isHeld: true, resolve, reject };
+      const changesKeys = KEY_VERBS.includes(verb.type);
+      const pending = { action, sentTick: 0, sentAt: 0, refusal: null, isHeld: true, changesKeys, resolve, reject };
       this.#pending.set(actionId(action.body), pending);
       this.#sendHeld();
     });
@@ -198,7 +202,8 @@ export class Client extends Emitter<ClientEvents> {
   }
 
   #sendHeld(): void {
-    for (const pending of this.#pending.values()) {
+    const inTurn = [...this.#pending.values()].sort((one, other) => +other.changesKeys - +one.changesKeys);
+    for (const pending of inTurn) {
       if (!pending.isHeld || !this.#pace.take()) continue;
       Object.assign(pending, { sentTick: this.tick!.tick, sentAt: performance.now(), refusal: null, isHeld: false });
       this.#stream.submit(pending.action);
