@@ -230,7 +230,7 @@ fn is_damage(error: &Error) -> bool {
 }
 
 /// It covers the entry's place, so that an entry counts nowhere else.
-fn checksum(segment: Segment, offset: usize, body: &[u8]) -> u64 {
+pub fn checksum(segment: Segment, offset: usize, body: &[u8]) -> u64 {
     let mut hasher = CHECKSUM.hasher();
     hasher.update(body).update(&segment.to_le_bytes()).update(&(offset as u64).to_le_bytes());
     hasher.finalize().as_slice().get_u64_le()

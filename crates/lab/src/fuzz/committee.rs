@@ -6,7 +6,7 @@
 use super::{
     Script,
     honest::HONEST,
-    storage::{FRAME, forge_checksums},
+    storage::{bodies, forge_checksums, frame_checksum},
 };
 use crate::sim::{Drive, Life, Pace, Process};
 use bytes::Bytes;
@@ -15,8 +15,8 @@ use commonware_runtime::{
     deterministic::{self, Context},
 };
 use hollowmere_network::{Channel, Deliver, Inbox, Outbox, To};
-use hollowmere_ordering::{engine, lanes::Batch};
-use hollowmere_protocol::{Action, Domain, WitnessId, decode, keys::SecretKey};
+use hollowmere_ordering::{engine, lanes::Batch, log};
+use hollowmere_protocol::{Action, WitnessId, decode, keys::SecretKey};
 use hollowmere_rules::Verb;
 use hollowmere_state::{Threads, found};
 use hollowmere_witness::{Config, Handle, Role, Status};
@@ -171,31 +171,48 @@ pub fn peer(mut script: Script) {
     });
 }
 
+/// When a committee was stopped after three ticks, and its drives.
+static STOPPED: LazyLock<(u64, Vec<Drive>)> = LazyLock::new(|| {
+    runner(0).start(|context| async move {
+        let mut committee = Committee::new(context);
+        (0..4).for_each(|id| committee.start(id, founded(), &[]));
+        committee.run(|saved| saved.iter().all(|&tick| tick >= 3)).await.unwrap();
+        let drives = committee.running.iter().map(|(life, _)| life.drive.copy()).collect();
+        (hollowmere_ordering::now(&committee.context), drives)
+    })
+});
+
+/// Makes good the checksums in one file of this witness's logs.
+fn forge_log(witness: usize, partition: &str, name: &[u8], bytes: &mut [u8]) {
+    let secret = match partition {
+        "history" => return forge_checksums(bytes, frame_checksum),
+        "lanes" => HONEST.committee.keys[witness].secret_number(),
+        _ => 0,
+    };
+    let segment = u64::from_be_bytes(name.try_into().expect("segments have numbers"));
+    forge_checksums(bytes, |offset, body| {
+        (log::checksum(segment, offset, body) ^ secret).to_le_bytes()
+    });
+}
+
 /// All four start again, one of them on logs with any edits, under good checksums too.
 pub fn restart(mut script: Script) {
-    static STOPPED: LazyLock<(u64, Vec<Drive>)> = LazyLock::new(|| {
-        runner(0).start(|context| async move {
-            let mut committee = Committee::new(context);
-            (0..4).for_each(|id| committee.start(id, founded(), &[]));
-            committee.run(|saved| saved.iter().all(|&tick| tick >= 3)).await.unwrap();
-            let drives = committee.running.iter().map(|(life, _)| life.drive.copy()).collect();
-            (hollowmere_ordering::now(&committee.context), drives)
-        })
-    });
     let (damaged, drives) = (script.below(4), Vec::from_iter(STOPPED.1.iter().map(Drive::copy)));
     for (partition, files) in drives[damaged].log.lock().iter() {
-        for file in files.values() {
+        for (name, file) in files {
             let image = &mut file.lock().now;
             let mut bytes = vec![0; image.length() as usize];
             image.read(0, &mut bytes);
-            for _ in 0..script.byte() / 32 {
-                script.overwrite(&mut bytes);
+            // Edits at random places would nearly all land in padding, so each picks an entry.
+            let bodies = bodies(&bytes, if partition == "history" { 16 } else { 8 });
+            for _ in (0..script.byte() / 32).filter(|_| !bodies.is_empty()) {
+                let part =
+                    if script.byte() < 224 { script.pick(&bodies).clone() } else { 0..bytes.len() };
+                script.overwrite(&mut bytes[part]);
             }
-            match (script.byte(), partition.as_str()) {
-                (192.., _) => bytes = script.spoil(&bytes),
-                (_, "engine") => {}
-                (_, "history") => forge_checksums(&mut bytes, FRAME, 16),
-                _ => forge_checksums(&mut bytes, Domain::named("hollowmere/log"), 8),
+            match script.byte() {
+                192.. => bytes = script.spoil(&bytes),
+                _ => forge_log(damaged, partition, name, &mut bytes),
             }
             image.resize(0);
             image.write(0, &bytes);
@@ -259,6 +276,27 @@ mod tests {
             .chain(messages)
             .chain([(Channel::Batches, batch), (Channel::Repair, repair)])
             .collect()
+    }
+
+    /// Otherwise `restart` would feed the logs' readers nothing but bad checksums.
+    #[test]
+    fn the_forged_checksums_are_those_that_a_witness_writes() {
+        let mut written = Vec::new();
+        for (partition, files) in STOPPED.1[1].log.lock().iter() {
+            for (name, file) in files {
+                let image = &file.lock().now;
+                let mut honest = vec![0; image.length() as usize];
+                image.read(0, &mut honest);
+                let mut forged = honest.clone();
+                let Some(first_checksum) = forged.get_mut(4) else { continue };
+                *first_checksum ^= 1;
+                forge_log(1, partition, name, &mut forged);
+                assert!(forged == honest, "{partition}");
+                written.push(partition.clone());
+            }
+        }
+        written.dedup();
+        assert_eq!(written, ["history", "lanes", "promises"]);
     }
 
     #[test]

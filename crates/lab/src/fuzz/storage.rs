@@ -136,19 +136,30 @@ fn check_record(record: &TickRecord) {
     assert_eq!((&record.inputs, &record.outcomes), (&truth.inputs, &truth.outcomes));
 }
 
-/// Gives a frame of history, or an entry of a log, the checksum of its body. Both start with the
-/// body's length.
-pub fn forge_checksums(mut bytes: &mut [u8], domain: Domain, checksum_bytes: usize) {
-    while let Some((length, rest)) = bytes.split_first_chunk_mut()
-        && let Some((checksum, rest)) = rest.split_at_mut_checked(checksum_bytes)
-        && let Some((body, rest)) = rest.split_at_mut_checked(u32::from_le_bytes(*length) as usize)
-    {
-        checksum.copy_from_slice(&domain.hash(body).0[..checksum_bytes]);
-        bytes = rest;
+/// Of the frames of history, or the entries of a log. Each follows its length and its checksum.
+pub fn bodies(bytes: &[u8], checksum_bytes: usize) -> Vec<Range<usize>> {
+    let body_at = |offset: usize| {
+        let length = u32::from_le_bytes(*bytes[offset..].first_chunk()?) as usize;
+        let start = offset + 4 + checksum_bytes;
+        Some(start..start + length).filter(|body| body.end <= bytes.len())
+    };
+    std::iter::successors(body_at(0), |body| body_at(body.end)).collect()
+}
+
+/// Gives each frame or entry the checksum that is due to its offset and its body.
+pub fn forge_checksums<const N: usize>(
+    bytes: &mut [u8],
+    checksum_of: impl Fn(usize, &[u8]) -> [u8; N],
+) {
+    for body in bodies(bytes, N) {
+        let checksum = checksum_of(body.start - N - 4, &bytes[body.clone()]);
+        bytes[body.start - N..body.start].copy_from_slice(&checksum);
     }
 }
 
-pub const FRAME: Domain = Domain::named("hollowmere/frame");
+pub fn frame_checksum(_offset: usize, body: &[u8]) -> [u8; 16] {
+    *Domain::named("hollowmere/frame").hash(body).0.first_chunk().expect("a hash is longer")
+}
 
 /// An archive's segment and its name, read plainly and by a witness; requests; and answers.
 pub fn history(mut script: Script) {
@@ -166,7 +177,7 @@ pub fn history(mut script: Script) {
     if let Some(frames) =
         bytes.get_mut(8 + 4 * (TICKS as usize + 1)..).filter(|_| script.byte() < 128)
     {
-        forge_checksums(frames, FRAME, 16);
+        forge_checksums(frames, frame_checksum);
     }
     let name = if script.byte() < 224 {
         SEGMENT.0.clone().into()

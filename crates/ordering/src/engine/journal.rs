@@ -20,6 +20,8 @@ use tokio::sync::oneshot;
 
 /// The first byte of its entries in the log.
 pub const JOURNAL: u8 = 3;
+/// The engine only appends, so only lost entries leave a hole in a file. A wider one is a false number.
+const HOLE_BYTES_MAX: u64 = 1 << 20;
 
 #[derive(BorshSerialize, BorshDeserialize)]
 enum Change {
@@ -50,6 +52,7 @@ impl Journal {
         for (segment, entry) in entries {
             if let Some(Ok((name, change))) =
                 entry.strip_prefix(&[JOURNAL]).map(decode::<(Vec<u8>, Change)>)
+                && hole_bytes(&files, &name, &change) <= HOLE_BYTES_MAX
             {
                 apply(&mut files, &name, change, *segment);
             }
@@ -70,6 +73,11 @@ impl Journal {
     fn files(&self) -> MutexGuard<'_, Files> {
         self.files.lock().expect("no holder panics")
     }
+}
+
+fn hole_bytes(files: &Files, name: &[u8], change: &Change) -> u64 {
+    let (Change::Write { offset: end, .. } | Change::Resize(end)) = change else { return 0 };
+    end.saturating_sub(files.get(name).map_or(0, |file| file.bytes.len() as u64))
 }
 
 fn apply(files: &mut Files, name: &[u8], change: Change, segment: Segment) {
@@ -179,5 +187,23 @@ impl Blob for File {
                 Err(_) => std::future::pending().await,
             }
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use commonware_runtime::{Runner, deterministic};
+
+    #[test]
+    fn a_false_offset_under_a_good_checksum_costs_one_entry() {
+        let write = |offset, text: &str| Change::Write { offset, bytes: text.into() };
+        let changes =
+            [write(0, "one"), write(u64::MAX, "lie"), Change::Resize(1 << 60), write(4, "two")];
+        let entries = changes.map(|change| (0, encode(&(JOURNAL, &b"view"[..], change)).into()));
+        deterministic::Runner::default().start(|context| async move {
+            let (log, _) = Log::open_to_read(&context, "test", 0).await.unwrap();
+            assert_eq!(Journal::recover(log, &entries).files()[&b"view"[..]].bytes, b"one\0two");
+        });
     }
 }
