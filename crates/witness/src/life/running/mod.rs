@@ -56,6 +56,7 @@ struct Running<'a, E> {
     /// Ticks that came from its own history, and need not be written there again.
     local: BTreeSet<Tick>,
     /// A state that was downloaded, or that outlived its log, comes without its tick's inputs.
+    /// After a restart they may be a hole below the newest tick, which is then shown soon enough.
     first_shown: Tick,
 
     /// When the base last moved.
@@ -108,7 +109,7 @@ pub async fn run<E: Runtime>(life: &mut Life<E>, snapshot: Snapshot) -> Result<S
     let mut running = Running {
         pipeline: Pipeline::new(world, certified),
         agenda,
-        first_shown: tick + Tick::from(life.history.newest() < tick),
+        first_shown: tick + Tick::from(life.history.newest() != tick),
         life,
         recent: Recent { ticks: [Arc::new(first)].into(), current: false },
         events,
