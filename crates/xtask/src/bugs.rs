@@ -35,6 +35,9 @@ pub const BUGS: &[Bug] = &[
     Bug { name: "shows-before-the-sync", edits: &[
         ("witness/src/life/scribe.rs", "try_join_all(appends).await?;", "if BUG && !saved.is_empty() { then(std::mem::take(&mut saved)); } OLD"),
     ] },
+    Bug { name: "shows-a-download-at-once", edits: &[
+        ("witness/src/life/running/mod.rs", "life.history.newest() != tick", "OLD && !BUG"),
+    ] },
     Bug { name: "votes-right-after-a-wipe", edits: &[
         ("ordering/src/admission.rs", "if self.voting {\n            return", "self.voting |= BUG; OLD"),
     ] },

@@ -131,13 +131,18 @@ impl Cheater {
     }
 
     /// False, cut off, or `None` for very slow. Short answers say what it holds, and are the bait.
+    ///
+    /// A download rests a peer after its first lie. So every other cheat lies in wait: it lists
+    /// the blocks truly, and forges the first one that it is asked for.
     pub(super) fn spoil_answer(&self, answer: &[u8]) -> Option<Vec<u8>> {
-        let mut answer = answer.to_vec();
-        if answer.len() > 200 {
+        let (mut answer, lies_in_wait) = (answer.to_vec(), self.me() % 2 == 1);
+        let is_bait = lies_in_wait && matches!(decode(&answer), Ok(Answer::Top { .. }));
+        if answer.len() > 200 && !is_bait {
             let count = self.did("spoilt an answer");
             let chance = hollowmere_rules::hash(self.me().into(), count as u32, 0) as usize;
             let place = chance % answer.len();
-            if let Some(forged) = forge_entity(&answer).filter(|_| chance.is_multiple_of(2)) {
+            let forges = lies_in_wait && count == 1 || chance.is_multiple_of(2);
+            if let Some(forged) = forge_entity(&answer).filter(|_| forges) {
                 self.did("forged an entity");
                 return Some(forged);
             }

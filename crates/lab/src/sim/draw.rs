@@ -76,6 +76,9 @@ pub fn draw(seed: u64) -> (String, Setup) {
         Draw { rng, witnesses, ranked, text: String::new(), healthy_s: 0.0, recovers_fully: true };
 
     let (entities, state_mb) = (draw.pick(&[120, 400, 1_700]), draw.pick(&[0, 0, 1]));
+    // Each peer is asked for one block at first, so only with many is a cheat sure of its turn.
+    let is_wide_ambush = seed % 16 == 13 && draw.faults_max() > 1 && witnesses < 17;
+    let entities = if is_wide_ambush { 1_024 * witnesses } else { entities };
     draw.line(format!("name = \"seed-{seed}\"\nseed = {seed}\n\n[world]\nwitnesses = {witnesses}"));
     draw.line(format!("citizens = 60\nentities = {entities}\nstate_mb = {state_mb}"));
     draw.network();
@@ -93,7 +96,7 @@ pub fn draw(seed: u64) -> (String, Setup) {
             draw.fault(kind, stormy_s.into(), 12.0);
         }
     }
-    if seed % 16 == 5 && draw.faults_max() > 1 {
+    if is_wide_ambush || seed % 16 == 5 && draw.faults_max() > 1 {
         draw.ambush();
     }
     if seed % 4 >= 2 && draw.recovers_fully {

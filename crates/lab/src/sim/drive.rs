@@ -146,6 +146,14 @@ impl Drive {
         })
     }
 
+    pub fn has_archived(&self, wanted: &[u8]) -> bool {
+        let segments: Vec<ObjectMeta> = at_once(self.archive.list(None).try_collect());
+        segments.iter().any(|segment| {
+            let bytes = at_once(at_once(self.archive.get(&segment.location)).bytes());
+            bytes.windows(wanted.len()).any(|it| it == wanted)
+        })
+    }
+
     pub fn lose_power(&self, rng: &mut impl Rng) {
         self.files().iter().flatten().for_each(|file| file.lock().lose_power(rng));
     }

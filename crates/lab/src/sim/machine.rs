@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use commonware_runtime::{Handle, Spawner, Supervisor, deterministic::Context};
-use hollowmere_protocol::{Tick, WitnessId};
+use hollowmere_protocol::{Header, Tick, WitnessId};
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
 
 use super::{
@@ -31,6 +31,9 @@ pub struct Machine {
     /// When the process dies at the latest.
     dies_at_ms: Option<u64>,
     is_losing_power: bool,
+    has_rotted: bool,
+    /// Whether a fault ever made it compute wrongly.
+    may_miscalculate: bool,
     /// The drive as it was, for each rollback to come.
     earlier: BTreeMap<usize, Drive>,
     lives: u32,
@@ -41,6 +44,7 @@ struct Running {
     life: Arc<Life>,
     /// All the process's tasks end with this one.
     root: Handle<()>,
+    handle: hollowmere_witness::Handle,
     gateway: Gateway,
     /// The newest tick that it was seen to show.
     shown: Tick,
@@ -61,6 +65,8 @@ impl Machine {
             running: None,
             dies_at_ms: None,
             is_losing_power: false,
+            has_rotted: false,
+            may_miscalculate: false,
             earlier: BTreeMap::new(),
             lives: 0,
             rng: Xoshiro256PlusPlus::seed_from_u64(workload.seed << 8 ^ u64::from(witness)),
@@ -69,7 +75,8 @@ impl Machine {
 
     /// A second machine with the same key, started from a copy of this one's drive.
     pub fn twin(&self, stage: &Stage) -> Self {
-        Self { is_twin: true, ..Self::new(stage, self.witness, self.drive.copy()) }
+        let copy = Self::new(stage, self.witness, self.drive.copy());
+        Self { is_twin: true, has_rotted: self.has_rotted, ..copy }
     }
 
     pub fn gateway(&self) -> Option<&Gateway> {
@@ -100,7 +107,10 @@ impl Machine {
                 self.kill(stage);
                 self.drive = Arc::new(self.earlier.remove(&fault.index).unwrap_or_default());
             }
-            Harm::CorruptDisk { bytes } => self.drive.corrupt(bytes, &mut self.rng),
+            Harm::CorruptDisk { bytes } => {
+                self.has_rotted = true;
+                self.drive.corrupt(bytes, &mut self.rng);
+            }
             _ => {}
         }
     }
@@ -120,6 +130,8 @@ impl Machine {
         for peer in healed.chain(woke.into_iter().flatten()) {
             stage.switch.reconnect(self.witness.into(), peer, &mut self.rng);
         }
+        self.may_miscalculate |=
+            conditions.bad_build_since_ms.or(conditions.diverge_once_at_ms).is_some();
         self.faults.set(conditions);
     }
 
@@ -134,28 +146,34 @@ impl Machine {
             self.start(context, stage);
         }
         self.running.iter().for_each(|running| running.life.set_paused(conditions.paused));
-        let faults = &stage.plan.workload.faults;
-        if !faults.iter().any(|fault| matches!(fault.harm, Harm::CorruptDisk { .. })) {
+        if !self.has_rotted {
             self.assert_shown_is_synced();
+        }
+        if !self.may_miscalculate {
+            self.assert_never_diverged();
         }
     }
 
     /// A tick that was shown too early would come back from the peers, so look at the disk.
     fn assert_shown_is_synced(&mut self) {
         let Some(running) = self.running.as_mut().filter(|it| !it.life.is_dead()) else { return };
-        let recent = running.gateway.source().watch().borrow().clone();
-        let Some(tick) = recent.newest().map(|saved| saved.certified.tick()) else { return };
-        let has = |drive: &Drive, tick| {
-            let previous = recent.get(tick).map(|saved| saved.certified.header.previous);
-            previous.is_some_and(|previous| drive.has_synced("history", &previous.0))
-        };
-        if std::mem::replace(&mut running.shown, tick) < tick && tick > 1 {
-            // If the tick before it is gone too, both may have moved on to the archive.
-            let is_safe = has(&self.drive, tick)
-                || has(&running.inherited, tick)
-                || !has(&self.drive, tick - 1);
+        let recent = running.handle.recent();
+        let seen = running.shown;
+        let unseen = recent.ticks.iter().filter(|saved| saved.certified.tick() > seen);
+        for Header { tick, previous, .. } in unseen.map(|saved| saved.certified.header) {
+            // Only this tick's certificate holds the hash of the one before.
+            let is_safe = self.drive.has_synced("history", &previous.0)
+                || running.inherited.has_synced("history", &previous.0)
+                || self.drive.has_archived(&previous.0);
             assert!(is_safe, "witness {} showed tick {tick} before its sync", self.witness);
         }
+        running.shown = recent.newest().map_or(seen, |saved| saved.certified.tick());
+    }
+
+    /// A witness that took in a false state would notice at the next tick and repair itself, unseen.
+    fn assert_never_diverged(&self) {
+        let count = self.running.as_ref().map_or(0, |it| it.handle.status().divergences);
+        assert!(count == 0, "witness {} diverged, though it computes rightly", self.witness);
     }
 
     fn start(&mut self, context: &Context, stage: &Stage) {
@@ -173,11 +191,11 @@ impl Machine {
         });
         let process =
             Process::new(receiver.try_recv().expect("a task is made at once"), life.clone());
-        let source =
+        let (handle, source) =
             stage.start_witness(&process, &life, &self.faults, self.is_twin, &mut self.rng);
         let gateway = Gateway::new(process.child("gateway"), source);
         self.running =
-            Some(Running { life, root, gateway, shown: 0, inherited: self.drive.copy() });
+            Some(Running { life, root, handle, gateway, shown: 0, inherited: self.drive.copy() });
     }
 
     fn kill(&mut self, stage: &Stage) {

@@ -6,7 +6,7 @@ use commonware_runtime::{Supervisor, deterministic::Context};
 use hollowmere_gateway::Source;
 use hollowmere_protocol::keys::WitnessKey;
 use hollowmere_state::Threads;
-use hollowmere_witness::{Config, Role};
+use hollowmere_witness::{Config, Handle, Role};
 use parking_lot::Mutex;
 use rand::{Rng, RngExt};
 
@@ -78,7 +78,7 @@ impl Stage {
         faults: &Faults,
         is_twin: bool,
         rng: &mut impl Rng,
-    ) -> Arc<dyn Source> {
+    ) -> (Handle, Arc<dyn Source>) {
         let Plan { workload, founding, .. } = &*self.plan;
         let key = WitnessKey::from_seed(&world::key_seed(workload, faults.witness().into()));
         let (outbox, inbox) = self.switch.plug_in(faults.witness(), is_twin, life.clone(), rng);
@@ -114,7 +114,7 @@ impl Stage {
             wait: |_| (),
             may_cheat: cheats::are_in(workload),
         };
-        rig.start(process.child("node"), config).expect("a drive can be listed").1
+        rig.start(process.child("node"), config).expect("a drive can be listed")
     }
 
     pub fn take_signed(&self) -> Vec<Signed> {
