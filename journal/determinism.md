@@ -45,6 +45,8 @@ The first 45 seconds of each target found two bugs. Both need a disk that lies u
 | `checkpoint`, run 543 | An index could claim a frame of any length: 808 MB were allocated for a file of a few KB. An entity's count of pages was as open | 69b78f0 |
 | `restart`, run 62 | A witness believed the tick number of a certificate in its own log without checking it. Given one from the far future, it thought itself behind, and downloaded a snapshot every two seconds for ever. History's newest tick was believed in the same way | 99a8587 |
 
+Later `restart` [lost its way behind the logs' checksums](simulator.md#checks-that-looked-away), and found one more bug once it was mended.
+
 A third alarm was the harness's own: `values` took a deliberately malformed verb for an honest sample. Its samples are now filtered, and the check stayed.
 
 Then ten minutes each, four at a time on a busy machine, found nothing. That build had both fixes, but not yet the executor that guesses, nor

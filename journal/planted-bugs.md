@@ -1,11 +1,11 @@
 # Planted bugs
 
-Ten thousand passing seeds mean little unless a seed can fail. `cargo xtask planted [BUG…]` plants seventeen bugs, one at a time, and
-runs the simulator's seeds from 1 upwards until one fails. **Sixteen are caught.** The unchecked snapshot was, and [is no longer](#a-second-hunt).
+Ten thousand passing seeds mean little unless a seed can fail. `cargo xtask planted [BUG…]` plants eighteen bugs, one at a time, and
+runs the simulator's seeds from 1 upwards until one fails. **All are caught**, by seed 169 at the latest. For a while [two were not](#a-second-hunt).
 
 ## How
 
-Features or `cfg`s would put the bugs into the source that ships. A patch for each would cost sixteen builds of two minutes, and
+Features or `cfg`s would put the bugs into the source that ships. A patch for each would cost eighteen builds of two minutes, and
 break whenever a neighbouring line moved. So [`bugs.rs`](../crates/xtask/src/bugs.rs) names a short text and its replacement for each.
 All go into one copy under `target/`, each behind a switch in the environment. A text that no longer fits stops the command, by name.
 
@@ -61,5 +61,6 @@ At `3650234`, with a new bug: a tick is shown before its record is synced. Fifte
 
 - **The early showing** changes nothing outside, since the tick comes back from the peers. The simulator now looks at the drive when a tick is shown (`80d04f2`), and seed 2 catches it.
   The first form of that check failed 10 of 299 seeds without a bug. The three that we read were restarts that showed what the killed process had written but not synced, which the real runtime syncs at its start.
-- **The unchecked snapshot** is a gap in the seeds, and open, so `cargo xtask planted` fails. Of the 63 seeds with an ambush, 27 download nothing or are too large for the hunt, and 12 meet a false answer, which is refused for another reason.
+- **The unchecked snapshot** looked like a gap in the seeds. Of the 63 seeds with an ambush, 27 download nothing or are too large for the hunt, and 12 meet a false answer, which is refused for another reason.
   We guessed that the bug hid because a downloaded state is no longer shown at once, but planting that too did not help.
+  It was [a missing check](simulator.md#checks-that-looked-away), and seed 37 now catches it. Showing a downloaded state at once became the eighteenth bug, which seed 2 catches.

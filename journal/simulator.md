@@ -46,6 +46,26 @@ That is 104 simulated hours, 671,000 ticks, 79,000 faults and 22 million audited
 The known misses: slow links made ticks late in 151 seeds, and four or more faulty leaders in a row in 3. In 46 seeds a witness that had lost
 its disk voted twice unnoticed, which the threat model counts among the 21; no attestation was ever contradicted.
 
+## Checks that looked away
+
+**A forged snapshot went unnoticed**, as [a planted bug](planted-bugs.md) showed. We blamed the seeds, but mostly a check was missing: a witness that takes in a false state
+diverges at the next tick and repairs itself, and nobody asked why. Now a seed fails if a witness diverges that no fault made miscalculate. Forgeries were rare too, since a download rests
+a peer after its first lie. So every other cheat now lists the blocks truly and forges the first, and a second ambush has a block for each peer. Of the 48 ambushes with
+7 to 10 witnesses in the first 1,000 seeds, 11 catch the bug, and 7 did before the cheats' change.
+
+**The check that a shown tick is synced** could fail, but was lenient. It looked only at the newest tick, passed whenever the tick before was missing too, and was off for everybody
+if one disk rotted. Now it looks at every shown tick, in the log or the archive, on each disk that has not rotted. It still looks only every 50 ms.
+Its exemption for what a killed process wrote is sound: the real runtime calls `syncfs` before our code runs, and the exemption covers only what the process found at its start.
+
+The stricter check found **a real bug** in seed 749. A witness downloaded tick 11, lost power and then showed tick 11, whose record was a hole in its history, against
+[docs/history.md](../docs/history.md). The tick was true and the peers had it. A start now shows its state's tick only if that is the newest in its history.
+
+**The `restart` fuzzer's forged checksums** did not fit the logs of lanes and promises, which also cover an entry's place, and in the lanes a secret. A test now compares them with what a witness writes.
+That alone found nothing in 3,000 runs. Once each edit picked an entry, about 1,000 runs found **a real bug** twice: a false offset in the journal of votes, under a good checksum, asked for
+petabytes and aborted every start. Such an entry is now skipped, like a damaged one. 3,700 more runs found nothing, nor did a minute of each other fuzzer.
+
+After all this, the 966 seeds up to 1,000 with at most 16 witnesses pass, and so do eight with 64. The ten thousand above ran with the older checks.
+
 ## What it cannot show
 
 Computing takes no simulated time beyond a fixed few milliseconds, so it says nothing about load. It has no sockets, HTTP or threads: Commonware's
