@@ -56,6 +56,7 @@ struct Job {
 
 struct Peer {
     delay: Duration,
+    is_warm: bool,
     newest: Option<Tick>,
     rests_until: Duration,
 }
@@ -89,7 +90,12 @@ impl Plan {
         window_max: usize,
         tick_length: Duration,
     ) -> Self {
-        let peer = || Peer { delay: DELAY_UNKNOWN, newest: None, rests_until: Duration::ZERO };
+        let peer = || Peer {
+            is_warm: false,
+            delay: DELAY_UNKNOWN * (1 + opt("D")),
+            newest: None,
+            rests_until: Duration::ZERO,
+        };
         Self {
             jobs: BTreeMap::new(),
             unplanned: ticks,
@@ -172,7 +178,12 @@ impl Plan {
             {
                 return None;
             }
-            let delay = own().map(|ask| now.saturating_sub(ask.at)).fold(peer.delay, Duration::max);
+            let base = if !peer.is_warm {
+                peer.delay.max(self.usual_delay * opt("C") / 2)
+            } else {
+                peer.delay
+            };
+            let delay = own().map(|ask| now.saturating_sub(ask.at)).fold(base, Duration::max);
             Some(((own().any(|ask| ask.from == from), delay * (own().count() as u32 + 1)), id))
         });
         costs.min_by_key(|(cost, _)| *cost).map(|(_, id)| id)
@@ -194,10 +205,18 @@ impl Plan {
                 // Waiting for a tick to be certified is not slowness.
                 let waited = newest < end && took <= self.tick_length * 3 / 2;
                 let delay = if waited { took.min(DELAY_UNKNOWN / 2) } else { took };
-                peer.delay = (peer.delay + delay * 3) / 4;
+                let cold = !std::mem::replace(&mut peer.is_warm, true) && opt("B") > 0;
+                peer.delay =
+                    if cold { delay.min(DELAY_UNKNOWN / 2) } else { (peer.delay + delay * 3) / 4 };
                 peer.newest = Some(newest);
                 self.usual_delay = delay.max((self.usual_delay * 7 + delay) / 8);
-                let window = if delay < DELAY_QUEUED { self.window + 1 } else { self.window - 1 };
+                let window = if delay < DELAY_QUEUED * (1 + opt("A")) || cold && opt("B") == 2 {
+                    self.window + 1
+                } else if cold {
+                    self.window
+                } else {
+                    self.window - 1
+                };
                 self.window = window.clamp(WINDOW_MIN, self.window_max);
                 (self.is_heavy, self.asks_in_vain) = (bytes > JOB_BYTES / 4, 0);
                 let fit = (JOB_BYTES * records.len() / bytes.max(1)) as u64;
@@ -243,4 +262,8 @@ impl Plan {
             }
         }
     }
+}
+
+fn opt(n: &str) -> u32 {
+    std::env::var(n).map_or(0, |it| it.parse().unwrap())
 }

@@ -13,12 +13,33 @@ const PEAK_ACTIONS: u32 = 18_000;
 #[derive(Clone, Copy)]
 enum Peer {
     Honest,
+    /// Honest, but over a new TCP connection, and at the pace that one of 64 witnesses grants.
+    Cold,
     Dead,
     Slow,
     FlipsABit,
     CutsOff,
     /// Has nothing, and claims a great deal.
     Boasts,
+}
+
+struct Connection {
+    window: usize,
+    free_at: SystemTime,
+}
+
+impl Connection {
+    const NEW: Self = Self { window: 16 << 10, free_at: SystemTime::UNIX_EPOCH };
+
+    /// When the last byte leaves. The window doubles with each round trip that fills it.
+    fn send(&mut self, bytes: usize, now: SystemTime) -> SystemTime {
+        let mut sent_at = now.max(self.free_at);
+        while self.window < bytes {
+            (self.window, sent_at) = (2 * self.window, sent_at + 2 * HOP);
+        }
+        self.free_at = sent_at + Duration::from_secs_f64(bytes as f64 / 4.3e6);
+        sent_at
+    }
 }
 
 /// Peers a hop away, whose answers share the asker's link. Also counts the bytes on that link.
@@ -32,9 +53,11 @@ fn network(
     let link_free_at = Arc::new(Mutex::new(SystemTime::UNIX_EPOCH));
     let carried = Arc::new(AtomicUsize::new(0));
     let counter = carried.clone();
+    let connections = Arc::new(Vec::from_iter(kinds.iter().map(|_| Mutex::new(Connection::NEW))));
     let peers = Peers::new(0..kinds.len() as u16, move |peer, _, request| {
         let (context, history, kind) = (context.clone(), history.clone(), kinds[usize::from(peer)]);
-        let (link_free_at, carried) = (link_free_at.clone(), carried.clone());
+        let (link_free_at, carried, connections) =
+            (link_free_at.clone(), carried.clone(), connections.clone());
         // A task of its own: the answer takes up the link even if the asker has given up.
         let answer = context.child("peer").spawn(move |context| async move {
             context.sleep(HOP).await;
@@ -42,6 +65,11 @@ fn network(
             let middle = answer.len() / 2;
             match kind {
                 Peer::Honest => {}
+                Peer::Cold => {
+                    let connection = &connections[usize::from(peer)];
+                    let sent_at = connection.lock().unwrap().send(answer.len(), context.current());
+                    context.sleep_until(sent_at).await;
+                }
                 Peer::Dead => return None,
                 Peer::Slow => seconds(&context, 8).await,
                 Peer::FlipsABit => answer[middle] ^= 1,
@@ -108,10 +136,34 @@ fn peak_ticks_come_ten_times_faster_than_the_world_makes_them() {
 }
 
 #[test]
+fn one_who_restarts_among_many_is_not_held_up_by_new_connections() {
+    let chain = Chain::new(150, |_| PEAK_ACTIONS);
+    let a_third_dead = (0..63).map(|id| if id % 3 == 0 { Peer::Dead } else { Peer::Cold });
+    let in_a_row = (0..63).map(|id| if id < 20 { Peer::Dead } else { Peer::Cold });
+    for kinds in [
+        vec![Peer::Cold; 63],
+        a_third_dead.collect(),
+        in_a_row.collect(),
+        Vec::from_iter((0..63).map(|id| if id * 7 % 63 < 21 { Peer::Dead } else { Peer::Cold })),
+        Vec::from_iter(
+            (0..63)
+                .map(|id| if (id * id * 5 + 3 * id) % 61 < 21 { Peer::Dead } else { Peer::Cold }),
+        ),
+        vec![Peer::Cold; 6],
+    ] {
+        let (speed, cost) = race(&chain, kinds, 1_000);
+        assert!(speed > 0.0 && cost < 15.0);
+    }
+}
+
+#[test]
 fn a_thin_link_is_not_choked_by_asking_twice() {
     let chain = Chain::new(40, |_| PEAK_ACTIONS);
-    for mbit_s in [100, 10] {
-        let (_, cost) = race(&chain, vec![Peer::Honest; 7], mbit_s);
+    for (mbit_s, kinds) in [100, 10]
+        .into_iter()
+        .flat_map(|mbit_s| [(mbit_s, vec![Peer::Honest; 7]), (mbit_s, vec![Peer::Cold; 63])])
+    {
+        let (_, cost) = race(&chain, kinds, mbit_s);
         assert!(cost < 1.5);
     }
 }
