@@ -3,6 +3,9 @@
 //! The ticks ahead are cut into jobs, a window of which is in flight. A job that takes too long is
 //! asked of another peer as well, and the first good answer wins. So a peer that is dead, slow or
 //! lying costs a second, and is then passed over for those that did better.
+//!
+//! A peer's first large answer takes some eight round trips, while TCP finds its pace, and the next
+//! only one. So those who have answered are asked again, and others only when they are busy.
 
 use crate::serve::ANSWER_TICKS_MAX;
 use hollowmere_protocol::{Tick, TickRecord};
@@ -18,8 +21,9 @@ const ASKS_PER_JOB_MAX: usize = 3;
 const ASKS_IN_VAIN_MAX: u32 = 6;
 const ASKS_PER_PEER_MAX: usize = 8;
 const DELAY_UNKNOWN: Duration = Duration::from_millis(500);
-/// An answer that took longer stood in a queue, where more asks would only stand behind it.
-const DELAY_QUEUED: Duration = Duration::from_secs(1);
+/// An answer that took longer stood in a queue, where more asks would only stand behind it. A first
+/// answer from afar takes up to 2 s with none.
+const DELAY_QUEUED: Duration = Duration::from_secs(3);
 const DELAY_MAX: Duration = Duration::from_secs(30);
 
 #[derive(Clone, Copy, Debug)]
@@ -55,8 +59,8 @@ struct Job {
 }
 
 struct Peer {
+    has_answered: bool,
     delay: Duration,
-    is_warm: bool,
     newest: Option<Tick>,
     rests_until: Duration,
 }
@@ -91,8 +95,8 @@ impl Plan {
         tick_length: Duration,
     ) -> Self {
         let peer = || Peer {
-            is_warm: false,
-            delay: DELAY_UNKNOWN * (1 + opt("D")),
+            has_answered: false,
+            delay: DELAY_UNKNOWN,
             newest: None,
             rests_until: Duration::ZERO,
         };
@@ -178,12 +182,10 @@ impl Plan {
             {
                 return None;
             }
-            let base = if !peer.is_warm {
-                peer.delay.max(self.usual_delay * opt("C") / 2)
-            } else {
-                peer.delay
-            };
-            let delay = own().map(|ask| now.saturating_sub(ask.at)).fold(base, Duration::max);
+            let at_least =
+                if peer.has_answered { Duration::ZERO } else { self.usual_delay * 3 / 2 };
+            let waits = own().map(|ask| now.saturating_sub(ask.at));
+            let delay = waits.fold(peer.delay.max(at_least), Duration::max);
             Some(((own().any(|ask| ask.from == from), delay * (own().count() as u32 + 1)), id))
         });
         costs.min_by_key(|(cost, _)| *cost).map(|(_, id)| id)
@@ -205,18 +207,10 @@ impl Plan {
                 // Waiting for a tick to be certified is not slowness.
                 let waited = newest < end && took <= self.tick_length * 3 / 2;
                 let delay = if waited { took.min(DELAY_UNKNOWN / 2) } else { took };
-                let cold = !std::mem::replace(&mut peer.is_warm, true) && opt("B") > 0;
-                peer.delay =
-                    if cold { delay.min(DELAY_UNKNOWN / 2) } else { (peer.delay + delay * 3) / 4 };
-                peer.newest = Some(newest);
+                peer.delay = (peer.delay + delay * 3) / 4;
+                (peer.has_answered, peer.newest) = (true, Some(newest));
                 self.usual_delay = delay.max((self.usual_delay * 7 + delay) / 8);
-                let window = if delay < DELAY_QUEUED * (1 + opt("A")) || cold && opt("B") == 2 {
-                    self.window + 1
-                } else if cold {
-                    self.window
-                } else {
-                    self.window - 1
-                };
+                let window = if delay < DELAY_QUEUED { self.window + 1 } else { self.window - 1 };
                 self.window = window.clamp(WINDOW_MIN, self.window_max);
                 (self.is_heavy, self.asks_in_vain) = (bytes > JOB_BYTES / 4, 0);
                 let fit = (JOB_BYTES * records.len() / bytes.max(1)) as u64;
@@ -262,8 +256,4 @@ impl Plan {
             }
         }
     }
-}
-
-fn opt(n: &str) -> u32 {
-    std::env::var(n).map_or(0, |it| it.parse().unwrap())
 }

@@ -138,21 +138,12 @@ fn peak_ticks_come_ten_times_faster_than_the_world_makes_them() {
 #[test]
 fn one_who_restarts_among_many_is_not_held_up_by_new_connections() {
     let chain = Chain::new(150, |_| PEAK_ACTIONS);
-    let a_third_dead = (0..63).map(|id| if id % 3 == 0 { Peer::Dead } else { Peer::Cold });
-    let in_a_row = (0..63).map(|id| if id < 20 { Peer::Dead } else { Peer::Cold });
-    for kinds in [
-        vec![Peer::Cold; 63],
-        a_third_dead.collect(),
-        in_a_row.collect(),
-        Vec::from_iter((0..63).map(|id| if id * 7 % 63 < 21 { Peer::Dead } else { Peer::Cold })),
-        Vec::from_iter(
-            (0..63)
-                .map(|id| if (id * id * 5 + 3 * id) % 61 < 21 { Peer::Dead } else { Peer::Cold }),
-        ),
-        vec![Peer::Cold; 6],
-    ] {
-        let (speed, cost) = race(&chain, kinds, 1_000);
-        assert!(speed > 0.0 && cost < 15.0);
+    let dead: [fn(usize) -> bool; 4] =
+        [|_| false, |id| id % 3 == 0, |id| id < 20, |id| (5 * id + 3) * id % 61 < 21];
+    for is_dead in dead {
+        let kinds = (0..63).map(|id| if is_dead(id) { Peer::Dead } else { Peer::Cold });
+        let (speed, cost) = race(&chain, kinds.collect(), 1_000);
+        assert!(speed > 3.5 && cost < 1.5);
     }
 }
 
