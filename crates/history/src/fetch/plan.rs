@@ -5,7 +5,10 @@
 //! lying costs a second, and is then passed over for those that did better.
 //!
 //! A peer's first large answer takes some eight round trips, while TCP finds its pace, and the next
-//! only one. So those who have answered are asked again, and others only when they are busy.
+//! only one. So it is not held against the peer.
+//!
+//! A cheat could hand out true ticks one by one and claim that there are no more yet. So all peers
+//! are asked now and then how far the world is. This roll call also shows who is dead.
 
 use crate::serve::ANSWER_TICKS_MAX;
 use hollowmere_protocol::{Tick, TickRecord};
@@ -25,6 +28,11 @@ const DELAY_UNKNOWN: Duration = Duration::from_millis(500);
 /// answer from afar takes up to 2 s with none.
 const DELAY_QUEUED: Duration = Duration::from_secs(3);
 const DELAY_MAX: Duration = Duration::from_secs(30);
+/// A fetch that is over by then troubles nobody else.
+const ROLL_CALL_FIRST: Duration = Duration::from_millis(500);
+const ROLL_CALL_EVERY: Duration = Duration::from_secs(10);
+/// Nobody has it, so the answer holds only the peer's newest tick.
+const ROLL_CALL: Tick = Tick::MAX;
 
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Ask {
@@ -63,6 +71,7 @@ struct Peer {
     delay: Duration,
     newest: Option<Tick>,
     rests_until: Duration,
+    call_at: Duration,
 }
 
 /// Times are since the start of the fetch.
@@ -99,6 +108,7 @@ impl Plan {
             delay: DELAY_UNKNOWN,
             newest: None,
             rests_until: Duration::ZERO,
+            call_at: ROLL_CALL_FIRST,
         };
         Self {
             jobs: BTreeMap::new(),
@@ -127,7 +137,35 @@ impl Plan {
     }
 
     pub fn poll_ask(&mut self, now: Duration) -> Option<(u64, Ask)> {
-        let horizon = self.peers.iter().filter_map(|peer| peer.newest).max().unwrap_or(0);
+        let ask = self.poll_job(now).or_else(|| self.poll_roll_call(now))?;
+        self.ask_count += 1;
+        self.asks.insert(self.ask_count, ask);
+        Some((self.ask_count, ask))
+    }
+
+    fn poll_roll_call(&mut self, now: Duration) -> Option<Ask> {
+        let peer = self.peers.iter().position(|peer| now >= peer.call_at)?;
+        self.peers[peer].call_at = now + ROLL_CALL_EVERY;
+        // The silence goes on, so the new call is as old as the one that it replaces.
+        let at = self.drop_call(peer).map_or(now, |call| call.at);
+        Some(Ask { peer, from: ROLL_CALL, count: 0, urgent: false, at })
+    }
+
+    fn drop_call(&mut self, peer: usize) -> Option<Ask> {
+        let (number, _) = self.asks_for(ROLL_CALL).find(|(_, ask)| ask.peer == peer)?;
+        self.asks.remove(&number)
+    }
+
+    /// More than a third of the peers say that they have it, so one honest peer does.
+    fn vouched(&self) -> Tick {
+        let mut claims = Vec::from_iter(self.peers.iter().map(|peer| peer.newest.unwrap_or(0)));
+        claims.sort_unstable();
+        claims.into_iter().nth_back(self.peers.len() / 3).unwrap_or(0)
+    }
+
+    fn poll_job(&mut self, now: Duration) -> Option<Ask> {
+        let helpers = self.peers.iter().filter(|peer| peer.has_answered);
+        let horizon = helpers.filter_map(|peer| peer.newest).fold(self.vouched(), Tick::max);
         while !self.unplanned.is_empty()
             && (self.jobs.is_empty()
                 || self.jobs.len() < self.window && self.unplanned.start <= horizon)
@@ -163,9 +201,7 @@ impl Plan {
             // The oldest stays, or no answer that takes long would ever arrive.
             self.give_up(earlier[1], now);
         }
-        self.ask_count += 1;
-        self.asks.insert(self.ask_count, ask);
-        Some((self.ask_count, ask))
+        Some(ask)
     }
 
     fn asks_for(&self, from: Tick) -> impl Iterator<Item = (u64, &Ask)> {
@@ -182,10 +218,7 @@ impl Plan {
             {
                 return None;
             }
-            let at_least =
-                if peer.has_answered { Duration::ZERO } else { self.usual_delay * 3 / 2 };
-            let waits = own().map(|ask| now.saturating_sub(ask.at));
-            let delay = waits.fold(peer.delay.max(at_least), Duration::max);
+            let delay = own().map(|ask| now.saturating_sub(ask.at)).fold(peer.delay, Duration::max);
             Some(((own().any(|ask| ask.from == from), delay * (own().count() as u32 + 1)), id))
         });
         costs.min_by_key(|(cost, _)| *cost).map(|(_, id)| id)
@@ -200,14 +233,23 @@ impl Plan {
     pub fn handle_outcome(&mut self, number: u64, outcome: Outcome, now: Duration) {
         let Some(ask) = self.asks.remove(&number) else { return };
         let took = now.saturating_sub(ask.at);
+        if !matches!(outcome, Outcome::Silent) {
+            self.drop_call(ask.peer);
+        }
+        let vouched = self.vouched();
         let peer = &mut self.peers[ask.peer];
         let (rest_ms, newest) = match outcome {
             Outcome::Records { records, bytes, newest } => {
                 let end = ask.from + records.len() as u64;
+                let is_last = newest.max(vouched) < end;
                 // Waiting for a tick to be certified is not slowness.
-                let waited = newest < end && took <= self.tick_length * 3 / 2;
+                let waited = is_last && took <= self.tick_length * 3 / 2;
                 let delay = if waited { took.min(DELAY_UNKNOWN / 2) } else { took };
-                peer.delay = (peer.delay + delay * 3) / 4;
+                peer.delay = if peer.has_answered {
+                    (peer.delay + delay * 3) / 4
+                } else {
+                    delay.min(DELAY_UNKNOWN / 2)
+                };
                 (peer.has_answered, peer.newest) = (true, Some(newest));
                 self.usual_delay = delay.max((self.usual_delay * 7 + delay) / 8);
                 let window = if delay < DELAY_QUEUED { self.window + 1 } else { self.window - 1 };
@@ -216,7 +258,7 @@ impl Plan {
                 let fit = (JOB_BYTES * records.len() / bytes.max(1)) as u64;
                 // An answer ends after a few of the peer's files. Where those are short, only many small
                 // jobs side by side are quicker than one answer a round trip.
-                let is_short = records.len() < ask.count.into() && newest >= end;
+                let is_short = records.len() < ask.count.into() && !is_last;
                 let most = if is_short { 2 * records.len() as u64 } else { 4 * self.ticks_per_job };
                 self.ticks_per_job = fit.min(most).clamp(1, ANSWER_TICKS_MAX);
                 return self.finish_job(ask.from, records, now);
@@ -230,6 +272,8 @@ impl Plan {
                 return;
             }
             Outcome::Lacks { newest } => (200, newest.min(ask.from - 1)),
+            // It may be our own link that is down, and then no peer should pay for it later.
+            Outcome::Silent if ask.from == ROLL_CALL => return,
             Outcome::Silent => (500, 0),
             Outcome::Large | Outcome::Lied => (10_000, 0),
         };

@@ -2,8 +2,8 @@ use super::*;
 use commonware_runtime::Spawner;
 use hollowmere_history::Fetch;
 use hollowmere_protocol::encode;
-use std::sync::Mutex;
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Mutex, OnceLock};
 use std::time::SystemTime;
 
 const HOP: Duration = Duration::from_millis(100);
@@ -21,6 +21,16 @@ enum Peer {
     CutsOff,
     /// Has nothing, and claims a great deal.
     Boasts,
+    /// Gives one true tick at a time, as late as if it had waited for it, and admits to no more.
+    Drips,
+    /// The same, but later each time, so that the asker gets used to it.
+    Drags,
+}
+
+impl Peer {
+    fn drips(self) -> bool {
+        matches!(self, Self::Drips | Self::Drags)
+    }
 }
 
 struct Connection {
@@ -52,16 +62,24 @@ fn network(
     let (context, history) = (Arc::new(context.child("network")), history.clone());
     let link_free_at = Arc::new(Mutex::new(SystemTime::UNIX_EPOCH));
     let carried = Arc::new(AtomicUsize::new(0));
-    let counter = carried.clone();
+    let (counter, start) = (carried.clone(), context.current());
     let connections = Arc::new(Vec::from_iter(kinds.iter().map(|_| Mutex::new(Connection::NEW))));
+    let first_asked = OnceLock::new();
     let peers = Peers::new(0..kinds.len() as u16, move |peer, _, request| {
-        let (context, history, kind) = (context.clone(), history.clone(), kinds[usize::from(peer)]);
+        // Such cheats do harm only if they are asked before the honest, so they always are.
+        let first = if kinds[0].drips() { *first_asked.get_or_init(|| peer) } else { 0 };
+        let kind = kinds[(kinds.len() + usize::from(peer) - usize::from(first)) % kinds.len()];
+        let (context, history) = (context.clone(), history.clone());
         let (link_free_at, carried, connections) =
             (link_free_at.clone(), carried.clone(), connections.clone());
         // A task of its own: the answer takes up the link even if the asker has given up.
         let answer = context.child("peer").spawn(move |context| async move {
             context.sleep(HOP).await;
-            let mut answer = history.answer(request).await.to_vec();
+            let mut request = request.to_vec();
+            if kind.drips() {
+                request[8..10].copy_from_slice(&1u16.to_le_bytes());
+            }
+            let mut answer = history.answer(request.into()).await.to_vec();
             let middle = answer.len() / 2;
             match kind {
                 Peer::Honest => {}
@@ -75,6 +93,12 @@ fn network(
                 Peer::FlipsABit => answer[middle] ^= 1,
                 Peer::CutsOff => answer.truncate(middle),
                 Peer::Boasts => answer = encode(&(u64::MAX, 1u16, 0u32)),
+                Peer::Drips | Peer::Drags => {
+                    let age = context.current().duration_since(start).unwrap();
+                    let drag = if matches!(kind, Peer::Drags) { age / 4 } else { Duration::ZERO };
+                    context.sleep(TICK + drag).await;
+                    answer[..8].fill(0);
+                }
             }
             carried.fetch_add(answer.len(), Ordering::Relaxed);
             let sent_at = {
@@ -143,7 +167,20 @@ fn one_who_restarts_among_many_is_not_held_up_by_new_connections() {
     for is_dead in dead {
         let kinds = (0..63).map(|id| if is_dead(id) { Peer::Dead } else { Peer::Cold });
         let (speed, cost) = race(&chain, kinds.collect(), 1_000);
-        assert!(speed > 3.5 && cost < 1.5);
+        assert!(speed > 4.5 && cost < 1.5);
+    }
+}
+
+#[test]
+fn cheats_who_are_asked_first_cannot_keep_the_asker_by_dripping() {
+    for chain in [Chain::new(150, |_| 3), Chain::new(150, |_| PEAK_ACTIONS)] {
+        for cheat in [Peer::Drips, Peer::Drags] {
+            for (cheat_count, peer_count) in [(1, 3), (1, 63), (21, 63)] {
+                let mut kinds = vec![Peer::Cold; peer_count];
+                kinds[..cheat_count].fill(cheat);
+                assert!(race(&chain, kinds, 1_000).0 > 1.5);
+            }
+        }
     }
 }
 
@@ -217,12 +254,12 @@ fn dead_peers_in_a_row_cost_a_second_each() {
     }
 }
 
-#[test]
-fn a_follower_gets_each_new_tick_one_hop_after_its_peers() {
+/// Says how long after its peers a follower had each of 100 new ticks.
+fn follow(kinds: Vec<Peer>) -> Vec<Duration> {
     let chain = Chain::new(100, |_| 50);
-    simulate(|context| async move {
+    deterministic::Runner::timed(Duration::from_secs(600)).start(|context| async move {
         let history = chain.open(&context, "a", &Archive::memory()).await;
-        let (peers, _) = network(&context, &history, a_third_bad(), 1_000);
+        let (peers, _) = network(&context, &history, kinds, 1_000);
         let start = context.current();
         let world = chain.clone();
         let mut fetch = history.fetch(&peers, 1);
@@ -232,12 +269,29 @@ fn a_follower_gets_each_new_tick_one_hop_after_its_peers() {
                 world.append(&history, tick.into()..=tick.into()).await;
             }
         });
+        let mut lags = Vec::new();
         for tick in 1..=100 {
             assert_eq!(fetch.next().await, chain.at(tick.into()));
-            let behind = context.current().duration_since(start + TICK * tick).unwrap();
-            assert!(tick < 10 || behind < HOP * 3 / 2, "tick {tick} was {behind:?} behind");
+            lags.push(context.current().duration_since(start + TICK * tick).unwrap());
         }
-    });
+        lags
+    })
+}
+
+#[test]
+fn a_follower_gets_each_new_tick_one_hop_after_its_peers() {
+    let lags = follow(a_third_bad());
+    assert!(lags[9..].iter().all(|&lag| lag < HOP * 3 / 2), "{lags:?}");
+}
+
+#[test]
+fn a_follower_leaves_those_who_drip() {
+    for cheat in [Peer::Drips, Peer::Drags] {
+        let mut kinds = vec![Peer::Honest; 63];
+        kinds[..21].fill(cheat);
+        let lags = follow(kinds);
+        assert!(lags[9..].iter().all(|&lag| lag < HOP * 3 / 2), "{lags:?}");
+    }
 }
 
 #[test]
