@@ -108,6 +108,23 @@ fn a_frame_that_a_player_hid_in_an_action_is_not_taken_for_a_tick() {
 }
 
 #[test]
+fn a_newest_tick_with_a_good_checksum_and_a_false_certificate_is_not_believed() {
+    let chain = Chain::new(3, |_| 1);
+    let mut forged = TickRecord::clone(&chain.at(3));
+    forged.certificate.header.tick = 1_000_000;
+    let body = encode(&forged);
+    let checksum = Domain::named("hollowmere/frame").hash(&body);
+    let frame = [&(body.len() as u32).to_le_bytes(), &checksum.0[..16], &body].concat();
+    simulate(|context| async move {
+        life(&context, &chain, async |chain, history| chain.append(&history, 1..=2).await).await;
+        let (file, length) = context.open("history", &0u64.to_be_bytes()).await.unwrap();
+        file.write_at(length, frame, WriteOptions::SYNC).await.unwrap();
+        drop(file);
+        life(&context, &chain, async |_, history| assert_eq!(history.newest(), 2)).await;
+    });
+}
+
+#[test]
 fn after_a_failed_sync_it_opens_again_though_an_old_handle_lives() {
     let chain = Chain::new(5, |_| 1);
     simulate(|context| async move {

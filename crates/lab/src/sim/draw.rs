@@ -44,6 +44,9 @@ const FAULTS: [(&str, u32); 13] = [
     ("byzantine", 6),
 ];
 
+/// These found bugs before there were wide ambushes, and must go on telling the same stories.
+const DRAWN_AS_BEFORE: [u64; 4] = [25_277, 48_269, 200_429, 700_541];
+
 struct Draw {
     rng: Xoshiro256PlusPlus,
     witnesses: usize,
@@ -77,7 +80,8 @@ pub fn draw(seed: u64) -> (String, Setup) {
 
     let (entities, state_mb) = (draw.pick(&[120, 400, 1_700]), draw.pick(&[0, 0, 1]));
     // Each peer is asked for one block at first, so only with many is a cheat sure of its turn.
-    let is_wide_ambush = seed % 16 == 13 && draw.faults_max() > 1 && witnesses < 17;
+    let may_widen = seed % 16 == 13 && !DRAWN_AS_BEFORE.contains(&seed);
+    let is_wide_ambush = may_widen && draw.faults_max() > 1 && witnesses < 17;
     let entities = if is_wide_ambush { 1_024 * witnesses } else { entities };
     draw.line(format!("name = \"seed-{seed}\"\nseed = {seed}\n\n[world]\nwitnesses = {witnesses}"));
     draw.line(format!("citizens = 60\nentities = {entities}\nstate_mb = {state_mb}"));
