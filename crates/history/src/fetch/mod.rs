@@ -70,9 +70,9 @@ impl Fetch {
         ticks: Range<Tick>,
         window: usize,
     ) -> Self {
-        let first_peer = runtime.since(founding.boundary(0)).as_micros() as usize;
+        let seed = runtime.since(founding.boundary(0)).as_micros() as u64;
         let ticks = ticks.start.max(1)..ticks.end;
-        let plan = Plan::new(ticks, peers.ids().len(), first_peer, window, founding.tick_length());
+        let plan = Plan::new(ticks, peers.ids().len(), seed, window, founding.tick_length());
         let (sender, batches) = mpsc::channel(1);
         let fetcher =
             Fetcher { runtime: runtime.clone(), founding: founding.clone(), peers: peers.clone() };

@@ -9,9 +9,15 @@
 //!
 //! A cheat could hand out true ticks one by one and claim that there are no more yet. So all peers
 //! are asked now and then how far the world is. This roll call also shows who is dead.
+//!
+//! Cheats can also teach us that slow is usual, and honest peers look bad after our own link was
+//! down. So while we gain too little on the world, the next ask goes by lot, which nobody can steer.
 
 use crate::serve::ANSWER_TICKS_MAX;
 use hollowmere_protocol::{Tick, TickRecord};
+use rand::SeedableRng;
+use rand::rngs::Xoshiro256PlusPlus;
+use rand::seq::{IteratorRandom, SliceRandom};
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
@@ -31,6 +37,10 @@ const DELAY_MAX: Duration = Duration::from_secs(30);
 /// A fetch that is over by then troubles nobody else.
 const ROLL_CALL_FIRST: Duration = Duration::from_millis(500);
 const ROLL_CALL_EVERY: Duration = Duration::from_secs(10);
+/// A liar's answer may be as large as any.
+const ROLL_CALL_AFTER_LIE: Duration = Duration::from_secs(600);
+/// How far we may fall short of twice the world's pace before a lot is drawn.
+const SLACK: Duration = Duration::from_secs(3);
 /// Nobody has it, so the answer holds only the peer's newest tick.
 const ROLL_CALL: Tick = Tick::MAX;
 
@@ -72,6 +82,14 @@ struct Peer {
     newest: Option<Tick>,
     rests_until: Duration,
     call_at: Duration,
+    heard_at: Option<Duration>,
+}
+
+impl Peer {
+    /// How far it says the world is, unless it has missed a roll call since.
+    fn claim(&self, now: Duration) -> Option<Tick> {
+        self.newest.filter(|_| self.heard_at.is_some_and(|at| now < at + ROLL_CALL_EVERY * 2))
+    }
 }
 
 /// Times are since the start of the fetch.
@@ -83,8 +101,10 @@ pub(super) struct Plan {
     pub asks: BTreeMap<u64, Ask>,
     ask_count: u64,
     peers: Vec<Peer>,
-    /// Breaks ties, so that all who fetch do not start on the same peer.
-    first_peer: usize,
+    /// Breaks ties. It is shuffled, so that neither the dead nor cheats stand in a row.
+    order: Vec<usize>,
+    lots: Xoshiro256PlusPlus,
+    lot_at: Duration,
     window: usize,
     window_max: usize,
     ticks_per_job: u64,
@@ -99,7 +119,7 @@ impl Plan {
     pub fn new(
         ticks: Range<Tick>,
         peer_count: usize,
-        first_peer: usize,
+        seed: u64,
         window_max: usize,
         tick_length: Duration,
     ) -> Self {
@@ -109,14 +129,20 @@ impl Plan {
             newest: None,
             rests_until: Duration::ZERO,
             call_at: ROLL_CALL_FIRST,
+            heard_at: None,
         };
+        let mut lots = Xoshiro256PlusPlus::seed_from_u64(seed);
+        let mut order = Vec::from_iter(0..peer_count);
+        order.shuffle(&mut lots);
         Self {
             jobs: BTreeMap::new(),
             unplanned: ticks,
             asks: BTreeMap::new(),
             ask_count: 0,
             peers: (0..peer_count).map(|_| peer()).collect(),
-            first_peer: first_peer % peer_count.max(1),
+            order,
+            lots,
+            lot_at: SLACK,
             window: window_max.min(4),
             window_max,
             ticks_per_job: 64,
@@ -156,16 +182,17 @@ impl Plan {
         self.asks.remove(&number)
     }
 
-    /// More than a third of the peers say that they have it, so one honest peer does.
-    fn vouched(&self) -> Tick {
-        let mut claims = Vec::from_iter(self.peers.iter().map(|peer| peer.newest.unwrap_or(0)));
+    /// More than a third of those who answer say that they have it. It steers whom we ask, and no more.
+    fn vouched(&self, now: Duration) -> Tick {
+        let mut claims = Vec::from_iter(self.peers.iter().filter_map(|peer| peer.claim(now)));
         claims.sort_unstable();
-        claims.into_iter().nth_back(self.peers.len() / 3).unwrap_or(0)
+        claims.iter().nth_back(claims.len() / 3).map_or(0, |&claim| claim)
     }
 
     fn poll_job(&mut self, now: Duration) -> Option<Ask> {
+        let vouched = self.vouched(now);
         let helpers = self.peers.iter().filter(|peer| peer.has_answered);
-        let horizon = helpers.filter_map(|peer| peer.newest).fold(self.vouched(), Tick::max);
+        let horizon = helpers.filter_map(|peer| peer.newest).fold(vouched, Tick::max);
         while !self.unplanned.is_empty()
             && (self.jobs.is_empty()
                 || self.jobs.len() < self.window && self.unplanned.start <= horizon)
@@ -175,8 +202,12 @@ impl Plan {
             self.jobs.insert(start, Job { end, large: false, records: Vec::new() });
             self.unplanned.start = end;
         }
+        if self.jobs.range(..=vouched).next().is_none() {
+            // We are not behind.
+            self.lot_at = now + SLACK;
+        }
         let patience = (self.usual_delay * 2).max(self.tick_length + Duration::from_millis(400));
-        let ask =
+        let mut ask =
             self.jobs.iter().take(self.window).enumerate().find_map(|(at, (&from, job))| {
                 let urgent = at == 0;
                 let ask_count = self.asks_for(from).count() as u32;
@@ -191,6 +222,9 @@ impl Plan {
                 let count = (job.end - from).min(self.ticks_per_job) as u16;
                 Some(Ask { peer, from, count, urgent, at: now })
             })?;
+        if now >= self.lot_at {
+            ask.peer = self.draw_lot(ask.from, now).unwrap_or(ask.peer);
+        }
         let earlier: Vec<u64> = self.asks_for(ask.from).map(|(number, _)| number).collect();
         if !earlier.is_empty() {
             self.asks_in_vain = self.asks_in_vain.saturating_add(1);
@@ -209,8 +243,7 @@ impl Plan {
     }
 
     fn choose_peer(&self, from: Tick, urgent: bool, now: Duration) -> Option<usize> {
-        let count = self.peers.len();
-        let costs = (0..count).map(|at| (at + self.first_peer) % count).filter_map(|id| {
+        let costs = self.order.iter().filter_map(|&id| {
             let peer = &self.peers[id];
             let own = || self.asks.values().filter(|ask| ask.peer == id);
             let has_it = peer.newest.is_none_or(|newest| newest >= from);
@@ -224,6 +257,19 @@ impl Plan {
         costs.min_by_key(|(cost, _)| *cost).map(|(_, id)| id)
     }
 
+    fn draw_lot(&mut self, from: Tick, now: Duration) -> Option<usize> {
+        let busy = Vec::from_iter(self.asks.values().map(|ask| ask.peer));
+        let holders = self.peers.iter_mut().enumerate().filter(|(id, peer)| {
+            peer.claim(now) >= Some(from) && now >= peer.rests_until && !busy.contains(id)
+        });
+        let (id, peer) = holders.choose(&mut self.lots)?;
+        // It is judged afresh, and its connection may have gone cold.
+        peer.has_answered = false;
+        // After a long wait there are two, since one in three may fall on a cheat.
+        self.lot_at = now.max(self.lot_at + SLACK);
+        Some(id)
+    }
+
     fn give_up(&mut self, number: u64, now: Duration) {
         let ask = self.asks.remove(&number).expect("it is in flight");
         let delay = &mut self.peers[ask.peer].delay;
@@ -235,8 +281,9 @@ impl Plan {
         let took = now.saturating_sub(ask.at);
         if !matches!(outcome, Outcome::Silent) {
             self.drop_call(ask.peer);
+            self.peers[ask.peer].heard_at = Some(now);
         }
-        let vouched = self.vouched();
+        let vouched = self.vouched(now);
         let peer = &mut self.peers[ask.peer];
         let (rest_ms, newest) = match outcome {
             Outcome::Records { records, bytes, newest } => {
@@ -245,13 +292,17 @@ impl Plan {
                 // Waiting for a tick to be certified is not slowness.
                 let waited = is_last && took <= self.tick_length * 3 / 2;
                 let delay = if waited { took.min(DELAY_UNKNOWN / 2) } else { took };
-                peer.delay = if peer.has_answered {
+                peer.delay = if peer.has_answered || delay >= DELAY_QUEUED {
                     (peer.delay + delay * 3) / 4
                 } else {
                     delay.min(DELAY_UNKNOWN / 2)
                 };
                 (peer.has_answered, peer.newest) = (true, Some(newest));
-                self.usual_delay = delay.max((self.usual_delay * 7 + delay) / 8);
+                // One quick answer shows that our link is not the slow thing.
+                let remembered = (self.usual_delay * 7 + delay) / 8;
+                self.usual_delay = delay.max(remembered.min(delay + DELAY_QUEUED / 2));
+                self.lot_at =
+                    (self.lot_at + self.tick_length * records.len() as u32 / 2).min(now + SLACK);
                 let window = if delay < DELAY_QUEUED { self.window + 1 } else { self.window - 1 };
                 self.window = window.clamp(WINDOW_MIN, self.window_max);
                 (self.is_heavy, self.asks_in_vain) = (bytes > JOB_BYTES / 4, 0);
@@ -275,7 +326,10 @@ impl Plan {
             // It may be our own link that is down, and then no peer should pay for it later.
             Outcome::Silent if ask.from == ROLL_CALL => return,
             Outcome::Silent => (500, 0),
-            Outcome::Large | Outcome::Lied => (10_000, 0),
+            Outcome::Large | Outcome::Lied => {
+                peer.call_at = now + ROLL_CALL_AFTER_LIE;
+                (10_000, 0)
+            }
         };
         // What it says it has no longer makes us plan ahead.
         peer.newest = Some(newest);

@@ -25,11 +25,18 @@ enum Peer {
     Drips,
     /// The same, but later each time, so that the asker gets used to it.
     Drags,
+    /// Answers the roll call at once and truly, but gives one tick at a time. Each takes so many
+    /// times as long as the last, which uses up the asker's patience without ever running it out.
+    Creeps(f64),
+    /// As `Cold`, but out of reach for so many seconds at first.
+    Returns(u64),
+    /// Answers everything with as much rubbish as fits.
+    Floods,
 }
 
 impl Peer {
     fn drips(self) -> bool {
-        matches!(self, Self::Drips | Self::Drags)
+        matches!(self, Self::Drips | Self::Drags | Self::Creeps(_))
     }
 }
 
@@ -64,18 +71,20 @@ fn network(
     let carried = Arc::new(AtomicUsize::new(0));
     let (counter, start) = (carried.clone(), context.current());
     let connections = Arc::new(Vec::from_iter(kinds.iter().map(|_| Mutex::new(Connection::NEW))));
-    let first_asked = OnceLock::new();
+    let (first_asked, crept) = (OnceLock::new(), Arc::new(AtomicUsize::new(0)));
     let peers = Peers::new(0..kinds.len() as u16, move |peer, _, request| {
         // Such cheats do harm only if they are asked before the honest, so they always are.
         let first = if kinds[0].drips() { *first_asked.get_or_init(|| peer) } else { 0 };
         let kind = kinds[(kinds.len() + usize::from(peer) - usize::from(first)) % kinds.len()];
         let (context, history) = (context.clone(), history.clone());
-        let (link_free_at, carried, connections) =
-            (link_free_at.clone(), carried.clone(), connections.clone());
+        let (link_free_at, carried, connections, crept) =
+            (link_free_at.clone(), carried.clone(), connections.clone(), crept.clone());
         // A task of its own: the answer takes up the link even if the asker has given up.
         let answer = context.child("peer").spawn(move |context| async move {
             context.sleep(HOP).await;
+            let age = context.current().duration_since(start).unwrap();
             let mut request = request.to_vec();
+            let is_roll_call = request.starts_with(&Tick::MAX.to_le_bytes());
             if kind.drips() {
                 request[8..10].copy_from_slice(&1u16.to_le_bytes());
             }
@@ -83,7 +92,8 @@ fn network(
             let middle = answer.len() / 2;
             match kind {
                 Peer::Honest => {}
-                Peer::Cold => {
+                Peer::Returns(after_s) if age.as_secs() < after_s => return Some(None),
+                Peer::Cold | Peer::Returns(_) => {
                     let connection = &connections[usize::from(peer)];
                     let sent_at = connection.lock().unwrap().send(answer.len(), context.current());
                     context.sleep_until(sent_at).await;
@@ -94,11 +104,17 @@ fn network(
                 Peer::CutsOff => answer.truncate(middle),
                 Peer::Boasts => answer = encode(&(u64::MAX, 1u16, 0u32)),
                 Peer::Drips | Peer::Drags => {
-                    let age = context.current().duration_since(start).unwrap();
                     let drag = if matches!(kind, Peer::Drags) { age / 4 } else { Duration::ZERO };
                     context.sleep(TICK + drag).await;
                     answer[..8].fill(0);
                 }
+                Peer::Creeps(_) if is_roll_call => {}
+                Peer::Creeps(factor) => {
+                    let late_s = 0.6 * factor.powi(crept.load(Ordering::Relaxed) as i32);
+                    context.sleep(Duration::from_secs_f64(late_s.min(28.0))).await;
+                    crept.fetch_add(1, Ordering::Relaxed);
+                }
+                Peer::Floods => answer = vec![7; Peers::BODY_BYTES_MAX],
             }
             carried.fetch_add(answer.len(), Ordering::Relaxed);
             let sent_at = {
@@ -108,11 +124,11 @@ fn network(
                 *free_at
             };
             context.sleep_until(sent_at + HOP).await;
-            Some(Bytes::from(answer))
+            Some(Some(Bytes::from(answer)))
         });
         async move {
             match answer.await {
-                Ok(Some(answer)) => Some(answer),
+                Ok(Some(answer)) => answer,
                 _ => std::future::pending().await,
             }
         }
@@ -182,6 +198,47 @@ fn cheats_who_are_asked_first_cannot_keep_the_asker_by_dripping() {
             }
         }
     }
+}
+
+#[test]
+fn cheats_cannot_use_up_the_askers_patience_bit_by_bit() {
+    for chain in [Chain::new(150, |_| 3), Chain::new(150, |_| PEAK_ACTIONS)] {
+        for factor in [1.0, 1.1, 1.3, 1.9] {
+            let mut kinds = vec![Peer::Cold; 63];
+            kinds[..21].fill(Peer::Creeps(factor));
+            assert!(race(&chain, kinds, 1_000).0 > 1.5);
+        }
+    }
+}
+
+#[test]
+fn honest_peers_are_asked_again_after_a_time_when_only_cheats_answered() {
+    for chain in [Chain::new(150, |_| 3), Chain::new(150, |_| PEAK_ACTIONS)] {
+        for (away_s, factor) in [(5, 1.9), (30, 1.9), (30, 30.0)] {
+            let mut kinds = vec![Peer::Returns(away_s); 63];
+            kinds[..21].fill(Peer::Creeps(factor));
+            let took_s = 90.0 / race(&chain, kinds, 1_000).0;
+            assert!(took_s < away_s as f64 + 75.0);
+        }
+    }
+}
+
+#[test]
+fn the_dead_do_not_help_those_who_drip() {
+    for chain in [Chain::new(150, |_| 3), Chain::new(150, |_| PEAK_ACTIONS)] {
+        for count in [1, 21] {
+            let kinds = [Peer::Drips, Peer::Dead, Peer::Honest].map(|kind| vec![kind; count]);
+            assert!(race(&chain, kinds.concat(), 1_000).0 > 1.5);
+        }
+    }
+}
+
+#[test]
+fn those_who_flood_the_link_are_not_called_again() {
+    let chain = Chain::new(150, |_| PEAK_ACTIONS);
+    let kinds = (0..63).map(|id| if id % 3 == 0 { Peer::Floods } else { Peer::Cold });
+    let (speed, cost) = race(&chain, kinds.collect(), 80);
+    assert!(speed > 1.5 && cost < 1.5);
 }
 
 #[test]
