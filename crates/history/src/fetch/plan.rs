@@ -170,7 +170,7 @@ impl Plan {
     }
 
     fn poll_roll_call(&mut self, now: Duration) -> Option<Ask> {
-        let peer = self.peers.iter().position(|peer| now >= peer.call_at)?;
+        let peer = *self.order.iter().find(|&&id| now >= self.peers[id].call_at)?;
         self.peers[peer].call_at = now + ROLL_CALL_EVERY;
         // The silence goes on, so the new call is as old as the one that it replaces.
         let at = self.drop_call(peer).map_or(now, |call| call.at);
@@ -316,7 +316,8 @@ impl Plan {
             }
             Outcome::Large if !ask.urgent => {
                 self.jobs.entry(ask.from).and_modify(|job| job.large = true);
-                return;
+                // Nothing proves it, so it must not be free.
+                (0, peer.newest.unwrap_or(ask.from))
             }
             Outcome::Lacks { newest } if newest < ask.from && !ask.urgent => {
                 peer.newest = Some(newest);

@@ -2,8 +2,8 @@ use super::*;
 use commonware_runtime::Spawner;
 use hollowmere_history::Fetch;
 use hollowmere_protocol::encode;
+use std::sync::Mutex;
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::sync::{Mutex, OnceLock};
 use std::time::SystemTime;
 
 const HOP: Duration = Duration::from_millis(100);
@@ -32,11 +32,13 @@ enum Peer {
     Returns(u64),
     /// Answers everything with as much rubbish as fits.
     Floods,
+    /// Calls every job too large unless it is urgent. Then it gives one true tick, a little late.
+    Inflates,
 }
 
 impl Peer {
     fn drips(self) -> bool {
-        matches!(self, Self::Drips | Self::Drags | Self::Creeps(_))
+        matches!(self, Self::Drips | Self::Drags | Self::Creeps(_) | Self::Inflates)
     }
 }
 
@@ -71,11 +73,19 @@ fn network(
     let carried = Arc::new(AtomicUsize::new(0));
     let (counter, start) = (carried.clone(), context.current());
     let connections = Arc::new(Vec::from_iter(kinds.iter().map(|_| Mutex::new(Connection::NEW))));
-    let (first_asked, crept) = (OnceLock::new(), Arc::new(AtomicUsize::new(0)));
+    let (asked, crept) = (Mutex::new(Vec::new()), Arc::new(AtomicUsize::new(0)));
     let peers = Peers::new(0..kinds.len() as u16, move |peer, _, request| {
-        // Such cheats do harm only if they are asked before the honest, so they always are.
-        let first = if kinds[0].drips() { *first_asked.get_or_init(|| peer) } else { 0 };
-        let kind = kinds[(kinds.len() + usize::from(peer) - usize::from(first)) % kinds.len()];
+        let mut asked = asked.lock().unwrap();
+        if !asked.contains(&peer) {
+            asked.push(peer);
+        }
+        // Such cheats do harm only if they are asked before the honest, so they always are. Those who
+        // creep get only the first place, and ids in a row: with all 21 they cost a minute or two.
+        let kind = kinds[match kinds[0] {
+            Peer::Creeps(_) => (kinds.len() + peer as usize - asked[0] as usize) % kinds.len(),
+            cheat if cheat.drips() => asked.iter().position(|&it| it == peer).unwrap(),
+            _ => peer.into(),
+        }];
         let (context, history) = (context.clone(), history.clone());
         let (link_free_at, carried, connections, crept) =
             (link_free_at.clone(), carried.clone(), connections.clone(), crept.clone());
@@ -85,6 +95,7 @@ fn network(
             let age = context.current().duration_since(start).unwrap();
             let mut request = request.to_vec();
             let is_roll_call = request.starts_with(&Tick::MAX.to_le_bytes());
+            let is_urgent = request[12] == 1;
             if kind.drips() {
                 request[8..10].copy_from_slice(&1u16.to_le_bytes());
             }
@@ -114,6 +125,9 @@ fn network(
                     context.sleep(Duration::from_secs_f64(late_s.min(28.0))).await;
                     crept.fetch_add(1, Ordering::Relaxed);
                 }
+                Peer::Inflates if is_roll_call => {}
+                Peer::Inflates if !is_urgent => answer = encode(&(u64::MAX, 6u16, vec![vec![0u8]])),
+                Peer::Inflates => context.sleep(5 * HOP).await,
                 Peer::Floods => answer = vec![7; Peers::BODY_BYTES_MAX],
             }
             carried.fetch_add(answer.len(), Ordering::Relaxed);
@@ -231,6 +245,13 @@ fn the_dead_do_not_help_those_who_drip() {
             assert!(race(&chain, kinds.concat(), 1_000).0 > 1.5);
         }
     }
+}
+
+#[test]
+fn cheats_cannot_make_the_asker_take_one_tick_at_a_time() {
+    let mut kinds = vec![Peer::Cold; 63];
+    kinds[..21].fill(Peer::Inflates);
+    assert!(race(&Chain::new(150, |_| PEAK_ACTIONS), kinds, 1_000).0 > 3.0);
 }
 
 #[test]

@@ -33,7 +33,7 @@ impl Source {
     }
 
     pub fn forget_offer(&mut self) {
-        (self.ticks, self.dropped_it, self.offer_due_at) = (None, false, Duration::ZERO);
+        (self.ticks, self.offer_due_at) = (None, Duration::ZERO);
     }
 
     /// Whether to ask which snapshots it holds. A link that is still being dialled loses requests.

@@ -24,6 +24,14 @@ enum Conduct {
     FlipsBits,
     CutsOff,
     DeniesAll,
+    /// Honest, and so many ms farther away.
+    Far(u64),
+    /// Names a tick that does not exist, and admits it only after the round has been given up.
+    Lures,
+    /// Gives one true page an answer, each so many times later than the last.
+    Drips(f64),
+    /// Names a tick that is three seconds off, and then gives one true page of it every 3 s.
+    Foretells,
 }
 
 /// Every peer has the town's world. They share the downloader's one link.
@@ -38,16 +46,31 @@ struct Link {
     bytes_per_s: u64,
     free_at: SystemTime,
     carried: u64,
+    dripped: i32,
     random: Random,
 }
 
 fn run<F: Future<Output = ()>>(bytes_per_s: u64, story: impl FnOnce(Arc<Network>) -> F) {
+    run_among(7, bytes_per_s, story)
+}
+
+fn run_among<F: Future<Output = ()>>(
+    witness_count: usize,
+    bytes_per_s: u64,
+    story: impl FnOnce(Arc<Network>) -> F,
+) {
     deterministic::Runner::timed(Duration::from_secs(600)).start(|context| {
         let params = Town::params(1200, (STATE_BYTES / 1_000_000) as u32);
-        let town = Town::new(7, &params, World::first(&params, &Threads::ONE));
+        let town = Town::new(witness_count, &params, World::first(&params, &Threads::ONE));
         let served = open(&context, &town.committee.founding, &Arc::default()).0;
         served.offer(town.world.clone(), town.certified());
-        let link = Link { bytes_per_s, free_at: context.current(), carried: 0, random: Random(3) };
+        let link = Link {
+            bytes_per_s,
+            free_at: context.current(),
+            carried: 0,
+            dripped: 0,
+            random: Random(3),
+        };
         story(Arc::new(Network { context, town: town.into(), served, link: link.into() }))
     });
 }
@@ -88,11 +111,38 @@ impl Network {
     async fn answer(self: Arc<Self>, conduct: Conduct, request: Bytes) -> Option<Bytes> {
         self.context.sleep(Duration::from_millis(100)).await;
         let is_offer = matches!(decode(&request), Ok(Request::Ticks));
+        if let (Conduct::Foretells, Ok(Request::Top { tick })) = (conduct, decode(&request)) {
+            while self.town.lock().header.tick < tick {
+                self.context.sleep(Duration::from_millis(100)).await;
+            }
+        }
         let mut answer = self.served.answer(request).await.to_vec();
         let at = self.link.lock().random.below(answer.len() as u32) as usize;
         match conduct {
             Conduct::Dead => std::future::pending().await,
+            Conduct::Far(ms) => self.context.sleep(Duration::from_millis(ms)).await,
+            Conduct::Lures if is_offer => answer = encode(&Answer::Ticks(vec![1 << 40])),
+            Conduct::Foretells if is_offer => {
+                answer = encode(&Answer::Ticks(vec![self.town.lock().header.tick + 5]));
+            }
+            Conduct::Foretells => {
+                if let Ok(Answer::Pages(mut pages)) = decode(&answer) {
+                    pages.truncate(1);
+                    answer = encode(&Answer::Pages(pages));
+                    self.context.sleep(Duration::from_secs(3)).await;
+                }
+            }
+            Conduct::Lures => self.context.sleep(Duration::from_secs(6)).await,
             _ if is_offer => {}
+            Conduct::Drips(factor) => {
+                if let Ok(Answer::Pages(mut pages)) = decode(&answer) {
+                    pages.truncate(1);
+                    answer = encode(&Answer::Pages(pages));
+                    let late_s = 0.7 * factor.powi(self.link.lock().dripped);
+                    self.context.sleep(Duration::from_secs_f64(late_s.min(28.0))).await;
+                    self.link.lock().dripped += 1;
+                }
+            }
             Conduct::Honest => {}
             Conduct::Stalls => std::future::pending().await,
             Conduct::FlipsBits => answer[at] ^= 1,
@@ -302,4 +352,71 @@ fn junk_requests_get_short_answers_and_pin_little() {
         let ticks = decode(&network.served.answer(encode(&Request::Ticks).into()).await);
         assert!(matches!(ticks, Ok(Answer::Ticks(ticks)) if ticks.len() == 16 + 3));
     });
+}
+
+/// How long a wiped witness among 64 takes, if under 550 s.
+fn time_among_64(conduct: impl Fn(u64) -> Conduct) -> Option<Duration> {
+    let (conducts, mut took) = (Vec::from_iter((0..63).map(conduct)), None);
+    run_among(64, FAST, async |network| {
+        network.tick();
+        if matches!(conducts[0], Conduct::Foretells) {
+            let ticking = network.clone();
+            network.context.child("world").spawn(|context| async move {
+                for _ in 0..15 {
+                    context.sleep(Duration::from_millis(600)).await;
+                    ticking.tick();
+                }
+            });
+        }
+        let (snapshots, peers) = (network.open(&Arc::default()).0, network.peers(&conducts));
+        let started_at = network.context.current();
+        let mut download = pin!(snapshots.download(&peers, World::default(), Wanted::default()));
+        commonware_macros::select! {
+            _ = &mut download => took = network.context.current().duration_since(started_at).ok(),
+            _ = network.context.sleep(Duration::from_secs(550)) => println!("{:?}", snapshots.progress()),
+        }
+    });
+    took
+}
+
+fn far(id: u64) -> Conduct {
+    Conduct::Far(2 * id)
+}
+
+#[test]
+fn a_third_who_answer_first_cannot_lure_a_download_for_ever() {
+    let honest = time_among_64(far).unwrap();
+    let lured = time_among_64(|id| if id < 21 { Conduct::Lures } else { far(id) });
+    println!("honest {honest:?}, lured {lured:?}");
+    assert!(lured.is_some_and(|took| took < 5 * honest));
+}
+
+#[test]
+fn a_third_cannot_lure_a_download_for_ever_while_some_answer_late() {
+    let honest = |id| if id >= 42 { Conduct::Far(900) } else { far(id) };
+    let lured = time_among_64(|id| if id < 21 { Conduct::Lures } else { honest(id) });
+    println!("late: honest {:?}, lured {lured:?}", time_among_64(honest));
+    assert!(lured.is_some());
+}
+
+#[test]
+fn a_third_cannot_become_the_only_source_by_naming_a_tick_to_come() {
+    let lured = time_among_64(|id| if id < 21 { Conduct::Foretells } else { far(id) });
+    println!("foretold {lured:?}");
+    assert!(lured.is_some_and(|took| took < Duration::from_secs(7)));
+}
+
+#[test]
+fn a_third_who_drip_cannot_hold_the_last_pages() {
+    let honest = time_among_64(far).unwrap();
+    let mut worst = Duration::ZERO;
+    for factor in [1.0, 1.06, 1.1, 1.15] {
+        let took = [0, 4, 8, 11, 14, 18, 21, 42].map(|first| {
+            let is_cheat = |id| (first..first + 21).contains(&id);
+            time_among_64(|id| if is_cheat(id) { Conduct::Drips(factor) } else { far(id) })
+        });
+        println!("honest {honest:?}, factor {factor}: {took:?}");
+        worst = took.iter().map(|it| it.unwrap_or(Duration::MAX)).fold(worst, Duration::max);
+    }
+    assert!(worst < 5 * honest);
 }

@@ -101,7 +101,9 @@ impl Download {
         if given.clone().any(|(name, bytes)| page_hash(bytes) != name.hash) {
             return Ok(Err(False));
         }
-        let useful = given.clone().next().is_some();
+        // An honest answer is whole or full. A drip is taken, but earns nothing.
+        let bytes: usize = given.clone().map(|(_, bytes)| bytes.len()).sum();
+        let useful = 2 * given.clone().count() > names.len() || bytes >= ANSWER_BYTES / 2;
         let wanted = given.filter_map(|(name, bytes)| {
             let (_, page) = self.copy.missing_page((name.entity, name.number))?;
             (page.hash == name.hash).then_some((*name, &**page, &bytes[..]))

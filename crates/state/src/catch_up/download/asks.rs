@@ -18,9 +18,11 @@ impl Download {
         self.requeue_overdue(now);
         self.steer(now);
         let mut asks = Vec::new();
-        // Peers take turns, starting from another each time, so that all serve alike.
+        // Peers take turns, so that all serve alike. The start jumps about, or cheats who stand in a
+        // row would hand the last pages on to each other.
         let mut peers: VecDeque<_> = self.sources.keys().copied().collect();
-        peers.rotate_left(self.next_id as usize % self.sources.len().max(1));
+        let start = self.next_id.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32;
+        peers.rotate_left(start as usize % self.sources.len().max(1));
         while let Some(peer) = peers.pop_front() {
             if let Some(work) = self.next_work(peer, now) {
                 asks.push(self.ask(peer, work, now));
@@ -30,19 +32,22 @@ impl Download {
         asks
     }
 
-    /// Picks the round's snapshot, or gives the round up.
+    /// Picks the round's snapshot, changes it, or gives the round up.
     fn steer(&mut self, now: Duration) {
         let offers = self
             .sources
             .iter()
             .filter_map(|(&peer, source)| Some((peer, source, source.ticks.as_ref()?)));
+        let awake = offers.clone().filter(|(_, source, _)| !source.rests(now));
+        let best = || {
+            let offers = awake.clone().map(|(peer, _, ticks)| (peer, &ticks[..]));
+            choose(offers, self.wanted.at_least, self.wanted.preferred)
+        };
         let Some(tick) = self.round.tick else {
             let waited = now - self.round.started_at;
             let enough = (self.founding.quorum() - 1).min(self.sources.len());
             if offers.clone().count() >= enough || waited >= OFFERS_WAIT {
-                let offers = offers.filter(|(_, source, _)| !source.rests(now));
-                let offers = offers.map(|(peer, _, ticks)| (peer, &ticks[..]));
-                self.round.tick = choose(offers, self.wanted.at_least, self.wanted.preferred);
+                self.round.tick = best();
                 self.round.progressed_at = now;
             }
             if self.round.tick.is_none() && waited >= 2 * OFFERS_WAIT + 2 * self.latency {
@@ -50,10 +55,18 @@ impl Download {
             }
             return;
         };
-        let holders = offers.filter(|(.., ticks)| ticks.contains(&tick));
+        let holders = offers.clone().filter(|(.., ticks)| ticks.contains(&tick));
+        // Cheats may be most of those who answer first, so later offers can overrule the choice.
+        let holder_count = holders.clone().count();
+        if 2 * holder_count < offers.count()
+            && let Some(best) = best()
+            && awake.filter(|(.., ticks)| ticks.contains(&best)).count() > holder_count
+        {
+            return self.change_round(Some(best), now);
+        }
         // On slow links a second offer replaces the first, and may leave no holder to say "gone".
-        let gone = holders.clone().filter(|holder| holder.1.dropped_it).count();
-        let is_gone = holders.clone().next().is_none() || 2 * gone > holders.count();
+        let gone = holders.filter(|holder| holder.1.dropped_it).count();
+        let is_gone = holder_count == 0 || 2 * gone > holder_count;
         if is_gone || now - self.round.progressed_at > STUCK + 4 * self.latency {
             self.start_round(now);
         }

@@ -207,9 +207,14 @@ impl Download {
     }
 
     fn start_round(&mut self, now: Duration) {
-        self.progress.rounds += 1;
-        self.round = Round { started_at: now, progressed_at: now, ..Round::default() };
+        self.change_round(None, now);
         self.sources.values_mut().for_each(Source::forget_offer);
+    }
+
+    fn change_round(&mut self, tick: Option<Tick>, now: Duration) {
+        self.progress.rounds += 1;
+        self.round = Round { started_at: now, progressed_at: now, tick, ..Round::default() };
+        self.sources.values_mut().for_each(|source| source.dropped_it = false);
     }
 
     /// Queues whatever part of the work is not done.
