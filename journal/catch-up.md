@@ -31,7 +31,12 @@ Pinning on a fixed schedule costs every witness over 1 GB of disk all the time. 
 costs only a difference, a pin can be a favour and not a promise: the newest 16 ticks for everyone, and 3 older ones while they are in use. A cheat that holds all three
 makes honest downloads change snapshot every ten seconds. Every 256th tick starts out pinned, because after a long halt 16 ticks pass in less than a round trip.
 
-Peers' lists of ticks are unproven, so the choice goes by numbers: the newest tick that half of them name. A minority can lure neither to an old tick nor to an invented one.
+Peers' lists of ticks are unproven, so the choice goes by numbers: the newest tick that half of them name.
+
+We thought that a minority could then lure neither to an old tick nor to an invented one. **A review showed that 21 cheats could hold a download for ever.** The choice fell after 42 offers, and cheats who
+answer first are half of those. They named a tick that did not exist and answered just after the round had ended, or one that was still to come and then dripped it. Waiting longer before choosing
+only moved the race. Now later offers overrule a tick that under half of them name. Both attacks take 1.5 s, against 1.4 without cheats, where they had not ended after 550 s.
+A second review found the way round that: name a tick that 11 honest peers name too, let it expire there, and be left as its only source. So a round also ends when those who still hold its tick are under half.
 
 ## Slow and lying peers
 
@@ -40,6 +45,8 @@ answered. A lie, a silence and an empty answer all earn a rest, from half a seco
 
 The first version gave up on a request after 5 s plus eight latencies. On a link of 1 MB/s, the test of a restart showed 9 MB fetched in 16 s: quick small answers had opened the windows,
 the pages then queued for longer than that, and answers were thrown away as they arrived. Now a late request frees its place in the window but is listened to for 30 s.
+
+Cheats with ids in a row could give one page each and hand the rest on to their neighbour: 127 s for that same download, at worst. Treating a drip as useless left 10 s, and starting each turn at a scattered peer left 29 s. Both together leave 4.2 s.
 
 ## Results
 

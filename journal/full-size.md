@@ -63,7 +63,8 @@ No tick was late in any. In the first, one bots' machine lost much of its proces
 We left that machine out of the second run. The restarts used up to 55 s of their 60, and in the third run **one took 64. That is open.**
 
 Its bottleneck is fetching the missed ticks. Executing its 212 ticks took 20 s, as on the others, but for some 35 s it got them no faster than the world made them, and often waited over a second for two.
-We guess that the fetch takes an answer of over 1 s for a queue and falls back to two requests at a time, while 2 MB on a cold connection of 200 ms simply take that long. Nothing has been tried.
+The fetch took an answer of over 1 s for a queue and fell back to two requests at a time, while 2 MB on a new connection of 200 ms simply take that long. A model with such connections shows the same stall,
+and [the fetch was changed](history.md#new-connections) until it gave five times the world's pace there. We have not had 64 machines since, so the miss stands.
 
 With 13 witnesses ([`thirteen-outage`](../bench/results/thirteen-outage)) we saw the same weakness from nearer. One tick of 1.5 s sent thousands of players to ask a rival, the tunnels of three bots' machines dropped packets, and TCP's backoff left
 some with nothing for 14 s. **Many players behind one lossy link make each other worse.**

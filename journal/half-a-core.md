@@ -81,6 +81,18 @@ but the second had a quiet machine, and `a8f428e` gave 1,245 just before it. In 
 In the other runs the bottleneck is still the processor: the machine is three quarters busy on average, and all 64 check the closing batches and execute at the same moments.
 
 Two of the fixes add work to every tick. A tick is now [shown only once its record is synced](showing.md), which is one more large write for each of 64 witnesses on one disk, and each runs [the network library twice](links.md).
-Both mend audit findings, so both stay. We have not measured which costs what, nor tried to win it back.
+Both mend audit findings, so both stay. We suspected them, and then looked (wait p99, in ms):
+
+| Try | Machine | Result |
+| --- | --- | --- |
+| The code before those fixes and after, in turn | Intel | 2,179 before (`a8f428e`), 1,736 after (`3a4dc7d`). So the old code has bad runs too |
+| Spread the witnesses' sealing of archives over time | Intel | 1,641. Not kept |
+| As it is (`eba4952`) | AMD with IFMA, 1 to 22% of it taken by its host | 1,382 and 1,455; under the profiler 1,887 and 1,965 |
+| An upper bound: no archives and no checkpoints, which leaves 160 MB/s | the same | 1,409 and 1,336 |
+| All files in memory | the same | 1,827, spent on faulting in fresh pages |
+
+64 witnesses write 350 to 380 MB/s between them: each has 1.9 MB/s of checkpoints, 1.3 of archives, 1.2 of history and 1.2 of lanes. The one virtual disk sustains about 380 once its first 20 GB are written,
+and that makes the bad runs. But without half of that writing the limit is still missed, by the processor, and its profile is flat: the kernel has 24% of the machine and the state 12%.
+The bots' own reading lags by 100 to 140 ms at p99. We found nothing to remove, and neither bottleneck exists when each witness has a machine.
 
 With the same change, a restart in `box-outage` takes up to 7.7 to 9.0 s of its 10.25, where it took 6.9.

@@ -48,6 +48,45 @@ The first version (12d0fe9) took a late answer for a slow *peer*. When the slow 
 it carried 1.70 times the bytes. Now the window shrinks whenever an answer took over a second, patience rises at once and falls slowly, and the same
 run carries 1.03 times. The three rows above did not change.
 
+### New connections
+
+At full size [one restart took 64 s](full-size.md#the-outage), mostly waiting for ticks. Over real TCP at 200 ms, a connection's first answer of 2.2 MB takes 1.5 to 1.7 s, and later ones 0.3 s.
+Our model had no such thing. The plan took that first answer for a slow peer and a full link: it shrank the window, and moved on to the next new connection.
+With 63 such peers in the model (times the world's pace; the first five rows are switches in d0348b7):
+
+| Option | none dead | every third dead | 20 dead in a row |
+| --- | --- | --- | --- |
+| as it was | 1.3 | 0.7 | 0.7 |
+| an answer counts as queued after 3 s, not 1 | 4.9 | 0.9 | 2.2 |
+| a peer's first answer is forgiven | 4.5 | 2.7 | 1.3 |
+| both | 5.2 | 3.1 | 2.4 |
+| 3 s, and a stranger is taken for slow | 4.7 | 4.3 | 4.7 |
+| prefer those who have answered (e27f883) | 5.5 | 4.4 | 5.5 |
+| **both, and a roll call** that shows who is dead (1174e97) | 5.8 | 5.6 | 5.6 |
+
+**On real machines we saw no gain.** [`cold-links`](../bench/workloads/cold-links.toml) kills 10 of 31 witnesses, each on its own 2 cores, 200 ms apart. In one run each, they signed again
+after 8.1 to 11.2 s before (median 9.4) and 8.2 to 12.2 s after (8.9), with three and one over the allowance of 10.5 ([reports](../bench/results/cold-links)).
+Its ticks are 40% of the peak's and the old plan did not stall on them, so it shows only that no harm was done. The full size was not run again.
+
+### Cheats who tell no lie
+
+Every tick is verified, so a cheat's only weapon is time. Preferring those who have answered handed it one, and two reviews then found more, most of them older than that change.
+
+| 21 of 63 peers… | Pace before | Remedy | Pace now |
+| --- | --- | --- | --- |
+| give one tick at a time, and deny that there are more | 0.5 to 0.7 | the roll call asks all how far the world is | 5.9 |
+| do so while 21 others are dead | 0.7 | count only those who answer | 22 |
+| stand in a row, and each answer a little later than the last | 0.04 for minutes | shuffle the order; one quick answer restores our impatience | 3.2 |
+| answer in 20 s, after our own link was down and made the honest look worse | 0.06 for ever | while we are behind, an ask every 3 s goes by lot | recovers, mostly within a minute |
+| answer the roll call with 4 MiB, on 80 Mbit/s | 0.2 | a liar is not called for ten minutes | 1.8 |
+| call every job too large, but for the urgent one | 0.96 | that claim counts against them | 17 |
+
+A ranking that is fed by the peers can always be fed by the cheats, and each patch to it moved the hole. The lot is the one thing that they cannot steer. It redirects an ask that was due anyway,
+so it costs a thin link little (1.13 times the bytes). Not built: asking the urgent job again by lot, which would double that link's load, and letting penalties lapse, which gives every staller a new turn when all is well.
+
+What is left: one lot in three falls on a cheat, which can then cost 30 s, so recovery has a tail: two of 30 seeds took over 75 s. A cheat that floods us without ever finishing an answer is not seen to lie.
+With more than a third cheating, as is easy among a follower's few peers, the pace is not assured.
+
 ## A day's halt: the leak that was not one
 
 The first run of `a_day_overdue` (03045d7) certified all 144,000 ticks in 514 s and failed: one witness grew steadily from 147 to 535 MB, while the others

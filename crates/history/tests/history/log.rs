@@ -90,28 +90,33 @@ fn a_flipped_bit_loses_one_tick_until_it_is_appended_again() {
 
 #[test]
 fn a_frame_that_a_player_hid_in_an_action_is_not_taken_for_a_tick() {
-    let mut chain = Chain { committee: Committee::of(4), records: Vec::new() };
-    chain.push(0, Bytes::new());
-    let bare = encode(&(chain.committee.founding.id(), 1_000_000u64));
-    let mut whole = encode(&*chain.at(1));
-    // A tick 1 that nobody signed must not take the place of the true one.
-    whole[bare.len()] ^= 1;
-    let frames = [bare, whole].map(|body| {
-        let checksum = Domain::named("hollowmere/frame").hash(&body);
-        [&(body.len() as u32).to_le_bytes(), &checksum.0[..16], &body].concat()
-    });
-    chain.push(1, frames.concat().into());
-    chain.push(0, Bytes::new());
-    let chain = Arc::new(chain);
-    simulate(|context| async move {
-        life(&context, &chain, async |chain, history| chain.append(&history, 1..=3).await).await;
-        flip(&context, 20 + encode(&*chain.at(1)).len() as u64).await;
-        life(&context, &chain, async |chain, history| {
-            assert_eq!(history.newest(), 3);
-            assert_eq!(chain.absent(&history, 1..=3).await, [2]);
-        })
-        .await;
-    });
+    for damaged in [1, 2] {
+        let mut chain = Arc::into_inner(Chain::new(damaged - 1, |_| 0)).unwrap();
+        let offset: usize = chain.records.iter().map(|record| 20 + encode(&**record).len()).sum();
+        let bare = encode(&(chain.committee.founding.id(), 1_000_000u64));
+        // A tick 1 that nobody signed must not take the place of the true one.
+        let mut whole = encode(&*Chain::new(1, |_| 0).at(1));
+        whole[bare.len()] ^= 1;
+        let frames = [bare, whole].map(|body| {
+            let checksum = Domain::named("hollowmere/frame").hash(&body);
+            [&(body.len() as u32).to_le_bytes(), &checksum.0[..16], &body].concat()
+        });
+        chain.push(1, frames.concat().into());
+        chain.push(0, Bytes::new());
+        let (chain, last) = (Arc::new(chain), damaged + 1);
+        simulate(|context| async move {
+            life(&context, &chain, async move |chain, history| {
+                chain.append(&history, 1..=last).await
+            })
+            .await;
+            flip(&context, offset as u64).await;
+            life(&context, &chain, async move |chain, history| {
+                assert_eq!(history.newest(), last);
+                assert_eq!(chain.absent(&history, 1..=last).await, [damaged]);
+            })
+            .await;
+        });
+    }
 }
 
 #[test]

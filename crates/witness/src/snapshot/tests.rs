@@ -1,5 +1,7 @@
 //! Whole downloads, in simulated time, over links of 200 ms.
 
+mod cheats;
+
 use super::*;
 use commonware_runtime::{Runner, Supervisor, deterministic};
 use hollowmere_network::Peers;
@@ -352,71 +354,4 @@ fn junk_requests_get_short_answers_and_pin_little() {
         let ticks = decode(&network.served.answer(encode(&Request::Ticks).into()).await);
         assert!(matches!(ticks, Ok(Answer::Ticks(ticks)) if ticks.len() == 16 + 3));
     });
-}
-
-/// How long a wiped witness among 64 takes, if under 550 s.
-fn time_among_64(conduct: impl Fn(u64) -> Conduct) -> Option<Duration> {
-    let (conducts, mut took) = (Vec::from_iter((0..63).map(conduct)), None);
-    run_among(64, FAST, async |network| {
-        network.tick();
-        if matches!(conducts[0], Conduct::Foretells) {
-            let ticking = network.clone();
-            network.context.child("world").spawn(|context| async move {
-                for _ in 0..15 {
-                    context.sleep(Duration::from_millis(600)).await;
-                    ticking.tick();
-                }
-            });
-        }
-        let (snapshots, peers) = (network.open(&Arc::default()).0, network.peers(&conducts));
-        let started_at = network.context.current();
-        let mut download = pin!(snapshots.download(&peers, World::default(), Wanted::default()));
-        commonware_macros::select! {
-            _ = &mut download => took = network.context.current().duration_since(started_at).ok(),
-            _ = network.context.sleep(Duration::from_secs(550)) => println!("{:?}", snapshots.progress()),
-        }
-    });
-    took
-}
-
-fn far(id: u64) -> Conduct {
-    Conduct::Far(2 * id)
-}
-
-#[test]
-fn a_third_who_answer_first_cannot_lure_a_download_for_ever() {
-    let honest = time_among_64(far).unwrap();
-    let lured = time_among_64(|id| if id < 21 { Conduct::Lures } else { far(id) });
-    println!("honest {honest:?}, lured {lured:?}");
-    assert!(lured.is_some_and(|took| took < 5 * honest));
-}
-
-#[test]
-fn a_third_cannot_lure_a_download_for_ever_while_some_answer_late() {
-    let honest = |id| if id >= 42 { Conduct::Far(900) } else { far(id) };
-    let lured = time_among_64(|id| if id < 21 { Conduct::Lures } else { honest(id) });
-    println!("late: honest {:?}, lured {lured:?}", time_among_64(honest));
-    assert!(lured.is_some());
-}
-
-#[test]
-fn a_third_cannot_become_the_only_source_by_naming_a_tick_to_come() {
-    let lured = time_among_64(|id| if id < 21 { Conduct::Foretells } else { far(id) });
-    println!("foretold {lured:?}");
-    assert!(lured.is_some_and(|took| took < Duration::from_secs(7)));
-}
-
-#[test]
-fn a_third_who_drip_cannot_hold_the_last_pages() {
-    let honest = time_among_64(far).unwrap();
-    let mut worst = Duration::ZERO;
-    for factor in [1.0, 1.06, 1.1, 1.15] {
-        let took = [0, 4, 8, 11, 14, 18, 21, 42].map(|first| {
-            let is_cheat = |id| (first..first + 21).contains(&id);
-            time_among_64(|id| if is_cheat(id) { Conduct::Drips(factor) } else { far(id) })
-        });
-        println!("honest {honest:?}, factor {factor}: {took:?}");
-        worst = took.iter().map(|it| it.unwrap_or(Duration::MAX)).fold(worst, Duration::max);
-    }
-    assert!(worst < 5 * honest);
 }

@@ -57,16 +57,17 @@ impl Download {
         };
         let holders = offers.clone().filter(|(.., ticks)| ticks.contains(&tick));
         // Cheats may be most of those who answer first, so later offers can overrule the choice.
-        let holder_count = holders.clone().count();
-        if 2 * holder_count < offers.count()
+        let (holder_count, offer_count) = (holders.clone().count(), offers.count());
+        if 2 * holder_count < offer_count
             && let Some(best) = best()
             && awake.filter(|(.., ticks)| ticks.contains(&best)).count() > holder_count
         {
             return self.change_round(Some(best), now);
         }
-        // On slow links a second offer replaces the first, and may leave no holder to say "gone".
         let gone = holders.filter(|holder| holder.1.dropped_it).count();
-        let is_gone = holder_count == 0 || 2 * gone > holder_count;
+        // On slow links a second offer replaces the first, and may leave no holder to say "gone". And
+        // if under half are left, they may all be cheats.
+        let is_gone = holder_count == 0 || gone > 0 && 2 * (holder_count - gone) < offer_count;
         if is_gone || now - self.round.progressed_at > STUCK + 4 * self.latency {
             self.start_round(now);
         }

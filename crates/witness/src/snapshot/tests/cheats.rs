@@ -1,0 +1,154 @@
+//! Downloads among 64 witnesses, of whom 21 tell no lie that can be caught.
+
+use super::*;
+use hollowmere_protocol::{entity_leaf, pages_hash};
+use hollowmere_state::catch_up::Change;
+
+impl Network {
+    /// How long a wiped witness takes, if under 550 s.
+    async fn time_download(&self, peers: &Peers) -> Option<Duration> {
+        let (snapshots, started_at) = (self.open(&Arc::default()).0, self.context.current());
+        commonware_macros::select! {
+            done = snapshots.download(peers, World::default(), Wanted::default()) => {
+                done.unwrap();
+                self.context.current().duration_since(started_at).ok()
+            },
+            _ = self.context.sleep(Duration::from_secs(550)) => None,
+        }
+    }
+}
+
+fn time_among_64(conduct: impl Fn(u64) -> Conduct) -> Option<Duration> {
+    let (conducts, mut took) = (Vec::from_iter((0..63).map(conduct)), None);
+    run_among(64, FAST, async |network| {
+        network.tick();
+        if matches!(conducts[0], Conduct::Foretells) {
+            let ticking = network.clone();
+            network.context.child("world").spawn(|context| async move {
+                for _ in 0..15 {
+                    context.sleep(Duration::from_millis(600)).await;
+                    ticking.tick();
+                }
+            });
+        }
+        took = network.time_download(&network.peers(&conducts)).await;
+    });
+    took
+}
+
+fn far(id: u64) -> Conduct {
+    Conduct::Far(2 * id)
+}
+
+#[test]
+fn a_third_who_answer_first_cannot_lure_a_download_for_ever() {
+    let honest = time_among_64(far).unwrap();
+    let lured = time_among_64(|id| if id < 21 { Conduct::Lures } else { far(id) });
+    println!("honest {honest:?}, lured {lured:?}");
+    assert!(lured.is_some_and(|took| took < 5 * honest));
+}
+
+#[test]
+fn a_third_cannot_lure_a_download_for_ever_while_some_answer_late() {
+    let honest = |id| if id >= 42 { Conduct::Far(900) } else { far(id) };
+    let lured = time_among_64(|id| if id < 21 { Conduct::Lures } else { honest(id) });
+    println!("late: honest {:?}, lured {lured:?}", time_among_64(honest));
+    assert!(lured.is_some());
+}
+
+#[test]
+fn a_third_cannot_become_the_only_source_by_naming_a_tick_to_come() {
+    let lured = time_among_64(|id| if id < 21 { Conduct::Foretells } else { far(id) });
+    println!("foretold {lured:?}");
+    assert!(lured.is_some_and(|took| took < Duration::from_secs(7)));
+}
+
+#[test]
+fn a_third_who_drip_cannot_hold_the_last_pages() {
+    let honest = time_among_64(far).unwrap();
+    let mut worst = Duration::ZERO;
+    for factor in [1.0, 1.06, 1.1, 1.15] {
+        let took = [0, 4, 8, 11, 14, 18, 21, 42].map(|first| {
+            let is_cheat = |id| (first..first + 21).contains(&id);
+            time_among_64(|id| if is_cheat(id) { Conduct::Drips(factor) } else { far(id) })
+        });
+        println!("honest {honest:?}, factor {factor}: {took:?}");
+        worst = took.iter().map(|it| it.unwrap_or(Duration::MAX)).fold(worst, Duration::max);
+    }
+    assert!(worst < 5 * honest);
+}
+
+/// 21 cheats answer first and name the newest tick, which the nearest `ahead` honest have when they
+/// answer. The others have it a moment later. The cheats also take the honest peers' three pins, so
+/// that the tick expires like any other. Then they give one entity, or just over half the pages asked.
+fn captured(ahead: u16) -> Option<Duration> {
+    let mut took = None;
+    run_among(64, FAST, async |network| {
+        let own = network.open(&Arc::default()).0;
+        (0..20).for_each(|_| network.tick());
+        {
+            let town = network.town.lock();
+            own.offer(town.world.clone(), town.certified());
+        }
+        let world = network.clone();
+        network.context.child("world").spawn(|context| async move {
+            // A download of 20 GB outlasts 16 ticks. One of 24 MB does so only if they hurry.
+            context.sleep(Duration::from_millis(700)).await;
+            for tick in [5, 6, 7] {
+                world.served.answer(encode(&Request::Top { tick }).into()).await;
+            }
+            (0..17).for_each(|_| world.tick());
+        });
+        let (net, turn) = (network.clone(), Arc::new(Mutex::new(network.context.current())));
+        let peers = Peers::new(0..63, move |peer, _, request| {
+            let (net, own, turn) = (net.clone(), own.clone(), turn.clone());
+            async move {
+                if peer >= 21 {
+                    let answer = net.clone().answer(far(peer.into()), request).await?;
+                    if let Ok(Answer::Ticks(mut ticks)) = decode(&answer)
+                        && peer >= 21 + ahead
+                        && ticks[0] == 20
+                    {
+                        ticks.remove(0);
+                        return Some(encode(&Answer::Ticks(ticks)).into());
+                    }
+                    return Some(answer);
+                }
+                net.context.sleep(Duration::from_millis(200)).await;
+                let mut answer = decode(&own.answer(request).await).unwrap();
+                match &mut answer {
+                    Answer::Pages(pages) => pages.truncate(pages.len().min(97)),
+                    Answer::Blocks(blocks) => {
+                        blocks.truncate(1);
+                        for (_, change) in blocks[0].iter_mut().skip(1) {
+                            if let Change::Entity { record, pages } = change {
+                                let pages = pages_hash(pages.iter().copied());
+                                *change = Change::LeftOut(entity_leaf(record, &pages));
+                            }
+                        }
+                    }
+                    _ => return Some(encode(&answer).into()),
+                }
+                // Between them, one answer every 4 s. The rest get none.
+                let now = net.context.current();
+                let due = (*turn.lock()).max(now);
+                if due > now + Duration::from_secs(8) {
+                    return Some(Bytes::new());
+                }
+                *turn.lock() = due + Duration::from_secs(4);
+                net.context.sleep_until(due).await;
+                Some(encode(&answer).into())
+            }
+        });
+        took = network.time_download(&peers).await;
+    });
+    took
+}
+
+#[test]
+fn a_third_cannot_become_the_only_source_of_a_tick_that_a_few_honest_named() {
+    for ahead in [0, 10, 11, 16, 21, 22, 42] {
+        let took = captured(ahead);
+        assert!(took.is_some_and(|took| took < Duration::from_secs(120)), "{ahead}: {took:?}");
+    }
+}
