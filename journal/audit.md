@@ -105,6 +105,8 @@ last, so a seed's earlier faults are drawn as before. A run that is stuck in a s
 | `3650234` | short | passed |
 | `3a4dc7d` | full, seeds 1, 282221, 746808 and 390881, the last three drawn at random; none repeated | all passed; the slowest ticks with a healthy quorum took 0.49, 0.41, 0.42 and 0.41 s. All 384 logs examined after a kill had the tick shown |
 | `3a4dc7d` | short | passed |
+| `08faba1` | full, seeds 550264, 939706, 767368 and 840847, all drawn at random; none repeated | all passed; the slowest ticks with a healthy quorum took 0.41, 0.43, 0.38 and 0.17 s, and the slowest recovery 5.0 s. All 383 logs examined after a kill had the tick shown |
+| `08faba1` | short | passed |
 
 A fourth auditor, who had not read the program either, made the pass on `fcacf59`, changed no check, and read the third's additions. None weakens
 an older check: a stuck story always fails `recovers`. Two of the new checks had blind spots, found by reading and closed [later](#stricter-checks):
@@ -139,6 +141,10 @@ Those seven came 1.2 to 2.1 s after the disk worked again, one to a node, and th
 
 A ninth auditor, who had not read the program either, made the pass on `3a4dc7d`, with all five runs at once, and changed no check. By its developers' account, the program
 differs from `3650234` only in the priority of two kinds of thread. The load was 4 to 17 on 32 cores, so this pass says little about those priorities when cores are short.
+
+A tenth, who had not read the program either, made the pass on `08faba1`, with all five runs at once at a load under 5, and changed no check. Catching up, downloads and restarts
+had changed, and the stories exercise them, but only with honest peers and a small state. The pass says nothing of cheats among those peers, nor of two other changes:
+that changes of keys go first, and that the Rust client leaves after 8 s without a tick.
 
 ## The slowest ticks
 
