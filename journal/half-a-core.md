@@ -94,5 +94,6 @@ Both mend audit findings, so both stay. We suspected them, and then looked (wait
 64 witnesses write 350 to 380 MB/s between them: each has 1.9 MB/s of checkpoints, 1.3 of archives, 1.2 of history and 1.2 of lanes. The one virtual disk sustains about 380 once its first 20 GB are written,
 and that makes the bad runs. But without half of that writing the limit is still missed, by the processor, and its profile is flat: the kernel has 24% of the machine and the state 12%.
 The bots' own reading lags by 100 to 140 ms at p99. We found nothing to remove, and neither bottleneck exists when each witness has a machine.
+At `40e2976`, with none of this changed, three runs on an Intel machine gave 1,282, 1,258 and 2,042.
 
 With the same change, a restart in `box-outage` takes up to 7.7 to 9.0 s of its 10.25, where it took 6.9.

@@ -84,7 +84,7 @@ Every tick is verified, so a cheat's only weapon is time. Preferring those who h
 A ranking that is fed by the peers can always be fed by the cheats, and each patch to it moved the hole. The lot is the one thing that they cannot steer. It redirects an ask that was due anyway,
 so it costs a thin link little (1.13 times the bytes). Not built: asking the urgent job again by lot, which would double that link's load, and letting penalties lapse, which gives every staller a new turn when all is well.
 
-What is left: one lot in three falls on a cheat, which can then cost 30 s, so recovery has a tail: two of 30 seeds took over 75 s. A cheat that floods us without ever finishing an answer is not seen to lie.
+What is left: one lot in three falls on a cheat, which can then cost 30 s, so recovery has a tail: in two of 30 seeds it took over 75 s from the link's return. A cheat that floods us without ever finishing an answer is not seen to lie.
 With more than a third cheating, as is easy among a follower's few peers, the pace is not assured.
 
 ## A day's halt: the leak that was not one

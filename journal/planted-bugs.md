@@ -64,3 +64,5 @@ At `3650234`, with a new bug: a tick is shown before its record is synced. Fifte
 - **The unchecked snapshot** looked like a gap in the seeds. Of the 63 seeds with an ambush, 27 download nothing or are too large for the hunt, and 12 meet a false answer, which is refused for another reason.
   We guessed that the bug hid because a downloaded state is no longer shown at once, but planting that too did not help.
   It was [a missing check](simulator.md#checks-that-looked-away), and seed 37 now catches it. Showing a downloaded state at once became the eighteenth bug, which seed 2 catches.
+
+At `40e2976` all eighteen are caught.

@@ -37,7 +37,7 @@ audited signatures. The known misses: slow links made ticks late in 87 seeds, an
 
 These seeds were not new to that commit: it mends the one of them that failed at fcacf59. The 10,080 before, at 5eb104f, had one failure too. **So expect about one in the next 10,000.** Both were late ticks, and no wrong answer.
 
-After the changes to links, showing and overload, **10,200 new seeds passed at the first try** (`337a70f`, [summary](../bench/results/sim/2027-01-01-337a70f.json)), then 1,000 more at `80d04f2` and 1,800 at `3a4dc7d`.
+After the changes to links, showing and overload, **10,200 new seeds passed at the first try** (`337a70f`, [summary](../bench/results/sim/2027-01-01-337a70f.json)), then 1,000 more at `80d04f2`, 1,800 at `3a4dc7d` and 1,000 at `40e2976`.
 
 The first run was of seeds 0 to 9,999, at bc0a32a ([summary](../bench/results/sim/2027-01-01-bc0a32a.json)): **9,993 pass and 7 fail**. Of the 200 with 64
 witnesses, 196 pass. All seven fail on time alone, and are listed in [simulator-bugs.md](simulator-bugs.md). None broke any of the other five promises.
