@@ -88,6 +88,11 @@ fn a_flipped_bit_loses_one_tick_until_it_is_appended_again() {
     }
 }
 
+fn frame_of(body: &[u8]) -> Vec<u8> {
+    let checksum = Domain::named("hollowmere/frame").hash(body);
+    [&(body.len() as u32).to_le_bytes(), &checksum.0[..16], body].concat()
+}
+
 #[test]
 fn a_frame_that_a_player_hid_in_an_action_is_not_taken_for_a_tick() {
     for damaged in [1, 2] {
@@ -97,11 +102,7 @@ fn a_frame_that_a_player_hid_in_an_action_is_not_taken_for_a_tick() {
         // A tick 1 that nobody signed must not take the place of the true one.
         let mut whole = encode(&*Chain::new(1, |_| 0).at(1));
         whole[bare.len()] ^= 1;
-        let frames = [bare, whole].map(|body| {
-            let checksum = Domain::named("hollowmere/frame").hash(&body);
-            [&(body.len() as u32).to_le_bytes(), &checksum.0[..16], &body].concat()
-        });
-        chain.push(1, frames.concat().into());
+        chain.push(1, [frame_of(&bare), frame_of(&whole)].concat().into());
         chain.push(0, Bytes::new());
         let (chain, last) = (Arc::new(chain), damaged + 1);
         simulate(|context| async move {
@@ -124,9 +125,7 @@ fn a_newest_tick_with_a_good_checksum_and_a_false_certificate_is_not_believed() 
     let chain = Chain::new(3, |_| 1);
     let mut forged = TickRecord::clone(&chain.at(3));
     forged.certificate.header.tick = 1_000_000;
-    let body = encode(&forged);
-    let checksum = Domain::named("hollowmere/frame").hash(&body);
-    let frame = [&(body.len() as u32).to_le_bytes(), &checksum.0[..16], &body].concat();
+    let frame = frame_of(&encode(&forged));
     simulate(|context| async move {
         life(&context, &chain, async |chain, history| chain.append(&history, 1..=2).await).await;
         let (file, length) = context.open("history", &0u64.to_be_bytes()).await.unwrap();

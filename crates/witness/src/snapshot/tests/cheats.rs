@@ -52,7 +52,7 @@ fn a_third_who_answer_first_cannot_lure_a_download_for_ever() {
 fn a_third_cannot_lure_a_download_for_ever_while_some_answer_late() {
     let honest = |id| if id >= 42 { Conduct::Far(900) } else { far(id) };
     let lured = time_among_64(|id| if id < 21 { Conduct::Lures } else { honest(id) });
-    println!("late: honest {:?}, lured {lured:?}", time_among_64(honest));
+    println!("lured {lured:?}");
     assert!(lured.is_some());
 }
 
