@@ -86,6 +86,8 @@ so it costs a thin link little (1.13 times the bytes). Not built: asking the urg
 
 What is left: one lot in three falls on a cheat, which can then cost 30 s, so recovery has a tail: in two of 30 seeds it took over 75 s from the link's return. A cheat that floods us without ever finishing an answer is not seen to lie.
 With more than a third cheating, as is easy among a follower's few peers, the pace is not assured.
+With all 21 creeping cheats first in the shuffled order, 150 peak ticks come at 1.3 times the pace, under the 1.5 that the test asks of a likelier order.
+And beside a single honest peer at its limit of bytes, one dead peer lowers the pace from 1.03 to 0.83. That was not traced.
 
 ## A day's halt: the leak that was not one
 

@@ -239,12 +239,17 @@ fn honest_peers_are_asked_again_after_a_time_when_only_cheats_answered() {
 
 #[test]
 fn the_dead_do_not_help_those_who_drip() {
-    for chain in [Chain::new(150, |_| 3), Chain::new(150, |_| PEAK_ACTIONS)] {
-        for count in [1, 21] {
-            let kinds = [Peer::Drips, Peer::Dead, Peer::Honest].map(|kind| vec![kind; count]);
-            assert!(race(&chain, kinds.concat(), 1_000).0 > 1.5);
-        }
+    let pace = |chain, count, honest| {
+        let kinds = [Peer::Drips, Peer::Dead, honest].map(|kind| vec![kind; count]);
+        race(chain, kinds.concat(), 1_000).0
+    };
+    let (light, peak) = (Chain::new(150, |_| 3), Chain::new(150, |_| PEAK_ACTIONS));
+    for (count, honest) in [(1, Peer::Honest), (21, Peer::Honest), (21, Peer::Cold)] {
+        assert!(pace(&light, count, honest) > 1.5 && pace(&peak, count, honest) > 1.5);
     }
+    assert!(pace(&light, 1, Peer::Cold) > 1.5);
+    // One such peer grants only 1.05 times the peak's bytes.
+    assert!(pace(&peak, 1, Peer::Cold) > 0.9 * race(&peak, vec![Peer::Cold], 1_000).0);
 }
 
 #[test]
