@@ -1,8 +1,9 @@
 # Bugs that the simulator found
 
-A seed repeats its run exactly on one commit. On a later one it draws the same faults, but the
-timing shifts, so it may no longer hit the same spot. Each entry names a commit on which it fails or,
-failing that, the commit before its fix. The seeds stay in `crates/lab/tests/simulator.rs`.
+A seed repeats its run exactly on one commit. On a later one it may draw other faults, so those that found bugs are frozen as
+workload files in `crates/lab/tests/regressions/` (search there for `seed-210`). When they were frozen, at 7101467, each of the 48 had its seed's
+fingerprint. The timing still shifts from commit to commit, so a file may no longer hit the same spot. Each entry names a commit on which its
+seed fails or, failing that, the commit before its fix.
 Those that cheats found are in [cheats.md](cheats.md).
 
 None of these gave a wrong answer. Four would have stopped a witness or the whole world for good.

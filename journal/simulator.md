@@ -23,8 +23,8 @@ So three in four wait, at most 400 ms, and strike at the witness's *n*th next wr
 **Real signatures.** BLS is about 60% of a small seed's time. Remembering verdicts across witnesses would about halve the cost, but would put a
 way around verification into the crate that ships. Cores were easier to find.
 
-**A seed is a workload file.** `sim --seeds N` prints it, so it can be edited, or run as a trial. Only the pace of disks, the fuses, twins, and
-each life's own pace of checkpoints and pruning lie outside the file.
+**A seed is a workload file.** `sim --seeds N` prints it, so it can be edited, or run as a trial. The pace of disks, the fuses, twins, and
+each life's own pace of checkpoints and pruning are in its `[simulator]` table.
 
 **Seeds became harsher twice.** With one to six faults, the first version found a bug in about one seed of 700, and soon none. A *hail* of 8 to 24 short
 faults, in every third seed, found the worst one. And since most of a stormy seed lies inside somebody's allowance, where no tick counts as late, half

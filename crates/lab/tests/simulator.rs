@@ -1,12 +1,21 @@
 //! The witness, gateway, client, bots and checker together, in simulated time.
 
-use std::{collections::BTreeMap, process::Command};
+use std::{
+    collections::BTreeMap,
+    fs,
+    path::{Path, PathBuf},
+    process::Command,
+};
 
 use hollowmere_lab::{
     bots::record::{Kind, What},
     check::RecoveryReport,
     sim::{self, Judged, Played, Setup},
+    workload::Workload,
 };
+use rayon::prelude::*;
+
+const REGRESSIONS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/regressions");
 
 fn lab(arguments: &[&str]) -> String {
     let output = Command::new(env!("CARGO_BIN_EXE_hollowmere-lab")).args(arguments).output();
@@ -14,6 +23,11 @@ fn lab(arguments: &[&str]) -> String {
     let said = String::from_utf8(output.stdout).unwrap();
     assert!(output.status.success(), "{said}{}", String::from_utf8_lossy(&output.stderr));
     said
+}
+
+fn play_file(path: &Path) -> Played {
+    let workload = Workload::read(path).unwrap();
+    sim::play(&workload, workload.simulator).unwrap()
 }
 
 /// Plays it, and insists that it passes as a seed would have to.
@@ -29,26 +43,28 @@ fn story(witnesses: usize, rest: &str) -> (Played, Judged) {
 }
 
 #[test]
-fn a_seed_gives_the_same_run_in_another_process() {
-    for seed in [204, 210, 226] {
-        let (played, _) = sim::run_seed(seed).unwrap();
-        let fingerprint = format!("fingerprint {:.16}", played.fingerprint);
-        assert!(lab(&["sim", "--seeds", &seed.to_string()]).contains(&fingerprint));
+fn a_workload_gives_the_same_run_in_another_process() {
+    // The first two once differed from run to run.
+    for name in [
+        "catch-up-after-a-long-absence",
+        "full-disk-while-a-peer-reads-history",
+        "rollback-while-all-peers-restart",
+    ] {
+        let (path, dir) = (format!("{REGRESSIONS}/{name}.toml"), tempfile::tempdir().unwrap());
+        let fingerprint = format!("fingerprint {:.16}", play_file(path.as_ref()).fingerprint);
+        assert!(lab(&["sim", &path, "--out", dir.path().to_str().unwrap()]).contains(&fingerprint));
     }
 }
 
-/// Each of these once failed: `journal/simulator-bugs.md` tells how.
+/// Each of these once failed as a seed: `journal/simulator-bugs.md` tells how.
 #[test]
-fn seeds_that_found_bugs_pass() {
-    for seed in [
-        204, 210, 226, 783, 2_801, 11_185, 20_116, 20_256, 23_014, 23_328, 25_277, 30_186, 41_075,
-        47_927, 6_576, 43_996, 44_908, 47_928, 48_269, 48_830, 49_842, 49_995, 50_254, 51_624,
-        44_065, 40_235, 41_552, 103_284, 104_533, 232, 45_291, 100_114, 200_429, 204_648, 205_888,
-        209_091, 314_711, 404_031, 406_343, 417_124, 501_580, 700_541, 902_816, 923_217, 739_199,
-        760_122, 315_162, 749,
-    ] {
-        assert_eq!(sim::run_seed(seed).unwrap().1.failures, [""; 0], "seed {seed}");
-    }
+fn workloads_that_found_bugs_pass() {
+    let paths = Vec::from_iter(fs::read_dir(REGRESSIONS).unwrap().map(|it| it.unwrap().path()));
+    assert!(!paths.is_empty());
+    let judge = |path| (path, sim::judge(&play_file(path)).unwrap().failures);
+    let mut failed: Vec<_> = paths.par_iter().map(PathBuf::as_path).map(judge).collect();
+    failed.retain(|(_, failures)| !failures.is_empty());
+    assert!(failed.is_empty(), "{failed:#?}");
 }
 
 #[test]

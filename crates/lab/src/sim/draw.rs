@@ -4,7 +4,7 @@
 //! bound: all who cheat, forget or never come back are among one set of *suspects*, 21 of 64 at most,
 //! and fewer than a quorum ever miscalculate. The last phase lasts until every allowance is over.
 
-use std::{fmt::Write, time::Duration};
+use std::fmt::Write;
 
 use hollowmere_protocol::FoundingRecord;
 use rand::{
@@ -12,8 +12,6 @@ use rand::{
     rngs::Xoshiro256PlusPlus,
     seq::{IndexedRandom, SliceRandom},
 };
-
-use super::{process::Pace, stage::Setup};
 
 /// Every seed that this divides has the full committee.
 pub const FULL_COMMITTEE_EVERY: u64 = 50;
@@ -44,9 +42,6 @@ const FAULTS: [(&str, u32); 13] = [
     ("byzantine", 6),
 ];
 
-/// These found bugs before there were wide ambushes, and must go on telling the same stories.
-const DRAWN_AS_BEFORE: [u64; 4] = [25_277, 48_269, 200_429, 700_541];
-
 struct Draw {
     rng: Xoshiro256PlusPlus,
     witnesses: usize,
@@ -59,7 +54,7 @@ struct Draw {
     recovers_fully: bool,
 }
 
-pub fn draw(seed: u64) -> (String, Setup) {
+pub fn draw(seed: u64) -> String {
     let mut rng = Xoshiro256PlusPlus::from_seed(blake3::hash(&seed.to_le_bytes()).into());
     let witnesses = match rng.random_range(0..100) {
         _ if seed.is_multiple_of(FULL_COMMITTEE_EVERY) => 64,
@@ -80,8 +75,7 @@ pub fn draw(seed: u64) -> (String, Setup) {
 
     let (entities, state_mb) = (draw.pick(&[120, 400, 1_700]), draw.pick(&[0, 0, 1]));
     // Each peer is asked for one block at first, so only with many is a cheat sure of its turn.
-    let may_widen = seed % 16 == 13 && !DRAWN_AS_BEFORE.contains(&seed);
-    let is_wide_ambush = may_widen && draw.faults_max() > 1 && witnesses < 17;
+    let is_wide_ambush = seed % 16 == 13 && draw.faults_max() > 1 && witnesses < 17;
     let entities = if is_wide_ambush { 1_024 * witnesses } else { entities };
     draw.line(format!("name = \"seed-{seed}\"\nseed = {seed}\n\n[world]\nwitnesses = {witnesses}"));
     draw.line(format!("citizens = 60\nentities = {entities}\nstate_mb = {state_mb}"));
@@ -107,8 +101,8 @@ pub fn draw(seed: u64) -> (String, Setup) {
         draw.aftershock(seed);
     }
     draw.phases(stormy_s.into());
-    let setup = Setup { has_twins: seed % 2 == 1, ..draw.setup() };
-    (draw.text, setup)
+    draw.simulator(seed % 2 == 1);
+    draw.text
 }
 
 impl Draw {
@@ -294,17 +288,11 @@ impl Draw {
         self.line("slow_reader_percent = 0\nhostile = {}");
     }
 
-    fn setup(&mut self) -> Setup {
-        let [sync, work] =
-            [self.pick(&[1, 4, 10]), self.pick(&[0, 2, 10])].map(Duration::from_millis);
-        Setup {
-            pace: Pace { sync, work },
-            crashes_between_writes: true,
-            varies_housekeeping: true,
-            ends_in_blackout: true,
-            has_twins: false,
-            sharing_nothing: 0,
-        }
+    fn simulator(&mut self, has_twins: bool) {
+        let (sync_ms, work_ms) = (self.pick(&[1, 4, 10]), self.pick(&[0, 2, 10]));
+        self.line(format!("\n[simulator]\nsync_ms = {sync_ms}\nwork_ms = {work_ms}"));
+        self.line("crashes_between_writes = true\nvaries_housekeeping = true");
+        self.line(format!("has_twins = {has_twins}\nsharing_nothing = 0"));
     }
 }
 
@@ -317,7 +305,7 @@ mod tests {
     #[test]
     fn cheats_and_forgetters_together_stay_within_the_fault_bound() {
         for seed in 0..2_000 {
-            let Workload { world, faults, .. } = super::draw(seed).0.parse().unwrap();
+            let Workload { world, faults, .. } = super::draw(seed).parse().unwrap();
             let mut faulty = BTreeSet::new();
             for fault in faults {
                 if let Harm::Byzantine { .. }

@@ -182,7 +182,7 @@ impl Machine {
         self.drive = Arc::new(self.drive.remount());
         let span =
             tracing::info_span!("witness", id = self.witness, twin = self.is_twin.then_some(true));
-        let life = Life::new(self.drive.clone(), stage.setup.pace, self.rng.random(), span);
+        let life = Life::new(self.drive.clone(), stage.setup.into(), self.rng.random(), span);
         let context = context.child("witness").with_attribute("id", self.witness);
         let (sender, receiver) = std::sync::mpsc::channel();
         let root = context.with_attribute("life", self.lives).spawn(move |context| {

@@ -29,13 +29,14 @@ use hollowmere_history::Archive;
 pub use play::{Played, play};
 pub(crate) use process::{Life, Pace, Process};
 pub use seeds::{Judged, judge, run_seed};
-pub use stage::Setup;
 
+pub use crate::workload::Setup;
 use crate::{
     bots::record::{self, Writer},
     check, html,
     run::{self, Run},
     tap, trial,
+    workload::Workload,
 };
 
 /// Plays a workload file, or worlds and faults drawn from seeds, in simulated time.
@@ -77,8 +78,9 @@ pub fn run(args: &Args) -> Result<bool> {
     let (path, dir) = args.workload.as_ref().zip(args.out.as_ref()).context("name a workload")?;
     let text =
         fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
-    let workload = text.parse().with_context(|| format!("cannot use {}", path.display()))?;
-    let played = play(&workload, Setup::default())?;
+    let workload: Workload =
+        text.parse().with_context(|| format!("cannot use {}", path.display()))?;
+    let played = play(&workload, workload.simulator)?;
     let report = keep(&text, &played, dir)?;
     println!("{report}\nfingerprint {:.16}", played.fingerprint);
     played.panics.iter().for_each(|panic| println!("PANIC: {panic}"));

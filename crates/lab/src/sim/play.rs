@@ -21,7 +21,7 @@ use super::{
     machine::Machine,
     now_ms,
     process::{Life, Process},
-    stage::{Setup, Stage},
+    stage::Stage,
     switch::Twins,
     time,
 };
@@ -30,7 +30,7 @@ use crate::{
     schedule::{Conditions, FaultLog, Memento, Observed, Schedule, Step, mementos},
     tap::Signed,
     trial::world,
-    workload::{Cheat, Harm, Who, Workload},
+    workload::{Cheat, Harm, Setup, Who, Workload},
 };
 
 const FOUNDED_MS: u64 = 1_800_000_000_000;
@@ -64,7 +64,7 @@ pub struct Played {
 }
 
 pub fn play(workload: &Workload, setup: Setup) -> Result<Played> {
-    let first = Life::new(Arc::default(), setup.pace, 0, Span::none());
+    let first = Life::new(Arc::default(), setup.into(), 0, Span::none());
     let params = world::params(workload)?;
     let roots = hollowmere_state::found(&params, Some(first.clone()), &Threads::ONE, |_, _| ())?;
     let founding = Arc::new(world::founding(workload, roots, FOUNDED_MS)?);
@@ -258,7 +258,7 @@ async fn read_history(
     let mut histories = Vec::new();
     for drive in drives {
         let config = hollowmere_history::Config::new(founding.clone(), drive.archive());
-        let life = Life::new(Arc::new(drive), stage.setup.pace, 0, Span::none());
+        let life = Life::new(Arc::new(drive), stage.setup.into(), 0, Span::none());
         histories.extend(History::open(Process::new(context.child("reader"), life), config).await);
     }
     let (mut records, mut misses) = (Vec::new(), 0);

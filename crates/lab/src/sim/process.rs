@@ -26,6 +26,7 @@ use parking_lot::Mutex;
 use rand::{RngExt, SeedableRng, TryCryptoRng, TryRng, rngs::Xoshiro256PlusPlus};
 
 use super::drive::{Drive, File};
+use crate::workload::Setup;
 
 /// The longest that things take on a healthy machine. Each takes a random time up to that.
 #[derive(Clone, Copy, Debug)]
@@ -33,6 +34,12 @@ pub struct Pace {
     pub sync: Duration,
     /// Each piece of work that is handed to a thread for blocking work.
     pub work: Duration,
+}
+
+impl From<Setup> for Pace {
+    fn from(Setup { sync_ms, work_ms, .. }: Setup) -> Self {
+        Self { sync: Duration::from_millis(sync_ms), work: Duration::from_millis(work_ms) }
+    }
 }
 
 pub struct Life {

@@ -119,8 +119,8 @@ fn met_faulty_leaders(played: &Played, health: &Health, point: &TickPoint) -> bo
 }
 
 pub fn run_seed(seed: u64) -> Result<(Played, Judged)> {
-    let (text, setup) = draw(seed);
-    let played = play(&text.parse()?, setup)?;
+    let workload: Workload = draw(seed).parse()?;
+    let played = play(&workload, workload.simulator)?;
     let judged = judge(&played)?;
     Ok((played, judged))
 }
@@ -198,7 +198,7 @@ pub fn run(seeds: Range<u64>, args: &Args) -> Result<bool> {
         ..Summary::default()
     };
     let is_wanted = |&seed: &u64| {
-        draw(seed).0.parse().is_ok_and(|it: Workload| {
+        draw(seed).parse().is_ok_and(|it: Workload| {
             it.world.witnesses <= args.witnesses_max
                 && it.network.round_trip_ms >= args.round_trip_min
         })
@@ -244,8 +244,8 @@ fn thread_seconds() -> f64 {
 
 /// With all that there is to say about it.
 fn run_one(seed: u64, args: &Args) -> Result<bool> {
-    let (text, setup) = draw(seed);
-    println!("{text}\n# {setup:?}\n");
+    let text = draw(seed);
+    println!("{text}");
     let outcome = run_seed(seed);
     if let Ok((played, judged)) = &outcome {
         println!("{}\nfingerprint {:.16}", judged.report, played.fingerprint);

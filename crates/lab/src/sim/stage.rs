@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use rand::{Rng, RngExt};
 
 use super::{
-    process::{Life, Pace, Process},
+    process::{Life, Process},
     switch::Switch,
 };
 use crate::{
@@ -20,38 +20,8 @@ use crate::{
     faults::{Faults, Rig},
     tap::{Kind, Signed},
     trial::world,
-    workload::Harm,
+    workload::{Harm, Setup},
 };
-
-/// What a seed chooses beyond its workload.
-#[derive(Clone, Copy, Debug)]
-pub struct Setup {
-    pub pace: Pace,
-    /// Whether a crash waits a moment, to strike between two writes.
-    pub crashes_between_writes: bool,
-    /// Whether each life checkpoints, seals and prunes at a pace of its own, and often.
-    pub varies_housekeeping: bool,
-    /// Whether the run ends with a loss of power everywhere, and a restart.
-    pub ends_in_blackout: bool,
-    /// Whether a witness that is to equivocate does so as two honest copies on one key.
-    pub has_twins: bool,
-    /// How many bots check every certificate themselves.
-    pub sharing_nothing: u32,
-}
-
-impl Default for Setup {
-    /// For a workload file: as near to a trial as can be.
-    fn default() -> Self {
-        Self {
-            pace: Pace { sync: Duration::from_millis(2), work: Duration::from_millis(5) },
-            crashes_between_writes: false,
-            varies_housekeeping: false,
-            ends_in_blackout: true,
-            has_twins: false,
-            sharing_nothing: 100,
-        }
-    }
-}
 
 pub struct Stage {
     pub plan: Arc<Plan>,

@@ -19,6 +19,7 @@ pub struct Workload {
     /// Each with the keys it left out filled in from the one before.
     pub phases: Vec<Phase>,
     pub faults: Vec<Fault>,
+    pub simulator: Setup,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Deserialize)]
@@ -88,6 +89,41 @@ pub struct Hostile {
     pub spam: f64,
 }
 
+/// The `[simulator]` table: what real machines would decide for themselves in a trial.
+#[derive(Clone, Copy, Debug, PartialEq, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Setup {
+    /// The longest that a sync takes on a healthy machine.
+    pub sync_ms: u64,
+    /// The longest that a piece of work takes which is handed to a thread for blocking work.
+    pub work_ms: u64,
+    /// Whether a crash waits a moment, to strike between two writes.
+    pub crashes_between_writes: bool,
+    /// Whether each life checkpoints, seals and prunes at a pace of its own, and often.
+    pub varies_housekeeping: bool,
+    /// Whether the run ends with a loss of power everywhere, and a restart.
+    pub ends_in_blackout: bool,
+    /// Whether a witness that is to equivocate does so as two honest copies on one key.
+    pub has_twins: bool,
+    /// How many bots check every certificate themselves.
+    pub sharing_nothing: u32,
+}
+
+impl Default for Setup {
+    /// As near to a trial as can be.
+    fn default() -> Self {
+        Self {
+            sync_ms: 2,
+            work_ms: 5,
+            crashes_between_writes: false,
+            varies_housekeeping: false,
+            ends_in_blackout: true,
+            has_twins: false,
+            sharing_nothing: 100,
+        }
+    }
+}
+
 /// A file before its phases have inherited from each other.
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -100,6 +136,8 @@ struct File {
     phase: Vec<toml::Table>,
     #[serde(default)]
     fault: Vec<toml::Table>,
+    #[serde(default)]
+    simulator: Setup,
 }
 
 impl Workload {
@@ -137,7 +175,7 @@ impl FromStr for Workload {
     type Err = anyhow::Error;
 
     fn from_str(text: &str) -> Result<Self> {
-        let File { name, seed, world, network, phase, fault } = toml::from_str(text)?;
+        let File { name, seed, world, network, phase, fault, simulator } = toml::from_str(text)?;
         ensure!(world.witnesses > 0, "a world needs a witness");
         ensure!(world.citizens <= world.entities, "`entities` includes the `citizens`");
         let Network { round_trip_ms, jitter_ms, loss_percent, witness_mbit_s } = network;
@@ -155,7 +193,8 @@ impl FromStr for Workload {
         let faults = fault.into_iter().zip(1..).map(|(keys, number)| {
             Fault::parse(keys, world.witnesses).with_context(|| format!("in fault {number}"))
         });
-        Ok(Self { name, seed, world, network, phases, faults: faults.collect::<Result<_>>()? })
+        let faults = faults.collect::<Result<_>>()?;
+        Ok(Self { name, seed, world, network, phases, faults, simulator })
     }
 }
 
