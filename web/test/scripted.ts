@@ -36,6 +36,7 @@ export const FOUNDING = new Founding({
   rules_version: 1,
   quorum: 3,
   lane_quota: 1,
+  notice_ticks: 1,
   witnesses,
   leaders: [0, 1, 2, 3],
   world: { seed: "1", citizens: 1, citizen_slots: 1, entities: 1, state_mb: 0, areas_per_side: 1, joins_per_tick: 1 },

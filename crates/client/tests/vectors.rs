@@ -125,8 +125,12 @@ impl Story {
         };
         let roots = Roots { entities: Hash([1; 32]), scenes: Hash([2; 32]) };
         let Committee { founding, keys } = Committee::new(4, 1_800_000_000_000, world, roots);
-        // A default, which may be tuned.
-        let record = FoundingRecord { lane_quota: 512, ..FoundingRecord::clone(&founding) };
+        // Defaults, which may be tuned.
+        let record = FoundingRecord {
+            lane_quota: 512,
+            notice_ticks: 1000,
+            ..FoundingRecord::clone(&founding)
+        };
         let committee = Committee { founding: record.check().unwrap().into(), keys };
         let key = SecretKey::from_seed(&[7; 32]);
         let sign = |sequence, expiry, verb: &'static str| {
@@ -330,10 +334,15 @@ impl Story {
 
     fn unsound_records(&self) -> Vec<Value> {
         type Spoil = fn(&mut FoundingRecord);
-        let cases: [(&str, Spoil); 3] = [
+        let cases: [(&str, Spoil); 5] = [
             ("an unsafe quorum", |it| it.quorum = 2),
             ("a duplicate key", |it| it.witnesses[1] = it.witnesses[0].clone()),
             ("a rogue key", |it| it.witnesses[1].possession = it.witnesses[0].possession),
+            ("no notice", |it| it.notice_ticks = 0),
+            ("quotas that allow too large a tick", |it| {
+                let others = FoundingRecord::clone(&Committee::of(17).founding);
+                *it = FoundingRecord { lane_quota: FoundingRecord::LANE_QUOTA_MAX, ..others };
+            }),
         ];
         let case = |(name, spoil): (&str, Spoil)| {
             let mut record = FoundingRecord::clone(&self.committee.founding);

@@ -23,6 +23,8 @@ pub struct FoundingRecord {
     pub quorum: u16,
     /// The most actions that one witness's lane may put into one tick.
     pub lane_quota: u32,
+    /// The fewest ticks that lie between an amendment's adoption and its first tick.
+    pub notice_ticks: u32,
     pub witnesses: Vec<Card>,
     /// Every witness once, in the order in which they lead.
     pub leaders: Vec<WitnessId>,
@@ -65,8 +67,16 @@ pub struct Roots {
 impl FoundingRecord {
     pub const WITNESSES_MAX: usize = 256;
     pub const LANE_QUOTA_MAX: u32 = 65_536;
+    /// All lanes' quotas together. A larger tick might not fit a record of history.
+    pub const TICK_ACTIONS_MAX: u32 = 1 << 20;
+    pub const TICK_MS_USUAL: u32 = 600;
+    /// Three days, so that operators who are away for a weekend can still upgrade or object.
+    pub const NOTICE_TICKS_USUAL: u32 = 3 * 86_400_000 / Self::TICK_MS_USUAL;
+    /// For a world whose keys one person holds.
+    pub const NOTICE_TICKS_SHORT: u32 = 10;
 
-    /// A record with the usual tick length, quorum and quota, and leaders shuffled by the world's seed.
+    /// A record with the usual tick length, quorum, quota and notice, and leaders shuffled by the
+    /// world's seed.
     pub fn new(
         name: &str,
         founded_at_ms: u64,
@@ -77,14 +87,15 @@ impl FoundingRecord {
         let count = witnesses.len().max(1);
         let leaders = Self::leaders(world.seed, witnesses.len());
         // Room for uneven lanes, yet a third of them full of junk must not make a tick late.
-        let lane_quota = (world.citizen_slots / count as u32).clamp(512, Self::LANE_QUOTA_MAX);
+        let lane_quota = (world.citizen_slots / count as u32).max(512).min(lane_quota_max(count));
         Self {
             name: name.to_owned(),
             founded_at_ms,
-            tick_ms: 600,
+            tick_ms: Self::TICK_MS_USUAL,
             rules_version: 1,
             quorum: safe_quorum(count) as u16,
             lane_quota,
+            notice_ticks: Self::NOTICE_TICKS_USUAL,
             witnesses,
             leaders,
             world,
@@ -119,7 +130,8 @@ impl FoundingRecord {
         }
         for (field, value, most) in [
             ("tick_ms", self.tick_ms, 60_000),
-            ("lane_quota", self.lane_quota, Self::LANE_QUOTA_MAX),
+            ("lane_quota", self.lane_quota, lane_quota_max(count)),
+            ("notice_ticks", self.notice_ticks, u32::MAX),
             ("areas_per_side", self.world.areas_per_side, 256),
         ] {
             if !(1..=most).contains(&value) {
@@ -149,6 +161,10 @@ impl FoundingRecord {
 
 fn safe_quorum(witness_count: usize) -> usize {
     witness_count - (witness_count - 1) / 3
+}
+
+fn lane_quota_max(witness_count: usize) -> u32 {
+    FoundingRecord::LANE_QUOTA_MAX.min(FoundingRecord::TICK_ACTIONS_MAX / witness_count as u32)
 }
 
 /// A founding record whose keys and quorum were checked.

@@ -57,6 +57,14 @@ fn untagged<T: BorshDeserialize>(bytes: &[u8]) -> Option<T> {
 }
 
 impl Amendment {
+    /// A vote to keep the rules in force. A quorum of these calls an adopted amendment off.
+    pub const NONE: Self = Self { version: 0, first_tick: 0 };
+
+    /// Whether adoption in `tick` leaves the world's notice before the first tick.
+    pub fn leaves_notice(&self, tick: Tick, founding: &Founding) -> bool {
+        self.first_tick > tick.saturating_add(founding.notice_ticks.into())
+    }
+
     pub fn verb(&self) -> Vec<u8> {
         tagged(self)
     }
@@ -94,10 +102,18 @@ impl Schedule {
         if tick >= self.amendment.first_tick { self.amendment.version } else { self.version_before }
     }
 
-    /// Never backwards, in time or in version. One that is not in force yet can be moved by
-    /// another, or called off by one that names the present version.
-    pub fn allows(&self, amendment: Amendment, tick: Tick) -> bool {
-        amendment.first_tick > tick && amendment.version >= self.version_at(tick)
+    /// What the schedule becomes if a quorum's votes name `choice` at the end of `tick`.
+    ///
+    /// The notice runs from this tick, however old the votes are, because cheats can hold back the
+    /// deciding ones. Calling off needs no notice, since every build has the rules in force.
+    fn amended(&self, choice: Amendment, tick: Tick, founding: &Founding) -> Option<Self> {
+        let version_before = self.version_at(tick);
+        if choice == Amendment::NONE && self.amendment.first_tick > tick {
+            let amendment = Amendment { version: version_before, first_tick: tick };
+            return Some(Self { version_before, amendment });
+        }
+        let is_adopted = choice.version > version_before && choice.leaves_notice(tick, founding);
+        is_adopted.then_some(Self { version_before, amendment: choice })
     }
 }
 
@@ -118,11 +134,10 @@ pub(crate) fn count_votes(
     let outcomes = outcomes.collect();
     let schedule = Schedule::from_record(ledger.record(SCHEDULE_ID), founding);
     if changed
-        && let Some(amendment) = choice_of_quorum(ledger, founding)
-        && schedule.allows(amendment, tick)
+        && let Some(choice) = choice_of_quorum(ledger, founding)
+        && let Some(schedule) = schedule.amended(choice, tick, founding)
     {
-        let version_before = schedule.version_at(tick);
-        ledger.set_record(SCHEDULE_ID, tagged(&Schedule { version_before, amendment }));
+        ledger.set_record(SCHEDULE_ID, tagged(&schedule));
     }
     outcomes
 }
@@ -148,11 +163,16 @@ mod tests {
         header: Header,
     }
 
+    const NOTICE_TICKS: Tick = 3;
+
     impl Story {
         fn of(witness_count: usize) -> Self {
             let params = world_params(&Params::derive(1, 1, 200, 0));
             let world = World::first(&params, &Threads::ONE);
-            let committee = Committee::new(witness_count, 0, params, world.roots());
+            let mut committee = Committee::new(witness_count, 0, params, world.roots());
+            let mut record = FoundingRecord::clone(&committee.founding);
+            record.notice_ticks = NOTICE_TICKS as u32;
+            committee.founding = record.check().unwrap().into();
             Self { header: committee.founding.first_header(), committee, world }
         }
 
@@ -179,6 +199,12 @@ mod tests {
             Ok(executed)
         }
 
+        fn idle_until(&mut self, tick: Tick) {
+            while self.header.tick < tick {
+                self.tick(vec![]).unwrap();
+            }
+        }
+
         fn receipts_for(&mut self, actions: Vec<Action>) -> usize {
             self.tick(actions).unwrap().receipts.iter().count()
         }
@@ -202,13 +228,14 @@ mod tests {
     #[test]
     fn forty_three_equal_votes_change_the_rules_at_the_tick_they_name_and_42_do_not() {
         let mut story = Story::of(64);
-        assert_eq!(story.receipts_for(story.votes(42, 0, 2, 5)), 42);
-        story.tick(vec![story.vote(42, 0, 2, 6)]).unwrap();
+        assert_eq!(story.receipts_for(story.votes(42, 0, 2, 7)), 42);
+        story.tick(vec![story.vote(42, 0, 2, 8)]).unwrap();
         assert_eq!(story.version_at(100), 1);
-        let adopting = story.tick(vec![story.vote(42, 1, 2, 5)]).unwrap();
+        let adopting = story.tick(vec![story.vote(42, 1, 2, 7)]).unwrap();
         assert_eq!(adopting.deltas.iter().count(), 0, "votes are not part of any scene");
+        story.idle_until(5);
         assert!(!story.knows_the_woven_cloak());
-        assert_eq!(story.header.tick, 4);
+        assert_eq!(story.header.tick, 6);
         assert!(story.knows_the_woven_cloak());
     }
 
@@ -241,22 +268,65 @@ mod tests {
         story.tick(story.votes(3, 0, 2, 1)).unwrap();
         assert_eq!(story.version_at(100), 1, "its tick had come already");
         story.tick(story.votes(3, 1, 2, 9)).unwrap();
-        story.tick(story.votes(3, 2, 1, 9)).unwrap();
+        story.tick(story.votes(3, 2, 0, 0)).unwrap();
         assert_eq!(story.version_at(100), 1, "called off");
-        story.tick(story.votes(3, 3, 2, 5)).unwrap();
-        story.tick(story.votes(3, 4, 1, 9)).unwrap();
-        assert_eq!(story.version_at(100), 2, "in force since tick 5");
+        story.tick(story.votes(3, 3, 2, 8)).unwrap();
+        story.idle_until(7);
+        story.tick(story.votes(3, 4, 0, 0)).unwrap();
+        story.tick(story.votes(3, 5, 1, 40)).unwrap();
+        assert_eq!(story.version_at(100), 2, "in force since tick 8");
+    }
+
+    /// 22 honest votes stand for a long time and look harmless. The 21 cheats add theirs in `tick`.
+    fn ambush(tick: Tick) -> Story {
+        let mut story = Story::of(64);
+        story.tick(story.votes(22, 0, VERSION_NEWEST + 1, 40)).unwrap();
+        story.idle_until(tick - 1);
+        let cheats = (43..64).map(|cheat| story.vote(cheat, 0, VERSION_NEWEST + 1, 40));
+        assert_eq!(story.receipts_for(cheats.collect()), 21);
+        story
+    }
+
+    #[test]
+    fn the_deciding_vote_must_leave_the_notice_however_old_the_others_are() {
+        for tick in 40 - NOTICE_TICKS..40 {
+            ambush(tick).idle_until(41);
+        }
+        assert_eq!(ambush(39 - NOTICE_TICKS).version_at(40), VERSION_NEWEST + 1);
+    }
+
+    #[test]
+    fn a_quorum_calls_an_amendment_off_in_any_tick_of_its_notice() {
+        let Amendment { version, first_tick } = Amendment::NONE;
+        for tick in 40 - NOTICE_TICKS..40 {
+            for (against, version_after) in [(42, VERSION_NEWEST + 1), (43, 1)] {
+                let mut story = ambush(39 - NOTICE_TICKS);
+                story.idle_until(tick - 1);
+                story.tick(story.votes(against, 1, version, first_tick)).unwrap();
+                assert_eq!(story.version_at(40), version_after);
+            }
+        }
+    }
+
+    #[test]
+    fn an_adopted_amendment_cannot_be_brought_forward_or_exchanged_without_notice() {
+        let mut story = Story::of(4);
+        story.tick(story.votes(3, 0, 2, 9)).unwrap();
+        story.tick(story.votes(3, 1, 2, 2 + NOTICE_TICKS)).unwrap();
+        story.idle_until(8 - NOTICE_TICKS);
+        story.tick(story.votes(3, 2, 3, 9)).unwrap();
+        assert_eq!([8, 9].map(|tick| story.version_at(tick)), [1, 2]);
     }
 
     #[test]
     fn a_build_that_lacks_the_version_stops_at_its_first_tick() {
         let mut story = Story::of(4);
         let version = VERSION_NEWEST + 1;
-        story.tick(story.votes(3, 0, version, 3)).unwrap();
-        story.tick(vec![]).unwrap();
+        story.tick(story.votes(3, 0, version, 5)).unwrap();
+        story.idle_until(4);
         assert_eq!(
             story.tick(vec![]).unwrap_err(),
-            ExecuteError::UnknownRules { tick: 3, version }
+            ExecuteError::UnknownRules { tick: 5, version }
         );
     }
 }

@@ -4,7 +4,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use hollowmere_client::now_ms;
 use hollowmere_protocol::{Hash, Tick};
-use hollowmere_state::amendment::{SCHEDULE_ID, Schedule, Vote, voter_id};
+use hollowmere_state::amendment::{Amendment, SCHEDULE_ID, Schedule, Vote, voter_id};
 use hollowmere_witness::{PeerStatus, Phase, Stages, Status};
 use serde::{Deserialize, Serialize};
 
@@ -36,8 +36,10 @@ pub struct WitnessRow {
     pub signing: bool,
     /// How many ticks before our newest its newest signature or preview is. `None` if we saw none.
     pub behind: Option<Tick>,
-    /// The version and first tick that it votes for, while that tick is still to come.
+    /// The version and first tick that it votes for, while those could still be adopted.
     pub vote: Option<(u32, Tick)>,
+    /// Whether it votes to keep the rules in force.
+    pub against: bool,
 }
 
 /// A witness this few ticks behind is merely slower than the quorum.
@@ -48,11 +50,10 @@ impl Admin {
         let (founding, status, recent) =
             (self.handle.founding(), self.handle.status(), self.handle.recent());
         let record = |id| recent.newest()?.world.record(id);
+        // The status may be a tick older than these records.
+        let tick = recent.newest().map_or(0, |newest| newest.certified.tick());
         let schedule = Schedule::from_record(record(SCHEDULE_ID), founding);
-        let if_to_come = |amendment: hollowmere_state::amendment::Amendment| {
-            (amendment.first_tick > status.saved)
-                .then_some((amendment.version, amendment.first_tick))
-        };
+        let pair = |amendment: Amendment| (amendment.version, amendment.first_tick);
         let witnesses = founding.witness_ids().zip(&founding.witnesses).map(|(id, card)| {
             let peer = match status.witness == Some(id) {
                 true => PeerStatus {
@@ -66,13 +67,14 @@ impl Admin {
             let signed = certified.map_or(0, |tick| tick.certified.tick()).max(peer.attested);
             let behind = |tick: Tick| (tick > 0).then(|| status.saved.saturating_sub(tick));
             let is_reachable = peer.connected || status.witness.is_none();
+            let choice = Vote::from_record(record(voter_id(id))).map(|vote| vote.amendment);
             WitnessRow {
                 name: card.name.clone(),
                 connected: peer.connected,
                 signing: is_reachable && behind(signed).is_some_and(|ticks| ticks <= SLACK_TICKS),
                 behind: behind(signed.max(peer.previewed)),
-                vote: Vote::from_record(record(voter_id(id)))
-                    .and_then(|vote| if_to_come(vote.amendment)),
+                vote: choice.filter(|it| it.leaves_notice(tick + 1, founding)).map(pair),
+                against: choice == Some(Amendment::NONE),
             }
         });
         Report {
@@ -82,8 +84,8 @@ impl Admin {
             quorum: founding.quorum(),
             due: now_ms().saturating_sub(founding.founded_at_ms) / u64::from(founding.tick_ms),
             players: self.gateway.counters.players.load(Relaxed),
-            rules_version: schedule.version_at(status.saved),
-            coming: if_to_come(schedule.amendment),
+            rules_version: schedule.version_at(tick),
+            coming: (schedule.amendment.first_tick > tick).then(|| pair(schedule.amendment)),
             witnesses: witnesses.collect(),
             stages: self.stages.lock().expect("no holder panics").iter().copied().collect(),
             status,

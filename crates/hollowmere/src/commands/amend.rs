@@ -16,11 +16,16 @@ use crate::{
 #[derive(clap::Args)]
 pub struct Args {
     /// The version of the rules to vote for.
-    #[arg(long)]
-    rules_version: u32,
-    /// Its first tick. Only votes that name the same version and the same tick add up.
-    #[arg(long)]
-    first_tick: Tick,
+    #[arg(long, required_unless_present = "against", requires = "first_tick")]
+    rules_version: Option<u32>,
+    /// Its first tick. Only votes that name the same version and the same tick add up, and the
+    /// last of them must leave the notice that the founding record sets.
+    #[arg(long, requires = "rules_version")]
+    first_tick: Option<Tick>,
+    /// Vote to keep the rules in force. This takes back your last vote, and a quorum of such votes
+    /// calls off an amendment that is adopted and not yet in force.
+    #[arg(long, conflicts_with_all = ["rules_version", "first_tick", "force"])]
+    against: bool,
     /// Vote although this build lacks the version. If a quorum does, the world halts at that tick
     /// until a quorum has a build with it.
     #[arg(long)]
@@ -30,9 +35,14 @@ pub struct Args {
 }
 
 pub async fn run(args: Args) -> anyhow::Result<()> {
-    let Args { rules_version: version, first_tick, force, config } = args;
+    let Args { rules_version, first_tick, against, force, config } = args;
+    let choice = match (rules_version, first_tick) {
+        (Some(version), Some(first_tick)) => Amendment { version, first_tick },
+        _ => Amendment::NONE,
+    };
+    let Amendment { version, first_tick } = choice;
     ensure!(
-        force || (1..=VERSION_NEWEST).contains(&version),
+        against || force || (1..=VERSION_NEWEST).contains(&version),
         "this build has versions 1 to {VERSION_NEWEST} of the rules; install the one you vote for first"
     );
     let config = config.load()?;
@@ -54,14 +64,27 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
             break (seen.tick(), Vote::from_record(Some(record)));
         }
     };
-    ensure!(first_tick > now, "tick {first_tick} has passed; the world is at {now}");
-    player.skip_to_sequence(last.map_or(0, |last| last.sequence.saturating_add(1)));
-    let (_, fate) = player.perform(Amendment { version, first_tick }.verb()).await?;
-    let Fate::Applied { tick, .. } = fate else { bail!("the vote was not counted; cast it again") };
-    println!(
-        "Counted in tick {tick}: version {version} from tick {first_tick}. It takes {} such votes \
-         before then; `hollowmere status` shows them.",
-        founding.quorum()
+    let notice_ticks = founding.notice_ticks;
+    ensure!(
+        against || choice.leaves_notice(now + 1, &founding),
+        "tick {first_tick} is too soon: the world is at tick {now}, and an amendment needs \
+         {notice_ticks} ticks of notice after the deciding vote"
     );
+    player.skip_to_sequence(last.map_or(0, |last| last.sequence.saturating_add(1)));
+    let (_, fate) = player.perform(choice.verb()).await?;
+    let Fate::Applied { tick, .. } = fate else { bail!("the vote was not counted; cast it again") };
+    let quorum = founding.quorum();
+    if against {
+        println!(
+            "Counted in tick {tick}: keep the rules in force. It takes {quorum} such votes to call \
+             off an adopted amendment; `hollowmere status` shows them."
+        );
+    } else {
+        let last_tick = first_tick - Tick::from(notice_ticks) - 1;
+        println!(
+            "Counted in tick {tick}: version {version} from tick {first_tick}. It takes {quorum} \
+             such votes by tick {last_tick}; `hollowmere status` shows them."
+        );
+    }
     Ok(())
 }

@@ -61,6 +61,10 @@ pub struct Assemble {
     citizen_slots: u32,
     #[arg(long, default_value_t = 500)]
     joins_per_tick: u32,
+    /// The least time between an amendment's adoption and its first tick, in which operators can
+    /// upgrade or call it off. The default is three days.
+    #[arg(long = "notice", value_parser = parse_notice, value_name = "TIME")]
+    notice_ticks: Option<u32>,
     /// Citizens who are there from the start, for trials only: anyone can derive their keys.
     #[arg(long, default_value_t = 0)]
     bot_citizens: u32,
@@ -72,6 +76,12 @@ fn parse_start(text: &str) -> Result<SystemTime, &'static str> {
     let after_wait = || SystemTime::now().checked_add(humantime::parse_duration(text).ok()?);
     let time = humantime::parse_rfc3339(text).ok().or_else(after_wait);
     time.ok_or("write a time in UTC such as 2027-03-01T12:00:00Z, or a wait such as 2days")
+}
+
+fn parse_notice(text: &str) -> Result<u32, &'static str> {
+    let time = humantime::parse_duration(text).or(Err("write a time such as 3days"))?;
+    let ticks = time.as_millis().div_ceil(FoundingRecord::TICK_MS_USUAL.into());
+    ticks.try_into().or(Err("that is longer than a world lasts"))
 }
 
 pub fn run(step: Step) -> anyhow::Result<()> {
@@ -95,6 +105,7 @@ fn assemble(args: Assemble) -> anyhow::Result<()> {
     let founded_at_ms = args.starts.duration_since(SystemTime::UNIX_EPOCH)?.as_millis() as u64;
     let world = state::world_params(&params);
     let mut draft = FoundingRecord::new(&args.name, founded_at_ms, cards, world, Roots::default());
+    draft.notice_ticks = args.notice_ticks.unwrap_or(draft.notice_ticks);
     // A bad card should not cost the minutes that a large first state takes.
     Draft { draft: draft.clone() }.check()?;
     draft.first_state = first_state(&world, None, std::thread::available_parallelism()?.get())?;
@@ -179,6 +190,12 @@ fn describe(record: &FoundingRecord) {
     );
     println!(
         "ticks       {tick_ms} ms, up to {lane_quota} actions from each lane, rules version {rules_version}"
+    );
+    let notice = Duration::from_millis(u64::from(record.notice_ticks) * u64::from(*tick_ms));
+    println!(
+        "amendments  take effect {} ({} ticks) after their adoption at the earliest",
+        humantime::format_duration(notice),
+        record.notice_ticks
     );
     println!(
         "map         {0} x {0} areas, {1} entities, {2} MB, seed {3}",

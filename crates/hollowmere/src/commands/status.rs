@@ -65,6 +65,8 @@ fn render(report: &Report) -> Result<String, std::fmt::Error> {
     write!(out, "rules    version {}", report.rules_version)?;
     if let Some((version, tick)) = report.coming {
         write!(out, "; version {version} is adopted, from tick {tick}")?;
+        let against = witnesses.iter().filter(|row| row.against).count();
+        write!(out, " ({against} of {quorum} votes to call it off)")?;
     }
     let mut votes: Vec<_> = witnesses.iter().filter_map(|row| row.vote).collect();
     votes.sort_unstable();

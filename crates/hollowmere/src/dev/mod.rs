@@ -118,6 +118,7 @@ fn found(folder: &Path, witness_count: u16, bot_count: u32) -> anyhow::Result<Fo
         cards.push(key.card(&name));
     }
     let record = FoundingRecord::new("dev", now_ms(), cards, world, roots);
+    let record = FoundingRecord { notice_ticks: FoundingRecord::NOTICE_TICKS_SHORT, ..record };
     Ok(FoundingRecord::clone(&*record.check()?))
 }
 

@@ -16,12 +16,14 @@ use hollowmere_rules::{VERSION_NEWEST, Verb};
 use rustix::process::Signal;
 
 const PLAYERS: u32 = 50;
+const NOTICE_TICKS: u64 = 5;
 
 /// The ceremony up to the draft.
 async fn draft(home: &Path) -> [Person; 4] {
     let mut operators = ["ada", "bram", "cleo", "dag"].map(|name| Person::new(home, name));
     everyone(&operators, step("card")).await;
     operators[2].set("STARTS", "1s");
+    operators[2].set("NOTICE", "3s");
     operators[2].run(step("assemble")).await;
     operators
 }
@@ -69,7 +71,8 @@ async fn four_operators_found_a_world_run_it_restart_in_turn_amend_it_and_a_fift
         operators[turn].run(step("wait")).await;
     }
 
-    let first_tick = operators[0].newest_tick().await + 35;
+    an_amendment_needs_notice_and_can_be_called_off(&operators).await;
+    let first_tick = operators[0].newest_tick().await + NOTICE_TICKS + 35;
     operators.iter_mut().for_each(|operator| operator.set("FIRST_TICK", first_tick));
     everyone(&operators[..2], step("amend")).await;
     until("two votes", async || {
@@ -141,8 +144,21 @@ async fn a_citizen_lends_revokes_and_replaces_keys(founding: &Arc<Founding>, url
     }
 }
 
+async fn an_amendment_needs_notice_and_can_be_called_off(operators: &[Person]) {
+    let vote = |first_tick| format!("hollowmere amend --rules-version 2 --first-tick {first_tick}");
+    let status = async || operators[3].run("hollowmere status").await;
+    let now = operators[0].newest_tick().await;
+    operators[0].is_refused(&vote(now + NOTICE_TICKS), "needs 5 ticks of notice").await;
+    everyone(&operators[..3], &vote(now + 10_000)).await;
+    everyone(&operators[..2], step("against")).await;
+    until("two against", async || status().await.find("(2 of 3 votes to call it off)")).await;
+    operators[3].run(step("against")).await;
+    until("the call-off", async || (!status().await.contains("is adopted")).then_some(())).await;
+}
+
 async fn witnesses_that_lack_a_version_stop_at_its_tick_and_say_why(operators: &[Person]) {
-    let (version, first_tick) = (VERSION_NEWEST + 1, operators[0].newest_tick().await + 25);
+    let (version, first_tick) =
+        (VERSION_NEWEST + 1, operators[0].newest_tick().await + NOTICE_TICKS + 25);
     let vote = format!("hollowmere amend --rules-version {version} --first-tick {first_tick}");
     operators[0].is_refused(&vote, "install the one you vote for first").await;
     everyone(&operators[1..], &format!("{vote} --force")).await;

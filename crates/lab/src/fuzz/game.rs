@@ -97,7 +97,10 @@ pub fn ticks(mut script: Script) {
 
 fn vote(script: &mut Script, tick: u64) -> Deed {
     let witness = script.below(4);
-    let amendment = Amendment { version: script.below(4) as u32, first_tick: script.number() };
+    let amendment = match script.below(4) as u32 {
+        0 => Amendment::NONE,
+        version => Amendment { version, first_tick: script.number() },
+    };
     Deed {
         citizen: amendment::voter_id(witness as u16),
         key: HONEST.founding.witnesses[witness].ed25519.0,
