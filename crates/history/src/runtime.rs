@@ -3,8 +3,9 @@
 use bytes::Bytes;
 use commonware_runtime::{Clock, Error, ReadOptions, Spawner, Storage, WriteOptions};
 use futures::future::{BoxFuture, FutureExt};
+use hollowmere_network::time::{self, Instant};
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 use tokio::sync::oneshot;
 
 /// Tasks and time. Tasks end with the one that owns the context.
@@ -12,14 +13,14 @@ use tokio::sync::oneshot;
 pub(crate) struct Runtime(Arc<dyn Tasks>);
 
 trait Tasks: Send + Sync {
-    fn now(&self) -> SystemTime;
+    fn now(&self) -> Instant;
     fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()>;
     fn spawn(&self, label: &'static str, blocks: bool, task: BoxFuture<'static, ()>);
 }
 
 impl<C: Spawner + Clock> Tasks for C {
-    fn now(&self) -> SystemTime {
-        self.current()
+    fn now(&self) -> Instant {
+        time::instant(self)
     }
 
     fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()> {
@@ -32,11 +33,13 @@ impl<C: Spawner + Clock> Tasks for C {
 }
 
 /// For tools, which have no storage folder to start a Commonware runtime on.
-struct Tokio;
+struct Tokio {
+    started_at: std::time::Instant,
+}
 
 impl Tasks for Tokio {
-    fn now(&self) -> SystemTime {
-        SystemTime::now()
+    fn now(&self) -> Instant {
+        Instant::default() + self.started_at.elapsed()
     }
 
     fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()> {
@@ -54,15 +57,15 @@ impl Runtime {
     }
 
     pub fn tokio() -> Self {
-        Self(Arc::new(Tokio))
+        Self(Arc::new(Tokio { started_at: std::time::Instant::now() }))
     }
 
-    pub fn now(&self) -> SystemTime {
+    pub fn now(&self) -> Instant {
         self.0.now()
     }
 
-    pub fn since(&self, start: SystemTime) -> Duration {
-        self.now().duration_since(start).unwrap_or_default()
+    pub fn since(&self, start: Instant) -> Duration {
+        self.now() - start
     }
 
     pub fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()> {

@@ -8,15 +8,13 @@ use std::{
     fmt, fs,
     path::Path,
     sync::Arc,
-    time::UNIX_EPOCH,
 };
 
 use anyhow::Result;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use commonware_consensus::Viewable;
-use commonware_runtime::Clock;
-use hollowmere_network::{Channel, Outbox, To};
+use hollowmere_network::{Channel, Outbox, To, time::WallClock};
 use hollowmere_ordering::engine::{Vote, decode_vote};
 use hollowmere_protocol::{Hash, WitnessId};
 use hollowmere_witness::message::Message;
@@ -64,7 +62,7 @@ pub struct Tap<C> {
 
 type Statement = (Kind, u64, Hash);
 
-impl<C: Clock> Tap<C> {
+impl<C: WallClock + Send + Sync + 'static> Tap<C> {
     const RECENT_MAX: usize = 256;
 
     /// `clock` must tell the true time.
@@ -78,15 +76,14 @@ impl<C: Clock> Tap<C> {
     }
 }
 
-impl<C: Clock> Outbox for Tap<C> {
+impl<C: WallClock + Send + Sync + 'static> Outbox for Tap<C> {
     fn send(&self, to: To, channel: Channel, message: Bytes) {
         for statement @ (kind, number, digest) in statements(channel, &message) {
             let mut recent = self.recent.lock();
             if !recent.contains(&statement) {
                 recent.truncate(Self::RECENT_MAX);
                 recent.push_front(statement);
-                let now = self.clock.current().duration_since(UNIX_EPOCH).unwrap_or_default();
-                let (at_ms, witness) = (now.as_millis() as u64, self.witness.into());
+                let (at_ms, witness) = (self.clock.wall().0, self.witness.into());
                 (self.report)(Signed { at_ms, witness, kind, number, digest });
             }
         }

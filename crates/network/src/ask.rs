@@ -77,16 +77,16 @@ impl Peers {
 #[derive(Default)]
 struct Account {
     in_flight: usize,
-    owed: Duration,
-    as_of: Option<SystemTime>,
+    paid_at: Option<SystemTime>,
 }
 
 impl Account {
     /// Returns how long it will be until all is paid for.
     fn charge(&mut self, cost: Duration, now: SystemTime) -> Duration {
-        let passed = self.as_of.replace(now).and_then(|then| now.duration_since(then).ok());
-        self.owed = self.owed.saturating_sub(passed.unwrap_or_default()) + cost;
-        self.owed
+        let owed =
+            self.paid_at.and_then(|at| at.duration_since(now).ok()).unwrap_or_default() + cost;
+        self.paid_at = Some(now + owed);
+        owed
     }
 }
 

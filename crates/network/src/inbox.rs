@@ -1,6 +1,6 @@
 //! Messages that have arrived. Peers take turns and each has its own bound, so a flood costs only the flooder.
 
-use crate::{Channel, Deliver, MESSAGE_BYTES_MAX};
+use crate::{Channel, Deliver, MESSAGE_BYTES_MAX, time::Instant};
 use bytes::Bytes;
 use hollowmere_protocol::WitnessId;
 use std::{
@@ -14,7 +14,7 @@ const MESSAGES_PER_PEER_MAX: usize = 256;
 #[derive(Clone)]
 pub struct Inbox {
     channels: Arc<[(Mutex<Queue>, Notify); Channel::ALL.len()]>,
-    shunned_until_ms: Arc<Mutex<BTreeMap<WitnessId, u64>>>,
+    shunned_until: Arc<Mutex<BTreeMap<WitnessId, Instant>>>,
 }
 
 impl Inbox {
@@ -24,7 +24,7 @@ impl Inbox {
             let peers = vec![Waiting::default(); witness_count];
             (Mutex::new(Queue { peers, turns: VecDeque::new(), bytes_max }), Notify::new())
         });
-        Self { channels: Arc::new(channels), shunned_until_ms: Arc::default() }
+        Self { channels: Arc::new(channels), shunned_until: Arc::default() }
     }
 
     /// Loses nothing if dropped while it waits. A channel has one reader at a time.
@@ -46,8 +46,8 @@ impl Inbox {
     }
 
     /// The peer was caught cheating. Its requests go unanswered until it is forgiven.
-    pub fn shun(&self, peer: WitnessId, until_ms: u64) {
-        self.shunned().insert(peer, until_ms);
+    pub fn shun(&self, peer: WitnessId, until: Instant) {
+        self.shunned().insert(peer, until);
     }
 
     pub fn shuns(&self, peer: WitnessId) -> bool {
@@ -55,12 +55,12 @@ impl Inbox {
     }
 
     /// The inbox has no clock, so whoever shuns also says whose time is over.
-    pub fn forgive(&self, is_over: impl Fn(u64) -> bool) {
-        self.shunned().retain(|_, until_ms| !is_over(*until_ms));
+    pub fn forgive(&self, is_over: impl Fn(Instant) -> bool) {
+        self.shunned().retain(|_, until| !is_over(*until));
     }
 
-    fn shunned(&self) -> MutexGuard<'_, BTreeMap<WitnessId, u64>> {
-        self.shunned_until_ms.lock().expect("no holder panics")
+    fn shunned(&self) -> MutexGuard<'_, BTreeMap<WitnessId, Instant>> {
+        self.shunned_until.lock().expect("no holder panics")
     }
 
     pub fn try_recv(&self, channel: Channel) -> Option<(WitnessId, Bytes)> {

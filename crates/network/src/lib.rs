@@ -6,6 +6,7 @@
 mod ask;
 mod inbox;
 mod sockets;
+pub mod time;
 pub mod watch;
 
 pub use ask::{Asker, Peers, Topic};
@@ -15,13 +16,14 @@ pub use sockets::{Address, AddressError, SILENCE_MAX, connect};
 use bytes::Bytes;
 use commonware_runtime::{Clock, Metrics, Spawner, Storage};
 use hollowmere_protocol::WitnessId;
+use time::WallClock;
 
 /// No message is larger.
 pub const MESSAGE_BYTES_MAX: usize = 4 << 20;
 
-/// All that a witness knows of its machine, real or simulated.
-pub trait Runtime: Clock + Spawner + Storage + Metrics + rand::CryptoRng {}
-impl<E: Clock + Spawner + Storage + Metrics + rand::CryptoRng> Runtime for E {}
+/// All that a witness knows of its machine, real or simulated. The [`Clock`] is monotonic.
+pub trait Runtime: Clock + WallClock + Spawner + Storage + Metrics + rand::CryptoRng {}
+impl<E: Clock + WallClock + Spawner + Storage + Metrics + rand::CryptoRng> Runtime for E {}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Channel {

@@ -5,7 +5,7 @@
 //! side only dials, the other only answers, and no call is refused for crossing another. A pair that
 //! gets two links talks on one, and keeps the other as a spare.
 
-use crate::{Channel, Deliver, MESSAGE_BYTES_MAX, Outbox, To};
+use crate::{Channel, Deliver, MESSAGE_BYTES_MAX, Outbox, To, time::WallClock};
 use bytes::Bytes;
 use commonware_cryptography::{ChaCha20Poly1305, ed25519::PublicKey};
 use commonware_p2p::{
@@ -35,7 +35,6 @@ use std::{
 pub const SILENCE_MAX: Duration = Duration::from_secs(5);
 /// The library reads nothing from a link for half this time after two pings in a row, and any pause
 /// or split queues two up if they are frequent. So an empty message keeps a link alive instead.
-/// Pings go by the wall clock, so this must also be far more than any step of it.
 const PING_EVERY: Duration = Duration::from_hours(365 * 24);
 /// Carries nothing. The library tells who is linked only by whom a channel would send to.
 const ROLL_CHANNEL: u64 = Channel::ALL.len() as u64;
@@ -71,7 +70,7 @@ impl FromStr for Address {
 pub struct AddressError(String);
 
 /// Keeps a link to every witness. `addresses` has one entry for each, in the founding record's order.
-pub fn connect<E: Spawner + Clock + rand::CryptoRng + Network + Resolver + Metrics>(
+pub fn connect<E: Spawner + Clock + WallClock + rand::CryptoRng + Network + Resolver + Metrics>(
     context: E,
     founding: &Founding,
     key: &WitnessKey,
@@ -139,12 +138,13 @@ type Handshake = Cups<Sake<commonware_cryptography::ed25519::PrivateKey>, ChaCha
 
 /// The library's defaults (a minute between dials, bans of four hours) would keep a healed network halted.
 fn config(founding: &Founding, key: &WitnessKey, listen: SocketAddr) -> lookup::Config<Handshake> {
-    // A wrong clock must not cut a witness off, and a replayed greeting gains nothing without the key.
-    let clock_tolerance = Duration::from_hours(1);
+    // The timestamps in a greeting come from monotonic clocks, which two machines cannot compare.
+    // Nothing rests on them: whoever replays a greeting lacks the secret to finish the handshake.
+    let any_age = Duration::from_millis(u64::MAX);
     let sake = Sake {
         signer: key.ed25519_for_commonware(),
-        synchrony_bound: clock_tolerance,
-        max_handshake_age: clock_tolerance,
+        synchrony_bound: any_age,
+        max_handshake_age: any_age,
         version: sake::Version::V1,
     };
     let defaults = lookup::Config::recommended(

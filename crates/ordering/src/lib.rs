@@ -24,13 +24,6 @@ pub use cuts::{Agenda, ClosedCut, TICKS_AHEAD_MAX};
 pub use lanes::{Busy, Door};
 pub use stand_by::stand_by;
 
-/// Milliseconds since the Unix epoch, by this witness's own clock.
-pub type Millis = u64;
-
-pub fn now(clock: &impl commonware_runtime::Clock) -> Millis {
-    clock.current().duration_since(std::time::UNIX_EPOCH).unwrap_or_default().as_millis() as Millis
-}
-
 /// The disk failed. Nothing more may be vouched for until the witness has started again from it.
 #[derive(Debug, thiserror::Error)]
 pub enum Error {

@@ -7,14 +7,14 @@
 //! After damage the reader searches bytes that a player may have chosen. So each checksum is masked
 //! with a *secret*, which may be 0 only for a log that holds no stranger's bytes.
 
-use crate::{Millis, now};
 use bytes::{Buf, Bytes};
 use commonware_runtime::{Blob, Error, Handle, ReadOptions, WriteOptions};
-use hollowmere_network::Runtime;
+use hollowmere_network::{Runtime, time};
 use hollowmere_protocol::Domain;
 use std::{
     collections::VecDeque,
     sync::{Arc, Mutex, MutexGuard},
+    time::Duration,
 };
 use tokio::sync::{Notify, mpsc};
 
@@ -42,7 +42,7 @@ struct Unwritten {
     chunks: Vec<(Segment, Vec<u8>)>,
     waiters: Vec<Box<dyn FnOnce() + Send>>,
     keep_from: Segment,
-    sync_ms: Millis,
+    sync_time: Duration,
 }
 
 pub struct Opened {
@@ -123,8 +123,8 @@ impl Log {
     }
 
     /// How long the last write took.
-    pub fn sync_ms(&self) -> Millis {
-        self.lock().sync_ms
+    pub fn sync_time(&self) -> Duration {
+        self.lock().sync_time
     }
 
     fn lock(&self) -> MutexGuard<'_, Unwritten> {
@@ -152,10 +152,10 @@ impl Log {
                     older.push_back(std::mem::replace(&mut segment, chunk_segment));
                     (blob, length) = context.open(name, &segment.to_be_bytes()).await?;
                 }
-                let (offset, began_at) = (length, now(context));
+                let (offset, began_at) = (length, time::instant(context));
                 length += chunk.len() as u64;
                 blob.write_at(offset, chunk, WriteOptions::SYNC).await?;
-                self.lock().sync_ms = now(context).saturating_sub(began_at);
+                self.lock().sync_time = time::instant(context) - began_at;
             }
             waiters.into_iter().for_each(|then| then());
             while let Some(old) = older.pop_front_if(|old| *old < keep_from) {

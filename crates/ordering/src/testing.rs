@@ -1,6 +1,7 @@
 //! Hand-built lanes for the tests.
 
 use crate::lanes::{Batch, BatchBody, Head, Lane};
+use hollowmere_network::time::UnixMs;
 use hollowmere_protocol::{
     Action, Founding, WitnessId,
     keys::{SecretKey, WitnessKey},
@@ -33,7 +34,8 @@ impl Scene {
 
     pub fn batch(&self, lane: WitnessId, parent: Head, action_count: usize) -> Arc<Batch> {
         let actions = self.actions(action_count);
-        let body = BatchBody { lane, parent, start: 0, sealed_at: 0, closing: true, actions };
+        let body =
+            BatchBody { lane, parent, start: 0, sealed_at: UnixMs(0), closing: true, actions };
         Arc::new(Batch::seal(
             &Batch::namespace(&self.founding),
             self.keys[usize::from(lane)].ed25519(),

@@ -2,14 +2,15 @@
 //!
 //! Whoever needs one says so again and again while it does. A want that nobody repeats lapses.
 
-use crate::{Millis, lanes::Head, message::Wanted};
+use crate::{lanes::Head, message::Wanted};
+use hollowmere_network::time::Instant;
 use hollowmere_protocol::{Hash, WitnessId};
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
 /// A missing batch is often just behind the message that names it.
-const GRACE_MS: Millis = 15;
-const RETRY_MS: Millis = 280;
-const LAPSE_MS: Millis = 1_500;
+const GRACE: Duration = Duration::from_millis(15);
+const RETRY: Duration = Duration::from_millis(280);
+const LAPSE: Duration = Duration::from_millis(1_500);
 
 pub struct Want {
     pub wanted: Wanted,
@@ -17,8 +18,8 @@ pub struct Want {
     pub needed: bool,
     /// Somebody who should have it.
     pub holder: Option<WitnessId>,
-    ask_at: Millis,
-    lapse_at: Millis,
+    ask_at: Instant,
+    lapse_at: Instant,
     tries: usize,
 }
 
@@ -34,21 +35,21 @@ pub enum Name {
 }
 
 impl Wants {
-    pub fn want(&mut self, wanted: Wanted, needed: bool, holder: Option<WitnessId>, now: Millis) {
+    pub fn want(&mut self, wanted: Wanted, needed: bool, holder: Option<WitnessId>, now: Instant) {
         let name = match wanted {
             Wanted::Cut(digest) => Name::Cut(digest),
             Wanted::Batches { lane, head, .. } => Name::Batch(lane, head),
         };
-        let new = Want { wanted, needed, holder, ask_at: now + GRACE_MS, lapse_at: 0, tries: 0 };
+        let new = Want { wanted, needed, holder, ask_at: now + GRACE, lapse_at: now, tries: 0 };
         let want = self.0.entry(name).or_insert(new);
         if needed {
             // Whoever was asked may withhold it or send too little, and a vote cannot wait for the retry.
             if !want.needed || holder.is_some() && holder != want.holder {
-                want.ask_at = want.ask_at.min(now + GRACE_MS);
+                want.ask_at = want.ask_at.min(now + GRACE);
             }
             (want.wanted, want.needed, want.holder) = (wanted, true, holder.or(want.holder));
         }
-        want.lapse_at = now + LAPSE_MS;
+        want.lapse_at = now + LAPSE;
     }
 
     pub fn take(&mut self, name: Name) -> Option<Want> {
@@ -59,21 +60,19 @@ impl Wants {
         self.0.is_empty()
     }
 
-    pub fn next_ask(&self) -> Option<Millis> {
+    pub fn next_ask(&self) -> Option<Instant> {
         self.0.values().map(|want| want.ask_at).min()
     }
 
     /// Asks the holder first. If that fails it asks others too, as the holder may be dead or cheating.
     pub fn poll(
         &mut self,
-        now: Millis,
+        now: Instant,
         mut other: impl FnMut(&Wanted) -> Option<WitnessId>,
     ) -> BTreeMap<WitnessId, Vec<Wanted>> {
         self.0.retain(|_, want| now < want.lapse_at);
         let mut asks = BTreeMap::<_, Vec<_>>::new();
-        // A time further ahead was set before the clock was set back.
-        let is_due = |want: &&mut Want| !(now + 1..=now + RETRY_MS).contains(&want.ask_at);
-        for want in self.0.values_mut().filter(is_due) {
+        for want in self.0.values_mut().filter(|want| want.ask_at <= now) {
             let others = if want.needed {
                 (want.tries + usize::from(want.holder.is_none())).min(3)
             } else {
@@ -85,7 +84,7 @@ impl Wants {
             peers.dedup();
             peers.into_iter().for_each(|peer| asks.entry(peer).or_default().push(want.wanted));
             want.tries += 1;
-            want.ask_at = now + RETRY_MS;
+            want.ask_at = now + RETRY;
         }
         asks
     }
@@ -98,7 +97,7 @@ mod tests {
     #[test]
     fn a_wanted_digest_lets_in_no_batch_of_another_lane_or_height() {
         let (mut wants, head) = (Wants::default(), Head { height: 5, digest: Hash([7; 32]) });
-        wants.want(Wanted::Batches { lane: 1, head, above: 4 }, true, None, 0);
+        wants.want(Wanted::Batches { lane: 1, head, above: 4 }, true, None, Instant::default());
         assert!(wants.take(Name::Batch(2, head)).is_none());
         assert!(wants.take(Name::Batch(1, Head { height: 1 << 40, ..head })).is_none());
         assert!(wants.take(Name::Batch(1, head)).is_some());
@@ -107,9 +106,10 @@ mod tests {
     #[test]
     fn a_leader_that_names_a_batch_is_asked_at_once_though_another_just_was() {
         let (mut wants, head) = (Wants::default(), Head { height: 5, digest: Hash([7; 32]) });
-        let mut asked = |holder, now| {
+        let mut asked = |holder, ms| {
+            let now = Instant::from_ms(ms);
             wants.want(Wanted::Batches { lane: 1, head, above: 4 }, true, Some(holder), now);
-            Vec::from_iter(wants.poll(now + GRACE_MS, |_| None).into_keys())
+            Vec::from_iter(wants.poll(now + GRACE, |_| None).into_keys())
         };
         assert_eq!([asked(2, 0), asked(2, 50), asked(3, 100)], [vec![2], vec![], vec![3]]);
     }

@@ -1,22 +1,23 @@
 //! Whether a witness keeps up with a world that moves on while it tries.
 
-use hollowmere_ordering::Millis;
+use hollowmere_network::time::Instant;
 use hollowmere_protocol::Tick;
+use std::time::Duration;
 
 /// It keeps up while it reaches, within this time, the newest tick that it knew of.
-const BEHIND_MS_MAX: Millis = 2_000;
+const BEHIND_MAX: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub struct Chase {
     /// A tick known to be certified, and since when it has been trying to reach it.
-    goal: Option<(Tick, Millis)>,
+    goal: Option<(Tick, Instant)>,
     keeps_up: bool,
 }
 
 impl Chase {
-    pub fn poll(&mut self, reached: Tick, known: Tick, now: Millis) -> bool {
+    pub fn poll(&mut self, reached: Tick, known: Tick, now: Instant) -> bool {
         let (goal, since) = *self.goal.get_or_insert((known, now));
-        let in_time = now.abs_diff(since) <= BEHIND_MS_MAX;
+        let in_time = now - since <= BEHIND_MAX;
         if reached >= known {
             (self.goal, self.keeps_up) = (None, true);
         } else if reached >= goal {
@@ -37,10 +38,10 @@ mod tests {
     #[test]
     fn it_keeps_up_through_a_burst_but_not_while_replaying_or_stuck() {
         let mut chase = Chase::default();
-        assert!(!chase.poll(10, 500, 0));
-        assert!(!chase.poll(500, 560, 30_000));
-        assert!(chase.poll(560, 561, 31_000));
-        assert!(chase.poll(561, 650, 31_500));
-        assert!(!chase.poll(600, 650, 34_000));
+        assert!(!chase.poll(10, 500, Instant::from_ms(0)));
+        assert!(!chase.poll(500, 560, Instant::from_ms(30_000)));
+        assert!(chase.poll(560, 561, Instant::from_ms(31_000)));
+        assert!(chase.poll(561, 650, Instant::from_ms(31_500)));
+        assert!(!chase.poll(600, 650, Instant::from_ms(34_000)));
     }
 }

@@ -4,6 +4,7 @@
 //! It leaves the pipeline only when a certificate names the very header that it produced.
 
 use crate::Stages;
+use hollowmere_network::time::Instant;
 use hollowmere_ordering::{Agenda, ClosedCut, TICKS_AHEAD_MAX};
 use hollowmere_protocol::{Certified, Hash, Header, Inputs, Tick, TickRecord};
 use hollowmere_state::{Execute, ExecuteError, Executed, World};
@@ -59,7 +60,7 @@ impl Job {
     pub fn run(
         mut self,
         executor: &dyn Execute,
-        since_boundary: impl Fn(Tick, Option<u64>) -> i64,
+        since_boundary: impl Fn(Tick, Option<Instant>) -> i64,
     ) -> Done {
         let mut runs = Vec::new();
         let mut action_count = 0;

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use commonware_runtime::{Runner, Supervisor, tokio as runtime};
 use hollowmere_history::Archive;
-use hollowmere_network::{Channel, Inbox, Outbox, To};
+use hollowmere_network::{Channel, Inbox, Outbox, To, time::Monotonic};
 use hollowmere_protocol::testing::Committee;
 use hollowmere_state::{self as state, MemoryDisk, Threads, testing::Town};
 use hollowmere_witness::{Config, Role};
@@ -57,7 +57,7 @@ fn a_witness_starts_again_if_ordering_fails_while_its_loop_is_at_work() {
     thread::spawn(move || {
         runtime::Runner::new(settings.with_catch_panics(true)).start(|context| async move {
             let mut status =
-                hollowmere_witness::start(context.child("node"), config).watch_status();
+                hollowmere_witness::start(Monotonic(context.child("node")), config).watch_status();
             status.wait_for(|status| status.restarts > 0).await.unwrap();
         });
         sender.send(())

@@ -42,8 +42,8 @@ pub const BUGS: &[Bug] = &[
         ("ordering/src/admission.rs", "if self.voting {\n            return", "self.voting |= BUG; OLD"),
     ] },
     Bug { name: "votes-before-the-boundary", edits: &[
-        (VOTE, "founding.boundary_ms(cut.closed) > now + 1_000", "OLD && !BUG"),
-        (VOTE, "cut.closed > founding.tick_at_ms(now).min(saved + TICKS_AHEAD_MAX)", "OLD && !BUG"),
+        (VOTE, "founding.boundary_ms(cut.closed) > now.wall.0 + 1_000", "OLD && !BUG"),
+        (VOTE, "cut.closed > founding.tick_at_ms(now.wall.0).min(saved + TICKS_AHEAD_MAX)", "OLD && !BUG"),
     ] },
     Bug { name: "timeouts-never-grow", edits: &[
         ("ordering/src/engine/patience.rs", "let quarters = QUARTERS[self.level.max(self.far)];",

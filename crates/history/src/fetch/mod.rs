@@ -70,7 +70,7 @@ impl Fetch {
         ticks: Range<Tick>,
         window: usize,
     ) -> Self {
-        let seed = runtime.since(founding.boundary(0)).as_micros() as u64;
+        let seed = runtime.now().as_ms();
         let ticks = ticks.start.max(1)..ticks.end;
         let plan = Plan::new(ticks, peers.ids().len(), seed, window, founding.tick_length());
         let (sender, batches) = mpsc::channel(1);
@@ -122,11 +122,10 @@ impl Fetcher {
         let mut asking = FuturesUnordered::new();
         let mut aborts = BTreeMap::new();
         let mut timer = self.runtime.sleep(LOOK_AGAIN);
-        // Summed up step by step, so that a clock that is set back delays nothing.
-        let (mut now, mut clock) = (Duration::ZERO, self.runtime.now());
+        let started_at = self.runtime.now();
         let mut finished = None;
         while !batches.is_closed() {
-            now += self.runtime.since(std::mem::replace(&mut clock, self.runtime.now()));
+            let now = self.runtime.since(started_at);
             if let Some((number, outcome)) = finished.take() {
                 plan.handle_outcome(number, outcome, now);
             }

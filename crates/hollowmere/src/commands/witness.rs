@@ -8,7 +8,7 @@ use futures::{
     FutureExt,
     future::{LocalBoxFuture, pending},
 };
-use hollowmere_network::Inbox;
+use hollowmere_network::{Inbox, time::Monotonic};
 use hollowmere_witness::{self as witness, Handle, Role};
 
 use crate::{
@@ -31,6 +31,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     // Borrowed, so that the folders stay locked until the runtime's last task has ended.
     let node = &node;
     node.runner().start(|context| async move {
+        let context = Monotonic(context);
         let (handle, forwarding) = match &node.identity {
             Some(identity) => (start_witness(&context, node, identity)?, pending().boxed_local()),
             None => start_follower(&context, node)?,
@@ -46,7 +47,11 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     })
 }
 
-fn start_witness(context: &Context, node: &Node, identity: &Identity) -> anyhow::Result<Handle> {
+fn start_witness(
+    context: &Monotonic<Context>,
+    node: &Node,
+    identity: &Identity,
+) -> anyhow::Result<Handle> {
     let (key, inbox) = (identity.key.clone(), Inbox::new(node.founding.witnesses.len()));
     let outbox = node.connect(context, &key, Arc::new(inbox.clone()))?;
     let config = node.witness_config(Role::Witness { key, outbox, inbox })?;
@@ -55,7 +60,7 @@ fn start_witness(context: &Context, node: &Node, identity: &Identity) -> anyhow:
 
 /// Also gives the work of passing its players' actions on.
 fn start_follower(
-    context: &Context,
+    context: &Monotonic<Context>,
     node: &Node,
 ) -> anyhow::Result<(Handle, LocalBoxFuture<'static, ()>)> {
     let urls =

@@ -19,7 +19,7 @@ use anyhow::{Context as _, ensure};
 use commonware_runtime::{Clock, Metrics, Network, Resolver, Spawner, tokio as runtime};
 use hollowmere_gateway::{Gateway, Source};
 use hollowmere_history::Archive;
-use hollowmere_network::{Deliver, Outbox};
+use hollowmere_network::{Deliver, Outbox, time::WallClock};
 use hollowmere_protocol::{Founding, WitnessId, keys::WitnessKey};
 use hollowmere_state::{Folder, Threads};
 use hollowmere_witness::{Handle, Role};
@@ -109,7 +109,7 @@ impl Node {
     /// Links a witness to the others. What arrives goes to `inbox`.
     pub fn connect(
         &self,
-        context: &(impl Spawner + Clock + rand::CryptoRng + Network + Resolver + Metrics),
+        context: &(impl Spawner + Clock + WallClock + rand::CryptoRng + Network + Resolver + Metrics),
         key: &WitnessKey,
         inbox: Arc<dyn Deliver>,
     ) -> anyhow::Result<Arc<dyn Outbox>> {

@@ -9,7 +9,7 @@ use commonware_consensus::{
     types::{Epoch, Round, View},
 };
 use commonware_runtime::Clock;
-use hollowmere_network::{Channel, To, Topic};
+use hollowmere_network::{Channel, To, Topic, time::UnixMs};
 use hollowmere_ordering::{
     engine::{Digest, Vote},
     lanes::{Batch, BatchBody},
@@ -96,7 +96,8 @@ impl Cheater {
         forged.body.sequence = round + 1;
         let parent = heads.get(usize::from(me)).copied().unwrap_or_default();
         let (actions, closing) = (vec![forged; 16], false);
-        let body = BatchBody { lane: me, parent, start: round, sealed_at: 0, closing, actions };
+        let body =
+            BatchBody { lane: me, parent, start: round, sealed_at: UnixMs(0), closing, actions };
         if is_first || round.is_multiple_of(6) {
             let batch = Batch::seal(&Batch::namespace(&self.founding), self.key.ed25519(), body);
             // Ahead of the junk, after which peers would not even look at it.

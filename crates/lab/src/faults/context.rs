@@ -1,4 +1,4 @@
-//! A runtime context whose clock can be off and whose storage can be slow, full or lose power.
+//! A runtime context whose wall clock can be off and whose storage can be slow, full or lose power.
 
 use std::{
     fmt::Display,
@@ -17,6 +17,7 @@ use commonware_runtime::{
     signal::Signal,
     telemetry::metrics::{Metric, Registered},
 };
+use hollowmere_network::time::{UnixMs, WallClock};
 use rand::{TryCryptoRng, TryRng};
 
 use super::{Faults, unsynced::FileName};
@@ -33,25 +34,29 @@ impl<C> FaultyContext<C> {
     }
 }
 
-impl<C: Clock> Clock for FaultyContext<C> {
-    fn current(&self) -> SystemTime {
+impl<C: WallClock> WallClock for FaultyContext<C> {
+    fn wall(&self) -> UnixMs {
         let conditions = self.faults.conditions();
         let rushes = conditions.cheats.contains(&Cheat::RushClock);
         let offset_ms = conditions.clock_offset_ms + i64::from(rushes) * RUSH_MS;
-        let offset = Duration::from_millis(offset_ms.unsigned_abs());
-        if offset_ms < 0 { self.inner.current() - offset } else { self.inner.current() + offset }
+        UnixMs(self.inner.wall().0.saturating_add_signed(offset_ms))
+    }
+}
+
+impl<C: Clock> Clock for FaultyContext<C> {
+    fn current(&self) -> SystemTime {
+        self.inner.current()
     }
 
     fn sleep(&self, duration: Duration) -> impl Future<Output = ()> + Send + 'static + use<C> {
         self.inner.sleep(duration)
     }
 
-    /// As on a real machine, a timer that is already running does not notice the clock being set.
     fn sleep_until(
         &self,
         deadline: SystemTime,
     ) -> impl Future<Output = ()> + Send + 'static + use<C> {
-        self.inner.sleep(deadline.duration_since(self.current()).unwrap_or_default())
+        self.inner.sleep_until(deadline)
     }
 }
 

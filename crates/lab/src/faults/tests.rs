@@ -1,10 +1,10 @@
-use std::time::SystemTime;
+use std::{time::Duration, time::SystemTime};
 
 use bytes::Bytes;
 use commonware_runtime::{
     Blob, Clock, ReadOptions, Runner, Storage, Supervisor, WriteOptions, deterministic, tokio,
 };
-use hollowmere_network::{Channel, Deliver, Outbox, To};
+use hollowmere_network::{Channel, Deliver, Outbox, To, time};
 use hollowmere_state::{Disk, Folder};
 
 use super::*;
@@ -152,7 +152,7 @@ fn a_full_disk_refuses_writes_a_slow_one_delays_syncs_and_a_wrong_clock_wakes_ea
         let waited_ms = || context.current().duration_since(start).unwrap().as_millis();
         blob.sync().await.unwrap();
         assert!((300..310).contains(&waited_ms()));
-        wrapped.sleep_until(start + Duration::from_secs(5)).await;
-        assert!((1_000..1_010).contains(&waited_ms()));
+        let (skewed, right) = (time::now(&wrapped), time::now(&context));
+        assert_eq!((skewed.instant, skewed.wall.0), (right.instant, right.wall.0 + 4_000));
     });
 }

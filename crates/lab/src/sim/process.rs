@@ -21,6 +21,7 @@ use commonware_runtime::{
     signal::Signal,
     telemetry::metrics::{Metric, Registered},
 };
+use hollowmere_network::time::{UnixMs, WallClock};
 use hollowmere_state::Disk;
 use parking_lot::Mutex;
 use rand::{RngExt, SeedableRng, TryCryptoRng, TryRng, rngs::Xoshiro256PlusPlus};
@@ -348,6 +349,12 @@ impl Supervisor for Process {
 
     fn with_attribute(self, key: &'static str, value: impl Display) -> Self {
         Self { inner: self.inner.with_attribute(key, value), ..self }
+    }
+}
+
+impl WallClock for Process {
+    fn wall(&self) -> UnixMs {
+        self.inner.wall()
     }
 }
 

@@ -14,7 +14,7 @@ use anyhow::{Context, Result, bail};
 use commonware_runtime::{Runner, Spawner, Supervisor};
 use hollowmere::node::{self, Identity, Node, addresses::Address, key_file};
 use hollowmere_gateway::Limits;
-use hollowmere_network::Inbox;
+use hollowmere_network::{Inbox, time::Monotonic};
 
 use hollowmere_witness::{Handle, Role};
 use rustix::process::{Signal, getpid, kill_process};
@@ -126,6 +126,7 @@ pub fn run(args: Args) -> Result<()> {
     }
 
     node.runner().start(|context| async move {
+        let context = Monotonic(context);
         let (count, seed) = (faults.witness_count(), workload.seed ^ u64::from(*id) << 32);
         let inbox = Inbox::new(count);
         let arrivals =

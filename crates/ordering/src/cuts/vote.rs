@@ -3,12 +3,12 @@
 
 use super::{ClosedCut, Cut, TICKS_AHEAD_MAX};
 use crate::{
-    Millis,
     lanes::{BATCHES_MAX, Lane, Path, QUOTAS_MAX},
     message::Wanted,
 };
+use hollowmere_network::time::{Instant, Now};
 use hollowmere_protocol::{Founding, Tick, WitnessId};
-use std::{collections::VecDeque, sync::Arc};
+use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 /// The most actions that one lane may put into a cut.
 fn room(founding: &Founding, tick_count: Tick) -> usize {
@@ -23,17 +23,17 @@ pub fn propose(
     lanes: &[Lane],
     holders_min: impl Fn(WitnessId) -> usize,
     saved: Tick,
-    now: Millis,
+    now: Now,
 ) -> Option<Cut> {
     // Between what voters demand and what they allow, since their `saved` differs a little.
-    let closed = founding.tick_at_ms(now).min(saved + TICKS_AHEAD_MAX * 3 / 4);
+    let closed = founding.tick_at_ms(now.wall.0).min(saved + TICKS_AHEAD_MAX * 3 / 4);
     let room = room(founding, closed.checked_sub(parent.closed).filter(|&count| count > 0)?);
     let heads = founding.witness_ids().zip(lanes).zip(&parent.heads).map(|((id, lane), &base)| {
         let (holders_min, mut action_count) = (holders_min(id), 0);
         let named = lane.after(base).take(BATCHES_MAX).take_while(|held| {
             action_count += held.batch.actions.len();
-            let is_trusted = !lane.is_on_probation(now) && held.holders >= holders_min;
-            action_count <= room && (is_trusted || held.may_be_demanded(now))
+            let is_trusted = !lane.is_on_probation(now.instant) && held.holders >= holders_min;
+            action_count <= room && (is_trusted || held.may_be_demanded(now.instant))
         });
         named.last().map_or(base, |held| held.batch.head)
     });
@@ -48,7 +48,13 @@ pub enum Verdict {
 }
 
 /// Gathers the batches of a cut. Refuses only what no honest witness could vote for.
-pub fn close(founding: &Founding, parent: &Cut, cut: &Cut, lanes: &[Lane], now: Millis) -> Verdict {
+pub fn close(
+    founding: &Founding,
+    parent: &Cut,
+    cut: &Cut,
+    lanes: &[Lane],
+    now: Instant,
+) -> Verdict {
     if cut.closed <= parent.closed || cut.heads.len() != lanes.len() {
         return Verdict::Refuse("it closes no tick, or has the wrong number of lanes");
     }
@@ -88,7 +94,7 @@ pub struct Demands {
     /// It must close this tick.
     pub tick: Tick,
     /// It must name every batch that a quorum has held since before this time.
-    pub held_before: Millis,
+    pub held_before: Instant,
 }
 
 /// A vote means "I hold these batches, checked and synced, and the leader has been fair".
@@ -98,7 +104,7 @@ pub fn judge(
     lanes: &[Lane],
     demands: Demands,
     saved: Tick,
-    now: Millis,
+    now: Now,
 ) -> Verdict {
     if cut.parent != parent.digest() {
         return Verdict::Refuse("it names another parent");
@@ -106,10 +112,10 @@ pub fn judge(
     if cut.closed < demands.tick {
         return Verdict::Refuse("it leaves a due tick open");
     }
-    if founding.boundary_ms(cut.closed) > now + 1_000 {
+    if founding.boundary_ms(cut.closed) > now.wall.0 + 1_000 {
         return Verdict::Refuse("the view would time out before its boundary");
     }
-    let verdict = close(founding, parent, cut, lanes, now);
+    let verdict = close(founding, parent, cut, lanes, now.instant);
     let Verdict::Vote(closed) = &verdict else { return verdict };
     let room = room(founding, cut.closed - parent.closed);
     for ((lane, named), &head) in lanes.iter().zip(&closed.lanes).zip(&cut.heads) {
@@ -121,7 +127,7 @@ pub fn judge(
             return Verdict::Refuse("it leaves out a batch that a quorum has long held");
         }
     }
-    if cut.closed > founding.tick_at_ms(now).min(saved + TICKS_AHEAD_MAX) {
+    if cut.closed > founding.tick_at_ms(now.wall.0).min(saved + TICKS_AHEAD_MAX) {
         return Verdict::Wait(Vec::new());
     }
     verdict
@@ -129,24 +135,28 @@ pub fn judge(
 
 /// Remembers which tick was due when, since a proposal is judged by what its leader could have known.
 #[derive(Default)]
-pub struct Due(VecDeque<(Millis, Tick)>);
+pub struct Due(VecDeque<(Instant, Tick)>);
 
 impl Due {
-    pub fn record(&mut self, founding: &Founding, saved: Tick, now: Millis) {
-        let due = founding.tick_at_ms(now).min(saved + TICKS_AHEAD_MAX / 2);
+    pub fn record(&mut self, founding: &Founding, saved: Tick, now: Now) {
+        let due = founding.tick_at_ms(now.wall.0).min(saved + TICKS_AHEAD_MAX / 2);
+        // Only what is due by the present reading may be demanded.
+        self.0.retain(|&(_, tick)| tick <= due);
         if self.0.back().is_none_or(|last| last.1 < due) {
-            self.0.push_back((now, due));
+            self.0.push_back((now.instant, due));
         }
-        while self.0.get(1).is_some_and(|next| next.0 + 30_000 < now) {
+        while self.0.get(1).is_some_and(|next| next.0 + Duration::from_secs(30) < now.instant) {
             self.0.pop_front();
         }
     }
 
-    /// `slack_ms` is how long news may take to reach the leader and come back.
-    pub fn demands(&self, founding: &Founding, slack_ms: Millis, now: Millis) -> Demands {
-        let known = self.0.iter().rev().find(|(since, _)| since + slack_ms <= now);
-        let two_ticks = (2 * Millis::from(founding.tick_ms)).max(2 * slack_ms);
-        Demands { tick: known.map_or(0, |due| due.1), held_before: now.saturating_sub(two_ticks) }
+    /// `slack` is how long news may take to reach the leader and come back.
+    pub fn demands(&self, founding: &Founding, slack: Duration, now: Instant) -> Demands {
+        let known = self.0.iter().rev().find(|(since, _)| *since + slack <= now);
+        let two_ticks = (2 * founding.tick_length()).max(2 * slack);
+        let held_before =
+            Instant::from_ms(now.as_ms().saturating_sub(two_ticks.as_millis() as u64));
+        Demands { tick: known.map_or(0, |due| due.1), held_before }
     }
 }
 
@@ -154,17 +164,28 @@ impl Due {
 mod tests {
     use super::*;
     use crate::{lanes::Head, testing::Scene};
+    use hollowmere_network::time::UnixMs;
 
-    const NO_DEMANDS: Demands = Demands { tick: 0, held_before: 0 };
+    const NO_DEMANDS: Demands = Demands { tick: 0, held_before: at(0) };
 
-    fn verdict(scene: &Scene, cut: &Cut, demands: Demands, now: Millis) -> &'static str {
+    const SLACK: Duration = Duration::from_millis(600);
+
+    const fn at(ms: u64) -> Instant {
+        Instant::from_ms(ms)
+    }
+
+    fn both(ms: u64) -> Now {
+        Now { instant: at(ms), wall: UnixMs(ms) }
+    }
+
+    fn verdict(scene: &Scene, cut: &Cut, demands: Demands, now_ms: u64) -> &'static str {
         match judge(
             &scene.founding,
             (&Cut::first(&scene.founding), cut),
             &scene.lanes,
             demands,
             0,
-            now,
+            both(now_ms),
         ) {
             Verdict::Vote(_) => "vote",
             Verdict::Wait(wanted) if wanted.is_empty() => "wait",
@@ -173,8 +194,9 @@ mod tests {
         }
     }
 
-    fn proposal(scene: &Scene, now: Millis) -> Cut {
-        propose(&scene.founding, &Cut::first(&scene.founding), &scene.lanes, |_| 0, 0, now).unwrap()
+    fn proposal(scene: &Scene, now_ms: u64) -> Cut {
+        propose(&scene.founding, &Cut::first(&scene.founding), &scene.lanes, |_| 0, 0, both(now_ms))
+            .unwrap()
     }
 
     #[test]
@@ -195,11 +217,22 @@ mod tests {
     fn a_leader_that_lags_is_refused() {
         let scene = Scene::new();
         let mut due = Due::default();
-        [600, 1_200, 1_800].into_iter().for_each(|now| due.record(&scene.founding, 0, now));
+        [600, 1_200, 1_800].into_iter().for_each(|now| due.record(&scene.founding, 0, both(now)));
         let cut = proposal(&scene, 600);
-        assert_eq!(verdict(&scene, &cut, due.demands(&scene.founding, 600, 1_799), 1_799), "vote");
-        let demands = due.demands(&scene.founding, 600, 1_800);
+        assert_eq!(
+            verdict(&scene, &cut, due.demands(&scene.founding, SLACK, at(1_799)), 1_799),
+            "vote"
+        );
+        let demands = due.demands(&scene.founding, SLACK, at(1_800));
         assert_eq!(verdict(&scene, &cut, demands, 1_800), "it leaves a due tick open");
+    }
+
+    #[test]
+    fn nothing_is_demanded_on_the_word_of_a_clock_that_has_been_set_right() {
+        let (scene, mut due) = (Scene::new(), Due::default());
+        due.record(&scene.founding, 0, Now { wall: UnixMs(600_000), ..both(600) });
+        due.record(&scene.founding, 0, both(1_200));
+        assert_eq!(due.demands(&scene.founding, SLACK, at(1_800)).tick, 2);
     }
 
     #[test]
@@ -207,10 +240,10 @@ mod tests {
         let mut scene = Scene::new();
         let censored = proposal(&scene, 3_000);
         let head = scene.hold(2, Head::default(), 5);
-        let demands = Demands { tick: 0, held_before: 1_000 };
-        scene.lanes[2].tally(&[(1, head)], 3, 900);
+        let demands = Demands { tick: 0, held_before: at(1_000) };
+        scene.lanes[2].tally(&[(1, head)], 3, at(900));
         assert_eq!(verdict(&scene, &censored, demands, 3_000), "vote");
-        scene.lanes[2].tally(&[(1, head), (2, head)], 3, 900);
+        scene.lanes[2].tally(&[(1, head), (2, head)], 3, at(900));
         assert_eq!(
             verdict(&scene, &censored, demands, 3_000),
             "it leaves out a batch that a quorum has long held"
@@ -235,11 +268,11 @@ mod tests {
     fn a_lane_that_voters_had_to_fetch_needs_a_quorum_of_holders() {
         let mut scene = Scene::new();
         let head = scene.hold(3, Head::default(), 1);
-        scene.lanes[3].handle_asked(1, 1, 0);
+        scene.lanes[3].handle_asked(1, 1, at(0));
         assert_eq!(proposal(&scene, 600).heads[3], head, "one asker may be lying");
-        scene.lanes[3].handle_asked(2, 1, 0);
+        scene.lanes[3].handle_asked(2, 1, at(0));
         assert_eq!(proposal(&scene, 600).heads[3], Head::default());
-        scene.lanes[3].tally(&[(1, head), (2, head)], 3, 0);
+        scene.lanes[3].tally(&[(1, head), (2, head)], 3, at(0));
         assert_eq!(proposal(&scene, 600).heads[3], head);
     }
 
@@ -248,8 +281,8 @@ mod tests {
         let mut scene = Scene::new();
         let head = scene.hold(3, Head::default(), 1);
         let further = scene.batch(3, head, 1).head;
-        (1..=2).for_each(|asker| scene.lanes[3].handle_asked(asker, 1, 0));
-        scene.lanes[3].tally(&[(1, head), (2, further)], 3, 0);
+        (1..=2).for_each(|asker| scene.lanes[3].handle_asked(asker, 1, at(0)));
+        scene.lanes[3].tally(&[(1, head), (2, further)], 3, at(0));
         assert_eq!(proposal(&scene, 600).heads[3], Head::default());
         assert_eq!(proposal(&scene, 750).heads[3], head);
 
@@ -257,7 +290,7 @@ mod tests {
         let rival = scene.batch(3, Head::default(), 2).head;
         let fetched = scene.hold(3, rival, 1);
         let tip = scene.batch(3, fetched, 1).head;
-        scene.lanes[3].tally(&[(1, tip), (2, tip)], 3, 600);
+        scene.lanes[3].tally(&[(1, tip), (2, tip)], 3, at(600));
         assert_eq!(proposal(&scene, 750).heads[3], Head::default());
     }
 
@@ -266,9 +299,15 @@ mod tests {
         let mut scene = Scene::new();
         let common = scene.hold(3, Head::default(), 1);
         scene.hold(3, common, 1);
-        scene.lanes[3].tally(&[(1, common)], 3, 0);
-        let cut =
-            propose(&scene.founding, &Cut::first(&scene.founding), &scene.lanes, |_| 2, 0, 600);
+        scene.lanes[3].tally(&[(1, common)], 3, at(0));
+        let cut = propose(
+            &scene.founding,
+            &Cut::first(&scene.founding),
+            &scene.lanes,
+            |_| 2,
+            0,
+            both(600),
+        );
         assert_eq!(cut.unwrap().heads[3], common);
     }
 
@@ -281,7 +320,8 @@ mod tests {
         let parent = Cut::first(&scene.founding);
         let mut cut = proposal(&scene, 1_800);
         assert_eq!(cut.heads[0], second);
-        let Verdict::Vote(closed) = close(&scene.founding, &parent, &cut, &scene.lanes, 0) else {
+        let Verdict::Vote(closed) = close(&scene.founding, &parent, &cut, &scene.lanes, at(0))
+        else {
             panic!()
         };
         assert_eq!([1, 2, 3].map(|tick| closed.inputs(tick).len()), [512, 188, 0]);

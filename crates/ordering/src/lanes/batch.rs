@@ -1,8 +1,8 @@
 //! A batch: some actions, signed by the lane's owner so that anyone may pass it on.
 
-use crate::Millis;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
+use hollowmere_network::time::UnixMs;
 use hollowmere_protocol::{
     Action, Domain, Founding, Hash, WitnessId, decode, encode,
     keys::{Namespace, SecretKey, Signature, Signed},
@@ -27,7 +27,7 @@ pub struct BatchBody {
     pub parent: Head,
     /// A random number that its owner drew when it last started.
     pub start: u64,
-    pub sealed_at: Millis,
+    pub sealed_at: UnixMs,
     /// Whether it is the last one before a boundary.
     pub closing: bool,
     pub actions: Vec<Action>,

@@ -1,13 +1,12 @@
 //! Checks the signatures of arriving batches, pooled: one costs 22 µs alone, and 6 among hundreds.
 
 use super::Batch;
-use crate::Millis;
 use commonware_runtime::Handle;
 use futures::{StreamExt, stream::FuturesOrdered};
-use hollowmere_network::Runtime;
+use hollowmere_network::{Runtime, time::Instant};
 use hollowmere_protocol::{Founding, WitnessId, keys};
 use rand::CryptoRng;
-use std::{collections::VecDeque, sync::Arc};
+use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 /// Larger pools gain little, and keep the first batch in them waiting.
 const POOL_ACTIONS_MAX: usize = 3072;
@@ -16,21 +15,21 @@ const POOL_ACTIONS_MIN: usize = 256;
 
 /// How long a batch may wait for others to share its check, while no vote waits for it. That also
 /// moves the checks out of the way of a tick's execution, and of its delivery to the players.
-const GATHER_MS: Millis = 135;
+const GATHER: Duration = Duration::from_millis(135);
 /// Closing batches come just before the boundary, and are needed one hop after it.
-const GATHER_CLOSING_MS: Millis = 25;
+const GATHER_CLOSING: Duration = Duration::from_millis(25);
 
 pub struct Arrival {
     pub batch: Arc<Batch>,
     pub from: WitnessId,
-    pub at: Millis,
+    pub at: Instant,
     /// Its lane had a bad batch lately. It is checked alone, so that it cannot spoil a pool.
     pub suspect: bool,
 }
 
 impl Arrival {
-    fn due(&self) -> Millis {
-        self.at + if self.batch.closing { GATHER_CLOSING_MS } else { GATHER_MS }
+    fn due(&self) -> Instant {
+        self.at + if self.batch.closing { GATHER_CLOSING } else { GATHER }
     }
 }
 
@@ -59,11 +58,11 @@ impl<E: Runtime> Checker<E> {
     }
 
     /// Starts the checks that are due, and says when the next will be.
-    pub fn poll(&mut self, hurry: bool, now: Millis) -> Option<Millis> {
+    pub fn poll(&mut self, hurry: bool, now: Instant) -> Option<Instant> {
         while self.running.len() < self.threads {
             let due = self.waiting.iter().map(Arrival::due).min()?;
             let waiting: usize = self.waiting.iter().map(|one| one.batch.actions.len()).sum();
-            if !hurry && waiting < POOL_ACTIONS_MAX && (now + 1..=now + GATHER_MS).contains(&due) {
+            if !hurry && waiting < POOL_ACTIONS_MAX && now < due {
                 return Some(due);
             }
             let share = waiting.div_ceil(self.threads - self.running.len());

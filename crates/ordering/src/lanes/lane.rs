@@ -1,11 +1,13 @@
 //! What this witness holds of one lane, and what its peers say that they hold.
 
 use super::{BATCHES_MAX, Batch, Head, Lags, QUOTAS_MAX};
-use crate::{Millis, log::Segment};
+use crate::log::Segment;
+use hollowmere_network::time::Instant;
 use hollowmere_protocol::{Tick, WitnessId};
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
     sync::Arc,
+    time::Duration,
 };
 
 /// A batch that no cut has named for this many ticks never will be, and would pin the log.
@@ -13,10 +15,12 @@ const ORPHAN_TICKS: Tick = 512;
 /// Even an empty batch costs something to check and to keep.
 const BATCH_COST: usize = 16;
 /// A mended owner must get its lane back in time to rejoin through it.
-const SUSPECT_MS: Millis = 5_000;
+const SUSPECT: Duration = Duration::from_secs(5);
+const PROBATION_MIN: Duration = Duration::from_secs(4);
+const PROBATION_MAX: Duration = Duration::from_secs(60);
 
 /// Two tallies. By then a tip that only seemed to follow a batch has usually been fetched.
-const PERHAPS_MS: Millis = 650;
+const PERHAPS: Duration = Duration::from_millis(650);
 
 /// A batch whose signatures were checked, and which is in the log.
 pub struct Held {
@@ -26,15 +30,15 @@ pub struct Held {
     used_at: Tick,
     /// How many witnesses hold it, by their own word.
     pub holders: usize,
-    pub quorum_since: Option<Millis>,
+    pub quorum_since: Option<Instant>,
     /// The same, counting also those whose tips it cannot follow down to this height, unless it knows of a fork.
-    perhaps_since: Option<Millis>,
+    perhaps_since: Option<Instant>,
 }
 
 impl Held {
     /// Whether voters who know more of the lane may soon refuse a cut that leaves it out.
-    pub fn may_be_demanded(&self, now: Millis) -> bool {
-        let is_lasting = |since: Millis| now.abs_diff(since) >= PERHAPS_MS;
+    pub fn may_be_demanded(&self, now: Instant) -> bool {
+        let is_lasting = |since: Instant| now - since >= PERHAPS;
         self.quorum_since.is_some() || self.perhaps_since.is_some_and(is_lasting)
     }
 }
@@ -52,7 +56,7 @@ pub struct Lane {
     held: BTreeMap<Head, Held>,
     checking: BTreeSet<Head>,
     bad: VecDeque<Head>,
-    suspect_until: Millis,
+    suspect_until: Instant,
     final_head: Head,
     final_tick: Tick,
     /// How many more actions may be checked without a cut that needs them.
@@ -60,8 +64,8 @@ pub struct Lane {
     pub lags: Lags,
     /// Who had to ask for a batch of this lane lately.
     askers: BTreeSet<WitnessId>,
-    probation_until: Millis,
-    probation_ms: Millis,
+    probation_until: Instant,
+    probation: Duration,
 }
 
 impl Lane {
@@ -71,14 +75,14 @@ impl Lane {
             held: BTreeMap::new(),
             checking: BTreeSet::new(),
             bad: VecDeque::new(),
-            suspect_until: 0,
+            suspect_until: Instant::default(),
             final_head: Head::default(),
             final_tick: 0,
             allowance: QUOTAS_MAX * quota,
             lags: Lags::default(),
             askers: BTreeSet::new(),
-            probation_until: 0,
-            probation_ms: 0,
+            probation_until: Instant::default(),
+            probation: Duration::ZERO,
         }
     }
 
@@ -120,19 +124,16 @@ impl Lane {
     }
 
     /// Its owner was caught cheating. For a while the lane is on probation, with a quarter of its quota.
-    pub fn suspect(&mut self, now: Millis) {
-        (self.suspect_until, self.allowance) = (now + SUSPECT_MS, 0);
+    pub fn suspect(&mut self, now: Instant) {
+        (self.suspect_until, self.allowance) = (now + SUSPECT, 0);
     }
 
-    pub fn is_suspect(&self, now: Millis) -> bool {
+    pub fn is_suspect(&self, now: Instant) -> bool {
         now < self.suspect_until
     }
 
     /// Called once a round.
-    pub fn refill(&mut self, tick_count: usize, now: Millis) {
-        // A clock that is set back must not lengthen a penalty by as much.
-        self.suspect_until = self.suspect_until.min(now + SUSPECT_MS);
-        self.probation_until = self.probation_until.min(now + self.probation_ms);
+    pub fn refill(&mut self, tick_count: usize, now: Instant) {
         let per_tick = self.quota / if self.is_suspect(now) { 4 } else { 1 } + 4 * BATCH_COST;
         self.allowance =
             (self.allowance + tick_count * per_tick).min(QUOTAS_MAX.max(tick_count) * per_tick);
@@ -197,7 +198,7 @@ impl Lane {
         &mut self,
         tips: &[(WitnessId, Head)],
         quorum: usize,
-        now: Millis,
+        now: Instant,
     ) -> Vec<(WitnessId, Head)> {
         let mut counts = BTreeMap::from([(self.tip(), 1)]);
         let (mut lacking, mut unknown) = (BTreeMap::new(), Vec::new());
@@ -231,18 +232,21 @@ impl Lane {
     }
 
     /// A voter asked the leader for a batch. If an honest one had to, the owner is holding back.
-    pub fn handle_asked(&mut self, asker: WitnessId, faults_max: usize, now: Millis) {
+    pub fn handle_asked(&mut self, asker: WitnessId, faults_max: usize, now: Instant) {
         self.askers.insert(asker);
         if self.askers.len() > faults_max && !self.is_on_probation(now) {
-            let relapsed = now < self.probation_until + 60_000;
-            self.probation_ms =
-                if relapsed { (2 * self.probation_ms).clamp(4_000, 60_000) } else { 4_000 };
-            self.probation_until = now + self.probation_ms;
+            let relapsed = now < self.probation_until + PROBATION_MAX;
+            self.probation = if relapsed {
+                (2 * self.probation).clamp(PROBATION_MIN, PROBATION_MAX)
+            } else {
+                PROBATION_MIN
+            };
+            self.probation_until = now + self.probation;
         }
     }
 
     /// On probation, a batch is named only once a quorum holds it.
-    pub fn is_on_probation(&self, now: Millis) -> bool {
+    pub fn is_on_probation(&self, now: Instant) -> bool {
         now < self.probation_until || self.is_suspect(now)
     }
 
@@ -271,23 +275,5 @@ impl Lane {
     pub fn prune(&mut self, height: u64) -> Option<Segment> {
         self.held.retain(|head, _| head.height > height);
         self.held.values().map(|held| held.segment).min()
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn penalties_end_in_time_although_the_clock_is_set_back() {
-        const HOUR_MS: Millis = 3_600_000;
-        let (mut cheat, mut withholder) = (Lane::new(100), Lane::new(100));
-        cheat.suspect(2 * HOUR_MS);
-        (0..2).for_each(|asker| withholder.handle_asked(asker, 1, 2 * HOUR_MS));
-        for mut lane in [cheat, withholder] {
-            lane.refill(1, HOUR_MS);
-            assert!(lane.is_on_probation(HOUR_MS));
-            assert!(!lane.is_on_probation(HOUR_MS + SUSPECT_MS));
-        }
     }
 }

@@ -1,7 +1,7 @@
 //! This witness's own lane: the batches that it sealed and that no final cut holds yet.
 
 use super::{BATCHES_MAX, Batch, BatchBody, Head, QUOTAS_MAX};
-use crate::Millis;
+use hollowmere_network::time::UnixMs;
 use hollowmere_protocol::{
     Action, Founding, WitnessId,
     keys::{Namespace, SecretKey},
@@ -66,7 +66,7 @@ impl OwnLane {
         actions: Vec<Action>,
         start: u64,
         announce: bool,
-        now: Millis,
+        now: UnixMs,
         closing: bool,
     ) -> Vec<Arc<Batch>> {
         self.unsealed.extend(actions);
@@ -119,9 +119,11 @@ mod tests {
         let scene = Scene::new();
         let forgotten = scene.batch(0, Head::default(), 1);
         let mut own = OwnLane::new(&scene.founding, 0, scene.keys[0].ed25519().clone());
-        own.seal(scene.actions(3), 7, true, 0, true);
+        own.seal(scene.actions(3), 7, true, UnixMs(0), true);
         assert!(own.handle_final(forgotten.head).is_none());
-        let [again] = &own.seal(Vec::new(), 7, true, 0, true)[..] else { panic!("one batch") };
+        let [again] = &own.seal(Vec::new(), 7, true, UnixMs(0), true)[..] else {
+            panic!("one batch")
+        };
         assert_eq!((again.parent, again.actions.len()), (forgotten.head, 3));
         assert_eq!(own.handle_final(again.head).map(|batch| batch.start), Some(7));
     }
@@ -133,16 +135,19 @@ mod tests {
         let restart = || {
             let mut own = OwnLane::new(&scene.founding, 0, scene.keys[0].ed25519().clone());
             own.resume([left.clone()].into_iter());
-            assert_eq!(own.seal(Vec::new(), 7, true, 0, true)[0].parent, left.head);
+            assert_eq!(own.seal(Vec::new(), 7, true, UnixMs(0), true)[0].parent, left.head);
             own
         };
         let mut own = restart();
         own.handle_final(left.head);
-        assert!(own.seal(Vec::new(), 7, true, 0, true).is_empty(), "its number is still in flight");
+        assert!(
+            own.seal(Vec::new(), 7, true, UnixMs(0), true).is_empty(),
+            "its number is still in flight"
+        );
 
         let (mut own, rival) = (restart(), scene.batch(0, Head::default(), 2));
         own.handle_final(rival.head);
-        let again = &own.seal(Vec::new(), 7, true, 0, true)[0];
+        let again = &own.seal(Vec::new(), 7, true, UnixMs(0), true)[0];
         assert_eq!((again.parent, again.actions.len()), (rival.head, 0));
     }
 
@@ -153,6 +158,6 @@ mod tests {
         let left = [first.clone(), scene.batch(0, first.head, 300)];
         let mut own = OwnLane::new(&scene.founding, 0, scene.keys[0].ed25519().clone());
         assert!(own.resume(left.into_iter()).is_empty());
-        assert_eq!(own.seal(Vec::new(), 7, true, 0, true)[0].parent, Head::default());
+        assert_eq!(own.seal(Vec::new(), 7, true, UnixMs(0), true)[0].parent, Head::default());
     }
 }

@@ -4,9 +4,9 @@
 //! The leader times each lane's closing batches, from the owner's clock at sealing to its own
 //! clock once checked, and tells the lane. So the advice covers distance, load and clock error alike.
 
-use crate::Millis;
+use hollowmere_network::time::{Instant, Now, UnixMs};
 use hollowmere_protocol::Founding;
-use std::collections::VecDeque;
+use std::{collections::VecDeque, time::Duration};
 
 const SAMPLES_MAX: usize = 16;
 const MARGIN_MS: i64 = 4;
@@ -15,11 +15,11 @@ const MARGIN_MS: i64 = 4;
 pub struct Lags(VecDeque<i64>);
 
 impl Lags {
-    pub fn record(&mut self, sealed_at: Millis, held_at: Millis) {
+    pub fn record(&mut self, sealed_at: UnixMs, held_at: UnixMs) {
         if self.0.len() == SAMPLES_MAX {
             self.0.pop_front();
         }
-        self.0.push_back((held_at.wrapping_sub(sealed_at) as i64).clamp(-30_000, 30_000));
+        self.0.push_back((held_at.0.wrapping_sub(sealed_at.0) as i64).clamp(-30_000, 30_000));
     }
 
     /// Covers all but the worst sample. One stall must not make every later action wait longer.
@@ -31,15 +31,16 @@ impl Lags {
     }
 }
 
-/// The next time to seal, after `now`, and whether that batch closes a tick.
+/// The next time to seal, later than `after`, and whether that batch closes a tick.
 ///
 /// Two earlier batches take most of the signature checks out of the closing one's way.
-pub fn next_seal(founding: &Founding, now: Millis, lead_ms: i64) -> (Millis, bool) {
+pub fn next_seal(founding: &Founding, after: Instant, lead_ms: i64, now: Now) -> (Instant, bool) {
     let tick = i64::from(founding.tick_ms);
+    let wall_ms = now.wall.0 as i64 + (after.as_ms() as i64 - now.instant.as_ms() as i64);
     let into_tick =
-        (now as i64 + lead_ms).wrapping_sub(founding.founded_at_ms as i64).rem_euclid(tick);
+        (wall_ms + lead_ms).wrapping_sub(founding.founded_at_ms as i64).rem_euclid(tick);
     let early = [tick * 2 / 5, tick * 4 / 5].into_iter().find(|&at| at > into_tick && tick >= 300);
-    (now + (early.unwrap_or(tick) - into_tick) as u64, early.is_none())
+    (after + Duration::from_millis((early.unwrap_or(tick) - into_tick) as u64), early.is_none())
 }
 
 #[cfg(test)]
@@ -50,10 +51,14 @@ mod tests {
     #[test]
     fn the_closing_batch_leaves_one_lag_before_the_boundary_despite_one_stall() {
         let mut lags = Lags::default();
-        [103, 100, 900, 106, 101].into_iter().for_each(|lag| lags.record(5_000, 5_000 + lag));
+        [103, 100, 900, 106, 101]
+            .into_iter()
+            .for_each(|lag| lags.record(UnixMs(5_000), UnixMs(5_000 + lag)));
         let lead = lags.lead_ms().unwrap().into();
         let founding = Committee::of(4).founding;
-        assert_eq!(next_seal(&founding, 1_000, lead), (1_090, true));
-        assert_eq!(next_seal(&founding, 1_090, lead), (1_330, false));
+        let at = Instant::from_ms;
+        let now = Now { instant: at(1_000), wall: UnixMs(7_000) };
+        assert_eq!(next_seal(&founding, at(1_000), lead, now), (at(1_090), true));
+        assert_eq!(next_seal(&founding, at(1_090), lead, now), (at(1_330), false));
     }
 }

@@ -2,16 +2,16 @@
 
 use super::{CUT, FINAL, Orderer};
 use crate::{
-    Millis,
     cuts::{self, Agenda, ClosedCut, Cut, Verdict},
     message::Wanted,
 };
+use hollowmere_network::time::Instant;
 use hollowmere_protocol::{Hash, WitnessId, encode};
 use std::sync::Arc;
 
 impl Orderer {
     /// Once the newest final cut's body is here, moves the lanes up to it.
-    pub(super) fn adopt_final_cut(&mut self, now: Millis) {
+    pub(super) fn adopt_final_cut(&mut self, now: Instant) {
         let Some(finalization) =
             self.newest_final.clone().filter(|new| new.cut() != self.final_cut.0)
         else {
@@ -35,7 +35,7 @@ impl Orderer {
     }
 
     /// Walks back from the newest cut to the ticks that are no longer needed, asking for what it lacks.
-    pub(super) fn agenda(&mut self, now: Millis) -> Agenda {
+    pub(super) fn agenda(&mut self, now: Instant) -> Agenda {
         let mut agenda = Agenda { cuts: Vec::new(), final_tick: self.final_tick() };
         self.agenda_lacks = false;
         let mut next = Some(self.final_cut.clone());
@@ -111,7 +111,7 @@ impl Orderer {
         &mut self,
         digest: Hash,
         holder: Option<WitnessId>,
-        now: Millis,
+        now: Instant,
     ) -> Option<Arc<Cut>> {
         let cut = self.chain.get(&digest);
         if cut.is_none() {

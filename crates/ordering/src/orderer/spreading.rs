@@ -1,24 +1,26 @@
 //! Batches: sealing its own, taking in the others', and fetching and serving those that went astray.
 
-use super::{BATCH, Orderer, ROUND_MS};
+use super::{BATCH, Orderer, ROUND};
 use crate::{
-    Millis,
     lanes::{self, Arrival, BATCHES_MAX, Batch},
     message::{Message, Wanted},
     wants::Name,
 };
 use bytes::Bytes;
-use hollowmere_network::{Channel, To};
+use hollowmere_network::{
+    Channel, To,
+    time::{Instant, Now},
+};
 use hollowmere_protocol::WitnessId;
 use rand::{CryptoRng, RngExt};
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 /// Until a leader has said better.
 pub const FIRST_LEAD_MS: i64 = 130;
 /// Voters must have checked the leader's own last batch by the time that its proposal arrives.
 const LEADER_LEAD_MS: i64 = 25;
 /// Short, since a witness that was mended may be needed for a quorum.
-const SHUNNED_MS: Millis = 3_000;
+const SHUNNED: Duration = Duration::from_secs(3);
 
 /// How long the closing batches took to arrive and to be checked, for the operator.
 #[derive(Default)]
@@ -28,18 +30,18 @@ pub struct Timings {
 }
 
 impl Orderer {
-    pub(super) fn poll_seal(&mut self, now: Millis) -> Millis {
+    pub(super) fn poll_seal(&mut self, now: Now) -> Instant {
         let lead_ms = if self.leader() == self.parts.me { LEADER_LEAD_MS } else { self.lead_ms };
         let founding = self.parts.founding.clone();
         // Or a lead that has shrunk a little would bring the last seal round again.
-        let gap_ms = Millis::from(founding.tick_ms) / 40;
-        let (at, closing) = lanes::next_seal(&founding, self.sealed_at.min(now) + gap_ms, lead_ms);
-        if now < at {
+        let gap = founding.tick_length() / 40;
+        let (at, closing) = lanes::next_seal(&founding, self.sealed_at + gap, lead_ms, now);
+        if now.instant < at {
             return at;
         }
-        self.sealed_at = now;
+        self.sealed_at = now.instant;
         // Its way into a final cut takes four hops or more, which may as well pass while it catches up.
-        let heard = self.peers.iter().filter(|peer| peer.is_live(now)).count();
+        let heard = self.peers.iter().filter(|peer| peer.is_live(now.instant)).count();
         let announce = self.admission.is_announcing() && heard + 1 >= founding.quorum();
         if announce {
             let lane = &self.lanes[usize::from(self.parts.me)];
@@ -50,15 +52,19 @@ impl Orderer {
                 self.parts.outbox.send(To::All, Channel::Batches, batch.bytes.clone());
             }
         }
-        for batch in
-            self.own.seal(self.parts.door.take(), self.admission.start(), announce, now, closing)
-        {
+        for batch in self.own.seal(
+            self.parts.door.take(),
+            self.admission.start(),
+            announce,
+            now.wall,
+            closing,
+        ) {
             self.throttle.count(batch.actions.len());
             self.parts.outbox.send(To::All, Channel::Batches, batch.bytes.clone());
             self.hold(batch);
         }
-        if closing || self.door_opened_at + Millis::from(founding.tick_ms) < now {
-            self.door_opened_at = now;
+        if closing || self.door_opened_at + founding.tick_length() < now.instant {
+            self.door_opened_at = now.instant;
             let waiting = self.final_tick().saturating_sub(self.progress.saved);
             let busy_percent = self.progress.execute_ms.saturating_mul(100) / founding.tick_ms;
             let limit =
@@ -69,11 +75,11 @@ impl Orderer {
                 0
             });
         }
-        lanes::next_seal(&founding, now + gap_ms, lead_ms).0
+        lanes::next_seal(&founding, now.instant + gap, lead_ms, now).0
     }
 
     /// Returns the batch if its signatures are worth checking.
-    pub fn handle_batch(&mut self, from: WitnessId, bytes: Bytes, now: Millis) -> Option<Arrival> {
+    pub fn handle_batch(&mut self, from: WitnessId, bytes: Bytes, now: Instant) -> Option<Arrival> {
         if !self.lanes[usize::from(from)].has_allowance() && self.wants.is_empty() {
             return None;
         }
@@ -110,31 +116,31 @@ impl Orderer {
         &mut self,
         Arrival { batch, from, at, .. }: Arrival,
         valid: bool,
-        now: Millis,
+        now: Now,
     ) {
         let lane = &mut self.lanes[usize::from(batch.lane)];
         if !valid {
             lane.reject(batch.head);
-            return self.shun(from, now);
+            return self.shun(from, now.instant);
         }
         if batch.closing {
-            lane.lags.record(batch.sealed_at, now);
-            self.timings
-                .samples
-                .push((at.wrapping_sub(batch.sealed_at) as i64, now as i64 - at as i64));
+            lane.lags.record(batch.sealed_at, now.wall);
+            let lag_ms = now.wall.0.wrapping_sub(batch.sealed_at.0) as i64;
+            let check_ms = (now.instant - at).as_millis() as i64;
+            self.timings.samples.push((lag_ms.wrapping_sub(check_ms), check_ms));
         }
         // After a loss the owner's next batch shows the gap, long before its next report would.
         let above = lane.final_head().height;
         if batch.parent.height > above && !lane.knows(&batch.parent) {
             let wanted = Wanted::Batches { lane: batch.lane, head: batch.parent, above };
-            self.wants.want(wanted, false, Some(batch.lane), now);
+            self.wants.want(wanted, false, Some(batch.lane), now.instant);
         }
         self.hold(batch);
     }
 
     /// An honest witness sends only batches that it made or checked, and the link names the sender.
-    fn shun(&mut self, peer: WitnessId, now: Millis) {
-        self.parts.inbox.shun(peer, now + SHUNNED_MS);
+    fn shun(&mut self, peer: WitnessId, now: Instant) {
+        self.parts.inbox.shun(peer, now + SHUNNED);
         self.lanes[usize::from(peer)].suspect(now);
     }
 
@@ -149,7 +155,7 @@ impl Orderer {
         &mut self,
         wanted: Vec<Wanted>,
         holder: Option<WitnessId>,
-        now: Millis,
+        now: Instant,
     ) {
         for wanted in wanted {
             let Wanted::Batches { lane, head, .. } = wanted else { continue };
@@ -159,7 +165,7 @@ impl Orderer {
         }
     }
 
-    pub(super) fn serve(&mut self, to: WitnessId, wanted: &[Wanted], now: Millis) {
+    pub(super) fn serve(&mut self, to: WitnessId, wanted: &[Wanted], now: Instant) {
         let leading = self.leader() == self.parts.me;
         let is_shunned = self.parts.inbox.shuns(to);
         for wanted in wanted.iter().take(4 * self.lanes.len()) {
@@ -203,12 +209,12 @@ impl Orderer {
     }
 
     /// Once a round: counts who holds what, and fetches what an owner or an honest peer has and it lacks.
-    pub(super) fn tally(&mut self, rng: &mut impl CryptoRng, now: Millis) {
+    pub(super) fn tally(&mut self, rng: &mut impl CryptoRng, now: Instant) {
         let founding = &self.parts.founding;
         let reporting =
             founding.witness_ids().zip(&self.peers).filter(|(_, peer)| peer.is_live(now));
         for (id, lane) in founding.witness_ids().zip(&mut self.lanes) {
-            lane.refill(ROUND_MS.div_ceil(founding.tick_ms.into()) as usize, now);
+            lane.refill(ROUND.as_millis().div_ceil(founding.tick_ms.into()) as usize, now);
             let tips = reporting
                 .clone()
                 .filter_map(|(from, peer)| Some((from, *peer.holds.get(usize::from(id))?)));
@@ -229,8 +235,7 @@ impl Orderer {
             }
         }
         self.serving.next_round();
-        // An end that is too far off means that the clock was set back.
-        self.parts.inbox.forgive(|until| until <= now || until > now + SHUNNED_MS);
+        self.parts.inbox.forgive(|until| until <= now);
         let samples = std::mem::take(&mut self.timings.samples);
         let median = |mut values: Vec<i64>| {
             values.sort_unstable();

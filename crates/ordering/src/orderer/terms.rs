@@ -1,27 +1,26 @@
 //! Ending a term sooner than the engine would. A timeout is local policy, so none of this is unsafe.
 
 use super::Orderer;
-use crate::{
-    Millis,
-    engine::{self, View},
-};
+use crate::engine::{self, View};
+use hollowmere_network::time::Instant;
+use std::time::Duration;
 
 /// A new leader proposes at once, where the engine's timeout also allows for a wait for the next slot.
-const FIRST_PROPOSAL_MS: Millis = 300;
+const FIRST_PROPOSAL: Duration = Duration::from_millis(300);
 /// One that voted to end the last term lives. If it entered a hop late and its proposal is being
 /// resent, the others' votes for it take this long.
-const FIRST_PROPOSAL_OF_LIVE_MS: Millis = 340;
+const FIRST_PROPOSAL_OF_LIVE: Duration = Duration::from_millis(340);
 
 #[derive(Default)]
 pub struct Term {
     /// Its first view and when it began, until its leader is seen at work or is given up.
-    awaited: Option<(View, Millis)>,
+    awaited: Option<(View, Instant)>,
     /// The final view when the engine was first seen running.
     found: Option<View>,
 }
 
 impl Term {
-    pub fn handle_began(&mut self, view: View, now: Millis) {
+    pub fn handle_began(&mut self, view: View, now: Instant) {
         self.awaited = Some((view, now));
     }
 
@@ -43,14 +42,14 @@ impl Orderer {
     }
 
     /// Returns when to call again.
-    pub(super) fn poll_first_proposal(&mut self, now: Millis) -> Option<Millis> {
+    pub(super) fn poll_first_proposal(&mut self, now: Instant) -> Option<Instant> {
         // On slow links a term lost by mistake costs seconds, and no tick is on time anyway.
-        let is_near = self.parts.engine.patience.stretch(FIRST_PROPOSAL_MS) == FIRST_PROPOSAL_MS;
+        let is_near = self.parts.engine.patience.stretch(FIRST_PROPOSAL) == FIRST_PROPOSAL;
         let (view, began_at) = self.term.awaited.filter(|_| is_near)?;
         let last_term = engine::first_of_term(view - 1)..view;
         let lives = self.parts.links.has_nullified(self.leader(), &last_term);
-        let due = began_at + if lives { FIRST_PROPOSAL_OF_LIVE_MS } else { FIRST_PROPOSAL_MS };
-        if (began_at..due).contains(&now) {
+        let due = began_at + if lives { FIRST_PROPOSAL_OF_LIVE } else { FIRST_PROPOSAL };
+        if now < due {
             return Some(due);
         }
         self.term.awaited = None;
@@ -61,7 +60,7 @@ impl Orderer {
     }
 
     /// After a crash or a split, voters time out one by one, and on slow links that takes seconds.
-    pub(super) fn give_up_lost_term(&mut self, now: Millis) {
+    pub(super) fn give_up_lost_term(&mut self, now: Instant) {
         // The engine repeats no vote for a cut, so a term that it finds halted seldom goes on.
         let is_found = self.term.found.is_none() && self.final_tick() > 0;
         let final_view = self.final_view();
@@ -77,7 +76,7 @@ impl Orderer {
     }
 
     /// Whether some have given up this term, and without them no quorum is left.
-    fn lacks_voters(&self, now: Millis) -> bool {
+    fn lacks_voters(&self, now: Instant) -> bool {
         let first = engine::first_of_term(self.view).max(self.final_view() + 1);
         let views = first..engine::next_term(self.view);
         let peers = self.parts.founding.witness_ids().zip(&self.peers);

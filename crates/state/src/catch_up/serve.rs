@@ -43,8 +43,8 @@ impl Shelf {
         let Some(&first_recent) = self.held.keys().nth_back(RECENT - 1) else { return Vec::new() };
         let mut pin_count = 0;
         let let_go = self.held.extract_if(..first_recent, |_, held| {
-            let in_use = held.asked_at.is_some_and(|at| at.abs_diff(now) < PIN_IDLE_MAX);
-            let pinned = in_use && held.offered_at.abs_diff(now) < PIN_AGE_MAX;
+            let in_use = held.asked_at.is_some_and(|at| now < at + PIN_IDLE_MAX);
+            let pinned = in_use && now < held.offered_at + PIN_AGE_MAX;
             pin_count += usize::from(pinned);
             !pinned || pin_count > PINS_MAX
         });

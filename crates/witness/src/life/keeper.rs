@@ -6,7 +6,7 @@ use super::{Error, blocking};
 use crate::SavedTick;
 use commonware_runtime::Handle;
 use futures::FutureExt;
-use hollowmere_network::{Runtime, watch};
+use hollowmere_network::{Runtime, time, watch};
 use hollowmere_protocol::Tick;
 use hollowmere_state::{Pace, Store, Threads};
 use std::{sync::Arc, time::Duration};
@@ -38,7 +38,7 @@ impl Keeper {
     pub async fn run(mut self, context: impl Runtime) -> Result<(), Error> {
         let mut checkpoint: Option<Handle<std::io::Result<()>>> = None;
         let mut freeing: Option<Handle<()>> = None;
-        let mut checkpoint_after = context.current();
+        let mut checkpoint_after = time::instant(&context);
         let mut work = Vec::new();
         while self.work.recv_many(&mut work, 64).await > 0 {
             if work.len() == 1 {
@@ -60,14 +60,12 @@ impl Keeper {
                 checkpoint = None;
                 ended??;
             }
-            // The clock may have been set back.
-            checkpoint_after = checkpoint_after.min(context.current() + CHECKPOINT_PAUSE);
             if checkpoint.is_none()
                 && tick >= self.next_checkpoint
-                && context.current() >= checkpoint_after
+                && time::instant(&context) >= checkpoint_after
             {
                 self.next_checkpoint = tick + self.checkpoint_ticks;
-                checkpoint_after = context.current() + CHECKPOINT_PAUSE;
+                checkpoint_after = time::instant(&context) + CHECKPOINT_PAUSE;
                 let store = self.store.clone();
                 checkpoint = Some(blocking(&context, move || {
                     store.checkpoint_at(Pace::Gentle, &newest.world, &newest.certified)

@@ -16,13 +16,17 @@ use crate::{
 use commonware_macros::select;
 use commonware_runtime::Handle;
 use hollowmere_history::History;
-use hollowmere_network::{Inbox, Peers, Runtime, watch};
+use hollowmere_network::{
+    Inbox, Peers, Runtime,
+    time::{self, Instant, Now},
+    watch,
+};
 use hollowmere_ordering::{self as ordering, Agenda, Door, Progress};
 use hollowmere_protocol::{Certified, Founding, Tick};
 use hollowmere_state::{Divergence, Executed, Opened, Snapshot, Store, World, catch_up::Wanted};
 use parking_lot::Mutex;
 use promises::Promises;
-use std::{convert::Infallible, future::pending, io, sync::Arc};
+use std::{convert::Infallible, future::pending, io, sync::Arc, time::Duration};
 use voice::Voice;
 
 #[derive(Debug, thiserror::Error)]
@@ -59,7 +63,7 @@ struct Seat {
 
 struct Life<E> {
     context: E,
-    started_at: ordering::Millis,
+    started_at: Instant,
     /// The newest tick that it showed before this start, or signed: another alone may have shown that.
     shown_before: Tick,
     config: Config,
@@ -91,7 +95,7 @@ pub async fn live<E: Runtime>(
     peers: Peers,
     outlets: Outlets,
 ) -> Result<Infallible, Error> {
-    let (founding, started_at) = (config.founding.clone(), ordering::now(&context));
+    let (founding, started_at) = (config.founding.clone(), time::instant(&context));
     let (promises, promised, log_failed) = Promises::open(context.child("promises")).await?;
     // Uneven sizes keep the witnesses from all archiving in the same tick.
     let mut history = config.history.clone();
@@ -220,11 +224,11 @@ impl<E: Runtime> Life<E> {
     async fn wait_aside(&mut self) -> Infallible {
         let first = hollowmere_protocol::Certificate::of_founding(&self.founding);
         loop {
-            self.context.sleep(std::time::Duration::from_millis(200)).await;
-            let now = ordering::now(&self.context);
+            self.context.sleep(Duration::from_millis(200)).await;
+            let now = time::now(&self.context);
             while self.hear(now).is_some() {}
             if let Some(seat) = &mut self.seat {
-                seat.voice.poll_send(&first, false, false, now);
+                seat.voice.poll_send(&first, false, false, now.instant);
             }
             let known = self.known();
             self.progress.send_modify(|progress| {
@@ -234,13 +238,13 @@ impl<E: Runtime> Life<E> {
     }
 
     /// Handles one waiting message, if there is any, and returns the certificate that it brought.
-    fn hear(&mut self, now: ordering::Millis) -> Option<Option<Certified>> {
+    fn hear(&mut self, now: Now) -> Option<Option<Certified>> {
         let known = self.known();
         let seat = self.seat.as_mut()?;
         let (from, message) = seat.inbox.try_recv(hollowmere_network::Channel::Attestations)?;
-        let mut news = seat.voice.handle_message(from, &message, now);
+        let mut news = seat.voice.handle_message(from, &message, now.instant);
         // One from the future, of a key that once cheated, would keep every later life from serving.
-        let due = known.max(self.founding.tick_at_ms(now));
+        let due = known.max(self.founding.tick_at_ms(now.wall.0));
         news.recalled.retain(|attestation| attestation.tick <= due);
         if !news.recalled.is_empty() {
             self.promises.record(news.recalled, || ());
@@ -250,7 +254,7 @@ impl<E: Runtime> Life<E> {
             .filter(|new| new.header.tick > known)
             .map(|new| new.verify(&self.founding));
         if let Some(Err(_)) = checked {
-            seat.voice.mute(from, now);
+            seat.voice.mute(from, now.instant);
         }
         if let Some(conflict) = news.conflict.filter(|conflict| conflict.holds(&self.founding)) {
             seat.voice.convict(from);
@@ -274,7 +278,7 @@ impl<E: Runtime> Life<E> {
 
     /// The newest certified tick that can be had now. A crash everywhere can leave a later one that
     /// is known and that nobody holds: only voting makes that again, so nobody may wait for it.
-    fn within_reach(&self, now: ordering::Millis) -> Tick {
+    fn within_reach(&self, now: Instant) -> Tick {
         let Some(seat) = &self.seat else { return self.known() };
         seat.voice.saved_by_an_honest_peer(now).max(self.history.newest()).min(self.known())
     }

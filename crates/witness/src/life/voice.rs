@@ -5,33 +5,32 @@ use crate::{
     attester::{Attester, WINDOW_TICKS},
     message::{Message, Preview},
 };
-use hollowmere_network::{Channel, Outbox, To};
-use hollowmere_ordering::Millis;
+use hollowmere_network::{Channel, Outbox, To, time::Instant};
 use hollowmere_protocol::{
     Attestation, Certificate, Conflict, Founding, Header, Tick, WitnessId, decode, encode,
 };
-use std::{collections::BTreeSet, sync::Arc};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 /// Anything may be lost, so all that is unsettled is said again this often.
-const ROUND_MS: Millis = 700;
-const SILENT_MS: Millis = 3_000;
+const ROUND: Duration = Duration::from_millis(700);
+const SILENT: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Default)]
 struct Peer {
-    heard_at: Option<Millis>,
+    heard_at: Option<Instant>,
     /// By its own word.
     saved: Tick,
     whole: bool,
     recalled: bool,
     /// Its certificates are not checked until then, since one was false.
-    muted_until: Millis,
+    muted_until: Instant,
     convicted: bool,
     status: PeerStatus,
 }
 
 impl Peer {
-    fn is_live(&self, now: Millis) -> bool {
-        self.heard_at.is_some_and(|at| now < at + SILENT_MS)
+    fn is_live(&self, now: Instant) -> bool {
+        self.heard_at.is_some_and(|at| now < at + SILENT)
     }
 }
 
@@ -63,9 +62,9 @@ pub struct Voice {
     pub syncing: BTreeSet<Tick>,
     previews: Vec<Preview>,
     attestations: Vec<Attestation>,
-    reported_at: Millis,
-    repeated_at: Millis,
-    recalled_at: Millis,
+    reported_at: Instant,
+    repeated_at: Instant,
+    recalled_at: Instant,
 }
 
 impl Voice {
@@ -94,14 +93,14 @@ impl Voice {
         }
     }
 
-    pub fn handle_message(&mut self, from: WitnessId, bytes: &[u8], now: Millis) -> News {
+    pub fn handle_message(&mut self, from: WitnessId, bytes: &[u8], now: Instant) -> News {
         let mut news = News::default();
         let peer = &mut self.peers[usize::from(from)];
         match decode(bytes) {
             Ok(Message::Report { saved, whole, previews, attestations }) => {
                 peer.whole = whole;
                 (peer.heard_at, peer.saved) = (Some(now), saved.header.tick);
-                let is_muted = (now + 1..=now + SILENT_MS).contains(&peer.muted_until);
+                let is_muted = now < peer.muted_until;
                 news.certificate = (!is_muted).then_some(*saved);
                 for preview in previews.into_iter().take(WINDOW_TICKS as usize) {
                     peer.status.previewed = preview.tick;
@@ -148,8 +147,8 @@ impl Voice {
         self.attestations.push(attestation);
     }
 
-    pub fn mute(&mut self, peer: WitnessId, now: Millis) {
-        self.peers[usize::from(peer)].muted_until = now + SILENT_MS;
+    pub fn mute(&mut self, peer: WitnessId, now: Instant) {
+        self.peers[usize::from(peer)].muted_until = now + SILENT;
     }
 
     /// One piece of evidence against a witness is enough.
@@ -175,7 +174,7 @@ impl Voice {
     }
 
     /// A tick that more live peers have reached than may lie about it.
-    pub fn saved_by_an_honest_peer(&self, now: Millis) -> Tick {
+    pub fn saved_by_an_honest_peer(&self, now: Instant) -> Tick {
         let live = self.peers.iter().filter(|peer| peer.is_live(now));
         let mut claims: Vec<_> = live.map(|peer| peer.saved).collect();
         claims.sort_unstable();
@@ -183,7 +182,7 @@ impl Voice {
     }
 
     /// The live peers that claim a later tick than this.
-    pub fn ahead_of(&self, tick: Tick, now: Millis) -> impl Iterator<Item = WitnessId> {
+    pub fn ahead_of(&self, tick: Tick, now: Instant) -> impl Iterator<Item = WitnessId> {
         let peers = self.founding.witness_ids().zip(&self.peers);
         peers.filter(move |(_, peer)| peer.is_live(now) && peer.saved > tick).map(|(id, _)| id)
     }
@@ -198,14 +197,14 @@ impl Voice {
     }
 
     /// `stuck` is whether the oldest unsettled tick has waited for longer than it should.
-    pub fn poll_send(&mut self, saved: &Certificate, whole: bool, stuck: bool, now: Millis) {
-        if stuck && now.abs_diff(self.repeated_at) >= ROUND_MS / 2 {
+    pub fn poll_send(&mut self, saved: &Certificate, whole: bool, stuck: bool, now: Instant) {
+        if stuck && now - self.repeated_at >= ROUND / 2 {
             self.repeated_at = now;
             (self.previews, self.attestations) = self.attester.unsettled();
         }
         if !self.previews.is_empty()
             || !self.attestations.is_empty()
-            || now.abs_diff(self.reported_at) >= ROUND_MS
+            || now - self.reported_at >= ROUND
         {
             self.reported_at = now;
             let (previews, attestations) =
@@ -215,13 +214,13 @@ impl Voice {
                 &Message::Report { saved: Box::new(saved.clone()), whole, previews, attestations },
             );
         }
-        if !self.has_recalled() && now.abs_diff(self.recalled_at) >= ROUND_MS / 2 {
+        if !self.has_recalled() && now - self.recalled_at >= ROUND / 2 {
             self.recalled_at = now;
             self.send(To::All, &Message::Recall { start: self.start });
         }
     }
 
-    pub fn peer_statuses(&self, now: Millis) -> Vec<PeerStatus> {
+    pub fn peer_statuses(&self, now: Instant) -> Vec<PeerStatus> {
         self.peers
             .iter()
             .map(|peer| PeerStatus { connected: peer.is_live(now), ..peer.status })

@@ -3,31 +3,29 @@
 use bytes::Bytes;
 use commonware_runtime::{Clock, Spawner};
 use futures::future::{BoxFuture, FutureExt};
-use hollowmere_network::{Peers, Topic};
+use hollowmere_network::{
+    Peers, Topic,
+    time::{self, Instant},
+};
 use hollowmere_protocol::{WitnessId, encode};
 use hollowmere_state::catch_up::Request;
-use parking_lot::Mutex;
-use std::{
-    io,
-    time::{Duration, SystemTime},
-};
+use std::{io, time::Duration};
 use tokio::sync::oneshot;
 
 pub(super) struct Tasks {
     context: Box<dyn Context>,
-    /// The clock's last reading, and the time that had passed by then.
-    clock: Mutex<(SystemTime, Duration)>,
+    started_at: Instant,
 }
 
 trait Context: Send + Sync {
-    fn read_clock(&self) -> SystemTime;
+    fn read_clock(&self) -> Instant;
     fn wait(&self, duration: Duration) -> BoxFuture<'static, ()>;
     fn start_blocking(&self, work: Box<dyn FnOnce() + Send>);
 }
 
 impl<C: Spawner + Clock> Context for C {
-    fn read_clock(&self) -> SystemTime {
-        self.current()
+    fn read_clock(&self) -> Instant {
+        time::instant(self)
     }
 
     fn wait(&self, duration: Duration) -> BoxFuture<'static, ()> {
@@ -41,15 +39,11 @@ impl<C: Spawner + Clock> Context for C {
 
 impl Tasks {
     pub fn new(context: impl Spawner + Clock) -> Self {
-        Self { clock: Mutex::new((context.current(), Duration::ZERO)), context: Box::new(context) }
+        Self { started_at: time::instant(&context), context: Box::new(context) }
     }
 
-    /// Never goes back, even if the machine's clock is set back.
     pub fn now(&self) -> Duration {
-        let mut clock = self.clock.lock();
-        let reading = self.context.read_clock();
-        *clock = (reading, clock.1 + reading.duration_since(clock.0).unwrap_or_default());
-        clock.1
+        self.context.read_clock() - self.started_at
     }
 
     pub fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()> {

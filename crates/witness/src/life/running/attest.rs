@@ -5,17 +5,18 @@ use crate::{
     attester::{Assembled, Comparison},
     life::{blocking, scribe::Write},
 };
-use hollowmere_network::Runtime;
-use hollowmere_ordering::{Millis, Standing};
+use hollowmere_network::{Runtime, time::Now};
+use hollowmere_ordering::Standing;
 use hollowmere_protocol::{Attestation, Certified};
+use std::time::Duration;
 
 /// Once the next tick is this late, all that it said of the unsettled ticks is said again.
-const STUCK_MS: Millis = 700;
-const EXECUTE_AGAIN_MS: Millis = 2_000;
+const STUCK: Duration = Duration::from_millis(700);
+const EXECUTE_AGAIN: Duration = Duration::from_secs(2);
 
 impl<E: Runtime> Running<'_, E> {
     /// A follower has no seat, and does none of this.
-    pub(super) fn attest(&mut self, now: Millis) {
+    pub(super) fn attest(&mut self, now: Now) {
         self.sign();
         self.assemble();
         self.report(now);
@@ -53,8 +54,8 @@ impl<E: Runtime> Running<'_, E> {
         }
     }
 
-    fn report(&mut self, now: Millis) {
-        let is_stuck = self.is_overdue(STUCK_MS, now);
+    fn report(&mut self, now: Now) {
+        let is_stuck = self.is_overdue(STUCK, now);
         let Some(seat) = &mut self.life.seat else { return };
         let saved = &self.recent.newest().expect("there is always one").certified;
         // On an empty or old disk all that it knows is hearsay, which must not reassure others.
@@ -63,19 +64,19 @@ impl<E: Runtime> Running<'_, E> {
         // One that was wiped may vote while it knows of ticks that it lacks, but must not speak for them.
         let is_behind = !self.recent.current && Some(saved.tick()) < *self.life.known.borrow();
         let whole = saved.tick() >= self.life.shown_before && (hearsay.is_some() || !is_behind);
-        seat.voice.poll_send(hearsay.as_ref().unwrap_or(saved), whole, is_stuck, now);
+        seat.voice.poll_send(hearsay.as_ref().unwrap_or(saved), whole, is_stuck, now.instant);
     }
 
     /// If the previews stay split, the fault may be its own and a passing one, so it executes again.
-    fn compare(&mut self, now: Millis) {
+    fn compare(&mut self, now: Now) {
         let next = self.pipeline.base_tick() + 1;
-        let has_waited = self.is_overdue(EXECUTE_AGAIN_MS / 2, now)
-            && now.abs_diff(self.executed_again_at) >= EXECUTE_AGAIN_MS;
+        let has_waited = self.is_overdue(EXECUTE_AGAIN / 2, now)
+            && now.instant - self.executed_again_at >= EXECUTE_AGAIN;
         let Some(seat) = &mut self.life.seat else { return };
         let voice = &mut seat.voice;
         if voice.attester.comparison(next) == Comparison::Disputed && has_waited {
             tracing::warn!(tick = next, "no state hash has a quorum of previews: executing again");
-            self.executed_again_at = now;
+            self.executed_again_at = now.instant;
             voice.attester.handle_undone(next);
             let first = self.pipeline.undo_from(next).map(|run| run.executed);
             self.pipeline.take_undone();
@@ -88,7 +89,7 @@ impl<E: Runtime> Running<'_, E> {
         }
     }
 
-    pub(super) fn handle_attested(&mut self, attestations: Vec<Attestation>, now: Millis) {
+    pub(super) fn handle_attested(&mut self, attestations: Vec<Attestation>, now: Now) {
         for attestation in attestations {
             self.stamp(attestation.tick, now, |stages| &mut stages.attested);
             self.attested = self.attested.max(attestation.tick);

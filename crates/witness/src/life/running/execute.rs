@@ -5,8 +5,10 @@ use crate::{
     life::{Error, Stranded, scribe::Write},
     pipeline::{Done, Settled},
 };
-use hollowmere_network::Runtime;
-use hollowmere_ordering::{self as ordering, Millis};
+use hollowmere_network::{
+    Runtime,
+    time::{self, Instant, Now},
+};
 use hollowmere_protocol::Tick;
 use hollowmere_state::ExecuteError;
 use std::time::Duration;
@@ -29,8 +31,12 @@ impl<E: Runtime> Running<'_, E> {
         let threads = self.life.config.threads.clone();
         self.executing = true;
         self.work.push(self.life.context.child("execute").shared(true).spawn(|clock| async move {
-            let since = |tick, at: Option<Millis>| {
-                since_boundary(&founding, tick, at.unwrap_or_else(|| ordering::now(&clock)))
+            // One reading of the wall clock, since the time that a tick took throttles the door.
+            let began = time::now(&clock);
+            let since = |tick, at: Option<Instant>| {
+                let at = at.unwrap_or_else(|| time::instant(&clock));
+                since_boundary(&founding, tick, began)
+                    + (at.as_ms() as i64 - began.instant.as_ms() as i64)
             };
             Event::Executed(threads.run(|| job.run(&*executor, since)))
         }));
@@ -70,7 +76,7 @@ impl<E: Runtime> Running<'_, E> {
     }
 
     /// Follows the agenda, and moves the base over every tick whose certificate matches.
-    pub(super) fn settle(&mut self, now: Millis) -> Option<Stranded> {
+    pub(super) fn settle(&mut self, now: Now) -> Option<Stranded> {
         let finals = self.pipeline.handle_agenda(&self.agenda);
         finals.iter().for_each(|&tick| self.stamp(tick, now, |stages| &mut stages.ordered));
         let mut settled = Vec::new();
@@ -90,7 +96,7 @@ impl<E: Runtime> Running<'_, E> {
                             certified.header,
                         );
                     }
-                    (self.moved_at, self.diverged) = (now, false);
+                    (self.moved_at, self.diverged) = (now.instant, false);
                     self.lag.handle_base_moved();
                     settled.push((run, certified));
                 }

@@ -2,26 +2,26 @@
 //!
 //! What peers claim to hold is their own word, so no claim may put off the fetch for long.
 
-use hollowmere_ordering::Millis;
+use hollowmere_network::time::Instant;
 use hollowmere_protocol::WitnessId;
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, time::Duration};
 
 /// A certified tick that the agenda has not brought within this time is fetched from history.
-const FETCH_AFTER_MS: Millis = 350;
+const FETCH_AFTER: Duration = Duration::from_millis(350);
 /// After a crash everywhere one peer alone may hold it, and asking all in turn takes a second each.
-const FEW_HOLDERS_AFTER_MS: Millis = 1_000;
+const FEW_HOLDERS_AFTER: Duration = Duration::from_secs(1);
 /// But those who claim it may lie, or have died since.
-const FEW_HOLDERS_FOR_MS: Millis = 3_000;
+const FEW_HOLDERS_FOR: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
 pub struct Lag {
     /// Since when it has known of a certified tick beyond the base.
-    unsettled_since: Option<Millis>,
+    unsettled_since: Option<Instant>,
     /// When such a tick first came within reach. Cheats who take their claims back do not undo that.
-    behind_since: Option<Millis>,
+    behind_since: Option<Instant>,
     /// Who claims such a tick, while too few do for it to be within reach.
     few_holders: BTreeSet<WitnessId>,
-    few_holders_since: Option<Millis>,
+    few_holders_since: Option<Instant>,
 }
 
 impl Lag {
@@ -35,20 +35,16 @@ impl Lag {
         &mut self,
         is_in_reach: bool,
         claimants: impl IntoIterator<Item = WitnessId>,
-        now: Millis,
+        now: Instant,
     ) -> bool {
-        // The clock may have been set back.
-        let sinces =
-            [&mut self.unsettled_since, &mut self.behind_since, &mut self.few_holders_since];
-        sinces.into_iter().flatten().for_each(|since| *since = now.min(*since));
         self.unsettled_since.get_or_insert(now);
         let has_come_in_reach = is_in_reach && self.behind_since.is_none();
         self.behind_since = self.behind_since.or(is_in_reach.then_some(now));
 
         let count = self.few_holders.len();
-        if self.behind_since.is_some() || age(self.few_holders_since, now) > FEW_HOLDERS_FOR_MS {
+        if self.behind_since.is_some() || age(self.few_holders_since, now) > FEW_HOLDERS_FOR {
             self.few_holders.clear();
-        } else if age(self.unsettled_since, now) > FEW_HOLDERS_AFTER_MS {
+        } else if age(self.unsettled_since, now) > FEW_HOLDERS_AFTER {
             self.few_holders.extend(claimants);
         }
         if !self.few_holders.is_empty() {
@@ -58,11 +54,11 @@ impl Lag {
         has_come_in_reach && self.is_fetch_due(now) || self.few_holders.len() != count
     }
 
-    pub fn is_fetch_due(&self, now: Millis) -> bool {
-        age(self.unsettled_since, now) > FETCH_AFTER_MS
+    pub fn is_fetch_due(&self, now: Instant) -> bool {
+        age(self.unsettled_since, now) > FETCH_AFTER
     }
 
-    pub fn behind_ms(&self, now: Millis) -> Millis {
+    pub fn behind_for(&self, now: Instant) -> Duration {
         age(self.behind_since, now)
     }
 
@@ -72,8 +68,8 @@ impl Lag {
     }
 }
 
-fn age(since: Option<Millis>, now: Millis) -> Millis {
-    since.map_or(0, |since| now.saturating_sub(since))
+fn age(since: Option<Instant>, now: Instant) -> Duration {
+    since.map_or(Duration::ZERO, |since| now - since)
 }
 
 #[cfg(test)]
@@ -82,8 +78,10 @@ mod tests {
     use std::ops::Range;
 
     /// When the fetch starts afresh, while peer 1 claims the tick.
-    fn restarts(lag: &mut Lag, span: Range<Millis>, in_reach: fn(Millis) -> bool) -> Vec<Millis> {
-        span.step_by(50).filter(|&now| lag.poll_restart(in_reach(now), [1], now)).collect()
+    fn restarts(lag: &mut Lag, span: Range<u64>, in_reach: fn(u64) -> bool) -> Vec<u64> {
+        span.step_by(50)
+            .filter(|&ms| lag.poll_restart(in_reach(ms), [1], Instant::from_ms(ms)))
+            .collect()
     }
 
     #[test]
@@ -92,9 +90,9 @@ mod tests {
         let flaps = |now| now >= 2_000 && now % 100 == 0;
         assert_eq!(restarts(&mut lag, 0..12_000, flaps), [1_050, 2_000]);
         assert!(lag.few_holders().is_empty());
-        assert_eq!(lag.behind_ms(12_000), 10_000);
+        assert_eq!(lag.behind_for(Instant::from_ms(12_000)), Duration::from_secs(10));
         lag.handle_base_moved();
-        assert_eq!(lag.behind_ms(12_000), 0);
+        assert_eq!(lag.behind_for(Instant::from_ms(12_000)), Duration::ZERO);
     }
 
     #[test]

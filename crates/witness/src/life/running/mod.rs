@@ -23,8 +23,12 @@ use crate::{
 use commonware_macros::select;
 use commonware_runtime::Handle;
 use futures::{StreamExt, stream::FuturesUnordered};
-use hollowmere_network::{Channel, Runtime, watch};
-use hollowmere_ordering::{self as ordering, Agenda, Millis};
+use hollowmere_network::{
+    Channel, Runtime,
+    time::{self, Instant, Now, UnixMs},
+    watch,
+};
+use hollowmere_ordering::Agenda;
 use hollowmere_protocol::{Attestation, Founding, Tick};
 use hollowmere_state::{Executed, Snapshot};
 use std::{collections::BTreeSet, future::pending, sync::Arc, time::Duration};
@@ -60,9 +64,9 @@ struct Running<'a, E> {
     first_shown: Tick,
 
     /// When the base last moved.
-    moved_at: Millis,
+    moved_at: Instant,
     lag: lag::Lag,
-    executed_again_at: Millis,
+    executed_again_at: Instant,
     /// Its first result for the tick after the base, if it has since come to doubt it.
     doubted: Option<Arc<Executed>>,
     diverged: bool,
@@ -104,7 +108,7 @@ pub async fn run<E: Runtime>(life: &mut Life<E>, snapshot: Snapshot) -> Result<S
         executed: None,
         stages: Stages::default(),
     };
-    let now = ordering::now(&life.context);
+    let now = time::instant(&life.context);
     let agenda = life.agenda.borrow_and_update().clone();
     let mut running = Running {
         pipeline: Pipeline::new(world, certified),
@@ -123,7 +127,7 @@ pub async fn run<E: Runtime>(life: &mut Life<E>, snapshot: Snapshot) -> Result<S
         local: BTreeSet::new(),
         moved_at: now,
         lag: lag::Lag::default(),
-        executed_again_at: 0,
+        executed_again_at: Instant::default(),
         doubted: None,
         diverged: false,
         stopped: None,
@@ -151,23 +155,23 @@ impl<E: Runtime> Running<'_, E> {
         synced: &mut mpsc::UnboundedReceiver<Event>,
     ) -> Result<Stranded, Error> {
         let inbox = self.life.seat.as_ref().map(|seat| seat.inbox.clone());
-        let mut chores_at = 0;
+        let mut chores_at = Instant::default();
         loop {
-            let now = ordering::now(&self.life.context);
+            let now = time::now(&self.life.context);
             for _ in 0..64 {
                 let Some(certified) = self.life.hear(now) else { break };
                 certified
                     .into_iter()
                     .for_each(|certified| self.pipeline.handle_certificate(certified));
             }
-            if let Some(stranded) = self.settle(now).or_else(|| self.steer(now)) {
+            if let Some(stranded) = self.settle(now).or_else(|| self.steer(now.instant)) {
                 return Ok(stranded);
             }
             self.execute();
             self.attest(now);
             self.publish_progress(now);
-            if now.abs_diff(chores_at) >= 100 {
-                chores_at = now;
+            if now.instant - chores_at >= Duration::from_millis(100) {
+                chores_at = now.instant;
                 self.publish_status(now);
             }
 
@@ -192,7 +196,7 @@ impl<E: Runtime> Running<'_, E> {
                 () = or_never(inbox.as_ref().map(|inbox| inbox.ready(Channel::Attestations))) => None,
                 () = self.life.context.sleep(Duration::from_millis(100)) => None,
             };
-            let now = ordering::now(&self.life.context);
+            let now = time::now(&self.life.context);
             match event {
                 Some(Event::Executed(done)) => {
                     if let Some(stranded) = self.handle_executed(done).await? {
@@ -210,26 +214,21 @@ impl<E: Runtime> Running<'_, E> {
     }
 
     /// Whether the tick after the base has been due for so long, with the base standing still.
-    fn is_overdue(&self, by_ms: Millis, now: Millis) -> bool {
+    fn is_overdue(&self, by: Duration, now: Now) -> bool {
         let boundary = self.life.founding.boundary_ms(self.pipeline.base_tick() + 1);
-        now >= self.moved_at.max(boundary) + by_ms
+        now.instant >= self.moved_at.max(now.instant_at(UnixMs(boundary))) + by
     }
 
     /// Notes when a tick first got through a stage, for the operator.
-    fn stamp(
-        &mut self,
-        tick: Tick,
-        now: Millis,
-        stage: impl FnOnce(&mut Stages) -> &mut Option<i64>,
-    ) {
+    fn stamp(&mut self, tick: Tick, now: Now, stage: impl FnOnce(&mut Stages) -> &mut Option<i64>) {
         if let Some(run) = self.pipeline.run_mut(tick) {
             stage(&mut run.stages).get_or_insert(since_boundary(&self.life.founding, tick, now));
         }
     }
 }
 
-fn since_boundary(founding: &Founding, tick: Tick, now: Millis) -> i64 {
-    now.wrapping_sub(founding.boundary_ms(tick)) as i64
+fn since_boundary(founding: &Founding, tick: Tick, now: Now) -> i64 {
+    now.wall.0.wrapping_sub(founding.boundary_ms(tick)) as i64
 }
 
 /// A sender that is gone has failed, and its error ends this life, but only once this task yields.

@@ -5,19 +5,22 @@ use crate::{
     Phase, Recent, SavedTick,
     life::{keeper::Keep, voice::Informed},
 };
-use hollowmere_network::Runtime;
-use hollowmere_ordering::{Millis, Progress, Standing};
+use hollowmere_network::{
+    Runtime,
+    time::{Now, UnixMs},
+};
+use hollowmere_ordering::{Progress, Standing};
 use hollowmere_protocol::Tick;
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 /// Batches are kept a little beyond need, for peers that are just behind.
 const SPARE_TICKS: Tick = 16;
 /// Once the next tick is this late, the status speaks of a halt.
-const HALT_MS: Millis = 2_500;
+const HALT: Duration = Duration::from_millis(2_500);
 
 impl<E: Runtime> Running<'_, E> {
     /// Their records are on the disk, so players may see them.
-    pub(super) fn handle_saved(&mut self, ticks: Vec<SavedTick>, now: Millis) {
+    pub(super) fn handle_saved(&mut self, ticks: Vec<SavedTick>, now: Now) {
         let ordering =
             self.life.seat.as_ref().map(|seat| *seat.status.borrow()).unwrap_or_default();
         for mut saved in ticks {
@@ -47,27 +50,28 @@ impl<E: Runtime> Running<'_, E> {
         self.recent.newest().expect("there is always one").certified.tick()
     }
 
-    pub(super) fn publish_progress(&mut self, now: Millis) {
+    pub(super) fn publish_progress(&mut self, now: Now) {
         let known = self.life.known();
         let informed = match &mut self.life.seat {
             Some(seat) => seat.voice.poll_informed(known),
             // A follower's sources may be as stale as its own disk, so it must see the world move.
             None => Informed {
                 to_vote: false,
-                to_serve: self.life.founding.boundary_ms(known) > self.life.started_at,
+                to_serve: now.instant_at(UnixMs(self.life.founding.boundary_ms(known)))
+                    > self.life.started_at,
             },
         };
         let current = informed.to_serve
             && self.saved_tick() >= self.life.shown_before.max(self.first_shown)
-            && self.serving.poll(self.saved_tick(), known, now)
+            && self.serving.poll(self.saved_tick(), known, now.instant)
             && self.stopped.is_none();
         if std::mem::replace(&mut self.recent.current, current) != current {
             self.show();
         }
         // Cheats could certify a tick and leave the one before it open. Executing is then enough to vote.
         let executed = self.pipeline.executed_tick();
-        let goal = if executed >= known { known } else { self.life.within_reach(now) };
-        let caught_up = informed.to_vote && self.voting.poll(executed, goal, now);
+        let goal = if executed >= known { known } else { self.life.within_reach(now.instant) };
+        let caught_up = informed.to_vote && self.voting.poll(executed, goal, now.instant);
         let saved = self.pipeline.base_tick();
         let progress = Progress {
             saved,
@@ -79,10 +83,10 @@ impl<E: Runtime> Running<'_, E> {
         self.life.progress.send_if_modified(|old| std::mem::replace(old, progress) != progress);
     }
 
-    pub(super) fn publish_status(&mut self, now: Millis) {
+    pub(super) fn publish_status(&mut self, now: Now) {
         self.life.promises.forget_through(*self.kept.borrow());
         let next = self.pipeline.base_tick() + 1;
-        let halted = self.is_overdue(HALT_MS, now);
+        let halted = self.is_overdue(HALT, now);
         let ordering = self.life.seat.as_ref().map(|seat| *seat.status.borrow());
         let phase = match (&self.stopped, ordering.map(|ordering| ordering.standing)) {
             (Some(why), _) => Phase::Stopped(why.clone()),
@@ -106,8 +110,11 @@ impl<E: Runtime> Running<'_, E> {
             status.ordered = ordering.map_or(next - 1, |ordering| ordering.ordered);
             (status.executed, status.saved) = (self.pipeline.executed_tick(), self.saved_tick());
             status.attested = status.attested.max(self.attested);
-            status.peers =
-                self.life.seat.as_ref().map_or(Vec::new(), |seat| seat.voice.peer_statuses(now));
+            status.peers = self
+                .life
+                .seat
+                .as_ref()
+                .map_or(Vec::new(), |seat| seat.voice.peer_statuses(now.instant));
         });
     }
 }

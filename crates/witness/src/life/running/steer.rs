@@ -5,23 +5,20 @@ use crate::life::{
     Stranded,
     feeds::{self, Fed},
 };
-use hollowmere_network::{Peers, Runtime};
-use hollowmere_ordering::Millis;
+use hollowmere_network::{Peers, Runtime, time::Instant};
 use hollowmere_protocol::Tick;
 use hollowmere_state::{Executed, catch_up::Wanted};
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 use tokio::sync::mpsc;
 
 /// Further behind than this, fetching what differs is quicker than replaying.
 const REPLAY_TICKS_MAX: Tick = 400;
 /// If neither the agenda nor history brings a certified tick, a snapshot will.
-const DOWNLOAD_AFTER_MS: Millis = 8_000;
+const DOWNLOAD_AFTER: Duration = Duration::from_secs(8);
 
 impl<E: Runtime> Running<'_, E> {
     /// Chooses the way forward when the agenda alone does not bring it: history, or a snapshot.
-    pub(super) fn steer(&mut self, now: Millis) -> Option<Stranded> {
-        // The clock may have been set back.
-        self.moved_at = now.min(self.moved_at);
+    pub(super) fn steer(&mut self, now: Instant) -> Option<Stranded> {
         let (base, known) = (self.pipeline.base_tick(), self.life.known());
         if base >= known && self.life.seat.is_some() {
             self.lag = Lag::default();
@@ -34,12 +31,13 @@ impl<E: Runtime> Running<'_, E> {
             self.stop_feed();
         }
         // No download begins while the tick is out of reach: it may have to be voted for again.
-        let waited = if is_behind { self.lag.behind_ms(now) } else { 0 };
+        let waited = if is_behind { self.lag.behind_for(now) } else { Duration::ZERO };
         let replayable = base.max(self.life.history.newest()) + REPLAY_TICKS_MAX;
         // A chain of empty ticks can outrun that bound for a moment, and is quick to replay.
         let far_behind = known > replayable
-            && (!self.recent.current || self.life.seat.is_none() && waited > 1_000);
-        if self.stopped.is_none() && (far_behind || waited > DOWNLOAD_AFTER_MS && !self.executing) {
+            && (!self.recent.current
+                || self.life.seat.is_none() && waited > Duration::from_secs(1));
+        if self.stopped.is_none() && (far_behind || waited > DOWNLOAD_AFTER && !self.executing) {
             // Its own tick will do, or it would wait for ever if the peers lost theirs meanwhile.
             return Some(self.stranded(base + Tick::from(far_behind), None));
         }
