@@ -25,6 +25,7 @@ named beside it, and [bench/](../bench/README.md) has the present ones. Where a 
 | [history](history.md) | How is every tick kept, though any disk may be lost? |
 | [founding](founding.md) | How do strangers start a world? |
 | [amendments](amendments.md) | How do they change its rules? |
+| [false-lengths](false-lengths.md) | What may a length that a stranger claims cost? |
 | **Under strain** | |
 | [forgetting](forgetting.md) | When may a witness vote whose disk may be old? |
 | [links](links.md) | How does a witness that starts, or has moved, get all its links at once? |

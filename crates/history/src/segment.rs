@@ -94,11 +94,11 @@ pub(crate) fn scan(bytes: &Bytes, mut offset: usize, founding: &Founding) -> Vec
 /// A record starts with the world id. A player can put that, and a good checksum, inside an
 /// action, so only a certificate proves that a frame really starts here.
 fn find_after_damage(bytes: &Bytes, from: usize, founding: &Founding) -> Option<(usize, Frame)> {
-    let world = founding.id();
+    let (world, head_bytes) = (founding.id(), Draft::head_bytes(founding));
     let bodies = bytes.get(from + FRAME_HEAD_BYTES..)?.windows(32).zip(from..);
     bodies.filter(|(start, _)| *start == world.0).find_map(|(_, offset)| {
-        let mut body = &bytes[offset + FRAME_HEAD_BYTES..];
-        let certificate: Certificate = borsh::BorshDeserialize::deserialize(&mut body).ok()?;
+        let head = bytes.get(offset + FRAME_HEAD_BYTES..offset + head_bytes)?;
+        let certificate: Certificate = decode(head).ok()?;
         certificate.verify(founding).ok()?;
         Some((offset, Frame::at(bytes, offset, &world)?))
     })

@@ -1,7 +1,7 @@
 //! What peers ask and are told. One answer costs a few MB of reading at most, and no signature check.
 
 use crate::Shared;
-use borsh::{BorshDeserialize, BorshSerialize};
+use borsh::{BorshDeserializeBounded, BorshSerialize};
 use bytes::Bytes;
 use hollowmere_protocol::{Tick, decode, encode};
 use std::time::Duration;
@@ -14,7 +14,7 @@ const SHORT_BYTES: usize = 64 << 10;
 const READS_MAX: usize = 32;
 const WAIT_MAX: Duration = Duration::from_secs(2);
 
-#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserializeBounded)]
 pub(crate) struct Request {
     pub from: Tick,
     pub count: u16,
@@ -24,7 +24,7 @@ pub(crate) struct Request {
     pub wait: bool,
 }
 
-#[derive(Debug, Default, BorshSerialize, BorshDeserialize)]
+#[derive(Debug, Default, BorshSerialize, BorshDeserializeBounded)]
 pub(crate) struct Answer {
     pub newest: Tick,
     /// If over 1, `records` holds one of so many pieces of one record.

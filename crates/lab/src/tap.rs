@@ -11,12 +11,12 @@ use std::{
 };
 
 use anyhow::Result;
-use borsh::{BorshDeserialize, BorshSerialize};
+use borsh::{BorshDeserializeBounded, BorshSerialize};
 use bytes::Bytes;
 use commonware_consensus::Viewable;
 use hollowmere_network::{Channel, Outbox, To, time::WallClock};
 use hollowmere_ordering::engine::{Vote, decode_vote};
-use hollowmere_protocol::{Hash, WitnessId};
+use hollowmere_protocol::{Hash, WitnessId, decode, decode_first};
 use hollowmere_witness::message::Message;
 use parking_lot::Mutex;
 
@@ -27,7 +27,9 @@ pub const FILE: &str = "signed.bin";
 /// How long after a cheat was called off its process may still have been at it.
 const CHEATING_LINGERS_MS: u64 = 1_000;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserializeBounded,
+)]
 pub enum Kind {
     Notarize,
     Nullify,
@@ -36,7 +38,7 @@ pub enum Kind {
     Attestation,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, BorshSerialize, BorshDeserializeBounded)]
 pub struct Signed {
     pub at_ms: u64,
     pub witness: usize,
@@ -100,8 +102,7 @@ fn statements(channel: Channel, message: &Bytes) -> Vec<Statement> {
     match channel {
         Channel::Votes => decode_vote(message).map(of_vote).into_iter().collect(),
         Channel::Attestations => {
-            let Ok(Message::Report { previews, attestations, .. }) = borsh::from_slice(message)
-            else {
+            let Ok(Message::Report { previews, attestations, .. }) = decode(message) else {
                 return Vec::new();
             };
             let previews = previews.iter().map(|it| (Kind::Preview, it.tick, it.state_hash));
@@ -119,7 +120,7 @@ pub fn read(run: &Path) -> Result<Vec<Signed>> {
     for path in run::witness_files(run, FILE) {
         let bytes = fs::read(path)?;
         let mut rest = &bytes[..];
-        signed.extend(std::iter::from_fn(|| Signed::deserialize(&mut rest).ok()));
+        signed.extend(std::iter::from_fn(|| decode_first::<Signed>(&mut rest).ok()));
     }
     signed.sort_by_key(|signed| signed.at_ms);
     Ok(signed)

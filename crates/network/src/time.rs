@@ -8,7 +8,7 @@ mod monotonic;
 
 pub use monotonic::Monotonic;
 
-use borsh::{BorshDeserialize, BorshSerialize};
+use borsh::{BorshDeserializeBounded, BorshSerialize};
 use commonware_runtime::{Clock, deterministic};
 use std::{
     ops::{Add, Sub},
@@ -28,7 +28,7 @@ use std::{
     Ord,
     Hash,
     BorshSerialize,
-    BorshDeserialize,
+    BorshDeserializeBounded,
 )]
 pub struct Instant(u64);
 
@@ -74,7 +74,7 @@ impl Sub for Instant {
     Ord,
     Hash,
     BorshSerialize,
-    BorshDeserialize,
+    BorshDeserializeBounded,
 )]
 pub struct UnixMs(pub u64);
 

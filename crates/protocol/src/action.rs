@@ -5,7 +5,7 @@ use crate::{
     encoding::encode,
     keys::{self, PublicKey, SecretKey, Signature, Signed},
 };
-use borsh::{BorshDeserialize, BorshSerialize};
+use borsh::{BorshDeserializeBounded, BorshSerialize};
 use bytes::Bytes;
 use rand::CryptoRng;
 use std::ops::{Deref, RangeInclusive};
@@ -14,7 +14,7 @@ use std::ops::{Deref, RangeInclusive};
 pub type ActionId = Hash;
 
 /// The order of the fields is the order of a tick's inputs.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserializeBounded)]
 pub struct ActionBody {
     /// The world id's first bytes, to tell a wrong world from a forgery. The signature covers all of it.
     pub world: [u8; 4],
@@ -26,7 +26,7 @@ pub struct ActionBody {
     pub verb: Bytes,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserializeBounded)]
 pub struct Action {
     pub body: ActionBody,
     pub signature: Signature,

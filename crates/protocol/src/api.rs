@@ -6,7 +6,7 @@ use crate::{
     Action, ActionId, Area, Certificate, EntityId, EntityProof, Hash, ReceiptsProof, Scene,
     SceneDelta, Tick, merkle::Proof,
 };
-use borsh::{BorshDeserialize, BorshSerialize};
+use borsh::{BorshDeserializeBounded, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 pub const VERSION: u16 = 1;
@@ -20,14 +20,14 @@ pub const HEARTBEAT_MS: u64 = 800;
 /// A tick younger than this never comes from history, so a witness cannot hide its surroundings.
 pub const YOUNG_TICKS: Tick = 6;
 
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]
 pub enum Request {
     Hello(Hello),
     /// Any citizen's action, with or without a hello before it. Only a refusal is answered.
     Submit(Action),
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]
 pub struct Hello {
     pub version: u16,
     pub world: Hash,
@@ -36,7 +36,7 @@ pub struct Hello {
     pub resume: Option<Resume>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]
 pub enum Follow {
     /// Certificates alone.
     Ticks,
@@ -46,7 +46,7 @@ pub enum Follow {
     Citizen(EntityId),
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]
 pub struct Resume {
     /// The last tick that the player holds.
     pub after: Tick,
@@ -55,7 +55,7 @@ pub struct Resume {
     pub centre: Option<Area>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]
 #[allow(clippy::large_enum_variant, reason = "nearly every reply is an update")]
 pub enum Reply {
     /// The answer to a hello, and the heartbeat.
@@ -66,14 +66,14 @@ pub enum Reply {
     Goodbye(Goodbye),
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]
 pub struct Status {
     /// The newest certified tick that this witness holds.
     pub newest: Tick,
 }
 
 /// One tick. An old one, read from history, has neither `record` nor `surroundings`.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]
 pub struct Update {
     pub certificate: Certificate,
     /// In every update of a citizen.
@@ -84,7 +84,7 @@ pub struct Update {
     pub surroundings: Option<SurroundingsUpdate>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]
 pub struct SurroundingsUpdate {
     pub centre: Area,
     /// One for each of [`Area::surroundings`], in that order.
@@ -93,14 +93,14 @@ pub struct SurroundingsUpdate {
     pub proof: Proof,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]
 pub enum SceneUpdate {
     /// Against the same area's scene in the tick before. Empty if nothing changed.
     Delta(SceneDelta),
     Whole(Scene),
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]
 pub struct Refusal {
     /// `None` if the bytes were not an action.
     pub action: Option<ActionId>,
@@ -126,7 +126,7 @@ impl Refusal {
     Ord,
     thiserror::Error,
     BorshSerialize,
-    BorshDeserialize,
+    BorshDeserializeBounded,
     Serialize,
     Deserialize,
 )]
@@ -173,7 +173,7 @@ impl Reason {
     Eq,
     thiserror::Error,
     BorshSerialize,
-    BorshDeserialize,
+    BorshDeserializeBounded,
     Serialize,
     Deserialize,
 )]

@@ -5,13 +5,21 @@ use crate::{
     encoding::encode,
     keys::{BlsSignature, WitnessKey},
 };
-use borsh::{BorshDeserialize, BorshSerialize};
+use borsh::{BorshDeserializeBounded, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use std::ops::Deref;
 
 /// Two valid ones from one witness, for one tick and different hashes, prove that it cheated.
 #[derive(
-    Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    BorshSerialize,
+    BorshDeserializeBounded,
+    Serialize,
+    Deserialize,
 )]
 pub struct Attestation {
     pub tick: Tick,
@@ -54,7 +62,9 @@ impl Conflict {
 }
 
 /// A set of witnesses: witness `i` is bit `i % 8` of byte `i / 8`.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(
+    Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded, Serialize, Deserialize,
+)]
 pub struct Signers(#[serde(with = "hex")] pub Vec<u8>);
 
 impl Signers {
@@ -85,7 +95,9 @@ impl Signers {
     }
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(
+    Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded, Serialize, Deserialize,
+)]
 pub struct Certificate {
     pub header: Header,
     pub signers: Signers,

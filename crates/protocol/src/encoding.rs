@@ -1,6 +1,6 @@
 //! The one encoding, and byte arrays that people read as hex.
 
-use borsh::{BorshDeserialize, BorshSerialize};
+use borsh::{BorshDeserializeBounded, BorshSerialize, Budget};
 
 pub fn encode(value: &(impl BorshSerialize + ?Sized)) -> Vec<u8> {
     let mut bytes = Vec::with_capacity(128);
@@ -8,9 +8,22 @@ pub fn encode(value: &(impl BorshSerialize + ?Sized)) -> Vec<u8> {
     bytes
 }
 
-/// Refuses trailing bytes, and allocates in proportion to the input whatever lengths it claims.
-pub fn decode<T: BorshDeserialize>(bytes: &[u8]) -> Result<T, DecodeError> {
-    borsh::from_slice(bytes).map_err(|error| DecodeError(error.to_string()))
+/// The memory that one byte of input may claim. This must cover every true value, and the sparsest
+/// is a list of absent `Option<Bytes>`, which takes 32 bytes of memory for each byte of input.
+/// In a list of options of anything larger than this, box the items.
+const MEMORY_PER_BYTE_MAX: usize = 64;
+
+/// Refuses trailing bytes. Every claimed length is checked against the input's size before anything
+/// is allocated for it, whereas borsh's plain decoder zeroes up to 1 MiB on the sender's word.
+pub fn decode<T: BorshDeserializeBounded>(mut bytes: &[u8]) -> Result<T, DecodeError> {
+    let value = decode_first(&mut bytes)?;
+    if bytes.is_empty() { Ok(value) } else { Err(DecodeError("bytes follow the value".into())) }
+}
+
+/// Takes one value off the front of `bytes`, with the same check of lengths as [`decode`].
+pub fn decode_first<T: BorshDeserializeBounded>(bytes: &mut &[u8]) -> Result<T, DecodeError> {
+    let mut budget = Budget::from_bytes(bytes.len().saturating_mul(MEMORY_PER_BYTE_MAX));
+    T::deserialize_bounded_alloc(bytes, &mut budget).map_err(|error| DecodeError(error.to_string()))
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -22,7 +35,7 @@ macro_rules! hex_array {
     ($(#[$doc:meta])* $name:ident, $length:literal) => {
         $(#[$doc])*
         #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
-        #[derive(borsh::BorshSerialize, borsh::BorshDeserialize)]
+        #[derive(borsh::BorshSerialize, borsh::BorshDeserializeBounded)]
         pub struct $name(pub [u8; $length]);
 
         impl std::fmt::Display for $name {

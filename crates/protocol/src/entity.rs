@@ -4,7 +4,7 @@ use crate::{
     Domain, EntityId, Hash, Header,
     merkle::{BadProof, Proof},
 };
-use borsh::{BorshDeserialize, BorshSerialize};
+use borsh::{BorshDeserializeBounded, BorshSerialize};
 use bytes::Bytes;
 
 /// Ids are below 4^12, about 16.8 million.
@@ -29,7 +29,7 @@ pub fn entity_leaf(record: &[u8], pages: &Hash) -> Hash {
 }
 
 /// An entity as it was after some tick, or that its id was vacant.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]
 pub struct EntityProof {
     pub record: Bytes,
     pub pages: Hash,
@@ -44,7 +44,7 @@ impl EntityProof {
 }
 
 /// One of an entity's pages.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]
 pub struct PageProof {
     pub entity: EntityProof,
     /// Of all its pages.

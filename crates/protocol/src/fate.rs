@@ -4,11 +4,11 @@ use crate::{
     Action, ActionId, Certificate, CertificateError, Founding, Header, Receipt, ReceiptsProof,
     Tick, merkle::BadProof,
 };
-use borsh::{BorshDeserialize, BorshSerialize};
+use borsh::{BorshDeserializeBounded, BorshSerialize};
 use bytes::Bytes;
 
 /// Final: no later copy of the action can change it.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]
 pub enum Fate {
     /// It has a receipt. The outcome may well be a failure in the game.
     Applied { tick: Tick, outcome: Bytes },
@@ -45,7 +45,7 @@ impl Fate {
 
 /// Proves a fate to someone who did not follow the ticks: one tick for a receipt, or every tick of the
 /// action's life for an expiry. Headers chain, so the last one's certificate vouches for all.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]
 pub struct FateProof {
     pub certificate: Certificate,
     /// Consecutive, and ending with the certificate's.

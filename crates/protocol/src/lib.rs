@@ -20,7 +20,7 @@ mod tick;
 
 pub use action::{Action, ActionBody, ActionError, ActionId, CheckedAction};
 pub use certificate::{Attestation, Certificate, CertificateError, Certified, Conflict, Signers};
-pub use encoding::{DecodeError, decode, encode};
+pub use encoding::{DecodeError, decode, decode_first, encode};
 pub use entity::{ENTITY_DEPTH, EntityProof, PageProof, entity_leaf, page_hash, pages_hash};
 pub use fate::{Fate, FateError, FateProof};
 pub use founding::{Card, Founding, FoundingError, FoundingRecord, Roots, WorldParams};

@@ -4,7 +4,7 @@
 //! A node with four empty children is empty, so vacant stretches cost nothing to hash or to prove.
 
 use crate::{Domain, Hash};
-use borsh::{BorshDeserialize, BorshSerialize};
+use borsh::{BorshDeserializeBounded, BorshSerialize};
 
 pub fn parent(children: &[Hash; 4]) -> Hash {
     if *children == [Hash::EMPTY; 4] {
@@ -22,7 +22,7 @@ pub fn parents(families: &[[Hash; 4]]) -> Vec<Hash> {
 }
 
 /// The siblings needed to get from some leaves to the root: level by level, left to right.
-#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]
 pub struct Proof {
     /// One bit for each sibling, lowest bit first: 0 if it is empty, 1 if it is next in `hashes`.
     pub present: Vec<u8>,

@@ -7,10 +7,10 @@ use crate::{
     keys::PublicKey,
     merkle::{BadProof, Proof, Tree},
 };
-use borsh::{BorshDeserialize, BorshSerialize};
+use borsh::{BorshDeserializeBounded, BorshSerialize};
 use bytes::Bytes;
 
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]
 pub struct Receipt {
     pub action: ActionId,
     pub key: PublicKey,
@@ -66,7 +66,7 @@ impl Receipts {
 }
 
 /// All of one citizen's receipts in one tick, which may be none.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]
 pub struct ReceiptsProof {
     pub receipts: Vec<Receipt>,
     pub proof: Proof,

@@ -7,7 +7,7 @@ use crate::{
     Domain, EntityId, Hash, Header,
     merkle::{BadProof, Proof},
 };
-use borsh::{BorshDeserialize, BorshSerialize};
+use borsh::{BorshDeserializeBounded, BorshSerialize};
 use bytes::Bytes;
 
 /// Room for 256 x 256 areas.
@@ -24,7 +24,7 @@ pub const SCENE_DEPTH: u8 = 8;
     Ord,
     Hash,
     BorshSerialize,
-    BorshDeserialize,
+    BorshDeserializeBounded,
     serde::Serialize,
     serde::Deserialize,
 )]
@@ -82,10 +82,10 @@ impl SightKey {
 }
 
 /// Bytes from a witness mean nothing until their hash was found under a certified root.
-#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]
 pub struct Scene(pub Bytes);
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]
 pub struct SceneDelta(pub Bytes);
 
 impl Scene {
@@ -148,7 +148,7 @@ impl SceneDelta {
 }
 
 /// All that is visible in one area.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]
 pub struct SceneProof {
     pub scene: Scene,
     pub proof: Proof,

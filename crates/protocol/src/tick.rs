@@ -4,13 +4,21 @@ use crate::{
     Action, ActionBody, Certificate, CertificateError, Certified, Domain, ENTITY_DEPTH, Founding,
     Hash, Receipt, Receipts, Tick,
 };
-use borsh::{BorshDeserialize, BorshSerialize};
+use borsh::{BorshDeserializeBounded, BorshSerialize};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::ops::Deref;
 
 #[derive(
-    Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    BorshSerialize,
+    BorshDeserializeBounded,
+    Serialize,
+    Deserialize,
 )]
 pub struct Header {
     pub world: Hash,
@@ -30,7 +38,7 @@ impl Header {
 }
 
 /// A tick's distinct actions, sorted, so that it does not matter which lane brought which, or when.
-#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]
 pub struct Inputs(Vec<Action>);
 
 impl Inputs {
@@ -88,7 +96,7 @@ impl Deref for Inputs {
 }
 
 /// What history keeps of a tick: enough to replay it, and to prove its receipts without replaying.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]
 pub struct TickRecord {
     pub certificate: Certificate,
     pub inputs: Inputs,

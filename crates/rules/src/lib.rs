@@ -33,7 +33,7 @@ extern crate alloc;
 /// Gives plain data the derives that all of it shares.
 macro_rules! data {
     ($($item:item)*) => {$(
-        #[derive(Clone, Debug, PartialEq, Eq, borsh::BorshSerialize, borsh::BorshDeserialize)]
+        #[derive(Clone, Debug, PartialEq, Eq, borsh::BorshSerialize, borsh::BorshDeserializeBounded)]
         #[cfg_attr(feature = "serde", derive(serde::Serialize, serde::Deserialize))]
         #[cfg_attr(feature = "serde", serde(rename_all = "snake_case"))]
         $item
@@ -55,7 +55,7 @@ macro_rules! bytes {
 
             /// `None` unless `bytes` are exactly one canonical encoding.
             pub fn decode(bytes: &[u8]) -> Option<Self> {
-                borsh::from_slice(bytes).ok()
+                decode(bytes)
             }
         }
     )*};
@@ -99,6 +99,14 @@ pub use tick::{
 pub use verb::{Failure, NAME_BYTES_MAX, Outcome, SPEECH_BYTES_MAX, Verb};
 
 bytes!(Verb, Outcome, Record, Sight, Page);
+
+/// Checks every claimed length before allocating for it. The budget never decides a result: no value
+/// here takes twice its encoding in memory on any machine, so what exceeds it is cut short anyway.
+fn decode<T: borsh::BorshDeserializeBounded>(mut bytes: &[u8]) -> Option<T> {
+    let mut budget = borsh::Budget::from_bytes(bytes.len().saturating_mul(2));
+    let value = T::deserialize_bounded_alloc(&mut bytes, &mut budget).ok()?;
+    bytes.is_empty().then_some(value)
+}
 
 /// A tick number as the game stores it. 32 bits keep sights small, and last for 81 years.
 fn moment(tick: u64) -> u32 {

@@ -60,7 +60,7 @@ pub fn sights_with(record: &[u8], mut see: impl FnMut(Area, u8, &[u8])) -> Optio
     // A tick looks at every citizen who acted twice, so only the record's visible start is read.
     let (name, rest) = split_after_text(body, 0)?;
     let (walk, rest) = rest.split_at_checked(WALK_BYTES)?;
-    let tile = borsh::from_slice::<Walk>(walk).ok()?.to;
+    let tile = crate::decode::<Walk>(walk)?.to;
     let area = show(tile, PART_BODY, TAG_CITIZEN, walk);
     show(tile, PART_NAME, TAG_NAME, name);
     if let [1, rest @ ..] = rest {

@@ -15,7 +15,14 @@ use alloc::{format, vec::Vec};
 
 /// An action without its signature, which a tick never looks at.
 #[derive(
-    Clone, Debug, PartialEq, Eq, PartialOrd, Ord, borsh::BorshSerialize, borsh::BorshDeserialize,
+    Clone,
+    Debug,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    borsh::BorshSerialize,
+    borsh::BorshDeserializeBounded,
 )]
 pub struct Deed {
     pub citizen: u32,

@@ -5,7 +5,7 @@
 //! and anyone can get a proof of it. This lies outside the rules, so that it is the same in every
 //! version. `docs/amendments.md` has the bytes.
 
-use borsh::{BorshDeserialize, BorshSerialize};
+use borsh::{BorshDeserializeBounded, BorshSerialize};
 use hollowmere_protocol::{
     Action, ENTITY_DEPTH, EntityId, Founding, FoundingRecord, Tick, WitnessId, decode, encode,
 };
@@ -18,21 +18,21 @@ const FIRST_VOTER_ID: EntityId = SCHEDULE_ID - FoundingRecord::WITNESSES_MAX as 
 /// Starts every verb, outcome and record here, and none of the game's.
 const TAG: u8 = 0xff;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]
 pub struct Amendment {
     pub version: u32,
     pub first_tick: Tick,
 }
 
 /// A voter's record. Its newest vote is the only one that counts.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]
 pub struct Vote {
     pub sequence: u64,
     pub amendment: Amendment,
 }
 
 /// The newest amendment, and the version that holds until its first tick.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]
 pub struct Schedule {
     pub version_before: u32,
     pub amendment: Amendment,
@@ -52,7 +52,7 @@ fn tagged(value: &impl BorshSerialize) -> Vec<u8> {
     encode(&(TAG, value))
 }
 
-fn untagged<T: BorshDeserialize>(bytes: &[u8]) -> Option<T> {
+fn untagged<T: BorshDeserializeBounded>(bytes: &[u8]) -> Option<T> {
     decode(bytes.strip_prefix(&[TAG])?).ok()
 }
 

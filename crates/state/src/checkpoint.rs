@@ -9,7 +9,7 @@ use crate::{
     entity::{BLOCK_IDS, BLOCK_LEVEL, BLOCKS_MAX, Entities, Entity},
     page::{Location, PageFile},
 };
-use borsh::{BorshDeserialize, BorshSerialize};
+use borsh::{BorshDeserializeBounded, BorshSerialize};
 use hollowmere_protocol::{Certificate, Domain, Hash, decode, encode};
 use hollowmere_rules::PAGES_MAX;
 use std::{io, sync::Arc};
@@ -30,7 +30,7 @@ pub(crate) fn file_number(name: &str) -> Option<u64> {
 }
 
 /// What the entities of a checkpoint are.
-#[derive(Clone, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, BorshSerialize, BorshDeserializeBounded)]
 pub(crate) enum Claim {
     /// A download in progress.
     Unfinished,
@@ -39,13 +39,13 @@ pub(crate) enum Claim {
     Certified(Box<Certificate>),
 }
 
-#[derive(BorshSerialize, BorshDeserialize)]
+#[derive(BorshSerialize, BorshDeserializeBounded)]
 pub(crate) struct Index {
     pub claim: Claim,
     pub frames: Vec<Frame>,
 }
 
-#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, BorshSerialize, BorshDeserializeBounded)]
 pub(crate) struct Frame {
     pub block: u32,
     pub whole: bool,
@@ -54,7 +54,7 @@ pub(crate) struct Frame {
 }
 
 /// One entity. Pages that are not listed are as they were.
-#[derive(BorshSerialize, BorshDeserialize)]
+#[derive(BorshSerialize, BorshDeserializeBounded)]
 pub(crate) struct Entry {
     pub id_in_block: u16,
     pub record: Box<[u8]>,
@@ -153,7 +153,7 @@ pub(crate) fn read_frame(disk: &dyn Disk, number: u64, frame: &Frame) -> Option<
     entries.iter().all(|entry| entry.page_count <= PAGES_MAX).then_some(entries)
 }
 
-fn read_checked<T: BorshDeserialize>(
+fn read_checked<T: BorshDeserializeBounded>(
     disk: &dyn Disk,
     number: u64,
     offset: u64,

@@ -8,7 +8,7 @@ use crate::{
     Disk,
     space::{Space, slot_length},
 };
-use borsh::{BorshDeserialize, BorshSerialize};
+use borsh::{BorshDeserializeBounded, BorshSerialize};
 use hollowmere_protocol::{EntityId, Hash, page_hash};
 use parking_lot::Mutex;
 use std::{io, ops::Range, sync::Arc};
@@ -16,7 +16,7 @@ use std::{io, ops::Range, sync::Arc};
 pub(crate) const PAGE_FILE: &str = "pages";
 
 /// One version of one page, as a peer can be asked for it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]
 pub struct PageName {
     pub entity: EntityId,
     pub number: u32,
@@ -29,7 +29,7 @@ pub struct PageName {
 pub struct Damaged(pub PageName);
 
 /// Where a page lies in the page file.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]
 pub(crate) struct Location {
     pub offset: u64,
     pub length: u32,

@@ -1,9 +1,9 @@
 //! What witnesses say on [`Channel::Attestations`](hollowmere_network::Channel::Attestations).
 
-use borsh::{BorshDeserialize, BorshSerialize};
+use borsh::{BorshDeserializeBounded, BorshSerialize};
 use hollowmere_protocol::{Attestation, Certificate, Certified, Founding, Hash, Tick};
 
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, BorshSerialize, BorshDeserializeBounded)]
 pub enum Message {
     /// Sent whenever there is news, and again every round for as long as a tick lacks its certificate.
     Report {
@@ -34,7 +34,7 @@ impl Message {
 
 /// "With these inputs I get this hash." It is not signed, so it can be taken back, and can never
 /// count towards a certificate.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]
 pub struct Preview {
     pub tick: Tick,
     pub inputs: Hash,

@@ -5,13 +5,14 @@ mod plan;
 use crate::runtime::Runtime;
 use crate::segment::RECORD_BYTES_MAX;
 use crate::serve::{ANSWER_BYTES_MAX, Answer, Request};
-use borsh::BorshDeserialize;
 use bytes::Bytes;
 use commonware_runtime::{Clock, Spawner};
 use futures::future::{OptionFuture, abortable};
 use futures::stream::{self, FuturesUnordered, StreamExt};
 use hollowmere_network::{Peers, Topic};
-use hollowmere_protocol::{Certificate, Founding, Tick, TickRecord, WitnessId, decode, encode};
+use hollowmere_protocol::{
+    Certificate, Founding, Tick, TickRecord, WitnessId, decode, decode_first, encode,
+};
 use plan::{Ask, Outcome, Plan};
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -104,7 +105,7 @@ pub async fn newest_of(founding: &Founding, peers: &Peers, peer: WitnessId) -> O
         0 => Some(0),
         claimed => {
             let record = ask(claimed).await?.records.pop()?;
-            let certificate = Certificate::deserialize(&mut &record[..]).ok()?;
+            let certificate: Certificate = decode_first(&mut &record[..]).ok()?;
             Some(certificate.verify(founding).ok()?.tick())
         }
     }

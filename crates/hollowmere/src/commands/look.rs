@@ -2,7 +2,7 @@
 
 use crate::playing::{self, Visit, ask, words};
 use anyhow::{Context, ensure};
-use borsh::BorshDeserialize;
+use borsh::BorshDeserializeBounded;
 use hollowmere_client::Follow;
 use hollowmere_gateway::json;
 use hollowmere_protocol::{
@@ -101,7 +101,7 @@ async fn look(Args { what, playing }: Args) -> anyhow::Result<()> {
     Ok(())
 }
 
-async fn proved<P: BorshDeserialize>(
+async fn proved<P: BorshDeserializeBounded>(
     visit: &Visit,
     path: &str,
     verify: impl Fn(&P, &Header) -> Result<(), BadProof>,

@@ -7,15 +7,17 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use borsh::{BorshDeserialize, BorshSerialize};
+use borsh::{BorshDeserializeBounded, BorshSerialize, Budget};
 use bytes::Bytes;
 use hollowmere_protocol::{Area, Certificate, EntityId, Hash, Tick, WitnessId};
 
 /// The first 8 bytes of a hash. Nobody grinds collisions against a lab, and records must be small.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
+#[derive(
+    Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserializeBounded,
+)]
 pub struct Tag(pub [u8; 8]);
 
-#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserializeBounded)]
 pub struct Record {
     /// Unix milliseconds on the tester's clock.
     pub at_ms: u64,
@@ -26,7 +28,7 @@ pub struct Record {
     pub what: What,
 }
 
-#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserializeBounded)]
 pub enum What {
     /// The first record of a troupe: which of how many it is.
     Began {
@@ -82,13 +84,15 @@ pub enum What {
 }
 
 /// A bot's surroundings.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserializeBounded,
+)]
 pub struct View {
     pub centre: Area,
     pub scenes: Tag,
 }
 
-#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserializeBounded)]
 pub struct Sent {
     pub kind: Kind,
     /// The phase whose schedule it belongs to.
@@ -102,7 +106,9 @@ pub struct Sent {
     pub verb: Bytes,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserializeBounded,
+)]
 pub enum Kind {
     Honest,
     /// The half of an equivocation that goes through the bot's client, and so must get a fate.
@@ -179,7 +185,11 @@ pub fn read(path: &Path, mut each: impl FnMut(Record)) -> Result<()> {
     let mut read = || {
         let mut stream = BufReader::with_capacity(1 << 16, zstd::Decoder::new(File::open(path)?)?);
         while !stream.fill_buf()?.is_empty() {
-            each(Record::deserialize_reader(&mut stream)?);
+            // Our own bots wrote these, so any length is believed.
+            each(Record::deserialize_bounded_alloc(
+                &mut stream,
+                &mut Budget::from_bytes(usize::MAX),
+            )?);
         }
         anyhow::Ok(())
     };

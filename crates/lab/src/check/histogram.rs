@@ -2,11 +2,11 @@
 
 use std::collections::BTreeMap;
 
-use borsh::{BorshDeserialize, BorshSerialize};
+use borsh::{BorshDeserializeBounded, BorshSerialize};
 
 const NEVER: u32 = u32::MAX;
 
-#[derive(Clone, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, Default, PartialEq, BorshSerialize, BorshDeserializeBounded)]
 pub struct Histogram(BTreeMap<u32, u64>);
 
 impl Histogram {

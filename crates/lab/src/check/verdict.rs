@@ -7,7 +7,7 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use borsh::{BorshDeserialize, BorshSerialize};
+use borsh::{BorshDeserializeBounded, BorshSerialize};
 use hollowmere_protocol::{Hash, Tick, WitnessId, decode, encode};
 use serde::{Deserialize, Serialize};
 
@@ -23,7 +23,7 @@ use crate::bots::record::{Kind, View};
     PartialOrd,
     Ord,
     BorshSerialize,
-    BorshDeserialize,
+    BorshDeserializeBounded,
     Serialize,
     Deserialize,
 )]
@@ -38,10 +38,14 @@ pub enum Promise {
 }
 
 /// For each promise that was broken: how often, and the first few cases in words.
-#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(
+    Clone, Debug, Default, BorshSerialize, BorshDeserializeBounded, Serialize, Deserialize,
+)]
 pub struct Findings(pub BTreeMap<Promise, Breaches>);
 
-#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(
+    Clone, Debug, Default, BorshSerialize, BorshDeserializeBounded, Serialize, Deserialize,
+)]
 pub struct Breaches {
     pub count: u64,
     pub first: Vec<String>,
@@ -66,7 +70,7 @@ impl Findings {
     }
 }
 
-#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserializeBounded)]
 pub struct Verdict {
     /// Each troupe that is covered, with the number of troupes that it knew of.
     pub troupes: BTreeMap<u32, u32>,
@@ -93,7 +97,7 @@ pub struct Verdict {
     pub seconds: BTreeMap<u32, Histogram>,
 }
 
-#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserializeBounded)]
 pub struct PhaseTally {
     pub sent: BTreeMap<Kind, u64>,
     pub behind_ms: Histogram,

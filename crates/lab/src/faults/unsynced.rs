@@ -6,29 +6,29 @@
 
 use std::{collections::BTreeMap, fs, io, ops::Range, os::unix::fs::FileExt, path::Path};
 
-use borsh::{BorshDeserialize, BorshSerialize};
+use borsh::{BorshDeserializeBounded, BorshSerialize};
 use commonware_runtime::BLOB_PAGE_SIZE;
 
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserializeBounded)]
 pub(super) enum FileName {
     Blob { partition: String, name: Vec<u8> },
     State(String),
 }
 
-#[derive(Default, BorshSerialize, BorshDeserialize)]
+#[derive(Default, BorshSerialize, BorshDeserializeBounded)]
 pub struct Unsynced {
     files: BTreeMap<FileName, File>,
     changes_so_far: u64,
 }
 
-#[derive(Default, BorshSerialize, BorshDeserialize)]
+#[derive(Default, BorshSerialize, BorshDeserializeBounded)]
 struct File {
     length: u64,
     /// Oldest first.
     changes: Vec<Change>,
 }
 
-#[derive(BorshSerialize, BorshDeserialize)]
+#[derive(BorshSerialize, BorshDeserializeBounded)]
 struct Change {
     number: u64,
     offset: u64,

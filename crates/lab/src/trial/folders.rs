@@ -49,7 +49,9 @@ impl Folders {
     pub fn lose_unsynced(&self) -> io::Result<usize> {
         let Ok(bytes) = fs::read(self.unsynced()) else { return Ok(0) };
         fs::remove_file(self.unsynced())?;
-        borsh::from_slice::<Unsynced>(&bytes)?.lose(&files_in(&self.log), &files_in(&self.state))
+        hollowmere_protocol::decode::<Unsynced>(&bytes)
+            .map_err(std::io::Error::other)?
+            .lose(&files_in(&self.log), &files_in(&self.state))
     }
 
     pub fn wipe(&self) -> io::Result<()> {

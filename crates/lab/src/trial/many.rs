@@ -274,8 +274,9 @@ impl Gather {
     pub fn run(&self) -> Result<bool> {
         let files = self.from.iter().flat_map(|folder| folders::files(folder));
         let read = |path: PathBuf| {
-            let parcel =
-                || anyhow::Ok(borsh::from_slice(&zstd::decode_all(fs::File::open(&path)?)?)?);
+            let parcel = || {
+                anyhow::Ok(hollowmere_protocol::decode(&zstd::decode_all(fs::File::open(&path)?)?)?)
+            };
             parcel().with_context(|| format!("cannot read {}", path.display()))
         };
         let parcels = files.map(|(path, _)| path).filter(|path| path.ends_with(PARCEL)).map(read);

@@ -5,7 +5,7 @@
 //! the cut and the batches that the vote vouches for.
 
 use crate::log::{Log, Segment};
-use borsh::{BorshDeserialize, BorshSerialize};
+use borsh::{BorshDeserializeBounded, BorshSerialize};
 use commonware_runtime::{
     Blob, BlobVersion, BufMut, Error, Handle, IoBufMut, IoBufs, IoBufsMut, ReadOptions, Storage,
     WriteOptions,
@@ -23,7 +23,7 @@ pub const JOURNAL: u8 = 3;
 /// The engine only appends, so only lost entries leave a hole in a file. A wider one is a false number.
 const HOLE_BYTES_MAX: u64 = 1 << 20;
 
-#[derive(BorshSerialize, BorshDeserialize)]
+#[derive(BorshSerialize, BorshDeserializeBounded)]
 enum Change {
     Write { offset: u64, bytes: Vec<u8> },
     Resize(u64),

@@ -1,6 +1,6 @@
 //! A batch: some actions, signed by the lane's owner so that anyone may pass it on.
 
-use borsh::{BorshDeserialize, BorshSerialize};
+use borsh::{BorshDeserializeBounded, BorshSerialize};
 use bytes::Bytes;
 use hollowmere_network::time::UnixMs;
 use hollowmere_protocol::{
@@ -14,14 +14,23 @@ const DIGEST: Domain = Domain::named("hollowmere/batch");
 
 /// Names a batch. The default is a lane's start, before its first batch.
 #[derive(
-    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize,
+    Clone,
+    Copy,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    BorshSerialize,
+    BorshDeserializeBounded,
 )]
 pub struct Head {
     pub height: u64,
     pub digest: Hash,
 }
 
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, BorshSerialize, BorshDeserializeBounded)]
 pub struct BatchBody {
     pub lane: WitnessId,
     pub parent: Head,

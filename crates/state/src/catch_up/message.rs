@@ -1,7 +1,7 @@
 //! What a witness asks a peer for, and gets.
 
 use crate::PageName;
-use borsh::{BorshDeserialize, BorshSerialize};
+use borsh::{BorshDeserializeBounded, BorshSerialize};
 use bytes::Bytes;
 use hollowmere_protocol::{Certificate, Hash, Tick};
 
@@ -11,7 +11,7 @@ pub(super) const ANSWER_BYTES: usize = 512 << 10;
 pub const PAGES_PER_REQUEST: usize = 192;
 pub(super) const BLOCKS_PER_REQUEST: usize = 8;
 
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, BorshSerialize, BorshDeserializeBounded)]
 pub enum Request {
     Ticks,
     Top {
@@ -29,7 +29,7 @@ pub enum Request {
     },
 }
 
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, BorshSerialize, BorshDeserializeBounded)]
 pub struct BlockRequest {
     pub block: u32,
     /// Of the asker's leaves, in order. Those left out at the end are vacant.
@@ -37,7 +37,7 @@ pub struct BlockRequest {
 }
 
 /// Lists answer the first of the things asked for, as many as fit.
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, BorshSerialize, BorshDeserializeBounded)]
 pub enum Answer {
     /// The snapshots that it holds.
     Ticks(Vec<Tick>),
@@ -51,7 +51,7 @@ pub enum Answer {
     Gone,
 }
 
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, BorshSerialize, BorshDeserializeBounded)]
 pub enum Change {
     /// A vacant id has an empty record and no pages.
     Entity { record: Box<[u8]>, pages: Vec<Hash> },

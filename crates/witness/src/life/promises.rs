@@ -1,7 +1,7 @@
 //! The small log of the hashes that this witness has signed. Each is synced here before it is sent.
 
 use super::Error;
-use borsh::{BorshDeserialize, BorshSerialize};
+use borsh::{BorshDeserializeBounded, BorshSerialize};
 use commonware_runtime::Handle;
 use hollowmere_network::Runtime;
 use hollowmere_ordering::log::{Log, Opened, Segment};
@@ -9,7 +9,7 @@ use hollowmere_protocol::{Attestation, Tick, decode, encode};
 use std::collections::BTreeMap;
 
 /// Earlier builds wrote a second kind, which is passed over.
-#[derive(BorshSerialize, BorshDeserialize)]
+#[derive(BorshSerialize, BorshDeserializeBounded)]
 enum Promise {
     Signed(Attestation),
 }
