@@ -8,6 +8,7 @@ use hollowmere_lab::{
     sim::{self, Judged, Played, Setup},
     tap::{self, Kind},
 };
+use hollowmere_protocol::Action;
 use parking_lot::Mutex;
 
 #[derive(Clone, Default)]
@@ -33,6 +34,14 @@ impl Story {
     /// Insists that it passes as a seed would have to, and that no tick is late for any reason.
     #[track_caller]
     fn play(faults: &str, has_twins: bool) -> Self {
+        let story = Self::unjudged(faults, has_twins);
+        let judged = &story.judged;
+        assert!(judged.failures.is_empty(), "{:?}\n{}", judged.failures, judged.report);
+        assert_eq!((judged.report.ticks_late, judged.report.phases[0].never_certified), (0, 0));
+        story
+    }
+
+    fn unjudged(faults: &str, has_twins: bool) -> Self {
         let workload = format!(
             "name = 'cheats'
             seed = 1
@@ -50,8 +59,6 @@ impl Story {
         let played = tracing::subscriber::with_default(subscriber.finish(), play);
         let judged = sim::judge(&played).unwrap();
         let log = String::from_utf8_lossy(&log.0.lock()).into_owned();
-        assert!(judged.failures.is_empty(), "{:?}\n{}", judged.failures, judged.report);
-        assert_eq!((judged.report.ticks_late, judged.report.phases[0].never_certified), (0, 0));
         Self { played, judged, log }
     }
 
@@ -164,4 +171,58 @@ fn twins_on_both_sides_of_a_split_make_no_fork() {
     let mut signing = story.log.lines().filter(|line| line.contains("twin=true"));
     assert!(signing.next().is_some(), "{}", story.log);
     assert!(story.double_signatures(Kind::Nullify) + story.double_signatures(Kind::Finalize) > 0);
+}
+
+/// One cheat of seven stops the world for 6.8 s at a time. Of four, it only makes a tick late.
+#[test]
+#[ignore = "voters still refuse honest leaders on a cheat's word"]
+fn claims_that_differ_from_peer_to_peer_frame_no_honest_leader() {
+    Story::play("{ at_s = 1, do = 'byzantine', how = 'frame', who = { count = 1 } }", false)
+        .shows(&["gave a long chain"]);
+}
+
+/// Two cheats of seven stop the world for as long as they like. One lane alone is not enough.
+#[test]
+#[ignore = "voters still refuse honest leaders on a cheat's word"]
+fn forked_lanes_frame_no_honest_leader() {
+    Story::play("{ at_s = 1, do = 'byzantine', how = 'frame_fork', who = { count = 2 } }", false)
+        .shows(&["forked its lane between two sides"]);
+}
+
+/// These cheats can make ticks late. They must do no more, and nothing once their fault has ended.
+#[test]
+fn cheats_on_leaders_cost_only_time_and_only_while_they_last() {
+    for (how, deed) in [
+        ("frame", "gave a long chain"),
+        ("frame_fork", "forked its lane between two sides"),
+        ("dawdle", "held back a cut"),
+        ("hoard", "gave a quota to one witness alone"),
+        ("spoil", "gave its proposal to half"),
+        ("usurp", "voted early against a leader"),
+    ] {
+        let story = Story::unjudged(&cheat(how), false);
+        story.shows(&[deed]);
+        let report = &story.judged.report;
+        let is_lateness = |failure: &String| failure.starts_with("TwoSeconds: tick");
+        assert!(story.judged.failures.iter().all(is_lateness), "{how}: {report}");
+        let mut afterwards = report.series.ticks.iter().filter(|point| point.at_s > 25.0);
+        assert!(afterwards.all(|it| it.tick_ms.is_some_and(|ms| ms < 1_000)), "{how}: {report}");
+    }
+}
+
+#[test]
+fn lanes_full_of_the_longest_actions_make_no_tick_late() {
+    let Story { played, .. } = Story::of("stuff");
+    let quota = played.plan.founding.lane_quota as usize;
+    let is_longest = |action: &&Action| action.body.verb.len() == Action::VERB_BYTES_MAX;
+    assert!(played.history.iter().any(|it| it.inputs.iter().filter(is_longest).count() >= quota));
+}
+
+#[test]
+fn messages_that_are_dropped_delayed_replayed_and_rewritten_break_nothing() {
+    let story = Story::of("mutate");
+    story.shows(&["dropped a message", "delayed a message", "replayed a message"]);
+    story.shows(&["rewrote a vote", "rewrote a batch", "rewrote a report", "rewrote an unsigned"]);
+    assert!(story.double_signatures(Kind::Notarize) > 0);
+    assert!(story.double_signatures(Kind::Attestation) > 0);
 }

@@ -1,6 +1,6 @@
-//! What a cheat sends unprompted: a flood, and the answers that it was slow with.
+//! `flood` and `stuff`, and the answers that a cheat was slow with.
 
-use std::{sync::Arc, time::Duration};
+use std::time::Duration;
 
 use bytes::Bytes;
 use commonware_codec::Encode;
@@ -12,7 +12,7 @@ use commonware_runtime::Clock;
 use hollowmere_network::{Channel, To, Topic, time::UnixMs};
 use hollowmere_ordering::{
     engine::{Digest, Vote},
-    lanes::{Batch, BatchBody},
+    lanes::{Batch, BatchBody, Head},
     message::{Message, Wanted},
 };
 use hollowmere_protocol::{Action, CheckedAction, Domain, Hash, encode, keys::SecretKey};
@@ -28,7 +28,7 @@ const ROUNDS_PER_SLOW_ANSWER: u64 = 30;
 /// For each peer and round, on a link without a cap. On one machine more would measure the machine.
 const JUNK_BYTES_UNCAPPED: usize = 16 << 10;
 
-pub async fn run(clock: impl Clock, cheater: Arc<Cheater>, network: Network) {
+pub async fn run(clock: &impl Clock, cheater: &Cheater, network: Network) {
     let (mut useless, mut junk) = (Vec::new(), Bytes::new());
     for round in 0.. {
         clock.sleep(Duration::from_millis(ROUND_MS)).await;
@@ -41,13 +41,9 @@ pub async fn run(clock: impl Clock, cheater: Arc<Cheater>, network: Network) {
         }
         let is_first = useless.is_empty();
         if is_first {
-            (useless, junk) = (cheater.useless_actions(), cheater.junk(&network));
+            (useless, junk) = (cheater.useless_actions(1), cheater.junk(&network));
         }
-        let handle = cheater.handle.get().expect("it has started");
-        let room = useless.iter().take_while(|&action| handle.submit(action.clone()).is_ok());
-        if room.count() > 0 {
-            cheater.did("filled its lane");
-        }
+        cheater.fill_lane(&useless);
         for (channel, message) in cheater.noise(round, is_first, &useless[0], &junk) {
             cheater.did("flooded");
             cheater.outbox.send(To::All, channel, message);
@@ -55,17 +51,43 @@ pub async fn run(clock: impl Clock, cheater: Arc<Cheater>, network: Network) {
     }
 }
 
+/// Breaks no rule: a quota of the longest actions in every tick, and one batch that no cut will ever
+/// name, which keeps its peers from pruning their logs.
+pub async fn stuff(clock: &impl Clock, cheater: &Cheater) {
+    loop {
+        cheater.wait_for(clock, &[Cheat::Stuff]).await;
+        let useless = cheater.useless_actions(Action::VERB_BYTES_MAX);
+        for orphan in cheater.chain(Head { height: 1 << 40, ..Head::default() }, 0, 1, &[]) {
+            cheater.outbox.send(To::All, Channel::Batches, orphan.bytes);
+        }
+        while cheater.does(Cheat::Stuff) {
+            cheater.fill_lane(&useless);
+            clock.sleep(Duration::from_millis(ROUND_MS)).await;
+        }
+    }
+}
+
 impl Cheater {
-    /// A lane's quota of actions, well signed by a key that acts for nobody.
-    fn useless_actions(&self) -> Vec<CheckedAction> {
+    /// Well signed, by a key that acts for nobody.
+    pub(super) fn useless_action(&self, number: u32, verb_bytes: usize) -> CheckedAction {
         let key =
             SecretKey::from_seed(&Domain::named("hollowmere/flood").hash_encoded(&self.me()).0);
-        let action = |n: u32| {
-            let action =
-                Action::sign(&self.founding, &key, n, n.into(), 0, Bytes::from_static(&[0]));
-            action.check(&self.founding).expect("it was just signed")
-        };
-        (0..self.founding.lane_quota).map(action).collect()
+        let verb = vec![0; verb_bytes].into();
+        let action = Action::sign(&self.founding, &key, number, number.into(), 0, verb);
+        action.check(&self.founding).expect("it was just signed")
+    }
+
+    /// A lane's quota of them.
+    fn useless_actions(&self, verb_bytes: usize) -> Vec<CheckedAction> {
+        (0..self.founding.lane_quota).map(|it| self.useless_action(it, verb_bytes)).collect()
+    }
+
+    fn fill_lane(&self, actions: &[CheckedAction]) {
+        let handle = self.handle.get().expect("it has started");
+        let room = actions.iter().take_while(|&action| handle.submit(action.clone()).is_ok());
+        if room.count() > 0 {
+            self.did("filled its lane");
+        }
     }
 
     /// What its link carries to each peer in a round.

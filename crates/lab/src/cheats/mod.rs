@@ -1,8 +1,8 @@
-//! Witnesses that hold their real keys and cheat, in the eight ways of `workloads/FORMAT.md`.
+//! Witnesses that hold their real keys and cheat, in the ways of `workloads/FORMAT.md`.
 //!
 //! A cheat is the honest witness that ships, with its ears, its mouth and its public port in other
 //! hands. So it stays connected and plausible, and turns honest again when its fault ends. Cheats
-//! collude without talking: each derives the same lies from the same facts.
+//! collude by deriving the same lies from the same facts, and share nothing but their links.
 //!
 //! | Cheat | Where |
 //! | --- | --- |
@@ -10,10 +10,17 @@
 //! | `censor` | it is deaf to half of the lanes while a cheat leads, and [`port`] drops actions |
 //! | `rush_clock` | its clock, in [`crate::faults::FaultyContext`] |
 //! | `lie_to_clients` | [`port`] |
-//! | `flood` | [`flood`] |
+//! | `flood`, `stuff` | [`flood`] |
+//! | `frame`, `frame_fork` | [`frame`] |
+//! | `dawdle`, `hoard`, `spoil`, `usurp` | [`leading`] |
+//! | `mutate` | [`mutate`] |
 
 mod flood;
+mod frame;
+mod leading;
+mod league;
 mod mouth;
+mod mutate;
 mod port;
 
 use std::{
@@ -56,6 +63,9 @@ pub struct Cheater {
     outbox: Arc<dyn Outbox>,
     handle: OnceLock<Handle>,
     memory: Mutex<mouth::Memory>,
+    forks: Mutex<frame::Forks>,
+    term: Mutex<Option<leading::Term>>,
+    mutator: Mutex<mutate::Mutator>,
     /// How often it did each thing, which it logs.
     deeds: Mutex<BTreeMap<&'static str, u64>>,
 }
@@ -75,6 +85,9 @@ impl Cheater {
             outbox: outbox.clone(),
             handle: OnceLock::new(),
             memory: Mutex::default(),
+            forks: Mutex::default(),
+            term: Mutex::default(),
+            mutator: Mutex::new(mutate::Mutator::new(&config.founding, faults.witness())),
             deeds: Mutex::default(),
             faults,
         });
@@ -85,7 +98,7 @@ impl Cheater {
             context.child("ear").spawn(move |_| async move {
                 loop {
                     let (from, message) = arrived.recv(channel).await;
-                    if cheater.hears(channel, &message) {
+                    if cheater.hears(from, channel, &message) {
                         inbox.deliver(from, channel, message);
                     }
                 }
@@ -103,7 +116,15 @@ impl Cheater {
     ) -> Arc<dyn Source> {
         self.handle.get_or_init(|| handle.clone());
         let cheater = self.clone();
-        context.child("flood").spawn(move |clock| flood::run(clock, cheater, network));
+        context.child("unprompted").spawn(move |clock| async move {
+            futures::join!(
+                flood::run(&clock, &cheater, network),
+                flood::stuff(&clock, &cheater),
+                frame::run(&clock, &cheater),
+                leading::run(&clock, &cheater, network),
+                mutate::run(&clock, &cheater),
+            )
+        });
         port::Port::start(&context, self, handle)
     }
 
@@ -128,7 +149,14 @@ impl Cheater {
         count
     }
 
-    fn hears(&self, channel: Channel, message: &Bytes) -> bool {
+    fn hears(&self, from: WitnessId, channel: Channel, message: &Bytes) -> bool {
+        if self.frame_intercepts(from, channel, message) {
+            return false;
+        }
+        self.leading_overhears(from, channel, message);
+        if self.does(Cheat::Mutate) {
+            self.mutator.lock().note(channel, message);
+        }
         let conditions = self.faults.conditions();
         match channel {
             Channel::Cuts => match decode(message) {

@@ -37,6 +37,8 @@ pub fn founding(workload: &Workload, roots: Roots, founded_at_ms: u64) -> Result
     let card =
         |witness| WitnessKey::from_seed(&key_seed(workload, witness)).card(&witness_name(witness));
     let cards = (0..workload.world.witnesses).map(card).collect();
-    Ok(FoundingRecord::new(&workload.name, founded_at_ms, cards, params(workload)?, roots)
-        .check()?)
+    let mut record =
+        FoundingRecord::new(&workload.name, founded_at_ms, cards, params(workload)?, roots);
+    record.lane_quota = workload.world.lane_quota.unwrap_or(record.lane_quota);
+    Ok(record.check()?)
 }

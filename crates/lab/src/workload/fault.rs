@@ -64,6 +64,14 @@ pub enum Cheat {
     LieToClients,
     BadSnapshot,
     Flood,
+    Frame,
+    FrameFork,
+    Dawdle,
+    Hoard,
+    Stuff,
+    Spoil,
+    Usurp,
+    Mutate,
 }
 
 #[derive(Clone, Debug, PartialEq)]

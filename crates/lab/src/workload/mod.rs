@@ -30,6 +30,8 @@ pub struct World {
     /// Citizens included.
     pub entities: u32,
     pub state_mb: u64,
+    /// Gives a small world the lanes of a large one. By default the quota follows from its size.
+    pub lane_quota: Option<u32>,
 }
 
 /// The links between witnesses.
