@@ -8,7 +8,7 @@ use hollowmere_ordering::{
     lanes::{Batch, BatchBody, Head},
     message::Message,
 };
-use hollowmere_protocol::{Action, WitnessId, encode};
+use hollowmere_protocol::{Action, WitnessId, decode, encode};
 
 use super::Cheater;
 use crate::workload::Cheat;
@@ -91,7 +91,7 @@ pub fn is_ordering(channel: Channel, message: &[u8]) -> bool {
     match channel {
         Channel::Batches | Channel::Votes | Channel::Quorums | Channel::Repair => true,
         Channel::Cuts => {
-            matches!(borsh::from_slice(message), Ok(Message::Holds(_) | Message::Proposal { .. }))
+            matches!(decode(message), Ok(Message::Holds(_) | Message::Proposal { .. }))
         }
         Channel::Attestations | Channel::Asks => false,
     }
