@@ -68,6 +68,14 @@ class Stage:
         await self.recover()
         self.world.note("story", name=name, began=began, mended=mended)
 
+    async def consent(self, node):
+        """The guide's command, as soon as the witness asks for it."""
+        async def is_given():
+            code, _ = await self.world.command(node, "consent", "--risk-a-fork", f"--listen-admin={self.world.host(node)}:{ADMIN_PORT}")
+            return code == 0
+        await self.until(f"node {node} took no consent", is_given)
+        self.world.note("fault", fault="consent", node=node)
+
     async def leader(self):
         for node in self.chance.sample(self.world.witnesses, len(self.world.witnesses)):
             if (status := await self.http.ask(node, "/v1/status")) and status["ready"] and status["leader"] is not None:
@@ -358,6 +366,7 @@ async def forgetful_meet_the_stale(stage, world, harms):
             harm(node)
         world.start(*forgetful)
     world.heal()
+    return forgetful
 
 
 async def old_and_wiped_meet_the_stale(stage, world):
@@ -366,7 +375,8 @@ async def old_and_wiped_meet_the_stale(stage, world):
 
 async def a_third_wiped_meet_the_stale(stage, world):
     """Together they are a quorum, in which nobody knows the newest ticks."""
-    await forgetful_meet_the_stale(stage, world, [world.wipe] * (stage.spare + 1))
+    wiped = await forgetful_meet_the_stale(stage, world, [world.wipe] * (stage.spare + 1))
+    await stage.consent(wiped[0])
 
 
 async def splits_in_quick_succession(stage, world):
@@ -427,12 +437,14 @@ async def all_killed_and_the_first_to_show_a_tick_return_last(stage, world):
 
 
 async def a_third_wiped_at_once(stage, world):
+    """Everybody is connected, and still nothing moves until one operator consents. The others then need no consent."""
     victims = await stage.victims(stage.spare + 1)
-    world.note("expect", state="unsettled")
-    await world.kill(*victims)
-    for victim in victims:
-        world.wipe(victim)
-    world.start(*victims)
+    async with stage.halt(seconds=7):  # time enough to fetch a state and vote
+        await world.kill(*victims)
+        for victim in victims:
+            world.wipe(victim)
+        world.start(*victims)
+    await stage.consent(victims[0])
 
 
 async def wiped_in_a_halt_and_killed(stage, world):

@@ -27,6 +27,18 @@ tests:
 
   - interval: 1m
     input_series:
+      - { series: 'hollowmere_witness_awaits_consent{witness="ada",instance="a",job="hollowmere"}', values: 0x15 }
+      - { series: 'hollowmere_witness_awaits_consent{witness="bram",instance="a",job="hollowmere"}', values: 0x5 1x10 }
+    alert_rule_test:
+      - { alertname: HollowmereAwaitsConsent, eval_time: 5m }
+      - alertname: HollowmereAwaitsConsent
+        eval_time: 7m
+        exp_alerts:
+          - exp_labels: { instance: a, job: hollowmere, severity: page, witness: bram }
+            exp_annotations: { summary: "The world is halted, and bram has lost its log." }
+
+  - interval: 1m
+    input_series:
       - { series: 'hollowmere_phase{phase="split_vote",instance="a",job="hollowmere"}', values: 0x5 1x10 }
     alert_rule_test:
       - { alertname: HollowmereSplitVote, eval_time: 5m }

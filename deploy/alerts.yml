@@ -14,6 +14,12 @@ groups:
         labels: { severity: page }
         annotations: { summary: "This witness reaches no quorum." }
 
+      - alert: HollowmereAwaitsConsent
+        expr: hollowmere_witness_awaits_consent == 1
+        for: 30s
+        labels: { severity: page }
+        annotations: { summary: "The world is halted, and {{ $labels.witness }} has lost its log." }
+
       - alert: HollowmereSplitVote
         expr: hollowmere_phase{phase="split_vote"} == 1
         for: 30s

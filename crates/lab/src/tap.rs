@@ -1,4 +1,4 @@
-//! A record of every vote, preview and attestation that a witness sends, for the checker's audit.
+//! A record of every vote, preview and attestation that a witness sends, and of every consent, for the checker's audit.
 //!
 //! It lies outside the witness's folders, so it remembers what a wiped witness has forgotten. Each
 //! entry is written before the message leaves. A file is a run of borsh-encoded [`Signed`].
@@ -36,6 +36,8 @@ pub enum Kind {
     Finalize,
     Preview,
     Attestation,
+    /// No signature, but its operator's word that it may vote without its log.
+    Consent,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, BorshSerialize, BorshDeserializeBounded)]
@@ -43,7 +45,7 @@ pub struct Signed {
     pub at_ms: u64,
     pub witness: usize,
     pub kind: Kind,
-    /// A vote's view, or else the tick.
+    /// A vote's view, the start that a consent names, or else the tick.
     pub number: u64,
     /// A vote's cut (empty for a nullification), or else the state hash.
     pub digest: Hash,

@@ -18,7 +18,7 @@ mod stand_by;
 mod testing;
 mod wants;
 
-pub use actor::{Config, Ordering, Progress, Status, start};
+pub use actor::{Config, Ordering, Progress, Status, found_log, start};
 pub use admission::Standing;
 pub use cuts::{Agenda, ClosedCut, TICKS_AHEAD_MAX};
 pub use lanes::{Busy, Door};

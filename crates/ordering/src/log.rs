@@ -1,14 +1,14 @@
 //! A write-ahead log of opaque entries, in segments that are dropped whole.
 //!
 //! An entry is `length (u32) || checksum (8 bytes) || body`. A bad one is skipped, whether a power
-//! cut tore it or a bit flipped. That is safe, since every start assumes that the disk has
-//! forgotten something. Each start writes to a new segment.
+//! cut tore it or a bit flipped, so whoever cannot do without an entry must notice its absence.
+//! Each start writes to a new segment.
 //!
 //! After damage the reader searches bytes that a player may have chosen. So each checksum is masked
 //! with a *secret*, which may be 0 only for a log that holds no stranger's bytes.
 
 use bytes::{Buf, Bytes};
-use commonware_runtime::{Blob, Error, Handle, ReadOptions, WriteOptions};
+use commonware_runtime::{Blob, Error, Handle, ReadOptions, Storage, WriteOptions};
 use hollowmere_network::{Runtime, time};
 use hollowmere_protocol::Domain;
 use std::{
@@ -43,6 +43,7 @@ struct Unwritten {
     waiters: Vec<Box<dyn FnOnce() + Send>>,
     keep_from: Segment,
     sync_time: Duration,
+    has_unreadable_end: bool,
 }
 
 pub struct Opened {
@@ -59,9 +60,9 @@ impl Log {
         segment_bytes: usize,
         secret: u64,
     ) -> Result<Opened, Error> {
-        let (segments, entries) = read(&context, name, secret).await?;
+        let Read { segments, entries, has_unreadable_end } = read(&context, name, secret).await?;
         let segment = segments.last().map_or(0, |last| last.wrapping_add(1));
-        let unwritten = Unwritten { segment, ..Default::default() };
+        let unwritten = Unwritten { segment, has_unreadable_end, ..Default::default() };
         let shared = Arc::new((Mutex::new(unwritten), Notify::new()));
         let log = Self { shared, segment_bytes, secret };
         let writing = log.clone();
@@ -82,7 +83,31 @@ impl Log {
         secret: u64,
     ) -> Result<(Self, Vec<(Segment, Bytes)>), Error> {
         let log = Self { shared: Arc::default(), segment_bytes: usize::MAX, secret };
-        Ok((log, read(context, name, secret).await?.1))
+        let Read { entries, has_unreadable_end, .. } = read(context, name, secret).await?;
+        log.lock().has_unreadable_end = has_unreadable_end;
+        Ok((log, entries))
+    }
+
+    /// Makes a log with this one entry, unless there is a log already.
+    pub async fn create(
+        storage: &impl Storage,
+        name: &str,
+        secret: u64,
+        entry: &[u8],
+    ) -> Result<(), Error> {
+        if read(storage, name, secret).await?.segments.iter().any(|&segment| segment > 0) {
+            return Ok(());
+        }
+        let log = Self { shared: Arc::default(), segment_bytes: usize::MAX, secret };
+        let segment = log.append(&[entry]);
+        let (_, chunk) = log.lock().chunks.remove(0);
+        let (blob, length) = storage.open(name, &segment.to_be_bytes()).await?;
+        if length > 0 { Ok(()) } else { blob.write_at(0, chunk, WriteOptions::SYNC).await }
+    }
+
+    /// Whether a whole segment after the last good entry was damaged, which no power cut does.
+    pub fn has_unreadable_end(&self) -> bool {
+        self.lock().has_unreadable_end
     }
 
     /// Not durable until a later [`Self::after_sync`] has called back.
@@ -177,11 +202,13 @@ async fn remove(
     Ok(())
 }
 
-async fn read(
-    context: &impl Runtime,
-    name: &str,
-    secret: u64,
-) -> Result<(Vec<Segment>, Vec<(Segment, Bytes)>), Error> {
+struct Read {
+    segments: Vec<Segment>,
+    entries: Vec<(Segment, Bytes)>,
+    has_unreadable_end: bool,
+}
+
+async fn read(context: &impl Storage, name: &str, secret: u64) -> Result<Read, Error> {
     let names = match context.scan(name).await {
         Err(Error::PartitionMissing(_)) => Vec::new(),
         names => names?,
@@ -191,26 +218,31 @@ async fn read(
         .filter_map(|name| Some(u64::from_be_bytes(name.try_into().ok()?)))
         .collect();
     segments.sort_unstable();
-    let mut entries = Vec::new();
+    let (mut entries, mut has_unreadable_end) = (Vec::new(), false);
     for &segment in &segments {
-        let bytes = read_segment(context, name, segment).await?;
-        entries
-            .extend(good_entries(segment, bytes, secret).into_iter().map(|entry| (segment, entry)));
+        let Some(bytes) = read_segment(context, name, segment).await? else {
+            has_unreadable_end = true;
+            continue;
+        };
+        for entry in good_entries(segment, bytes, secret) {
+            entries.push((segment, entry));
+            has_unreadable_end = false;
+        }
     }
-    Ok((segments, entries))
+    Ok(Read { segments, entries, has_unreadable_end })
 }
 
 async fn read_segment(
-    context: &impl Runtime,
+    context: &impl Storage,
     name: &str,
     segment: Segment,
-) -> Result<Bytes, Error> {
+) -> Result<Option<Bytes>, Error> {
     match context.open(name, &segment.to_be_bytes()).await {
         Ok((blob, length)) => {
             let bytes = blob.read_at(0, length as usize, ReadOptions::default()).await?;
-            Ok(bytes.coalesce().freeze().into())
+            Ok(Some(bytes.coalesce().freeze().into()))
         }
-        Err(error) if is_damage(&error) => Ok(Bytes::new()),
+        Err(error) if is_damage(&error) => Ok(None),
         Err(error) => Err(error),
     }
 }
@@ -239,21 +271,20 @@ pub fn checksum(segment: Segment, offset: usize, body: &[u8]) -> u64 {
 /// Damage must not hide the entries behind it: the writer knows nothing of it, and goes on there.
 fn good_entries(segment: Segment, bytes: Bytes, secret: u64) -> Vec<Bytes> {
     let length_at = |offset: usize| Some(bytes.get(offset..)?.try_get_u32_le().ok()? as usize);
-    let body = |offset: usize, length: usize, masks: &[u64]| {
+    let body = |offset: usize, length: usize| {
         let (head, body) = bytes.get(offset..)?.split_first_chunk::<HEAD_BYTES>()?;
         let body = body.get(..length)?;
         let mask = checksum(segment, offset, body) ^ (&head[4..]).get_u64_le();
-        masks.contains(&mask).then(|| bytes.slice_ref(body))
+        (mask == secret).then(|| bytes.slice_ref(body))
     };
     let starts_entry = |offset, length_max| {
         let length = length_at(offset).filter(|length| (1..=length_max).contains(length));
-        length.and_then(|length| body(offset, length, &[secret])).is_some()
+        length.and_then(|length| body(offset, length)).is_some()
     };
-    // Earlier builds used no mask, which can be believed where a good entry has just ended.
-    let (mut entries, mut offset, masks) = (Vec::new(), 0, [secret, 0]);
+    let (mut entries, mut offset) = (Vec::new(), 0);
     while let Some(length) = length_at(offset) {
         let flipped = (0..u32::BITS).map(|bit| length ^ 1 << bit);
-        let good = [length].into_iter().chain(flipped).find_map(|it| body(offset, it, &masks));
+        let good = [length].into_iter().chain(flipped).find_map(|it| body(offset, it));
         if let Some(good) = good {
             offset += HEAD_BYTES + good.len();
             entries.push(good);
@@ -327,14 +358,6 @@ mod tests {
         };
         assert_eq!(read_after_a_power_cut(0), ["one", "lie"]);
         assert_eq!(read_after_a_power_cut(SECRET), ["one"]);
-    }
-
-    #[test]
-    fn a_log_from_before_the_secret_is_still_read() {
-        let log = Log { shared: Arc::default(), segment_bytes: 99, secret: 0 };
-        ["one", "two"].iter().for_each(|entry| _ = log.append(&[entry.as_bytes()]));
-        let bytes = log.lock().chunks[0].1.clone();
-        assert_eq!(good_entries(0, bytes.into(), SECRET), ["one", "two"]);
     }
 
     /// A search at each of them would hash terabytes.

@@ -24,23 +24,23 @@ pub async fn stand_by(
     let mut known = None;
     loop {
         let (from, message) = inbox.recv(Channel::Cuts).await;
-        let Ok(Message::RollCall { start }) = decode(&message) else { continue };
+        let Ok(Message::RollCall { start, .. }) = decode(&message) else { continue };
         if known.is_none() {
             known = Some(newest_final(&mut context, founding, key).await);
         }
-        if let Some(Ok(finalization)) = &known {
-            let (votes, finalization) = (Vec::new(), finalization.clone());
-            Message::Present { start, votes, finalization }.send(outbox, To::One(from));
+        if let Some(Ok((remembers, finalization))) = &known {
+            let (remembers, votes, finalization) = (*remembers, Vec::new(), finalization.clone());
+            Message::Present { start, remembers, votes, finalization }.send(outbox, To::One(from));
         }
     }
 }
 
-/// `None` unless it has voted on this disk.
+/// Also whether the log is whole.
 async fn newest_final(
     context: &mut impl Runtime,
     founding: &Arc<Founding>,
     key: &WitnessKey,
-) -> Result<Option<Bytes>, Error> {
+) -> Result<(bool, Option<Bytes>), Error> {
     let (log, entries) = Log::open_to_read(context, LOG, key.secret_number()).await?;
     let journal = Journal::recover(log, &entries);
     let (mut engine, journaled) = Engine::open(context, founding.clone(), key, journal).await;
@@ -48,5 +48,5 @@ async fn newest_final(
     let view = engine.journaled;
     let newer =
         logged.and_then(|(_, entry)| engine.check_final(entry.slice(1..), view, context).ok()?);
-    Ok(newer.or(journaled).filter(|_| engine.has_voted()).map(|newest| newest.encode()))
+    Ok((engine.journal.is_whole(), newer.or(journaled).map(|newest| newest.encode())))
 }

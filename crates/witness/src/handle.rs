@@ -10,6 +10,7 @@ use hollowmere_network::{Topic, watch};
 use hollowmere_ordering::{Busy, Door};
 use hollowmere_protocol::{Certified, CheckedAction, Founding, Tick};
 use hollowmere_state::{Executed, World};
+use parking_lot::Mutex;
 use std::{collections::VecDeque, sync::Arc};
 
 /// A tick that is certified, and whose record is on this witness's disk.
@@ -57,6 +58,7 @@ pub struct Handle {
     pub(crate) status: watch::Receiver<Status>,
     pub(crate) stores: watch::Receiver<Option<Stores>>,
     pub(crate) door: Door,
+    pub(crate) consent: Arc<Mutex<Option<u64>>>,
 }
 
 impl Handle {
@@ -81,6 +83,12 @@ impl Handle {
     /// Without the progress of a download.
     pub fn watch_status(&self) -> watch::Receiver<Status> {
         self.status.clone()
+    }
+
+    /// The operator's word that this witness may help to end a halt although its log is lost. That
+    /// can fork the world. The consent holds only for the [`Status::start`] that it names.
+    pub fn consent(&self, start: u64) {
+        *self.consent.lock() = Some(start);
     }
 
     /// Puts an action into this witness's lane. That is no promise: only a receipt is.

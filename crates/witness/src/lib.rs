@@ -15,7 +15,7 @@ pub mod snapshot;
 mod status;
 
 pub use handle::{Handle, Recent, SavedTick};
-pub use hollowmere_ordering::{Busy, Door};
+pub use hollowmere_ordering::{Busy, Door, found_log};
 pub use status::{PeerStatus, Phase, Stages, Status};
 
 use hollowmere_network::{Asker, Channel, Inbox, Outbox, Peers, Runtime, To, watch};
@@ -84,6 +84,7 @@ pub fn start(mut context: impl Runtime, config: Config) -> Handle {
         stores: watch::Sender::default(),
         door: Door::default(),
         store: Arc::default(),
+        consent: Arc::default(),
     };
     let handle = Handle {
         founding: founding.clone(),
@@ -91,6 +92,7 @@ pub fn start(mut context: impl Runtime, config: Config) -> Handle {
         status: outlets.status.subscribe(),
         stores: outlets.stores.subscribe(),
         door: outlets.door.clone(),
+        consent: outlets.consent.clone(),
     };
     let peers = match &config.role {
         Role::Witness { outbox, inbox, .. } => {
@@ -124,6 +126,7 @@ async fn supervise(context: impl Runtime, config: Config, peers: Peers, outlets:
         outlets.stores.send_replace(None);
         outlets.status.send_modify(|status| {
             status.phase = Phase::Opening;
+            (status.start, status.forgetful, status.has_consent) = (None, Vec::new(), false);
             status.restarts += 1;
         });
         let store = outlets.store.lock().take();

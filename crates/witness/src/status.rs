@@ -16,6 +16,13 @@ pub struct Status {
     pub attested: Tick,
     /// By witness id; empty for a follower.
     pub peers: Vec<PeerStatus>,
+    /// The nonce of this start, which a consent must name. `None` for a follower, and while it opens.
+    pub start: Option<u64>,
+    /// While the world is halted: the witnesses that have lost their logs, by their own word. Each
+    /// waits for the world to move without it, or for its operator's consent.
+    pub forgetful: Vec<WitnessId>,
+    /// Whether the operator has consented, for this start, to voting without the lost log.
+    pub has_consent: bool,
     /// How often it started again from its disk, after the disk failed.
     pub restarts: u32,
     pub divergences: u32,
@@ -33,7 +40,7 @@ pub enum Phase {
     CatchingUp,
     /// Caught up, and making sure that it forgot no vote.
     Joining,
-    /// Peers showed votes that its disk lacks. It waits until the world moves without it.
+    /// Its log is lost and the world is halted: see [`Status::forgetful`].
     Forgot,
     /// Another process uses its key.
     Twin,

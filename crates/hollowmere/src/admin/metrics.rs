@@ -158,6 +158,9 @@ impl Admin {
         scrape.gauges("witness_connected", "Whether it is heard from", "witness", connected);
         let signing = rows.iter().map(|row| (&*row.name, row.signing.into()));
         scrape.gauges("witness_signing", "Whether it signed a recent tick", "witness", signing);
+        let forgetful = rows.iter().map(|row| (&*row.name, row.lost_its_log.into()));
+        let help = "Whether it has lost its log and waits for consent, in a halt";
+        scrape.gauges("witness_awaits_consent", help, "witness", forgetful);
         let leader = status.leader.and_then(|id| rows.get(usize::from(id)));
         scrape.gauges(
             "witness_leading",

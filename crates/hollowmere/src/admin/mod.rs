@@ -1,6 +1,7 @@
 //! The operator's port: `/metrics`, `/health`, `/ready`, and `/status` for `hollowmere status`.
-//! It changes nothing, and is never part of the public port.
+//! It changes nothing but for a signed [`Consent`], and is never part of the public port.
 
+mod consent;
 mod metrics;
 mod report;
 
@@ -9,12 +10,18 @@ use std::{
     sync::{Arc, Mutex},
 };
 
-use axum::{Json, Router, extract::State, http::StatusCode, routing::get};
+use axum::{
+    Json, Router,
+    extract::State,
+    http::StatusCode,
+    routing::{get, post},
+};
 use hollowmere_gateway::Gateway;
 use hollowmere_witness::{Handle, Phase, Stages};
 use serde_json::{Value, json};
 
 use crate::node::config::Config;
+pub use consent::Consent;
 use metrics::Timings;
 pub use metrics::stage_durations;
 pub use report::{PHASES, Report, WitnessRow, explain};
@@ -50,6 +57,7 @@ impl Admin {
             .route("/status", get(async |admin: Shared| Json(admin.report())))
             .route("/health", get(async |admin: Shared| admin.verdict(is_healthy)))
             .route("/ready", get(async |admin: Shared| admin.verdict(is_ready)))
+            .route("/consent", post(async |admin: Shared, Json(consent)| admin.consent(consent)))
             .with_state(self.clone())
     }
 

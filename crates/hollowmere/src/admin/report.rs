@@ -34,6 +34,8 @@ pub struct WitnessRow {
     pub connected: bool,
     /// Whether it signed one of the last few ticks. A certificate names only the first to do so.
     pub signing: bool,
+    /// By its own word, and only while the world is halted: it waits for its operator's consent.
+    pub lost_its_log: bool,
     /// How many ticks before our newest its newest signature or preview is. `None` if we saw none.
     pub behind: Option<Tick>,
     /// The version and first tick that it votes for, while those could still be adopted.
@@ -72,6 +74,7 @@ impl Admin {
                 name: card.name.clone(),
                 connected: peer.connected,
                 signing: is_reachable && behind(signed).is_some_and(|ticks| ticks <= SLACK_TICKS),
+                lost_its_log: status.forgetful.contains(&id),
                 behind: behind(signed.max(peer.previewed)),
                 vote: choice.filter(|it| it.leaves_notice(tick + 1, founding)).map(pair),
                 against: choice == Some(Amendment::NONE),
@@ -117,13 +120,13 @@ pub fn explain(phase: &Phase) -> (&'static str, &str) {
         Phase::Joining => ("joining", "it is making sure that it forgot no vote"),
         Phase::Forgot => (
             "forgot",
-            "its disk lacks votes that it cast, so it waits until the world moves without it",
+            "its log is lost, so it waits until the world moves without it, or for `hollowmere consent`",
         ),
         Phase::Twin => ("twin", "another process uses its key; stop one of them"),
         Phase::Signing => ("signing", "all is well"),
         Phase::Following => ("following", "all is well"),
         Phase::NoQuorum => {
-            ("no_quorum", "too few witnesses reach each other, so the world is halted")
+            ("no_quorum", "too few witnesses reach each other and may vote, so the world is halted")
         }
         Phase::SplitVote => {
             ("split_vote", "no state hash has a quorum, so builds differ; nothing is signed")

@@ -15,14 +15,14 @@ use hollowmere_state::{self as state, Threads};
 use crate::{
     ceremony::{self, Draft, Endorsement},
     files,
-    node::{Identity, config, folder::DataFolder},
+    node::{self, Identity, config, folder::DataFolder},
 };
 
 #[derive(clap::Subcommand)]
 pub enum Step {
     /// Put cards and the world's parameters together into a draft. Anyone may.
     Assemble(Assemble),
-    /// Check a draft, compute its first state into the state folder, and sign it. Every witness does.
+    /// Check a draft, compute its first state into the state folder, begin the log, and sign it. Every witness does.
     Endorse {
         draft: PathBuf,
         #[command(flatten)]
@@ -120,6 +120,12 @@ fn endorse(draft: &Founding, config: &config::Config) -> anyhow::Result<()> {
     let Identity { id, key } =
         identity.context("endorsing needs your `key`; run it beside your hollowmere.toml")?;
     describe(draft);
+    // Endorsing begins a log with no votes in it, which is true only before the world exists.
+    ensure!(
+        !files::read_founding(&config.founding).is_ok_and(|sealed| sealed.id() == draft.id()),
+        "{} is sealed already; after a lost disk, just start the witness",
+        config.founding.display()
+    );
     let folder = DataFolder::lock(&config.state_folder)?;
     ensure!(
         folder.label().is_none(),
@@ -131,6 +137,7 @@ fn endorse(draft: &Founding, config: &config::Config) -> anyhow::Result<()> {
         roots == draft.first_state,
         "the draft's first state is not the one that its parameters give; do not endorse it"
     );
+    node::found_log(&config.log_folder, &key)?;
     let name = &draft.witnesses[usize::from(id)].name;
     let out = PathBuf::from(format!("{name}.endorsement.json"));
     files::write_json(&out, &Endorsement::sign(draft, name, &key))?;

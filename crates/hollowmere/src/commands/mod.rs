@@ -2,6 +2,7 @@
 
 pub mod act;
 pub mod amend;
+pub mod consent;
 pub mod dev;
 pub mod doctor;
 pub mod found;
@@ -48,6 +49,8 @@ pub enum Command {
     Status(status::Args),
     /// Check this machine's peers, clock, disks and limits.
     Doctor(crate::node::config::Args),
+    /// Let a witness that has lost its log help to end a halt, at the risk of a fork.
+    Consent(consent::Args),
     /// Vote for a new version of the rules.
     Amend(amend::Args),
     /// Print this build's version.
@@ -75,6 +78,7 @@ impl Command {
             Self::Witness(args) => witness::run(args),
             Self::Status(args) => block_on(status::run(args)),
             Self::Doctor(args) => block_on(doctor::run(args)),
+            Self::Consent(args) => block_on(consent::run(args)),
             Self::Amend(args) => block_on(amend::run(args)),
             Self::Version => version::run(),
         }

@@ -3,6 +3,7 @@
 use std::fmt::Write;
 
 use anyhow::Context;
+use hollowmere_witness::Phase;
 
 use crate::{
     admin::{Report, WitnessRow, explain, stage_durations},
@@ -21,17 +22,19 @@ pub struct Args {
 const COLUMNS: usize = 4;
 
 pub async fn run(args: Args) -> anyhow::Result<()> {
-    let url = config::local_url(args.config.load()?.listen_admin);
-    let answer = super::local_http()?.get(format!("{url}/status")).send().await;
-    let answer = answer
-        .with_context(|| format!("no witness answers at {url}; start it, or pass its --config"))?;
-    let report: Report =
-        answer.json().await.with_context(|| format!("{url} is not a witness's admin port"))?;
+    let report = fetch(&config::local_url(args.config.load()?.listen_admin)).await?;
     match args.json {
         true => println!("{}", serde_json::to_string_pretty(&report)?),
         false => print!("{}", render(&report)?),
     }
     Ok(())
+}
+
+pub(super) async fn fetch(url: &str) -> anyhow::Result<Report> {
+    let answer = super::local_http()?.get(format!("{url}/status")).send().await;
+    let answer = answer
+        .with_context(|| format!("no witness answers at {url}; start it, or pass its --config"))?;
+    answer.json().await.with_context(|| format!("{url} is not a witness's admin port"))
 }
 
 fn render(report: &Report) -> Result<String, std::fmt::Error> {
@@ -46,6 +49,19 @@ fn render(report: &Report) -> Result<String, std::fmt::Error> {
         "tick     {} saved, {} due; {} players here",
         status.saved, report.due, report.players
     )?;
+
+    let forgetful = witnesses.iter().filter(|row| row.lost_its_log);
+    let forgetful: Vec<_> = forgetful.map(|row| row.name.escape_debug().to_string()).collect();
+    if !forgetful.is_empty() {
+        writeln!(out, "halted   lost logs keep these from voting: {}", forgetful.join(", "))?;
+        writeln!(out, "         bring the others back, or else see `hollowmere consent`")?;
+    }
+    if status.has_consent && status.phase == Phase::Forgot {
+        writeln!(
+            out,
+            "consent  given; it needs everybody's answer, and over a third with their logs"
+        )?;
+    }
 
     let mut times: Vec<_> = report.stages.iter().filter_map(|stages| stages.saved).collect();
     if let (Some(middle), Some(slowest)) = (median(&mut times), times.last()) {
@@ -107,6 +123,7 @@ fn state(row: &WitnessRow, has_links: bool) -> String {
         _ if row.signing => "signs".into(),
         _ if !has_links => "-".into(),
         _ if !row.connected => "DOWN".into(),
+        _ if row.lost_its_log => "LOST LOG".into(),
         Some(ticks @ 1..) => format!("LAGS {ticks}"),
         _ => "NOT SIGNING".into(),
     }

@@ -115,6 +115,7 @@ fn found(folder: &Path, witness_count: u16, bot_count: u32) -> anyhow::Result<Fo
             folder.display()
         );
         roots = first_state(&world, Some(&state), 2)?;
+        crate::node::found_log(&folder.join(&name).join("data/log"), &key)?;
         cards.push(key.card(&name));
     }
     let record = FoundingRecord::new("dev", now_ms(), cards, world, roots);

@@ -12,11 +12,12 @@ mod padding;
 
 use std::{
     net::{SocketAddr, TcpListener},
+    path::Path,
     sync::Arc,
 };
 
 use anyhow::{Context as _, ensure};
-use commonware_runtime::{Clock, Metrics, Network, Resolver, Spawner, tokio as runtime};
+use commonware_runtime::{Clock, Metrics, Network, Resolver, Runner, Spawner, tokio as runtime};
 use hollowmere_gateway::{Gateway, Source};
 use hollowmere_history::Archive;
 use hollowmere_network::{Deliver, Outbox, time::WallClock};
@@ -159,6 +160,20 @@ impl Node {
         }
         Ok(())
     }
+}
+
+/// Begins the log of a key that has never voted in this world: see [`hollowmere_witness::found_log`].
+pub fn found_log(log_folder: &Path, key: &WitnessKey) -> anyhow::Result<()> {
+    let folder = DataFolder::lock(log_folder)?;
+    let config = runtime::Config::new().with_storage_directory(folder.files());
+    let key = key.clone();
+    // A runtime cannot be started on a thread that already runs one.
+    let write = std::thread::spawn(move || {
+        runtime::Runner::new(config)
+            .start(async |context| hollowmere_witness::found_log(&context, &key).await)
+    });
+    let written = write.join().expect("writing does not panic");
+    written.with_context(|| format!("cannot begin a log in {}", log_folder.display()))
 }
 
 fn cannot_listen(address: SocketAddr, setting: &str) -> String {

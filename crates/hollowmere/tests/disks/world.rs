@@ -70,6 +70,8 @@ impl World {
             roots = state::found(&params, Some(Arc::new(disk)), &Threads::ONE, |_, _| ()).unwrap();
             let seed = Committee::seed(params.seed, id as u16);
             key_file::create(&node.folder.join("witness.key"), &seed).unwrap();
+            let key = key_file::read(&node.folder.join("witness.key")).unwrap();
+            hollowmere::node::found_log(&node.folder.join("data/log"), &key).unwrap();
             addresses += &format!("witness-{id} {} {}\n", node.links, node.url);
         }
         let committee = Committee::new(4, now_ms() - overdue * u64::from(tick_ms), params, roots);

@@ -2,6 +2,7 @@
 
 mod dev;
 mod guide;
+mod mishaps;
 mod monitoring;
 mod players;
 
@@ -193,6 +194,8 @@ async fn a_wrong_draft_key_record_or_folder_is_refused_with_what_to_do() {
         .await;
     operators[3].run(step("endorse")).await;
     everyone(&operators, step("seal")).await;
+
+    operators[0].is_refused(step("endorse"), "is sealed already").await;
 
     operators[0].start(step("run"));
     let ada = &operators[0];

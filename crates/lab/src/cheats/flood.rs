@@ -149,7 +149,7 @@ impl Cheater {
 
         let wanted = (0..).zip(heads).map(|(lane, head)| Wanted::Batches { lane, head, above: 0 });
         add(Channel::Cuts, encode(&Message::Want(wanted.collect())));
-        add(Channel::Cuts, encode(&Message::RollCall { start: round }));
+        add(Channel::Cuts, encode(&Message::RollCall { start: round, is_forgetful: true }));
         add(Channel::Attestations, encode(&Voice::Recall { start: round }));
         let blocks = (0..8).map(|block| catch_up::BlockRequest { block, fingerprints: Vec::new() });
         let blocks =

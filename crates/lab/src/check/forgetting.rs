@@ -1,5 +1,6 @@
-//! The one case in which an honest key may vote twice. A witness that lost its disk votes again in a
-//! halted world if its peers know of no vote that it forgot, and then counts among the faults.
+//! The two cases in which an honest key may vote twice, both in a halted world whose peers know of
+//! no vote that it forgot. Either its disk is old or damaged and cannot know it, and then it counts
+//! among the faulty third. Or its operator consented. A wiped witness knows, and needs the consent.
 
 use std::collections::BTreeSet;
 
@@ -17,8 +18,8 @@ const HALT_MS: u64 = 2_500;
 const LAG_MS: u64 = 2_000;
 
 impl Evidence<'_> {
-    /// Those of unnoticed forgetters, and the others. If with the cheats they are more than may be
-    /// faulty, nobody is excused.
+    /// Those that are excused, and the others. If the disks that cannot know and the cheats are
+    /// more than may be faulty, no such disk is excused.
     pub(super) fn sort_out(
         &self,
         all: Vec<Contradiction>,
@@ -31,12 +32,38 @@ impl Evidence<'_> {
                 && self.was_halted(first, second.at_ms.saturating_sub(self.lag_ms(first, second)))
                 && self.may_be_unknown(first, second)
         };
+        let cannot_know = |it: &Contradiction| {
+            is_unnoticed(it) && !self.has_consent(it) && self.was_wiped_at_ms(it).is_none()
+        };
         let cheats =
             self.faults.faults.iter().filter(|it| matches!(it.harm, Harm::Byzantine { .. }));
-        let forgetters = all.iter().filter(|it| is_unnoticed(it)).map(|it| &it.0.witness);
+        let forgetters = all.iter().filter(|it| cannot_know(it)).map(|it| &it.0.witness);
         let faulty: BTreeSet<_> = cheats.flat_map(|it| &it.witnesses).chain(forgetters).collect();
         let is_within_bound = faulty.len() <= self.plan.founding.faults_max();
-        all.into_iter().partition(|it| is_within_bound && is_unnoticed(it))
+        all.into_iter().partition(|it| {
+            is_unnoticed(it) && self.has_consent(it) || is_within_bound && cannot_know(it)
+        })
+    }
+
+    /// The last wipe between the two votes, unless a backup has since replaced the empty disk.
+    fn was_wiped_at_ms(&self, Contradiction(first, second): &Contradiction) -> Option<u64> {
+        let between = first.at_ms..=second.at_ms;
+        let losses = self.faults_on(first.witness).filter(|fault| {
+            matches!(fault.harm, Harm::Wipe | Harm::Rollback { .. })
+                && between.contains(&fault.started_ms)
+        });
+        let last = losses.max_by_key(|fault| fault.started_ms)?;
+        (last.harm == Harm::Wipe).then_some(last.started_ms)
+    }
+
+    /// A consent is for the log that was lost then, and not for one that is wiped later.
+    fn has_consent(&self, contradiction @ Contradiction(first, second): &Contradiction) -> bool {
+        let span = self.was_wiped_at_ms(contradiction).unwrap_or(first.at_ms)..=second.at_ms;
+        self.consents().any(|it| it.witness == first.witness && span.contains(&it.at_ms))
+    }
+
+    pub(super) fn consents(&self) -> impl Iterator<Item = &Signed> {
+        self.signed.iter().filter(|signed| signed.kind == Kind::Consent)
     }
 
     /// When it first had a disk again from which a fault had taken the first vote.
@@ -46,7 +73,7 @@ impl Evidence<'_> {
             Harm::Rollback { age_ms } => {
                 (first.at_ms..=first.at_ms + age_ms).contains(&fault.started_ms)
             }
-            // A log ends at its first damaged entry, so later ones are lost too.
+            // Damage to a log's very end looks like a write that a power cut tore.
             Harm::CorruptDisk { .. } => true,
             _ => false,
         };
@@ -117,12 +144,10 @@ impl Evidence<'_> {
                 ref harm => harm.kills(),
             })
         };
-        // Once the world has a past, an empty disk must hear from everybody.
+        // With a consent it must hear from everybody.
         let founding = &self.plan.founding;
-        let has_past = self.verdict.held_ms.range(1..).any(|(_, &held_ms)| held_ms <= first.at_ms);
-        let is_empty = own().any(|it| it.harm == Harm::Wipe && first.at_ms <= it.started_ms)
-            && !own().any(|it| matches!(it.harm, Harm::Rollback { .. }));
-        let asked = if has_past && is_empty { founding.witnesses.len() } else { founding.quorum() };
+        let has_consent = self.has_consent(&Contradiction(*first, *second));
+        let asked = if has_consent { founding.witnesses.len() } else { founding.quorum() };
         let peers = (0..founding.witnesses.len()).filter(|&peer| peer != first.witness);
         was_unheard || peers.filter(may_not_know).count() + 1 >= asked
     }

@@ -21,8 +21,10 @@ pub struct Report {
     pub last_state_hash: Hash,
     pub signatures_audited: usize,
     /// Ordering votes that contradict one which their witness lost with its disk, and of which too
-    /// few peers could still know. Such a witness counts among the faults that safety allows.
+    /// few peers could still know: after a consent, or on an old disk that counts among the faults.
     pub votes_forgotten_unnoticed: usize,
+    /// How often the lab, as an operator, let a witness vote without its log.
+    pub consents: usize,
     pub bots_sharing_nothing: u32,
     /// Seconds in which a cheating witness was caught lying to a client.
     pub lies_caught: usize,
@@ -183,6 +185,9 @@ impl fmt::Display for Report {
                 figures([wait.p50, wait.p99, wait.p999]),
                 figures([tick.p50, tick.p99, tick.max]),
             )?;
+        }
+        if self.consents > 0 {
+            writeln!(f, "Operators consented {} times to votes without a log.", self.consents)?;
         }
         for row in self.recoveries.iter().filter(|row| row.overdue) {
             let RecoveryReport { witness, fault, due_s, .. } = row;

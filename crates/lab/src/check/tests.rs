@@ -198,20 +198,20 @@ fn one_hash_breaks_on_a_certificate_while_no_quorum_can_meet() {
 
 #[test]
 fn one_hash_breaks_on_a_forgotten_vote_unless_nobody_could_have_noticed() {
-    // Witness 3 votes, all go down, and it votes again before any later tick is certified.
+    // Witness 3 votes, all go down, and it votes again on an old disk before any later tick is certified.
     let forgets = |promises, change: fn(&mut Story)| {
         breaks(promises, |story| {
             let (witness, kind) = (3, tap::Kind::Notarize);
             let vote =
                 |at_ms, byte| Signed { at_ms, witness, kind, number: 99, digest: Hash([byte; 32]) };
             story.signed.splice(..0, [vote(3_000, 1), vote(3_900, 2)]);
-            story.fault(Harm::Wipe, &[3], 3_500, 3_600);
+            story.fault(Harm::Rollback { age_ms: 600 }, &[3], 3_500, 3_600);
             story.fault(Harm::Kill, &[0, 1, 2], 3_500, 3_600);
             change(story);
         })
     };
     assert_eq!(forgets(&[], |_| ()).votes_forgotten_unnoticed, 1);
-    let changes: [fn(&mut Story); 7] = [
+    let changes: [fn(&mut Story); 8] = [
         |story| {
             story.faults.faults.pop();
             story.fault(Harm::Slow { delay_ms: 20 }, &[3], 2_000, 3_500);
@@ -220,10 +220,36 @@ fn one_hash_breaks_on_a_forgotten_vote_unless_nobody_could_have_noticed() {
         |story| story.signed[1].at_ms = 4_100,
         |story| story.faults.faults[0].started_ms = 2_900,
         |story| story.faults.faults[0].harm = Harm::Rollback { age_ms: 400 },
-        |story| story.faults.faults[1].witnesses = vec![0, 1],
+        |story| story.faults.faults[1].witnesses = vec![0],
+        |story| story.faults.faults[0].harm = Harm::Wipe,
         |story| story.fault(Harm::Byzantine { how: Cheat::Censor }, &[0], 9_000, 9_100),
     ];
     changes.into_iter().for_each(|change| drop(forgets(&[OneHash], change)));
+
+    // A wiped witness knows. It needs its own operator's consent, since the wipe, and everybody's answer.
+    fn consent(story: &mut Story, witness: usize, at_ms: u64) {
+        story.faults.faults[0].harm = Harm::Wipe;
+        let (kind, digest) = (tap::Kind::Consent, Hash::EMPTY);
+        story.signed.push(Signed { at_ms, witness, kind, number: 7, digest });
+    }
+    let report = forgets(&[], |story| consent(story, 3, 3_800));
+    assert_eq!((report.votes_forgotten_unnoticed, report.consents), (1, 1));
+    let changes: [fn(&mut Story); 5] = [
+        |story| consent(story, 2, 3_800),
+        |story| consent(story, 3, 3_400),
+        |story| consent(story, 3, 3_950),
+        |story| {
+            consent(story, 3, 3_800);
+            story.faults.faults[1].witnesses = vec![0, 1];
+        },
+        |story| {
+            consent(story, 3, 3_800);
+            story.signed[..2].iter_mut().for_each(|it| it.kind = tap::Kind::Attestation);
+        },
+    ];
+    for change in changes {
+        forgets(&[OneHash], change);
+    }
 
     // The vote is held back until 3.3 s, and a new build replaces the process just before or just then.
     fn replace(story: &mut Story, at_ms: u64) {

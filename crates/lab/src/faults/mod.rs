@@ -10,6 +10,7 @@ mod context;
 mod disk;
 mod executor;
 mod links;
+mod operator;
 mod rig;
 mod sockets;
 #[cfg(test)]

@@ -6,7 +6,9 @@ use hollowmere_gateway::Source;
 use hollowmere_network::Runtime;
 use hollowmere_witness::{Config, Handle, Role};
 
-use super::{Faults, FaultyContext, FaultyDisk, FaultyExecutor, FaultyOutbox, faulty_archive};
+use super::{
+    Faults, FaultyContext, FaultyDisk, FaultyExecutor, FaultyOutbox, faulty_archive, operator,
+};
 use crate::{
     cheats::Cheater,
     tap::{Signed, Tap},
@@ -21,6 +23,8 @@ pub struct Rig {
     /// See [`FaultyDisk::new`].
     pub wait: fn(Duration),
     pub may_cheat: bool,
+    /// See [`operator::run`].
+    pub consents_blindly: bool,
 }
 
 impl Rig {
@@ -34,7 +38,10 @@ impl Rig {
         context: impl Runtime,
         mut config: Config,
     ) -> std::io::Result<(Handle, Arc<dyn Source>)> {
-        let Self { faults, network, tap, wait, may_cheat } = self;
+        let Self { faults, network, tap, wait, may_cheat, consents_blindly } = self;
+        let tap: Arc<dyn Fn(Signed) + Send + Sync> = tap.into();
+        let (operating, record) = (context.child("operator"), tap.clone());
+        let tap = Box::new(move |signed| tap(signed));
         if let Role::Witness { outbox, .. } = &mut config.role {
             let links =
                 FaultyOutbox::new(context.child("out"), outbox.clone(), &network, faults.clone());
@@ -48,7 +55,10 @@ impl Rig {
             Arc::new(FaultyExecutor::new(config.executor, config.founding.clone(), faults.clone()));
         let cheating = context.child("cheat");
         let cheater = may_cheat.then(|| Cheater::take_over(&cheating, &mut config, faults.clone()));
-        let handle = hollowmere_witness::start(FaultyContext::new(context, faults), config);
+        let handle = hollowmere_witness::start(FaultyContext::new(context, faults.clone()), config);
+        let watched = handle.clone();
+        operating
+            .spawn(move |clock| operator::run(clock, watched, faults, consents_blindly, record));
         let source = match cheater.flatten() {
             Some(cheater) => cheater.start(cheating, handle.clone(), network),
             None => Arc::new(handle.clone()),

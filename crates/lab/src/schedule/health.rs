@@ -7,7 +7,7 @@
 
 use std::ops::Range;
 
-use super::{FaultLog, Injected};
+use super::{FaultLog, Injected, may_consent};
 use crate::workload::{Harm, Workload};
 
 const BASE_ALLOWANCE_MS: u64 = 10_000;
@@ -65,9 +65,8 @@ impl Health {
         }
     }
 
-    /// After a wipe or a rollback the allowance runs only while a quorum of the others is up.
-    /// One that is itself still waiting for its memory counts only if everybody is up. If a split
-    /// divides that quorum, no witness can safely vote again, so the last 10 s wait for the heal.
+    /// After a wipe or a rollback the allowance runs only while a quorum of the others is up, or the
+    /// operator may consent. If a split divides that quorum, the last 10 s wait for the heal.
     fn run_allowances_of_the_forgetful(&mut self) {
         let edges = |(fault, over_ms): &(Injected, u64)| {
             [fault.started_ms, fault.ended_ms.unwrap_or(NEVER), *over_ms]
@@ -99,19 +98,23 @@ impl Health {
         }
     }
 
-    /// Whether everybody is up and on one side, or else a quorum that waits for no memory.
+    /// Whether a quorum can certify ticks without those who wait for their memory, or else the lab
+    /// would consent to their votes. One that cheats, cannot write or miscalculates is no more up
+    /// than one that is dead: the world may not move with it.
     fn can_vouch(&self, at_ms: u64, splits: &[&Injected]) -> bool {
-        let up = |with_waiting: bool| {
-            let stops = |(fault, over_ms): &&(Injected, u64)| match fault.harm {
-                _ if forgets(fault) && !with_waiting => {
-                    (fault.started_ms..*over_ms).contains(&at_ms)
-                }
-                ref harm => (harm.kills() || *harm == Harm::Pause) && fault.in_force_at(at_ms),
-            };
-            let stopped = |id| self.faults.iter().filter(stops).any(|(fault, _)| fault.hits(id));
-            largest_group((0..self.witnesses).filter(|&id| !stopped(id)).collect(), splits).len()
+        let stops = |(fault, over_ms): &&(Injected, u64)| match fault.harm {
+            _ if forgets(fault) => (fault.started_ms..*over_ms).contains(&at_ms),
+            Harm::Pause
+            | Harm::Byzantine { .. }
+            | Harm::DiskFull
+            | Harm::Diverge { bad_build: true } => fault.in_force_at(at_ms),
+            ref harm => harm.kills() && fault.in_force_at(at_ms),
         };
-        up(false) >= self.quorum || up(true) == self.witnesses
+        let stopped = |id| self.faults.iter().filter(stops).any(|(fault, _)| fault.hits(id));
+        let up = largest_group((0..self.witnesses).filter(|&id| !stopped(id)).collect(), splits);
+        let others = self.faults.iter().map(|(fault, _)| fault).filter(|it| it.sides.is_empty());
+        up.len() >= self.quorum
+            || may_consent(others.chain(splits.iter().copied()), self.witnesses, at_ms)
     }
 
     /// The faults that are in force, or within their allowance, at some time in `span`.

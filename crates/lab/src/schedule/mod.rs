@@ -79,6 +79,8 @@ pub struct Conditions {
     pub cheats: BTreeSet<Cheat>,
     /// All who cheat at this time, if it does.
     pub accomplices: BTreeSet<usize>,
+    /// Whether its operator would refuse to let it vote without its log: see [`may_consent`].
+    pub withholds_consent: bool,
 }
 
 pub struct Schedule {
@@ -215,12 +217,36 @@ impl Schedule {
             let cheats = self.log.in_force().filter(|f| matches!(f.harm, Harm::Byzantine { .. }));
             now.accomplices = cheats.flat_map(|fault| fault.witnesses.iter().copied()).collect();
         }
+        now.withholds_consent = !may_consent(&self.log.faults, self.witnesses, u64::MAX);
         now
     }
 
     pub fn log(&self) -> &FaultLog {
         &self.log
     }
+}
+
+/// The lab consents to votes without a log only while every witness is connected, and nobody cheats
+/// or cheats and lost disks together are at most a third. A disk counts as lost for the rest of the run.
+pub fn may_consent<'a>(
+    faults: impl IntoIterator<Item = &'a Injected>,
+    witnesses: usize,
+    at_ms: u64,
+) -> bool {
+    let (mut cheats, mut lost) = (BTreeSet::<usize>::new(), BTreeSet::<usize>::new());
+    for fault in faults.into_iter().filter(|fault| fault.started_ms <= at_ms) {
+        if let Harm::Wipe | Harm::Rollback { .. } | Harm::CorruptDisk { .. } = fault.harm {
+            lost.extend(&fault.witnesses);
+        }
+        match fault.harm {
+            _ if !fault.in_force_at(at_ms) => {}
+            Harm::Byzantine { .. } => cheats.extend(&fault.witnesses),
+            Harm::Pause | Harm::Partition { .. } => return false,
+            ref harm if harm.kills() => return false,
+            _ => {}
+        }
+    }
+    cheats.is_empty() || cheats.union(&lost).count() <= (witnesses - 1) / 3
 }
 
 impl Conditions {

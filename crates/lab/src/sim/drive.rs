@@ -3,14 +3,17 @@
 //! A file is two images, what it holds and what was synced. Images share their sectors, so a sync,
 //! a copy for a rollback, and the same first state on 64 machines all cost next to nothing.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
+use commonware_runtime::{Runner, deterministic};
 use futures::{FutureExt, TryStreamExt};
 use hollowmere_history::Archive;
+use hollowmere_protocol::keys::WitnessKey;
 use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt, memory::InMemory};
 use parking_lot::Mutex;
 use rand::{Rng, RngExt};
 
+use super::process::{Life, Pace, Process};
 use crate::faults::flips;
 
 const SECTOR_BYTES: usize = 4096;
@@ -109,6 +112,17 @@ impl File {
 impl Drive {
     pub fn archive(&self) -> Archive {
         Archive::new(self.archive.clone())
+    }
+
+    /// As the founding ceremony leaves it. The writing takes none of the run's own time.
+    pub fn found_log(&mut self, key: &WitnessKey) {
+        let pace = Pace { sync: Duration::ZERO, work: Duration::ZERO };
+        let life = Life::new(Arc::default(), pace, 0, tracing::Span::none());
+        deterministic::Runner::default().start(async |context| {
+            let process = Process::new(context, life.clone());
+            hollowmere_witness::found_log(&process, key).await.expect("the drive works");
+        });
+        self.log = life.drive.copy().log;
     }
 
     /// As a backup would take it: all that is there, synced or not.

@@ -9,6 +9,7 @@ mod log;
 mod machine;
 mod play;
 mod process;
+mod script;
 mod seeds;
 mod stage;
 mod switch;
@@ -26,8 +27,9 @@ pub use draw::draw;
 pub(crate) use drive::Drive;
 use futures::executor::block_on;
 use hollowmere_history::Archive;
-pub use play::{Played, play};
+pub use play::{Played, play, play_against};
 pub(crate) use process::{Life, Pace, Process};
+pub use script::{End, Script};
 pub use seeds::{Judged, judge, run_seed};
 
 pub use crate::workload::Setup;

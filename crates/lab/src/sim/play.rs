@@ -21,6 +21,7 @@ use super::{
     machine::Machine,
     now_ms,
     process::{Life, Process},
+    script::Script,
     stage::Stage,
     switch::Twins,
     time,
@@ -33,7 +34,7 @@ use crate::{
     workload::{Cheat, Harm, Setup, Who, Workload},
 };
 
-const FOUNDED_MS: u64 = 1_800_000_000_000;
+pub(super) const FOUNDED_MS: u64 = 1_800_000_000_000;
 /// For the witnesses to find each other, and then for the bots to log on.
 const BOOT_MS: u64 = 2_000;
 const LOGIN_MS: u64 = 2_500;
@@ -64,6 +65,10 @@ pub struct Played {
 }
 
 pub fn play(workload: &Workload, setup: Setup) -> Result<Played> {
+    play_against(workload, setup, None)
+}
+
+pub fn play_against(workload: &Workload, setup: Setup, script: Option<Script>) -> Result<Played> {
     let first = Life::new(Arc::default(), setup.into(), 0, Span::none());
     let params = world::params(workload)?;
     let roots = hollowmere_state::found(&params, Some(first.clone()), &Threads::ONE, |_, _| ())?;
@@ -74,8 +79,12 @@ pub fn play(workload: &Workload, setup: Setup) -> Result<Played> {
     let config = deterministic::Config::new().with_seed(workload.seed).with_cycle(HOP);
     let config = config.with_start_time(time(FOUNDED_MS)).with_catch_panics(true);
     let run = async |context| {
-        let stage = Stage::new(&context, Arc::new(plan), setup);
-        let machine = |witness| Machine::new(&stage, witness, first.drive.copy());
+        let stage = Stage::new(&context, Arc::new(plan), setup, script);
+        let machine = |witness: WitnessId| {
+            let mut drive = first.drive.copy();
+            drive.found_log(&world::key(workload, witness.into()));
+            Machine::new(&stage, witness, drive)
+        };
         let machines = stage.plan.founding.witness_ids().map(machine).collect();
         Director::new(context, stage, machines).run().await
     };

@@ -137,6 +137,8 @@ struct Summary {
     late_for_faulty_leaders: BTreeMap<u64, u64>,
     /// Seeds in which a witness that lost its disk voted twice, as the threat model allows.
     forgot_unnoticed: Vec<u64>,
+    /// Seeds in which operators consented to votes without a log, and how often.
+    consents: BTreeMap<u64, usize>,
     close_calls: BTreeMap<u64, String>,
     faults: BTreeMap<&'static str, u64>,
     ticks: u64,
@@ -179,11 +181,14 @@ impl Summary {
             self.close_calls.insert(seed, calls);
         }
         self.forgot_unnoticed.extend((judged.report.votes_forgotten_unnoticed > 0).then_some(seed));
+        if judged.report.consents > 0 {
+            self.consents.insert(seed, judged.report.consents);
+        }
         for fault in &played.faults.faults {
             *self.faults.entry(fault.harm.name()).or_default() += 1;
         }
         self.ticks += judged.report.ticks;
-        self.signatures_audited += played.signed.len() as u64;
+        self.signatures_audited += judged.report.signatures_audited as u64;
         self.simulated_hours += played.length_ms as f64 / 3_600_000.0;
     }
 }

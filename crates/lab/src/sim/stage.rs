@@ -4,7 +4,6 @@ use std::{sync::Arc, time::Duration};
 
 use commonware_runtime::{Supervisor, deterministic::Context};
 use hollowmere_gateway::Source;
-use hollowmere_protocol::keys::WitnessKey;
 use hollowmere_state::Threads;
 use hollowmere_witness::{Config, Handle, Role};
 use parking_lot::Mutex;
@@ -12,6 +11,7 @@ use rand::{Rng, RngExt};
 
 use super::{
     process::{Life, Process},
+    script::Script,
     switch::Switch,
 };
 use crate::{
@@ -31,10 +31,10 @@ pub struct Stage {
 }
 
 impl Stage {
-    pub fn new(context: &Context, plan: Arc<Plan>, setup: Setup) -> Self {
+    pub fn new(context: &Context, plan: Arc<Plan>, setup: Setup, script: Option<Script>) -> Self {
         let has_twins = setup.has_twins && cheats::are_in(&plan.workload);
         Self {
-            switch: Switch::new(context, &plan.workload, has_twins),
+            switch: Switch::new(context, &plan.workload, has_twins, script),
             plan,
             setup,
             signed: Arc::default(),
@@ -50,7 +50,7 @@ impl Stage {
         rng: &mut impl Rng,
     ) -> (Handle, Arc<dyn Source>) {
         let Plan { workload, founding, .. } = &*self.plan;
-        let key = WitnessKey::from_seed(&world::key_seed(workload, faults.witness().into()));
+        let key = world::key(workload, faults.witness().into());
         let (outbox, inbox) = self.switch.plug_in(faults.witness(), is_twin, life.clone(), rng);
         let (role, archive) = (Role::Witness { key, outbox, inbox }, life.drive.archive());
         let mut config = Config::new(founding.clone(), role, life.clone(), archive, Threads::ONE);
@@ -83,6 +83,7 @@ impl Stage {
             tap,
             wait: |_| (),
             may_cheat: cheats::are_in(workload),
+            consents_blindly: self.switch.script.as_ref().is_some_and(|it| it.consents_blindly),
         };
         rig.start(process.child("node"), config).expect("a drive can be listed")
     }

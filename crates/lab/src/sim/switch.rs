@@ -14,7 +14,12 @@ use hollowmere_protocol::{WitnessId, decode};
 use parking_lot::Mutex;
 use rand::{Rng, RngExt};
 
-use super::process::Life;
+use super::{
+    now_ms,
+    play::FOUNDED_MS,
+    process::Life,
+    script::{End, Script},
+};
 use crate::{faults::Arrivals, workload::Workload};
 
 /// The design's bound on reconnecting.
@@ -26,6 +31,7 @@ pub struct Switch {
     ports: Vec<(Arrivals<Context>, Arc<Listener>)>,
     witness_count: usize,
     twins: Mutex<Twins>,
+    pub script: Option<Script>,
     /// By sender and receiver: until when all is lost, for want of a connection.
     down_until: Mutex<Vec<Vec<SystemTime>>>,
 }
@@ -51,7 +57,12 @@ struct Plug {
 }
 
 impl Switch {
-    pub fn new(context: &Context, workload: &Workload, has_twins: bool) -> Arc<Self> {
+    pub fn new(
+        context: &Context,
+        workload: &Workload,
+        has_twins: bool,
+        script: Option<Script>,
+    ) -> Arc<Self> {
         let count = workload.world.witnesses;
         let port = |witness: usize| {
             let (listener, seed) =
@@ -66,6 +77,7 @@ impl Switch {
             ports,
             witness_count: count,
             twins: Mutex::default(),
+            script,
             down_until,
         })
     }
@@ -113,19 +125,33 @@ impl Outbox for Plug {
         if self.life.is_dead() {
             return;
         }
-        let Switch { clock, ports, witness_count, twins, down_until } = &*self.switch;
+        let Switch { clock, ports, witness_count, twins, script, down_until } = &*self.switch;
         let (now, from, down_until) = (clock.current(), usize::from(self.from), down_until.lock());
         let peers = match to {
             To::All => 0..*witness_count,
             To::One(peer) => peer.into()..(usize::from(peer) + 1).min(*witness_count),
         };
+        let peers = peers.filter(|&peer| peer != from && down_until[from][peer] <= now);
+        let copy_count = ports.len() / witness_count;
+        let age_ms = now_ms(clock) - FOUNDED_MS;
+        if let Some(script) = script.as_ref().filter(|script| script.span_ms.contains(&age_ms)) {
+            let sender = End { witness: from, is_twin: self.is_twin };
+            for witness in peers {
+                for &is_twin in &[false, true][..copy_count] {
+                    if (script.is_up)(sender, End { witness, is_twin }, age_ms) {
+                        let port = &self.switch.port(witness, is_twin).0;
+                        port.deliver(self.from, channel, message.clone());
+                    }
+                }
+            }
+            return;
+        }
         let Twins { doubled, far_side } = &*twins.lock();
         if self.is_twin && !doubled.contains(&from) && !is_question(channel, &message) {
             return;
         }
-        let copy_count = ports.len() / witness_count;
         let is_far = self.is_twin || far_side.contains(&from);
-        for peer in peers.filter(|&peer| peer != from && down_until[from][peer] <= now) {
+        for peer in peers {
             let is_doubled = doubled.contains(&peer);
             if !is_doubled && doubled.contains(&from) && far_side.contains(&peer) != is_far {
                 continue;

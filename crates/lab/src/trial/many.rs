@@ -179,6 +179,7 @@ impl Host {
             for folder in [&folders.log, &folders.archive] {
                 let _ = fs::remove_dir_all(folder);
             }
+            hollowmere::node::found_log(&folders.log, &world::key(&workload, self.witness))?;
             rustix::fs::syncfs(fs::File::open(&common.work)?)?;
         }
         let layout = Layout {

@@ -147,6 +147,9 @@ fn lay_first_state(workload: &Workload, witnesses: &BTreeMap<usize, Folders>) ->
     let roots = world::first_state(workload, Some(&first), machine::cores())?;
     let others = witnesses.par_iter().filter(|(witness, _)| **witness != 0);
     others.try_for_each(|(_, folders)| folders::mirror(&first, &files_in(&folders.state)))?;
+    for (&witness, folders) in witnesses {
+        hollowmere::node::found_log(&folders.log, &world::key(workload, witness))?;
+    }
     // Or the first syncs of the trial would wait for all this to be written.
     rustix::fs::syncfs(fs::File::open(&first)?)?;
     Ok(roots)

@@ -25,7 +25,7 @@ use super::{
 };
 use crate::{
     run::{self, Crash, Usage, unix_ms},
-    schedule::{Memento, Observed, Schedule, Step, mementos},
+    schedule::{Conditions, Memento, Observed, Schedule, Step, mementos},
     workload::{Who, Workload},
 };
 
@@ -202,6 +202,12 @@ impl Site {
             let hit =
                 (matches!(step, Step::Started(_)) && fault.hits(witness)).then(|| fault.clone());
             self.order(witness, Order::Suffer(hit, schedule.conditions(witness)));
+            if self.outages.is_some() {
+                // The faults come from outside, but the operator is still the lab.
+                let Conditions { withholds_consent, .. } = schedule.conditions(witness);
+                let conditions = Conditions { withholds_consent, ..Conditions::default() };
+                let _ = self.keepers[&witness].0.send(Order::Suffer(None, conditions));
+            }
         }
         match &step {
             Step::Started(_) if fault.sides.is_empty() => {

@@ -134,8 +134,14 @@ pub fn run(args: Args) -> Result<()> {
         let sockets = FaultyContext::new(context.child("sockets"), faults.clone());
         let outbox = node.connect(&sockets, key, Arc::new(arrivals))?;
         let config = node.witness_config(Role::Witness { key: key.clone(), outbox, inbox })?;
-        let rig =
-            Rig { faults, network, tap, wait: thread::sleep, may_cheat: cheats::are_in(&workload) };
+        let rig = Rig {
+            faults,
+            network,
+            tap,
+            wait: thread::sleep,
+            may_cheat: cheats::are_in(&workload),
+            consents_blindly: false,
+        };
         let (handle, source) = rig.start(context.child("node"), config)?;
         let watched = handle.clone();
         context.child("stages").spawn(|_| record_stages(watched, stages));

@@ -22,6 +22,10 @@ pub fn key_seed(workload: &Workload, witness: usize) -> [u8; 32] {
     Domain::named("hollowmere/lab/witness").hash_encoded(&(workload.seed, witness)).0
 }
 
+pub fn key(workload: &Workload, witness: usize) -> WitnessKey {
+    WitnessKey::from_seed(&key_seed(workload, witness))
+}
+
 pub fn witness_name(witness: usize) -> String {
     format!("witness-{witness}")
 }
@@ -34,8 +38,7 @@ pub fn first_state(workload: &Workload, folder: Option<&Path>, threads: usize) -
 }
 
 pub fn founding(workload: &Workload, roots: Roots, founded_at_ms: u64) -> Result<Founding> {
-    let card =
-        |witness| WitnessKey::from_seed(&key_seed(workload, witness)).card(&witness_name(witness));
+    let card = |witness| key(workload, witness).card(&witness_name(witness));
     let cards = (0..workload.world.witnesses).map(card).collect();
     let mut record =
         FoundingRecord::new(&workload.name, founded_at_ms, cards, params(workload)?, roots);

@@ -3,6 +3,11 @@
 //! Left alone, the engine creates, syncs and removes a file for every view, on the path of every
 //! vote. Here a vote costs one sync, and since the log is written in order, that same sync covers
 //! the cut and the batches that the vote vouches for.
+//!
+//! The journal also knows whether it is *whole*: whether it holds every vote of this key that still
+//! matters. Only the founding and a readmission make it so. Its entries are numbered, and each says
+//! which earlier ones are needed and which were synced, so a start can tell a lost vote from a write
+//! that a power cut tore. What it cannot tell from a power cut is the loss of the log's very end.
 
 use crate::log::{Log, Segment};
 use borsh::{BorshDeserializeBounded, BorshSerialize};
@@ -24,73 +29,169 @@ pub const JOURNAL: u8 = 3;
 const HOLE_BYTES_MAX: u64 = 1 << 20;
 
 #[derive(BorshSerialize, BorshDeserializeBounded)]
-enum Change {
-    Write { offset: u64, bytes: Vec<u8> },
-    Resize(u64),
-    Remove,
+struct Entry {
+    number: u64,
+    /// The entries from this one on add up to all the files.
+    needed_from: u64,
+    /// The entries before this one were on the disk by then.
+    synced: u64,
+    is_whole: bool,
+    name: Vec<u8>,
+    change: Change,
 }
 
-#[derive(Default)]
+#[derive(BorshSerialize, BorshDeserializeBounded)]
+enum Change {
+    Write {
+        offset: u64,
+        bytes: Vec<u8>,
+    },
+    Resize(u64),
+    Remove,
+    /// For an entry that only says whether the journal is whole.
+    Nothing,
+}
+
 struct Contents {
     bytes: Vec<u8>,
-    /// Where its first change lies.
-    segment: Segment,
+    /// The number of its first entry, and where that lies.
+    first: (u64, Segment),
 }
 
 type Files = BTreeMap<Vec<u8>, Contents>;
+
+#[derive(Default)]
+struct State {
+    files: Files,
+    next: u64,
+    synced: u64,
+    is_whole: bool,
+    /// Where the newest entry lies.
+    segment: Segment,
+}
 
 /// It holds one partition, whatever its name.
 #[derive(Clone)]
 pub struct Journal {
     log: Log,
-    files: Arc<Mutex<Files>>,
+    state: Arc<Mutex<State>>,
 }
 
 impl Journal {
+    /// The first entry of a log whose key has never voted.
+    pub fn first_entry() -> Vec<u8> {
+        let (name, change) = (Vec::new(), Change::Nothing);
+        let entry = Entry { number: 0, needed_from: 0, synced: 0, is_whole: true, name, change };
+        encode(&(JOURNAL, entry))
+    }
+
+    /// Writes all files anew, so that the next start needs nothing from before this one.
     pub fn recover(log: Log, entries: &[(Segment, bytes::Bytes)]) -> Self {
-        let mut files = Files::new();
-        for (segment, entry) in entries {
-            if let Some(Ok((name, change))) =
-                entry.strip_prefix(&[JOURNAL]).map(decode::<(Vec<u8>, Change)>)
-                && hole_bytes(&files, &name, &change) <= HOLE_BYTES_MAX
-            {
-                apply(&mut files, &name, change, *segment);
-            }
+        let mut state = State::replay(entries);
+        state.is_whole &= !log.has_unreadable_end();
+        let is_whole = state.is_whole;
+        let journal = Self { log, state: Arc::new(Mutex::new(state)) };
+        let names: Vec<_> = journal.state().files.keys().cloned().collect();
+        for name in names {
+            let file = journal.state().files.remove(&name).expect("it was just listed");
+            journal.change(&name, Change::Write { offset: 0, bytes: file.bytes });
         }
-        Self { log, files: Arc::new(Mutex::new(files)) }
+        journal.set_whole(is_whole);
+        journal
+    }
+
+    pub fn is_whole(&self) -> bool {
+        self.state().is_whole
+    }
+
+    /// Durable in a moment, so that a restart does not forget that it forgot.
+    pub fn set_whole(&self, is_whole: bool) {
+        self.state().is_whole = is_whole;
+        self.change(&[], Change::Nothing);
+        self.after_sync(|| ());
     }
 
     pub fn oldest_segment(&self) -> Option<Segment> {
-        self.files().values().map(|file| file.segment).min()
+        let state = self.state();
+        state.files.values().map(|file| file.first.1).chain([state.segment]).min()
     }
 
     fn change(&self, name: &[u8], change: Change) {
-        let mut files = self.files();
-        let segment = self.log.append(&[&[JOURNAL], &encode(&(name, &change))]);
-        apply(&mut files, name, change, segment);
+        let state = &mut *self.state();
+        let State { next: number, synced, is_whole, .. } = *state;
+        let is_kept = |other: &[u8]| other != name || !matches!(change, Change::Remove);
+        let kept = state.files.iter().filter(|(other, _)| is_kept(other));
+        let needed_from = kept.map(|(_, file)| file.first.0).fold(number, u64::min);
+        let entry = Entry { number, needed_from, synced, is_whole, name: name.into(), change };
+        state.segment = self.log.append(&[&[JOURNAL], &encode(&entry)]);
+        state.next = number.saturating_add(1);
+        apply(&mut state.files, entry, state.segment);
     }
 
-    fn files(&self) -> MutexGuard<'_, Files> {
-        self.files.lock().expect("no holder panics")
+    fn after_sync(&self, then: impl FnOnce() + Send + 'static) {
+        let (state, synced) = (self.state.clone(), self.state().next);
+        self.log.after_sync(move || {
+            state.lock().expect("no holder panics").synced = synced;
+            then();
+        });
+    }
+
+    fn state(&self) -> MutexGuard<'_, State> {
+        self.state.lock().expect("no holder panics")
     }
 }
 
-fn hole_bytes(files: &Files, name: &[u8], change: &Change) -> u64 {
+impl State {
+    fn replay(log: &[(Segment, bytes::Bytes)]) -> Self {
+        let mut entries = BTreeMap::new();
+        for (segment, bytes) in log {
+            if let Some(Ok(entry)) = bytes.strip_prefix(&[JOURNAL]).map(decode::<Entry>) {
+                // A start after a torn write uses its numbers again.
+                entries.split_off(&entry.number);
+                entries.insert(entry.number, (entry, *segment));
+            }
+        }
+        let Some(&(Entry { synced, is_whole, .. }, _)) = entries.values().next_back() else {
+            return Self::default();
+        };
+        // No vote left before its sync, so all that follows a gap in the unsynced end can go.
+        let mut next = entries.keys().next().map_or(synced, |&oldest| oldest.max(synced));
+        while next < u64::MAX && entries.contains_key(&next) {
+            next += 1;
+        }
+        entries.split_off(&next);
+        let needed_from = entries.values().next_back().map_or(0, |(last, _)| last.needed_from);
+        let needed = entries.split_off(&needed_from);
+        let is_whole = is_whole
+            && needed.values().next_back().is_some_and(|(last, _)| last.is_whole)
+            && next.checked_sub(needed_from) == Some(needed.len() as u64);
+        let mut files = Files::new();
+        for (entry, segment) in needed.into_values() {
+            if hole_bytes(&files, &entry) <= HOLE_BYTES_MAX {
+                apply(&mut files, entry, segment);
+            }
+        }
+        Self { files, next, synced, is_whole, segment: 0 }
+    }
+}
+
+fn hole_bytes(files: &Files, Entry { name, change, .. }: &Entry) -> u64 {
     let (Change::Write { offset: end, .. } | Change::Resize(end)) = change else { return 0 };
     end.saturating_sub(files.get(name).map_or(0, |file| file.bytes.len() as u64))
 }
 
-fn apply(files: &mut Files, name: &[u8], change: Change, segment: Segment) {
-    let file =
-        &mut files.entry(name.into()).or_insert(Contents { segment, ..Default::default() }).bytes;
+fn apply(files: &mut Files, Entry { number, name, change, .. }: Entry, segment: Segment) {
+    let new = Contents { bytes: Vec::new(), first: (number, segment) };
     match change {
         Change::Write { offset, bytes } => {
+            let file = &mut files.entry(name).or_insert(new).bytes;
             let place = offset as usize..offset as usize + bytes.len();
             file.resize(file.len().max(place.end), 0);
             file[place].copy_from_slice(&bytes);
         }
-        Change::Resize(length) => file.resize(length as usize, 0),
-        Change::Remove => drop(files.remove(name)),
+        Change::Resize(length) => files.entry(name).or_insert(new).bytes.resize(length as usize, 0),
+        Change::Remove => drop(files.remove(&name)),
+        Change::Nothing => {}
     }
 }
 
@@ -103,7 +204,7 @@ impl Storage for Journal {
         name: &[u8],
         versions: RangeInclusive<BlobVersion>,
     ) -> Result<(File, u64, BlobVersion), Error> {
-        let length = self.files().get(name).map_or(0, |file| file.bytes.len());
+        let length = self.state().files.get(name).map_or(0, |file| file.bytes.len());
         Ok((File { journal: self.clone(), name: name.into() }, length as u64, *versions.end()))
     }
 
@@ -118,7 +219,7 @@ impl Storage for Journal {
     }
 
     async fn scan(&self, _: &str) -> Result<Vec<Vec<u8>>, Error> {
-        Ok(self.files().keys().cloned().collect())
+        Ok(self.state().files.keys().cloned().collect())
     }
 }
 
@@ -135,8 +236,8 @@ impl Blob for File {
         buffers: impl Into<IoBufsMut> + Send,
         _: ReadOptions,
     ) -> Result<IoBufsMut, Error> {
-        let files = self.journal.files();
-        let bytes = files.get(&self.name).map_or(&[][..], |file| &file.bytes);
+        let state = self.journal.state();
+        let bytes = state.files.get(&self.name).map_or(&[][..], |file| &file.bytes);
         let bytes = bytes
             .get(offset as usize..offset as usize + length)
             .ok_or(Error::BlobInsufficientLength)?;
@@ -179,7 +280,7 @@ impl Blob for File {
 
     async fn start_sync(&self) -> Handle<()> {
         let (sender, synced) = oneshot::channel();
-        self.journal.log.after_sync(move || _ = sender.send(()));
+        self.journal.after_sync(move || _ = sender.send(()));
         // If the log fails, the witness starts again. An error would only make the engine panic first.
         Handle::from_future(async {
             match synced.await {
@@ -193,17 +294,100 @@ impl Blob for File {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use commonware_runtime::{Runner, deterministic};
+    use crate::log::Opened;
+    use commonware_runtime::{Runner, Supervisor, deterministic};
+
+    type Entries = Vec<(Segment, bytes::Bytes)>;
+
+    fn write(offset: u64, text: &str) -> Change {
+        Change::Write { offset, bytes: text.into() }
+    }
+
+    /// Starts on these entries, makes each group of changes and syncs it, and returns the longer log.
+    fn live(mut entries: Entries, groups: Vec<Vec<(&'static str, Change)>>) -> Entries {
+        let before = entries.clone();
+        let ((), disk) = deterministic::Runner::default().start_and_recover(|context| async move {
+            let Opened { log, .. } = Log::open(context, "test", 1 << 20, 0).await.unwrap();
+            let journal = Journal::recover(log, &before);
+            for group in groups {
+                for (name, change) in group {
+                    journal.change(name.as_bytes(), change);
+                }
+                File { journal: journal.clone(), name: Vec::new() }.sync().await.unwrap();
+            }
+        });
+        entries.extend(deterministic::Runner::from(disk).start(|context| async move {
+            Log::open_to_read(&context.child("log"), "test", 0).await.unwrap().1
+        }));
+        entries
+    }
+
+    fn founded() -> Entries {
+        vec![(0, Journal::first_entry().into())]
+    }
+
+    fn without(text: &str, mut entries: Entries) -> Entries {
+        let at = entries.iter().rposition(|(_, entry)| entry.ends_with(text.as_bytes()));
+        entries.remove(at.unwrap());
+        entries
+    }
+
+    /// Whether it is whole, and its files one after the other.
+    fn read(entries: &Entries) -> (bool, String) {
+        let State { is_whole, files, .. } = State::replay(entries);
+        let bytes = files.into_values().flat_map(|file| file.bytes).collect();
+        (is_whole, String::from_utf8(bytes).unwrap())
+    }
+
+    #[test]
+    fn only_a_founded_log_is_whole() {
+        let vote = || vec![vec![("a", write(0, "one"))]];
+        assert_eq!(read(&live(founded(), vote())), (true, "one".into()));
+        assert_eq!(read(&live(Vec::new(), vote())), (false, "one".into()));
+    }
+
+    #[test]
+    fn a_synced_vote_that_is_gone_is_missed_at_every_later_start() {
+        let votes = vec![vec![("a", write(0, "one"))], vec![("b", write(0, "two"))]];
+        let damaged = without("one", live(founded(), votes));
+        assert_eq!(read(&damaged), (false, "two".into()));
+        assert_eq!(read(&live(damaged, vec![vec![]])), (false, "two".into()));
+    }
+
+    #[test]
+    fn a_vote_that_no_longer_matters_is_not_missed() {
+        let later = vec![("b", write(0, "two")), ("a", Change::Remove)];
+        let entries = live(founded(), vec![vec![("a", write(0, "one"))], later]);
+        assert_eq!(read(&without("one", entries)), (true, "two".into()));
+    }
+
+    #[test]
+    fn a_torn_write_is_no_loss_and_hides_no_later_vote() {
+        let torn = vec![("a", write(3, "two")), ("a", write(6, "six")), ("b", write(0, "end"))];
+        let entries = without("two", live(founded(), vec![vec![("a", write(0, "one"))], torn]));
+        assert_eq!(read(&entries), (true, "one".into()));
+        let entries = live(entries, vec![vec![("a", write(3, "ten"))]]);
+        assert_eq!(read(&entries), (true, "oneten".into()));
+    }
+
+    #[test]
+    fn a_start_that_is_torn_while_it_writes_the_files_anew_loses_none() {
+        let votes = vec![vec![("a", write(0, "one")), ("b", write(0, "two"))]];
+        let entries = live(live(founded(), votes), vec![vec![]]);
+        for torn in ["one", "two"] {
+            assert_eq!(read(&without(torn, entries.clone())), (true, "onetwo".into()));
+        }
+    }
 
     #[test]
     fn a_false_offset_under_a_good_checksum_costs_one_entry() {
-        let write = |offset, text: &str| Change::Write { offset, bytes: text.into() };
         let changes =
             [write(0, "one"), write(u64::MAX, "lie"), Change::Resize(1 << 60), write(4, "two")];
-        let entries = changes.map(|change| (0, encode(&(JOURNAL, &b"view"[..], change)).into()));
-        deterministic::Runner::default().start(|context| async move {
-            let (log, _) = Log::open_to_read(&context, "test", 0).await.unwrap();
-            assert_eq!(Journal::recover(log, &entries).files()[&b"view"[..]].bytes, b"one\0two");
-        });
+        let entry = |(number, change)| {
+            let name = "a".into();
+            let entry = Entry { number, needed_from: 0, synced: 0, is_whole: true, name, change };
+            (0, encode(&(JOURNAL, entry)).into())
+        };
+        assert_eq!(read(&(0..).zip(changes).map(entry).collect()).1, "one\0two");
     }
 }

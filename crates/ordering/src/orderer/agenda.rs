@@ -25,7 +25,7 @@ impl Orderer {
         let moved = own_head != self.lanes[me].final_head();
         let own_batch = self.own.handle_final(own_head);
         let start = own_batch.map_or(!self.admission.start(), |batch| batch.start);
-        self.admission.handle_cut(finalization.view(), moved.then_some(start), now);
+        self.admission.handle_cut(finalization.view(), cut.closed, moved.then_some(start), now);
         self.lanes
             .iter_mut()
             .zip(&cut.heads)

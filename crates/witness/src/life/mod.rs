@@ -21,7 +21,7 @@ use hollowmere_network::{
     time::{self, Instant, Now},
     watch,
 };
-use hollowmere_ordering::{self as ordering, Agenda, Door, Progress};
+use hollowmere_ordering::{self as ordering, Agenda, Door, Progress, Standing};
 use hollowmere_protocol::{Certified, Founding, Tick};
 use hollowmere_state::{Divergence, Executed, Opened, Snapshot, Store, World, catch_up::Wanted};
 use parking_lot::Mutex;
@@ -50,6 +50,8 @@ pub struct Outlets {
     pub status: watch::Sender<Status>,
     pub stores: watch::Sender<Option<Stores>>,
     pub door: Door,
+    /// The start for which the operator last consented.
+    pub consent: Arc<Mutex<Option<u64>>>,
     /// The next life must close it before it opens the same files.
     pub store: Arc<Mutex<Option<Arc<Store>>>>,
 }
@@ -123,6 +125,7 @@ pub async fn live<E: Runtime>(
             inbox: inbox.clone(),
             door: outlets.door.clone(),
             threads: config.threads.count(),
+            lost_attestations: promises.are_known_to_be_lost(),
             progress: progress.subscribe(),
         };
         let ordering = ordering::start(context.child("ordering"), ordering);
@@ -207,12 +210,12 @@ impl<E: Runtime> Life<E> {
     ) -> Result<Snapshot, Error> {
         self.outlets.recent.send_replace(Arc::default());
         let phase = if diverged.is_some() { Phase::Diverged } else { Phase::Downloading };
-        self.outlets.status.send_modify(|status| status.phase = phase);
+        self.publish_phase(phase.clone(), self.known());
         self.progress.send_modify(|progress| progress.caught_up = false);
         let (snapshots, peers) = (self.snapshots.clone(), self.peers.clone());
         let snapshot = select! {
             snapshot = snapshots.download(&peers, local, wanted) => snapshot?,
-            never = self.wait_aside() => match never {},
+            never = self.wait_aside(phase) => match never {},
         };
         if let Some(ours) = diverged {
             self.report_divergence(ours, snapshot.world().clone(), snapshot.certified().header);
@@ -221,7 +224,7 @@ impl<E: Runtime> Life<E> {
     }
 
     /// While it downloads, it lets ordering drop the batches of the ticks that are certified meanwhile.
-    async fn wait_aside(&mut self) -> Infallible {
+    async fn wait_aside(&mut self, phase: Phase) -> Infallible {
         let first = hollowmere_protocol::Certificate::of_founding(&self.founding);
         loop {
             self.context.sleep(Duration::from_millis(200)).await;
@@ -234,7 +237,42 @@ impl<E: Runtime> Life<E> {
             self.progress.send_modify(|progress| {
                 (progress.needed_after, progress.keep_after) = (known, known)
             });
+            self.publish_phase(phase.clone(), known);
         }
+    }
+
+    /// Adds what ordering knows of twins and of lost logs, and logs each change.
+    fn publish_phase(&self, mut phase: Phase, tick: Tick) {
+        let ordering = self.seat.as_ref().map(|seat| seat.status.borrow().clone());
+        let start = ordering.as_ref().map(|ordering| ordering.start);
+        let ordering::Status { standing, has_twin, mut forgetful, .. } =
+            ordering.unwrap_or_default();
+        if (has_twin || standing == Standing::Twin) && !matches!(phase, Phase::Stopped(_)) {
+            phase = Phase::Twin;
+        }
+        // One that is cut off takes the world to be halted, and so does a liar.
+        if !matches!(phase, Phase::Forgot | Phase::NoQuorum | Phase::SplitVote) {
+            forgetful.clear();
+        }
+        let has_consent = start.is_some() && *self.outlets.consent.lock() == start;
+        self.outlets.status.send_modify(|status| {
+            if status.phase != phase {
+                tracing::info!(tick, "now {phase:?}");
+                if phase == Phase::Twin {
+                    tracing::error!("another process uses this key: stop one of them");
+                }
+            }
+            if forgetful.iter().any(|id| !status.forgetful.contains(id)) {
+                let name = |&id| &self.founding.witnesses[usize::from(id)].name;
+                tracing::warn!(
+                    witnesses = ?Vec::from_iter(forgetful.iter().map(name)),
+                    "the world is halted, and these have lost their logs: they vote only once it \
+                     moves without them, or after `hollowmere consent`"
+                );
+            }
+            (status.phase, status.start) = (phase, start);
+            (status.forgetful, status.has_consent) = (forgetful, has_consent);
+        });
     }
 
     /// Handles one waiting message, if there is any, and returns the certificate that it brought.

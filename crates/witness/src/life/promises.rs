@@ -1,23 +1,18 @@
 //! The small log of the hashes that this witness has signed. Each is synced here before it is sent.
+//!
+//! Every entry repeats all attestations that history does not hold yet, which is usually one or two.
+//! So damage to any entry but the last loses nothing.
 
 use super::Error;
-use borsh::{BorshDeserializeBounded, BorshSerialize};
 use commonware_runtime::Handle;
 use hollowmere_network::Runtime;
-use hollowmere_ordering::log::{Log, Opened, Segment};
+use hollowmere_ordering::log::{Log, Opened};
 use hollowmere_protocol::{Attestation, Tick, decode, encode};
 use std::collections::BTreeMap;
 
-/// Earlier builds wrote a second kind, which is passed over.
-#[derive(BorshSerialize, BorshDeserializeBounded)]
-enum Promise {
-    Signed(Attestation),
-}
-
 pub struct Promises {
     log: Log,
-    /// The newest tick that each segment speaks of.
-    newest: BTreeMap<Segment, Tick>,
+    open: BTreeMap<Tick, Attestation>,
 }
 
 impl Promises {
@@ -27,36 +22,26 @@ impl Promises {
     ) -> Result<(Self, Vec<Attestation>, Handle<commonware_runtime::Error>), Error> {
         let Opened { log, entries, writer } =
             Log::open(context, "promises", 256 << 10, 0).await.map_err(Error::Log)?;
-        let mut promises = Self { log, newest: BTreeMap::new() };
-        let held = entries.into_iter().filter_map(|(segment, entry)| {
-            let Promise::Signed(attestation) = decode(&entry).ok()?;
-            promises.note(segment, attestation.tick);
-            Some(attestation)
-        });
-        let held = held.collect();
-        Ok((promises, held, writer))
+        let last = entries.iter().rev().find_map(|(_, entry)| decode(entry).ok());
+        let held: Vec<Attestation> = last.unwrap_or_default();
+        let open = held.iter().map(|&signed| (signed.tick, signed)).collect();
+        Ok((Self { log, open }, held, writer))
+    }
+
+    pub fn are_known_to_be_lost(&self) -> bool {
+        self.log.has_unreadable_end()
     }
 
     pub fn record(&mut self, signed: Vec<Attestation>, then: impl FnOnce() + Send + 'static) {
-        for attestation in signed {
-            let segment = self.log.append(&[&encode(&Promise::Signed(attestation))]);
-            self.note(segment, attestation.tick);
-        }
+        self.open.extend(signed.into_iter().map(|signed| (signed.tick, signed)));
+        let segment = self.log.append(&[&encode(&Vec::from_iter(self.open.values()))]);
+        // The segment before holds the entry to fall back on, should this one be damaged.
+        self.log.keep_from(segment.saturating_sub(1));
         self.log.after_sync(then);
     }
 
     /// History holds the ticks up to this one, so they need no other record.
     pub fn forget_through(&mut self, tick: Tick) {
-        while self.newest.len() > 1
-            && self.newest.first_key_value().is_some_and(|(_, &newest)| newest <= tick)
-        {
-            self.newest.pop_first();
-        }
-        self.log.keep_from(self.newest.first_key_value().map_or(0, |(&segment, _)| segment));
-    }
-
-    fn note(&mut self, segment: Segment, tick: Tick) {
-        let newest = self.newest.entry(segment).or_default();
-        *newest = tick.max(*newest);
+        self.open.retain(|&open, _| open > tick);
     }
 }

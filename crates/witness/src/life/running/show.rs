@@ -22,7 +22,7 @@ impl<E: Runtime> Running<'_, E> {
     /// Their records are on the disk, so players may see them.
     pub(super) fn handle_saved(&mut self, ticks: Vec<SavedTick>, now: Now) {
         let ordering =
-            self.life.seat.as_ref().map(|seat| *seat.status.borrow()).unwrap_or_default();
+            self.life.seat.as_ref().map(|seat| seat.status.borrow().clone()).unwrap_or_default();
         for mut saved in ticks {
             let stages = &mut saved.stages;
             stages.saved = Some(since_boundary(&self.life.founding, saved.certified.tick(), now));
@@ -79,6 +79,7 @@ impl<E: Runtime> Running<'_, E> {
             needed_after: saved.max(self.life.history.newest()),
             keep_after: self.kept.borrow().saturating_sub(SPARE_TICKS),
             caught_up,
+            consent: *self.life.outlets.consent.lock(),
         };
         self.life.progress.send_if_modified(|old| std::mem::replace(old, progress) != progress);
     }
@@ -87,7 +88,8 @@ impl<E: Runtime> Running<'_, E> {
         self.life.promises.forget_through(*self.kept.borrow());
         let next = self.pipeline.base_tick() + 1;
         let halted = self.is_overdue(HALT, now);
-        let ordering = self.life.seat.as_ref().map(|seat| *seat.status.borrow());
+        let ordering = self.life.seat.as_ref().map(|seat| seat.status.borrow().clone());
+        let ordering = ordering.as_ref();
         let phase = match (&self.stopped, ordering.map(|ordering| ordering.standing)) {
             (Some(why), _) => Phase::Stopped(why.clone()),
             _ if self.diverged => Phase::Diverged,
@@ -101,11 +103,8 @@ impl<E: Runtime> Running<'_, E> {
             (_, None) if self.recent.current => Phase::Following,
             (_, None) => Phase::CatchingUp,
         };
+        self.life.publish_phase(phase, next - 1);
         self.life.outlets.status.send_modify(|status| {
-            if status.phase != phase {
-                tracing::info!(tick = next - 1, "now {phase:?}");
-            }
-            status.phase = phase;
             status.leader = ordering.map(|ordering| ordering.leader);
             status.ordered = ordering.map_or(next - 1, |ordering| ordering.ordered);
             (status.executed, status.saved) = (self.pipeline.executed_tick(), self.saved_tick());

@@ -1,0 +1,52 @@
+//! `hollowmere consent`: lets the witness on this machine help to end a halt although its log is lost.
+
+use anyhow::{Context, ensure};
+use hollowmere_witness::Phase;
+
+use crate::{
+    admin::{Consent, explain},
+    files,
+    node::{Identity, config},
+};
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Without this, it only says what is at stake.
+    #[arg(long)]
+    risk_a_fork: bool,
+    #[command(flatten)]
+    config: config::Args,
+}
+
+const RISK: &str = "This witness has lost its log, so it may contradict votes that it has sent. \
+    If the witnesses that cheat and those that lost their logs are more than a third together, \
+    that can fork the world, and a fork does not mend. Read \"A lost disk in a halt\" in \
+    docs/operating.md. To go on all the same, add --risk-a-fork";
+
+pub async fn run(Args { risk_a_fork, config }: Args) -> anyhow::Result<()> {
+    let config = config.load()?;
+    let founding = files::read_founding(&config.founding)?;
+    let Identity { key, .. } =
+        Identity::load(&config, &founding)?.context("a consent needs your `key`")?;
+    let url = config::local_url(config.listen_admin);
+    let report = super::status::fetch(&url).await?;
+    let (phase, meaning) = explain(&report.status.phase);
+    let start = report.status.start.filter(|_| report.status.phase == Phase::Forgot);
+    let start = start
+        .with_context(|| format!("this witness needs no consent; it is {phase}: {meaning}"))?;
+    ensure!(risk_a_fork, RISK);
+
+    let request = super::local_http()?.post(format!("{url}/consent"));
+    let answer = request.json(&Consent::sign(&founding, &key, start)).send().await?;
+    ensure!(answer.status().is_success(), "the witness refused: {}", answer.text().await?);
+    println!(
+        "The consent holds until this witness next starts. It votes once every other witness has \
+         answered it, if more than a third still have their logs."
+    );
+    let missing = report.witnesses.iter().filter(|row| !row.connected);
+    let missing: Vec<_> = missing.map(|row| row.name.escape_debug().to_string()).collect();
+    if !missing.is_empty() {
+        println!("It does not hear {}.", missing.join(", "));
+    }
+    Ok(())
+}
