@@ -9,6 +9,8 @@ use std::{
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
+use crate::check::Excuses;
+
 pub const WORKLOAD: &str = "workload.toml";
 pub const FOUNDING: &str = "founding.json";
 pub const RUN: &str = "run.json";
@@ -22,6 +24,8 @@ pub const STAGES: &str = "stages.jsonl";
 /// A folder with a file for each machine, and in it a [`Load`] a line.
 pub const LOAD: &str = "load";
 pub const ARCHIVE: &str = "archive";
+/// The [`Inside`] of a simulated run.
+pub const INSIDE: &str = "inside.json";
 
 /// The contents of [`RUN`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -61,6 +65,32 @@ pub struct Crash {
     pub at_ms: u64,
     pub witness: usize,
     pub status: String,
+}
+
+/// What was seen inside the witnesses. Of a trial's, only their logs tell.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Inside {
+    /// A witness survives a panic by starting again from its disk, so no other record shows it.
+    pub panics: Vec<String>,
+    /// Whether the world stood still after the last act, a loss of power everywhere at once.
+    pub stalled_after_blackout: bool,
+    /// Those that the simulator's own checks granted.
+    pub excuses: Excuses,
+}
+
+impl Inside {
+    pub fn read(run: &Path) -> Result<Self> {
+        let simulated = run.join(INSIDE);
+        let mut inside = if simulated.exists() { read_json(&simulated)? } else { Self::default() };
+        for path in ["log", "log.end"].into_iter().flat_map(|name| witness_files(run, name)) {
+            let log = fs::read(path)?;
+            // The place of a panic ends its line, and its message is on the next.
+            for panic in String::from_utf8_lossy(&log).split(" panicked at ").skip(1) {
+                inside.panics.push(Vec::from_iter(panic.lines().take(2)).join(" "));
+            }
+        }
+        Ok(inside)
+    }
 }
 
 /// Where the records about one witness are kept.

@@ -25,7 +25,7 @@ use crate::{run, schedule::FaultLog, workload::Harm};
 /// In each witness's folder of a run.
 pub const FILE: &str = "signed.bin";
 /// How long after a cheat was called off its process may still have been at it.
-const CHEATING_LINGERS_MS: u64 = 1_000;
+pub const CHEATING_LINGERS_MS: u64 = 1_000;
 
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserializeBounded,
@@ -130,12 +130,21 @@ pub fn read(run: &Path) -> Result<Vec<Signed>> {
 
 /// A preview may be replaced, so it contradicts nothing. What a key signs while it cheats is left out.
 pub fn contradictions(signed: &[Signed], log: &FaultLog) -> Vec<Contradiction> {
+    contradictions_beyond(signed, log, CHEATING_LINGERS_MS)
+}
+
+/// The same, for cheats that go on for `linger_ms` after their fault.
+pub fn contradictions_beyond(
+    signed: &[Signed],
+    log: &FaultLog,
+    linger_ms: u64,
+) -> Vec<Contradiction> {
     let cheats = |signed: &Signed| {
         log.faults.iter().any(|fault| {
             matches!(fault.harm, Harm::Byzantine { .. })
                 && fault.hits(signed.witness)
                 && fault.started_ms <= signed.at_ms
-                && fault.ended_ms.is_none_or(|ended| signed.at_ms < ended + CHEATING_LINGERS_MS)
+                && fault.ended_ms.is_none_or(|ended| signed.at_ms < ended + linger_ms)
         })
     };
     let mut firsts = BTreeMap::new();

@@ -71,7 +71,7 @@ fn assert_halts_and_resumes((played, Judged { report, .. }): (Played, Judged)) {
     let ages_ms = Vec::from_iter(own.map(|it| it.at_ms - played.plan.founding.founded_at_ms));
     assert!(ages_ms.iter().any(|&ms| ms < BOUNDARY_MS), "it had no vote to forget");
     assert!(!ages_ms.iter().any(|ms| (BOUNDARY_MS + 1_000..HEALED_MS).contains(ms)));
-    assert!(ages_ms.iter().any(|&ms| ms > HEALED_MS) && played.has_survived, "{report}");
+    assert!(ages_ms.iter().any(|&ms| ms > HEALED_MS) && !report.stalled_after_blackout, "{report}");
 }
 
 #[test]

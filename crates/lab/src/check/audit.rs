@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, HashMap, hash_map::Entry};
 use hollowmere_protocol::{Certificate, EntityId, Hash, Header, Receipts, Tick, WitnessId};
 use hollowmere_rules::Outcome;
 
-use super::{PhaseTally, Promise, Verdict};
+use super::{Excuse, PhaseTally, Promise, Verdict};
 use crate::bots::{
     Plan,
     record::{Kind, Record, Sent, Tag, View, What},
@@ -186,7 +186,11 @@ impl<'a> Audit<'a> {
         let sampled = |view: &View| {
             tick.wrapping_add(view.centre.leaf().into()).is_multiple_of(self.view_stride)
         };
-        self.verdict.views.extend(view.filter(sampled).map(|view| (tick, view)));
+        match view {
+            Some(view) if sampled(&view) => _ = self.verdict.views.insert((tick, view)),
+            Some(_) => self.verdict.excuses.grant(Excuse::ViewNotReplayed),
+            None => {}
+        }
     }
 
     fn received(&mut self, citizen: EntityId, tick: Tick, bytes: u32, in_crowd: bool) {
@@ -320,6 +324,8 @@ impl<'a> Audit<'a> {
                 let Tracked { id, citizen, .. } = action;
                 let case = format!("action {id:?} of citizen {citizen} {case}");
                 self.verdict.findings.add(Promise::ExactlyOnce, case);
+            } else if action.told.is_none() {
+                self.verdict.excuses.grant(Excuse::HostileActionWithoutFate);
             }
             if action.kind == Kind::Honest {
                 self.count_wait(&action);

@@ -5,18 +5,18 @@ use std::{collections::BTreeMap, ops::Range};
 use anyhow::{Context, Result, ensure};
 use hollowmere_protocol::Tick;
 
-use super::{Findings, Histogram, PhaseTally, Promise, Verdict, report::*};
+use super::{Excuse, Excuses, Findings, Histogram, PhaseTally, Promise, Verdict, report::*};
 use crate::{
     bots::{Plan, record::Kind},
     cheats::RUSH_MS,
-    run::{Run, Usage},
+    run::{Inside, Run, Usage},
     schedule::{FaultLog, Health, Injected, Recovery},
-    tap::{self, Signed},
+    tap::{self, CHEATING_LINGERS_MS, Signed},
     workload::{Cheat, Harm, Phase},
 };
 
 const PROMISED_MS: u64 = 2_000;
-/// How far the observer's clock may be behind an honest witness's.
+/// How far the observer's clock may be behind an honest witness's on another machine.
 const CLOCK_TOLERANCE_MS: u64 = 100;
 /// How long a fault may take to bite after it was logged.
 const ONSET_MS: u64 = 500;
@@ -31,6 +31,7 @@ pub struct Evidence<'a> {
     pub faults: &'a FaultLog,
     pub usage: &'a [Usage],
     pub signed: &'a [Signed],
+    pub inside: &'a Inside,
     /// All of them, merged.
     pub verdict: Verdict,
     /// Whether the history was replayed. What that found is in the verdict.
@@ -46,16 +47,18 @@ pub fn judge(mut evidence: Evidence) -> Result<Report> {
     let until_ms = evidence.verdict.watched_until_ms.context("the observers' record is missing")?;
 
     let mut findings = std::mem::take(&mut evidence.verdict.findings);
+    let mut excuses = std::mem::take(&mut evidence.verdict.excuses);
+    excuses.merge(&evidence.inside.excuses);
     let health = Health::new(&evidence.plan.workload, evidence.faults);
-    let ticks = evidence.time_ticks(&health, until_ms, &mut findings);
-    evidence.judge_early_certificates(&health, &mut findings);
-    let votes_forgotten_unnoticed = evidence.judge_signatures(&mut findings);
-    evidence.judge_lies(&mut findings);
+    let ticks = evidence.time_ticks(&health, until_ms, &mut findings, &mut excuses);
+    evidence.judge_early_certificates(&health, &mut findings, &mut excuses);
+    let votes_forgotten_unnoticed = evidence.judge_signatures(&mut findings, &mut excuses);
+    evidence.judge_lies(&mut findings, &mut excuses);
+    let panics = evidence.judge_panics(&mut excuses);
+    let recoveries = evidence.judge_recoveries(&health, until_ms, &mut excuses);
 
     let Evidence { plan, run, verdict, .. } = &evidence;
     let phases = plan.workload.timeline().zip(0..);
-    let signing = evidence.signing();
-    let recovery = |row| evidence.recovery(row, &signing, until_ms);
     Ok(Report {
         workload: plan.workload.name.clone(),
         commit: run.commit.clone(),
@@ -70,6 +73,9 @@ pub fn judge(mut evidence: Evidence) -> Result<Report> {
             two_seconds: findings.kept(Promise::TwoSeconds),
         },
         findings,
+        excuses,
+        panics,
+        stalled_after_blackout: evidence.inside.stalled_after_blackout,
         ticks: verdict.hashes.len() as Tick - 1,
         ticks_late: ticks.iter().filter(|point| point.late).count() as u64,
         last_state_hash: *verdict.hashes.last().context("a history begins with tick 0")?,
@@ -81,7 +87,7 @@ pub fn judge(mut evidence: Evidence) -> Result<Report> {
         refusals: verdict.refusals.clone(),
         failovers: verdict.troubles.clone(),
         phases: phases.map(|((span, phase), at)| evidence.phase(at, span, phase, &ticks)).collect(),
-        recoveries: health.recoveries().into_iter().map(recovery).collect(),
+        recoveries,
         series: Series { seconds: verdict.seconds.iter().map(second_point).collect(), ticks },
     })
 }
@@ -103,6 +109,7 @@ impl Evidence<'_> {
         health: &Health,
         until_ms: u64,
         findings: &mut Findings,
+        excuses: &mut Excuses,
     ) -> Vec<TickPoint> {
         let Plan { founding, start_ms, .. } = self.plan;
         let mut points = Vec::new();
@@ -113,12 +120,14 @@ impl Evidence<'_> {
                 break;
             }
             let tick_ms = self.verdict.held_ms.get(&tick).map(|ms| ms.saturating_sub(boundary_ms));
-            let late = tick_ms.is_none_or(|ms| ms > PROMISED_MS)
-                && health.quorum_connected(boundary_ms, due_ms);
+            let is_slow = tick_ms.is_none_or(|ms| ms > PROMISED_MS);
+            let late = is_slow && health.quorum_connected(boundary_ms, due_ms);
             let at_s = (boundary_ms - start_ms) as f64 / 1000.0;
             if late {
                 let took = tick_ms.map_or("for ever".to_owned(), |ms| format!("{ms} ms"));
                 findings.add(Promise::TwoSeconds, format!("tick {tick}, at {at_s} s, took {took}"));
+            } else if is_slow {
+                excuses.grant(Excuse::SlowWithoutHealthyQuorum);
             }
             let watchers = self.verdict.watchers.get(&tick);
             let online = watchers.map_or(0, Histogram::count);
@@ -133,12 +142,21 @@ impl Evidence<'_> {
                 players_p99_ms,
             });
         }
+        let ticks = self.verdict.hashes.len() as Tick - 1;
+        let timed = points.iter().filter(|point| point.tick <= ticks).count();
+        excuses.add(Excuse::TickNotTimed, ticks as usize - timed);
         points
     }
 
     /// Nothing is certified before its boundary, or while no side holds a quorum.
-    fn judge_early_certificates(&self, health: &Health, findings: &mut Findings) {
+    fn judge_early_certificates(
+        &self,
+        health: &Health,
+        findings: &mut Findings,
+        excuses: &mut Excuses,
+    ) {
         let founding = &self.plan.founding;
+        let tolerance_ms = if self.run.place == "many-machines" { CLOCK_TOLERANCE_MS } else { 0 };
         let lead_ms = |fault: &Injected| match fault.harm {
             Harm::ClockSkew { offset_ms } => offset_ms.max(0) as u64,
             Harm::Byzantine { how: Cheat::RushClock } => RUSH_MS as u64,
@@ -147,12 +165,19 @@ impl Evidence<'_> {
         for (&tick, &held_ms) in self.verdict.held_ms.range(1..) {
             let boundary_ms = founding.boundary_ms(tick);
             // For a quorum whose clocks are this far ahead.
-            let is_early = |ahead_ms| held_ms + ahead_ms + CLOCK_TOLERANCE_MS < boundary_ms;
+            let is_early = |ahead_ms| held_ms + ahead_ms + tolerance_ms < boundary_ms;
             let is_wrong = |ahead_ms| {
                 let due_ms = boundary_ms.saturating_sub(ahead_ms + ONSET_MS);
                 is_early(ahead_ms) || health.quorum_impossible(due_ms, held_ms)
             };
             if !is_wrong(0) {
+                if held_ms < boundary_ms {
+                    excuses.grant(Excuse::EarlyWithinClockError);
+                } else if health.quorum_impossible(held_ms, held_ms) {
+                    excuses.grant(Excuse::CertifiedAsQuorumWasLost);
+                } else if health.quorum_divided(held_ms, held_ms) {
+                    excuses.grant(Excuse::CertifiedAcrossALeakySplit);
+                }
                 continue;
             }
             // Those whose clocks can have shown this boundary in time, and before their fault ended.
@@ -167,6 +192,7 @@ impl Evidence<'_> {
                     })
             });
             if hurried.count() >= founding.quorum() {
+                excuses.grant(Excuse::EarlyByAQuorumsClocks);
                 continue;
             }
             let (promise, how) = match is_early(0) {
@@ -181,11 +207,12 @@ impl Evidence<'_> {
         self.faults.faults.iter().filter(move |fault| fault.hits(witness))
     }
 
-    fn cheats(&self, witness: usize, span: Range<u64>) -> bool {
+    /// Whether it was told to cheat in one of these ways, at some time in `span`.
+    fn cheats(&self, witness: usize, ways: &[Cheat], span: Range<u64>) -> bool {
         self.faults_on(witness).any(|fault| {
-            matches!(fault.harm, Harm::Byzantine { .. })
+            matches!(fault.harm, Harm::Byzantine { how } if ways.contains(&how))
                 && fault.started_ms < span.end
-                && fault.ended_ms.is_none_or(|ended_ms| span.start <= ended_ms + LIES_LINGER_MS)
+                && fault.ended_ms.is_none_or(|ended_ms| span.start <= ended_ms)
         })
     }
 
@@ -195,13 +222,24 @@ impl Evidence<'_> {
 
     /// No honest key contradicts itself, the history, or another honest key. Returns how many
     /// votes were excused.
-    fn judge_signatures(&self, findings: &mut Findings) -> usize {
-        let (excused, others) = self.sort_out(tap::contradictions(self.signed, self.faults));
+    fn judge_signatures(&self, findings: &mut Findings, excuses: &mut Excuses) -> usize {
+        let contradictions = tap::contradictions(self.signed, self.faults);
+        let with_lingering = tap::contradictions_beyond(self.signed, self.faults, 0).len();
+        let lingering = with_lingering.saturating_sub(contradictions.len());
+        excuses.add(Excuse::SignedJustAfterCheating, lingering);
+        let (excused, others) = self.sort_out(contradictions);
+        excuses.add(Excuse::ForgottenVote, excused.len());
         others.iter().for_each(|case| findings.add(Promise::OneHash, case.to_string()));
         let mut agreed: BTreeMap<Tick, _> =
             (0..).zip(self.verdict.hashes.iter().copied()).collect();
         for &Signed { at_ms, witness, number: tick, digest, .. } in self.attestations() {
-            if self.cheats(witness, at_ms..at_ms + 1) {
+            let cheats = |from_ms| {
+                self.cheats(witness, &[Cheat::WrongHash, Cheat::Mutate], from_ms..at_ms + 1)
+            };
+            if cheats(at_ms.saturating_sub(CHEATING_LINGERS_MS)) {
+                if !cheats(at_ms) && agreed.get(&tick).is_some_and(|agreed| *agreed != digest) {
+                    excuses.grant(Excuse::SignedJustAfterCheating);
+                }
                 continue;
             }
             let agreed = *agreed.entry(tick).or_insert(digest);
@@ -214,14 +252,52 @@ impl Evidence<'_> {
     }
 
     /// That the client was not fooled does not excuse an honest witness.
-    fn judge_lies(&self, findings: &mut Findings) {
+    fn judge_lies(&self, findings: &mut Findings, excuses: &mut Excuses) {
         for (&(witness, first, second), lie) in &self.verdict.lies {
-            if !self.cheats(witness.into(), first * 1000..(second + 1) * 1000) {
+            let lies = |from_ms| {
+                self.cheats(witness.into(), &[Cheat::LieToClients], from_ms..(second + 1) * 1000)
+            };
+            if !lies((first * 1000).saturating_sub(LIES_LINGER_MS)) {
                 let at_s = second.saturating_sub(self.plan.start_ms / 1000);
                 let case = format!("honest witness {witness} failed a check at {at_s} s: {lie}");
                 findings.add(Promise::CertifiedOnly, case);
+            } else if !lies(second * 1000) {
+                excuses.grant(Excuse::LieSeenAfterCheating);
             }
         }
+    }
+
+    /// The ordering engine answers a failed write with a panic, which is its way to ask for a
+    /// restart. Returns all others.
+    fn judge_panics(&self, excuses: &mut Excuses) -> Vec<String> {
+        let was_full = self.faults.faults.iter().any(|fault| fault.harm == Harm::DiskFull);
+        let is_excused = |panic: &String| {
+            was_full && panic.contains("commonware-consensus") && panic.contains("StorageFull")
+        };
+        let (excused, others): (Vec<_>, _) =
+            self.inside.panics.iter().cloned().partition(is_excused);
+        excuses.add(Excuse::PanicOnAFullDisk, excused.len());
+        others
+    }
+
+    fn judge_recoveries(
+        &self,
+        health: &Health,
+        until_ms: u64,
+        excuses: &mut Excuses,
+    ) -> Vec<RecoveryReport> {
+        let signing = self.signing();
+        let recovery = |row| self.recovery(row, &signing, until_ms);
+        let rows: Vec<_> = health.recoveries().into_iter().map(recovery).collect();
+        excuses.add(Excuse::RecoveryNotJudged, health.recoveries_never_due());
+        for row in rows.iter().filter(|row| !row.overdue) {
+            match row.signing_again_s {
+                None => excuses.grant(Excuse::RecoveryNotJudged),
+                Some(s) if s > row.allowance_s => excuses.grant(Excuse::RecoveryPostponed),
+                Some(_) => {}
+            }
+        }
+        rows
     }
 
     fn phase(&self, at: u32, span: Range<u64>, phase: &Phase, ticks: &[TickPoint]) -> PhaseReport {
@@ -339,7 +415,7 @@ impl Evidence<'_> {
             signing_again_s: again_ms.map(seconds),
             allowance_s: allowance_ms as f64 / 1000.0,
             due_s: seconds(due_ms),
-            overdue: due_ms < until_ms && again_ms.is_none_or(|again_ms| again_ms > due_ms),
+            overdue: again_ms.unwrap_or(until_ms) > due_ms,
         }
     }
 }

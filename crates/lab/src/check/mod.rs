@@ -5,6 +5,7 @@
 //! [`judge`] joins the verdicts with the faults, the signatures and the replay into a [`Report`].
 
 mod audit;
+mod excuses;
 mod forgetting;
 mod histogram;
 mod join;
@@ -22,6 +23,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 pub use audit::Audit;
+pub use excuses::{Excuse, Excuses};
 use futures::executor::block_on;
 pub use histogram::Histogram;
 use hollowmere::replay::Source;
@@ -35,7 +37,7 @@ pub use verdict::{Breaches, Findings, PhaseTally, Promise, Verdict};
 
 use crate::{
     bots::{Plan, record},
-    run::{self, Run, read_json},
+    run::{self, Inside, Run, read_json},
     tap,
     workload::Workload,
 };
@@ -92,6 +94,7 @@ pub fn run(dir: &Path) -> Result<Report> {
         faults: &read_json(&dir.join(run::FAULTS))?,
         usage: &if usage.exists() { read_json(&usage)? } else { Vec::new() },
         signed: &tap::read(dir)?,
+        inside: &Inside::read(dir)?,
         verdict,
         replayed,
     })?;

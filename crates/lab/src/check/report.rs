@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, fmt};
 use hollowmere_protocol::{Hash, Tick};
 use serde::{Deserialize, Serialize};
 
-use super::{Findings, Histogram};
+use super::{Excuses, Findings, Histogram};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Report {
@@ -16,6 +16,9 @@ pub struct Report {
     pub machines: String,
     pub promises: Promises,
     pub findings: Findings,
+    pub excuses: Excuses,
+    pub panics: Vec<String>,
+    pub stalled_after_blackout: bool,
     pub ticks: Tick,
     pub ticks_late: u64,
     pub last_state_hash: Hash,
@@ -145,9 +148,14 @@ pub struct TickPoint {
 }
 
 impl Report {
-    /// Whether every promise that was judged was kept.
+    /// Whether every promise that was judged was kept, every witness was back within its allowance,
+    /// and none panicked.
     pub fn passed(&self) -> bool {
+        let is_overdue = self.recoveries.iter().any(|row| row.overdue);
         self.findings.0.is_empty()
+            && !is_overdue
+            && self.panics.is_empty()
+            && !self.stalled_after_blackout
     }
 }
 
@@ -193,6 +201,12 @@ impl fmt::Display for Report {
             let RecoveryReport { witness, fault, due_s, .. } = row;
             writeln!(f, "OVERDUE: witness {witness} was not signing {due_s} s after its {fault}")?;
         }
+        for panic in &self.panics {
+            writeln!(f, "PANIC: {panic}")?;
+        }
+        if self.stalled_after_blackout {
+            writeln!(f, "STALLED: the world did not move on after the last blackout")?;
+        }
         for (promise, breaches) in &self.findings.0 {
             writeln!(f, "BROKEN: {promise:?}, {} times", breaches.count)?;
             breaches.first.iter().try_for_each(|case| writeln!(f, "  {case}"))?;
@@ -200,6 +214,7 @@ impl fmt::Display for Report {
         match (self.passed(), self.promises.replay) {
             (true, Some(_)) => write!(f, "Every promise was kept."),
             (true, None) => write!(f, "Every promise was kept, but the history was not replayed."),
+            (false, _) if self.findings.0.is_empty() => write!(f, "The run failed."),
             (false, _) => write!(f, "A promise was broken."),
         }
     }

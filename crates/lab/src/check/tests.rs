@@ -27,6 +27,7 @@ struct Story {
     observers: Vec<Record>,
     signed: Vec<Signed>,
     faults: FaultLog,
+    log: &'static str,
 }
 
 fn record(at_ms: u64, what: What) -> Record {
@@ -43,7 +44,7 @@ impl Story {
         let (key, centre) = (SecretKey::of_founding_citizen(1, 3), Area { x: 0, y: 0 });
         let mut header = founding.first_header();
         let (history, bot, observers, signed, faults) = Default::default();
-        let mut story = Self { committee, history, bot, observers, signed, faults };
+        let mut story = Self { committee, history, bot, observers, signed, faults, log: "" };
         story.bot.push(record(0, What::Began { troupe: 0, troupes: 1 }));
         story.bot.push(record(0, What::LoggedOn { shares_checks: false }));
         for tick in 1..=TICKS {
@@ -124,6 +125,7 @@ impl Story {
         fs::create_dir_all(run::witness_folder(dir, 0))?;
         let signed: Vec<_> = self.signed.iter().flat_map(hollowmere_protocol::encode).collect();
         fs::write(run::witness_folder(dir, 0).join(tap::FILE), signed)?;
+        fs::write(run::witness_folder(dir, 0).join("log"), self.log)?;
         for (path, records) in [
             (record::troupe_file(dir, 0), &self.bot),
             (record::observers_file(dir), &self.observers),
@@ -145,7 +147,8 @@ fn breaks(promises: &[Promise], plant: impl FnOnce(&mut Story)) -> Report {
     plant(&mut story);
     let report = story.check().unwrap();
     assert!(report.findings.0.keys().eq(promises), "{report}");
-    assert_eq!(report.passed(), promises.is_empty());
+    let is_overdue = report.recoveries.iter().any(|row| row.overdue);
+    assert_eq!(report.passed(), promises.is_empty() && !is_overdue && report.panics.is_empty());
     report
 }
 
@@ -194,6 +197,7 @@ fn one_hash_breaks_on_a_single_wrong_signature_unless_its_witness_was_told_to_ch
 #[test]
 fn one_hash_breaks_on_a_certificate_while_no_quorum_can_meet() {
     breaks(&[OneHash], |story| story.fault(Harm::Pause, &[0, 1], 6_000, 9_000));
+    breaks(&[OneHash], |story| story.fault(Harm::DiskFull, &[0, 1], 6_000, 9_000));
 }
 
 #[test]
@@ -365,6 +369,7 @@ fn two_seconds_breaks_on_a_late_tick_unless_no_healthy_quorum_was_there() {
     breaks(&[], |story| story.observers[9].at_ms += 1_600);
     breaks(&[TwoSeconds], |story| drop(story.observers.remove(9)));
     breaks(&[TwoSeconds], |story| story.observers[9].at_ms -= 600);
+    breaks(&[TwoSeconds], |story| story.observers[9].at_ms -= 401);
     for (slowed, broken) in [(&[0][..], &[TwoSeconds][..]), (&[0, 1], &[])] {
         breaks(broken, |story| {
             delay(story);
@@ -381,10 +386,91 @@ fn a_recovery_is_timed_by_the_first_signature_that_was_still_of_use() {
             let away = story.signed.iter_mut().filter(|it| it.witness == 3 && it.at_ms < back_ms);
             away.for_each(|signed| signed.at_ms += 1_000);
         });
-        (report.recoveries[0].signing_again_s, report.recoveries[0].overdue)
+        (report.recoveries[0].signing_again_s, report.recoveries[0].overdue, report.passed())
     };
-    assert_eq!(recovery(6_000), (Some(4.3), false));
-    assert_eq!(recovery(18_000), (Some(16.3), true));
+    assert_eq!(recovery(6_000), (Some(4.3), false, true));
+    assert_eq!(recovery(18_000), (Some(16.3), true, false));
+}
+
+#[test]
+fn a_panic_fails_a_run_unless_it_is_the_engines_on_a_full_disk() {
+    const ENGINE: &str = "thread 'a' panicked at commonware-consensus-1/x.rs:1:\nStorageFull\n";
+    const OURS: &str = "thread 'a' panicked at crates/history/x.rs:1:\nStorageFull\n";
+    for (log, harm, is_excused) in [
+        (ENGINE, Harm::DiskFull, true),
+        (ENGINE, Harm::Pause, false),
+        (OURS, Harm::DiskFull, false),
+    ] {
+        let report = breaks(&[], |story| {
+            story.log = log;
+            story.fault(harm, &[0], 1_000, 1_100);
+        });
+        assert_eq!(report.passed(), is_excused);
+        assert_eq!(report.excuses.count(Excuse::PanicOnAFullDisk), u64::from(is_excused));
+    }
+}
+
+#[test]
+fn a_cheat_is_excused_only_for_its_own_kind_of_lie_and_only_just_after_its_fault() {
+    let signs_wrongly = |broken, how, until_ms| {
+        breaks(broken, |story| {
+            story.signed[43].digest = Hash([1; 32]);
+            story.fault(Harm::Byzantine { how }, &[3], 1_000, until_ms);
+        })
+    };
+    signs_wrongly(&[OneHash], Cheat::Flood, 8_000);
+    signs_wrongly(&[OneHash], Cheat::WrongHash, 5_899);
+    let report = signs_wrongly(&[], Cheat::WrongHash, 5_900);
+    assert_eq!(report.excuses.count(Excuse::SignedJustAfterCheating), 1);
+
+    let lies = |broken, how, until_ms| {
+        breaks(broken, |story| {
+            story.bot.insert(2, record(6_000, What::Caught { lie: "false".into() }));
+            story.fault(Harm::Byzantine { how }, &[1], 1_000, until_ms);
+        })
+    };
+    lies(&[CertifiedOnly], Cheat::Flood, 8_000);
+    lies(&[CertifiedOnly], Cheat::LieToClients, 2_999);
+    assert_eq!(
+        lies(&[], Cheat::LieToClients, 3_000).excuses.count(Excuse::LieSeenAfterCheating),
+        1
+    );
+}
+
+#[test]
+fn what_is_let_pass_is_counted() {
+    let granted = |plant: fn(&mut Story)| Vec::from_iter(breaks(&[], plant).excuses.0);
+    assert_eq!(granted(|_| ()), []);
+    let slow = granted(|story| {
+        story.observers[9].at_ms += 1_601;
+        story.fault(Harm::Slow { delay_ms: 900 }, &[0, 1], 1_000, 2_000);
+    });
+    assert_eq!(slow, [(Excuse::SlowWithoutHealthyQuorum, 1)]);
+    let early = granted(|story| {
+        story.observers[9].at_ms -= 401;
+        story.fault(Harm::ClockSkew { offset_ms: 1 }, &[0, 1, 2], 1_000, 7_000);
+    });
+    assert_eq!(early, [(Excuse::EarlyByAQuorumsClocks, 1)]);
+    let onset = granted(|story| story.fault(Harm::Pause, &[0, 1], 6_000, 6_500));
+    assert_eq!(onset, [(Excuse::CertifiedAsQuorumWasLost, 1)]);
+    let leaky = granted(|story| {
+        story.fault(
+            Harm::Partition { sizes: vec![2, 2], one_way: true },
+            &[0, 1, 2, 3],
+            6_000,
+            9_000,
+        );
+        story.faults.faults[0].sides = vec![vec![0, 1], vec![2, 3]];
+    });
+    assert_eq!(leaky, [(Excuse::CertifiedAcrossALeakySplit, 5)]);
+    let postponed = granted(|story| {
+        story.fault(Harm::Kill, &[3], 1_000, 2_000);
+        story.fault(Harm::Slow { delay_ms: 1 }, &[3], 1_000, 9_000);
+        story.signed.retain(|it| it.witness != 3 || it.at_ms > 15_000);
+    });
+    assert_eq!(postponed, [(Excuse::RecoveryPostponed, 1)]);
+    let too_late = granted(|story| story.fault(Harm::Kill, &[3], 20_000, 25_000));
+    assert_eq!(too_late, [(Excuse::RecoveryNotJudged, 1)]);
 }
 
 #[test]

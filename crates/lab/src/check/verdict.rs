@@ -11,7 +11,7 @@ use borsh::{BorshDeserializeBounded, BorshSerialize};
 use hollowmere_protocol::{Hash, Tick, WitnessId, decode, encode};
 use serde::{Deserialize, Serialize};
 
-use super::Histogram;
+use super::{Excuses, Histogram};
 use crate::bots::record::{Kind, View};
 
 #[derive(
@@ -77,6 +77,7 @@ pub struct Verdict {
     /// Until when the observers watched, if they are covered.
     pub watched_until_ms: Option<u64>,
     pub findings: Findings,
+    pub excuses: Excuses,
     /// The state hashes of the history that the records were held against, from tick 0.
     pub hashes: Vec<Hash>,
     /// When an observer first held each tick's certificate.
@@ -124,6 +125,7 @@ impl Verdict {
         for (promise, breaches) in other.findings.0 {
             self.findings.add_all(promise, breaches);
         }
+        self.excuses.merge(&other.excuses);
         if let Some(tick) = self.hashes.iter().zip(&other.hashes).position(|(a, b)| a != b) {
             let case = format!("two bot machines fetched different histories, from tick {tick} on");
             self.findings.add(Promise::OneHash, case);

@@ -108,7 +108,8 @@ impl Page<'_> {
         self.stages(html)?;
         self.witnesses(html)?;
         self.machines(html)?;
-        self.recoveries(html)
+        self.recoveries(html)?;
+        self.excuses(html)
     }
 
     fn promises(&self, html: &mut String) -> fmt::Result {
@@ -132,6 +133,12 @@ impl Page<'_> {
                 "<p class=broken>{promise:?}, {} times, such as: {first}</p>",
                 breaches.count
             )?;
+        }
+        for panic in &self.report.panics {
+            write!(html, "<p class=broken>A witness panicked: {}</p>", escape(panic))?;
+        }
+        if self.report.stalled_after_blackout {
+            write!(html, "<p class=broken>The world did not move on after the last blackout.</p>")?;
         }
         for Crash { at_ms, witness, status } in self.crashes {
             let (at_s, status) = (since(self.start_ms, *at_ms), escape(status));
@@ -318,6 +325,14 @@ impl Page<'_> {
             (since(self.start_ms, at_ms), percentile(&all, percent))
         };
         Line::new(name, by_time.into_iter().map(point))
+    }
+
+    fn excuses(&self, html: &mut String) -> fmt::Result {
+        write!(html, "<h2>Excuses</h2><table><tr><th>As in docs/lab.md<th>times granted")?;
+        for (excuse, count) in &self.report.excuses.0 {
+            write!(html, "<tr class=plain><td>{}<td>{count}", excuse.name())?;
+        }
+        write!(html, "</table>")
     }
 
     fn recoveries(&self, html: &mut String) -> fmt::Result {

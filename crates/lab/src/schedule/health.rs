@@ -138,16 +138,28 @@ impl Health {
         self.connected(from_ms, to_ms).len() >= self.quorum
     }
 
-    /// Whether a fault in force at this time keeps every group below a quorum, allowances aside.
+    /// Whether faults in force throughout keep every group below a quorum, allowances aside. Votes
+    /// may cross a split that is one-way or bridged, so such a split does not count.
     pub fn quorum_impossible(&self, from_ms: u64, to_ms: u64) -> bool {
+        self.lacks_quorum(from_ms, to_ms, false)
+    }
+
+    /// The same, if every split counts.
+    pub fn quorum_divided(&self, from_ms: u64, to_ms: u64) -> bool {
+        self.lacks_quorum(from_ms, to_ms, true)
+    }
+
+    fn lacks_quorum(&self, from_ms: u64, to_ms: u64, counts_leaky_splits: bool) -> bool {
         let throughout = self.faults.iter().map(|(fault, _)| fault);
         let throughout = throughout.filter(|f| f.in_force_at(from_ms) && f.in_force_at(to_ms));
         let (partitions, others): (Vec<_>, Vec<_>) = throughout
             .filter(|fault| match fault.harm {
                 Harm::Partition { one_way, .. } => {
-                    !one_way && fault.witnesses.len() == self.witnesses
+                    counts_leaky_splits || !one_way && fault.witnesses.len() == self.witnesses
                 }
-                ref harm => harm.kills() || *harm == Harm::Pause,
+                // Nothing is signed that is not on disk first.
+                Harm::Pause | Harm::DiskFull => true,
+                ref harm => harm.kills(),
             })
             .partition(|fault| !fault.sides.is_empty());
         let running = (0..self.witnesses).filter(|&id| !others.iter().any(|fault| fault.hits(id)));
@@ -156,21 +168,31 @@ impl Health {
 
     /// A row for each witness and fault that was undone, except those on a side with a quorum.
     pub fn recoveries(&self) -> Vec<Recovery> {
-        let mut rows = Vec::new();
-        for (fault, over_ms) in &self.faults {
-            let Some(ended_ms) = fault.ended_ms else { continue };
+        let row = |(fault, over_ms, witness): (&Injected, u64, usize)| {
+            Some(Recovery {
+                witness,
+                fault: fault.harm.name(),
+                ended_ms: fault.ended_ms?,
+                allowance_ms: self.allowance_ms(&fault.harm),
+                due_ms: self.first_in_quorum(witness, over_ms)?,
+            })
+        };
+        self.mended().filter_map(row).collect()
+    }
+
+    /// How many have no row, since their witness is never in a healthy quorum again.
+    pub fn recoveries_never_due(&self) -> usize {
+        self.mended().count() - self.recoveries().len()
+    }
+
+    /// Each fault that was undone, when its allowance is over, and a witness that it harmed.
+    fn mended(&self) -> impl Iterator<Item = (&Injected, u64, usize)> {
+        let undone = self.faults.iter().filter(|(fault, _)| fault.ended_ms.is_some());
+        undone.flat_map(|(fault, over_ms)| {
             let unharmed = fault.sides.iter().find(|side| side.len() >= self.quorum);
-            for &witness in &fault.witnesses {
-                if unharmed.is_some_and(|side| side.contains(&witness)) {
-                    continue;
-                }
-                if let Some(due_ms) = self.first_in_quorum(witness, *over_ms) {
-                    let (name, allowance_ms) = (fault.harm.name(), self.allowance_ms(&fault.harm));
-                    rows.push(Recovery { witness, fault: name, ended_ms, allowance_ms, due_ms });
-                }
-            }
-        }
-        rows
+            let is_harmed = move |id: &&usize| unharmed.is_none_or(|side| !side.contains(id));
+            fault.witnesses.iter().filter(is_harmed).map(move |&id| (fault, *over_ms, id))
+        })
     }
 
     /// The first time from `from_ms` on at which the witness is in a healthy, connected quorum.

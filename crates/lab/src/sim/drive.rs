@@ -3,7 +3,14 @@
 //! A file is two images, what it holds and what was synced. Images share their sectors, so a sync,
 //! a copy for a rollback, and the same first state on 64 machines all cost next to nothing.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use commonware_runtime::{Runner, deterministic};
 use futures::{FutureExt, TryStreamExt};
@@ -40,6 +47,7 @@ pub struct Drive {
     /// By partition.
     pub log: Mutex<BTreeMap<String, Folder<Vec<u8>>>>,
     archive: Arc<InMemory>,
+    is_corrupted: AtomicBool,
 }
 
 impl Image {
@@ -141,6 +149,7 @@ impl Drive {
             state: Mutex::new(map(&self.state.lock(), change)),
             log: Mutex::new(log.iter().map(|(name, it)| (name.clone(), map(it, change))).collect()),
             archive: Arc::new(self.archive.fork()),
+            is_corrupted: self.is_corrupted().into(),
         }
     }
 
@@ -172,8 +181,13 @@ impl Drive {
         self.files().iter().flatten().for_each(|file| file.lock().lose_power(rng));
     }
 
+    pub fn is_corrupted(&self) -> bool {
+        self.is_corrupted.load(Relaxed)
+    }
+
     /// Flips one bit in each of `count` bytes.
     pub fn corrupt(&self, count: u64, rng: &mut impl Rng) {
+        self.is_corrupted.store(true, Relaxed);
         let segments: Vec<ObjectMeta> = at_once(self.archive.list(None).try_collect());
         let in_archive = if segments.is_empty() { 0 } else { count / 3 };
         let sized = |file: Arc<Mutex<File>>| (file.clone(), file.lock().now.length());

@@ -14,6 +14,7 @@ use super::{
     stage::Stage,
 };
 use crate::{
+    check::Excuse,
     faults::Faults,
     schedule::{Conditions, Injected},
     workload::{Cheat, Harm},
@@ -31,7 +32,6 @@ pub struct Machine {
     /// When the process dies at the latest.
     dies_at_ms: Option<u64>,
     is_losing_power: bool,
-    has_rotted: bool,
     /// Whether a fault ever made it compute wrongly.
     may_miscalculate: bool,
     /// The drive as it was, for each rollback to come.
@@ -65,7 +65,6 @@ impl Machine {
             running: None,
             dies_at_ms: None,
             is_losing_power: false,
-            has_rotted: false,
             may_miscalculate: false,
             earlier: BTreeMap::new(),
             lives: 0,
@@ -76,7 +75,7 @@ impl Machine {
     /// A second machine with the same key, started from a copy of this one's drive.
     pub fn twin(&self, stage: &Stage) -> Self {
         let copy = Self::new(stage, self.witness, self.drive.copy());
-        Self { is_twin: true, has_rotted: self.has_rotted, ..copy }
+        Self { is_twin: true, ..copy }
     }
 
     pub fn gateway(&self) -> Option<&Gateway> {
@@ -108,7 +107,6 @@ impl Machine {
                 self.drive = Arc::new(self.earlier.remove(&fault.index).unwrap_or_default());
             }
             Harm::CorruptDisk { bytes } => {
-                self.has_rotted = true;
                 self.drive.corrupt(bytes, &mut self.rng);
             }
             _ => {}
@@ -146,16 +144,14 @@ impl Machine {
             self.start(context, stage);
         }
         self.running.iter().for_each(|running| running.life.set_paused(conditions.paused));
-        if !self.has_rotted {
-            self.assert_shown_is_synced();
-        }
+        self.assert_shown_is_synced(stage);
         if !self.may_miscalculate {
             self.assert_never_diverged();
         }
     }
 
     /// A tick that was shown too early would come back from the peers, so look at the disk.
-    fn assert_shown_is_synced(&mut self) {
+    fn assert_shown_is_synced(&mut self, stage: &Stage) {
         let Some(running) = self.running.as_mut().filter(|it| !it.life.is_dead()) else { return };
         let recent = running.handle.recent();
         let seen = running.shown;
@@ -165,7 +161,11 @@ impl Machine {
             let is_safe = self.drive.has_synced("history", &previous.0)
                 || running.inherited.has_synced("history", &previous.0)
                 || self.drive.has_archived(&previous.0);
-            assert!(is_safe, "witness {} showed tick {tick} before its sync", self.witness);
+            if !is_safe {
+                let (witness, is_corrupted) = (self.witness, self.drive.is_corrupted());
+                assert!(is_corrupted, "witness {witness} showed tick {tick} before its sync");
+                stage.excuses.lock().grant(Excuse::NotSyncedOnACorruptedDisk);
+            }
         }
         running.shown = recent.newest().map_or(seen, |saved| saved.certified.tick());
     }

@@ -85,8 +85,7 @@ pub fn run(args: &Args) -> Result<bool> {
     let played = play(&workload, workload.simulator)?;
     let report = keep(&text, &played, dir)?;
     println!("{report}\nfingerprint {:.16}", played.fingerprint);
-    played.panics.iter().for_each(|panic| println!("PANIC: {panic}"));
-    Ok(report.passed() && played.panics.is_empty())
+    Ok(report.passed())
 }
 
 fn facts(played: &Played) -> Run {
@@ -101,6 +100,7 @@ fn keep(workload: &str, played: &Played, dir: &Path) -> Result<check::Report> {
     fs::write(dir.join(run::FOUNDING), founding.to_json())?;
     run::write_json(&dir.join(run::RUN), &Run { commit: trial::commit(), ..facts(played) })?;
     run::write_json(&dir.join(run::FAULTS), &played.faults)?;
+    run::write_json(&dir.join(run::INSIDE), &played.inside)?;
     for witness in 0..founding.witnesses.len() {
         let own = played.signed.iter().filter(|signed| signed.witness == witness);
         let folder = run::witness_folder(dir, witness);

@@ -28,6 +28,8 @@ use super::{
 };
 use crate::{
     bots::{Observers, Plan, Players, Share, Troupe, record::Record},
+    check::Excuse,
+    run::Inside,
     schedule::{Conditions, FaultLog, Memento, Observed, Schedule, Step, mementos},
     tap::Signed,
     trial::world,
@@ -52,14 +54,12 @@ pub struct Played {
     pub observers: Vec<Record>,
     pub faults: FaultLog,
     pub signed: Vec<Signed>,
-    /// Whether the world moved on after the last act: a loss of power everywhere at once.
-    pub has_survived: bool,
-    /// Read from the drives after that.
+    pub inside: Inside,
+    /// Read from the drives after the last blackout.
     pub history: Vec<Arc<TickRecord>>,
     /// Whom most witnesses followed, from when on.
     pub leaders: Vec<(u64, WitnessId)>,
     pub length_ms: u64,
-    pub panics: Vec<String>,
     /// A hash of every task's every turn. Equal fingerprints mean the very same run.
     pub fingerprint: String,
 }
@@ -89,10 +89,9 @@ pub fn play_against(workload: &Workload, setup: Setup, script: Option<Script>) -
         Director::new(context, stage, machines).run().await
     };
     let (played, panics) = log::noting_panics(|| deterministic::Runner::new(config).start(run));
-    let played = played.with_context(|| format!("Panic: {}", panics.join("; ")))?;
-    // The ordering engine answers a failed write with a panic, which is its way to ask for a restart.
-    let panics = panics.into_iter().filter(|panic| !panic.contains("StorageFull")).collect();
-    Ok(Played { panics, ..played })
+    let mut played = played.with_context(|| format!("Panic: {}", panics.join("; ")))?;
+    played.inside.panics = panics;
+    Ok(played)
 }
 
 struct Director {
@@ -158,15 +157,16 @@ impl Director {
         let has_survived = !self.stage.setup.ends_in_blackout || self.black_out(seen).await;
         let Self { context, stage, machines, schedule, leaders, .. } = self;
         let drives = machines.into_iter().map(|machine| machine.into_drive(&stage)).collect();
+        let history = read_history(&context, &stage, &plan.founding, drives).await;
+        let excuses = stage.excuses.lock().clone();
         Played {
             bots,
             observers,
-            has_survived,
+            inside: Inside { panics: Vec::new(), stalled_after_blackout: !has_survived, excuses },
             faults: schedule.log().clone(),
             signed: stage.take_signed(),
-            history: read_history(&context, &stage, &plan.founding, drives).await,
+            history,
             leaders,
-            panics: Vec::new(),
             length_ms: now - FOUNDED_MS,
             fingerprint: context.auditor().state(),
             plan,
@@ -270,18 +270,19 @@ async fn read_history(
         let life = Life::new(Arc::new(drive), stage.setup.into(), 0, Span::none());
         histories.extend(History::open(Process::new(context.child("reader"), life), config).await);
     }
-    let (mut records, mut misses) = (Vec::new(), 0);
-    while misses < histories.len() {
-        match histories[0].get(records.len() as u64 + 1).await {
-            Some(record) => {
-                records.push(record);
-                misses = 0;
-            }
-            None => {
-                histories.rotate_left(1);
-                misses += 1;
+    let mut records = Vec::new();
+    loop {
+        let mut copies = Vec::new();
+        for history in &histories {
+            copies.extend(history.get(records.len() as u64 + 1).await);
+            if copies.len() > 1 {
+                break;
             }
         }
+        if copies.len() == 1 {
+            stage.excuses.lock().grant(Excuse::TickOnOneDiskOnly);
+        }
+        let Some(record) = copies.pop() else { return records };
+        records.push(record);
     }
-    records
 }

@@ -33,7 +33,7 @@ pub struct Judged {
 
 /// Beyond the promises, every witness must be back in time, and the world on its clock at the end.
 pub fn judge(played: &Played) -> Result<Judged> {
-    let Played { plan, faults, signed, history, .. } = played;
+    let Played { plan, faults, signed, history, inside, .. } = played;
     let audit = |records: &[Record]| {
         let mut audit = Audit::new(plan);
         records.iter().for_each(|record| audit.handle_record(record.clone()));
@@ -43,8 +43,16 @@ pub fn judge(played: &Played) -> Result<Judged> {
     let mut verdict = check::hear(plan, audits, history.iter().cloned().map(Ok));
     check::replay_in_memory(&plan.founding, history, &mut verdict);
     let run = &facts(played);
-    let report =
-        check::judge(Evidence { plan, run, faults, usage: &[], signed, verdict, replayed: true })?;
+    let report = check::judge(Evidence {
+        plan,
+        run,
+        faults,
+        usage: &[],
+        signed,
+        inside,
+        verdict,
+        replayed: true,
+    })?;
 
     let has_slow_links = plan.workload.network.round_trip_ms > ROUND_TRIP_MAX_MS;
     let health = Health::new(&plan.workload, faults);
@@ -64,14 +72,16 @@ pub fn judge(played: &Played) -> Result<Judged> {
             failures.push(format!("{promise:?}, {} times: {}", breaches.count, breaches.first[0]));
         }
     }
-    failures.extend(played.panics.first().map(|panic| format!("Panic: {panic}")));
+    failures.extend(report.panics.first().map(|panic| format!("Panic: {panic}")));
     let overdue = report.recoveries.iter().find(|row| row.overdue);
     failures.extend(overdue.map(|row| format!("Recovery: {row:?}")));
     let mut in_phases =
         report.series.ticks.iter().filter(|it| it.tick <= plan.tick_at(plan.end_ms()));
     let stalled = in_phases.find(|point| point.tick_ms.is_none());
     failures.extend(stalled.map(|point| format!("Stalled: tick {} never came", point.tick)));
-    failures.extend((!played.has_survived).then(|| "Stalled: after the last blackout".to_owned()));
+    failures.extend(
+        report.stalled_after_blackout.then(|| "Stalled: after the last blackout".to_owned()),
+    );
     let close_calls = close_calls(played, &health, &report);
     Ok(Judged { report, failures, late_for_slow_links, late_for_faulty_leaders, close_calls })
 }

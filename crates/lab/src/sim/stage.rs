@@ -17,16 +17,18 @@ use super::{
 use crate::{
     bots::Plan,
     cheats,
+    check::{Excuse, Excuses},
     faults::{Faults, Rig},
     tap::{Kind, Signed},
     trial::world,
-    workload::{Harm, Setup},
+    workload::Setup,
 };
 
 pub struct Stage {
     pub plan: Arc<Plan>,
     pub setup: Setup,
     pub switch: Arc<Switch>,
+    pub excuses: Arc<Mutex<Excuses>>,
     signed: Arc<Mutex<Vec<Signed>>>,
 }
 
@@ -37,6 +39,7 @@ impl Stage {
             switch: Switch::new(context, &plan.workload, has_twins, script),
             plan,
             setup,
+            excuses: Arc::default(),
             signed: Arc::default(),
         }
     }
@@ -62,7 +65,7 @@ impl Stage {
         }
         let (signed, sender) = (self.signed.clone(), life.clone());
         let (switch, witness) = (self.switch.clone(), faults.witness());
-        let rots = workload.faults.iter().any(|it| matches!(it.harm, Harm::CorruptDisk { .. }));
+        let excuses = self.excuses.clone();
         let own_faults = faults.clone();
         let tap = Box::new(move |entry: Signed| {
             if is_twin && !switch.is_doubled(witness) {
@@ -71,9 +74,18 @@ impl Stage {
             tracing::debug!(witness, "sends {:?} {} {:.6}", entry.kind, entry.number, entry.digest);
             // A witness that forgot would most likely sign the same hash again, so look at the disk.
             let is_honest = own_faults.conditions().cheats.is_empty();
-            if entry.kind == Kind::Attestation && is_honest && !rots && !sender.is_dead() {
-                let is_synced = sender.drive.has_synced("promises", &entry.digest.0);
-                assert!(is_synced, "witness {witness} sent tick {} before its sync", entry.number);
+            if entry.kind == Kind::Attestation
+                && is_honest
+                && !sender.is_dead()
+                && !sender.drive.has_synced("promises", &entry.digest.0)
+            {
+                let is_corrupted = sender.drive.is_corrupted();
+                assert!(
+                    is_corrupted,
+                    "witness {witness} sent tick {} before its sync",
+                    entry.number
+                );
+                excuses.lock().grant(Excuse::NotSyncedOnACorruptedDisk);
             }
             signed.lock().extend((!sender.is_dead()).then_some(entry));
         });

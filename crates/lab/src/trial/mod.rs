@@ -133,7 +133,15 @@ pub(crate) fn begin_run(dir: &Path, workload: &[u8]) -> Result<()> {
         for folder in [run::ARCHIVE, run::LOAD, "clients", "verdicts", "witnesses"] {
             let _ = fs::remove_dir_all(dir.join(folder));
         }
-        for file in [run::RUN, run::FAULTS, run::USAGE, run::CRASHES, check::REPORT, html::PAGE] {
+        for file in [
+            run::RUN,
+            run::FAULTS,
+            run::USAGE,
+            run::CRASHES,
+            run::INSIDE,
+            check::REPORT,
+            html::PAGE,
+        ] {
             let _ = fs::remove_file(dir.join(file));
         }
     }
