@@ -1,8 +1,8 @@
 //! The client's logic, with no socket, clock or thread.
 
 use crate::{
-    CertificateCache, Command, Gateway, Lie, LinkId, Millis, Seen, Trouble, links::Links,
-    pace::Pace, pending::Pending,
+    CertificateCache, Command, Gateway, Instant, Lie, LinkId, Now, Seen, Trouble, UnixMs,
+    links::Links, pace::Pace, pending::Pending,
 };
 use bytes::Bytes;
 use hollowmere_protocol::{
@@ -12,14 +12,14 @@ use hollowmere_protocol::{
     keys::SecretKey,
 };
 use hollowmere_rules::Citizen;
-use std::{collections::VecDeque, sync::Arc};
+use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 /// A tick that is not here this long after its boundary is worth asking another witness for.
-const OVERDUE_MS: Millis = 1300;
+const OVERDUE: Duration = Duration::from_millis(1300);
 /// Each client waits up to this much longer, or one late tick would bring every player knocking at once.
-const OVERDUE_SPREAD_MS: Millis = 1000;
+const OVERDUE_SPREAD_MS: u64 = 1000;
 /// The world's own promise: with a quorum, no tick takes longer.
-const LATE_MS: Millis = 2000;
+const LATE: Duration = Duration::from_secs(2);
 /// A little short of an action's longest life, for a door that is a few ticks behind.
 const LIFE_TICKS: Tick = Action::LIFE_TICKS - 4;
 const PENDING_MAX: usize = 256;
@@ -101,8 +101,10 @@ pub struct Client {
     pace: Pace,
     events: VecDeque<Event>,
     seen: Option<Arc<Seen>>,
-    seen_at: Millis,
-    spread_ms: Millis,
+    seen_at: Instant,
+    /// The last reading of the clocks, by which the next boundary is turned into a deadline.
+    now: Now,
+    spread: Duration,
     /// Ticks in a row that were not timely.
     late_ticks: u32,
     health: Health,
@@ -112,9 +114,9 @@ pub struct Client {
 }
 
 impl Client {
-    pub fn new(founding: Arc<Founding>, mut config: Config, now: Millis) -> Self {
+    pub fn new(founding: Arc<Founding>, mut config: Config, now: Now) -> Self {
         let mut links = Links::new(std::mem::take(&mut config.gateways), config.seed);
-        let spread_ms = links.up_to(OVERDUE_SPREAD_MS);
+        let spread = Duration::from_millis(links.up_to(OVERDUE_SPREAD_MS));
         let mut client = Self {
             founding,
             config,
@@ -123,8 +125,9 @@ impl Client {
             pace: Pace::CALM,
             events: VecDeque::new(),
             seen: None,
-            seen_at: now,
-            spread_ms,
+            seen_at: now.instant,
+            now,
+            spread,
             late_ticks: 0,
             health: Health::Connecting,
             next_sequence: 0,
@@ -161,7 +164,7 @@ impl Client {
     }
 
     /// Signs `verb` under the next free number, and sends it until it has a fate.
-    pub fn act(&mut self, verb: Bytes, now: Millis) -> Result<Action, ActError> {
+    pub fn act(&mut self, verb: Bytes, now: Now) -> Result<Action, ActError> {
         let (Follow::Citizen(citizen), Some(key)) = (self.config.follow, &self.config.key) else {
             return Err(ActError::NoKey);
         };
@@ -203,22 +206,23 @@ impl Client {
         self.events.pop_front()
     }
 
-    pub fn poll_timeout(&self) -> Millis {
+    pub fn poll_timeout(&self) -> Instant {
         let health_at = match self.health {
-            Health::Live => self.next_boundary() + LATE_MS,
-            Health::CatchingUp => self.seen_at + LATE_MS,
-            Health::Connecting | Health::Halted => Millis::MAX,
+            Health::Live => self.next_boundary() + LATE,
+            Health::CatchingUp => self.seen_at + LATE,
+            Health::Connecting | Health::Halted => Instant::MAX,
         };
         health_at.min(self.links.poll_timeout(self.overdue_at()))
     }
 
     /// Harmless if it comes early.
-    pub fn handle_timeout(&mut self, now: Millis) {
-        self.links.handle_timeout(self.overdue_at(), now);
+    pub fn handle_timeout(&mut self, now: Now) {
+        self.now = now;
+        self.links.handle_timeout(self.overdue_at(), now.instant);
         let is_answered = self.links.own.is_some() && self.links.suspicion != Some(Trouble::Silent);
         let health = match self.seen {
-            Some(_) if now < self.next_boundary() + LATE_MS => Health::Live,
-            Some(_) if now < self.seen_at + LATE_MS => Health::CatchingUp,
+            Some(_) if now.instant < self.next_boundary() + LATE => Health::Live,
+            Some(_) if now.instant < self.seen_at + LATE => Health::CatchingUp,
             Some(_) if is_answered => Health::Halted,
             _ => Health::Connecting,
         };
@@ -227,7 +231,7 @@ impl Client {
         }
     }
 
-    pub fn handle_connected(&mut self, link: LinkId, _now: Millis) {
+    pub fn handle_connected(&mut self, link: LinkId, _now: Now) {
         let around = self.seen.as_ref().and_then(|seen| seen.surroundings.as_ref());
         let centre = around.map(|around| around.centre);
         let resume = self.last_tick().map(|after| Resume { after, centre });
@@ -239,16 +243,16 @@ impl Client {
     }
 
     /// The connection ended, or could not be made.
-    pub fn handle_closed(&mut self, link: LinkId, now: Millis) {
+    pub fn handle_closed(&mut self, link: LinkId, now: Now) {
         self.leave(link, Trouble::Closed, now);
         self.handle_timeout(now);
     }
 
-    pub fn handle_frame(&mut self, link: LinkId, frame: &[u8], now: Millis) {
+    pub fn handle_frame(&mut self, link: LinkId, frame: &[u8], now: Now) {
         if self.links.get(link).is_none() {
             return;
         }
-        self.links.handle_heard(link, now);
+        self.links.handle_heard(link, now.instant);
         let handled = match decode(frame) {
             Ok(Reply::Update(update)) => self.handle_update(link, update, frame.len(), now),
             Ok(Reply::Status(status)) => {
@@ -268,7 +272,7 @@ impl Client {
         self.handle_timeout(now);
     }
 
-    fn handle_status(&mut self, link: LinkId, newest: Tick, now: Millis) {
+    fn handle_status(&mut self, link: LinkId, newest: Tick, now: Now) {
         if !self.links.is_rival(link) {
             return;
         }
@@ -277,12 +281,12 @@ impl Client {
         if self.links.own.is_none() || (self.links.suspicion.is_some() && is_near) {
             self.promote(now);
         } else if last.is_some_and(|last| newest < last.saturating_add(self.links.lead_wanted())) {
-            self.links.dismiss_rival(now);
+            self.links.dismiss_rival(now.instant);
         }
         // Otherwise it claims to be ahead, and wins by sending the next tick.
     }
 
-    fn handle_refusal(&mut self, refusal: Refusal, now: Millis) {
+    fn handle_refusal(&mut self, refusal: Refusal, now: Now) {
         match (refusal.action, refusal.reason) {
             (None, _) | (_, api::Reason::Duplicate) => {}
             (Some(action), api::Reason::Busy | api::Reason::OverAllowance) => {
@@ -302,7 +306,7 @@ impl Client {
         id: LinkId,
         update: Update,
         frame_bytes: usize,
-        now: Millis,
+        now: Now,
     ) -> Result<(), Trouble> {
         let (tick, last) = (update.certificate.header.tick, self.last_tick());
         let link = self.links.get(id).ok_or(Trouble::Closed)?;
@@ -324,7 +328,7 @@ impl Client {
         }
         let is_complete = seen.is_complete(follow);
         self.show(seen);
-        self.links.handle_tick(now);
+        self.links.handle_tick(now.instant);
         if self.links.is_rival(id) {
             self.promote(now);
         } else if last.is_none() || !is_complete {
@@ -334,10 +338,10 @@ impl Client {
         self.late_ticks = if self.is_timely(now) { 0 } else { self.late_ticks.saturating_add(1) };
         if self.late_ticks == 0 {
             self.links.handle_timely();
-        } else if now < self.seen_at + Millis::from(self.founding.tick_ms) / 2 {
-            self.links.handle_gaining(now);
+        } else if now.instant < self.seen_at + self.founding.tick_length() / 2 {
+            self.links.handle_gaining(now.instant);
         }
-        self.seen_at = now;
+        self.seen_at = now.instant;
         if !is_complete && tick + api::YOUNG_TICKS > self.tick_at(now) {
             return Err(Trouble::Withholding);
         }
@@ -347,7 +351,7 @@ impl Client {
 
     /// The stream has no gaps, so a witness that opened it with an ancient tick could keep a player
     /// catching up for days. An old first tick is believed only once three witnesses had nothing newer.
-    fn check_first(&mut self, tick: Tick, now: Millis) -> Result<(), Trouble> {
+    fn check_first(&mut self, tick: Tick, now: Now) -> Result<(), Trouble> {
         let (count, newest) = self.doubts;
         self.doubts = (count + 1, newest.max(tick));
         let is_recent = tick + 4 * api::YOUNG_TICKS > self.tick_at(now);
@@ -363,7 +367,7 @@ impl Client {
         });
     }
 
-    fn resend_overdue(&mut self, tick: Tick, now: Millis) {
+    fn resend_overdue(&mut self, tick: Tick, now: Now) {
         let is_swallowing = self.pending.hold_overdue(tick);
         let (round, is_holding) = (self.tick_at(now), self.pending.is_holding());
         self.pace.handle_round(round, is_holding, |most| self.links.up_to(most));
@@ -377,15 +381,15 @@ impl Client {
         }
     }
 
-    fn send_held(&mut self, now: Millis) {
+    fn send_held(&mut self, now: Now) {
         let (due, is_excused) = (self.due(now), !self.is_timely(now));
         for action in self.pending.release(due, is_excused, || self.pace.take()) {
             self.send_untracked(encode(&Request::Submit(action)).into());
         }
     }
 
-    fn promote(&mut self, now: Millis) {
-        let left = self.links.promote(now);
+    fn promote(&mut self, now: Now) {
+        let left = self.links.promote(now.instant);
         self.events.extend(left.map(|(gateway, trouble)| Event::Left { gateway, trouble }));
         self.events.extend(self.gateway().map(Event::Joined));
         self.pending.hold_all();
@@ -393,8 +397,8 @@ impl Client {
         self.send_held(now);
     }
 
-    fn leave(&mut self, link: LinkId, trouble: Trouble, now: Millis) {
-        let left = self.links.fail(link, trouble, now);
+    fn leave(&mut self, link: LinkId, trouble: Trouble, now: Now) {
+        let left = self.links.fail(link, trouble, now.instant);
         self.events.extend(left.map(|gateway| Event::Left { gateway, trouble }));
     }
 
@@ -402,32 +406,35 @@ impl Client {
         self.seen.as_ref().map(|seen| seen.tick()).or(self.config.after)
     }
 
-    fn tick_at(&self, time: Millis) -> Tick {
-        time.saturating_sub(self.founding.founded_at_ms) / Millis::from(self.founding.tick_ms)
+    fn tick_at(&self, now: Now) -> Tick {
+        self.founding.tick_at_ms(now.wall.0)
     }
 
     /// The tick by which an action that is sent now should have its receipt, with one to spare.
-    fn due(&self, now: Millis) -> Tick {
+    fn due(&self, now: Now) -> Tick {
         self.last_tick().unwrap_or(0).saturating_add(3).max(self.tick_at(now) + 2)
     }
 
-    fn next_boundary(&self) -> Millis {
-        self.founding.boundary_ms(self.seen.as_ref().map_or(0, |seen| seen.tick() + 1))
+    fn next_boundary(&self) -> Instant {
+        let next = self.seen.as_ref().map_or(0, |seen| seen.tick() + 1);
+        self.now.instant_at(UnixMs(self.founding.boundary_ms(next)))
     }
 
-    fn overdue_at(&self) -> Millis {
+    fn overdue_at(&self) -> Instant {
         match self.seen {
             // Or a witness could keep every tick just short of this client's patience.
-            Some(_) if self.late_ticks >= 3 => self.next_boundary() + OVERDUE_MS,
-            Some(_) => self.next_boundary() + OVERDUE_MS + self.spread_ms,
-            None => self.seen_at + LATE_MS,
+            Some(_) if self.late_ticks >= 3 => self.next_boundary() + OVERDUE,
+            Some(_) => self.next_boundary() + OVERDUE + self.spread,
+            None => self.seen_at + LATE,
         }
     }
 
     /// Whether the newest tick is as fresh as a healthy witness's.
-    fn is_timely(&self, now: Millis) -> bool {
+    fn is_timely(&self, now: Now) -> bool {
         let boundary = |seen: &Arc<Seen>| self.founding.boundary_ms(seen.tick());
-        self.seen.as_ref().is_some_and(|seen| now < boundary(seen) + OVERDUE_MS)
+        self.seen
+            .as_ref()
+            .is_some_and(|seen| now.wall.0 < boundary(seen) + OVERDUE.as_millis() as u64)
     }
 }
 

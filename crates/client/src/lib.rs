@@ -3,6 +3,8 @@
 //! [`Client`] is the logic, without I/O. [`Player`] drives it over WebSockets.
 //! What they promise: ticks are shown verified, in order and without gaps, and every action ends in
 //! exactly one [`Fate`], whichever witnesses die, stall or lie.
+//!
+//! Time is passed in. It decides when to worry, never what is true.
 
 mod client;
 mod links;
@@ -12,10 +14,11 @@ mod player;
 mod verify;
 
 pub use client::{ActError, Client, Config, Event, Health};
-pub use hollowmere_protocol::{Fate, api::Follow};
+pub use hollowmere_protocol::{
+    Fate,
+    api::Follow,
+    time::{Instant, Now, UnixMs},
+};
 pub use links::{Command, Gateway, LinkId, Trouble};
 pub use player::{Player, Socket, connect, now_ms};
 pub use verify::{CertificateCache, Lie, Seen, Surroundings};
-
-/// Time is passed in, as milliseconds since the Unix epoch. It decides when to worry, never what is true.
-pub type Millis = u64;

@@ -4,13 +4,13 @@
 //! and a halted world look alike, so it never gives up a link that answers until a rival does better.
 //! A rival that is not clearly ahead is closed at once, and the next one is tried after a longer wait.
 
-use crate::{Lie, Millis};
+use crate::{Instant, Lie};
 use bytes::Bytes;
 use hollowmere_protocol::{
     Tick,
     api::{Goodbye, HEARTBEAT_MS},
 };
-use std::collections::VecDeque;
+use std::{collections::VecDeque, time::Duration};
 
 /// A place in the caller's list of addresses.
 pub type Gateway = usize;
@@ -56,20 +56,20 @@ pub enum Trouble {
     Lied(Lie),
 }
 
-const SILENCE_MS: Millis = HEARTBEAT_MS + 500;
+const SILENCE: Duration = Duration::from_millis(HEARTBEAT_MS + 500);
 /// Refused connections cost little, and a third of the witnesses may be down.
 const FAILURES_WITHOUT_WAIT: u32 = 6;
 
 /// Between rivals. Short at first, since the next few may be among a third that are cut off too.
-const RESTS_MS: [Millis; 9] = [300, 400, 500, 800, 1200, 2000, 3200, 5000, 8000];
+const RESTS_MS: [u64; 9] = [300, 400, 500, 800, 1200, 2000, 3200, 5000, 8000];
 
 /// How long to stay, after each in a row of moves from a slow witness. If the next is slow too, the fault is
 /// probably the player's own line, and a move only throws away what is on its way through it.
-const STAYS_MS: [Millis; 3] = [2000, 6000, 16_000];
+const STAYS_MS: [u64; 3] = [2000, 6000, 16_000];
 /// A stay ends after this long without a tick. With 5 s, players on a narrow line began to run again.
-const HUNGER_MS: Millis = 8000;
+const HUNGER: Duration = Duration::from_secs(8);
 /// A move after this long is the first in a row again.
-const SETTLED_MS: Millis = 30_000;
+const SETTLED: Duration = Duration::from_secs(30);
 
 pub struct Link {
     pub id: LinkId,
@@ -77,7 +77,7 @@ pub struct Link {
     /// The tick that it must send next, once that is known.
     pub next: Option<Tick>,
     /// When it was last heard; for a rival, when it was opened.
-    heard: Millis,
+    heard: Instant,
 }
 
 pub struct Links {
@@ -94,13 +94,13 @@ pub struct Links {
     failures: u32,
     probes: usize,
     /// How long the own link took to answer its hello.
-    greeting_ms: Millis,
+    greeting: Duration,
     /// No rival is opened before this.
-    rest_until: Millis,
+    rest_until: Instant,
     /// The last move from a slow witness: its place in their row, and until when to stay.
-    flight: Option<(usize, Millis)>,
+    flight: Option<(usize, Instant)>,
     /// The last new tick, or move.
-    fed_at: Millis,
+    fed_at: Instant,
     random: u64,
 }
 
@@ -118,10 +118,10 @@ impl Links {
             opened: 0,
             failures: 0,
             probes: 0,
-            greeting_ms: 500,
-            rest_until: 0,
+            greeting: Duration::from_millis(500),
+            rest_until: Instant::default(),
             flight: None,
-            fed_at: 0,
+            fed_at: Instant::default(),
             random: seed,
         }
     }
@@ -138,14 +138,14 @@ impl Links {
         self.rival.as_ref().is_some_and(|rival| rival.id == id)
     }
 
-    pub fn handle_heard(&mut self, id: LinkId, now: Millis) {
+    pub fn handle_heard(&mut self, id: LinkId, now: Instant) {
         if let Some(own) = self.own.as_mut().filter(|own| own.id == id) {
             own.heard = now;
             self.suspicion.take_if(|trouble| *trouble == Trouble::Silent);
         }
     }
 
-    pub fn handle_tick(&mut self, now: Millis) {
+    pub fn handle_tick(&mut self, now: Instant) {
         self.fed_at = now;
     }
 
@@ -153,20 +153,20 @@ impl Links {
     pub fn handle_timely(&mut self) {
         (self.failures, self.probes) = (0, 0);
         if self.suspicion.is_none() {
-            self.rest_until = 0;
+            self.rest_until = Instant::default();
             self.close_rival();
         }
     }
 
     /// Ticks come faster than the world makes them: another witness would be no help.
-    pub fn handle_gaining(&mut self, now: Millis) {
+    pub fn handle_gaining(&mut self, now: Instant) {
         if self.suspicion.is_none() {
-            self.rest_until = self.rest_until.max(now + HEARTBEAT_MS);
+            self.rest_until = self.rest_until.max(now + Duration::from_millis(HEARTBEAT_MS));
         }
     }
 
     /// Returns its gateway if it was the own link, or a liar.
-    pub fn fail(&mut self, id: LinkId, trouble: Trouble, now: Millis) -> Option<Gateway> {
+    pub fn fail(&mut self, id: LinkId, trouble: Trouble, now: Instant) -> Option<Gateway> {
         let own = self.own.take_if(|own| own.id == id);
         let was_own = own.is_some();
         let link = own.or_else(|| self.rival.take_if(|rival| rival.id == id))?;
@@ -194,7 +194,7 @@ impl Links {
     }
 
     /// The rival knows no more than the own link.
-    pub fn dismiss_rival(&mut self, now: Millis) {
+    pub fn dismiss_rival(&mut self, now: Instant) {
         self.close_rival();
         self.rest(now);
     }
@@ -204,8 +204,8 @@ impl Links {
     }
 
     /// Makes the rival the own link. Returns the gateway that was left, and why.
-    pub fn promote(&mut self, now: Millis) -> Option<(Gateway, Trouble)> {
-        self.greeting_ms = self.rival.as_ref().map_or(0, |rival| now.saturating_sub(rival.heard));
+    pub fn promote(&mut self, now: Instant) -> Option<(Gateway, Trouble)> {
+        self.greeting = self.rival.as_ref().map_or(Duration::ZERO, |rival| now - rival.heard);
         let rival = self.rival.take().map(|rival| Link { heard: now, ..rival });
         let trouble = self.suspicion.take().unwrap_or(Trouble::Stale);
         let left = std::mem::replace(&mut self.own, rival);
@@ -213,7 +213,7 @@ impl Links {
         self.rest(now);
         let left = left?;
         if trouble != Trouble::Swallowing {
-            let recent = self.flight.filter(|&(_, until)| now < until + SETTLED_MS);
+            let recent = self.flight.filter(|&(_, until)| now < until + SETTLED);
             let place = recent.map_or(0, |(place, _)| (place + 1).min(STAYS_MS.len() - 1));
             self.flight = Some((place, now + self.about(STAYS_MS[place])));
         }
@@ -222,8 +222,8 @@ impl Links {
     }
 
     /// `overdue_at` is when the next tick will have taken too long.
-    pub fn handle_timeout(&mut self, overdue_at: Millis, now: Millis) {
-        if self.own.as_ref().is_some_and(|own| now >= own.heard + SILENCE_MS) {
+    pub fn handle_timeout(&mut self, overdue_at: Instant, now: Instant) {
+        if self.own.as_ref().is_some_and(|own| now >= own.heard + SILENCE) {
             self.suspicion.get_or_insert(Trouble::Silent);
         }
         if let Some(rival) = self.rival.as_ref().filter(|rival| now >= self.deadline(rival)) {
@@ -234,29 +234,30 @@ impl Links {
         }
     }
 
-    pub fn poll_timeout(&self, overdue_at: Millis) -> Millis {
+    pub fn poll_timeout(&self, overdue_at: Instant) -> Instant {
         let rival_at = self.rival.as_ref().map_or(self.open_at(overdue_at), |r| self.deadline(r));
         match (&self.own, self.suspicion) {
-            (Some(own), None) => rival_at.min(own.heard + SILENCE_MS),
+            (Some(own), None) => rival_at.min(own.heard + SILENCE),
             _ => rival_at,
         }
     }
 
-    fn open_at(&self, overdue_at: Millis) -> Millis {
-        let stay_until = self.flight.map_or(0, |(_, until)| until.min(self.fed_at + HUNGER_MS));
+    fn open_at(&self, overdue_at: Instant) -> Instant {
+        let stay_until =
+            self.flight.map_or(Instant::default(), |(_, until)| until.min(self.fed_at + HUNGER));
         self.rest_until.max(match (&self.own, self.suspicion) {
             (Some(_), None) => stay_until.max(overdue_at),
             (Some(_), Some(Trouble::Silent)) => stay_until,
-            _ => 0,
+            _ => Instant::default(),
         })
     }
 
-    fn deadline(&self, rival: &Link) -> Millis {
-        let patience = (4 * self.greeting_ms).clamp(1000, 3000);
-        rival.heard + patience + 50 * Millis::from(self.failures.min(12)).pow(2)
+    fn deadline(&self, rival: &Link) -> Instant {
+        let patience = (4 * self.greeting).clamp(Duration::from_secs(1), Duration::from_secs(3));
+        rival.heard + patience + Duration::from_millis(50) * self.failures.min(12).pow(2)
     }
 
-    fn open_rival(&mut self, now: Millis) {
+    fn open_rival(&mut self, now: Instant) {
         let own = self.own.as_ref().map(|own| own.gateway);
         let count = self.order.len();
         let turns = || self.turn..self.turn + count;
@@ -274,17 +275,17 @@ impl Links {
         self.commands.push_back(Command::Connect { link: id, gateway });
     }
 
-    fn rest(&mut self, now: Millis) {
+    fn rest(&mut self, now: Instant) {
         self.rest_until = now + self.about(RESTS_MS[self.probes]);
         self.probes = (self.probes + 1).min(RESTS_MS.len() - 1);
     }
 
-    /// Within a quarter of `wait`, so that the clients of one witness do not all move in step.
-    fn about(&mut self, wait: Millis) -> Millis {
-        wait - wait / 4 + self.up_to(wait / 2)
+    /// Within a quarter of `wait_ms`, so that the clients of one witness do not all move in step.
+    fn about(&mut self, wait_ms: u64) -> Duration {
+        Duration::from_millis(wait_ms - wait_ms / 4 + self.up_to(wait_ms / 2))
     }
 
-    pub fn up_to(&mut self, most: Millis) -> Millis {
+    pub fn up_to(&mut self, most: u64) -> u64 {
         self.random = self.random.wrapping_mul(0x9e37_79b9_7f4a_7c15).wrapping_add(0x1234_5677);
         (self.random >> 33) % (most + 1)
     }

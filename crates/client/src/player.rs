@@ -1,6 +1,6 @@
 //! Drives a [`Client`] over WebSockets, inside the caller's own task.
 
-use crate::{ActError, Client, Command, Config, Event, LinkId, Millis, Seen};
+use crate::{ActError, Client, Command, Config, Event, Instant, LinkId, Now, Seen, UnixMs};
 use bytes::Bytes;
 use futures::{FutureExt, SinkExt, StreamExt, future::BoxFuture};
 use hollowmere_protocol::{Action, Fate, Founding, api};
@@ -8,14 +8,11 @@ use std::{
     collections::VecDeque,
     future::poll_fn,
     pin::Pin,
-    sync::Arc,
+    sync::{Arc, LazyLock},
     task::{Context, Poll, Waker},
     time::{Duration, SystemTime},
 };
-use tokio::{
-    net::TcpStream,
-    time::{Instant, Sleep},
-};
+use tokio::{net::TcpStream, time::Sleep};
 use tokio_tungstenite::{
     MaybeTlsStream, WebSocketStream,
     tungstenite::{Error, Message, protocol::WebSocketConfig},
@@ -40,8 +37,17 @@ pub async fn connect(address: &str) -> Result<Socket, Error> {
     Ok(tokio_tungstenite::connect_async_with_config(url, Some(config), true).await?.0)
 }
 
-pub fn now_ms() -> Millis {
-    SystemTime::UNIX_EPOCH.elapsed().map_or(0, |age| age.as_millis() as Millis)
+/// Reads both of this machine's clocks.
+fn now() -> Now {
+    static FIRST_READ_AT: LazyLock<std::time::Instant> = LazyLock::new(std::time::Instant::now);
+    // The monotonic clock starts a day in, so that a boundary that has passed still has its instant.
+    let instant = Instant::default() + Duration::from_hours(24) + FIRST_READ_AT.elapsed();
+    Now { instant, wall: UnixMs(now_ms()) }
+}
+
+/// The wall clock, in milliseconds since the Unix epoch.
+pub fn now_ms() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().map_or(0, |age| age.as_millis() as u64)
 }
 
 /// A client with its connections. It spawns nothing, and works only while one of its calls is awaited.
@@ -64,7 +70,7 @@ impl Player {
     pub fn new(founding: Arc<Founding>, addresses: Arc<[String]>, config: Config) -> Self {
         assert!(config.gateways.iter().all(|&gateway| gateway < addresses.len()));
         Self {
-            client: Client::new(founding, config, now_ms()),
+            client: Client::new(founding, config, now()),
             addresses,
             wires: Vec::new(),
             timer: Box::pin(tokio::time::sleep(Duration::ZERO)),
@@ -95,7 +101,7 @@ impl Player {
 
     /// Sends at once. The fate comes later, as an event.
     pub fn act(&mut self, verb: impl Into<Bytes>) -> Result<Action, ActError> {
-        let action = self.client.act(verb.into(), now_ms())?;
+        let action = self.client.act(verb.into(), now())?;
         self.send_now();
         Ok(action)
     }
@@ -151,11 +157,11 @@ impl Player {
                 continue;
             }
             // Nearly every frame puts the deadline off. Letting the timer fire early costs less than moving it.
-            let wait = Duration::from_millis(self.client.poll_timeout().saturating_sub(now_ms()));
-            let deadline = Instant::now() + wait.min(Duration::from_secs(60));
+            let wait = self.client.poll_timeout() - now().instant;
+            let deadline = tokio::time::Instant::now() + wait.min(Duration::from_secs(60));
             if self.timer.is_elapsed() && wait.is_zero() {
                 self.timer.as_mut().reset(deadline + Duration::from_millis(1));
-                self.client.handle_timeout(now_ms());
+                self.client.handle_timeout(now());
                 continue;
             }
             if self.timer.is_elapsed()
@@ -181,7 +187,7 @@ impl Player {
                     if let Some((_, Wire::Open { socket, needs_flush })) = wire {
                         *needs_flush = true;
                         if socket.start_send_unpin(Message::Binary(frame)).is_err() {
-                            self.client.handle_closed(link, now_ms());
+                            self.client.handle_closed(link, now());
                         }
                     }
                 }
@@ -203,16 +209,16 @@ impl Player {
             {
                 Ok(socket) => {
                     *wire = Wire::Open { socket: Box::new(socket), needs_flush: false };
-                    self.client.handle_connected(*link, now_ms());
+                    self.client.handle_connected(*link, now());
                 }
-                Err(_) => self.client.handle_closed(*link, now_ms()),
+                Err(_) => self.client.handle_closed(*link, now()),
             },
             Wire::Open { socket, .. } => match std::task::ready!(socket.poll_next_unpin(context)) {
                 Some(Ok(Message::Binary(frame))) => {
-                    self.client.handle_frame(*link, &frame, now_ms());
+                    self.client.handle_frame(*link, &frame, now());
                 }
                 Some(Ok(Message::Ping(_) | Message::Pong(_))) => {}
-                _ => self.client.handle_closed(*link, now_ms()),
+                _ => self.client.handle_closed(*link, now()),
             },
         }
         Poll::Ready(())

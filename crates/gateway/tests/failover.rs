@@ -2,7 +2,8 @@
 
 mod stage;
 
-use hollowmere_client::{Client, Config, Fate, Follow, Health, Lie, Millis, Trouble};
+use hollowmere_client::{Client, Command, Config, Fate, Follow, Health, Lie, Now, Trouble, UnixMs};
+use hollowmere_gateway::Millis;
 use hollowmere_protocol::api::{Goodbye, SceneUpdate, Update};
 use hollowmere_rules::Verb;
 use stage::{
@@ -262,7 +263,8 @@ fn a_newcomer_is_not_led_into_the_distant_past() {
     town.moods[0] = Mood::CutOff(2);
     town.act_every_ms = 0;
     let config = Config::new(Follow::Citizen(0), Some(town.stage.key(0)), vec![0, 1]);
-    town.people[0] = Person::new(Client::new(town.stage.founding.clone(), config, town.now));
+    town.people[0] =
+        Person::new(Client::new(town.stage.founding.clone(), config, Now::on_one_clock(town.now)));
     town.run(1000);
     assert_eq!(town.people[0].healths, [Health::Live]);
     assert_eq!(town.people[0].ticks_from_history, 0);
@@ -299,5 +301,21 @@ fn measure_a_third_of_64_witnesses_failing() {
             let (p50, p99, max) = (at(50), at(99), at(100));
             println!("| {name} | {seed} | {p50} | {p99} | {max} | {each:.2} | {copies:.2} |");
         }
+    }
+}
+
+#[test]
+fn a_silent_witness_is_left_on_time_however_the_clock_is_set() {
+    const YEAR_MS: u64 = 365 * 86_400_000;
+    let at = |ms, wall_ms| Now { wall: UnixMs(wall_ms), ..Now::on_one_clock(ms) };
+    for wall_ms in [0, 2 * YEAR_MS] {
+        let config = Config::new(Follow::Ticks, None, vec![0, 1]);
+        let mut client = Client::new(Town::new(4, 4, 1).stage.founding, config, at(0, YEAR_MS));
+        assert!(matches!(client.poll_command(), Some(Command::Connect { gateway: 0, .. })));
+        client.handle_timeout(at(100, wall_ms));
+        assert_eq!(client.poll_command(), None);
+        client.handle_timeout(at(3_000, wall_ms + 2_900));
+        assert!(matches!(client.poll_command(), Some(Command::Close { .. })));
+        assert!(matches!(client.poll_command(), Some(Command::Connect { gateway: 1, .. })));
     }
 }

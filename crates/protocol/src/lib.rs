@@ -17,6 +17,7 @@ mod receipt;
 mod scene;
 pub mod testing;
 mod tick;
+pub mod time;
 
 pub use action::{Action, ActionBody, ActionError, ActionId, CheckedAction};
 pub use certificate::{Attestation, Certificate, CertificateError, Certified, Conflict, Signers};

@@ -5,8 +5,9 @@
 
 use super::{Stage, say};
 use hollowmere_client::{
-    CertificateCache, Client, Command, Config, Event, Fate, Follow, Health, LinkId, Millis, Trouble,
+    CertificateCache, Client, Command, Config, Event, Fate, Follow, Health, LinkId, Now, Trouble,
 };
+use hollowmere_gateway::Millis;
 use hollowmere_gateway::{Door, Limits, Next, Recent, Session};
 use hollowmere_protocol::{
     Action, ActionId, Tick,
@@ -87,7 +88,7 @@ impl Town {
             gateways.sort_by_key(|at| (*at != citizen as usize % witnesses, luck(at)));
             let config = Config::new(Follow::Citizen(citizen), Some(stage.key(citizen)), gateways);
             let config = Config { certificates: certificates.clone(), ..config };
-            Person::new(Client::new(stage.founding.clone(), config, 0))
+            Person::new(Client::new(stage.founding.clone(), config, Now::on_one_clock(0)))
         };
         Self {
             people: (0..people).map(person).collect(),
@@ -126,8 +127,8 @@ impl Town {
             let mut people = std::mem::take(&mut self.people);
             for (citizen, person) in people.iter_mut().enumerate() {
                 self.exchange(person, &recents);
-                if person.client.poll_timeout() <= self.now {
-                    person.client.handle_timeout(self.now);
+                if person.client.poll_timeout().as_ms() <= self.now {
+                    person.client.handle_timeout(Now::on_one_clock(self.now));
                 }
                 let beat = self.now + citizen as Millis * 37 * STEP_MS;
                 if self.act_every_ms > 0 && beat.is_multiple_of(self.act_every_ms) {
@@ -172,18 +173,22 @@ impl Town {
             let (mood, recent) = (self.moods[wire.witness], &recents[wire.witness]);
             match (mood, &wire.session) {
                 (Mood::Paused, _) => {}
-                (Mood::Dead, _) => person.client.handle_closed(wire.link, now),
+                (Mood::Dead, _) => person.client.handle_closed(wire.link, Now::on_one_clock(now)),
                 (_, None) => {
                     wire.session =
                         Some(Session::new(self.stage.founding.clone(), &Limits::default()));
-                    person.client.handle_connected(wire.link, now);
+                    person.client.handle_connected(wire.link, Now::on_one_clock(now));
                 }
                 _ => {
                     for mut reply in self.serve(wire, mood, recent) {
                         if let (Mood::Liar(tell), Reply::Update(update)) = (mood, &mut reply) {
                             tell(update);
                         }
-                        person.client.handle_frame(wire.link, &encode(&reply), now);
+                        person.client.handle_frame(
+                            wire.link,
+                            &encode(&reply),
+                            Now::on_one_clock(now),
+                        );
                     }
                 }
             }
@@ -242,7 +247,7 @@ impl Person {
     }
 
     pub fn act(&mut self, verb: &Verb, now: Millis) -> Option<Action> {
-        let action = self.client.act(verb.encode().into(), now).ok()?;
+        let action = self.client.act(verb.encode().into(), Now::on_one_clock(now)).ok()?;
         self.sent_at.insert(action.id(), now);
         Some(action)
     }

@@ -3,7 +3,7 @@
 use std::{cell::LazyCell, collections::VecDeque};
 
 use bytes::Bytes;
-use hollowmere_client::{Client, Command, Event, Fate, Follow, Health, Seen, Trouble};
+use hollowmere_client::{Client, Command, Event, Fate, Follow, Health, Now, Seen, Trouble};
 use hollowmere_protocol::{Action, EntityId, WitnessId, keys::SecretKey};
 use hollowmere_rules::{
     Area, Outcome, PART_BODY, Record as Entity, Sight, Verb,
@@ -154,7 +154,7 @@ impl Bot {
 
     /// Through the client, which sees it through to its fate.
     pub fn act(&mut self, verb: &Verb, kind: Kind, due: Due, out: &mut Output) -> Option<Action> {
-        let action = self.client.act(verb.encode().into(), out.now_ms).ok()?;
+        let action = self.client.act(verb.encode().into(), Now::on_one_clock(out.now_ms)).ok()?;
         self.next_sequence = action.sequence + 1;
         self.waiting.push_back((action.sequence, due.at_ms));
         self.record_sent(&action, kind, due, self.witness, out);

@@ -4,7 +4,7 @@ use super::{
     Script,
     honest::{HONEST, TICKS},
 };
-use hollowmere_client::{CertificateCache, Client, Command, Config, Event, Seen};
+use hollowmere_client::{CertificateCache, Client, Command, Config, Event, Now, Seen};
 use hollowmere_gateway::{Door, Limits, Next, Session};
 use hollowmere_protocol::{
     Action, ActionBody, Area, Certificate, EntityProof, Fate, FateProof, PageProof, Scene,
@@ -81,19 +81,19 @@ pub fn client(mut script: Script) {
     let mut config = Config::new(follow, Some(key(1)), vec![0, 1, 2]);
     config.certificates = Some(CERTIFICATES.clone());
     let mut now = founding.boundary_ms(1);
-    let mut client = Client::new(founding.clone(), config, now);
+    let mut client = Client::new(founding.clone(), config, Now::on_one_clock(now));
     let (mut sessions, mut shown) = (Vec::new(), Vec::new());
     for step in 0..4 * TICKS as usize {
         let recent = HONEST.recent(1 + step / 4);
         now += 150 + 20 * u64::from(script.byte().saturating_sub(128));
-        client.handle_timeout(now);
-        _ = client.act(vec![0].into(), now);
+        client.handle_timeout(Now::on_one_clock(now));
+        _ = client.act(vec![0].into(), Now::on_one_clock(now));
         let mut replies = Vec::new();
         while let Some(command) = client.poll_command() {
             match command {
                 Command::Connect { link, .. } => {
                     sessions.push((link, Session::new(founding.clone(), &Limits::default())));
-                    client.handle_connected(link, now);
+                    client.handle_connected(link, Now::on_one_clock(now));
                 }
                 Command::Send { link, frame } => {
                     let own = sessions.iter_mut().filter(|(id, _)| *id == link);
@@ -110,7 +110,7 @@ pub fn client(mut script: Script) {
             }
         }
         for (link, reply) in replies {
-            client.handle_frame(link, &script.spoil(&encode(&reply)), now);
+            client.handle_frame(link, &script.spoil(&encode(&reply)), Now::on_one_clock(now));
         }
         while let Some(event) = client.poll_event() {
             match event {

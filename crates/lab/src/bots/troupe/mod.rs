@@ -12,7 +12,7 @@ use std::{
     sync::Arc,
 };
 
-use hollowmere_client::{CertificateCache, Client, LinkId};
+use hollowmere_client::{CertificateCache, Client, LinkId, Now};
 use hollowmere_protocol::EntityId;
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus as Chance, seq::SliceRandom};
 
@@ -167,7 +167,7 @@ impl Troupe {
             return self.bots[number as usize].take().expect("it is there").log_off(&mut self.out);
         }
         // Nearly every frame puts the deadline off. A timer that fires early costs less than moving it.
-        let wake_ms = bot.client.poll_timeout().max(now_ms + 1);
+        let wake_ms = bot.client.poll_timeout().as_ms().max(now_ms + 1);
         if wake_ms < bot.wake_ms && !bot.is_stalled {
             bot.wake_ms = wake_ms;
             self.timers.push(Reverse((wake_ms, number)));
@@ -186,7 +186,7 @@ impl Troupe {
 impl Players for Troupe {
     fn handle_opened(&mut self, link: Link, now_ms: u64) {
         self.touch(link.owner, now_ms, |client| {
-            client.handle_connected(LinkId(link.number), now_ms)
+            client.handle_connected(LinkId(link.number), Now::on_one_clock(now_ms))
         });
         if link.owner == hostile::OWNER {
             self.attacker.handle_opened(link, &mut self.out);
@@ -195,7 +195,7 @@ impl Players for Troupe {
 
     fn handle_frame(&mut self, link: Link, frame: &[u8], clock: &dyn Fn() -> u64) {
         if let Some(bot) = self.bot(link.owner) {
-            bot.client.handle_frame(LinkId(link.number), frame, clock());
+            bot.client.handle_frame(LinkId(link.number), frame, Now::on_one_clock(clock()));
         }
         // The wait lasts until the checks are done.
         self.touch(link.owner, clock(), |_| ());
@@ -205,7 +205,9 @@ impl Players for Troupe {
     }
 
     fn handle_closed(&mut self, link: Link, now_ms: u64) {
-        self.touch(link.owner, now_ms, |client| client.handle_closed(LinkId(link.number), now_ms));
+        self.touch(link.owner, now_ms, |client| {
+            client.handle_closed(LinkId(link.number), Now::on_one_clock(now_ms))
+        });
         if link.owner == hostile::OWNER {
             self.attacker.handle_closed(link, &mut self.out);
         }
@@ -246,7 +248,9 @@ impl Players for Troupe {
             let Some(bot) = self.bot(number).filter(|bot| bot.wake_ms == at_ms) else { continue };
             bot.wake_ms = u64::MAX;
             if !bot.is_stalled {
-                self.touch(number, now_ms, |client| client.handle_timeout(now_ms));
+                self.touch(number, now_ms, |client| {
+                    client.handle_timeout(Now::on_one_clock(now_ms))
+                });
             }
         }
     }

@@ -1,6 +1,6 @@
 //! Who is online: logging on and off, and each seat's part in the phase.
 
-use hollowmere_client::{Client, Config, Follow};
+use hollowmere_client::{Client, Config, Follow, Now};
 use hollowmere_protocol::{EntityId, keys::SecretKey};
 
 use super::{Troupe, chance_for};
@@ -46,7 +46,7 @@ impl Troupe {
             certificates: shares_checks.then(|| self.certificates.clone()),
             ..Config::new(Follow::Citizen(citizen), Some(key.clone()), gateways)
         };
-        let client = Client::new(plan.founding.clone(), config, self.out.now_ms);
+        let client = Client::new(plan.founding.clone(), config, Now::on_one_clock(self.out.now_ms));
         let mut bot = Bot::new(number, citizen, key, client, plan.crowd_area());
         bot.join = join;
         self.bots.push(Some(Box::new(bot)));
