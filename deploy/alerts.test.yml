@@ -190,3 +190,14 @@ tests:
         exp_alerts:
           - exp_labels: { instance: a, job: hollowmere, severity: warn, reason: busy }
             exp_annotations: { summary: "Actions are refused as busy." }
+
+  - interval: 1m
+    input_series:
+      - { series: 'hollowmere_clock_ahead_seconds{instance="a",job="hollowmere"}', values: 0.1x5 -600x10 }
+    alert_rule_test:
+      - { alertname: HollowmereClockWrong, eval_time: 6m }
+      - alertname: HollowmereClockWrong
+        eval_time: 8m
+        exp_alerts:
+          - exp_labels: { instance: a, job: hollowmere, severity: page }
+            exp_annotations: { summary: "This machine's clock disagrees with the other witnesses'." }

@@ -66,6 +66,12 @@ groups:
         labels: { severity: warn }
         annotations: { summary: "Over 1% of ticks take more than 2 s." }
 
+      - alert: HollowmereClockWrong
+        expr: abs(hollowmere_clock_ahead_seconds) > 0.25
+        for: 1m
+        labels: { severity: page }
+        annotations: { summary: "This machine's clock disagrees with the other witnesses'." }
+
       - alert: HollowmereRulesVersionMissing
         expr: hollowmere_rules_version{which="adopted"} > ignoring (which) hollowmere_rules_version{which="built"}
         labels: { severity: page }

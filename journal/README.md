@@ -29,6 +29,7 @@ named beside it, and [bench/](../bench/README.md) has the present ones. Where a 
 | **Under strain** | |
 | [forgetting](forgetting.md) | When may a witness vote whose disk may be old? |
 | [links](links.md) | How does a witness that starts, or has moved, get all its links at once? |
+| [clocks](clocks.md) | What may a wrong clock cost, and who tells the operator? |
 | [catch-up](catch-up.md) | How does it get 20 GB from peers who may lie? |
 | [followers](followers.md) | How are more players served without more votes? |
 | [floods](floods.md) | What can 21 cheats make the rest do? |

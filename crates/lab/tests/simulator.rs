@@ -241,3 +241,23 @@ fn clocks_that_are_seconds_off_on_a_third_change_nothing() {
         assert!(report.phases[1].wait_ms.p99.is_some_and(|ms| ms < 2_000), "{report}");
     }
 }
+
+#[test]
+fn two_seconds_after_its_clock_is_set_right_a_witness_carries_the_quorum_on_time() {
+    const YEAR_MS: i64 = 365 * 86_400_000;
+    let restart = "{ at_s = 4, do = 'kill', who = { ids = [1] }, for_s = 1 },";
+    for (offset_ms, meanwhile) in
+        [(YEAR_MS, ""), (-YEAR_MS, ""), (YEAR_MS, restart), (-YEAR_MS, restart)]
+    {
+        let (_, Judged { report, .. }) = story(
+            4,
+            &format!(
+                "network = {{ round_trip_ms = 200 }}
+                phase = [{{ for_s = 14, online = 8, actions_per_s = 8 }}, {{ for_s = 12 }}]
+                fault = [{{ at_s = 2, do = 'clock_skew', who = {{ ids = [1] }}, offset_ms = {offset_ms}, for_s = 10 }},
+                    {meanwhile} {{ at_s = 14, do = 'kill', who = {{ ids = [0] }} }}]"
+            ),
+        );
+        assert!(report.phases[1].tick_ms.max.is_some_and(|ms| ms < 2_000), "{report}");
+    }
+}

@@ -3,6 +3,9 @@
 use hollowmere_protocol::{Tick, WitnessId};
 use serde::{Deserialize, Serialize};
 
+/// Timely ticks need clocks that agree about this well. `deploy/alerts.yml` has the same figure.
+const CLOCK_ERROR_MS_MAX: u64 = 250;
+
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Status {
     /// `None` for a follower.
@@ -29,6 +32,21 @@ pub struct Status {
     /// Witnesses that it caught signing two hashes for one tick.
     pub conflicts: u32,
     pub download: Option<hollowmere_state::catch_up::Progress>,
+    /// How far its wall clock is at least ahead of most peers', or behind if negative. `None` for a
+    /// follower, and while too few peers answer.
+    pub clock_ahead_ms: Option<i64>,
+}
+
+impl Status {
+    /// A sentence for the operator, if the clock is too far off for this witness to lead and vote on time.
+    pub fn clock_error(&self) -> Option<String> {
+        let ahead_ms = self.clock_ahead_ms.filter(|ms| ms.unsigned_abs() > CLOCK_ERROR_MS_MAX)?;
+        let error_s = ahead_ms.unsigned_abs() as f64 / 1000.0;
+        let way = if ahead_ms > 0 { "ahead of" } else { "behind" };
+        Some(format!(
+            "this machine's clock is at least {error_s:.1} s {way} the other witnesses': set it right"
+        ))
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

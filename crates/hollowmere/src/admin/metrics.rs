@@ -153,6 +153,11 @@ impl Admin {
             status.conflicts.into(),
         );
 
+        if let Some(ahead_ms) = status.clock_ahead_ms {
+            let help = "How far the clock is at least ahead of most peers', or behind if negative";
+            scrape.add("clock_ahead_seconds", help, ConstGauge::new(ahead_ms as f64 / 1000.0));
+        }
+
         scrape.gauge("quorum", "How many witnesses a tick needs", report.quorum as u64);
         let connected = rows.iter().map(|row| (&*row.name, row.connected.into()));
         scrape.gauges("witness_connected", "Whether it is heard from", "witness", connected);

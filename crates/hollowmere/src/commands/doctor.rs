@@ -85,9 +85,9 @@ async fn clock_offset_ms(address: &Address, founding: &Founding) -> Option<i64> 
     let remote = Remotes::new([address.public_url.as_ref()?]).ok()?;
     let mut samples = Vec::new();
     for _ in 0..3 {
-        let sent = now_ms();
+        let (sent, started) = (now_ms(), Instant::now());
         let (_, body) = timeout(PATIENCE, remote.get(0, "/v1/status")).await.ok()?.ok()?;
-        let took = now_ms().saturating_sub(sent);
+        let took = started.elapsed().as_millis() as u64;
         let status: json::Status = serde_json::from_slice(&body).ok()?;
         // Before the world starts, an age of 0 is no reading of the clock.
         let age_ms = status.age_ms.filter(|&age| age > 0 && status.world == founding.id())?;

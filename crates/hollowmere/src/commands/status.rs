@@ -49,6 +49,9 @@ fn render(report: &Report) -> Result<String, std::fmt::Error> {
         "tick     {} saved, {} due; {} players here",
         status.saved, report.due, report.players
     )?;
+    if let Some(error) = status.clock_error() {
+        writeln!(out, "clock    {error}")?;
+    }
 
     let forgetful = witnesses.iter().filter(|row| row.lost_its_log);
     let forgetful: Vec<_> = forgetful.map(|row| row.name.escape_debug().to_string()).collect();

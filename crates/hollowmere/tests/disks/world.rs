@@ -43,7 +43,7 @@ pub struct Node {
     pub archive: String,
     links: SocketAddr,
     public: SocketAddr,
-    admin: SocketAddr,
+    pub admin: SocketAddr,
     _ports: [ReservedPort; 3],
     process: Option<Child>,
 }

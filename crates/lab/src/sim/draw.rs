@@ -2,7 +2,8 @@
 //!
 //! Crashes, pauses and splits hit anybody, in any number. What the promises bound stays within the
 //! bound: all who cheat, forget or never come back are among one set of *suspects*, 21 of 64 at most,
-//! and fewer than a quorum ever miscalculate. The last phase lasts until every allowance is over.
+//! and fewer than a quorum ever miscalculate or have clocks far ahead. The last phase lasts until every
+//! allowance is over.
 
 use std::fmt::Write;
 
@@ -15,6 +16,8 @@ use rand::{
 
 /// Every seed that this divides has the full committee.
 pub const FULL_COMMITTEE_EVERY: u64 = 50;
+const SMALL_STEP_MS_MAX: f64 = 8_000.0;
+const YEAR_MS: f64 = 365.0 * 86_400_000.0;
 const CHEATS: [&str; 8] = [
     "equivocate",
     "withhold",
@@ -178,6 +181,7 @@ impl Draw {
         let mut for_s = Some(self.seconds(most_s / 40.0, most_s));
         self.line(format!("\n[[fault]]\nat_s = {at_s}\ndo = \"{kind}\""));
         let suspects = self.faults_max();
+        let offset_ms = if kind == "clock_skew" { self.clock_step_ms() } else { 0.0 };
         let who = match kind {
             "partition" => None,
             "wipe" | "rollback" | "corrupt_disk" | "byzantine" => Some(self.ids(suspects)),
@@ -186,6 +190,8 @@ impl Draw {
                 (for_s, self.recovers_fully) = (None, false);
                 Some(self.ids(suspects))
             }
+            // A quorum that is far ahead would certify the future, and leave nothing to sign until then.
+            _ if offset_ms > SMALL_STEP_MS_MAX => Some(self.ids(self.witnesses - suspects - 1)),
             _ => Some(self.anybody()),
         };
         who.into_iter().for_each(|who| self.line(format!("who = {who}")));
@@ -194,12 +200,7 @@ impl Draw {
             "rollback" => format!("age_s = {}", self.seconds(0.1, 15.0)),
             "slow" => format!("delay_ms = {}", self.seconds(20.0, 3_000.0).round()),
             "slow_disk" => format!("delay_ms = {}", self.seconds(20.0, 3_000.0).round()),
-            "clock_skew" => {
-                format!(
-                    "offset_ms = {}",
-                    self.pick(&[-1.0, 1.0]) * self.seconds(50.0, 8_000.0).round()
-                )
-            }
+            "clock_skew" => format!("offset_ms = {offset_ms}"),
             "corrupt_disk" => format!("bytes = {}", self.pick(&[1, 2, 8, 64])),
             "byzantine" => format!("how = \"{}\"", self.pick(&CHEATS)),
             _ => String::new(),
@@ -214,6 +215,12 @@ impl Draw {
             _ => 10.0,
         };
         self.healthy_s = self.healthy_s.max(at_s + for_s.unwrap_or(0.0) + allowance_s);
+    }
+
+    /// Half of the steps are near the timeouts, and the rest of any size up to a year.
+    fn clock_step_ms(&mut self) -> f64 {
+        let (least, most) = self.pick(&[(50.0, SMALL_STEP_MS_MAX), (SMALL_STEP_MS_MAX, YEAR_MS)]);
+        self.pick(&[-1.0, 1.0]) * self.seconds(least, most).round()
     }
 
     /// One suspect downloads while the others serve false snapshots. Chance alone seldom lines that up.

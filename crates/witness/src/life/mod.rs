@@ -3,6 +3,7 @@
 //! It alternates between [`running`], which executes and certifies tick after tick, and a
 //! download, which is the way out whenever its state is missing, too old, damaged or wrong.
 
+mod clock_check;
 mod feeds;
 mod keeper;
 mod promises;
@@ -233,6 +234,7 @@ impl<E: Runtime> Life<E> {
             if let Some(seat) = &mut self.seat {
                 seat.voice.poll_send(&first, false, false, now.instant);
             }
+            self.publish_clock_error(now);
             let known = self.known();
             self.progress.send_modify(|progress| {
                 (progress.needed_after, progress.keep_after) = (known, known)
@@ -280,7 +282,7 @@ impl<E: Runtime> Life<E> {
         let known = self.known();
         let seat = self.seat.as_mut()?;
         let (from, message) = seat.inbox.try_recv(hollowmere_network::Channel::Attestations)?;
-        let mut news = seat.voice.handle_message(from, &message, now.instant);
+        let mut news = seat.voice.handle_message(from, &message, now);
         // One from the future, of a key that once cheated, would keep every later life from serving.
         let due = known.max(self.founding.tick_at_ms(now.wall.0));
         news.recalled.retain(|attestation| attestation.tick <= due);
@@ -308,6 +310,21 @@ impl<E: Runtime> Life<E> {
         let certified = checked.and_then(Result::ok);
         self.learn(certified.as_ref().map_or(0, |certified| certified.tick()));
         Some(certified)
+    }
+
+    fn publish_clock_error(&self, now: Now) {
+        let Some(seat) = &self.seat else { return };
+        let ahead_ms = seat.voice.clock_check.ahead_ms(self.founding.faults_max(), now);
+        self.outlets.status.send_modify(|status| {
+            let before = status.clock_error();
+            status.clock_ahead_ms = ahead_ms;
+            // Only when it is news, since the estimate jitters with the links.
+            match (before, status.clock_error()) {
+                (None, Some(error)) => tracing::warn!("{error}"),
+                (Some(_), None) if ahead_ms.is_some() => tracing::info!("the clock is right again"),
+                _ => {}
+            }
+        });
     }
 
     fn known(&self) -> Tick {

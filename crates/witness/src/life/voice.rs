@@ -1,11 +1,15 @@
 //! A witness's talk with its peers about results: previews, attestations, and how far each has come.
 
+use super::clock_check::ClockCheck;
 use crate::{
     PeerStatus,
     attester::{Attester, WINDOW_TICKS},
     message::{Message, Preview},
 };
-use hollowmere_network::{Channel, Outbox, To, time::Instant};
+use hollowmere_network::{
+    Channel, Outbox, To,
+    time::{Instant, Now},
+};
 use hollowmere_protocol::{
     Attestation, Certificate, Conflict, Founding, Header, Tick, WitnessId, decode, encode,
 };
@@ -53,6 +57,7 @@ pub struct Informed {
 
 pub struct Voice {
     pub attester: Attester,
+    pub clock_check: ClockCheck,
     founding: Arc<Founding>,
     outbox: Arc<dyn Outbox>,
     start: u64,
@@ -79,6 +84,7 @@ impl Voice {
             Default::default();
         Self {
             attester,
+            clock_check: ClockCheck::default(),
             founding,
             outbox,
             start,
@@ -93,14 +99,14 @@ impl Voice {
         }
     }
 
-    pub fn handle_message(&mut self, from: WitnessId, bytes: &[u8], now: Instant) -> News {
+    pub fn handle_message(&mut self, from: WitnessId, bytes: &[u8], now: Now) -> News {
         let mut news = News::default();
         let peer = &mut self.peers[usize::from(from)];
         match decode(bytes) {
             Ok(Message::Report { saved, whole, previews, attestations }) => {
                 peer.whole = whole;
-                (peer.heard_at, peer.saved) = (Some(now), saved.header.tick);
-                let is_muted = now < peer.muted_until;
+                (peer.heard_at, peer.saved) = (Some(now.instant), saved.header.tick);
+                let is_muted = now.instant < peer.muted_until;
                 news.certificate = (!is_muted).then_some(*saved);
                 for preview in previews.into_iter().take(WINDOW_TICKS as usize) {
                     peer.status.previewed = preview.tick;
@@ -123,6 +129,12 @@ impl Voice {
             {
                 peer.recalled = true;
                 news.recalled = self.attester.handle_recalled(&attestations);
+            }
+            Ok(Message::AskTime { at }) => {
+                self.send(To::One(from), &Message::Time { asked_at: at, wall: now.wall });
+            }
+            Ok(Message::Time { asked_at, wall }) => {
+                self.clock_check.handle_answer(from, asked_at, wall, now.instant);
             }
             Ok(Message::Recalled { .. }) | Err(_) => {}
         }
@@ -217,6 +229,9 @@ impl Voice {
         if !self.has_recalled() && now - self.recalled_at >= ROUND / 2 {
             self.recalled_at = now;
             self.send(To::All, &Message::Recall { start: self.start });
+        }
+        if self.clock_check.poll_ask(now) {
+            self.send(To::All, &Message::AskTime { at: now });
         }
     }
 

@@ -86,6 +86,7 @@ impl<E: Runtime> Running<'_, E> {
 
     pub(super) fn publish_status(&mut self, now: Now) {
         self.life.promises.forget_through(*self.kept.borrow());
+        self.life.publish_clock_error(now);
         let next = self.pipeline.base_tick() + 1;
         let halted = self.is_overdue(HALT, now);
         let ordering = self.life.seat.as_ref().map(|seat| seat.status.borrow().clone());
