@@ -18,7 +18,8 @@ use rand::{
 pub const FULL_COMMITTEE_EVERY: u64 = 50;
 const SMALL_STEP_MS_MAX: f64 = 8_000.0;
 const YEAR_MS: f64 = 365.0 * 86_400_000.0;
-const CHEATS: [&str; 8] = [
+/// `mutate` stands for all cheats that nobody has thought of, so it is drawn most often.
+const CHEATS: [&str; 19] = [
     "equivocate",
     "withhold",
     "censor",
@@ -27,7 +28,24 @@ const CHEATS: [&str; 8] = [
     "lie_to_clients",
     "bad_snapshot",
     "flood",
+    "frame",
+    "frame_fork",
+    "dawdle",
+    "hoard",
+    "stuff",
+    "spoil",
+    "usurp",
+    "mutate",
+    "mutate",
+    "mutate",
+    "mutate",
 ];
+/// These fill their lanes.
+const HEAVY_CHEATS: [&str; 3] = ["flood", "hoard", "stuff"];
+/// That of 64 witnesses with the default million slots.
+const FULL_LANE_QUOTA: u32 = 15_625;
+/// With the most jitter, 300 ms.
+const QUICK_ROUND_TRIP_MAX_MS: u32 = 290;
 /// The kinds of fault, and how often each is drawn.
 const FAULTS: [(&str, u32); 13] = [
     ("kill", 5),
@@ -50,6 +68,8 @@ struct Draw {
     witnesses: usize,
     /// The suspects come first.
     ranked: Vec<usize>,
+    /// The ways in which its suspects may cheat for any length of time.
+    cheats: Vec<&'static str>,
     text: String,
     /// When the last allowance is over, in seconds.
     healthy_s: f64,
@@ -73,8 +93,15 @@ pub fn draw(seed: u64) -> String {
         FoundingRecord::leaders(seed, witnesses).into_iter().map(usize::from).collect();
     let in_line = rng.random_range(0..=3);
     ranked[in_line..].shuffle(&mut rng);
-    let mut draw =
-        Draw { rng, witnesses, ranked, text: String::new(), healthy_s: 0.0, recovers_fully: true };
+    let mut draw = Draw {
+        rng,
+        witnesses,
+        ranked,
+        cheats: CHEATS.to_vec(),
+        text: String::new(),
+        healthy_s: 0.0,
+        recovers_fully: true,
+    };
 
     let (entities, state_mb) = (draw.pick(&[120, 400, 1_700]), draw.pick(&[0, 0, 1]));
     // Each peer is asked for one block at first, so only with many is a cheat sure of its turn.
@@ -82,6 +109,12 @@ pub fn draw(seed: u64) -> String {
     let entities = if is_wide_ambush { 1_024 * witnesses } else { entities };
     draw.line(format!("name = \"seed-{seed}\"\nseed = {seed}\n\n[world]\nwitnesses = {witnesses}"));
     draw.line(format!("citizens = 60\nentities = {entities}\nstate_mb = {state_mb}"));
+    // Each full lane costs every witness a quota of signatures and 6 MB in each tick.
+    let has_full_lanes = seed % 20 == 7 && witnesses <= 7;
+    if has_full_lanes {
+        draw.line(format!("lane_quota = {FULL_LANE_QUOTA}"));
+        draw.cheats.retain(|how| !HEAVY_CHEATS.contains(how));
+    }
     draw.network();
     let stormy_s = draw.rng.random_range(4..=18);
     if seed % 3 == 2 && witnesses < 17 {
@@ -99,6 +132,12 @@ pub fn draw(seed: u64) -> String {
     }
     if is_wide_ambush || seed % 16 == 5 && draw.faults_max() > 1 {
         draw.ambush();
+    }
+    if has_full_lanes {
+        draw.heavy_cheat(stormy_s.into());
+    }
+    if seed % 7 == 4 {
+        draw.lasting_cheat();
     }
     if seed % 4 >= 2 && draw.recovers_fully {
         draw.aftershock(seed);
@@ -133,10 +172,10 @@ impl Draw {
     fn network(&mut self) {
         let round_trip_ms = match self.rng.random_range(0..100) {
             0..55 => 200,
-            55..96 => self.rng.random_range(1..=240),
-            _ => self.rng.random_range(260..=1_000),
+            55..96 => self.rng.random_range(1..=QUICK_ROUND_TRIP_MAX_MS),
+            _ => self.rng.random_range(301..=1_000),
         };
-        self.recovers_fully = round_trip_ms <= 240;
+        self.recovers_fully = round_trip_ms <= QUICK_ROUND_TRIP_MAX_MS;
         let jitter_ms = self.pick(&[0, 10, 10]);
         self.line(format!("\n[network]\nround_trip_ms = {round_trip_ms}\njitter_ms = {jitter_ms}"));
         if self.percent(10) {
@@ -202,7 +241,12 @@ impl Draw {
             "slow_disk" => format!("delay_ms = {}", self.seconds(20.0, 3_000.0).round()),
             "clock_skew" => format!("offset_ms = {offset_ms}"),
             "corrupt_disk" => format!("bytes = {}", self.pick(&[1, 2, 8, 64])),
-            "byzantine" => format!("how = \"{}\"", self.pick(&CHEATS)),
+            "byzantine" => {
+                let how = self.pick(&self.cheats.clone());
+                // These take 4 s to get ready.
+                for_s = for_s.map(|for_s| for_s + if how.starts_with("frame") { 4.0 } else { 0.0 });
+                format!("how = \"{how}\"")
+            }
             _ => String::new(),
         };
         if kind == "corrupt_disk" || (kind == "diverge" && self.percent(50)) {
@@ -232,6 +276,27 @@ impl Draw {
         self.line("[[fault]]\nat_s = 1\ndo = \"byzantine\"\nhow = \"bad_snapshot\"\nfor_s = 11");
         self.line(format!("who = {{ ids = {cheats:?} }}\n"));
         self.healthy_s = self.healthy_s.max(22.0);
+    }
+
+    fn cheat(&mut self, how: &str, at_s: f64, for_s: f64) {
+        let who = self.ids(self.faults_max());
+        self.line(format!("[[fault]]\nat_s = {at_s}\ndo = \"byzantine\"\nhow = \"{how}\""));
+        self.line(format!("for_s = {for_s}\nwho = {who}\n"));
+        // A wiped witness's allowance may have waited for this fault's end.
+        self.healthy_s = self.healthy_s.max(at_s + for_s + 20.0);
+    }
+
+    fn heavy_cheat(&mut self, stormy_s: f64) {
+        let (how, at_s) = (self.pick(&HEAVY_CHEATS), self.seconds(0.1, stormy_s));
+        let for_s = self.seconds(2.0, 6.0);
+        self.cheat(how, at_s, for_s);
+    }
+
+    /// From the start until all other faults and their allowances are over, so that every recovery
+    /// happens beside it. Only its own allowance follows.
+    fn lasting_cheat(&mut self) {
+        let how = self.pick(&self.cheats.clone());
+        self.cheat(how, 0.0, self.healthy_s.ceil().max(30.0));
     }
 
     /// As soon as all count as healthy, the leader and as many others as may fail do. Whoever only

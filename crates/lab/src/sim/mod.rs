@@ -11,6 +11,7 @@ mod play;
 mod process;
 mod script;
 mod seeds;
+mod spoiled;
 mod stage;
 mod switch;
 

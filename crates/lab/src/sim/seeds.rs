@@ -6,18 +6,17 @@ use anyhow::Result;
 use parking_lot::Mutex;
 use serde::Serialize;
 
-use super::{Args, Played, draw, facts, keep, play};
+use super::{Args, Played, draw, facts, keep, play, spoiled::SpoiledTerms};
 use crate::{
     bots::record::Record,
-    check::{self, Audit, Evidence, Promise, RecoveryReport, Report, TickPoint},
+    check::{self, Audit, Evidence, Excuse, Excuses, Promise, RecoveryReport, Report, TickPoint},
     run,
     schedule::Health,
     workload::Workload,
 };
 
-/// The two known misses: beyond either, ticks may be late.
-const ROUND_TRIP_MAX_MS: f64 = 250.0;
-const FAULTY_LEADERS_MAX: usize = 3;
+/// A known miss: on slower links, ticks may be late. The other is in [`super::spoiled`].
+const ROUND_TRIP_MAX_MS: f64 = 300.0;
 /// A seed that passes with less than this to spare shows what will fail among ten times as many.
 const CLOSE_TICK_MS: u64 = 300;
 const CLOSE_RECOVERY_S: f64 = 3.0;
@@ -26,8 +25,6 @@ pub struct Judged {
     pub report: Report,
     /// Why the seed fails. Empty if it passes.
     pub failures: Vec<String>,
-    pub late_for_slow_links: u64,
-    pub late_for_faulty_leaders: u64,
     pub close_calls: Vec<String>,
 }
 
@@ -43,7 +40,7 @@ pub fn judge(played: &Played) -> Result<Judged> {
     let mut verdict = check::hear(plan, audits, history.iter().cloned().map(Ok));
     check::replay_in_memory(&plan.founding, history, &mut verdict);
     let run = &facts(played);
-    let report = check::judge(Evidence {
+    let mut report = check::judge(Evidence {
         plan,
         run,
         faults,
@@ -55,13 +52,13 @@ pub fn judge(played: &Played) -> Result<Judged> {
     })?;
 
     let has_slow_links = plan.workload.network.round_trip_ms > ROUND_TRIP_MAX_MS;
-    let health = Health::new(&plan.workload, faults);
-    let (mut late_for_slow_links, mut late_for_faulty_leaders, mut failures) = (0, 0, Vec::new());
+    let spoiled = SpoiledTerms::new(&played.leaders, signed, faults, plan.founding.quorum());
+    let mut failures = Vec::new();
     for point in report.series.ticks.iter().filter(|point| point.late) {
         if has_slow_links {
-            late_for_slow_links += 1;
-        } else if met_faulty_leaders(played, &health, point) {
-            late_for_faulty_leaders += 1;
+            report.excuses.grant(Excuse::LateOnSlowLinks);
+        } else if spare_ms(played, &spoiled, point).is_some() {
+            report.excuses.grant(Excuse::LateForSpoiledTerms);
         } else if failures.is_empty() {
             let TickPoint { tick, at_s, tick_ms, .. } = point;
             failures.push(format!("TwoSeconds: tick {tick}, at {at_s} s, took {tick_ms:?} ms"));
@@ -82,19 +79,25 @@ pub fn judge(played: &Played) -> Result<Judged> {
     failures.extend(
         report.stalled_after_blackout.then(|| "Stalled: after the last blackout".to_owned()),
     );
-    let close_calls = close_calls(played, &health, &report);
-    Ok(Judged { report, failures, late_for_slow_links, late_for_faulty_leaders, close_calls })
+    let close_calls = close_calls(played, &spoiled, &report);
+    Ok(Judged { report, failures, close_calls })
+}
+
+/// What this tick left of its 2 s, and of what spoiled terms add to them. `None` if it took longer.
+fn spare_ms(played: &Played, spoiled: &SpoiledTerms, point: &TickPoint) -> Option<u64> {
+    let (from_ms, tick_ms) = (played.plan.founding.boundary_ms(point.tick), point.tick_ms?);
+    (2_000 + spoiled.excused_ms(from_ms..from_ms + tick_ms)).checked_sub(tick_ms)
 }
 
 /// The slowest tick and the slowest recovery, if they nearly failed the seed.
-fn close_calls(played: &Played, health: &Health, report: &Report) -> Vec<String> {
+fn close_calls(played: &Played, spoiled: &SpoiledTerms, report: &Report) -> Vec<String> {
+    let health = Health::new(&played.plan.workload, &played.faults);
     let round_trip_ms = played.plan.workload.network.round_trip_ms;
     let ticks = report.series.ticks.iter().filter(|point| {
         let from_ms = played.plan.founding.boundary_ms(point.tick);
         round_trip_ms <= ROUND_TRIP_MAX_MS
-            && point.tick_ms.is_some_and(|ms| (2_000 - CLOSE_TICK_MS..=2_000).contains(&ms))
+            && spare_ms(played, spoiled, point).is_some_and(|ms| ms <= CLOSE_TICK_MS)
             && health.quorum_connected(from_ms, from_ms + 2_000)
-            && !met_faulty_leaders(played, health, point)
     });
     let tick = ticks.filter_map(|point| Some((point.tick_ms?, point.at_s))).max_by_key(|it| it.0);
     let rows = report.recoveries.iter().filter(|row| !row.overdue);
@@ -108,24 +111,6 @@ fn close_calls(played: &Played, health: &Health, report: &Report) -> Vec<String>
     });
     let said = tick.into_iter().chain(recovery);
     said.map(|call| format!("{call}, on links of {round_trip_ms} ms")).collect()
-}
-
-/// Whether the lead passed through four or more faulty witnesses in a row while this tick waited.
-fn met_faulty_leaders(played: &Played, health: &Health, point: &TickPoint) -> bool {
-    let founding = &played.plan.founding;
-    let Some(tick_ms) = point.tick_ms else { return false };
-    let from_ms = founding.boundary_ms(point.tick);
-    let healthy = health.connected(from_ms, from_ms + 2_000);
-    let first = played.leaders.partition_point(|&(at_ms, _)| at_ms + 1_200 <= from_ms);
-    let changes = played.leaders[first.saturating_sub(1)..].windows(2);
-    let changes = changes.take_while(|change| change[1].0 <= from_ms + tick_ms);
-    // The lead is only looked at now and then, and may have passed several in between.
-    let passed = changes.flat_map(|change| {
-        let line = founding.leaders.iter().cycle().skip_while(|&&id| id != change[0].1);
-        line.take_while(|&&id| id != change[1].1)
-    });
-    let is_faulty: Vec<_> = passed.map(|&id| !healthy.contains(&id.into())).collect();
-    is_faulty.windows(FAULTY_LEADERS_MAX + 1).any(|run| !run.contains(&false))
 }
 
 pub fn run_seed(seed: u64) -> Result<(Played, Judged)> {
@@ -144,7 +129,9 @@ struct Summary {
     failed: BTreeMap<u64, String>,
     /// The known misses: seeds that had late ticks for these reasons, and how many each.
     late_for_slow_links: BTreeMap<u64, u64>,
-    late_for_faulty_leaders: BTreeMap<u64, u64>,
+    late_for_spoiled_terms: BTreeMap<u64, u64>,
+    /// Of all seeds together.
+    excuses: Excuses,
     /// Seeds in which a witness that lost its disk voted twice, as the threat model allows.
     forgot_unnoticed: Vec<u64>,
     /// Seeds in which operators consented to votes without a log, and how often.
@@ -172,14 +159,12 @@ impl Summary {
         self.passed += passed;
         self.passed_with_64_witnesses +=
             passed * u64::from(played.plan.workload.world.witnesses == 64);
-        for (seeds, count, why) in [
-            (&mut self.late_for_slow_links, judged.late_for_slow_links, "slow links"),
-            (
-                &mut self.late_for_faulty_leaders,
-                judged.late_for_faulty_leaders,
-                "faulty leaders in a row",
-            ),
+        self.excuses.merge(&judged.report.excuses);
+        for (seeds, excuse, why) in [
+            (&mut self.late_for_slow_links, Excuse::LateOnSlowLinks, "slow links"),
+            (&mut self.late_for_spoiled_terms, Excuse::LateForSpoiledTerms, "spoiled terms"),
         ] {
+            let count = judged.report.excuses.count(excuse);
             if count > 0 {
                 println!("seed {seed}: {count} late ticks, a known miss: {why}");
                 seeds.insert(seed, count);
@@ -240,9 +225,9 @@ pub fn run(seeds: Range<u64>, args: &Args) -> Result<bool> {
     let Summary { passed, passed_with_64_witnesses, simulated_hours, core_hours, .. } = summary;
     println!(
         "{passed_with_64_witnesses} passed with 64 witnesses; {simulated_hours:.2} hours simulated in \
-         {core_hours:.2} core hours. Known misses: slow links in {} seeds, faulty leaders in {}.",
+         {core_hours:.2} core hours. Known misses: slow links in {} seeds, spoiled terms in {}.",
         summary.late_for_slow_links.len(),
-        summary.late_for_faulty_leaders.len(),
+        summary.late_for_spoiled_terms.len(),
     );
     if let Some(seed) = summary.failed.keys().next() {
         println!("To repeat the first failure: hollowmere-lab sim --seeds {seed} --out DIR");
