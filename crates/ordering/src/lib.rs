@@ -12,11 +12,14 @@ pub mod lanes;
 pub mod log;
 pub mod message;
 mod orderer;
+mod pace;
+pub mod pacemaker;
 mod serving;
 mod stand_by;
 #[cfg(test)]
 mod testing;
 mod wants;
+mod witness_set;
 
 pub use actor::{Config, Ordering, Progress, Status, found_log, start};
 pub use admission::Standing;

@@ -1,43 +1,38 @@
 //! How much a witness sends on request. A request is a few bytes, and its answer may be a megabyte.
 //!
-//! An honest peer asks for little, or for much but seldom. So whoever has asked for little lately is
-//! always served, and those who have asked for much share one budget.
+//! Each peer has an equal share, so those who ask for everything keep nobody else waiting.
 
 use hollowmere_protocol::WitnessId;
 
-const LITTLE_BYTES: usize = 100_000;
-/// For each round.
-const SHARED_BYTES: usize = 2_000_000;
-const PEER_BYTES_MAX: usize = 1_500_000;
+/// For all peers together: a sixth of a link of 1 Gbit/s.
+const ROUND_BYTES: isize = 12_500_000;
 
 pub struct Serving {
-    /// For each peer: in this round, and with earlier rounds fading.
-    bytes: Vec<(usize, usize)>,
-    round_bytes: usize,
+    share: isize,
+    /// By peer. The answer that overdraws a credit is paid for in later rounds.
+    credits: Vec<isize>,
 }
 
 impl Serving {
     pub fn new(witness_count: usize) -> Self {
-        Self { bytes: vec![(0, 0); witness_count], round_bytes: 0 }
+        let share = ROUND_BYTES / (witness_count as isize - 1);
+        Self { share, credits: vec![share; witness_count] }
     }
 
-    /// `for_vote` is for what a leader's proposal names, which all voters may need at once.
-    pub fn allows(&self, peer: WitnessId, for_vote: bool) -> bool {
-        let (in_round, lately) = self.bytes[usize::from(peer)];
-        in_round <= PEER_BYTES_MAX
-            && (for_vote || lately < LITTLE_BYTES || self.round_bytes < SHARED_BYTES)
-    }
-
-    pub fn count(&mut self, peer: WitnessId, byte_count: usize) {
-        let (in_round, lately) = &mut self.bytes[usize::from(peer)];
-        for count in [in_round, lately, &mut self.round_bytes] {
-            *count += byte_count;
+    /// Whether the peer may have so many bytes, which are then charged to it.
+    pub fn spend(&mut self, peer: WitnessId, byte_count: usize) -> bool {
+        let credit = &mut self.credits[usize::from(peer)];
+        let is_allowed = *credit > 0;
+        if is_allowed {
+            *credit -= byte_count as isize;
         }
+        is_allowed
     }
 
     pub fn next_round(&mut self) {
-        self.bytes.iter_mut().for_each(|bytes| *bytes = (0, bytes.1 / 2));
-        self.round_bytes = 0;
+        for credit in &mut self.credits {
+            *credit = (*credit + self.share).min(self.share);
+        }
     }
 }
 
@@ -47,17 +42,16 @@ mod tests {
 
     #[test]
     fn twenty_one_who_ask_for_everything_get_little_and_keep_nobody_else_waiting() {
-        let mut serving = Serving::new(64);
-        for _ in 0..10 {
+        let (mut serving, mut sent) = (Serving::new(64), 0);
+        for _ in 0..100 {
             for cheat in 0..21 {
-                while serving.allows(cheat, false) {
-                    serving.count(cheat, 10_000);
+                while serving.spend(cheat, 10_000) {
+                    sent += 10_000;
                 }
             }
-            assert!(serving.round_bytes < 4_200_000, "{} bytes", serving.round_bytes);
-            assert!(serving.allows(40, false));
-            serving.count(40, 30_000);
+            assert!(serving.spend(40, 30_000));
             serving.next_round();
         }
+        assert!(sent < 100 * 4_200_000, "{sent} bytes");
     }
 }

@@ -18,9 +18,12 @@ pub struct Scene {
 
 impl Scene {
     pub fn new() -> Self {
-        let Committee { founding, keys } = Committee::of(4);
-        let lanes =
-            founding.witness_ids().map(|_| Lane::new(founding.lane_quota as usize)).collect();
+        Self::of(4)
+    }
+
+    pub fn of(witness_count: usize) -> Self {
+        let Committee { founding, keys } = Committee::of(witness_count);
+        let lanes = founding.witness_ids().map(|_| Lane::new(&founding)).collect();
         Self { founding, keys, lanes, sequence: Cell::new(0) }
     }
 

@@ -5,11 +5,14 @@
 use crate::{lanes::Head, message::Wanted};
 use hollowmere_network::time::Instant;
 use hollowmere_protocol::{Hash, WitnessId};
-use std::{collections::BTreeMap, time::Duration};
+use rand::Rng;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 /// A missing batch is often just behind the message that names it.
 const GRACE: Duration = Duration::from_millis(15);
-const RETRY: Duration = Duration::from_millis(280);
 const LAPSE: Duration = Duration::from_millis(1_500);
 
 pub struct Want {
@@ -20,7 +23,9 @@ pub struct Want {
     pub holder: Option<WitnessId>,
     ask_at: Instant,
     lapse_at: Instant,
-    tries: usize,
+    tries: u32,
+    /// Where the next try goes on in the list of those who may have it.
+    turn: Option<usize>,
 }
 
 #[derive(Default)]
@@ -40,7 +45,8 @@ impl Wants {
             Wanted::Cut(digest) => Name::Cut(digest),
             Wanted::Batches { lane, head, .. } => Name::Batch(lane, head),
         };
-        let new = Want { wanted, needed, holder, ask_at: now + GRACE, lapse_at: now, tries: 0 };
+        let ask_at = now + GRACE;
+        let new = Want { wanted, needed, holder, ask_at, lapse_at: now, tries: 0, turn: None };
         let want = self.0.entry(name).or_insert(new);
         if needed {
             // Whoever was asked may withhold it or send too little, and a vote cannot wait for the retry.
@@ -64,27 +70,30 @@ impl Wants {
         self.0.values().map(|want| want.ask_at).min()
     }
 
-    /// Asks the holder first. If that fails it asks others too, as the holder may be dead or cheating.
+    /// Asks one peer, then five others, then twenty-five. Three tries thus reach an honest holder past
+    /// 21 cheats, and the usual single try brings no copies.
     pub fn poll(
         &mut self,
         now: Instant,
-        mut other: impl FnMut(&Wanted) -> Option<WitnessId>,
+        retry: Duration,
+        rng: &mut impl Rng,
+        likely_holders: impl Fn(&Wanted) -> Vec<WitnessId>,
     ) -> BTreeMap<WitnessId, Vec<Wanted>> {
         self.0.retain(|_, want| now < want.lapse_at);
         let mut asks = BTreeMap::<_, Vec<_>>::new();
         for want in self.0.values_mut().filter(|want| want.ask_at <= now) {
-            let others = if want.needed {
-                (want.tries + usize::from(want.holder.is_none())).min(3)
-            } else {
-                0
-            };
-            let mut peers: Vec<_> =
-                (0..others).filter_map(|_| other(&want.wanted)).chain(want.holder).collect();
-            peers.sort_unstable();
-            peers.dedup();
-            peers.into_iter().for_each(|peer| asks.entry(peer).or_default().push(want.wanted));
+            let mut peers = BTreeSet::from_iter(want.holder);
+            if want.needed && (want.tries > 0 || want.holder.is_none()) {
+                let (likely, count) = (likely_holders(&want.wanted), 5usize.pow(want.tries % 3));
+                let turn = want.turn.get_or_insert_with(|| rng.next_u32() as usize);
+                peers.extend(likely.iter().cycle().skip(*turn % likely.len().max(1)).take(count));
+                *turn += count;
+            }
+            for peer in peers {
+                asks.entry(peer).or_default().push(want.wanted);
+            }
             want.tries += 1;
-            want.ask_at = now + RETRY;
+            want.ask_at = now + retry;
         }
         asks
     }
@@ -93,6 +102,21 @@ impl Wants {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use rand::{SeedableRng, rngs::StdRng};
+
+    const RETRY: Duration = Duration::from_millis(280);
+
+    #[test]
+    fn three_tries_reach_more_holders_than_may_cheat() {
+        let (mut wants, rng) = (Wants::default(), &mut StdRng::seed_from_u64(1));
+        wants.want(Wanted::Cut(Hash::EMPTY), true, None, Instant::default());
+        let tries = [0, 1, 2].map(|count| {
+            let now = Instant::default() + GRACE + RETRY * count;
+            Vec::from_iter(wants.poll(now, RETRY, rng, |_| (0..43).collect()).into_keys())
+        });
+        assert_eq!(tries.each_ref().map(Vec::len), [1, 5, 25]);
+        assert_eq!(BTreeSet::from_iter(tries.concat()).len(), 31);
+    }
 
     #[test]
     fn a_wanted_digest_lets_in_no_batch_of_another_lane_or_height() {
@@ -106,10 +130,11 @@ mod tests {
     #[test]
     fn a_leader_that_names_a_batch_is_asked_at_once_though_another_just_was() {
         let (mut wants, head) = (Wants::default(), Head { height: 5, digest: Hash([7; 32]) });
+        let rng = &mut StdRng::seed_from_u64(1);
         let mut asked = |holder, ms| {
             let now = Instant::from_ms(ms);
             wants.want(Wanted::Batches { lane: 1, head, above: 4 }, true, Some(holder), now);
-            Vec::from_iter(wants.poll(now + GRACE, |_| None).into_keys())
+            Vec::from_iter(wants.poll(now + GRACE, RETRY, rng, |_| Vec::new()).into_keys())
         };
         assert_eq!([asked(2, 0), asked(2, 50), asked(3, 100)], [vec![2], vec![], vec![3]]);
     }

@@ -42,12 +42,10 @@ pub const BUGS: &[Bug] = &[
         ("ordering/src/admission.rs", "if self.voting {\n            return", "self.voting |= BUG; OLD"),
     ] },
     Bug { name: "votes-before-the-boundary", edits: &[
-        (VOTE, "founding.boundary_ms(cut.closed) > now.wall.0 + 1_000", "OLD && !BUG"),
         (VOTE, "cut.closed > founding.tick_at_ms(now.wall.0).min(saved + TICKS_AHEAD_MAX)", "OLD && !BUG"),
     ] },
     Bug { name: "timeouts-never-grow", edits: &[
-        ("ordering/src/engine/patience.rs", "let quarters = QUARTERS[self.level.max(self.far)];",
-            "OLD let quarters = if BUG { QUARTERS[0] } else { quarters };"),
+        ("ordering/src/pacemaker/mod.rs", "measured.after(self.ledger.failed_terms(self.view))", "if BUG { Pace::default() } else { OLD }"),
     ] },
     Bug { name: "batches-are-not-checked", edits: &[
         ("ordering/src/lanes/checker.rs", "keys::verify_all(", "BUG || OLD"),

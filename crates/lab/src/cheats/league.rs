@@ -6,7 +6,7 @@ use commonware_runtime::Clock;
 use hollowmere_network::{Channel, To, time::UnixMs};
 use hollowmere_ordering::{
     lanes::{Batch, BatchBody, Head},
-    message::Message,
+    message::{Claim, Message},
 };
 use hollowmere_protocol::{Action, WitnessId, decode, encode};
 
@@ -78,9 +78,11 @@ impl Cheater {
     /// Tells one peer what its honest self holds, but with these tips for these lanes.
     pub(super) fn claim(&self, to: WitnessId, tips: impl IntoIterator<Item = (WitnessId, Head)>) {
         let Some(mut heads) = self.memory.lock().holds.clone() else { return };
-        for (lane, tip) in tips {
-            heads[usize::from(lane)] = tip;
-        }
+        heads.extend(tips.into_iter().map(|(lane, head)| Claim {
+            lane,
+            head,
+            is_first_hand: true,
+        }));
         self.outbox.send(To::One(to), Channel::Cuts, encode(&Message::Holds(heads)).into());
     }
 }

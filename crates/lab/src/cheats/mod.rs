@@ -160,7 +160,7 @@ impl Cheater {
         let conditions = self.faults.conditions();
         match channel {
             Channel::Cuts => match decode(message) {
-                Ok(Message::Proposal { cut, .. }) => self.memory.lock().note(cut),
+                Ok(Message::Proposal(proposal)) => self.memory.lock().note(proposal.cut),
                 Ok(Message::Want(_)) if self.does(Cheat::Withhold) => {
                     self.did("ignored a fetch");
                     return false;

@@ -53,8 +53,20 @@ pub struct Batch {
 }
 
 impl Batch {
-    /// So that the largest batch fits in one message.
-    pub const ACTIONS_MAX: usize = 4096;
+    /// Small enough to be passed on to every peer at once, in about a hop.
+    pub const BYTES_MAX: usize = 256 << 10;
+    /// What a batch takes beside its actions.
+    const HEAD_BYTES: usize = 127;
+
+    /// How many of these actions, from the first, fit into one batch.
+    pub fn fitting(actions: &[Action]) -> usize {
+        let mut byte_count = Self::HEAD_BYTES;
+        let fitting = actions.iter().take_while(|action| {
+            byte_count += borsh::object_length(action).expect("an action is small");
+            byte_count <= Self::BYTES_MAX
+        });
+        fitting.count()
+    }
 
     pub fn namespace(founding: &Founding) -> Namespace {
         Namespace::new("hollowmere/batch", &founding.id())
@@ -71,8 +83,11 @@ impl Batch {
     /// Checks its form, but no signature.
     pub fn parse(bytes: Bytes, founding: &Founding) -> Option<Self> {
         let (&signature, encoded) = bytes.split_first_chunk()?;
+        if bytes.len() > Self::BYTES_MAX {
+            return None;
+        }
         let body: BatchBody = decode(encoded).ok()?;
-        let fits = body.actions.len() <= Self::ACTIONS_MAX.min(founding.lane_quota as usize);
+        let fits = body.actions.len() <= founding.lane_quota as usize;
         if !fits || !founding.witness_ids().contains(&body.lane) {
             return None;
         }

@@ -1,9 +1,9 @@
 //! What this witness holds of one lane, and what its peers say that they hold.
 
-use super::{BATCHES_MAX, Batch, Head, Lags, QUOTAS_MAX};
-use crate::log::Segment;
+use super::{BATCHES_MAX, Batch, Claims, Head, Lags, QUOTAS_MAX};
+use crate::{log::Segment, witness_set::WitnessSet};
 use hollowmere_network::time::Instant;
-use hollowmere_protocol::{Tick, WitnessId};
+use hollowmere_protocol::{Founding, Tick, WitnessId};
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
     sync::Arc,
@@ -16,31 +16,28 @@ const ORPHAN_TICKS: Tick = 512;
 const BATCH_COST: usize = 16;
 /// A mended owner must get its lane back in time to rejoin through it.
 const SUSPECT: Duration = Duration::from_secs(5);
-const PROBATION_MIN: Duration = Duration::from_secs(4);
-const PROBATION_MAX: Duration = Duration::from_secs(60);
-
-/// Two tallies. By then a tip that only seemed to follow a batch has usually been fetched.
-const PERHAPS: Duration = Duration::from_millis(650);
+/// An owner that withholds its batches again and again can add a fetch to one tick in so long.
+const PROBATION: Duration = Duration::from_secs(30);
 
 /// A batch whose signatures were checked, and which is in the log.
+#[derive(Clone)]
 pub struct Held {
     pub batch: Arc<Batch>,
     segment: Segment,
     /// The newest final tick when it was last of use.
     used_at: Tick,
-    /// How many witnesses hold it, by their own word.
-    pub holders: usize,
-    pub quorum_since: Option<Instant>,
-    /// The same, counting also those whose tips it cannot follow down to this height, unless it knows of a fork.
-    perhaps_since: Option<Instant>,
+    /// Its place among the lane's arrivals.
+    arrival: u64,
+    /// If this witness proposed it before all had it: those to whom it has passed the batch on.
+    passed_on: Option<WitnessSet>,
 }
 
-impl Held {
-    /// Whether voters who know more of the lane may soon refuse a cut that leaves it out.
-    pub fn may_be_demanded(&self, now: Instant) -> bool {
-        let is_lasting = |since: Instant| now - since >= PERHAPS;
-        self.quorum_since.is_some() || self.perhaps_since.is_some_and(is_lasting)
-    }
+/// A batch whose signatures are being checked.
+#[derive(Clone)]
+struct Checking {
+    /// Known only if the owner itself sent the batch: anybody else may have forged it.
+    parent: Option<Head>,
+    arrival: u64,
 }
 
 pub enum Path {
@@ -51,48 +48,51 @@ pub enum Path {
     Broken,
 }
 
+#[derive(Clone)]
 pub struct Lane {
     quota: usize,
+    faults_max: usize,
     held: BTreeMap<Head, Held>,
-    checking: BTreeSet<Head>,
+    checking: BTreeMap<Head, Checking>,
+    arrival_count: u64,
     bad: VecDeque<Head>,
+    pub claims: Claims,
     suspect_until: Instant,
+    probation_until: Instant,
     final_head: Head,
     final_tick: Tick,
     /// How many more actions may be checked without a cut that needs them.
     allowance: usize,
     pub lags: Lags,
-    /// Who had to ask for a batch of this lane lately.
-    askers: BTreeSet<WitnessId>,
-    probation_until: Instant,
-    probation: Duration,
 }
 
 impl Lane {
-    pub fn new(quota: usize) -> Self {
+    pub fn new(founding: &Founding) -> Self {
+        let quota = founding.lane_quota as usize;
         Self {
             quota,
+            faults_max: founding.faults_max(),
             held: BTreeMap::new(),
-            checking: BTreeSet::new(),
+            checking: BTreeMap::new(),
+            arrival_count: 0,
             bad: VecDeque::new(),
+            claims: Claims::new(founding),
             suspect_until: Instant::default(),
+            probation_until: Instant::default(),
             final_head: Head::default(),
             final_tick: 0,
             allowance: QUOTAS_MAX * quota,
             lags: Lags::default(),
-            askers: BTreeSet::new(),
-            probation_until: Instant::default(),
-            probation: Duration::ZERO,
         }
     }
 
-    pub fn get(&self, head: &Head) -> Option<&Held> {
-        self.held.get(head)
+    pub fn get(&self, head: &Head) -> Option<&Arc<Batch>> {
+        Some(&self.held.get(head)?.batch)
     }
 
     /// Whether there is no point in asking for it.
     pub fn knows(&self, head: &Head) -> bool {
-        self.held.contains_key(head) || self.checking.contains(head) || self.bad.contains(head)
+        self.held.contains_key(head) || self.checking.contains_key(head) || self.bad.contains(head)
     }
 
     pub fn final_head(&self) -> Head {
@@ -100,7 +100,7 @@ impl Lane {
     }
 
     /// Whether to check an arriving batch. One that is not `needed` must fit the lane's bounds.
-    pub fn admit(&mut self, batch: &Batch, needed: bool) -> bool {
+    pub fn admit(&mut self, batch: &Batch, from: WitnessId, needed: bool) -> bool {
         if self.knows(&batch.head) {
             return false;
         }
@@ -115,7 +115,10 @@ impl Lane {
             }
             self.allowance -= cost;
         }
-        self.checking.insert(batch.head)
+        let parent = (from == batch.lane).then_some(batch.parent);
+        self.checking.insert(batch.head, Checking { parent, arrival: self.arrival_count });
+        self.arrival_count += 1;
+        true
     }
 
     /// Whether a batch from the owner is worth even parsing.
@@ -123,7 +126,7 @@ impl Lane {
         self.allowance >= BATCH_COST
     }
 
-    /// Its owner was caught cheating. For a while the lane is on probation, with a quarter of its quota.
+    /// Its owner was caught cheating. For a while the lane has a quarter of its quota.
     pub fn suspect(&mut self, now: Instant) {
         (self.suspect_until, self.allowance) = (now + SUSPECT, 0);
     }
@@ -140,9 +143,9 @@ impl Lane {
     }
 
     pub fn hold(&mut self, batch: Arc<Batch>, segment: Segment) {
-        self.checking.remove(&batch.head);
-        let (used_at, quorum_since, perhaps_since) = (self.final_tick, None, None);
-        let held = Held { batch, segment, used_at, holders: 0, quorum_since, perhaps_since };
+        let arrival = self.checking.remove(&batch.head).map_or(self.arrival_count, |it| it.arrival);
+        self.arrival_count += 1;
+        let held = Held { batch, segment, used_at: self.final_tick, arrival, passed_on: None };
         self.held.insert(held.batch.head, held);
     }
 
@@ -173,19 +176,11 @@ impl Lane {
         if at == base { Path::Whole(batches) } else { Path::Broken }
     }
 
-    /// The held batches that follow `base`. At a fork it takes the branch that most others hold.
-    pub fn after(&self, base: Head) -> impl Iterator<Item = &Held> {
-        let child = |parent: Head| {
-            let next_height = self
-                .above(parent.height)
-                .take_while(|held| held.batch.parent.height == parent.height);
-            next_height.filter(|held| held.batch.parent == parent).max_by_key(|held| held.holders)
-        };
-        std::iter::successors(child(base), move |held| child(held.batch.head))
-    }
-
-    pub fn tip(&self) -> Head {
-        self.after(self.final_head).last().map_or(self.final_head, |held| held.batch.head)
+    /// The held batches that directly follow `parent`. More than one is a fork.
+    pub fn children(&self, parent: Head) -> impl Iterator<Item = &Arc<Batch>> {
+        let above = self.above(parent.height).map(|held| &held.batch);
+        let next_height = above.take_while(move |batch| batch.parent.height == parent.height);
+        next_height.filter(move |batch| batch.parent == parent)
     }
 
     fn above(&self, height: u64) -> impl Iterator<Item = &Held> {
@@ -193,61 +188,58 @@ impl Lane {
         self.held.range(from..).map(|(_, held)| held)
     }
 
-    /// Counts each batch's holders from the peers' tips, and returns the tips that it cannot follow.
-    pub fn tally(
-        &mut self,
-        tips: &[(WitnessId, Head)],
-        quorum: usize,
-        now: Instant,
-    ) -> Vec<(WitnessId, Head)> {
-        let mut counts = BTreeMap::from([(self.tip(), 1)]);
-        let (mut lacking, mut unknown) = (BTreeMap::new(), Vec::new());
-        for &(peer, tip) in tips.iter().filter(|(_, tip)| tip.height > self.final_head.height) {
-            *counts.entry(tip).or_default() += 1;
-            // Most peers name the same tip.
-            if let Path::Lacks(head) =
-                lacking.entry(tip).or_insert_with(|| self.path(self.final_head, tip))
-            {
-                unknown.push((peer, *head));
-            }
-        }
-        // What it holds at each height, or knows to lie under something that it holds.
-        let open = self.above(self.final_head.height);
-        let seen: BTreeSet<_> = open.flat_map(|it| [it.batch.head, it.batch.parent]).collect();
-        let is_forked = |height: u64| {
-            let from = Head { height, ..Head::default() };
-            seen.range(from..).nth(1).is_some_and(|second| second.height == height)
+    /// The branch that this witness claims first-hand: after the final head, always the batch that
+    /// came first. One that is still being checked counts, so that its claim is in time for the leader.
+    pub fn branch(&self) -> impl Iterator<Item = Head> {
+        let first_child = |parent: Head| {
+            let held = self.children(parent).map(|it| (self.held[&it.head].arrival, it.head));
+            let checking = self.checking.iter().filter(|(_, it)| it.parent == Some(parent));
+            Some(held.chain(checking.map(|(&head, it)| (it.arrival, head))).min()?.1)
         };
-        for (head, held) in self.held.range_mut(self.final_head..).rev() {
-            held.holders = counts.get(head).copied().unwrap_or(0);
-            *counts.entry(held.batch.parent).or_default() += held.holders;
-            held.quorum_since = (held.holders >= quorum).then(|| held.quorum_since.unwrap_or(now));
-            let above = unknown.iter().filter(|(_, lacked)| lacked.height > head.height).count();
-            let perhaps = held.holders + above >= quorum && !is_forked(head.height);
-            held.perhaps_since = perhaps.then(|| held.perhaps_since.unwrap_or(now));
-        }
-        self.askers.clear();
-        unknown.retain(|(_, head)| !self.knows(head));
-        unknown
+        let branch =
+            std::iter::successors(first_child(self.final_head), move |&it| first_child(it));
+        branch.take(BATCHES_MAX)
     }
 
-    /// A voter asked the leader for a batch. If an honest one had to, the owner is holding back.
-    pub fn handle_asked(&mut self, asker: WitnessId, faults_max: usize, now: Instant) {
-        self.askers.insert(asker);
-        if self.askers.len() > faults_max && !self.is_on_probation(now) {
-            let relapsed = now < self.probation_until + PROBATION_MAX;
-            self.probation = if relapsed {
-                (2 * self.probation).clamp(PROBATION_MIN, PROBATION_MAX)
-            } else {
-                PROBATION_MIN
-            };
-            self.probation_until = now + self.probation;
+    /// The batches that an honest witness claims first-hand, as far as this one can tell.
+    pub fn widely_claimed(&self) -> impl Iterator<Item = Head> {
+        let wide = self.claims.iter().filter(|(_, it)| it.first_hand.count() > self.faults_max);
+        wide.map(|(head, _)| head)
+    }
+
+    /// All that this witness claims, and whether it does so first-hand.
+    pub fn own_claims(&self) -> Vec<(Head, bool)> {
+        let branch: Vec<_> = self.branch().collect();
+        let others =
+            self.widely_claimed().filter(|it| self.get(it).is_some() && !branch.contains(it));
+        others.map(|head| (head, false)).chain(branch.iter().map(|&head| (head, true))).collect()
+    }
+
+    /// This witness proposes a batch that some voters may lack, and so owes it to them.
+    pub fn offer_to_pass_on(&mut self, head: &Head) {
+        if let Some(held) = self.held.get_mut(head) {
+            held.passed_on.get_or_insert_default();
         }
     }
 
-    /// On probation, a batch is named only once a quorum holds it.
+    /// Whether the voter is owed this batch, which it is once. If more ask than may cheat, the owner
+    /// has withheld it from an honest one.
+    pub fn pass_on(&mut self, head: &Head, voter: WitnessId, now: Instant) -> bool {
+        let is_open = head.height > self.final_head.height;
+        let passed_on = self.held.get_mut(head).and_then(|held| held.passed_on.as_mut());
+        let Some(passed_on) = passed_on.filter(|_| is_open) else { return false };
+        if self.claims.holders(head).all.contains(voter) || !passed_on.insert(voter) {
+            return false;
+        }
+        if passed_on.count() > self.faults_max {
+            self.probation_until = now + PROBATION;
+        }
+        true
+    }
+
+    /// On probation, a batch is proposed only once a quorum claims it.
     pub fn is_on_probation(&self, now: Instant) -> bool {
-        now < self.probation_until || self.is_suspect(now)
+        now < self.probation_until
     }
 
     /// Keeps what a vote is about to vouch for from being taken for an orphan.
@@ -260,6 +252,7 @@ impl Lane {
     /// Drops the branches that can no longer count.
     pub fn handle_final(&mut self, head: Head, tick: Tick) {
         (self.final_head, self.final_tick) = (head, tick);
+        self.claims.handle_final(head);
         let mut dead = BTreeSet::new();
         for held in self.above(head.height) {
             let parent = held.batch.parent;
@@ -268,7 +261,9 @@ impl Lane {
                 dead.insert(held.batch.head);
             }
         }
-        dead.iter().for_each(|head| _ = self.held.remove(head));
+        for head in &dead {
+            self.held.remove(head);
+        }
     }
 
     /// Forgets the batches up to `height`, and returns the oldest log segment still needed.

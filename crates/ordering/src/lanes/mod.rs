@@ -3,6 +3,7 @@
 
 mod batch;
 mod checker;
+mod claims;
 mod door;
 mod lane;
 mod own;
@@ -11,6 +12,7 @@ mod timing;
 
 pub use batch::{Batch, BatchBody, Head};
 pub(crate) use checker::{Arrival, Checker};
+pub(crate) use claims::Claims;
 pub use door::{Busy, Door};
 pub(crate) use lane::{Lane, Path};
 pub(crate) use own::OwnLane;

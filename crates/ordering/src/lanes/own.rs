@@ -77,7 +77,7 @@ impl OwnLane {
                 break;
             }
             // Small batches can be checked side by side, and fill a quota more exactly.
-            let count = self.unsealed.len().min((self.quota / 2).clamp(1, Batch::ACTIONS_MAX));
+            let count = Batch::fitting(&self.unsealed).min((self.quota / 2).max(1));
             let body = BatchBody {
                 lane: self.lane,
                 parent: self.in_flight.back().map_or(self.final_head, |batch| batch.head),
@@ -87,6 +87,7 @@ impl OwnLane {
                 actions: self.unsealed.drain(..count).collect(),
             };
             let batch = Arc::new(Batch::seal(&self.namespace, &self.key, body));
+            assert!(batch.bytes.len() <= Batch::BYTES_MAX, "peers would take it for junk");
             self.in_flight.push_back(batch.clone());
             sealed.push(batch);
         }

@@ -11,7 +11,7 @@ use std::{collections::VecDeque, time::Duration};
 const SAMPLES_MAX: usize = 16;
 const MARGIN_MS: i64 = 4;
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Lags(VecDeque<i64>);
 
 impl Lags {

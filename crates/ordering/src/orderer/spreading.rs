@@ -1,6 +1,6 @@
 //! Batches: sealing its own, taking in the others', and fetching and serving those that went astray.
 
-use super::{BATCH, Orderer, ROUND};
+use super::{BATCH, Orderer, ROUND, claiming::Owed};
 use crate::{
     lanes::{self, Arrival, BATCHES_MAX, Batch},
     message::{Message, Wanted},
@@ -12,13 +12,16 @@ use hollowmere_network::{
     time::{Instant, Now},
 };
 use hollowmere_protocol::WitnessId;
-use rand::{CryptoRng, RngExt};
 use std::{sync::Arc, time::Duration};
 
 /// Until a leader has said better.
 pub const FIRST_LEAD_MS: i64 = 130;
 /// Voters must have checked the leader's own last batch by the time that its proposal arrives.
 const LEADER_LEAD_MS: i64 = 25;
+/// The most that one request is read for. The asker repeats the rest.
+const WANTED_MAX: usize = 256;
+/// The least that an answer is charged.
+const LOOK_UP_BYTES: usize = 256;
 /// Short, since a witness that was mended may be needed for a quorum.
 const SHUNNED: Duration = Duration::from_secs(3);
 
@@ -45,7 +48,7 @@ impl Orderer {
         let announce = self.admission.is_announcing() && heard + 1 >= founding.quorum();
         if announce {
             let lane = &self.lanes[usize::from(self.parts.me)];
-            let left = lane.after(lane.final_head()).map(|held| held.batch.clone());
+            let left = lane.branch().map_while(|head| lane.get(&head).cloned());
             let resumed = self.own.resume(left);
             let repeated = self.own.announcement(self.admission.start()).filter(|_| closing);
             for batch in resumed.iter().chain(repeated) {
@@ -62,6 +65,10 @@ impl Orderer {
             self.throttle.count(batch.actions.len());
             self.parts.outbox.send(To::All, Channel::Batches, batch.bytes.clone());
             self.hold(batch);
+        }
+        // The leader timed this batch to reach it just before it proposes, and so will the claims.
+        if closing {
+            self.reports.owe(Owed::Everything);
         }
         if closing || self.door_opened_at + founding.tick_length() < now.instant {
             self.door_opened_at = now.instant;
@@ -93,7 +100,7 @@ impl Orderer {
         let want = self.wants.take(Name::Batch(batch.lane, batch.head));
         let lane = &mut self.lanes[usize::from(batch.lane)];
         let needed = want.as_ref().is_some_and(|want| want.needed);
-        if want.is_none() && from != batch.lane || !lane.admit(&batch, needed) {
+        if want.is_none() && from != batch.lane || !lane.admit(&batch, from, needed) {
             return None;
         }
         let suspect = lane.is_suspect(now);
@@ -135,6 +142,10 @@ impl Orderer {
             let wanted = Wanted::Batches { lane: batch.lane, head: batch.parent, above };
             self.wants.want(wanted, false, Some(batch.lane), now.instant);
         }
+        // Its claim is overdue, and a quorum may be incomplete without it.
+        if lane.claims.holders(&batch.head).first_hand.count() > self.parts.founding.faults_max() {
+            self.reports.owe(Owed::News);
+        }
         self.hold(batch);
     }
 
@@ -166,73 +177,42 @@ impl Orderer {
     }
 
     pub(super) fn serve(&mut self, to: WitnessId, wanted: &[Wanted], now: Instant) {
-        let leading = self.leader() == self.parts.me;
-        let is_shunned = self.parts.inbox.shuns(to);
-        for wanted in wanted.iter().take(4 * self.lanes.len()) {
-            if is_shunned || !self.serving.allows(to, leading) {
-                return;
-            }
-            self.serving.count(to, 256);
+        if self.parts.inbox.shuns(to) {
+            return;
+        }
+        for wanted in wanted.iter().take(WANTED_MAX) {
             match *wanted {
-                Wanted::Cut(digest) => {
+                Wanted::Cut(digest) if self.serving.spend(to, LOOK_UP_BYTES) => {
                     let cuts = self.chain.answer(&digest);
-                    self.serving.count(to, cuts.len() * self.lanes.len() * 40);
-                    if !cuts.is_empty() {
+                    if !cuts.is_empty()
+                        && self.serving.spend(to, cuts.len() * self.lanes.len() * 40)
+                    {
                         Message::Cuts(cuts).send(&*self.parts.outbox, To::One(to));
                     }
                 }
-                Wanted::Batches { lane, head, above } => {
+                Wanted::Cut(_) => {}
+                Wanted::Batches { lane, mut head, above } => {
                     let Some(lane) = self.lanes.get_mut(usize::from(lane)) else { continue };
-                    if leading && head.height > lane.final_head().height {
-                        lane.handle_asked(to, self.parts.founding.faults_max(), now);
-                    }
-                    let ancestors =
-                        std::iter::successors(lane.get(&head), |held| lane.get(&held.batch.parent));
-                    for held in ancestors
-                        .take(BATCHES_MAX)
-                        .take_while(|held| held.batch.head.height > above)
-                    {
-                        let is_open = held.batch.head.height > lane.final_head().height;
-                        if !self.serving.allows(to, leading && is_open) {
+                    for _ in 0..BATCHES_MAX {
+                        let batch = lane.get(&head).filter(|_| head.height > above);
+                        let Some(batch) = batch.cloned() else { break };
+                        let cost = batch.bytes.len().max(LOOK_UP_BYTES);
+                        if !lane.pass_on(&head, to, now) && !self.serving.spend(to, cost) {
                             break;
                         }
-                        self.serving.count(to, held.batch.bytes.len());
-                        self.parts.outbox.send(
-                            To::One(to),
-                            Channel::Batches,
-                            held.batch.bytes.clone(),
-                        );
+                        self.parts.outbox.send(To::One(to), Channel::Batches, batch.bytes.clone());
+                        head = batch.parent;
                     }
                 }
             }
         }
     }
 
-    /// Once a round: counts who holds what, and fetches what an owner or an honest peer has and it lacks.
-    pub(super) fn tally(&mut self, rng: &mut impl CryptoRng, now: Instant) {
-        let founding = &self.parts.founding;
-        let reporting =
-            founding.witness_ids().zip(&self.peers).filter(|(_, peer)| peer.is_live(now));
-        for (id, lane) in founding.witness_ids().zip(&mut self.lanes) {
-            lane.refill(ROUND.as_millis().div_ceil(founding.tick_ms.into()) as usize, now);
-            let tips = reporting
-                .clone()
-                .filter_map(|(from, peer)| Some((from, *peer.holds.get(usize::from(id))?)));
-            let lacking = lane.tally(&tips.collect::<Vec<_>>(), founding.quorum(), now);
-            let needed = lacking.len() > founding.faults_max();
-            let pick = match needed {
-                true => lacking.get(rng.random_range(0..lacking.len())),
-                false => lacking.iter().find(|(peer, _)| *peer == id),
-            };
-            if let Some(&(holder, head)) = pick {
-                let above = lane.tip().height.min(head.height - 1);
-                self.wants.want(
-                    Wanted::Batches { lane: id, head, above },
-                    needed,
-                    Some(holder),
-                    now,
-                );
-            }
+    /// Renews each lane's and each peer's budget.
+    pub(super) fn next_round(&mut self, now: Instant) {
+        let tick_count = ROUND.as_millis().div_ceil(self.parts.founding.tick_ms.into()) as usize;
+        for lane in &mut self.lanes {
+            lane.refill(tick_count, now);
         }
         self.serving.next_round();
         self.parts.inbox.forgive(|until| until <= now);

@@ -1,0 +1,150 @@
+use super::*;
+use crate::{pace::Pace, testing::Scene};
+use hollowmere_network::time::{Now, UnixMs};
+use hollowmere_protocol::WitnessId;
+
+/// Both clocks show the time since the founding.
+fn at(ms: u64) -> Now {
+    Now { instant: Instant::from_ms(ms), wall: UnixMs(ms) }
+}
+
+impl Scene {
+    fn verdict(&self, cut: &Cut, ms: u64) -> &'static str {
+        match judge(&self.founding, (&Cut::first(&self.founding), cut), &self.lanes, 0, at(ms)) {
+            Verdict::Vote(_) => "vote",
+            Verdict::Wait(wanted) if wanted.is_empty() => "wait",
+            Verdict::Wait(_) => "fetch",
+            Verdict::Refuse(why) => why,
+        }
+    }
+
+    fn proposer(&self) -> Proposer<'_> {
+        let (founding, lanes) = (&self.founding, &self.lanes);
+        let voters = founding.witness_ids().skip(1).collect();
+        Proposer { founding, lanes, voters, is_bid: false, pace: Pace::default() }
+    }
+
+    fn proposal(&self, ms: u64) -> Cut {
+        self.proposer().propose(&Cut::first(&self.founding), 0, at(ms)).unwrap().cut
+    }
+
+    fn closed(&self, cut: &Cut) -> Arc<ClosedCut> {
+        let parent = Cut::first(&self.founding);
+        match close(&self.founding, &parent, cut, &self.lanes, Instant::default()) {
+            Verdict::Vote(closed) => closed,
+            _ => panic!("the cut is valid"),
+        }
+    }
+
+    fn omitted(&self, cut: &Cut, ms: u64) -> Option<WitnessId> {
+        let (closed, pace) = (self.closed(cut), Pace::default());
+        omitted_lane(&self.founding, (cut, &closed), &self.lanes, pace, at(ms).instant)
+    }
+
+    fn claim(&mut self, lane: usize, head: Head, by: impl Iterator<Item = WitnessId>, ms: u64) {
+        for from in by {
+            self.lanes[lane].claims.handle_claim(from, head, true, at(ms).instant);
+        }
+    }
+}
+
+#[test]
+fn no_tick_gets_a_vote_before_its_boundary_or_far_ahead_of_certification() {
+    let scene = Scene::new();
+    let cut = scene.proposal(600);
+    assert_eq!([scene.verdict(&cut, 599), scene.verdict(&cut, 600)], ["wait", "vote"]);
+    let a_day = 144_000 * 600;
+    assert_eq!(scene.verdict(&scene.proposal(a_day), a_day), "vote");
+    assert_eq!(scene.verdict(&Cut { closed: TICKS_AHEAD_MAX + 1, ..cut }, a_day), "wait");
+}
+
+#[test]
+fn a_tick_is_due_from_its_boundary_or_from_when_certification_allows_it() {
+    let (founding, mut due) = (Scene::new().founding, Due::default());
+    due.record(0, 0, at(0).instant);
+    due.record(10, 60, at(90_000).instant);
+    let since = [3, 70, 80].map(|tick| due.since(&founding, tick, at(90_500)));
+    assert_eq!(since, [at(1_800).instant, at(90_000).instant, Instant::MAX]);
+}
+
+#[test]
+fn leaving_out_what_a_quorum_has_long_claimed_earns_a_vote_and_a_complaint() {
+    let mut scene = Scene::new();
+    let censored = scene.proposal(3_000);
+    let head = scene.hold(2, Head::default(), 5);
+    scene.claim(2, head, 0..2, 900);
+    assert_eq!(scene.omitted(&censored, 9_000), None);
+    scene.claim(2, head, 2..3, 1_400);
+    assert_eq!([2_999, 3_000].map(|ms| scene.omitted(&censored, ms)), [None, Some(2)]);
+    assert_eq!(scene.verdict(&censored, 3_000), "vote");
+    assert_eq!(scene.omitted(&scene.proposal(3_000), 3_000), None);
+}
+
+#[test]
+fn either_branch_of_a_fork_satisfies_every_voter() {
+    let mut scene = Scene::new();
+    let [common, rare] = [1, 2].map(|count| scene.hold(2, Head::default(), count));
+    scene.claim(2, common, 0..3, 0);
+    let mut cut = scene.proposal(3_000);
+    assert_eq!(cut.heads[2], common);
+    cut.heads[2] = rare;
+    assert_eq!(scene.omitted(&cut, 3_000), None);
+}
+
+#[test]
+fn a_batch_is_fetched_before_the_vote_and_a_bad_one_is_never_voted_for() {
+    let mut scene = Scene::new();
+    let mut cut = scene.proposal(600);
+    cut.heads[1] = scene.batch(1, Head::default(), 1).head;
+    assert_eq!(scene.verdict(&cut, 600), "fetch");
+    scene.lanes[1].reject(cut.heads[1]);
+    assert_eq!(scene.verdict(&cut, 600), "a head does not extend its lane by good batches");
+}
+
+#[test]
+fn a_lane_that_voters_had_to_fetch_needs_a_quorum_of_claims_and_so_does_a_bid() {
+    let mut scene = Scene::new();
+    let head = scene.hold(3, Head::default(), 1);
+    let bidder = Proposer { is_bid: true, ..scene.proposer() };
+    let bid = bidder.propose(&Cut::first(&scene.founding), 0, at(600)).unwrap();
+    assert_eq!(bid.cut.heads[3], Head::default());
+
+    scene.lanes[3].offer_to_pass_on(&head);
+    let passed_on = [1, 1].map(|voter| scene.lanes[3].pass_on(&head, voter, at(0).instant));
+    assert_eq!(passed_on, [true, false]);
+    assert_eq!(scene.proposal(600).heads[3], head, "one asker may be lying");
+    scene.lanes[3].pass_on(&head, 2, at(0).instant);
+    assert_eq!(scene.proposal(600).heads[3], Head::default());
+    scene.claim(3, head, 0..3, 600);
+    assert_eq!(scene.proposal(600).heads[3], head);
+}
+
+#[test]
+fn a_leader_names_no_more_than_it_can_pass_on_and_a_hoarder_crowds_out_no_small_lane() {
+    let mut scene = Scene::of(64);
+    let heads: Vec<_> = (0..64).map(|lane| if lane < 21 { 500 } else { 100 }).collect();
+    let heads: Vec<_> =
+        (0..).zip(heads).map(|(lane, count)| scene.hold(lane, Head::default(), count)).collect();
+    let cut = scene.proposal(600);
+    assert_eq!((&cut.heads[..21], &cut.heads[21..]), (&[Head::default(); 21][..], &heads[21..]));
+
+    // Once it has settled, a batch costs the leader nothing.
+    for (lane, &head) in heads.iter().enumerate() {
+        scene.claim(lane, head, 0..43, 600);
+    }
+    assert_ne!(scene.proposal(899).heads, heads);
+    assert_eq!(scene.proposal(900).heads, heads);
+}
+
+#[test]
+fn waiting_actions_fill_a_run_of_overdue_ticks_from_the_first_up_to_the_quota() {
+    let mut scene = Scene::new();
+    let first = scene.hold(0, Head::default(), 400);
+    let second = scene.hold(0, first, 300);
+    assert_eq!(scene.proposal(600).heads[0], first);
+    let mut cut = scene.proposal(1_800);
+    assert_eq!(cut.heads[0], second);
+    assert_eq!([1, 2, 3].map(|tick| scene.closed(&cut).inputs(tick).len()), [512, 188, 0]);
+    cut.closed = 1;
+    assert_eq!(scene.verdict(&cut, 1_800), "a lane is over its quota");
+}

@@ -1,0 +1,451 @@
+//! Whose proposals this witness gives to its engine, and when it gives a term up.
+//!
+//! To the engine all of this is the behaviour of one leader that may say anything to anybody (see
+//! [`crate::engine`]), so no mistake here can fork the world. Progress does depend on it:
+//!
+//! - A term's first view chooses its leader, by a [`draw`]. Every vote names the leader, so the
+//!   first notarization fixes it. The leader then proposes one cut for each tick.
+//! - A witness gives the term up when the leader falls silent, when a tick misses a deadline, when
+//!   no quorum is left, or when more witnesses complain than may cheat. It bids for the next term
+//!   as it does so.
+//! - Deadlines count from the tick's boundary or from the term's start. Nothing that a leader sends
+//!   can put them off.
+//!
+//! `docs/witness-protocol.md` has the argument.
+
+mod draw;
+mod ledger;
+#[cfg(test)]
+mod tests;
+mod votes;
+
+pub use draw::{Backing, Ticket};
+pub(crate) use votes::Votes;
+
+use crate::{
+    engine::{Motion, View, first_of_term, next_term},
+    pace::Pace,
+};
+use draw::{Draw, Entries};
+use hollowmere_network::time::Instant;
+use hollowmere_protocol::{Founding, Hash, WitnessId};
+use ledger::Ledger;
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+    time::Duration,
+};
+
+/// A leader sends a proposal or a pulse at least this often.
+const PULSE: Duration = Duration::from_millis(300);
+/// An honest witness has at most one proposal and two bids that still matter.
+const OFFERS_MAX: usize = 4;
+
+/// A proposal as it arrived. With a ticket it is a bid.
+#[derive(Clone, Copy, Debug)]
+pub struct Offer {
+    pub view: View,
+    pub parent: View,
+    pub cut: Hash,
+    pub ticket: Option<Ticket>,
+    /// Of the last tick that the cut closes.
+    pub boundary: Instant,
+    pub arrived_at: Instant,
+}
+
+impl Offer {
+    fn motion(&self, leader: WitnessId) -> Motion {
+        Motion { parent: self.parent, cut: self.cut, leader }
+    }
+}
+
+/// A proposal that this witness should make.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Turn {
+    pub view: View,
+    pub parent: View,
+    pub parent_cut: Hash,
+}
+
+impl Turn {
+    pub fn is_bid(&self) -> bool {
+        self.view == first_of_term(self.view)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Step {
+    /// Give the engine this proposal.
+    Choose(View, Motion),
+    /// Have the engine vote to nullify.
+    GiveUp(View, Reason),
+    Back(Backing),
+    /// Send the last bid again.
+    RepeatBid,
+    Pulse,
+    /// Ask all to end the term that began with this view.
+    Complain(View),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Reason {
+    Silent,
+    NoProposal,
+    NotNotarized,
+    NotFinal,
+    Invalid,
+    NoQuorumLeft,
+    Complaints,
+}
+
+/// What the pacemaker must know of the rest of the witness.
+pub struct Facts<'a> {
+    pub pace: Pace,
+    pub votes: &'a Votes,
+    /// Since when the tick after this cut is due. [`Instant::MAX`] if it is not, or the cut is unknown.
+    pub due_after: &'a dyn Fn(Hash) -> Instant,
+}
+
+#[derive(Clone)]
+pub struct Pacemaker {
+    founding: Arc<Founding>,
+    me: WitnessId,
+    ledger: Ledger,
+    /// The engine's view.
+    view: View,
+    entered_at: Instant,
+    term: Term,
+    /// By sender, oldest first.
+    offers: Vec<VecDeque<Offer>>,
+    backings: Vec<Option<Backing>>,
+    /// By sender: the term, and when the complaint arrived.
+    complaints: Vec<Option<(View, Instant)>>,
+    chosen: BTreeMap<View, Motion>,
+    gave_up: Option<(View, Reason)>,
+    refused: Option<View>,
+    /// When it last took a step that may have been lost.
+    acted_at: Instant,
+}
+
+#[derive(Clone, Default)]
+struct Term {
+    began_at: Instant,
+    draw: Draw,
+    /// An heir's first proposal has no draw to wait for, so it gets less time.
+    has_heir: bool,
+    /// Whom the term's notarizations name, and when that leader last spoke.
+    leader: Option<(WitnessId, Instant)>,
+    /// The final view, and since when the tick after it has been awaited.
+    awaited: Option<(View, Instant)>,
+    /// By how much the leader's ticks have taken longer than usual, in sum.
+    lateness: Duration,
+    has_complaint: bool,
+}
+
+impl Pacemaker {
+    pub fn new(founding: Arc<Founding>, me: WitnessId, now: Instant) -> Self {
+        let count = founding.witnesses.len();
+        Self {
+            ledger: Ledger::new(&founding),
+            founding,
+            me,
+            view: 1,
+            entered_at: now,
+            term: Term { began_at: now, ..Term::default() },
+            offers: vec![VecDeque::new(); count],
+            backings: vec![None; count],
+            complaints: vec![None; count],
+            chosen: BTreeMap::new(),
+            gave_up: None,
+            refused: None,
+            acted_at: now,
+        }
+    }
+
+    pub fn view(&self) -> View {
+        self.view
+    }
+
+    /// Between terms this is the last leader, until a new one is notarized.
+    pub fn leader(&self) -> WitnessId {
+        match (self.term.leader, self.ledger.newest_final()) {
+            (Some((leader, _)), _) => leader,
+            (None, (0, _)) => self.founding.leaders[0],
+            (None, (_, motion)) => motion.leader,
+        }
+    }
+
+    pub fn pace(&self, measured: Pace) -> Pace {
+        measured.after(self.ledger.failed_terms(self.view))
+    }
+
+    /// The engine starts. No deadline counts from before this.
+    pub fn handle_start(&mut self, now: Instant) {
+        (self.entered_at, self.term.began_at) = (now, now);
+        if let Some((leader, _)) = self.term.leader {
+            self.handle_pulse(leader, now);
+        }
+    }
+
+    pub fn handle_notarized(&mut self, view: View, motion: Motion, now: Instant) {
+        self.ledger.handle_notarized(view, motion);
+        self.enter(view + 1, now);
+        if view >= first_of_term(self.view) && self.term.leader.is_none() {
+            assert!(self.founding.witness_ids().contains(&motion.leader), "a quorum voted for it");
+            // The leader's first pulse is due at once.
+            let spoke_at = if motion.leader == self.me { Instant::default() } else { now };
+            self.term.leader = Some((motion.leader, spoke_at));
+        }
+    }
+
+    pub fn handle_final(&mut self, view: View, motion: Motion, now: Instant) {
+        self.ledger.handle_final(view, motion);
+        self.handle_notarized(view, motion, now);
+    }
+
+    pub fn handle_nullified(&mut self, view: View, now: Instant) {
+        self.ledger.handle_nullified(view);
+        self.enter(next_term(view), now);
+    }
+
+    pub fn handle_offer(&mut self, from: WitnessId, offer: Offer) {
+        self.handle_pulse(from, offer.arrived_at);
+        let offers = &mut self.offers[usize::from(from)];
+        let name = |offer: &Offer| (offer.view, offer.parent, offer.cut);
+        if offers.iter().all(|known| name(known) != name(&offer)) {
+            offers.push_back(offer);
+        }
+        if offers.len() > OFFERS_MAX {
+            offers.pop_front();
+        }
+    }
+
+    pub fn handle_pulse(&mut self, from: WitnessId, now: Instant) {
+        if let Some((leader, spoke_at)) = &mut self.term.leader
+            && *leader == from
+        {
+            *spoke_at = now;
+        }
+    }
+
+    pub fn handle_backing(&mut self, from: WitnessId, backing: Backing) {
+        self.backings[usize::from(from)] = Some(backing);
+    }
+
+    pub fn handle_complaint(&mut self, from: WitnessId, term: View, now: Instant) {
+        self.complaints[usize::from(from)] = Some((term, now));
+    }
+
+    /// The proposal in this view breaks a rule that is the same for every voter.
+    pub fn handle_invalid(&mut self, view: View) {
+        self.refused = Some(view);
+    }
+
+    /// The proposal in this view leaves out a batch that an honest leader would have named. A bid is
+    /// not held to that, since it may have waited out a halt.
+    pub fn handle_omission(&mut self, view: View) {
+        self.term.has_complaint |= view > first_of_term(self.view);
+    }
+
+    fn enter(&mut self, view: View, now: Instant) {
+        if view <= self.view {
+            return;
+        }
+        if first_of_term(view) != first_of_term(self.view) {
+            self.term = Term { began_at: now, ..Term::default() };
+        }
+        (self.view, self.entered_at) = (view, now);
+        self.chosen = self.chosen.split_off(&view);
+    }
+
+    fn is_drawing(&self) -> bool {
+        self.view == first_of_term(self.view)
+    }
+
+    fn has_given_up(&self) -> bool {
+        self.gave_up.is_some_and(|(view, _)| view == self.view)
+    }
+
+    /// A witness's first offer for the view that the ledger allows. A later bid replaces an earlier
+    /// one only where that one's parent is ruled out, so that all who hold both take the same.
+    fn offer(&self, from: WitnessId, view: View) -> Option<&Offer> {
+        let mut offers = self.offers[usize::from(from)].iter().filter(|offer| offer.view == view);
+        offers.find(|offer| view > self.view || self.ledger.parent(offer.parent, view).is_some())
+    }
+
+    /// The proposal that this witness owes, if any. The caller makes it and calls [`Self::handle_offer`].
+    pub fn turn(&self) -> Option<Turn> {
+        let (parent, motion) = self.ledger.newest_parent(self.view)?;
+        let turn = |view| Turn { view, parent, parent_cut: motion.cut };
+        let next = next_term(self.view);
+        let own = &self.offers[usize::from(self.me)];
+        if self.has_given_up() && own.iter().all(|bid| (bid.view, bid.parent) != (next, parent)) {
+            return Some(turn(next));
+        }
+        let may_lead = self.is_drawing() || self.leader() == self.me;
+        (may_lead && self.offer(self.me, self.view).is_none()).then(|| turn(self.view))
+    }
+
+    /// Returns what to do, and when to call again if nothing else happens.
+    pub fn poll(&mut self, facts: &Facts, now: Instant) -> (Vec<Step>, Instant) {
+        let pace = self.pace(facts.pace);
+        let mut steps = Vec::new();
+        self.choose(facts, pace, now, &mut steps);
+        self.judge_speed(facts, pace, now);
+        if std::mem::take(&mut self.term.has_complaint) {
+            self.handle_complaint(self.me, first_of_term(self.view), now);
+            steps.push(Step::Complain(first_of_term(self.view)));
+        }
+        let (deadline, reason) = self.deadline(facts, pace, now);
+        if now >= deadline && !self.has_given_up() {
+            self.gave_up = Some((self.view, reason));
+            steps.push(Step::GiveUp(self.view, reason));
+        }
+
+        // Links drop messages, and an engine that has just started may not have been listening.
+        if !steps.is_empty() {
+            self.acted_at = now;
+        } else if now >= self.acted_at + pace.resend() {
+            self.acted_at = now;
+            steps = self.repeat();
+        }
+        let mut pulse_at = Instant::MAX;
+        if let Some((leader, spoke_at)) = &mut self.term.leader
+            && *leader == self.me
+        {
+            if now >= *spoke_at + PULSE {
+                *spoke_at = now;
+                steps.push(Step::Pulse);
+            }
+            pulse_at = *spoke_at + PULSE;
+        }
+        let times =
+            [deadline, pulse_at, self.term.draw.draws_at(pace), self.acted_at + pace.resend()];
+        (steps, times.into_iter().filter(|&at| at > now).min().unwrap_or(Instant::MAX))
+    }
+
+    fn choose(&mut self, facts: &Facts, pace: Pace, now: Instant, steps: &mut Vec<Step>) {
+        let drawn = if self.is_drawing() { self.draw(pace, now, steps) } else { None };
+        // A voter may be one view ahead of its engine, so that one lost vote holds up no more.
+        for view in (self.view..next_term(self.view)).take(2) {
+            if self.chosen.contains_key(&view) {
+                continue;
+            }
+            let proposed = match self.term.leader {
+                Some((leader, _)) => self.offer(leader, view).map(|offer| offer.motion(leader)),
+                None => drawn.filter(|_| view == self.view),
+            };
+            // An honest witness chose what so many voted for, and nothing else can get a quorum.
+            if let Some(motion) = facts.votes.supported(view).or(proposed) {
+                self.chosen.insert(view, motion);
+                steps.push(Step::Choose(view, motion));
+            }
+        }
+    }
+
+    fn draw(&mut self, pace: Pace, now: Instant, steps: &mut Vec<Step>) -> Option<Motion> {
+        if self.chosen.contains_key(&self.view) {
+            return None;
+        }
+        let mut draw = std::mem::take(&mut self.term.draw);
+        if let Some(backing) = draw.poll_backing(&self.entries(), pace, now) {
+            self.handle_backing(self.me, backing);
+            steps.push(Step::Back(backing));
+        }
+        let winner = draw.poll_winner(&self.entries(), pace, now);
+        self.term.draw = draw;
+        self.term.has_heir = winner.as_ref()?.is_heir;
+        Some(winner?.motion)
+    }
+
+    fn entries(&self) -> Entries<'_> {
+        let bidders = self.founding.witness_ids();
+        Entries {
+            founding: &self.founding,
+            me: self.me,
+            view: self.view,
+            entered_at: self.entered_at,
+            ledger: &self.ledger,
+            bids: bidders.filter_map(|id| Some((id, self.offer(id, self.view)?))).collect(),
+            backings: &self.backings,
+        }
+    }
+
+    /// When the deadlines of a tick that was `due` begin to count. A tick that was due before the
+    /// term began counts as proposed in time for the term's first vote.
+    fn origin(&self, due: Instant, pace: Pace) -> Instant {
+        let began_at = self.term.began_at;
+        let proposed_at = match self.term.has_heir {
+            true => began_at.saturating_sub(pace.hops(2)),
+            false => began_at + pace.hops(1),
+        };
+        due.max(proposed_at)
+    }
+
+    /// A leader may use every deadline to the full, so its ticks must also be quick on average.
+    fn judge_speed(&mut self, facts: &Facts, pace: Pace, now: Instant) {
+        let (final_view, motion) = self.ledger.newest_final();
+        let origin = self.origin((facts.due_after)(motion.cut), pace);
+        let before = self.term.awaited.replace((final_view, origin));
+        if let Some((view, origin)) = before
+            && (first_of_term(self.view)..final_view).contains(&view)
+        {
+            let lateness = (self.term.lateness + (now - origin)).saturating_sub(pace.usual());
+            self.term.lateness = lateness.min(2 * pace.lateness_max());
+            self.term.has_complaint |= lateness > pace.lateness_max();
+        }
+    }
+
+    /// When to give up the present view, and why.
+    fn deadline(&self, facts: &Facts, pace: Pace, now: Instant) -> (Instant, Reason) {
+        let (final_view, final_motion) = self.ledger.newest_final();
+        let term = first_of_term(self.view);
+        let chosen = self.chosen.get(&self.view).copied();
+        let open = term.max(final_view + 1)..next_term(term);
+        let complaints = self.complaints.iter().flatten();
+        let complaints = complaints.filter(|&&(of, at)| of == term && now < at + pace.complaint());
+        if self.refused == Some(self.view) {
+            return (now, Reason::Invalid);
+        }
+        if complaints.count() > self.founding.faults_max() {
+            return (now, Reason::Complaints);
+        }
+        if facts.votes.is_lost(open, self.view, chosen) {
+            return (now, Reason::NoQuorumLeft);
+        }
+
+        // A draw must end even if no tick is due, unless the world has yet to begin.
+        let due = match self.ledger.parent(self.view - 1, self.view) {
+            Some(parent) if self.view == 1 || !self.is_drawing() => (facts.due_after)(parent.cut),
+            _ => Instant::default(),
+        };
+        let unfinal = (facts.due_after)(final_motion.cut);
+        let mut deadline = (self.origin(due, pace) + pace.notarization(), Reason::NotNotarized)
+            .min((self.origin(unfinal, pace) + pace.finalization(), Reason::NotFinal));
+        if chosen.is_none() {
+            let proposed_by = due.max(self.entered_at) + pace.proposal();
+            deadline = deadline.min((proposed_by, Reason::NoProposal));
+        }
+        if let Some((leader, spoke_at)) = self.term.leader
+            && leader != self.me
+        {
+            deadline = deadline.min((spoke_at + PULSE + pace.resend(), Reason::Silent));
+        }
+        deadline
+    }
+
+    fn repeat(&self) -> Vec<Step> {
+        let chosen = self.chosen.iter().map(|(&view, &motion)| Step::Choose(view, motion));
+        let mut steps: Vec<_> = chosen.collect();
+        match self.gave_up.filter(|_| self.has_given_up()) {
+            Some((view, reason)) => steps.extend([Step::GiveUp(view, reason), Step::RepeatBid]),
+            None if self.is_drawing() => {
+                let backing = self.backings[usize::from(self.me)].filter(|it| it.view == self.view);
+                steps.push(Step::RepeatBid);
+                steps.extend(backing.map(Step::Back));
+            }
+            None => {}
+        }
+        steps
+    }
+}

@@ -1,0 +1,235 @@
+//! Stories of one pacemaker among seven, which is the last in the line of leaders.
+
+use super::*;
+use crate::cuts::Cut;
+use hollowmere_protocol::testing::Committee;
+
+const TERM_2: View = 1_000_001;
+
+struct Story {
+    committee: Committee,
+    /// The line of leaders.
+    line: Vec<WitnessId>,
+    pacemaker: Pacemaker,
+    votes: Votes,
+    ms: u64,
+}
+
+/// A cut that closes this tick, whose successor is due 600 ms after it.
+fn cut(tick: u8) -> Hash {
+    Hash([tick; 32])
+}
+
+impl Story {
+    /// The first in line leads, and has made tick 1 final in view 1, at 900 ms.
+    fn new() -> Self {
+        let committee = Committee::of(7);
+        let founding = committee.founding.clone();
+        let line = founding.leaders.clone();
+        let votes = Votes::new(&founding);
+        let pacemaker = Pacemaker::new(founding, line[6], Instant::default());
+        let mut story = Self { committee, line, pacemaker, votes, ms: 900 };
+        story.make_final(1, 1);
+        story
+    }
+
+    fn now(&self) -> Instant {
+        Instant::from_ms(self.ms)
+    }
+
+    fn make_final(&mut self, view: View, tick: u8) {
+        let motion = Motion { parent: view - 1, cut: cut(tick), leader: self.line[0] };
+        self.pacemaker.handle_final(view, motion, self.now());
+    }
+
+    /// The first thing that it does, and when, while the leader pulses or not.
+    fn next(&mut self, has_pulses: bool) -> (u64, Step) {
+        let first = Cut::first(&self.committee.founding).digest();
+        let due_after = |cut: Hash| {
+            Instant::from_ms(600 + if cut == first { 0 } else { 600 * u64::from(cut.0[0]) })
+        };
+        loop {
+            if has_pulses {
+                self.pacemaker.handle_pulse(self.line[0], self.now());
+            }
+            let facts = Facts { pace: Pace::default(), votes: &self.votes, due_after: &due_after };
+            let known: Vec<_> = self.pacemaker.repeat();
+            let (steps, _) = self.pacemaker.poll(&facts, self.now());
+            if let Some(step) = steps.into_iter().find(|step| !known.contains(step)) {
+                return (self.ms, step);
+            }
+            self.ms += 10;
+        }
+    }
+
+    fn propose(&mut self, view: View, tick: u8) {
+        let (boundary, arrived_at) = (Instant::from_ms(600 * u64::from(tick)), self.now());
+        let offer =
+            Offer { view, parent: view - 1, cut: cut(tick), ticket: None, boundary, arrived_at };
+        self.pacemaker.handle_offer(self.line[0], offer);
+    }
+
+    fn ticket(&self, bidder: WitnessId) -> Ticket {
+        Ticket::sign(&self.committee.founding, &self.committee.keys[usize::from(bidder)], TERM_2)
+    }
+
+    fn bid(&mut self, bidder: WitnessId, ticket: Ticket) {
+        let (ticket, boundary, arrived_at) = (Some(ticket), Instant::from_ms(1_200), self.now());
+        let offer = Offer { view: TERM_2, parent: 1, cut: cut(2), ticket, boundary, arrived_at };
+        self.pacemaker.handle_offer(bidder, offer);
+    }
+
+    fn back(&mut self, backer: WitnessId, bidder: WitnessId) {
+        let backing = Backing { view: TERM_2, bidder, lot: self.ticket(bidder).lot() };
+        self.pacemaker.handle_backing(backer, backing);
+    }
+
+    /// These have bid, and the second term begins at 1,500 ms.
+    fn begin_draw(&mut self, bidders: &[WitnessId]) {
+        self.ms = 1_500;
+        for &bidder in bidders {
+            self.bid(bidder, self.ticket(bidder));
+        }
+        self.pacemaker.handle_nullified(2, self.now());
+    }
+
+    /// All but the leader, its heir and this witness, with the lowest lot first.
+    fn by_lot(&self) -> Vec<WitnessId> {
+        let mut others = self.line[2..6].to_vec();
+        others.sort_by_key(|&id| self.ticket(id).lot());
+        others
+    }
+
+    fn winner(&mut self) -> (u64, WitnessId) {
+        loop {
+            match self.next(false) {
+                (ms, Step::Choose(_, motion)) => return (ms, motion.leader),
+                (_, Step::Back(_)) if self.pacemaker.chosen.is_empty() => {}
+                (ms, Step::Back(_)) => return (ms, self.pacemaker.chosen[&TERM_2].leader),
+                (ms, step) => panic!("{step:?} at {ms} ms"),
+            }
+        }
+    }
+}
+
+#[test]
+fn a_silent_leader_is_given_up_one_resend_after_its_pulse_was_due() {
+    let mut story = Story::new();
+    assert_eq!(story.next(false), (1_480, Step::GiveUp(2, Reason::Silent)));
+    assert_eq!(story.pacemaker.turn(), Some(Turn { view: TERM_2, parent: 1, parent_cut: cut(1) }));
+}
+
+#[test]
+fn nothing_that_a_leader_sends_puts_off_a_ticks_deadlines() {
+    assert_eq!(Story::new().next(true), (1_700, Step::GiveUp(2, Reason::NoProposal)));
+
+    let mut story = Story::new();
+    story.ms = 1_690;
+    story.propose(2, 2);
+    assert!(matches!(story.next(true), (1_690, Step::Choose(2, _))));
+    assert_eq!(story.next(true), (1_900, Step::GiveUp(2, Reason::NotNotarized)));
+
+    let mut story = Story::new();
+    story.ms = 1_890;
+    let motion = Motion { parent: 1, cut: cut(2), leader: story.line[0] };
+    story.pacemaker.handle_notarized(2, motion, story.now());
+    assert_eq!(story.next(true), (2_100, Step::GiveUp(3, Reason::NotFinal)));
+}
+
+#[test]
+fn a_leader_that_meets_every_deadline_at_the_last_moment_earns_a_complaint() {
+    let complains_at = |took_ms: u64| {
+        let mut story = Story::new();
+        let due_after = |cut: Hash| Instant::from_ms(600 + 600 * u64::from(cut.0[0]));
+        (1..100).find(|&tick| {
+            story.ms = 600 * u64::from(tick) + took_ms;
+            story.make_final(tick.into(), tick);
+            let facts = Facts { pace: Pace::default(), votes: &story.votes, due_after: &due_after };
+            story.pacemaker.poll(&facts, story.now()).0.contains(&Step::Complain(1))
+        })
+    };
+    assert_eq!([600, 650, 850].map(complains_at), [None, Some(22), Some(6)]);
+}
+
+#[test]
+fn it_takes_more_complaints_than_there_may_be_cheats_and_old_ones_lapse() {
+    let mut story = Story::new();
+    story.pacemaker.handle_complaint(story.line[1], 1, Instant::default());
+    story.ms = 1_200;
+    for place in 2..4 {
+        story.pacemaker.handle_complaint(story.line[place], 1, story.now());
+    }
+    let mut third = Story { pacemaker: story.pacemaker.clone(), ms: story.ms, ..Story::new() };
+    third.pacemaker.handle_complaint(third.line[4], 1, third.now());
+    assert_eq!(story.next(true).1, Step::GiveUp(2, Reason::NoProposal));
+    assert_eq!(third.next(true), (1_200, Step::GiveUp(2, Reason::Complaints)));
+}
+
+#[test]
+fn a_voter_without_the_proposal_follows_more_votes_than_there_may_be_cheats() {
+    let mut story = Story::new();
+    let motion = Motion { parent: 1, cut: cut(2), leader: story.line[0] };
+    for place in 1..4 {
+        assert_eq!(story.votes.supported(2), None);
+        story.votes.handle_notarize(story.line[place], 2, motion);
+    }
+    assert_eq!(story.next(true), (900, Step::Choose(2, motion)));
+}
+
+#[test]
+fn the_heir_wins_at_once_and_else_the_lowest_lot_after_one_wait() {
+    let mut story = Story::new();
+    story.begin_draw(&[story.line[1]]);
+    assert_eq!(story.winner(), (1_500, story.line[1]));
+
+    let mut story = Story::new();
+    story.begin_draw(&story.by_lot());
+    assert_eq!(story.winner(), (1_720, story.by_lot()[0]));
+}
+
+#[test]
+fn the_leader_that_was_just_replaced_ranks_last() {
+    for left_out in 0..4 {
+        let mut story = Story::new();
+        let mut bidders = story.by_lot();
+        bidders[left_out] = story.line[0];
+        story.begin_draw(&bidders);
+        assert_ne!(story.winner().1, story.line[0]);
+    }
+}
+
+#[test]
+fn a_late_bid_counts_only_if_another_witness_backs_it() {
+    for (backer_place, winner_place) in [(0, 1), (2, 0)] {
+        let mut story = Story::new();
+        let by_lot = story.by_lot();
+        story.begin_draw(&[by_lot[1], by_lot[2], by_lot[3], story.line[0]]);
+        assert!(matches!(story.next(false).1, Step::Back(it) if it.bidder == by_lot[1]));
+        story.bid(by_lot[0], story.ticket(by_lot[0]));
+        story.back(by_lot[backer_place], by_lot[0]);
+        assert_eq!(story.winner().1, by_lot[winner_place]);
+    }
+}
+
+#[test]
+fn a_borrowed_ticket_wins_nothing_and_cheats_cannot_make_it_wait_for_a_bid_that_never_comes() {
+    let mut story = Story::new();
+    let by_lot = story.by_lot();
+    story.begin_draw(&[by_lot[1], by_lot[2], story.line[0]]);
+    story.bid(by_lot[3], story.ticket(by_lot[0]));
+    story.back(by_lot[3], story.line[1]);
+    story.back(by_lot[0], story.line[1]);
+    assert_eq!(story.winner(), (1_720, by_lot[1]));
+}
+
+#[test]
+fn it_waits_for_a_better_bid_that_an_honest_witness_backs() {
+    let mut story = Story::new();
+    let by_lot = story.by_lot();
+    story.begin_draw(&[by_lot[1], by_lot[2], by_lot[3], story.line[0]]);
+    for &backer in &by_lot[1..] {
+        story.back(backer, by_lot[0]);
+    }
+    assert!(matches!(story.next(false).1, Step::Back(_)));
+    assert_eq!(story.next(false), (2_000, Step::GiveUp(TERM_2, Reason::NoProposal)));
+}
