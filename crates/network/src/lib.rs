@@ -72,6 +72,7 @@ pub trait Outbox: Send + Sync + 'static {
 }
 
 pub trait Deliver: Send + Sync + 'static {
-    /// Never waits. `from` is authenticated.
+    /// Never waits. `from` is authenticated. An empty message from this witness itself says that
+    /// another live process has its key.
     fn deliver(&self, from: WitnessId, channel: Channel, message: Bytes);
 }

@@ -5,7 +5,12 @@
 //! side only dials, the other only answers, and no call is refused for crossing another. A pair that
 //! gets two links talks on one, and keeps the other as a spare.
 
-use crate::{Channel, Deliver, MESSAGE_BYTES_MAX, Outbox, To, time::WallClock};
+mod twins;
+
+use crate::{
+    Channel, Deliver, MESSAGE_BYTES_MAX, Outbox, To,
+    time::{self, WallClock},
+};
 use bytes::Bytes;
 use commonware_cryptography::{ChaCha20Poly1305, ed25519::PublicKey};
 use commonware_p2p::{
@@ -29,6 +34,7 @@ use std::{
     sync::{Arc, Mutex},
     time::Duration,
 };
+use twins::{Twins, WithBeacons};
 
 /// The runtime's read and write timeout. After a split TCP would wait for many seconds before it
 /// tried again, and a dead connection blocks a new one, so a silent link is dropped and dialled anew.
@@ -38,6 +44,8 @@ pub const SILENCE_MAX: Duration = Duration::from_secs(5);
 const PING_EVERY: Duration = Duration::from_hours(365 * 24);
 /// Carries nothing. The library tells who is linked only by whom a channel would send to.
 const ROLL_CHANNEL: u64 = Channel::ALL.len() as u64;
+/// See [`twins`].
+const BEACON_CHANNEL: u64 = ROLL_CHANNEL + 1;
 const ROLL_EVERY: Duration = Duration::from_millis(50);
 /// A link that has served for so many rolls is not given up for a new one, which may lead to a twin.
 const SETTLED_AFTER_ROLLS: u32 = 30;
@@ -71,7 +79,7 @@ pub struct AddressError(String);
 
 /// Keeps a link to every witness. `addresses` has one entry for each, in the founding record's order.
 pub fn connect<E: Spawner + Clock + WallClock + rand::CryptoRng + Network + Resolver + Metrics>(
-    context: E,
+    mut context: E,
     founding: &Founding,
     key: &WitnessKey,
     listen: SocketAddr,
@@ -88,8 +96,10 @@ pub fn connect<E: Spawner + Clock + WallClock + rand::CryptoRng + Network + Reso
     }));
     let ids: Arc<BTreeMap<_, _>> =
         Arc::new(keys.iter().cloned().zip(founding.witness_ids()).collect());
+    let me = founding.witness_with(&key.ed25519().public()).unwrap_or(0);
+    let (twins, mut to_relay) = Twins::new(founding, (me, key), context.next_u64(), inbox.clone());
     let start = |context: E, listen, peers| {
-        let config = config(founding, key, listen);
+        let config = config(founding, key, listen, twins.clone());
         let (mut network, mut oracle) = lookup::Network::new(context.child("p2p"), config);
         oracle.track(0, peers);
         let senders = Channel::ALL.map(|channel| {
@@ -108,19 +118,35 @@ pub fn connect<E: Spawner + Clock + WallClock + rand::CryptoRng + Network + Reso
         });
         let quota = Quota::per_second(NZU32!(400)).allow_burst(NZU32!(2));
         let roll = Mutex::new(network.register(ROLL_CHANNEL, quota).0);
+        let (beacons, mut receiver) =
+            network.register(BEACON_CHANNEL, Quota::per_second(NZU32!(10)));
+        let (ids, twins, mut answers) = (ids.clone(), twins.clone(), beacons.clone());
+        context.child("beacons").spawn(move |clock| async move {
+            while let Ok((from, beacon)) = receiver.recv().await {
+                let now = time::instant(&clock);
+                if let Some(answer) = twins.handle_linked(ids[&from], beacon.as_ref(), now) {
+                    answers.send(Recipients::One(from), answer, false);
+                }
+            }
+        });
         network.start();
-        Side { senders, roll }
+        (Side { senders, roll }, beacons)
     };
     // The library cannot do without listening, so the dialling side does it where nobody calls.
     let loopback = if listen.ip().is_loopback() { listen.ip() } else { Ipv4Addr::LOCALHOST.into() };
     let dials_all = AddressableTrackedPeers::new(directory.clone(), Map::default());
-    let dialling = start(context.child("dialling"), SocketAddr::new(loopback, 0), dials_all);
+    let (dialling, _) = start(context.child("dialling"), SocketAddr::new(loopback, 0), dials_all);
     let dials_none = AddressableTrackedPeers::new(Map::default(), directory);
-    let answering = start(context.child("answering"), listen, dials_none);
+    let (answering, mut beacons) = start(context.child("answering"), listen, dials_none);
+    let recipients = keys.clone();
+    context.child("relay").spawn(move |_| async move {
+        while let Some((witness, beacon)) = to_relay.recv().await {
+            beacons.send(Recipients::One(recipients[usize::from(witness)].clone()), beacon, false);
+        }
+    });
 
-    let me = founding.witness_with(&key.ed25519().public()).map_or(0, usize::from);
     let choices = Mutex::new(vec![Choice::default(); keys.len()]);
-    let sockets = Arc::new(Sockets { me, keys, dialling, answering, choices });
+    let sockets = Arc::new(Sockets { me: me.into(), keys, dialling, answering, choices });
     let repeat = |name, period, chore: fn(&Sockets<_>)| {
         let sockets = Arc::downgrade(&sockets);
         context.child(name).spawn(move |clock| async move {
@@ -137,7 +163,12 @@ pub fn connect<E: Spawner + Clock + WallClock + rand::CryptoRng + Network + Reso
 type Handshake = Cups<Sake<commonware_cryptography::ed25519::PrivateKey>, ChaCha20Poly1305>;
 
 /// The library's defaults (a minute between dials, bans of four hours) would keep a healed network halted.
-fn config(founding: &Founding, key: &WitnessKey, listen: SocketAddr) -> lookup::Config<Handshake> {
+fn config(
+    founding: &Founding,
+    key: &WitnessKey,
+    listen: SocketAddr,
+    twins: Arc<Twins>,
+) -> lookup::Config<WithBeacons<Handshake>> {
     // The timestamps in a greeting come from monotonic clocks, which two machines cannot compare.
     // Nothing rests on them: whoever replays a greeting lacks the secret to finish the handshake.
     let any_age = Duration::from_millis(u64::MAX);
@@ -148,7 +179,7 @@ fn config(founding: &Founding, key: &WitnessKey, listen: SocketAddr) -> lookup::
         version: sake::Version::V1,
     };
     let defaults = lookup::Config::recommended(
-        Cups::new(sake, cups::Version::V1),
+        WithBeacons { inner: Cups::new(sake, cups::Version::V1), twins },
         Namespace::new("hollowmere/link", &founding.id()).as_bytes(),
         listen,
         NZUsize!(founding.witnesses.len()),

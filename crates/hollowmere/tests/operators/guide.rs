@@ -119,9 +119,14 @@ impl Person {
             Some(self.shell(script).stdout(log.try_clone().unwrap()).stderr(log).spawn().unwrap());
     }
 
-    pub async fn stop(&mut self, signal: Signal) -> ExitStatus {
-        let mut process = self.process.take().expect("it runs");
+    pub fn signal(&self, signal: Signal) {
+        let process = self.process.as_ref().expect("it runs");
         kill_process(Pid::from_raw(process.id().unwrap() as i32).unwrap(), signal).unwrap();
+    }
+
+    pub async fn stop(&mut self, signal: Signal) -> ExitStatus {
+        self.signal(signal);
+        let mut process = self.process.take().expect("it runs");
         patiently("a process to end", process.wait()).await.unwrap()
     }
 

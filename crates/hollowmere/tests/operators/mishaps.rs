@@ -89,3 +89,35 @@ async fn two_lost_disks_of_four_halt_the_world_until_an_operator_consents() {
     assert_eq!(status_of(bram).await["has_consent"], false);
     ada.run(step("replay")).await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn both_processes_on_one_key_say_so_and_the_second_signs_nothing() {
+    let home = tempfile::tempdir().unwrap();
+    let mut operators = running_world(home.path()).await;
+    let mut standby = Person::new(home.path(), "standby");
+    standby.run("cp ../cleo/{witness.key,hollowmere.toml,founding.json,addresses.txt} .").await;
+    // First on an empty disk, and then with a state, so that it has nothing to download.
+    for prepare in ["true", "rm -r data/state; cp -r ../cleo/data/state data/"] {
+        standby.run(prepare).await;
+        standby.start(step("run"));
+        for process in [&standby, &operators[2]] {
+            process.reaches_phase("twin").await;
+            assert_eq!(process.admin("/health").await.unwrap().0, 503);
+            assert!(process.log().contains("another process uses this key"));
+        }
+        let attested = status_of(&operators[2]).await["attested"].as_u64();
+        goes_on(&operators[0]).await;
+        assert!(status_of(&operators[2]).await["attested"].as_u64() > attested);
+        assert_eq!(status_of(&standby).await["attested"], 0);
+        standby.stop(Signal::KILL).await;
+        operators[2].reaches_phase("signing").await;
+    }
+
+    // The peers keep the link of a frozen process for seconds, and refuse its successor meanwhile.
+    operators[2].signal(Signal::STOP);
+    fs::remove_file(standby.folder.join("log")).unwrap();
+    standby.start(step("run"));
+    standby.reaches_phase("signing").await;
+    assert!(!standby.log().contains("another process uses this key"));
+    operators[2].stop(Signal::KILL).await;
+}

@@ -12,11 +12,13 @@ struct Wire {
     is_held: AtomicBool,
     carried_bytes: AtomicUsize,
     delivered: AtomicUsize,
+    twins_noticed: AtomicUsize,
 }
 
 impl Deliver for Wire {
-    fn deliver(&self, _: WitnessId, _: Channel, _: Bytes) {
-        self.delivered.fetch_add(1, Relaxed);
+    fn deliver(&self, _: WitnessId, channel: Channel, message: Bytes) {
+        let is_twin = channel == Channel::Cuts && message.is_empty();
+        if is_twin { &self.twins_noticed } else { &self.delivered }.fetch_add(1, Relaxed);
     }
 }
 
@@ -82,7 +84,7 @@ fn an_idle_link_is_never_silent_for_long_and_delivers_nothing() {
             context.sleep(SILENCE_MAX * 3 / 5).await;
             assert!(wire.carried_bytes.load(Relaxed) > 0);
         }
-        assert_eq!(wire.delivered.load(Relaxed), 0);
+        assert_eq!(wire.delivered.load(Relaxed) + wire.twins_noticed.load(Relaxed), 0);
     });
 }
 
@@ -163,7 +165,8 @@ fn the_last_witness_is_back_within_seconds_of_a_move() {
 #[test]
 fn no_likely_step_of_the_clock_brings_a_ping_forward() {
     let Committee { founding, keys } = Committee::of(4);
-    let config = config(&founding, &keys[0], SocketAddr::from(([127, 0, 0, 1], 0)));
+    let (twins, _) = Twins::new(&founding, (0, &keys[0]), 1, Arc::<Wire>::default());
+    let config = config(&founding, &keys[0], SocketAddr::from(([127, 0, 0, 1], 0)), twins);
     assert!(config.ping_frequency / 2 > Duration::from_hours(31 * 24));
 }
 
@@ -308,6 +311,7 @@ fn a_twin_at_the_old_address_does_not_draw_messages_away_from_one_that_has_moved
         town.context.sleep(Duration::from_secs(3)).await;
         assert_eq!(town.wait_ms(3).await, 50);
         assert_eq!(twin.delivered.load(Relaxed), 0);
+        assert!(twin.twins_noticed.load(Relaxed) > 0);
     });
 }
 
