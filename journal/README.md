@@ -27,7 +27,7 @@ named beside it, and [bench/](../bench/README.md) has the present ones. Where a 
 | [amendments](amendments.md) | How do they change its rules? |
 | [false-lengths](false-lengths.md) | What may a length that a stranger claims cost? |
 | **Under strain** | |
-| [forgetting](forgetting.md) | When may a witness vote whose disk may be old? |
+| [forgetting](forgetting.md) | When may a witness vote whose log may be old or lost, and how are two processes on one key noticed? |
 | [links](links.md) | How does a witness that starts, or has moved, get all its links at once? |
 | [clocks](clocks.md) | What may a wrong clock cost, and who tells the operator? |
 | [catch-up](catch-up.md) | How does it get 20 GB from peers who may lie? |

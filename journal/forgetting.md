@@ -1,103 +1,100 @@
 # Never voting twice, on a disk that may have forgotten
 
-## The problem
+**Decision.** After every start a witness votes only beyond a final cut that holds a fresh nonce of its own. In a halted world no such cut comes. Then a log
+that seems whole is trusted, if a quorum's answers show no vote that it lacks, and a log that is known to be lost waits for its operator's consent.
+**Reason.** Two quorums of 43 share 22 witnesses, so beside 21 cheats **one** honest witness that forgets a vote is enough for a fork. The nonce needs no trust in
+the disk or in any peer. No answer from peers can replace it, since a cheat may be the only one who heard the last vote. So the world halts, and a person decides.
+The rule is `crates/ordering/src/admission.rs`, and whether a log is whole is decided in `engine/journal.rs`.
 
-Two quorums of 43 share 22 witnesses. With 21 cheats, **one** honest witness that forgets a vote is
-enough for a fork. The engine's only guard is its journal, and an operator's disk may be wiped,
-restored from a backup, or silently cut short by the journal's own repair of a flipped bit. Nothing
-on a disk can show that the disk is the newest one.
+## Why the nonce is enough
 
-## Options
+Say the cut that holds the nonce is final in view *v*. The earlier life ended before the nonce was drawn, so in which views can it have voted?
 
-| Option | Why not, or why |
+- To enter a view after *v* it needed a notarization of *v* or later, or a nullification in *v*'s term.
+- No nullification at or below *v* can exist in that term beside *v*'s finalization, and a later one needs honest voters who are beyond *v* already.
+- The only notarization of *v* is for a cut that did not exist yet.
+- The engine lets a voter notarize one view ahead, on the strength of its own vote. So under a leader that equivocated, the earlier life can have voted for another
+  cut in *v*, and then in *v* + 1. A notarization of *v* + 1 would have taken 22 honest voters who did the same, and then the nonce's cut would lack its quorum in *v*.
+
+So it voted in no view after *v* + 1. The engine is started from a finalization of *v* + 1 or later, and never votes at or below its floor. This rests on two settings
+of the engine: one optimistic view, and no pipelined handoff. Each would add a view.
+
+The earlier life attested only ticks whose inputs were final, so none that closed after that cut. A witness with a lost log also waits until those are certified.
+Its floor is then synced into the journal, and only after that does the log count as whole again.
+
+Until then no engine runs at all. The witness checks finalizations itself, executes, and serves players. (The first plan was to run the engine as a verifier and
+restart it as a signer. Its replay asserts that the journal's votes are its own, so the two could not share a journal.)
+
+## How a witness knows that its log is lost
+
+| The log | How it knows |
 | --- | --- |
-| Trust the journal; refuse to start on an empty one | Misses every rollback, and makes the operator choose a height. |
-| Wait a fixed time before voting | Proves nothing: the network may have been split for all of it. |
-| Ask peers for our last vote, and go on from it | The 21 cheats may be the only ones who saw it. Fine as a fallback, not as the rule. |
-| **Put a fresh random number in our lane; vote only after a final cut holds it** | Needs no trust in the disk or in any peer. It cannot end while the world is halted. |
+| is empty | Only the founding ceremony begins a log (`found endorse`, which refuses once the world is sealed). So no log is always a lost log, at tick 0 too. |
+| has lost a vote to damage | The journal's entries are numbered, and each says from which number on they are needed, and up to which they were synced. A gap in that range is a lost vote. A gap after it is a write that a power cut tore, and no vote left before its sync. Damage to batches, cuts and settled views costs nothing. |
+| ends in an unreadable segment | No power cut does that. The same goes for the log of attestations, whose every entry repeats all that are still open. |
+| is old | A peer shows a vote that the key really signed, after the journal's newest finalization, and that the journal lacks. A vote that can do no harm counts too: it proves that there may be newer ones. |
 
-We use the fourth, and the third when the world is halted. The code is
-`crates/ordering/src/admission.rs`.
-
-## Why the number is enough
-
-Say the cut that holds the number is final in view *v*. It was proposed after this start, since
-nobody could know the number before. The earlier life ended before this start. It can have entered a
-view after *v* only by a notarization or a nullification of *v*. A nullification cannot exist beside
-*v*'s finalization, and the only notarization of *v* is for a cut that did not exist yet. So it voted in
-no view after *v*, with one exception: the engine lets a voter run one view ahead of its own vote, so
-under a leader that equivocated it can have voted in *v* + 1. The engine is therefore started from a
-finalization of *v* + 1 or later, and never looks at or below its floor.
-
-Nothing in that depends on how far it has caught up, so it announces the number at once, and catches up meanwhile.
-
-Until then no engine runs at all. The witness checks finalizations itself, executes, and serves
-players. (The first plan was to run the engine as a verifier and restart it as a signer. Its replay
-asserts that the journal's votes are its own, so the two could not share a journal.)
+Every entry of the journal carries that verdict, so a restart does not forget that it forgot.
 
 ## When the world is halted
 
-After a power cut everywhere no cut can come, as all are waiting. After 2.5 s without a new cut, a
-witness may instead trust its disk, if 42 others have answered a roll call that bears its number, and
-none has shown a vote that
+After 2.5 s without a new cut, a witness calls on its peers' answers to its roll call.
 
-- its key really signed (so a cheat cannot keep it out with a lie),
-- is in a view after its own journal's newest finalization, and
-- its journal lacks.
+- **A whole log** votes once 42 peers with whole logs have answered, or everybody has and 22 have whole logs. This is what brings the world back after a power cut everywhere.
+- **A lost log** says `forgot`, and every witness names it. It votes only after `hollowmere consent`, which holds for one start. Everybody must then answer anew, and 22 must have
+  whole logs. It writes the votes that they show into its journal, so that the engine contradicts none, and takes over the attestations that 42 peers show.
 
-One that is shown such a vote knows that its disk is old, and is treated like one whose disk is empty (below).
-At first we looked only at views that *nobody* knew to be final, since older votes can do no harm. The audit showed what that misses:
-an old vote is harmless in itself, but it proves that there may be newer ones which nobody has shown.
+A shown vote to finalize must come with its notarization: without, the engine panicked in 5 of 1,008 fresh seeds (30186 on 531a103). It also panicked, in 2 of 10,000, on a vote
+to finalize and a vote to nullify in one view, which twins had cast. So a shown vote that contradicts one in the journal is ignored. A key that signed both is faulty already.
 
-### A fork that this allowed
+## Options
 
-The outside audit cut off 2 of 7 witnesses, let the other 5 certify six ticks, wiped 3 of those, and started
-them on the stale pair's side. Each wiped one took the other two's "I have seen no vote of yours" as evidence,
-and the five certified other hashes for the same ticks. Three is more than the two faults that 7 witnesses
-allow, and we had filed it under "forgot unnoticed". That was lazy: an old disk cannot know that it is old,
-but an empty one knows that it is empty.
+| Option | Why not |
+| --- | --- |
+| Trust the journal; refuse to start on an empty one | Misses every rollback, and makes the operator choose a height. |
+| Wait a fixed time before voting | Proves nothing: the network may have been split for all of it. |
+| Ask a quorum for our last vote | The outside audit forked 7 witnesses with it: 3 wiped ones vouched for each other beside 2 stale ones. |
+| Bar a lost log from ending any halt | With 2 of 4 wiped the world never resumed, although everybody was there. |
+| Let it vote once *everybody* has answered | Our rule until 7101467. See below. |
+| Count any bad checksum as a lost log | A power cut tears the last write, so one everywhere would need operators everywhere. |
+| Leave a marker file for the first start to turn into a log | A marker can be left behind or restored, and then founds the log a second time. |
 
-Now a witness that has not voted on its present disk vouches for nothing. Its answers to a roll call and its
-reports of how far the world is count only while nobody knows of any closed tick, that is, at the founding.
-Nor may it take the second way on a mere quorum's word: the audit's next pass showed that it did, in 2 runs of 5.
+## What we got wrong
 
-Our first fix for that barred it for good, and the pass after found the other ditch: with 2 of 4 wiped the world never resumed, although everybody was there.
-So there is a third way. If **every** other witness has answered, and at least 22 remember, then nobody is left who could know more. It writes the votes that
-they showed into its journal, so that the engine contradicts none, and goes on. A vote to finalize must come with its notarization: without,
-the engine panicked in 5 of 1,008 fresh seeds (30186 on 531a103). It also panicked, in 2 of 10,000, on a vote to finalize and a vote to nullify in
-one view, which twins had cast. So a vote that contradicts one which it has is ignored. Waiting for that view to pass was the other way, but in a halted world it may never pass.
-The key may go on to contradict the vote left out. Having signed both, it counts among the faulty third already.
+**"Nobody is left who could know more."** The cheat knows more. An outside review let a witness of four finalize and sign tick 15, heard only by the cheat, and wiped it. Everybody
+answered its roll call, and it nullified the same view with the cheat and a stale witness: two certificates for tick 15. Our seeds could not find it, since they drew cheats and lost
+disks from the same third, and our checker excused the second vote. `lab/tests/lost_disks.rs` plays it, once as shipped and once with a blind consent, which must still fork.
 
-And a witness that is shown a certificate which contradicts the tick before it stops and keeps both,
-where it used to take the difference for its own divergence and follow the fork.
+**"Until somebody shows a past, every disk is empty, and rightly so."** A wiped witness, a cheat and one that had been cut off since the founding certified a second history from tick 0.
 
-A second lesson from the same pass: after a crash everywhere, peers report the tick of their checkpoint while they replay, and a witness on an old
-disk took that for the newest. A report now says whether its sender is back at the last tick that it showed, and only such reports let a witness serve players.
-That was too little: one witness is enough to show a tick, and a quorum can come back without it. But any quorum holds some who *signed* that
-tick, so a witness now also waits for the last tick that it signed. A cheat gains nothing by this, since each holds back only its own report.
-Nor does a report count while its sender is catching up on ticks that it knows of.
+**"A bad entry may be skipped, since every start assumes that it forgot something."** Only in a moving world. In a halt a journal with a hole was trusted like any other, and one that
+had been shown a missing vote forgot that at its next restart.
 
-## Attestations
+**"Peers report how far the world is."** After a crash everywhere they report their checkpoint while they replay, and a quorum can come back without the one witness that showed the last tick.
+A report now counts for serving players only once its sender is back at the last tick that it showed or signed.
 
-Signing two hashes for a tick needs two different quorums of previews, so it takes a bad build as
-well as a bad disk. It is guarded all the same. A witness attests only once it may vote, and only
-after 42 others have told it which uncertified ticks its key signed. It takes those over as its own
-record, so it can repeat them and sign nothing else for those ticks.
+## The model check
+
+`admission/model.rs` runs the shipped `Admission` under Stateright: four witnesses, a cheat who signs everything and leads every view, one lost log, three views, and votes that arrive at any time
+or never. In 343,896 states the later life never votes in a view of the earlier one, never attests a tick that it may have, and nothing forks. With either of the first two mistakes put back
+it finds a fork in 8 steps, and with a floor of *v* it finds the second vote in *v* + 1. The four checks take 2 s together. Terms, the journal and a second loss are not in the model.
 
 ## Two processes on one key
 
-Links refuse a second call from a key, and a link in use is not given up for a new one, so the newcomer usually hears nobody and signs nothing.
-If it does get links, it watches for 700 ms after its number is final. A signature of its key in a
-later view, or a batch in its lane that it did not seal, makes it refuse and say why.
+Peers answer one call from each key, so the second process used to hear nobody, and nobody noticed it. Now a caller that was refused sends a signed beacon ahead of its next handshake. The peer
+passes it down its link to that key, and hands the answer back. A beacon that repeats one's own recent beacon proves that two processes are alive, with no trust in the peer and no clock to
+compare (`network/src/sockets/twins.rs`). Both say `twin`. One that is not voting yet does not begin, and one that is goes on, or a standby would take the witness out.
+Dialling one's own published address would have been simpler, but misses the likeliest twin: the old process after a move.
+
+A newcomer also watches for 700 ms after its nonce is final. A signature of its key in a later view, or a batch in its lane that it did not seal, stops it too.
 
 ## Limits
 
-- A witness that forgot, in a halted world, whose lost vote reached none of the 42 that answered (or
-  only ones that have restarted since, as peers keep votes in memory), counts among the 21 faults.
-- 22 or more *rolled back* together, and joined only to 21 that are as stale, can still fork the world. From
-  inside, that is a bare quorum after a power cut.
-- If 22 or more are known to have forgotten at once, the world stays halted until all 64 are connected, and one cheat that stays
-  silent can prolong that. If 43 or more have, it stays halted. That is the price of never guessing.
-- A witness known to have forgotten cannot be the 43rd while the other 21 are out of reach. It could not tell that from this: with 21 cheats and the
-  far 21 it has certified ticks that it forgot, the cheats now deny them, and the near 21 never heard. Its vote would fork the world. So the world halts until one of the 21 is back.
-- Twins on opposite sides of a split cannot see each other, and count as one cheat.
+- **An old log that nobody contradicts** counts among the 21 faults until the world has moved. So does one that lost its very last write, which looks like a power cut.
+  Peers keep votes in memory, so after a restart everywhere they contradict nothing.
+- 22 or more *rolled back* together, and joined only to 21 that are as stale, can fork the world with no cheat. From inside, that is a bare quorum after a power cut.
+- **A consent** puts its witness among the 21 faults for the views that were open.
+- If 22 or more logs are lost at once, the world stays halted until an operator consents and all 64 are connected, and one cheat that stays silent can prolong that.
+  If 43 or more are, it stays halted. That is the price of never guessing.
+- A witness with a lost log cannot be the 43rd while the other 21 are out of reach, even with a consent. The world halts until one of them is back.
+- Twins that reach no common peer cannot see each other, and count as one cheat.
