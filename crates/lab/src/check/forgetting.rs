@@ -4,7 +4,7 @@
 
 use std::collections::BTreeSet;
 
-use super::Evidence;
+use super::{Evidence, Findings, Promise};
 use crate::{
     schedule::Injected,
     tap::{Contradiction, Kind, Signed},
@@ -60,6 +60,21 @@ impl Evidence<'_> {
     fn has_consent(&self, contradiction @ Contradiction(first, second): &Contradiction) -> bool {
         let span = self.was_wiped_at_ms(contradiction).unwrap_or(first.at_ms)..=second.at_ms;
         self.consents().any(|it| it.witness == first.witness && span.contains(&it.at_ms))
+    }
+
+    /// A crash must not look like a lost log, or the lab's consents would hide halts that it causes.
+    /// A key that equivocates does sign votes that its log lacks.
+    pub(super) fn judge_consents(&self, findings: &mut Findings) {
+        for &Signed { witness, at_ms, .. } in self.consents() {
+            let has_cause = self.faults_on(witness).any(|fault| {
+                let harm = &fault.harm;
+                (harm.loses_a_disk() || matches!(harm, Harm::Byzantine { .. }))
+                    && fault.started_ms <= at_ms
+            });
+            if !has_cause {
+                findings.add(Promise::Saved, format!("witness {witness} lost its log to no fault"));
+            }
+        }
     }
 
     pub(super) fn consents(&self) -> impl Iterator<Item = &Signed> {

@@ -53,6 +53,7 @@ pub fn judge(mut evidence: Evidence) -> Result<Report> {
     let ticks = evidence.time_ticks(&health, until_ms, &mut findings, &mut excuses);
     evidence.judge_early_certificates(&health, &mut findings, &mut excuses);
     let votes_forgotten_unnoticed = evidence.judge_signatures(&mut findings, &mut excuses);
+    evidence.judge_consents(&mut findings);
     evidence.judge_lies(&mut findings, &mut excuses);
     let panics = evidence.judge_panics(&mut excuses);
     let recoveries = evidence.judge_recoveries(&health, until_ms, &mut excuses);

@@ -238,9 +238,10 @@ fn one_hash_breaks_on_a_forgotten_vote_unless_nobody_could_have_noticed() {
     }
     let report = forgets(&[], |story| consent(story, 3, 3_800));
     assert_eq!((report.votes_forgotten_unnoticed, report.consents), (1, 1));
-    let changes: [fn(&mut Story); 5] = [
-        |story| consent(story, 2, 3_800),
-        |story| consent(story, 3, 3_400),
+    // These two are also given to a disk that no fault has touched.
+    forgets(&[Saved, OneHash], |story| consent(story, 2, 3_800));
+    forgets(&[Saved, OneHash], |story| consent(story, 3, 3_400));
+    let changes: [fn(&mut Story); 3] = [
         |story| consent(story, 3, 3_950),
         |story| {
             consent(story, 3, 3_800);

@@ -9,7 +9,11 @@ use hollowmere_witness::{Handle, Phase};
 use super::Faults;
 use crate::tap::{Kind, Signed};
 
-/// Consents when the witness asks for it and the schedule allows it, or else `blindly` at each start.
+/// The guide says to let the others end the halt first, and they need about this long for it.
+const PATIENCE_MS: u64 = 3_000;
+
+/// Consents once the witness has asked for a while and the schedule has allowed it for as long, or
+/// else `blindly` at each start.
 pub async fn run(
     clock: impl WallClock,
     handle: Handle,
@@ -17,18 +21,21 @@ pub async fn run(
     blindly: bool,
     record: Arc<dyn Fn(Signed) + Send + Sync>,
 ) {
-    let (mut status, mut consented) = (handle.watch_status(), None);
+    let (mut status, mut consented, mut since_ms) = (handle.watch_status(), None, None);
     while status.changed().await.is_ok() {
         let (start, asks) = {
             let status = status.borrow();
             (status.start, status.phase == Phase::Forgot)
         };
+        let at_ms = clock.wall().0;
+        since_ms =
+            (asks && !faults.conditions().withholds_consent).then(|| since_ms.unwrap_or(at_ms));
         if let Some(number) = start
             && start != consented
-            && (blindly || asks && !faults.conditions().withholds_consent)
+            && (blindly || since_ms.is_some_and(|since_ms| at_ms >= since_ms + PATIENCE_MS))
         {
             consented = start;
-            let (at_ms, witness) = (clock.wall().0, faults.witness().into());
+            let witness = faults.witness().into();
             record(Signed { at_ms, witness, kind: Kind::Consent, number, digest: Hash::EMPTY });
             tracing::info!("the operator consents");
             handle.consent(number);

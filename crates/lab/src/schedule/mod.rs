@@ -235,7 +235,7 @@ pub fn may_consent<'a>(
 ) -> bool {
     let (mut cheats, mut lost) = (BTreeSet::<usize>::new(), BTreeSet::<usize>::new());
     for fault in faults.into_iter().filter(|fault| fault.started_ms <= at_ms) {
-        if let Harm::Wipe | Harm::Rollback { .. } | Harm::CorruptDisk { .. } = fault.harm {
+        if fault.harm.loses_a_disk() {
             lost.extend(&fault.witnesses);
         }
         match fault.harm {

@@ -107,8 +107,30 @@ fn the_allowance_after_a_wipe_waits_for_a_quorum_of_the_others() {
     assert_eq!(due_ms(wipe), 44_000);
     let pause = "{ at_s = 20, do = 'pause', who = { ids = [1, 2] }, for_s = 50 }";
     assert_eq!(due_ms(&format!("{wipe}, {pause}")), 94_000);
-    // One with a full disk is up, so the allowance runs on.
+    // One with a full disk is connected, so the lab may consent and the allowance runs on.
     assert_eq!(due_ms(&format!("{wipe}, {}", pause.replace("pause", "disk_full"))), 44_000);
+    let cheats = pause.replace("'pause'", "'byzantine', how = 'withhold'");
+    assert_eq!(due_ms(&format!("{wipe}, {cheats}")), 94_000);
+    assert_eq!(due_ms(&format!("{wipe}, {}", cheats.replace("1, 2", "1"))), 44_000);
+}
+
+#[test]
+fn the_lab_consents_only_while_all_are_connected_and_cheats_and_lost_disks_are_few() {
+    let consents = |more: &str| {
+        let wipe = "{ at_s = 0, do = 'wipe', who = { ids = [0] }, for_s = 1 }";
+        let workload = workload(&format!("{wipe}, {{ at_s = 2, for_s = 2, {more} }}"));
+        [3, 5].map(|at_s| !run(&workload, at_s).conditions(0).withholds_consent)
+    };
+    for (more, meanwhile) in [
+        ("do = 'kill', who = { ids = [1] }", false),
+        ("do = 'pause', who = { ids = [1] }", false),
+        ("do = 'partition', sides = [6, 1], one_way = true", false),
+        ("do = 'byzantine', how = 'censor', who = { ids = [1, 2] }", false),
+        ("do = 'byzantine', how = 'censor', who = { ids = [0, 1] }", true),
+        ("do = 'corrupt_disk', bytes = 1, who = { ids = [1, 2] }", true),
+    ] {
+        assert_eq!(consents(more), [meanwhile, true], "{more}");
+    }
 }
 
 #[test]

@@ -1,9 +1,10 @@
 //! From a seed to a workload file: a committee, a load, and faults that overlap.
 //!
 //! Crashes, pauses and splits hit anybody, in any number. What the promises bound stays within the
-//! bound: all who cheat, forget or never come back are among one set of *suspects*, 21 of 64 at most,
-//! and fewer than a quorum ever miscalculate or have clocks far ahead. The last phase lasts until every
-//! allowance is over.
+//! bound: all who cheat, get an old or damaged disk, or never come back are among one set of
+//! *suspects*, 21 of 64 at most. The wiped are as few, and in every other seed are drawn apart from
+//! those. Fewer than a quorum ever miscalculate or have clocks far ahead. The last phase lasts
+//! until every allowance is over.
 
 use std::fmt::Write;
 
@@ -70,6 +71,8 @@ struct Draw {
     ranked: Vec<usize>,
     /// The ways in which its suspects may cheat for any length of time.
     cheats: Vec<&'static str>,
+    /// Those who may be wiped.
+    wipeable: Vec<usize>,
     text: String,
     /// When the last allowance is over, in seconds.
     healthy_s: f64,
@@ -93,11 +96,14 @@ pub fn draw(seed: u64) -> String {
         FoundingRecord::leaders(seed, witnesses).into_iter().map(usize::from).collect();
     let in_line = rng.random_range(0..=3);
     ranked[in_line..].shuffle(&mut rng);
+    let among = if rng.random() { witnesses } else { (witnesses - 1) / 3 };
+    let wipeable = ranked[..among].sample(&mut rng, (witnesses - 1) / 3).copied().collect();
     let mut draw = Draw {
         rng,
         witnesses,
         ranked,
         cheats: CHEATS.to_vec(),
+        wipeable,
         text: String::new(),
         healthy_s: 0.0,
         recovers_fully: true,
@@ -186,10 +192,19 @@ impl Draw {
         }
     }
 
-    /// Some of the first `among` of the ranked: often all of them, since bounds break at their edge.
+    fn wipes_only_suspects(&self) -> bool {
+        self.wipeable.iter().all(|id| self.ranked[..self.faults_max()].contains(id))
+    }
+
+    /// Some of the first `among` of the ranked.
     fn ids(&mut self, among: usize) -> String {
-        let count = if self.percent(50) { among } else { self.rng.random_range(1..=among) };
-        let mut ids: Vec<_> = self.ranked[..among].sample(&mut self.rng, count).copied().collect();
+        self.some_of(self.ranked[..among].to_vec())
+    }
+
+    /// Often all of them, since bounds break at their edge.
+    fn some_of(&mut self, all: Vec<usize>) -> String {
+        let count = if self.percent(50) { all.len() } else { self.rng.random_range(1..=all.len()) };
+        let mut ids: Vec<_> = all.sample(&mut self.rng, count).copied().collect();
         ids.sort_unstable();
         format!("{{ ids = {ids:?} }}")
     }
@@ -223,9 +238,11 @@ impl Draw {
         let offset_ms = if kind == "clock_skew" { self.clock_step_ms() } else { 0.0 };
         let who = match kind {
             "partition" => None,
-            "wipe" | "rollback" | "corrupt_disk" | "byzantine" => Some(self.ids(suspects)),
+            "wipe" => Some(self.some_of(self.wipeable.clone())),
+            "rollback" | "corrupt_disk" | "byzantine" => Some(self.ids(suspects)),
             "diverge" => Some(self.ids(self.witnesses - suspects - 1)),
-            _ if self.percent(8) => {
+            // Without the suspects, a wiped witness could wait for ever: a consent needs everybody.
+            _ if self.wipes_only_suspects() && self.percent(16) => {
                 (for_s, self.recovers_fully) = (None, false);
                 Some(self.ids(suspects))
             }
@@ -256,6 +273,8 @@ impl Draw {
         self.line(own_keys);
         let allowance_s = match kind {
             "wipe" | "rollback" | "corrupt_disk" | "diverge" => 20.0,
+            // A wiped witness's allowance may have waited for this fault's end.
+            _ if !self.wipes_only_suspects() => 20.0,
             _ => 10.0,
         };
         self.healthy_s = self.healthy_s.max(at_s + for_s.unwrap_or(0.0) + allowance_s);
@@ -267,15 +286,16 @@ impl Draw {
         self.pick(&[-1.0, 1.0]) * self.seconds(least, most).round()
     }
 
-    /// One suspect downloads while the others serve false snapshots. Chance alone seldom lines that up.
+    /// One witness downloads while the suspects serve false snapshots. Chance alone seldom lines that up.
     fn ambush(&mut self) {
-        let (wiped, cheats) = (self.ranked[0], self.ranked[1..self.faults_max()].to_vec());
+        let (wiped, mut cheats) = (self.wipeable[0], self.ranked[..self.faults_max()].to_vec());
+        cheats.retain(|&id| id != wiped);
         self.line(format!(
             "[[fault]]\nat_s = 1\ndo = \"wipe\"\nfor_s = 1\nwho = {{ ids = [{wiped}] }}\n"
         ));
         self.line("[[fault]]\nat_s = 1\ndo = \"byzantine\"\nhow = \"bad_snapshot\"\nfor_s = 11");
         self.line(format!("who = {{ ids = {cheats:?} }}\n"));
-        self.healthy_s = self.healthy_s.max(22.0);
+        self.healthy_s = self.healthy_s.max(if self.wipes_only_suspects() { 22.0 } else { 32.0 });
     }
 
     fn cheat(&mut self, how: &str, at_s: f64, for_s: f64) {
@@ -375,21 +395,26 @@ mod tests {
     use crate::workload::{Harm, Who, Workload};
 
     #[test]
-    fn cheats_and_forgetters_together_stay_within_the_fault_bound() {
+    fn cheats_and_old_disks_stay_within_a_third_and_the_wiped_within_another() {
+        let mut beyond_a_third = 0;
         for seed in 0..2_000 {
             let Workload { world, faults, .. } = super::draw(seed).parse().unwrap();
-            let mut faulty = BTreeSet::new();
+            let (mut faulty, mut wiped) = (BTreeSet::new(), BTreeSet::new());
             for fault in faults {
-                if let Harm::Byzantine { .. }
-                | Harm::Wipe
-                | Harm::Rollback { .. }
-                | Harm::CorruptDisk { .. } = fault.harm
-                {
-                    let Who::Ids(ids) = fault.who else { panic!("seed {seed} leaves it open") };
-                    faulty.extend(ids);
-                }
+                let set = match fault.harm {
+                    Harm::Wipe => &mut wiped,
+                    Harm::Byzantine { .. } | Harm::Rollback { .. } | Harm::CorruptDisk { .. } => {
+                        &mut faulty
+                    }
+                    _ => continue,
+                };
+                let Who::Ids(ids) = fault.who else { panic!("seed {seed} leaves it open") };
+                set.extend(ids);
             }
-            assert!(faulty.len() <= world.witnesses - world.quorum(), "seed {seed}");
+            let third = world.witnesses - world.quorum();
+            assert!(faulty.len() <= third && wiped.len() <= third, "seed {seed}");
+            beyond_a_third += usize::from(faulty.union(&wiped).count() > third);
         }
+        assert!(beyond_a_third >= 40, "{beyond_a_third}");
     }
 }

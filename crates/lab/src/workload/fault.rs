@@ -107,6 +107,10 @@ impl Harm {
         }
     }
 
+    pub fn loses_a_disk(&self) -> bool {
+        matches!(self, Self::Wipe | Self::Rollback { .. } | Self::CorruptDisk { .. })
+    }
+
     /// Whether the witness's process is gone while this is in force.
     pub fn kills(&self) -> bool {
         matches!(self, Self::Kill | Self::PowerLoss | Self::Wipe | Self::Rollback { .. })

@@ -116,16 +116,7 @@ export const Reason = b.oneOf([
 ]);
 export type Reason = b.Of<typeof Reason>;
 
-const Goodbye = b.oneOf([
-  "version",
-  "other_world",
-  "bad_hello",
-  "oversized",
-  "not_ready",
-  "busy",
-  "no_history",
-  "crowded",
-]);
+const Goodbye = b.oneOf(["version", "other_world", "bad_hello", "oversized", "not_ready", "busy", "no_history"]);
 
 const SceneChange = b.union({ delta: { bytes: b.bytes }, whole: { bytes: b.bytes } });
 
