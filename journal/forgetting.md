@@ -71,7 +71,7 @@ disks from the same third, and our checker excused the second vote. `lab/tests/l
 had been shown a missing vote forgot that at its next restart.
 
 **"Peers report how far the world is."** After a crash everywhere they report their checkpoint while they replay, and a quorum can come back without the one witness that showed the last tick.
-A report now counts for serving players only once its sender is back at the last tick that it showed or signed.
+A report now counts for serving players only once its sender is back at the last tick that it showed or signed. A witness with a lost log does not count itself among those reports.
 
 ## The model check
 

@@ -169,18 +169,19 @@ impl Voice {
     }
 
     /// One whose disk is empty or old reports tick 0. That counts only at the founding, or if all have reported.
-    pub fn poll_informed(&mut self, known: Tick) -> Informed {
-        let enough = |counts: fn(&Peer) -> bool| {
+    /// If its own log is lost it cannot be one of the quorum for serving: the rest may be stale or lie.
+    pub fn poll_informed(&mut self, known: Tick, remembers: bool) -> Informed {
+        let enough = |counts: fn(&Peer) -> bool, counts_itself: bool| {
             let reporting = self.peers.iter().filter(|peer| counts(peer));
             let remembering = reporting.clone().filter(|peer| peer.saved > 0 || known == 0).count();
             let everybody = reporting.count() + 1 == self.peers.len();
-            remembering + 1 >= self.founding.quorum()
+            remembering + usize::from(counts_itself) >= self.founding.quorum()
                 || everybody && remembering > self.founding.faults_max()
         };
         let Informed { to_vote, to_serve } = self.informed;
         self.informed = Informed {
-            to_vote: to_vote || enough(|peer| peer.heard_at.is_some()),
-            to_serve: to_serve || enough(|peer| peer.whole),
+            to_vote: to_vote || enough(|peer| peer.heard_at.is_some(), true),
+            to_serve: to_serve || enough(|peer| peer.whole, remembers),
         };
         self.informed
     }
@@ -244,5 +245,31 @@ impl Voice {
 
     fn send(&self, to: To, message: &Message) {
         self.outbox.send(to, Channel::Attestations, encode(message).into());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use hollowmere_protocol::testing::Committee;
+
+    struct Nobody;
+
+    impl Outbox for Nobody {
+        fn send(&self, _: To, _: Channel, _: bytes::Bytes) {}
+    }
+
+    #[test]
+    fn a_lost_log_does_not_serve_on_the_word_of_one_cheat_and_one_stale_witness() {
+        let serves = |remembers, peer_count| {
+            let Committee { founding, keys } = Committee::of(4);
+            let attester = Attester::new(founding.clone(), 0, keys[0].clone(), 0);
+            let mut voice = Voice::new(attester, founding, Arc::new(Nobody), 1);
+            for peer in &mut voice.peers[1..=peer_count] {
+                (peer.whole, peer.saved) = (true, 5);
+            }
+            voice.poll_informed(5, remembers).to_serve
+        };
+        assert_eq!([serves(true, 2), serves(false, 2), serves(false, 3)], [true, false, true]);
     }
 }

@@ -53,7 +53,7 @@ impl<E: Runtime> Running<'_, E> {
     pub(super) fn publish_progress(&mut self, now: Now) {
         let known = self.life.known();
         let informed = match &mut self.life.seat {
-            Some(seat) => seat.voice.poll_informed(known),
+            Some(seat) => seat.voice.poll_informed(known, seat.status.borrow().remembers),
             // A follower's sources may be as stale as its own disk, so it must see the world move.
             None => Informed {
                 to_vote: false,
