@@ -4,7 +4,10 @@
 
 use hollowmere_network::time::Instant;
 use hollowmere_protocol::{Founding, WitnessId};
-use std::time::Duration;
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
 
 /// Nearer witnesses get no tighter deadlines: TCP resends no sooner, and machines stall as long.
 const HOP_MIN: Duration = Duration::from_millis(100);
@@ -42,9 +45,25 @@ impl Pace {
         self.hop * 14 / 5
     }
 
-    /// From a witness's own backing until it draws: a hop by which others may lag, and one for theirs.
-    pub fn draw(self) -> Duration {
-        self.hop * 11 / 5
+    /// From a term's start until every honest bid is here. Whoever had not given the last term up by
+    /// then did so on seeing the same votes.
+    pub fn bidding(self) -> Duration {
+        self.hop * 11 / 10
+    }
+
+    /// From a witness's own backing until the others' are here.
+    pub fn backing(self) -> Duration {
+        self.hop * 3 / 2
+    }
+
+    /// From a term's start until its first view is notarized. An heir has no draw to wait for.
+    pub fn first_notarization(self, has_heir: bool) -> Duration {
+        if has_heir { self.hops(5) } else { self.hop * 13 / 2 }
+    }
+
+    /// From a term's start until the ticks that were due by then are final.
+    pub fn first_finalization(self, has_heir: bool) -> Duration {
+        self.hops(if has_heir { 7 } else { 9 })
     }
 
     /// From when a tick is due until its proposal is here.
@@ -91,34 +110,63 @@ impl Pace {
 /// Measures the hop as half the round trip to the nearest quorum, syncs included. Cheats can make
 /// that quorum seem further away only while it needs them.
 pub struct Distance {
-    /// The last two round trips to each peer, and when the newer one ended.
-    peers: Vec<Option<([Duration; 2], Instant)>>,
+    quorum: usize,
+    /// Oldest first.
+    pings: VecDeque<Ping>,
+    /// By peer.
+    last_round_trips: Vec<Duration>,
     pub pace: Pace,
 }
 
+struct Ping {
+    nonce: u64,
+    sent_at: Instant,
+    answers: BTreeMap<WitnessId, Duration>,
+    /// To the nearest quorum among those.
+    round_trip: Option<Duration>,
+}
+
 impl Distance {
-    /// An older measurement may be of a peer that has died since.
-    const FRESH: Duration = Duration::from_millis(1_800);
+    /// A ping a round, for as long as the longest round trip that counts.
+    const PINGS_MAX: usize = 8;
 
     pub fn new(founding: &Founding) -> Self {
-        Self { peers: vec![None; founding.witnesses.len()], pace: Pace::default() }
+        let last_round_trips = vec![Duration::MAX; founding.witnesses.len()];
+        let (quorum, pace) = (founding.quorum(), Pace::default());
+        Self { quorum, pings: VecDeque::new(), last_round_trips, pace }
     }
 
-    pub fn handle_round_trip(
-        &mut self,
-        founding: &Founding,
-        peer: WitnessId,
-        took: Duration,
-        now: Instant,
-    ) {
-        let samples = &mut self.peers[usize::from(peer)];
-        let before = samples.map_or(took, |([newer, _], _)| newer);
-        *samples = Some(([took, before], now));
-        let fresh = self.peers.iter().flatten().filter(|(_, at)| now < *at + Self::FRESH);
+    pub fn handle_ping(&mut self, nonce: u64, now: Instant) {
+        if self.pings.len() == Self::PINGS_MAX {
+            self.pings.pop_front();
+        }
+        self.pings.push_back(Ping {
+            nonce,
+            sent_at: now,
+            answers: BTreeMap::new(),
+            round_trip: None,
+        });
+    }
+
+    /// Each vote waits for a sync, so a slow disk counts as distance.
+    pub fn handle_pong(&mut self, from: WitnessId, nonce: u64, sync: Duration, now: Instant) {
+        let Some(ping) = self.pings.iter_mut().find(|ping| ping.nonce == nonce) else { return };
+        let took = (now - ping.sent_at) + 2 * sync;
         // The shorter of two, since one lost packet or one stall is no distance.
-        let mut round_trips: Vec<_> = fresh.map(|([newer, older], _)| *newer.min(older)).collect();
+        let before = std::mem::replace(&mut self.last_round_trips[usize::from(from)], took);
+        ping.answers.entry(from).or_insert(took.min(before));
+        let mut round_trips: Vec<_> = ping.answers.values().copied().collect();
         round_trips.sort_unstable();
-        if let Some(&round_trip) = round_trips.get(founding.quorum() - 2) {
+        ping.round_trip = round_trips.get(self.quorum - 2).copied();
+    }
+
+    /// A measurement counts once so much time has passed that no better answer can come.
+    pub fn poll(&mut self, now: Instant) {
+        let is_over = |ping: &Ping| ping.round_trip.is_some_and(|it| now >= ping.sent_at + it);
+        if let Some(at) = self.pings.iter().rposition(is_over)
+            && let Some(Ping { round_trip: Some(round_trip), .. }) =
+                self.pings.drain(..=at).next_back()
+        {
             self.pace = Pace { hop: (round_trip / 2).clamp(HOP_MIN, HOP_MAX) };
         }
     }
@@ -135,19 +183,18 @@ mod tests {
 
     #[test]
     fn the_hop_follows_the_nearest_quorum_but_neither_a_liar_nor_one_stall() {
-        let founding = Committee::of(4).founding;
-        let mut distance = Distance::new(&founding);
-        let mut hop_after = |round_trips_ms: [u64; 3]| {
-            for (peer, took_ms) in (1..).zip(round_trips_ms) {
-                let took = Duration::from_millis(took_ms);
-                distance.handle_round_trip(&founding, peer, took, Instant::default());
+        let mut distance = Distance::new(&Committee::of(4).founding);
+        let mut hop_after = |round_trip_ms| {
+            distance.handle_ping(7, Instant::default());
+            // The liar answers first, and says that its disk is slow.
+            for (peer, sync_s) in [(3, 9), (1, 0), (2, 0)] {
+                let now = Instant::from_ms(round_trip_ms);
+                distance.handle_pong(peer, 7, Duration::from_secs(sync_s), now);
+                distance.poll(now);
             }
             distance.pace.hop.as_millis()
         };
-        assert_eq!(hop_after([300, 280, 9_000]), 150);
-        assert_eq!(hop_after([1_000, 1_000, 9_000]), 150);
-        assert_eq!(hop_after([1_000, 1_000, 9_000]), 500);
-        assert_eq!(hop_after([20, 20, 9_000]), 100);
+        assert_eq!([300, 1_000, 1_000, 20].map(&mut hop_after), [150, 150, 500, 100]);
     }
 
     #[test]

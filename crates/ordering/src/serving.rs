@@ -2,37 +2,36 @@
 //!
 //! Each peer has an equal share, so those who ask for everything keep nobody else waiting.
 
+use hollowmere_network::time::Instant;
 use hollowmere_protocol::WitnessId;
+use std::time::Duration;
 
-/// For all peers together: a sixth of a link of 1 Gbit/s.
-const ROUND_BYTES: isize = 12_500_000;
+/// For all peers together: half of a link of 1 Gbit/s.
+const BYTES_PER_MS: u64 = 62_500;
+/// What a peer may owe and still be served. With one batch on top, that is all that can be queued
+/// ahead of a vote.
+const CREDIT: Duration = Duration::from_millis(50);
 
 pub struct Serving {
-    share: isize,
-    /// By peer. The answer that overdraws a credit is paid for in later rounds.
-    credits: Vec<isize>,
+    /// By peer: when all that it was sent is paid for.
+    paid_at: Vec<Instant>,
 }
 
 impl Serving {
     pub fn new(witness_count: usize) -> Self {
-        let share = ROUND_BYTES / (witness_count as isize - 1);
-        Self { share, credits: vec![share; witness_count] }
+        Self { paid_at: vec![Instant::default(); witness_count] }
     }
 
     /// Whether the peer may have so many bytes, which are then charged to it.
-    pub fn spend(&mut self, peer: WitnessId, byte_count: usize) -> bool {
-        let credit = &mut self.credits[usize::from(peer)];
-        let is_allowed = *credit > 0;
+    pub fn spend(&mut self, peer: WitnessId, byte_count: usize, now: Instant) -> bool {
+        let peer_count = self.paid_at.len() as u64 - 1;
+        let paid_at = &mut self.paid_at[usize::from(peer)];
+        let is_allowed = *paid_at <= now + CREDIT;
         if is_allowed {
-            *credit -= byte_count as isize;
+            let cost_ms = (byte_count as u64 * peer_count).div_ceil(BYTES_PER_MS);
+            *paid_at = now.max(*paid_at) + Duration::from_millis(cost_ms);
         }
         is_allowed
-    }
-
-    pub fn next_round(&mut self) {
-        for credit in &mut self.credits {
-            *credit = (*credit + self.share).min(self.share);
-        }
     }
 }
 
@@ -41,17 +40,16 @@ mod tests {
     use super::*;
 
     #[test]
-    fn twenty_one_who_ask_for_everything_get_little_and_keep_nobody_else_waiting() {
+    fn twenty_one_who_ask_for_everything_get_their_shares_and_keep_nobody_else_waiting() {
         let (mut serving, mut sent) = (Serving::new(64), 0);
-        for _ in 0..100 {
+        for now in (0..10_000).step_by(50).map(Instant::from_ms) {
             for cheat in 0..21 {
-                while serving.spend(cheat, 10_000) {
+                while serving.spend(cheat, 10_000, now) {
                     sent += 10_000;
                 }
             }
-            assert!(serving.spend(40, 30_000));
-            serving.next_round();
+            assert!(serving.spend(40, 30_000, now));
         }
-        assert!(sent < 100 * 4_200_000, "{sent} bytes");
+        assert!((180_000_000..210_000_000).contains(&sent), "{sent} bytes in 10 s");
     }
 }

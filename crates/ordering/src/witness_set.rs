@@ -1,17 +1,18 @@
 //! A set of witnesses that is cheap to copy and to count.
 
 use hollowmere_protocol::{FoundingRecord, WitnessId};
-use std::ops::{BitAnd, Sub};
+use std::ops::Sub;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct WitnessSet([u64; FoundingRecord::WITNESSES_MAX / 64]);
 
 impl WitnessSet {
-    /// Returns whether the witness is new.
-    pub fn insert(&mut self, witness: WitnessId) -> bool {
-        let is_new = !self.contains(witness);
+    pub fn insert(&mut self, witness: WitnessId) {
         self.0[usize::from(witness / 64)] |= 1 << (witness % 64);
-        is_new
+    }
+
+    pub fn remove(&mut self, witness: WitnessId) {
+        self.0[usize::from(witness / 64)] &= !(1 << (witness % 64));
     }
 
     pub fn contains(&self, witness: WitnessId) -> bool {
@@ -20,14 +21,6 @@ impl WitnessSet {
 
     pub fn count(&self) -> usize {
         self.0.iter().map(|word| word.count_ones() as usize).sum()
-    }
-}
-
-impl BitAnd for WitnessSet {
-    type Output = Self;
-
-    fn bitand(self, other: Self) -> Self {
-        Self(std::array::from_fn(|at| self.0[at] & other.0[at]))
     }
 }
 

@@ -38,10 +38,6 @@ impl Instant {
     pub const fn as_ms(self) -> u64 {
         self.0
     }
-
-    pub fn saturating_sub(self, span: Duration) -> Self {
-        Self(self.0.saturating_sub(span.as_millis().try_into().unwrap_or(u64::MAX)))
-    }
 }
 
 impl Add<Duration> for Instant {

@@ -5,8 +5,8 @@ use std::time::Duration;
 use commonware_runtime::Clock;
 use hollowmere_network::{Channel, To, time::UnixMs};
 use hollowmere_ordering::{
-    lanes::{Batch, BatchBody, Head},
-    message::{Claim, Message},
+    lanes::{Batch, BatchBody, Claim, Head},
+    message::Message,
 };
 use hollowmere_protocol::{Action, WitnessId, decode, encode};
 
@@ -78,11 +78,8 @@ impl Cheater {
     /// Tells one peer what its honest self holds, but with these tips for these lanes.
     pub(super) fn claim(&self, to: WitnessId, tips: impl IntoIterator<Item = (WitnessId, Head)>) {
         let Some(mut heads) = self.memory.lock().holds.clone() else { return };
-        heads.extend(tips.into_iter().map(|(lane, head)| Claim {
-            lane,
-            head,
-            is_first_hand: true,
-        }));
+        let claim = |head| vec![Claim { head, is_first_hand: true, size_kib: 1 }];
+        heads.extend(tips.into_iter().map(|(lane, head)| (lane, claim(head))));
         self.outbox.send(To::One(to), Channel::Cuts, encode(&Message::Holds(heads)).into());
     }
 }

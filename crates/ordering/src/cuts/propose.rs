@@ -2,11 +2,11 @@
 //!
 //! To wait until all claim a batch would cost every action a hop. So a leader also names batches
 //! that some voters may lack, but only as many as it can pass on to them in time, whichever third
-//! of the owners have withheld theirs. No owner can then make an honest leader miss a deadline.
+//! of the owners have withheld theirs. Beyond that it names only what they have had time to fetch.
 
-use super::{Cut, TICKS_AHEAD_MAX, fits};
+use super::{Cut, TICKS_AHEAD_MAX, fits, is_assured};
 use crate::{
-    lanes::{Head, Lane},
+    lanes::{Batch, Head, Lane},
     pace::Pace,
     witness_set::WitnessSet,
 };
@@ -21,15 +21,25 @@ pub struct Proposer<'a> {
     pub lanes: &'a [Lane],
     /// The peers whose claims are up to date. The others are down, or too slow to be waited for.
     pub voters: WitnessSet,
-    /// A bid has less time, so it names only what a quorum claims.
+    /// A bid has less time, and must not fail. So it names only what a quorum claims, and counts on
+    /// nobody's having fetched it.
     pub is_bid: bool,
+    /// The last ticks took longer than usual, perhaps because of all that had to be passed on.
+    pub is_late: bool,
     pub pace: Pace,
 }
 
 pub struct Proposed {
     pub cut: Cut,
-    /// By lane, the batches that the leader must pass on to any voter who asks.
-    pub unsettled: Vec<Vec<Head>>,
+    /// By lane, the batches that the leader must pass on, and to whom if they ask.
+    pub owed: Vec<Vec<(Head, WitnessSet)>>,
+}
+
+struct Candidate {
+    head: Head,
+    owed_to: WitnessSet,
+    /// The bytes that passing it on could take.
+    cost: usize,
 }
 
 impl Proposer<'_> {
@@ -41,69 +51,62 @@ impl Proposer<'_> {
         let lanes = self.lanes.iter().zip(&parent.heads);
         let branches: Vec<_> =
             lanes.map(|(lane, &base)| self.branch(lane, base, tick_count, now.instant)).collect();
-        let costs = branches.iter().map(|branch| branch.iter().map(|(_, cost)| cost).sum());
-        let share = fair_share(costs.collect(), self.founding.faults_max());
+        let costs = branches.iter().map(|branch| branch.iter().map(|it| it.cost).sum());
+        let budget = PASS_ON_BYTES_MAX / if self.is_bid || self.is_late { 4 } else { 1 };
+        let share = fair_share(costs.collect(), self.founding.faults_max(), budget);
 
-        let (mut heads, mut unsettled) = (parent.heads.clone(), vec![Vec::new(); branches.len()]);
+        let (mut heads, mut owed) = (parent.heads.clone(), vec![Vec::new(); branches.len()]);
         for (lane, branch) in branches.into_iter().enumerate() {
             let mut spent = 0;
-            for (head, cost) in branch {
+            for Candidate { head, owed_to, cost } in branch {
                 spent += cost;
                 if spent > share {
                     break;
                 }
                 heads[lane] = head;
-                if cost > 0 {
-                    unsettled[lane].push(head);
-                }
+                owed[lane].push((head, owed_to));
             }
         }
-        Some(Proposed { cut: Cut { parent: parent.digest(), closed, heads }, unsettled })
+        Some(Proposed { cut: Cut { parent: parent.digest(), closed, heads }, owed })
     }
 
-    /// The batches that may follow `base`, each with the bytes that passing it on could take.
-    fn branch(
-        &self,
-        lane: &Lane,
-        base: Head,
-        tick_count: Tick,
-        now: Instant,
-    ) -> Vec<(Head, usize)> {
+    /// The batches that may follow `base`. At a fork it takes the cheapest.
+    fn branch(&self, lane: &Lane, base: Head, tick_count: Tick, now: Instant) -> Vec<Candidate> {
         let needs_quorum = self.is_bid || lane.is_on_probation(now);
         let (mut named, mut branch, mut at) = (Vec::new(), Vec::new(), base);
         loop {
-            let children =
-                lane.children(at).filter(|it| fits(self.founding, &named, it, tick_count));
-            let children = children.map(|batch| (batch, lane.claims.holders(&batch.head)));
-            let allowed = children.filter(|(_, it)| !needs_quorum || it.quorum_at.is_some());
-            let priced = allowed.map(|(batch, holders)| {
+            let price = |batch: &Batch| {
+                let holders = lane.claims.holders(&batch.head);
                 // An honest witness claims it, so by now the others have fetched it.
                 let is_settled =
                     holders.quorum_at.is_some_and(|at| now >= at + self.pace.settling());
-                let lacking = if is_settled { 0 } else { (self.voters - holders.all).count() };
-                (lacking, batch)
-            });
-            let Some((lacking, batch)) = priced.min_by_key(|(lacking, _)| *lacking) else {
-                return branch;
+                let is_free = is_settled && !self.is_bid && is_assured(&named, batch);
+                let owed_to =
+                    if is_free { WitnessSet::default() } else { self.voters - holders.all };
+                let cost = owed_to.count() * batch.bytes.len();
+                let is_allowed = fits(self.founding, &named, batch, tick_count)
+                    && (holders.quorum_at.is_some() || !needs_quorum);
+                is_allowed.then_some(Candidate { head: batch.head, owed_to, cost })
             };
-            branch.push((batch.head, lacking * batch.bytes.len()));
+            let children = lane.children(at).filter_map(|batch| Some((price(batch)?, batch)));
+            let Some((next, batch)) = children.min_by_key(|(it, _)| it.cost) else { return branch };
+            at = next.head;
+            branch.push(next);
             named.push(batch.clone());
-            at = batch.head;
         }
     }
 }
 
-/// The most that one lane may cost, so that the `faults_max` dearest together stay within the bound.
-fn fair_share(mut costs: Vec<usize>, faults_max: usize) -> usize {
+/// The most that one lane may cost, so that the `faults_max` dearest together stay within the budget.
+fn fair_share(mut costs: Vec<usize>, faults_max: usize, mut budget: usize) -> usize {
     costs.sort_unstable();
     let dearest = &costs[costs.len() - faults_max..];
-    let mut left = PASS_ON_BYTES_MAX;
     for (at, &cost) in dearest.iter().enumerate() {
-        let share = left / (dearest.len() - at);
+        let share = budget / (dearest.len() - at);
         if cost > share {
             return share;
         }
-        left -= cost;
+        budget -= cost;
     }
     usize::MAX
 }

@@ -1,5 +1,5 @@
 use super::*;
-use crate::{pace::Pace, testing::Scene};
+use crate::{lanes::Claim, pace::Pace, testing::Scene};
 use hollowmere_network::time::{Now, UnixMs};
 use hollowmere_protocol::WitnessId;
 
@@ -21,7 +21,7 @@ impl Scene {
     fn proposer(&self) -> Proposer<'_> {
         let (founding, lanes) = (&self.founding, &self.lanes);
         let voters = founding.witness_ids().skip(1).collect();
-        Proposer { founding, lanes, voters, is_bid: false, pace: Pace::default() }
+        Proposer { founding, lanes, voters, is_bid: false, is_late: false, pace: Pace::default() }
     }
 
     fn proposal(&self, ms: u64) -> Cut {
@@ -42,8 +42,9 @@ impl Scene {
     }
 
     fn claim(&mut self, lane: usize, head: Head, by: impl Iterator<Item = WitnessId>, ms: u64) {
+        let claim = Claim { head, is_first_hand: true, size_kib: 1 };
         for from in by {
-            self.lanes[lane].claims.handle_claim(from, head, true, at(ms).instant);
+            self.lanes[lane].claims.handle_report(from, vec![claim], at(ms).instant);
         }
     }
 }
@@ -109,9 +110,9 @@ fn a_lane_that_voters_had_to_fetch_needs_a_quorum_of_claims_and_so_does_a_bid() 
     let bid = bidder.propose(&Cut::first(&scene.founding), 0, at(600)).unwrap();
     assert_eq!(bid.cut.heads[3], Head::default());
 
-    scene.lanes[3].offer_to_pass_on(&head);
-    let passed_on = [1, 1].map(|voter| scene.lanes[3].pass_on(&head, voter, at(0).instant));
-    assert_eq!(passed_on, [true, false]);
+    scene.lanes[3].owe(&head, (1..3).collect());
+    let passed_on = [1, 1, 3].map(|voter| scene.lanes[3].pass_on(&head, voter, at(0).instant));
+    assert_eq!(passed_on, [true, false, false]);
     assert_eq!(scene.proposal(600).heads[3], head, "one asker may be lying");
     scene.lanes[3].pass_on(&head, 2, at(0).instant);
     assert_eq!(scene.proposal(600).heads[3], Head::default());

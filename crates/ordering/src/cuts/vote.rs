@@ -3,7 +3,7 @@
 //! A voter refuses only a cut that every honest voter refuses. A cut that is valid but unfair gets
 //! its vote and a complaint, so no disagreement about who holds what can stop the world.
 
-use super::{ClosedCut, Cut, TICKS_AHEAD_MAX, fits, room};
+use super::{ClosedCut, Cut, TICKS_AHEAD_MAX, fits, is_assured, room};
 use crate::{
     lanes::{Lane, Path},
     message::Wanted,
@@ -95,6 +95,7 @@ pub fn omitted_lane(
             let claimed_at = lane.claims.holders(&next.head).first_hand_quorum_at;
             claimed_at.is_some_and(|at| at + pace.inclusion() <= proposed_at)
                 && fits(founding, named, next, tick_count)
+                && is_assured(named, next)
         })
     })
 }

@@ -20,6 +20,7 @@ const DIGEST: Domain = Domain::named("hollowmere/batch");
     Default,
     PartialEq,
     Eq,
+    Hash,
     PartialOrd,
     Ord,
     BorshSerialize,

@@ -3,144 +3,142 @@
 //! A witness claims one batch at each height *first-hand*: the first that it got. It also fetches,
 //! and then claims, whatever more witnesses claim first-hand than may cheat. So if anybody sees a
 //! quorum of first-hand claims, more honest witnesses than may cheat made them to everybody, every
-//! honest witness soon claims the batch, and the leader too sees a quorum. Claims name each batch by
-//! its digest and are never taken back, so neither a fork nor a liar can hide them.
+//! honest witness soon claims the batch, and the leader too sees a quorum. A claim names its batch
+//! by digest, so neither a fork nor a long chain can hide it.
 
-use super::{BATCHES_MAX, Head};
+use super::{BATCHES_MAX, Batch, Head};
 use crate::witness_set::WitnessSet;
+use borsh::{BorshDeserializeBounded, BorshSerialize};
 use hollowmere_network::time::Instant;
-use hollowmere_protocol::{Founding, Hash, WitnessId};
+use hollowmere_protocol::{Founding, WitnessId};
 use std::collections::BTreeMap;
 
-/// At one height, at most this many batches have more first-hand claims than there may be cheats.
-const RIVALS_MAX: usize = 3;
+/// At one height, at most three batches have more first-hand claims than there may be cheats.
+const CLAIMS_MAX: usize = 4 * BATCHES_MAX;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserializeBounded)]
+pub struct Claim {
+    pub head: Head,
+    pub is_first_hand: bool,
+    /// Rounded up.
+    pub size_kib: u16,
+}
+
+impl Claim {
+    pub fn of(batch: &Batch, is_first_hand: bool) -> Self {
+        Self { head: batch.head, is_first_hand, size_kib: batch.bytes.len().div_ceil(1024) as u16 }
+    }
+}
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Holders {
     pub first_hand: WitnessSet,
     pub all: WitnessSet,
+    /// Since when each of those has been a quorum.
     pub first_hand_quorum_at: Option<Instant>,
     pub quorum_at: Option<Instant>,
-}
-
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
-struct Height {
-    batches: BTreeMap<Hash, Holders>,
-    /// Who has made its one first-hand claim, and who has made one, two or three others.
-    claimed_first: WitnessSet,
-    claimed_others: [WitnessSet; RIVALS_MAX],
+    /// The largest size that was claimed, since an understated one would cause too large a fetch.
+    pub size_kib: u16,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Claims {
     quorum: usize,
     final_height: u64,
-    heights: BTreeMap<u64, Height>,
+    by_witness: Vec<Vec<Claim>>,
+    by_batch: BTreeMap<Head, Holders>,
 }
 
 impl Claims {
     pub fn new(founding: &Founding) -> Self {
-        Self { quorum: founding.quorum(), final_height: 0, heights: BTreeMap::new() }
+        let by_witness = vec![Vec::new(); founding.witnesses.len()];
+        Self { quorum: founding.quorum(), final_height: 0, by_witness, by_batch: BTreeMap::new() }
     }
 
-    /// Returns the batch's holders if the claim is new, and within the bounds of an honest witness's.
-    pub fn handle_claim(
-        &mut self,
-        from: WitnessId,
-        head: Head,
-        is_first_hand: bool,
-        now: Instant,
-    ) -> Option<Holders> {
-        // The sender may know of a later final head.
-        if !(1..=2 * BATCHES_MAX as u64).contains(&head.height.saturating_sub(self.final_height)) {
-            return None;
+    /// Replaces the witness's claims by those of these that an honest one could make. Returns whether they changed.
+    pub fn handle_report(&mut self, from: WitnessId, mut claims: Vec<Claim>, now: Instant) -> bool {
+        claims.truncate(CLAIMS_MAX);
+        claims.retain(|claim| claim.head.height > self.final_height);
+        claims.sort_by_key(|claim| (claim.head.height, !claim.is_first_hand));
+        claims.dedup_by_key(|claim| {
+            claim.is_first_hand.then_some(claim.head.height).ok_or(claim.head)
+        });
+        if claims == self.by_witness[usize::from(from)] {
+            return false;
         }
-        let height = self.heights.entry(head.height).or_default();
-        let is_first_hand = is_first_hand && height.claimed_first.insert(from);
-        let is_known = height.batches.get(&head.digest).is_some_and(|it| it.all.contains(from));
-        if !is_first_hand
-            && (is_known || !height.claimed_others.iter_mut().any(|others| others.insert(from)))
-        {
-            return None;
+        let old = std::mem::replace(&mut self.by_witness[usize::from(from)], claims);
+        let new = &self.by_witness[usize::from(from)];
+        for claim in &old {
+            if let Some(holders) = self.by_batch.get_mut(&claim.head) {
+                holders.first_hand.remove(from);
+                holders.all.remove(from);
+            }
         }
-        let holders = height.batches.entry(head.digest).or_default();
-        holders.all.insert(from);
-        if is_first_hand {
-            holders.first_hand.insert(from);
+        for claim in new {
+            let holders = self.by_batch.entry(claim.head).or_default();
+            holders.all.insert(from);
+            if claim.is_first_hand {
+                holders.first_hand.insert(from);
+            }
+            holders.size_kib = holders.size_kib.max(claim.size_kib);
         }
-        if holders.all.count() >= self.quorum {
-            holders.quorum_at.get_or_insert(now);
+        for claim in old.iter().chain(new) {
+            let Some(holders) = self.by_batch.get_mut(&claim.head) else { continue };
+            let since = |set: WitnessSet, at: Option<Instant>| {
+                (set.count() >= self.quorum).then_some(at.unwrap_or(now))
+            };
+            holders.quorum_at = since(holders.all, holders.quorum_at);
+            holders.first_hand_quorum_at = since(holders.first_hand, holders.first_hand_quorum_at);
+            if holders.all.count() == 0 {
+                self.by_batch.remove(&claim.head);
+            }
         }
-        if holders.first_hand.count() >= self.quorum {
-            holders.first_hand_quorum_at.get_or_insert(now);
-        }
-        Some(*holders)
+        true
     }
 
     pub fn holders(&self, head: &Head) -> Holders {
-        let height = self.heights.get(&head.height);
-        height.and_then(|it| it.batches.get(&head.digest)).copied().unwrap_or_default()
+        self.by_batch.get(head).copied().unwrap_or_default()
     }
 
+    /// Lowest first.
     pub fn iter(&self) -> impl Iterator<Item = (Head, &Holders)> {
-        self.heights.iter().flat_map(|(&height, at)| {
-            at.batches.iter().map(move |(&digest, holders)| (Head { height, digest }, holders))
-        })
+        self.by_batch.iter().map(|(&head, holders)| (head, holders))
     }
 
-    /// A witness that did not claim the new final head was on a branch that lost, and claims afresh.
     pub fn handle_final(&mut self, head: Head) {
-        if head.height <= self.final_height {
-            return;
-        }
-        let kept = self.holders(&head).all;
         self.final_height = head.height;
-        self.heights = self.heights.split_off(&(head.height + 1));
-        for height in self.heights.values_mut() {
-            for claimed in height.claimed_others.iter_mut().chain([&mut height.claimed_first]) {
-                *claimed = *claimed & kept;
-            }
-            height.batches.retain(|_, holders| {
-                (holders.first_hand, holders.all) = (holders.first_hand & kept, holders.all & kept);
-                holders.quorum_at.take_if(|_| holders.all.count() < self.quorum);
-                holders.first_hand_quorum_at.take_if(|_| holders.first_hand.count() < self.quorum);
-                holders.all.count() > 0
-            });
-        }
+        self.by_batch.retain(|claimed, _| claimed.height > head.height);
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use hollowmere_protocol::testing::Committee;
+    use hollowmere_protocol::{Hash, testing::Committee};
 
-    fn head(height: u64, name: u8) -> Head {
-        Head { height, digest: Hash([name; 32]) }
+    fn claim(height: u64, name: u8) -> Claim {
+        Claim { head: Head { height, digest: Hash([name; 32]) }, is_first_hand: true, size_kib: 1 }
     }
 
     #[test]
-    fn a_liar_gets_one_first_hand_claim_and_three_others_at_each_height() {
+    fn a_liar_gets_one_first_hand_claim_at_each_height_and_only_its_last_report_is_kept() {
         let mut claims = Claims::new(&Committee::of(4).founding);
-        for height in 0..1_000 {
-            for name in 0..10 {
-                claims.handle_claim(1, head(height, name), true, Instant::default());
-            }
+        for name in 0..100 {
+            let rivals = (0..1_000).flat_map(|height| [claim(height, name), claim(height, 255)]);
+            claims.handle_report(1, rivals.collect(), Instant::default());
         }
-        assert_eq!(claims.iter().count(), 2 * BATCHES_MAX * 4);
-        let first_hand = claims.iter().filter(|(_, holders)| holders.first_hand.contains(1));
-        assert!(first_hand.map(|(head, _)| head.digest.0[0]).eq([0; 2 * BATCHES_MAX]));
+        assert!(claims.iter().map(|(head, _)| head.digest.0[0]).eq([99; CLAIMS_MAX / 2 - 1]));
     }
 
     #[test]
-    fn claims_on_a_branch_that_lost_make_room_for_those_on_the_winner() {
+    fn a_quorum_dates_from_its_last_claim_and_lapses_with_any() {
         let mut claims = Claims::new(&Committee::of(4).founding);
-        for (from, name) in [(1, 7), (2, 8)] {
-            claims.handle_claim(from, head(1, name), true, Instant::default());
-            claims.handle_claim(from, head(2, name), true, Instant::default());
-        }
-        claims.handle_final(head(1, 7));
-        let holders = claims.handle_claim(2, head(2, 7), true, Instant::default()).unwrap();
-        assert_eq!((holders.first_hand.count(), claims.iter().count()), (2, 1));
+        let mut report = |from, report: &[Claim], ms| {
+            claims.handle_report(from, report.to_vec(), Instant::from_ms(ms));
+            claims.holders(&claim(1, 7).head).first_hand_quorum_at.map(Instant::as_ms)
+        };
+        assert_eq!([0, 1, 2].map(|from| report(from, &[claim(1, 7)], 5)), [None, None, Some(5)]);
+        assert_eq!(report(2, &[claim(1, 7), claim(2, 8)], 9), Some(5));
+        assert_eq!(report(2, &[claim(1, 9)], 9), None);
     }
 }

@@ -1,6 +1,6 @@
 //! What this witness holds of one lane, and what its peers say that they hold.
 
-use super::{BATCHES_MAX, Batch, Claims, Head, Lags, QUOTAS_MAX};
+use super::{BATCHES_MAX, Batch, Claim, Claims, Head, Lags, QUOTAS_MAX};
 use crate::{log::Segment, witness_set::WitnessSet};
 use hollowmere_network::time::Instant;
 use hollowmere_protocol::{Founding, Tick, WitnessId};
@@ -28,15 +28,17 @@ pub struct Held {
     used_at: Tick,
     /// Its place among the lane's arrivals.
     arrival: u64,
-    /// If this witness proposed it before all had it: those to whom it has passed the batch on.
-    passed_on: Option<WitnessSet>,
+    /// The voters who lacked it when this witness proposed it, and have not asked for it yet.
+    owed_to: WitnessSet,
+    passed_on_count: usize,
 }
 
 /// A batch whose signatures are being checked.
 #[derive(Clone)]
 struct Checking {
-    /// Known only if the owner itself sent the batch: anybody else may have forged it.
-    parent: Option<Head>,
+    batch: Arc<Batch>,
+    /// Anybody else may have forged it.
+    is_from_owner: bool,
     arrival: u64,
 }
 
@@ -100,7 +102,7 @@ impl Lane {
     }
 
     /// Whether to check an arriving batch. One that is not `needed` must fit the lane's bounds.
-    pub fn admit(&mut self, batch: &Batch, from: WitnessId, needed: bool) -> bool {
+    pub fn admit(&mut self, batch: &Arc<Batch>, from: WitnessId, needed: bool) -> bool {
         if self.knows(&batch.head) {
             return false;
         }
@@ -115,8 +117,8 @@ impl Lane {
             }
             self.allowance -= cost;
         }
-        let parent = (from == batch.lane).then_some(batch.parent);
-        self.checking.insert(batch.head, Checking { parent, arrival: self.arrival_count });
+        let (is_from_owner, arrival) = (from == batch.lane, self.arrival_count);
+        self.checking.insert(batch.head, Checking { batch: batch.clone(), is_from_owner, arrival });
         self.arrival_count += 1;
         true
     }
@@ -145,7 +147,8 @@ impl Lane {
     pub fn hold(&mut self, batch: Arc<Batch>, segment: Segment) {
         let arrival = self.checking.remove(&batch.head).map_or(self.arrival_count, |it| it.arrival);
         self.arrival_count += 1;
-        let held = Held { batch, segment, used_at: self.final_tick, arrival, passed_on: None };
+        let (used_at, owed_to) = (self.final_tick, WitnessSet::default());
+        let held = Held { batch, segment, used_at, arrival, owed_to, passed_on_count: 0 };
         self.held.insert(held.batch.head, held);
     }
 
@@ -176,6 +179,16 @@ impl Lane {
         if at == base { Path::Whole(batches) } else { Path::Broken }
     }
 
+    /// The highest of `head` and its ancestors that has not arrived, if that is higher than `above`.
+    pub fn gap(&self, mut head: Head, above: u64) -> Option<Head> {
+        while let Some(batch) = self.get(&head).or_else(|| Some(&self.checking.get(&head)?.batch))
+            && head.height > above
+        {
+            head = batch.parent;
+        }
+        (head.height > above && !self.knows(&head)).then_some(head)
+    }
+
     /// The held batches that directly follow `parent`. More than one is a fork.
     pub fn children(&self, parent: Head) -> impl Iterator<Item = &Arc<Batch>> {
         let above = self.above(parent.height).map(|held| &held.batch);
@@ -190,48 +203,64 @@ impl Lane {
 
     /// The branch that this witness claims first-hand: after the final head, always the batch that
     /// came first. One that is still being checked counts, so that its claim is in time for the leader.
-    pub fn branch(&self) -> impl Iterator<Item = Head> {
+    pub fn branch(&self) -> impl Iterator<Item = &Arc<Batch>> {
         let first_child = |parent: Head| {
-            let held = self.children(parent).map(|it| (self.held[&it.head].arrival, it.head));
-            let checking = self.checking.iter().filter(|(_, it)| it.parent == Some(parent));
-            Some(held.chain(checking.map(|(&head, it)| (it.arrival, head))).min()?.1)
+            let held = self.children(parent).map(|it| (self.held[&it.head].arrival, it));
+            let checking = self.checking.values().filter(|it| it.is_from_owner);
+            let checking = checking.map(|it| (it.arrival, &it.batch));
+            let children = held.chain(checking.filter(|(_, it)| it.parent == parent));
+            Some(children.min_by_key(|(arrival, _)| *arrival)?.1)
         };
-        let branch =
-            std::iter::successors(first_child(self.final_head), move |&it| first_child(it));
-        branch.take(BATCHES_MAX)
+        let first = first_child(self.final_head);
+        std::iter::successors(first, move |batch| first_child(batch.head)).take(BATCHES_MAX)
     }
 
-    /// The batches that an honest witness claims first-hand, as far as this one can tell.
-    pub fn widely_claimed(&self) -> impl Iterator<Item = Head> {
-        let wide = self.claims.iter().filter(|(_, it)| it.first_hand.count() > self.faults_max);
-        wide.map(|(head, _)| head)
+    pub fn own_claims(&self) -> Vec<Claim> {
+        let mut claims: Vec<_> = self.branch().map(|batch| Claim::of(batch, true)).collect();
+        for (head, holders) in self.claims.iter() {
+            if holders.first_hand.count() > self.faults_max
+                && let Some(batch) = self.get(&head)
+                && claims.iter().all(|claim| claim.head != head)
+            {
+                claims.push(Claim::of(batch, false));
+            }
+        }
+        claims
     }
 
-    /// All that this witness claims, and whether it does so first-hand.
-    pub fn own_claims(&self) -> Vec<(Head, bool)> {
-        let branch: Vec<_> = self.branch().collect();
-        let others =
-            self.widely_claimed().filter(|it| self.get(it).is_some() && !branch.contains(it));
-        others.map(|head| (head, false)).chain(branch.iter().map(|&head| (head, true))).collect()
+    /// The lowest batches that it lacks and that an honest witness claims, or else the `owner`, and
+    /// for each which of the two. One lane can thus take only its share of what peers will serve.
+    pub fn to_fetch(&self, owner: Option<WitnessId>) -> Vec<(Head, bool)> {
+        let (mut batches, mut byte_count) = (Vec::new(), 0);
+        for (head, holders) in self.claims.iter() {
+            let is_needed = holders.all.count() > self.faults_max;
+            let is_claimed = is_needed || owner.is_some_and(|it| holders.first_hand.contains(it));
+            if is_claimed && !self.knows(&head) {
+                batches.push((head, is_needed));
+                byte_count += Batch::BYTES_MAX.min(usize::from(holders.size_kib) << 10);
+            }
+            if byte_count >= 2 * Batch::BYTES_MAX || batches.len() == BATCHES_MAX {
+                break;
+            }
+        }
+        batches
     }
 
-    /// This witness proposes a batch that some voters may lack, and so owes it to them.
-    pub fn offer_to_pass_on(&mut self, head: &Head) {
+    /// This witness proposes a batch that these voters may lack.
+    pub fn owe(&mut self, head: &Head, voters: WitnessSet) {
         if let Some(held) = self.held.get_mut(head) {
-            held.passed_on.get_or_insert_default();
+            (held.owed_to, held.passed_on_count) = (voters, 0);
         }
     }
 
     /// Whether the voter is owed this batch, which it is once. If more ask than may cheat, the owner
     /// has withheld it from an honest one.
     pub fn pass_on(&mut self, head: &Head, voter: WitnessId, now: Instant) -> bool {
-        let is_open = head.height > self.final_head.height;
-        let passed_on = self.held.get_mut(head).and_then(|held| held.passed_on.as_mut());
-        let Some(passed_on) = passed_on.filter(|_| is_open) else { return false };
-        if self.claims.holders(head).all.contains(voter) || !passed_on.insert(voter) {
-            return false;
-        }
-        if passed_on.count() > self.faults_max {
+        let held = self.held.get_mut(head).filter(|_| head.height > self.final_head.height);
+        let Some(held) = held.filter(|held| held.owed_to.contains(voter)) else { return false };
+        held.owed_to.remove(voter);
+        held.passed_on_count += 1;
+        if held.passed_on_count > self.faults_max {
             self.probation_until = now + PROBATION;
         }
         true

@@ -12,6 +12,7 @@ mod timing;
 
 pub use batch::{Batch, BatchBody, Head};
 pub(crate) use checker::{Arrival, Checker};
+pub use claims::Claim;
 pub(crate) use claims::Claims;
 pub use door::{Busy, Door};
 pub(crate) use lane::{Lane, Path};

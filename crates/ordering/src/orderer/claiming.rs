@@ -2,8 +2,8 @@
 
 use super::{Orderer, ROUND};
 use crate::{
-    lanes::Head,
-    message::{Claim, Message, Wanted},
+    lanes::Claim,
+    message::{Message, Wanted},
 };
 use hollowmere_network::{To, time::Instant};
 use hollowmere_protocol::WitnessId;
@@ -19,7 +19,7 @@ const ROUND_REPORTS_MAX: u8 = 16;
 pub enum Owed {
     #[default]
     Nothing,
-    /// It has fetched a batch, and the leader may be waiting to hear so.
+    /// The lanes that changed. It has fetched a batch, and the leader may be waiting to hear so.
     News,
     /// Once a tick, and once a round if ticks are longer, since any report may be lost.
     Everything,
@@ -53,63 +53,52 @@ impl Orderer {
             return reports.sent_at + REPORT_GAP;
         }
         let is_whole = std::mem::take(&mut reports.owed) == Owed::Everything;
-        let mut claims = Vec::new();
+        let mut report = Vec::new();
         for (id, lane) in self.parts.founding.witness_ids().zip(&mut self.lanes) {
-            for (head, is_first_hand) in lane.own_claims() {
-                let news = lane.claims.handle_claim(self.parts.me, head, is_first_hand, now);
-                if is_whole || news.is_some() {
-                    claims.push(Claim { lane: id, head, is_first_hand });
-                }
+            let claims = lane.own_claims();
+            let is_news = lane.claims.handle_report(self.parts.me, claims.clone(), now);
+            if (is_whole || is_news) && !claims.is_empty() {
+                report.push((id, claims));
             }
         }
         if is_whole {
             reports.sent_everything_at = now;
         }
-        if is_whole || !claims.is_empty() {
+        if is_whole || !report.is_empty() {
             reports.sent_at = now;
-            Message::Holds(claims).send(&*self.parts.outbox, To::All);
+            Message::Holds(report).send(&*self.parts.outbox, To::All);
         }
         reports.sent_everything_at + ROUND + REPORT_GAP
     }
 
-    pub(super) fn handle_claims(&mut self, from: WitnessId, claims: Vec<Claim>, now: Instant) {
+    pub(super) fn handle_claims(
+        &mut self,
+        from: WitnessId,
+        report: Vec<(WitnessId, Vec<Claim>)>,
+        now: Instant,
+    ) {
         let peer = &mut self.peers[usize::from(from)];
         if peer.round_report_count == ROUND_REPORTS_MAX {
             return;
         }
         peer.round_report_count += 1;
         peer.claimed_at = now;
-        for Claim { lane: id, head, is_first_hand } in claims {
+        for (id, claims) in report.into_iter().take(self.lanes.len()) {
             let Some(lane) = self.lanes.get_mut(usize::from(id)) else { return };
-            if let Some(holders) = lane.claims.handle_claim(from, head, is_first_hand, now)
-                && holders.first_hand.count() > self.parts.founding.faults_max()
-                && !lane.knows(&head)
-            {
-                self.wants.want(only(id, head), true, None, now);
+            let lacks_any = claims.iter().any(|claim| !lane.knows(&claim.head));
+            if lane.claims.handle_report(from, claims, now) && lacks_any {
+                self.want_claimed(id, false, now);
             }
         }
     }
 
-    /// Once a round. An owner's word alone is enough to ask that owner, within the lane's bounds.
-    pub(super) fn want_what_is_claimed(&mut self, now: Instant) {
-        let faults_max = self.parts.founding.faults_max();
-        for (id, lane) in self.parts.founding.witness_ids().zip(&self.lanes) {
-            for (head, holders) in lane.claims.iter().filter(|(head, _)| !lane.knows(head)) {
-                if holders.first_hand.count() > faults_max {
-                    self.wants.want(only(id, head), true, None, now);
-                } else if holders.first_hand.contains(id)
-                    && self.peers[usize::from(id)].is_live(now)
-                {
-                    self.wants.want(only(id, head), false, Some(id), now);
-                }
-            }
-        }
-        for peer in &mut self.peers {
-            peer.round_report_count = 0;
+    /// An owner's word alone is enough to ask that owner, within the lane's bounds. Its report may
+    /// overtake its batch, so that is not done as the report arrives.
+    pub(super) fn want_claimed(&mut self, id: WitnessId, on_owners_word: bool, now: Instant) {
+        let owner = (on_owners_word && self.peers[usize::from(id)].is_live(now)).then_some(id);
+        for (head, is_needed) in self.lanes[usize::from(id)].to_fetch(owner) {
+            let wanted = Wanted::Batches { lane: id, head, above: head.height - 1 };
+            self.wants.want(wanted, is_needed, owner.filter(|_| !is_needed), now);
         }
     }
-}
-
-fn only(lane: WitnessId, head: Head) -> Wanted {
-    Wanted::Batches { lane, head, above: head.height - 1 }
 }

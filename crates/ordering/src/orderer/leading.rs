@@ -107,15 +107,16 @@ impl Orderer {
             lanes: &self.lanes,
             voters: voters.map(|(id, _)| id).collect(),
             is_bid: turn.is_bid(),
+            is_late: self.pacemaker.is_late(),
             pace,
         };
-        let Some(Proposed { cut, unsettled }) = proposer.propose(&parent, self.progress.saved, now)
+        let Some(Proposed { cut, owed }) = proposer.propose(&parent, self.progress.saved, now)
         else {
             return turn.is_bid().then(|| Cut::clone(&parent));
         };
-        for (lane, heads) in self.lanes.iter_mut().zip(unsettled) {
-            for head in heads {
-                lane.offer_to_pass_on(&head);
+        for (lane, owed) in self.lanes.iter_mut().zip(owed) {
+            for (head, voters) in owed {
+                lane.owe(&head, voters);
             }
         }
         Some(cut)

@@ -20,8 +20,6 @@ pub const FIRST_LEAD_MS: i64 = 130;
 const LEADER_LEAD_MS: i64 = 25;
 /// The most that one request is read for. The asker repeats the rest.
 const WANTED_MAX: usize = 256;
-/// The least that an answer is charged.
-const LOOK_UP_BYTES: usize = 256;
 /// Short, since a witness that was mended may be needed for a quorum.
 const SHUNNED: Duration = Duration::from_secs(3);
 
@@ -48,7 +46,7 @@ impl Orderer {
         let announce = self.admission.is_announcing() && heard + 1 >= founding.quorum();
         if announce {
             let lane = &self.lanes[usize::from(self.parts.me)];
-            let left = lane.branch().map_while(|head| lane.get(&head).cloned());
+            let left = lane.branch().cloned();
             let resumed = self.own.resume(left);
             let repeated = self.own.announcement(self.admission.start()).filter(|_| closing);
             for batch in resumed.iter().chain(repeated) {
@@ -100,23 +98,16 @@ impl Orderer {
         let want = self.wants.take(Name::Batch(batch.lane, batch.head));
         let lane = &mut self.lanes[usize::from(batch.lane)];
         let needed = want.as_ref().is_some_and(|want| want.needed);
-        if want.is_none() && from != batch.lane || !lane.admit(&batch, from, needed) {
-            return None;
-        }
-        let suspect = lane.is_suspect(now);
+        let batch = Arc::new(batch);
+        let is_admitted =
+            (want.is_some() || from == batch.lane) && lane.admit(&batch, from, needed);
         // Its ancestors are right behind it, and must be let in for the same reason.
         if let Some(Wanted::Batches { lane: id, above, .. }) = want.map(|want| want.wanted)
-            && batch.parent.height > above
-            && !lane.knows(&batch.parent)
+            && let Some(head) = lane.gap(batch.parent, above)
         {
-            self.wants.want(
-                Wanted::Batches { lane: id, head: batch.parent, above },
-                needed,
-                Some(from),
-                now,
-            );
+            self.wants.want(Wanted::Batches { lane: id, head, above }, needed, Some(from), now);
         }
-        Some(Arrival { batch: Arc::new(batch), from, at: now, suspect })
+        is_admitted.then(|| Arrival { batch, from, at: now, suspect: lane.is_suspect(now) })
     }
 
     pub fn handle_checked(
@@ -138,13 +129,14 @@ impl Orderer {
         }
         // After a loss the owner's next batch shows the gap, long before its next report would.
         let above = lane.final_head().height;
-        if batch.parent.height > above && !lane.knows(&batch.parent) {
-            let wanted = Wanted::Batches { lane: batch.lane, head: batch.parent, above };
+        if let Some(head) = lane.gap(batch.parent, above) {
+            let wanted = Wanted::Batches { lane: batch.lane, head, above };
             self.wants.want(wanted, false, Some(batch.lane), now.instant);
         }
         // Its claim is overdue, and a quorum may be incomplete without it.
-        if lane.claims.holders(&batch.head).first_hand.count() > self.parts.founding.faults_max() {
+        if lane.claims.holders(&batch.head).all.count() > self.parts.founding.faults_max() {
             self.reports.owe(Owed::News);
+            self.want_claimed(batch.lane, false, now.instant);
         }
         self.hold(batch);
     }
@@ -182,10 +174,10 @@ impl Orderer {
         }
         for wanted in wanted.iter().take(WANTED_MAX) {
             match *wanted {
-                Wanted::Cut(digest) if self.serving.spend(to, LOOK_UP_BYTES) => {
+                Wanted::Cut(digest) if self.serving.spend(to, 1, now) => {
                     let cuts = self.chain.answer(&digest);
                     if !cuts.is_empty()
-                        && self.serving.spend(to, cuts.len() * self.lanes.len() * 40)
+                        && self.serving.spend(to, cuts.len() * self.lanes.len() * 40, now)
                     {
                         Message::Cuts(cuts).send(&*self.parts.outbox, To::One(to));
                     }
@@ -196,8 +188,9 @@ impl Orderer {
                     for _ in 0..BATCHES_MAX {
                         let batch = lane.get(&head).filter(|_| head.height > above);
                         let Some(batch) = batch.cloned() else { break };
-                        let cost = batch.bytes.len().max(LOOK_UP_BYTES);
-                        if !lane.pass_on(&head, to, now) && !self.serving.spend(to, cost) {
+                        if !lane.pass_on(&head, to, now)
+                            && !self.serving.spend(to, batch.bytes.len(), now)
+                        {
                             break;
                         }
                         self.parts.outbox.send(To::One(to), Channel::Batches, batch.bytes.clone());
@@ -208,13 +201,16 @@ impl Orderer {
         }
     }
 
-    /// Renews each lane's and each peer's budget.
+    /// Renews each lane's and each peer's budget, and asks for what is still claimed and missing.
     pub(super) fn next_round(&mut self, now: Instant) {
         let tick_count = ROUND.as_millis().div_ceil(self.parts.founding.tick_ms.into()) as usize;
         for lane in &mut self.lanes {
             lane.refill(tick_count, now);
         }
-        self.serving.next_round();
+        for id in self.parts.founding.witness_ids() {
+            self.want_claimed(id, true, now);
+            self.peers[usize::from(id)].round_report_count = 0;
+        }
         self.parts.inbox.forgive(|until| until <= now);
         let samples = std::mem::take(&mut self.timings.samples);
         let median = |mut values: Vec<i64>| {

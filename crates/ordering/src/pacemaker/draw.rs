@@ -4,13 +4,14 @@
 //! one with the lowest ticket, which is unique to its bidder and secret until sent. A witness that
 //! is dead or mute makes no bid, so it costs nothing.
 //!
-//! Bids arrive at different times in different places. So each witness first *backs* the best bid
-//! that it has, and then chooses among those that somebody backed. A bid that one honest witness
-//! backs is thus weighed by all, and a bid that came too late to be backed is weighed by none.
+//! A bid may be lost on one link, or come late from a slow witness. So each witness *backs* the best
+//! bid that it has once all honest ones should be in, and then chooses among those that somebody
+//! backed. A bid that one honest witness backs is thus weighed by all who have it, and awaited by
+//! the rest if many back it. A bid that came too late to be backed is weighed by none.
 
 use super::{Ledger, Offer};
 use crate::{
-    engine::{Motion, View, term_of},
+    engine::{Motion, View, first_of_term, term_of},
     pace::Pace,
 };
 use borsh::{BorshDeserializeBounded, BorshSerialize};
@@ -20,6 +21,10 @@ use hollowmere_protocol::{
     keys::{BlsSignature, Namespace, WitnessKey},
 };
 use std::collections::BTreeMap;
+
+/// A term has an heir only if it lasted so many views beyond its first. Otherwise cheats who are
+/// next to each other in line could hand the lead on without making any tick final.
+const TENURE_VIEWS: View = 3;
 
 /// A witness's BLS signature of a term's first view. No other signature is valid, so it cannot be retried.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]
@@ -45,7 +50,7 @@ impl Ticket {
     }
 }
 
-/// "This was the best bid that I had when the term began."
+/// "This is the best bid that I have."
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserializeBounded)]
 pub struct Backing {
     pub view: View,
@@ -67,12 +72,13 @@ impl Rank {
         let line = &founding.leaders;
         let place = line.iter().position(|&id| id == led.leader);
         let heir = place.map(|place| line[(place + 1) % line.len()]);
+        let has_lasted = parent == 0 || parent >= first_of_term(parent) + TENURE_VIEWS;
+        let has_heir = has_lasted && term_of(parent) + 1 == term_of(backing.view);
         match backing.bidder {
-            bidder if Some(bidder) != heir && bidder != led.leader => Self::Drawn(backing.lot),
-            bidder if Some(bidder) == heir && term_of(parent) + 1 == term_of(backing.view) => {
-                Self::Heir
-            }
-            _ => Self::Replaced(backing.lot),
+            bidder if Some(bidder) == heir && has_heir => Self::Heir,
+            bidder if Some(bidder) == heir && has_lasted => Self::Replaced(backing.lot),
+            bidder if bidder == led.leader => Self::Replaced(backing.lot),
+            _ => Self::Drawn(backing.lot),
         }
     }
 }
@@ -80,7 +86,6 @@ impl Rank {
 /// What a draw is made from.
 pub struct Entries<'a> {
     pub founding: &'a Founding,
-    pub me: WitnessId,
     pub view: View,
     pub entered_at: Instant,
     pub ledger: &'a Ledger,
@@ -107,7 +112,7 @@ impl Entries<'_> {
         ranked
     }
 
-    /// A witness that begins a term late must not bring its own bid in late, so it does not count.
+    /// A slow witness must not bring its own bid in late, so its own backing does not count.
     fn backers(&self, backing: Backing) -> usize {
         let all = self.founding.witness_ids().zip(self.backings);
         all.filter(|&(backer, its)| *its == Some(backing) && backer != backing.bidder).count()
@@ -127,6 +132,7 @@ impl Entries<'_> {
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Draw {
+    backed: Option<Backing>,
     backed_at: Option<Instant>,
     /// Each bidder's true lot, or `None` if its ticket was false. Each gets one check in a term.
     checked: BTreeMap<WitnessId, Option<Hash>>,
@@ -138,23 +144,24 @@ pub struct Winner {
 }
 
 impl Draw {
-    /// The bid to back, once. That is as soon as the heir has bid, or else most witnesses.
+    /// The bid to back, once. The heir's need not wait, since nothing can beat it.
     pub fn poll_backing(&mut self, entries: &Entries, pace: Pace, now: Instant) -> Option<Backing> {
         if self.backed_at.is_some() {
             return None;
         }
         let ranked = entries.ranked(pace);
         let most_have_bid = 2 * entries.bids.len() > entries.founding.witnesses.len();
-        if ranked.first()?.0 != Rank::Heir && !most_have_bid {
+        let is_time = most_have_bid && now >= entries.entered_at + pace.bidding();
+        if ranked.first()?.0 != Rank::Heir && !is_time {
             return None;
         }
         let (_, backing, _) = ranked.into_iter().find(|entry| self.is_true(entries, entry))?;
-        self.backed_at = Some(now);
+        (self.backed_at, self.backed) = (Some(now), Some(backing));
         Some(backing)
     }
 
     pub fn draws_at(&self, pace: Pace) -> Instant {
-        self.backed_at.map_or(Instant::MAX, |at| at + pace.draw())
+        self.backed_at.map_or(Instant::MAX, |at| at + pace.backing())
     }
 
     /// Nothing can beat the heir, so only the others must wait for the draw.
@@ -164,11 +171,8 @@ impl Draw {
             if !is_heir && now < self.draws_at(pace) {
                 return None;
             }
-            // An heir that bid in good time need not wait a hop to hear that it is backed.
-            let is_own = is_heir
-                && backing.bidder == entries.me
-                && bid.arrived_at + pace.hops(1) / 2 <= entries.entered_at;
-            if (is_own || entries.backers(backing) > 0) && self.is_true(entries, &entry) {
+            let is_backed = is_heir && self.backed == Some(backing) || entries.backers(backing) > 0;
+            if is_backed && self.is_true(entries, &entry) {
                 let motion = bid.motion(backing.bidder);
                 return (!entries.awaits_better_than(rank)).then_some(Winner { motion, is_heir });
             }

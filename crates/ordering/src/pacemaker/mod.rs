@@ -179,6 +179,10 @@ impl Pacemaker {
         measured.after(self.ledger.failed_terms(self.view))
     }
 
+    pub fn is_late(&self) -> bool {
+        !self.term.lateness.is_zero()
+    }
+
     /// The engine starts. No deadline counts from before this.
     pub fn handle_start(&mut self, now: Instant) {
         (self.entered_at, self.term.began_at) = (now, now);
@@ -319,8 +323,9 @@ impl Pacemaker {
             }
             pulse_at = *spoke_at + PULSE;
         }
-        let times =
-            [deadline, pulse_at, self.term.draw.draws_at(pace), self.acted_at + pace.resend()];
+        let (backs_at, draws_at) =
+            (self.term.began_at + pace.bidding(), self.term.draw.draws_at(pace));
+        let times = [deadline, pulse_at, backs_at, draws_at, self.acted_at + pace.resend()];
         (steps, times.into_iter().filter(|&at| at > now).min().unwrap_or(Instant::MAX))
     }
 
@@ -362,7 +367,6 @@ impl Pacemaker {
         let bidders = self.founding.witness_ids();
         Entries {
             founding: &self.founding,
-            me: self.me,
             view: self.view,
             entered_at: self.entered_at,
             ledger: &self.ledger,
@@ -371,21 +375,10 @@ impl Pacemaker {
         }
     }
 
-    /// When the deadlines of a tick that was `due` begin to count. A tick that was due before the
-    /// term began counts as proposed in time for the term's first vote.
-    fn origin(&self, due: Instant, pace: Pace) -> Instant {
-        let began_at = self.term.began_at;
-        let proposed_at = match self.term.has_heir {
-            true => began_at.saturating_sub(pace.hops(2)),
-            false => began_at + pace.hops(1),
-        };
-        due.max(proposed_at)
-    }
-
     /// A leader may use every deadline to the full, so its ticks must also be quick on average.
     fn judge_speed(&mut self, facts: &Facts, pace: Pace, now: Instant) {
         let (final_view, motion) = self.ledger.newest_final();
-        let origin = self.origin((facts.due_after)(motion.cut), pace);
+        let origin = (facts.due_after)(motion.cut).max(self.term.began_at);
         let before = self.term.awaited.replace((final_view, origin));
         if let Some((view, origin)) = before
             && (first_of_term(self.view)..final_view).contains(&view)
@@ -414,17 +407,20 @@ impl Pacemaker {
             return (now, Reason::NoQuorumLeft);
         }
 
-        // A draw must end even if no tick is due, unless the world has yet to begin.
-        let due = match self.ledger.parent(self.view - 1, self.view) {
-            Some(parent) if self.view == 1 || !self.is_drawing() => (facts.due_after)(parent.cut),
-            _ => Instant::default(),
+        let Term { began_at, has_heir, .. } = self.term;
+        let (from, notarized_by) = match self.ledger.parent(self.view - 1, self.view) {
+            Some(parent) if self.view == 1 || !self.is_drawing() => {
+                let from = (facts.due_after)(parent.cut).max(self.entered_at);
+                (from, from + pace.notarization())
+            }
+            // A draw must end even if no tick is due, unless the world has yet to begin.
+            _ => (began_at, began_at + pace.first_notarization(has_heir)),
         };
-        let unfinal = (facts.due_after)(final_motion.cut);
-        let mut deadline = (self.origin(due, pace) + pace.notarization(), Reason::NotNotarized)
-            .min((self.origin(unfinal, pace) + pace.finalization(), Reason::NotFinal));
+        let final_by = ((facts.due_after)(final_motion.cut) + pace.finalization())
+            .max(began_at + pace.first_finalization(has_heir));
+        let mut deadline = (notarized_by, Reason::NotNotarized).min((final_by, Reason::NotFinal));
         if chosen.is_none() {
-            let proposed_by = due.max(self.entered_at) + pace.proposal();
-            deadline = deadline.min((proposed_by, Reason::NoProposal));
+            deadline = deadline.min((from + pace.proposal(), Reason::NoProposal));
         }
         if let Some((leader, spoke_at)) = self.term.leader
             && leader != self.me

@@ -21,7 +21,7 @@ fn cut(tick: u8) -> Hash {
 }
 
 impl Story {
-    /// The first in line leads, and has made tick 1 final in view 1, at 900 ms.
+    /// The first in line leads, and has made tick 1 final in view 4, at 900 ms.
     fn new() -> Self {
         let committee = Committee::of(7);
         let founding = committee.founding.clone();
@@ -29,7 +29,7 @@ impl Story {
         let votes = Votes::new(&founding);
         let pacemaker = Pacemaker::new(founding, line[6], Instant::default());
         let mut story = Self { committee, line, pacemaker, votes, ms: 900 };
-        story.make_final(1, 1);
+        story.make_final(4, 1);
         story
     }
 
@@ -75,7 +75,7 @@ impl Story {
 
     fn bid(&mut self, bidder: WitnessId, ticket: Ticket) {
         let (ticket, boundary, arrived_at) = (Some(ticket), Instant::from_ms(1_200), self.now());
-        let offer = Offer { view: TERM_2, parent: 1, cut: cut(2), ticket, boundary, arrived_at };
+        let offer = Offer { view: TERM_2, parent: 4, cut: cut(2), ticket, boundary, arrived_at };
         self.pacemaker.handle_offer(bidder, offer);
     }
 
@@ -90,7 +90,7 @@ impl Story {
         for &bidder in bidders {
             self.bid(bidder, self.ticket(bidder));
         }
-        self.pacemaker.handle_nullified(2, self.now());
+        self.pacemaker.handle_nullified(5, self.now());
     }
 
     /// All but the leader, its heir and this witness, with the lowest lot first.
@@ -115,25 +115,25 @@ impl Story {
 #[test]
 fn a_silent_leader_is_given_up_one_resend_after_its_pulse_was_due() {
     let mut story = Story::new();
-    assert_eq!(story.next(false), (1_480, Step::GiveUp(2, Reason::Silent)));
-    assert_eq!(story.pacemaker.turn(), Some(Turn { view: TERM_2, parent: 1, parent_cut: cut(1) }));
+    assert_eq!(story.next(false), (1_480, Step::GiveUp(5, Reason::Silent)));
+    assert_eq!(story.pacemaker.turn(), Some(Turn { view: TERM_2, parent: 4, parent_cut: cut(1) }));
 }
 
 #[test]
 fn nothing_that_a_leader_sends_puts_off_a_ticks_deadlines() {
-    assert_eq!(Story::new().next(true), (1_700, Step::GiveUp(2, Reason::NoProposal)));
+    assert_eq!(Story::new().next(true), (1_700, Step::GiveUp(5, Reason::NoProposal)));
 
     let mut story = Story::new();
     story.ms = 1_690;
-    story.propose(2, 2);
-    assert!(matches!(story.next(true), (1_690, Step::Choose(2, _))));
-    assert_eq!(story.next(true), (1_900, Step::GiveUp(2, Reason::NotNotarized)));
+    story.propose(5, 2);
+    assert!(matches!(story.next(true), (1_690, Step::Choose(5, _))));
+    assert_eq!(story.next(true), (1_900, Step::GiveUp(5, Reason::NotNotarized)));
 
     let mut story = Story::new();
     story.ms = 1_890;
-    let motion = Motion { parent: 1, cut: cut(2), leader: story.line[0] };
-    story.pacemaker.handle_notarized(2, motion, story.now());
-    assert_eq!(story.next(true), (2_100, Step::GiveUp(3, Reason::NotFinal)));
+    let motion = Motion { parent: 4, cut: cut(2), leader: story.line[0] };
+    story.pacemaker.handle_notarized(5, motion, story.now());
+    assert_eq!(story.next(true), (2_100, Step::GiveUp(6, Reason::NotFinal)));
 }
 
 #[test]
@@ -143,7 +143,7 @@ fn a_leader_that_meets_every_deadline_at_the_last_moment_earns_a_complaint() {
         let due_after = |cut: Hash| Instant::from_ms(600 + 600 * u64::from(cut.0[0]));
         (1..100).find(|&tick| {
             story.ms = 600 * u64::from(tick) + took_ms;
-            story.make_final(tick.into(), tick);
+            story.make_final(3 + View::from(tick), tick);
             let facts = Facts { pace: Pace::default(), votes: &story.votes, due_after: &due_after };
             story.pacemaker.poll(&facts, story.now()).0.contains(&Step::Complain(1))
         })
@@ -161,19 +161,19 @@ fn it_takes_more_complaints_than_there_may_be_cheats_and_old_ones_lapse() {
     }
     let mut third = Story { pacemaker: story.pacemaker.clone(), ms: story.ms, ..Story::new() };
     third.pacemaker.handle_complaint(third.line[4], 1, third.now());
-    assert_eq!(story.next(true).1, Step::GiveUp(2, Reason::NoProposal));
-    assert_eq!(third.next(true), (1_200, Step::GiveUp(2, Reason::Complaints)));
+    assert_eq!(story.next(true).1, Step::GiveUp(5, Reason::NoProposal));
+    assert_eq!(third.next(true), (1_200, Step::GiveUp(5, Reason::Complaints)));
 }
 
 #[test]
 fn a_voter_without_the_proposal_follows_more_votes_than_there_may_be_cheats() {
     let mut story = Story::new();
-    let motion = Motion { parent: 1, cut: cut(2), leader: story.line[0] };
+    let motion = Motion { parent: 4, cut: cut(2), leader: story.line[0] };
     for place in 1..4 {
-        assert_eq!(story.votes.supported(2), None);
-        story.votes.handle_notarize(story.line[place], 2, motion);
+        assert_eq!(story.votes.supported(5), None);
+        story.votes.handle_notarize(story.line[place], 5, motion);
     }
-    assert_eq!(story.next(true), (900, Step::Choose(2, motion)));
+    assert_eq!(story.next(true), (900, Step::Choose(5, motion)));
 }
 
 #[test]
@@ -184,7 +184,7 @@ fn the_heir_wins_at_once_and_else_the_lowest_lot_after_one_wait() {
 
     let mut story = Story::new();
     story.begin_draw(&story.by_lot());
-    assert_eq!(story.winner(), (1_720, story.by_lot()[0]));
+    assert_eq!(story.winner(), (1_760, story.by_lot()[0]));
 }
 
 #[test]
@@ -219,7 +219,7 @@ fn a_borrowed_ticket_wins_nothing_and_cheats_cannot_make_it_wait_for_a_bid_that_
     story.bid(by_lot[3], story.ticket(by_lot[0]));
     story.back(by_lot[3], story.line[1]);
     story.back(by_lot[0], story.line[1]);
-    assert_eq!(story.winner(), (1_720, by_lot[1]));
+    assert_eq!(story.winner(), (1_760, by_lot[1]));
 }
 
 #[test]
@@ -232,4 +232,17 @@ fn it_waits_for_a_better_bid_that_an_honest_witness_backs() {
     }
     assert!(matches!(story.next(false).1, Step::Back(_)));
     assert_eq!(story.next(false), (2_000, Step::GiveUp(TERM_2, Reason::NoProposal)));
+}
+
+#[test]
+fn a_term_that_did_not_last_has_no_heir() {
+    let mut story = Story::new();
+    story.pacemaker = Pacemaker::new(story.committee.founding.clone(), story.line[6], story.now());
+    story.make_final(3, 1);
+    let (ticket, arrived_at) = (Some(story.ticket(story.line[1])), story.now());
+    let bid =
+        Offer { view: TERM_2, parent: 3, cut: cut(1), ticket, boundary: arrived_at, arrived_at };
+    story.pacemaker.handle_offer(story.line[1], bid);
+    story.pacemaker.handle_nullified(4, story.now());
+    assert_eq!(story.next(false).1, Step::GiveUp(TERM_2, Reason::NoProposal));
 }
