@@ -1,7 +1,7 @@
 //! Each cheat really acts, and the world keeps every promise all the same. Two of seven cheat, the
 //! leader among them, which is all that seven can bear.
 
-use std::{io::Write, sync::Arc};
+use std::{io::Write, ops::Range, sync::Arc};
 
 use hollowmere_lab::{
     schedule::FaultLog,
@@ -80,8 +80,36 @@ impl Story {
     }
 
     fn has_replaced_the_leader(&self) -> bool {
-        self.played.leaders.len() > 1
+        self.new_leaders().count() > 0
     }
+
+    /// Those who took the lead during the story, and not before it or after its closing blackout.
+    fn new_leaders(&self) -> impl Iterator<Item = usize> {
+        let Played { leaders, plan, .. } = &self.played;
+        leaders
+            .iter()
+            .filter(|(at_ms, _)| (plan.start_ms + 1..plan.end_ms()).contains(at_ms))
+            .map(|it| it.1.into())
+    }
+
+    /// How many terms were led by witnesses that never cheat.
+    fn honest_leader_count(&self) -> usize {
+        let cheats = &self.played.faults.faults[0];
+        self.new_leaders().filter(|&leader| !cheats.hits(leader)).count()
+    }
+
+    fn slowest_tick_ms(&self, span_s: Range<f64>) -> u64 {
+        let ticks = self.judged.report.series.ticks.iter().filter(|it| span_s.contains(&it.at_s));
+        ticks.map(|it| it.tick_ms.unwrap_or(u64::MAX)).max().unwrap()
+    }
+}
+
+const LEADER: &str = "leader = true, count";
+
+/// The leader and others cheat for all but the end of the story.
+fn lasting(how: &str, count: usize) -> String {
+    let who = format!("{{ {LEADER} = {count} }}");
+    format!("{{ at_s = 1, do = 'byzantine', how = '{how}', who = {who}, for_s = 28 }}")
 }
 
 fn cheat(how: &str) -> String {
@@ -173,41 +201,62 @@ fn twins_on_both_sides_of_a_split_make_no_fork() {
     assert!(story.double_signatures(Kind::Nullify) + story.double_signatures(Kind::Finalize) > 0);
 }
 
-/// One cheat of seven stops the world for 6.8 s at a time. Of four, it only makes a tick late.
 #[test]
-#[ignore = "voters still refuse honest leaders on a cheat's word"]
 fn claims_that_differ_from_peer_to_peer_frame_no_honest_leader() {
-    Story::play("{ at_s = 1, do = 'byzantine', how = 'frame', who = { count = 1 } }", false)
-        .shows(&["gave a long chain"]);
+    let story = Story::play(&lasting("frame", 2), false);
+    story.shows(&["gave its backlog to a quorum without the leader"]);
+    assert_eq!(story.honest_leader_count(), 1);
 }
 
-/// Two cheats of seven stop the world for as long as they like. One lane alone is not enough.
 #[test]
-#[ignore = "voters still refuse honest leaders on a cheat's word"]
 fn forked_lanes_frame_no_honest_leader() {
-    Story::play("{ at_s = 1, do = 'byzantine', how = 'frame_fork', who = { count = 2 } }", false)
-        .shows(&["forked its lane between two sides"]);
+    let story = Story::play(&lasting("frame_fork", 2), false);
+    story.shows(&["forked its lane, with decoys"]);
+    assert_eq!(story.honest_leader_count(), 1);
 }
 
-/// These cheats can make ticks late. They must do no more, and nothing once their fault has ended.
 #[test]
-fn cheats_on_leaders_cost_only_time_and_only_while_they_last() {
-    for (how, deed) in [
-        ("frame", "gave a long chain"),
-        ("frame_fork", "forked its lane between two sides"),
-        ("dawdle", "held back a cut"),
-        ("hoard", "gave a quota to one witness alone"),
-        ("spoil", "gave its proposal to half"),
-        ("usurp", "voted early against a leader"),
-    ] {
-        let story = Story::unjudged(&cheat(how), false);
-        story.shows(&[deed]);
-        let report = &story.judged.report;
-        let is_lateness = |failure: &String| failure.starts_with("TwoSeconds: tick");
-        assert!(story.judged.failures.iter().all(is_lateness), "{how}: {report}");
-        let mut afterwards = report.series.ticks.iter().filter(|point| point.at_s > 25.0);
-        assert!(afterwards.all(|it| it.tick_ms.is_some_and(|ms| ms < 1_000)), "{how}: {report}");
-    }
+fn no_owner_makes_an_honest_leader_fail() {
+    let story = Story::play(&lasting("hoard", 2), false);
+    story.shows(&["filled the gaps", "to a bare quorum", "asked for it back"]);
+    assert_eq!(story.honest_leader_count(), 1);
+}
+
+#[test]
+fn a_leader_that_is_as_slow_as_it_may_be_makes_no_tick_late() {
+    let story = Story::of("dawdle");
+    story.shows(&["held back a cut", "sat on a batch"]);
+    assert!(!story.has_replaced_the_leader(), "the cheat is slower than it may be");
+    assert!(story.slowest_tick_ms(4.0..15.0) > story.slowest_tick_ms(20.0..36.0) + 300);
+}
+
+#[test]
+fn one_spoiler_is_replaced_and_makes_no_tick_late() {
+    let story = Story::play(&lasting("spoil", 1), false);
+    story.shows(&["gave its proposal to half", "bid an empty cut"]);
+    assert!(story.has_replaced_the_leader());
+}
+
+/// Two spoiled terms in a row excuse 1 s.
+#[test]
+#[ignore = "the checker starts a new row at a term that made only an empty cut final"]
+fn spoilers_in_a_row_cost_no_more_than_is_excused() {
+    let story = Story::unjudged(&lasting("spoil", 2).replace(LEADER, "next_leaders"), false);
+    assert!(story.judged.failures.is_empty(), "{:?}", story.judged.failures);
+}
+
+#[test]
+fn usurpers_cost_only_time_and_only_while_they_last() {
+    let story = Story::unjudged(&cheat("usurp"), false);
+    story.shows(&["backed a bid to a few", "claimed a term ahead of time", "voted early against"]);
+    let Judged { failures, report, .. } = &story.judged;
+    assert!(failures.iter().all(|it| it.starts_with("TwoSeconds: tick")), "{report}");
+    assert!(story.slowest_tick_ms(8.0..36.0) < 1_000, "{report}");
+}
+
+#[test]
+fn one_usurper_makes_no_tick_late() {
+    Story::play(&lasting("usurp", 1), false);
 }
 
 #[test]

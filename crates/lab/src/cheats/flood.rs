@@ -11,11 +11,14 @@ use commonware_consensus::{
 use commonware_runtime::Clock;
 use hollowmere_network::{Channel, To, Topic, time::UnixMs};
 use hollowmere_ordering::{
-    engine::{Digest, Vote},
-    lanes::{Batch, BatchBody, Head},
-    message::{Message, Wanted},
+    engine::{self, Digest, Vote},
+    lanes::{Batch, BatchBody, Claim, Head},
+    message::{Message, Proposal, Wanted},
+    pacemaker::{Backing, Ticket},
 };
-use hollowmere_protocol::{Action, CheckedAction, Domain, Hash, encode, keys::SecretKey};
+use hollowmere_protocol::{
+    Action, CheckedAction, Domain, Hash, WitnessId, encode, keys::SecretKey,
+};
 use hollowmere_state::catch_up;
 use hollowmere_witness::message::Message as Voice;
 
@@ -100,6 +103,34 @@ impl Cheater {
         junk.into()
     }
 
+    /// Bids with false tickets for this term and the next, claims of batches that do not exist, and
+    /// whatever else makes a peer think again about its leader.
+    fn noise_on_leaders(&self, round: u64, view: engine::View) -> Vec<Message> {
+        let Some(cut) = self.memory.lock().newest_cut().cloned() else { return Vec::new() };
+        let (term, junk) = (engine::first_of_term(view), Domain::named("hollowmere/flood"));
+        let (lane, digest) = (round as usize % cut.heads.len(), junk.hash_encoded(&round));
+        let heights = (1..=64).map(|above| cut.heads[lane].height.saturating_add(above));
+        let claims = heights.map(|height| Claim {
+            head: Head { height, digest },
+            is_first_hand: true,
+            size_kib: u16::MAX,
+        });
+        let mut noise = vec![
+            Message::Holds(vec![(lane as WitnessId, claims.collect())]),
+            Message::Backing(Backing { view: term, bidder: lane as WitnessId, lot: Hash::EMPTY }),
+            Message::Complaint { term },
+            Message::Pulse,
+            Message::Ping(round),
+            Message::Pong { nonce: round, sync_ms: u16::MAX },
+        ];
+        let (parent, ticket) = (view, Some(Ticket::sign(&self.founding, &self.key, 0)));
+        for view in [term, engine::next_term(view)] {
+            let bid = Proposal { view, parent, ticket, cut: cut.clone(), leads_ms: Vec::new() };
+            noise.push(Message::Proposal(bid));
+        }
+        noise
+    }
+
     /// Each round has junk, bad signatures, and the requests that cost the most to answer.
     fn noise(
         &self,
@@ -147,6 +178,9 @@ impl Cheater {
             add(Channel::Attestations, encode(&report));
         }
 
+        for message in self.noise_on_leaders(round, view) {
+            add(Channel::Cuts, encode(&message));
+        }
         let wanted = (0..).zip(heads).map(|(lane, head)| Wanted::Batches { lane, head, above: 0 });
         add(Channel::Cuts, encode(&Message::Want(wanted.collect())));
         add(Channel::Cuts, encode(&Message::RollCall { start: round, is_forgetful: true }));

@@ -1,171 +1,71 @@
 //! `frame` and `frame_fork`: honest leaders are made to look like censors.
 //!
-//! A voter refuses a leader who leaves out a batch that a quorum claims to hold, and claims may
-//! differ from peer to peer. Both cheats keep a batch one step short of a quorum among the honest,
-//! and then complete that quorum for some voters, never for the leader. Neither casts a vote.
+//! A voter complains of a leader who leaves out a batch that a quorum has long claimed first-hand.
+//! Both cheats complete such a quorum for the voters, and keep the leader from naming the batch.
+//! Neither casts a vote.
 
-use std::{collections::BTreeMap, time::Duration};
-
-use bytes::Bytes;
 use commonware_runtime::Clock;
-use hollowmere_network::{Channel, To};
-use hollowmere_ordering::lanes::{Batch, Head};
-use hollowmere_protocol::WitnessId;
 
-use super::{
-    Cheater,
-    league::{LOOK, is_ordering},
-};
+use super::{Cheater, league::LOOK};
 use crate::workload::Cheat;
 
-/// Meanwhile the last batches of its honest self get into a final cut.
-const SETTLING: Duration = Duration::from_secs(3);
-/// One more than a cut may name of a lane, so that nobody fetches the chain on hearing of its tip.
-const CHAIN_BATCHES: usize = 33;
-/// With two forked lanes, each with refusers of its own, no leader can satisfy both.
-const FORKED_LANES: usize = 2;
-
-/// The forks of the league's lanes, which their owners show to all accomplices.
-#[derive(Default)]
-pub struct Forks(BTreeMap<WitnessId, Fork>);
-
-#[derive(Clone, Copy)]
-struct Fork {
-    base: Head,
-    /// The branches for the larger and for the smaller side of the honest. A tie between branches
-    /// goes to the higher digest, so that one is for the smaller side.
-    low: Head,
-    high: Head,
-}
-
-impl Forks {
-    fn note(&mut self, batch: &Batch) {
-        let new = Fork { base: batch.parent, low: batch.head, high: batch.head };
-        let fork = self.0.entry(batch.lane).or_insert(new);
-        (fork.low, fork.high) = (fork.low.min(batch.head), fork.high.max(batch.head));
-    }
-}
-
-pub async fn run(clock: &impl Clock, cheater: &Cheater) {
-    loop {
-        let cheat = cheater.wait_for(clock, &[Cheat::Frame, Cheat::FrameFork]).await;
-        clock.sleep(SETTLING).await;
-        match cheat {
-            _ if !cheater.does(cheat) => {}
-            Cheat::Frame => cheater.frame(clock).await,
-            _ => cheater.frame_with_forks(clock).await,
-        }
-        cheater.forks.lock().0.clear();
-    }
-}
+/// Long enough for voters to complain, and for the term to end.
+const LOOKS_MAX: usize = 60;
+/// A lane's backlog, in quotas.
+const QUOTAS_MAX: usize = 4;
 
 impl Cheater {
-    /// Whether this message of its honest self is kept back.
-    pub(super) fn frame_swallows(&self, channel: Channel, message: &Bytes) -> bool {
-        (self.does(Cheat::Frame) || self.does(Cheat::FrameFork)) && is_ordering(channel, message)
-    }
-
-    /// Whether this is a branch of an accomplice's fork, which is not for its honest self.
-    pub(super) fn frame_intercepts(
-        &self,
-        from: WitnessId,
-        channel: Channel,
-        message: &Bytes,
-    ) -> bool {
-        if channel == Channel::Batches
-            && self.does(Cheat::FrameFork)
-            && self.is_accomplice(from)
-            && let Some(batch) = Batch::parse(message.clone(), &self.founding)
-            && batch.lane == from
-            && batch.sealed_at.0 < 2
-        {
-            self.forks.lock().note(&batch);
-            return true;
-        }
-        false
-    }
-
-    /// One byte that is no batch puts its own lane on probation everywhere, so that a leader names
-    /// the lane's batches only on seeing a quorum of claims.
-    fn get_suspected(&self) {
-        self.outbox.send(To::All, Channel::Batches, Bytes::from_static(&[0]));
-    }
-
-    /// A long chain goes to a quorum less one. The holders form two halves, far apart in the line of
-    /// leaders, and the cheat claims the chain to whichever half has nobody about to lead.
-    async fn frame(&self, clock: &impl Clock) {
-        let (line, base) = (self.honest_line(), self.settled_head());
-        let chain = self.chain(base, 0, CHAIN_BATCHES, &[]);
-        let Some(tip) = chain.last().map(|batch| batch.head) else { return };
-        let holder_count = line.len().min(self.founding.quorum() - 1);
-        let other_count = line.len() - holder_count;
-        // The line has some without the chain, the first half, the others without, the second half.
-        let first = &line[other_count.div_ceil(2)..][..holder_count / 2];
-        let second = &line[holder_count / 2 + other_count..];
-        for &to in first.iter().chain(second) {
-            self.give(to, &chain);
-        }
-        self.did("gave a long chain to a quorum less one");
-        clock.sleep(3 * LOOK).await;
-
-        let reach = (other_count / 4).clamp(1, 4) + usize::from(other_count < 4);
-        let mut has_first_led = false;
-        for look in (0u64..).take_while(|_| self.does(Cheat::Frame)) {
-            if look.is_multiple_of(10) {
-                self.get_suspected();
-            }
-            let coming = self.honest_line();
-            let is_far =
-                |half: &[WitnessId]| !coming.iter().take(reach).any(|id| half.contains(id));
-            has_first_led |= coming.first().is_some_and(|leader| first.contains(leader));
-            let (tells_first, tells_second) = (has_first_led && is_far(first), is_far(second));
-            for to in &line {
-                let is_told =
-                    tells_first && first.contains(to) || tells_second && second.contains(to);
-                self.claim(*to, [(self.me(), if is_told { tip } else { base })]);
+    /// All that a lane may hold goes to just enough voters for a quorum with the league. The leader
+    /// must fetch it from them, who serve little, or from the league, which serves nothing.
+    pub(super) async fn frame(&self, clock: &impl Clock) {
+        for salt in (0..).take_while(|_| self.does(Cheat::Frame)) {
+            let (line, chain) = (self.honest_line(), self.heavy_chain(salt, QUOTAS_MAX));
+            let other_count = self.founding.faults_max().min(line.len());
+            self.give(&line[other_count..], &chain);
+            self.show_accomplices(&chain, &[]);
+            self.did("gave its backlog to a quorum without the leader");
+            let tip = chain.last().map(|batch| batch.head);
+            let goes_on = |_: &_| self.does(Cheat::Frame) && Some(self.settled_head()) != tip;
+            for _ in (0..LOOKS_MAX / 3).take_while(goes_on) {
+                self.claim(self.honest_line().get(1..).unwrap_or_default(), true);
+                clock.sleep(3 * LOOK).await;
             }
             clock.sleep(LOOK).await;
         }
     }
 
-    /// Two cheats each fork their lane. The league claims one branch to the smaller side of the
-    /// honest, which keeps their tips on it, and the other to just enough voters to end every term.
-    async fn frame_with_forks(&self, clock: &impl Clock) {
-        let (cheats, honest): (Vec<_>, Vec<_>) =
-            self.founding.witness_ids().partition(|&id| self.is_accomplice(id));
-        let large_count = self.founding.quorum().saturating_sub(cheats.len()).min(honest.len());
-        let (large, small) = honest.split_at(large_count);
-        let refuser_count = (self.founding.faults_max() + 1).saturating_sub(cheats.len()).max(1);
-
-        let mut branches = Vec::new();
-        if cheats.iter().take(FORKED_LANES).any(|&id| id == self.me()) {
-            let base = self.settled_head();
-            branches.extend((0..2).flat_map(|salt| self.chain(base, salt, 1, &[])));
-            branches.sort_by_key(|batch| batch.head);
-            branches.iter().for_each(|branch| self.forks.lock().note(branch));
-            for &accomplice in cheats.iter().filter(|&&id| id != self.me()) {
-                self.give(accomplice, &branches);
+    /// First it withholds a batch, so that the leader names its lane only on a quorum of claims. Then
+    /// it forks. One branch goes to just enough voters for a quorum with the league. Each other voter
+    /// gets a decoy of its own, which the league claims to the leader, and which the leader fetches first.
+    pub(super) async fn frame_with_forks(&self, clock: &impl Clock) {
+        let mut wary_leader = None;
+        let few = self.founding.faults_max();
+        for salt in (0..).step_by(few).take_while(|_| self.does(Cheat::FrameFork)) {
+            let (line, base) = (self.honest_line(), self.settled_head());
+            let Some((&leader, voters)) = line.split_first() else { return };
+            let salts = salt..salt + few as u64;
+            let mut rivals: Vec<_> = salts.flat_map(|it| self.chain(base, it, 1, &[])).collect();
+            rivals.sort_by_key(|batch| batch.head);
+            let (decoys, winner) = rivals.split_at(rivals.len().saturating_sub(1));
+            if wary_leader.replace(leader) == Some(leader) {
+                let (decoyed, holders) = voters.split_at(decoys.len().min(voters.len()));
+                for (&voter, decoy) in decoyed.iter().zip(decoys) {
+                    self.give(&[voter], [decoy]);
+                }
+                self.give(holders, winner);
+                self.show_accomplices(winner, decoys);
+                self.did("forked its lane, with decoys for the leader");
+            } else {
+                self.give(&[leader], winner);
             }
-        }
-        for round in (0u64..).take_while(|_| self.does(Cheat::FrameFork)) {
-            if round.is_multiple_of(4) {
-                self.get_suspected();
+            clock.sleep(LOOK).await;
+            let goes_on = |_: &_| self.does(Cheat::FrameFork) && self.settled_head() == base;
+            for _ in (0..LOOKS_MAX).take_while(goes_on) {
+                self.claim(voters, true);
+                self.claim(&[leader], false);
+                clock.sleep(LOOK).await;
             }
-            // By now the accomplices' claims are in place.
-            if round == 3 && !branches.is_empty() {
-                large.iter().for_each(|&to| self.give(to, &branches[..1]));
-                small.iter().for_each(|&to| self.give(to, &branches[1..]));
-                self.did("forked its lane between two sides");
-            }
-            let forks = self.forks.lock().0.clone();
-            for (place, &to) in honest.iter().enumerate() {
-                let tip = |(rank, (&lane, fork)): (usize, (_, &Fork))| match place {
-                    _ if place >= large.len() => (lane, fork.high),
-                    _ if place / refuser_count == rank => (lane, fork.low),
-                    _ => (lane, fork.base),
-                };
-                self.claim(to, forks.iter().enumerate().map(tip));
-            }
+            // By then the cut is final.
             clock.sleep(3 * LOOK).await;
         }
     }

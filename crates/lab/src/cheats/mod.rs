@@ -12,11 +12,13 @@
 //! | `lie_to_clients` | [`port`] |
 //! | `flood`, `stuff` | [`flood`] |
 //! | `frame`, `frame_fork` | [`frame`] |
-//! | `dawdle`, `hoard`, `spoil`, `usurp` | [`leading`] |
+//! | `hoard` | [`hoard`] |
+//! | `dawdle`, `spoil`, `usurp` | [`leading`] |
 //! | `mutate` | [`mutate`] |
 
 mod flood;
 mod frame;
+mod hoard;
 mod leading;
 mod league;
 mod mouth;
@@ -30,12 +32,14 @@ use std::{
 
 use bytes::Bytes;
 use commonware_runtime::{Clock, Spawner};
+use futures::channel::mpsc;
 use hollowmere_gateway::Source;
-use hollowmere_network::{Channel, Deliver, Inbox, Outbox};
+use hollowmere_network::{Channel, Deliver, Inbox, Outbox, time::WallClock};
 use hollowmere_ordering::{
     engine::{self, Scheme},
     lanes::Batch,
-    message::Message,
+    message::{Message, Proposal},
+    pacemaker::Backing,
 };
 use hollowmere_protocol::{Founding, WitnessId, decode, keys::WitnessKey};
 use hollowmere_witness::{Config, Handle, Role};
@@ -61,10 +65,13 @@ pub struct Cheater {
     key: WitnessKey,
     scheme: Scheme,
     outbox: Arc<dyn Outbox>,
+    /// What its honest self reads.
+    inbox: Inbox,
     handle: OnceLock<Handle>,
     memory: Mutex<mouth::Memory>,
-    forks: Mutex<frame::Forks>,
-    term: Mutex<Option<leading::Term>>,
+    claims: Mutex<league::Claims>,
+    best_bid: Mutex<leading::BestBid>,
+    postponed: OnceLock<mpsc::UnboundedSender<leading::Postponed>>,
     mutator: Mutex<mutate::Mutator>,
     /// How often it did each thing, which it logs.
     deeds: Mutex<BTreeMap<&'static str, u64>>,
@@ -83,23 +90,25 @@ impl Cheater {
             founding: config.founding.clone(),
             key: key.clone(),
             outbox: outbox.clone(),
+            inbox: Inbox::new(config.founding.witnesses.len()),
             handle: OnceLock::new(),
             memory: Mutex::default(),
-            forks: Mutex::default(),
-            term: Mutex::default(),
+            claims: Mutex::default(),
+            best_bid: Mutex::default(),
+            postponed: OnceLock::new(),
             mutator: Mutex::new(mutate::Mutator::new(&config.founding, faults.witness())),
             deeds: Mutex::default(),
             faults,
         });
         *outbox = cheater.clone();
-        let arrived = std::mem::replace(inbox, Inbox::new(config.founding.witnesses.len()));
+        let arrived = std::mem::replace(inbox, cheater.inbox.clone());
         for channel in Channel::ALL {
-            let (cheater, arrived, inbox) = (cheater.clone(), arrived.clone(), inbox.clone());
+            let (cheater, arrived) = (cheater.clone(), arrived.clone());
             context.child("ear").spawn(move |_| async move {
                 loop {
                     let (from, message) = arrived.recv(channel).await;
                     if cheater.hears(from, channel, &message) {
-                        inbox.deliver(from, channel, message);
+                        cheater.inbox.deliver(from, channel, message);
                     }
                 }
             });
@@ -110,18 +119,19 @@ impl Cheater {
     /// Call once the witness runs. Returns what its gateway is to serve.
     pub fn start(
         self: Arc<Self>,
-        context: impl Spawner + Clock,
+        context: impl Spawner + Clock + WallClock,
         handle: Handle,
         network: Network,
     ) -> Arc<dyn Source> {
         self.handle.get_or_init(|| handle.clone());
-        let cheater = self.clone();
+        let (cheater, (sender, postponed)) = (self.clone(), mpsc::unbounded());
+        self.postponed.get_or_init(|| sender);
         context.child("unprompted").spawn(move |clock| async move {
             futures::join!(
                 flood::run(&clock, &cheater, network),
                 flood::stuff(&clock, &cheater),
-                frame::run(&clock, &cheater),
-                leading::run(&clock, &cheater, network),
+                league::run(&clock, &cheater),
+                leading::run(&clock, &cheater, network, postponed),
                 mutate::run(&clock, &cheater),
             )
         });
@@ -150,23 +160,33 @@ impl Cheater {
     }
 
     fn hears(&self, from: WitnessId, channel: Channel, message: &Bytes) -> bool {
-        if self.frame_intercepts(from, channel, message) {
-            return false;
-        }
-        self.leading_overhears(from, channel, message);
         if self.does(Cheat::Mutate) {
             self.mutator.lock().note(channel, message);
         }
         let conditions = self.faults.conditions();
         match channel {
-            Channel::Cuts => match decode(message) {
-                Ok(Message::Proposal(proposal)) => self.memory.lock().note(proposal.cut),
-                Ok(Message::Want(_)) if self.does(Cheat::Withhold) => {
-                    self.did("ignored a fetch");
-                    return false;
+            Channel::Cuts => {
+                let Ok(message) = decode(message) else { return true };
+                self.league_overhears(from, &message);
+                self.leading_overhears(from, &message);
+                match message {
+                    Message::Proposal(Proposal { view, ticket, cut, .. }) => {
+                        let memory = &mut *self.memory.lock();
+                        memory.note(cut);
+                        let bid = ticket.map(|it| Backing { view, bidder: from, lot: it.lot() });
+                        memory.last_bid = bid.or(memory.last_bid);
+                    }
+                    Message::Want(_) if self.does(Cheat::Withhold) => {
+                        self.did("ignored a fetch");
+                        return false;
+                    }
+                    _ => {}
                 }
-                _ => {}
-            },
+            }
+            Channel::Votes if self.makes_up_its_lane() && !self.is_accomplice(from) => {
+                self.memory.lock().note_vote(message, self.me());
+            }
+            Channel::Batches if self.dawdles_over(from, message) => return false,
             // Those who never held a batch can leave it out, and vote for that, in good faith.
             Channel::Batches if self.does(Cheat::Censor) => {
                 let cheat_leads = self.leader().is_some_and(|id| side(&conditions, id).is_none());
