@@ -312,11 +312,11 @@ impl Draw {
         self.cheat(how, at_s, for_s);
     }
 
-    /// From the start until all other faults and their allowances are over, so that every recovery
-    /// happens beside it. Only its own allowance follows.
+    /// From the start until 10 s after all other faults and their allowances are over. So every recovery
+    /// happens beside it, and then ticks must be on time beside it. Only its own allowance follows.
     fn lasting_cheat(&mut self) {
         let how = self.pick(&self.cheats.clone());
-        self.cheat(how, 0.0, self.healthy_s.ceil().max(30.0));
+        self.cheat(how, 0.0, self.healthy_s.ceil() + 10.0);
     }
 
     /// As soon as all count as healthy, the leader and as many others as may fail do. Whoever only
