@@ -108,7 +108,8 @@ impl Handle {
 
     /// An old tick, from history.
     pub async fn receipts(&self, tick: Tick) -> Option<Arc<TickReceipts>> {
-        self.with_stores(|stores| async move { stores.history.receipts(tick).await }).await?
+        while_open(self.stores.clone(), |stores| async move { stores.history.receipts(tick).await })
+            .await?
     }
 
     /// Answers a peer's or a follower's request.
@@ -119,17 +120,37 @@ impl Handle {
                 Topic::Snapshot => stores.snapshots.answer(request).await,
             }
         };
-        self.with_stores(answer).await.unwrap_or_default()
+        while_open(self.stores.clone(), answer).await.unwrap_or_default()
     }
+}
 
-    /// Gives up when the stores are closed. Their work would never end then, and would hold open
-    /// the files that the next life needs.
-    async fn with_stores<F: Future>(&self, work: impl FnOnce(Stores) -> F) -> Option<F::Output> {
-        let mut watch = self.stores.clone();
-        let stores = watch.borrow_and_update().clone()?;
-        commonware_macros::select! {
-            output = work(stores) => Some(output),
-            _ = watch.changed() => None,
-        }
+/// Gives up when the stores are closed. Their work would never end then, and would hold open the
+/// files that the next life needs.
+async fn while_open<S: Clone, F: Future>(
+    mut watch: watch::Receiver<Option<S>>,
+    work: impl FnOnce(S) -> F,
+) -> Option<F::Output> {
+    let stores = watch.borrow_and_update().clone()?;
+    commonware_macros::select! {
+        output = work(stores) => Some(output),
+        _ = watch.changed() => None,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use futures::FutureExt;
+
+    #[test]
+    fn work_that_never_ends_lets_go_of_the_stores_when_they_are_closed() {
+        let files = Arc::new(());
+        let stores = watch::Sender::new(Some(files.clone()));
+        let stuck = async |_held: Arc<()>| std::future::pending::<()>().await;
+        let mut answer = Box::pin(while_open(stores.subscribe(), stuck));
+        assert_eq!(answer.as_mut().now_or_never(), None);
+        stores.send_replace(None);
+        assert_eq!(answer.as_mut().now_or_never(), Some(None));
+        assert_eq!(Arc::strong_count(&files), 1);
     }
 }
