@@ -38,6 +38,7 @@ named beside it, and [bench/](../bench/README.md) has the present ones. Where a 
 | [full-size](full-size.md) | What holds on 64 machines, and what gives way first? |
 | **How we know** | |
 | [checker](checker.md) | How do bots and a checker avoid flattering us? |
+| [excuses](excuses.md) | What does the checker let pass, and how often? |
 | [fault-injection](fault-injection.md) | How are real processes broken, with no switch in what ships? |
 | [cheats](cheats.md) | How is a witness made to cheat plausibly? |
 | [simulator](simulator.md), [simulator-bugs](simulator-bugs.md) | What do thousands of seeds show, and what did they find? |

@@ -165,6 +165,39 @@ Now a tick comes within reach only once, and claimants who bring nothing for 3 s
 | 902816 | A tick of 2,262 ms with a bare quorum, at 5eb104f | A lost packet ended a term. The new leader alone held nine batches of a dead witness's lane, and named them. Voters needed two fetches, and that term ended too. | A silent owner's batches are named only once over a third hold them (fcacf59). |
 | 923217 | A halt of 35 s, at fcacf59 | Two rolled-back witnesses needed word from everybody. Two with full disks answered their roll calls, but never reported how far they had come. | Between its tries, such a witness reports, and claims no tick (4d310d7). |
 
+## Which frozen seeds still reach their bugs
+
+At 4b3e75a we undid each fix below in a copy, and ran its workloads, and then the crate's own tests. With every fix in place all 48 workloads pass.
+
+| Seeds | What was undone | The workload | A direct test that fails |
+| --- | --- | --- | --- |
+| 41075, 47927, 47928 | ignoring a recalled vote that contradicts the journal | **fails**, all three | |
+| 48269 | watching the log while recalled votes are written | **fails** | |
+| 49842 | checking votes to nullify first | **fails** | |
+| 50254 | answering roll calls with a full disk | **fails** | |
+| 923217 | reporting with a full disk | **fails** | |
+| 749 | not showing a downloaded tick at once | **fails** | |
+| 210 | letting go of closed stores | passes | `work_that_never_ends_lets_go_of_the_stores_when_they_are_closed` (new) |
+| 25277 | remembering a twin for 5 s, not 10 s | passes | `a_newcomer_on_a_key_in_use_refuses_to_vote` (extended) |
+| 204, 11185, 20116, 45291 | answers that go on into the next files. The fetcher's older fixes have since been rewritten. | passes | `a_minute_of_ticks_in_tiny_files_comes_in_a_few_round_trips` |
+| 204648, 205888 | offering a cut once | passes | `an_answer_that_comes_again_and_again_pushes_out_no_proposal` |
+| 103284 | trying lengths that are one bit away | passes | `a_flipped_bit_in_a_length_hides_no_later_entry` |
+| 417124 | not resuming behind a backlog | passes | `a_restarted_owner_does_not_queue_behind_a_backlog` |
+| 739199 | asking those who claim the tick | passes | three tests in `lag.rs` |
+| 2801 | waiting only for a tick within reach, one of its three fixes | passes | **none** |
+| 30186 | waiting for the notarization of a recalled vote to finalize | passes | **none** |
+| 104533 | keeping 40 of a peer's votes, not 8 | passes | **none** |
+| 100114, 204648, 315162 | announcing while it catches up | passes | **none** |
+
+For 2801 and 30186 we also tried twelve short stories each, a fault apart by 50 ms, and none reached the bug. Whether a workload bites depends on the commit: just before, at 8346270, 315162 and 417124 failed
+with their fixes undone, and 48269 did not.
+
+Not checked:
+
+- 232 and 760122, on a download's rounds.
+- Those about leaders' timeouts, probation and the rule against censorship, whose code was replaced: 783, 6576, 20256, 23014, 23328, 40235, 43996, 44908, 49995, 51624, 209091, 314711, 406343, 700541 and 902816.
+- Those that found a mistake in a check, not in the system: 226, 41552, 44065, 200429, 404031 and 501580. Of these, 200429 and 501580 still have a forgotten vote to excuse.
+
 ## Still open
 
 - Cheats that claim a batch to the voters and deny it to the leader could bring about 406343 on purpose, while its lane is on probation. None of our cheats does this.

@@ -1,0 +1,40 @@
+# Excuses
+
+**Decision.** The checker grants only the excuses that [docs/lab.md](../docs/lab.md#excuses) lists, and counts each in every report. An overdue recovery
+or a panic fails every command. Seeds excuse late ticks only on links over 300 ms, and by 1 s for each spoiled term late in a row.
+**Reason.** An outside review found 14 excuses, several of them unwritten, and one hid the first step of a fork. An excuse that is counted shows when it
+grows, and one that is listed can be argued with.
+
+## What changed
+
+| Was | Is |
+| --- | --- |
+| An overdue recovery failed only a seed. | It fails `trial`, `check` and `sim`. |
+| A trial never noticed a panic, since a witness survives one by starting again from its disk. `check` forgot a simulated run's panics, and `sim FILE` a stall after the last blackout. The review had missed these three. | All fail the run. A run on many machines does not gather logs, so its panics still go unseen. |
+| Any panic that said `StorageFull` | Only the ordering engine's, in a run with `disk_full` |
+| No attestation was looked for on disk if any disk in the run was corrupted. | Each is looked for, and a miss passes only on the corrupted disk itself. |
+| A certificate could be 100 ms early. | Only on many machines. Elsewhere observers and witnesses share one clock. |
+| Full disks did not count as a lost quorum. | They do. |
+| Any cheat could sign a false hash or lie to a client, for 3 s after its fault. | Only the cheats that are meant to, and a false hash only for 1 s. |
+| Any lateness on links over 250 ms | Over 300 ms, and seeds now draw links up to that as quick ones. |
+| Any lateness, without bound, after four faulty leaders in a row, dead ones included | 1 s for each [spoiled term](../crates/lab/src/sim/spoiled.rs) from the fourth in a row, or the second for `spoil` and `usurp` |
+
+With the stricter checks and the old draws, the 245 seeds below 300 that have at most 7 witnesses passed, and so did the 48 frozen ones. So none of the leniency that was removed there had been needed by them.
+
+## Seeds that draw the review's cheats
+
+We expected the protocol of 8346270 to fail many of the new seeds. Of about 900 it failed two, each by one tick of under 2.3 s: 1067 (`hoard` with full lanes) and 1465 (`mutate` on links of 290 ms).
+None showed the halts of `frame` or `frame_fork`, although a story of 36 s shows each with seven witnesses. We think that there are two reasons. Half of the seeds have four witnesses, against whom both attacks do next to nothing. And
+lateness is judged only beside a healthy quorum, which a third of cheats and any other fault do not leave. A lasting cheat now goes on for 10 s after all else has healed; that was not measured on the old protocol.
+**Seeds that pass say little about an aimed cheat.** Use the stories in `crates/lab/tests/cheats.rs` and `hollowmere-lab leaders` for those.
+
+## A cheat that mutates
+
+A table of each message's fields would be stale at the next change of protocol, and borsh's schemas do not cover the engine's encoding. So [`mutate`](../crates/lab/src/cheats/mutate.rs) edits bytes, takes runs of differing
+bytes from other messages of the same kind, and keeps what decodes. It needed no change when the choice of leaders was rewritten. Our first version aimed most edits at a message's first 160 bytes, and in its story never
+signed two hashes for a tick, since attestations come last in a report.
+
+## What a simulated second costs
+
+Of a run with 64 witnesses, about 30% is Ed25519 and about 25% is BLS, by a profile. Both are called from inside the crates that ship, so a memo of checks that all simulated witnesses share would
+need a way around verification there. We left it.
