@@ -86,10 +86,6 @@ impl Orderer {
         if turn.is_bid() {
             proposal.ticket = Some(Ticket::sign(&self.parts.founding, &self.parts.key, view));
             self.last_bid = Some(Message::Proposal(proposal.clone()));
-            // Only a few may have seen the failed leader's last cut notarized.
-            if let Some(notarization) = self.ballots.notarization(parent) {
-                self.parts.outbox.send(To::All, Channel::Quorums, notarization.clone());
-            }
         } else {
             proposal.leads_ms = self.lanes.iter().map(|lane| lane.lags.lead_ms()).collect();
         }

@@ -121,7 +121,7 @@ pub struct Pacemaker {
     /// By sender: the term, and when the complaint arrived.
     complaints: Vec<Option<(View, Instant)>>,
     chosen: BTreeMap<View, Motion>,
-    gave_up: Option<(View, Reason)>,
+    gave_up: Option<(View, Reason, Instant)>,
     refused: Option<View>,
     /// When it last took a step that may have been lost.
     acted_at: Instant,
@@ -267,7 +267,7 @@ impl Pacemaker {
     }
 
     fn has_given_up(&self) -> bool {
-        self.gave_up.is_some_and(|(view, _)| view == self.view)
+        self.gave_up.is_some_and(|(view, ..)| view == self.view)
     }
 
     /// A witness's first offer for the view that the ledger allows. A later bid replaces an earlier
@@ -286,8 +286,14 @@ impl Pacemaker {
         if self.has_given_up() && own.iter().all(|bid| (bid.view, bid.parent) != (next, parent)) {
             return Some(turn(next));
         }
-        let may_lead = self.is_drawing() || self.leader() == self.me;
-        (may_lead && self.offer(self.me, self.view).is_none()).then(|| turn(self.view))
+        if self.offer(self.me, self.view).is_none() {
+            return (self.is_drawing() || self.leader() == self.me).then(|| turn(self.view));
+        }
+        // One view ahead of the engine, so that a slow view does not hold up the next tick.
+        let own = self.chosen.get(&self.view).filter(|motion| motion.leader == self.me)?;
+        let (view, parent) = (self.view + 1, self.view);
+        let is_open = view < next && self.offer(self.me, view).is_none();
+        is_open.then_some(Turn { view, parent, parent_cut: own.cut })
     }
 
     /// Returns what to do, and when to call again if nothing else happens.
@@ -302,7 +308,7 @@ impl Pacemaker {
         }
         let (deadline, reason) = self.deadline(facts, pace, now);
         if now >= deadline && !self.has_given_up() {
-            self.gave_up = Some((self.view, reason));
+            self.gave_up = Some((self.view, reason, now));
             steps.push(Step::GiveUp(self.view, reason));
         }
 
@@ -311,7 +317,7 @@ impl Pacemaker {
             self.acted_at = now;
         } else if now >= self.acted_at + pace.resend() {
             self.acted_at = now;
-            steps = self.repeat();
+            steps = self.repeat(pace, now);
         }
         let mut pulse_at = Instant::MAX;
         if let Some((leader, spoke_at)) = &mut self.term.leader
@@ -336,9 +342,10 @@ impl Pacemaker {
             if self.chosen.contains_key(&view) {
                 continue;
             }
-            let proposed = match self.term.leader {
-                Some((leader, _)) => self.offer(leader, view).map(|offer| offer.motion(leader)),
-                None => drawn.filter(|_| view == self.view),
+            let chosen_leader = self.chosen.get(&self.view).map(|motion| motion.leader);
+            let proposed = match self.term.leader.map(|(leader, _)| leader).or(chosen_leader) {
+                Some(leader) => self.offer(leader, view).map(|offer| offer.motion(leader)),
+                None => drawn,
             };
             // An honest witness chose what so many voted for, and nothing else can get a quorum.
             if let Some(motion) = facts.votes.supported(view).or(proposed) {
@@ -403,24 +410,36 @@ impl Pacemaker {
         if complaints.count() > self.founding.faults_max() {
             return (now, Reason::Complaints);
         }
-        if facts.votes.is_lost(open, self.view, chosen) {
+        let has_dissented = self.gave_up.is_some_and(|(view, ..)| open.contains(&view));
+        let dissent = facts.votes.dissent(open, self.view, chosen) + usize::from(has_dissented);
+        if dissent > self.founding.faults_max() {
             return (now, Reason::NoQuorumLeft);
         }
 
         let Term { began_at, has_heir, .. } = self.term;
-        let (from, notarized_by) = match self.ledger.parent(self.view - 1, self.view) {
-            Some(parent) if self.view == 1 || !self.is_drawing() => {
-                let from = (facts.due_after)(parent.cut).max(self.entered_at);
-                (from, from + pace.notarization())
-            }
+        let due = match self.ledger.parent(self.view - 1, self.view) {
+            Some(parent) if self.view == 1 || !self.is_drawing() => (facts.due_after)(parent.cut),
             // A draw must end even if no tick is due, unless the world has yet to begin.
-            _ => (began_at, began_at + pace.first_notarization(has_heir)),
+            _ => Instant::default(),
         };
-        let final_by = ((facts.due_after)(final_motion.cut) + pace.finalization())
-            .max(began_at + pace.first_finalization(has_heir));
+        let finalized_by = |due: Instant| {
+            (due + pace.finalization()).max(began_at + pace.first_finalization(has_heir))
+        };
+        let mut notarized_by =
+            (due + pace.notarization()).max(began_at + pace.first_notarization(has_heir));
+        let mut final_by = finalized_by((facts.due_after)(final_motion.cut));
+        // With a bare quorum, packets are lost on the way to each stage. But while nobody dissents,
+        // what an honest witness voted for will be notarized, and what is notarized will be final.
+        if dissent == 0 {
+            final_by = final_by + 2 * pace.resend();
+            if facts.votes.supported(self.view).is_some() {
+                notarized_by = finalized_by(due);
+            }
+        }
         let mut deadline = (notarized_by, Reason::NotNotarized).min((final_by, Reason::NotFinal));
         if chosen.is_none() {
-            deadline = deadline.min((from + pace.proposal(), Reason::NoProposal));
+            deadline =
+                deadline.min((due.max(self.entered_at) + pace.proposal(), Reason::NoProposal));
         }
         if let Some((leader, spoke_at)) = self.term.leader
             && leader != self.me
@@ -430,17 +449,19 @@ impl Pacemaker {
         deadline
     }
 
-    fn repeat(&self) -> Vec<Step> {
+    /// TCP resends what is lost, so the wire is used again only once a link may have broken.
+    fn repeat(&self, pace: Pace, now: Instant) -> Vec<Step> {
         let chosen = self.chosen.iter().map(|(&view, &motion)| Step::Choose(view, motion));
         let mut steps: Vec<_> = chosen.collect();
-        match self.gave_up.filter(|_| self.has_given_up()) {
-            Some((view, reason)) => steps.extend([Step::GiveUp(view, reason), Step::RepeatBid]),
-            None if self.is_drawing() => {
-                let backing = self.backings[usize::from(self.me)].filter(|it| it.view == self.view);
-                steps.push(Step::RepeatBid);
-                steps.extend(backing.map(Step::Back));
-            }
-            None => {}
+        let mut bid_at = self.is_drawing().then_some(self.entered_at);
+        if let Some((view, reason, at)) = self.gave_up.filter(|_| self.has_given_up()) {
+            steps.push(Step::GiveUp(view, reason));
+            bid_at = Some(at);
+        }
+        if bid_at.is_some_and(|at| now >= at + pace.finalization()) {
+            let backing = self.backings[usize::from(self.me)].filter(|it| it.view == self.view);
+            steps.push(Step::RepeatBid);
+            steps.extend(backing.map(Step::Back));
         }
         steps
     }

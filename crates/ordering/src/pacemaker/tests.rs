@@ -53,7 +53,7 @@ impl Story {
                 self.pacemaker.handle_pulse(self.line[0], self.now());
             }
             let facts = Facts { pace: Pace::default(), votes: &self.votes, due_after: &due_after };
-            let known: Vec<_> = self.pacemaker.repeat();
+            let known: Vec<_> = self.pacemaker.repeat(Pace::default(), self.now());
             let (steps, _) = self.pacemaker.poll(&facts, self.now());
             if let Some(step) = steps.into_iter().find(|step| !known.contains(step)) {
                 return (self.ms, step);
@@ -133,6 +133,7 @@ fn nothing_that_a_leader_sends_puts_off_a_ticks_deadlines() {
     story.ms = 1_890;
     let motion = Motion { parent: 4, cut: cut(2), leader: story.line[0] };
     story.pacemaker.handle_notarized(5, motion, story.now());
+    story.votes.handle_nullify(story.line[1], 5);
     assert_eq!(story.next(true), (2_100, Step::GiveUp(6, Reason::NotFinal)));
 }
 

@@ -49,14 +49,13 @@ impl Votes {
         alike.find(|alike| alike.len() > self.faults_max).map(|alike| alike[0])
     }
 
-    /// Whether no quorum is left without those who nullified an `open` view, or who voted in `view`
-    /// for something other than `chosen`.
-    pub fn is_lost(&self, open: Range<View>, view: View, chosen: Option<Motion>) -> bool {
+    /// How many have nullified an `open` view, or voted in `view` for something other than `chosen`.
+    pub fn dissent(&self, open: Range<View>, view: View, chosen: Option<Motion>) -> usize {
         let dissenters = self.peers.iter().filter(|peer| {
             let differs = peer.motion(view).zip(chosen).is_some_and(|(its, ours)| its != ours);
             differs || open.contains(&peer.nullified)
         });
-        dissenters.count() > self.faults_max
+        dissenters.count()
     }
 
     fn motions(&self, view: View) -> impl Iterator<Item = Motion> {
