@@ -46,9 +46,35 @@ impl Health {
             Some(ended_ms) if !forgets(fault) => ended_ms + health.allowance_ms(&fault.harm),
             _ => NEVER,
         };
-        health.faults = log.faults.iter().map(|fault| (fault.clone(), over(fault))).collect();
+        let faults = log.faults.iter().cloned().chain(health.starts_on_damaged_logs(log));
+        health.faults = faults.map(|fault| (fault.clone(), over(&fault))).collect();
         health.run_allowances_of_the_forgetful();
         health
+    }
+
+    /// A witness that stops before a corruption's allowance is over may find, at its next start, that
+    /// a vote is gone. It must then wait like one that was rolled back, so that start counts as a rollback.
+    fn starts_on_damaged_logs(&self, log: &FaultLog) -> Vec<Injected> {
+        let mut starts = Vec::new();
+        for stop in &log.faults {
+            let restarts = matches!(
+                stop.harm,
+                Harm::Kill | Harm::PowerLoss | Harm::DiskFull | Harm::Diverge { bad_build: true }
+            );
+            let Some(started_ms) = stop.ended_ms.filter(|_| restarts) else { continue };
+            let damages = log.faults.iter().filter(|fault| {
+                matches!(fault.harm, Harm::CorruptDisk { .. })
+                    && fault.started_ms <= started_ms
+                    && stop.started_ms < fault.started_ms + self.allowance_ms(&fault.harm)
+            });
+            let mut witnesses = stop.witnesses.clone();
+            witnesses.retain(|&id| damages.clone().any(|fault| fault.hits(id)));
+            if !witnesses.is_empty() {
+                let harm = Harm::Rollback { age_ms: 0 };
+                starts.push(Injected { harm, witnesses, started_ms, ..stop.clone() });
+            }
+        }
+        starts
     }
 
     pub fn allowance_ms(&self, harm: &Harm) -> u64 {

@@ -115,6 +115,20 @@ fn the_allowance_after_a_wipe_waits_for_a_quorum_of_the_others() {
 }
 
 #[test]
+fn only_a_start_soon_after_a_corruption_waits_for_a_quorum_of_the_others() {
+    let is_healthy_at_200_s = |killed, at_s| {
+        let health = health(&format!(
+            "{{ at_s = 0, do = 'corrupt_disk', bytes = 1, who = {{ ids = [0] }} }},
+            {{ at_s = 0, do = 'kill', who = {{ ids = [1, 2] }} }},
+            {{ at_s = {at_s}, do = 'kill', who = {{ ids = [{killed}] }}, for_s = 1 }}"
+        ));
+        health.quorum_connected(200_000, 202_000)
+    };
+    assert!(!is_healthy_at_200_s(0, 33));
+    assert!(is_healthy_at_200_s(0, 34) && is_healthy_at_200_s(3, 33));
+}
+
+#[test]
 fn the_lab_consents_only_while_all_are_connected_and_cheats_and_lost_disks_are_few() {
     let consents = |more: &str| {
         let wipe = "{ at_s = 0, do = 'wipe', who = { ids = [0] }, for_s = 1 }";
