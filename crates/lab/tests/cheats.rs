@@ -42,10 +42,14 @@ impl Story {
     }
 
     fn unjudged(faults: &str, has_twins: bool) -> Self {
+        Self::in_world("", faults, has_twins)
+    }
+
+    fn in_world(keys: &str, faults: &str, has_twins: bool) -> Self {
         let workload = format!(
             "name = 'cheats'
             seed = 1
-            world = {{ witnesses = 7, citizens = 400, entities = 4000, state_mb = 2 }}
+            world = {{ witnesses = 7, citizens = 400, entities = 4000, state_mb = 2{keys} }}
             network = {{ round_trip_ms = 200 }}
             phase = [{{ for_s = 36, measured = true, online = 40, actions_per_s = 40 }}]
             fault = [{faults}]"
@@ -225,9 +229,17 @@ fn no_owner_makes_an_honest_leader_fail() {
 #[test]
 fn a_leader_that_is_as_slow_as_it_may_be_makes_no_tick_late() {
     let story = Story::of("dawdle");
-    story.shows(&["held back a cut", "sat on a batch"]);
+    story.shows(&["held back a cut", "sat on a batch", "starved a few"]);
     assert!(!story.has_replaced_the_leader(), "the cheat is slower than it may be");
     assert!(story.slowest_tick_ms(4.0..15.0) > story.slowest_tick_ms(20.0..36.0) + 300);
+}
+
+#[test]
+#[ignore = "a leader is judged by when its cuts are final, and not by when ticks are certified"]
+fn a_leader_that_starves_a_few_voters_of_a_full_lane_makes_no_tick_late() {
+    let story = Story::in_world(", lane_quota = 15625", &lasting("dawdle", 1), false);
+    story.shows(&["starved a few"]);
+    assert!(story.judged.failures.is_empty(), "{:?}", story.judged.failures);
 }
 
 #[test]
@@ -252,6 +264,15 @@ fn usurpers_cost_only_time_and_only_while_they_last() {
     let Judged { failures, report, .. } = &story.judged;
     assert!(failures.iter().all(|it| it.starts_with("TwoSeconds: tick")), "{report}");
     assert!(story.slowest_tick_ms(8.0..36.0) < 1_000, "{report}");
+}
+
+#[test]
+#[ignore = "those who follow an heir's votes allow it the time of a draw"]
+fn one_usurper_behind_a_dead_leader_makes_no_tick_late() {
+    // The leader dies just before it would propose, and after a pulse.
+    let cheat = "{ at_s = 0.74, do = 'byzantine', how = 'usurp', who = { next_leaders = 2 } }";
+    let death = "{ at_s = 0.74, do = 'kill', who = { leader = true } }";
+    Story::play(&format!("{cheat}, {death}"), false).shows(&["bid an empty cut"]);
 }
 
 #[test]

@@ -85,7 +85,7 @@ impl Cheater {
         (0..self.founding.lane_quota).map(|it| self.useless_action(it, verb_bytes)).collect()
     }
 
-    fn fill_lane(&self, actions: &[CheckedAction]) {
+    pub(super) fn fill_lane(&self, actions: &[CheckedAction]) {
         let handle = self.handle.get().expect("it has started");
         let room = actions.iter().take_while(|&action| handle.submit(action.clone()).is_ok());
         if room.count() > 0 {
@@ -108,8 +108,10 @@ impl Cheater {
     fn noise_on_leaders(&self, round: u64, view: engine::View) -> Vec<Message> {
         let Some(cut) = self.memory.lock().newest_cut().cloned() else { return Vec::new() };
         let (term, junk) = (engine::first_of_term(view), Domain::named("hollowmere/flood"));
-        let (lane, digest) = (round as usize % cut.heads.len(), junk.hash_encoded(&round));
-        let heights = (1..=64).map(|above| cut.heads[lane].height.saturating_add(above));
+        let (lane, digest) =
+            (round as usize % self.founding.witnesses.len(), junk.hash_encoded(&round));
+        let base = cut.heads.get(lane).map_or(0, |head| head.height);
+        let heights = (1..=64).map(|above| base.saturating_add(above));
         let claims = heights.map(|height| Claim {
             head: Head { height, digest },
             is_first_hand: true,

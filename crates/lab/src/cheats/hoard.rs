@@ -78,8 +78,11 @@ impl Cheater {
         for _ in self.looks() {
             let mut wanted = Vec::new();
             for (&lane, claims) in &*self.claims.lock() {
-                let only =
-                    |&Claim { head, .. }| Wanted::Batches { lane, head, above: head.height - 1 };
+                let only = |&Claim { head, .. }| Wanted::Batches {
+                    lane,
+                    head,
+                    above: head.height.saturating_sub(1),
+                };
                 wanted.extend(claims.iter().map(only));
             }
             self.tell(self.leader().as_slice(), &Message::Want(wanted));

@@ -13,9 +13,11 @@
 //! | `flood`, `stuff` | [`flood`] |
 //! | `frame`, `frame_fork` | [`frame`] |
 //! | `hoard` | [`hoard`] |
-//! | `dawdle`, `spoil`, `usurp` | [`leading`] |
+//! | `dawdle` | [`dawdle`] |
+//! | `spoil`, `usurp` | [`leading`] |
 //! | `mutate` | [`mutate`] |
 
+mod dawdle;
 mod flood;
 mod frame;
 mod hoard;
@@ -24,6 +26,7 @@ mod league;
 mod mouth;
 mod mutate;
 mod port;
+mod postpone;
 
 use std::{
     collections::BTreeMap,
@@ -71,7 +74,7 @@ pub struct Cheater {
     memory: Mutex<mouth::Memory>,
     claims: Mutex<league::Claims>,
     best_bid: Mutex<leading::BestBid>,
-    postponed: OnceLock<mpsc::UnboundedSender<leading::Postponed>>,
+    postponed: OnceLock<mpsc::UnboundedSender<postpone::Postponed>>,
     mutator: Mutex<mutate::Mutator>,
     /// How often it did each thing, which it logs.
     deeds: Mutex<BTreeMap<&'static str, u64>>,
@@ -131,7 +134,8 @@ impl Cheater {
                 flood::run(&clock, &cheater, network),
                 flood::stuff(&clock, &cheater),
                 league::run(&clock, &cheater),
-                leading::run(&clock, &cheater, network, postponed),
+                dawdle::run(&clock, &cheater),
+                postpone::run(&clock, &cheater, network, postponed),
                 mutate::run(&clock, &cheater),
             )
         });
@@ -160,6 +164,9 @@ impl Cheater {
     }
 
     fn hears(&self, from: WitnessId, channel: Channel, message: &Bytes) -> bool {
+        if self.dawdle_intercepts(from, channel, message) {
+            return false;
+        }
         if self.does(Cheat::Mutate) {
             self.mutator.lock().note(channel, message);
         }
@@ -186,7 +193,6 @@ impl Cheater {
             Channel::Votes if self.makes_up_its_lane() && !self.is_accomplice(from) => {
                 self.memory.lock().note_vote(message, self.me());
             }
-            Channel::Batches if self.dawdles_over(from, message) => return false,
             // Those who never held a batch can leave it out, and vote for that, in good faith.
             Channel::Batches if self.does(Cheat::Censor) => {
                 let cheat_leads = self.leader().is_some_and(|id| side(&conditions, id).is_none());
