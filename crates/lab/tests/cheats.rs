@@ -228,8 +228,8 @@ fn no_owner_makes_an_honest_leader_fail() {
 
 #[test]
 fn a_leader_that_is_as_slow_as_it_may_be_makes_no_tick_late() {
-    let story = Story::of("dawdle");
-    story.shows(&["held back a cut", "sat on a batch", "starved a few"]);
+    let story = Story::play(&cheat("dawdle").replace("count = 2", "count = 1"), false);
+    story.shows(&["held back a cut", "sat on a batch"]);
     assert!(!story.has_replaced_the_leader(), "the cheat is slower than it may be");
     assert!(story.slowest_tick_ms(4.0..15.0) > story.slowest_tick_ms(20.0..36.0) + 300);
 }

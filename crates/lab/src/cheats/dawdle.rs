@@ -1,8 +1,11 @@
 //! `dawdle`: while one of them leads, dawdlers make ticks as slow as voters bear.
 //!
 //! Proposals are late and stale. And a few honest witnesses, too few to end the term, are starved:
-//! they get neither the proposals nor the league's full lanes. Cuts become final without them, but the
-//! league attests nothing, so each certificate waits until the starved have fetched what they lack.
+//! they get no proposals. Cuts become final without them, but the league attests nothing, so each
+//! certificate waits until the starved have fetched what they lack. To starve them of full lanes too
+//! risks complaints, so the league does that in short bursts, or while its leader's heir is one of it.
+
+use std::ops::Range;
 
 use bytes::Bytes;
 use commonware_runtime::Clock;
@@ -21,6 +24,9 @@ const STALE_HOPS: f64 = 11.5;
 /// What a dawdler sends of its lane in a tick, to all peers together: a third of 1 Gbit/s.
 const TICK_BYTES: usize = 25_000_000;
 
+/// A burst takes the last few of every so many views.
+const BURST_VIEWS: Range<u64> = 36..40;
+
 pub async fn run(clock: &impl Clock, cheater: &Cheater) {
     loop {
         cheater.wait_for(clock, &[Cheat::Dawdle]).await;
@@ -30,7 +36,7 @@ pub async fn run(clock: &impl Clock, cheater: &Cheater) {
         let useless: Vec<_> =
             numbers.map(|number| cheater.useless_action(number, Action::VERB_BYTES_MAX)).collect();
         while cheater.does(Cheat::Dawdle) {
-            if cheater.dawdles() {
+            if cheater.starves_of_lanes() {
                 cheater.fill_lane(&useless);
             }
             clock.sleep(cheater.founding.tick_length()).await;
@@ -41,6 +47,11 @@ pub async fn run(clock: &impl Clock, cheater: &Cheater) {
 impl Cheater {
     fn dawdles(&self) -> bool {
         self.does(Cheat::Dawdle) && self.leader().is_some_and(|leader| self.is_accomplice(leader))
+    }
+
+    fn starves_of_lanes(&self) -> bool {
+        let is_burst = BURST_VIEWS.contains(&(self.memory.lock().view % BURST_VIEWS.end));
+        self.dawdles() && (is_burst || self.is_accomplice(self.line()[1]))
     }
 
     /// Those of these receivers that are not starved.
@@ -57,7 +68,7 @@ impl Cheater {
         }
         match channel {
             Channel::Attestations => {}
-            Channel::Batches => {
+            Channel::Batches if self.starves_of_lanes() => {
                 self.did("starved a few of its lane");
                 self.send_to(&self.fed(to), channel, message);
             }
