@@ -9,7 +9,7 @@ use crate::{
     pacemaker::{Facts, Offer, Step, Ticket, Turn},
 };
 use hollowmere_network::{
-    Channel, To,
+    To,
     time::{Instant, Now, UnixMs},
 };
 use hollowmere_protocol::WitnessId;
