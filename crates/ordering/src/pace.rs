@@ -2,6 +2,7 @@
 //!
 //! `docs/witness-protocol.md` derives each number. Every deadline has room for one resent packet.
 
+use crate::lanes::Batch;
 use hollowmere_network::time::Instant;
 use hollowmere_protocol::{Founding, WitnessId};
 use std::{
@@ -96,14 +97,16 @@ impl Pace {
         self.hops(12)
     }
 
-    /// From when a quorum holds a batch until the others can be expected to have fetched it.
-    pub fn settling(self) -> Duration {
-        self.hops(3)
+    /// From when a quorum claims so many bytes of a lane until the others can be expected to have
+    /// fetched them. Peers may refuse much for a while, so that takes more tries than a little.
+    pub fn settling(self, byte_count: usize) -> Duration {
+        self.hops(3) + self.hops(9) * byte_count as u32 / Batch::BYTES_MAX as u32
     }
 
-    /// From when a quorum holds a batch until every honest leader has named it.
-    pub fn inclusion(self) -> Duration {
-        self.hops(16)
+    /// From when a quorum claims so many bytes of a lane until every honest leader has named them.
+    /// The leader too may have had to fetch them.
+    pub fn inclusion(self, byte_count: usize) -> Duration {
+        self.hops(10) + 2 * self.settling(byte_count)
     }
 }
 

@@ -10,7 +10,7 @@ use std::time::Duration;
 const BYTES_PER_MS: u64 = 62_500;
 /// What a peer may owe and still be served. With one batch on top, that is all that can be queued
 /// ahead of a vote.
-const CREDIT: Duration = Duration::from_millis(50);
+const CREDIT: Duration = Duration::from_millis(200);
 
 pub struct Serving {
     /// By peer: when all that it was sent is paid for.
@@ -50,6 +50,6 @@ mod tests {
             }
             assert!(serving.spend(40, 30_000, now));
         }
-        assert!((180_000_000..210_000_000).contains(&sent), "{sent} bytes in 10 s");
+        assert!((180_000_000..215_000_000).contains(&sent), "{sent} bytes in 10 s");
     }
 }

@@ -4,7 +4,7 @@
 //! that some voters may lack, but only as many as it can pass on to them in time, whichever third
 //! of the owners have withheld theirs. Beyond that it names only what they have had time to fetch.
 
-use super::{Cut, TICKS_AHEAD_MAX, fits, is_assured};
+use super::{Cut, TICKS_AHEAD_MAX, assured_bytes, fits};
 use crate::{
     lanes::{Batch, Head, Lane},
     pace::Pace,
@@ -78,9 +78,9 @@ impl Proposer<'_> {
             let price = |batch: &Batch| {
                 let holders = lane.claims.holders(&batch.head);
                 // An honest witness claims it, so by now the others have fetched it.
-                let is_settled =
-                    holders.quorum_at.is_some_and(|at| now >= at + self.pace.settling());
-                let is_free = is_settled && !self.is_bid && is_assured(&named, batch);
+                let claimed = holders.quorum_at.zip(assured_bytes(&named, batch));
+                let is_free = !self.is_bid
+                    && claimed.is_some_and(|(at, bytes)| now >= at + self.pace.settling(bytes));
                 let owed_to =
                     if is_free { WitnessSet::default() } else { self.voters - holders.all };
                 let cost = owed_to.count() * batch.bytes.len();

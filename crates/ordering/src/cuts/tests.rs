@@ -76,9 +76,9 @@ fn leaving_out_what_a_quorum_has_long_claimed_earns_a_vote_and_a_complaint() {
     scene.claim(2, head, 0..2, 900);
     assert_eq!(scene.omitted(&censored, 9_000), None);
     scene.claim(2, head, 2..3, 1_400);
-    assert_eq!([2_999, 3_000].map(|ms| scene.omitted(&censored, ms)), [None, Some(2)]);
+    assert_eq!([3_000, 3_010].map(|ms| scene.omitted(&censored, ms)), [None, Some(2)]);
     assert_eq!(scene.verdict(&censored, 3_000), "vote");
-    assert_eq!(scene.omitted(&scene.proposal(3_000), 3_000), None);
+    assert_eq!(scene.omitted(&scene.proposal(3_000), 3_010), None);
 }
 
 #[test]
@@ -133,8 +133,8 @@ fn a_leader_names_no_more_than_it_can_pass_on_and_a_hoarder_crowds_out_no_small_
     for (lane, &head) in heads.iter().enumerate() {
         scene.claim(lane, head, 0..43, 600);
     }
-    assert_ne!(scene.proposal(899).heads, heads);
-    assert_eq!(scene.proposal(900).heads, heads);
+    assert_ne!(scene.proposal(1_100).heads, heads);
+    assert_eq!(scene.proposal(1_150).heads, heads);
 }
 
 #[test]

@@ -3,7 +3,7 @@
 //! A voter refuses only a cut that every honest voter refuses. A cut that is valid but unfair gets
 //! its vote and a complaint, so no disagreement about who holds what can stop the world.
 
-use super::{ClosedCut, Cut, TICKS_AHEAD_MAX, fits, is_assured, room};
+use super::{ClosedCut, Cut, TICKS_AHEAD_MAX, assured_bytes, fits, room};
 use crate::{
     lanes::{Lane, Path},
     message::Wanted,
@@ -93,9 +93,9 @@ pub fn omitted_lane(
         let (lane, named) = (&lanes[usize::from(id)], &closed.lanes[usize::from(id)]);
         lane.children(cut.heads[usize::from(id)]).any(|next| {
             let claimed_at = lane.claims.holders(&next.head).first_hand_quorum_at;
-            claimed_at.is_some_and(|at| at + pace.inclusion() <= proposed_at)
+            let claimed = claimed_at.zip(assured_bytes(named, next));
+            claimed.is_some_and(|(at, bytes)| at + pace.inclusion(bytes) <= proposed_at)
                 && fits(founding, named, next, tick_count)
-                && is_assured(named, next)
         })
     })
 }

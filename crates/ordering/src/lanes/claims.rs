@@ -37,8 +37,6 @@ pub struct Holders {
     /// Since when each of those has been a quorum.
     pub first_hand_quorum_at: Option<Instant>,
     pub quorum_at: Option<Instant>,
-    /// The largest size that was claimed, since an understated one would cause too large a fetch.
-    pub size_kib: u16,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -80,7 +78,6 @@ impl Claims {
             if claim.is_first_hand {
                 holders.first_hand.insert(from);
             }
-            holders.size_kib = holders.size_kib.max(claim.size_kib);
         }
         for claim in old.iter().chain(new) {
             let Some(holders) = self.by_batch.get_mut(&claim.head) else { continue };
@@ -103,6 +100,27 @@ impl Claims {
     /// Lowest first.
     pub fn iter(&self) -> impl Iterator<Item = (Head, &Holders)> {
         self.by_batch.iter().map(|(&head, holders)| (head, holders))
+    }
+
+    /// The lowest two batches' worth of what the witness claims, first-hand or not, and `is_lacking`.
+    pub fn window(
+        &self,
+        witness: WitnessId,
+        is_first_hand: bool,
+        is_lacking: impl Fn(&Head) -> bool,
+    ) -> impl Iterator<Item = Head> {
+        let claims = self.by_witness[usize::from(witness)].iter().filter(move |claim| {
+            claim.is_first_hand == is_first_hand
+                && claim.head.height > self.final_height
+                && is_lacking(&claim.head)
+        });
+        let mut byte_count = 0;
+        let window = claims.take(BATCHES_MAX).take_while(move |claim| {
+            let has_room = byte_count < 2 * Batch::BYTES_MAX;
+            byte_count += usize::from(claim.size_kib) << 10;
+            has_room
+        });
+        window.map(|claim| claim.head)
     }
 
     pub fn handle_final(&mut self, head: Head) {

@@ -12,6 +12,8 @@ use std::{
 
 /// A batch that no cut has named for this many ticks never will be, and would pin the log.
 const ORPHAN_TICKS: Tick = 512;
+/// The same for one that this witness has neither voted for nor claims.
+const STRAY_TICKS: Tick = 8;
 /// Even an empty batch costs something to check and to keep.
 const BATCH_COST: usize = 16;
 /// A mended owner must get its lane back in time to rejoin through it.
@@ -26,6 +28,8 @@ pub struct Held {
     segment: Segment,
     /// The newest final tick when it was last of use.
     used_at: Tick,
+    /// Whether a vote may rest on it.
+    is_vouched: bool,
     /// Its place among the lane's arrivals.
     arrival: u64,
     /// The voters who lacked it when this witness proposed it, and have not asked for it yet.
@@ -53,6 +57,7 @@ pub enum Path {
 #[derive(Clone)]
 pub struct Lane {
     quota: usize,
+    witness_count: WitnessId,
     faults_max: usize,
     held: BTreeMap<Head, Held>,
     checking: BTreeMap<Head, Checking>,
@@ -73,6 +78,7 @@ impl Lane {
         let quota = founding.lane_quota as usize;
         Self {
             quota,
+            witness_count: founding.witness_ids().end,
             faults_max: founding.faults_max(),
             held: BTreeMap::new(),
             checking: BTreeMap::new(),
@@ -148,7 +154,8 @@ impl Lane {
         let arrival = self.checking.remove(&batch.head).map_or(self.arrival_count, |it| it.arrival);
         self.arrival_count += 1;
         let (used_at, owed_to) = (self.final_tick, WitnessSet::default());
-        let held = Held { batch, segment, used_at, arrival, owed_to, passed_on_count: 0 };
+        let (is_vouched, passed_on_count) = (false, 0);
+        let held = Held { batch, segment, used_at, is_vouched, arrival, owed_to, passed_on_count };
         self.held.insert(held.batch.head, held);
     }
 
@@ -228,22 +235,25 @@ impl Lane {
         claims
     }
 
-    /// The lowest batches that it lacks and that an honest witness claims, or else the `owner`, and
-    /// for each which of the two. One lane can thus take only its share of what peers will serve.
-    pub fn to_fetch(&self, owner: Option<WitnessId>) -> Vec<(Head, bool)> {
-        let (mut batches, mut byte_count) = (Vec::new(), 0);
-        for (head, holders) in self.claims.iter() {
-            let is_needed = holders.all.count() > self.faults_max;
-            let is_claimed = is_needed || owner.is_some_and(|it| holders.first_hand.contains(it));
-            if is_claimed && !self.knows(&head) {
-                batches.push((head, is_needed));
-                byte_count += Batch::BYTES_MAX.min(usize::from(holders.size_kib) << 10);
-            }
-            if byte_count >= 2 * Batch::BYTES_MAX || batches.len() == BATCHES_MAX {
-                break;
+    /// What to fetch next: the batches in the windows of more witnesses than may cheat. An honest
+    /// window keeps a heavy lane to its share of what peers will serve, and no liar can crowd it.
+    pub fn to_fetch(&self) -> Vec<Head> {
+        let wide = self.claims.iter().filter(|(_, holders)| holders.all.count() > self.faults_max);
+        let lacking = wide.filter(|(head, _)| !self.knows(head));
+        let mut askers: BTreeMap<_, _> =
+            lacking.map(|(head, _)| (head, WitnessSet::default())).collect();
+        if askers.is_empty() {
+            return Vec::new();
+        }
+        for witness in 0..self.witness_count {
+            for is_first_hand in [true, false] {
+                for head in self.claims.window(witness, is_first_hand, |it| !self.knows(it)) {
+                    askers.entry(head).and_modify(|askers| askers.insert(witness));
+                }
             }
         }
-        batches
+        askers.retain(|_, askers| askers.count() > self.faults_max);
+        askers.into_keys().collect()
     }
 
     /// This witness proposes a batch that these voters may lack.
@@ -274,7 +284,9 @@ impl Lane {
     /// Keeps what a vote is about to vouch for from being taken for an orphan.
     pub fn vouch(&mut self, batches: &[Arc<Batch>]) {
         for batch in batches {
-            self.held.entry(batch.head).and_modify(|held| held.used_at = self.final_tick);
+            if let Some(held) = self.held.get_mut(&batch.head) {
+                (held.used_at, held.is_vouched) = (self.final_tick, true);
+            }
         }
     }
 
@@ -282,11 +294,12 @@ impl Lane {
     pub fn handle_final(&mut self, head: Head, tick: Tick) {
         (self.final_head, self.final_tick) = (head, tick);
         self.claims.handle_final(head);
-        let mut dead = BTreeSet::new();
+        let (mut dead, claims) = (BTreeSet::new(), self.own_claims());
         for held in self.above(head.height) {
             let parent = held.batch.parent;
             let forked = parent.height == head.height && parent != head || dead.contains(&parent);
-            if forked || held.used_at + ORPHAN_TICKS < tick {
+            let is_kept = held.is_vouched || claims.iter().any(|it| it.head == held.batch.head);
+            if forked || held.used_at + if is_kept { ORPHAN_TICKS } else { STRAY_TICKS } < tick {
                 dead.insert(held.batch.head);
             }
         }

@@ -2,8 +2,9 @@
 
 use super::{Orderer, ROUND};
 use crate::{
-    lanes::Claim,
+    lanes::{Claim, Head},
     message::{Message, Wanted},
+    witness_set::WitnessSet,
 };
 use hollowmere_network::{To, time::Instant};
 use hollowmere_protocol::WitnessId;
@@ -30,6 +31,8 @@ pub struct Reports {
     owed: Owed,
     sent_at: Instant,
     sent_everything_at: Instant,
+    /// The lanes in which there may be more to fetch.
+    pub to_fetch: WitnessSet,
 }
 
 impl Reports {
@@ -57,7 +60,7 @@ impl Orderer {
         for (id, lane) in self.parts.founding.witness_ids().zip(&mut self.lanes) {
             let claims = lane.own_claims();
             let is_news = lane.claims.handle_report(self.parts.me, claims.clone(), now);
-            if (is_whole || is_news) && !claims.is_empty() {
+            if is_news || is_whole && !claims.is_empty() {
                 report.push((id, claims));
             }
         }
@@ -85,20 +88,34 @@ impl Orderer {
         peer.claimed_at = now;
         for (id, claims) in report.into_iter().take(self.lanes.len()) {
             let Some(lane) = self.lanes.get_mut(usize::from(id)) else { return };
-            let lacks_any = claims.iter().any(|claim| !lane.knows(&claim.head));
-            if lane.claims.handle_report(from, claims, now) && lacks_any {
-                self.want_claimed(id, false, now);
+            if lane.claims.handle_report(from, claims, now) {
+                self.reports.to_fetch.insert(id);
             }
         }
     }
 
-    /// An owner's word alone is enough to ask that owner, within the lane's bounds. Its report may
-    /// overtake its batch, so that is not done as the report arrives.
-    pub(super) fn want_claimed(&mut self, id: WitnessId, on_owners_word: bool, now: Instant) {
-        let owner = (on_owners_word && self.peers[usize::from(id)].is_live(now)).then_some(id);
-        for (head, is_needed) in self.lanes[usize::from(id)].to_fetch(owner) {
-            let wanted = Wanted::Batches { lane: id, head, above: head.height - 1 };
-            self.wants.want(wanted, is_needed, owner.filter(|_| !is_needed), now);
+    pub(super) fn want_claimed(&mut self, now: Instant) {
+        let lanes = std::mem::take(&mut self.reports.to_fetch);
+        for id in self.parts.founding.witness_ids().filter(|&id| lanes.contains(id)) {
+            for head in self.lanes[usize::from(id)].to_fetch() {
+                self.wants.want(only(id, head), true, None, now);
+            }
         }
     }
+
+    /// Once a round, since a want lapses, and since an owner's report may overtake its batch. The
+    /// owner's word alone is enough to ask that owner, within the lane's bounds.
+    pub(super) fn want_all_that_is_claimed(&mut self, now: Instant) {
+        self.reports.to_fetch = self.parts.founding.witness_ids().collect();
+        for ((id, lane), owner) in (0..).zip(&self.lanes).zip(&mut self.peers) {
+            owner.round_report_count = 0;
+            for head in lane.claims.window(id, true, |it| owner.is_live(now) && !lane.knows(it)) {
+                self.wants.want(only(id, head), false, Some(id), now);
+            }
+        }
+    }
+}
+
+fn only(lane: WitnessId, head: Head) -> Wanted {
+    Wanted::Batches { lane, head, above: head.height - 1 }
 }

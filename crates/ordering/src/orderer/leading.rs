@@ -2,7 +2,7 @@
 
 use super::Orderer;
 use crate::{
-    Standing,
+    Progress, Standing,
     cuts::{Cut, Proposed, Proposer},
     message::{Message, Proposal},
     pace::Pace,
@@ -13,6 +13,7 @@ use hollowmere_network::{
     time::{Instant, Now, UnixMs},
 };
 use hollowmere_protocol::WitnessId;
+use std::time::Duration;
 
 impl Orderer {
     pub(super) fn pace(&self) -> Pace {
@@ -30,6 +31,16 @@ impl Orderer {
         let offer = Offer { view, parent, cut: cut.digest(), ticket, boundary, arrived_at };
         self.pacemaker.handle_offer(from, offer);
         self.handle_cuts(from, vec![cut]);
+    }
+
+    /// A leader and its accomplices can make a cut final that a third of the voters lack, and then
+    /// leave the certificate to them. A late certificate alone may be due to slow execution.
+    pub(super) fn handle_certified(&mut self, progress: &Progress, now: Now) {
+        let due = now.instant_at(UnixMs(self.parts.founding.boundary_ms(progress.saved)));
+        if self.final_batch_asked_at > due {
+            let executed_at = due + Duration::from_millis(progress.execute_ms.into());
+            self.pacemaker.handle_starved(executed_at, self.pace(), now.instant);
+        }
     }
 
     /// Returns when to call again.

@@ -105,7 +105,9 @@ impl Orderer {
         if let Some(Wanted::Batches { lane: id, above, .. }) = want.map(|want| want.wanted)
             && let Some(head) = lane.gap(batch.parent, above)
         {
-            self.wants.want(Wanted::Batches { lane: id, head, above }, needed, Some(from), now);
+            // If they are not, the sender has served all that it may.
+            let holder = (!needed).then_some(from);
+            self.wants.want(Wanted::Batches { lane: id, head, above }, needed, holder, now);
         }
         is_admitted.then(|| Arrival { batch, from, at: now, suspect: lane.is_suspect(now) })
     }
@@ -136,7 +138,7 @@ impl Orderer {
         // Its claim is overdue, and a quorum may be incomplete without it.
         if lane.claims.holders(&batch.head).all.count() > self.parts.founding.faults_max() {
             self.reports.owe(Owed::News);
-            self.want_claimed(batch.lane, false, now.instant);
+            self.reports.to_fetch.insert(batch.lane);
         }
         self.hold(batch);
     }
@@ -185,6 +187,9 @@ impl Orderer {
                 Wanted::Cut(_) => {}
                 Wanted::Batches { lane, mut head, above } => {
                     let Some(lane) = self.lanes.get_mut(usize::from(lane)) else { continue };
+                    if lane.get(&head).is_some() && head.height <= lane.final_head().height {
+                        self.final_batch_asked_at = now;
+                    }
                     for _ in 0..BATCHES_MAX {
                         let batch = lane.get(&head).filter(|_| head.height > above);
                         let Some(batch) = batch.cloned() else { break };
@@ -207,10 +212,7 @@ impl Orderer {
         for lane in &mut self.lanes {
             lane.refill(tick_count, now);
         }
-        for id in self.parts.founding.witness_ids() {
-            self.want_claimed(id, true, now);
-            self.peers[usize::from(id)].round_report_count = 0;
-        }
+        self.want_all_that_is_claimed(now);
         self.parts.inbox.forgive(|until| until <= now);
         let samples = std::mem::take(&mut self.timings.samples);
         let median = |mut values: Vec<i64>| {

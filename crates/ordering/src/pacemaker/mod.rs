@@ -142,6 +142,14 @@ struct Term {
     has_complaint: bool,
 }
 
+impl Term {
+    fn add_lateness(&mut self, took: Duration, pace: Pace) {
+        let lateness = (self.lateness + took).saturating_sub(pace.usual());
+        self.lateness = lateness.min(2 * pace.lateness_max());
+        self.has_complaint |= lateness > pace.lateness_max();
+    }
+}
+
 impl Pacemaker {
     pub fn new(founding: Arc<Founding>, me: WitnessId, now: Instant) -> Self {
         let count = founding.witnesses.len();
@@ -249,6 +257,14 @@ impl Pacemaker {
     /// not held to that, since it may have waited out a halt.
     pub fn handle_omission(&mut self, view: View) {
         self.term.has_complaint |= view > first_of_term(self.view);
+    }
+
+    /// A tick that some voters had to fetch after it was final is certified. It was `due` at this
+    /// time, its execution aside.
+    pub fn handle_starved(&mut self, due: Instant, pace: Pace, now: Instant) {
+        if due > self.term.began_at && self.term.leader.is_some() {
+            self.term.add_lateness((now - (due + pace.hops(1))).max(pace.usual()), pace);
+        }
     }
 
     fn enter(&mut self, view: View, now: Instant) {
@@ -390,9 +406,7 @@ impl Pacemaker {
         if let Some((view, origin)) = before
             && (first_of_term(self.view)..final_view).contains(&view)
         {
-            let lateness = (self.term.lateness + (now - origin)).saturating_sub(pace.usual());
-            self.term.lateness = lateness.min(2 * pace.lateness_max());
-            self.term.has_complaint |= lateness > pace.lateness_max();
+            self.term.add_lateness(now - origin, pace);
         }
     }
 
