@@ -251,7 +251,6 @@ fn one_spoiler_is_replaced_and_makes_no_tick_late() {
 
 /// Two spoiled terms in a row excuse 1 s.
 #[test]
-#[ignore = "the checker starts a new row at a term that made only an empty cut final"]
 fn spoilers_in_a_row_cost_no_more_than_is_excused() {
     let story = Story::unjudged(&lasting("spoil", 2).replace(LEADER, "next_leaders"), false);
     assert!(story.judged.failures.is_empty(), "{:?}", story.judged.failures);

@@ -1,11 +1,14 @@
 //! The known miss of spoiled terms: a cheating leader proposes, but not so that a quorum can follow.
 //!
-//! Terms are read from whom most witnesses' status names as the leader, so nothing here depends on
-//! how views are numbered or leaders chosen.
+//! Terms are read from the votes that were sent. A term whose first view fails has no leader in
+//! anybody's status, but each vote for a proposal names who made it.
 
-use std::{collections::BTreeMap, ops::Range};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+};
 
-use hollowmere_protocol::WitnessId;
+use hollowmere_ordering::engine::{split, term_of};
 
 use crate::{
     schedule::FaultLog,
@@ -14,41 +17,38 @@ use crate::{
 };
 
 const EXCUSED_MS: u64 = 1_000;
-/// A leader may enter its term, and propose, a hop before most are seen to follow it.
-const HEAD_START_MS: u64 = 200;
 
 /// When each term ended that excuses a second.
 pub struct SpoiledTerms(Vec<u64>);
 
 impl SpoiledTerms {
-    /// `leaders` says whom most witnesses followed, from when on.
-    pub fn new(
-        leaders: &[(u64, WitnessId)],
-        signed: &[Signed],
-        log: &FaultLog,
-        quorum: usize,
-    ) -> Self {
-        let finals_ms = finals_ms(signed, quorum);
-        let (mut ends_ms, mut failed_in_a_row) = (Vec::new(), 0);
-        for pair in leaders.windows(2) {
-            let (leader, term) = (usize::from(pair[0].1), pair[0].0..pair[1].0);
-            // A term that made anything final is the first of a new row.
-            if finals_ms.iter().any(|at_ms| term.contains(at_ms)) {
-                failed_in_a_row = 0;
-            }
-            failed_in_a_row += 1;
-            let first_excused = first_excused_place(log, leader, &term);
-            let is_proposal = |it: &Signed| {
-                (it.witness, it.kind) == (leader, Kind::Notarize)
-                    && (term.start.saturating_sub(HEAD_START_MS)..term.end).contains(&it.at_ms)
-            };
-            if first_excused.is_some_and(|place| failed_in_a_row >= place)
-                && signed.iter().any(is_proposal)
-            {
-                ends_ms.push(term.end);
+    pub fn new(signed: &[Signed], log: &FaultLog, quorum: usize) -> Self {
+        let (mut final_cuts, mut fruitful) = (BTreeSet::new(), BTreeSet::new());
+        for (vote, _) in quorums(signed, Kind::Finalize, quorum) {
+            // To make an old cut final again closes no tick.
+            if final_cuts.insert(split(vote.digest.0.into()).0) {
+                fruitful.insert(term_of(vote.number));
             }
         }
-        Self(ends_ms)
+        let mut ends_ms = BTreeMap::new();
+        for (vote, at_ms) in quorums(signed, Kind::Nullify, quorum) {
+            ends_ms.entry(term_of(vote.number)).or_insert(at_ms);
+        }
+
+        let (mut excused, mut failed_in_a_row) = (Vec::new(), 0);
+        for (term, end_ms) in ends_ms {
+            failed_in_a_row = if fruitful.contains(&term) { 1 } else { failed_in_a_row + 1 };
+            let followed = signed.iter().filter(|it| {
+                it.kind == Kind::Notarize && term_of(it.number) == term && !cheats(log, it)
+            });
+            let mut places = followed.filter_map(|vote| {
+                first_excused_place(log, split(vote.digest.0.into()).1.into(), vote.at_ms..end_ms)
+            });
+            if places.any(|place| failed_in_a_row >= place) {
+                excused.push(end_ms);
+            }
+        }
+        Self(excused)
     }
 
     /// How much longer a tick may take that waited throughout `span`.
@@ -57,36 +57,43 @@ impl SpoiledTerms {
     }
 }
 
-/// When a quorum had voted to finalize each view.
-fn finals_ms(signed: &[Signed], quorum: usize) -> Vec<u64> {
-    let mut votes = BTreeMap::<_, BTreeMap<usize, u64>>::new();
-    for vote in signed.iter().filter(|it| it.kind == Kind::Finalize) {
-        votes
-            .entry((vote.number, vote.digest))
-            .or_default()
-            .entry(vote.witness)
-            .or_insert(vote.at_ms);
+/// Each vote of this kind that a quorum cast, by view, and when the quorum was complete.
+fn quorums(signed: &[Signed], kind: Kind, quorum: usize) -> Vec<(&Signed, u64)> {
+    let mut votes = BTreeMap::<_, BTreeMap<usize, &Signed>>::new();
+    for vote in signed.iter().filter(|it| it.kind == kind) {
+        votes.entry((vote.number, vote.digest)).or_default().entry(vote.witness).or_insert(vote);
     }
-    let completed_ms = |voters: BTreeMap<usize, u64>| {
-        let mut times_ms = Vec::from_iter(voters.into_values());
-        times_ms.sort_unstable();
-        times_ms.get(quorum - 1).copied()
-    };
-    votes.into_values().filter_map(completed_ms).collect()
+    let completing = votes.into_values().filter_map(|voters| {
+        let mut votes = Vec::from_iter(voters.into_values());
+        votes.sort_by_key(|vote| vote.at_ms);
+        votes.get(quorum - 1).map(|&vote| (vote, vote.at_ms))
+    });
+    completing.collect()
+}
+
+fn cheats(log: &FaultLog, vote: &Signed) -> bool {
+    cheats_of(log, vote.witness, vote.at_ms..vote.at_ms + 1).next().is_some()
+}
+
+fn cheats_of(log: &FaultLog, witness: usize, span: Range<u64>) -> impl Iterator<Item = Cheat> {
+    let in_force = log.faults.iter().filter(move |fault| {
+        fault.hits(witness)
+            && fault.started_ms < span.end
+            && fault.ended_ms.is_none_or(|ended_ms| span.start < ended_ms)
+    });
+    in_force.filter_map(|fault| match fault.harm {
+        Harm::Byzantine { how } => Some(how),
+        _ => None,
+    })
 }
 
 /// From which place in a row of failed terms this leader's is excused. `None` unless it cheats with
 /// its proposals: the dead and the mute excuse nothing.
-fn first_excused_place(log: &FaultLog, leader: usize, term: &Range<u64>) -> Option<usize> {
+fn first_excused_place(log: &FaultLog, leader: usize, span: Range<u64>) -> Option<usize> {
     use Cheat::*;
-    let in_force = log.faults.iter().filter(|fault| {
-        fault.hits(leader)
-            && fault.started_ms < term.end
-            && fault.ended_ms.is_none_or(|ended_ms| term.start < ended_ms)
-    });
-    let places = in_force.filter_map(|fault| match fault.harm {
-        Harm::Byzantine { how: Spoil | Usurp } => Some(2),
-        Harm::Byzantine { how: Equivocate | Censor | RushClock | Dawdle | Mutate } => Some(4),
+    let places = cheats_of(log, leader, span).filter_map(|how| match how {
+        Spoil | Usurp => Some(2),
+        Equivocate | Censor | RushClock | Dawdle | Mutate => Some(4),
         _ => None,
     });
     places.min()
@@ -94,34 +101,45 @@ fn first_excused_place(log: &FaultLog, leader: usize, term: &Range<u64>) -> Opti
 
 #[cfg(test)]
 mod tests {
+    use hollowmere_ordering::engine::{Motion, next_term};
     use hollowmere_protocol::Hash;
 
     use super::*;
     use crate::schedule::Injected;
 
-    /// Witnesses 0 to 4 lead for a second each, and all suffer `harm`.
-    fn excused_s(harm: Harm, proposes: bool, final_at_ms: u64) -> u64 {
-        let leaders: Vec<_> = (0..6).map(|id| (1_000 * u64::from(id), id)).collect();
-        let vote =
-            |at_ms, witness, kind| Signed { at_ms, witness, kind, number: 1, digest: Hash::EMPTY };
-        let mut signed = Vec::from_iter((0..3).map(|id| vote(final_at_ms, id, Kind::Finalize)));
-        if proposes {
-            signed.extend((0..5).map(|id| vote(1_000 * id as u64 + 10, id, Kind::Notarize)));
+    /// Witnesses 0 to 4 suffer `harm`, and lead for a second each. Witness `follower` votes for their
+    /// proposals, and in each term a quorum makes the cut of that name final, if any.
+    fn excused_s(harm: Harm, follower: usize, final_cuts: [Option<u8>; 5]) -> u64 {
+        let (mut signed, mut number) = (Vec::new(), 1);
+        for (leader, final_cut) in (0..5).zip(final_cuts) {
+            let motion = Motion { parent: 0, cut: Hash([final_cut.unwrap_or(9); 32]), leader };
+            let digest = Hash(motion.in_view(number).payload.0);
+            let at_ms = 1_000 * u64::from(leader);
+            let vote =
+                |witness, kind, ms| Signed { at_ms: at_ms + ms, witness, kind, number, digest };
+            signed.push(vote(follower, Kind::Notarize, 10));
+            signed.extend(
+                (5..8).map(|id| vote(id, Kind::Finalize, 20)).filter(|_| final_cut.is_some()),
+            );
+            signed.extend((5..8).map(|id| vote(id, Kind::Nullify, 999)));
+            number = next_term(number);
         }
         let (witnesses, sides) = (Vec::from_iter(0..5), Vec::new());
         let fault = Injected { index: 0, harm, witnesses, sides, started_ms: 0, ended_ms: None };
-        let log = FaultLog { faults: vec![fault], from_outside: false };
-        SpoiledTerms::new(&leaders, &signed, &log, 3).excused_ms(0..6_000) / 1_000
+        let log = FaultLog { faults: vec![fault], ..FaultLog::default() };
+        SpoiledTerms::new(&signed, &log, 3).excused_ms(0..6_000) / 1_000
     }
 
     #[test]
     fn only_a_cheat_that_proposed_late_in_a_row_of_failed_terms_excuses_a_second() {
         let cheat = |how| Harm::Byzantine { how };
-        assert_eq!(excused_s(cheat(Cheat::Spoil), true, 500), 4);
-        assert_eq!(excused_s(cheat(Cheat::Equivocate), true, 500), 2);
-        assert_eq!(excused_s(cheat(Cheat::Equivocate), true, 2_500), 0);
-        assert_eq!(excused_s(cheat(Cheat::Spoil), false, 500), 0);
-        assert_eq!(excused_s(cheat(Cheat::Withhold), true, 500), 0);
-        assert_eq!(excused_s(Harm::Kill, true, 500), 0);
+        let first = [Some(1), None, None, None, None];
+        assert_eq!(excused_s(cheat(Cheat::Spoil), 5, first), 4);
+        assert_eq!(excused_s(cheat(Cheat::Equivocate), 5, first), 2);
+        assert_eq!(excused_s(cheat(Cheat::Equivocate), 5, [Some(1); 5]), 2);
+        assert_eq!(excused_s(cheat(Cheat::Equivocate), 5, [None, None, Some(1), None, None]), 0);
+        assert_eq!(excused_s(cheat(Cheat::Spoil), 0, first), 0, "only an accomplice followed");
+        assert_eq!(excused_s(cheat(Cheat::Withhold), 5, first), 0);
+        assert_eq!(excused_s(Harm::Kill, 5, first), 0);
     }
 }
