@@ -11,7 +11,7 @@
 
 use super::{Ledger, Offer};
 use crate::{
-    engine::{Motion, View, first_of_term, term_of},
+    engine::{Motion, View, first_of_term, next_term},
     pace::Pace,
 };
 use borsh::{BorshDeserializeBounded, BorshSerialize};
@@ -69,18 +69,25 @@ enum Rank {
 impl Rank {
     /// A rank follows from the bid's own parent, so all who hold the bid rank it alike.
     fn of(founding: &Founding, backing: Backing, (parent, led): (View, Motion)) -> Self {
-        let line = &founding.leaders;
-        let place = line.iter().position(|&id| id == led.leader);
-        let heir = place.map(|place| line[(place + 1) % line.len()]);
-        let has_lasted = parent == 0 || parent >= first_of_term(parent) + TENURE_VIEWS;
-        let has_heir = has_lasted && term_of(parent) + 1 == term_of(backing.view);
-        match backing.bidder {
-            bidder if Some(bidder) == heir && has_heir => Self::Heir,
-            bidder if Some(bidder) == heir && has_lasted => Self::Replaced(backing.lot),
-            bidder if bidder == led.leader => Self::Replaced(backing.lot),
-            _ => Self::Drawn(backing.lot),
+        let Backing { view, bidder, lot } = backing;
+        if heir(founding, view, (parent, led)) == Some(bidder) {
+            Self::Heir
+        } else if bidder == led.leader
+            || heir(founding, next_term(parent), (parent, led)) == Some(bidder)
+        {
+            Self::Replaced(lot)
+        } else {
+            Self::Drawn(lot)
         }
     }
+}
+
+/// Who is the heir in a term's first `view`, by a bid that builds on this parent.
+pub fn heir(founding: &Founding, view: View, (parent, led): (View, Motion)) -> Option<WitnessId> {
+    let has_lasted = parent == 0 || parent >= first_of_term(parent) + TENURE_VIEWS;
+    let place = founding.leaders.iter().position(|&id| id == led.leader)?;
+    (has_lasted && view == next_term(parent))
+        .then(|| founding.leaders[(place + 1) % founding.leaders.len()])
 }
 
 /// What a draw is made from.
@@ -138,11 +145,6 @@ pub struct Draw {
     checked: BTreeMap<WitnessId, Option<Hash>>,
 }
 
-pub struct Winner {
-    pub motion: Motion,
-    pub is_heir: bool,
-}
-
 impl Draw {
     /// The bid to back, once. The heir's need not wait, since nothing can beat it.
     pub fn poll_backing(&mut self, entries: &Entries, pace: Pace, now: Instant) -> Option<Backing> {
@@ -151,7 +153,9 @@ impl Draw {
         }
         let ranked = entries.ranked(pace);
         let most_have_bid = 2 * entries.bids.len() > entries.founding.witnesses.len();
-        let is_time = most_have_bid && now >= entries.entered_at + pace.bidding();
+        // Witnesses found a world at different times, so its first term is the first in line's alone.
+        let is_time =
+            entries.view > 1 && most_have_bid && now >= entries.entered_at + pace.bidding();
         if ranked.first()?.0 != Rank::Heir && !is_time {
             return None;
         }
@@ -165,7 +169,7 @@ impl Draw {
     }
 
     /// Nothing can beat the heir, so only the others must wait for the draw.
-    pub fn poll_winner(&mut self, entries: &Entries, pace: Pace, now: Instant) -> Option<Winner> {
+    pub fn poll_winner(&mut self, entries: &Entries, pace: Pace, now: Instant) -> Option<Motion> {
         for entry @ (rank, backing, bid) in entries.ranked(pace) {
             let is_heir = rank == Rank::Heir;
             if !is_heir && now < self.draws_at(pace) {
@@ -174,7 +178,11 @@ impl Draw {
             let is_backed = is_heir && self.backed == Some(backing) || entries.backers(backing) > 0;
             if is_backed && self.is_true(entries, &entry) {
                 let motion = bid.motion(backing.bidder);
-                return (!entries.awaits_better_than(rank)).then_some(Winner { motion, is_heir });
+                return (!entries.awaits_better_than(rank)).then_some(motion);
+            }
+            // The backings of its own bid may be late. A worse one would be a cheat's choice.
+            if self.backed == Some(backing) {
+                return None;
             }
         }
         None

@@ -202,6 +202,7 @@ impl Pacemaker {
     pub fn handle_notarized(&mut self, view: View, motion: Motion, now: Instant) {
         self.ledger.handle_notarized(view, motion);
         self.enter(view + 1, now);
+        self.note_heir(view, motion);
         if view >= first_of_term(self.view) && self.term.leader.is_none() {
             assert!(self.founding.witness_ids().contains(&motion.leader), "a quorum voted for it");
             // The leader's first pulse is due at once.
@@ -278,6 +279,16 @@ impl Pacemaker {
         self.chosen = self.chosen.split_off(&view);
     }
 
+    /// All must give a term the same deadlines, whether they drew its leader or followed others.
+    fn note_heir(&mut self, view: View, motion: Motion) {
+        if view == first_of_term(self.view) {
+            let parent = self.ledger.parent(motion.parent, view);
+            let heir =
+                parent.and_then(|led| draw::heir(&self.founding, view, (motion.parent, led)));
+            self.term.has_heir = heir == Some(motion.leader);
+        }
+    }
+
     fn is_drawing(&self) -> bool {
         self.view == first_of_term(self.view)
     }
@@ -286,11 +297,10 @@ impl Pacemaker {
         self.gave_up.is_some_and(|(view, ..)| view == self.view)
     }
 
-    /// A witness's first offer for the view that the ledger allows. A later bid replaces an earlier
-    /// one only where that one's parent is ruled out, so that all who hold both take the same.
+    /// A witness's last offer for the view that the ledger allows. It bids again on a newer parent.
     fn offer(&self, from: WitnessId, view: View) -> Option<&Offer> {
         let mut offers = self.offers[usize::from(from)].iter().filter(|offer| offer.view == view);
-        offers.find(|offer| view > self.view || self.ledger.parent(offer.parent, view).is_some())
+        offers.rfind(|offer| view > self.view || self.ledger.parent(offer.parent, view).is_some())
     }
 
     /// The proposal that this witness owes, if any. The caller makes it and calls [`Self::handle_offer`].
@@ -353,19 +363,23 @@ impl Pacemaker {
 
     fn choose(&mut self, facts: &Facts, pace: Pace, now: Instant, steps: &mut Vec<Step>) {
         let drawn = if self.is_drawing() { self.draw(pace, now, steps) } else { None };
+        let leader = match self.term.leader {
+            Some((leader, _)) => Some(leader),
+            None => facts.votes.supported(self.view).map(|motion| motion.leader),
+        };
         // A voter may be one view ahead of its engine, so that one lost vote holds up no more.
         for view in (self.view..next_term(self.view)).take(2) {
             if self.chosen.contains_key(&view) {
                 continue;
             }
-            let chosen_leader = self.chosen.get(&self.view).map(|motion| motion.leader);
-            let proposed = match self.term.leader.map(|(leader, _)| leader).or(chosen_leader) {
+            let proposed = match leader {
                 Some(leader) => self.offer(leader, view).map(|offer| offer.motion(leader)),
-                None => drawn,
+                None => drawn.filter(|_| view == self.view),
             };
             // An honest witness chose what so many voted for, and nothing else can get a quorum.
             if let Some(motion) = facts.votes.supported(view).or(proposed) {
                 self.chosen.insert(view, motion);
+                self.note_heir(view, motion);
                 steps.push(Step::Choose(view, motion));
             }
         }
@@ -382,8 +396,7 @@ impl Pacemaker {
         }
         let winner = draw.poll_winner(&self.entries(), pace, now);
         self.term.draw = draw;
-        self.term.has_heir = winner.as_ref()?.is_heir;
-        Some(winner?.motion)
+        winner
     }
 
     fn entries(&self) -> Entries<'_> {
