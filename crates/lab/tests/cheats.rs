@@ -235,7 +235,6 @@ fn a_leader_that_is_as_slow_as_it_may_be_makes_no_tick_late() {
 }
 
 #[test]
-#[ignore = "a leader is judged by when its cuts are final, and not by when ticks are certified"]
 fn a_leader_that_starves_a_few_voters_of_a_full_lane_makes_no_tick_late() {
     let story = Story::in_world(", lane_quota = 15625", &lasting("dawdle", 1), false);
     story.shows(&["starved a few"]);
@@ -266,7 +265,6 @@ fn usurpers_cost_only_time_and_only_while_they_last() {
 }
 
 #[test]
-#[ignore = "those who follow an heir's votes allow it the time of a draw"]
 fn one_usurper_behind_a_dead_leader_makes_no_tick_late() {
     // The leader dies just before it would propose, and after a pulse.
     let cheat = "{ at_s = 0.74, do = 'byzantine', how = 'usurp', who = { next_leaders = 2 } }";

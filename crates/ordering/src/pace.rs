@@ -64,7 +64,7 @@ impl Pace {
 
     /// From a term's start until the ticks that were due by then are final.
     pub fn first_finalization(self, has_heir: bool) -> Duration {
-        self.hops(if has_heir { 7 } else { 9 })
+        self.hops(if has_heir { 6 } else { 9 })
     }
 
     /// From when a tick is due until its proposal is here.

@@ -1,8 +1,9 @@
 //! Who leads a new term. Every witness bids, and the best bid wins.
 //!
-//! The best is the *heir's*, who is next in line after the last term's leader. Otherwise it is the
-//! one with the lowest ticket, which is unique to its bidder and secret until sent. A witness that
-//! is dead or mute makes no bid, so it costs nothing.
+//! The best is the *heir's*. After a term that lasted, the heir is next in line. After one that did
+//! not, it is the *deputy*, who is drawn from that term's tickets. If the heir makes no bid, the best
+//! is the one with the lowest ticket, which is unique to its bidder and secret until sent. So a
+//! witness that is dead or mute costs one wait for the draw, and many cost no more.
 //!
 //! A bid may be lost on one link, or come late from a slow witness. So each witness *backs* the best
 //! bid that it has once all honest ones should be in, and then chooses among those that somebody
@@ -22,8 +23,8 @@ use hollowmere_protocol::{
 };
 use std::collections::BTreeMap;
 
-/// A term has an heir only if it lasted so many views beyond its first. Otherwise cheats who are
-/// next to each other in line could hand the lead on without making any tick final.
+/// A term has lasted once it has so many views beyond its first. Otherwise cheats who are next to
+/// each other in line could hand the lead on without making any tick final.
 const TENURE_VIEWS: View = 3;
 
 /// A witness's BLS signature of a term's first view. No other signature is valid, so it cannot be retried.
@@ -66,34 +67,66 @@ enum Rank {
     Replaced(Hash),
 }
 
-impl Rank {
-    /// A rank follows from the bid's own parent, so all who hold the bid rank it alike.
-    fn of(founding: &Founding, backing: Backing, (parent, led): (View, Motion)) -> Self {
-        let Backing { view, bidder, lot } = backing;
-        if heir(founding, view, (parent, led)) == Some(bidder) {
-            Self::Heir
-        } else if bidder == led.leader
-            || heir(founding, next_term(parent), (parent, led)) == Some(bidder)
-        {
-            Self::Replaced(lot)
+/// Who may lead after whom.
+#[derive(Clone, Copy)]
+pub struct Succession<'a> {
+    pub founding: &'a Founding,
+    /// A term's first.
+    pub view: View,
+    pub deputy: Option<WitnessId>,
+}
+
+impl Succession<'_> {
+    /// It follows from a bid's own parent, so all who hold the bid rank it alike.
+    pub fn heir(&self, parent: (View, Motion)) -> Option<WitnessId> {
+        match self.next_in_line(parent) {
+            Some(next) if self.view == next_term(parent.0) => Some(next),
+            _ => self.deputy.filter(|&deputy| !self.is_replaced(deputy, parent)),
+        }
+    }
+
+    fn next_in_line(&self, (parent, led): (View, Motion)) -> Option<WitnessId> {
+        let line = &self.founding.leaders;
+        let place = line.iter().position(|&id| id == led.leader)?;
+        let has_lasted = parent == 0 || parent >= first_of_term(parent) + TENURE_VIEWS;
+        has_lasted.then(|| line[(place + 1) % line.len()])
+    }
+
+    fn is_replaced(&self, witness: WitnessId, parent: (View, Motion)) -> bool {
+        witness == parent.1.leader || Some(witness) == self.next_in_line(parent)
+    }
+
+    fn rank(&self, Backing { bidder, lot, .. }: Backing, parent: (View, Motion)) -> Rank {
+        if self.heir(parent) == Some(bidder) {
+            Rank::Heir
+        } else if self.is_replaced(bidder, parent) {
+            Rank::Replaced(lot)
         } else {
-            Self::Drawn(lot)
+            Rank::Drawn(lot)
         }
     }
 }
 
-/// Who is the heir in a term's first `view`, by a bid that builds on this parent.
-pub fn heir(founding: &Founding, view: View, (parent, led): (View, Motion)) -> Option<WitnessId> {
-    let has_lasted = parent == 0 || parent >= first_of_term(parent) + TENURE_VIEWS;
-    let place = founding.leaders.iter().position(|&id| id == led.leader)?;
-    (has_lasted && view == next_term(parent))
-        .then(|| founding.leaders[(place + 1) % founding.leaders.len()])
+/// The deputy for the term after the one that these tickets were for. They have had that whole term
+/// to arrive, so no wait is needed. A second hash of each is used, so that its winner has no advantage.
+pub fn deputy(
+    founding: &Founding,
+    view: View,
+    mut tickets: Vec<(WitnessId, Ticket)>,
+) -> Option<WitnessId> {
+    tickets
+        .sort_by_cached_key(|(_, ticket)| Domain::named("hollowmere/deputy").hash_encoded(ticket));
+    let mut tickets = tickets.into_iter();
+    tickets
+        .find(|(bidder, ticket)| ticket.is_from(*bidder, founding, view))
+        .map(|(bidder, _)| bidder)
 }
 
 /// What a draw is made from.
 pub struct Entries<'a> {
     pub founding: &'a Founding,
     pub view: View,
+    pub succession: Succession<'a>,
     pub entered_at: Instant,
     pub ledger: &'a Ledger,
     /// One from each bidder, whose parent the ledger allows.
@@ -112,7 +145,7 @@ impl Entries<'_> {
                 && bid.boundary <= self.entered_at + pace.hops(2)
             {
                 let backing = Backing { view: self.view, bidder, lot: ticket.lot() };
-                ranked.push((Rank::of(self.founding, backing, (bid.parent, led)), backing, bid));
+                ranked.push((self.succession.rank(backing, (bid.parent, led)), backing, bid));
             }
         }
         ranked.sort_unstable_by_key(|(rank, backing, _)| (*rank, backing.bidder));
@@ -131,7 +164,7 @@ impl Entries<'_> {
         let mut backings = self.backings.iter().flatten().filter(|it| it.view == self.view);
         backings.any(|&backing| {
             self.bids.iter().all(|(bidder, _)| *bidder != backing.bidder)
-                && Rank::of(self.founding, backing, parent) < rank
+                && self.succession.rank(backing, parent) < rank
                 && self.backers(backing) > self.founding.faults_max()
         })
     }

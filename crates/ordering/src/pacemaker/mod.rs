@@ -26,7 +26,7 @@ use crate::{
     engine::{Motion, View, first_of_term, next_term},
     pace::Pace,
 };
-use draw::{Draw, Entries};
+use draw::{Draw, Entries, Succession};
 use hollowmere_network::time::Instant;
 use hollowmere_protocol::{Founding, Hash, WitnessId};
 use ledger::Ledger;
@@ -130,6 +130,7 @@ pub struct Pacemaker {
 #[derive(Clone, Default)]
 struct Term {
     began_at: Instant,
+    deputy: Option<WitnessId>,
     draw: Draw,
     /// An heir's first proposal has no draw to wait for, so it gets less time.
     has_heir: bool,
@@ -273,19 +274,34 @@ impl Pacemaker {
             return;
         }
         if first_of_term(view) != first_of_term(self.view) {
-            self.term = Term { began_at: now, ..Term::default() };
+            let deputy = self.draw_deputy(view);
+            self.term = Term { began_at: now, deputy, ..Term::default() };
         }
         (self.view, self.entered_at) = (view, now);
         self.chosen = self.chosen.split_off(&view);
     }
 
+    /// From the bids for the term before that of `view`.
+    fn draw_deputy(&self, view: View) -> Option<WitnessId> {
+        let before = first_of_term(first_of_term(view) - 1);
+        let tickets = self.founding.witness_ids().zip(&self.offers).filter_map(|(id, offers)| {
+            Some((id, offers.iter().find(|offer| offer.view == before)?.ticket?))
+        });
+        draw::deputy(&self.founding, before, tickets.collect())
+    }
+
+    fn succession(&self) -> Succession<'_> {
+        let view = first_of_term(self.view);
+        Succession { founding: &self.founding, view, deputy: self.term.deputy }
+    }
+
     /// All must give a term the same deadlines, whether they drew its leader or followed others.
     fn note_heir(&mut self, view: View, motion: Motion) {
-        if view == first_of_term(self.view) {
-            let parent = self.ledger.parent(motion.parent, view);
-            let heir =
-                parent.and_then(|led| draw::heir(&self.founding, view, (motion.parent, led)));
-            self.term.has_heir = heir == Some(motion.leader);
+        if view == first_of_term(self.view)
+            && let Some(led) = self.ledger.parent(motion.parent, view)
+        {
+            self.term.has_heir =
+                self.succession().heir((motion.parent, led)) == Some(motion.leader);
         }
     }
 
@@ -404,6 +420,7 @@ impl Pacemaker {
         Entries {
             founding: &self.founding,
             view: self.view,
+            succession: self.succession(),
             entered_at: self.entered_at,
             ledger: &self.ledger,
             bids: bidders.filter_map(|id| Some((id, self.offer(id, self.view)?))).collect(),

@@ -247,3 +247,18 @@ fn a_term_that_did_not_last_has_no_heir() {
     story.pacemaker.handle_nullified(4, story.now());
     assert_eq!(story.next(false).1, Step::GiveUp(TERM_2, Reason::NoProposal));
 }
+
+#[test]
+fn after_a_failed_term_a_deputy_drawn_from_its_true_tickets_wins_at_once() {
+    let mut story = Story::new();
+    let by_lot = story.by_lot();
+    story.begin_draw(&by_lot[..1]);
+    story.bid(by_lot[1], story.ticket(by_lot[2]));
+    story.pacemaker.handle_nullified(TERM_2, story.now());
+    for &bidder in &by_lot {
+        let bid = *story.pacemaker.offers[usize::from(by_lot[0])].front().unwrap();
+        story.pacemaker.handle_offer(bidder, Offer { view: next_term(TERM_2), ..bid });
+    }
+    story.next(false);
+    assert_eq!((story.ms, story.pacemaker.chosen[&next_term(TERM_2)].leader), (1_500, by_lot[0]));
+}
