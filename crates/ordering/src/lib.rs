@@ -8,6 +8,8 @@ mod actor;
 mod admission;
 pub mod cuts;
 pub mod engine;
+#[cfg(test)]
+mod exploring;
 pub mod lanes;
 pub mod log;
 pub mod message;

@@ -271,9 +271,13 @@ impl Lane {
         held.owed_to.remove(voter);
         held.passed_on_count += 1;
         if held.passed_on_count > self.faults_max {
-            self.probation_until = now + PROBATION;
+            self.begin_probation(now);
         }
         true
+    }
+
+    pub fn begin_probation(&mut self, now: Instant) {
+        self.probation_until = now + PROBATION;
     }
 
     /// On probation, a batch is proposed only once a quorum claims it.

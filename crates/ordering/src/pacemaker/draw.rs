@@ -175,7 +175,7 @@ pub struct Draw {
     backed: Option<Backing>,
     backed_at: Option<Instant>,
     /// Each bidder's true lot, or `None` if its ticket was false. Each gets one check in a term.
-    checked: BTreeMap<WitnessId, Option<Hash>>,
+    pub(super) checked: BTreeMap<WitnessId, Option<Hash>>,
 }
 
 impl Draw {

@@ -16,6 +16,8 @@
 mod draw;
 mod ledger;
 #[cfg(test)]
+mod model;
+#[cfg(test)]
 mod tests;
 mod votes;
 
@@ -127,7 +129,7 @@ pub struct Pacemaker {
     acted_at: Instant,
 }
 
-#[derive(Clone, Default)]
+#[derive(Clone, Default, Hash)]
 struct Term {
     began_at: Instant,
     deputy: Option<WitnessId>,
