@@ -11,7 +11,7 @@ use hollowmere_ordering::{
     cuts::Cut,
     engine::{self, Digest, Motion, View, Vote, first_of_term, term_of},
     message::{Message, Proposal},
-    pacemaker::Backing,
+    pacemaker::{Backing, TENURE_VIEWS, deputy},
 };
 use hollowmere_protocol::{Hash, WitnessId, decode, encode};
 
@@ -67,6 +67,7 @@ impl Cheater {
         else {
             return;
         };
+        self.memory.lock().tickets.insert((view, bidder), ticket);
         if !self.does(Cheat::Usurp) || self.is_accomplice(bidder) {
             return;
         }
@@ -87,9 +88,22 @@ impl Cheater {
         (most, few)
     }
 
-    /// Its bid closes no tick, and the term lasts until the overdue ticks' last deadline. An heir gives
-    /// the bid to a few only, so that the others follow their votes and allow it the time of a draw.
-    /// A usurper that is no heir splits the draw instead, and tries to win it again in mid-term.
+    /// Whether it is next in line after a term that lasted, or else the deputy.
+    fn is_heir(&self, bid: &Proposal) -> bool {
+        let before = first_of_term(bid.view - 1);
+        let tickets = &mut self.memory.lock().tickets;
+        *tickets = tickets.split_off(&(before, 0));
+        tickets.extend(bid.ticket.map(|ticket| ((bid.view, self.me()), ticket)));
+        if bid.parent >= before + TENURE_VIEWS {
+            return self.line()[1] == self.me();
+        }
+        let tickets = tickets.range(..(bid.view, 0)).map(|(&(_, id), &ticket)| (id, ticket));
+        deputy(&self.founding, before, tickets.collect()) == Some(self.me())
+    }
+
+    /// Its bid closes no tick. An heir gives it to a few only, who vote for it at once while the others
+    /// draw, so that the term lasts as long as a drawn one may. Any other spoiler hopes to win the draw,
+    /// and spoils its second view. A usurper splits the draw, and tries to win it again in mid-term.
     fn spoil_draw(&self, mut bid: Proposal) {
         // Two votes in one view would get it muted.
         if std::mem::replace(&mut self.memory.lock().spoiled_view, bid.view) == bid.view {
@@ -102,17 +116,17 @@ impl Cheater {
         bid.cut = self.memory.lock().cut(&bid.cut.parent).cloned().unwrap_or(bid.cut);
         self.did("bid an empty cut");
         self.tell(&few, &Message::Proposal(bid.clone()));
-        if self.line()[1] == self.me() {
-            self.outbox.send(To::All, Channel::Votes, self.vote_for(&bid));
-        } else if self.does(Cheat::Usurp) {
+        if self.is_heir(&bid) {
+            return;
+        }
+        if self.does(Cheat::Usurp) {
             self.did("claimed a term ahead of time");
             self.outbox.send(To::All, Channel::Votes, self.vote_for(&second));
             Message::Proposal(second).send(&*self.outbox, To::All);
             let late = encode(&Message::Proposal(bid)).into();
             return self.postpone(None, MID_TERM_HOPS, Route::Out(most), Channel::Cuts, late);
-        } else {
-            self.tell(&most, &Message::Proposal(bid));
         }
+        self.tell(&most, &Message::Proposal(bid));
         self.spoil_view(second, SECOND_SPOIL_HOPS);
     }
 

@@ -298,16 +298,21 @@ impl Lane {
     pub fn handle_final(&mut self, head: Head, tick: Tick) {
         (self.final_head, self.final_tick) = (head, tick);
         self.claims.handle_final(head);
-        let (mut dead, claims) = (BTreeSet::new(), self.own_claims());
+        let (mut forked, mut unused, claims) = (BTreeSet::new(), Vec::new(), self.own_claims());
         for held in self.above(head.height) {
             let parent = held.batch.parent;
-            let forked = parent.height == head.height && parent != head || dead.contains(&parent);
+            let is_forked =
+                parent.height == head.height && parent != head || forked.contains(&parent);
             let is_kept = held.is_vouched || claims.iter().any(|it| it.head == held.batch.head);
-            if forked || held.used_at + if is_kept { ORPHAN_TICKS } else { STRAY_TICKS } < tick {
-                dead.insert(held.batch.head);
+            let is_unused = held.used_at + if is_kept { ORPHAN_TICKS } else { STRAY_TICKS } < tick;
+            // The children of a batch that is merely unused may still count, and a vote may rest on them.
+            if is_forked {
+                forked.insert(held.batch.head);
+            } else if is_unused {
+                unused.push(held.batch.head);
             }
         }
-        for head in &dead {
+        for head in forked.iter().chain(&unused) {
             self.held.remove(head);
         }
     }
@@ -316,5 +321,23 @@ impl Lane {
     pub fn prune(&mut self, height: u64) -> Option<Segment> {
         self.held.retain(|head, _| head.height > height);
         self.held.values().map(|held| held.segment).min()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::Scene;
+
+    #[test]
+    fn a_stray_batch_is_dropped_but_not_its_child_on_which_a_vote_rests() {
+        let mut scene = Scene::new();
+        let first = scene.hold(1, Head::default(), 1);
+        let stray = scene.hold(1, Head::default(), 2);
+        let child = scene.hold(1, stray, 1);
+        let lane = &mut scene.lanes[1];
+        lane.vouch(&[lane.get(&child).unwrap().clone()]);
+        lane.handle_final(Head::default(), STRAY_TICKS + 1);
+        assert_eq!([first, stray, child].map(|head| lane.knows(&head)), [true, false, true]);
     }
 }

@@ -25,7 +25,7 @@ use std::collections::BTreeMap;
 
 /// A term has lasted once it has so many views beyond its first. Otherwise cheats who are next to
 /// each other in line could hand the lead on without making any tick final.
-const TENURE_VIEWS: View = 3;
+pub const TENURE_VIEWS: View = 3;
 
 /// A witness's BLS signature of a term's first view. No other signature is valid, so it cannot be retried.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]

@@ -21,7 +21,7 @@ mod model;
 mod tests;
 mod votes;
 
-pub use draw::{Backing, Ticket};
+pub use draw::{Backing, TENURE_VIEWS, Ticket, deputy};
 pub(crate) use votes::Votes;
 
 use crate::{
