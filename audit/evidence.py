@@ -1,7 +1,8 @@
 """Reads a record into facts, verifying every proof on the way. It knows nothing that the clients believed."""
 
-from bisect import bisect_right
+from bisect import bisect_left, bisect_right
 from collections import defaultdict, namedtuple
+from functools import cached_property
 
 import protocol
 from protocol import Action, Certificate, EntityProof, FateProof, Invalid, Reader, ReceiptsProof, decode, require
@@ -30,6 +31,8 @@ class Evidence:
         self.views = []  # (citizen, tick, the centre's scene if there were surroundings, event), unless the id was proved vacant
         self.area_views = []  # (area, tick, the surroundings' centre if there were any, event)
         self.connections = defaultdict(list)  # by client and when it connected: (its hello, reply, event)
+        self.amendments = []  # (tick, the record of the amendment's entity)
+        self.queries = []  # the answers to requests with a query
         self.claims = []
         self.history = defaultdict(dict)  # by node and tick: (inputs, receipts by citizen)
         self.hello_of, self.scenes_held = {}, defaultdict(dict)
@@ -48,7 +51,7 @@ class Evidence:
         self.ticks = {tick: body for ticks in self.history.values() for tick, body in ticks.items()}
         self.starts = defaultdict(list)
         for event in self.events["fault"]:
-            if event["fault"] == "start":
+            if event["fault"] == "start" and event["node"] <= len(self.founding["witnesses"]):  # no client talks to a twin
                 seen = max((tick for tick, at in self.first_seen.items() if at < event["at"]), default=0)
                 self.starts[event["node"]].append((event["at"], seen))
 
@@ -101,6 +104,8 @@ class Evidence:
 
     def read_http(self, event):
         answer, path = event["answer"], event["path"].split("/")[2:]
+        if "?" in event["path"]:
+            return self.queries.append(event)
         if event["status"] >= 400:
             if path == ["actions"]:
                 self.refusals.append((bytes.fromhex(event["action"]), answer["error"], event))
@@ -123,7 +128,11 @@ class Evidence:
             case ["entities", citizen]:
                 header = self.saw(Certificate.from_json(answer["certificate"]), event)
                 proof = decode(EntityProof.read, bytes.fromhex(answer["proof"]))
-                self.records.append((int(citizen), header.tick, proof.verify(int(citizen), header)))
+                record = proof.verify(int(citizen), header)
+                if int(citizen) == protocol.AMENDMENT:
+                    self.amendments.append((header.tick, record))
+                else:
+                    self.records.append((int(citizen), header.tick, record))
                 self.claim(event, header.tick, "/v1/entities")
             case ["entities", entity, "pages", number]:
                 header = self.saw(Certificate.from_json(answer["certificate"]), event)
@@ -156,6 +165,37 @@ class Evidence:
             if tick in self.ticks and (fate := action.fate_in(tick, self.ticks[tick][1].get(action.citizen, []))):
                 return fate, tick
         return None, None
+
+    def due(self, tick):
+        """The tick's boundary, or the earlier time at which a quorum's clocks, set ahead, had passed it."""
+        due = protocol.boundary(self.founding, tick)
+        return min([due, *(max(began, due - lead) for began, ended, lead in self.quorum_leads if due - lead <= ended)])
+
+    @cached_property
+    def quorum_leads(self):
+        """(from, until, by how many seconds) a quorum's clocks were ahead."""
+        errors, leads = [0] * len(self.founding["witnesses"]), []
+        steps = [event for event in self.events["fault"] if event["fault"] == "set clock" and event["node"] < len(errors)]
+        for step, ended in zip(steps, [*(step["at"] for step in steps[1:]), float("inf")]):
+            errors[step["node"]] = step["error_s"]
+            if (lead := sorted(errors)[-self.founding["quorum"]]) > 0:
+                leads.append((step["at"], ended, lead))
+        return leads
+
+    def own_stall(self, began, ended):
+        """The longest that the audit itself stood still in this time: a gap in its pulse too."""
+        awake = self.moments[bisect_left(self.moments, began):bisect_left(self.moments, ended) + 1]
+        return max((b - a for a, b in zip(awake, awake[1:])), default=0)
+
+    @cached_property
+    def moments(self):
+        return sorted(event["at"] for events in self.events.values() for event in events)
+
+    def after_a_lost_leader(self):
+        """Each loss, and the longest from boundary to first client among the ticks that were open then or fell due within 2 s, with that boundary."""
+        for loss in self.events["leader_lost"]:
+            ticks = [(at, protocol.boundary(self.founding, tick)) for tick, at in self.first_seen.items() if at > loss["at"]]
+            yield loss, *max(((at - due, due) for at, due in ticks if due < loss["at"] + 2), default=(float("inf"), loss["at"]))
 
     def spans(self, state):
         """When the stories told us to expect this state."""

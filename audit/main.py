@@ -3,6 +3,7 @@
 import argparse
 import asyncio
 import json
+import os
 import shutil
 import signal
 import time
@@ -26,8 +27,9 @@ def parse_arguments():
     length = parser.add_mutually_exclusive_group(required=True)
     length.add_argument("--commit", help="the full run, which writes to audit/reports/: the commit that the binary was built from")
     length.add_argument("--short", action="store_true", help="4 witnesses, no check of speed, and the checker's own tests")
-    parser.add_argument("--story", action="append", choices=[s.__name__ for s in stories.FULL], metavar="NAME",
+    parser.add_argument("--story", action="append", choices=[s.__name__ for s in stories.FULL + stories.SHORT], metavar="NAME",
                         help="act out only this one of stories.py, to look into a finding; may be repeated")
+    parser.add_argument("--witnesses", type=int, choices=range(4, 11), metavar="4..10", help="with --story: this many, so that more can be spared")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--work", type=Path, default=AUDIT.parent / "target/audit", help="where a failed run's record and logs stay")
     return parser.parse_args()
@@ -44,6 +46,10 @@ def figures(e):
     pulses = [event["at"] for event in e.events["pulse"]]
     yield f"- {len(e.events['disk'])} logs examined after a kill. The audit itself stood still for {max(b - a for a, b in pairwise(pulses)):.2f} s at most."
     yield f"- From boundary to first client, with a healthy quorum: median {delays[len(delays) // 2]:.3f} s, most {delays[-1]:.3f} s."
+    if losses := [f"{delay:.2f} s ({loss['how']} {len(loss['nodes'])})" for loss, delay, _ in e.after_a_lost_leader()]:
+        yield "- The slowest tick after a leader was lost, alone or with those next in line: " + ", ".join(losses) + "."
+    loads = [event["load"] for event in e.events["story"]] or [float("nan")]
+    yield f"- The machine's load average was {min(loads):.0f} to {max(loads):.0f}, on {os.cpu_count()} cores."
     yield "\n| Story | Began | Lasted, s | Then all were ready in, s |\n| --- | --- | --- | --- |"
     for story in e.events["story"]:
         yield f"| {story['name']} | {story['began']:.1f} | {story['mended'] - story['began']:.1f} | {story['at'] - story['mended']:.1f} |"
@@ -64,7 +70,7 @@ def main():
     folder = arguments.work.resolve() / name
     witnesses, players, plot, checks = (4, 6, stories.SHORT, promises.UNTIMED) if arguments.short else (7, 64, stories.FULL, promises.ALL)
     if arguments.story:
-        plot = [getattr(stories, story) for story in arguments.story]
+        witnesses, plot = arguments.witnesses or witnesses, [getattr(stories, story) for story in arguments.story]
 
     signal.signal(signal.SIGTERM, signal.default_int_handler)  # so that no paused witness is left behind
     folder.mkdir(parents=True)

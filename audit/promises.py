@@ -1,15 +1,17 @@
 """One check for each promise. It yields (kept, what is wrong if not) for every case. A check with no case fails."""
 
-from bisect import bisect_left
 from collections import Counter, defaultdict
+from struct import pack, unpack
 
 import game
 import signatures
-from protocol import FINAL_REFUSALS, Goodbye, Invalid, Refusal, Status, Update, boundary, first_header, scene_entries
+from protocol import FINAL_REFUSALS, FIRST_VOTER, Goodbye, Invalid, Refusal, Status, Update, boundary, first_header, scene_entries, world_id
 
 PY_ECC_SAMPLE = 3
 ALLOWANCE_S, ALLOWANCE_AFTER_A_HARMED_DISK_S = 10, 20  # without their share for the state's size, which is small here
 LONG_LIFE_S = 40
+LEADER_LOST_S, HEIR_LOST_TOO_S = 0.8, 1.1  # docs/witness-protocol.md, where a hop counts as at least 100 ms
+TWINS_SHOWN_S = 10  # "within seconds"
 SILENCE_S = 1.3  # after which a good client looks for another witness
 
 
@@ -55,6 +57,12 @@ def halts(e):
         yield not ticks, f"ticks {ticks} fell due and were certified in the halt from {began:.3f}"
 
 
+def never_early(e):
+    """No tick is certified before it is due by a quorum's clocks, whatever the other clocks say."""
+    for tick, at in e.first_seen.items():
+        yield not tick or at >= e.due(tick), f"tick {tick} was seen at {at:.3f}, {e.due(tick) - at:.3f} s before it was due"
+
+
 def in_order(e):
     """Each client gets every tick once, in order, across all its connections."""
     for client, headers in e.streams.items():
@@ -84,6 +92,15 @@ def catches_up_first(e):
             f"node {event['node']} at {event['at']:.3f} called an action pending that was {fate} in tick {tick}, before it started")
 
 
+def is_an_operators_vote(e, action):
+    """`hollowmere amend` signs these, so the record has the command and not the bytes."""
+    for vote in e.events["vote"]:
+        key = bytes.fromhex(e.founding["witnesses"][vote["node"]]["ed25519"])
+        if (action.citizen, action.key, action.verb) == (FIRST_VOTER + vote["node"], key, pack("<BIQ", 0xff, vote["version"], vote["first_tick"])):
+            return action.is_signed(world_id(e.founding))
+    return False
+
+
 def at_most_once(e):
     """Only actions that were truly signed apply, within their life, and each number once."""
     numbers = set()
@@ -91,7 +108,7 @@ def at_most_once(e):
         applied = {receipt.action for its in receipts.values() for receipt in its}
         for action in inputs:
             name = f"action {action.id().hex()} in tick {tick}"
-            yield action in e.signed and not e.signed[action]["forged"], f"nobody signed {name}"
+            yield action in e.signed and not e.signed[action]["forged"] or is_an_operators_vote(e, action), f"nobody signed {name}"
             if action.id() in applied:
                 number = (action.citizen, action.key, action.sequence)
                 yield tick in action.life() and number not in numbers, f"{name} applied outside its life, or under a used number"
@@ -134,8 +151,8 @@ def true_refusals(e):
             fate, tick = e.fate(action)
             is_true = {
                 "forged": e.signed[action]["forged"],
-                "expired": boundary(e.founding, action.expiry) <= event["at"],
-                "number_used": fate and boundary(e.founding, tick) <= event["at"],
+                "expired": e.due(action.expiry) <= event["at"],
+                "number_used": fate and e.due(tick) <= event["at"],
             }.get(reason)
         yield is_true, f"node {event['node']} at {event['at']:.3f} refused {action_id and action_id.hex()} as {reason}"
 
@@ -246,7 +263,6 @@ def keeps_talking(e):
             pauses[event["node"]].append([event["at"], float("inf")])
         elif event["fault"] in ("resume", "kill") and (its := pauses[event["node"]]):
             its[-1][1] = min(its[-1][1], event["at"])
-    moments = sorted(event["at"] for events in e.events.values() for event in events)
     closed = {(event["client"], event["asked"]): [event["at"]] for event in e.events["closed"]}
     waits = [(hello, "left a hello unanswered", hello["at"], (answer or end)["at"]) for hello, answer, end in e.hellos()]
     for connection, frames in e.connections.items():
@@ -254,14 +270,64 @@ def keeps_talking(e):
         waits += [(frames[0][0], "was silent", a, b) for a, b in zip(times, times[1:])]
     for hello, what, a, b in waits:
         if not any(began < b and a < ended for began, ended in pauses[hello["node"]]):
-            awake = moments[bisect_left(moments, a):bisect_left(moments, b) + 1] if b - a > SILENCE_S else []
-            our_own_stall = max((y - x for x, y in zip(awake, awake[1:])), default=0)  # a gap in the audit's pulse too
+            our_own_stall = e.own_stall(a, b) if b - a > SILENCE_S else 0
             yield b - a - our_own_stall <= SILENCE_S, f"node {hello['node']} {what} for {b - a:.2f} s from {a:.3f}, to {hello['client']}"
 
 
+def replaced_in_time(e):
+    """When the leader is lost no tick takes over 0.8 s, or 1.1 s if those next in line are lost with it."""
+    for loss, delay, due in e.after_a_lost_leader():
+        limit = LEADER_LOST_S if len(loss["nodes"]) == 1 else HEIR_LOST_TOO_S
+        yield delay - e.own_stall(due, due + delay) <= limit, f"after the {loss['how']} of {loss['nodes']} at {loss['at']:.3f}, a tick took {delay:.3f} s"
+
+
+def twins_are_noticed(e):
+    """Two processes on one key both say so within 10 s."""
+    for event in e.events["twins_shown"]:
+        yield event["at"] - event["began"] <= TWINS_SHOWN_S, f"the twins said so after {event['at'] - event['began']:.1f} s"
+
+
+def notice_is_kept(e):
+    """Every proved record of the amendment is what the counted votes make it: adopted by a quorum with notice, or called off by one."""
+    votes, records, pending, old, effects = {}, {0: b""}, None, e.founding["rules_version"], set()
+    for tick in range(1, max(e.ticks, default=0) + 1):
+        inputs, receipts = e.ticks.get(tick, ([], {}))
+        counted = {receipt.action for citizen, its in receipts.items() if citizen >= FIRST_VOTER for receipt in its}
+        records[tick] = records[tick - 1]
+        if not counted:
+            continue
+        votes |= {action.citizen: unpack("<xIQ", action.verb) for action in inputs if action.id() in counted}
+        if pending and pending[1] <= tick:
+            old, pending = pending[0], None
+        (version, first_tick), count = Counter(votes.values()).most_common(1)[0]
+        if count < e.founding["quorum"]:
+            continue
+        if version > old and first_tick > tick + e.founding["notice_ticks"]:
+            pending, records[tick] = (version, first_tick), pack("<BIIQ", 0xff, old, version, first_tick)
+            effects.add("adopted")
+        elif (version, first_tick) == (0, 0) and pending:
+            pending, records[tick] = None, pack("<BIIQ", 0xff, old, old, tick)
+            effects.add("called off")
+        elif version > old:
+            effects.add("too late")
+    for tick, record in e.amendments:
+        if tick in records:
+            yield record == records[tick], f"in tick {tick} the amendment is '{record.hex()}', but by the votes '{records[tick].hex()}'"
+    if e.events["vote"]:
+        yield len(effects) == 3, f"the story's quorums were only {sorted(effects)}"
+
+
+def queries_are_refused(e):
+    """A request with a query gets 400 and `unknown_parameter`, and never an answer that ignores it."""
+    for event in e.queries:
+        yield (event["status"], event["answer"].get("error")) == (400, "unknown_parameter"), (
+            f"node {event['node']} answered {event['path']} with {event['status']}")
+
+
 UNTIMED = [certified, proved, no_fork, halts, in_order, never_lost, catches_up_first, at_most_once, one_fate, effects_once,
-           true_refusals, replays, recovers, greets]
-ALL = UNTIMED + [on_time, in_allowance, gets_through, never_back, final_is_certified, in_sight, keeps_talking]
+           true_refusals, replays, recovers, greets, never_early]
+ALL = UNTIMED + [on_time, in_allowance, gets_through, never_back, final_is_certified, in_sight, keeps_talking,
+                 replaced_in_time, twins_are_noticed, notice_is_kept, queries_are_refused]
 
 
 def judge(promise, evidence):

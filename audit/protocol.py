@@ -5,9 +5,12 @@ from functools import cache
 from struct import pack
 
 from blake3 import blake3
+from nacl.exceptions import BadSignatureError
+from nacl.signing import VerifyKey
 
 EMPTY = bytes(32)
 LIFE_TICKS = 100
+FIRST_VOTER, AMENDMENT = 2**24 - 257, 2**24 - 1  # the entities of docs/amendments.md
 REFUSALS = ("malformed oversized other_world forged expired number_used too_early "
             "unauthorised over_allowance duplicate busy not_ready").split()
 FINAL_REFUSALS = REFUSALS[:6]
@@ -258,6 +261,12 @@ class Action(namedtuple("Action", "world citizen key sequence expiry verb signat
     def sign(world, citizen, signing_key, sequence, expiry, verb):
         action = Action(world[:4], citizen, bytes(signing_key.verify_key), sequence, expiry, verb, b"")
         return action._replace(signature=signing_key.sign(b"\x31hollowmere/action" + world + action.body()).signature)
+
+    def is_signed(self, world):
+        try:
+            return bool(VerifyKey(self.key).verify(b"\x31hollowmere/action" + world + self.body(), self.signature))
+        except BadSignatureError:
+            return False
 
     def body(self):
         return self.world + pack("<I32sQQ", self.citizen, self.key, self.sequence, self.expiry) + sized(self.verb)

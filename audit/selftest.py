@@ -2,6 +2,7 @@
 
 import json
 from pathlib import Path
+from struct import pack
 
 import promises
 import protocol
@@ -199,6 +200,24 @@ def busy_called_final(record):
     record.append(updates(record)[0] | {"frame": "02000a01"})
 
 
+def early_ticks_by_a_minoritys_clocks(record):
+    for event in record:
+        event["at"] -= 2
+
+
+def a_slow_change_of_leader(record):
+    """The first halt, passed off as one."""
+    record.append(find(record, "expect", lambda e: e["state"] == "halted")[0] | {"kind": "leader_lost", "how": "kill", "nodes": [0, 1]})
+
+
+def twins_noticed_late(record):
+    record.append({"kind": "twins_shown", "began": 0, "at": 11})
+
+
+def a_query_ignored(record):
+    record.append(newest_ticks(record)[-1] | {"path": "/v1/ticks/newest?tick=1"})
+
+
 # These doctor the facts, as a quorum that signs wrong results would.
 
 def an_action_applied_twice(evidence):
@@ -218,6 +237,13 @@ def an_honest_action_dropped(evidence):
     evidence.ticks = {tick: ([], {}) for tick in range(max(evidence.ticks) + 200)}
 
 
+def an_amendment_without_notice(evidence):
+    first_tick = 1 + evidence.founding["notice_ticks"]
+    votes = [Action(bytes(4), protocol.FIRST_VOTER + w, bytes(32), 1, 1, pack("<BIQ", 0xff, 2, first_tick), b"") for w in range(4)]
+    evidence.ticks[1] = (votes, {vote.citizen: [protocol.Receipt(vote.id(), vote.key, 1, b"\xff")] for vote in votes})
+    evidence.amendments.append((1, pack("<BIIQ", 0xff, 1, 2, first_tick)))
+
+
 DOCTORED_RECORDS = {
     a_signature_of_another_tick: promises.certified, too_few_signers: promises.certified, a_second_state_hash: promises.no_fork,
     a_changed_proof: promises.proved, a_skipped_tick: promises.in_order, a_repeated_tick: promises.in_order,
@@ -231,10 +257,13 @@ DOCTORED_RECORDS = {
     a_slow_recovery: promises.in_allowance, busy_called_final: promises.final_is_certified, a_step_back: promises.never_back,
     a_shown_tick_that_the_log_lacks: promises.never_lost, all_silent_together: promises.keeps_talking, a_hello_hung_up_on: promises.greets,
     a_hello_never_answered: promises.keeps_talking, a_hello_that_gets_only_refusals: promises.keeps_talking,
+    early_ticks_by_a_minoritys_clocks: promises.never_early, a_slow_change_of_leader: promises.replaced_in_time,
+    twins_noticed_late: promises.twins_are_noticed, a_query_ignored: promises.queries_are_refused,
 }
 DOCTORED_FACTS = {
     an_action_applied_twice: promises.at_most_once, a_receipt_that_history_lacks: promises.one_fate,
     an_effect_without_a_receipt: promises.effects_once, an_honest_action_dropped: promises.gets_through,
+    an_amendment_without_notice: promises.notice_is_kept,
 }
 
 

@@ -5,15 +5,17 @@ a quorum that may vote), or `unsettled` (neither is promised).
 """
 
 import asyncio
+import os
 import random
 import time
 from contextlib import asynccontextmanager, suppress
 
 from clients import UNREACHABLE, Onlooker
-from protocol import boundary
-from world import ADMIN_PORT, UNKNOWN_PEER_PORT, rot, tear
+from protocol import AMENDMENT, boundary
+from world import ADMIN_PORT, PEER_PORT, PUBLIC_PORT, UNKNOWN_PEER_PORT, rot, tear
 
 STUCK_AFTER_S = 90  # only so that a run ends
+HOUR_S = 3600
 
 
 class Stuck(Exception):
@@ -24,6 +26,7 @@ class Stage:
     def __init__(self, http, seed):
         self.http, self.world, self.chance = http, http.world, random.Random(seed)
         self.spare = len(self.world.witnesses) - self.world.founding["quorum"]
+        self.mended = None  # when the fault ended, if that was before its story did
 
     async def until(self, what, is_so):
         deadline = time.time() + STUCK_AFTER_S
@@ -64,9 +67,9 @@ class Stage:
 
     async def mend(self, name, began):
         """Ends a story, or a part of one that is timed by itself."""
-        mended = time.time()
+        mended, self.mended = self.mended or time.time(), None
         await self.recover()
-        self.world.note("story", name=name, began=began, mended=mended)
+        self.world.note("story", name=name, began=began, mended=mended, load=os.getloadavg()[0])
 
     async def consent(self, node):
         """The guide's command, as soon as the witness asks for it."""
@@ -75,6 +78,32 @@ class Stage:
             return code == 0
         await self.until(f"node {node} took no consent", is_given)
         self.world.note("fault", fault="consent", node=node)
+
+    async def end_by_consent(self, node):
+        """The time until the witness takes it counts against the allowance."""
+        asked = time.time()
+        await self.consent(node)
+        self.mended = asked
+
+    async def shows(self, node, phase):
+        async def is_shown():
+            with suppress(*UNREACHABLE):
+                async with self.http.session.get(self.world.url(node, ADMIN_PORT) + "/health") as response:
+                    return (await response.json())["phase"] == phase
+        await self.until(f"node {node} did not show {phase}", is_shown)
+
+    async def restart(self, nodes, **how):
+        self.world.note("expect", state="unsettled")
+        await self.world.kill(*nodes)
+        self.world.start(*nodes, **how)
+        await self.recover()
+
+    async def carry_the_quorum(self, nodes, **how):
+        """As many others are killed as can be spared."""
+        absent = self.chance.sample([w for w in self.world.witnesses if w not in nodes], self.spare)
+        await self.world.kill(*absent)
+        await self.ticks(5)
+        self.world.start(*absent, **how)
 
     async def leader(self):
         for node in self.chance.sample(self.world.witnesses, len(self.world.witnesses)):
@@ -293,10 +322,7 @@ async def first_and_last_move_house(stage, world):
 
 async def writes_fail(stage, world):
     """First at a minority and the follower, then everywhere. Nobody is started again by hand."""
-    world.note("expect", state="unsettled")
-    await world.kill(*world.nodes)
-    world.start(*world.nodes, disk_may_fail=True)
-    await stage.recover()
+    await stage.restart(world.nodes, disk_may_fail=True)
 
     began, victims = time.time(), [*await stage.victims(stage.spare), world.follower]
     for node in victims:
@@ -313,6 +339,125 @@ async def writes_fail(stage, world):
             world.limit_files(node, 0)
     for node in world.nodes:
         world.limit_files(node)
+
+
+async def leader_dies_with_those_next_in_line(stage, world):
+    """Alone, and with as many as can be spared. Its term is over four views old, so its heir is the next in the founding record."""
+    line = world.founding["leaders"]
+    for how, count in (("kill", 1), ("pause", 1), ("kill", stage.spare), ("pause", stage.spare), ("cut off", stage.spare)):
+        await stage.ticks(6)
+        await asyncio.sleep(stage.chance.uniform(0, 0.6))
+        first = line.index(await stage.leader())
+        began, victims = time.time(), (line + line)[first:first + count]
+        world.note("leader_lost", how=how, nodes=victims)
+        if how == "kill":
+            await world.kill(*victims)
+        else:
+            (world.pause if how == "pause" else world.cut_off)(*victims)
+        await stage.ticks(5)
+        if how == "cut off":
+            world.heal()
+        else:
+            (world.start if how == "kill" else world.resume)(*victims)
+        await stage.mend(f"leader_dies_with_those_next_in_line: {how} {count}", began)
+
+
+async def leaders_clock_stepped_back_and_ahead(stage, world):
+    """The short run's share of the two stories on clocks."""
+    await stage.restart(world.witnesses, own_clock=True)
+    for error_s in (-HOUR_S, HOUR_S):
+        leader = await stage.leader()
+        world.set_clocks([leader], error_s)
+        await stage.ticks(3)
+        world.set_clocks([leader], 0)
+
+
+async def clocks_stepped_on_a_minority(stage, world):
+    """The leader's and the follower's among them. Set right, with no restart, they must carry the quorum. Then some start with wrong clocks."""
+    await stage.restart(world.nodes, own_clock=True)
+    async with stage.onlookers():
+        for error_s in (HOUR_S, -HOUR_S, 3, -3):
+            began, victims = time.time(), [*await stage.victims(stage.spare), world.follower]
+            await asyncio.sleep(stage.chance.uniform(0, 0.6))
+            world.set_clocks(victims, error_s)
+            await stage.ticks(7)
+            world.set_clocks(victims, 0)
+            await stage.mend(f"clocks_stepped_on_a_minority: {error_s:+} s", began)
+            if abs(error_s) == HOUR_S:
+                began = time.time()
+                await stage.carry_the_quorum(victims, own_clock=True)
+                await stage.mend("clocks_stepped_on_a_minority: they carried the quorum", began)
+
+        began, victims = time.time(), await stage.victims(stage.spare)
+        await world.kill(*victims)
+        for number, victim in enumerate(victims):
+            world.set_clocks([victim], HOUR_S * (-1) ** number)
+        world.start(*victims, own_clock=True)
+        await stage.ticks(7)
+        world.set_clocks(victims, 0)
+        await stage.mend("clocks_stepped_on_a_minority: at their start", began)
+        await stage.carry_the_quorum(victims, own_clock=True)
+
+
+async def a_key_runs_twice(stage, world):
+    """Both must say so, and the one that was voting must go on, also when the quorum needs it."""
+    original = await stage.leader()
+    await world.back_up(original)
+    await stage.ticks(2)
+    began = time.time()
+    world.start_twin(original)
+    await asyncio.gather(stage.shows(original, "twin"), stage.shows(world.twin, "twin"))
+    world.note("twins_shown", began=began)
+    await stage.ticks(4)
+    world.note("expect", state="unsettled")
+    await stage.carry_the_quorum([original])
+    await world.kill(world.twin)
+
+
+async def amendments_need_notice(stage, world):
+    """The deciding vote comes too late. Then a quorum is in time, all are killed, and it is called off."""
+    notice, quorum = world.founding["notice_ticks"], world.founding["quorum"]
+    voters = stage.chance.sample(world.witnesses, quorum)
+
+    async def vote(nodes, version, first_tick):
+        flags = [f"--rules-version={version}", f"--first-tick={first_tick}"] if version else ["--against"]
+
+        async def cast(node):
+            world.note("vote", node=node, version=version, first_tick=first_tick)
+            lines = (f"w{w} {world.host(w)}:{PEER_PORT} {world.url(node)}\n" for w in world.witnesses)
+            (world.home(node) / "one-door.txt").write_text("".join(lines))  # or the vote goes round a cut, through another witness
+            code, output = await world.command(node, "amend", *flags, "--addresses=one-door.txt", f"--listen-public={world.host(node)}:{PUBLIC_PORT}",
+                                               f"--listen-admin={world.host(node)}:{ADMIN_PORT}")
+            world.note("voted", node=node, code=code, output=output)
+        await asyncio.gather(*map(cast, nodes))
+        await stage.ticks(2)
+        await read()
+
+    async def read():
+        await asyncio.gather(*(stage.http.ask(node, f"/v1/entities/{AMENDMENT}") for node in world.nodes))
+
+    # `amend` refuses what is too late already, so the deciding vote is made late: its witness is not heard as the command runs.
+    last_chance = world.newest + 12
+    await vote(voters[1:], 2, last_chance + notice + 1)
+    world.cut_off(voters[0], one_way=True)
+    deciding = asyncio.create_task(vote(voters[:1], 2, last_chance + notice + 1))
+    await stage.ticks(max(1, last_chance + 1 - world.newest))
+    world.heal()
+    await deciding
+    await stage.recover()
+    await read()
+
+    await vote(voters, 2, world.newest + 3 * notice)
+    await stage.restart(world.nodes)
+    await read()
+    await vote(voters[1:], 0, 0)
+    await vote(voters[:1], 0, 0)
+
+
+async def queries_are_asked(stage, world):
+    for node in world.nodes:
+        for path in ("founding", "status", "ticks/newest", "ticks/1", "ticks/1/receipts/0", "entities/0", "entities/0/pages/0", "scenes/0/0"):
+            await stage.http.ask(node, f"/v1/{path}?tick=1")
 
 
 # Without a quorum
@@ -376,7 +521,7 @@ async def old_and_wiped_meet_the_stale(stage, world):
 async def a_third_wiped_meet_the_stale(stage, world):
     """Together they are a quorum, in which nobody knows the newest ticks."""
     wiped = await forgetful_meet_the_stale(stage, world, [world.wipe] * (stage.spare + 1))
-    await stage.consent(wiped[0])
+    await stage.end_by_consent(wiped[0])
 
 
 async def splits_in_quick_succession(stage, world):
@@ -444,7 +589,66 @@ async def a_third_wiped_at_once(stage, world):
         for victim in victims:
             world.wipe(victim)
         world.start(*victims)
-    await stage.consent(victims[0])
+    await stage.end_by_consent(victims[0])
+
+
+async def consent_is_not_enough(stage, world):
+    """Not while a witness is away, not after the consenter's next start, and not with too few logs left."""
+    assert stage.spare >= 2, "this needs the full run's 7 witnesses"
+    began, (away, *wiped) = time.time(), await stage.victims(stage.spare + 2)
+    async with stage.halt(seconds=6):
+        await world.kill(away, *wiped)
+        for node in wiped:
+            world.wipe(node)
+        world.start(*wiped)
+        world.note("expect", state="halted")
+        for node in wiped:
+            await stage.consent(node)
+    async with stage.halt(seconds=7):
+        await world.kill(*wiped)
+        world.start(away, *wiped)
+    await stage.end_by_consent(wiped[0])
+    await stage.mend("consent_is_not_enough: one was away", began)
+    await stage.ticks(3)
+
+    wiped = await stage.victims(world.founding["quorum"])
+    async with stage.halt(seconds=6):
+        await world.kill(*wiped)
+        for node in wiped:
+            world.set_disk_aside(node)
+        world.start(*wiped)
+        world.note("expect", state="halted")
+        for node in wiped:
+            await stage.consent(node)
+    await world.kill(*wiped)
+    for node in wiped:
+        world.roll_back(node)  # no vote was cast since, so these logs are whole
+    world.start(*wiped)
+
+
+async def all_clocks_stepped(stage, world):
+    """Back, and no tick is due. Ahead, and ticks come early; once the clocks are right, the world waits for its next boundary."""
+    await stage.restart(world.nodes, own_clock=True)
+    began = time.time()
+    async with stage.halt():
+        world.set_clocks(world.nodes, -HOUR_S)
+    world.set_clocks(world.nodes, 0)
+    await stage.mend("all_clocks_stepped: back", began)
+
+    async def is_early():
+        return boundary(world.founding, world.newest) > time.time() + 4
+
+    async def is_due():
+        return boundary(world.founding, world.newest) <= time.time()
+
+    world.note("expect", state="unsettled")
+    world.set_clocks(world.nodes, 6)
+    await stage.until("no tick came early, although all clocks were ahead", is_early)
+    await stage.ticks(3)
+    world.set_clocks(world.nodes, 0)
+    await stage.until("ticks stayed early", is_due)
+    await stage.mend("all_clocks_stepped: ahead", began)
+    await stage.ticks(6)
 
 
 async def wiped_in_a_halt_and_killed(stage, world):
@@ -469,10 +673,11 @@ FULL = [
     old_and_wiped_meet_the_stale, splits_in_quick_succession, all_killed_and_an_old_disk_returns_first,
     all_killed_and_a_bare_quorum_returns, all_killed_the_instant_a_tick_is_shown, all_killed_and_the_first_to_show_a_tick_return_last,
     a_third_wiped_at_once, a_third_wiped_meet_the_stale, every_disk_harmed_in_turn, wiped_in_a_halt_and_killed,
-    first_and_last_move_house, writes_fail,
+    first_and_last_move_house, writes_fail, leader_dies_with_those_next_in_line, a_key_runs_twice, consent_is_not_enough,
+    amendments_need_notice, queries_are_asked, clocks_stepped_on_a_minority, all_clocks_stepped,
 ]
 SHORT = [
     calm, leader_paused, leader_and_follower_wiped, old_disks_return_cut_off, split_with_no_quorum,
     wiped_witness_would_complete_the_quorum, all_killed_and_an_old_disk_returns_first, all_killed_the_instant_a_tick_is_shown,
-    a_third_wiped_meet_the_stale,
+    a_third_wiped_meet_the_stale, leaders_clock_stepped_back_and_ahead,
 ]

@@ -68,6 +68,7 @@ async def start_all_anew(stage, world):
     world.note("expect", state="unsettled")
     await world.kill(*world.processes)
     world.heal()
+    world.set_clocks(world.nodes, 0)
     world.start(*world.nodes)
     await stage.recover()
 

@@ -6,6 +6,7 @@ names relays, one for every ordered pair, so that any link can be cut without th
 
 import asyncio
 import json
+import os
 import resource
 import secrets
 import shutil
@@ -14,11 +15,13 @@ import subprocess
 import time
 from contextlib import suppress
 from functools import partial
+from pathlib import Path
 
 import protocol
 
 PEER_PORT, PUBLIC_PORT, ADMIN_PORT, UNKNOWN_PEER_PORT, FIRST_RELAY_PORT = 17600, 17601, 17602, 17603, 17700
 WHOLE_DISK = ("log", "state", "archive")
+NOTICE = "30s"
 
 
 def rot(file, size, chance):
@@ -32,10 +35,17 @@ def tear(file, size, chance):
     file.truncate(chance.randrange(size // 2, size))
 
 
+def remove_faketime_files(process):
+    """libfaketime leaves these behind when it is killed."""
+    for name in ("faketime_shm_", "sem.faketime_sem_"):
+        Path(f"/dev/shm/{name}{process.pid}").unlink(missing_ok=True)
+
+
 class World:
     def __init__(self, binary, folder, witness_count):
         self.binary, self.folder = binary, folder
         self.witnesses, self.follower, self.nodes = range(witness_count), witness_count, range(witness_count + 1)
+        self.twin = witness_count + 1  # a second process on some witness's key, at times
         self.subnet = f"127.{1 + secrets.randbelow(250)}.{secrets.randbelow(256)}"
         self.record = []
         self.processes = {}
@@ -83,7 +93,7 @@ class World:
         await asyncio.gather(*(step(w, "init", f"w{w}") for w in self.witnesses))
         draft = self.folder / "draft.json"
         await step(0, "found", "assemble", *self.folder.glob("*/*.card.json"), "--name", "Audit", "--starts", "3s",
-                   "--entities", 20000, "--state-mb", 10, "--out", draft)
+                   "--notice", NOTICE, "--entities", 20000, "--state-mb", 10, "--out", draft)
         await asyncio.gather(*(step(w, "found", "endorse", draft) for w in self.witnesses))
         await asyncio.gather(*(step(w, "found", "seal", draft, *self.folder.glob("*/*.endorsement.json")) for w in self.witnesses))
         shutil.copy(self.home(0) / "founding.json", self.home(self.follower))
@@ -101,7 +111,7 @@ class World:
 
     # Processes
 
-    def start(self, *nodes, peer_port=PEER_PORT, disk_may_fail=False):
+    def start(self, *nodes, peer_port=PEER_PORT, disk_may_fail=False, own_clock=False):
         for node in nodes:
             settings = {
                 "listen-witnesses": f"{self.host(node)}:{peer_port}",
@@ -115,14 +125,22 @@ class World:
             flags = [f"--{name}={value}" for name, value in settings.items()]
             self.note("fault", fault="start", node=node)
             self.shown[node], self.given[node], self.started[node] = 0, 0, time.time()
-            self.processes[node] = self.spawn(node, flags, disk_may_fail)
+            self.processes[node] = self.spawn(node, flags, disk_may_fail, own_clock)
 
-    def spawn(self, node, flags, disk_may_fail):
+    def spawn(self, node, flags, disk_may_fail, own_clock):
         """For `limit_files`: SIGXFSZ is ignored, so that a write fails and does not kill, and the output goes through a pipe."""
         shell = ["bash", "-c", 'trap "" XFSZ; exec "$@" > >(cat) 2>&1', "-"] if disk_may_fail else []
         with open(self.home(node) / "output.log", "a") as log:
             return subprocess.Popen([*shell, self.binary, "witness", "--until-stdin-closes", *flags],
-                                    cwd=self.home(node), stdin=subprocess.PIPE, stdout=log, stderr=log)
+                                    cwd=self.home(node), stdin=subprocess.PIPE, stdout=log, stderr=log,
+                                    env=self.clock_settings(node) if own_clock else None)
+
+    def start_twin(self, original):
+        """A standby: the same key and addresses, and the original's backup for a disk. No client talks to it."""
+        shutil.rmtree(self.home(self.twin), ignore_errors=True)
+        shutil.copytree(self.home(original), self.home(self.twin), ignore=shutil.ignore_patterns("data", "killed-at-*", "output.log"))
+        (self.home(self.twin) / "backup").rename(self.home(self.twin) / "data")
+        self.start(self.twin)
 
     def send(self, fault, signal_number, nodes):
         for node in nodes:
@@ -144,6 +162,7 @@ class World:
             with self.processes.pop(node) as process:
                 if (code := await asyncio.to_thread(process.wait)) and gently:
                     self.note("crash", node=node, code=code)
+                remove_faketime_files(process)
         for node in nodes:
             if tick := self.shown[node]:
                 await self.examine_disk(node, tick)
@@ -161,9 +180,28 @@ class World:
         for process in self.processes.values():
             process.kill()
             process.wait()
+            remove_faketime_files(process)
         for relay in self.relays:
             relay.close()
         self.heal()
+
+    # Clocks
+
+    def clock_settings(self, node):
+        """The wall clock is read through libfaketime, which takes its error from a file each time. The monotonic one is left alone."""
+        library = next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"), None)
+        assert library, "libfaketime is not installed"
+        if not (clock := self.home(node) / "clock").exists():
+            clock.write_text("+0\n")
+        return os.environ | {"LD_PRELOAD": str(library), "FAKETIME_TIMESTAMP_FILE": str(clock), "FAKETIME_NO_CACHE": "1",
+                             "FAKETIME_DONT_FAKE_MONOTONIC": "1", "NO_FAKE_STAT": "1"}
+
+    def set_clocks(self, nodes, error_s):
+        """In one step, for nodes that were started with `own_clock`."""
+        for node in nodes:
+            self.note("fault", fault="set clock", node=node, error_s=error_s)
+            (draft := self.home(node) / "clock.new").write_text(f"{error_s:+}\n")
+            draft.replace(self.home(node) / "clock")
 
     # Disks
 
@@ -180,6 +218,12 @@ class World:
         self.note("fault", fault="wipe", node=node, folders=folders)
         for folder in folders:
             shutil.rmtree(self.home(node) / "data" / folder, ignore_errors=True)
+
+    def set_disk_aside(self, node):
+        """Wipes a dead node, so that `roll_back` brings back exactly what it had."""
+        self.note("fault", fault="wipe", node=node, folders=WHOLE_DISK)
+        shutil.rmtree(self.home(node) / "backup", ignore_errors=True)
+        (self.home(node) / "data").rename(self.home(node) / "backup")
 
     def roll_back(self, node, folders=WHOLE_DISK):
         self.note("fault", fault="roll back", node=node, folders=folders)
