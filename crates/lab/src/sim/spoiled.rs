@@ -24,11 +24,17 @@ pub struct SpoiledTerms(Vec<u64>);
 impl SpoiledTerms {
     pub fn new(signed: &[Signed], log: &FaultLog, quorum: usize) -> Self {
         let (mut final_cuts, mut fruitful) = (BTreeSet::new(), BTreeSet::new());
+        let mut final_views = BTreeSet::new();
         for (vote, _) in quorums(signed, Kind::Finalize, quorum) {
+            final_views.insert(vote.number);
             // To make an old cut final again closes no tick.
             if final_cuts.insert(split(vote.digest.0.into()).0) {
                 fruitful.insert(term_of(vote.number));
             }
+        }
+        let mut leaders = BTreeMap::new();
+        for (vote, _) in quorums(signed, Kind::Notarize, quorum) {
+            leaders.insert(term_of(vote.number), proposer(vote));
         }
         let mut ends_ms = BTreeMap::new();
         for (vote, at_ms) in quorums(signed, Kind::Nullify, quorum) {
@@ -38,12 +44,16 @@ impl SpoiledTerms {
         let (mut excused, mut failed_in_a_row) = (Vec::new(), 0);
         for (term, end_ms) in ends_ms {
             failed_in_a_row = if fruitful.contains(&term) { 1 } else { failed_in_a_row + 1 };
-            let followed = signed.iter().filter(|it| {
-                it.kind == Kind::Notarize && term_of(it.number) == term && !cheats(log, it)
+            // A bid that lost to another spoiled nothing, and nor did a proposal that became final.
+            let in_vain = signed.iter().filter(|it| {
+                it.kind == Kind::Notarize
+                    && term_of(it.number) == term
+                    && !cheats(log, it)
+                    && !final_views.contains(&it.number)
+                    && leaders.get(&term).is_none_or(|&leader| leader == proposer(it))
             });
-            let mut places = followed.filter_map(|vote| {
-                first_excused_place(log, split(vote.digest.0.into()).1.into(), vote.at_ms..end_ms)
-            });
+            let mut places = in_vain
+                .filter_map(|vote| first_excused_place(log, proposer(vote), vote.at_ms..end_ms));
             if places.any(|place| failed_in_a_row >= place) {
                 excused.push(end_ms);
             }
@@ -71,6 +81,10 @@ fn quorums(signed: &[Signed], kind: Kind, quorum: usize) -> Vec<(&Signed, u64)> 
     completing.collect()
 }
 
+fn proposer(vote: &Signed) -> usize {
+    split(vote.digest.0.into()).1.into()
+}
+
 fn cheats(log: &FaultLog, vote: &Signed) -> bool {
     cheats_of(log, vote.witness, vote.at_ms..vote.at_ms + 1).next().is_some()
 }
@@ -88,12 +102,20 @@ fn cheats_of(log: &FaultLog, witness: usize, span: Range<u64>) -> impl Iterator<
 }
 
 /// From which place in a row of failed terms this leader's is excused. `None` unless it cheats with
-/// its proposals: the dead and the mute excuse nothing.
+/// its proposals: the dead and the mute excuse nothing, and a quorum can follow a censor.
 fn first_excused_place(log: &FaultLog, leader: usize, span: Range<u64>) -> Option<usize> {
     use Cheat::*;
+    let is_dead = log.faults.iter().any(|fault| {
+        (fault.harm.kills() || fault.harm == Harm::Pause)
+            && fault.hits(leader)
+            && fault.in_force_at(span.end)
+    });
+    if is_dead {
+        return None;
+    }
     let places = cheats_of(log, leader, span).filter_map(|how| match how {
         Spoil | Usurp => Some(2),
-        Equivocate | Censor | RushClock | Dawdle | Mutate => Some(4),
+        Equivocate | RushClock | Dawdle | Mutate => Some(4),
         _ => None,
     });
     places.min()
@@ -110,6 +132,15 @@ mod tests {
     /// Witnesses 0 to 4 suffer `harm`, and lead for a second each. Witness `follower` votes for their
     /// proposals, and in each term a quorum makes the cut of that name final, if any.
     fn excused_s(harm: Harm, follower: usize, final_cuts: [Option<u8>; 5]) -> u64 {
+        let (signed, log) = story(harm, follower, final_cuts);
+        seconds(&signed, &log)
+    }
+
+    fn seconds(signed: &[Signed], log: &FaultLog) -> u64 {
+        SpoiledTerms::new(signed, log, 3).excused_ms(0..6_000) / 1_000
+    }
+
+    fn story(harm: Harm, follower: usize, final_cuts: [Option<u8>; 5]) -> (Vec<Signed>, FaultLog) {
         let (mut signed, mut number) = (Vec::new(), 1);
         for (leader, final_cut) in (0..5).zip(final_cuts) {
             let motion = Motion { parent: 0, cut: Hash([final_cut.unwrap_or(9); 32]), leader };
@@ -126,8 +157,24 @@ mod tests {
         }
         let (witnesses, sides) = (Vec::from_iter(0..5), Vec::new());
         let fault = Injected { index: 0, harm, witnesses, sides, started_ms: 0, ended_ms: None };
-        let log = FaultLog { faults: vec![fault], ..FaultLog::default() };
-        SpoiledTerms::new(&signed, &log, 3).excused_ms(0..6_000) / 1_000
+        (signed, FaultLog { faults: vec![fault], ..FaultLog::default() })
+    }
+
+    #[test]
+    fn a_cheat_that_is_dead_or_lost_the_draw_excuses_nothing() {
+        let (signed, log) = story(Harm::Byzantine { how: Cheat::Spoil }, 5, [None; 5]);
+        assert_eq!(seconds(&signed, &log), 4);
+
+        let mut with_death = log.clone();
+        let (harm, started_ms) = (Harm::Kill, 4_500);
+        with_death.faults.push(Injected { harm, started_ms, ..log.faults[0].clone() });
+        assert_eq!(seconds(&signed, &with_death), 3);
+
+        let last = *signed.last().unwrap();
+        let honest = Motion { parent: 0, cut: Hash::EMPTY, leader: 6 }.in_view(last.number);
+        let (kind, digest) = (Kind::Notarize, Hash(honest.payload.0));
+        let won = (6..9).map(|witness| Signed { at_ms: 4_010, witness, kind, digest, ..last });
+        assert_eq!(seconds(&Vec::from_iter(signed.into_iter().chain(won)), &log), 3);
     }
 
     #[test]
@@ -136,7 +183,10 @@ mod tests {
         let first = [Some(1), None, None, None, None];
         assert_eq!(excused_s(cheat(Cheat::Spoil), 5, first), 4);
         assert_eq!(excused_s(cheat(Cheat::Equivocate), 5, first), 2);
-        assert_eq!(excused_s(cheat(Cheat::Equivocate), 5, [Some(1); 5]), 2);
+        let old_cuts = [Some(1), Some(1), Some(1), None, None];
+        assert_eq!(excused_s(cheat(Cheat::Equivocate), 5, old_cuts), 2);
+        assert_eq!(excused_s(cheat(Cheat::Equivocate), 5, [Some(1); 5]), 0, "a quorum followed");
+        assert_eq!(excused_s(cheat(Cheat::Censor), 5, first), 0);
         assert_eq!(excused_s(cheat(Cheat::Equivocate), 5, [None, None, Some(1), None, None]), 0);
         assert_eq!(excused_s(cheat(Cheat::Spoil), 0, first), 0, "only an accomplice followed");
         assert_eq!(excused_s(cheat(Cheat::Withhold), 5, first), 0);
