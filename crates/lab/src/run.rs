@@ -71,6 +71,7 @@ pub struct Crash {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Inside {
     /// A witness survives a panic by starting again from its disk, so no other record shows it.
+    /// A process that ended by itself is listed here too.
     pub panics: Vec<String>,
     /// Whether the world stood still after the last act, a loss of power everywhere at once.
     pub stalled_after_blackout: bool,
@@ -87,6 +88,11 @@ impl Inside {
             // The place of a panic ends its line, and its message is on the next.
             for panic in String::from_utf8_lossy(&log).split(" panicked at ").skip(1) {
                 inside.panics.push(Vec::from_iter(panic.lines().take(2)).join(" "));
+            }
+        }
+        if run.join(CRASHES).exists() {
+            for Crash { witness, status, .. } in read_json::<Vec<Crash>>(&run.join(CRASHES))? {
+                inside.panics.push(format!("witness {witness} stopped by itself ({status})"));
             }
         }
         Ok(inside)

@@ -4,7 +4,7 @@
 
 use std::collections::BTreeSet;
 
-use super::{Evidence, Findings, Promise};
+use super::{Evidence, Excuse, Excuses, Findings, Promise};
 use crate::{
     schedule::Injected,
     tap::{Contradiction, Kind, Signed},
@@ -63,15 +63,19 @@ impl Evidence<'_> {
     }
 
     /// A crash must not look like a lost log, or the lab's consents would hide halts that it causes.
-    /// A key that equivocates does sign votes that its log lacks.
-    pub(super) fn judge_consents(&self, findings: &mut Findings) {
+    /// Some cheats do sign votes that their log lacks.
+    pub(super) fn judge_consents(&self, findings: &mut Findings, excuses: &mut Excuses) {
+        use Cheat::{Equivocate, Mutate, Spoil, Usurp};
         for &Signed { witness, at_ms, .. } in self.consents() {
-            let has_cause = self.faults_on(witness).any(|fault| {
-                let harm = &fault.harm;
-                (harm.loses_a_disk() || matches!(harm, Harm::Byzantine { .. }))
-                    && fault.started_ms <= at_ms
-            });
-            if !has_cause {
+            let earlier = || self.faults_on(witness).filter(|fault| fault.started_ms <= at_ms);
+            if earlier().any(|fault| fault.harm.loses_a_disk()) {
+                continue;
+            }
+            if earlier().any(|fault| {
+                matches!(fault.harm, Harm::Byzantine { how: Equivocate | Mutate | Spoil | Usurp })
+            }) {
+                excuses.grant(Excuse::ConsentAfterCheating);
+            } else {
                 findings.add(Promise::Saved, format!("witness {witness} lost its log to no fault"));
             }
         }

@@ -53,7 +53,7 @@ pub fn judge(mut evidence: Evidence) -> Result<Report> {
     let ticks = evidence.time_ticks(&health, until_ms, &mut findings, &mut excuses);
     evidence.judge_early_certificates(&health, &mut findings, &mut excuses);
     let votes_forgotten_unnoticed = evidence.judge_signatures(&mut findings, &mut excuses);
-    evidence.judge_consents(&mut findings);
+    evidence.judge_consents(&mut findings, &mut excuses);
     evidence.judge_lies(&mut findings, &mut excuses);
     let panics = evidence.judge_panics(&mut excuses);
     let recoveries = evidence.judge_recoveries(&health, until_ms, &mut excuses);
@@ -113,6 +113,7 @@ impl Evidence<'_> {
         excuses: &mut Excuses,
     ) -> Vec<TickPoint> {
         let Plan { founding, start_ms, .. } = self.plan;
+        let to_the_letter = Health::to_the_letter(&self.plan.workload, self.faults);
         let mut points = Vec::new();
         for tick in self.plan.tick_at(start_ms.saturating_sub(1)) + 1.. {
             let boundary_ms = founding.boundary_ms(tick);
@@ -127,6 +128,8 @@ impl Evidence<'_> {
             if late {
                 let took = tick_ms.map_or("for ever".to_owned(), |ms| format!("{ms} ms"));
                 findings.add(Promise::TwoSeconds, format!("tick {tick}, at {at_s} s, took {took}"));
+            } else if is_slow && to_the_letter.quorum_connected(boundary_ms, due_ms) {
+                excuses.grant(Excuse::SlowWhileALostLogWaits);
             } else if is_slow {
                 excuses.grant(Excuse::SlowWithoutHealthyQuorum);
             }
@@ -298,6 +301,11 @@ impl Evidence<'_> {
                 Some(_) => {}
             }
         }
+        let to_the_letter = Health::to_the_letter(&self.plan.workload, self.faults).recoveries();
+        let would_be_overdue = to_the_letter.into_iter().map(recovery).filter(|row| row.overdue);
+        let overdue = rows.iter().filter(|row| row.overdue);
+        let spared = would_be_overdue.count().saturating_sub(overdue.count());
+        excuses.add(Excuse::RecoveryWhileALostLogWaits, spared);
         rows
     }
 

@@ -439,6 +439,28 @@ fn a_cheat_is_excused_only_for_its_own_kind_of_lie_and_only_just_after_its_fault
 }
 
 #[test]
+fn a_sound_disk_may_need_a_consent_only_if_its_key_signed_votes_past_its_log() {
+    let needs_consent = |broken, how| {
+        breaks(broken, |story| {
+            story.fault(Harm::Byzantine { how }, &[3], 1_000, 2_000);
+            let (kind, digest) = (tap::Kind::Consent, Hash::EMPTY);
+            story.signed.push(Signed { at_ms: 3_000, witness: 3, kind, number: 7, digest });
+        })
+    };
+    needs_consent(&[Saved], Cheat::Withhold);
+    let report = needs_consent(&[], Cheat::Equivocate);
+    assert_eq!(report.excuses.count(Excuse::ConsentAfterCheating), 1);
+}
+
+#[test]
+fn a_witness_that_ended_by_itself_fails_the_check() {
+    let dir = tempfile::tempdir().unwrap();
+    let crash = run::Crash { witness: 2, at_ms: 5, status: "signal: 11".into() };
+    run::write_json(&dir.path().join(run::CRASHES), &[crash]).unwrap();
+    assert_eq!(Inside::read(dir.path()).unwrap().panics.len(), 1);
+}
+
+#[test]
 fn what_is_let_pass_is_counted() {
     let granted = |plant: fn(&mut Story)| Vec::from_iter(breaks(&[], plant).excuses.0);
     assert_eq!(granted(|_| ()), []);
@@ -447,6 +469,15 @@ fn what_is_let_pass_is_counted() {
         story.fault(Harm::Slow { delay_ms: 900 }, &[0, 1], 1_000, 2_000);
     });
     assert_eq!(slow, [(Excuse::SlowWithoutHealthyQuorum, 1)]);
+    let beside_cheats = granted(|story| {
+        // The wipe's allowance would be over at 20.1 s, had the cheat been up.
+        story.fault(Harm::Wipe, &[3], 0, 100);
+        story.fault(Harm::Byzantine { how: Cheat::Withhold }, &[0], 0, 60_000);
+        story.signed.retain(|it| it.witness != 3);
+        story.observers[35].at_ms += 1_601;
+    });
+    assert!(beside_cheats.contains(&(Excuse::SlowWhileALostLogWaits, 1)));
+    assert!(beside_cheats.contains(&(Excuse::RecoveryWhileALostLogWaits, 1)));
     let early = granted(|story| {
         story.observers[9].at_ms -= 401;
         story.fault(Harm::ClockSkew { offset_ms: 1 }, &[0, 1, 2], 1_000, 7_000);

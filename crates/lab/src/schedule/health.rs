@@ -8,10 +8,12 @@
 use std::ops::Range;
 
 use super::{FaultLog, Injected, may_consent};
-use crate::workload::{Harm, Workload};
+use crate::workload::{Cheat, Harm, Workload};
 
 const BASE_ALLOWANCE_MS: u64 = 10_000;
 const NEVER: u64 = u64::MAX;
+/// The index of a fault that stands for a start on a damaged log.
+const NOT_INJECTED: usize = usize::MAX;
 
 /// A witness that a fault hit and that should be back.
 #[derive(Clone, Debug, PartialEq)]
@@ -31,30 +33,50 @@ pub struct Health {
     state_mb: u64,
     /// Each fault, and when its allowance is over.
     faults: Vec<(Injected, u64)>,
+    /// Whether a lost log's allowance also stands still in the two cases that the terms do not name.
+    waits_for_lost_logs: bool,
 }
 
 impl Health {
     pub fn new(workload: &Workload, log: &FaultLog) -> Self {
+        Self::with(workload, log, true)
+    }
+
+    /// As if all who run were up, and no restart found its log damaged. The checker counts the difference.
+    pub fn to_the_letter(workload: &Workload, log: &FaultLog) -> Self {
+        Self::with(workload, log, false)
+    }
+
+    fn with(workload: &Workload, log: &FaultLog, waits_for_lost_logs: bool) -> Self {
         let world = workload.world;
         let mut health = Self {
             witnesses: world.witnesses,
             quorum: world.quorum(),
             state_mb: world.state_mb,
             faults: Vec::new(),
+            waits_for_lost_logs,
         };
         let over = |fault: &Injected| match fault.ended_ms {
             Some(ended_ms) if !forgets(fault) => ended_ms + health.allowance_ms(&fault.harm),
             _ => NEVER,
         };
-        let faults = log.faults.iter().cloned().chain(health.starts_on_damaged_logs(log));
-        health.faults = faults.map(|fault| (fault.clone(), over(&fault))).collect();
-        health.run_allowances_of_the_forgetful();
+        let mut faults = Vec::from_iter(log.faults.iter().map(|it| (it.clone(), over(it))));
+        let mut left_ms = Vec::from_iter(log.faults.iter().map(|it| health.allowance_ms(&it.harm)));
+        if waits_for_lost_logs {
+            for (start, allowance_ms) in health.starts_on_damaged_logs(log) {
+                faults.push((start, NEVER));
+                left_ms.push(allowance_ms);
+            }
+        }
+        health.faults = faults;
+        health.run_allowances_of_the_forgetful(left_ms);
         health
     }
 
     /// A witness that stops before a corruption's allowance is over may find, at its next start, that
-    /// a vote is gone. It must then wait like one that was rolled back, so that start counts as a rollback.
-    fn starts_on_damaged_logs(&self, log: &FaultLog) -> Vec<Injected> {
+    /// a vote is gone. It must then wait like one that was rolled back, so the restart's allowance stands
+    /// still when a rollback's would. Returns each such start as a rollback of no age, with that allowance.
+    fn starts_on_damaged_logs(&self, log: &FaultLog) -> Vec<(Injected, u64)> {
         let mut starts = Vec::new();
         for stop in &log.faults {
             let restarts = matches!(
@@ -70,8 +92,9 @@ impl Health {
             let mut witnesses = stop.witnesses.clone();
             witnesses.retain(|&id| damages.clone().any(|fault| fault.hits(id)));
             if !witnesses.is_empty() {
-                let harm = Harm::Rollback { age_ms: 0 };
-                starts.push(Injected { harm, witnesses, started_ms, ..stop.clone() });
+                let (index, harm) = (NOT_INJECTED, Harm::Rollback { age_ms: 0 });
+                let start = Injected { index, harm, witnesses, started_ms, ..stop.clone() };
+                starts.push((start, self.allowance_ms(&stop.harm)));
             }
         }
         starts
@@ -93,12 +116,10 @@ impl Health {
 
     /// After a wipe or a rollback the allowance runs only while a quorum of the others is up, or the
     /// operator may consent. If a split divides that quorum, the last 10 s wait for the heal.
-    fn run_allowances_of_the_forgetful(&mut self) {
+    fn run_allowances_of_the_forgetful(&mut self, mut left_ms: Vec<u64>) {
         let edges = |(fault, over_ms): &(Injected, u64)| {
             [fault.started_ms, fault.ended_ms.unwrap_or(NEVER), *over_ms]
         };
-        let mut left_ms: Vec<_> =
-            self.faults.iter().map(|(fault, _)| self.allowance_ms(&fault.harm)).collect();
         let mut now = 0;
         while now < NEVER {
             let splits = self.faults.iter().map(|(fault, _)| fault);
@@ -130,10 +151,12 @@ impl Health {
     fn can_vouch(&self, at_ms: u64, splits: &[&Injected]) -> bool {
         let stops = |(fault, over_ms): &&(Injected, u64)| match fault.harm {
             _ if forgets(fault) => (fault.started_ms..*over_ms).contains(&at_ms),
-            Harm::Pause
-            | Harm::Byzantine { .. }
-            | Harm::DiskFull
-            | Harm::Diverge { bad_build: true } => fault.in_force_at(at_ms),
+            Harm::Pause => fault.in_force_at(at_ms),
+            // These two vote and attest as honest witnesses do.
+            Harm::Byzantine { how: Cheat::LieToClients | Cheat::BadSnapshot } => false,
+            Harm::Byzantine { .. } | Harm::DiskFull | Harm::Diverge { bad_build: true } => {
+                self.waits_for_lost_logs && fault.in_force_at(at_ms)
+            }
             ref harm => harm.kills() && fault.in_force_at(at_ms),
         };
         let stopped = |id| self.faults.iter().filter(stops).any(|(fault, _)| fault.hits(id));
@@ -213,7 +236,8 @@ impl Health {
 
     /// Each fault that was undone, when its allowance is over, and a witness that it harmed.
     fn mended(&self) -> impl Iterator<Item = (&Injected, u64, usize)> {
-        let undone = self.faults.iter().filter(|(fault, _)| fault.ended_ms.is_some());
+        let injected = self.faults.iter().filter(|(fault, _)| fault.index != NOT_INJECTED);
+        let undone = injected.filter(|(fault, _)| fault.ended_ms.is_some());
         undone.flat_map(|(fault, over_ms)| {
             let unharmed = fault.sides.iter().find(|side| side.len() >= self.quorum);
             let is_harmed = move |id: &&usize| unharmed.is_none_or(|side| !side.contains(id));

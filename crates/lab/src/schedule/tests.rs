@@ -112,6 +112,19 @@ fn the_allowance_after_a_wipe_waits_for_a_quorum_of_the_others() {
     let cheats = pause.replace("'pause'", "'byzantine', how = 'withhold'");
     assert_eq!(due_ms(&format!("{wipe}, {cheats}")), 94_000);
     assert_eq!(due_ms(&format!("{wipe}, {}", cheats.replace("1, 2", "1"))), 44_000);
+    let voters = cheats.replace("withhold", "bad_snapshot");
+    assert_eq!(due_ms(&format!("{wipe}, {voters}")), 44_000);
+}
+
+#[test]
+fn a_start_soon_after_a_corruption_has_only_a_restarts_allowance_if_the_others_are_up() {
+    let health = health(
+        "{ at_s = 0, do = 'corrupt_disk', bytes = 1, who = { ids = [0] } },
+        { at_s = 33, do = 'kill', who = { ids = [0] }, for_s = 1 }",
+    );
+    let rows = health.recoveries();
+    assert_eq!(Vec::from_iter(rows.iter().map(|row| row.fault)), ["corrupt_disk", "kill"]);
+    assert_eq!(rows[1].due_ms, rows[1].ended_ms + rows[1].allowance_ms);
 }
 
 #[test]
