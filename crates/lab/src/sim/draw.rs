@@ -76,6 +76,9 @@ struct Draw {
     text: String,
     /// When the last allowance is over, in seconds.
     healthy_s: f64,
+    /// When the last fault ends, in seconds.
+    mended_s: f64,
+    has_wiped: bool,
     /// Whether the links are quick and every fault ends.
     recovers_fully: bool,
 }
@@ -106,6 +109,8 @@ pub fn draw(seed: u64) -> String {
         wipeable,
         text: String::new(),
         healthy_s: 0.0,
+        mended_s: 0.0,
+        has_wiped: false,
         recovers_fully: true,
     };
 
@@ -273,11 +278,19 @@ impl Draw {
         self.line(own_keys);
         let allowance_s = match kind {
             "wipe" | "rollback" | "corrupt_disk" | "diverge" => 20.0,
-            // A wiped witness's allowance may have waited for this fault's end.
-            _ if !self.wipes_only_suspects() => 20.0,
             _ => 10.0,
         };
-        self.healthy_s = self.healthy_s.max(at_s + for_s.unwrap_or(0.0) + allowance_s);
+        self.has_wiped |= kind == "wipe";
+        self.allow(at_s + for_s.unwrap_or(0.0), allowance_s);
+    }
+
+    fn allow(&mut self, ended_s: f64, allowance_s: f64) {
+        self.mended_s = self.mended_s.max(ended_s);
+        self.healthy_s = self.healthy_s.max(ended_s + allowance_s);
+        // The allowance of one that is wiped apart from the suspects may wait for any fault's end.
+        if self.has_wiped && !self.wipes_only_suspects() {
+            self.healthy_s = self.healthy_s.max(self.mended_s + 20.0);
+        }
     }
 
     /// Half of the steps are near the timeouts, and the rest of any size up to a year.
@@ -295,15 +308,15 @@ impl Draw {
         ));
         self.line("[[fault]]\nat_s = 1\ndo = \"byzantine\"\nhow = \"bad_snapshot\"\nfor_s = 11");
         self.line(format!("who = {{ ids = {cheats:?} }}\n"));
-        self.healthy_s = self.healthy_s.max(if self.wipes_only_suspects() { 22.0 } else { 32.0 });
+        self.has_wiped = true;
+        self.allow(12.0, 10.0);
     }
 
     fn cheat(&mut self, how: &str, at_s: f64, for_s: f64) {
         let who = self.ids(self.faults_max());
         self.line(format!("[[fault]]\nat_s = {at_s}\ndo = \"byzantine\"\nhow = \"{how}\""));
         self.line(format!("for_s = {for_s}\nwho = {who}\n"));
-        // A wiped witness's allowance may have waited for this fault's end.
-        self.healthy_s = self.healthy_s.max(at_s + for_s + 20.0);
+        self.allow(at_s + for_s, 10.0);
     }
 
     fn heavy_cheat(&mut self, stormy_s: f64) {
