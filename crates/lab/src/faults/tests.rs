@@ -133,7 +133,7 @@ fn a_loss_of_power_takes_exactly_what_no_finished_sync_covered() {
 }
 
 #[test]
-fn a_full_disk_refuses_writes_a_slow_one_delays_syncs_and_a_wrong_clock_wakes_early() {
+fn a_full_disk_refuses_writes_a_slow_one_delays_syncs_and_a_wrong_clock_moves_only_the_wall_time() {
     simulate(|context| async move {
         let faults = faults();
         let wrapped = FaultyContext::new(context.child("witness"), faults.clone());

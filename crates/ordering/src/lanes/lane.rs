@@ -340,4 +340,18 @@ mod tests {
         lane.handle_final(Head::default(), STRAY_TICKS + 1);
         assert_eq!([first, stray, child].map(|head| lane.knows(&head)), [true, false, true]);
     }
+
+    #[test]
+    fn penalties_end_in_time() {
+        let (mut scene, now) = (Scene::new(), Instant::from_ms(1_000));
+        let head = scene.hold(3, Head::default(), 1);
+        let lane = &mut scene.lanes[3];
+        lane.owe(&head, (1..3).collect());
+        for voter in 1..3 {
+            lane.pass_on(&head, voter, now);
+        }
+        assert!(lane.is_on_probation(now) && !lane.is_on_probation(now + PROBATION));
+        lane.suspect(now);
+        assert!(lane.is_suspect(now) && !lane.is_suspect(now + SUSPECT));
+    }
 }

@@ -67,3 +67,21 @@ impl Ledger {
         term_of(view).saturating_sub(term_of(self.newest_final().0) + 1)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use hollowmere_protocol::testing::Committee;
+
+    #[test]
+    fn failed_terms_add_up_until_a_view_is_final() {
+        let mut ledger = Ledger::new(&Committee::of(4).founding);
+        let view = (0..12).fold(1, |view, _| next_term(view));
+        assert_eq!([1, view].map(|view| ledger.failed_terms(view)), [0, 12]);
+        let (_, motion) = ledger.newest_final();
+        ledger.handle_notarized(view, motion);
+        assert_eq!(ledger.failed_terms(view + 1), 12);
+        ledger.handle_final(view, motion);
+        assert_eq!([view + 1, next_term(view)].map(|view| ledger.failed_terms(view)), [0, 0]);
+    }
+}
