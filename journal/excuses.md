@@ -38,3 +38,29 @@ signed two hashes for a tick, since attestations come last in a report.
 
 Of a run with 64 witnesses, about 30% is Ed25519 and about 25% is BLS, by a profile. Both are called from inside the crates that ship, so a memo of checks that all simulated witnesses share would
 need a way around verification there. We left it.
+
+## An independent check
+
+Somebody who wrote none of this read the checker at 679a4a3, and every fault test that had changed since 7101467. The excuses that are not named here were accepted as they stood.
+
+| Excuse | Verdict |
+| --- | --- |
+| Spoiled terms | Narrowed. A second was also granted for a cheat's bid that lost to an honest leader, for a proposal that became final, for a cheat that was dead or paused, and for `censor`, which a quorum can follow. |
+| A cheat, a full disk or a bad build is not up for a wiped witness | Needed, since the world may halt for a lost log and the lab may not consent. Narrowed: `lie_to_clients` and `bad_snapshot` vote honestly, and the allowance had stood still during the very ambush that tests a download. Now counted. |
+| A restart soon after a corruption | Needed for the same reason. Narrowed: it stands still like a rollback's allowance, but is no longer than a restart's. Now counted. |
+| A consent for a sound disk after any cheat | Was not listed. Narrowed to the four cheats that sign votes past their log, and counted. |
+| `check` passed a trial whose witness had ended by itself | Was not listed. Now fails. |
+| 60 s after the last blackout | Was not listed. Kept, since the blackout is outside the timed run. |
+| A forgotten vote on a corrupted disk | Kept. The checker cannot tell whether the damage was at the log's very end, where alone it can go unnoticed. |
+
+| Changed test | Verdict |
+| --- | --- |
+| The seeds' draws | Mended. Where the wiped are drawn apart, the closing deaths came 10 s after all were healthy, also if nobody was wiped; and so they did after a heavy or lasting cheat. The rest is as strict: permanent faults are as frequent as before, and the 3 s before a consent come out of the allowance. |
+| Steps of the clock | As strict. Steps of up to 8 s still hit anybody. A quorum that is further ahead is not tested, and was not before. |
+| The fuzz target's founded log | Mended. No witness with a lost log met the cheat any more. One does again, and may halt but not fork or panic. |
+| Admission | Mended: nothing tested that an answer to another start's roll call is ignored. The rest is stricter. |
+| `Patience`, and penalties on a clock that is set back | Mended: nothing tested that the back-off ends with a final view, or that penalties end. |
+| The rule against censorship | As strict for the new rule, which complains where the old one refused. |
+| `Serving` | **Less strict.** 21 greedy peers could draw 4.2 MB in each 600 ms, and may now draw 12.9 MB on average. That follows from equal shares of half a link, so the old limit would fail. |
+| The frozen seeds | The same 48, unchanged since they were frozen. But [four fixes have no test that fails without them](simulator-bugs.md#which-frozen-seeds-still-reach-their-bugs), and 17 seeds were not checked. |
+| The checker's test of forgetting, the audit's consents, the sockets' twin, the lab's wrong clock | As strict or stricter. |
