@@ -134,7 +134,7 @@ impl Lane {
         self.allowance >= BATCH_COST
     }
 
-    /// Its owner was caught cheating. For a while the lane has a quarter of its quota.
+    /// Its owner was caught cheating. For a while the lane is on probation, with a quarter of its quota.
     pub fn suspect(&mut self, now: Instant) {
         (self.suspect_until, self.allowance) = (now + SUSPECT, 0);
     }
@@ -282,7 +282,7 @@ impl Lane {
 
     /// On probation, a batch is proposed only once a quorum claims it.
     pub fn is_on_probation(&self, now: Instant) -> bool {
-        now < self.probation_until
+        now < self.probation_until || self.is_suspect(now)
     }
 
     /// Keeps what a vote is about to vouch for from being taken for an orphan.

@@ -34,10 +34,11 @@ impl Orderer {
     }
 
     /// A leader and its accomplices can make a cut final that a third of the voters lack, and then
-    /// leave the certificate to them. A late certificate alone may be due to slow execution.
+    /// leave the certificate to them. A late certificate alone may be due to slow execution, or to
+    /// this witness's own catching up.
     pub(super) fn handle_certified(&mut self, progress: &Progress, now: Now) {
         let due = now.instant_at(UnixMs(self.parts.founding.boundary_ms(progress.saved)));
-        if self.final_batch_asked_at > due {
+        if self.lagged_at < due && due < self.final_batch_asked_at {
             let executed_at = due + Duration::from_millis(progress.execute_ms.into());
             self.pacemaker.handle_starved(executed_at, self.pace(), now.instant);
         }

@@ -438,7 +438,8 @@ impl Pacemaker {
         if let Some((view, origin)) = before
             && (first_of_term(self.view)..final_view).contains(&view)
         {
-            self.term.add_lateness(now - origin, pace);
+            // Longer would have ended the term, had this witness not been away itself.
+            self.term.add_lateness((now - origin).min(pace.finalization() + pace.hops(1)), pace);
         }
     }
 
