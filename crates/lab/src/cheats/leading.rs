@@ -105,7 +105,7 @@ impl Cheater {
     /// draw, so that the term lasts as long as a drawn one may. Any other spoiler hopes to win the draw,
     /// and spoils its second view. A usurper splits the draw, and tries to win it again in mid-term.
     fn spoil_draw(&self, mut bid: Proposal) {
-        // Two votes in one view would get it muted.
+        // Two votes in one view would count as an offence.
         if std::mem::replace(&mut self.memory.lock().spoiled_view, bid.view) == bid.view {
             return;
         }

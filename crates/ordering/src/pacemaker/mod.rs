@@ -334,9 +334,11 @@ impl Pacemaker {
             return (self.is_drawing() || self.leader() == self.me).then(|| turn(self.view));
         }
         // One view ahead of the engine, so that a slow view does not hold up the next tick.
+        // After two bids it cannot know which one that must extend.
+        let is_sure = own.iter().filter(|offer| offer.view == self.view).count() == 1;
         let own = self.chosen.get(&self.view).filter(|motion| motion.leader == self.me)?;
         let (view, parent) = (self.view + 1, self.view);
-        let is_open = view < next && self.offer(self.me, view).is_none();
+        let is_open = is_sure && view < next && self.offer(self.me, view).is_none();
         is_open.then_some(Turn { view, parent, parent_cut: own.cut })
     }
 
