@@ -16,10 +16,9 @@ const ORPHAN_TICKS: Tick = 512;
 const STRAY_TICKS: Tick = 8;
 /// Even an empty batch costs something to check and to keep.
 const BATCH_COST: usize = 16;
-/// A mended owner must get its lane back in time to rejoin through it.
-const SUSPECT: Duration = Duration::from_secs(5);
-/// An owner that withholds its batches again and again can add a fetch to one tick in so long.
-const PROBATION: Duration = Duration::from_secs(30);
+/// How long an offence counts. A mended owner must get its lane back in time to rejoin through it, and
+/// on probation a fork that it left behind can keep every batch from a quorum.
+const PROBATION: Duration = Duration::from_secs(5);
 
 /// A batch whose signatures were checked, and which is in the log.
 #[derive(Clone)]
@@ -136,7 +135,7 @@ impl Lane {
 
     /// Its owner was caught cheating. For a while the lane is on probation, with a quarter of its quota.
     pub fn suspect(&mut self, now: Instant) {
-        (self.suspect_until, self.allowance) = (now + SUSPECT, 0);
+        (self.suspect_until, self.allowance) = (now + PROBATION, 0);
     }
 
     pub fn is_suspect(&self, now: Instant) -> bool {
@@ -352,6 +351,6 @@ mod tests {
         }
         assert!(lane.is_on_probation(now) && !lane.is_on_probation(now + PROBATION));
         lane.suspect(now);
-        assert!(lane.is_suspect(now) && !lane.is_suspect(now + SUSPECT));
+        assert!(lane.is_suspect(now) && !lane.is_suspect(now + PROBATION));
     }
 }

@@ -69,7 +69,10 @@ impl Orderer {
 
     fn take(&mut self, step: Step, now: Now) {
         match step {
-            Step::Choose(view, motion) => self.parts.links.propose(view, motion),
+            Step::Choose(view, motion) => {
+                tracing::trace!(view, motion.leader, motion.parent, "choosing a proposal");
+                self.parts.links.propose(view, motion);
+            }
             Step::GiveUp(view, reason) => {
                 tracing::debug!(view, leader = self.leader(), ?reason, "giving the term up");
                 // The bid leaves first, so that whoever counts the vote has the bid.

@@ -22,6 +22,9 @@ const LEADER_LEAD_MS: i64 = 25;
 const WANTED_MAX: usize = 256;
 /// Short, since a witness that was mended may be needed for a quorum.
 const SHUNNED: Duration = Duration::from_secs(3);
+/// A shunned peer gets so many times less on request. With nothing it would fall behind at the first
+/// batch that it missed, and need a download once it is mended.
+const SHUNNED_PRICE: usize = 8;
 
 /// How long the closing batches took to arrive and to be checked, for the operator.
 #[derive(Default)]
@@ -171,15 +174,13 @@ impl Orderer {
     }
 
     pub(super) fn serve(&mut self, to: WitnessId, wanted: &[Wanted], now: Instant) {
-        if self.parts.inbox.shuns(to) {
-            return;
-        }
+        let price = if self.parts.inbox.shuns(to) { SHUNNED_PRICE } else { 1 };
         for wanted in wanted.iter().take(WANTED_MAX) {
             match *wanted {
                 Wanted::Cut(digest) if self.serving.spend(to, 1, now) => {
                     let cuts = self.chain.answer(&digest);
                     if !cuts.is_empty()
-                        && self.serving.spend(to, cuts.len() * self.lanes.len() * 40, now)
+                        && self.serving.spend(to, price * cuts.len() * self.lanes.len() * 40, now)
                     {
                         Message::Cuts(cuts).send(&*self.parts.outbox, To::One(to));
                     }
@@ -194,7 +195,7 @@ impl Orderer {
                         let batch = lane.get(&head).filter(|_| head.height > above);
                         let Some(batch) = batch.cloned() else { break };
                         if !lane.pass_on(&head, to, now)
-                            && !self.serving.spend(to, batch.bytes.len(), now)
+                            && !self.serving.spend(to, price * batch.bytes.len(), now)
                         {
                             break;
                         }
