@@ -1,6 +1,7 @@
 """Clients that load the world and write down all that they send and get. They judge nothing: the checker does, afterwards."""
 
 import asyncio
+import itertools
 import json
 import random
 import time
@@ -86,8 +87,10 @@ class Watcher:
 class Onlooker(Watcher):
     """Follows an area, at another node after each failure, and asks for its scene over HTTP too."""
 
+    numbers = itertools.count()  # a later story's onlookers are new clients, who resume nothing
+
     def __init__(self, http, node, area):
-        super().__init__(http, f"onlooker {node}", node)
+        super().__init__(http, f"onlooker {next(self.numbers)}", node)
         self.area = area
 
     def choose_node(self):
