@@ -24,7 +24,7 @@ impl Orderer {
         let (me, own_head) = (usize::from(self.parts.me), cut.heads[usize::from(self.parts.me)]);
         let moved = own_head != self.lanes[me].final_head();
         let own_batch = self.own.handle_final(own_head);
-        let start = own_batch.map_or(!self.admission.start(), |batch| batch.start);
+        let start = own_batch.map_or(!self.admission.nonce(), |batch| batch.start);
         self.admission.handle_cut(finalization.view(), cut.closed, moved.then_some(start), now);
         self.lanes
             .iter_mut()

@@ -104,6 +104,9 @@ impl Orderer {
             self.admission.handle_consent();
         }
         let final_view = self.final_view();
+        if self.admission.has_outlived_its_votes(final_view) {
+            self.parts.engine.drop_recalled_after(final_view);
+        }
         let seen = Seen {
             final_view,
             certified: self.progress.saved,

@@ -51,14 +51,14 @@ impl Orderer {
             let lane = &self.lanes[usize::from(self.parts.me)];
             let left = lane.branch().cloned();
             let resumed = self.own.resume(left);
-            let repeated = self.own.announcement(self.admission.start()).filter(|_| closing);
+            let repeated = self.own.announcement(self.admission.nonce()).filter(|_| closing);
             for batch in resumed.iter().chain(repeated) {
                 self.parts.outbox.send(To::All, Channel::Batches, batch.bytes.clone());
             }
         }
         for batch in self.own.seal(
             self.parts.door.take(),
-            self.admission.start(),
+            self.admission.nonce(),
             announce,
             now.wall,
             closing,
