@@ -184,17 +184,20 @@ At 4b3e75a we undid each fix below in a copy, and ran its workloads, and then th
 | 103284 | trying lengths that are one bit away | passes | `a_flipped_bit_in_a_length_hides_no_later_entry` |
 | 417124 | not resuming behind a backlog | passes | `a_restarted_owner_does_not_queue_behind_a_backlog` |
 | 739199 | asking those who claim the tick | passes | three tests in `lag.rs` |
-| 2801 | waiting only for a tick within reach, one of its three fixes | passes | **none** |
-| 30186 | waiting for the notarization of a recalled vote to finalize | passes | **none** |
-| 104533 | keeping 40 of a peer's votes, not 8 | passes | **none** |
-| 100114, 204648, 315162 | announcing while it catches up | passes | **none** |
+| 2801 | waiting only for a tick within reach, one of its three fixes | passes | `a_witness_waits_for_a_certified_tick_only_if_more_peers_claim_it_than_may_lie` (added later) |
+| 30186 | waiting for the notarization of a recalled vote to finalize | passes | `a_witness_that_is_shown_its_vote_to_finalize_votes_only_once_it_has_the_notarization` (added later) |
+| 104533 | keeping 40 of a peer's votes, not 8 | passes | `a_peer_can_still_be_shown_its_votes_after_fifteen_terms_have_failed` (added later) |
+| 100114, 204648, 315162 | announcing while it catches up | passes | `a_witness_that_is_still_catching_up_announces_its_start_once_it_hears_a_quorum` (added later) |
+| 232, 760122 | ending a download's round when no peer offers its snapshot any more | not run | `a_round_ends_at_once_when_second_offers_leave_its_snapshot_no_holder` (added later) |
+
+At 4b3e75a no test caught the fixes of 2801, 30186, 104533 and 100114 being undone. The tests that were added later pass, and each failed at its own assertion in one build with all five fixes undone.
+The workloads of those four rows were not run again.
 
 For 2801 and 30186 we also tried twelve short stories each, a fault apart by 50 ms, and none reached the bug. Whether a workload bites depends on the commit: just before, at 8346270, 315162 and 417124 failed
 with their fixes undone, and 48269 did not.
 
 Not checked:
 
-- 232 and 760122, on a download's rounds.
 - Those about leaders' timeouts, probation and the rule against censorship, whose code was replaced: 783, 6576, 20256, 23014, 23328, 40235, 43996, 44908, 49995, 51624, 209091, 314711, 406343, 700541 and 902816.
 - Those that found a mistake in a check, not in the system: 226, 41552, 44065, 200429, 404031 and 501580. Of these, 200429 and 501580 still have a forgotten vote to excuse.
 

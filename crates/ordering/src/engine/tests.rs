@@ -197,3 +197,28 @@ fn the_engine_contradicts_no_vote_that_we_wrote_into_its_journal() {
         assert!(bench.sent.0.lock().unwrap().iter().all(|vote| vote.encode() == forgotten));
     });
 }
+
+#[test]
+fn a_peer_can_still_be_shown_its_votes_after_fifteen_terms_have_failed() {
+    deterministic::Runner::default().start(|context| async move {
+        let mut bench = Bench::open(context, 4).await;
+        bench.start().await;
+        let (peer, motion) = (&bench.schemes[1], bench.motion());
+        let notarize = |view| Vote::Notarize(Notarize::sign(peer, motion.in_view(view)).unwrap());
+        let finalize = Vote::Finalize(Finalize::sign(peer, motion.in_view(1)).unwrap());
+        let (mut votes, mut view) = (vec![notarize(1), finalize], 2);
+        for _ in 0..15 {
+            let nullify = Vote::Nullify(Nullify::sign::<Digest>(peer, round(view)).unwrap());
+            // The engine repeats a vote to nullify until the view ends.
+            votes.extend([notarize(view), nullify.clone(), nullify]);
+            view = next_term(view);
+        }
+        for vote in &votes {
+            bench.inbox.deliver(1, Channel::Votes, vote.encode());
+            bench.settle().await;
+        }
+        let shown = bench.links.votes_of(1);
+        let lost = votes.iter().filter(|vote| !shown.contains(&vote.encode()));
+        assert_eq!(Vec::from_iter(lost.map(slot)), []);
+    });
+}

@@ -147,3 +147,39 @@ impl Download {
         self.flights = flights;
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{MemoryDisk, Store, Threads, World, catch_up::Wanted};
+    use hollowmere_protocol::{encode, testing::Committee};
+    use std::sync::Arc;
+
+    #[test]
+    fn a_round_ends_at_once_when_second_offers_leave_its_snapshot_no_holder() {
+        let founding = Committee::of(4).founding;
+        let disk = Arc::new(MemoryDisk::default());
+        let store = Arc::new(Store::open(disk, &founding, &Threads::ONE).unwrap().0);
+        let download =
+            &mut Download::new(founding, store, World::default(), &[1, 2, 3], Wanted::default());
+        let at = Duration::from_millis;
+        let answer_all = |download: &mut Download, asks: Vec<Ask>, answer: Answer, ms| {
+            assert_eq!(asks.len(), 3);
+            for ask in asks {
+                download.handle_answer(ask.id, &encode(&answer), at(ms)).unwrap();
+            }
+        };
+
+        // A round trip takes 900 ms, so each peer is asked twice for its offer.
+        let (first, second) = (download.poll_asks(at(0)), download.poll_asks(at(500)));
+        answer_all(download, first, Answer::Ticks(vec![5]), 900);
+        let tops = download.poll_asks(at(900));
+        assert!(tops.iter().all(|ask| matches!(ask.request, Request::Top { tick: 5 })));
+        answer_all(download, second, Answer::Ticks(vec![30]), 1_400);
+        answer_all(download, tops, Answer::Gone, 1_800);
+
+        let asks = download.poll_asks(at(1_800));
+        let goes_on = |ask: &Ask| matches!(ask.request, Request::Ticks | Request::Top { tick: 30 });
+        assert!(!asks.is_empty() && asks.iter().all(goes_on), "{asks:?}");
+    }
+}

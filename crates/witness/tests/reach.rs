@@ -1,0 +1,82 @@
+//! After a crash everywhere a tick may be certified and held by nobody. Only voting makes it again,
+//! and a witness that waits for the tick, or downloads it, does not vote.
+
+use bytes::Bytes;
+use commonware_runtime::{Clock, Runner, Supervisor, deterministic};
+use hollowmere_history::Archive;
+use hollowmere_network::{Channel, Deliver, Inbox, Outbox, To, time::WallClock};
+use hollowmere_ordering::message::Message::Present;
+use hollowmere_protocol::{Header, WitnessId, encode, testing::Committee};
+use hollowmere_state::{self as state, MemoryDisk, Threads, testing::Town};
+use hollowmere_witness::{Config, Phase, Role, message::Message};
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::SeqCst},
+    },
+    time::Duration,
+};
+
+#[derive(Default)]
+struct HasVoted(AtomicBool);
+
+impl Outbox for HasVoted {
+    fn send(&self, _: To, channel: Channel, _: Bytes) {
+        self.0.fetch_or(channel == Channel::Votes, SeqCst);
+    }
+}
+
+#[derive(Debug, PartialEq)]
+struct Conduct {
+    votes: bool,
+    downloads: bool,
+}
+
+/// What witness 0 of 4 does in 30 s, while so many peers report tick 1 and none of them serves it.
+fn conduct_with(claimant_count: WitnessId) -> Conduct {
+    deterministic::Runner::default().start(|context| async move {
+        let (params, disk) = (Town::params(100, 1), Arc::new(MemoryDisk::default()));
+        let roots = state::found(&params, Some(disk.clone()), &Threads::ONE, |_, _| ()).unwrap();
+        let committee = Committee::new(4, context.wall().0, params, roots);
+        let (founding, key) = (committee.founding.clone(), committee.keys[0].clone());
+        let first = founding.first_header();
+        let header = Header { tick: 1, previous: first.state_hash(), ..first };
+        let claim = Message::Report {
+            saved: committee.certificate(header, 1..4).into(),
+            whole: true,
+            previews: Vec::new(),
+            attestations: Vec::new(),
+        };
+        let no_claim = Message::empty_report(&founding);
+
+        hollowmere_witness::found_log(&context, &key).await.unwrap();
+        let (has_voted, inbox) = (Arc::new(HasVoted::default()), Inbox::new(4));
+        let role = Role::Witness { key, outbox: has_voted.clone(), inbox: inbox.clone() };
+        let config = Config::new(founding, role, disk, Archive::memory(), Threads::ONE);
+        let witness = hollowmere_witness::start(context.child("node"), config);
+
+        let mut downloads = false;
+        // The claims begin after 1 s. The roll call is answered from 5 s on, so no vote comes before them.
+        for round in 1..=60 {
+            context.sleep(Duration::from_millis(500)).await;
+            let status = witness.status();
+            downloads |= status.phase == Phase::Downloading;
+            for peer in 1..4 {
+                let report = if round > 2 && peer <= claimant_count { &claim } else { &no_claim };
+                inbox.deliver(peer, Channel::Attestations, encode(report).into());
+                if let Some(start) = status.start.filter(|_| round >= 10) {
+                    let present =
+                        Present { start, remembers: true, votes: Vec::new(), finalization: None };
+                    inbox.deliver(peer, Channel::Cuts, encode(&present).into());
+                }
+            }
+        }
+        Conduct { votes: has_voted.0.load(SeqCst), downloads }
+    })
+}
+
+#[test]
+fn a_witness_waits_for_a_certified_tick_only_if_more_peers_claim_it_than_may_lie() {
+    assert_eq!(conduct_with(1), Conduct { votes: true, downloads: false });
+    assert_eq!(conduct_with(2), Conduct { votes: false, downloads: true });
+}
