@@ -188,7 +188,7 @@ At 4b3e75a we undid each fix below in a copy, and ran its workloads, and then th
 | 30186 | waiting for the notarization of a recalled vote to finalize | passes | `a_witness_that_is_shown_its_vote_to_finalize_votes_only_once_it_has_the_notarization` (added later) |
 | 104533 | keeping 40 of a peer's votes, not 8 | passes | `a_peer_can_still_be_shown_its_votes_after_fifteen_terms_have_failed` (added later) |
 | 100114, 204648, 315162 | announcing while it catches up | passes | `a_witness_that_is_still_catching_up_announces_its_start_once_it_hears_a_quorum` (added later) |
-| 232, 760122 | ending a download's round when no peer offers its snapshot any more | not run | `a_round_ends_at_once_when_second_offers_leave_its_snapshot_no_holder` (added later) |
+| 232, 760122 | ending a download's round when no peer offers its snapshot any more | passes, both (at 8596c2d) | `a_round_ends_at_once_when_second_offers_leave_its_snapshot_no_holder` (added later) |
 
 At 4b3e75a no test caught the fixes of 2801, 30186, 104533 and 100114 being undone. The tests that were added later pass, and each failed at its own assertion in one build with all five fixes undone.
 The workloads of those four rows were not run again.
