@@ -9,6 +9,8 @@ named beside it, and [bench/](../bench/README.md) has the present ones. Where a 
 | [signatures](signatures.md) | Which signatures, certificates and hashes? |
 | [lanes](lanes.md) | How do 2 MB a tick reach 64 witnesses in one hop? |
 | [ordering-engine](ordering-engine.md) | Whose consensus, and what had to be built around it? |
+| [leaders](leaders.md) | Who leads, so that failed leaders do not add up? |
+| [censorship](censorship.md) | When may a voter blame a leader for what its cut leaves out? |
 | [cometbft](cometbft.md) | Would an engine off the shelf have done? |
 | [execution](execution.md) | How do 18,000 actions run in 100 ms? |
 | [compare-before-signing](compare-before-signing.md) | How does the world survive a split vote? |

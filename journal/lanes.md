@@ -1,5 +1,7 @@
 # Lanes
 
+What a leader may name, probation and the reports of holdings have since been replaced: see [censorship](censorship.md).
+
 ## The problem
 
 18,000 actions a tick are 2.2 MB. A leader that sent them to 63 others would need 1.1 s of a 1 Gbit/s

@@ -1,5 +1,7 @@
 # The ordering engine
 
+The engine is still the one chosen here. Who leads, the proposals between boundaries, the timeouts and the refusals have since been replaced: see [leaders](leaders.md) and [censorship](censorship.md).
+
 ## The problem
 
 64 strangers must agree on each tick's inputs in three hops, through a leader's death, and we may not write our own consensus.

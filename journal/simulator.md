@@ -74,6 +74,8 @@ state crate's own tests do that. `hollowmere-lab sim workloads/smoke.toml` gives
 
 ## The 2 s promise at its worst
 
+This section and the next are of the rule that [leaders](leaders.md) replaced.
+
 `hollowmere-lab leaders`: 64 simulated witnesses, 200 ms apart, with next to no computing time. A healthy tick takes 430 ms, so add whatever
 more a real one takes. The slowest tick in ms, least and most over four moments within a tick ([all runs](../bench/results/leaders)):
 

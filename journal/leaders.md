@@ -1,0 +1,63 @@
+# Who leads
+
+**Decision.** The engine's only leader is a ghost that each witness plays for itself, and our own pacemaker decides whose proposal the ghost repeats. After a failed term every witness
+bids. The heir's bid wins at once, and otherwise the lowest lot. Each tick has deadlines, counted in measured hops from its boundary.
+[The protocol](../docs/witness-protocol.md#ordering) has the rules and the argument.
+
+**The problem.** At 7101467 the engine chose leaders in a fixed order, and had to wait for each in turn. So failures added up: 21 dead leaders in a row took 3.4 s, 21 mute ones 9.8 s and 21 spoilers 17.9 s.
+Its timeouts were for a view and not for a tick, so a leader could stay just inside them for ever. To lengthen them we slowed the engine's clock, by [rules](ordering-engine.md#a-halt-is-not-a-slow-network)
+that had gained a case with each failing test. An outside review found all this. Our seeds had excused it.
+
+## Options
+
+The slowest tick in ms, with 64 simulated witnesses 200 ms apart. A healthy tick takes 425 ms. The old rule was run at 7f88697, which is 7101467 with the new cheats.
+
+| | The old rule | The review's prototype (549299e) | Chosen |
+| --- | --- | --- | --- |
+| the leader is killed | 545 to 846 | 545 to 848 | 522 to 824 |
+| 21 dead in a row | up to 3,354 | 923 to 1,226 | 804 to 1,118 |
+| 21 mute in a row | up to 9,793 | 914 to 1,213 | 1,097 to 1,098 |
+| failovers with a late tick, with 21 killed at random and 1% of packets lost | 50 of 100 | 7 of 24 | 17 of 100 |
+| one cheat behind a dead leader | 1,332 to 1,638 | 1,670 to 1,971 | up to 1,612 |
+| failovers with a late tick, with 21 spoilers at random | 34 of 200 | not run | 19 of 200 |
+
+The prototype has the ghost, the heir and the lot, and we kept those ideas. We rebuilt the rest, since it still timed views and not ticks, and took whichever bid was best at the end of a wait, so that one late
+bid could split the voters. We did not build an elector that skips the silent, which the engine's contract forbids, or a consensus of our own, which the brief forbids.
+
+## How it got there
+
+Somebody who wrote none of it aimed cheats at each version, and somebody else [model-checked](model-checks.md) it. Each row names the invariant that was missing.
+
+| Version | What broke it | What was missing |
+| --- | --- | --- |
+| 4b3e75a, the first | One cheat backed a late bid to exactly a third of the voters, and made a tick take 2,323 ms. | All honest bids must be in before anybody backs one. |
+| | Five spoilers in a row took up to 4.8 s. Each had an empty cut notarized, which made the next its heir. | Only a term that lasted has an heir in the line. |
+| | One unasked `Pong` set any witness's hop to 2 s. | A hop is measured from the answers to one ping. |
+| 57aa7b3 | With a bare quorum and 1% loss, 8 of 8 failovers had a late tick. Every stage then waits for a resend. | A slow view must not hold up the next, so leaders and voters run one view ahead. And a view that nobody opposes will become final, so it gets more time. |
+| 27474cc | A cheating heir made a tick take 2,141 ms. Voters who followed others gave it a drawn leader's longer deadlines. | All give a term the same deadlines (ec98374). |
+| | One leader kept its batches from a third of the voters and withheld its attestations. Cuts were final in time, ticks took up to 5.3 s, and nobody complained. | The promise is about certificates, so a tick that voters had to fetch counts until it is certified. |
+| ec98374 | Two spoilers in a row took 2.5 s, and 16 of 40 failovers were late in a small committee: worse than the old rule. Each paid for a draw as well as for its term. | A draw need not be waited for if its tickets came a term earlier: the deputy (679a4a3). |
+| 679a4a3 | Seed 2001115 had a tick of 4 s. A cheat voted ahead for the next term, and was mended. 50 s later its honest vote conflicted, and got it muted while the quorum needed it. | Muting only bounds work, so it begins only once a peer has caused some. One budget replaced a set and a counter. |
+| 13b540d | On real processes after a heal, all refused an honest leader's second view. It had bid twice, and built on the wrong bid. | A leader runs ahead only from a parent that it is sure of. |
+| 3707cc1 | In `box-cheats`, 17 flooders were not signing 10 s after they were mended. Nobody had answered their requests, so one missed batch had cost each a download. | A mended witness must be able to keep up. A shunned peer now gets an eighth of its share. With all of it, the slowest 1% waited 3,395 ms. |
+| a0fd5f1 | Seed 3001646 halted for 6.6 s. A cheat had signed a vote for a view far ahead. Mended, it was shown that vote, and waited for that view. | The nonce already bounds every honest vote, so we deleted the second condition (e1426e8). |
+
+**Wrong guesses.** We thought that one resend in each deadline would cover 1% of lost packets. With 43 voters left and all of them needed, nearly every stage loses one. We thought that drawing a leader would help against spoilers:
+it only bounds the run of them, and makes each dearer. And we judged leaders by finality, because that is what the engine reports.
+We blamed probation for seed 3000400, and cut it from 30 s to 5 s. The run did not change by a bit. We kept that, since it removes a constant.
+
+## Results
+
+@RESULTS
+
+## What remains
+
+- Two cheating leaders in a row take about 2 s, and three are late. No rule avoids that altogether.
+- The model shows [three ways](model-checks.md#what-it-found) in which one cheat can fail an honest witness's term. The first can recur in every draw. A wait of 2.1 hops for bids closes it, and would cost
+  every draw 100 ms. We left it open, since a deputy needs no draw, and since every wait grows after eight failed terms.
+- A cheat whose ticket would make it deputy can show that ticket to only some, who then differ about the deputy. That costs a term. We found it by reading, and have neither modelled nor run it.
+- **A leader that starves voters can make a tick late before it is replaced,** and this is why the 2 s is still missed for `dawdle`. Its certificate needs every one of the starved. We think that each fetches the cut and then its batches
+  from one peer at a time, and that the unluckiest sets the time, but have not traced it. Asking several peers at once for a final cut is the next thing to try.
+- With full lanes, the first tick of such a leader took 2,175 ms with 5 cheats of 16 at fd88acf. Our runs of `dawdle` with 64 witnesses use small lanes, because full ones take over
+  ten minutes for each simulated minute.
+- After a long halt under load, the backlog takes a busy machine longer to check than a deadline allows. Leaders are then replaced several times over, to no purpose, until it is done.
