@@ -14,7 +14,7 @@ FIRST_VOTER, AMENDMENT = 2**24 - 257, 2**24 - 1  # the entities of docs/amendmen
 REFUSALS = ("malformed oversized other_world forged expired number_used too_early "
             "unauthorised over_allowance duplicate busy not_ready").split()
 FINAL_REFUSALS = REFUSALS[:6]
-GOODBYES = "version other_world bad_hello oversized not_ready busy no_history".split()
+GOODBYES = "version other_world bad_hello oversized not_ready busy no_history crowded".split()
 
 
 class Invalid(Exception):
@@ -148,10 +148,12 @@ def verify_proof(proof, depth, leaves, root):
         if not bits >> (siblings - 1) & 1:
             return EMPTY
         require(hashes, "a proof runs out of hashes")
+        require(hashes[-1] != EMPTY, "a proof lists an empty sibling")
         return hashes.pop()
 
     require(climb(leaves, depth, sibling) == root, "a proof leads to another root")
     require(not hashes and len(present) == (siblings + 7) // 8, "a proof has the wrong length")
+    require(not bits >> siblings, "a proof has a spare bit set")
 
 
 class Receipt(namedtuple("Receipt", "action key sequence outcome")):

@@ -8,7 +8,7 @@ import promises
 import protocol
 import signatures
 from evidence import Evidence
-from protocol import Action, Certificate, FateProof, decode
+from protocol import Action, Certificate, EntityProof, FateProof, decode
 
 VECTORS = Path(__file__).parent.parent / "vectors/protocol.json"
 
@@ -30,6 +30,28 @@ def vectors():
         except protocol.Invalid:
             fate = None
         yield case["name"], fate == case["fate"]
+    header = Certificate.from_json(cases["lookups"]["certificate"]).header
+    for number, case in enumerate(cases["lookups"]["entities"]):
+        proof = decode(EntityProof.read, bytes.fromhex(case["proof"]))
+        yield f"entity proof {number}", promises.attempt("", proof.verify, case["id"], header)[0] == case["valid"]
+    stream = cases["stream"]
+    first, citizen = stream["updates"][0], stream["citizen"]
+    yield "a true stream", is_true_stream(founding, citizen, stream["updates"])
+    for case in stream["lies_after_the_first_update"]:
+        yield case["name"], not is_true_stream(founding, citizen, [first, case])
+    for case in stream["from_history_after_the_first_update"]:
+        yield f"a tick from history at {case['at_ms']}", is_true_stream(founding, citizen, [first, case]) == case["valid"]
+
+
+def is_true_stream(founding, citizen, updates):
+    """Whether the checks that judge a real run find nothing wrong with these updates."""
+    connection = {"client": "vectors", "node": 0, "asked": 0}
+    record = [{"kind": "founding", "record": founding}, connection | {"kind": "hello", "citizen": citizen, "area": None}]
+    record += [connection | {"kind": "frame", "frame": update["frame"], "at": update["at_ms"] / 1000} for update in updates]
+    evidence = Evidence(record)
+    checks = promises.proved, promises.in_order, promises.in_sight, promises.no_fork
+    return (all(kept for check in checks for kept, _ in check(evidence))
+            and all(promises.attempt("", signatures.verify_certificate, founding, it)[0] for it in evidence.certificates))
 
 
 def find(record, kind, is_wanted=lambda event: True):

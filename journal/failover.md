@@ -47,6 +47,21 @@ which the most patient clients never questioned; after three late ticks in a row
 that is given up is pure waste. **C's gain was measured only in the simulation above.** An attempt with real processes on a shared machine got
 under one core for each witness, and said nothing.
 
+## An update without surroundings
+
+The specification's steps once accepted any update that lacked surroundings. Only the advice at its end said to leave such a witness, and both clients
+showed the tick first. Now a verifier refuses the update unless the tick is six ticks old, and so may come from history.
+
+| How to know a tick's age | Verdict |
+| --- | --- |
+| The witness's `Status` | It costs nothing to lie about. |
+| A second certificate, six ticks newer | It needs no clock. But in a halt no such certificate exists, so a player could not get the last ticks from a restarted witness. |
+| The local clock | A device that is an hour behind would refuse every tick from history for an hour. |
+| The local clock, plus how early the last complete tick seemed to come | Built first. A clock that is set back after that tick has the same trouble. |
+| The later of the local clock, and the last complete tick's boundary plus the monotonic time since it came | Built. No tick is certified much before its boundary, so a liar cannot push either forward. |
+
+A Rust client that starts from `Config::after` has seen no tick yet, and goes by its clock alone.
+
 ## Left as it is
 
 - The longest waits are runs of bad luck: with a third failed, one client in 243 meets five bad witnesses in a row. A censor costs 1.8 s each, a paused one 1 s and more.

@@ -348,6 +348,27 @@ test("a lookup that no witness could answer is made again", async () => {
   await ada.sees(`Proved as of tick ${toCome.toLocaleString("en")},`);
 });
 
+test("a page that is older than the rules says so, and shows nothing stale as live", async () => {
+  // The page as it would be had it been built before the last kind of outcome was added.
+  let isOld = true;
+  const host = await hostPage({ world: dev.id, witnesses: dev.witnesses.map(({ url }) => url) }, (text) =>
+    isOld ? text.replace(",keys_changed:{}", "") : text,
+  );
+  onTestFinished(host.close);
+  const ada = await enter("Ada", `${host.url}/game/`);
+  await ada.press("Keys");
+  await ada.press("Replace this key");
+  await ada.sees("This page is outdated");
+  expect(await ada.page.locator(".health").textContent()).toBe("Outdated");
+  expect(await ada.page.locator("[data-good], .pending").count()).toBe(0);
+  expect(await ada.page.locator("body").textContent()).not.toContain("lying");
+
+  isOld = false;
+  await ada.press("Reload");
+  await ada.page.locator(".health.live").waitFor();
+  await expect.poll(() => ada.carries("coin")).toBe(30);
+});
+
 test("names and chat are never markup", async () => {
   const mallory = await enter("<b id=x>Mal</b>");
   const markup = `<img id=x src=x onerror="document.title='owned'">`;

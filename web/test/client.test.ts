@@ -60,6 +60,8 @@ test.each(["dead", "silent", "censoring", "bare", "busy"] as const)(
   async (fault) => {
     await play();
     await pass(2);
+    const bareTicks: number[] = [];
+    client.on("tick", ({ tick, things }) => things || bareTicks.push(tick));
     script.witnesses[0]!.is = fault;
     const action = act();
     await pass(9);
@@ -68,6 +70,7 @@ test.each(["dead", "silent", "censoring", "bare", "busy"] as const)(
     expect(ticks).toEqual(everyTick());
     expect([client.url, client.health]).toEqual(["http://w1", "live"]);
     expect(client.tick!.things).toHaveLength(1);
+    expect(bareTicks).toEqual([]);
   },
 );
 
@@ -199,6 +202,28 @@ test("a device whose clock is an hour ahead still gets every tick", async () => 
   await play(true);
   await pass(15);
   expect(ticks).toEqual(everyTick());
+});
+
+test("a certified outcome that we cannot read makes us outdated for good, and blames nobody", async () => {
+  await play();
+  script.outcome = Uint8Array.of(200);
+  const waiting = [client.act(HELLO), client.next()].map((promise) => promise.then(String, String));
+  await pass(10);
+  for (const ending of waiting) expect(await ending).toContain("outdated");
+  await expect(client.act(HELLO)).rejects.toThrow("outdated");
+  expect([healths, ticks, client.health]).toEqual([["live", "outdated"], [START], "outdated"]);
+  expect(script.world.gateways.after()).toHaveLength(4);
+});
+
+test("with a clock that is set an hour back, ticks from history are still taken", async () => {
+  await play();
+  vi.setSystemTime(Date.now() - 3_600_000);
+  for (const witness of script.witnesses) witness.is = "dead";
+  await pass(20);
+  for (const witness of script.witnesses) witness.is = "bare";
+  await pass(10);
+  expect(ticks.at(-1)).toBeGreaterThanOrEqual(START + 20);
+  expect(ticks.at(-1)).toBeLessThanOrEqual(script.newest - 5);
 });
 
 test("closing rejects what is pending", async () => {

@@ -90,6 +90,8 @@ export class ScriptedWorld {
   /** What the next tick will hold. */
   waiting: ActionBody[] = [];
   knocks = 0;
+  /** What every action comes to. */
+  outcome = encode(Outcome, { type: "said" });
   readonly applied: ActionBody[] = [];
   readonly #updates = new Map<number, Update>();
 
@@ -104,7 +106,7 @@ export class ScriptedWorld {
         action: actionId(body),
         key: body.key,
         sequence: body.sequence,
-        outcome: encode(Outcome, { type: "said" }),
+        outcome: this.outcome,
       };
     });
     const trees = [

@@ -20,14 +20,14 @@ async function listen(server: Server) {
   };
 }
 
-/** Serves the built page under /game/, with this `world.json` beside it. */
-export function hostPage(world: { world: string; witnesses: string[] } | null) {
+/** Serves the built page under /game/, with this `world.json` beside it. `edit` may change its files. */
+export function hostPage(world: { world: string; witnesses: string[] } | null, edit = (text: string) => text) {
   const server = createServer(async ({ url }, response) => {
     const path = new URL(url!, "http://host").pathname.replace(/^\/game\//, "") || "index.html";
     const body =
       path === "world.json"
         ? world && JSON.stringify(world)
-        : await readFile(join(WEB, "dist", path)).catch(() => null);
+        : await readFile(join(WEB, "dist", path), "utf8").then(edit, () => null);
     response.writeHead(body ? 200 : 404, { "content-type": TYPES[extname(path)] ?? "application/json" }).end(body);
   });
   return listen(server);

@@ -31,7 +31,8 @@ describe("the protocol", () => {
   const updateIn = (frame: Uint8Array) => decode(layouts.Reply, frame) as layouts.Update;
   const afterFirstUpdate = () => {
     const verifier = new Verifier(founding, { type: "citizen", citizen: vectors.stream.citizen });
-    verifier.verify(updateIn(fromHex(vectors.stream.updates[0].frame)));
+    const { frame, at_ms } = vectors.stream.updates[0];
+    verifier.verify(updateIn(fromHex(frame)), at_ms, at_ms);
     return verifier;
   };
 
@@ -93,8 +94,8 @@ describe("the protocol", () => {
 
   test("a stream gives the same ticks, receipts and scenes", () => {
     const verifier = new Verifier(founding, { type: "citizen", citizen: vectors.stream.citizen });
-    for (const { frame, state_hash, receipt_count, scenes } of vectors.stream.updates) {
-      const { certified, receipts, surroundings } = verifier.verify(updateIn(fromHex(frame)));
+    for (const { frame, at_ms, state_hash, receipt_count, scenes } of vectors.stream.updates) {
+      const { certified, receipts, surroundings } = verifier.verify(updateIn(fromHex(frame)), at_ms, at_ms);
       expect([certified.stateHash, receipts.length]).toEqual([state_hash, receipt_count]);
       expect([...surroundings!.scenes].map(([index, { bytes }]) => [index, toHex(bytes)])).toEqual(
         scenes.map(({ area, scene }: any) => [areaIndex(area), scene]),
@@ -102,10 +103,16 @@ describe("the protocol", () => {
     }
   });
 
-  test.each<any>(vectors.stream.lies_after_the_first_update)("a lie leaves no trace: $name", ({ frame }) => {
+  test.each<any>(vectors.stream.lies_after_the_first_update)("a lie leaves no trace: $name", ({ frame, at_ms }) => {
     const verifier = afterFirstUpdate();
-    expect(() => verifier.verify(updateIn(fromHex(frame)))).toThrow(Lie);
+    expect(() => verifier.verify(updateIn(fromHex(frame)), at_ms, at_ms)).toThrow(Lie);
     verifier.verify(updateIn(fromHex(vectors.stream.updates[1].frame)));
+  });
+
+  test("an update without surroundings is taken only once its tick is old", () => {
+    for (const { frame, at_ms, valid } of vectors.stream.from_history_after_the_first_update) {
+      expect(passes(() => afterFirstUpdate().verify(updateIn(fromHex(frame)), at_ms, at_ms))).toBe(valid);
+    }
   });
 
   test("no damaged update changes what is shown, or raises anything but a lie", () => {
@@ -115,7 +122,7 @@ describe("the protocol", () => {
     for (let at = 1; at < frame.length; at += 3) {
       expect(passes(() => updateIn(frame.subarray(0, at)))).toBe(false);
       const damaged = frame.with(at, frame[at]! ^ (1 << (at % 8)));
-      if (passes(() => expect(verifier.verify(updateIn(damaged))).toEqual(truth))) verifier = afterFirstUpdate();
+      if (passes(() => expect(verifier.verify(updateIn(damaged), 0, 0)).toEqual(truth))) verifier = afterFirstUpdate();
     }
   });
 });

@@ -321,8 +321,10 @@ impl Client {
         }
         let (follow, cache) = (self.config.follow, self.config.certificates.as_deref());
         let before = self.seen.as_deref();
-        let seen = Seen::verify(update, frame_bytes, before, follow, &self.founding, cache)
-            .map_err(Trouble::Lied)?;
+        let seen = Seen::verify(update, frame_bytes, now, before, follow, &self.founding, cache)
+            .map_err(|lie| {
+                if lie == Lie::Withheld { Trouble::Withholding } else { Trouble::Lied(lie) }
+            })?;
         if last.is_none() {
             self.check_first(tick, now)?;
         }
@@ -342,9 +344,6 @@ impl Client {
             self.links.handle_gaining(now.instant);
         }
         self.seen_at = now.instant;
-        if !is_complete && tick + api::YOUNG_TICKS > self.tick_at(now) {
-            return Err(Trouble::Withholding);
-        }
         self.resend_overdue(tick, now);
         Ok(())
     }

@@ -4,7 +4,8 @@
 //! What they promise: ticks are shown verified, in order and without gaps, and every action ends in
 //! exactly one [`Fate`], whichever witnesses die, stall or lie.
 //!
-//! Time is passed in. It decides when to worry, never what is true.
+//! Time is passed in. The clocks decide when to worry, and whether a tick is old enough to come without
+//! its surroundings, but never what is true.
 
 mod client;
 mod links;

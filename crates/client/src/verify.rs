@@ -1,12 +1,13 @@
 //! Turns a witness's update into a [`Seen`] tick, or names the lie in it.
 
+use crate::{Instant, Now};
 use bytes::Bytes;
 use hollowmere_protocol::{
     Area, Certificate, CertificateError, Certified, EntityId, Founding, Hash, Header, Receipt,
     SCENE_DEPTH, Scene, SightKey, Tick,
-    api::{Follow, SceneUpdate, SurroundingsUpdate, Update},
+    api::{Follow, SceneUpdate, SurroundingsUpdate, Update, YOUNG_TICKS},
 };
-use hollowmere_rules::Citizen;
+use hollowmere_rules::IDS_MAX;
 use std::sync::{Arc, PoisonError, RwLock};
 
 /// One tick, with everything in it checked against the founding record.
@@ -22,6 +23,9 @@ pub struct Seen {
     pub surroundings: Option<Surroundings>,
     /// The size of the frame that brought it.
     pub frame_bytes: usize,
+    /// The boundary of the newest complete tick, in Unix milliseconds, and when that tick came.
+    /// Counting on from there keeps a slow wall clock from taking old ticks for young ones.
+    passed: Option<(u64, Instant)>,
 }
 
 /// All that is visible in the 3 x 3 areas around `centre`.
@@ -54,6 +58,9 @@ pub enum Lie {
     Scenes,
     #[error("its scenes are of another place")]
     Elsewhere,
+    /// Unlike the others this goes by the local clock, so it convicts nobody.
+    #[error("it held back the surroundings of a tick that is too young to come from history")]
+    Withheld,
 }
 
 impl Seen {
@@ -65,6 +72,7 @@ impl Seen {
     pub fn verify(
         update: Update,
         frame_bytes: usize,
+        now: Now,
         before: Option<&Self>,
         follow: Follow,
         founding: &Founding,
@@ -106,7 +114,19 @@ impl Seen {
             (_, None) => {}
         }
         let state_hash = header.state_hash();
-        Ok(Self { certified, state_hash, receipts, record, surroundings, frame_bytes })
+        let (tick, passed) = (header.tick, before.and_then(|before| before.passed));
+        let mut seen =
+            Self { certified, state_hash, receipts, record, surroundings, frame_bytes, passed };
+        if seen.is_complete(follow) {
+            seen.passed = Some((founding.boundary_ms(tick), now.instant));
+            return Ok(seen);
+        }
+        let counted_ms =
+            passed.map_or(0, |(ms, at)| ms.saturating_add((now.instant - at).as_millis() as u64));
+        if now.wall.0.max(counted_ms) < founding.boundary_ms(tick.saturating_add(YOUNG_TICKS)) {
+            return Err(Lie::Withheld);
+        }
+        Ok(seen)
     }
 
     /// Whether it has all there is to follow, as a tick from history has not.
@@ -115,7 +135,7 @@ impl Seen {
         match follow {
             Follow::Ticks => true,
             // A vacant id is nowhere, and neither is a witness's vote.
-            Follow::Citizen(_) if record.is_some_and(|(_, it)| Citizen::decode(it).is_none()) => {
+            Follow::Citizen(id) if record.is_some_and(|(_, it)| it.is_empty() || id >= IDS_MAX) => {
                 true
             }
             _ => self.surroundings.is_some(),

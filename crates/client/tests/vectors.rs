@@ -5,7 +5,7 @@
 
 use borsh::BorshSerialize;
 use bytes::Bytes;
-use hollowmere_client::{Follow, Seen};
+use hollowmere_client::{Follow, Now, Seen, UnixMs};
 use hollowmere_protocol::{
     api::{self, Reply, SceneUpdate, SurroundingsUpdate, Update},
     keys::SecretKey,
@@ -238,7 +238,18 @@ impl Story {
         let (state, header) = (&self.states[1], &self.states[1].header);
         let proof = state.entities().prove(&[6]);
         let vacant = EntityProof { record: Bytes::new(), pages: Hash::EMPTY, proof };
-        let entities = [(ADA, true, state.ada()), (6, true, vacant.clone()), (9, false, vacant)];
+        // Of the 36 siblings the first is empty, and the bitmap has four bits to spare.
+        let (mut spare_bit, mut empty_listed) = (state.ada(), state.ada());
+        spare_bit.proof.present[4] |= 0x10;
+        empty_listed.proof.present[0] |= 1;
+        empty_listed.proof.hashes.insert(0, Hash::EMPTY);
+        let entities = [
+            (ADA, true, state.ada()),
+            (6, true, vacant.clone()),
+            (9, false, vacant),
+            (ADA, false, spare_bit),
+            (ADA, false, empty_listed),
+        ];
         let entities = entities.map(|(id, valid, proof)| {
             assert_eq!(proof.verify(id, header).is_ok(), valid);
             json!({ "id": id, "valid": valid, "proof": hex(&proof) })
@@ -262,18 +273,24 @@ impl Story {
 
     /// The honest updates, and lies that each stand in the place of the second.
     fn stream(&self) -> Value {
-        let verify = |update: &Update, before: Option<&Seen>| {
-            let (follow, founding) = (Follow::Citizen(ADA), &self.committee.founding);
-            Seen::verify(update.clone(), 0, before, follow, founding, None)
+        let founding = &self.committee.founding;
+        let verify_at = |update: &Update, now, before: Option<&Seen>| {
+            Seen::verify(update.clone(), 0, now, before, Follow::Citizen(ADA), founding, None)
         };
+        let verify = |update: &Update, at_ms, before: Option<&Seen>| {
+            verify_at(update, Now::on_one_clock(at_ms), before)
+        };
+        let on_time = |tick| founding.boundary_ms(tick) + 400;
         let frame = |update: &Update| hex(&Reply::Update(update.clone()));
         let (mut updates, mut seen) = (Vec::new(), Vec::<Seen>::new());
         for (at, state) in self.states.iter().enumerate() {
             let update = state.update(&self.committee, self.states[..at].last());
-            seen.push(verify(&update, seen.last()).unwrap());
+            let at_ms = on_time(state.header.tick);
+            seen.push(verify(&update, at_ms, seen.last()).unwrap());
             let scenes = seen[at].surroundings.iter().flat_map(|around| &around.scenes);
             let scenes = scenes.map(|it| json!({ "area": it.0, "scene": hex::encode(&it.1.0) }));
-            updates.push(json!({ "frame": frame(&update), "state_hash": seen[at].state_hash,
+            updates.push(json!({ "frame": frame(&update), "at_ms": at_ms,
+                "state_hash": seen[at].state_hash,
                 "receipt_count": seen[at].receipts.len(), "scenes": Vec::from_iter(scenes) }));
         }
 
@@ -283,7 +300,7 @@ impl Story {
         };
         let without_neighbour = two.scene(two.centre).0.slice(..18);
         type Tell<'a> = &'a dyn Fn(&mut Update);
-        let lies: [(&str, Tell); 12] = [
+        let lies: [(&str, Tell); 14] = [
             ("the same tick again", &|it| *it = one.update(&self.committee, None)),
             ("a tick is skipped", &|it| *it = three.update(&self.committee, None)),
             ("too few signers", &|it| {
@@ -299,6 +316,10 @@ impl Story {
                 scene(it, SceneUpdate::Whole(Scene(without_neighbour.clone())));
             }),
             ("an area is left out", &|it| drop(it.surroundings.as_mut().unwrap().scenes.pop())),
+            ("no surroundings", &|it| it.surroundings = None),
+            ("a young tick passed off as one from history", &|it| {
+                (it.record, it.surroundings) = (None, None);
+            }),
             ("true scenes of another place", &|it| {
                 it.surroundings = Some(two.around(Area { x: 3, y: 3 }, None));
             }),
@@ -306,10 +327,24 @@ impl Story {
         let lies = lies.map(|(name, tell)| {
             let mut update = two.update(&self.committee, Some(one));
             tell(&mut update);
-            assert!(verify(&update, Some(&seen[0])).is_err(), "{name}");
-            json!({ "name": name, "frame": frame(&update) })
+            assert!(verify(&update, on_time(2), Some(&seen[0])).is_err(), "{name}");
+            json!({ "name": name, "frame": frame(&update), "at_ms": on_time(2) })
         });
-        json!({ "citizen": ADA, "updates": updates, "lies_after_the_first_update": lies })
+
+        let bare = Update { record: None, surroundings: None, ..two.update(&self.committee, None) };
+        let old_ms = founding.boundary_ms(2 + api::YOUNG_TICKS);
+        let from_history = [(old_ms - 1, false), (old_ms, true)].map(|(at_ms, valid)| {
+            assert_eq!(verify(&bare, at_ms, Some(&seen[0])).is_ok(), valid);
+            json!({ "frame": frame(&bare), "at_ms": at_ms, "valid": valid })
+        });
+        // A wall clock that was set back only makes it wait for as long as the first tick was late.
+        for (at_ms, valid) in [(old_ms + 399, false), (old_ms + 400, true)] {
+            let now = Now { wall: UnixMs(0), ..Now::on_one_clock(at_ms) };
+            assert_eq!(verify_at(&bare, now, Some(&seen[0])).is_ok(), valid);
+        }
+
+        json!({ "citizen": ADA, "updates": updates, "lies_after_the_first_update": lies,
+            "from_history_after_the_first_update": from_history })
     }
 
     fn messages(&self) -> Value {
@@ -329,6 +364,7 @@ impl Story {
             "refusal: malformed": refusal(None, api::Reason::Malformed),
             "refusal: the first action, busy": refusal(Some(self.actions[0].id()), api::Reason::Busy),
             "goodbye: not_ready": hex(&Reply::Goodbye(api::Goodbye::NotReady)),
+            "goodbye: crowded": hex(&Reply::Goodbye(api::Goodbye::Crowded)),
         })
     }
 
@@ -360,7 +396,8 @@ fn the_committed_vectors_are_what_this_build_makes() {
     let record: &FoundingRecord = &story.committee.founding;
     let vectors = json!({
         "about": "Cases for docs/protocol.md, made by crates/client/tests/vectors.rs. \
-            Records, sights, verbs and outcomes here are not the game's.",
+            Records, sights, verbs and outcomes here are not the game's. \
+            `at_ms` is the Unix time at which a frame arrives.",
         "founding": { "record": record, "bytes": hex(record), "world_id": record.world_id() },
         "founding_records_to_refuse": story.unsound_records(),
         "actions": story.actions(),

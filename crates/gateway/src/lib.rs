@@ -13,7 +13,7 @@ mod source;
 mod stream;
 
 pub use door::Door;
-pub use http::{FORWARDED_ACTIONS_MAX, json};
+pub use http::{FORWARDED_ACTIONS_MAX, json, refuse_query};
 pub use limits::Limits;
 pub use server::{Config, Counters, Gateway, Serving};
 pub use session::{Next, Session};

@@ -202,6 +202,11 @@ impl Session {
         });
         self.next += 1;
         let certificate = saved.certified.certificate().clone();
-        Reply::Update(Update { certificate, receipts, record, surroundings })
+        let reply = Reply::Update(Update { certificate, receipts, record, surroundings });
+        // The scenes are only shared so far, so measuring them copies nothing.
+        match borsh::object_length(&reply) {
+            Ok(length) if length <= api::REPLY_BYTES_MAX => reply,
+            _ => Reply::Goodbye(Goodbye::Crowded),
+        }
     }
 }

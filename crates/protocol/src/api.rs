@@ -193,4 +193,6 @@ pub enum Goodbye {
     Busy,
     #[error("it lacks the next tick's history")]
     NoHistory,
+    #[error("the surroundings are too crowded to fit in an update")]
+    Crowded,
 }

@@ -79,7 +79,7 @@ impl Proof {
                     }
                     let byte = self.present.get(sibling_count / 8).ok_or(BadProof)?;
                     if byte >> (sibling_count % 8) & 1 == 1 {
-                        *child = *hashes.next().ok_or(BadProof)?;
+                        *child = *hashes.next().filter(|&&it| it != Hash::EMPTY).ok_or(BadProof)?;
                     }
                     sibling_count += 1;
                 }
@@ -88,7 +88,11 @@ impl Proof {
             }
             known.truncate(written);
         }
-        let used_up = hashes.next().is_none() && self.present.len() == sibling_count.div_ceil(8);
+        // A set bit that took no hash is a spare one.
+        let set_bits: usize = self.present.iter().map(|byte| byte.count_ones() as usize).sum();
+        let used_up = hashes.next().is_none()
+            && set_bits == self.hashes.len()
+            && self.present.len() == sibling_count.div_ceil(8);
         if used_up && known == [(0, *root)] { Ok(()) } else { Err(BadProof) }
     }
 }

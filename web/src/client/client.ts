@@ -1,6 +1,6 @@
 // Follows a citizen or an area, and sees each of a citizen's actions through to its fate.
 
-import { decode, encode, toHex, type Hex } from "./borsh.ts";
+import { decode, encode, Lie, toHex, type Hex } from "./borsh.ts";
 import { Emitter } from "./emitter.ts";
 import type { Gateways } from "./gateways.ts";
 import { Pace } from "./pace.ts";
@@ -79,7 +79,8 @@ export class Client extends Emitter<ClientEvents> {
   readonly #pace = new Pace();
   readonly #decoded = new WeakMap<Scene, Thing[]>();
   #sequence = 0n;
-  #isClosed = false;
+  /** Why the client has ended, if it has. */
+  #ending: Error | null = null;
 
   constructor(
     readonly founding: Founding,
@@ -130,8 +131,8 @@ export class Client extends Emitter<ClientEvents> {
   /** Waits for the next tick, or the next that passes the test. */
   next(test: (tick: Tick) => unknown = () => true): Promise<Tick> {
     return new Promise((resolve, reject) => {
-      const fail = () => reject(new Error("the client was closed"));
-      if (this.#isClosed) return fail();
+      const fail = () => reject(this.#ending);
+      if (this.#ending) return fail();
       const stopWaitingForClose = this.on("closed", fail);
       const stop = this.on("tick", (tick) => {
         if (!test(tick)) return;
@@ -144,14 +145,14 @@ export class Client extends Emitter<ClientEvents> {
 
   /**
    * Signs the verb and sends it, again and to other witnesses if need be, until a certified tick settles it. While the
-   * world is halted, it waits. It rejects only for a mistake in the call, or when the client is closed.
+   * world is halted, it waits. It rejects only for a mistake in the call, or when the client is closed or outdated.
    */
   async act(verb: Verb): Promise<Fate> {
     const { key, citizen } = this;
     if (!key) throw new Error("this client has no key");
     const bytes = encode(Verb, verb);
     if (bytes.length > VERB_BYTES_MAX) throw new RangeError(`a verb has at most ${VERB_BYTES_MAX} bytes`);
-    if (!this.tick || this.#isClosed) await this.next();
+    if (!this.tick || this.#ending) await this.next();
     const [oldest] = this.#pending.values();
     if (oldest && this.#sequence - oldest.action.body.sequence >= OPEN_NUMBERS_MAX) {
       throw new Error("too many actions are waiting for their fate");
@@ -194,9 +195,13 @@ export class Client extends Emitter<ClientEvents> {
 
   /** Pending actions may still apply: `World.fate` tells. */
   close(): void {
-    this.#isClosed = true;
     this.#stream.close();
-    for (const { reject } of this.#pending.values()) reject(new Error("the client was closed"));
+    this.#end(new Error("the client was closed"));
+  }
+
+  #end(why: Error): void {
+    this.#ending ??= why;
+    for (const { reject } of this.#pending.values()) reject(why);
     this.#pending.clear();
     this.emit("closed", undefined);
   }
@@ -210,17 +215,33 @@ export class Client extends Emitter<ClientEvents> {
     }
   }
 
-  #handleVerified({ certified, receipts, record, surroundings }: Verified): void {
-    const proved = record?.length ? decode(EntityRecord, record) : null;
-    const me = record ? (proved?.type === "citizen" ? proved : null) : (this.tick?.me ?? null);
+  /** Null if some of it cannot be decoded. The bytes are certified, so that is nobody's lie. */
+  #read({ certified, receipts, record, surroundings }: Verified): Tick | null {
+    try {
+      const proved = record?.length ? decode(EntityRecord, record) : null;
+      const me = record ? (proved?.type === "citizen" ? proved : null) : (this.tick?.me ?? null);
+      const outcomes = receipts.map(({ outcome }) => decode(Outcome, outcome));
+      const things = surroundings && [...surroundings.scenes.values()].flatMap((scene) => this.#thingsIn(scene));
+      return { ...certified, me, outcomes, things };
+    } catch (error) {
+      if (error instanceof Lie) return null;
+      throw error;
+    }
+  }
+
+  #handleVerified(verified: Verified): void {
+    const { certified, receipts } = verified;
+    const tick = this.#read(verified);
+    if (!tick) {
+      this.#stream.closeAsOutdated();
+      return this.#end(new Error(`This client is outdated: it cannot read tick ${certified.tick}.`));
+    }
+    const { me } = tick;
     const highest = me && this.key && liveKey(me, this.key.public)?.window.highest;
     if (typeof highest === "bigint" && highest >= this.#sequence) {
       this.#sequence = highest + (this.tick ? 1n : RESTART_GAP);
     }
-
-    const outcomes = receipts.map(({ outcome }) => decode(Outcome, outcome));
-    const things = surroundings && [...surroundings.scenes.values()].flatMap((scene) => this.#thingsIn(scene));
-    this.tick = { ...certified, me, outcomes, things };
+    this.tick = tick;
 
     for (const [id, { action, resolve }] of this.#pending) {
       const fate = fateIn(certified.tick, receipts, action.body, id);

@@ -9,7 +9,7 @@ import { Emitter } from "./emitter.ts";
 import type { Gateways } from "./gateways.ts";
 import type { Certified, Founding } from "./protocol/founding.ts";
 import { Reply, Request, type Action, type Follow, type Reason, type Update } from "./protocol/layouts.ts";
-import { Verifier, type Verified } from "./protocol/verifier.ts";
+import { Verifier, Withheld, type Verified } from "./protocol/verifier.ts";
 import { connectWebSocket, type Connect, type Socket } from "./socket.ts";
 
 const CHECK_MS = 200;
@@ -33,7 +33,9 @@ export type Health =
   /** Witnesses answer, and none has a newer tick: there is no quorum. */
   | "halted"
   /** No honest witness answers. */
-  | "unreachable";
+  | "unreachable"
+  /** A certified tick held bytes that this client cannot read, so the rules are newer than it. No tick will follow. */
+  | "outdated";
 
 export interface StreamOptions {
   connect?: Connect;
@@ -126,6 +128,12 @@ export class Stream extends Emitter<StreamEvents> {
     this.#link = this.#probe = null;
   }
 
+  /** Ends the stream for good, since its reader cannot understand what was certified. */
+  closeAsOutdated(): void {
+    this.close();
+    this.emit("health", (this.health = "outdated"));
+  }
+
   #connect(url = this.gateways.after(this.#url)[0]): void {
     if (url === undefined || this.#isClosed) return;
     this.#url = url;
@@ -149,6 +157,7 @@ export class Stream extends Emitter<StreamEvents> {
           next = reply.type === "goodbye" ? () => lost(`it said goodbye: ${reply.reason}`) : handle(reply);
         } catch (error) {
           if (!(error instanceof Lie)) throw error;
+          if (error instanceof Withheld) return lost(error.message);
           this.gateways.drop(url, error.message);
           return lost(`it lied: ${error.message}`);
         }
@@ -196,7 +205,6 @@ export class Stream extends Emitter<StreamEvents> {
       if (ageMs < LATE_MS) this.#probes = this.#probeAt = 0;
       this.emit("verified", verified);
       this.#reportHealth();
-      if (isBare && ageMs < 6 * this.founding.record.tick_ms) this.leave("it held back the surroundings");
     };
   }
 

@@ -94,8 +94,9 @@ export class Game extends Emitter<{ change: undefined; tick: Tick; outcome: Outc
     return game;
   }
 
+  /** Null on an outdated page too, since the record that it holds is no longer the citizen's. */
   get me(): Citizen | null {
-    return this.phase === "playing" ? this.tick!.me : null;
+    return this.phase === "playing" && this.health !== "outdated" ? this.tick!.me : null;
   }
 
   get now(): number {

@@ -216,7 +216,8 @@ impl From<(protocol::SightKey, &[u8])> for Sight {
 
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
 pub struct Error {
-    /// A reason for refusing an action, or `not_found`, `too_many_requests` or `no_history`.
+    /// A reason for refusing an action, or `not_found`, `unknown_parameter`, `too_many_requests` or
+    /// `no_history`.
     pub error: String,
     pub message: String,
     /// Whether sending the same request again is useless.

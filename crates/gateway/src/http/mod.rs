@@ -40,11 +40,24 @@ pub(crate) fn router(gateway: &Arc<Gateway>, extra: Router) -> Router {
         .route("/v1/peer/{topic}", post(followers::answer).layer(DefaultBodyLimit::max(1 << 20)))
         .route("/v1/{*unknown}", any(async || Problem::not_found("there is no such route")))
         .layer(DefaultBodyLimit::max(FRAME_BYTES_MAX))
+        .route_layer(middleware::from_fn(refuse_query))
         .with_state(gateway.clone())
         .merge(extra)
         .layer(middleware::from_fn_with_state(gateway.clone(), limit))
         .layer(RequestBodyTimeoutLayer::new(PATIENCE))
         .layer(CorsLayer::permissive())
+}
+
+/// For routes that take no query. Ignoring one, such as `?tick=300`, would answer another question
+/// than the one that was asked.
+pub async fn refuse_query(request: Request, next: Next) -> Response {
+    if request.uri().query().is_none_or(str::is_empty) {
+        return next.run(request).await;
+    }
+    let message = "this route takes no query parameters; state is served for the newest tick only";
+    let mut problem = Problem::new(StatusCode::BAD_REQUEST, "unknown_parameter", message);
+    problem.1.is_final = true;
+    problem.into_response()
 }
 
 async fn limit(State(gateway): State<Arc<Gateway>>, mut request: Request, next: Next) -> Response {
@@ -89,7 +102,8 @@ async fn open_stream(
     let upgrade = upgrade
         .read_buffer_size(api::REQUEST_BYTES_MAX)
         .write_buffer_size(0)
-        .max_write_buffer_size(api::REPLY_BYTES_MAX)
+        // With room for the frame's header, and for a pong that is still waiting.
+        .max_write_buffer_size(api::REPLY_BYTES_MAX + FRAME_BYTES_MAX)
         .max_frame_size(FRAME_BYTES_MAX)
         .max_message_size(FRAME_BYTES_MAX);
     Ok(upgrade.on_upgrade(async move |socket| {

@@ -42,7 +42,7 @@ struct Description;
 #[derive(IntoResponses)]
 #[allow(dead_code, reason = "only its description is used")]
 enum Problems {
-    /// The request is malformed.
+    /// The request is malformed, or has a query parameter.
     #[response(status = 400)]
     Malformed(json::Error),
     /// This witness has no such thing, which proves nothing.

@@ -1,7 +1,7 @@
 use super::*;
 use commonware_runtime::Spawner;
 use hollowmere_history::Fetch;
-use hollowmere_protocol::encode;
+use hollowmere_protocol::{FoundingRecord, encode};
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::SystemTime;
@@ -288,6 +288,22 @@ fn uneven_ticks_come_in_order_and_one_too_large_for_a_message_in_pieces() {
         _ => 0,
     });
     assert!(race(&chain, a_third_bad(), 1_000).0 > 10.0);
+}
+
+#[test]
+fn a_tick_of_full_lanes_and_the_longest_verbs_is_kept_and_fetched() {
+    let mut chain = Chain { committee: Committee::of(4), records: Vec::new() };
+    chain.push(FoundingRecord::TICK_ACTIONS_MAX, vec![0; Action::VERB_BYTES_MAX].into());
+    simulate(|context| async move {
+        let history = chain.open(&context, "holder", &Archive::memory()).await;
+        chain.append(&history, 1..=1).await;
+        let (founding, peers) = (&chain.committee.founding, peers_of(&[history]));
+        let mut fetch = Fetch::start(context.child("fetch"), founding, &peers, 1..2);
+        commonware_macros::select! {
+            record = fetch.next() => assert!(record == chain.at(1)),
+            _ = seconds(&context, 10) => panic!("the tick was not fetched"),
+        }
+    });
 }
 
 #[test]

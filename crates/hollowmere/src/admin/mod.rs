@@ -14,9 +14,10 @@ use axum::{
     Json, Router,
     extract::State,
     http::StatusCode,
+    middleware,
     routing::{get, post},
 };
-use hollowmere_gateway::Gateway;
+use hollowmere_gateway::{Gateway, refuse_query};
 use hollowmere_witness::{Handle, Phase, Stages};
 use serde_json::{Value, json};
 
@@ -58,6 +59,7 @@ impl Admin {
             .route("/health", get(async |admin: Shared| admin.verdict(is_healthy)))
             .route("/ready", get(async |admin: Shared| admin.verdict(is_ready)))
             .route("/consent", post(async |admin: Shared, Json(consent)| admin.consent(consent)))
+            .route_layer(middleware::from_fn(refuse_query))
             .with_state(self.clone())
     }
 

@@ -9,7 +9,8 @@ use hollowmere_protocol::{
     Action, Area, Certificate, EntityId, EntityProof, FateProof, Header, PageProof, ReceiptsProof,
     SceneProof, Tick, decode, encode, merkle::BadProof,
 };
-use hollowmere_rules::{Page, Record};
+use hollowmere_rules::{Page, Record, Verb};
+use hollowmere_state::rules_params;
 use serde::Deserialize;
 use serde_json::{Value, json};
 use std::path::Path;
@@ -26,7 +27,7 @@ pub struct Args {
 enum What {
     /// Your citizen's record.
     Me,
-    /// All that your citizen can see.
+    /// The nearest things of each kind that your citizen can see; with --json, all of them.
     Around,
     /// A tick's certificate [default: the newest].
     Tick { tick: Option<Tick> },
@@ -66,14 +67,22 @@ async fn look(Args { what, playing }: Args) -> anyhow::Result<()> {
             let seen = visit.catch_up(&mut player).await?;
             let around = seen.surroundings.as_ref().context("this citizen has not joined")?;
             let sights: Vec<json::Sight> = around.sights().map(Into::into).collect();
-            json!({ "tick": seen.tick(), "centre": around.centre, "sights": sights })
+            let found = json!({ "tick": seen.tick(), "centre": around.centre, "sights": sights });
+            let (me, params) = (visit.citizen()?.citizen, rules_params(&visit.founding.world));
+            playing.print(&found, || words::surroundings(&sights, me, &params, seen.tick()));
+            return Ok(());
         }
         What::Tick { tick } => self::tick(&visit, tick).await?,
         What::Page { id, number } => {
             let path = format!("/v1/entities/{id}/pages/{number}");
             let verify = |proof: &PageProof, header: &Header| proof.verify(id, number, header);
             let (tick, proof) = proved(&visit, &path, verify).await?;
-            json!({ "tick": tick, "id": id, "number": number, "page": Page::decode(&proof.page) })
+            let page = Page::decode(&proof.page).context("this build cannot read that page")?;
+            let entry = |(tick, verb)| json!({ "tick": tick, "verb": Verb::decode(verb) });
+            let entries = Vec::from_iter(page.entries().map(entry));
+            let found = json!({ "tick": tick, "id": id, "number": number, "page": page, "entries": entries });
+            playing.print(&found, || words::page(&page, tick));
+            return Ok(());
         }
         What::Scene { x, y } => {
             let verify = |proof: &SceneProof, header: &Header| proof.verify(Area { x, y }, header);

@@ -7,6 +7,7 @@ use axum::{
     Json, Router,
     extract::{Path, State},
     http::StatusCode,
+    middleware,
     routing::{get, post},
 };
 use hollowmere_protocol::{Founding, FoundingRecord, Hash};
@@ -35,7 +36,11 @@ pub struct Order {
 }
 
 pub fn routes(controls: Arc<Controls>) -> Router {
-    Router::new().route("/dev", get(view)).route("/dev/{verb}", post(obey)).with_state(controls)
+    Router::new()
+        .route("/dev", get(view))
+        .route("/dev/{verb}", post(obey))
+        .route_layer(middleware::from_fn(hollowmere_gateway::refuse_query))
+        .with_state(controls)
 }
 
 async fn view(State(controls): State<Arc<Controls>>) -> Json<View> {

@@ -1,9 +1,14 @@
 //! The game's values as plain text. Names and speech are strangers', so they are always escaped.
 
-use hollowmere_gateway::json::{Fate, FateKind};
-use hollowmere_rules::Outcome;
+use hollowmere_gateway::json::{self, Fate, FateKind};
+use hollowmere_protocol::{EntityId, Tick};
+use hollowmere_rules::{Outcome, Page, Params, REACH, Sight, Tile, Verb};
 use serde::Serialize;
 use serde_json::Value;
+use std::collections::BTreeMap;
+
+/// Of each kind of thing in sight.
+const NEAREST_SHOWN: usize = 3;
 
 /// Such as `gathered (amount 1, good wood)`.
 pub fn plain(value: &impl Serialize) -> String {
@@ -41,4 +46,66 @@ pub fn fate(fate: &Fate) -> String {
         FateKind::Displaced => format!("Rejected in tick {tick}: another action took its number."),
         FateKind::Expired => format!("Rejected in tick {tick}: it expired unused."),
     }
+}
+
+/// What a page is, and its entries, newest first.
+pub fn page(page: &Page, tick: Tick) -> String {
+    let mut lines = vec![format!("As of tick {tick}: {}", plain(&page.kind))];
+    for (tick, verb) in page.entries() {
+        lines.push(format!("  tick {tick}: {}", plain(&Verb::decode(verb))));
+    }
+    lines.join("\n")
+}
+
+/// A count of each kind of thing, and the nearest few with their ids.
+pub fn surroundings(sights: &[json::Sight], me: EntityId, params: &Params, tick: Tick) -> String {
+    let mut things: Vec<(EntityId, String, Tile, String)> = Vec::new();
+    // An entity's name and speech follow its body.
+    for &json::Sight { entity: id, ref sight, .. } in sights {
+        let (kind, tile, note) = match sight {
+            Some(Sight::Citizen(walk)) => ("citizen".into(), walk.position(tick), String::new()),
+            Some(Sight::Resource(it)) => {
+                (plain(&it.kind), it.tile, format!(", stock {}", it.stock(tick)))
+            }
+            Some(Sight::Creature(it)) => {
+                let health = format!(", health {}", it.health(tick));
+                (plain(&it.kind), it.position(params, id, tick), health)
+            }
+            Some(Sight::Plot(plot)) => match plot.owner {
+                Some(owner) => ("house".into(), plot.tile, format!(", owned by {owner}")),
+                None => ("free plot".into(), plot.tile, String::new()),
+            },
+            Some(Sight::Name(name)) => {
+                if let Some((.., note)) = things.last_mut() {
+                    *note = format!(", {name:?}");
+                }
+                continue;
+            }
+            Some(Sight::Speech(speech)) => {
+                if let Some((.., note)) = things.last_mut() {
+                    *note += &format!(", who last said {:?}", speech.text);
+                }
+                continue;
+            }
+            None => continue,
+        };
+        things.push((id, kind, tile, note));
+    }
+    let Some(&(_, _, here, _)) = things.iter().find(|thing| thing.0 == me) else {
+        return "This build cannot read the citizen's surroundings.".into();
+    };
+    let mut kinds = BTreeMap::<String, Vec<_>>::new();
+    for (id, kind, tile, note) in things.into_iter().filter(|thing| thing.0 != me) {
+        kinds.entry(kind).or_default().push((here.distance(tile), id, tile, note));
+    }
+    let (x, y) = (here.x, here.y);
+    let mut lines = vec![format!("Tick {tick}: you are at {x}, {y}, and reach {REACH} tiles.")];
+    for (kind, mut things) in kinds {
+        lines.push(format!("{kind}: {} in sight", things.len()));
+        things.sort_by_key(|&(distance, id, ..)| (distance, id));
+        for (distance, id, tile, note) in things.iter().take(NEAREST_SHOWN) {
+            lines.push(format!("  id {id} at {}, {} (distance {distance}){note}", tile.x, tile.y));
+        }
+    }
+    lines.join("\n")
 }

@@ -200,6 +200,7 @@ async fn a_wrong_draft_key_record_or_folder_is_refused_with_what_to_do() {
     operators[0].start(step("run"));
     let ada = &operators[0];
     until("a start", async || ada.admin("/ready").await.filter(|ready| ready.0 == 503)).await;
+    assert_eq!(ada.admin("/status?tick=1").await.unwrap().0, 400);
     ada.is_refused("hollowmere witness", "data/log is in use").await;
     ada.is_refused("hollowmere witness --log-folder a --state-folder b", "stop what has that port")
         .await;

@@ -96,6 +96,7 @@ async fn every_kind_of_bad_input_is_answered_and_harms_nobody() {
     bad_actions_are_refused_by_name(&ada).await;
     bad_bytes_are_refused_by_name(&ada).await;
     bad_hellos_get_a_goodbye(&ada).await;
+    no_route_ignores_a_query(&ada).await;
     a_burst_is_cut_to_the_allowance_and_nothing_applies_twice(&ada).await;
     rejections_are_proved_also_from_history(&ada).await;
     let (_, fate) = patiently(ada.player.perform(say())).await.unwrap();
@@ -180,6 +181,25 @@ async fn bad_hellos_get_a_goodbye(ada: &Ada) {
         }
         assert_eq!(complaint(&mut socket).await, Reply::Goodbye(goodbye));
     }
+}
+
+async fn no_route_ignores_a_query(ada: &Ada) {
+    let url = &ada.world.urls[0];
+    let description = get(url, "/v1/openapi.json").await.unwrap();
+    let described = description["paths"].as_object().unwrap().keys().map(String::as_str);
+    let http = reqwest::Client::builder().tls_certs_only([]).build().unwrap();
+    for path in described.chain(["/v1/openapi.json", "/v1/stream", "/v1/peer/history"]) {
+        let parts = path.split('/').map(|part| if part.starts_with('{') { "1" } else { part });
+        let address = format!("{url}{}?tick=1", Vec::from_iter(parts).join("/"));
+        let is_posted = ["/v1/actions", "/v1/peer/history"].contains(&path);
+        let request = if is_posted { http.post(address) } else { http.get(address) };
+        let answer = request.send().await.unwrap();
+        assert_eq!(answer.status(), 400, "{path}");
+        let error: json::Error = serde_json::from_slice(&answer.bytes().await.unwrap()).unwrap();
+        assert_eq!((error.error.as_str(), error.is_final), ("unknown_parameter", true), "{path}");
+    }
+    let page = http.get(format!("{url}/?witness={url}")).send().await.unwrap();
+    assert_eq!(page.status(), 200, "the page reads its own query");
 }
 
 async fn a_burst_is_cut_to_the_allowance_and_nothing_applies_twice(ada: &Ada) {

@@ -28,6 +28,11 @@ async fn every_command_in_the_players_guide_works() {
 
     let joined = world.run(step("join")).await.unwrap();
     assert!(joined.contains("deposited") && joined.contains("\"Good morning\""), "{joined}");
+    let around = world.run("hollowmere look around").await.unwrap();
+    assert!(around.lines().count() < 50 && around.contains("tree"), "{around}");
+    let journal = "hollowmere look page $(hollowmere look me | sed -n 's/^id: //p') 1";
+    let journal = world.run(journal).await.unwrap();
+    assert!(journal.contains("\"Good morning\"") && journal.len() < 200, "{journal}");
     assert!(world.run("hollowmere join Bram").await.unwrap_err().contains("citizen.json exists"));
     assert!(world.run("hollowmere act craft sword").await.unwrap_err().contains("not enough"));
 

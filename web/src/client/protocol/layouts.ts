@@ -116,7 +116,16 @@ export const Reason = b.oneOf([
 ]);
 export type Reason = b.Of<typeof Reason>;
 
-const Goodbye = b.oneOf(["version", "other_world", "bad_hello", "oversized", "not_ready", "busy", "no_history"]);
+const Goodbye = b.oneOf([
+  "version",
+  "other_world",
+  "bad_hello",
+  "oversized",
+  "not_ready",
+  "busy",
+  "no_history",
+  "crowded",
+]);
 
 const SceneChange = b.union({ delta: { bytes: b.bytes }, whole: { bytes: b.bytes } });
 

@@ -32,7 +32,9 @@ export function rootOf(proof: Proof, depth: number, leaves: Leaf[]): Hex | null 
   }
   const root = known.get(0);
   const isUsedUp = hashes === proof.hashes.length && proof.present.length === Math.ceil(bits / 8);
-  return root && known.size === 1 && isUsedUp ? toHex(root) : null;
+  const hasSpareBit = (proof.present[bits >> 3] ?? 0) >> (bits & 7) !== 0;
+  const listsEmpty = proof.hashes.some((hash) => hash.every((byte) => byte === 0));
+  return root && known.size === 1 && isUsedUp && !hasSpareBit && !listsEmpty ? toHex(root) : null;
 }
 
 /** All of the citizen's receipts in that tick. */

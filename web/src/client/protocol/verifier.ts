@@ -1,11 +1,17 @@
-// Checks a stream of updates (docs/protocol.md, section 7). It has no socket and no clock, and outlives any one witness.
+// Checks a stream of updates (docs/protocol.md, section 7). A verifier has no socket, and outlives any one witness.
 
-import { check } from "../borsh.ts";
+import { check, Lie } from "../borsh.ts";
 import type { Certified, Founding } from "./founding.ts";
 import { sceneHash } from "./hashes.ts";
 import type { Area, Follow, Header, Receipt, Request, Update } from "./layouts.ts";
 import { areaIndex, verifyEntity, verifyReceipts, verifyScenes, type Leaf } from "./proofs.ts";
 import { applyDelta, areasAround, lists } from "./scenes.ts";
+
+/** A tick younger than this never comes from history. */
+const YOUNG_TICKS = 6;
+
+/** A young tick came without its surroundings. Unlike other lies this goes by our own clock, so it convicts nobody. */
+export class Withheld extends Lie {}
 
 export interface Scene {
   readonly bytes: Uint8Array;
@@ -28,6 +34,11 @@ export interface Verified {
 
 export class Verifier {
   #last: Verified | null = null;
+  /**
+   * The boundary of the newest complete tick, less the monotonic time at which that tick came. Counting on from there
+   * keeps a slow wall clock from taking old ticks for young ones.
+   */
+  #offsetMs = -Infinity;
 
   constructor(
     readonly founding: Founding,
@@ -42,7 +53,7 @@ export class Verifier {
   }
 
   /** Throws a `Lie` and changes nothing, unless every part of the update is proved. */
-  verify(update: Update): Verified {
+  verify(update: Update, wallMs = Date.now(), monotonicMs = performance.now()): Verified {
     const { follow } = this;
     const { header } = update.certificate;
     const before = this.#last?.certified;
@@ -65,6 +76,14 @@ export class Verifier {
     } else if (surroundings) {
       const isFollowed = follow.type === "area" && areaIndex(follow.area) === areaIndex(surroundings.centre);
       check(isFollowed, "the surroundings are those of another place");
+    }
+    // A vacant id is nowhere, and neither is a witness's vote.
+    const { citizen_slots } = this.founding.record.world;
+    const isNowhere = follow.type === "citizen" && record && (record.length === 0 || follow.citizen >= citizen_slots);
+    if (follow.type === "ticks" || surroundings || isNowhere) {
+      this.#offsetMs = certified.boundaryMs - monotonicMs;
+    } else if (Math.max(wallMs, monotonicMs + this.#offsetMs) < this.founding.boundaryMs(header.tick + YOUNG_TICKS)) {
+      throw new Withheld("it held back the surroundings");
     }
     return (this.#last = { certified, receipts, record, surroundings });
   }

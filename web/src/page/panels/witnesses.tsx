@@ -13,6 +13,7 @@ const HEALTH: Record<Health, string> = {
   live: "Live",
   halted: "No quorum",
   unreachable: "Offline",
+  outdated: "Outdated",
 };
 
 export function Seals({ game, certified }: Props & { certified: Certified | null }) {
@@ -90,6 +91,15 @@ export function Alerts({ game }: Props) {
           <b>No honest witness answers.</b> Still trying. What you see is the last that was proved.
         </p>
       )}
+      {game.health === "outdated" && (
+        <p class="alert">
+          <b>This page is outdated.</b> The world goes on, under rules that this page cannot read. Your citizen is safe,
+          and what you last asked for may have happened. If reloading does not help, the page's host must update it.{" "}
+          <button class="button" onClick={() => location.reload()}>
+            Reload
+          </button>
+        </p>
+      )}
       {game.health === "catching_up" && (
         <p class="alert mild">
           <b>Catching up.</b> These ticks are certified, but old. If this lasts, check this device's clock.
@@ -106,7 +116,7 @@ export function Alerts({ game }: Props) {
           <b>This key was revoked.</b> You can watch, but not act. Import another under Keys.
         </p>
       )}
-      {game.trouble && (
+      {game.trouble && game.health !== "outdated" && (
         <p class="alert mild">
           {game.trouble}
           {dismiss(() => (game.trouble = null))}
