@@ -71,7 +71,8 @@ impl Wants {
     }
 
     /// Asks one peer, then five others, then twenty-five. Three tries thus reach an honest holder past
-    /// 21 cheats, and the usual single try brings no copies.
+    /// 21 cheats, and the usual single try brings no copies. A cut is small, and a bid or a vote waits
+    /// for it, so five are asked at once.
     pub fn poll(
         &mut self,
         now: Instant,
@@ -85,6 +86,8 @@ impl Wants {
             let mut peers = BTreeSet::from_iter(want.holder);
             if want.needed && (want.tries > 0 || want.holder.is_none()) {
                 let (likely, count) = (likely_holders(&want.wanted), 5usize.pow(want.tries % 3));
+                let count =
+                    if matches!(want.wanted, Wanted::Cut(_)) { count.max(5) } else { count };
                 let turn = want.turn.get_or_insert_with(|| rng.next_u32() as usize);
                 peers.extend(likely.iter().cycle().skip(*turn % likely.len().max(1)).take(count));
                 *turn += count;

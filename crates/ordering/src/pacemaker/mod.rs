@@ -136,6 +136,9 @@ struct Term {
     draw: Draw,
     /// An heir's first proposal has no draw to wait for, so it gets less time.
     has_heir: bool,
+    /// This witness started in mid-term. A vote that it sent before may be lost, and the engine does
+    /// not repeat it, so a view that is overdue is not worth a long wait.
+    is_resumed: bool,
     /// Whom the term's notarizations name, and when that leader last spoke.
     leader: Option<(WitnessId, Instant)>,
     /// The final view, and since when the tick after it has been awaited.
@@ -197,6 +200,7 @@ impl Pacemaker {
     /// The engine starts. No deadline counts from before this.
     pub fn handle_start(&mut self, now: Instant) {
         (self.entered_at, self.term.began_at) = (now, now);
+        self.term.is_resumed = !self.is_drawing();
         if let Some((leader, _)) = self.term.leader {
             self.handle_pulse(leader, now);
         }
@@ -465,7 +469,7 @@ impl Pacemaker {
             return (now, Reason::NoQuorumLeft);
         }
 
-        let Term { began_at, has_heir, .. } = self.term;
+        let Term { began_at, has_heir, is_resumed, .. } = self.term;
         let due = match self.ledger.parent(self.view - 1, self.view) {
             Some(parent) if self.view == 1 || !self.is_drawing() => (facts.due_after)(parent.cut),
             // A draw must end even if no tick is due, unless the world has yet to begin.
@@ -474,8 +478,8 @@ impl Pacemaker {
         let finalized_by = |due: Instant| {
             (due + pace.finalization()).max(began_at + pace.first_finalization(has_heir))
         };
-        let mut notarized_by =
-            (due + pace.notarization()).max(began_at + pace.first_notarization(has_heir));
+        let at_first = if is_resumed { pace.resend() } else { pace.first_notarization(has_heir) };
+        let mut notarized_by = (due + pace.notarization()).max(began_at + at_first);
         let mut final_by = finalized_by((facts.due_after)(final_motion.cut));
         // With a bare quorum, packets are lost on the way to each stage. But while nobody dissents,
         // what an honest witness voted for will be notarized, and what is notarized will be final.
