@@ -111,14 +111,17 @@ mod tests {
 
     #[test]
     fn three_tries_reach_more_holders_than_may_cheat() {
-        let (mut wants, rng) = (Wants::default(), &mut StdRng::seed_from_u64(1));
-        wants.want(Wanted::Cut(Hash::EMPTY), true, None, Instant::default());
-        let tries = [0, 1, 2].map(|count| {
-            let now = Instant::default() + GRACE + RETRY * count;
-            Vec::from_iter(wants.poll(now, RETRY, rng, |_| (0..43).collect()).into_keys())
-        });
-        assert_eq!(tries.each_ref().map(Vec::len), [1, 5, 25]);
-        assert_eq!(BTreeSet::from_iter(tries.concat()).len(), 31);
+        let batch = Wanted::Batches { lane: 1, head: Head::default(), above: 0 };
+        for (wanted, counts) in [(batch, [1, 5, 25]), (Wanted::Cut(Hash::EMPTY), [5, 5, 25])] {
+            let (mut wants, rng) = (Wants::default(), &mut StdRng::seed_from_u64(1));
+            wants.want(wanted, true, None, Instant::default());
+            let tries = [0, 1, 2].map(|count| {
+                let now = Instant::default() + GRACE + RETRY * count;
+                Vec::from_iter(wants.poll(now, RETRY, rng, |_| (0..43).collect()).into_keys())
+            });
+            assert_eq!(tries.each_ref().map(Vec::len), counts);
+            assert_eq!(BTreeSet::from_iter(tries.concat()).len(), counts.iter().sum());
+        }
     }
 
     #[test]
