@@ -146,6 +146,23 @@ A tenth, who had not read the program either, made the pass on `08faba1`, with a
 had changed, and the stories exercise them, but only with honest peers and a small state. The pass says nothing of cheats among those peers, nor of two other changes:
 that changes of keys go first, and that the Rust client leaves after 8 s without a tick.
 
+## Clocks, heirs, twins and consent
+
+An eleventh auditor, who had not read the program, added eight stories and five checks for what the documents newly promise. The stories come last, so a seed's earlier faults are drawn as before.
+
+**The developers' changes to the audit** since `7101467` were stricter, but for one. In two stories the world now resumes only by an operator's consent, and in `a_third_wiped_meet_the_stale`
+the wait until a witness takes it had dropped out of the allowance. It counts again.
+
+**Two older checks changed**, for cases that no older story makes. `true_refusals` takes a tick as due once a quorum's clocks say so, and `never_early` holds every tick to that same time.
+`at_most_once` accepts a vote that the audit ordered with `hollowmere amend`, if the witness's key signed it.
+
+| Code | Runs while writing them | Verdict |
+| --- | --- | --- |
+| `679a4a3` | five, of one or two stories | two **failed** `notice_is_kept`, by the story's own mistakes: the vote that should be late went round the cut, and then a bad address list let none be cast. One of those also **failed** `queries_are_refused` |
+| `13b540d` | the lost leader, with 10 witnesses | passed; 0.59 s at most, with the leader and the next two gone |
+| `13b540d` | full, seed 1, at a load of 12 to 115 | **failed** `in_allowance` (18.1 s): three processes took 13 to 17 s to their first line of log, as in finding 5. **Failed** `in_order`, since two stories' onlookers shared names, and `queries_are_refused`. One tick took 1.97 s, just after files were overwritten under a running witness; the cause is not known |
+| just after it | three stories, with the names mended | **failed** only `queries_are_refused`. That check was written before the program refused queries |
+
 ## The slowest ticks
 
 A developer's full runs after the fix for 22, on a shared machine. They are no independent pass, and their reports are not kept.
