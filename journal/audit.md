@@ -163,6 +163,25 @@ the wait until a witness takes it had dropped out of the allowance. It counts ag
 | `13b540d` | full, seed 1, at a load of 12 to 115 | **failed** `in_allowance` (18.1 s): three processes took 13 to 17 s to their first line of log, as in finding 5. **Failed** `in_order`, since two stories' onlookers shared names, and `queries_are_refused`. One tick took 1.97 s, just after files were overwritten under a running witness; the cause is not known |
 | just after it | three stories, with the names mended | **failed** only `queries_are_refused`. That check was written before the program refused queries |
 
+The pass itself, with four runs at once, at a load of 7 to 34 on 32 cores. Seeds other than 1 were drawn at random, and no run was repeated on the same code.
+
+| Code | Run | Verdict |
+| --- | --- | --- |
+| `297130e` | full, seeds 1, 106777 and 567461 | all **failed** `queries_are_refused`, and nothing else. The refusal had been undone by mistake, and `73e7481` restored it |
+| `297130e` | short | passed |
+| `73e7481` | full, seeds 606727 and 680081 | both passed; the slowest ticks with a healthy quorum took 0.72 and 1.26 s |
+| `73e7481` | full, seed 1 | **failed** `on_time`: finding 23. The other 25 checks passed |
+| `73e7481` | short | passed |
+
+No run had a wrong answer. On `73e7481`, no tick took over 0.61 s when a leader was killed, paused or cut off, alone or with its heir.
+
+**Finding 23 is open: witnesses whose clocks are behind can lead in turn, and make a tick late.** The clocks of the leader, 6, and of its heir, 5, were set back by an hour, 0.03 s before tick 584's boundary.
+The others' logs then show four leaders replaced: 6, 5, 6 and 5, at 0.51, 1.01, 1.51 and 2.17 s after that boundary. The tick came after 2.18 s. The audit did not stand still, and the load was 22.
+We infer that such a witness still bids and wins, and then proposes nothing, since to it no tick is due. Two of the other five had started 1.7 s before, so they were within the allowance of a restart,
+but both were signing before the boundary. The story is `clocks_stepped_on_a_minority`.
+
+**A smaller one:** `/v1/entities/16777215` gave `record: null` while its proof held an adopted amendment (`679a4a3`). `docs/protocol.md` gives null for a vacant id.
+
 ## The slowest ticks
 
 A developer's full runs after the fix for 22, on a shared machine. They are no independent pass, and their reports are not kept.
