@@ -120,7 +120,7 @@ mod tests {
                 Vec::from_iter(wants.poll(now, RETRY, rng, |_| (0..43).collect()).into_keys())
             });
             assert_eq!(tries.each_ref().map(Vec::len), counts);
-            assert_eq!(BTreeSet::from_iter(tries.concat()).len(), counts.iter().sum());
+            assert_eq!(BTreeSet::from_iter(tries.concat()).len(), counts.iter().sum::<usize>());
         }
     }
 
