@@ -39,7 +39,13 @@ The old limit shared one budget among all who asked for much, so cheats could st
 
 ## Results
 
-@CRESULTS
+Ten simulated minutes with 64 witnesses, at [a0fd5f1](../bench/results/leaders/2027-01-02-a0fd5f1.csv). No tick was late. In each run the leader changed once, since the first was a cheat.
+`frame` had lanes of 64 actions a tick, because full ones are too slow to simulate for so long.
+
+| The slowest tick, ms | 1 cheat | 11 | 21 |
+| --- | --- | --- | --- |
+| `frame` | 826 | 828 | 1,106 |
+| `frame_fork` | 826 | 828 | 1,106 |
 
 ## What remains
 

@@ -55,7 +55,7 @@ Somebody who wrote none of this read the checker at 679a4a3, and every fault tes
 
 | Changed test | Verdict |
 | --- | --- |
-| The seeds' draws | Mended. Where the wiped are drawn apart, the closing deaths came 10 s after all were healthy, also if nobody was wiped; and so they did after a heavy or lasting cheat. The rest is as strict: permanent faults are as frequent as before, and the 3 s before a consent come out of the allowance. |
+| The seeds' draws | Mended. Where the wiped are drawn apart, the closing deaths came 10 s after all were healthy, also if nobody was wiped; and so they did after a heavy or lasting cheat. That also ends a lasting cheat and the calm phase up to 10 s sooner in those seeds. The rest is as strict: permanent faults are as frequent as before, and the 3 s before a consent come out of the allowance. |
 | Steps of the clock | As strict. Steps of up to 8 s still hit anybody. A quorum that is further ahead is not tested, and was not before. |
 | The fuzz target's founded log | Mended. No witness with a lost log met the cheat any more. One does again, and may halt but not fork or panic. |
 | Admission | Mended: nothing tested that an answer to another start's roll call is ignored. The rest is stricter. |

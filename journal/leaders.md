@@ -40,7 +40,8 @@ Somebody who wrote none of it aimed cheats at each version, and somebody else [m
 | 679a4a3 | Seed 2001115 had a tick of 4 s. A cheat voted ahead for the next term, and was mended. 50 s later its honest vote conflicted, and got it muted while the quorum needed it. | Muting only bounds work, so it begins only once a peer has caused some. One budget replaced a set and a counter. |
 | 13b540d | On real processes after a heal, all refused an honest leader's second view. It had bid twice, and built on the wrong bid. | A leader runs ahead only from a parent that it is sure of. |
 | 3707cc1 | In `box-cheats`, 17 flooders were not signing 10 s after they were mended. Nobody had answered their requests, so one missed batch had cost each a download. | A mended witness must be able to keep up. A shunned peer now gets an eighth of its share. With all of it, the slowest 1% waited 3,395 ms. |
-| a0fd5f1 | Seed 3001646 halted for 6.6 s. A cheat had signed a vote for a view far ahead. Mended, it was shown that vote, and waited for that view. | The nonce already bounds every honest vote, so we deleted the second condition (e1426e8). |
+| a0fd5f1 | Seed 3001646 halted for 6.6 s. A cheat had signed a vote for a view far ahead. Mended, it was shown that vote, and waited for that view. | Such a vote needs a new nonce, and not its view (689c374). We first just deleted the wait (e1426e8). The attacker showed that a lost log could then vote in a halt after its twin had stopped, and that the vote kept the log from being pruned. |
+| 73e7481 | Two older tests failed. Three equivocators took 1,977 ms, since bidders asked one peer at a time for their parent. After a crash everywhere, a view whose votes were lost got a draw's deadline. | A cut is small, so five peers are asked at once. A start in mid-term waits for one resend (453cc15). |
 
 **Wrong guesses.** We thought that one resend in each deadline would cover 1% of lost packets. With 43 voters left and all of them needed, nearly every stage loses one. We thought that drawing a leader would help against spoilers:
 it only bounds the run of them, and makes each dearer. And we judged leaders by finality, because that is what the engine reports.
@@ -48,7 +49,49 @@ We blamed probation for seed 3000400, and cut it from 30 s to 5 s. The run did n
 
 ## Results
 
-@RESULTS
+`hollowmere-lab leaders`, with 64 simulated witnesses 200 ms apart. The first table is of [453cc15](../bench/results/leaders/2027-01-02-453cc15.csv), and the rest of
+[a0fd5f1](../bench/results/leaders/2027-01-02-a0fd5f1.csv).
+
+| | Runs | With a late tick | The slowest tick, ms |
+| --- | --- | --- | --- |
+| 1 to 21 dead leaders in a row | 105 | 0 | 1,118 |
+| 1 to 21 mute ones | 105 | 0 | 1,099 |
+| the leader and 20 others killed, or paused; 0.1% loss | 100, 100 | 0, 0 | 1,641 |
+| the same at 1%. The old rule had 50 and 59 | 100, 100 | **17, 16** | **2,550** |
+| 21 spoilers at random. The old rule had 34 | 200 | **19** | **3,536** |
+| one `spoil`, `usurp` or `dawdle` behind a dead leader, with 0 or 19 others dead | 60 | 0 | 1,638 |
+
+With nobody down, two runs of ten minutes at 1% loss changed no leader. At 300 ms a round trip, the slowest tick took 1,638 ms with 21 dead leaders in a row and 1,804 ms with 21 mute ones.
+At 1 s a healthy tick takes 2.0 s, and those failures 5.3 and 6.3 s.
+
+| The slowest tick in five minutes, ms; one run each, with the leader among the cheats | 1 cheat | 21 cheats |
+| --- | --- | --- |
+| `wrong_hash`, `rush_clock`, `lie_to_clients`, `bad_snapshot` | 428 | 431 |
+| `mutate` | 642 | 876 |
+| `withhold` | 825 | 1,099 |
+| `hoard`, with quotas of 15,625 and 1,024 actions. With 21 full lanes the simulator ran out of 32 GB | 826 | 1,107 |
+| `equivocate` | 641 | 1,174 |
+| `censor` | 637 | 1,268 |
+| `flood` | 970 | 1,292 |
+| `usurp` | 1,369 | 1,650 |
+| `spoil` | 1,158 | 1,954 |
+| `dawdle`, with a quota of 64 actions. At 3707cc1 the 21 had 3,022 | 1,076 | **2,010** |
+
+On real processes, `box-cheats` keeps every promise but **misses** its limit on the wait: see [bench/](../bench/README.md#where-we-stand).
+
+### Seeds
+
+| Seeds | At | Failed |
+| --- | --- | --- |
+| 3000000 to 3002999 | 3707cc1 | 3000400, 3002500 and 3002752 |
+| the same | a0fd5f1 | 3001646, 3002500 and 3002752 |
+| 3100000 to 3102999, which led to no fix | 453cc15 | 3101369 and 3101977 |
+
+None gave a wrong answer. 3000400 and 3001646 were the made-up view above, and 3002752 was a bid that waited for its parent. Those three pass at 453cc15. These still fail:
+
+- **3002500.** On links of 862 ms with 21 equivocators, five terms in a row fail after a heal, and the recovery takes 12.4 s.
+- **3101977.** With three spoilers of eleven, two terms in a row fail, and a tick is late. A partition that begins just then holds it up for longer.
+- **3101369.** A mended cheat counts as signing 1.4 s after its allowance. We did not trace why.
 
 ## What remains
 
@@ -56,8 +99,10 @@ We blamed probation for seed 3000400, and cut it from 30 s to 5 s. The run did n
 - The model shows [three ways](model-checks.md#what-it-found) in which one cheat can fail an honest witness's term. The first can recur in every draw. A wait of 2.1 hops for bids closes it, and would cost
   every draw 100 ms. We left it open, since a deputy needs no draw, and since every wait grows after eight failed terms.
 - A cheat whose ticket would make it deputy can show that ticket to only some, who then differ about the deputy. That costs a term. We found it by reading, and have neither modelled nor run it.
-- **A leader that starves voters can make a tick late before it is replaced,** and this is why the 2 s is still missed for `dawdle`. Its certificate needs every one of the starved. We think that each fetches the cut and then its batches
-  from one peer at a time, and that the unluckiest sets the time, but have not traced it. Asking several peers at once for a final cut is the next thing to try.
+- **A leader that starves voters can make a tick late before it is replaced.** Its certificate needs every one of the starved, so the unluckiest fetch sets the time. Asking five peers for a cut took one such leader behind 20 dead
+  from 2,029 ms to 1,478. Batches are still asked of one peer first.
+- **Witnesses whose clocks are behind can lead in turn.** The [audit](audit.md) saw two of them take four terms in a row, and a tick take 2.18 s. We suppose that they win with bids that close no tick.
+- A mended cheat that is shown a made-up vote *in a halt* can still be kept out, or keep its log from being pruned. No test covers the dropping of such votes by itself.
 - With full lanes, the first tick of such a leader took 2,175 ms with 5 cheats of 16 at fd88acf. Our runs of `dawdle` with 64 witnesses use small lanes, because full ones take over
   ten minutes for each simulated minute.
 - After a long halt under load, the backlog takes a busy machine longer to check than a deadline allows. Leaders are then replaced several times over, to no purpose, until it is done.
