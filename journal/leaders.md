@@ -77,6 +77,8 @@ At 1 s a healthy tick takes 2.0 s, and those failures 5.3 and 6.3 s.
 | `spoil` | 1,158 | 1,954 |
 | `dawdle`, with a quota of 64 actions. At 3707cc1 the 21 had 3,022 | 1,076 | **2,010** |
 
+At 453cc15 one minute of `dawdle` had 1,075 and 1,720 ms. The five minutes were not run again.
+
 On real processes, `box-cheats` keeps every promise but **misses** its limit on the wait: see [bench/](../bench/README.md#where-we-stand).
 
 ### Seeds
