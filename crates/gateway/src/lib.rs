@@ -5,16 +5,20 @@
 //! players cannot hold up a vote.
 
 mod door;
+mod fair;
 mod http;
 mod limits;
+mod origin;
 mod server;
 mod session;
 mod source;
 mod stream;
 
 pub use door::Door;
+pub use fair::Fair;
 pub use http::{FORWARDED_ACTIONS_MAX, json, refuse_query};
 pub use limits::Limits;
+pub use origin::Origin;
 pub use server::{Config, Counters, Gateway, Serving};
 pub use session::{Next, Session};
 pub use source::*;

@@ -4,12 +4,14 @@
 //! [`Deliver`] are the whole seam: [`connect`] joins them to real sockets, and the lab to its own.
 
 mod ask;
+mod budget;
 mod inbox;
 mod sockets;
 pub mod time;
 pub mod watch;
 
 pub use ask::{Asker, Peers, Topic};
+pub use budget::Budget;
 pub use inbox::Inbox;
 pub use sockets::{Address, AddressError, SILENCE_MAX, connect};
 

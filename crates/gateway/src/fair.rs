@@ -1,0 +1,214 @@
+//! A queue that shares whatever is scarce max-min fairly, at every level of a tree of senders.
+//!
+//! A sender is a path, such as network, address, connection. Siblings are served equal amounts, and
+//! what one does not use goes to the others. So a sender gains nothing by coming first, by sending
+//! more, or by splitting itself up below any level. This is self-clocked fair queueing (Golestani,
+//! 1994) in each node, and a full queue drops from its longest branch.
+//!
+//! A sender that has nothing queued is forgotten, so the tree is no larger than what it holds.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+pub struct Fair<T> {
+    root: Node<T>,
+    arrivals: u64,
+}
+
+/// A node has either children or items.
+struct Node<T> {
+    /// The cost of all items in and below this node.
+    weight: u64,
+    /// How far this node has been served, on its parent's clock.
+    served: u64,
+    /// How far the child that was served last has been. A new child starts from here.
+    clock: u64,
+    /// Breaks ties, which a key must not do, since a sender can choose it.
+    arrival: u64,
+    children: BTreeMap<u64, Box<Node<T>>>,
+    /// By how far each child will have been served after its next item.
+    by_turn: BTreeSet<Rank>,
+    by_weight: BTreeSet<Rank>,
+    items: VecDeque<(u64, T)>,
+}
+
+/// A figure, then the child's arrival and its key.
+type Rank = (u64, u64, u64);
+
+impl<T> Default for Fair<T> {
+    fn default() -> Self {
+        Self { root: Node::new(0, 0), arrivals: 0 }
+    }
+}
+
+impl<T> Fair<T> {
+    /// All paths in one queue must be equally long.
+    pub fn push(&mut self, path: &[u64], cost: u64, item: T) {
+        self.arrivals += 1;
+        self.root.push(path, cost, item, self.arrivals);
+    }
+
+    /// The cost of the item that [`Self::pop`] would return.
+    pub fn next_cost(&self) -> Option<u64> {
+        self.root.next_cost()
+    }
+
+    /// The oldest item of the sender whose turn it is.
+    pub fn pop(&mut self) -> Option<T> {
+        self.root.pop().map(|(_, item)| item)
+    }
+
+    /// The newest item of the sender that holds the most. Of equals, the latest to arrive loses.
+    pub fn pop_heaviest(&mut self) -> Option<T> {
+        self.root.pop_heaviest().map(|(_, item)| item)
+    }
+
+    /// Takes out all that a sender holds.
+    pub fn remove(&mut self, path: &[u64]) -> Vec<T> {
+        let mut items = Vec::new();
+        self.root.remove(path, &mut items);
+        items
+    }
+
+    /// The cost of all that a sender holds. The empty path stands for everybody.
+    pub fn weight(&self, path: &[u64]) -> u64 {
+        let node = path.iter().try_fold(&self.root, |node, key| Some(&**node.children.get(key)?));
+        node.map_or(0, |node| node.weight)
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.root.items.is_empty() && self.root.children.is_empty()
+    }
+}
+
+impl<T> Node<T> {
+    fn new(served: u64, arrival: u64) -> Self {
+        Self {
+            weight: 0,
+            served,
+            clock: 0,
+            arrival,
+            children: BTreeMap::new(),
+            by_turn: BTreeSet::new(),
+            by_weight: BTreeSet::new(),
+            items: VecDeque::new(),
+        }
+    }
+
+    fn push(&mut self, path: &[u64], cost: u64, item: T, arrival: u64) {
+        let Some((&key, path)) = path.split_first() else {
+            assert!(self.children.is_empty(), "all paths are equally long");
+            self.weight += cost;
+            return self.items.push_back((cost, item));
+        };
+        self.children.entry(key).or_insert_with(|| Box::new(Self::new(self.clock, arrival)));
+        self.change(key, |child| child.push(path, cost, item, arrival));
+    }
+
+    fn next_cost(&self) -> Option<u64> {
+        match self.by_turn.first() {
+            Some(&(turn, _, key)) => Some(turn - self.children[&key].served),
+            None => self.items.front().map(|&(cost, _)| cost),
+        }
+    }
+
+    fn pop(&mut self) -> Option<(u64, T)> {
+        let popped = match self.by_turn.first() {
+            Some(&(turn, _, key)) => {
+                self.clock = self.clock.max(turn);
+                self.change(key, Self::pop)?
+            }
+            None => self.items.pop_front().inspect(|(cost, _)| self.weight -= cost)?,
+        };
+        self.served += popped.0;
+        Some(popped)
+    }
+
+    fn pop_heaviest(&mut self) -> Option<(u64, T)> {
+        match self.by_weight.last() {
+            Some(&(_, _, key)) => self.change(key, Self::pop_heaviest),
+            None => self.items.pop_back().inspect(|(cost, _)| self.weight -= cost),
+        }
+    }
+
+    fn remove(&mut self, path: &[u64], items: &mut Vec<T>) {
+        match path.split_first() {
+            Some((&key, path)) if self.children.contains_key(&key) => {
+                self.change(key, |child| child.remove(path, items));
+            }
+            Some(_) => {}
+            None => items.extend(std::iter::from_fn(|| self.pop()).map(|(_, item)| item)),
+        }
+    }
+
+    /// Every change to a child goes through here, which keeps the weight and both orders true.
+    fn change<R>(&mut self, key: u64, change: impl FnOnce(&mut Self) -> R) -> R {
+        let child = self.children.get_mut(&key).expect("the caller found or made this child");
+        if let Some((turn, weight)) = child.ranks(key) {
+            self.by_turn.remove(&turn);
+            self.by_weight.remove(&weight);
+        }
+        self.weight -= child.weight;
+        let result = change(child);
+        self.weight += child.weight;
+        if let Some((turn, weight)) = child.ranks(key) {
+            self.by_turn.insert(turn);
+            self.by_weight.insert(weight);
+        } else {
+            self.children.remove(&key);
+        }
+        result
+    }
+
+    /// `None` if the node is empty.
+    fn ranks(&self, key: u64) -> Option<(Rank, Rank)> {
+        let turn = self.served + self.next_cost()?;
+        Some(((turn, self.arrival, key), (self.weight, self.arrival, key)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn count(items: impl Iterator<Item = Option<char>>, of: &str) -> Vec<usize> {
+        let items: Vec<_> = items.flatten().collect();
+        of.chars().map(|name| items.iter().filter(|&&item| item == name).count()).collect()
+    }
+
+    #[test]
+    fn neither_coming_first_nor_splitting_up_nor_dear_items_win_a_larger_share() {
+        let mut fair = Fair::default();
+        (0..1_000).for_each(|address| fair.push(&[1, address], 1, 's'));
+        (0..1_000).for_each(|_| fair.push(&[2, 0], 5, 'd'));
+        (0..1_000).for_each(|_| fair.push(&[3, 0], 1, 'g'));
+        (0..10).for_each(|_| fair.push(&[3, 1], 1, 'm'));
+        assert_eq!(count((0..220).map(|_| fair.pop()), "sdgm"), [100, 20, 90, 10]);
+    }
+
+    #[test]
+    fn a_sender_with_one_item_at_a_time_pays_for_its_size() {
+        let mut fair = Fair::default();
+        (0..1_000).for_each(|_| fair.push(&[1], 1, 's'));
+        fair.push(&[2], 100, 'l');
+        let next = |_| {
+            let item = fair.pop();
+            if item == Some('l') {
+                fair.push(&[2], 100, 'l');
+            }
+            item
+        };
+        assert_eq!(count((0..505).map(next), "sl"), [500, 5]);
+    }
+
+    #[test]
+    fn room_is_made_by_whoever_holds_the_most_and_of_equals_by_the_latest() {
+        let mut fair = Fair::default();
+        (0..50).for_each(|address| fair.push(&[1, address], 1, 's'));
+        (0..20).for_each(|_| fair.push(&[2, 0], 1, 'h'));
+        assert_eq!(count((0..30).map(|_| fair.pop_heaviest()), "sh"), [30, 0]);
+        assert_eq!(fair.pop_heaviest(), Some('h'));
+        assert_eq!([&[][..], &[1], &[2, 0], &[3]].map(|path| fair.weight(path)), [39, 20, 19, 0]);
+        assert_eq!((fair.remove(&[1]).len(), fair.remove(&[2, 0]).len()), (20, 19));
+        assert!(fair.is_empty() && fair.root.by_turn.is_empty() && fair.root.by_weight.is_empty());
+    }
+}
