@@ -177,7 +177,7 @@ No run had a wrong answer. On `73e7481`, no tick took over 0.61 s when a leader 
 
 The developers then ran the full audit twice on `57cfb80`, on quiet machines, with seeds 1 and 106777. Both passed. That commit has no fix for the next finding.
 
-**Finding 23 is open: witnesses whose clocks are behind can lead in turn, and make a tick late.** The clocks of the leader, 6, and of its heir, 5, were set back by an hour, 0.03 s before tick 584's boundary.
+**Finding 23, [since fixed](leaders.md#clocks-that-are-behind): witnesses whose clocks were behind could lead in turn, and make a tick late.** The clocks of the leader, 6, and of its heir, 5, were set back by an hour, 0.03 s before tick 584's boundary.
 The others' logs then show four leaders replaced: 6, 5, 6 and 5, at 0.51, 1.01, 1.51 and 2.17 s after that boundary. The tick came after 2.18 s. The audit did not stand still, and the load was 22.
 We infer that such a witness still bids and wins, and then proposes nothing, since to it no tick is due. Two of the other five had started 1.7 s before, so they were within the allowance of a restart,
 but both were signing before the boundary. The story is `clocks_stepped_on_a_minority`.

@@ -89,11 +89,19 @@ On real processes, `box-cheats` keeps every promise but **misses** its limit on 
 | the same | a0fd5f1 | 3001646, 3002500 and 3002752 |
 | 3100000 to 3102999, which led to no fix | 453cc15 | 3101369 and 3101977 |
 
-None gave a wrong answer. 3000400 and 3001646 were the made-up view above, and 3002752 was a bid that waited for its parent. Those three pass at 453cc15. These still fail:
+None gave a wrong answer. 3000400 and 3001646 were the made-up view above, and 3002752 was a bid that waited for its parent. Those three pass at 453cc15. These failed then:
 
 - **3002500.** On links of 862 ms with 21 equivocators, five terms in a row fail after a heal, and the recovery takes 12.4 s.
-- **3101977.** With three spoilers of eleven, two terms in a row fail, and a tick is late. A partition that begins just then holds it up for longer.
-- **3101369.** A mended cheat counts as signing 1.4 s after its allowance. We did not trace why.
+- **3101977.** With three spoilers of eleven, two terms in a row fail, and a tick is late. A partition began 2.3 s after its boundary, within the 3 s that it was allowed.
+  The judge was wrong: it gave the tick a further second, but asked for a healthy quorum only during the first two. The seed is frozen as `split-begins-after-two-spoiled-terms`.
+- **3101369.** A cheat signed a vote that its log lacks, lost power, and was shown that vote. To its new start the log looked old, so it rightly stayed out of a halt, and its side of a split had no quorum without it.
+  The judge was wrong to call it healthy. Such a start now counts as one on a damaged log. The seed is frozen as `mended-cheat-restarts-in-a-split`.
+
+### Clocks that are behind
+
+The [audit](audit.md) saw two witnesses whose clocks were an hour behind take four terms in a row, and a tick take 2.18 s. They won with bids that closed no tick. The missing invariant was that a witness bids only if it could lead.
+One whose clock has not reached the parent cut's last tick now makes no bid. With four such leaders of 13 in a row, the slowest tick of twelve simulated runs fell from 2,145 ms to 1,193.
+We did not rank empty bids last: an honest heir's bid is often empty, and a cheat could always win by bidding later.
 
 ## What remains
 
@@ -103,7 +111,6 @@ None gave a wrong answer. 3000400 and 3001646 were the made-up view above, and 3
 - A cheat whose ticket would make it deputy can show that ticket to only some, who then differ about the deputy. That costs a term. We found it by reading, and have neither modelled nor run it.
 - **A leader that starves voters can make a tick late before it is replaced.** Its certificate needs every one of the starved, so the unluckiest fetch sets the time. Asking five peers for a cut took one such leader behind 20 dead
   from 2,029 ms to 1,478. Batches are still asked of one peer first.
-- **Witnesses whose clocks are behind can lead in turn.** The [audit](audit.md) saw two of them take four terms in a row, and a tick take 2.18 s. We suppose that they win with bids that close no tick.
 - A mended cheat that is shown a made-up vote *in a halt* can still be kept out, or keep its log from being pruned. No test covers the dropping of such votes by itself.
 - With full lanes, the first tick of such a leader took 2,175 ms with 5 cheats of 16 at fd88acf. Our runs of `dawdle` with 64 witnesses use small lanes, because full ones take over
   ten minutes for each simulated minute.

@@ -243,6 +243,21 @@ fn clocks_that_are_seconds_off_on_a_third_change_nothing() {
 }
 
 #[test]
+fn leaders_whose_clocks_are_behind_cost_one_term_in_all() {
+    for at_s in [3.0, 3.2, 3.4] {
+        let (_, Judged { report, .. }) = story(
+            13,
+            &format!(
+                "network = {{ round_trip_ms = 200 }}
+                phase = [{{ for_s = 7, online = 4, actions_per_s = 4 }}]
+                fault = [{{ at_s = {at_s}, do = 'clock_skew', who = {{ next_leaders = 4 }}, offset_ms = -3600000 }}]"
+            ),
+        );
+        assert!(report.phases[0].tick_ms.max.is_some_and(|ms| ms < 1_500), "{report}");
+    }
+}
+
+#[test]
 fn two_seconds_after_its_clock_is_set_right_a_witness_carries_the_quorum_on_time() {
     const YEAR_MS: i64 = 365 * 86_400_000;
     let restart = "{ at_s = 4, do = 'kill', who = { ids = [1] }, for_s = 1 },";

@@ -65,15 +65,14 @@ impl Evidence<'_> {
     /// A crash must not look like a lost log, or the lab's consents would hide halts that it causes.
     /// Some cheats do sign votes that their log lacks.
     pub(super) fn judge_consents(&self, findings: &mut Findings, excuses: &mut Excuses) {
-        use Cheat::{Equivocate, Mutate, Spoil, Usurp};
         for &Signed { witness, at_ms, .. } in self.consents() {
             let earlier = || self.faults_on(witness).filter(|fault| fault.started_ms <= at_ms);
             if earlier().any(|fault| fault.harm.loses_a_disk()) {
                 continue;
             }
-            if earlier().any(|fault| {
-                matches!(fault.harm, Harm::Byzantine { how: Equivocate | Mutate | Spoil | Usurp })
-            }) {
+            if earlier().any(
+                |fault| matches!(fault.harm, Harm::Byzantine { how } if how.signs_unlogged_votes()),
+            ) {
                 excuses.grant(Excuse::ConsentAfterCheating);
             } else {
                 findings.add(Promise::Saved, format!("witness {witness} lost its log to no fault"));

@@ -73,8 +73,9 @@ impl Health {
         health
     }
 
-    /// A witness that stops before a corruption's allowance is over may find, at its next start, that
-    /// a vote is gone. It must then wait like one that was rolled back, so the restart's allowance stands
+    /// A witness that stops before the allowance of a corruption, or of a cheat that signs unlogged
+    /// votes, is over may find at its next start that its log lacks a vote.
+    /// It must then wait like one that was rolled back, so the restart's allowance stands
     /// still when a rollback's would. Returns each such start as a rollback of no age, with that allowance.
     fn starts_on_damaged_logs(&self, log: &FaultLog) -> Vec<(Injected, u64)> {
         let mut starts = Vec::new();
@@ -85,9 +86,15 @@ impl Health {
             );
             let Some(started_ms) = stop.ended_ms.filter(|_| restarts) else { continue };
             let damages = log.faults.iter().filter(|fault| {
-                matches!(fault.harm, Harm::CorruptDisk { .. })
-                    && fault.started_ms <= started_ms
-                    && stop.started_ms < fault.started_ms + self.allowance_ms(&fault.harm)
+                let damaged_until_ms = match fault.harm {
+                    Harm::CorruptDisk { .. } => fault.started_ms,
+                    Harm::Byzantine { how } if how.signs_unlogged_votes() => {
+                        fault.ended_ms.unwrap_or(started_ms)
+                    }
+                    _ => return false,
+                };
+                fault.started_ms <= started_ms
+                    && stop.started_ms < damaged_until_ms + self.allowance_ms(&fault.harm)
             });
             let mut witnesses = stop.witnesses.clone();
             witnesses.retain(|&id| damages.clone().any(|fault| fault.hits(id)));

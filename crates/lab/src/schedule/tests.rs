@@ -142,6 +142,20 @@ fn only_a_start_soon_after_a_corruption_waits_for_a_quorum_of_the_others() {
 }
 
 #[test]
+fn a_start_soon_after_signing_unlogged_votes_waits_for_a_quorum_of_the_others() {
+    let is_healthy_at_200_s = |how, at_s| {
+        let health = health(&format!(
+            "{{ at_s = 0, do = 'byzantine', how = '{how}', who = {{ ids = [0] }}, for_s = 5 }},
+            {{ at_s = 0, do = 'kill', who = {{ ids = [1, 2] }} }},
+            {{ at_s = {at_s}, do = 'kill', who = {{ ids = [0] }}, for_s = 1 }}"
+        ));
+        health.quorum_connected(200_000, 202_000)
+    };
+    assert!(!is_healthy_at_200_s("mutate", 14));
+    assert!(is_healthy_at_200_s("mutate", 15) && is_healthy_at_200_s("censor", 14));
+}
+
+#[test]
 fn the_lab_consents_only_while_all_are_connected_and_cheats_and_lost_disks_are_few() {
     let consents = |more: &str| {
         let wipe = "{ at_s = 0, do = 'wipe', who = { ids = [0] }, for_s = 1 }";

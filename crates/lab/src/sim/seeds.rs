@@ -57,7 +57,9 @@ pub fn judge(played: &Played) -> Result<Judged> {
     for point in report.series.ticks.iter().filter(|point| point.late) {
         if has_slow_links {
             report.excuses.grant(Excuse::LateOnSlowLinks);
-        } else if spare_ms(played, &spoiled, point).is_some() {
+        } else if spare_ms(played, &spoiled, point).is_some()
+            || lost_its_quorum_in_time(played, &spoiled, point)
+        {
             report.excuses.grant(Excuse::LateForSpoiledTerms);
         } else if failures.is_empty() {
             let TickPoint { tick, at_s, tick_ms, .. } = point;
@@ -87,6 +89,15 @@ pub fn judge(played: &Played) -> Result<Judged> {
 fn spare_ms(played: &Played, spoiled: &SpoiledTerms, point: &TickPoint) -> Option<u64> {
     let (from_ms, tick_ms) = (played.plan.founding.boundary_ms(point.tick), point.tick_ms?);
     (2_000 + spoiled.excused_ms(from_ms..from_ms + tick_ms)).checked_sub(tick_ms)
+}
+
+/// A tick is late only if a healthy quorum stayed connected for all of the time that it was allowed.
+fn lost_its_quorum_in_time(played: &Played, spoiled: &SpoiledTerms, point: &TickPoint) -> bool {
+    let health = Health::new(&played.plan.workload, &played.faults);
+    let from_ms = played.plan.founding.boundary_ms(point.tick);
+    let until_ms = from_ms + point.tick_ms.unwrap_or(0);
+    let lost_ms = (from_ms..until_ms).find(|&at_ms| !health.quorum_connected(from_ms, at_ms));
+    lost_ms.is_some_and(|lost_ms| lost_ms <= from_ms + 2_000 + spoiled.excused_ms(from_ms..lost_ms))
 }
 
 /// The slowest tick and the slowest recovery, if they nearly failed the seed.

@@ -74,6 +74,14 @@ pub enum Cheat {
     Mutate,
 }
 
+impl Cheat {
+    /// Whether it signs votes that its log lacks. A peer may show one to its next start, to which the
+    /// log then looks old.
+    pub fn signs_unlogged_votes(self) -> bool {
+        matches!(self, Self::Equivocate | Self::Mutate | Self::Spoil | Self::Usurp)
+    }
+}
+
 #[derive(Clone, Debug, PartialEq)]
 pub enum Who {
     /// Drawn by seed among the witnesses with no fault in force.

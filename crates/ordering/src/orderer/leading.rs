@@ -110,6 +110,11 @@ impl Orderer {
 
     fn cut_for(&mut self, turn: Turn, now: Now) -> Option<Cut> {
         let parent = self.cut(turn.parent_cut, None, now.instant)?;
+        // A quorum found that tick due, so this witness's clock is behind and it could not lead.
+        // Without a bid it costs no more than a witness that is dead.
+        if parent.closed > self.parts.founding.tick_at_ms(now.wall.0) {
+            return None;
+        }
         let pace = self.pace();
         let peers = self.parts.founding.witness_ids().zip(&self.peers);
         let voters = peers.filter(|(_, peer)| peer.has_fresh_claims(pace, now.instant));
