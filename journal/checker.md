@@ -29,6 +29,10 @@ last bot in line sees that in its wait. On machines of their own, give bots a co
 A wrong guess: the 100 who share nothing were at first the most active bots. Those are read first, so each thread spent a
 millisecond on each of them before it read anybody else. They are now the least active. They still count in every figure.
 
+**Bots come from many addresses.** With all 40,000 on 127.0.0.1, a stall of 2 s made them reconnect, and the kernel's search for a free port then took 41 to 56% of a machine of 32 cores: the lab
+turned a hiccup into a collapse. Their sockets now come from 256 loopback addresses. The gateways had also run without any limit for an address, so no trial had met the limits that ship. They now keep those limits,
+and bots name an address in the proxy's header. Sharing goes by the seat and not by the citizen, since only a tenth of the citizens are online and 200 of them behind one address would be 20 players.
+
 **Hostile traffic has its own connections**, about one for every eight submissions a tick. On honest bots' connections it would get them
 cut off, and on a single one a rate limit would turn it away for free. Forgeries bear an honest bot's next number, so one that got through would hurt.
 
@@ -56,6 +60,9 @@ A missing or cut-off file is an error and not a pass: each troupe names how many
 ## Choices that lean towards worse
 
 - An action's wait counts only if the history has that very receipt. Otherwise it is infinite.
+- A skipped tick breaks `certified_only` unless a halt, an overload or the bot's own stall came just before it. A halt is read from the observers, so a witness's death that delays no tick excuses nothing.
+  An overload is read from the doors' "busy" and never from long waits, or a client that fell behind by its own fault would excuse itself.
+- The ticks count as back on the clock once they take 2 s, not once they are as quick as ever, so the players' time to recover starts early. A normal second does not end that time if the seconds after it are not normal together.
 - An observer records every certificate unchecked, and the checker verifies it. A tick that no observer got is infinitely late.
 - A witness that fails a client's check breaks `certified_only` unless it was told to cheat, even though nobody was fooled.
 - One honest signature of a hash that others did not sign breaks `one_hash`, with or without a certificate.

@@ -1,6 +1,6 @@
 //! One player: the real client, a sensible way to play, and a record of all that passes.
 
-use std::{cell::LazyCell, collections::VecDeque};
+use std::{cell::LazyCell, collections::VecDeque, net::IpAddr};
 
 use bytes::Bytes;
 use hollowmere_client::{Client, Command, Event, Fate, Follow, Health, Now, Seen, Trouble};
@@ -41,6 +41,7 @@ pub struct Bot {
     pub citizen: EntityId,
     pub key: SecretKey,
     pub client: Client,
+    pub address: IpAddr,
     pub role: Role,
     pub home: Area,
     pub in_crowd: bool,
@@ -74,12 +75,20 @@ pub struct News {
 }
 
 impl Bot {
-    pub fn new(number: u32, citizen: EntityId, key: SecretKey, client: Client, home: Area) -> Self {
+    pub fn new(
+        number: u32,
+        citizen: EntityId,
+        key: SecretKey,
+        client: Client,
+        home: Area,
+        address: IpAddr,
+    ) -> Self {
         Self {
             number,
             citizen,
             key,
             client,
+            address,
             role: Role::Honest,
             home,
             in_crowd: false,
@@ -202,7 +211,7 @@ impl Bot {
                 }
                 Event::Joined(gateway) => {
                     self.witness = gateway as WitnessId;
-                    continue;
+                    What::Chose
                 }
                 Event::Left { gateway, trouble } => {
                     let what = match trouble {
@@ -233,17 +242,19 @@ impl Bot {
     fn pass_on_commands(&mut self, out: &mut Output) {
         let own = |link: hollowmere_client::LinkId| Link { owner: self.number, number: link.0 };
         while let Some(command) = self.client.poll_command() {
-            out.orders.push_back(match command {
+            let order = match command {
                 Command::Connect { link, gateway } => {
                     self.links.push(own(link));
-                    Order::Connect { link: own(link), witness: gateway }
+                    out.record(self.citizen, gateway as WitnessId, What::Dialled);
+                    Order::Connect { link: own(link), witness: gateway, address: self.address }
                 }
                 Command::Send { link, frame } => Order::Send { link: own(link), frame },
                 Command::Close { link } => {
                     self.links.retain(|&open| open != own(link));
                     Order::Close { link: own(link) }
                 }
-            });
+            };
+            out.orders.push_back(order);
         }
     }
 

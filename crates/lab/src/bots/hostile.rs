@@ -12,7 +12,7 @@ use hollowmere_rules::{Verb, play};
 use rand::{RngExt, rngs::Xoshiro256PlusPlus as Chance, seq::IndexedRandom};
 
 use super::{
-    Link, Order, Output, Plan,
+    Link, Order, Output, Plan, address,
     bot::{self, Bot, Due},
     plan::Share,
     record::{Kind, What},
@@ -31,6 +31,7 @@ pub struct Attacker {
     /// The one at place `i` goes to witness `i % witnesses`.
     pipes: Vec<Pipe>,
     witnesses: usize,
+    share: Share,
     hello: Hello,
     redial_ms: u64,
     certified: Vec<Action>,
@@ -79,6 +80,7 @@ impl Attacker {
         Self {
             pipes: numbers.map(|number| Pipe { number, state: State::Closed }).collect(),
             witnesses,
+            share,
             hello: Hello { version: api::VERSION, world, follow: Follow::Ticks, resume: None },
             redial_ms: if wanted == 0 { u64::MAX } else { 0 },
             certified: Vec::new(),
@@ -99,8 +101,9 @@ impl Attacker {
         for (at, pipe) in self.pipes.iter_mut().enumerate() {
             if pipe.state == State::Closed {
                 *pipe = Pipe { number: pipe.number + count, state: State::Dialling };
-                out.orders
-                    .push_back(Order::Connect { link: pipe.link(), witness: at % self.witnesses });
+                let (link, witness) = (pipe.link(), at % self.witnesses);
+                let address = address::of_attacker(self.share, pipe.number);
+                out.orders.push_back(Order::Connect { link, witness, address });
             }
         }
     }

@@ -3,6 +3,7 @@
 //! [`Troupe`] and [`Observers`] do no I/O. A shard drives each on a thread of its own over real
 //! sockets; the simulator drives the very same ones over pretend sockets.
 
+mod address;
 mod bot;
 mod hostile;
 mod observers;
@@ -13,7 +14,7 @@ mod troupe;
 
 use std::{
     collections::VecDeque,
-    net::ToSocketAddrs,
+    net::{IpAddr, ToSocketAddrs},
     path::PathBuf,
     sync::{
         Arc,
@@ -50,6 +51,8 @@ pub enum Order {
     Connect {
         link: Link,
         witness: usize,
+        /// Where the gateway is to believe that the connection comes from.
+        address: IpAddr,
     },
     Send {
         link: Link,

@@ -8,7 +8,7 @@ use hollowmere_protocol::{
     decode, encode,
 };
 
-use super::{Link, Order, Output, Plan, Players, record::What};
+use super::{Link, Order, Output, Plan, Players, address, record::What};
 
 const REDIAL_MS: u64 = 100;
 /// A machine that lost its power closes no connection.
@@ -107,8 +107,8 @@ impl Players for Observers {
             self.out.orders.extend(post.is_up.then_some(Order::Close { link: post.link }));
             post.link.number += 1;
             (post.is_up, post.redial_ms) = (true, now_ms + SILENCE_MS);
-            let witness = post.link.owner as usize;
-            self.out.orders.push_back(Order::Connect { link: post.link, witness });
+            let (witness, address) = (post.link.owner as usize, address::of_observers());
+            self.out.orders.push_back(Order::Connect { link: post.link, witness, address });
         }
     }
 

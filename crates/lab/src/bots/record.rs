@@ -81,6 +81,10 @@ pub enum What {
     Lagged {
         ms: u32,
     },
+    /// The client opened a connection to the witness.
+    Dialled,
+    /// The client made this witness its own.
+    Chose,
 }
 
 /// A bot's surroundings.

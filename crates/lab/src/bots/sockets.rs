@@ -7,16 +7,21 @@
 use std::{
     cmp::Reverse,
     collections::{BinaryHeap, HashMap},
-    io::ErrorKind,
-    net::SocketAddr,
+    io::{self, ErrorKind},
+    net::{IpAddr, Ipv4Addr, SocketAddr},
     time::Duration,
 };
 
 use anyhow::{Context, Result};
 use hollowmere_protocol::api;
 use mio::{Events, Interest, Poll, Token, net::TcpStream};
+use nix::sys::socket::{setsockopt, sockopt::IpBindAddressNoPort};
+use rustix::{
+    io::Errno,
+    net::{self, AddressFamily, SocketFlags, SocketType},
+};
 use tokio_tungstenite::tungstenite::{
-    ClientHandshake, Error, HandshakeError, Message, WebSocket,
+    ClientHandshake, ClientRequestBuilder, Error, HandshakeError, Message, WebSocket,
     client::client_with_config,
     handshake::{MidHandshake, client::Response},
     protocol::WebSocketConfig,
@@ -39,7 +44,8 @@ struct Wire {
 }
 
 enum Stage {
-    Connecting(TcpStream, SocketAddr),
+    /// With the gateway's address, and the player's.
+    Connecting(TcpStream, SocketAddr, IpAddr),
     Greeting(Box<MidHandshake<ClientHandshake<TcpStream>>>),
     Open(Box<WebSocket<TcpStream>>),
 }
@@ -132,7 +138,9 @@ impl<P: Players> Driver<'_, P> {
     fn obey(&mut self) -> Result<()> {
         while let Some(order) = self.players.output().orders.pop_front() {
             match order {
-                Order::Connect { link, witness } => self.connect(link, self.addresses[witness])?,
+                Order::Connect { link, witness, address } => {
+                    self.connect(link, self.addresses[witness], address)?
+                }
                 Order::Close { link } => drop(self.wires.remove(&link)),
                 Order::Send { link, frame } => {
                     if let Some(Wire { stage: Stage::Open(socket), .. }) = self.wires.get_mut(&link)
@@ -146,14 +154,14 @@ impl<P: Players> Driver<'_, P> {
         Ok(())
     }
 
-    fn connect(&mut self, link: Link, address: SocketAddr) -> Result<()> {
+    fn connect(&mut self, link: Link, gateway: SocketAddr, player: IpAddr) -> Result<()> {
         /// This process has too many open files: the tester's trouble, not the witness's.
         const EMFILE: i32 = 24;
-        match TcpStream::connect(address) {
+        match dial(gateway, link) {
             Ok(mut stream) => {
                 let interest = Interest::READABLE | Interest::WRITABLE;
                 self.poll.registry().register(&mut stream, token_of(link), interest)?;
-                let stage = Stage::Connecting(stream, address);
+                let stage = Stage::Connecting(stream, gateway, player);
                 self.wires.insert(link, Wire { stage, queued_ms: None });
             }
             Err(error) if error.raw_os_error() == Some(EMFILE) => {
@@ -189,8 +197,8 @@ impl<P: Players> Driver<'_, P> {
     fn greet(&mut self, link: Link) {
         let Some(wire) = self.wires.remove(&link) else { return };
         let greeted = match wire.stage {
-            Stage::Connecting(stream, _) if stream.peer_addr().is_err() => return self.lose(link),
-            Stage::Connecting(stream, address) => begin_greeting(stream, address),
+            Stage::Connecting(stream, ..) if stream.peer_addr().is_err() => return self.lose(link),
+            Stage::Connecting(stream, gateway, player) => begin_greeting(stream, gateway, player),
             Stage::Greeting(greeting) => greeting.handshake(),
             Stage::Open(_) => unreachable!("an open link is read"),
         };
@@ -208,10 +216,28 @@ impl<P: Players> Driver<'_, P> {
     }
 }
 
+/// Real players do not share their ports. From one address, the kernel's search for a free one took
+/// half of a machine of 32 cores whenever 40,000 bots reconnected.
+fn dial(gateway: SocketAddr, link: Link) -> io::Result<TcpStream> {
+    if !(gateway.is_ipv4() && gateway.ip().is_loopback()) {
+        return TcpStream::connect(gateway);
+    }
+    let flags = SocketFlags::NONBLOCK | SocketFlags::CLOEXEC;
+    let socket = net::socket_with(AddressFamily::INET, SocketType::STREAM, flags, None)?;
+    // The port is then chosen when the destination is known, and is taken from nobody else.
+    setsockopt(&socket, IpBindAddressNoPort, &true)?;
+    net::bind(&socket, &SocketAddr::from((Ipv4Addr::new(127, 1, link.owner as u8, 1), 0)))?;
+    match net::connect(&socket, &gateway) {
+        Ok(()) | Err(Errno::INPROGRESS) => Ok(socket.into()),
+        Err(error) => Err(error.into()),
+    }
+}
+
 #[allow(clippy::result_large_err, reason = "the library's own type")]
 fn begin_greeting(
     stream: TcpStream,
-    address: SocketAddr,
+    gateway: SocketAddr,
+    player: IpAddr,
 ) -> Result<(WebSocket<TcpStream>, Response), HandshakeError<ClientHandshake<TcpStream>>> {
     stream.set_nodelay(true).map_err(Error::Io)?;
     // The read buffer is zeroed before every read, so it should be little more than a usual update.
@@ -220,7 +246,11 @@ fn begin_greeting(
         .max_write_buffer_size(1 << 20)
         .max_frame_size(Some(api::REPLY_BYTES_MAX))
         .max_message_size(Some(api::REPLY_BYTES_MAX));
-    client_with_config(format!("ws://{address}{}", api::STREAM_PATH), stream, Some(config))
+    let url =
+        format!("ws://{gateway}{}", api::STREAM_PATH).parse().expect("an address makes a URL");
+    // A trial's gateways take every peer for their proxy.
+    let request = ClientRequestBuilder::new(url).with_header("X-Forwarded-For", player.to_string());
+    client_with_config(request, stream, Some(config))
 }
 
 fn would_block(error: &Error) -> bool {

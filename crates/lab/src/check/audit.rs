@@ -3,12 +3,15 @@
 //! Give an [`Audit`] all its records, then the history from tick 1 on. It trusts neither the client
 //! library nor a witness: a bot's record says only what the bot was *told*.
 
-use std::collections::{BTreeMap, HashMap, hash_map::Entry};
+use std::{
+    collections::{BTreeMap, HashMap, hash_map::Entry},
+    ops::Range,
+};
 
 use hollowmere_protocol::{Certificate, EntityId, Hash, Header, Receipts, Tick, WitnessId};
 use hollowmere_rules::Outcome;
 
-use super::{Excuse, PhaseTally, Promise, Verdict};
+use super::{Excuse, PhaseTally, Promise, Verdict, players::AFTERMATH_MS, verdict::SecondTally};
 use crate::bots::{
     Plan,
     record::{Kind, Record, Sent, Tag, View, What},
@@ -16,6 +19,8 @@ use crate::bots::{
 
 /// About how many views a whole run hands to the replay.
 const VIEWS_KEPT: u64 = 200_000;
+/// A thread of bots that reads nothing for this long has stalled. Its clients see what a halt looks like.
+const STALL_MS: u64 = 2_000;
 
 pub struct Audit<'a> {
     plan: &'a Plan,
@@ -33,6 +38,13 @@ pub struct Audit<'a> {
     shown: BTreeMap<(Tick, Tag), EntityId>,
     /// Each header for which an observer held a valid certificate.
     observed: BTreeMap<(Tick, Hash), WitnessId>,
+    /// The next second at whose end each bot's newest tick is to be noted.
+    next_second: u32,
+    /// When the thread last said how far it lagged, and the times in which it stalled.
+    looked_ms: Option<u64>,
+    stalls: Vec<Range<u64>>,
+    /// Who was shown which tick right after which, and when.
+    skips: Vec<(EntityId, Tick, Tick, u64)>,
 }
 
 #[derive(Default)]
@@ -42,6 +54,11 @@ struct Session {
     seen: Option<Tick>,
     /// When it stopped reading its present connection. What it reads later may be as old as that.
     stalled_at_ms: Option<u64>,
+    /// When it first read again after it last stalled, or `u64::MAX` if it has not yet.
+    woke_ms: Option<u64>,
+    witness: Option<WitnessId>,
+    reconnections: u64,
+    moves: u64,
     traffic: Traffic,
 }
 
@@ -84,6 +101,13 @@ struct Applied {
     changed_state: bool,
 }
 
+impl Session {
+    /// Whether it may still be behind at this time because it stopped reading.
+    fn had_stalled(&self, at_ms: u64) -> bool {
+        self.woke_ms.is_some_and(|woke_ms| at_ms < woke_ms.saturating_add(AFTERMATH_MS))
+    }
+}
+
 impl Applied {
     fn new(tick: Tick, outcome: &[u8]) -> Self {
         let changed_state = Outcome::decode(outcome).is_some_and(|outcome| outcome.changed_state());
@@ -107,6 +131,10 @@ impl<'a> Audit<'a> {
             numbers_used: HashMap::new(),
             shown: BTreeMap::new(),
             observed: BTreeMap::new(),
+            next_second: 0,
+            looked_ms: None,
+            stalls: Vec::new(),
+            skips: Vec::new(),
         }
     }
 
@@ -117,6 +145,9 @@ impl<'a> Audit<'a> {
     }
 
     pub fn handle_record(&mut self, Record { at_ms, citizen, witness, what }: Record) {
+        while self.next_second < self.second_at(at_ms) {
+            self.end_second();
+        }
         match what {
             What::Began { troupe, troupes } => self.troupe = Some((troupe, troupes)),
             What::Ended => {
@@ -131,6 +162,8 @@ impl<'a> Audit<'a> {
             What::LoggedOff => {
                 let session = std::mem::take(self.sessions.entry(citizen).or_default());
                 self.count_traffic(session.traffic);
+                self.verdict.reconnections.add(Some(session.reconnections));
+                self.verdict.moves.add(Some(session.moves));
                 if let Some(since_ms) = session.logging_on_since_ms {
                     self.count_login(since_ms, None);
                 }
@@ -146,7 +179,12 @@ impl<'a> Audit<'a> {
             What::Rejected { action, tick } => {
                 self.told(citizen, action, Fate::Rejected(tick), at_ms);
             }
-            What::Refused { reason } => *self.verdict.refusals.entry(reason).or_default() += 1,
+            What::Refused { reason } => {
+                let second = self.happenings(at_ms);
+                second.refusals += 1;
+                second.busy += u64::from(reason.starts_with("Busy"));
+                *self.verdict.refusals.entry(reason).or_default() += 1;
+            }
             What::Caught { lie } => {
                 let stalled_at_ms =
                     self.sessions.get_mut(&citizen).and_then(|it| it.stalled_at_ms.take());
@@ -161,11 +199,48 @@ impl<'a> Audit<'a> {
                 if let Some(phase) = self.plan.phase_at(at_ms) {
                     self.tally(phase).unread_ms.add(Some(ms.into()));
                 }
+                let looked_ms = self.looked_ms.replace(at_ms).unwrap_or(at_ms);
+                let since_ms = looked_ms.min(at_ms.saturating_sub(ms.into()));
+                if since_ms + STALL_MS <= at_ms {
+                    self.stalls.push(since_ms..at_ms);
+                }
             }
             What::Stalled => {
-                self.sessions
-                    .entry(citizen)
-                    .and_modify(|it| _ = it.stalled_at_ms.get_or_insert(at_ms));
+                if let Some(session) = self.sessions.get_mut(&citizen) {
+                    session.stalled_at_ms.get_or_insert(at_ms);
+                    session.woke_ms = Some(u64::MAX);
+                }
+            }
+            What::Dialled => {
+                self.happenings(at_ms).connections += 1;
+                let session = self.sessions.entry(citizen).or_default();
+                session.reconnections += u64::from(session.seen.is_some());
+            }
+            What::Chose => {
+                let session = self.sessions.entry(citizen).or_default();
+                if session.witness.replace(witness).is_some_and(|before| before != witness) {
+                    session.moves += 1;
+                    self.happenings(at_ms).moves += 1;
+                }
+            }
+        }
+    }
+
+    fn second_at(&self, at_ms: u64) -> u32 {
+        (at_ms.saturating_sub(self.plan.start_ms) / 1000) as u32
+    }
+
+    fn happenings(&mut self, at_ms: u64) -> &mut SecondTally {
+        self.verdict.happenings.entry(self.second_at(at_ms)).or_default()
+    }
+
+    fn end_second(&mut self) {
+        let tally = self.verdict.happenings.entry(self.next_second).or_default();
+        self.next_second += 1;
+        let now_ms = self.plan.start_ms + u64::from(self.next_second) * 1000;
+        for session in self.sessions.values().filter(|session| !session.had_stalled(now_ms)) {
+            if let Some(seen) = session.seen {
+                tally.newest_ticks.add(Some(seen));
             }
         }
     }
@@ -173,9 +248,20 @@ impl<'a> Audit<'a> {
     fn saw(&mut self, citizen: EntityId, at_ms: u64, tick: Tick, state: Tag, view: Option<View>) {
         let session = self.sessions.entry(citizen).or_default();
         let logging_on_since_ms = session.logging_on_since_ms.take();
-        if let Some(before) = session.seen.replace(tick).filter(|before| before + 1 != tick) {
-            let case = format!("citizen {citizen} was shown tick {tick} after tick {before}");
-            self.verdict.findings.add(Promise::CertifiedOnly, case);
+        session.woke_ms = session.woke_ms.map(|woke_ms| woke_ms.min(at_ms));
+        match session.seen.replace(tick) {
+            Some(before) if tick <= before => {
+                let case = format!("citizen {citizen} was shown tick {tick} after tick {before}");
+                self.verdict.findings.add(Promise::CertifiedOnly, case);
+            }
+            Some(before) if tick > before + 1 => {
+                if session.had_stalled(self.plan.founding.boundary_ms(before + 1)) {
+                    self.verdict.excuses.grant(Excuse::SkipAfterItsOwnStall);
+                } else {
+                    self.skips.push((citizen, before, tick, at_ms));
+                }
+            }
+            _ => {}
         }
         if let Some(since_ms) = logging_on_since_ms {
             self.count_login(since_ms, Some(at_ms));
@@ -319,6 +405,7 @@ impl<'a> Audit<'a> {
 
     pub fn finish(mut self) -> Verdict {
         self.judge_ticks();
+        self.judge_skips();
         for action in std::mem::take(&mut self.actions) {
             if let Some(case) = self.wrong_fate(&action) {
                 let Tracked { id, citizen, .. } = action;
@@ -334,6 +421,22 @@ impl<'a> Audit<'a> {
         // Records that were cut short cover nothing, so the second step will miss them.
         self.verdict.troupes.extend(self.troupe.filter(|_| self.ended));
         self.verdict
+    }
+
+    /// A thread reports a stall only after it. Halts and overloads are known in the second step.
+    fn judge_skips(&mut self) {
+        for &(citizen, before, tick, at_ms) in &self.skips {
+            let due_ms = self.plan.founding.boundary_ms(before + 1);
+            let explains =
+                |stall: &Range<u64>| stall.start < at_ms && due_ms < stall.end + AFTERMATH_MS;
+            if self.stalls.iter().any(explains) {
+                self.verdict.excuses.grant(Excuse::SkipAfterItsOwnStall);
+            } else {
+                let skippers = self.verdict.skips.entry((before, tick)).or_default();
+                skippers.count += 1;
+                skippers.example = citizen;
+            }
+        }
     }
 
     fn judge_ticks(&mut self) {
@@ -393,8 +496,8 @@ impl<'a> Audit<'a> {
             _ => None,
         };
         let wait_ms = receipt.map(|(_, at_ms)| at_ms.saturating_sub(action.scheduled_ms));
-        let second = action.scheduled_ms.saturating_sub(self.plan.start_ms) / 1000;
-        self.verdict.seconds.entry(second as u32).or_default().add_coarsely(wait_ms);
+        let second = self.second_at(action.scheduled_ms);
+        self.verdict.seconds.entry(second).or_default().add_coarsely(wait_ms);
         let tally = self.tally(action.phase);
         tally.wait_ms.add(wait_ms);
         tally.wait_ms_by_witness.entry(action.witness).or_default().add_coarsely(wait_ms);
@@ -407,6 +510,7 @@ impl<'a> Audit<'a> {
         if let Some(seen) = action.seen_when_sent {
             tally.reply_ticks.add(Some(applied.tick.saturating_sub(seen)));
         }
+        self.happenings(at_ms).receipts += 1;
         if let Some(phase) = self.plan.phase_at(at_ms) {
             self.tally(phase).receipts += 1;
         }

@@ -31,6 +31,11 @@ impl Histogram {
         self.0.values().sum()
     }
 
+    /// How many values are above `limit`.
+    pub fn count_above(&self, limit: u32) -> u64 {
+        self.0.range(limit + 1..).map(|(_, count)| count).sum()
+    }
+
     pub fn count_never(&self) -> u64 {
         self.0.get(&NEVER).copied().unwrap_or(0)
     }

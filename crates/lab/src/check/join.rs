@@ -15,7 +15,7 @@ use crate::{
     workload::{Cheat, Harm, Phase},
 };
 
-const PROMISED_MS: u64 = 2_000;
+pub(super) const PROMISED_MS: u64 = 2_000;
 /// How far the observer's clock may be behind an honest witness's on another machine.
 const CLOCK_TOLERANCE_MS: u64 = 100;
 /// How long a fault may take to bite after it was logged.
@@ -55,6 +55,7 @@ pub fn judge(mut evidence: Evidence) -> Result<Report> {
     let votes_forgotten_unnoticed = evidence.judge_signatures(&mut findings, &mut excuses);
     evidence.judge_consents(&mut findings, &mut excuses);
     evidence.judge_lies(&mut findings, &mut excuses);
+    evidence.judge_skips(&mut findings, &mut excuses);
     let panics = evidence.judge_panics(&mut excuses);
     let recoveries = evidence.judge_recoveries(&health, until_ms, &mut excuses);
 
@@ -87,9 +88,16 @@ pub fn judge(mut evidence: Evidence) -> Result<Report> {
         lies_caught: verdict.lies.len(),
         refusals: verdict.refusals.clone(),
         failovers: verdict.troubles.clone(),
+        connections: evidence.connections(),
+        moves: evidence.moves(),
+        comebacks: evidence.comebacks(&ticks),
         phases: phases.map(|((span, phase), at)| evidence.phase(at, span, phase, &ticks)).collect(),
         recoveries,
-        series: Series { seconds: verdict.seconds.iter().map(second_point).collect(), ticks },
+        series: Series {
+            seconds: verdict.seconds.iter().map(second_point).collect(),
+            players: evidence.players(),
+            ticks,
+        },
     })
 }
 
@@ -348,13 +356,7 @@ impl Evidence<'_> {
 
     fn worst_10_s(&self, seconds: Range<u32>) -> Option<u64> {
         let starts = seconds.start..=seconds.end.saturating_sub(10).max(seconds.start);
-        worst_p99(starts.map(|start| {
-            let mut window = Histogram::default();
-            let inside =
-                self.verdict.seconds.range(start..(start + 10).min(seconds.end).max(start));
-            inside.for_each(|(_, waits)| window.merge(waits));
-            window
-        }))
+        worst_p99(starts.map(|start| self.waits(start..(start + 10).min(seconds.end))))
     }
 
     fn busiest(&self, span: Range<u64>) -> WitnessReport {
@@ -433,7 +435,7 @@ fn worst_p99(histograms: impl Iterator<Item = Histogram>) -> Option<u64> {
     histograms.map(|waits| waits.per_mille(990)).try_fold(0, |worst, p99| Some(worst.max(p99?)))
 }
 
-fn percent(part: u64, whole: u64) -> f64 {
+pub(super) fn percent(part: u64, whole: u64) -> f64 {
     if whole == 0 { 100.0 } else { round(100.0 * part as f64 / whole as f64) }
 }
 

@@ -9,6 +9,7 @@ mod excuses;
 mod forgetting;
 mod histogram;
 mod join;
+mod players;
 mod replay;
 mod report;
 #[cfg(test)]
@@ -30,6 +31,7 @@ use hollowmere::replay::Source;
 use hollowmere_history::Archive;
 use hollowmere_protocol::{Founding, Tick, TickRecord};
 pub use join::{Evidence, judge};
+pub use players::NORMAL_WAIT_MS;
 use rayon::prelude::*;
 pub use replay::replay_in_memory;
 pub use report::*;

@@ -35,6 +35,11 @@ pub struct Report {
     pub refusals: BTreeMap<String, u64>,
     /// Why clients left their witness for another.
     pub failovers: BTreeMap<String, u64>,
+    /// The count includes logins. The figures for players are of those opened after the first tick.
+    pub connections: Changes,
+    /// Changes of witness.
+    pub moves: Changes,
+    pub comebacks: Vec<Comeback>,
     pub phases: Vec<PhaseReport>,
     pub recoveries: Vec<RecoveryReport>,
     pub series: Series,
@@ -75,7 +80,7 @@ pub struct PhaseReport {
     pub worst_witness_wait_p99_ms: Option<u64>,
     pub crowd_wait_ms: Waits,
     pub reply_ticks: Waits,
-    pub login_ms: Waits,
+    pub login_ms: Spread,
     pub tick_ms: Spread,
     pub player_kbit_s: Spread,
     pub crowd_kbit_s: Spread,
@@ -117,9 +122,46 @@ pub struct RecoveryReport {
     pub overdue: bool,
 }
 
+/// A player is one login.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Changes {
+    pub count: u64,
+    pub most_by_one_player: u64,
+    /// The share of the players with at least one.
+    pub players_percent: f64,
+}
+
+/// How soon the world and its players were back after a fault or an overloaded phase.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Comeback {
+    pub after: String,
+    pub from_s: f64,
+    pub to_s: f64,
+    /// From its end until the ticks were back on the clock.
+    pub on_the_clock_s: Option<f64>,
+    /// From its end until the wait was normal.
+    pub wait_normal_s: Option<f64>,
+    pub wait_normal_after_clock_s: Option<f64>,
+    /// Of all actions from 5, 10 and 15 s after the ticks were back on the clock.
+    pub wait_p99_ms_after_clock: BTreeMap<u32, Option<u64>>,
+}
+
+/// What happened in one second, whenever its cause was.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct PlayersPoint {
+    pub at_s: u32,
+    /// How many ticks the bots lacked, as the second ended, of those that the observers held.
+    pub ticks_behind: Spread,
+    pub receipts: u64,
+    pub refusals: u64,
+    pub connections: u64,
+    pub moves: u64,
+}
+
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Series {
     pub seconds: Vec<SecondPoint>,
+    pub players: Vec<PlayersPoint>,
     pub ticks: Vec<TickPoint>,
 }
 
@@ -171,8 +213,26 @@ impl From<&Histogram> for Spread {
     }
 }
 
+pub fn or_never(figure: Option<impl fmt::Display>) -> String {
+    figure.map_or("never".to_owned(), |figure| figure.to_string())
+}
+
 fn figures(figures: [Option<u64>; 3]) -> String {
-    figures.map(|figure| figure.map_or("never".to_owned(), |ms| ms.to_string())).join("/")
+    figures.map(or_never).join("/")
+}
+
+impl fmt::Display for Comeback {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let [clock, normal, after_clock] =
+            [self.on_the_clock_s, self.wait_normal_s, self.wait_normal_after_clock_s]
+                .map(|s| or_never(s.map(|s| format!("{s} s"))));
+        write!(
+            f,
+            "after the {} at {:.0} s: ticks on the clock {clock}, ",
+            self.after, self.from_s
+        )?;
+        write!(f, "wait normal {normal} ({after_clock} after the ticks)")
+    }
 }
 
 impl fmt::Display for Report {
@@ -194,6 +254,16 @@ impl fmt::Display for Report {
                 figures([tick.p50, tick.p99, tick.max]),
             )?;
         }
+        for comeback in &self.comebacks {
+            writeln!(f, "{comeback}")?;
+        }
+        let Self { connections, moves, refusals, .. } = self;
+        writeln!(
+            f,
+            "{} connections (at most {} more by one player), {} moves (by {:.1}% of the players), \
+             refusals {refusals:?}",
+            connections.count, connections.most_by_one_player, moves.count, moves.players_percent,
+        )?;
         if self.consents > 0 {
             writeln!(f, "Operators consented {} times to votes without a log.", self.consents)?;
         }

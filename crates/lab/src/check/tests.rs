@@ -349,6 +349,95 @@ fn certified_only_breaks_on_a_false_state_false_scenes_or_a_wrong_order() {
     breaks(&[CertifiedOnly], |story| story.of_tick(6)[1] = story.of_tick(4)[1].clone());
 }
 
+/// The bot goes from tick 29 to tick 35, and gets the receipts of those between with it.
+fn skip(story: &mut Story) {
+    for tick in 30..35 {
+        let [_, saw, applied] = story.of_tick(tick);
+        (saw.what, applied.at_ms) = (What::Dialled, 35 * 600 + 400);
+    }
+    story.bot.sort_by_key(|record| record.at_ms);
+}
+
+#[test]
+fn certified_only_breaks_on_a_skip_unless_a_halt_an_overload_or_a_stall_came_just_before_it() {
+    let skips = |broken, before: &dyn Fn(&mut Story)| {
+        let report = breaks(broken, |story| {
+            skip(story);
+            before(story);
+            story.bot.sort_by_key(|record| record.at_ms);
+        });
+        report.excuses.0.into_keys().next_back()
+    };
+    skips(&[CertifiedOnly], &|_| ());
+    skips(&[CertifiedOnly], &|story| story.fault(Harm::Kill, &[1], 17_500, 25_000));
+
+    // Tick 30 is due at 18 s.
+    let halt = |story: &mut Story, tick: usize| {
+        story.observers[tick - 1].at_ms += 1_601;
+        story.fault(Harm::Slow { delay_ms: 900 }, &[0, 1], 1_000, 21_000);
+    };
+    assert_eq!(skips(&[], &|story| halt(story, 10)), Some(Excuse::SkipAfterAHalt));
+    skips(&[CertifiedOnly], &|story| halt(story, 9));
+    skips(&[CertifiedOnly], &|story| halt(story, 36));
+
+    let refuse = |story: &mut Story, at_ms, reason: &str| {
+        story.bot.push(record(at_ms, What::Refused { reason: reason.into() }));
+    };
+    assert_eq!(skips(&[], &|it| refuse(it, 8_000, "Busy")), Some(Excuse::SkipAfterAnOverload));
+    skips(&[CertifiedOnly], &|story| refuse(story, 7_999, "Busy"));
+    skips(&[CertifiedOnly], &|story| refuse(story, 22_000, "Busy"));
+    skips(&[CertifiedOnly], &|story| refuse(story, 18_000, "OverAllowance"));
+
+    for (at_ms, what, broken) in [
+        (17_900, What::Stalled, &[][..]),
+        (7_000, What::Stalled, &[CertifiedOnly]),
+        (21_500, What::Lagged { ms: 2_000 }, &[]),
+        (21_500, What::Lagged { ms: 1_999 }, &[CertifiedOnly]),
+        (8_000, What::Lagged { ms: 2_000 }, &[CertifiedOnly]),
+    ] {
+        let excuse = skips(broken, &|story| story.bot.push(record(at_ms, what.clone())));
+        assert_eq!(excuse, broken.is_empty().then_some(Excuse::SkipAfterItsOwnStall));
+    }
+}
+
+#[test]
+fn exactly_once_breaks_on_a_receipt_that_is_lost_in_an_excused_skip() {
+    breaks(&[ExactlyOnce], |story| {
+        story.of_tick(32)[2].what = What::Dialled;
+        skip(story);
+        story.bot.insert(87, record(17_500, What::Refused { reason: "Busy".into() }));
+    });
+}
+
+#[test]
+fn the_report_says_how_far_behind_the_players_were_and_when_they_were_back() {
+    // The world halts from 3 to 6 s. The bot then gets nothing until 10 s, and moves twice.
+    let report = breaks(&[], |story| {
+        story.fault(Harm::Pause, &[0, 1], 3_000, 6_000);
+        story.observers[4..10].iter_mut().for_each(|it| it.at_ms = 6_500);
+        for tick in 5..=16 {
+            story.of_tick(tick)[1..].iter_mut().for_each(|it| it.at_ms = 10_100);
+        }
+        for (at_ms, witness) in [(0, 1), (7_000, 2), (8_000, 2), (9_000, 3)] {
+            let both = [What::Dialled, What::Chose].map(|what| record(at_ms, what));
+            story.bot.extend(both.map(|record| Record { witness, ..record }));
+        }
+        story.bot.sort_by_key(|record| record.at_ms);
+    });
+    let Comeback { on_the_clock_s, wait_normal_s, wait_normal_after_clock_s, .. } =
+        report.comebacks[0];
+    let times = [on_the_clock_s, wait_normal_s, wait_normal_after_clock_s];
+    assert_eq!(times, [0.5, 3.0, 2.5].map(Some));
+    assert_eq!(report.comebacks[0].wait_p99_ms_after_clock[&5], Some(500));
+    let seconds = &report.series.players[4..12];
+    let behind = Vec::from_iter(seconds.iter().map(|it| it.ticks_behind.p99.unwrap()));
+    assert_eq!(behind, [0, 0, 7, 8, 10, 12, 0, 0]);
+    assert_eq!(Vec::from_iter(seconds.iter().map(|it| it.receipts)), [0, 0, 0, 0, 0, 0, 13, 2]);
+    let by_all = |count, most| Changes { count, most_by_one_player: most, players_percent: 100.0 };
+    assert_eq!((report.connections, report.moves), (by_all(4, 3), by_all(2, 2)));
+    assert_eq!(report.phases[0].login_ms.max, Some(1_000));
+}
+
 #[test]
 fn certified_only_breaks_when_an_honest_witness_serves_what_no_client_accepts() {
     let serve = |story: &mut Story| {

@@ -8,7 +8,7 @@ use std::{
 
 use anyhow::{Context, Result};
 use borsh::{BorshDeserializeBounded, BorshSerialize};
-use hollowmere_protocol::{Hash, Tick, WitnessId, decode, encode};
+use hollowmere_protocol::{EntityId, Hash, Tick, WitnessId, decode, encode};
 use serde::{Deserialize, Serialize};
 
 use super::{Excuses, Histogram};
@@ -96,6 +96,31 @@ pub struct Verdict {
     pub phases: BTreeMap<u32, PhaseTally>,
     /// Waits, by the second of the schedule in which the action was due.
     pub seconds: BTreeMap<u32, Histogram>,
+    /// What happened in each second from the start of the first phase. Earlier logins count for the first.
+    pub happenings: BTreeMap<u32, SecondTally>,
+    /// For each login, the connections that it opened after its first tick, and its changes of witness.
+    pub reconnections: Histogram,
+    pub moves: Histogram,
+    /// The bots that were shown the second of these ticks right after the first, and had not stalled.
+    pub skips: BTreeMap<(Tick, Tick), Skippers>,
+}
+
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserializeBounded)]
+pub struct SecondTally {
+    pub receipts: u64,
+    pub refusals: u64,
+    /// Those of the refusals that said "busy".
+    pub busy: u64,
+    pub connections: u64,
+    pub moves: u64,
+    /// The newest tick of each bot as the second ends. Those who stalled on purpose are left out.
+    pub newest_ticks: Histogram,
+}
+
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserializeBounded)]
+pub struct Skippers {
+    pub count: u64,
+    pub example: EntityId,
 }
 
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserializeBounded)]
@@ -143,6 +168,12 @@ impl Verdict {
         self.sharing_nothing += other.sharing_nothing;
         merge(&mut self.phases, other.phases, PhaseTally::merge);
         merge(&mut self.seconds, other.seconds, |all, more| all.merge(&more));
+        merge(&mut self.happenings, other.happenings, SecondTally::merge);
+        self.reconnections.merge(&other.reconnections);
+        self.moves.merge(&other.moves);
+        merge(&mut self.skips, other.skips, |all, more| {
+            *all = Skippers { count: all.count + more.count, ..more };
+        });
     }
 
     pub fn read(path: &Path) -> Result<Self> {
@@ -154,6 +185,17 @@ impl Verdict {
         fs::create_dir_all(path.parent().context("a file has a folder")?)?;
         fs::write(path, zstd::encode_all(&encode(self)[..], 3)?)
             .with_context(|| format!("cannot write {}", path.display()))
+    }
+}
+
+impl SecondTally {
+    fn merge(&mut self, other: Self) {
+        self.receipts += other.receipts;
+        self.refusals += other.refusals;
+        self.busy += other.busy;
+        self.connections += other.connections;
+        self.moves += other.moves;
+        self.newest_ticks.merge(&other.newest_ticks);
     }
 }
 

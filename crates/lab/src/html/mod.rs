@@ -15,7 +15,10 @@ use plot::{Band, Line, Plot, Style, Timeline};
 use stages::Timings;
 
 use crate::{
-    check::{PhaseReport, Promises, RecoveryReport, Report},
+    check::{
+        Changes, Comeback, NORMAL_WAIT_MS, PhaseReport, PlayersPoint, Promises, RecoveryReport,
+        Report, or_never,
+    },
     run::{self, Crash, Load, Run, Usage, read_json},
     schedule::{FaultLog, Injected},
     workload::Harm,
@@ -104,7 +107,9 @@ impl Page<'_> {
         write!(html, "{ticks} ticks, {ticks_late} late</p>")?;
         self.promises(html)?;
         self.phases(html)?;
+        self.comebacks(html)?;
         self.players(html)?;
+        self.churn(html)?;
         self.stages(html)?;
         self.witnesses(html)?;
         self.machines(html)?;
@@ -155,6 +160,7 @@ impl Page<'_> {
             "changed state",
             "wait ms<br>p50 / p99 / p99.9",
             "tick ms<br>p50 / p99 / max",
+            "login ms<br>p99 / max",
             "busiest witness:<br>cores",
             "RSS MB",
             "disk MB",
@@ -173,9 +179,14 @@ impl Page<'_> {
             )?;
             write!(html, "<td>{:.0}%", phase.changed_state_percent)?;
             for times in [[wait.p50, wait.p99, wait.p999], [tick.p50, tick.p99, tick.max]] {
-                let times = times.map(|ms| ms.map_or("never".into(), |ms| ms.to_string()));
-                write!(html, "<td>{}", times.join(" / "))?;
+                write!(html, "<td>{}", times.map(or_never).join(" / "))?;
             }
+            write!(
+                html,
+                "<td>{} / {}",
+                or_never(phase.login_ms.p99),
+                or_never(phase.login_ms.max)
+            )?;
             write!(
                 html,
                 "<td>{:.2}<td>{:.0}<td>{:.0}",
@@ -191,6 +202,59 @@ impl Page<'_> {
             html,
             "shaded, dotted lines end phases, and a red dot is a time that never ended.</p>"
         )
+    }
+
+    fn comebacks(&self, html: &mut String) -> fmt::Result {
+        if self.report.comebacks.is_empty() {
+            return Ok(());
+        }
+        write!(html, "<h2>How soon the players were back</h2><table><tr><th>After")?;
+        write!(html, "<th>ticks on the clock,<br>s after its end")?;
+        write!(html, "<th>wait p99 within {NORMAL_WAIT_MS} ms,<br>s after its end")?;
+        write!(
+            html,
+            "<th>s after the ticks<th>wait p99 ms, from<br>5 / 10 / 15 s after the ticks"
+        )?;
+        for row in &self.report.comebacks {
+            let Comeback { after, from_s, to_s, .. } = row;
+            write!(html, "<tr class=plain><td>{}, {from_s:.0}–{to_s:.0} s", escape(after))?;
+            for seconds in [row.on_the_clock_s, row.wait_normal_s, row.wait_normal_after_clock_s] {
+                write!(html, "<td>{}", or_never(seconds.map(|s| format!("{s:.1}"))))?;
+            }
+            let waits = row.wait_p99_ms_after_clock.values().map(|&ms| or_never(ms));
+            write!(html, "<td>{}", Vec::from_iter(waits).join(" / "))?;
+        }
+        write!(html, "</table>")
+    }
+
+    /// One figure of what happened in each second.
+    fn each_second(&self, name: &str, figure: fn(&PlayersPoint) -> u64) -> Line {
+        let points = self.report.series.players.iter();
+        Line::new(name, points.map(|point| (f64::from(point.at_s) + 0.5, figure(point) as f64)))
+    }
+
+    fn churn(&self, html: &mut String) -> fmt::Result {
+        let Report { connections, moves, refusals, failovers, .. } = self.report;
+        write!(html, "<h2>Refusals, connections and moves</h2>")?;
+        let lines = vec![
+            self.each_second("refusals", |point| point.refusals),
+            self.each_second("connections opened", |point| point.connections),
+            self.each_second("moves", |point| point.moves),
+        ];
+        self.plot(html, "Each second", Style::Lines, None, lines)?;
+        write!(html, "<table><tr><th><th>in all<th>most by one player<th>players with any")?;
+        for (name, Changes { count, most_by_one_player, players_percent }) in
+            [("Connections (for a player, those after logging in)", connections), ("Moves", moves)]
+        {
+            write!(html, "<tr class=plain><td>{name}<td>{count}<td>{most_by_one_player}")?;
+            write!(html, "<td>{players_percent:.1}%")?;
+        }
+        for (what, counts) in [("Refused", refusals), ("Left a witness", failovers)] {
+            for (reason, count) in counts {
+                write!(html, "<tr class=plain><td>{what}: {}<td>{count}<td><td>", escape(reason))?;
+            }
+        }
+        write!(html, "</table>")
     }
 
     fn plot(
@@ -217,7 +281,14 @@ impl Page<'_> {
             Line::new("p99", seconds().map(|(at_s, point)| (at_s, time(point.wait_p99_ms)))),
             Line::new("p50", seconds().map(|(at_s, point)| (at_s, time(point.wait_p50_ms)))),
         ];
-        self.plot(html, "Wait, ms, by when the action was due", Style::Logarithmic, None, waits)?;
+        let normal = Some(NORMAL_WAIT_MS as f64);
+        self.plot(html, "Wait, ms, by when the action was due", Style::Logarithmic, normal, waits)?;
+        let behind = vec![
+            self.each_second("p99", |point| point.ticks_behind.p99.unwrap_or(0)),
+            self.each_second("p50", |point| point.ticks_behind.p50.unwrap_or(0)),
+            self.each_second("the furthest", |point| point.ticks_behind.max.unwrap_or(0)),
+        ];
+        self.plot(html, "Ticks behind the observers", Style::Lines, None, behind)?;
         let players =
             ticks().filter_map(|(at_s, point)| Some((at_s, point.players_p99_ms? as f64)));
         let times = vec![
@@ -235,6 +306,7 @@ impl Page<'_> {
             Line::new("certified", seconds().map(|(at_s, point)| (at_s, point.certified as f64))),
             Line::new("sent", seconds().map(|(at_s, point)| (at_s, point.sent as f64))),
             Line::new("players online", ticks().map(|(at_s, point)| (at_s, point.online as f64))),
+            self.each_second("receipts, by when they came", |point| point.receipts),
         ];
         self.plot(html, "Honest actions due each second", Style::Lines, None, load)
     }

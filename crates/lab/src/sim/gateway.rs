@@ -3,6 +3,7 @@
 
 use std::{
     collections::{BTreeMap, VecDeque},
+    net::IpAddr,
     sync::{
         Arc,
         atomic::{AtomicUsize, Ordering::Relaxed},
@@ -42,6 +43,7 @@ enum Event {
 /// The gateway's end of a connection. The player hears when it is dropped.
 struct Socket {
     link: Link,
+    address: IpAddr,
     frames: UnboundedReceiver<Bytes>,
     events: UnboundedSender<(Link, Event)>,
     unread: Arc<AtomicUsize>,
@@ -74,10 +76,11 @@ async fn serve(
     source: &dyn Source,
     door: &Door,
 ) -> Option<()> {
-    let mut session = Session::new(source.founding().clone(), &Limits::for_bots());
+    let mut session = Session::new(source.founding().clone(), &Limits::default());
     let mut watch = source.watch();
     let heartbeat = || Box::pin(clock.sleep(Duration::from_millis(HEARTBEAT_MS)));
     let mut silence = heartbeat();
+    tracing::trace!(%socket.address, "a player connects");
     socket.events.send((socket.link, Event::Opened)).ok()?;
     loop {
         select! {
@@ -190,10 +193,11 @@ impl<P: Players> Seats<P> {
     fn obey<'a>(&mut self, gateway: impl Fn(usize) -> Option<&'a Gateway>) {
         while let Some(order) = self.players.output().orders.pop_front() {
             match order {
-                Order::Connect { link, witness } => {
+                Order::Connect { link, witness, address } => {
                     let ((sender, frames), unread) = (unbounded_channel(), Arc::default());
                     self.wires.insert(link, (sender, Arc::clone(&unread)));
-                    let socket = Socket { link, frames, events: self.events.0.clone(), unread };
+                    let socket =
+                        Socket { link, address, frames, events: self.events.0.clone(), unread };
                     if let Some(gateway) = gateway(witness) {
                         gateway.accept(socket);
                     }

@@ -95,7 +95,7 @@ pub(super) fn command(workload: &Workload, layout: &Layout, witness: usize) -> R
 pub fn run(args: Args) -> Result<()> {
     let workload = Workload::read(&args.run.join(run::WORKLOAD))?;
     let mut config = args.node.load()?;
-    config.limits = Limits::for_bots();
+    config.limits = Limits { trust_forwarded_for: true, ..Limits::default() };
     let node = &Node::open(config)?;
     let Identity { id, key } = node.identity.as_ref().context("a trial's witness needs a key")?;
     let resolve = |address: &Address| {

@@ -5,6 +5,7 @@ use hollowmere_protocol::{EntityId, keys::SecretKey};
 
 use super::{Troupe, chance_for};
 use crate::bots::{
+    address,
     bot::{Bot, Due, Role},
     record::What,
 };
@@ -47,7 +48,8 @@ impl Troupe {
             ..Config::new(Follow::Citizen(citizen), Some(key.clone()), gateways)
         };
         let client = Client::new(plan.founding.clone(), config, Now::on_one_clock(self.out.now_ms));
-        let mut bot = Bot::new(number, citizen, key, client, plan.crowd_area());
+        let address = address::of_bot(self.share, seat, citizen);
+        let mut bot = Bot::new(number, citizen, key, client, plan.crowd_area(), address);
         bot.join = join;
         self.bots.push(Some(Box::new(bot)));
         self.seats[seat] = Some(number);
