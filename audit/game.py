@@ -9,11 +9,11 @@ COIN = 0
 
 
 def join(name):
-    return b"\0" + sized(name.encode())
+    return b"\xe0" + sized(name.encode())
 
 
 def say(text):
-    return b"\3" + sized(text.encode())
+    return b"\x83" + sized(text.encode())
 
 
 def any_verb(chance, areas_per_side):
@@ -21,10 +21,10 @@ def any_verb(chance, areas_per_side):
     tiles = 32 * areas_per_side
     verbs = {
         pack("<BHH", 1, chance.randrange(tiles), chance.randrange(tiles)): 20,  # move
-        pack("<BBB", 2, chance.randrange(areas_per_side), chance.randrange(areas_per_side)): 1,  # travel
+        pack("<BBB", 0x22, chance.randrange(areas_per_side), chance.randrange(areas_per_side)): 1,  # travel
         say(f"word {chance.random()}"): 20,
-        pack("<BIBQ", 9, 0, COIN, chance.randint(1, 5)): 30,  # deposit
-        pack("<BIBQ", 10, 0, COIN, chance.randint(1, 5)): 28,  # withdraw
+        pack("<BIBQ", 0x89, 0, COIN, chance.randint(1, 5)): 30,  # deposit
+        pack("<BIBQ", 0x8A, 0, COIN, chance.randint(1, 5)): 28,  # withdraw
         b"\xfe no verb": 1,
     }
     return chance.choices(list(verbs), verbs.values())[0]

@@ -166,7 +166,7 @@ impl Story {
             assert_eq!(action.clone().check(founding).is_ok(), valid, "{name}");
             json!({ "name": name, "valid": valid, "seed": hex(&[7u8; 32]), "bytes": hex(&action),
                 "id": action.id(), "citizen": action.citizen, "sequence": action.sequence,
-                "expiry": action.expiry, "verb": hex::encode(&action.verb) })
+                "expiry": action.expiry, "verb": hex::encode(&action.verb), "work": action.work() })
         };
         cases.map(case).into()
     }

@@ -36,6 +36,12 @@ impl Action {
     pub const VERB_BYTES_MAX: usize = 256;
     /// How far ahead of a tick an action's expiry may be.
     pub const LIFE_TICKS: Tick = 100;
+    /// The most units of work that one action counts for.
+    pub const WORK_MAX: usize = 8;
+    /// The most bytes that one unit of work pays for.
+    pub const BYTES_PER_WORK: usize = 160;
+    /// What an action takes beside its verb.
+    const HEAD_BYTES: usize = 124;
 
     pub fn sign(
         founding: &Founding,
@@ -53,6 +59,14 @@ impl Action {
 
     pub fn id(&self) -> ActionId {
         Domain::ACTION.hash_encoded(&self.body)
+    }
+
+    /// What it counts for against a tick's cap. The top three bits of the verb's first byte state its
+    /// price, and the game gives each verb a tag with the right bits. So nobody can understate a
+    /// price, and no version of the rules is needed to read it.
+    pub fn work(&self) -> usize {
+        let price = 1 + self.verb.first().map_or(0, |tag| usize::from(tag >> 5));
+        price.max((Self::HEAD_BYTES + self.verb.len()).div_ceil(Self::BYTES_PER_WORK))
     }
 
     /// The ticks in which it may apply.
@@ -142,4 +156,22 @@ pub enum ActionError {
     OtherWorld,
     #[error("the signature is not valid")]
     Forged,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::Committee;
+
+    #[test]
+    fn an_action_counts_for_its_tag_s_price_and_pays_for_all_its_bytes() {
+        let (founding, key) = (Committee::of(4).founding, SecretKey::from_seed(&[1; 32]));
+        let sign = |verb: Vec<u8>| Action::sign(&founding, &key, 0, 0, 0, verb.into());
+        assert_eq!([0x00, 0x1f, 0x20, 0xff].map(|tag| sign(vec![tag]).work()), [1, 1, 2, 8]);
+        assert_eq!([0, 36, 37, 256].map(|length| sign(vec![0; length]).work()), [1, 1, 2, 3]);
+        for length in 0..=Action::VERB_BYTES_MAX {
+            let action = sign(vec![0; length]);
+            assert!(encode(&action).len() <= action.work() * Action::BYTES_PER_WORK);
+        }
+    }
 }

@@ -8,38 +8,42 @@ pub const NAME_BYTES_MAX: usize = 24;
 pub const SPEECH_BYTES_MAX: usize = 100;
 
 data! {
+    /// The top three bits of a tag, plus one, are the verb's price in units of work. To change a price,
+    /// a version of the rules gives the verb a new tag. `journal/work.md` has the measured costs.
+    #[repr(u8)]
+    #[borsh(use_discriminant = true)]
     pub enum Verb {
         /// Takes a vacant citizen id, with the signing key as its owner.
-        Join { name: String },
+        Join { name: String } = 0xe0,
         /// Walks towards a tile, and stops short of an obstacle or after 24 steps.
-        Move { to: Tile },
+        Move { to: Tile } = 0x01,
         /// A move by waystone: arrives at once, on a road of that area.
-        Travel { area: Area },
-        Say { text: String },
-        Gather { resource: u32 },
-        Craft { recipe: Recipe },
-        Attack { creature: u32 },
+        Travel { area: Area } = 0x22,
+        Say { text: String } = 0x83,
+        Gather { resource: u32 } = 0x04,
+        Craft { recipe: Recipe } = 0x05,
+        Attack { creature: u32 } = 0x06,
         /// Trades at once what the book offers at `price` or better. The rest waits as an order.
-        Trade { side: Side, good: Good, price: u32, amount: u32 },
-        Cancel { good: Good, order: u64 },
-        Deposit { vault: u32, good: Good, amount: u64 },
-        Withdraw { vault: u32, good: Good, amount: u64 },
+        Trade { side: Side, good: Good, price: u32, amount: u32 } = 0x27,
+        Cancel { good: Good, order: u64 } = 0x28,
+        Deposit { vault: u32, good: Good, amount: u64 } = 0x89,
+        Withdraw { vault: u32, good: Good, amount: u64 } = 0x8a,
         /// Adds to the citizen's house. The first time, it claims the plot.
-        Build { plot: u32, material: Good },
+        Build { plot: u32, material: Good } = 0x8b,
         AddKey {
             #[cfg_attr(feature = "serde", serde(with = "hex"))]
             key: [u8; 32],
             owner: bool,
-        },
+        } = 0x4c,
         RevokeKey {
             #[cfg_attr(feature = "serde", serde(with = "hex"))]
             key: [u8; 32],
-        },
+        } = 0x4d,
         /// Revokes the signing key and adds this one in its place.
         ReplaceKey {
             #[cfg_attr(feature = "serde", serde(with = "hex"))]
             key: [u8; 32],
-        },
+        } = 0x4e,
     }
 
     /// What a receipt says. Every good that enters or leaves the world is named in one.

@@ -9,7 +9,7 @@ use hollowmere_protocol::{
 };
 use hollowmere_rules::{
     self as rules, Outcome, PART_BODY, Sight,
-    play::{Player, STANDARD_MIX, Wish},
+    play::{Kind, Player, STANDARD_MIX, Wish},
 };
 use std::collections::BTreeMap;
 
@@ -23,6 +23,8 @@ pub struct Load {
     pub citizen_skew: f64,
     pub place_skew: f64,
     pub target_skew: f64,
+    /// In place of the usual mix.
+    pub only: Option<Kind>,
 }
 
 impl Load {
@@ -38,6 +40,7 @@ impl Load {
             citizen_skew,
             place_skew,
             target_skew,
+            only: None,
         }
     }
 }
@@ -123,6 +126,7 @@ impl Traffic {
         let mut kinds = STANDARD_MIX.iter();
         let kind = kinds.find(|kind| lot.checked_sub(kind.1).inspect(|rest| lot = *rest).is_none());
         let (kind, rank) = (kind.expect("the mix adds up").0, self.targets.draw(&mut self.random));
+        let kind = self.load.only.unwrap_or(kind);
         let wish = Wish { kind, home: bot.home, tick: tick - 1, random: self.random.next(), rank };
         let verb = bot.player.choose(&self.params, wish, |id| {
             let parts = rules::sights(id, world.record(id)?)?.1;

@@ -84,6 +84,6 @@ fn a_verb_that_claims_a_mebibyte_costs_a_tick_no_more_than_other_junk() {
         );
         cost / u64::from(ACTIONS)
     };
-    let (junk, claim) = (cost_of(vec![99; 5]), cost_of(vec![3, 0, 0, 0x10, 0]));
+    let (junk, claim) = (cost_of(vec![99; 5]), cost_of(vec![0x83, 0, 0, 0x10, 0]));
     assert!(junk > 0 && claim < junk + SLACK_BYTES, "{claim} bytes against {junk}");
 }

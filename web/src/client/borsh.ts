@@ -100,16 +100,16 @@ export const i8 = mapped(
 );
 
 /** An enum without fields. */
-export function oneOf<const T>(values: readonly T[]): Codec<T> {
+export function oneOf<const T>(values: readonly T[], tags = values.map((_, at) => at)): Codec<T> {
   return mapped(
     u8,
     (tag) => {
-      check(tag < values.length, `unknown tag ${tag}`);
-      return values[tag]!;
+      check(tags.includes(tag), `unknown tag ${tag}`);
+      return values[tags.indexOf(tag)]!;
     },
     (value) => {
       if (!values.includes(value)) throw new RangeError(`${String(value)} is none of ${values.join(", ")}`);
-      return values.indexOf(value);
+      return tags[values.indexOf(value)]!;
     },
   );
 }
@@ -194,9 +194,9 @@ export function struct<F extends Fields>(fields: F): Codec<Struct<F>> {
   };
 }
 
-/** An enum with fields, tagged in the order given. Its values are `{ type, ...fields }`. */
-export function union<V extends Record<string, Fields>>(variants: V): Codec<Union<V>> {
-  const tag = oneOf(Object.keys(variants));
+/** An enum with fields, with these `tags` or else tagged in the order given. Its values are `{ type, ...fields }`. */
+export function union<V extends Record<string, Fields>>(variants: V, tags?: Record<keyof V, number>): Codec<Union<V>> {
+  const tag = oneOf(Object.keys(variants), tags && Object.keys(variants).map((name) => tags[name]!));
   const bodies = new Map(Object.entries(variants).map(([name, fields]) => [name, struct(fields)]));
   return {
     read(reader) {

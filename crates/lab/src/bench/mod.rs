@@ -2,6 +2,7 @@
 //! commands and what they gave. Limit the cores with `taskset`.
 
 mod download;
+mod only;
 mod stage;
 mod ticks;
 

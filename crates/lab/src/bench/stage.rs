@@ -1,5 +1,6 @@
 //! A state on disk, opened as a witness opens it, and played as a witness would play it.
 
+use super::only::Only;
 use crate::run::read_json;
 use anyhow::{Result, bail};
 use hollowmere_protocol::{Certified, Inputs, Roots, WorldParams, testing::Committee};
@@ -37,18 +38,22 @@ pub struct LoadArgs {
     /// Of the bots' choices.
     #[arg(long, default_value_t = 1)]
     seed: u64,
+    /// Only actions of this kind, to find their price.
+    #[arg(long)]
+    pub only: Option<Only>,
 }
 
 impl LoadArgs {
     pub fn traffic(&self, stage: &Stage) -> Traffic {
-        let Self { online, actions, crowd, place_skew, seed } = *self;
-        let load = Load { crowd, place_skew, ..Load::uneven(online, actions) };
+        let Self { online, actions, crowd, place_skew, seed, only } = *self;
+        let only = only.and_then(Only::kind);
+        let load = Load { crowd, place_skew, only, ..Load::uneven(online, actions) };
         Traffic::new(&stage.world, &stage.committee.founding.world, load, seed)
     }
 
     pub fn describe(&self) -> serde_json::Value {
-        let Self { online, actions, crowd, place_skew, seed } = *self;
-        serde_json::json!({ "online": online, "actions": actions, "crowd": crowd, "place_skew": place_skew, "seed": seed })
+        let Self { online, actions, crowd, place_skew, seed, only } = *self;
+        serde_json::json!({ "online": online, "actions": actions, "crowd": crowd, "place_skew": place_skew, "seed": seed, "only": only })
     }
 }
 

@@ -6,7 +6,7 @@ use super::{
     tenths,
 };
 use anyhow::{Result, ensure};
-use hollowmere_protocol::{Certified, TickRecord, decode, encode};
+use hollowmere_protocol::{Action, Certified, TickRecord, decode, encode};
 use hollowmere_state::{Execute, Executed, Executor, Threads, World};
 use serde_json::{Value, json};
 use std::{
@@ -48,6 +48,7 @@ struct Sample {
     execute_ms: f64,
     processor_ms: f64,
     changed_state: usize,
+    work: usize,
     entities: usize,
     pages: usize,
     bytes: usize,
@@ -66,10 +67,14 @@ pub fn run(args: &Args, dir: &Path, threads: &Threads) -> Result<Value> {
     let pinned = (stage.world.clone(), stage.certified.clone());
     let (disk_mb_before, written_before) = (stage::disk_mb(&*stage.disk)?, stage::written_mb());
 
+    let processor_at_start = stage::processor_time();
     let (mut samples, mut records) = (Vec::new(), Vec::new());
     for _ in 0..WARM_UP_TICKS + args.ticks {
         let next_at = Instant::now() + Duration::from_millis(args.pace_ms);
-        let inputs = traffic.inputs(&stage.world, stage.certified.tick() + 1);
+        let mut inputs = traffic.inputs(&stage.world, stage.certified.tick() + 1);
+        if let Some(only) = args.load.only {
+            inputs = only.rewrite(&inputs, &stage.committee.founding.world);
+        }
         let (started, processor_before) = (Instant::now(), stage::processor_time());
         if !args.no_prefetch {
             // As batches come: about a lane's share at a time.
@@ -82,6 +87,7 @@ pub fn run(args: &Args, dir: &Path, threads: &Threads) -> Result<Value> {
             prefetch_ms: ms(prefetched - started),
             execute_ms,
             processor_ms: ms(processor - processor_before),
+            work: inputs.iter().map(Action::work).sum(),
             changed_state: traffic.handle_executed(&executed),
             ..changes(&stage.world, &executed)?
         });
@@ -118,10 +124,12 @@ pub fn run(args: &Args, dir: &Path, threads: &Threads) -> Result<Value> {
         "processor_ms": spread(|it| it.processor_ms),
         "per_tick": {
             "actions_that_changed_state": spread(|it| it.changed_state as f64).mean,
+            "work": spread(|it| it.work as f64).mean,
             "entities": spread(|it| it.entities as f64).mean,
             "pages": spread(|it| it.pages as f64).mean,
             "bytes": spread(|it| it.bytes as f64).mean,
             "scenes": spread(|it| it.scenes as f64).mean,
+            "processor_ms_with_chores_and_bots": tenths(ms(stage::processor_time() - processor_at_start) / (WARM_UP_TICKS + args.ticks) as f64),
             "written_mb": tenths((stage::written_mb() - written_before) / (WARM_UP_TICKS + args.ticks) as f64),
         },
         "checkpoints": checkpoints.len(),

@@ -35,7 +35,14 @@ const creature = { kind: b.oneOf(["hare", "boar", "wolf"]), den: Tile, wounds: b
 const plot = { tile: Tile, owner: b.option(b.u32), size: b.u32 };
 const stash = { vault: b.u32, good: Good, amount: b.u64 };
 
-export const Verb = b.union({
+/** The top three bits of a tag, plus one, are the verb's price in units of work. */
+// prettier-ignore
+const VERB_TAGS = {
+  join: 0xe0, move: 0x01, travel: 0x22, say: 0x83, gather: 0x04, craft: 0x05, attack: 0x06, trade: 0x27,
+  cancel: 0x28, deposit: 0x89, withdraw: 0x8a, build: 0x8b, add_key: 0x4c, revoke_key: 0x4d, replace_key: 0x4e,
+};
+
+const verbs = {
   join: { name: b.string },
   move: { to: Tile },
   travel: { area: Area },
@@ -51,7 +58,8 @@ export const Verb = b.union({
   add_key: { key: PublicKey, owner: b.bool },
   revoke_key: { key: PublicKey },
   replace_key: { key: PublicKey },
-});
+};
+export const Verb = b.union(verbs, VERB_TAGS);
 export type Verb = b.Of<typeof Verb>;
 
 // prettier-ignore

@@ -1,0 +1,67 @@
+//! Ticks of one kind of action, from which the verbs' prices are taken.
+
+use hollowmere_protocol::{Action, Inputs, WorldParams, keys::SecretKey};
+use hollowmere_rules::{SPEECH_BYTES_MAX, Verb, play::Kind};
+use hollowmere_state::{rules_params, testing::Random};
+
+#[derive(Clone, Copy, clap::ValueEnum, serde::Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Only {
+    Move,
+    Gather,
+    Attack,
+    Craft,
+    Trade,
+    Stash,
+    Build,
+    /// The longest speech.
+    Say,
+    /// To any area.
+    Travel,
+    /// Adds keys, until each citizen has all that it may.
+    Keys,
+    /// The longest verb that is none.
+    Junk,
+}
+
+impl Only {
+    /// What the bots are asked for. They walk if they find nothing to do it with.
+    pub fn kind(self) -> Option<Kind> {
+        match self {
+            Self::Move => Some(Kind::Move),
+            Self::Gather => Some(Kind::Gather),
+            Self::Attack => Some(Kind::Attack),
+            Self::Craft => Some(Kind::Craft),
+            Self::Trade => Some(Kind::Trade),
+            Self::Stash => Some(Kind::Stash),
+            Self::Build => Some(Kind::Build),
+            Self::Say | Self::Travel | Self::Keys | Self::Junk => None,
+        }
+    }
+
+    /// Puts in the verbs that no sensible bot would choose.
+    pub fn rewrite(self, inputs: &Inputs, world: &WorldParams) -> Inputs {
+        let params = rules_params(world);
+        let mut actions = inputs.to_vec();
+        for Action { body, .. } in &mut actions {
+            let mut random = Random(body.sequence << 32 | u64::from(body.citizen));
+            let verb = match self {
+                Self::Say => {
+                    let letter = |_| char::from(b'a' + random.below(26) as u8);
+                    Verb::Say { text: (0..SPEECH_BYTES_MAX).map(letter).collect() }.encode()
+                }
+                Self::Travel => {
+                    Verb::Travel { area: params.area(random.below(params.area_count())) }.encode()
+                }
+                Self::Keys => {
+                    let key = SecretKey::of_founding_citizen(body.sequence, body.citizen).public();
+                    Verb::AddKey { key: key.0, owner: false }.encode()
+                }
+                Self::Junk => vec![0x1f; Action::VERB_BYTES_MAX],
+                _ => continue,
+            };
+            body.verb = verb.into();
+        }
+        Inputs::new(actions)
+    }
+}
