@@ -20,7 +20,7 @@ mod segment;
 mod serve;
 
 pub use archive::{Archive, ArchiveError};
-pub use fetch::{Fetch, newest_of};
+pub use fetch::{CertifiedInputs, Checked, Fetch, newest_of};
 pub use plain::{ReadError, Reader, Writer, read_log};
 pub use segment::Draft;
 
@@ -210,6 +210,12 @@ impl History {
         Some(Arc::new(self.shared.verified(tick).await?.0))
     }
 
+    /// Like [`Self::get`], for one who will execute the tick.
+    pub async fn inputs(&self, tick: Tick) -> Option<CertifiedInputs> {
+        let (record, TickReceipts { certified, .. }) = self.shared.verified(tick).await?;
+        Some(CertifiedInputs { certified, inputs: Arc::new(record.inputs) })
+    }
+
     /// Like [`Self::get`], but cached, and ready to prove. Anybody may cause this work, so all of it
     /// together gets about half a core.
     pub async fn receipts(&self, tick: Tick) -> Option<Arc<TickReceipts>> {
@@ -240,7 +246,7 @@ impl History {
     }
 
     /// Every tick from `from` on, also those yet to be certified. It appends nothing.
-    pub fn fetch(&self, peers: &Peers, from: Tick) -> Fetch {
+    pub fn fetch<T: Checked>(&self, peers: &Peers, from: Tick) -> Fetch<T> {
         Fetch::quickly(&self.shared.runtime, &self.shared.config.founding, peers, from..Tick::MAX)
     }
 

@@ -144,7 +144,7 @@ impl<'a> Rebinder<'a> {
     /// Returns the first tick that no peer gave, or the end.
     async fn fetch(&mut self, peers: &Peers, ticks: Range<Tick>) -> Result<Tick, ArchiveError> {
         let Shared { runtime, config, .. } = self.shared;
-        let mut fetch = Fetch::gently(runtime, &config.founding, peers, ticks.clone());
+        let mut fetch: Fetch = Fetch::gently(runtime, &config.founding, peers, ticks.clone());
         let mut owed_bytes = 0;
         for tick in ticks.clone() {
             let Some(record) = runtime.timeout(PATIENCE, fetch.next()).await else {

@@ -6,7 +6,7 @@
 use crate::Stages;
 use hollowmere_network::time::Instant;
 use hollowmere_ordering::{Agenda, ClosedCut, TICKS_AHEAD_MAX};
-use hollowmere_protocol::{Certified, Hash, Header, Inputs, Tick, TickRecord};
+use hollowmere_protocol::{Certified, Hash, Header, Inputs, Tick};
 use hollowmere_state::{Execute, ExecuteError, Executed, World};
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -23,7 +23,7 @@ const JOB_TICKS_MAX: usize = 32;
 #[derive(Clone)]
 pub enum Source {
     Cut(Arc<ClosedCut>),
-    Record(Arc<TickRecord>),
+    Record(Arc<Inputs>),
 }
 
 /// An executed tick.
@@ -71,9 +71,9 @@ impl Job {
             let (inputs, tentative) = match &source {
                 Source::Cut(cut) => {
                     stages.proposed = Some(since_boundary(tick, Some(cut.closed_at)));
-                    (cut.inputs(tick), Some(cut.digest))
+                    (Arc::new(cut.inputs(tick)), Some(cut.digest))
                 }
-                Source::Record(record) => (record.inputs.clone(), None),
+                Source::Record(inputs) => (inputs.clone(), None),
             };
             let executed = match executor.execute(&self.world, &self.header, &inputs) {
                 Ok(executed) => Arc::new(executed),
@@ -82,7 +82,7 @@ impl Job {
             stages.executed = Some(since_boundary(tick, None));
             (self.world, self.header) = (executed.world.clone(), executed.header);
             action_count += inputs.len();
-            let (inputs, from_cut) = (Arc::new(inputs), tentative.is_some());
+            let from_cut = tentative.is_some();
             runs.push(Run { executed, inputs, tentative, from_cut, stages });
             if action_count > JOB_ACTIONS_MAX {
                 break;
@@ -106,7 +106,7 @@ pub struct Pipeline {
     certified: Certified,
     ahead: VecDeque<Run>,
     certificates: BTreeMap<Tick, Certified>,
-    records: BTreeMap<Tick, Arc<TickRecord>>,
+    records: BTreeMap<Tick, Arc<Inputs>>,
     /// The first tick that was undone since the caller last asked.
     undone: Option<Tick>,
 }
@@ -147,13 +147,13 @@ impl Pipeline {
     }
 
     pub fn wants_records(&self) -> bool {
-        let action_count: usize = self.records.values().map(|record| record.inputs.len()).sum();
+        let action_count: usize = self.records.values().map(|inputs| inputs.len()).sum();
         self.records.len() < 2 * JOB_TICKS_MAX && action_count < ACTIONS_AHEAD_MAX / 2
     }
 
-    pub fn handle_record(&mut self, record: Arc<TickRecord>, certified: Certified) {
-        if record.tick() > self.base_tick() {
-            self.records.insert(record.tick(), record);
+    pub fn handle_record(&mut self, inputs: Arc<Inputs>, certified: Certified) {
+        if certified.tick() > self.base_tick() {
+            self.records.insert(certified.tick(), inputs);
             self.handle_certificate(certified);
         }
     }

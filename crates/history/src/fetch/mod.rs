@@ -1,6 +1,9 @@
 //! Certified ticks from peers, in order. No peer is trusted, and one honest holder is enough.
 
+mod check;
 mod plan;
+
+pub use check::{CertifiedInputs, Checked};
 
 use crate::runtime::Runtime;
 use crate::segment::RECORD_BYTES_MAX;
@@ -25,9 +28,9 @@ const ASK_TIME_MAX: Duration = Duration::from_secs(30);
 const EARLY_RECORD_BYTES_MAX: usize = 16 << 20;
 
 /// Fetches ahead in a task of its own, by a bounded amount, until it is dropped.
-pub struct Fetch {
-    batches: mpsc::Receiver<Vec<Arc<TickRecord>>>,
-    batch: std::vec::IntoIter<Arc<TickRecord>>,
+pub struct Fetch<T = Arc<TickRecord>> {
+    batches: mpsc::Receiver<Vec<T>>,
+    batch: std::vec::IntoIter<T>,
 }
 
 impl Fetch {
@@ -45,7 +48,9 @@ impl Fetch {
     pub fn on_tokio(founding: &Arc<Founding>, peers: &Peers, ticks: Range<Tick>) -> Self {
         Self::quickly(&Runtime::tokio(), founding, peers, ticks)
     }
+}
 
+impl<T: Checked> Fetch<T> {
     pub(crate) fn quickly(
         runtime: &Runtime,
         founding: &Arc<Founding>,
@@ -82,7 +87,7 @@ impl Fetch {
     }
 
     /// The next tick, verified, for however long it takes. Dropping the future loses nothing.
-    pub async fn next(&mut self) -> Arc<TickRecord> {
+    pub async fn next(&mut self) -> T {
         loop {
             if let Some(record) = self.batch.next() {
                 return record;
@@ -118,7 +123,7 @@ struct Fetcher {
 }
 
 impl Fetcher {
-    async fn run(self, mut plan: Plan, batches: mpsc::Sender<Vec<Arc<TickRecord>>>) {
+    async fn run<T: Checked>(self, mut plan: Plan<T>, batches: mpsc::Sender<Vec<T>>) {
         const LOOK_AGAIN: Duration = Duration::from_millis(100);
         let mut asking = FuturesUnordered::new();
         let mut aborts = BTreeMap::new();
@@ -152,7 +157,7 @@ impl Fetcher {
         }
     }
 
-    async fn ask(&self, ask: Ask) -> Outcome {
+    async fn ask<T: Checked>(&self, ask: Ask) -> Outcome<T> {
         match self.download(ask).await {
             Ok(answer) => {
                 let founding = self.founding.clone();
@@ -162,7 +167,7 @@ impl Fetcher {
         }
     }
 
-    async fn download(&self, ask: Ask) -> Result<Answer, Outcome> {
+    async fn download<T>(&self, ask: Ask) -> Result<Answer, Outcome<T>> {
         let mut answer = self.exchange(ask, 0).await?;
         if answer.pieces > 1 {
             let bytes_max = if ask.urgent { RECORD_BYTES_MAX } else { EARLY_RECORD_BYTES_MAX };
@@ -182,7 +187,7 @@ impl Fetcher {
     }
 
     /// An answer with at least one record, and no more than were asked for.
-    async fn exchange(&self, ask: Ask, piece: u16) -> Result<Answer, Outcome> {
+    async fn exchange<T>(&self, ask: Ask, piece: u16) -> Result<Answer, Outcome<T>> {
         let request = Request { from: ask.from, count: ask.count, piece, wait: ask.urgent };
         let request = Bytes::from(encode(&request));
         let answer = self.peers.ask(self.peers.ids()[ask.peer], Topic::History, request).await;
@@ -198,11 +203,9 @@ impl Fetcher {
     }
 }
 
-fn verify(founding: &Founding, from: Tick, answer: Answer) -> Outcome {
-    let records = answer.records.iter().zip(from..=Tick::MAX).map(|(bytes, tick)| {
-        let record: TickRecord = decode(bytes).ok()?;
-        (record.tick() == tick && record.verify(founding).is_ok()).then(|| Arc::new(record))
-    });
+fn verify<T: Checked>(founding: &Founding, from: Tick, answer: Answer) -> Outcome<T> {
+    let records = answer.records.iter().zip(from..=Tick::MAX);
+    let records = records.map(|(bytes, tick)| T::check(bytes, tick, founding));
     let Some(records) = records.collect() else { return Outcome::Lied };
     let bytes = answer.records.iter().map(Bytes::len).sum();
     Outcome::Records { records, bytes, newest: answer.newest }

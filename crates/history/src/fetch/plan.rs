@@ -14,13 +14,12 @@
 //! down. So while we gain too little on the world, the next ask goes by lot, which nobody can steer.
 
 use crate::serve::ANSWER_TICKS_MAX;
-use hollowmere_protocol::{Tick, TickRecord};
+use hollowmere_protocol::Tick;
 use rand::SeedableRng;
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::seq::{IteratorRandom, SliceRandom};
 use std::collections::BTreeMap;
 use std::ops::Range;
-use std::sync::Arc;
 use std::time::Duration;
 
 const JOB_BYTES: usize = 1 << 20;
@@ -54,10 +53,10 @@ pub(super) struct Ask {
     at: Duration,
 }
 
-pub(super) enum Outcome {
+pub(super) enum Outcome<T> {
     /// Verified and consecutive. `newest` is only the peer's word.
     Records {
-        records: Vec<Arc<TickRecord>>,
+        records: Vec<T>,
         bytes: usize,
         newest: Tick,
     },
@@ -70,10 +69,10 @@ pub(super) enum Outcome {
     Lied,
 }
 
-struct Job {
+struct Job<T> {
     end: Tick,
     large: bool,
-    records: Vec<Arc<TickRecord>>,
+    records: Vec<T>,
 }
 
 struct Peer {
@@ -93,9 +92,9 @@ impl Peer {
 }
 
 /// Times are since the start of the fetch.
-pub(super) struct Plan {
+pub(super) struct Plan<T> {
     /// By first tick, with no gaps between them.
-    jobs: BTreeMap<Tick, Job>,
+    jobs: BTreeMap<Tick, Job<T>>,
     unplanned: Range<Tick>,
     /// In flight, by number. One that is taken out of here is to be dropped.
     pub asks: BTreeMap<u64, Ask>,
@@ -115,7 +114,7 @@ pub(super) struct Plan {
     tick_length: Duration,
 }
 
-impl Plan {
+impl<T> Plan<T> {
     pub fn new(
         ticks: Range<Tick>,
         peer_count: usize,
@@ -157,7 +156,7 @@ impl Plan {
         self.jobs.first_key_value().is_some_and(|(_, job)| !job.records.is_empty())
     }
 
-    pub fn take_ready(&mut self) -> Vec<Arc<TickRecord>> {
+    pub fn take_ready(&mut self) -> Vec<T> {
         assert!(self.is_ready());
         self.jobs.pop_first().expect("it is ready").1.records
     }
@@ -276,7 +275,7 @@ impl Plan {
         *delay = (now.saturating_sub(ask.at) * 2).max(*delay);
     }
 
-    pub fn handle_outcome(&mut self, number: u64, outcome: Outcome, now: Duration) {
+    pub fn handle_outcome(&mut self, number: u64, outcome: Outcome<T>, now: Duration) {
         let Some(ask) = self.asks.remove(&number) else { return };
         let took = now.saturating_sub(ask.at);
         if !matches!(outcome, Outcome::Silent) {
@@ -338,7 +337,7 @@ impl Plan {
         peer.delay = (peer.delay.max(took).max(DELAY_UNKNOWN) * 2).min(DELAY_MAX);
     }
 
-    fn finish_job(&mut self, from: Tick, records: Vec<Arc<TickRecord>>, now: Duration) {
+    fn finish_job(&mut self, from: Tick, records: Vec<T>, now: Duration) {
         for number in Vec::from_iter(self.asks_for(from).map(|(number, _)| number)) {
             self.give_up(number, now);
         }

@@ -1,6 +1,6 @@
 use super::*;
 use commonware_runtime::Spawner;
-use hollowmere_history::Fetch;
+use hollowmere_history::{CertifiedInputs, Checked, Fetch};
 use hollowmere_protocol::{FoundingRecord, encode};
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -317,7 +317,7 @@ fn peers_that_each_hold_a_part_give_the_whole() {
                 chain.append(&parts[part], tick..=tick).await;
             }
         }
-        let mut fetch = parts[0].fetch(&peers_of(&parts), 1);
+        let mut fetch: Fetch = parts[0].fetch(&peers_of(&parts), 1);
         for tick in 1..=90 {
             assert_eq!(fetch.next().await, chain.at(tick));
         }
@@ -334,7 +334,7 @@ fn a_minute_of_ticks_in_tiny_files_comes_in_a_few_round_trips() {
             chain.append(&history, tick..=tick).await;
         }
         let (peers, _) = network(&context, &history, vec![Peer::Honest; 3], 1_000);
-        let (start, mut fetch) = (context.current(), history.fetch(&peers, 1));
+        let (start, mut fetch): (_, Fetch) = (context.current(), history.fetch(&peers, 1));
         for tick in 1..=100 {
             assert_eq!(fetch.next().await, chain.at(tick));
         }
@@ -361,7 +361,7 @@ fn follow(kinds: Vec<Peer>) -> Vec<Duration> {
         let (peers, _) = network(&context, &history, kinds, 1_000);
         let start = context.current();
         let world = chain.clone();
-        let mut fetch = history.fetch(&peers, 1);
+        let mut fetch: Fetch = history.fetch(&peers, 1);
         context.child("world").spawn(move |context| async move {
             for tick in 1..=100 {
                 context.sleep_until(start + TICK * tick).await;
@@ -390,6 +390,20 @@ fn a_follower_leaves_those_who_drip() {
         kinds[..21].fill(cheat);
         let lags = follow(kinds);
         assert!(lags[9..].iter().all(|&lag| lag < HOP * 3 / 2), "{lags:?}");
+    }
+}
+
+#[test]
+fn no_flipped_bit_changes_the_inputs_that_a_witness_replays() {
+    let chain = Chain::new(2, |_| 2);
+    let (founding, record) = (&chain.committee.founding, chain.at(1));
+    let bytes = encode(&*record);
+    assert_eq!(*CertifiedInputs::check(&bytes, 1, founding).unwrap().inputs, record.inputs);
+    assert!(CertifiedInputs::check(&bytes, 2, founding).is_none());
+    for at in 0..bytes.len() - encode(&record.outcomes).len() {
+        let mut bytes = bytes.clone();
+        bytes[at] ^= 1;
+        assert!(CertifiedInputs::check(&bytes, 1, founding).is_none(), "byte {at}");
     }
 }
 

@@ -402,7 +402,8 @@ impl Evidence<'_> {
         until_ms: u64,
     ) -> RecoveryReport {
         let signed = signing.get(&witness).map_or(&[][..], Vec::as_slice);
-        let signed = &signed[signed.partition_point(|&(at_ms, _)| at_ms < ended_ms)..];
+        let (before, signed) =
+            signed.split_at(signed.partition_point(|&(at_ms, _)| at_ms < ended_ms));
         let mut again_ms = signed.first().map(|&(at_ms, _)| at_ms);
         // These bite some time after they were injected, so a first signature proves nothing.
         if matches!(fault, "diverge" | "corrupt_disk") {
@@ -420,7 +421,15 @@ impl Evidence<'_> {
             }
         }
         let seconds = |at_ms: u64| (at_ms - ended_ms) as f64 / 1000.0;
+        let again = signed.iter().find(|&&(at_ms, _)| Some(at_ms) == again_ms);
+        let old_tick = before.last().map_or(0, |&(_, tick)| tick);
+        let ticks_gained = again.map(|(_, tick)| tick.saturating_sub(old_tick));
+        let pace = ticks_gained.zip(again_ms).map(|(ticks, again_ms)| {
+            round((ticks * self.plan.tick_ms()) as f64 / (again_ms - ended_ms).max(1) as f64)
+        });
         RecoveryReport {
+            ticks_gained,
+            pace,
             witness,
             fault: fault.to_owned(),
             signing_again_s: again_ms.map(seconds),

@@ -116,6 +116,12 @@ pub struct RecoveryReport {
     pub fault: String,
     /// From the fault's end. `None` if it had not signed again when the run ended.
     pub signing_again_s: Option<f64>,
+    /// From the last tick that it signed before the fault's end to the first that it signed after.
+    #[serde(default)]
+    pub ticks_gained: Option<u64>,
+    /// Those ticks in that time, as a multiple of the world's pace.
+    #[serde(default)]
+    pub pace: Option<f64>,
     pub allowance_s: f64,
     /// From the fault's end too. Beyond the allowance where other faults came between.
     pub due_s: f64,

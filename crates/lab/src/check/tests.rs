@@ -476,7 +476,12 @@ fn a_recovery_is_timed_by_the_first_signature_that_was_still_of_use() {
             let away = story.signed.iter_mut().filter(|it| it.witness == 3 && it.at_ms < back_ms);
             away.for_each(|signed| signed.at_ms += 1_000);
         });
-        (report.recoveries[0].signing_again_s, report.recoveries[0].overdue, report.passed())
+        let row = &report.recoveries[0];
+        // The ticks of the time that it was away and of its recovery, give or take one.
+        let (ticks, took_s) = (row.ticks_gained.unwrap() as f64, row.signing_again_s.unwrap());
+        assert!((ticks * 0.6 - (2.0 + took_s)).abs() <= 0.6, "{row:?}");
+        assert!((row.pace.unwrap() - ticks * 0.6 / took_s).abs() < 0.01);
+        (row.signing_again_s, row.overdue, report.passed())
     };
     assert_eq!(recovery(6_000), (Some(4.3), false, true));
     assert_eq!(recovery(18_000), (Some(16.3), true, false));

@@ -209,7 +209,7 @@ pub fn history(mut script: Script) {
                 Some(Script::resume(&script, |script| script.spoil(&answer)).into())
             }
         });
-        let mut fetch = history.fetch(&peers, 1);
+        let mut fetch: hollowmere_history::Fetch = history.fetch(&peers, 1);
         context.sleep(Duration::from_millis(400)).await;
         let fetched = std::iter::from_fn(|| fetch.next().now_or_never());
         let count = fetched.inspect(|record| check_record(record)).count();

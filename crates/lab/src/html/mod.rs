@@ -415,7 +415,7 @@ impl Page<'_> {
             html,
             "<h2>Recoveries</h2><table><tr><th>After<th>witnesses<th>signing again, s<br>"
         )?;
-        write!(html, "median<th>slowest<th>allowance, s<th>overdue")?;
+        write!(html, "median<th>slowest<th>allowance, s<th>overdue<th>lowest pace")?;
         let same_fault =
             |a: &RecoveryReport, b: &RecoveryReport| a.fault == b.fault && a.witness < b.witness;
         for rows in self.report.recoveries.chunk_by(same_fault) {
@@ -426,6 +426,8 @@ impl Page<'_> {
             write!(html, "<tr class={class}><td>{}<td>{}", escape(&rows[0].fault), rows.len())?;
             write!(html, "<td>{:.1}<td>{:.1}", percentile(&times, 50), percentile(&times, 100))?;
             write!(html, "<td>{:.1}<td>{overdue}", rows[0].allowance_s)?;
+            let pace = rows.iter().filter_map(|row| row.pace).reduce(f64::min);
+            write!(html, "<td>{}", pace.map_or(String::new(), |pace| format!("{pace:.1}")))?;
         }
         write!(html, "</table>")
     }

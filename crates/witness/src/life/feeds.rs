@@ -3,10 +3,10 @@
 use super::blocking;
 use crate::Recent;
 use futures::{StreamExt, stream::FuturesUnordered};
-use hollowmere_history::{History, newest_of};
+use hollowmere_history::{CertifiedInputs, History, newest_of};
 use hollowmere_network::{Peers, Runtime, watch};
 use hollowmere_ordering::lanes::Batch;
-use hollowmere_protocol::{Certified, Founding, Tick, TickRecord};
+use hollowmere_protocol::{Founding, Tick};
 use hollowmere_state::Execute;
 use std::{sync::Arc, time::Duration};
 use tokio::sync::mpsc;
@@ -14,39 +14,41 @@ use tokio::sync::mpsc;
 /// Reads wait on the disk, not on the processor, so several can overlap.
 const PREFETCHES_MAX: usize = 8;
 const BATCHES_AT_ONCE: usize = 32;
+/// Waking a thread costs more than the reads of fewer actions.
+const ACTIONS_WORTH_A_THREAD: usize = 512;
 
 pub struct Fed {
-    pub record: Arc<TickRecord>,
-    pub certified: Certified,
+    pub tick: CertifiedInputs,
     /// Whether it came from this witness's own history.
     pub is_local: bool,
 }
 
 /// Every certified tick from `from` on: from its own history while that lasts, then from peers.
+/// Each tick's pages are read here, while earlier ticks execute.
 pub async fn records(
     context: impl Runtime,
-    founding: Arc<Founding>,
+    (executor, recent): (Arc<dyn Execute>, watch::Receiver<Arc<Recent>>),
     (history, peers): (History, Peers),
     from: Tick,
     out: mpsc::Sender<Fed>,
 ) {
     let mut fetch = None;
-    for tick in from.. {
-        let local = if tick <= history.newest() { history.get(tick).await } else { None };
+    for number in from.. {
+        let local = if number <= history.newest() { history.inputs(number).await } else { None };
         let is_local = local.is_some();
-        let record = match local {
-            Some(record) => {
+        let tick = match local {
+            Some(tick) => {
                 fetch = None;
-                record
+                tick
             }
-            None => fetch.get_or_insert_with(|| history.fetch(&peers, tick)).next().await,
+            None => fetch.get_or_insert_with(|| history.fetch(&peers, number)).next().await,
         };
-        let (founding, certificate) = (founding.clone(), record.certificate.clone());
-        let Ok(Ok(certified)) = blocking(&context, move || certificate.verify(&founding)).await
-        else {
-            return;
-        };
-        if out.send(Fed { record, certified, is_local }).await.is_err() {
+        let newest = recent.borrow().newest().cloned();
+        if let Some(newest) = newest.filter(|_| tick.inputs.len() >= ACTIONS_WORTH_A_THREAD) {
+            let (executor, inputs) = (executor.clone(), tick.inputs.clone());
+            let _ = blocking(&context, move || executor.prefetch(&newest.world, &inputs)).await;
+        }
+        if out.send(Fed { tick, is_local }).await.is_err() {
             return;
         }
     }
@@ -62,13 +64,15 @@ pub async fn prefetch(
     let mut reading = FuturesUnordered::new();
     let mut batches = Vec::new();
     while held.recv_many(&mut batches, BATCHES_AT_ONCE).await > 0 {
-        // Batches come in bursts, and waking a thread costs more than a small one's reads.
-        if batches.iter().map(|batch| batch.actions.len()).sum::<usize>() < 512 {
+        // Batches come in bursts.
+        if batches.iter().map(|batch| batch.actions.len()).sum::<usize>() < ACTIONS_WORTH_A_THREAD {
             context.sleep(Duration::from_millis(10)).await;
             batches.extend(std::iter::from_fn(|| held.try_recv().ok()).take(BATCHES_AT_ONCE));
         }
         let batches = std::mem::take(&mut batches);
-        let Some(newest) = recent.borrow().newest().cloned() else { continue };
+        // While the witness is behind, these pages would only push out those that it needs sooner.
+        let recent = recent.borrow().clone();
+        let Some(newest) = recent.newest().filter(|_| recent.current).cloned() else { continue };
         let executor = executor.clone();
         let read = move || {
             batches.iter().for_each(|batch| executor.prefetch(&newest.world, &batch.actions))

@@ -5,6 +5,7 @@ use crate::life::{
     Stranded,
     feeds::{self, Fed},
 };
+use hollowmere_history::CertifiedInputs;
 use hollowmere_network::{Peers, Runtime, time::Instant};
 use hollowmere_protocol::Tick;
 use hollowmere_state::{Executed, catch_up::Wanted};
@@ -48,13 +49,14 @@ impl<E: Runtime> Running<'_, E> {
                 || !self.pipeline.has_certificate(base + 1) && known > base + 2
                 || self.lag.is_fetch_due(now))
         {
-            let (out, records) = mpsc::channel(4);
-            let (founding, sources) =
-                (self.life.founding.clone(), (self.life.history.clone(), self.sources()));
-            let task =
-                self.life.context.child("feed").spawn(move |context| {
-                    feeds::records(context, founding, sources, base + 1, out)
-                });
+            let (out, records) = mpsc::channel(2);
+            let pages = (self.life.config.executor.clone(), self.life.outlets.recent.subscribe());
+            let sources = (self.life.history.clone(), self.sources());
+            let task = self
+                .life
+                .context
+                .child("feed")
+                .spawn(move |context| feeds::records(context, pages, sources, base + 1, out));
             self.feed = Some((task, records));
         }
         None
@@ -68,10 +70,11 @@ impl<E: Runtime> Running<'_, E> {
         Peers::new(few.clone(), move |peer, topic, body| all.ask(peer, topic, body))
     }
 
-    pub(super) fn handle_fed(&mut self, Fed { record, certified, is_local }: Fed) {
+    pub(super) fn handle_fed(&mut self, Fed { tick, is_local }: Fed) {
+        let CertifiedInputs { certified, inputs } = tick;
         self.life.learn(certified.tick());
         self.local.extend(is_local.then_some(certified.tick()));
-        self.pipeline.handle_record(record, certified);
+        self.pipeline.handle_record(inputs, certified);
     }
 
     pub(super) fn stop_feed(&mut self) {
