@@ -1,5 +1,6 @@
 //! Everything that tests Hollowmere and must never ship: bots, faults, cheats and the checker.
 
+pub mod attacks;
 pub mod bench;
 pub mod bots;
 pub mod cheats;

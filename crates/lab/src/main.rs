@@ -29,6 +29,10 @@ enum Command {
     Soak(hollowmere_lab::soak::Args),
     /// Measures one witness's state: a tick, a restart, a replay, a download.
     Bench(hollowmere_lab::bench::Args),
+    Attack(hollowmere_lab::attacks::Args),
+    /// The shipped program's commands, for a test that cannot name that program.
+    #[command(subcommand, hide = true)]
+    Shipped(Box<hollowmere::commands::Command>),
     Bots(bots::Args),
     /// Judges the records in a run's folder again, also those gathered from many machines.
     Check {
@@ -49,6 +53,8 @@ fn run(command: Command) -> Result<bool> {
             hollowmere::memory::keep_what_is_freed();
             hollowmere_lab::bench::run(&args).map(|()| true)
         }
+        Command::Attack(args) => hollowmere_lab::attacks::run(&args),
+        Command::Shipped(command) => command.run().map(|()| true),
         Command::Bots(args) => bots::run(&args).map(|()| true),
         Command::Trial(args) => trial::run(&args),
         Command::Sim(args) => sim::run(&args),

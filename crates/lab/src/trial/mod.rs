@@ -8,7 +8,7 @@ mod outages;
 mod site;
 mod status;
 mod traffic;
-mod usage;
+pub(crate) mod usage;
 pub mod witness;
 pub mod world;
 

@@ -135,7 +135,7 @@ fn machine_times() -> Option<[f64; 3]> {
     Some([times.iter().sum(), times.get(3)? + times.get(4)?, waited.unwrap_or(0.0)])
 }
 
-fn cpu_s_and_rss(pid: u32) -> Option<(f64, u64)> {
+pub(crate) fn cpu_s_and_rss(pid: u32) -> Option<(f64, u64)> {
     let stat = fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
     let fields: Vec<_> = stat.rsplit_once(") ")?.1.split(' ').collect();
     // Numbered as in proc(5), where the first after the name is the third.

@@ -1,0 +1,102 @@
+//! Who has which address, and how a witness on loopback comes to see it.
+
+use std::{
+    io,
+    net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr},
+};
+
+use serde::{Deserialize, Serialize};
+use tokio::{
+    io::{AsyncBufReadExt, AsyncWriteExt, BufReader, copy_bidirectional},
+    net::{TcpListener, TcpSocket, TcpStream},
+};
+
+/// A carrier's address, behind which two thirds of the honest players are.
+pub const SHARED: IpAddr = IpAddr::V4(Ipv4Addr::new(100, 64, 0, 1));
+const SCATTERED: u32 = 72;
+
+#[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Origin {
+    /// One IPv4 address.
+    One,
+    /// The IPv4 address that honest players share.
+    Shared,
+    /// 72 IPv4 addresses, each in a network of its own.
+    Scattered,
+    /// An IPv6 /48, with a new /64 for each connection.
+    Network,
+}
+
+impl Origin {
+    /// The address of the attacker's connection of this number.
+    pub fn address(self, number: u32) -> IpAddr {
+        match self {
+            Self::One => Ipv4Addr::new(11, 128, 0, 1).into(),
+            Self::Shared => SHARED,
+            Self::Scattered => {
+                let network = (number % SCATTERED) as u8;
+                Ipv4Addr::new(11 + network, 128 + network, 0, 1).into()
+            }
+            // Bits reversed, so that even a few connections are spread over all of the /48.
+            Self::Network => {
+                let subnet = (number as u16).reverse_bits();
+                Ipv6Addr::new(0x2001, 0xdb8, 0xbad, subnet, 0, 0, 0, 1).into()
+            }
+        }
+    }
+}
+
+/// An address that an honest player has to itself. Every other one is IPv6.
+pub fn own(number: u32) -> IpAddr {
+    let [_, _, high, low] = number.to_be_bytes();
+    match number % 2 {
+        0 => Ipv4Addr::new(101, high, low, 1).into(),
+        _ => Ipv6Addr::new(0x3fff, number as u16, 0, 0, 0, 0, 0, 1).into(),
+    }
+}
+
+/// Opens a connection from a loopback address that stands for `from`, which is what a witness that
+/// trusts no proxy sees. The /48 becomes a /24. Each source address also has ports of its own.
+pub async fn dial(from: IpAddr, to: SocketAddr) -> io::Result<TcpStream> {
+    assert!(to.ip().is_loopback(), "attacks go to loopback only");
+    let [b, c, d] = match from {
+        IpAddr::V4(from) => [from.octets()[1], from.octets()[2], from.octets()[3]],
+        IpAddr::V6(from) => match from.octets() {
+            [0x3f, _, high, low, ..] => [high, low, 2],
+            octets => [250, 0, octets[6]],
+        },
+    };
+    let socket = TcpSocket::new_v4()?;
+    socket.bind((Ipv4Addr::new(127, b, c, d), 0).into())?;
+    socket.set_nodelay(true)?;
+    socket.connect(to).await
+}
+
+/// The header that a proxy adds. A witness that trusts no proxy ignores it.
+pub fn forwarded_for(from: IpAddr) -> String {
+    format!("x-forwarded-for: {from}\r\n")
+}
+
+/// Starts a proxy through which the shipped client comes to a witness from `from`, and returns its URL.
+pub async fn proxy(from: IpAddr, to: SocketAddr) -> io::Result<String> {
+    let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await?;
+    let url = format!("http://{}", listener.local_addr()?);
+    tokio::spawn(async move {
+        loop {
+            if let Ok((player, _)) = listener.accept().await {
+                tokio::spawn(relay(player, from, to));
+            }
+        }
+    });
+    Ok(url)
+}
+
+async fn relay(player: TcpStream, from: IpAddr, to: SocketAddr) -> io::Result<()> {
+    player.set_nodelay(true)?;
+    let (mut player, mut request_line) = (BufReader::new(player), String::new());
+    player.read_line(&mut request_line).await?;
+    let mut witness = dial(from, to).await?;
+    witness.write_all((request_line + &forwarded_for(from)).as_bytes()).await?;
+    copy_bidirectional(&mut player, &mut witness).await.map(drop)
+}

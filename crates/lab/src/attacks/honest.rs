@@ -1,0 +1,296 @@
+//! Honest players and newcomers, each a shipped client behind an address.
+//!
+//! A wait runs from an action's scheduled time until its receipt and the surroundings are verified.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    net::{IpAddr, SocketAddr},
+    sync::{Arc, OnceLock},
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, Result};
+use hollowmere_client::{CertificateCache, Config, Event, Fate, Follow, Player};
+use hollowmere_protocol::{EntityId, Founding, keys::SecretKey};
+use hollowmere_rules::{Area, Failure, Outcome, Verb};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::{
+    task::JoinSet,
+    time::{sleep, sleep_until, timeout},
+};
+
+use super::{
+    addresses::{self, SHARED},
+    world::{World, middle},
+};
+
+pub const NEWCOMERS: u32 = 20;
+/// One player in so many lives in the middle of the map, where crowds gather.
+const RESIDENTS_ONE_IN: u32 = 25;
+/// After the last action is due, and after a newcomer sets out, so long is waited for the result.
+const DRAIN: Duration = Duration::from_secs(6);
+const JOIN_MAX: Duration = Duration::from_secs(15);
+
+pub struct Honest {
+    record: Arc<Mutex<Record>>,
+    tasks: JoinSet<()>,
+}
+
+#[derive(Default)]
+struct Record {
+    waits: Vec<Wait>,
+    joins: Vec<Duration>,
+    reasons: BTreeMap<String, u64>,
+    update_bytes_max: usize,
+    lag: Duration,
+}
+
+struct Wait {
+    citizen: EntityId,
+    due: Instant,
+    /// `None` until it is over, and so for an action that got no receipt.
+    took: Option<Duration>,
+}
+
+/// A wait is `None` if it never ended.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Waits {
+    pub actions: usize,
+    pub p50_ms: Option<u64>,
+    pub p99_ms: Option<u64>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Summary {
+    pub waits: Waits,
+    /// Parts of `waits`.
+    pub own_address: Waits,
+    pub shared_address: Waits,
+    pub residents: Waits,
+    pub while_the_crowd_gathered: Waits,
+    /// How long each newcomer that got in took, in rising order.
+    pub joins_ms: Vec<u64>,
+    pub reasons: BTreeMap<String, u64>,
+    pub update_bytes_max: usize,
+    /// The most by which a player overslept. If this is large, the waits measure the lab's machine.
+    pub lag_ms: u64,
+}
+
+fn shares_address(citizen: EntityId) -> bool {
+    !citizen.is_multiple_of(3)
+}
+
+fn is_resident(citizen: EntityId) -> bool {
+    citizen.is_multiple_of(RESIDENTS_ONE_IN)
+}
+
+async fn urls(from: IpAddr, doors: &[SocketAddr]) -> Result<Arc<[String]>> {
+    let mut urls = Vec::new();
+    for &door in doors {
+        urls.push(addresses::proxy(from, door).await?);
+    }
+    Ok(urls.into())
+}
+
+impl Honest {
+    /// Returns once every player is at the attacked witness and has had a receipt. They play until `end`.
+    pub async fn arrive(
+        world: &World,
+        count: u32,
+        only_attacked: bool,
+        end: &Arc<OnceLock<Instant>>,
+    ) -> Result<Self> {
+        let (founding, mut doors) = (&world.founding, world.doors());
+        doors.truncate(if only_attacked { 1 } else { doors.len() });
+        let (shared, cache) = (urls(SHARED, &doors).await?, Arc::<CertificateCache>::default());
+        let mut arriving = JoinSet::new();
+        for citizen in 0..count {
+            let urls = match shares_address(citizen) {
+                true => shared.clone(),
+                false => urls(addresses::own(citizen), &doors).await?,
+            };
+            let mut order: Vec<_> = (0..doors.len()).collect();
+            order[1..].rotate_left(citizen as usize % (doors.len() - 1).max(1));
+            let key = SecretKey::of_founding_citizen(founding.world.seed, citizen);
+            let mut config = Config::new(Follow::Citizen(citizen), Some(key), order);
+            config.certificates = Some(cache.clone());
+            let mut player = Player::new(founding.clone(), urls, config);
+            let anywhere = || rand::random_range(0..founding.world.areas_per_side) as u8;
+            let home = match is_resident(citizen) {
+                true => middle(founding),
+                false => Area { x: anywhere(), y: anywhere() },
+            };
+            arriving.spawn(async move {
+                player.perform(Verb::Travel { area: home }.encode()).await?;
+                anyhow::Ok((player, citizen, home))
+            });
+            sleep(Duration::from_millis(5)).await;
+        }
+        let arrived = timeout(Duration::from_secs(60), arriving.join_all()).await;
+        let mut honest = Self { record: Arc::default(), tasks: JoinSet::new() };
+        for one in arrived.context("the honest players could not play even before the attack")? {
+            let (player, citizen, home) = one?;
+            honest.tasks.spawn(play(player, citizen, home, honest.record.clone(), end.clone()));
+        }
+        Ok(honest)
+    }
+
+    /// They set out one by one within `spread`, and know only the attacked witness. Half share an address.
+    pub async fn send_newcomers(&mut self, world: &World, spread: Duration) -> Result<()> {
+        for number in 0..NEWCOMERS {
+            let from = if number % 4 < 2 { SHARED } else { addresses::own(30_000 + number) };
+            let urls = urls(from, &world.doors()[..1]).await?;
+            let (founding, record) = (world.founding.clone(), self.record.clone());
+            self.tasks.spawn(async move {
+                let began = Instant::now();
+                if timeout(JOIN_MAX, join(founding, urls, &record)).await.is_ok() {
+                    record.lock().joins.push(began.elapsed());
+                }
+            });
+            sleep(spread / NEWCOMERS).await;
+        }
+        Ok(())
+    }
+
+    pub async fn finish(&mut self) -> Result<()> {
+        while let Some(ended) = self.tasks.join_next().await {
+            ended?;
+        }
+        Ok(())
+    }
+
+    pub fn summary(&self, began: Instant) -> Summary {
+        let record = self.record.lock();
+        let waits = |counts: &dyn Fn(&Wait) -> bool| {
+            let counted = record.waits.iter().filter(|wait| counts(wait));
+            let mut took: Vec<_> = counted.map(|wait| wait.took).collect();
+            took.sort_by_key(|took| took.unwrap_or(Duration::MAX));
+            let at = |percent: usize| {
+                let took = took.get((took.len() * percent).div_ceil(100).saturating_sub(1));
+                took.map_or(Some(0), |took| took.map(|took| took.as_millis() as u64))
+            };
+            Waits { actions: took.len(), p50_ms: at(50), p99_ms: at(99) }
+        };
+        let mut joins_ms: Vec<_> =
+            record.joins.iter().map(|took| took.as_millis() as u64).collect();
+        joins_ms.sort();
+        Summary {
+            waits: waits(&|wait| wait.due >= began),
+            own_address: waits(&|wait| wait.due >= began && !shares_address(wait.citizen)),
+            shared_address: waits(&|wait| wait.due >= began && shares_address(wait.citizen)),
+            residents: waits(&|wait| wait.due >= began && is_resident(wait.citizen)),
+            while_the_crowd_gathered: waits(&|wait| wait.due < began),
+            joins_ms,
+            reasons: record.reasons.clone(),
+            update_bytes_max: record.update_bytes_max,
+            lag_ms: record.lag.as_millis() as u64,
+        }
+    }
+}
+
+impl Record {
+    fn note(&mut self, event: &Event) {
+        let reason = match event {
+            Event::Tick(seen) => {
+                self.update_bytes_max = self.update_bytes_max.max(seen.frame_bytes);
+                return;
+            }
+            Event::Refused(refusal) => format!("refused: {:?}", refusal.reason),
+            Event::Left { trouble, .. } => format!("left: {trouble:?}"),
+            Event::Settled { fate: Fate::Applied { outcome, .. }, .. } => {
+                match Outcome::decode(outcome) {
+                    // Players walk without looking.
+                    Some(Outcome::Failed(failure)) if failure != Failure::Blocked => {
+                        format!("failed: {failure:?}")
+                    }
+                    _ => return,
+                }
+            }
+            _ => return,
+        };
+        *self.reasons.entry(reason).or_default() += 1;
+    }
+}
+
+/// Acts every two seconds or so, whatever has become of earlier actions.
+async fn play(
+    mut player: Player,
+    citizen: EntityId,
+    home: Area,
+    record: Arc<Mutex<Record>>,
+    end: Arc<OnceLock<Instant>>,
+) {
+    let pause = |ms| Duration::from_millis(rand::random_range(ms));
+    let mut due = Instant::now() + pause(0..2_000);
+    // Places in `record.waits`, by how far their actions have come.
+    let (mut unsent, mut sent, mut applied) = (VecDeque::new(), BTreeMap::new(), Vec::new());
+    loop {
+        let is_waiting = unsent.len() + sent.len() + applied.len() > 0;
+        let deadline = match end.get() {
+            Some(&end) if due >= end && (!is_waiting || Instant::now() >= end + DRAIN) => return,
+            Some(&end) if due >= end => end + DRAIN,
+            _ => due,
+        };
+        tokio::select! {
+            () = sleep_until(deadline.into()) => if deadline == due {
+                let mut record = record.lock();
+                record.lag = record.lag.max(due.elapsed());
+                unsent.push_back(record.waits.len());
+                record.waits.push(Wait { citizen, due, took: None });
+                due += pause(1_000..3_000);
+            },
+            event = player.next() => {
+                record.lock().note(&event);
+                if let Event::Settled { action, fate: Fate::Applied { .. } } = event {
+                    applied.extend(sent.remove(&action.id()));
+                }
+            }
+        }
+        while let Some(&at) = unsent.front()
+            && let Ok(action) = player.act(some_verb(home).encode())
+        {
+            sent.insert(action.id(), at);
+            unsent.pop_front();
+        }
+        if sees_surroundings(&player) {
+            for at in applied.drain(..) {
+                let wait = &mut record.lock().waits[at];
+                wait.took = Some(wait.due.elapsed());
+            }
+        }
+    }
+}
+
+fn some_verb(home: Area) -> Verb {
+    match rand::random_range(0..10) {
+        0 => Verb::Travel { area: home },
+        1 | 2 => Verb::Say { text: "Well met!".into() },
+        _ => Verb::Move { to: home.tile(rand::random_range(0..32), 16) },
+    }
+}
+
+fn sees_surroundings(player: &Player) -> bool {
+    player.client().seen().is_some_and(|seen| seen.surroundings.is_some())
+}
+
+/// Returns once the newcomer is a citizen and sees its surroundings.
+async fn join(founding: Arc<Founding>, urls: Arc<[String]>, record: &Mutex<Record>) {
+    loop {
+        let id = rand::random_range(founding.world.citizens..founding.world.citizen_slots);
+        let key = SecretKey::from_seed(&rand::random());
+        let config = Config::new(Follow::Citizen(id), Some(key), vec![0]);
+        let mut player = Player::new(founding.clone(), urls.clone(), config);
+        if player.next_tick().await.surroundings.is_some() {
+            continue;
+        }
+        let joined = player.perform(Verb::Join { name: "Newcomer".into() }.encode()).await;
+        if matches!(joined, Ok((_, Fate::Applied { .. }))) {
+            while !sees_surroundings(&player) {
+                let event = player.next().await;
+                record.lock().note(&event);
+            }
+            return;
+        }
+    }
+}
