@@ -12,7 +12,7 @@ EMPTY = bytes(32)
 LIFE_TICKS = 100
 FIRST_VOTER, AMENDMENT = 2**24 - 257, 2**24 - 1  # the entities of docs/amendments.md
 REFUSALS = ("malformed oversized other_world forged expired number_used too_early "
-            "unauthorised over_allowance duplicate busy not_ready").split()
+            "unauthorised over_allowance duplicate busy not_ready join_elsewhere slot_taken").split()
 FINAL_REFUSALS = REFUSALS[:6]
 GOODBYES = "version other_world bad_hello oversized not_ready busy no_history crowded".split()
 

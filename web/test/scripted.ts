@@ -55,6 +55,7 @@ const RECORD = encode(EntityRecord, {
   plot: null,
   vaults: 0,
   allowance: { spent: 0, at: 0 },
+  has_earned: true,
   keys: [{ public: KEY.public, owner: true, revoked_at: null, window: { highest: 0n, used: "00".repeat(64) } }],
 });
 const SIGHT = encode(Sight, { type: "citizen", walk });

@@ -1,16 +1,14 @@
 //! A bot that joins, and then greets its neighbours: `cargo run --example bot FOUNDING.json URL...`
 
-use hollowmere_client::{Config, Follow, Player};
+use hollowmere_client::{Newcomer, join};
 use hollowmere_protocol::{Founding, keys::SecretKey};
 use hollowmere_rules::{PART_NAME, Verb};
 
 pub async fn greet(founding_file: &str, urls: &[String]) -> anyhow::Result<()> {
     let founding = Founding::from_json(&std::fs::read(founding_file)?)?;
-    let id = rand::random_range(founding.world.citizens..founding.world.citizen_slots);
     let key = SecretKey::from_seed(&rand::random());
-    let config = Config::new(Follow::Citizen(id), Some(key), (0..urls.len()).collect());
-    let mut player = Player::new(founding.into(), urls.into(), config);
-    player.perform(Verb::Join { name: "Greeter".into() }.encode()).await?;
+    let Newcomer { mut player, .. } =
+        join(founding.into(), urls.into(), &key, "Greeter", |_| Ok(())).await?;
     loop {
         let seen = player.client().seen().expect("a fate comes with a tick");
         let sights = seen.surroundings.iter().flat_map(|around| around.sights());

@@ -8,6 +8,7 @@
 //! its surroundings, but never what is true.
 
 mod client;
+mod join;
 mod links;
 mod pace;
 mod pending;
@@ -20,6 +21,7 @@ pub use hollowmere_protocol::{
     api::Follow,
     time::{Instant, Now, UnixMs},
 };
+pub use join::{JoinError, Newcomer, join};
 pub use links::{Command, Gateway, LinkId, Trouble};
 pub use player::{Player, Socket, connect, now_ms};
 pub use verify::{CertificateCache, Lie, Seen, Surroundings};

@@ -125,6 +125,7 @@ fn reason(refusal: rules::Refusal) -> Reason {
         rules::Refusal::TooEarly => Reason::TooEarly,
         rules::Refusal::Expired => Reason::Expired,
         rules::Refusal::Unauthorised | rules::Refusal::BadJoin => Reason::Unauthorised,
+        rules::Refusal::SlotTaken => Reason::SlotTaken,
         rules::Refusal::NumberUsed => Reason::NumberUsed,
         rules::Refusal::OverAllowance => Reason::OverAllowance,
     }

@@ -7,6 +7,7 @@
 mod door;
 mod fair;
 mod http;
+mod joins;
 mod limits;
 mod origin;
 mod server;
@@ -17,6 +18,7 @@ mod stream;
 pub use door::Door;
 pub use fair::Fair;
 pub use http::{FORWARDED_ACTIONS_MAX, json, refuse_query};
+pub use joins::Joins;
 pub use limits::Limits;
 pub use origin::Origin;
 pub use server::{Config, Counters, Gateway, Serving};

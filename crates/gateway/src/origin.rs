@@ -23,6 +23,11 @@ impl Origin {
     pub fn address(self) -> u64 {
         self.address
     }
+
+    /// The IPv4 address or the IPv6 /48: the most that one subscriber is usually given.
+    pub fn site(self) -> u64 {
+        if self.address & IPV4 == IPV4 { self.address } else { self.network }
+    }
 }
 
 impl From<IpAddr> for Origin {

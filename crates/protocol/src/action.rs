@@ -42,6 +42,8 @@ impl Action {
     pub const BYTES_PER_WORK: usize = 160;
     /// What an action takes beside its verb.
     const HEAD_BYTES: usize = 124;
+    /// The first byte of the verb that takes a citizen's slot.
+    pub const JOIN_TAG: u8 = 0xe0;
 
     pub fn sign(
         founding: &Founding,
@@ -67,6 +69,11 @@ impl Action {
     pub fn work(&self) -> usize {
         let price = 1 + self.verb.first().map_or(0, |tag| usize::from(tag >> 5));
         price.max((Self::HEAD_BYTES + self.verb.len()).div_ceil(Self::BYTES_PER_WORK))
+    }
+
+    /// Whether it counts against the bounds on joins, whatever the rules then make of it.
+    pub fn is_join(&self) -> bool {
+        self.verb.first() == Some(&Self::JOIN_TAG)
     }
 
     /// The ticks in which it may apply.

@@ -156,6 +156,10 @@ pub enum Reason {
     Busy,
     #[error("this witness is starting or catching up")]
     NotReady,
+    #[error("this door takes no more newcomers from your network for now: try another witness")]
+    JoinElsewhere,
+    #[error("another citizen has this id")]
+    SlotTaken,
 }
 
 impl Reason {

@@ -198,6 +198,13 @@ impl Founding {
         self.witnesses.len() - self.quorum()
     }
 
+    /// The joins that one door lets in for each tick. Half of the doors can carry the world's
+    /// whole rate, and one can take a school class in a few seconds.
+    pub fn door_joins(&self) -> usize {
+        let all = self.world.joins_per_tick as usize;
+        all.min((2 * all).div_ceil(self.witnesses.len()).max(32))
+    }
+
     pub fn witness_ids(&self) -> std::ops::Range<WitnessId> {
         0..self.witnesses.len() as WitnessId
     }

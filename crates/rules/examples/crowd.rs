@@ -152,7 +152,7 @@ fn main() {
         });
         requests.clone().for_each(|request| ledger.prefetch(&request));
 
-        let mut tick = Tick::new(&params, 1, number).unwrap();
+        let tick = Tick::new(&params, 1, number).unwrap();
         let started = Instant::now();
         let receipts: Vec<_> = requests.map(|request| tick.apply(&mut ledger, request)).collect();
         apply_times.push(started.elapsed());

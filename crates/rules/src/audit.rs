@@ -37,7 +37,7 @@ impl Audit {
     pub fn count_outcome(&mut self, outcome: &Outcome) {
         let Audit { sources, sinks, .. } = self;
         match *outcome {
-            Outcome::Joined { .. } => sources.add_all(NEWCOMER_GIFT),
+            Outcome::Joined { inherited: false, .. } => sources.add_all(NEWCOMER_GIFT),
             Outcome::Gathered { good, amount } => sources.add(good, amount.into()),
             Outcome::Crafted { recipe } => {
                 sources.add(recipe.output(), 1);

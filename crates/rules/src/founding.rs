@@ -71,6 +71,7 @@ fn citizen(params: &Params, id: u32, key: [u8; 32]) -> Citizen {
     let is_open = terrain(params, anywhere).is_open();
     let at = if is_open { anywhere } else { area.road_tile(chance.below(64)) };
     let mut citizen = Citizen::new(chance.name(), key, Walk::standing(at, 0), chance.goods());
+    citizen.has_earned = true;
     citizen.vaults = first_vaults(params, id);
     // Three of every four plots go to the founding citizens, in order, while there are both.
     let plot = (id / 3).saturating_mul(4).saturating_add(id % 3);

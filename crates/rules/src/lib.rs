@@ -94,7 +94,7 @@ pub use record::{
 pub use sight::{PART_BODY, PART_NAME, PART_SPEECH, Parts, Sight, sights, sights_with};
 pub use tick::{
     EXPIRY_TICKS_MAX, Ledger, Reads, Refusal, Request, Tick, UnknownVersion, VERSION_NEWEST, admit,
-    reads,
+    is_open, lapse_ticks, reads,
 };
 pub use verb::{Failure, NAME_BYTES_MAX, Outcome, SPEECH_BYTES_MAX, Verb};
 

@@ -25,6 +25,7 @@ data! {
         /// The size that the first state aims at, records and pages together, in 10^6 bytes.
         pub state_mb: u32,
         pub areas_per_side: u32,
+        /// The rate that the doors must carry together. They bound joins, and the rules do not.
         pub joins_per_tick: u32,
     }
 }

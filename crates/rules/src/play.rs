@@ -131,7 +131,7 @@ impl Player {
         flows.count_outcome(outcome);
         let (mut gained, mut spent) = (flows.sources, flows.sinks);
         match *outcome {
-            Outcome::Joined { at } => return *self = Player::newcomer(at),
+            Outcome::Joined { at, .. } => return *self = Player::newcomer(at),
             Outcome::Moved(walk) => self.walk = walk,
             Outcome::Built { plot, .. } => self.plot = Some(plot),
             Outcome::Cancelled { good, amount } => gained.add(good, amount),

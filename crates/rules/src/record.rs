@@ -26,6 +26,8 @@ data! {
         /// How many vaults exist as pages, each followed by a volume of the journal. At zero,
         /// the first pair is made when it is needed.
         pub vaults: u32,
+        /// False for a newcomer who has only walked and changed keys. Only such a one can lapse.
+        pub has_earned: bool,
         pub allowance: Allowance,
         pub keys: Keys,
     }
@@ -90,6 +92,7 @@ impl Citizen {
             bag,
             plot: None,
             vaults: 0,
+            has_earned: false,
             allowance: Allowance::default(),
             keys: Keys::new(key),
         }

@@ -51,25 +51,26 @@ data! {
     pub enum Refusal {
         TooEarly,
         Expired,
-        /// Also a join under an id that is taken, and any other verb under one that is vacant.
+        /// Also any verb but a join under an id that is vacant.
         Unauthorised,
         NumberUsed,
         OverAllowance,
         /// An id that is no citizen's slot, a bad name, or a key for which anyone can sign.
         BadJoin,
+        /// A join under the id of another key's citizen, who has not lapsed.
+        SlotTaken,
     }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct UnknownVersion(pub u32);
 
-/// One tick in progress. Its actions must be applied one after another, in the agreed order.
+/// One tick. Its actions must be applied one after another, in the agreed order.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Tick {
     pub(crate) params: Params,
     pub(crate) version: u32,
     pub(crate) number: u64,
-    joins_left: u32,
 }
 
 impl Tick {
@@ -77,33 +78,31 @@ impl Tick {
         if !(1..=VERSION_NEWEST).contains(&version) {
             return Err(UnknownVersion(version));
         }
-        Ok(Tick { params: *params, version, number: tick, joins_left: params.joins_per_tick })
+        Ok(Tick { params: *params, version, number: tick })
     }
 
     /// Returns the encoded [`Outcome`], or `None` if the action was refused and nothing changed.
     /// After an error the ledger may hold half an action, and must be thrown away.
     pub fn apply<L: Ledger>(
-        &mut self,
+        &self,
         ledger: &mut L,
         request: Request<'_>,
     ) -> Result<Option<Vec<u8>>, L::Error> {
         let verb = Verb::decode(request.verb);
         let record = ledger.record(request.citizen);
-        let is_join = record.is_none();
-        let Ok(mut citizen) = admitted(&self.params, record, &request, &verb, self.number) else {
+        let inherited = record.is_some();
+        let Ok((mut citizen, is_join)) =
+            admitted(&self.params, record, &request, &verb, self.number)
+        else {
             return Ok(None);
         };
-        if is_join {
-            let Some(joins_left) = self.joins_left.checked_sub(1) else { return Ok(None) };
-            self.joins_left = joins_left;
-        }
 
         citizen.allowance.spend(self.number);
         if let Some(key) = citizen.keys.live_mut(request.key) {
             key.window.mark_used(request.sequence);
         }
         let outcome = match verb {
-            _ if is_join => Outcome::Joined { at: citizen.walk.to },
+            _ if is_join => Outcome::Joined { at: citizen.walk.to, inherited },
             None => Outcome::Failed(Failure::Malformed),
             Some(verb) => {
                 match (Turn { tick: self, ledger, request, citizen: &mut citizen }).act(verb) {
@@ -113,13 +112,14 @@ impl Tick {
                 }
             }
         };
+        citizen.has_earned |= outcome.is_earning();
         ledger.set_record(request.citizen, Record::Citizen(citizen).encode());
         Ok(Some(outcome.encode()))
     }
 }
 
 /// Whether the request would get a receipt in `tick`, if it came first and found this record.
-/// That is only advice: other actions, and the bound on joins, may still come in its way.
+/// That is only advice: other actions may still come in its way.
 pub fn admit(
     params: &Params,
     record: Option<&[u8]>,
@@ -129,26 +129,45 @@ pub fn admit(
     admitted(params, record, request, &Verb::decode(request.verb), tick).map(drop)
 }
 
-/// The citizen who acts, who is new if the action joins.
+/// How long a citizen who earned nothing may stay idle and keep its slot: 28 days with a million
+/// slots. By then all that it did has expired, so forgetting its keys lets nothing apply twice.
+pub fn lapse_ticks(citizen_slots: u32) -> u64 {
+    u64::from(citizen_slots).saturating_mul(4).max(EXPIRY_TICKS_MAX)
+}
+
+/// Whether a join could take the slot with this record in `tick`. A lapsed citizen's record stays
+/// until one does, so its own keys can still act, and so keep the slot.
+pub fn is_open(citizen_slots: u32, record: Option<&[u8]>, tick: u64) -> bool {
+    let has_lapsed = |citizen: Citizen| {
+        !citizen.has_earned
+            && tick.saturating_sub(citizen.allowance.at) > lapse_ticks(citizen_slots)
+    };
+    record.is_none_or(|record| Citizen::decode(record).is_some_and(has_lapsed))
+}
+
+/// The citizen who acts, and whether it is new.
 fn admitted(
     params: &Params,
     record: Option<&[u8]>,
     request: &Request<'_>,
     verb: &Option<Verb>,
     tick: u64,
-) -> Result<Citizen, Refusal> {
+) -> Result<(Citizen, bool), Refusal> {
     if request.expiry.checked_sub(tick).ok_or(Refusal::Expired)? > EXPIRY_TICKS_MAX {
         return Err(Refusal::TooEarly);
     }
-    let Some(record) = record else {
+    let holder = record.and_then(Citizen::decode);
+    let Some(citizen) = holder.filter(|citizen| citizen.keys.live(request.key).is_some()) else {
         let Some(Verb::Join { name }) = verb else { return Err(Refusal::Unauthorised) };
         if request.citizen >= params.citizen_slots || !Verb::is_name(name) || is_weak(request.key) {
             return Err(Refusal::BadJoin);
         }
-        return Ok(newcomer(params, request, name.clone(), tick));
+        if !is_open(params.citizen_slots, record, tick) {
+            return Err(Refusal::SlotTaken);
+        }
+        return Ok((newcomer(params, request, name.clone(), tick), true));
     };
 
-    let citizen = Citizen::decode(record).ok_or(Refusal::Unauthorised)?;
     let key = citizen.keys.live(request.key).ok_or(Refusal::Unauthorised)?;
     if key.window.is_used(request.sequence) {
         return Err(Refusal::NumberUsed);
@@ -161,7 +180,7 @@ fn admitted(
     if citizen.allowance.left(tick) == 0 && !revokes() {
         return Err(Refusal::OverAllowance);
     }
-    Ok(citizen)
+    Ok((citizen, false))
 }
 
 /// What a request will read beside its citizen's record. Either may turn out not to exist.
@@ -202,6 +221,7 @@ impl fmt::Display for Refusal {
             Self::NumberUsed => "this sequence number has been used",
             Self::OverAllowance => "the citizen has used its allowance for now",
             Self::BadJoin => "this id, name or key cannot be joined with",
+            Self::SlotTaken => "another citizen has this id",
         })
     }
 }

@@ -13,7 +13,7 @@ data! {
     #[repr(u8)]
     #[borsh(use_discriminant = true)]
     pub enum Verb {
-        /// Takes a vacant citizen id, with the signing key as its owner.
+        /// Takes a citizen id that is vacant or has lapsed, with the signing key as its owner.
         Join { name: String } = 0xe0,
         /// Walks towards a tile, and stops short of an obstacle or after 24 steps.
         Move { to: Tile } = 0x01,
@@ -50,7 +50,8 @@ data! {
     pub enum Outcome {
         /// The action used its number and its allowance, and changed nothing else.
         Failed(Failure),
-        Joined { at: Tile },
+        /// `inherited` says that the slot was a lapsed citizen's, whose untouched gift passes on.
+        Joined { at: Tile, inherited: bool },
         Moved(Walk),
         Said,
         Gathered { good: Good, amount: u8 },
@@ -125,6 +126,11 @@ pub(crate) fn is_text(text: &str, bytes_max: usize) -> bool {
 }
 
 impl Outcome {
+    /// Whether the citizen may now own something beside its gift: goods, an order, a plot or a page.
+    pub(crate) fn is_earning(&self) -> bool {
+        !matches!(self, Self::Failed(_) | Self::Joined { .. } | Self::Moved(_) | Self::KeysChanged)
+    }
+
     pub fn changed_state(&self) -> bool {
         !matches!(self, Outcome::Failed(_))
     }

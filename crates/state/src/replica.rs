@@ -161,7 +161,7 @@ pub fn in_turn(inputs: &Inputs, header: &Header) -> Vec<usize> {
 /// executor gave the same outcomes and records.
 pub fn serial_agrees(
     ledger: &mut MemoryLedger,
-    mut rules: rules::Tick,
+    rules: rules::Tick,
     inputs: &Inputs,
     executed: &Executed,
 ) -> bool {

@@ -54,12 +54,11 @@ impl<'a> Game<'a> {
         let mut order = threads.map(stretches.collect(), |(citizen, own)| (self.lot(citizen), own));
         threads.sort(&mut order, |(lot, own)| (*lot, own.start));
 
-        let (mut rules, mut draft) =
-            (self.rules.clone(), Draft::new(self.parent, self.actions.len()));
+        let mut draft = Draft::new(self.parent, self.actions.len());
         let (mut outcomes, mut guessed) = (vec![None; self.actions.len()], Vec::new());
         // The empty wave is for settling the last.
         for wave in order.chunks(WAVE).chain([&[][..]]) {
-            let settle = |guesses| self.settle(guesses, &mut rules, &mut draft, &mut outcomes);
+            let settle = |guesses| self.settle(guesses, &mut draft, &mut outcomes);
             let (settled, next) = threads.join(
                 || guessed.into_iter().try_for_each(settle),
                 || threads.map(wave.chunks(BATCH).collect(), |batch| self.guess(batch)),
@@ -73,7 +72,6 @@ impl<'a> Game<'a> {
     fn settle(
         &self,
         (turns, guessed): Guesses<'a>,
-        rules: &mut rules::Tick,
         draft: &mut Draft<'a>,
         outcomes: &mut Outcomes,
     ) -> Result<(), Damaged> {
@@ -89,7 +87,7 @@ impl<'a> Game<'a> {
             }
             edits.iter().flatten().for_each(|edit| draft.expect(edit));
             for at in actions {
-                outcomes[at] = rules.apply(draft, request(&self.actions[at]))?;
+                outcomes[at] = self.rules.apply(draft, request(&self.actions[at]))?;
             }
         }
         Ok(())
@@ -137,19 +135,18 @@ impl<'a> Game<'a> {
         (turns.collect(), outcomes)
     }
 
-    /// Says whether the guess is any good. A join is not, since joins in a tick are counted.
+    /// Says whether the guess is any good.
     fn run_alone(
         &self,
         alone: &mut Alone,
         stretch: &Range<usize>,
         outcomes: &mut [Option<Vec<u8>>],
     ) -> bool {
-        let mut rules = self.rules.clone();
         for (action, outcome) in self.actions[stretch.clone()].iter().zip(outcomes) {
-            let Ok(guessed) = rules.apply(alone, request(action)) else { return false };
+            let Ok(guessed) = self.rules.apply(alone, request(action)) else { return false };
             *outcome = guessed;
         }
-        !alone.strayed.get() && rules == self.rules
+        !alone.strayed.get()
     }
 
     fn touch<'s>(&self, stretches: impl Iterator<Item = &'s Range<usize>> + Clone) {

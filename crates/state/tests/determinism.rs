@@ -58,7 +58,7 @@ fn path(name: &str) -> PathBuf {
 }
 
 fn write_history() {
-    let params = Params { joins_per_tick: 8, ..Params::derive(11, 240, 1700, 2) };
+    let params = Params::derive(11, 240, 1700, 2);
     let committee = replica::committee(&params, 1);
     let (mut replica, mut mob) = (Replica::new(committee.clone(), PLAIN), Mob::new(&params, 1, 40));
     let (mut ticks, mut hashes) = (Vec::new(), String::new());
@@ -221,12 +221,13 @@ fn a_plain_executor_that_rebuilds_its_roots_from_nothing_agrees() {
     replay(Setup { threads: 4, ..PLAIN }, |_, inputs, executed| {
         let tick = executed.header.tick;
         let version = if tick < AMENDMENT.first_tick { 1 } else { 2 };
-        let mut rules = rules::Tick::new(&params, version, tick).unwrap();
+        let rules = rules::Tick::new(&params, version, tick).unwrap();
         for action in replica::in_turn(inputs, &executed.header).into_iter().map(|at| &inputs[at]) {
             let advice =
                 rules::admit(&params, ledger.record(action.citizen), &request(action), tick);
             let Ok(outcome) = rules.apply(&mut ledger, request(action));
-            refusals.extend(outcome.is_none().then(|| advice.err().map(|refusal| refusal as u8)));
+            assert_eq!(outcome.is_some(), advice.is_ok(), "no action is dropped without a reason");
+            refusals.extend(advice.err().map(|refusal| refusal as u8));
             assert_eq!(outcome.as_deref(), outcome_of(action, executed));
         }
         // Votes are not the game's, and have tests of their own.
@@ -235,7 +236,7 @@ fn a_plain_executor_that_rebuilds_its_roots_from_nothing_agrees() {
         }
         assert_eq!(replica::roots_from_nothing(&ledger), executed.world.roots(), "tick {tick}");
     });
-    assert_eq!(refusals.len(), 7, "the history has all six refusals, and a join beyond the bound");
+    assert_eq!(refusals.len(), 7, "the history has all seven refusals");
 }
 
 #[test]

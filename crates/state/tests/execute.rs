@@ -59,7 +59,7 @@ fn any_number_of_threads_gives_what_the_rules_give_one_action_at_a_time() {
             ));
             u64::from_le_bytes(*lot.0.first_chunk().unwrap())
         });
-        let mut rules = rules::Tick::new(&params, 1, tick).unwrap();
+        let rules = rules::Tick::new(&params, 1, tick).unwrap();
         for action in in_turn {
             let outcome = rules.apply(&mut ledger, request(action)).unwrap();
             let receipt =

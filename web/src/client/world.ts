@@ -1,19 +1,22 @@
 // A world as seen from outside: finding it, entering it, and looking things up with their proofs.
 
 import { check, decode, fromHex, Lie, type Codec, type Hex } from "./borsh.ts";
-import { Client, readFate, type ClientOptions, type Fate } from "./client.ts";
+import { Client, readFate, type ClientOptions, type Fate, type Tick } from "./client.ts";
 import { Gateways, shuffled } from "./gateways.ts";
 import { isValid, Key, verifyFate } from "./protocol/actions.ts";
 import { Founding, type Certified } from "./protocol/founding.ts";
 import * as layouts from "./protocol/layouts.ts";
 import { verifyEntity, verifyPage, verifyReceipts, verifyScene } from "./protocol/proofs.ts";
 import { EntityRecord, Outcome, Page } from "./rules/layouts.ts";
-import { isValidText, liveKey, NAME_BYTES_MAX } from "./rules/tables.ts";
+import { hasLapsed, isValidText, liveKey, NAME_BYTES_MAX } from "./rules/tables.ts";
 import { thingsIn, type Thing } from "./rules/things.ts";
 
 const TIMEOUT_MS = 5_000;
 const LOOKUP_TRIES = 8;
-const JOIN_TRIES = 50;
+const DRAWS_MAX = 64;
+/** The first draws pass lapsed citizens over, so that those are replaced only when slots are short. */
+const DRAWS_FOR_A_VACANCY = 4;
+const NO_DOOR = "The witnesses take no more newcomers from your network for now: try later, or another network.";
 
 /** A fact, the tick as of which it holds, and the proof that was checked. */
 export interface Proved<T> {
@@ -94,15 +97,25 @@ export class World {
     if (!isValidText(name, NAME_BYTES_MAX))
       throw new RangeError(`A name is 1 to ${NAME_BYTES_MAX} bytes of plain text.`);
     const { citizens, citizen_slots } = this.founding.record.world;
-    for (let tries = 0; tries < JOIN_TRIES && citizens < citizen_slots; tries++) {
-      const client = this.play(citizens + Math.floor(Math.random() * (citizen_slots - citizens)), { ...options, key });
-      if (!(await client.next()).me) {
-        onDraw?.(client.citizen);
+    for (let draw = 0; draw < DRAWS_MAX && citizens < citizen_slots; draw++) {
+      // Nobody must be able to guess the id, and take it first.
+      const id = citizens + (crypto.getRandomValues(new Uint32Array(1))[0]! % (citizen_slots - citizens));
+      const client = this.play(id, { ...options, key });
+      const isOpen = ({ me, tick }: Tick) => !me || hasLapsed(me, tick + 1, citizen_slots);
+      const first = await client.next();
+      if (isOpen(first) && (!first.me || draw >= DRAWS_FOR_A_VACANCY)) {
+        onDraw?.(id);
+        let isRefused = false;
+        client.on("refused", ({ reason }) => (isRefused ||= reason === "join_elsewhere"));
         // If another key gets there first, there is no need to wait for our action to expire.
-        const taken = client.next(({ me }) => me);
+        const taken = client.next((tick) => !isOpen(tick));
         const expired = client.act({ type: "join", name }).then((fate) => (fate.type === "applied" ? taken : null));
         const me = (await Promise.race([taken, expired]))?.me;
         if (me && liveKey(me, key.public)) return client;
+        if (!me) {
+          client.close();
+          throw new Error(isRefused ? NO_DOOR : "The join expired: try again.");
+        }
       }
       client.close();
     }

@@ -227,9 +227,10 @@ export class Game extends Emitter<{ change: undefined; tick: Tick; outcome: Outc
     if (tick.tick !== this.tick?.tick)
       this.ticks = [{ ...tick, things: null } as Certified, ...this.ticks].slice(0, TICKS_KEPT);
     this.tick = tick;
-    if (tick.me) this.phase = "playing";
+    if (tick.me?.keys.some((key) => key.public === this.publicKey)) this.phase = "playing";
     else if (this.phase === "returning" && ++this.#vacantTicks > VACANT_TICKS_MAX) {
-      // The page was closed before its join arrived.
+      // The page was closed before its join arrived, or the id is somebody else's by now.
+      if (tick.me) this.trouble = "Your key no longer acts for your citizen. One who earns nothing lapses in time.";
       this.phase = "welcome";
       void this.checker.call("watch", this.land.middle);
     }

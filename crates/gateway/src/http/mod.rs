@@ -136,8 +136,10 @@ impl From<Reason> for Problem {
             Malformed => StatusCode::BAD_REQUEST,
             Oversized => StatusCode::PAYLOAD_TOO_LARGE,
             Forged | Unauthorised => StatusCode::FORBIDDEN,
-            OtherWorld | Expired | NumberUsed | TooEarly | Duplicate => StatusCode::CONFLICT,
-            OverAllowance => StatusCode::TOO_MANY_REQUESTS,
+            OtherWorld | Expired | NumberUsed | TooEarly | Duplicate | SlotTaken => {
+                StatusCode::CONFLICT
+            }
+            OverAllowance | JoinElsewhere => StatusCode::TOO_MANY_REQUESTS,
             Busy | NotReady => StatusCode::SERVICE_UNAVAILABLE,
         };
         let error = serde_json::json!(reason).as_str().unwrap_or_default().to_owned();

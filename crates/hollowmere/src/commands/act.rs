@@ -86,6 +86,9 @@ fn named<T: DeserializeOwned>(name: &str) -> serde_json::Result<T> {
     serde_json::from_value(name.into())
 }
 
+const NOT_A_LIVE_KEY: &str =
+    "this key may not act for the citizen: it was revoked, or the citizen lapsed and was replaced";
+
 pub fn run(args: Args) -> anyhow::Result<()> {
     super::block_on(act(args))
 }
@@ -98,7 +101,7 @@ async fn act(Args { deed, sign_only, playing }: Args) -> anyhow::Result<()> {
     let record = seen.record.as_ref().and_then(|(_, record)| Citizen::decode(record));
     let record = record.context("this citizen has not joined")?;
     let key = record.keys.live(&citizen.key().public().0);
-    let sequence = key.context("this key may not act for the citizen")?.window.next();
+    let sequence = key.context(NOT_A_LIVE_KEY)?.window.next();
 
     let fresh = citizen.with_fresh_key();
     let fresh_path = match &deed {
@@ -131,7 +134,7 @@ async fn act(Args { deed, sign_only, playing }: Args) -> anyhow::Result<()> {
 }
 
 /// Waits for as long as it takes, and says why if that is long.
-pub(super) async fn perform(player: &mut Player, verb: &Verb) -> anyhow::Result<json::Fate> {
+async fn perform(player: &mut Player, verb: &Verb) -> anyhow::Result<json::Fate> {
     let action = player.act(verb.encode())?;
     loop {
         match player.next().await {

@@ -1,11 +1,11 @@
-use super::act::perform;
 use crate::playing::{self, CitizenFile, words};
-use anyhow::{bail, ensure};
-use hollowmere_client::Follow;
-use hollowmere_gateway::json::FateKind;
+use anyhow::ensure;
+use hollowmere_client::Newcomer;
+use hollowmere_gateway::json;
 use hollowmere_protocol::FoundingRecord;
-use hollowmere_rules::{NAME_BYTES_MAX, Verb};
+use rand::seq::SliceRandom;
 use serde_json::json;
+use std::{fs, io};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -21,36 +21,35 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 
 async fn join(Args { name, playing }: Args) -> anyhow::Result<()> {
     let path = &playing.citizen_file;
-    ensure!(
-        Verb::is_name(&name),
-        "a name has 1 to {NAME_BYTES_MAX} bytes, and no control character"
-    );
     ensure!(!path.exists(), "{} exists; for another citizen, pass --as FILE", path.display());
     let visit = playing.visit().await?;
-    let (gateways, world) = (visit.gateways().await, visit.founding.world);
-    let slots = world.citizens..world.citizen_slots;
-    for _ in 0..slots.len().min(64) {
-        let (id, founding) =
-            (rand::random_range(slots.clone()), FoundingRecord::clone(&visit.founding));
-        let citizen = CitizenFile::new(id, gateways.clone(), founding);
-        let mut player = visit.player(Follow::Citizen(id), Some(citizen.key()));
-        if visit.arrive(&mut player).await?.surroundings.is_some() {
-            continue;
+    let founding = FoundingRecord::clone(&visit.founding);
+    let mut citizen = CitizenFile::new(0, visit.gateways().await, founding);
+    // The witnesses that were named come first. The others are for when those send us elsewhere.
+    let mut urls = citizen.gateways.clone();
+    urls.shuffle(&mut rand::rng());
+    urls.sort_by_key(|url| !visit.remotes.urls().contains(url));
+
+    let (key, mut is_saved) = (citizen.key(), false);
+    let save = |id| {
+        if std::mem::take(&mut is_saved) {
+            fs::remove_file(path)?;
         }
-        citizen.create(path)?;
-        let fate = perform(&mut player, &Verb::Join { name: name.clone() }).await?;
-        if fate.fate != FateKind::Applied {
-            // Proved final, so this key never will be a citizen's.
-            std::fs::remove_file(path)?;
-            bail!("{} Try again.", words::fate(&fate));
-        }
-        let joined =
-            json!({ "citizen": id, "tick": fate.tick, "outcome": fate.outcome, "file": path });
-        playing.print(&joined, || {
-            let (fate, path) = (words::fate(&fate), path.display());
-            format!("{fate}\nYou are citizen {id}. Keep {path} safe: it holds your only key.")
-        });
-        return Ok(());
+        citizen.citizen = id;
+        citizen.create(path).map_err(|error| io::Error::other(format!("{error:#}")))?;
+        is_saved = true;
+        Ok(())
+    };
+    let joined = hollowmere_client::join(visit.founding, urls.into(), &key, &name, save).await;
+    if joined.is_err() && is_saved {
+        fs::remove_file(path)?;
     }
-    bail!("found no vacant citizen id: this world seems full")
+    let Newcomer { join, fate, .. } = joined?;
+    let (id, fate) = (join.citizen, json::Fate::new(&join, Some(&fate), vec![]));
+    let joined = json!({ "citizen": id, "tick": fate.tick, "outcome": fate.outcome, "file": path });
+    playing.print(&joined, || {
+        let (fate, path) = (words::fate(&fate), path.display());
+        format!("{fate}\nYou are citizen {id}. Keep {path} safe: it holds your only key.")
+    });
+    Ok(())
 }

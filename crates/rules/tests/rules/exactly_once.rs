@@ -156,18 +156,9 @@ fn of_two_joins_under_one_id_the_first_wins() {
     let mut story = Story::new();
     let [first, second] = [key(NEWCOMER), BOT].map(|key| story.sign(NEWCOMER, key, join()));
     assert!(matches!(story.submit(&first), Ok(Outcome::Joined { .. })));
-    assert_eq!(story.submit(&second), Err(Some(Refusal::Unauthorised)));
+    assert_eq!(story.submit(&second), Err(Some(Refusal::SlotTaken)));
     assert_eq!(story.submit(&first), Err(Some(Refusal::NumberUsed)));
     assert_eq!(story.act(NEWCOMER, join()), failed(Failure::AlreadyJoined));
-}
-
-#[test]
-fn a_join_beyond_the_bound_waits_for_the_next_tick() {
-    let mut story = Story::new();
-    let joins = [50, 51, 52].map(|id| story.sign(id, key(id), join()));
-    assert_eq!(joins.each_ref().map(|deed| story.submit(deed).is_ok()), [true, true, false]);
-    story.wait(1);
-    assert!(story.submit(&joins[2]).is_ok());
 }
 
 #[test]

@@ -3,6 +3,7 @@
 mod exactly_once;
 mod founding;
 mod game;
+mod joining;
 mod market;
 mod mischief;
 mod vectors;

@@ -49,7 +49,7 @@ fn riot(params: Params, first_tick: u64, mut check: impl FnMut(&Deed, Option<Out
     let mut ledger = MemoryLedger::found(&params, key);
     let mut mob = Mob::new(&params, params.seed, 35);
     for number in first_tick..first_tick + 300 {
-        let mut tick = Tick::new(&params, 1, number).unwrap();
+        let tick = Tick::new(&params, 1, number).unwrap();
         for deed in mob.deeds(number, 150, |id| ledger.record(id)) {
             let mut watched = Watched { ledger, ..Watched::default() };
             let outcome = tick.apply(&mut watched, deed.request()).unwrap();
@@ -124,7 +124,7 @@ fn the_rules_outlive_their_32_bit_clock_without_a_panic() {
 
 #[test]
 fn a_bad_disk_stops_the_tick_and_never_becomes_an_outcome() {
-    let mut story = Story::new();
+    let story = Story::new();
     let plot = story.citizen(ADA).plot.unwrap();
     for verb in [
         Verb::Say { text: "hello".into() },
@@ -154,7 +154,7 @@ fn bots_on_the_standard_mix_change_state_in_nine_actions_of_ten() {
         let mut mob = Mob::new(&params, 1, 0);
         let (mut changed, mut count) = (0, 0);
         for number in 1..500 {
-            let mut tick = Tick::new(&params, 1, number).unwrap();
+            let tick = Tick::new(&params, 1, number).unwrap();
             let deeds = mob.deeds(number, params.citizens as usize / 2 + 8, |id| ledger.record(id));
             for deed in deeds {
                 let Ok(Some(outcome)) = tick.apply(&mut ledger, deed.request()) else { continue };

@@ -39,7 +39,7 @@ fn encodings(params: &Params) -> [(&'static str, Value); 5] {
     let [mut verbs, mut outcomes, mut records, mut pages, mut seen] = <[Examples; 5]>::default();
     let (mut ledger, mut mob) = (MemoryLedger::found(params, key), Mob::new(params, 1, 35));
     for number in 1..300 {
-        let mut tick = Tick::new(params, 1, number).unwrap();
+        let tick = Tick::new(params, 1, number).unwrap();
         for deed in mob.deeds(number, 100, |id| ledger.record(id)) {
             let Ok(Some(bytes)) = tick.apply(&mut ledger, deed.request()) else { continue };
             match Outcome::decode(&bytes).unwrap() {

@@ -113,6 +113,8 @@ export const Reason = b.oneOf([
   "duplicate",
   "busy",
   "not_ready",
+  "join_elsewhere",
+  "slot_taken",
 ]);
 export type Reason = b.Of<typeof Reason>;
 

@@ -72,7 +72,7 @@ export type Failure = b.Of<typeof Failure>;
 
 export const Outcome = b.union({
   failed: { failure: Failure },
-  joined: { at: Tile },
+  joined: { at: Tile, inherited: b.bool },
   moved: walk,
   said: {},
   gathered: { good: Good, amount: b.u8 },
@@ -115,6 +115,7 @@ export const EntityRecord = b.union({
     bag: Goods,
     plot: b.option(b.u32),
     vaults: b.u32,
+    has_earned: b.bool,
     allowance: b.struct({ spent: b.u8, at: b.u64 }),
     keys: b.list(Key),
   },

@@ -56,3 +56,7 @@ export function isValidText(text: string, bytesMax: number): boolean {
   const bytes = new TextEncoder().encode(text);
   return bytes.length >= 1 && bytes.length <= bytesMax && bytes.every((byte) => byte >= 32 && byte !== 127);
 }
+
+/** Whether a newcomer who earned nothing has been idle for so long that a join may take its slot in `tick`. */
+export const hasLapsed = (citizen: Citizen, tick: number, citizenSlots: number) =>
+  !citizen.has_earned && tick - citizen.allowance.at > Math.max(4 * citizenSlots, 100);

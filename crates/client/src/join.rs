@@ -1,0 +1,120 @@
+//! Entering a world: draw an id, see that its slot is open, and send the join.
+
+use crate::{ActError, Config, Event, Fate, Follow, Player, Seen, Trouble};
+use hollowmere_protocol::{Action, EntityId, Founding, api::Reason, keys::SecretKey};
+use hollowmere_rules::{self as rules, Verb};
+use std::{io, sync::Arc, time::Duration};
+use tokio::time::timeout;
+
+/// Enough to find a slot in 24 of 25 worlds that are 95% full.
+const DRAWS_MAX: usize = 64;
+/// The first draws pass lapsed citizens over, so that those are replaced only when slots are short.
+const DRAWS_FOR_A_VACANCY: usize = 4;
+const FIRST_TICK_PATIENCE: Duration = Duration::from_secs(15);
+
+/// A citizen who has just joined.
+pub struct Newcomer {
+    pub player: Player,
+    pub join: Action,
+    /// Always [`Fate::Applied`].
+    pub fate: Fate,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum JoinError {
+    #[error("a name has 1 to {} bytes, and no control character", rules::NAME_BYTES_MAX)]
+    BadName,
+    #[error("no witness gave a tick{}", .0.map_or(String::new(), |trouble| format!(": {trouble}")))]
+    Unreachable(Option<Trouble>),
+    #[error("found no vacant citizen id: this world seems full")]
+    Full,
+    #[error(
+        "the witnesses take no more newcomers from your network for now: try later, or another"
+    )]
+    NoDoor,
+    #[error("the join expired: try again")]
+    Expired,
+    #[error(transparent)]
+    Act(#[from] ActError),
+    #[error("cannot save the id: {0}")]
+    Save(#[from] io::Error),
+}
+
+/// Tries `addresses` in their order. `save` is called before each join is sent, so that the id can be
+/// stored with the key in case the program stops half way.
+pub async fn join(
+    founding: Arc<Founding>,
+    addresses: Arc<[String]>,
+    key: &SecretKey,
+    name: &str,
+    mut save: impl FnMut(EntityId) -> io::Result<()>,
+) -> Result<Newcomer, JoinError> {
+    if !Verb::is_name(name) {
+        return Err(JoinError::BadName);
+    }
+    let slots = founding.world.citizens..founding.world.citizen_slots;
+    let mut gateways: Vec<_> = (0..addresses.len()).collect();
+    for draw in (0..DRAWS_MAX).filter(|_| !slots.is_empty()) {
+        // Nobody must be able to guess the id, and take it first.
+        let id = rand::random_range(slots.clone());
+        let config = Config::new(Follow::Citizen(id), Some(key.clone()), gateways.clone());
+        let mut player = Player::new(founding.clone(), addresses.clone(), config);
+        let seen = first_tick(&mut player).await?;
+        // The next draw does not wait again for the witnesses that were down.
+        let own = gateways.iter().position(|&gateway| Some(gateway) == player.client().gateway());
+        gateways.rotate_left(own.unwrap_or(0));
+        let is_wanted = record(&seen).is_none() || draw >= DRAWS_FOR_A_VACANCY;
+        if !is_wanted || !rules::is_open(slots.end, record(&seen), seen.tick() + 1) {
+            continue;
+        }
+        save(id)?;
+        let join = player.act(Verb::Join { name: name.into() }.encode())?;
+        if let Some(fate) = fate_unless_taken(&mut player, key).await? {
+            return Ok(Newcomer { player, join, fate });
+        }
+    }
+    Err(JoinError::Full)
+}
+
+fn record(seen: &Seen) -> Option<&[u8]> {
+    seen.record.as_ref().map(|(_, record)| &record[..]).filter(|record| !record.is_empty())
+}
+
+async fn first_tick(player: &mut Player) -> Result<Arc<Seen>, JoinError> {
+    let mut last_trouble = None;
+    let first = async {
+        loop {
+            match player.next().await {
+                Event::Tick(seen) if seen.record.is_some() => return seen,
+                Event::Left { trouble, .. } => last_trouble = Some(trouble),
+                _ => {}
+            }
+        }
+    };
+    timeout(FIRST_TICK_PATIENCE, first).await.map_err(|_| JoinError::Unreachable(last_trouble))
+}
+
+/// `None` once a tick proves that the slot went to another key. A door's word for that is not
+/// taken: if it lied, the key would end up with two citizens.
+async fn fate_unless_taken(
+    player: &mut Player,
+    key: &SecretKey,
+) -> Result<Option<Fate>, JoinError> {
+    let slots = player.client().founding().world.citizen_slots;
+    let mut is_refused = false;
+    loop {
+        match player.next().await {
+            Event::Settled { fate: fate @ Fate::Applied { .. }, .. } => return Ok(Some(fate)),
+            Event::Settled { .. } if is_refused => return Err(JoinError::NoDoor),
+            Event::Settled { .. } => return Err(JoinError::Expired),
+            Event::Tick(seen) if !rules::is_open(slots, record(&seen), seen.tick() + 1) => {
+                let holder = record(&seen).and_then(rules::Citizen::decode);
+                if holder.is_none_or(|holder| holder.keys.live(&key.public().0).is_none()) {
+                    return Ok(None);
+                }
+            }
+            Event::Refused(refusal) => is_refused |= refusal.reason == Reason::JoinElsewhere,
+            _ => {}
+        }
+    }
+}
