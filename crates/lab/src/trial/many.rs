@@ -5,15 +5,16 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    fs,
+    fs, io,
     path::{Path, PathBuf},
+    sync::mpsc::{self, RecvTimeoutError},
     thread,
     time::{Duration, Instant},
 };
 
 use anyhow::{Context, Result, ensure};
 use hollowmere::node::folder::files_in;
-use hollowmere_protocol::{Founding, Roots};
+use hollowmere_protocol::{Founding, Roots, encode};
 
 use super::{
     BOTS_PER_PROCESS, DRAIN_MS_MAX, begin_run,
@@ -45,6 +46,10 @@ pub struct Prepare {
     /// This machine will run bots, and keeps no state.
     #[arg(long)]
     bots: bool,
+    /// Keeps a copy of the first state here, and takes it from here if it has been kept before.
+    /// Empty the folder when the program changes.
+    #[arg(long, value_name = "FOLDER")]
+    keep: Option<PathBuf>,
 }
 
 #[derive(clap::Args)]
@@ -86,6 +91,9 @@ pub struct Host {
     /// How long it runs on after the last phase, for the bots' machines to fetch the history.
     #[arg(long, default_value_t = 900)]
     linger_s: u64,
+    /// Also ends once its standard input does. Pipe in a `meet` to which the bots' machines come last.
+    #[arg(long)]
+    until_input_ends: bool,
 }
 
 /// Many machines, step 2: plays a share of the bots, and judges their records against the history.
@@ -123,11 +131,31 @@ impl Prepare {
         let _ = fs::remove_dir_all(self.work.join(RECORDS));
         begin_run(&self.work.join(RECORDS), &fs::read(&self.workload)?)?;
         let state = (!self.bots).then(|| files_in(&folders.state));
-        let roots = world::first_state(&workload, state.as_deref(), machine::cores())?;
+        let roots = self.first_state(&workload, state.as_deref())?;
         write_json(&self.work.join(ROOTS), &roots)?;
         rustix::fs::syncfs(fs::File::open(&self.work)?)?;
         println!("first state {:.16} in {:.1?}", roots.entities, began.elapsed());
         Ok(())
+    }
+
+    fn first_state(&self, workload: &Workload, state: Option<&Path>) -> Result<Roots> {
+        let Some(keep) = &self.keep else {
+            return world::first_state(workload, state, machine::cores());
+        };
+        let name = blake3::hash(&encode(&(world::params(workload)?, self.bots)));
+        let kept = keep.join(&name.to_hex()[..16]);
+        let kept_state = kept.join("state");
+        // The roots are written last, so a state that was cut short is made again.
+        if !kept.join(ROOTS).exists() {
+            let _ = fs::remove_dir_all(&kept);
+            fs::create_dir_all(&kept)?;
+            let into = state.map(|_| kept_state.as_path());
+            write_json(&kept.join(ROOTS), &world::first_state(workload, into, machine::cores())?)?;
+        }
+        if let Some(state) = state {
+            folders::mirror(&kept_state, state)?;
+        }
+        read_json(&kept.join(ROOTS))
     }
 }
 
@@ -206,17 +234,23 @@ impl Host {
         let end_ms = common.start_ms + workload.length_ms();
         let (records, out) = (common.records(), common.out.clone());
         // All along, so that a run can be looked into, and a lost machine costs little.
+        let (stop, stopped) = mpsc::channel::<()>();
         let exporter = thread::spawn(move || -> Result<()> {
-            while unix_ms() < end_ms + DRAIN_MS_MAX {
-                thread::sleep(EXPORT_EVERY);
+            while stopped.recv_timeout(EXPORT_EVERY) == Err(RecvTimeoutError::Timeout)
+                && unix_ms() < end_ms + DRAIN_MS_MAX
+            {
                 export(&records, &out)?;
             }
             Ok(())
         });
-        site.conduct(common.start_ms, || Ok(unix_ms() > end_ms + self.linger_s * 1000))?;
-        if exporter.is_finished() {
-            return exporter.join().expect("exporting does not panic");
-        }
+        let read_input = || thread::spawn(|| io::copy(&mut io::stdin(), &mut io::sink()));
+        let input = self.until_input_ends.then(read_input);
+        site.conduct(common.start_ms, || {
+            let is_dismissed = input.as_ref().is_some_and(|input| input.is_finished());
+            Ok(is_dismissed || unix_ms() > end_ms + self.linger_s * 1000)
+        })?;
+        drop(stop);
+        exporter.join().expect("exporting does not panic")?;
         export(&common.records(), &common.out)
     }
 }

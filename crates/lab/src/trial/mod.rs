@@ -4,6 +4,7 @@ mod folders;
 mod keeper;
 pub(crate) mod machine;
 pub mod many;
+pub mod meet;
 mod outages;
 mod site;
 mod status;
