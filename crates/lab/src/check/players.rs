@@ -106,7 +106,9 @@ impl Evidence<'_> {
         let mut rows = Vec::new();
         for &Upset { ref name, from_s, to_s } in &upsets {
             let later = upsets.iter().map(|next| next.from_s).filter(|&next_s| next_s > to_s);
-            let until_s = later.fold(end_s, f64::min);
+            // Actions that are due just before the next upset run into it.
+            let until_s =
+                later.map(|next_s| next_s - PROMISED_MS as f64 / 1000.0).fold(end_s, f64::min);
             let seconds_from = |at_s: f64| at_s.round() as u32..until_s.round() as u32;
             if seconds_from(to_s).is_empty() {
                 continue;

@@ -194,6 +194,16 @@ impl Health {
         self.connected(from_ms, to_ms).len() >= self.quorum
     }
 
+    /// Whether a healthy quorum is connected, and no fault is felt but deaths that are 10 s old.
+    pub fn is_settled(&self, from_ms: u64, to_ms: u64) -> bool {
+        let is_old_death = |fault: &Injected| {
+            fault.harm.kills()
+                && fault.started_ms + BASE_ALLOWANCE_MS <= from_ms
+                && fault.in_force_at(to_ms)
+        };
+        self.felt(from_ms..to_ms + 1).all(is_old_death) && self.quorum_connected(from_ms, to_ms)
+    }
+
     /// Whether faults in force throughout keep every group below a quorum, allowances aside. Votes
     /// may cross a split that is one-way or bridged, so such a split does not count.
     pub fn quorum_impossible(&self, from_ms: u64, to_ms: u64) -> bool {

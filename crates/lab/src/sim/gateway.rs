@@ -21,7 +21,7 @@ use hollowmere_protocol::{
 };
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 
-use super::{now_ms, process::Process};
+use super::{costs::Costs, now_ms, process::Process};
 use crate::bots::{Link, Order, Players, record::Record};
 
 /// A reader this far behind is cut off.
@@ -32,6 +32,7 @@ pub struct Gateway {
     process: Process,
     source: Arc<dyn Source>,
     door: Arc<Door>,
+    costs: Arc<Costs>,
 }
 
 enum Event {
@@ -50,8 +51,8 @@ struct Socket {
 }
 
 impl Gateway {
-    pub fn new(process: Process, source: Arc<dyn Source>) -> Self {
-        Self { process, door: Arc::new(Door::new(source.founding().clone())), source }
+    pub fn new(process: Process, source: Arc<dyn Source>, costs: Arc<Costs>) -> Self {
+        Self { process, door: Arc::new(Door::new(source.founding().clone())), source, costs }
     }
 
     pub fn source(&self) -> &dyn Source {
@@ -63,9 +64,10 @@ impl Gateway {
     }
 
     fn accept(&self, socket: Socket) {
-        let (source, door) = (self.source.clone(), self.door.clone());
+        let (source, door, costs) = (self.source.clone(), self.door.clone(), self.costs.clone());
         self.process.child("player").spawn(move |clock| async move {
-            serve(&clock, socket, &*source, &door).await;
+            costs.accept().await;
+            serve(&clock, socket, &*source, &door, &costs).await;
         });
     }
 }
@@ -75,6 +77,7 @@ async fn serve(
     mut socket: Socket,
     source: &dyn Source,
     door: &Door,
+    costs: &Costs,
 ) -> Option<()> {
     let mut session = Session::new(source.founding().clone(), &Limits::default());
     let mut watch = source.watch();
@@ -86,28 +89,34 @@ async fn serve(
         select! {
             changed = watch.changed() => changed.ok()?,
             frame = socket.frames.recv() => {
+                costs.receive().await;
                 let (recent, now) = (watch.borrow().clone(), now_ms(clock));
                 let submit = |action| source.submit(action);
                 let admit = |action| door.admit(action, &recent, now, source.is_busy(), submit);
                 if let Some(reply) = session.handle_frame(&frame?, &recent, now, admit) {
-                    socket.send(&reply)?;
+                    socket.send(&reply, costs).await?;
                 }
             },
             () = &mut silence => {
                 silence = heartbeat();
-                socket.send(&session.heartbeat(&watch.borrow()))?;
+                let heartbeat = session.heartbeat(&watch.borrow());
+                socket.send(&heartbeat, costs).await?;
             },
         }
         loop {
             let next = session.poll(&watch.borrow_and_update());
-            socket.send(&match next {
+            let reply = match next {
                 Next::Idle => break,
                 Next::Send(reply) => reply,
                 Next::Past(tick) => {
                     let past = source.past(tick).await;
+                    if let Some(past) = &past {
+                        costs.rebuild(past).await;
+                    }
                     session.handle_past(past.as_deref(), &watch.borrow(), now_ms(clock))
                 }
-            })?;
+            };
+            socket.send(&reply, costs).await?;
             silence = heartbeat();
             // A reader that reads at all keeps up with this.
             if socket.unread.load(Relaxed) > UNREAD_FRAMES_MAX / 2 {
@@ -119,8 +128,10 @@ async fn serve(
 
 impl Socket {
     /// `None` if the connection is over.
-    fn send(&self, reply: &Reply) -> Option<()> {
-        self.events.send((self.link, Event::Frame(encode(reply).into()))).ok()?;
+    async fn send(&self, reply: &Reply, costs: &Costs) -> Option<()> {
+        let frame = encode(reply);
+        costs.send(frame.len()).await;
+        self.events.send((self.link, Event::Frame(frame.into()))).ok()?;
         let is_read = self.unread.fetch_add(1, Relaxed) < UNREAD_FRAMES_MAX;
         (is_read && !matches!(reply, Reply::Goodbye(_))).then_some(())
     }

@@ -7,6 +7,7 @@ use hollowmere_protocol::{Header, Tick, WitnessId};
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
 
 use super::{
+    costs::Costs,
     drive::Drive,
     gateway::Gateway,
     now_ms,
@@ -191,9 +192,16 @@ impl Machine {
         });
         let process =
             Process::new(receiver.try_recv().expect("a task is made at once"), life.clone());
-        let (handle, source) =
-            stage.start_witness(&process, &life, &self.faults, self.is_twin, &mut self.rng);
-        let gateway = Gateway::new(process.child("gateway"), source);
+        let costs = Costs::new(process.child("costs"), stage.setup.scale);
+        let (handle, source) = stage.start_witness(
+            &process,
+            &life,
+            costs.clone(),
+            &self.faults,
+            self.is_twin,
+            &mut self.rng,
+        );
+        let gateway = Gateway::new(process.child("gateway"), source, costs);
         self.running =
             Some(Running { life, root, handle, gateway, shown: 0, inherited: self.drive.copy() });
     }

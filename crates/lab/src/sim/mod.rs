@@ -1,6 +1,7 @@
 //! Runs the witness code that ships, with gateways, bots and the checker, on simulated time, links
 //! and drives. A run follows from its workload and nothing else, so a seed repeats it exactly.
 
+mod costs;
 mod draw;
 mod drive;
 mod gateway;
@@ -8,6 +9,7 @@ pub mod leaders;
 mod log;
 mod machine;
 mod play;
+mod players;
 mod process;
 mod script;
 mod seeds;
@@ -29,6 +31,7 @@ pub(crate) use drive::Drive;
 use futures::executor::block_on;
 use hollowmere_history::Archive;
 pub use play::{Played, play, play_against};
+pub use players::{not_back, settled_seconds};
 pub(crate) use process::{Life, Pace, Process};
 pub use script::{End, Script};
 pub use seeds::{Judged, judge, run_seed};

@@ -60,6 +60,8 @@ pub struct Played {
     /// Whom most witnesses followed, from when on.
     pub leaders: Vec<(u64, WitnessId)>,
     pub length_ms: u64,
+    /// How many real players and actions each one stood for.
+    pub scale: u32,
     /// A hash of every task's every turn. Equal fingerprints mean the very same run.
     pub fingerprint: String,
 }
@@ -168,6 +170,7 @@ impl Director {
             history,
             leaders,
             length_ms: now - FOUNDED_MS,
+            scale: stage.setup.scale,
             fingerprint: context.auditor().state(),
             plan,
         }

@@ -57,13 +57,21 @@ struct Pulse {
     paused: Option<Vec<Waker>>,
     /// It dies once it has made this many more changes to its drive.
     fuse: Option<u32>,
+    /// How far the task that is being polled has run ahead of the simulated clock, by working.
+    worked: Duration,
     rng: Xoshiro256PlusPlus,
 }
 
 impl Life {
     pub fn new(drive: Arc<Drive>, pace: Pace, seed: u64, span: tracing::Span) -> Arc<Self> {
         let rng = Xoshiro256PlusPlus::seed_from_u64(seed);
-        let pulse = Mutex::new(Pulse { is_dead: false, paused: None, fuse: None, rng });
+        let pulse = Mutex::new(Pulse {
+            is_dead: false,
+            paused: None,
+            fuse: None,
+            worked: Duration::ZERO,
+            rng,
+        });
         Arc::new(Self { drive, pace, span, pulse })
     }
 
@@ -129,6 +137,17 @@ impl Process {
     pub fn new(inner: deterministic::Context, life: Arc<Life>) -> Self {
         Self { inner, life, is_blocking: false }
     }
+
+    /// Simulated time stands still within a poll. So the task that calls this sees a later time from
+    /// here on, and its result is held back until then.
+    pub fn block_until(&self, done_at: SystemTime) {
+        self.life.pulse.lock().worked =
+            done_at.duration_since(self.inner.current()).unwrap_or_default();
+    }
+
+    fn worked(&self) -> Duration {
+        self.life.pulse.lock().worked
+    }
 }
 
 impl Spawner for Process {
@@ -149,15 +168,25 @@ impl Spawner for Process {
         let Self { inner, life, is_blocking } = self;
         let work = is_blocking.then(|| inner.sleep(life.up_to(life.pace.work)));
         inner.spawn(move |inner| {
+            let blocked = is_blocking.then(|| Self::new(inner.child("blocked"), life.clone()));
             let task = task(Self::new(inner, life.clone()));
             async move {
                 let mut task = pin!(async move {
                     futures::future::OptionFuture::from(work).await;
-                    task.await
+                    let result = task.await;
+                    if let Some(blocked) = blocked.filter(|it| !it.worked().is_zero()) {
+                        blocked.sleep(blocked.worked()).await;
+                    }
+                    result
                 });
-                poll_fn(|context| match life.may_run(context.waker()) {
-                    true => life.span.in_scope(|| task.as_mut().poll(context)),
-                    false => Poll::Pending,
+                poll_fn(|context| {
+                    if !life.may_run(context.waker()) {
+                        return Poll::Pending;
+                    }
+                    let polled = life.span.in_scope(|| task.as_mut().poll(context));
+                    let worked = std::mem::take(&mut life.pulse.lock().worked);
+                    assert!(is_blocking || worked.is_zero(), "only a blocking task may block");
+                    polled
                 })
                 .await
             }
@@ -354,13 +383,13 @@ impl Supervisor for Process {
 
 impl WallClock for Process {
     fn wall(&self) -> UnixMs {
-        self.inner.wall()
+        UnixMs(self.inner.wall().0 + self.worked().as_millis() as u64)
     }
 }
 
 impl Clock for Process {
     fn current(&self) -> SystemTime {
-        self.inner.current()
+        self.inner.current() + self.worked()
     }
 
     fn sleep(&self, duration: Duration) -> impl Future<Output = ()> + Send + 'static + use<> {

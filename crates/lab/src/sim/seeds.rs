@@ -6,7 +6,7 @@ use anyhow::Result;
 use parking_lot::Mutex;
 use serde::Serialize;
 
-use super::{Args, Played, draw, facts, keep, play, spoiled::SpoiledTerms};
+use super::{Args, Played, draw, facts, keep, not_back, play, spoiled::SpoiledTerms};
 use crate::{
     bots::record::Record,
     check::{self, Audit, Evidence, Excuse, Excuses, Promise, RecoveryReport, Report, TickPoint},
@@ -74,6 +74,11 @@ pub fn judge(played: &Played) -> Result<Judged> {
     failures.extend(report.panics.first().map(|panic| format!("Panic: {panic}")));
     let overdue = report.recoveries.iter().find(|row| row.overdue);
     failures.extend(overdue.map(|row| format!("Recovery: {row:?}")));
+    if !has_slow_links {
+        let cases = not_back(played, &report);
+        let count = cases.len();
+        failures.extend(cases.last().map(|last| format!("Players, for {count} s: last {last}")));
+    }
     let mut in_phases =
         report.series.ticks.iter().filter(|it| it.tick <= plan.tick_at(plan.end_ms()));
     let stalled = in_phases.find(|point| point.tick_ms.is_none());

@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 use rand::{Rng, RngExt};
 
 use super::{
+    costs::{ChargedExecutor, Costs},
     process::{Life, Process},
     script::Script,
     switch::Switch,
@@ -48,6 +49,7 @@ impl Stage {
         &self,
         process: &Process,
         life: &Arc<Life>,
+        costs: Arc<Costs>,
         faults: &Faults,
         is_twin: bool,
         rng: &mut impl Rng,
@@ -57,6 +59,8 @@ impl Stage {
         let (outbox, inbox) = self.switch.plug_in(faults.witness(), is_twin, life.clone(), rng);
         let (role, archive) = (Role::Witness { key, outbox, inbox }, life.drive.archive());
         let mut config = Config::new(founding.clone(), role, life.clone(), archive, Threads::ONE);
+        config.executor = Arc::new(ChargedExecutor { inner: config.executor, costs });
+        config.history.receipts_cache_bytes /= self.setup.scale.max(1) as usize;
         if self.setup.varies_housekeeping {
             config.checkpoint_ticks = 1 << rng.random_range(0..7);
             config.history.segment_bytes = 1 << rng.random_range(10..18);

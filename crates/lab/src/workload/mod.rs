@@ -109,6 +109,8 @@ pub struct Setup {
     pub has_twins: bool,
     /// How many bots check every certificate themselves.
     pub sharing_nothing: u32,
+    /// How many real players and actions each one stands for, in what it costs a witness.
+    pub scale: u32,
 }
 
 impl Default for Setup {
@@ -122,6 +124,7 @@ impl Default for Setup {
             ends_in_blackout: true,
             has_twins: false,
             sharing_nothing: 100,
+            scale: 1,
         }
     }
 }

@@ -1,0 +1,130 @@
+//! What work costs a simulated machine of 4 cores, in simulated time.
+//!
+//! A simulated world is small, so each of its players and actions stands for `scale` real ones, and
+//! costs as much. `journal/simulator.md` says where each figure was measured.
+
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, Weak},
+    time::{Duration, SystemTime},
+};
+
+use commonware_runtime::Clock;
+use hollowmere_gateway::TickReceipts;
+use hollowmere_protocol::{Action, Header, Inputs, Tick};
+use hollowmere_state::{Execute, ExecuteError, Executed, World};
+use parking_lot::Mutex;
+
+use super::process::Process;
+
+/// Of the clock, with all cores at work.
+const EXECUTION_PER_UNIT: Duration = Duration::from_nanos(3_500);
+const SIGNATURE: Duration = Duration::from_nanos(1_500);
+/// Of the clock, on the two cores that execution leaves to a gateway.
+const FRAME_IN: Duration = Duration::from_micros(8);
+const FRAME_OUT: Duration = Duration::from_micros(12);
+const CONNECTION: Duration = Duration::from_micros(100);
+/// The link to the players has 1 Gbit/s.
+const BYTE_OUT: Duration = Duration::from_nanos(8);
+/// Rebuilding an old tick's receipts, on the half core that history gives to it.
+const REBUILD_PER_RECEIPT: Duration = Duration::from_nanos(2_200);
+/// Shorter waits are only added to their queue, since a sleep takes a turn of the runtime.
+const SLEEP_MIN: Duration = Duration::from_millis(1);
+
+/// Does one thing at a time, in the order of asking.
+#[derive(Default)]
+struct Queue {
+    free_at: Mutex<Option<SystemTime>>,
+}
+
+impl Queue {
+    /// Returns when the work will be done.
+    fn book(&self, now: SystemTime, work: Duration) -> SystemTime {
+        let free_at = &mut *self.free_at.lock();
+        *free_at.insert(free_at.map_or(now, |free_at| free_at.max(now)) + work)
+    }
+}
+
+/// One process's share of its machine.
+pub struct Costs {
+    process: Process,
+    scale: u32,
+    cores: Queue,
+    gateway: Queue,
+    link: Queue,
+    history: Queue,
+    /// The old ticks that history still holds, and when each was ready.
+    rebuilt: Mutex<BTreeMap<Tick, (Weak<TickReceipts>, SystemTime)>>,
+}
+
+impl Costs {
+    pub fn new(process: Process, scale: u32) -> Arc<Self> {
+        let (cores, gateway, link, history, rebuilt) = Default::default();
+        Arc::new(Self { process, scale, cores, gateway, link, history, rebuilt })
+    }
+
+    pub async fn accept(&self) {
+        self.wait_until(self.book(&self.gateway, CONNECTION, 1)).await;
+    }
+
+    pub async fn receive(&self) {
+        self.wait_until(self.book(&self.gateway, FRAME_IN, 1)).await;
+    }
+
+    pub async fn send(&self, bytes: usize) {
+        self.wait_until(self.book(&self.gateway, FRAME_OUT, 1)).await;
+        self.wait_until(self.book(&self.link, BYTE_OUT, bytes)).await;
+    }
+
+    /// What history gave from its cache is free, once whoever asked first has paid for it.
+    pub async fn rebuild(&self, past: &Arc<TickReceipts>) {
+        let ready_at = {
+            let (mut rebuilt, tick) = (self.rebuilt.lock(), past.certified.tick());
+            rebuilt.retain(|_, (held, _)| held.strong_count() > 0);
+            let count = past.receipts.iter().count();
+            let build =
+                || (Arc::downgrade(past), self.book(&self.history, REBUILD_PER_RECEIPT, count));
+            rebuilt.entry(tick).or_insert_with(build).1
+        };
+        self.wait_until(ready_at).await;
+    }
+
+    fn book(&self, queue: &Queue, each: Duration, count: usize) -> SystemTime {
+        queue.book(self.process.current(), each * self.scale * count as u32)
+    }
+
+    async fn wait_until(&self, done_at: SystemTime) {
+        if done_at >= self.process.current() + SLEEP_MIN {
+            self.process.sleep_until(done_at).await;
+        }
+    }
+}
+
+/// Execution takes time, and shares the cores with the checks of other lanes' signatures.
+pub struct ChargedExecutor {
+    pub inner: Arc<dyn Execute>,
+    pub costs: Arc<Costs>,
+}
+
+impl Execute for ChargedExecutor {
+    fn execute(
+        &self,
+        parent: &World,
+        header: &Header,
+        inputs: &Inputs,
+    ) -> Result<Executed, ExecuteError> {
+        let Costs { process, cores, .. } = &*self.costs;
+        let units = inputs.iter().map(Action::work).sum();
+        let done_at = self.costs.book(cores, EXECUTION_PER_UNIT, units);
+        if done_at >= process.current() + SLEEP_MIN {
+            process.block_until(done_at);
+        }
+        self.inner.execute(parent, header, inputs)
+    }
+
+    /// Called for each batch that was checked.
+    fn prefetch(&self, world: &World, actions: &[Action]) {
+        self.costs.book(&self.costs.cores, SIGNATURE, actions.len());
+        self.inner.prefetch(world, actions);
+    }
+}
