@@ -14,7 +14,7 @@ FIRST_VOTER, AMENDMENT = 2**24 - 257, 2**24 - 1  # the entities of docs/amendmen
 REFUSALS = ("malformed oversized other_world forged expired number_used too_early "
             "unauthorised over_allowance duplicate busy not_ready join_elsewhere slot_taken").split()
 FINAL_REFUSALS = REFUSALS[:6]
-GOODBYES = "version other_world bad_hello oversized not_ready busy no_history crowded".split()
+GOODBYES = "version other_world bad_hello oversized not_ready busy no_history crowded too_fast forged malformed".split()
 
 
 class Invalid(Exception):

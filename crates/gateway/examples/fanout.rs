@@ -55,7 +55,15 @@ fn serve(players: usize, crowd: u32, threads: usize) {
         traffic.handle_executed(stage.ticks.last().unwrap().executed.as_ref().unwrap());
     }
     let recents: Vec<_> = (0..=LAST).map(|tick| Arc::new(stage.recent(tick))).collect();
-    let (backstage, serving) = Backstage::serve(stage, Limits::for_bots(), threads);
+    // All players come from one address.
+    let (connections_per_address, player_mb_per_address_per_s) = (u32::MAX, u32::MAX);
+    let limits = Limits {
+        connections_per_address,
+        player_mb_per_address_per_s,
+        messages_per_address_per_s: u32::MAX,
+        ..Limits::default()
+    };
+    let (backstage, serving) = Backstage::serve(stage, limits, threads);
     let show = |tick: Tick| {
         let wait = founding.boundary(tick).duration_since(SystemTime::now());
         std::thread::sleep(wait.expect("this machine is too slow for the lead time"));

@@ -1,13 +1,16 @@
 //! Decides which actions are worth sending to all witnesses. Only a tick decides what applies.
 //!
-//! Whatever a door admits costs every witness bandwidth, a signature check and history for ever, so it
-//! turns away all that it can tell would get no receipt.
+//! Whatever a door admits costs every witness bandwidth, a signature check and history for ever, so
+//! [`Door::offer`] turns away all that it can tell would get no receipt. The rest waits in a
+//! [`Fair`] queue, and [`Door::serve`] takes from that while the lane has room. Usually that is at
+//! once. When it is not, those who wait share the lane's next room max-min fairly by network,
+//! address, connection and citizen, whoever came first.
+//!
+//! A signature is checked only when its action's turn has come. So a refusal costs no check, a
+//! forgery costs its sender a turn, and an unchecked action spends nothing that is a citizen's.
 
-use crate::{
-    Millis, Recent,
-    limits::{Bucket, Rate},
-    source::current,
-};
+use crate::{Fair, Limits, Origin, Recent, source::current};
+use hollowmere_network::{Budget, time::Instant};
 use hollowmere_protocol::{
     Action, ActionError, ActionId, CheckedAction, EntityId, Founding, api::Reason, keys::PublicKey,
 };
@@ -17,59 +20,103 @@ use hollowmere_state::{
     request, rules_params,
 };
 use parking_lot::Mutex;
-use std::{collections::BTreeMap, sync::Arc};
+use rand::CryptoRng;
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+    time::Duration,
+};
+use tokio::sync::mpsc::UnboundedSender;
 
 /// Until about when the first copy has its receipt, after which the citizen's record turns copies away.
-const COPY_MS: Millis = 1000;
-const SWEEP_MS: Millis = 3000;
-const SHARDS: usize = 64;
+const COPY: Duration = Duration::from_secs(1);
+const SWEEP: Duration = Duration::from_secs(3);
+/// In units of work. This bounds the queue's memory, and is more than a door can check in a tick.
+const WAITING_MAX: u64 = 32_768;
+/// Larger batches are hardly cheaper to check, and one forgery spoils a whole batch.
+const BATCH_MAX: u64 = 64;
+/// An honest client forges nothing, but one that is being written should get to read its refusals.
+const FORGERIES_MAX: u64 = 16;
 
 pub struct Door {
     founding: Arc<Founding>,
     params: Params,
-    shards: Vec<Mutex<Shard>>,
+    state: Mutex<State>,
+}
+
+struct State {
+    waiting: Fair<Box<Knock>>,
+    /// When each action that was queued must have left, in that order.
+    deadlines: VecDeque<(Instant, [u64; 4])>,
+    checks: Budget,
+    callers: BTreeMap<CallerId, Caller>,
+    swept_at: Instant,
     /// Anybody can sign a join, so no allowance of a citizen bounds them.
-    joins: Mutex<Bucket>,
+    joins: Budget,
 }
 
-#[derive(Default)]
-struct Shard {
-    /// A key that revokes another has its own allowance, which the thief of that other cannot use up.
-    callers: BTreeMap<(EntityId, Option<PublicKey>), Caller>,
-    swept_at: Millis,
-}
+/// A key that revokes another has its own allowance, which the thief of that other cannot use up.
+type CallerId = (EntityId, Option<PublicKey>);
 
-#[derive(Default)]
 struct Caller {
-    allowance: Bucket,
-    admitted: Vec<(ActionId, Millis)>,
+    allowance: Budget,
+    admitted: Vec<(ActionId, Instant)>,
+}
+
+/// One connection, as a door knows it.
+#[derive(Clone)]
+pub struct Sender {
+    pub origin: Origin,
+    connection: u64,
+    forgeries: Arc<Mutex<Budget>>,
+}
+
+/// Takes the refusal of an action that was queued. Its copy is dropped once the action is decided.
+pub type Refusals = UnboundedSender<(ActionId, Reason)>;
+
+/// An action whose signature is not checked yet.
+struct Knock {
+    action: Action,
+    ticket: Ticket,
+}
+
+struct Ticket {
+    id: ActionId,
+    caller: CallerId,
+    is_join: bool,
+    deadline: Instant,
+    sender: Sender,
+    refusals: Refusals,
 }
 
 impl Door {
-    pub fn new(founding: Arc<Founding>) -> Self {
-        let shards = (0..SHARDS).map(|_| Mutex::default()).collect();
-        Self { params: rules_params(&founding.world), founding, shards, joins: Mutex::default() }
+    /// How often to call [`Self::serve`] while actions wait.
+    pub const RETRY: Duration = Duration::from_millis(5);
+
+    pub fn new(founding: Arc<Founding>, limits: &Limits) -> Self {
+        let params = rules_params(&founding.world);
+        let (checks, joins) = (limits.signature_checks_per_s.into(), params.joins_per_tick.into());
+        let state = State {
+            waiting: Fair::default(),
+            deadlines: VecDeque::new(),
+            checks: Budget::per_second(checks, checks),
+            callers: BTreeMap::new(),
+            swept_at: Instant::default(),
+            joins: Budget::new(joins, founding.tick_length(), joins),
+        };
+        Self { founding, params, state: state.into() }
     }
 
-    /// Hands the action to `submit` if it passes. `is_busy` says that `submit` would refuse any.
-    pub fn admit(
+    /// Refuses the action, or queues it for [`Self::serve`], which may still refuse it.
+    pub fn offer(
         &self,
         action: Action,
+        sender: &Sender,
+        refusals: &Refusals,
         recent: &Recent,
-        now: Millis,
-        is_busy: bool,
-        submit: impl FnOnce(CheckedAction) -> Result<(), Reason>,
+        now: Instant,
     ) -> Result<(), Reason> {
-        // Unchecked, or an overload would spend on signatures the time that execution lacks.
-        if is_busy && recent.current {
-            return Err(Reason::Busy);
-        }
-        // Before the rest, so that a forgery is called one, and never spends its victim's allowance.
-        let action = action.check(&self.founding).map_err(|error| match error {
-            ActionError::Oversized => Reason::Oversized,
-            ActionError::OtherWorld => Reason::OtherWorld,
-            ActionError::Forged => Reason::Forged,
-        })?;
+        action.check_form(&self.founding).map_err(flaw)?;
         let newest = current(recent).ok_or(Reason::NotReady)?;
         let record = newest.world.record(action.citizen);
         let tick = newest.certified.tick() + 1;
@@ -79,44 +126,173 @@ impl Door {
             rules::admit(&self.params, record, &request(&action), tick).map_err(reason)?;
         }
 
-        let id = action.id();
         let revokes = matches!(Verb::decode(&action.verb), Some(Verb::RevokeKey { .. }));
-        let mut shard = self.shards[action.citizen as usize % SHARDS].lock();
-        shard.sweep(now);
-        let caller = (action.citizen, revokes.then_some(action.key));
-        let caller = shard.callers.entry(caller).or_default();
-        caller.admitted.retain(|&(_, at)| now < at + COPY_MS);
-        if caller.admitted.iter().any(|&(admitted, _)| admitted == id) {
-            return Err(Reason::Duplicate);
+        let ticket = Ticket {
+            id: action.id(),
+            caller: (action.citizen, revokes.then_some(action.key)),
+            is_join: record.is_none(),
+            // A lane gets new room in every tick. This leaves time to share that out.
+            deadline: now + self.founding.tick_length() * 3 / 2,
+            sender: sender.clone(),
+            refusals: refusals.clone(),
+        };
+        let [network, address, connection] = sender.path();
+        let path = [network, address, connection, action.citizen.into()];
+        let mut state = self.state.lock();
+        state.may_enter(&ticket, now)?;
+        state.deadlines.push_back((ticket.deadline, path));
+        state.waiting.push(&path, action.work() as u64, Box::new(Knock { action, ticket }));
+        while state.waiting.weight(&[]) > WAITING_MAX {
+            let knock = state.waiting.pop_heaviest().expect("something has that weight");
+            knock.ticket.refuse(Reason::Busy);
         }
-        let mut allowance = caller.allowance;
-        if !allowance.take(self.rate(ALLOWANCE_PER_TICK.into(), ALLOWANCE_BURST.into()), now) {
-            return Err(Reason::OverAllowance);
-        }
-        let joins = self.params.joins_per_tick;
-        if record.is_none() && !self.joins.lock().take(self.rate(joins, joins), now) {
-            return Err(Reason::Busy);
-        }
-        submit(action)?;
-        caller.allowance = allowance;
-        caller.admitted.push((id, now));
         Ok(())
     }
 
-    fn rate(&self, per_tick: u32, burst: u32) -> Rate {
-        Rate::new(per_tick, self.founding.tick_ms, burst)
+    /// Checks one batch of the actions whose turn it is, up to `room` units of work, and hands those
+    /// that pass to `submit`. Returns whether there were any to check. One caller at a time.
+    pub fn serve(
+        &self,
+        room: usize,
+        now: Instant,
+        rng: &mut impl CryptoRng,
+        mut submit: impl FnMut(CheckedAction) -> Result<(), Reason>,
+    ) -> bool {
+        let (actions, tickets) = self.state.lock().take_batch(room as u64, now);
+        if actions.is_empty() {
+            return false;
+        }
+        let checked = Action::check_each(actions, &self.founding, rng);
+        let (per_tick, burst) = (ALLOWANCE_PER_TICK.into(), ALLOWANCE_BURST.into());
+        let allowance = Budget::new(per_tick, self.founding.tick_length(), burst);
+        let mut state = self.state.lock();
+        for (action, ticket) in checked.into_iter().zip(tickets) {
+            let admitted = match action {
+                Ok(action) => state.admit(&ticket, allowance, now, || submit(action)),
+                Err(error) => {
+                    ticket.sender.forgeries.lock().spend(1, now);
+                    Err(flaw(error))
+                }
+            };
+            if let Err(reason) = admitted {
+                ticket.refuse(reason);
+            }
+        }
+        true
+    }
+
+    /// The units of work that wait.
+    pub fn backlog(&self) -> u64 {
+        self.state.lock().waiting.weight(&[])
     }
 }
 
-impl Shard {
-    fn sweep(&mut self, now: Millis) {
-        if now >= self.swept_at + SWEEP_MS {
+impl State {
+    fn take_batch(&mut self, mut room: u64, now: Instant) -> (Vec<Action>, Vec<Ticket>) {
+        self.sweep(now);
+        let (mut actions, mut tickets) = (Vec::new(), Vec::new());
+        let count = self.checks.left(now).min(BATCH_MAX);
+        while (actions.len() as u64) < count
+            && let Some(work) = self.waiting.next_cost().filter(|&work| work <= room)
+        {
+            let Knock { action, ticket } = *self.waiting.pop().expect("it has a cost");
+            // Its citizen's or its sender's earlier actions may have been decided since it came.
+            match self.may_enter(&ticket, now) {
+                Ok(()) => {
+                    room -= work;
+                    actions.push(action);
+                    tickets.push(ticket);
+                }
+                Err(reason) => ticket.refuse(reason),
+            }
+        }
+        self.checks.spend(actions.len() as u64, now);
+        (actions, tickets)
+    }
+
+    /// Changes nothing, since the action may be forged.
+    fn may_enter(&self, ticket: &Ticket, now: Instant) -> Result<(), Reason> {
+        if ticket.sender.is_forger(now) {
+            return Err(Reason::Busy);
+        }
+        self.callers.get(&ticket.caller).map_or(Ok(()), |caller| caller.may_send(ticket.id, now))
+    }
+
+    fn admit(
+        &mut self,
+        ticket: &Ticket,
+        allowance: Budget,
+        now: Instant,
+        submit: impl FnOnce() -> Result<(), Reason>,
+    ) -> Result<(), Reason> {
+        let new = Caller { allowance, admitted: Vec::new() };
+        let caller = self.callers.entry(ticket.caller).or_insert(new);
+        caller.may_send(ticket.id, now)?;
+        if ticket.is_join && !self.joins.try_spend(1, now) {
+            return Err(Reason::Busy);
+        }
+        submit()?;
+        caller.allowance.spend(1, now);
+        caller.admitted.retain(|&(_, at)| now < at + COPY);
+        caller.admitted.push((ticket.id, now));
+        Ok(())
+    }
+
+    fn sweep(&mut self, now: Instant) {
+        while let Some((_, path)) = self.deadlines.pop_front_if(|(deadline, _)| *deadline <= now) {
+            if let Some(knock) = self.waiting.pop_if(&path, |knock| knock.ticket.deadline <= now) {
+                knock.ticket.refuse(Reason::Busy);
+            }
+        }
+        if now >= self.swept_at + SWEEP {
             self.swept_at = now;
             self.callers.retain(|_, caller| {
-                let remembers = caller.admitted.last().is_some_and(|&(_, at)| now < at + COPY_MS);
+                let remembers = caller.admitted.last().is_some_and(|&(_, at)| now < at + COPY);
                 remembers || !caller.allowance.is_full(now)
             });
         }
+    }
+}
+
+impl Caller {
+    fn may_send(&self, id: ActionId, now: Instant) -> Result<(), Reason> {
+        if self.admitted.iter().any(|&(admitted, at)| admitted == id && now < at + COPY) {
+            return Err(Reason::Duplicate);
+        }
+        if self.allowance.left(now) == 0 { Err(Reason::OverAllowance) } else { Ok(()) }
+    }
+}
+
+impl Ticket {
+    fn refuse(&self, reason: Reason) {
+        // Nobody listens if the connection has been closed.
+        let _ = self.refusals.send((self.id, reason));
+    }
+}
+
+impl Sender {
+    /// No two open connections to one door may have the same number.
+    pub fn new(origin: Origin, connection: u64) -> Self {
+        let forgeries = Arc::new(Budget::per_second(1, FORGERIES_MAX).into());
+        Self { origin, connection, forgeries }
+    }
+
+    /// Whether to close the connection. Its address is not blamed, since that may be others' too.
+    pub fn is_forger(&self, now: Instant) -> bool {
+        self.forgeries.lock().left(now) == 0
+    }
+
+    /// Its place in a [`Fair`] queue.
+    pub fn path(&self) -> [u64; 3] {
+        [self.origin.network(), self.origin.address(), self.connection]
+    }
+}
+
+fn flaw(error: ActionError) -> Reason {
+    match error {
+        ActionError::Oversized => Reason::Oversized,
+        ActionError::OtherWorld => Reason::OtherWorld,
+        ActionError::Forged => Reason::Forged,
     }
 }
 

@@ -62,21 +62,35 @@ impl<T> Fair<T> {
         self.root.pop_heaviest().map(|(_, item)| item)
     }
 
+    /// A sender's oldest item, out of turn, if it meets the condition.
+    pub fn pop_if(&mut self, path: &[u64], condition: impl FnOnce(&T) -> bool) -> Option<T> {
+        let (_, oldest) = self.node(path)?.items.front()?;
+        if condition(oldest) {
+            self.root.at(path, Node::pop_oldest).map(|(_, item)| item)
+        } else {
+            None
+        }
+    }
+
     /// Takes out all that a sender holds.
     pub fn remove(&mut self, path: &[u64]) -> Vec<T> {
-        let mut items = Vec::new();
-        self.root.remove(path, &mut items);
-        items
+        if self.node(path).is_none() {
+            return Vec::new();
+        }
+        self.root.at(path, |node| std::iter::from_fn(|| node.pop()).map(|(_, item)| item).collect())
     }
 
     /// The cost of all that a sender holds. The empty path stands for everybody.
     pub fn weight(&self, path: &[u64]) -> u64 {
-        let node = path.iter().try_fold(&self.root, |node, key| Some(&**node.children.get(key)?));
-        node.map_or(0, |node| node.weight)
+        self.node(path).map_or(0, |node| node.weight)
     }
 
     pub fn is_empty(&self) -> bool {
         self.root.items.is_empty() && self.root.children.is_empty()
+    }
+
+    fn node(&self, path: &[u64]) -> Option<&Node<T>> {
+        path.iter().try_fold(&self.root, |node, key| Some(&**node.children.get(key)?))
     }
 }
 
@@ -117,7 +131,7 @@ impl<T> Node<T> {
                 self.clock = self.clock.max(turn);
                 self.change(key, Self::pop)?
             }
-            None => self.items.pop_front().inspect(|(cost, _)| self.weight -= cost)?,
+            None => self.pop_oldest()?,
         };
         self.served += popped.0;
         Some(popped)
@@ -130,13 +144,14 @@ impl<T> Node<T> {
         }
     }
 
-    fn remove(&mut self, path: &[u64], items: &mut Vec<T>) {
+    fn pop_oldest(&mut self) -> Option<(u64, T)> {
+        self.items.pop_front().inspect(|(cost, _)| self.weight -= cost)
+    }
+
+    fn at<R>(&mut self, path: &[u64], change: impl FnOnce(&mut Self) -> R) -> R {
         match path.split_first() {
-            Some((&key, path)) if self.children.contains_key(&key) => {
-                self.change(key, |child| child.remove(path, items));
-            }
-            Some(_) => {}
-            None => items.extend(std::iter::from_fn(|| self.pop()).map(|(_, item)| item)),
+            Some((&key, path)) => self.change(key, |child| child.at(path, change)),
+            None => change(self),
         }
     }
 

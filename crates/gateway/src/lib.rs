@@ -9,21 +9,21 @@ mod fair;
 mod http;
 mod joins;
 mod limits;
+mod occupancy;
 mod origin;
 mod server;
 mod session;
+mod shaper;
+mod socket;
 mod source;
 mod stream;
 
-pub use door::Door;
+pub use door::{Door, Refusals, Sender};
 pub use fair::Fair;
 pub use http::{FORWARDED_ACTIONS_MAX, json, refuse_query};
 pub use joins::Joins;
 pub use limits::Limits;
 pub use origin::Origin;
-pub use server::{Config, Counters, Gateway, Serving};
+pub use server::{Config, Counters, Gateway, Load, Serving};
 pub use session::{Next, Session};
 pub use source::*;
-
-/// Time is passed in, as milliseconds since any fixed moment.
-pub type Millis = u64;

@@ -1,13 +1,19 @@
 //! The listening socket, and what all connections share.
 
 use crate::{
-    Door, Limits, Millis, Recent, Source, http,
-    limits::{Addresses, Lease},
+    Door, Fair, Limits, Recent, Refusals, Sender, Source, http,
+    limits::MB,
+    occupancy::{Occupancy, Visitor},
+    shaper::Shaper,
+    socket::UNSENT_BYTES_MAX,
     stream::{self, Seats},
 };
 use axum::{Router, extract::Request};
-use hollowmere_network::watch;
-use hollowmere_protocol::{Action, api::Reason};
+use hollowmere_network::{Budget, time::Instant, watch};
+use hollowmere_protocol::{
+    Action,
+    api::{Goodbye, Reason},
+};
 use hyper::{body::Incoming, server::conn::http1, service::service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use parking_lot::Mutex;
@@ -15,22 +21,25 @@ use socket2::{Domain, SockRef, Socket, Type};
 use std::{
     collections::BTreeMap,
     io,
-    net::{IpAddr, SocketAddr},
+    net::SocketAddr,
     sync::{
-        Arc,
-        atomic::{AtomicU64, Ordering::Relaxed},
+        Arc, LazyLock, OnceLock,
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
-    time::{Duration, Instant},
+    thread::{self, Thread},
+    time::Duration,
 };
 use tokio::{
     net::{TcpListener, TcpStream},
     runtime::Runtime,
-    sync::{OwnedSemaphorePermit, Semaphore},
 };
 use tower::ServiceExt;
 
 /// How long a peer may take over a request, a hello, or reading what it was sent.
 pub(crate) const PATIENCE: Duration = Duration::from_secs(10);
+/// Up to this rate, whoever brings an action to an empty door checks it too, which takes a
+/// twentieth of a core and wakes no thread. Beyond it, the door's thread checks them in batches.
+const INLINE_CHECKS_PER_S: u64 = 1_000;
 
 #[derive(Clone, Debug, Default)]
 pub struct Config {
@@ -50,30 +59,43 @@ pub struct Counters {
     pub bytes_sent: AtomicU64,
     pub admitted: AtomicU64,
     pub refused: Mutex<BTreeMap<Reason, u64>>,
-    /// Connections and requests beyond the [`Limits`].
+    pub goodbyes: Mutex<BTreeMap<Goodbye, u64>>,
+    /// HTTP connections and requests that were refused or displaced, for the [`Limits`].
     pub turned_away: AtomicU64,
     /// Streams that were cut off for not reading.
     pub slow_readers: AtomicU64,
 }
 
+/// What is held and what waits, at one moment.
+#[derive(Clone, Copy, Debug)]
+pub struct Load {
+    pub connections: u64,
+    pub memory_bytes: u64,
+    /// At the door, in units of work.
+    pub waiting_work: u64,
+    pub waiting_messages: u64,
+    pub waiting_bytes: u64,
+    /// Something waits for a limit in all, or a tick took longer to deliver than a tick lasts.
+    pub is_busy: bool,
+}
+
 pub struct Gateway {
     pub(crate) source: Arc<dyn Source>,
     pub(crate) config: Config,
-    pub(crate) addresses: Arc<Addresses>,
     pub(crate) seats: Seats,
+    pub(crate) messages: Shaper,
+    pub(crate) player_bytes: Shaper,
+    pub(crate) follower_bytes: Shaper,
     /// Followers' requests in progress. Each answer may take megabytes.
-    pub(crate) followers: Semaphore,
+    pub(crate) asks: Mutex<Fair<()>>,
     pub counters: Counters,
+    occupancy: Arc<Occupancy>,
     recent: watch::Receiver<Arc<Recent>>,
     door: Door,
-    started: Instant,
-}
-
-/// Who is at the other end. It goes with each request, and holds the connection's place under the limits.
-#[derive(Clone)]
-pub(crate) struct Visitor {
-    pub address: IpAddr,
-    _place: Arc<(OwnedSemaphorePermit, Option<Lease>)>,
+    /// Held by whoever serves the door.
+    inline_checks: Mutex<Budget>,
+    door_thread: OnceLock<Thread>,
+    is_closed: AtomicBool,
 }
 
 /// A gateway that is listening. Dropping it closes the port and every connection.
@@ -83,22 +105,45 @@ pub struct Serving {
     runtime: Option<Runtime>,
 }
 
+/// The monotonic clock, as the runtime has it.
+pub(crate) fn now() -> Instant {
+    Instant::from_ms(now_us() / 1000)
+}
+
+pub(crate) fn now_us() -> u64 {
+    static START: LazyLock<std::time::Instant> = LazyLock::new(std::time::Instant::now);
+    tokio::time::Instant::now().into_std().saturating_duration_since(*START).as_micros() as u64
+}
+
 impl Gateway {
     pub fn new(source: Arc<dyn Source>, config: Config) -> Arc<Self> {
+        let limits = config.limits;
+        let shaper = |all: u32, address: u32, unit| {
+            Shaper::new(u64::from(all) * unit, u64::from(address) * unit)
+        };
         Arc::new(Self {
-            recent: source.watch(),
-            door: Door::new(source.founding().clone()),
-            addresses: Addresses::new(config.limits),
             seats: Seats::default(),
-            followers: Semaphore::new(64),
+            messages: shaper(limits.messages_per_s, limits.messages_per_address_per_s, 1),
+            player_bytes: shaper(limits.player_mb_per_s, limits.player_mb_per_address_per_s, MB),
+            follower_bytes: shaper(
+                limits.follower_mb_per_s,
+                limits.follower_mb_per_address_per_s,
+                MB,
+            ),
+            asks: Mutex::default(),
             counters: Counters::default(),
-            started: Instant::now(),
+            occupancy: Occupancy::new(limits),
+            recent: source.watch(),
+            door: Door::new(source.founding().clone(), &limits),
+            inline_checks: Budget::per_second(INLINE_CHECKS_PER_S, 32).into(),
+            door_thread: OnceLock::new(),
+            is_closed: AtomicBool::new(false),
             source,
             config,
         })
     }
 
-    /// Serves the API and `routes`, such as the game's page, on `threads` new threads.
+    /// Serves the API and `routes`, such as the game's page, on `threads` new threads and one for the door.
     pub fn serve(
         self: &Arc<Self>,
         address: SocketAddr,
@@ -118,11 +163,21 @@ impl Gateway {
             .enable_all()
             .build()?;
         let serving = Serving { gateway: self.clone(), address, runtime: Some(runtime) };
+        let gateway = self.clone();
+        let door = thread::Builder::new().name("door".into()).spawn(move || {
+            hollowmere_state::yield_to_voting(niceness);
+            gateway.keep_door();
+        })?;
+        self.door_thread.set(door.thread().clone()).expect("a gateway is served once");
         let handle = serving.runtime.as_ref().expect("it was just set").handle().clone();
         let _entered = handle.enter();
         let listener = TcpListener::from_std(listener)?;
         handle.spawn(self.clone().accept(listener, http::router(self, routes)));
         handle.spawn(stream::announce(self.clone()));
+        let gateway = self.clone();
+        handle.spawn(
+            async move { futures::future::join_all(gateway.shapers().map(Shaper::run)).await },
+        );
         Ok(serving)
     }
 
@@ -130,19 +185,70 @@ impl Gateway {
         self.recent.borrow().clone()
     }
 
-    pub(crate) fn now(&self) -> Millis {
-        self.now_us() / 1000
+    pub fn load(&self) -> Load {
+        let [waiting_messages, waiting_bytes, _] = self.shapers().map(Shaper::backlog);
+        let (connections, waiting_work) = (self.occupancy.connections(), self.door.backlog());
+        let delivery = Duration::from_micros(self.counters.delivery_us.load(Relaxed));
+        let is_busy = waiting_messages + waiting_bytes > 0
+            || waiting_work > self.source.room() as u64
+            || connections >= u64::from(self.config.limits.connections)
+            || delivery > self.source.founding().tick_length();
+        let memory_bytes = self.occupancy.bytes();
+        Load { connections, memory_bytes, waiting_work, waiting_messages, waiting_bytes, is_busy }
     }
 
-    pub(crate) fn now_us(&self) -> u64 {
-        self.started.elapsed().as_micros() as u64
+    pub(crate) fn shapers(&self) -> [&Shaper; 3] {
+        [&self.messages, &self.player_bytes, &self.follower_bytes]
     }
 
-    pub(crate) fn admit(&self, action: Action, recent: &Recent) -> Result<(), Reason> {
-        let submit = |action| self.source.submit(action);
-        self.door.admit(action, recent, self.now(), self.source.is_busy(), submit)?;
-        self.counters.admitted.fetch_add(1, Relaxed);
+    /// As [`Door::offer`], and sees to it that the door is served.
+    pub(crate) fn offer(
+        &self,
+        action: Action,
+        sender: &Sender,
+        refusals: &Refusals,
+        recent: &Recent,
+    ) -> Result<(), Reason> {
+        let now = now();
+        let was_empty = self.door.backlog() == 0;
+        self.door.offer(action, sender, refusals, recent, now)?;
+        if was_empty
+            && let Some(mut inline_checks) = self.inline_checks.try_lock()
+            && inline_checks.try_spend(1, now)
+            && self.serve_door()
+            && self.door.backlog() == 0
+        {
+            return Ok(());
+        }
+        self.wake_door();
         Ok(())
+    }
+
+    fn keep_door(&self) {
+        while !self.is_closed.load(Relaxed) {
+            let serving = self.inline_checks.lock();
+            while self.serve_door() {}
+            drop(serving);
+            if self.door.backlog() == 0 {
+                thread::park()
+            } else {
+                thread::park_timeout(Door::RETRY)
+            }
+        }
+    }
+
+    fn serve_door(&self) -> bool {
+        self.door.serve(self.source.room(), now(), &mut rand::rng(), |action| {
+            self.source.submit(action)?;
+            self.counters.admitted.fetch_add(1, Relaxed);
+            Ok(())
+        })
+    }
+
+    fn wake_door(&self) {
+        if let Some(thread) = self.door_thread.get() {
+            thread.unpark();
+        }
     }
 
     pub(crate) fn count_refusal(&self, reason: Reason) {
@@ -150,7 +256,6 @@ impl Gateway {
     }
 
     async fn accept(self: Arc<Self>, listener: TcpListener, router: Router) {
-        let places = Arc::new(Semaphore::new(self.config.limits.connections as usize));
         loop {
             let (socket, peer) = match listener.accept().await {
                 Ok(accepted) => accepted,
@@ -160,29 +265,52 @@ impl Gateway {
                     continue;
                 }
             };
-            match self.visitor(peer.ip(), &places) {
-                Some(visitor) => drop(tokio::spawn(converse(socket, visitor, router.clone()))),
-                None => {
-                    self.counters.turned_away.fetch_add(1, Relaxed);
-                    let _ = SockRef::from(&socket).send(http::TOO_MANY_CONNECTIONS);
+            match self.occupancy.enter(peer.ip()) {
+                Some(visitor) => {
+                    drop(tokio::spawn(self.clone().converse(socket, visitor, router.clone())))
+                }
+                None => self.say_busy(&socket),
+            }
+        }
+    }
+
+    async fn converse(self: Arc<Self>, socket: TcpStream, visitor: Visitor, router: Router) {
+        let asker = visitor.clone();
+        let service = service_fn(move |mut request: Request<Incoming>| {
+            request.extensions_mut().insert(asker.clone());
+            router.clone().oneshot(request)
+        });
+        let mut http = http1::Builder::new();
+        http.timer(TokioTimer::new()).header_read_timeout(PATIENCE).max_buf_size(16 << 10);
+        // A request runs to its end although its sender has hung up, and so is paid for.
+        http.half_close(true);
+        let mut connection = http.serve_connection(TokioIo::new(socket), service).with_upgrades();
+        tokio::select! {
+            biased;
+            // An error here is the peer's, and ends only its own connection.
+            _ = &mut connection => {}
+            () = visitor.displaced() => {
+                if let Some(parts) = connection.into_parts() {
+                    self.say_busy(parts.io.inner());
                 }
             }
         }
     }
 
-    fn visitor(&self, address: IpAddr, places: &Arc<Semaphore>) -> Option<Visitor> {
-        let place = places.clone().try_acquire_owned().ok()?;
-        // Behind a proxy, an address is known only once a request names it.
-        let lease = match self.config.limits.trust_forwarded_for {
-            true => None,
-            false => Some(self.addresses.connect(address)?),
-        };
-        Some(Visitor { address, _place: Arc::new((place, lease)) })
+    /// If the kernel takes no more, the peer is not reading, and a reset frees what is held for it.
+    fn say_busy(&self, socket: &TcpStream) {
+        self.counters.turned_away.fetch_add(1, Relaxed);
+        let socket = SockRef::from(socket);
+        if socket.send(http::TOO_MANY_CONNECTIONS).is_err() {
+            let _ = socket.set_linger(Some(Duration::ZERO));
+        }
     }
 }
 
 impl Drop for Serving {
     fn drop(&mut self) {
+        self.gateway.is_closed.store(true, Relaxed);
+        self.gateway.wake_door();
         // A plain drop would block, which is not allowed inside another runtime.
         if let Some(runtime) = self.runtime.take() {
             runtime.shutdown_background();
@@ -199,22 +327,11 @@ fn listen(address: SocketAddr) -> io::Result<std::net::TcpListener> {
     // Left alone, the kernel keeps up to 4 MiB for each reader that has stopped, for as long as it likes.
     #[cfg(target_os = "linux")]
     {
-        socket.set_tcp_notsent_lowat(128 << 10)?;
+        socket.set_tcp_notsent_lowat(UNSENT_BYTES_MAX)?;
         socket.set_tcp_user_timeout(Some(PATIENCE))?;
     }
     socket.bind(&address.into())?;
     // When a witness dies, its players all knock at once.
     socket.listen(16_384)?;
     Ok(socket.into())
-}
-
-async fn converse(socket: TcpStream, visitor: Visitor, router: Router) {
-    let service = service_fn(move |mut request: Request<Incoming>| {
-        request.extensions_mut().insert(visitor.clone());
-        router.clone().oneshot(request)
-    });
-    let mut http = http1::Builder::new();
-    http.timer(TokioTimer::new()).header_read_timeout(PATIENCE).max_buf_size(64 << 10);
-    // An error here is the peer's, and ends only its own connection.
-    let _ = http.serve_connection(TokioIo::new(socket), service).with_upgrades().await;
 }

@@ -1,13 +1,9 @@
 //! One player's connection, without I/O.
 //!
 //! A session queues nothing. It remembers a tick number and an area, and makes each update from the
-//! witness's shared ticks when the socket can take it. So a slow reader costs no memory: it falls back on history.
+//! witness's shared ticks when the socket can take it. So a slow reader holds one update at most.
 
-use crate::{
-    Limits, Millis, Recent, SavedTick, TickReceipts,
-    limits::{Bucket, Rate},
-    source::current,
-};
+use crate::{Recent, SavedTick, TickReceipts, source::current};
 use hollowmere_protocol::{
     Action, Area, ENTITY_DEPTH, EntityId, Founding, Hash, Receipts, Tick,
     api::{
@@ -24,8 +20,6 @@ use std::sync::Arc;
 /// [`api::HEARTBEAT_MS`] pass without an update. Close the connection after a goodbye.
 pub struct Session {
     founding: Arc<Founding>,
-    frames: Bucket,
-    frame_rate: Rate,
     follow: Option<Follow>,
     next: Tick,
     /// Of the surroundings that the player holds, as of the tick before `next`.
@@ -41,17 +35,8 @@ pub enum Next {
 }
 
 impl Session {
-    pub fn new(founding: Arc<Founding>, limits: &Limits) -> Self {
-        let per_s = limits.frames_per_connection_per_s;
-        let frame_rate = Rate::new(per_s, 1000, per_s.saturating_mul(5));
-        Self {
-            founding,
-            frames: Bucket::default(),
-            frame_rate,
-            follow: None,
-            next: 0,
-            centre: None,
-        }
+    pub fn new(founding: Arc<Founding>) -> Self {
+        Self { founding, follow: None, next: 0, centre: None }
     }
 
     /// `None` before the hello.
@@ -64,12 +49,8 @@ impl Session {
         &mut self,
         frame: &[u8],
         recent: &Recent,
-        now: Millis,
         admit: impl FnOnce(Action) -> Result<(), Reason>,
     ) -> Option<Reply> {
-        if !self.frames.take(self.frame_rate, now) {
-            return Some(Reply::Goodbye(Goodbye::Busy));
-        }
         let refuse = |action, reason| Some(Reply::Refusal(Refusal::new(action, reason)));
         if frame.len() > api::REQUEST_BYTES_MAX {
             return refuse(None, Reason::Oversized);

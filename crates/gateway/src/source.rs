@@ -15,8 +15,8 @@ pub trait Source: Send + Sync + 'static {
 
     fn watch(&self) -> watch::Receiver<Arc<Recent>>;
 
-    /// Whether the next action would be refused, whatever it is.
-    fn is_busy(&self) -> bool;
+    /// The units of work that [`Self::submit`] would take now.
+    fn room(&self) -> usize;
 
     fn submit(&self, action: CheckedAction) -> Result<(), Reason>;
 
@@ -38,8 +38,8 @@ impl Source for Handle {
         self.watch()
     }
 
-    fn is_busy(&self) -> bool {
-        self.door().is_full()
+    fn room(&self) -> usize {
+        self.door().room()
     }
 
     fn submit(&self, action: CheckedAction) -> Result<(), Reason> {

@@ -1,36 +1,45 @@
 //! Drives a [`Session`] for each WebSocket, and wakes them all when a tick is saved.
 
 use crate::{
-    Gateway, Next, Recent, Session,
-    server::{PATIENCE, Visitor},
+    Gateway, Next, Recent, Refusals, Session,
+    limits::REQUEST_MESSAGES,
+    occupancy::Visitor,
+    server::{PATIENCE, now, now_us},
+    socket::{Ended, Frame, Received, Socket},
     source::current,
 };
-use axum::extract::ws::{Message, WebSocket};
 use futures::FutureExt;
+use hollowmere_network::Budget;
 use hollowmere_protocol::{
-    Tick,
-    api::{Follow, Goodbye, HEARTBEAT_MS, Reply},
+    ActionId, Tick,
+    api::{Follow, Goodbye, HEARTBEAT_MS, Reason, Refusal, Reply},
 };
 use parking_lot::Mutex;
 use slab::Slab;
 use std::{
-    io::ErrorKind,
+    convert::Infallible,
+    future::pending,
+    pin::pin,
     sync::{
         Arc,
         atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed},
     },
+    task::Poll,
     time::{Duration, UNIX_EPOCH},
 };
 use tokio::{
     runtime::Handle,
-    sync::Notify,
+    sync::{Notify, mpsc},
     task::yield_now,
-    time::{Instant, sleep, timeout, timeout_at},
+    time::{Instant, sleep, timeout_at},
 };
-use tokio_tungstenite::tungstenite;
 
 /// About a millisecond's work.
 const WAKE_AT_ONCE: usize = 32;
+/// A flood gets this many frames read before every other connection has had its turn.
+const FRAMES_AT_ONCE: u64 = 4;
+/// A longer message counts as several, since it may be made of empty fragments.
+const WIRE_BYTES_PER_MESSAGE: u64 = 256;
 
 /// Everyone who said hello. One task wakes them, so that none needs a timer, and so that it can pick the order.
 #[derive(Default)]
@@ -54,7 +63,9 @@ pub async fn announce(gateway: Arc<Gateway>) {
         if newest.is_some_and(|tick| announced != Some(tick)) || Instant::now() >= deadline {
             (announced, deadline) = (newest, Instant::now() + heartbeat);
             gateway.wake(&recent);
-            gateway.addresses.forget_idle(gateway.now());
+            for shaper in gateway.shapers() {
+                shaper.forget_idle();
+            }
         }
     }
 }
@@ -66,7 +77,7 @@ impl Gateway {
     /// at once would hold up the very actions that are in a hurry for the next boundary.
     fn wake(&self, recent: &Recent) {
         self.counters.delivery_us.store(self.seats.delivery_us.swap(0, Relaxed), Relaxed);
-        self.seats.woken_at_us.store(self.now_us(), Relaxed);
+        self.seats.woken_at_us.store(now_us(), Relaxed);
         let executed = recent.newest().and_then(|newest| newest.executed.as_deref());
         let (mut bells, mut idle) = (Vec::new(), Vec::new());
         for (_, (follow, bell)) in self.seats.taken.lock().iter() {
@@ -95,57 +106,57 @@ impl Gateway {
 
 struct Stream {
     gateway: Arc<Gateway>,
-    socket: WebSocket,
+    socket: Socket,
     session: Session,
     visitor: Visitor,
     bell: Arc<Notify>,
     seat: Option<usize>,
+    frames: Budget,
+    frame_count: u64,
+    /// Of actions that waited at the door. Nothing is read while one is here, so they stay few.
+    refusals: (Refusals, mpsc::UnboundedReceiver<(ActionId, Reason)>),
 }
 
-#[derive(PartialEq)]
-enum Ended {
-    Closed,
-    Oversized,
-    /// It stopped reading, and our patience or the kernel's ran out.
-    TimedOut,
-}
-
-impl From<axum::Error> for Ended {
-    fn from(error: axum::Error) -> Self {
-        match error.into_inner().downcast_ref() {
-            Some(tungstenite::Error::Capacity(_)) => Self::Oversized,
-            Some(tungstenite::Error::Io(io)) if io.kind() == ErrorKind::TimedOut => Self::TimedOut,
-            _ => Self::Closed,
-        }
-    }
-}
-
-pub async fn serve(gateway: Arc<Gateway>, socket: WebSocket, visitor: Visitor) {
-    let session = Session::new(gateway.source.founding().clone(), &gateway.config.limits);
-    let mut stream = Stream { gateway, socket, session, visitor, bell: Arc::default(), seat: None };
-    let ended = loop {
-        if let Err(ended) = stream.step().await {
-            break ended;
-        }
+pub async fn serve(gateway: Arc<Gateway>, socket: Socket, visitor: Visitor) {
+    let mut stream = Stream {
+        session: Session::new(gateway.source.founding().clone()),
+        visitor: visitor.clone(),
+        bell: Arc::default(),
+        seat: None,
+        frames: gateway.config.limits.frames(),
+        frame_count: 0,
+        refusals: mpsc::unbounded_channel(),
+        gateway,
+        socket,
     };
-    stream.gateway.counters.slow_readers.fetch_add((ended == Ended::TimedOut).into(), Relaxed);
-    if ended == Ended::Oversized {
-        let _ = stream.send(Reply::Goodbye(Goodbye::Oversized)).await;
+    let ended = tokio::select! {
+        biased;
+        () = visitor.displaced() => Ended::With(Goodbye::Busy),
+        Err(ended) = stream.run() => ended,
+    };
+    let counters = &stream.gateway.counters;
+    counters.slow_readers.fetch_add((ended == Ended::TimedOut).into(), Relaxed);
+    if let Ended::With(goodbye) = ended {
+        *counters.goodbyes.lock().entry(goodbye).or_default() += 1;
     }
+    // The place of one who was displaced is already another's.
+    let patience = if ended == Ended::With(Goodbye::Busy) { Duration::ZERO } else { PATIENCE / 10 };
+    Box::pin(stream.socket.close(ended, patience)).await;
 }
 
 impl Stream {
-    async fn step(&mut self) -> Result<(), Ended> {
-        if self.seat.is_none() {
-            return match timeout(PATIENCE, self.socket.recv()).await {
-                Ok(message) => self.handle_message(message).await,
-                Err(_) => self.send(Reply::Goodbye(Goodbye::BadHello)).await,
-            };
-        }
-        tokio::select! {
-            biased;
-            () = self.bell.notified() => self.handle_bell().await,
-            message = self.socket.recv() => self.handle_message(message).await,
+    async fn run(&mut self) -> Result<Infallible, Ended> {
+        loop {
+            let is_seated = self.seat.is_some();
+            let impatience =
+                async || if is_seated { pending().await } else { Box::pin(sleep(PATIENCE)).await };
+            tokio::select! {
+                biased;
+                () = self.bell.notified() => self.handle_bell().await?,
+                Some((id, reason)) = self.refusals.1.recv() => self.refuse(id, reason).await?,
+                received = self.socket.recv() => self.handle_message(received?).await?,
+                () = impatience() => return Err(Ended::With(Goodbye::BadHello)),
+            }
         }
     }
 
@@ -155,7 +166,7 @@ impl Stream {
             self.send(heartbeat).await?;
         }
         let seats = &self.gateway.seats;
-        let delay_us = self.gateway.now_us().saturating_sub(seats.woken_at_us.load(Relaxed));
+        let delay_us = now_us().saturating_sub(seats.woken_at_us.load(Relaxed));
         seats.delivery_us.fetch_max(delay_us, Relaxed);
         Ok(())
     }
@@ -177,17 +188,14 @@ impl Stream {
             if count > 1
                 && let Some(message) = self.socket.recv().now_or_never()
             {
-                self.handle_frame(message).await?;
+                self.handle_frame(message?).await?;
             }
         }
     }
 
     async fn past(&mut self, tick: Tick) -> Reply {
         let gateway = &self.gateway;
-        // Over its address's limit a stream still gains on the world, or it would stay behind for ever.
-        if !gateway.addresses.request(self.visitor.address, gateway.now()) {
-            sleep(gateway.source.founding().tick_length() / 4).await;
-        }
+        gateway.messages.pay(&self.visitor, REQUEST_MESSAGES).await;
         let past = gateway.source.past(tick).await;
         let unix_ms = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
         self.session.handle_past(past.as_deref(), &gateway.recent(), unix_ms)
@@ -203,50 +211,62 @@ impl Stream {
         Ok(())
     }
 
-    async fn handle_frame(&mut self, message: Received) -> Result<(), Ended> {
-        let message = message.ok_or(Ended::Closed)??;
-        let is_control = !matches!(message, Message::Binary(_) | Message::Text(_));
-        // As an empty frame, any other kind counts against the limit too, and text is malformed.
-        let frame = if let Message::Binary(frame) = message { frame } else { Default::default() };
-        let reply = {
-            let (gateway, recent) = (&self.gateway, self.gateway.recent());
-            let admit = |action| gateway.admit(action, &recent);
-            self.session.handle_frame(&frame, &recent, gateway.now(), admit)
-        };
-        match reply {
-            Some(Reply::Refusal(_)) if is_control => Ok(()),
-            Some(reply) => self.send(reply).await,
-            None => Ok(()),
+    async fn handle_frame(&mut self, received: Received) -> Result<(), Ended> {
+        let cost = (received.wire_bytes / WIRE_BYTES_PER_MESSAGE).max(1);
+        if !self.frames.try_spend(cost, now()) {
+            return Err(Ended::With(Goodbye::TooFast));
         }
-    }
-
-    async fn send(&mut self, reply: Reply) -> Result<(), Ended> {
-        let counters = &self.gateway.counters;
-        let mut frame = Vec::with_capacity(borsh::object_length(&reply).unwrap_or(0));
-        borsh::to_writer(&mut frame, &reply).expect("writing to memory cannot fail");
-        counters.bytes_sent.fetch_add(frame.len() as u64, Relaxed);
-        let is_last = matches!(reply, Reply::Goodbye(_));
-        counters.updates.fetch_add(matches!(reply, Reply::Update(_)).into(), Relaxed);
-        if let Reply::Refusal(refusal) = reply {
-            self.gateway.count_refusal(refusal.reason);
+        self.gateway.messages.pay(&self.visitor, cost).await;
+        let reply = received.payload.and_then(|frame| {
+            let (recent, sender) = (self.gateway.recent(), &self.visitor.sender);
+            let offer = |action| self.gateway.offer(action, sender, &self.refusals.0, &recent);
+            self.session.handle_frame(&frame, &recent, offer)
+        });
+        // These are for earlier frames, so they go first.
+        while let Ok((id, reason)) = self.refusals.1.try_recv() {
+            self.refuse(id, reason).await?;
         }
-        let sent = timeout(PATIENCE, self.socket.send(Message::Binary(frame.into()))).await;
-        sent.map_err(|_| Ended::TimedOut)??;
-        if is_last {
-            let _ = Box::pin(timeout(PATIENCE / 10, self.linger())).await;
-            return Err(Ended::Closed);
+        if let Some(reply) = reply {
+            self.send(reply).await?;
+        }
+        self.frame_count += 1;
+        if self.frame_count.is_multiple_of(FRAMES_AT_ONCE) {
+            yield_now().await;
         }
         Ok(())
     }
 
-    /// Closing with unread bytes resets the connection, which can take the goodbye with it.
-    async fn linger(&mut self) {
-        let _ = self.socket.send(Message::Close(None)).await;
-        while let Some(Ok(_)) = self.socket.recv().await {}
+    async fn refuse(&mut self, id: ActionId, reason: Reason) -> Result<(), Ended> {
+        self.send(Reply::Refusal(Refusal::new(Some(id), reason))).await?;
+        if self.visitor.sender.is_forger(now()) {
+            Err(Ended::With(Goodbye::Forged))
+        } else {
+            Ok(())
+        }
+    }
+
+    async fn send(&mut self, reply: Reply) -> Result<(), Ended> {
+        let Self { gateway, socket, visitor, .. } = self;
+        match reply {
+            Reply::Goodbye(goodbye) => return Err(Ended::With(goodbye)),
+            Reply::Refusal(refusal) => gateway.count_refusal(refusal.reason),
+            Reply::Update(_) => _ = gateway.counters.updates.fetch_add(1, Relaxed),
+            _ => {}
+        }
+        let frame = Frame::new(&reply);
+        drop(reply);
+        let mut sending = pin!(async {
+            gateway.player_bytes.pay(visitor, frame.len() as u64).await;
+            gateway.counters.bytes_sent.fetch_add(frame.len() as u64, Relaxed);
+            socket.send(&frame, visitor).await
+        });
+        if let Poll::Ready(sent) = futures::poll!(&mut sending) {
+            return sent;
+        }
+        let _held = frame.hold(visitor);
+        sending.await
     }
 }
-
-type Received = Option<Result<Message, axum::Error>>;
 
 impl Drop for Stream {
     fn drop(&mut self) {

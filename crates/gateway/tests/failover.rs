@@ -3,9 +3,9 @@
 mod stage;
 
 use hollowmere_client::{Client, Command, Config, Fate, Follow, Health, Lie, Now, Trouble, UnixMs};
-use hollowmere_gateway::Millis;
 use hollowmere_protocol::api::{Goodbye, SceneUpdate, Update};
 use hollowmere_rules::Verb;
+use stage::town::Millis;
 use stage::{
     say,
     town::{Mood, Person, Town},

@@ -4,13 +4,11 @@
 mod stage;
 
 use futures::SinkExt;
-use hollowmere_gateway::{Door, Limits, Recent, Serving};
+use hollowmere_gateway::{Limits, Recent, Serving};
 use hollowmere_protocol::{
-    Action, Area, EntityId,
+    Area,
     api::{Follow, Goodbye, REPLY_BYTES_MAX, Reason, Refusal, Reply, Request},
-    keys::SecretKey,
 };
-use hollowmere_rules::Verb;
 use stage::{
     Stage,
     port::{Backstage, Raw},
@@ -23,21 +21,6 @@ use tokio::{
     time::sleep,
 };
 use tokio_tungstenite::tungstenite::Message;
-
-fn knock(door: &Door, stage: &Stage, action: &Action, now: u64) -> Result<(), Reason> {
-    door.admit(action.clone(), &stage.recent(stage.newest()), now, false, |_| Ok(()))
-}
-
-#[test]
-fn a_copy_is_dropped_at_first_and_let_through_later() {
-    let stage = Stage::new(4, 4, 0);
-    let (door, action) = (Door::new(stage.founding.clone()), stage.sign(0, 0, 50, &say("hi")));
-    let full = door.admit(action.clone(), &stage.recent(0), 0, false, |_| Err(Reason::Busy));
-    assert_eq!(full, Err(Reason::Busy));
-    assert_eq!(knock(&door, &stage, &action, 1), Ok(()), "a refused copy is not remembered");
-    assert_eq!(knock(&door, &stage, &action, 900), Err(Reason::Duplicate));
-    assert_eq!(knock(&door, &stage, &action, 1100), Ok(()));
-}
 
 #[tokio::test]
 async fn an_update_that_is_too_long_ends_in_a_goodbye_that_says_so() {
@@ -54,51 +37,6 @@ async fn an_update_that_is_too_long_ends_in_a_goodbye_that_says_so() {
             other => assert!(!fits && other == Reply::Goodbye(Goodbye::Crowded)),
         }
     }
-}
-
-#[test]
-fn a_full_door_spends_no_time_on_a_signature() {
-    let stage = Stage::new(4, 4, 0);
-    let (door, mut forged) = (Door::new(stage.founding.clone()), stage.sign(1, 0, 50, &say("hi")));
-    forged.body.citizen = 0;
-    let at_full_door = |action, current| {
-        let recent = Recent { current, ..stage.recent(0) };
-        door.admit(action, &recent, 0, true, |_| unreachable!())
-    };
-    assert_eq!(at_full_door(forged, true), Err(Reason::Busy));
-    // The lane of a witness that is catching up is closed too, but its players should not wait for it.
-    assert_eq!(at_full_door(stage.sign(0, 0, 50, &say("hi")), false), Err(Reason::NotReady));
-}
-
-#[test]
-fn an_allowance_is_spent_only_by_its_own_citizen() {
-    let stage = Stage::new(4, 4, 0);
-    let door = Door::new(stage.founding.clone());
-    let admitted = |citizen, sequences: std::ops::Range<u64>, now| {
-        let actions = sequences.map(|sequence| stage.sign(citizen, sequence, 50, &say("hi")));
-        actions.filter(|action| knock(&door, &stage, action, now).is_ok()).count()
-    };
-    for sequence in 0..64 {
-        let mut forged = stage.sign(1, sequence, 50, &say("hi"));
-        forged.body.citizen = 0;
-        assert_eq!(knock(&door, &stage, &forged, 0), Err(Reason::Forged));
-    }
-    assert_eq!(admitted(0, 0..64, 0), 16);
-    assert_eq!(admitted(1, 0..64, 0), 16);
-    assert_eq!(admitted(0, 16..64, 600), 4);
-    // Or a thief could fend off the revocation of the key that he stole.
-    let revoke = stage.sign(0, 99, 50, &Verb::RevokeKey { key: [9; 32] });
-    assert_eq!(knock(&door, &stage, &revoke, 600), Ok(()));
-}
-
-#[test]
-fn joins_which_anyone_can_sign_cannot_fill_a_lane() {
-    let stage = Stage::new(4, 4, 0);
-    let (door, key) = (Door::new(stage.founding.clone()), SecretKey::from_seed(&[1; 32]));
-    let verb = Verb::Join { name: "x".into() }.encode();
-    let join = |id: EntityId| Action::sign(&stage.founding, &key, id, 0, 50, verb.clone().into());
-    let admitted = (4..1000).filter(|&id| knock(&door, &stage, &join(id), 0).is_ok()).count();
-    assert_eq!(admitted as u32, stage.founding.world.joins_per_tick);
 }
 
 /// The status and the body.
@@ -124,29 +62,128 @@ async fn an_address_gets_only_so_many_connections() {
     while get(&serving, "/v1/status", "").await.0 != 200 {}
 }
 
+fn behind_a_proxy() -> Limits {
+    Limits { trust_forwarded_for: true, ..Limits::default() }
+}
+
 #[tokio::test]
 async fn behind_a_proxy_the_limits_go_by_the_address_that_the_proxy_saw() {
     for trust_forwarded_for in [true, false] {
-        let limits =
-            Limits { requests_per_address_per_s: 1, trust_forwarded_for, ..<_>::default() };
+        let limits = Limits { connections_per_address: 1, trust_forwarded_for, ..<_>::default() };
         let (_, serving) = Backstage::serve(Stage::new(4, 4, 0), limits, 1);
         let from = async |addresses: &str| {
             get(&serving, "/v1/status", &format!("x-forwarded-for: {addresses}\r\n")).await.0
         };
-        let mut claim = 0;
-        while from(&format!("192.0.2.{claim}, 2001:db8::{claim}")).await != 429 {
-            claim += 1;
-            assert!(claim < 250, "neither a false claim nor a /64 is a way around the limit");
-        }
-        if trust_forwarded_for {
-            assert_eq!(from("192.0.2.1").await, 200);
-        }
+        let _stream = Raw::open_from(&serving, "192.0.2.1, 2001:db8::1").await.unwrap();
+        let evasion = from("192.0.2.2, 2001:db8::2").await;
+        assert_eq!(evasion, 503, "neither a false claim nor a /64 is a way around the limit");
+        assert_eq!(from("192.0.2.1").await, if trust_forwarded_for { 200 } else { 503 });
     }
 }
 
 #[tokio::test]
-async fn a_stream_catches_up_though_its_address_may_read_less_than_the_world_makes() {
-    let limits = Limits { requests_per_address_per_s: 1, ..Limits::default() };
+async fn a_full_gateway_says_so_and_makes_room_at_the_cost_of_the_network_that_holds_the_most() {
+    let limits = Limits { connections: 20, ..behind_a_proxy() };
+    let (backstage, serving) = Backstage::serve(Stage::new(4, 4, 0), limits, 1);
+    let enter = async |address: String| {
+        let mut stream = Raw::open_from(&serving, &address).await.unwrap();
+        stream.send(Request::Hello(backstage.hello(Follow::Ticks, None))).await;
+        assert_eq!(stream.tick().await, Some(0));
+        stream
+    };
+    let mut streams = Vec::new();
+    for subnet in 0..20 {
+        streams.push(enter(format!("2001:db8:0:{subnet}::1")).await);
+    }
+    for _ in 0..5 {
+        streams.push(enter("192.0.2.1".into()).await);
+    }
+    assert_eq!(get(&serving, "/v1/status", "").await.1["busy"], true);
+    backstage.advance();
+    for (index, stream) in streams.iter_mut().enumerate() {
+        // Five made room for the newcomers, and one for the request.
+        match stream.reply().await.unwrap() {
+            Reply::Update(_) => assert!(!(14..20).contains(&index)),
+            other => assert!((14..20).contains(&index) && other == Reply::Goodbye(Goodbye::Busy)),
+        }
+    }
+    assert_eq!(get(&serving, "/v1/status", "").await.1["busy"], false);
+}
+
+#[tokio::test]
+async fn readers_that_never_read_hold_bounded_memory_and_a_player_still_gets_a_large_update() {
+    let mut stage = Stage::new(4, 4, 0);
+    let first = std::sync::Arc::get_mut(&mut stage.ticks[0]).unwrap();
+    first.world = first.world.with_record(0, vec![9; 1_000_000]);
+    let limits = Limits { memory_mb: 8, player_mb_per_address_per_s: 100, ..behind_a_proxy() };
+    let (backstage, serving) = Backstage::serve(stage, limits, 1);
+    let hello = || Request::Hello(backstage.hello(Follow::Citizen(0), None));
+    let mut hoarders = Vec::new();
+    for _ in 0..30 {
+        let mut hoarder = Raw::open_from(&serving, "198.51.100.1").await.unwrap();
+        hoarder.send(hello()).await;
+        hoarders.push(hoarder);
+    }
+    let counters = &serving.gateway.counters;
+    while counters.goodbyes.lock().get(&Goodbye::Busy) < Some(&23) {
+        assert_eq!(counters.slow_readers.load(Relaxed), 0, "nobody was displaced in time");
+        assert!(serving.gateway.load().memory_bytes <= 8_000_000);
+        sleep(Duration::from_millis(5)).await;
+    }
+    let mut player = Raw::open_from(&serving, "192.0.2.1").await.unwrap();
+    player.send(hello()).await;
+    assert_eq!(player.tick().await, Some(0));
+}
+
+#[tokio::test]
+async fn a_forger_is_cut_off_and_its_neighbour_is_not() {
+    let (backstage, serving) = Backstage::serve(Stage::new(4, 4, 0), Limits::default(), 1);
+    let (mut forger, mut neighbour) = (Raw::open(&serving).await, Raw::open(&serving).await);
+    let action = backstage.stage.lock().sign(0, 0, 50, &say("hi"));
+    let mut forged = action.clone();
+    forged.signature.0[0] ^= 1;
+    for _ in 0..100 {
+        forger.send(Request::Submit(forged.clone())).await;
+    }
+    while let Some(reply) = forger.reply().await {
+        assert!(matches!(reply, Reply::Refusal(_) | Reply::Goodbye(Goodbye::Forged)));
+        if reply == Reply::Goodbye(Goodbye::Forged) {
+            break;
+        }
+    }
+    assert_eq!(serving.gateway.counters.goodbyes.lock().get(&Goodbye::Forged), Some(&1));
+    for _ in 0..2 {
+        neighbour.send(Request::Submit(action.clone())).await;
+    }
+    let copy = Refusal::new(Some(action.id()), Reason::Duplicate);
+    assert_eq!(neighbour.reply().await, Some(Reply::Refusal(copy)));
+    assert_eq!(*backstage.lane.lock(), Some(vec![action]));
+}
+
+#[tokio::test]
+async fn empty_fragments_count_and_a_broken_frame_gets_a_reason() {
+    let (_, serving) = Backstage::serve(Stage::new(4, 4, 0), Limits::default(), 1);
+    // Masked and empty: the start of a message, its continuation, and its end.
+    let [start, more, end] = [0x02, 0x00, 0x80].map(|first| [first, 0x80, 0, 0, 0, 0]);
+    let padded = [&start[..], &more.repeat(1_300), &end].concat();
+    for (bytes, goodbye) in [
+        ([&start[..], &more.repeat(5_000)].concat(), Goodbye::Oversized),
+        (padded.repeat(40), Goodbye::TooFast),
+        (more.to_vec(), Goodbye::Malformed),
+    ] {
+        let mut stream = Raw::open(&serving).await;
+        stream.0.get_mut().write_all(&bytes).await.unwrap();
+        let mut reply = stream.reply().await;
+        while let Some(Reply::Refusal(_)) = reply {
+            reply = stream.reply().await;
+        }
+        assert_eq!(reply, Some(Reply::Goodbye(goodbye)));
+    }
+}
+
+#[tokio::test]
+async fn a_stream_catches_up_though_its_address_is_over_its_rate() {
+    let limits = Limits { messages_per_address_per_s: 100, ..Limits::default() };
     let (backstage, serving) = Backstage::serve(Stage::new(4, 4, 0), limits, 1);
     let mut newest = 30;
     (0..newest).for_each(|_| backstage.advance());
@@ -174,7 +211,7 @@ async fn a_flood_of_frames_ends_its_connection() {
         stream.0.feed(Message::Ping(<_>::default())).await.unwrap();
     }
     stream.0.flush().await.unwrap();
-    assert_eq!(stream.reply().await, Some(Reply::Goodbye(Goodbye::Busy)));
+    assert_eq!(stream.reply().await, Some(Reply::Goodbye(Goodbye::TooFast)));
     assert_eq!(stream.reply().await, None);
 }
 

@@ -81,7 +81,7 @@ impl Action {
         self.expiry.saturating_sub(Self::LIFE_TICKS)..=self.expiry
     }
 
-    /// The only way to obtain a [`CheckedAction`].
+    /// Checking is the only way to obtain a [`CheckedAction`].
     pub fn check(self, founding: &Founding) -> Result<CheckedAction, ActionError> {
         self.check_form(founding)?;
         if !self.key.verify(&founding.actions, &encode(&self.body), &self.signature) {
@@ -101,6 +101,19 @@ impl Action {
         signed.is_ok_and(|signed| keys::verify_all(&signed, rng))
     }
 
+    /// [`Self::check`] for each, at the cost of [`Self::check_all`] if all pass.
+    pub fn check_each(
+        actions: Vec<Self>,
+        founding: &Founding,
+        rng: &mut impl CryptoRng,
+    ) -> Vec<Result<CheckedAction, ActionError>> {
+        // Fewer than three would be checked one by one, and after a forgery a second time.
+        let all_pass = actions.len() >= 3 && Self::check_all(&actions, founding, rng);
+        let check =
+            |one| if all_pass { Ok(CheckedAction(one)) } else { Self::check(one, founding) };
+        actions.into_iter().map(check).collect()
+    }
+
     /// Its signature, to be checked in a pool with others.
     pub fn signed<'a>(&self, founding: &'a Founding) -> Result<Signed<'a>, ActionError> {
         self.check_form(founding)?;
@@ -113,7 +126,8 @@ impl Action {
         })
     }
 
-    fn check_form(&self, founding: &Founding) -> Result<(), ActionError> {
+    /// All of [`Self::check`] but the signature.
+    pub fn check_form(&self, founding: &Founding) -> Result<(), ActionError> {
         if self.verb.len() > Self::VERB_BYTES_MAX {
             return Err(ActionError::Oversized);
         }

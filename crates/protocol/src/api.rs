@@ -175,6 +175,8 @@ impl Reason {
     Debug,
     PartialEq,
     Eq,
+    PartialOrd,
+    Ord,
     thiserror::Error,
     BorshSerialize,
     BorshDeserializeBounded,
@@ -193,10 +195,16 @@ pub enum Goodbye {
     Oversized,
     #[error("it is starting or catching up")]
     NotReady,
-    #[error("it is busy")]
+    #[error("it is full, and this address held more than its share")]
     Busy,
     #[error("it lacks the next tick's history")]
     NoHistory,
     #[error("the surroundings are too crowded to fit in an update")]
     Crowded,
+    #[error("too many frames came on this connection")]
+    TooFast,
+    #[error("too many forged actions came on this connection")]
+    Forged,
+    #[error("a frame broke the WebSocket protocol")]
+    Malformed,
 }

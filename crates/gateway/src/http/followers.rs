@@ -1,59 +1,72 @@
 //! What witnesses do over their links, for followers, who have none.
 
-use super::Problem;
-use crate::{Gateway, Millis, server::Visitor};
+use super::{Paid, Problem, pay_for};
+use crate::{Gateway, occupancy::Visitor};
 use axum::{
     Extension,
     extract::{Path, State},
+    http::StatusCode,
+    response::{IntoResponse, Response},
 };
 use bytes::Bytes;
 use hollowmere_network::Topic;
 use hollowmere_protocol::{Action, api::Reason, decode, encode};
-use std::{sync::Arc, time::Duration};
+use std::sync::{Arc, atomic::Ordering::Relaxed};
 
-/// With the limit on requests, that is fewer signature checks than one address's streams can ask for.
 pub const FORWARDED_ACTIONS_MAX: usize = 256;
+/// Requests in progress. A network may have as many as are still free, so 32 if it is alone.
+const ASKS_MAX: u64 = 64;
+
+/// One request for history or a snapshot, until it is dropped.
+struct Ask<'a>(&'a Gateway, [u64; 3]);
 
 pub(super) async fn answer(
     State(gateway): State<Arc<Gateway>>,
     Extension(visitor): Extension<Visitor>,
     Path(topic): Path<String>,
     request: Bytes,
-) -> Result<Bytes, Problem> {
+) -> Result<Response, Problem> {
     let topic = match topic.as_str() {
         "history" => Topic::History,
         "snapshot" => Topic::Snapshot,
-        "actions" => return admit_all(&gateway, &request).await,
+        "actions" => return admit_all(&gateway, &visitor, request).await,
         _ => return Err(Problem::not_found("there is no such topic")),
     };
-    let ask = gateway.addresses.ask(visitor.address, gateway.now());
-    let ask = ask.ok_or_else(|| gateway.turn_away())?;
-    let _turn = gateway.followers.try_acquire().map_err(|_| Reason::Busy)?;
+    let _ask = Ask::new(&gateway, &visitor)?;
     let answer = gateway.source.answer(topic, request).await;
-    wait_until(&gateway, ask.own_turn(answer.len(), gateway.now())).await;
-    wait_until(&gateway, ask.shared_turn(answer.len(), gateway.now())).await;
-    Ok(answer)
-}
-
-async fn wait_until(gateway: &Gateway, turn: Millis) {
-    if let wait @ 1.. = turn.saturating_sub(gateway.now()) {
-        tokio::time::sleep(Duration::from_millis(wait)).await;
-    }
+    let answer = pay_for(answer, &visitor, &gateway.follower_bytes).await;
+    Ok((Extension(Paid), answer).into_response())
 }
 
 /// A follower is trusted no more than a player: each action goes through the door.
-async fn admit_all(gateway: &Gateway, request: &[u8]) -> Result<Bytes, Problem> {
-    let actions: Vec<Action> = decode(request).map_err(|_| Reason::Malformed)?;
+async fn admit_all(
+    gateway: &Gateway,
+    visitor: &Visitor,
+    request: Bytes,
+) -> Result<Response, Problem> {
+    let actions: Vec<Action> = decode(&request).map_err(|_| Reason::Malformed)?;
+    drop(request);
     if actions.len() > FORWARDED_ACTIONS_MAX {
         return Err(Reason::Oversized.into());
     }
-    let mut refusals = Vec::new();
-    for action in actions {
-        let refusal = gateway.admit(action, &gateway.recent()).err();
-        refusals.push(refusal.inspect(|&reason| gateway.count_refusal(reason)));
-        if refusals.len().is_multiple_of(16) {
-            tokio::task::yield_now().await;
+    Ok(encode(&gateway.admit_all(actions, visitor).await).into_response())
+}
+
+impl<'a> Ask<'a> {
+    fn new(gateway: &'a Gateway, visitor: &Visitor) -> Result<Self, Problem> {
+        let (mut asks, path) = (gateway.asks.lock(), visitor.sender.path());
+        if asks.weight(&path[..1]) >= ASKS_MAX - asks.weight(&[]) {
+            gateway.counters.turned_away.fetch_add(1, Relaxed);
+            let message = "this network has its share of the requests in progress";
+            return Err(Problem::new(StatusCode::TOO_MANY_REQUESTS, "too_many_requests", message));
         }
+        asks.push(&path, 1, ());
+        Ok(Self(gateway, path))
     }
-    Ok(encode(&refusals).into())
+}
+
+impl Drop for Ask<'_> {
+    fn drop(&mut self) {
+        self.0.asks.lock().remove(&self.1);
+    }
 }

@@ -78,6 +78,8 @@ pub struct Status {
     pub newest: Option<u64>,
     pub age_ms: Option<u64>,
     pub players: u64,
+    /// Whether it is at one of its limits. Those who take less than an equal share are served all the same.
+    pub busy: bool,
     /// Others to try.
     pub gateways: Vec<String>,
 }

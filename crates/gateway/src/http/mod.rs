@@ -8,44 +8,62 @@ pub use followers::FORWARDED_ACTIONS_MAX;
 
 use crate::{
     Gateway,
-    server::{PATIENCE, Visitor},
+    limits::REQUEST_MESSAGES,
+    occupancy::{Held, Visitor},
+    server::{PATIENCE, now},
+    shaper::Shaper,
+    socket::{MESSAGE_BYTES_MAX, Socket},
     stream,
 };
 use axum::{
     Extension, Json, Router,
+    body::{Body, HttpBody},
     extract::{
-        DefaultBodyLimit, Request, State, WebSocketUpgrade,
+        DefaultBodyLimit, Request, State,
         rejection::{JsonRejection, PathRejection},
     },
-    http::StatusCode,
+    http::{HeaderValue, StatusCode, header::CONNECTION},
     middleware::{self, Next},
     response::{IntoResponse, Response},
     routing::{any, get, post},
 };
-use hollowmere_protocol::api::{self, Reason};
-use std::sync::{Arc, atomic::Ordering::Relaxed};
+use bytes::Bytes;
+use hollowmere_protocol::{
+    Action,
+    api::{self, Reason},
+};
+use hyper_util::rt::TokioIo;
+use std::{
+    net::IpAddr,
+    sync::{Arc, atomic::Ordering::Relaxed},
+};
+use tokio::{net::TcpStream, sync::mpsc};
+use tokio_tungstenite::tungstenite::handshake::server::create_response_with_body;
 use tower_http::{cors::CorsLayer, timeout::RequestBodyTimeoutLayer};
 
 pub(crate) const TOO_MANY_CONNECTIONS: &[u8] = b"HTTP/1.1 503 Service Unavailable\r\n\
     content-type: application/json\r\nconnection: close\r\ncontent-length: 63\r\n\r\n\
     {\"error\":\"busy\",\"message\":\"too many connections\",\"final\":false}";
 
-/// Beyond the protocol's limit, so that a frame which is merely too long gets a refusal, not a goodbye.
-const FRAME_BYTES_MAX: usize = 16 << 10;
+/// Only followers may send that much.
+const BODY_BYTES_MAX: usize = 1 << 20;
 
 pub(crate) fn router(gateway: &Arc<Gateway>, extra: Router) -> Router {
     let (api, description) = routes::described().split_for_parts();
     api.route("/v1/openapi.json", get(Json(description)))
         .route(api::STREAM_PATH, get(open_stream))
-        .route("/v1/peer/{topic}", post(followers::answer).layer(DefaultBodyLimit::max(1 << 20)))
+        .route(
+            "/v1/peer/{topic}",
+            post(followers::answer).layer(DefaultBodyLimit::max(BODY_BYTES_MAX)),
+        )
         .route("/v1/{*unknown}", any(async || Problem::not_found("there is no such route")))
-        .layer(DefaultBodyLimit::max(FRAME_BYTES_MAX))
+        .layer(DefaultBodyLimit::max(MESSAGE_BYTES_MAX))
         .route_layer(middleware::from_fn(refuse_query))
         .with_state(gateway.clone())
         .merge(extra)
-        .layer(middleware::from_fn_with_state(gateway.clone(), limit))
         .layer(RequestBodyTimeoutLayer::new(PATIENCE))
         .layer(CorsLayer::permissive())
+        .layer(middleware::from_fn_with_state(gateway.clone(), limit))
 }
 
 /// For routes that take no query. Ignoring one, such as `?tick=300`, would answer another question
@@ -60,56 +78,99 @@ pub async fn refuse_query(request: Request, next: Next) -> Response {
     problem.into_response()
 }
 
+/// The outermost layer, so that nothing is answered without being paid for.
 async fn limit(State(gateway): State<Arc<Gateway>>, mut request: Request, next: Next) -> Response {
     // A proxy appends the address that it saw; whatever stands before that is the sender's own claim.
     let forwarded = request.headers().get_all("x-forwarded-for").iter().next_back();
     let forwarded = forwarded
         .filter(|_| gateway.config.limits.trust_forwarded_for)
-        .and_then(|list| list.to_str().ok()?.rsplit(',').next()?.trim().parse().ok());
+        .and_then(|list| list.to_str().ok()?.rsplit(',').next()?.trim().parse::<IpAddr>().ok());
     let visitor: &mut Visitor = request.extensions_mut().get_mut().expect("every request has one");
-    visitor.address = forwarded.unwrap_or(visitor.address);
-    match gateway.charge(visitor) {
-        Ok(()) => next.run(request).await,
-        Err(problem) => problem.into_response(),
+    if forwarded.is_some_and(|address| !visitor.move_to(address.into())) {
+        gateway.counters.turned_away.fetch_add(1, Relaxed);
+        let problem = Problem::from(Reason::Busy).saying("too many connections".into());
+        return closing(problem.into_response());
     }
+    let visitor = visitor.clone();
+    gateway.messages.pay(&visitor, REQUEST_MESSAGES).await;
+
+    let body_bytes = request.body().size_hint().upper().unwrap_or(u64::MAX);
+    let held = (body_bytes > 0).then(|| visitor.hold(body_bytes.min(BODY_BYTES_MAX as u64), &[]));
+    let (head, body) = next.run(request).await.into_parts();
+    drop(held);
+
+    let mut body = axum::body::to_bytes(body, usize::MAX).await.unwrap_or_default();
+    if head.extensions.get::<Paid>().is_none() && !body.is_empty() {
+        body = pay_for(body, &visitor, &gateway.player_bytes).await;
+    }
+    let response = Response::from_parts(head, Body::from(body));
+    if visitor.sender.is_forger(now()) { closing(response) } else { response }
+}
+
+/// Marks a response whose handler has called [`pay_for`].
+#[derive(Clone)]
+struct Paid;
+
+/// Waits until an answer may be sent. Its memory is counted until the kernel has taken all of it.
+async fn pay_for(body: Bytes, visitor: &Visitor, shaper: &Shaper) -> Bytes {
+    struct Counted(Bytes, #[allow(dead_code, reason = "it is there to be dropped")] Held);
+    impl AsRef<[u8]> for Counted {
+        fn as_ref(&self) -> &[u8] {
+            &self.0
+        }
+    }
+    // The game's page is the same buffer for everybody.
+    let held = visitor.hold(0, std::slice::from_ref(&body));
+    shaper.pay(visitor, body.len() as u64).await;
+    Bytes::from_owner(Counted(body, held))
+}
+
+fn closing(mut response: Response) -> Response {
+    response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
+    response
 }
 
 impl Gateway {
-    fn charge(&self, visitor: &Visitor) -> Result<(), Problem> {
-        let is_allowed = self.addresses.request(visitor.address, self.now());
-        if is_allowed { Ok(()) } else { Err(self.turn_away()) }
-    }
-
-    fn turn_away(&self) -> Problem {
-        self.counters.turned_away.fetch_add(1, Relaxed);
-        let message = "this address is over its limit";
-        Problem::new(StatusCode::TOO_MANY_REQUESTS, "too_many_requests", message)
+    /// Takes actions through the door as a stream would, and waits for the verdict on each.
+    async fn admit_all(&self, actions: Vec<Action>, visitor: &Visitor) -> Vec<Option<Reason>> {
+        self.messages.pay(visitor, actions.len() as u64).await;
+        let recent = self.recent();
+        let offer = |action| {
+            let (refusals, refusal) = mpsc::unbounded_channel();
+            self.offer(action, &visitor.sender, &refusals, &recent).map(|()| refusal)
+        };
+        let offered = Vec::from_iter(actions.into_iter().map(offer));
+        drop(recent);
+        let mut verdicts = Vec::new();
+        for offered in offered {
+            let verdict = match offered {
+                Ok(mut refusal) => refusal.recv().await.map(|(_, reason)| reason),
+                Err(reason) => Some(reason),
+            };
+            verdicts.push(verdict.inspect(|&reason| self.count_refusal(reason)));
+        }
+        verdicts
     }
 }
 
 async fn open_stream(
     State(gateway): State<Arc<Gateway>>,
     Extension(visitor): Extension<Visitor>,
-    upgrade: WebSocketUpgrade,
+    mut request: Request,
 ) -> Result<Response, Problem> {
-    let lease = match gateway.config.limits.trust_forwarded_for {
-        true => {
-            Some(gateway.addresses.connect(visitor.address).ok_or_else(|| gateway.turn_away())?)
-        }
-        false => None,
-    };
-    // The library's buffers are 128 KiB by default, and it zeroes one before every read.
-    let upgrade = upgrade
-        .read_buffer_size(api::REQUEST_BYTES_MAX)
-        .write_buffer_size(0)
-        // With room for the frame's header, and for a pong that is still waiting.
-        .max_write_buffer_size(api::REPLY_BYTES_MAX + FRAME_BYTES_MAX)
-        .max_frame_size(FRAME_BYTES_MAX)
-        .max_message_size(FRAME_BYTES_MAX);
-    Ok(upgrade.on_upgrade(async move |socket| {
+    let response = create_response_with_body(&request, Body::empty)
+        .map_err(|error| Problem::from(Reason::Malformed).saying(error.to_string()))?;
+    let upgrade = hyper::upgrade::on(&mut request);
+    tokio::spawn(async move {
+        let Ok(upgraded) = upgrade.await else { return };
+        let parts = upgraded.downcast::<TokioIo<TcpStream>>().expect("all connections are TCP");
+        // A copy, or the stream would keep the whole buffer of its request.
+        let unread = parts.read_buf.to_vec();
+        drop(parts.read_buf);
+        let socket = Socket::new(parts.io.into_inner(), unread).await;
         stream::serve(gateway, socket, visitor).await;
-        drop(lease);
-    }))
+    });
+    Ok(response)
 }
 
 struct Problem(StatusCode, json::Error);

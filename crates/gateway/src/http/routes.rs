@@ -1,7 +1,7 @@
 //! One handler for each route. The OpenAPI description is made from them.
 
 use super::{Problem, json};
-use crate::{Gateway, SavedTick, server::Visitor, source::current};
+use crate::{Gateway, SavedTick, limits::REQUEST_MESSAGES, occupancy::Visitor, source::current};
 use axum::{
     Extension, Json,
     extract::{
@@ -96,6 +96,7 @@ async fn status(State(gateway): Shared) -> Json<json::Status> {
         newest,
         age_ms: newest.map(|tick| age(tick).as_millis() as u64),
         players: gateway.counters.players.load(Relaxed),
+        busy: gateway.load().is_busy,
         gateways: gateway.config.gateways.clone(),
     })
 }
@@ -155,13 +156,16 @@ async fn receipts(
 ))]
 async fn submit(
     State(gateway): Shared,
+    Extension(visitor): Extension<Visitor>,
     body: Result<Json<json::SignedAction>, JsonRejection>,
 ) -> Result<(StatusCode, Json<json::Admitted>), Problem> {
     let action = Action::from(body?.0);
     let fate = format!("/v1/fate/{}", hex::encode(encode(&action)));
     let admitted = json::Admitted { action: action.id(), fate };
-    gateway.admit(action, &gateway.recent()).inspect_err(|&why| gateway.count_refusal(why))?;
-    Ok((StatusCode::ACCEPTED, Json(admitted)))
+    match gateway.admit_all(vec![action], &visitor).await[0] {
+        Some(reason) => Err(reason.into()),
+        None => Ok((StatusCode::ACCEPTED, Json(admitted))),
+    }
 }
 
 /// What became of an action
@@ -244,9 +248,12 @@ async fn scene(
     let proof =
         SceneProof { scene: saved.world.scene(area), proof: saved.world.prove_scenes(&[area]) };
     // A crowd takes as long to write out as dozens of other answers.
-    (0..proof.scene.0.len() >> 13).try_for_each(|_| gateway.charge(&visitor))?;
+    let certificate = saved.certified.certificate().clone();
+    drop(saved);
+    let _held = visitor.hold(0, std::slice::from_ref(&proof.scene.0));
+    gateway.messages.pay(&visitor, (proof.scene.0.len() as u64 >> 13) * REQUEST_MESSAGES).await;
     Ok(Json(json::Scene {
-        certificate: saved.certified.certificate().clone(),
+        certificate,
         sights: proof.scene.sights().map(Into::into).collect(),
         proof: encode(&proof),
     }))
@@ -292,7 +299,7 @@ impl Gateway {
                 None => {}
             }
         }
-        self.charge(visitor)?;
+        self.messages.pay(visitor, REQUEST_MESSAGES).await;
         let past = self.source.past(tick).await.ok_or_else(|| {
             let message = "this witness cannot read that tick now";
             Problem::new(StatusCode::SERVICE_UNAVAILABLE, "no_history", message)

@@ -4,9 +4,11 @@
 pub mod port;
 pub mod town;
 
-use hollowmere_gateway::{Recent, SavedTick, TickReceipts};
+use hollowmere_gateway::{Door, Recent, SavedTick, Sender, TickReceipts};
+use hollowmere_network::time::Instant;
 use hollowmere_protocol::{
-    Action, Certified, EntityId, Founding, Inputs, Tick, keys::SecretKey, testing::Committee,
+    Action, Certified, CheckedAction, EntityId, Founding, Inputs, Tick, api::Reason,
+    keys::SecretKey, testing::Committee,
 };
 use hollowmere_rules::{Params, Verb};
 use hollowmere_state::{Execute, Executor, Threads, World, world_params};
@@ -74,6 +76,25 @@ impl Stage {
         let verb = verb.encode().into();
         Action::sign(&self.founding, &self.key(citizen), citizen, sequence, expiry, verb)
     }
+}
+
+pub fn sender(address: &str, connection: u64) -> Sender {
+    Sender::new(address.parse::<std::net::IpAddr>().unwrap().into(), connection)
+}
+
+/// One action on a new connection, at a door whose lane has room.
+pub fn knock(
+    door: &Door,
+    action: Action,
+    recent: &Recent,
+    now_ms: u64,
+    submit: impl FnMut(CheckedAction) -> Result<(), Reason>,
+) -> Result<(), Reason> {
+    let (now, (refusals, mut refusal)) =
+        (Instant::from_ms(now_ms), tokio::sync::mpsc::unbounded_channel());
+    door.offer(action, &sender("192.0.2.1", 0), &refusals, recent, now)?;
+    door.serve(usize::MAX, now, &mut rand::rng(), submit);
+    refusal.try_recv().map_or(Ok(()), |(_, reason)| Err(reason))
 }
 
 pub fn say(text: &str) -> Verb {

@@ -13,7 +13,7 @@ use hollowmere_protocol::{
 };
 use parking_lot::Mutex;
 use std::{sync::Arc, time::SystemTime};
-use tokio_tungstenite::tungstenite::Message;
+use tokio_tungstenite::tungstenite::{Error, Message, client::IntoClientRequest};
 
 pub struct Backstage {
     pub founding: Arc<Founding>,
@@ -61,8 +61,8 @@ impl Source for Backstage {
         self.recent.subscribe()
     }
 
-    fn is_busy(&self) -> bool {
-        self.lane.lock().is_none()
+    fn room(&self) -> usize {
+        if self.lane.lock().is_some() { usize::MAX } else { 0 }
     }
 
     fn submit(&self, action: CheckedAction) -> Result<(), Reason> {
@@ -89,6 +89,18 @@ pub struct Raw(pub Socket);
 impl Raw {
     pub async fn open(serving: &Serving) -> Self {
         Self(hollowmere_client::connect(&serving.address.to_string()).await.unwrap())
+    }
+
+    /// Through a proxy, or the HTTP status with which it is refused.
+    pub async fn open_from(serving: &Serving, address: &str) -> Result<Self, u16> {
+        let url = format!("ws://{}{}", serving.address, api::STREAM_PATH);
+        let mut request = url.into_client_request().unwrap();
+        request.headers_mut().insert("x-forwarded-for", address.parse().unwrap());
+        match tokio_tungstenite::connect_async(request).await {
+            Ok((socket, _)) => Ok(Self(socket)),
+            Err(Error::Http(response)) => Err(response.status().as_u16()),
+            Err(error) => panic!("{error}"),
+        }
     }
 
     pub async fn send(&mut self, request: Request) {

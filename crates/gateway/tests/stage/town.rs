@@ -3,19 +3,20 @@
 //! Ordering is left out: a tick holds what was admitted 100 ms before its boundary, and is certified 400 ms
 //! after it. A frame takes 10 ms. Every event is checked against the stage's history as it happens.
 
-use super::{Stage, say};
+use super::{Stage, knock, say};
 use hollowmere_client::{
     CertificateCache, Client, Command, Config, Event, Fate, Follow, Health, LinkId, Now, Trouble,
 };
-use hollowmere_gateway::Millis;
 use hollowmere_gateway::{Door, Limits, Next, Recent, Session};
 use hollowmere_protocol::{
     Action, ActionId, Tick,
-    api::{HEARTBEAT_MS, Reply, Update},
+    api::{HEARTBEAT_MS, Reason, Reply, Update},
     encode,
 };
 use hollowmere_rules::{Area, Verb};
 use std::{collections::BTreeMap, sync::Arc};
+
+pub type Millis = u64;
 
 const STEP_MS: Millis = 10;
 
@@ -92,7 +93,9 @@ impl Town {
         };
         Self {
             people: (0..people).map(person).collect(),
-            doors: (0..witnesses).map(|_| Door::new(stage.founding.clone())).collect(),
+            doors: (0..witnesses)
+                .map(|_| Door::new(stage.founding.clone(), &Limits::default()))
+                .collect(),
             moods: vec![Mood::Honest; witnesses],
             stage,
             now: 0,
@@ -175,8 +178,7 @@ impl Town {
                 (Mood::Paused, _) => {}
                 (Mood::Dead, _) => person.client.handle_closed(wire.link, Now::on_one_clock(now)),
                 (_, None) => {
-                    wire.session =
-                        Some(Session::new(self.stage.founding.clone(), &Limits::default()));
+                    wire.session = Some(Session::new(self.stage.founding.clone()));
                     person.client.handle_connected(wire.link, Now::on_one_clock(now));
                 }
                 _ => {
@@ -199,10 +201,13 @@ impl Town {
         let (session, now) = (wire.session.as_mut().unwrap(), self.now);
         let mut replies = Vec::new();
         for frame in wire.requests.drain(..) {
-            replies.extend(session.handle_frame(&frame, recent, now, |action| {
+            replies.extend(session.handle_frame(&frame, recent, |action| {
                 self.knocks += 1;
                 let is_busy = matches!(mood, Mood::Busy) || self.lanes.len() >= self.capacity;
-                self.doors[wire.witness].admit(action, recent, now, is_busy, |action| match mood {
+                if is_busy && recent.current {
+                    return Err(Reason::Busy);
+                }
+                knock(&self.doors[wire.witness], action, recent, now, |action| match mood {
                     Mood::Censor | Mood::CutOff(_) => Ok(()),
                     _ => {
                         self.admitted += 1;

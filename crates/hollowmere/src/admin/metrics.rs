@@ -208,6 +208,27 @@ impl Admin {
             refused.get_or_create(&[("reason", reason)]).inc_by(count);
         }
         scrape.add("actions_refused", "Actions refused at the door", refused);
+        let goodbyes = Family::<Label, Counter>::default();
+        for (reason, &count) in counters.goodbyes.lock().iter() {
+            let reason = serde_json::json!(reason).as_str().unwrap_or_default().to_owned();
+            goodbyes.get_or_create(&[("reason", reason)]).inc_by(count);
+        }
+        scrape.add("goodbyes", "Streams that the gateway ended", goodbyes);
+        let load = self.gateway.load();
+        for (name, help, value) in [
+            (
+                "gateway_busy",
+                "Whether the public port is at one of its limits",
+                load.is_busy.into(),
+            ),
+            ("gateway_connections", "Connections on the public port", load.connections),
+            ("gateway_memory_bytes", "Requests and replies on their way", load.memory_bytes),
+            ("gateway_waiting_work", "Units of work that wait at the door", load.waiting_work),
+            ("gateway_waiting_messages", "Messages that wait to be read", load.waiting_messages),
+            ("gateway_waiting_bytes", "Bytes that wait to be sent", load.waiting_bytes),
+        ] {
+            scrape.gauge(name, help, value);
+        }
     }
 
     fn add_machine(&self, scrape: &mut Scrape) {

@@ -64,7 +64,8 @@ impl Witnesses {
                 "# Written anew by each `hollowmere dev`.\n\
                  key = 'witness.key'\nfounding = '../founding.json'\nthreads = 2\n\
                  # Every bot and browser comes from the same address.\n\
-                 connections_per_address = 18000\nrequests_per_address_per_s = 100000\n\
+                 connections_per_address = 18000\nmessages_per_address_per_s = 60000\n\
+                 player_mb_per_address_per_s = 100\n\
                  listen_witnesses = '{witnesses}'\nlisten_public = '{public}'\nlisten_admin = '{admin}'\n"
             );
             let folder = world.join(name);

@@ -69,12 +69,27 @@ pub struct Settings {
     /// The most from one address.
     #[arg(long, env = "HOLLOWMERE_CONNECTIONS_PER_ADDRESS", value_name = "COUNT")]
     pub connections_per_address: Option<u32>,
-    /// HTTP requests and new streams from one address, a second.
-    #[arg(long, env = "HOLLOWMERE_REQUESTS_PER_ADDRESS_PER_S", value_name = "COUNT")]
-    pub requests_per_address_per_s: Option<u32>,
+    /// Memory for players' requests and replies that are on their way, in MB.
+    #[arg(long, env = "HOLLOWMERE_MEMORY_MB", value_name = "MB")]
+    pub memory_mb: Option<u32>,
+    /// Messages from all players, a second. An HTTP request counts as ten.
+    #[arg(long, env = "HOLLOWMERE_MESSAGES_PER_S", value_name = "COUNT")]
+    pub messages_per_s: Option<u32>,
+    /// The same from one address.
+    #[arg(long, env = "HOLLOWMERE_MESSAGES_PER_ADDRESS_PER_S", value_name = "COUNT")]
+    pub messages_per_address_per_s: Option<u32>,
     /// Messages on one stream, a second.
     #[arg(long, env = "HOLLOWMERE_FRAMES_PER_CONNECTION_PER_S", value_name = "COUNT")]
     pub frames_per_connection_per_s: Option<u32>,
+    /// Checks of players' signatures, a second.
+    #[arg(long, env = "HOLLOWMERE_SIGNATURE_CHECKS_PER_S", value_name = "COUNT")]
+    pub signature_checks_per_s: Option<u32>,
+    /// Sent to all players, in MB a second.
+    #[arg(long, env = "HOLLOWMERE_PLAYER_MB_PER_S", value_name = "MB")]
+    pub player_mb_per_s: Option<u32>,
+    /// The same to one address.
+    #[arg(long, env = "HOLLOWMERE_PLAYER_MB_PER_ADDRESS_PER_S", value_name = "MB")]
+    pub player_mb_per_address_per_s: Option<u32>,
     /// History and snapshots served to one address, in MB a second.
     #[arg(long, env = "HOLLOWMERE_FOLLOWER_MB_PER_ADDRESS_PER_S", value_name = "MB")]
     pub follower_mb_per_address_per_s: Option<u32>,
@@ -138,8 +153,13 @@ impl Config {
             limits: limits!(
                 connections,
                 connections_per_address,
-                requests_per_address_per_s,
+                memory_mb,
+                messages_per_s,
+                messages_per_address_per_s,
                 frames_per_connection_per_s,
+                signature_checks_per_s,
+                player_mb_per_s,
+                player_mb_per_address_per_s,
                 follower_mb_per_address_per_s,
                 follower_mb_per_s,
                 trust_forwarded_for

@@ -116,8 +116,8 @@ impl Source for Port {
         self.shown.subscribe()
     }
 
-    fn is_busy(&self) -> bool {
-        !self.cheater.does(Cheat::Censor) && self.handle.is_busy()
+    fn room(&self) -> usize {
+        if self.cheater.does(Cheat::Censor) { usize::MAX } else { self.handle.room() }
     }
 
     fn submit(&self, action: CheckedAction) -> Result<(), Reason> {

@@ -5,7 +5,8 @@ use super::{
     honest::{HONEST, TICKS},
 };
 use hollowmere_client::{CertificateCache, Client, Command, Config, Event, Now, Seen};
-use hollowmere_gateway::{Door, Limits, Next, Session};
+use hollowmere_gateway::{Door, Limits, Next, Sender, Session};
+use hollowmere_network::time::Instant;
 use hollowmere_protocol::{
     Action, ActionBody, Area, Certificate, EntityProof, Fate, FateProof, PageProof, Scene,
     SceneDelta, TickRecord,
@@ -14,7 +15,10 @@ use hollowmere_protocol::{
     keys::SecretKey,
 };
 use hollowmere_rules::{Sight, Verb};
-use std::sync::{Arc, LazyLock};
+use std::{
+    net::IpAddr,
+    sync::{Arc, LazyLock},
+};
 
 const FOLLOWS: [Follow; 4] =
     [Follow::Citizen(1), Follow::Citizen(900), Follow::Area(Area { x: 0, y: 2 }), Follow::Ticks];
@@ -27,7 +31,9 @@ fn key(citizen: u32) -> SecretKey {
 pub fn gateway(mut script: Script) {
     let founding = &HONEST.founding;
     let (door, mut session) =
-        (Door::new(founding.clone()), Session::new(founding.clone(), &Limits::default()));
+        (Door::new(founding.clone(), &Limits::default()), Session::new(founding.clone()));
+    let sender = Sender::new(IpAddr::from([192, 0, 2, 1]).into(), 0);
+    let (refusals, _) = tokio::sync::mpsc::unbounded_channel();
     let (mut now, mut tick) = (0, 1);
     while !script.is_over() {
         now += u64::from(script.byte());
@@ -50,13 +56,14 @@ pub fn gateway(mut script: Script) {
                 Action::sign(founding, &key(signer), citizen, sequence, expiry, verb.into());
             Request::Submit(action)
         };
-        session.handle_frame(&script.spoil(&encode(&request)), &recent, now, |action| {
-            door.admit(action, &recent, now, false, |checked| {
-                let is_signed =
-                    |it: &ActionBody| matches!(&request, Request::Submit(a) if a.body == *it);
-                assert!(is_signed(&checked.body) || is_small_order(&checked));
-                Ok(())
-            })
+        let now = Instant::from_ms(now);
+        let offer = |action| door.offer(action, &sender, &refusals, &recent, now);
+        session.handle_frame(&script.spoil(&encode(&request)), &recent, offer);
+        door.serve(usize::MAX, now, &mut rand::rng(), |checked| {
+            let is_signed =
+                |it: &ActionBody| matches!(&request, Request::Submit(a) if a.body == *it);
+            assert!(is_signed(&checked.body) || is_small_order(&checked));
+            Ok(())
         });
         while let Next::Send(Reply::Update(update)) = session.poll(&recent) {
             let header = update.certificate.header;
@@ -92,13 +99,13 @@ pub fn client(mut script: Script) {
         while let Some(command) = client.poll_command() {
             match command {
                 Command::Connect { link, .. } => {
-                    sessions.push((link, Session::new(founding.clone(), &Limits::default())));
+                    sessions.push((link, Session::new(founding.clone())));
                     client.handle_connected(link, Now::on_one_clock(now));
                 }
                 Command::Send { link, frame } => {
                     let own = sessions.iter_mut().filter(|(id, _)| *id == link);
                     let busy = |_| Err(api::Reason::Busy);
-                    let own = own.filter_map(|(_, it)| it.handle_frame(&frame, &recent, now, busy));
+                    let own = own.filter_map(|(_, it)| it.handle_frame(&frame, &recent, busy));
                     replies.extend(own.map(|reply| (link, reply)));
                 }
                 Command::Close { link } => sessions.retain(|(id, _)| *id != link),

@@ -6,7 +6,7 @@ use std::{
     net::IpAddr,
     sync::{
         Arc,
-        atomic::{AtomicUsize, Ordering::Relaxed},
+        atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed},
     },
     time::Duration,
 };
@@ -14,12 +14,17 @@ use std::{
 use bytes::Bytes;
 use commonware_macros::select;
 use commonware_runtime::{Clock, Spawner, Supervisor};
-use hollowmere_gateway::{Door, Limits, Next, Session, Source};
+use hollowmere_gateway::{Door, Limits, Next, Sender, Session, Source};
+use hollowmere_network::time::instant;
 use hollowmere_protocol::{
-    api::{HEARTBEAT_MS, Reply},
+    api::{Goodbye, HEARTBEAT_MS, Refusal, Reply},
     encode,
 };
-use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
+use rand::{SeedableRng, rngs::StdRng};
+use tokio::sync::{
+    Notify,
+    mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel},
+};
 
 use super::{costs::Costs, now_ms, process::Process};
 use crate::bots::{Link, Order, Players, record::Record};
@@ -32,6 +37,9 @@ pub struct Gateway {
     process: Process,
     source: Arc<dyn Source>,
     door: Arc<Door>,
+    /// Each connection holds a copy, to wake the task that serves the door.
+    knocker: Arc<Notify>,
+    accepted: AtomicU64,
     costs: Arc<Costs>,
 }
 
@@ -52,7 +60,13 @@ struct Socket {
 
 impl Gateway {
     pub fn new(process: Process, source: Arc<dyn Source>, costs: Arc<Costs>) -> Self {
-        Self { process, door: Arc::new(Door::new(source.founding().clone())), source, costs }
+        let door = Arc::new(Door::new(source.founding().clone(), &Limits::default()));
+        let knocker = Arc::new(Notify::new());
+        let parts = (source.clone(), door.clone(), knocker.clone());
+        process.child("door").spawn(move |clock| async move {
+            keep_door(&clock, &*parts.0, &parts.1, &parts.2).await;
+        });
+        Self { process, source, door, knocker, accepted: AtomicU64::new(0), costs }
     }
 
     pub fn source(&self) -> &dyn Source {
@@ -60,15 +74,26 @@ impl Gateway {
     }
 
     pub fn connections(&self) -> usize {
-        Arc::strong_count(&self.door) - 1
+        Arc::strong_count(&self.knocker).saturating_sub(2)
     }
 
     fn accept(&self, socket: Socket) {
         let (source, door, costs) = (self.source.clone(), self.door.clone(), self.costs.clone());
+        let sender = Sender::new(socket.address.into(), self.accepted.fetch_add(1, Relaxed));
+        let knocker = self.knocker.clone();
         self.process.child("player").spawn(move |clock| async move {
             costs.accept().await;
-            serve(&clock, socket, &*source, &door, &costs).await;
+            serve(&clock, socket, &*source, (&door, &knocker), sender, &costs).await;
         });
+    }
+}
+
+async fn keep_door(clock: &Process, source: &dyn Source, door: &Door, knocker: &Notify) {
+    // The verdicts do not depend on it.
+    let rng = &mut StdRng::seed_from_u64(0);
+    loop {
+        while door.serve(source.room(), instant(clock), rng, |action| source.submit(action)) {}
+        if door.backlog() == 0 { knocker.notified().await } else { clock.sleep(Door::RETRY).await }
     }
 }
 
@@ -76,25 +101,33 @@ async fn serve(
     clock: &Process,
     mut socket: Socket,
     source: &dyn Source,
-    door: &Door,
+    (door, knocker): (&Door, &Notify),
+    sender: Sender,
     costs: &Costs,
 ) -> Option<()> {
-    let mut session = Session::new(source.founding().clone(), &Limits::default());
+    let mut session = Session::new(source.founding().clone());
+    let (refusals, mut refused) = unbounded_channel();
     let mut watch = source.watch();
     let heartbeat = || Box::pin(clock.sleep(Duration::from_millis(HEARTBEAT_MS)));
     let mut silence = heartbeat();
-    tracing::trace!(%socket.address, "a player connects");
     socket.events.send((socket.link, Event::Opened)).ok()?;
     loop {
         select! {
             changed = watch.changed() => changed.ok()?,
             frame = socket.frames.recv() => {
                 costs.receive().await;
-                let (recent, now) = (watch.borrow().clone(), now_ms(clock));
-                let submit = |action| source.submit(action);
-                let admit = |action| door.admit(action, &recent, now, source.is_busy(), submit);
-                if let Some(reply) = session.handle_frame(&frame?, &recent, now, admit) {
-                    socket.send(&reply, costs).await?;
+                let (recent, now) = (watch.borrow().clone(), instant(clock));
+                let offer = |action| door.offer(action, &sender, &refusals, &recent, now);
+                match session.handle_frame(&frame?, &recent, offer) {
+                    Some(reply) => socket.send(&reply, costs).await?,
+                    None => knocker.notify_one(),
+                }
+            },
+            refusal = refused.recv() => {
+                let (id, reason) = refusal?;
+                socket.send(&Reply::Refusal(Refusal::new(Some(id), reason)), costs).await?;
+                if sender.is_forger(instant(clock)) {
+                    socket.send(&Reply::Goodbye(Goodbye::Forged), costs).await?;
                 }
             },
             () = &mut silence => {

@@ -26,6 +26,10 @@ impl Door {
         Ok(())
     }
 
+    pub fn room(&self) -> usize {
+        self.lock().room
+    }
+
     pub fn is_full(&self) -> bool {
         self.lock().room == 0
     }

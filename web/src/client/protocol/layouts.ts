@@ -127,6 +127,9 @@ const Goodbye = b.oneOf([
   "busy",
   "no_history",
   "crowded",
+  "too_fast",
+  "forged",
+  "malformed",
 ]);
 
 const SceneChange = b.union({ delta: { bytes: b.bytes }, whole: { bytes: b.bytes } });

@@ -1,0 +1,249 @@
+//! A player's WebSocket, on which every byte is accounted for.
+//!
+//! The library reads, but only so many bytes for each message. Replies do not go through it, since
+//! it would copy each into a buffer that it never shrinks: the header that it makes and the reply's
+//! shared parts go straight to the kernel.
+
+use crate::{
+    occupancy::{Held, Visitor},
+    server::PATIENCE,
+};
+use bytes::Bytes;
+use futures::{FutureExt, SinkExt, StreamExt};
+use hollowmere_protocol::api::{self, Goodbye, Reply, SceneUpdate};
+use socket2::SockRef;
+use std::{
+    io::{self, IoSlice, Write},
+    time::Duration,
+};
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt, Join, Take},
+    net::{
+        TcpStream,
+        tcp::{OwnedReadHalf, OwnedWriteHalf},
+    },
+    time::timeout,
+};
+use tokio_tungstenite::{
+    WebSocketStream,
+    tungstenite::{
+        Error, Message,
+        error::ProtocolError,
+        protocol::{
+            Role, WebSocketConfig,
+            frame::{
+                FrameHeader,
+                coding::{Control, Data, OpCode},
+            },
+        },
+    },
+};
+
+/// Beyond the protocol's limit, so that a frame which is merely too long gets a refusal, not a goodbye.
+pub(crate) const MESSAGE_BYTES_MAX: usize = 8 << 10;
+/// With the headers of its fragments, of which there could otherwise be any number, all empty.
+const WIRE_BYTES_MAX: u64 = MESSAGE_BYTES_MAX as u64 + 1024;
+/// The kernel takes no more from us while it has this much that it could not send yet.
+pub(crate) const UNSENT_BYTES_MAX: u32 = 32 << 10;
+/// What the kernel holds for a socket that takes no more: that, and the packet that it was filling.
+const STALLED_BYTES: u64 = UNSENT_BYTES_MAX as u64 + (64 << 10);
+/// A smaller part is quicker to copy than to share.
+const SHARED_BYTES_MIN: usize = 2 << 10;
+
+pub(crate) struct Socket {
+    stream: WebSocketStream<Join<Take<OwnedReadHalf>, OwnedWriteHalf>>,
+    /// A frame was begun and not finished, so nothing more can be said.
+    is_torn: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) enum Ended {
+    Closed,
+    /// The player stopped reading, and our patience or the kernel's ran out.
+    TimedOut,
+    With(Goodbye),
+}
+
+pub(crate) struct Received {
+    /// `None` for a ping or a pong. Text counts as no bytes, which are malformed.
+    pub payload: Option<Bytes>,
+    pub wire_bytes: u64,
+}
+
+/// An encoded reply.
+pub(crate) struct Frame {
+    own: Vec<u8>,
+    shared: Vec<Bytes>,
+    /// Where in `own` each shared part belongs.
+    gaps: Vec<usize>,
+}
+
+impl Socket {
+    /// `unread` came in behind the HTTP request.
+    pub async fn new(socket: TcpStream, unread: Vec<u8>) -> Self {
+        // Left alone, the kernel lets these grow to megabytes. It doubles both figures, which is
+        // enough for 200 actions a second, and for 1 MB a second over a round trip of 200 ms.
+        let _ = SockRef::from(&socket).set_recv_buffer_size(16 << 10);
+        let _ = SockRef::from(&socket).set_send_buffer_size(128 << 10);
+        // The library's buffer is 128 KiB by default, and it zeroes that before every read.
+        let config = WebSocketConfig::default()
+            .read_buffer_size(api::REQUEST_BYTES_MAX)
+            .write_buffer_size(0)
+            .max_write_buffer_size(api::REQUEST_BYTES_MAX)
+            .max_frame_size(Some(MESSAGE_BYTES_MAX))
+            .max_message_size(Some(MESSAGE_BYTES_MAX));
+        let (reader, writer) = socket.into_split();
+        let io = tokio::io::join(reader.take(WIRE_BYTES_MAX), writer);
+        let stream = WebSocketStream::from_partially_read(io, unread, Role::Server, Some(config));
+        Self { stream: stream.await, is_torn: false }
+    }
+
+    /// Loses nothing if dropped while it waits.
+    pub async fn recv(&mut self) -> Result<Received, Ended> {
+        let message = self.stream.next().await.ok_or(Ended::Closed)?;
+        let reader = self.stream.get_mut().reader_mut();
+        let wire_bytes = WIRE_BYTES_MAX - reader.limit();
+        reader.set_limit(WIRE_BYTES_MAX);
+        let payload = match message {
+            Ok(Message::Binary(payload)) => Some(payload),
+            Ok(Message::Text(_)) => Some(Bytes::new()),
+            Ok(Message::Close(_)) => {
+                let _ = self.stream.flush().now_or_never();
+                return Err(Ended::Closed);
+            }
+            Ok(_) => None,
+            Err(_) if wire_bytes == WIRE_BYTES_MAX => return Err(Ended::With(Goodbye::Oversized)),
+            Err(error) => return Err(error.into()),
+        };
+        Ok(Received { payload, wire_bytes })
+    }
+
+    /// A slow line may take as long as it needs, since what waits for it is counted.
+    pub async fn send(&mut self, frame: &Frame, visitor: &Visitor) -> Result<(), Ended> {
+        let header = header(OpCode::Data(Data::Binary), frame.len());
+        let mut slices = frame.slices(&header);
+        let (mut slices, mut stalled) = (&mut slices[..], None);
+        self.is_torn = true;
+        // The library may have written half of a pong.
+        timeout(PATIENCE, self.stream.flush()).await.map_err(|_| Ended::TimedOut)??;
+        let writer = self.stream.get_mut().writer_mut();
+        while !slices.is_empty() {
+            let written = match writer.try_write_vectored(slices) {
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
+                    stalled.get_or_insert_with(|| visitor.hold(STALLED_BYTES, &[]));
+                    let written = timeout(PATIENCE, writer.write_vectored(slices)).await;
+                    written.map_err(|_| Ended::TimedOut)?
+                }
+                written => written,
+            };
+            IoSlice::advance_slices(&mut slices, written.map_err(Error::Io)?);
+        }
+        self.is_torn = false;
+        Ok(())
+    }
+
+    /// Sends the goodbye, if there is one and the player reads it within `patience`.
+    pub async fn close(&mut self, ended: Ended, patience: Duration) {
+        if let Ended::With(goodbye) = ended
+            && !self.is_torn
+        {
+            let _ = timeout(patience, self.say(goodbye)).await;
+        }
+        // The player is not reading. A reset frees what the kernel holds for it.
+        if self.is_torn {
+            let socket = SockRef::from(self.stream.get_ref().writer().as_ref());
+            let _ = socket.set_linger(Some(Duration::ZERO));
+        }
+    }
+
+    async fn say(&mut self, goodbye: Goodbye) -> io::Result<()> {
+        let frame = Frame::new(&Reply::Goodbye(goodbye));
+        let mut bytes = header(OpCode::Data(Data::Binary), frame.len());
+        bytes.extend(frame.own.into_iter().chain(header(OpCode::Control(Control::Close), 0)));
+        self.is_torn = true;
+        let _ = self.stream.flush().await;
+        let io = self.stream.get_mut();
+        io.write_all(&bytes).await?;
+        io.shutdown().await?;
+        self.is_torn = false;
+        // Closing with unread bytes resets the connection, which can take the goodbye with it.
+        io.reader_mut().set_limit(8 * WIRE_BYTES_MAX);
+        tokio::io::copy(io, &mut tokio::io::sink()).await.map(drop)
+    }
+}
+
+fn header(opcode: OpCode, length: usize) -> Vec<u8> {
+    let (header, mut bytes) = (FrameHeader { opcode, ..FrameHeader::default() }, Vec::new());
+    header.format(length as u64, &mut bytes).expect("writing to memory cannot fail");
+    bytes
+}
+
+impl From<Error> for Ended {
+    fn from(error: Error) -> Self {
+        match error {
+            Error::Capacity(_) => Self::With(Goodbye::Oversized),
+            Error::Io(error) if error.kind() == io::ErrorKind::TimedOut => Self::TimedOut,
+            Error::Protocol(ProtocolError::ResetWithoutClosingHandshake) => Self::Closed,
+            Error::Protocol(_) | Error::Utf8(_) => Self::With(Goodbye::Malformed),
+            _ => Self::Closed,
+        }
+    }
+}
+
+impl Frame {
+    pub fn new(reply: &Reply) -> Self {
+        let mut shared = Vec::new();
+        if let Reply::Update(update) = reply {
+            for scene in update.surroundings.iter().flat_map(|around| &around.scenes) {
+                let bytes = match scene {
+                    SceneUpdate::Delta(delta) => &delta.0,
+                    SceneUpdate::Whole(scene) => &scene.0,
+                };
+                if bytes.len() >= SHARED_BYTES_MIN {
+                    shared.push(bytes.clone());
+                }
+            }
+        }
+        let length = borsh::object_length(reply).expect("a reply can be encoded");
+        let own = Vec::with_capacity(length - shared.iter().map(Bytes::len).sum::<usize>());
+        let mut frame = Self { own, shared, gaps: Vec::new() };
+        borsh::to_writer(&mut frame, reply).expect("writing to memory cannot fail");
+        frame.shared.truncate(frame.gaps.len());
+        frame
+    }
+
+    pub fn len(&self) -> usize {
+        self.own.len() + self.shared.iter().map(Bytes::len).sum::<usize>()
+    }
+
+    /// Counts this frame's memory against the visitor.
+    pub fn hold(&self, visitor: &Visitor) -> Held {
+        visitor.hold(self.own.capacity() as u64, &self.shared)
+    }
+
+    fn slices<'a>(&'a self, header: &'a [u8]) -> Vec<IoSlice<'a>> {
+        let (mut slices, mut from) = (Vec::with_capacity(2 * self.gaps.len() + 2), 0);
+        slices.push(IoSlice::new(header));
+        for (&gap, part) in self.gaps.iter().zip(&self.shared) {
+            slices.extend([IoSlice::new(&self.own[from..gap]), IoSlice::new(part)]);
+            from = gap;
+        }
+        slices.push(IoSlice::new(&self.own[from..]));
+        slices
+    }
+}
+
+/// The encoder passes a shared part on as it lies in memory, which is how we know it.
+impl Write for Frame {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        match self.shared.get(self.gaps.len()) {
+            Some(part) if std::ptr::eq(&part[..], bytes) => self.gaps.push(self.own.len()),
+            _ => self.own.extend_from_slice(bytes),
+        }
+        Ok(bytes.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}

@@ -1,0 +1,175 @@
+//! Who gets through a door, on a pretend clock.
+
+mod stage;
+
+use hollowmere_gateway::{Door, Limits, Recent, Refusals, Sender};
+use hollowmere_network::time::Instant;
+use hollowmere_protocol::{Action, ActionId, EntityId, api::Reason, keys::SecretKey};
+use hollowmere_rules::Verb;
+use stage::{Stage, say, sender};
+use std::ops::Range;
+use tokio::sync::mpsc::{UnboundedReceiver, unbounded_channel};
+
+struct Porch {
+    stage: Stage,
+    door: Door,
+    refusals: (Refusals, UnboundedReceiver<(ActionId, Reason)>),
+}
+
+impl Porch {
+    fn new(citizens: u32, limits: Limits) -> Self {
+        let stage = Stage::new(4, citizens, 0);
+        let door = Door::new(stage.founding.clone(), &limits);
+        Self { stage, door, refusals: unbounded_channel() }
+    }
+
+    fn sign(&self, citizen: EntityId, sequence: u64) -> Action {
+        self.stage.sign(citizen, sequence, 50, &say("hi"))
+    }
+
+    fn forge(&self, citizen: EntityId, sequence: u64) -> Action {
+        let mut forged = self.sign(citizen, sequence);
+        forged.signature.0[0] ^= 1;
+        forged
+    }
+
+    fn knock(&self, action: &Action, now_ms: u64) -> Result<(), Reason> {
+        stage::knock(&self.door, action.clone(), &self.stage.recent(0), now_ms, |_| Ok(()))
+    }
+
+    fn offer(&self, action: Action, sender: &Sender, now_ms: u64) {
+        let (recent, now) = (self.stage.recent(0), Instant::from_ms(now_ms));
+        self.door.offer(action, sender, &self.refusals.0, &recent, now).unwrap();
+    }
+
+    /// Gives the lane room for `count` actions, and returns the citizens who got it.
+    fn open(&self, count: usize, now_ms: u64) -> Vec<EntityId> {
+        let (work, mut admitted) = (self.sign(0, 0).work(), Vec::new());
+        let (now, rng) = (Instant::from_ms(now_ms), &mut rand::rng());
+        while self.door.serve((count - admitted.len()) * work, now, rng, |action| {
+            admitted.push(action.citizen);
+            Ok(())
+        }) {}
+        admitted
+    }
+
+    fn refused(&mut self) -> Vec<Reason> {
+        std::iter::from_fn(|| Some(self.refusals.1.try_recv().ok()?.1)).collect()
+    }
+}
+
+fn count(admitted: &[EntityId], citizens: Range<EntityId>) -> usize {
+    admitted.iter().filter(|citizen| citizens.contains(citizen)).count()
+}
+
+#[test]
+fn a_copy_is_dropped_at_first_and_let_through_later() {
+    let porch = Porch::new(4, Limits::default());
+    let (action, recent) = (porch.sign(0, 0), porch.stage.recent(0));
+    let full = stage::knock(&porch.door, action.clone(), &recent, 0, |_| Err(Reason::Busy));
+    assert_eq!(full, Err(Reason::Busy));
+    assert_eq!(porch.knock(&action, 1), Ok(()), "a refused copy is not remembered");
+    assert_eq!(porch.knock(&action, 900), Err(Reason::Duplicate));
+    assert_eq!(porch.knock(&action, 1100), Ok(()));
+}
+
+#[test]
+fn a_full_door_spends_no_time_on_a_signature_and_holds_nothing_for_long() {
+    let mut porch = Porch::new(4, Limits::default());
+    porch.offer(porch.forge(0, 0), &sender("192.0.2.1", 0), 0);
+    assert_eq!((porch.open(0, 899), porch.refused()), (vec![], vec![]));
+    assert_eq!((porch.open(0, 900), porch.refused()), (vec![], vec![Reason::Busy]));
+    // The lane of a witness that is catching up is closed too, but its players should not wait for it.
+    let behind = Recent { current: false, ..porch.stage.recent(0) };
+    let refusal = stage::knock(&porch.door, porch.sign(0, 0), &behind, 0, |_| unreachable!());
+    assert_eq!(refusal, Err(Reason::NotReady));
+}
+
+#[test]
+fn an_allowance_is_spent_only_by_its_own_citizen() {
+    let porch = Porch::new(4, Limits::default());
+    let admitted = |citizen, sequences: Range<u64>, now_ms| {
+        let actions = sequences.map(|sequence| porch.sign(citizen, sequence));
+        actions.filter(|action| porch.knock(action, now_ms).is_ok()).count()
+    };
+    for sequence in 0..64 {
+        assert_eq!(porch.knock(&porch.forge(0, sequence), 0), Err(Reason::Forged));
+    }
+    assert_eq!(admitted(0, 0..64, 0), 16);
+    assert_eq!(admitted(1, 0..64, 0), 16);
+    assert_eq!(admitted(0, 16..64, 600), 4);
+    // Or a thief could fend off the revocation of the key that he stole.
+    let revoke = porch.stage.sign(0, 99, 50, &Verb::RevokeKey { key: [9; 32] });
+    assert_eq!(porch.knock(&revoke, 600), Ok(()));
+}
+
+#[test]
+fn joins_which_anyone_can_sign_cannot_fill_a_lane() {
+    let (porch, key) = (Porch::new(4, Limits::default()), SecretKey::from_seed(&[1; 32]));
+    let (founding, verb) = (&porch.stage.founding, Verb::Join { name: "x".into() }.encode());
+    let join = |id: EntityId| Action::sign(founding, &key, id, 0, 50, verb.clone().into());
+    let admitted = (4..1000).filter(|&id| porch.knock(&join(id), 0).is_ok()).count();
+    assert_eq!(admitted as u32, founding.world.joins_per_tick);
+}
+
+#[test]
+fn neither_coming_first_nor_having_the_most_keys_decides_who_gets_in() {
+    let ipv4: fn(u32) -> String = |key| format!("10.0.{}.1", key % 72);
+    let beside_the_phones = |_| "192.0.2.1".into();
+    for attacker in [ipv4, |key| format!("2001:db8:0:{key:x}::1"), beside_the_phones] {
+        let mut porch = Porch::new(2_500, Limits::default());
+        for key in 300..2_500 {
+            porch.offer(
+                porch.sign(key, 0),
+                &sender(&attacker(key), 1_000 + u64::from(key % 72)),
+                0,
+            );
+        }
+        for citizen in 0..300 {
+            let address = if citizen < 12 {
+                "192.0.2.1".into()
+            } else {
+                format!("11.{}.{}.1", citizen / 256, citizen % 256)
+            };
+            porch.offer(porch.sign(citizen, 0), &sender(&address, citizen.into()), 599);
+        }
+        let admitted = porch.open(1_200, 600);
+        assert_eq!((count(&admitted, 0..300), admitted.len()), (300, 1_200));
+        assert_eq!((porch.open(0, 900), porch.refused()), (vec![], vec![Reason::Busy; 1_300]));
+    }
+}
+
+#[test]
+fn the_citizens_on_one_connection_share_its_part() {
+    let (porch, follower) = (Porch::new(9, Limits::default()), sender("192.0.2.1", 0));
+    (0..16).for_each(|sequence| porch.offer(porch.sign(0, sequence), &follower, 0));
+    (1..9).for_each(|citizen| porch.offer(porch.sign(citizen, 0), &follower, 0));
+    assert_eq!(count(&porch.open(10, 0), 1..9), 8);
+}
+
+#[test]
+fn a_flood_pushes_out_only_its_own_actions() {
+    let mut porch = Porch::new(4, Limits::default());
+    let (flooder, forged) = (sender("198.51.100.1", 0), porch.forge(1, 0));
+    let flood = || (0..40_000).for_each(|_| porch.offer(forged.clone(), &flooder, 0));
+    flood();
+    porch.offer(porch.sign(0, 0), &sender("192.0.2.1", 1), 0);
+    flood();
+    assert!(porch.door.backlog() <= 32_768);
+    assert_eq!(porch.open(1, 0), [0]);
+    assert!(porch.refused().iter().filter(|&&reason| reason == Reason::Forged).count() <= 1);
+}
+
+#[test]
+fn forgers_get_their_share_of_the_checks_and_keep_out_neither_neighbours_nor_victims() {
+    let mut porch = Porch::new(200, Limits { signature_checks_per_s: 500, ..Limits::default() });
+    for connection in 200..450 {
+        let forger = sender("192.0.2.1", connection);
+        (0..8).for_each(|victim| porch.offer(porch.forge(victim, 0), &forger, 0));
+    }
+    for citizen in 0..200 {
+        porch.offer(porch.sign(citizen, 0), &sender("192.0.2.1", citizen.into()), 0);
+    }
+    assert_eq!(porch.open(10_000, 0).len(), 200);
+    assert_eq!(porch.refused(), [Reason::Forged; 300]);
+}
