@@ -2,8 +2,8 @@
 //!
 //! A sender is a path, such as network, address, connection. Siblings are served equal amounts, and
 //! what one does not use goes to the others. So a sender gains nothing by coming first, by sending
-//! more, or by splitting itself up below any level. This is self-clocked fair queueing (Golestani,
-//! 1994) in each node, and a full queue drops from its longest branch.
+//! more, or by splitting itself up below any level. Each node does fair queueing (Demers, Keshav
+//! and Shenker, 1989), and a full queue drops from its longest branch.
 //!
 //! A sender that has nothing queued is forgotten, so the tree is no larger than what it holds.
 
@@ -20,8 +20,13 @@ struct Node<T> {
     weight: u64,
     /// How far this node has been served, on its parent's clock.
     served: u64,
-    /// How far the child that was served last has been. A new child starts from here.
+    /// How far each child would have been served, if all that was served had been split evenly.
+    /// A new child starts from here, so its small item passes the large ones that still wait.
     clock: u64,
+    /// What was left over from that split.
+    remainder: u64,
+    /// Of any item that has come through here.
+    cost_max: u64,
     /// Breaks ties, which a key must not do, since a sender can choose it.
     arrival: u64,
     children: BTreeMap<u64, Box<Node<T>>>,
@@ -100,6 +105,8 @@ impl<T> Node<T> {
             weight: 0,
             served,
             clock: 0,
+            remainder: 0,
+            cost_max: 0,
             arrival,
             children: BTreeMap::new(),
             by_turn: BTreeSet::new(),
@@ -114,6 +121,7 @@ impl<T> Node<T> {
             self.weight += cost;
             return self.items.push_back((cost, item));
         };
+        self.cost_max = self.cost_max.max(cost);
         self.children.entry(key).or_insert_with(|| Box::new(Self::new(self.clock, arrival)));
         self.change(key, |child| child.push(path, cost, item, arrival));
     }
@@ -128,8 +136,14 @@ impl<T> Node<T> {
     fn pop(&mut self) -> Option<(u64, T)> {
         let popped = match self.by_turn.first() {
             Some(&(turn, _, key)) => {
-                self.clock = self.clock.max(turn);
-                self.change(key, Self::pop)?
+                let sharers = self.children.len() as u64;
+                let (cost, item) = self.change(key, Self::pop)?;
+                self.remainder += cost;
+                // Children that leave unserved would let the clock fall behind without bound.
+                self.clock =
+                    (self.clock + self.remainder / sharers).max(turn.saturating_sub(self.cost_max));
+                self.remainder %= sharers;
+                (cost, item)
             }
             None => self.pop_oldest()?,
         };
@@ -213,6 +227,29 @@ mod tests {
             item
         };
         assert_eq!(count((0..505).map(next), "sl"), [500, 5]);
+    }
+
+    #[test]
+    fn a_small_item_passes_large_ones_that_came_before_it() {
+        let mut fair = Fair::default();
+        (0..720).for_each(|index| fair.push(&[index % 72], 1_000, 'l'));
+        for _ in 0..30 {
+            assert_eq!(fair.pop(), Some('l'));
+            fair.push(&[99], 5, 's');
+            assert_eq!(fair.pop(), Some('s'));
+        }
+    }
+
+    #[test]
+    fn cheap_newcomers_without_end_do_not_starve_a_dear_item() {
+        let mut fair = Fair::default();
+        fair.push(&[0], 8, 'd');
+        (1..10).for_each(|key| fair.push(&[key], 1, 'c'));
+        let next = |key| {
+            fair.push(&[key], 1, 'c');
+            fair.pop()
+        };
+        assert_eq!(count((10..100).map(next), "d"), [1]);
     }
 
     #[test]

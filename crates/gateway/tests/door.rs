@@ -135,7 +135,7 @@ fn neither_coming_first_nor_having_the_most_keys_decides_who_gets_in() {
         }
         let admitted = porch.open(1_200, 600);
         assert_eq!((count(&admitted, 0..300), admitted.len()), (300, 1_200));
-        assert_eq!((porch.open(0, 900), porch.refused()), (vec![], vec![Reason::Busy; 1_300]));
+        assert!(porch.open(0, 900).is_empty() && porch.refused() == [Reason::Busy; 1_300]);
     }
 }
 
@@ -165,11 +165,11 @@ fn forgers_get_their_share_of_the_checks_and_keep_out_neither_neighbours_nor_vic
     let mut porch = Porch::new(200, Limits { signature_checks_per_s: 500, ..Limits::default() });
     for connection in 200..450 {
         let forger = sender("192.0.2.1", connection);
-        (0..8).for_each(|victim| porch.offer(porch.forge(victim, 0), &forger, 0));
+        (0..8).for_each(|victim| porch.offer(porch.forge(victim, 1), &forger, 0));
     }
     for citizen in 0..200 {
         porch.offer(porch.sign(citizen, 0), &sender("192.0.2.1", citizen.into()), 0);
     }
     assert_eq!(porch.open(10_000, 0).len(), 200);
-    assert_eq!(porch.refused(), [Reason::Forged; 300]);
+    assert!(porch.refused() == [Reason::Forged; 300]);
 }

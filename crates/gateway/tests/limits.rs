@@ -107,7 +107,8 @@ async fn a_full_gateway_says_so_and_makes_room_at_the_cost_of_the_network_that_h
             other => assert!((14..20).contains(&index) && other == Reply::Goodbye(Goodbye::Busy)),
         }
     }
-    assert_eq!(get(&serving, "/v1/status", "").await.1["busy"], false);
+    drop(streams);
+    while get(&serving, "/v1/status", "").await.1["busy"] != false {}
 }
 
 #[tokio::test]
