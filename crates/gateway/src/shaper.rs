@@ -1,168 +1,206 @@
 //! Holds a flow, of bytes or of messages, to a rate in all and to a rate for each address.
 //!
-//! Nobody is refused. Whoever must wait does so in a [`Fair`] queue, one piece for each connection,
-//! so a small piece waits for at most one small piece of each other network.
+//! Nobody is refused. Whoever must wait for the rate in all does so in a [`Fair`] queue, in which a
+//! small piece passes the large ones. [`Schedule`] is the logic, and [`Shaper`] gives it a clock.
 
 use crate::{Fair, occupancy::Visitor, server::now};
-use hollowmere_network::Budget;
+use hollowmere_network::{Budget, time::Instant};
 use parking_lot::Mutex;
 use std::{collections::BTreeMap, time::Duration};
 use tokio::{
     sync::{Notify, oneshot},
-    time::sleep,
+    time::timeout,
 };
 
-pub(crate) struct Shaper {
-    per_address_per_s: u64,
-    state: Mutex<State>,
-    queued: Notify,
-}
+/// Network, address and connection.
+type Path = [u64; 3];
 
-struct State {
+struct Schedule<T> {
+    per_address_per_s: u64,
     all: Budget,
     addresses: BTreeMap<u64, Budget>,
-    waiting: Fair<oneshot::Sender<()>>,
+    /// Pieces that wait for their address's rate, by when they have waited enough.
+    resting: BTreeMap<(Instant, Path), (u64, T)>,
+    waiting: Fair<T>,
 }
 
-/// Takes a connection out of the queue if it is closed while it waits.
-struct Waiting<'a>(&'a Shaper, [u64; 3]);
+impl<T> Schedule<T> {
+    /// A second's worth of either rate may go at once, as when a tick is delivered.
+    fn new(per_s: u64, per_address_per_s: u64) -> Self {
+        Self {
+            per_address_per_s: per_address_per_s.max(1),
+            all: Budget::per_second(per_s, per_s),
+            addresses: BTreeMap::new(),
+            resting: BTreeMap::new(),
+            waiting: Fair::default(),
+        }
+    }
+
+    /// Pays at once, if nobody is passed by that.
+    fn try_pay(&mut self, path: Path, cost: u64, now: Instant) -> bool {
+        let is_free = self.waiting.is_empty() && self.all.debt(now).is_zero();
+        let is_paid = is_free && self.address(path).try_spend(cost, now);
+        if is_paid {
+            self.all.spend(cost, now);
+        }
+        is_paid
+    }
+
+    /// Queues a piece for one of the `connections` of an address. Returns what [`Self::cancel`] needs.
+    fn push(&mut self, path: Path, connections: u64, cost: u64, item: T, now: Instant) -> Instant {
+        if self.address(path).try_spend(cost, now) {
+            self.waiting.push(&path, cost, item);
+            return now;
+        }
+        // Each connection gets an equal part of its address's rate. In a common queue, the
+        // neighbours of a greedy player would wait behind its large pieces.
+        let wait_ms = (cost * connections.max(1) * 1000).div_ceil(self.per_address_per_s);
+        let mut due = now + Duration::from_millis(wait_ms);
+        while self.resting.contains_key(&(due, path)) {
+            due = due + Duration::from_millis(1);
+        }
+        self.resting.insert((due, path), (cost, item));
+        due
+    }
+
+    fn cancel(&mut self, path: Path, due: Instant) {
+        if self.resting.remove(&(due, path)).is_none() {
+            self.waiting.remove(&path);
+        }
+    }
+
+    /// Hands over the pieces that are paid for. Returns when to call again, if any are left.
+    fn poll(&mut self, now: Instant, mut paid: impl FnMut(T)) -> Option<Instant> {
+        while let Some(first) = self.resting.first_entry().filter(|first| first.key().0 <= now) {
+            let ((_, path), (cost, item)) = first.remove_entry();
+            self.address(path).spend(cost, now);
+            self.waiting.push(&path, cost, item);
+        }
+        while let Some(cost) = self.waiting.next_cost().filter(|_| self.all.debt(now).is_zero()) {
+            self.all.spend(cost, now);
+            paid(self.waiting.pop().expect("it has a cost"));
+        }
+        let rested = self.resting.first_key_value().map(|(&(due, _), _)| due);
+        let solvent = (!self.waiting.is_empty()).then(|| now + self.all.debt(now));
+        rested.into_iter().chain(solvent).min()
+    }
+
+    fn address(&mut self, [_, address, _]: Path) -> &mut Budget {
+        let per_s = self.per_address_per_s;
+        self.addresses.entry(address).or_insert_with(|| Budget::per_second(per_s, per_s))
+    }
+}
+
+pub(crate) struct Shaper {
+    schedule: Mutex<Schedule<oneshot::Sender<()>>>,
+    pushed: Notify,
+}
+
+/// Takes a piece out of the schedule if its connection is closed while it waits.
+struct Queued<'a>(&'a Shaper, Path, Instant);
 
 impl Shaper {
-    /// A second's worth of either may go at once, as when a tick is delivered.
     pub fn new(per_s: u64, per_address_per_s: u64) -> Self {
-        let all = Budget::per_second(per_s, per_s);
-        let state = State { all, addresses: BTreeMap::new(), waiting: Fair::default() };
-        let per_address_per_s = per_address_per_s.max(1);
-        Self { per_address_per_s, state: state.into(), queued: Notify::new() }
+        Self { schedule: Schedule::new(per_s, per_address_per_s).into(), pushed: Notify::new() }
     }
 
     /// Returns once `cost` is paid for. [`Self::run`] must be running.
     pub async fn pay(&self, visitor: &Visitor, cost: u64) {
-        if !self.with_address(visitor, |budget| budget.try_spend(cost, now())) {
-            // Each connection gets an equal part of its address's rate. In a common queue, the
-            // neighbours of a greedy player would wait behind its large pieces.
-            let parts = visitor.connections_at_address() as f64;
-            let seconds = cost as f64 * parts / self.per_address_per_s as f64;
-            sleep(Duration::from_secs_f64(seconds)).await;
-            self.with_address(visitor, |budget| budget.spend(cost, now()));
+        let (path, now) = (visitor.sender.path(), now());
+        if self.schedule.lock().try_pay(path, cost, now) {
+            return;
         }
-        let turn = {
-            let (mut state, now) = (self.state.lock(), now());
-            if state.waiting.is_empty() && state.all.debt(now).is_zero() {
-                return state.all.spend(cost, now);
-            }
-            let (call, turn) = oneshot::channel();
-            state.waiting.push(&visitor.sender.path(), cost, call);
-            turn
-        };
-        let waiting = Waiting(self, visitor.sender.path());
-        self.queued.notify_one();
-        let _ = turn.await;
-        std::mem::forget(waiting);
+        let ((call, paid), connections) = (oneshot::channel(), visitor.connections_at_address());
+        let due = self.schedule.lock().push(path, connections, cost, call, now);
+        let queued = Queued(self, path, due);
+        self.pushed.notify_one();
+        let _ = paid.await;
+        std::mem::forget(queued);
     }
 
     /// Calls those who wait, for ever.
     pub async fn run(&self) {
         loop {
-            match self.call() {
-                Some(debt) => sleep(debt).await,
-                None => self.queued.notified().await,
+            let (now, mut calls) = (now(), Vec::new());
+            let next = self.schedule.lock().poll(now, |call| calls.push(call));
+            for call in calls {
+                let _ = call.send(());
             }
-        }
-    }
-
-    /// Returns how long the next has to wait, if anybody is left.
-    fn call(&self) -> Option<Duration> {
-        let (mut state, now) = (self.state.lock(), now());
-        loop {
-            let (cost, debt) = (state.waiting.next_cost()?, state.all.debt(now));
-            if !debt.is_zero() {
-                return Some(debt);
+            match next {
+                Some(next) => _ = timeout(next - now, self.pushed.notified()).await,
+                None => self.pushed.notified().await,
             }
-            state.all.spend(cost, now);
-            let _ = state.waiting.pop()?.send(());
         }
     }
 
     /// The cost of all that waits for the rate in all.
     pub fn backlog(&self) -> u64 {
-        self.state.lock().waiting.weight(&[])
+        self.schedule.lock().waiting.weight(&[])
     }
 
     pub fn forget_idle(&self) {
         let now = now();
-        self.state.lock().addresses.retain(|_, budget| !budget.is_full(now));
-    }
-
-    fn with_address<R>(&self, visitor: &Visitor, change: impl FnOnce(&mut Budget) -> R) -> R {
-        let full = || Budget::per_second(self.per_address_per_s, self.per_address_per_s);
-        let address = visitor.sender.origin.address();
-        change(self.state.lock().addresses.entry(address).or_insert_with(full))
+        self.schedule.lock().addresses.retain(|_, budget| !budget.is_full(now));
     }
 }
 
-impl Drop for Waiting<'_> {
+impl Drop for Queued<'_> {
     fn drop(&mut self) {
-        self.0.state.lock().waiting.remove(&self.1);
+        self.0.schedule.lock().cancel(self.1, self.2);
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Limits, occupancy::Occupancy};
-    use std::sync::{
-        Arc,
-        atomic::{AtomicU64, Ordering::Relaxed},
-    };
-    use tokio::time::Instant;
 
-    /// Greedy connections ask for 1 MB again and again, and a modest one for 5 kB in each tick.
-    /// Returns what the greedy got in 60 s of pretended time, in MB, and the other's longest wait.
-    async fn contest(greedy: impl Iterator<Item = String>, modest: &str) -> (u64, Duration) {
-        let shaper = Arc::new(Shaper::new(100_000_000, 24_000_000));
-        let (occupancy, taken) = (Occupancy::new(Limits::default()), Arc::new(AtomicU64::new(0)));
-        let enter = |address: &str| occupancy.enter(address.parse().unwrap()).unwrap();
-        let caller = shaper.clone();
-        tokio::spawn(async move { caller.run().await });
-        for address in greedy {
-            let (shaper, taken, visitor) = (shaper.clone(), taken.clone(), enter(&address));
-            tokio::spawn(async move {
-                loop {
-                    shaper.pay(&visitor, 1_000_000).await;
-                    taken.fetch_add(1, Relaxed);
+    /// Greedy connections ask for 1 MB again and again, and one at `[0, 0]` for 5 kB in each tick.
+    /// Returns what the greedy got in 60 s, in MB, and the other's longest wait, in ms.
+    fn contest(greedy: impl Iterator<Item = [u64; 2]>, connections: u64) -> (u64, u64) {
+        let mut schedule = Schedule::new(100_000_000, 24_000_000);
+        let greedy = greedy.zip(1..).map(|([network, address], number)| [network, address, number]);
+        let (mut asking, mut taken_mb, mut longest_ms) = (Vec::from_iter(greedy), 0, 0);
+        for ms in 0..60_000 {
+            if ms % 600 == 300 {
+                asking.push([0; 3]);
+            }
+            let (now, mut paid) = (Instant::from_ms(ms), Vec::new());
+            for path in asking.drain(..) {
+                let cost = if path == [0; 3] { 5_000 } else { 1_000_000 };
+                if schedule.try_pay(path, cost, now) {
+                    paid.push((path, ms));
+                } else {
+                    schedule.push(path, connections, cost, (path, ms), now);
                 }
-            });
+            }
+            schedule.poll(now, |piece| paid.push(piece));
+            for (path, asked_ms) in paid {
+                if path == [0; 3] {
+                    longest_ms = longest_ms.max(ms - asked_ms);
+                } else {
+                    taken_mb += 1;
+                    asking.push(path);
+                }
+            }
         }
-        let (modest, start, mut longest) = (enter(modest), Instant::now(), Duration::ZERO);
-        for tick in 1..=100 {
-            tokio::time::sleep_until(start + tick * Duration::from_millis(600)).await;
-            let asked = Instant::now();
-            shaper.pay(&modest, 5_000).await;
-            longest = longest.max(asked.elapsed());
+        (taken_mb, longest_ms)
+    }
+
+    #[test]
+    fn an_address_is_held_to_its_rate_and_a_greedy_neighbour_hardly_delays_a_player() {
+        let (taken_mb, wait_ms) = contest((0..250).map(|_| [0, 0]), 251);
+        assert!((1_200..=1_470).contains(&taken_mb) && wait_ms < 70, "{taken_mb} MB, {wait_ms} ms");
+    }
+
+    #[test]
+    fn many_addresses_are_held_to_the_rate_in_all_and_hardly_delay_a_player() {
+        let in_one_network = contest((1..5_000).map(|address| [1, address]), 1);
+        let in_72_networks = contest((0..3_600).map(|index| [1 + index % 72; 2]), 50);
+        for (taken_mb, wait_ms) in [in_one_network, in_72_networks] {
+            assert!(
+                (5_900..=6_110).contains(&taken_mb) && wait_ms <= 20,
+                "{taken_mb} MB, {wait_ms} ms"
+            );
         }
-        (taken.load(Relaxed), longest)
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn an_address_is_held_to_its_rate_and_a_greedy_neighbour_hardly_delays_a_player() {
-        let (taken_mb, wait) = contest((0..250).map(|_| "192.0.2.1".into()), "192.0.2.1").await;
-        assert!((1_200..=1_470).contains(&taken_mb), "{taken_mb} MB");
-        assert!(wait < Duration::from_millis(200), "{wait:?}");
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn many_addresses_are_held_to_the_rate_in_all_and_hardly_delay_a_player() {
-        let greedy = (0..5_000).map(|host| format!("2001:db8:0:{host:x}::1"));
-        let (taken_mb, wait) = contest(greedy, "192.0.2.1").await;
-        assert!((5_900..=6_110).contains(&taken_mb), "{taken_mb} MB");
-        assert!(wait < Duration::from_millis(20), "{wait:?}");
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn many_networks_hardly_delay_a_player() {
-        let greedy = (0..72 * 50).map(|index| format!("10.0.{}.1", index % 72));
-        let (_, wait) = contest(greedy, "192.0.2.1").await;
-        assert!(wait < Duration::from_millis(20), "{wait:?}");
     }
 }
