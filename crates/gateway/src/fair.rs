@@ -5,7 +5,7 @@
 //! more, or by splitting itself up below any level. Each node does fair queueing (Demers, Keshav
 //! and Shenker, 1989), and a full queue drops from its longest branch.
 //!
-//! A sender that has nothing queued is forgotten, so the tree is no larger than what it holds.
+//! A sender that has nothing queued is forgotten once its siblings have been served as much.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -19,25 +19,33 @@ struct Node<T> {
     /// The cost of all items in and below this node.
     weight: u64,
     /// How far this node has been served, on its parent's clock.
-    served: u64,
+    served: Service,
     /// How far each child would have been served, if all that was served had been split evenly.
     /// A new child starts from here, so its small item passes the large ones that still wait.
-    clock: u64,
-    /// What was left over from that split.
-    remainder: u64,
+    clock: Service,
     /// Of any item that has come through here.
     cost_max: u64,
     /// Breaks ties, which a key must not do, since a sender can choose it.
     arrival: u64,
     children: BTreeMap<u64, Box<Node<T>>>,
     /// By how far each child will have been served after its next item.
-    by_turn: BTreeSet<Rank>,
-    by_weight: BTreeSet<Rank>,
+    by_turn: BTreeSet<Rank<Service>>,
+    by_weight: BTreeSet<Rank<u64>>,
+    /// The empty children that were served beyond the clock: how far, and their keys.
+    ahead: BTreeSet<(Service, u64)>,
     items: VecDeque<(u64, T)>,
 }
 
 /// A figure, then the child's arrival and its key.
-type Rank = (u64, u64, u64);
+type Rank<Figure> = (Figure, u64, u64);
+
+/// A cost in fixed point, so that the smallest can be split among many.
+type Service = u128;
+const FRACTION_BITS: u32 = 32;
+
+fn service(cost: u64) -> Service {
+    Service::from(cost) << FRACTION_BITS
+}
 
 impl<T> Default for Fair<T> {
     fn default() -> Self {
@@ -77,12 +85,14 @@ impl<T> Fair<T> {
         }
     }
 
-    /// Takes out all that a sender holds.
+    /// Takes out all that a sender holds, which does not count as serving it.
     pub fn remove(&mut self, path: &[u64]) -> Vec<T> {
         if self.node(path).is_none() {
             return Vec::new();
         }
-        self.root.at(path, |node| std::iter::from_fn(|| node.pop()).map(|(_, item)| item).collect())
+        self.root.at(path, |node| {
+            std::iter::from_fn(|| node.pop_heaviest()).map(|(_, item)| item).collect()
+        })
     }
 
     /// The cost of all that a sender holds. The empty path stands for everybody.
@@ -91,7 +101,7 @@ impl<T> Fair<T> {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.root.items.is_empty() && self.root.children.is_empty()
+        self.root.items.is_empty() && self.root.by_turn.is_empty()
     }
 
     fn node(&self, path: &[u64]) -> Option<&Node<T>> {
@@ -100,17 +110,17 @@ impl<T> Fair<T> {
 }
 
 impl<T> Node<T> {
-    fn new(served: u64, arrival: u64) -> Self {
+    fn new(served: Service, arrival: u64) -> Self {
         Self {
             weight: 0,
             served,
             clock: 0,
-            remainder: 0,
             cost_max: 0,
             arrival,
             children: BTreeMap::new(),
             by_turn: BTreeSet::new(),
             by_weight: BTreeSet::new(),
+            ahead: BTreeSet::new(),
             items: VecDeque::new(),
         }
     }
@@ -128,7 +138,9 @@ impl<T> Node<T> {
 
     fn next_cost(&self) -> Option<u64> {
         match self.by_turn.first() {
-            Some(&(turn, _, key)) => Some(turn - self.children[&key].served),
+            Some(&(turn, _, key)) => {
+                Some(((turn - self.children[&key].served) >> FRACTION_BITS) as u64)
+            }
             None => self.items.front().map(|&(cost, _)| cost),
         }
     }
@@ -136,18 +148,14 @@ impl<T> Node<T> {
     fn pop(&mut self) -> Option<(u64, T)> {
         let popped = match self.by_turn.first() {
             Some(&(turn, _, key)) => {
-                let sharers = self.children.len() as u64;
-                let (cost, item) = self.change(key, Self::pop)?;
-                self.remainder += cost;
+                let split = (turn - self.children[&key].served) / self.children.len() as Service;
                 // Children that leave unserved would let the clock fall behind without bound.
-                self.clock =
-                    (self.clock + self.remainder / sharers).max(turn.saturating_sub(self.cost_max));
-                self.remainder %= sharers;
-                (cost, item)
+                self.clock = (self.clock + split).max(turn.saturating_sub(service(self.cost_max)));
+                self.change(key, Self::pop)?
             }
             None => self.pop_oldest()?,
         };
-        self.served += popped.0;
+        self.served += service(popped.0);
         Some(popped)
     }
 
@@ -175,6 +183,8 @@ impl<T> Node<T> {
         if let Some((turn, weight)) = child.ranks(key) {
             self.by_turn.remove(&turn);
             self.by_weight.remove(&weight);
+        } else {
+            self.ahead.remove(&(child.served, key));
         }
         self.weight -= child.weight;
         let result = change(child);
@@ -183,14 +193,20 @@ impl<T> Node<T> {
             self.by_turn.insert(turn);
             self.by_weight.insert(weight);
         } else {
+            self.ahead.insert((child.served, key));
+        }
+        while let Some(&(served, key)) = self.ahead.first()
+            && (served <= self.clock || self.by_turn.is_empty())
+        {
+            self.ahead.pop_first();
             self.children.remove(&key);
         }
         result
     }
 
     /// `None` if the node is empty.
-    fn ranks(&self, key: u64) -> Option<(Rank, Rank)> {
-        let turn = self.served + self.next_cost()?;
+    fn ranks(&self, key: u64) -> Option<(Rank<Service>, Rank<u64>)> {
+        let turn = self.served + service(self.next_cost()?);
         Some(((turn, self.arrival, key), (self.weight, self.arrival, key)))
     }
 }
@@ -232,8 +248,8 @@ mod tests {
     #[test]
     fn a_small_item_passes_large_ones_that_came_before_it() {
         let mut fair = Fair::default();
-        (0..720).for_each(|index| fair.push(&[index % 72], 1_000, 'l'));
-        for _ in 0..30 {
+        (0..72).for_each(|key| fair.push(&[key], 1_000, 'l'));
+        for _ in 0..70 {
             assert_eq!(fair.pop(), Some('l'));
             fair.push(&[99], 5, 's');
             assert_eq!(fair.pop(), Some('s'));
@@ -249,7 +265,7 @@ mod tests {
             fair.push(&[key], 1, 'c');
             fair.pop()
         };
-        assert_eq!(count((10..100).map(next), "d"), [1]);
+        assert_eq!(count((10..1_000).map(next), "d"), [1]);
     }
 
     #[test]
@@ -261,6 +277,6 @@ mod tests {
         assert_eq!(fair.pop_heaviest(), Some('h'));
         assert_eq!([&[][..], &[1], &[2, 0], &[3]].map(|path| fair.weight(path)), [39, 20, 19, 0]);
         assert_eq!((fair.remove(&[1]).len(), fair.remove(&[2, 0]).len()), (20, 19));
-        assert!(fair.is_empty() && fair.root.by_turn.is_empty() && fair.root.by_weight.is_empty());
+        assert!(fair.is_empty() && fair.root.children.is_empty() && fair.root.by_weight.is_empty());
     }
 }

@@ -156,10 +156,14 @@ async fn bad_bytes_are_refused_by_name(ada: &Ada) {
         let at = random.below(good.len() as u32) as usize;
         damaged[at] ^= 1 << random.below(8);
         socket.send(Message::binary(damaged)).await.unwrap();
-        // The door looks at a signature last, so an expiry that lies far ahead is refused as that.
+        // The door looks at a signature last, so a wrong citizen or expiry may be refused as that.
         let Reply::Refusal(refusal) = complaint(&mut socket).await else { panic!() };
-        let is_early = (49..57).contains(&at) && refusal.reason == Reason::TooEarly;
-        assert!(refusal.is_final || is_early, "{refusal:?}");
+        let is_right = match refusal.reason {
+            Reason::Unauthorised => (5..9).contains(&at),
+            Reason::TooEarly => (49..57).contains(&at),
+            _ => refusal.is_final,
+        };
+        assert!(is_right, "{refusal:?} for byte {at}");
     }
     socket.send(Message::binary(vec![1; 20_000])).await.unwrap();
     assert_eq!(complaint(&mut socket).await, Reply::Goodbye(Goodbye::Oversized));
