@@ -13,7 +13,6 @@ use tokio::{
 
 /// A carrier's address, behind which two thirds of the honest players are.
 pub const SHARED: IpAddr = IpAddr::V4(Ipv4Addr::new(100, 64, 0, 1));
-const SCATTERED: u32 = 72;
 
 #[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -26,18 +25,19 @@ pub enum Origin {
     Scattered,
     /// An IPv6 /48, with a new /64 for each connection.
     Network,
+    /// 1,000 IPv4 networks, which is more than a gateway promises to withstand.
+    Botnet,
 }
 
 impl Origin {
     /// The address of the attacker's connection of this number.
     pub fn address(self, number: u32) -> IpAddr {
+        let in_network = |at: u32| Ipv4Addr::new(11, 128 + (at >> 8) as u8, at as u8, 1).into();
         match self {
-            Self::One => Ipv4Addr::new(11, 128, 0, 1).into(),
+            Self::One => in_network(0),
             Self::Shared => SHARED,
-            Self::Scattered => {
-                let network = (number % SCATTERED) as u8;
-                Ipv4Addr::new(11 + network, 128 + network, 0, 1).into()
-            }
+            Self::Scattered => in_network(number % 72),
+            Self::Botnet => in_network(number % 1_000),
             // Bits reversed, so that even a few connections are spread over all of the /48.
             Self::Network => {
                 let subnet = (number as u16).reverse_bits();

@@ -13,7 +13,7 @@ use std::{
 
 use hollowmere_client::now_ms;
 use hollowmere_protocol::{
-    Action, ActionId, Area, Domain, EntityId, Founding, Tick,
+    Action, ActionId, Area, EntityId, Founding, Tick,
     api::{self, Follow, Hello, Request},
     keys::SecretKey,
 };
@@ -41,6 +41,7 @@ const GATHER_PER_S: u32 = 30_000;
 const GATHER_MAX: Duration = Duration::from_secs(90);
 /// On loopback, doors reopen about this long before a boundary.
 const BURST_LEAD_MS: u64 = 20;
+const REDIAL: Duration = Duration::from_millis(100);
 /// A little longer than a gateway waits for a reader.
 const DEAF: Duration = Duration::from_secs(11);
 
@@ -195,7 +196,7 @@ impl Attacker {
             Ok(opened) => opened,
             Err(reason) => {
                 self.tally.hear(reason);
-                return sleep(self.founding.tick_length()).await;
+                return sleep(REDIAL).await;
             }
         };
         self.tally.streams.fetch_add(1, Relaxed);
@@ -207,15 +208,14 @@ impl Attacker {
         // If this fails, reading says why.
         let _ = writer.write_all(&hello).await;
         if part.means == Means::NeverRead {
-            sleep(DEAF).await;
+            let _ = timeout(DEAF, link::closed(&reader)).await;
             let _ = timeout(DEAF / 10, link::listen(reader, &self.tally, drop)).await;
             return;
         }
         let (refused, is_crowd) = (Mutex::new(Vec::new()), part.means == Means::Crowd);
         let note = |action| refused.lock().extend(is_crowd.then_some(action));
-        let pause = sleep(self.founding.tick_length() / 6);
         tokio::select! {
-            () = link::listen(reader, &self.tally, note) => pause.await,
+            () = link::listen(reader, &self.tally, note) => sleep(REDIAL).await,
             () = self.speak(part, writer, &refused) => {}
         }
     }
@@ -227,6 +227,10 @@ impl Attacker {
                 Follow::Area(Area { x, y })
             }
             Means::FollowTraveller => Follow::Citizen(self.citizens.end - 1),
+            Means::Idle => {
+                let anywhere = || rand::random_range(0..self.founding.world.areas_per_side) as u8;
+                Follow::Area(Area { x: anywhere(), y: anywhere() })
+            }
             _ => Follow::Ticks,
         };
         let world = self.founding.id();
@@ -246,8 +250,11 @@ impl Attacker {
             _ => tick_ms * u64::from(part.place) / u64::from(part.count),
         };
         let until = |at_ms: u64| sleep(Duration::from_millis(at_ms.saturating_sub(now_ms())));
+        // Whoever will be cut off for its first frames sends them without waiting for its turn.
+        let mut is_hasty = matches!(part.means, Means::Forge | Means::Fragments);
         while self.frames_per_tick(part) > 0 {
-            let tick = self.founding.tick_at_ms(now_ms() - offset_ms) + 1;
+            let ahead = u64::from(!std::mem::take(&mut is_hasty));
+            let tick = self.founding.tick_at_ms(now_ms() - offset_ms) + ahead;
             let at_ms = self.founding.boundary_ms(tick) + offset_ms;
             // Signing waits a little, or it would hold up the other connections' part of a burst.
             until(at_ms - tick_ms * 5 / 6).await;
@@ -334,15 +341,8 @@ impl Attacker {
         Action::sign(&self.founding, key, *citizen, part.sent, expiry(tick), verb.into())
     }
 
-    /// Under the id that comes first in `tick`, of many that were tried.
     fn join(&self, tick: Tick) -> Action {
-        let (turn, world) = (Domain::named("hollowmere/turn"), self.founding.world);
-        let lot = |id: &EntityId| {
-            let hash = turn.hash_encoded(&(self.founding.id(), tick, id));
-            u64::from_le_bytes(*hash.0.first_chunk().expect("a hash is longer"))
-        };
-        let ids = (0..200).map(|_| rand::random_range(world.citizens..world.citizen_slots));
-        let id = ids.min_by_key(lot).expect("some were tried");
+        let id = rand::random_range(self.citizens.end..self.founding.world.citizen_slots);
         let (key, verb) = (SecretKey::from_seed(&rand::random()), Verb::Join { name: "X".into() });
         Action::sign(&self.founding, &key, id, 0, expiry(tick), verb.encode().into())
     }

@@ -19,16 +19,19 @@ pub struct Attack {
     /// Whether the connections are spread over all witnesses.
     pub is_at_every_door: bool,
     pub has_newcomers: bool,
+    /// Honest players who live in the middle of the map, where a crowd gathers.
+    pub residents: u32,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Means {
     /// All citizens travel to the middle of the map, and keep talking there.
     Crowd,
-    /// Connections follow the crowd's area, and do not read.
+    /// Connections follow the crowd's area, do not read, and come back as soon as they are cut off.
     NeverRead,
     /// Connections follow one citizen, who travels into the crowd and out of it in turn.
     FollowTraveller,
+    /// Joins under vacant ids, whatever the answer.
     Join,
     /// The dearest actions, all sent at the moment when doors reopen.
     Burst,
@@ -40,6 +43,7 @@ pub enum Means {
     Fragments,
     /// Valid actions with the longest verbs, of random bytes.
     Junk,
+    /// Connections that watch some area, and send nothing.
     Idle,
 }
 
@@ -60,6 +64,7 @@ const USUAL: Attack = Attack {
     per_second: 0,
     is_at_every_door: false,
     has_newcomers: false,
+    residents: 12,
 };
 
 pub const ATTACKS: &[Attack] = &[
@@ -71,15 +76,30 @@ pub const ATTACKS: &[Attack] = &[
         citizens: 215_000,
         per_second: 10_000,
         has_newcomers: true,
+        residents: 60,
         ..USUAL
     },
+    // The largest crowd that is not thinned, in which everyone speaks in every tick.
+    Attack {
+        number: "1b",
+        name: "chatter",
+        aim: "make an area too dear to watch",
+        means: Means::Crowd,
+        citizens: 11_800,
+        per_second: 19_000,
+        has_newcomers: true,
+        residents: 60,
+        ..USUAL
+    },
+    // Thinned to a quarter, this crowd is as large as a player is ever shown.
     Attack {
         number: "2",
         name: "never-read",
         aim: "fill a witness's memory with updates that nobody reads",
         means: Means::NeverRead,
-        citizens: 49_000,
-        per_second: 2_000,
+        citizens: 47_000,
+        connections: 4_000,
+        per_second: 4_000,
         ..USUAL
     },
     Attack {
@@ -87,8 +107,9 @@ pub const ATTACKS: &[Attack] = &[
         name: "in-and-out",
         aim: "make a witness send whole scenes without end",
         means: Means::FollowTraveller,
-        citizens: 49_000,
-        per_second: 2_000,
+        citizens: 47_000,
+        connections: 4_000,
+        per_second: 4_000,
         ..USUAL
     },
     Attack {
@@ -96,7 +117,8 @@ pub const ATTACKS: &[Attack] = &[
         name: "joins",
         aim: "keep newcomers out, and use up the slots",
         means: Means::Join,
-        per_second: 4_000,
+        connections: 1_000,
+        per_second: 20_000,
         is_at_every_door: true,
         has_newcomers: true,
         ..USUAL
@@ -117,7 +139,7 @@ pub const ATTACKS: &[Attack] = &[
         name: "forgeries",
         aim: "spend a witness's processor on false signatures",
         means: Means::Forge,
-        connections: 750,
+        connections: 4_000,
         per_second: 140_000,
         ..USUAL
     },
@@ -136,6 +158,7 @@ pub const ATTACKS: &[Attack] = &[
         name: "fragments",
         aim: "spend a witness's processor on frames that no limit counts",
         means: Means::Fragments,
+        connections: 2_000,
         per_second: 50_000_000,
         ..USUAL
     },

@@ -21,18 +21,19 @@ use tokio::{
 };
 
 use super::{
+    Args,
     addresses::{self, SHARED},
     world::{World, middle},
 };
 
 pub const NEWCOMERS: u32 = 20;
-/// One player in so many lives in the middle of the map, where crowds gather.
-const RESIDENTS_ONE_IN: u32 = 25;
 /// After the last action is due, and after a newcomer sets out, so long is waited for the result.
 const DRAIN: Duration = Duration::from_secs(6);
 const JOIN_MAX: Duration = Duration::from_secs(15);
 
 pub struct Honest {
+    /// The citizens below this id live in the middle of the map.
+    residents: EntityId,
     record: Arc<Mutex<Record>>,
     tasks: JoinSet<()>,
 }
@@ -43,6 +44,8 @@ struct Record {
     joins: Vec<Duration>,
     reasons: BTreeMap<String, u64>,
     update_bytes_max: usize,
+    /// When each of citizen 0's updates came, and its bytes.
+    resident_updates: Vec<(Instant, usize)>,
     lag: Duration,
 }
 
@@ -73,16 +76,14 @@ pub struct Summary {
     pub joins_ms: Vec<u64>,
     pub reasons: BTreeMap<String, u64>,
     pub update_bytes_max: usize,
+    /// What one resident was sent during the attack.
+    pub resident_kbit_per_s: u64,
     /// The most by which a player overslept. If this is large, the waits measure the lab's machine.
     pub lag_ms: u64,
 }
 
 fn shares_address(citizen: EntityId) -> bool {
     !citizen.is_multiple_of(3)
-}
-
-fn is_resident(citizen: EntityId) -> bool {
-    citizen.is_multiple_of(RESIDENTS_ONE_IN)
 }
 
 async fn urls(from: IpAddr, doors: &[SocketAddr]) -> Result<Arc<[String]>> {
@@ -97,15 +98,15 @@ impl Honest {
     /// Returns once every player is at the attacked witness and has had a receipt. They play until `end`.
     pub async fn arrive(
         world: &World,
-        count: u32,
-        only_attacked: bool,
+        args: &Args,
+        residents: EntityId,
         end: &Arc<OnceLock<Instant>>,
     ) -> Result<Self> {
         let (founding, mut doors) = (&world.founding, world.doors());
-        doors.truncate(if only_attacked { 1 } else { doors.len() });
+        doors.truncate(if args.only_attacked { 1 } else { doors.len() });
         let (shared, cache) = (urls(SHARED, &doors).await?, Arc::<CertificateCache>::default());
         let mut arriving = JoinSet::new();
-        for citizen in 0..count {
+        for citizen in 0..args.honest {
             let urls = match shares_address(citizen) {
                 true => shared.clone(),
                 false => urls(addresses::own(citizen), &doors).await?,
@@ -117,7 +118,7 @@ impl Honest {
             config.certificates = Some(cache.clone());
             let mut player = Player::new(founding.clone(), urls, config);
             let anywhere = || rand::random_range(0..founding.world.areas_per_side) as u8;
-            let home = match is_resident(citizen) {
+            let home = match citizen < residents {
                 true => middle(founding),
                 false => Area { x: anywhere(), y: anywhere() },
             };
@@ -128,7 +129,7 @@ impl Honest {
             sleep(Duration::from_millis(5)).await;
         }
         let arrived = timeout(Duration::from_secs(60), arriving.join_all()).await;
-        let mut honest = Self { record: Arc::default(), tasks: JoinSet::new() };
+        let mut honest = Self { residents, record: Arc::default(), tasks: JoinSet::new() };
         for one in arrived.context("the honest players could not play even before the attack")? {
             let (player, citizen, home) = one?;
             honest.tasks.spawn(play(player, citizen, home, honest.record.clone(), end.clone()));
@@ -137,14 +138,20 @@ impl Honest {
     }
 
     /// They set out one by one within `spread`, and know only the attacked witness. Half share an address.
-    pub async fn send_newcomers(&mut self, world: &World, spread: Duration) -> Result<()> {
+    pub async fn send_newcomers(
+        &mut self,
+        world: &World,
+        spread: Duration,
+        visits_crowd: bool,
+    ) -> Result<()> {
         for number in 0..NEWCOMERS {
             let from = if number % 4 < 2 { SHARED } else { addresses::own(30_000 + number) };
             let urls = urls(from, &world.doors()[..1]).await?;
             let (founding, record) = (world.founding.clone(), self.record.clone());
             self.tasks.spawn(async move {
                 let began = Instant::now();
-                if timeout(JOIN_MAX, join(founding, urls, &record)).await.is_ok() {
+                let goal = visits_crowd.then(|| middle(&founding));
+                if timeout(JOIN_MAX, join(founding, urls, goal, &record)).await.is_ok() {
                     record.lock().joins.push(began.elapsed());
                 }
             });
@@ -175,15 +182,20 @@ impl Honest {
         let mut joins_ms: Vec<_> =
             record.joins.iter().map(|took| took.as_millis() as u64).collect();
         joins_ms.sort();
+        let updates = record.resident_updates.iter().filter(|&&(at, _)| at >= began);
+        let resident_bytes: usize = updates.clone().map(|&(_, bytes)| bytes).sum();
+        let resident_ms =
+            updates.map(|&(at, _)| (at - began).as_millis() as u64).max().unwrap_or(0);
         Summary {
             waits: waits(&|wait| wait.due >= began),
             own_address: waits(&|wait| wait.due >= began && !shares_address(wait.citizen)),
             shared_address: waits(&|wait| wait.due >= began && shares_address(wait.citizen)),
-            residents: waits(&|wait| wait.due >= began && is_resident(wait.citizen)),
+            residents: waits(&|wait| wait.due >= began && wait.citizen < self.residents),
             while_the_crowd_gathered: waits(&|wait| wait.due < began),
             joins_ms,
             reasons: record.reasons.clone(),
             update_bytes_max: record.update_bytes_max,
+            resident_kbit_per_s: 8 * resident_bytes as u64 / resident_ms.max(1),
             lag_ms: record.lag.as_millis() as u64,
         }
     }
@@ -209,6 +221,10 @@ impl Record {
             }
             _ => return,
         };
+        self.hear(reason);
+    }
+
+    fn hear(&mut self, reason: String) {
         *self.reasons.entry(reason).or_default() += 1;
     }
 }
@@ -242,6 +258,9 @@ async fn play(
             },
             event = player.next() => {
                 record.lock().note(&event);
+                if let (0, Event::Tick(seen)) = (citizen, &event) {
+                    record.lock().resident_updates.push((Instant::now(), seen.frame_bytes));
+                }
                 if let Event::Settled { action, fate: Fate::Applied { .. } } = event {
                     applied.extend(sent.remove(&action.id()));
                 }
@@ -274,23 +293,31 @@ fn sees_surroundings(player: &Player) -> bool {
     player.client().seen().is_some_and(|seen| seen.surroundings.is_some())
 }
 
-/// Returns once the newcomer is a citizen and sees its surroundings.
-async fn join(founding: Arc<Founding>, urls: Arc<[String]>, record: &Mutex<Record>) {
-    loop {
-        let id = rand::random_range(founding.world.citizens..founding.world.citizen_slots);
-        let key = SecretKey::from_seed(&rand::random());
-        let config = Config::new(Follow::Citizen(id), Some(key), vec![0]);
-        let mut player = Player::new(founding.clone(), urls.clone(), config);
-        if player.next_tick().await.surroundings.is_some() {
-            continue;
+/// Returns once the newcomer is a citizen, has travelled to `goal` if it has one, and sees its surroundings.
+async fn join(
+    founding: Arc<Founding>,
+    urls: Arc<[String]>,
+    mut goal: Option<Area>,
+    record: &Mutex<Record>,
+) {
+    let key = SecretKey::from_seed(&rand::random());
+    let mut player = loop {
+        let (founding, urls) = (founding.clone(), urls.clone());
+        match hollowmere_client::join(founding, urls, &key, "Newcomer", |_| Ok(())).await {
+            Ok(newcomer) => break newcomer.player,
+            Err(error) => record.lock().hear(format!("not joined: {error:?}")),
         }
-        let joined = player.perform(Verb::Join { name: "Newcomer".into() }.encode()).await;
-        if matches!(joined, Ok((_, Fate::Applied { .. }))) {
-            while !sees_surroundings(&player) {
-                let event = player.next().await;
-                record.lock().note(&event);
-            }
-            return;
+    };
+    while let Some(area) = goal {
+        if let Ok((_, Fate::Applied { outcome, .. })) =
+            player.perform(Verb::Travel { area }.encode()).await
+            && let Some(Outcome::Moved(_)) = Outcome::decode(&outcome)
+        {
+            goal = None;
         }
+    }
+    while !sees_surroundings(&player) {
+        let event = player.next().await;
+        record.lock().note(&event);
     }
 }

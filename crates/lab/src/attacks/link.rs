@@ -6,6 +6,7 @@ use std::{
     io,
     net::{IpAddr, SocketAddr},
     sync::atomic::{AtomicU64, Ordering::Relaxed},
+    time::Duration,
 };
 
 use hollowmere_protocol::{
@@ -15,8 +16,9 @@ use hollowmere_protocol::{
 };
 use parking_lot::Mutex;
 use tokio::{
-    io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader},
+    io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader, Interest},
     net::tcp::{OwnedReadHalf, OwnedWriteHalf},
+    time::sleep,
 };
 
 use super::addresses::{dial, forwarded_for};
@@ -63,7 +65,10 @@ pub fn request(out: &mut Vec<u8>, request: &Request) {
 /// Opens a stream. An error says how the witness declined.
 pub async fn open(from: IpAddr, to: SocketAddr) -> Result<(Reader, OwnedWriteHalf), String> {
     let broke = |error: io::Error| format!("no answer: {}", error.kind());
-    let (reader, mut writer) = dial(from, to).await.map_err(broke)?.into_split();
+    let socket = dial(from, to).await.map_err(broke)?;
+    // Closed connections must not use up the ports of an address that honest players share.
+    let _ = rustix::net::sockopt::set_socket_linger(&socket, Some(Duration::ZERO));
+    let (reader, mut writer) = socket.into_split();
     let upgrade = format!(
         "GET {} HTTP/1.1\r\nhost: {to}\r\n{}connection: upgrade\r\nupgrade: websocket\r\n\
          sec-websocket-version: 13\r\nsec-websocket-key: AAAAAAAAAAAAAAAAAAAAAA==\r\n\r\n",
@@ -80,6 +85,13 @@ pub async fn open(from: IpAddr, to: SocketAddr) -> Result<(Reader, OwnedWriteHal
     match head.split(' ').nth(1).unwrap_or_default() {
         "101" => Ok((reader, writer)),
         status => Err(format!("HTTP {status}")),
+    }
+}
+
+/// Returns once the witness has closed the connection, and reads nothing.
+pub async fn closed(reader: &Reader) {
+    while reader.get_ref().ready(Interest::READABLE).await.is_ok_and(|it| !it.is_read_closed()) {
+        sleep(Duration::from_millis(50)).await;
     }
 }
 

@@ -58,7 +58,7 @@ pub struct Args {
     honest: u32,
     #[arg(long, default_value_t = 20)]
     seconds: u64,
-    /// The attacker's addresses [default: the attack's own, as for the next three].
+    /// The attacker's addresses [default: the attack's own, as for all below].
     #[arg(long)]
     from: Option<Origin>,
     /// The attacker's citizens.
@@ -69,6 +69,9 @@ pub struct Args {
     /// Frames a second, over all connections.
     #[arg(long)]
     per_second: Option<u32>,
+    /// Honest players who live where a crowd gathers.
+    #[arg(long)]
+    residents: Option<u32>,
 }
 
 /// Returns whether the witnesses withstood every attack.
@@ -85,6 +88,7 @@ pub fn run(args: &Args) -> Result<bool> {
             citizens: args.citizens.unwrap_or(attack.citizens),
             connections: args.connections.unwrap_or(attack.connections),
             per_second: args.per_second.unwrap_or(attack.per_second),
+            residents: args.residents.unwrap_or(attack.residents),
             ..attack
         };
         let report = stage(args, attack, &cores).with_context(|| format!("in {}", attack.name))?;
@@ -105,7 +109,7 @@ fn stage(args: &Args, attack: Attack, cores: &Cores) -> Result<Report> {
     let played = players.block_on(async {
         world.ready().await?;
         let end = Arc::new(OnceLock::new());
-        let mut honest = Honest::arrive(&world, args.honest, args.only_attacked, &end).await?;
+        let mut honest = Honest::arrive(&world, args, attack.residents, &end).await?;
         let mut meter = Meter::start(&world).await;
         let mut began = Instant::now();
         let play = async {
@@ -117,7 +121,7 @@ fn stage(args: &Args, attack: Attack, cores: &Cores) -> Result<Report> {
             if attack.has_newcomers {
                 // Late enough for the attack to have its hold.
                 sleep(length / 3).await;
-                honest.send_newcomers(&world, length / 3).await?;
+                honest.send_newcomers(&world, length / 3, attack.means.has_crowd()).await?;
             }
             honest.finish().await
         };

@@ -42,6 +42,7 @@ pub struct Setting {
     connections: u32,
     per_second: u32,
     honest: u32,
+    residents: u32,
     pin: bool,
     only_attacked: bool,
     direct: bool,
@@ -57,7 +58,7 @@ impl Report {
         witness: Usage,
         aborted: Option<String>,
     ) -> Self {
-        let Attack { from, citizens, connections, per_second, .. } = attack;
+        let Attack { from, citizens, connections, per_second, residents, .. } = attack;
         let Args { pin, only_attacked, direct, .. } = *args;
         let mut report = Self {
             attack: format!("{} {}", attack.number, attack.name),
@@ -71,6 +72,7 @@ impl Report {
                 connections,
                 per_second,
                 honest: args.honest,
+                residents,
                 pin,
                 only_attacked,
                 direct,
@@ -150,11 +152,10 @@ impl fmt::Display for Report {
         if let Some(crowd) = attacker.crowd {
             writeln!(f, "             in the crowd {}", honest.residents)?;
             writeln!(f, "             while it gathered {}", honest.while_the_crowd_gathered)?;
-            let (percent, seconds, bytes) = (crowd.percent, crowd.seconds, honest.update_bytes_max);
-            writeln!(
-                f,
-                "  crowd      {percent}% came in {seconds} s; updates up to {bytes} bytes"
-            )?;
+            let attacker::Gathered { percent, seconds } = crowd;
+            let (bytes, rate) = (honest.update_bytes_max, honest.resident_kbit_per_s);
+            write!(f, "  crowd      {percent}% came in {seconds} s; ")?;
+            writeln!(f, "a resident got {rate} kbit/s, in updates of up to {bytes} bytes")?;
         }
         if let Some(slowest) = honest.joins_ms.last() {
             writeln!(
