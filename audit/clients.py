@@ -71,6 +71,8 @@ class Watcher:
                             self.tick = reply.certificate.header.tick
                             self.world.saw(self.node, self.tick)
                             self.on_update(reply)
+                        elif isinstance(reply, protocol.Refusal) and reply.reason == "join_elsewhere":
+                            await self.join_elsewhere()
                     ended_by = "node"
         finally:
             if self.socket:
@@ -81,6 +83,9 @@ class Watcher:
         pass
 
     def on_update(self, update):
+        pass
+
+    async def join_elsewhere(self):
         pass
 
 
@@ -126,6 +131,11 @@ class Player(Watcher):
         for action in list(self.open):
             if action.fate_in(self.tick, update.receipts.receipts):
                 del self.open[action]
+
+    async def join_elsewhere(self):
+        """It stays at its node, which may be the follower, and takes only the join to another."""
+        for action in list(self.open):
+            await self.post(action, self.chance.choice(self.world.witnesses))
 
     async def play(self, tasks):
         while True:
@@ -173,8 +183,9 @@ class Player(Watcher):
             with suppress(*UNREACHABLE):
                 await self.socket.send_bytes(protocol.submit(action))
 
-    async def post(self, action):
-        node = self.chance.choice(self.world.nodes)
+    async def post(self, action, node=None):
+        if node is None:
+            node = self.chance.choice(self.world.nodes)
         self.world.note("sent", node=node, action=action.id().hex())
         await self.http.ask(node, "/v1/actions", action=action.id().hex(), json=action.json())
 

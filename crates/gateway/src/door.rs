@@ -9,7 +9,11 @@
 //! A signature is checked only when its action's turn has come. So a refusal costs no check, a
 //! forgery costs its sender a turn, and an unchecked action spends nothing that is a citizen's.
 
-use crate::{Fair, Limits, Origin, Recent, source::current};
+use crate::{
+    Fair, Limits, Origin, Recent,
+    joins::{Join, Joins},
+    source::current,
+};
 use hollowmere_network::{Budget, time::Instant};
 use hollowmere_protocol::{
     Action, ActionError, ActionId, CheckedAction, EntityId, Founding, api::Reason, keys::PublicKey,
@@ -52,7 +56,7 @@ struct State {
     callers: BTreeMap<CallerId, Caller>,
     swept_at: Instant,
     /// Anybody can sign a join, so no allowance of a citizen bounds them.
-    joins: Budget,
+    joins: Joins,
 }
 
 /// A key that revokes another has its own allowance, which the thief of that other cannot use up.
@@ -83,7 +87,7 @@ struct Knock {
 struct Ticket {
     id: ActionId,
     caller: CallerId,
-    is_join: bool,
+    join: Option<Join>,
     deadline: Instant,
     sender: Sender,
     refusals: Refusals,
@@ -95,14 +99,14 @@ impl Door {
 
     pub fn new(founding: Arc<Founding>, limits: &Limits) -> Self {
         let params = rules_params(&founding.world);
-        let (checks, joins) = (limits.signature_checks_per_s.into(), params.joins_per_tick.into());
+        let checks = limits.signature_checks_per_s.into();
         let state = State {
             waiting: Fair::default(),
             deadlines: VecDeque::new(),
             checks: Budget::per_second(checks, checks),
             callers: BTreeMap::new(),
             swept_at: Instant::default(),
-            joins: Budget::new(joins, founding.tick_length(), joins),
+            joins: Joins::new(&founding, limits.joins_per_site),
         };
         Self { founding, params, state: state.into() }
     }
@@ -127,10 +131,11 @@ impl Door {
         }
 
         let revokes = matches!(Verb::decode(&action.verb), Some(Verb::RevokeKey { .. }));
+        let (id, origin) = (action.id(), sender.origin);
         let ticket = Ticket {
-            id: action.id(),
+            id,
             caller: (action.citizen, revokes.then_some(action.key)),
-            is_join: record.is_none(),
+            join: action.is_join().then_some(Join { id, expiry: action.expiry, origin }),
             // A lane gets new room in every tick. This leaves time to share that out.
             deadline: now + self.founding.tick_length() * 3 / 2,
             sender: sender.clone(),
@@ -215,6 +220,9 @@ impl State {
         if ticket.sender.is_forger(now) {
             return Err(Reason::Busy);
         }
+        if let Some(join) = ticket.join {
+            self.joins.may_enter(join, now)?;
+        }
         self.callers.get(&ticket.caller).map_or(Ok(()), |caller| caller.may_send(ticket.id, now))
     }
 
@@ -228,10 +236,13 @@ impl State {
         let new = Caller { allowance, admitted: Vec::new() };
         let caller = self.callers.entry(ticket.caller).or_insert(new);
         caller.may_send(ticket.id, now)?;
-        if ticket.is_join && !self.joins.try_spend(1, now) {
-            return Err(Reason::Busy);
+        if let Some(join) = ticket.join {
+            self.joins.may_enter(join, now)?;
         }
         submit()?;
+        if let Some(join) = ticket.join {
+            self.joins.count(join, now);
+        }
         caller.allowance.spend(1, now);
         caller.admitted.retain(|&(_, at)| now < at + COPY);
         caller.admitted.push((ticket.id, now));

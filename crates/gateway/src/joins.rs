@@ -11,7 +11,7 @@
 
 use crate::Origin;
 use hollowmere_network::{Budget, time::Instant};
-use hollowmere_protocol::{ActionId, Founding, Tick, api::Reason};
+use hollowmere_protocol::{Action, ActionId, Founding, Tick, api::Reason};
 use std::{
     collections::{BTreeMap, BTreeSet},
     time::Duration,
@@ -23,6 +23,13 @@ const MONTH: Duration = Duration::from_hours(30 * 24);
 const RESERVE_DIVISOR: u64 = 8;
 /// A site is remembered for weeks, so sites are hashed into a table of bounded size, about 20 MB.
 const SITE_BITS: u32 = 18;
+
+#[derive(Clone, Copy)]
+pub struct Join {
+    pub id: ActionId,
+    pub expiry: Tick,
+    pub origin: Origin,
+}
 
 pub struct Joins {
     site_burst: u64,
@@ -54,36 +61,37 @@ impl Joins {
         }
     }
 
-    /// Counts a join that the rules would admit in `tick`. A refusal costs its site nothing.
-    pub fn admit(
-        &mut self,
-        join: ActionId,
-        expiry: Tick,
-        origin: Origin,
-        tick: Tick,
-        now: Instant,
-    ) -> Result<(), Reason> {
-        while self.paid.first().is_some_and(|&(expiry, _)| expiry < tick) {
+    /// Changes nothing, so it can be asked before the signature is checked.
+    pub fn may_enter(&self, join: Join, now: Instant) -> Result<(), Reason> {
+        let used = self.site_burst - self.site(join).left(now);
+        let is_spent = used == self.site_burst || used >= self.share && self.reserve.left(now) == 0;
+        let has_room = !is_spent && self.pace.left(now) > used.min(self.per_tick);
+        let is_paid = self.paid.contains(&(join.expiry, join.id));
+        if has_room || is_paid { Ok(()) } else { Err(Reason::JoinElsewhere) }
+    }
+
+    /// Counts a join that went into the lane.
+    pub fn count(&mut self, join: Join, now: Instant) {
+        // Its life has begun, so whatever expired before that is not sent again.
+        let begun = join.expiry.saturating_sub(Action::LIFE_TICKS);
+        while self.paid.first().is_some_and(|&(expiry, _)| expiry < begun) {
             self.paid.pop_first();
         }
-        if self.paid.contains(&(expiry, join)) {
-            return Ok(());
+        if !self.paid.insert((join.expiry, join.id)) {
+            return;
         }
-        let place = place_of(origin);
-        let fresh = Budget::new(self.share, WEEK, self.site_burst);
-        let mut site = self.sites.get(&place).copied().unwrap_or(fresh);
-        let used = self.site_burst - site.left(now);
-        let needs_reserve = used >= self.share;
-        let is_spent = used == self.site_burst || needs_reserve && self.reserve.left(now) == 0;
-        if is_spent || self.pace.left(now) <= used.min(self.per_tick) {
-            return Err(Reason::JoinElsewhere);
+        let mut site = self.site(join);
+        if self.site_burst - site.left(now) >= self.share {
+            self.reserve.spend(1, now);
         }
         site.spend(1, now);
-        self.sites.insert(place, site);
-        self.reserve.spend(needs_reserve.into(), now);
+        self.sites.insert(place_of(join.origin), site);
         self.pace.spend(1, now);
-        self.paid.insert((expiry, join));
-        Ok(())
+    }
+
+    fn site(&self, join: Join) -> Budget {
+        let known = self.sites.get(&place_of(join.origin)).copied();
+        known.unwrap_or(Budget::new(self.share, WEEK, self.site_burst))
     }
 }
 
@@ -129,7 +137,8 @@ mod tests {
             let mut id = Hash::default();
             id.0[..8].copy_from_slice(&number.to_le_bytes());
             let (expiry, now) = (self.tick / 50 * 50 + 100, Instant::from_ms(self.tick * TICK_MS));
-            self.doors[door].admit(id, expiry, from, self.tick, now)
+            let join = Join { id, expiry, origin: from };
+            self.doors[door].may_enter(join, now).map(|()| self.doors[door].count(join, now))
         }
 
         fn join(&mut self, door: usize, from: Origin) -> Result<(), Reason> {
@@ -226,7 +235,7 @@ mod tests {
     fn sending_a_join_again_is_free_and_nothing_is_kept_of_it_after_its_expiry() {
         let mut world = Doors::new(64);
         assert!((0..1000).all(|_| world.send(0, ipv4(1), 0).is_ok()));
-        world.tick += 200;
+        world.tick += 250;
         assert_eq!(world.flood(0, |_| ipv4(1)), 32);
         assert_eq!(world.doors[0].paid.len(), 32);
     }

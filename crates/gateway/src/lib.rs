@@ -21,7 +21,6 @@ mod stream;
 pub use door::{Door, Refusals, Sender};
 pub use fair::Fair;
 pub use http::{FORWARDED_ACTIONS_MAX, json, refuse_query};
-pub use joins::Joins;
 pub use limits::Limits;
 pub use origin::Origin;
 pub use server::{Config, Counters, Gateway, Load, Serving};

@@ -26,6 +26,8 @@ pub struct Limits {
     pub frames_per_connection_per_s: u32,
     /// Of players' actions, forged or not.
     pub signature_checks_per_s: u32,
+    /// The most newcomers from one IPv4 address or IPv6 /48 at once. Its weekly share follows from it.
+    pub joins_per_site: u32,
     /// Sent to players. Keep it and `follower_mb_per_s` below the uplink, which votes need.
     pub player_mb_per_s: u32,
     pub player_mb_per_address_per_s: u32,
@@ -48,6 +50,8 @@ impl Default for Limits {
             messages_per_address_per_s: 10_000,
             frames_per_connection_per_s: 200,
             signature_checks_per_s: 30_000,
+            // 200 phones, some of which try twice.
+            joins_per_site: 256,
             player_mb_per_s: 100,
             // 200 phones in a crowd of 7,000 take 12 MB a second.
             player_mb_per_address_per_s: 24,

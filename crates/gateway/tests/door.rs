@@ -108,8 +108,13 @@ fn joins_which_anyone_can_sign_cannot_fill_a_lane() {
     let (porch, key) = (Porch::new(4, Limits::default()), SecretKey::from_seed(&[1; 32]));
     let (founding, verb) = (&porch.stage.founding, Verb::Join { name: "x".into() }.encode());
     let join = |id: EntityId| Action::sign(founding, &key, id, 0, 50, verb.clone().into());
-    let admitted = (4..1000).filter(|&id| porch.knock(&join(id), 0).is_ok()).count();
-    assert_eq!(admitted as u32, founding.world.joins_per_tick);
+    assert!(join(4).is_join());
+    let answers = Vec::from_iter((4..1000).map(|id| porch.knock(&join(id), 0)));
+    let (admitted, refused) = answers.split_at(founding.door_joins());
+    assert!(admitted.iter().all(Result::is_ok));
+    assert!(refused.iter().all(|&answer| answer == Err(Reason::JoinElsewhere)));
+    assert_eq!(porch.knock(&join(4), 1_000), Ok(()), "a copy is let through, and is not counted");
+    assert_eq!(porch.knock(&porch.stage.sign(0, 0, 50, &say("hi")), 0), Ok(()));
 }
 
 #[test]

@@ -13,6 +13,7 @@ use hollowmere_lab::{
     sim::{self, Judged, Played, Setup},
     workload::Workload,
 };
+use hollowmere_rules::Outcome;
 use rayon::prelude::*;
 
 const REGRESSIONS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/regressions");
@@ -275,4 +276,25 @@ fn two_seconds_after_its_clock_is_set_right_a_witness_carries_the_quorum_on_time
         );
         assert!(report.phases[1].tick_ms.max.is_some_and(|ms| ms < 2_000), "{report}");
     }
+}
+
+#[test]
+fn newcomers_join_at_the_founding_s_full_rate_while_the_leader_dies() {
+    let path = concat!(env!("CARGO_MANIFEST_DIR"), "/../../bench/workloads/newcomers.toml");
+    let played = play_file(path.as_ref());
+    let Judged { report, failures, .. } = sim::judge(&played).unwrap();
+    assert!(failures.is_empty(), "{failures:?}\n{report}");
+    let is_join = |what: &What| match what {
+        What::Applied { outcome, .. } => {
+            matches!(Outcome::decode(outcome), Some(Outcome::Joined { .. }))
+        }
+        _ => false,
+    };
+    let joined = played.bots.iter().filter(|record| is_join(&record.what)).count();
+    // The phase has 35 ticks, and the mix is drawn at random.
+    let full_rate = 35 * played.plan.params.joins_per_tick as usize;
+    assert!(joined >= full_rate * 97 / 100, "{joined} of {full_rate}");
+    let phase = &report.phases[1];
+    assert_eq!(phase.never_certified, 0, "{report}");
+    assert!(phase.wait_ms.p999.is_some_and(|ms| ms <= 10_000), "{report}");
 }

@@ -65,7 +65,7 @@ impl Witnesses {
                  key = 'witness.key'\nfounding = '../founding.json'\nthreads = 2\n\
                  # Every bot and browser comes from the same address.\n\
                  connections_per_address = 18000\nmessages_per_address_per_s = 60000\n\
-                 player_mb_per_address_per_s = 100\n\
+                 player_mb_per_address_per_s = 100\njoins_per_site = 100000\n\
                  listen_witnesses = '{witnesses}'\nlisten_public = '{public}'\nlisten_admin = '{admin}'\n"
             );
             let folder = world.join(name);

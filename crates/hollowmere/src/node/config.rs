@@ -84,6 +84,9 @@ pub struct Settings {
     /// Checks of players' signatures, a second.
     #[arg(long, env = "HOLLOWMERE_SIGNATURE_CHECKS_PER_S", value_name = "COUNT")]
     pub signature_checks_per_s: Option<u32>,
+    /// The most newcomers from one IPv4 address or IPv6 /48 at once.
+    #[arg(long, env = "HOLLOWMERE_JOINS_PER_SITE", value_name = "COUNT")]
+    pub joins_per_site: Option<u32>,
     /// Sent to all players, in MB a second.
     #[arg(long, env = "HOLLOWMERE_PLAYER_MB_PER_S", value_name = "MB")]
     pub player_mb_per_s: Option<u32>,
@@ -158,6 +161,7 @@ impl Config {
                 messages_per_address_per_s,
                 frames_per_connection_per_s,
                 signature_checks_per_s,
+                joins_per_site,
                 player_mb_per_s,
                 player_mb_per_address_per_s,
                 follower_mb_per_address_per_s,

@@ -140,8 +140,12 @@ impl Node {
     pub async fn serve(&self, handle: Handle, source: Arc<dyn Source>) -> anyhow::Result<()> {
         let (config, stop) = (&self.config, stop_signal()?);
         let gateways = self.public_urls();
-        let gateway =
-            Gateway::new(source, hollowmere_gateway::Config { limits: config.limits, gateways });
+        let mut limits = config.limits;
+        if config.key.is_none() {
+            // Witnesses would count a follower's newcomers as one site's, and could not tell them so.
+            limits.joins_per_site = 0;
+        }
+        let gateway = Gateway::new(source, hollowmere_gateway::Config { limits, gateways });
         let public = gateway.serve(config.listen_public, crate::page::routes(), config.threads);
         let public =
             public.with_context(|| cannot_listen(config.listen_public, "listen_public"))?;

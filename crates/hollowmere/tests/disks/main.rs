@@ -4,6 +4,7 @@
 
 mod age;
 mod clocks;
+mod newcomers;
 mod players;
 mod s3;
 mod world;

@@ -51,6 +51,14 @@ pub struct Node {
 impl World {
     /// Nothing runs yet, and `overdue` ticks are due already.
     pub fn found(citizens: u32, tick_ms: u32, overdue: Tick) -> Self {
+        Self::found_with(
+            Params::derive(11, citizens, citizens * 8, citizens / 50),
+            tick_ms,
+            overdue,
+        )
+    }
+
+    pub fn found_with(params: Params, tick_ms: u32, overdue: Tick) -> Self {
         let home = tempfile::tempdir().unwrap();
         let node = |id| {
             let folder = home.path().join(format!("{id}"));
@@ -62,7 +70,6 @@ impl World {
             Node { folder, url, archive, links, public, admin, _ports: ports, process: None }
         };
         let nodes: Vec<_> = (0..=FOLLOWER).map(node).collect();
-        let params = Params::derive(11, citizens, citizens * 8, citizens / 50);
         let (params, mut roots) = (state::world_params(&params), Default::default());
         let mut addresses = String::new();
         for (id, node) in nodes[WITNESSES].iter().enumerate() {

@@ -48,7 +48,9 @@ impl Troupe {
             ..Config::new(Follow::Citizen(citizen), Some(key.clone()), gateways)
         };
         let client = Client::new(plan.founding.clone(), config, Now::on_one_clock(self.out.now_ms));
-        let address = address::of_bot(self.share, seat, citizen);
+        // Doors count joins for weeks, so an address has 200 newcomers however often seats change hands.
+        let place = if join.is_some() { self.vacant.len() } else { seat };
+        let address = address::of_bot(self.share, place, citizen);
         let mut bot = Bot::new(number, citizen, key, client, plan.crowd_area(), address);
         bot.join = join;
         self.bots.push(Some(Box::new(bot)));
