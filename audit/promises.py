@@ -96,7 +96,7 @@ def is_an_operators_vote(e, action):
     """`hollowmere amend` signs these, so the record has the command and not the bytes."""
     for vote in e.events["vote"]:
         key = bytes.fromhex(e.founding["witnesses"][vote["node"]]["ed25519"])
-        if (action.citizen, action.key, action.verb) == (FIRST_VOTER + vote["node"], key, pack("<BIQ", 0xff, vote["version"], vote["first_tick"])):
+        if (action.citizen, action.key, action.verb) == (FIRST_VOTER + vote["node"], key, pack("<BIQ4x", 0xff, vote["version"], vote["first_tick"])):
             return action.is_signed(world_id(e.founding))
     return False
 
@@ -290,23 +290,24 @@ def twins_are_noticed(e):
 def notice_is_kept(e):
     """Every proved record of the amendment is what the counted votes make it: adopted by a quorum with notice, or called off by one."""
     votes, records, pending, old, effects = {}, {0: b""}, None, e.founding["rules_version"], set()
+    cap = e.founding["tick_work"]
     for tick in range(1, max(e.ticks, default=0) + 1):
         inputs, receipts = e.ticks.get(tick, ([], {}))
         counted = {receipt.action for citizen, its in receipts.items() if citizen >= FIRST_VOTER for receipt in its}
         records[tick] = records[tick - 1]
         if not counted:
             continue
-        votes |= {action.citizen: unpack("<xIQ", action.verb) for action in inputs if action.id() in counted}
+        votes |= {action.citizen: unpack("<xIQ4x", action.verb) for action in inputs if action.id() in counted}
         if pending and pending[1] <= tick:
             old, pending = pending[0], None
         (version, first_tick), count = Counter(votes.values()).most_common(1)[0]
         if count < e.founding["quorum"]:
             continue
         if version > old and first_tick > tick + e.founding["notice_ticks"]:
-            pending, records[tick] = (version, first_tick), pack("<BIIQ", 0xff, old, version, first_tick)
+            pending, records[tick] = (version, first_tick), pack("<BIIQII", 0xff, old, version, first_tick, cap, cap)
             effects.add("adopted")
         elif (version, first_tick) == (0, 0) and pending:
-            pending, records[tick] = None, pack("<BIIQ", 0xff, old, old, tick)
+            pending, records[tick] = None, pack("<BIIQII", 0xff, old, old, tick, cap, cap)
             effects.add("called off")
         elif version > old:
             effects.add("too late")

@@ -79,7 +79,7 @@ def world_id(founding):
     world = founding["world"]
     return H("world", b"".join([
         sized(founding["name"].encode()),
-        pack("<QIIHII", *(founding[k] for k in ("founded_at_ms", "tick_ms", "rules_version", "quorum", "lane_quota", "notice_ticks"))),
+        pack("<QIIHII", *(founding[k] for k in ("founded_at_ms", "tick_ms", "rules_version", "quorum", "tick_work", "notice_ticks"))),
         listed([sized(w["name"].encode()) + bytes.fromhex(w["ed25519"] + w["bls"] + w["possession"])
                 for w in founding["witnesses"]]),
         listed([pack("<H", leader) for leader in founding["leaders"]]),

@@ -261,9 +261,9 @@ def an_honest_action_dropped(evidence):
 
 def an_amendment_without_notice(evidence):
     first_tick = 1 + evidence.founding["notice_ticks"]
-    votes = [Action(bytes(4), protocol.FIRST_VOTER + w, bytes(32), 1, 1, pack("<BIQ", 0xff, 2, first_tick), b"") for w in range(4)]
+    votes = [Action(bytes(4), protocol.FIRST_VOTER + w, bytes(32), 1, 1, pack("<BIQ4x", 0xff, 2, first_tick), b"") for w in range(4)]
     evidence.ticks[1] = (votes, {vote.citizen: [protocol.Receipt(vote.id(), vote.key, 1, b"\xff")] for vote in votes})
-    evidence.amendments.append((1, pack("<BIIQ", 0xff, 1, 2, first_tick)))
+    evidence.amendments.append((1, pack("<BIIQII", 0xff, 1, 2, first_tick, *2 * [evidence.founding["tick_work"]])))
 
 
 DOCTORED_RECORDS = {

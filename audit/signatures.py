@@ -43,7 +43,7 @@ def verify_founding(founding):
     require(all(len({w[kind] for w in witnesses}) == count for kind in ("bls", "ed25519")), "a key appears twice")
     require(sorted(founding["leaders"]) == list(range(count)), "the leaders are not every witness once")
     require(1 <= founding["tick_ms"] <= 60_000 and 1 <= founding["world"]["areas_per_side"] <= 256, "a number is out of range")
-    require(1 <= founding["lane_quota"] <= min(65_536, 2**20 // count), "the lane quota is out of range")
+    require(32 * count <= founding["tick_work"] <= 2**20, "the cap on work is out of range")
     require(founding["notice_ticks"] >= 1, "amendments would need no notice")
     for witness in witnesses:
         key = bytes.fromhex(witness["bls"])

@@ -35,7 +35,7 @@ export const FOUNDING = new Founding({
   tick_ms: 600,
   rules_version: 1,
   quorum: 3,
-  lane_quota: 1,
+  tick_work: 96_000,
   notice_ticks: 1,
   witnesses,
   leaders: [0, 1, 2, 3],

@@ -127,7 +127,7 @@ impl Story {
         let Committee { founding, keys } = Committee::new(4, 1_800_000_000_000, world, roots);
         // Defaults, which may be tuned.
         let record = FoundingRecord {
-            lane_quota: 512,
+            tick_work: 2_048,
             notice_ticks: 1000,
             ..FoundingRecord::clone(&founding)
         };
@@ -370,15 +370,13 @@ impl Story {
 
     fn unsound_records(&self) -> Vec<Value> {
         type Spoil = fn(&mut FoundingRecord);
-        let cases: [(&str, Spoil); 5] = [
+        let cases: [(&str, Spoil); 6] = [
             ("an unsafe quorum", |it| it.quorum = 2),
             ("a duplicate key", |it| it.witnesses[1] = it.witnesses[0].clone()),
             ("a rogue key", |it| it.witnesses[1].possession = it.witnesses[0].possession),
             ("no notice", |it| it.notice_ticks = 0),
-            ("quotas that allow too large a tick", |it| {
-                let others = FoundingRecord::clone(&Committee::of(17).founding);
-                *it = FoundingRecord { lane_quota: FoundingRecord::LANE_QUOTA_MAX, ..others };
-            }),
+            ("too large a cap", |it| it.tick_work = FoundingRecord::TICK_WORK_MAX + 1),
+            ("too small a cap", |it| it.tick_work = 127),
         ];
         let case = |(name, spoil): (&str, Spoil)| {
             let mut record = FoundingRecord::clone(&self.committee.founding);

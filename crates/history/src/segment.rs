@@ -15,9 +15,9 @@ const MAGIC: &[u8; 8] = b"HMTICKS1";
 
 /// No segment crosses a multiple of this, so finding a tick lists one small folder.
 pub(crate) const CHAPTER_TICKS: Tick = 10_000;
-/// Holds any tick that a founding record allows: an action has at most 380 bytes, and with its
-/// outcome under 400. A tick at peak has 2.2 MB. This bounds what a disk or a peer can make us allocate.
-pub(crate) const RECORD_BYTES_MAX: usize = 512 * FoundingRecord::TICK_ACTIONS_MAX as usize;
+/// Holds any tick that a founding record allows: a unit of work pays for at most 160 bytes of
+/// actions, and with their outcomes for under 200. A tick at peak has 2.2 MB. This bounds what a disk or a peer can make us allocate.
+pub(crate) const RECORD_BYTES_MAX: usize = 512 * FoundingRecord::TICK_WORK_MAX as usize;
 pub(crate) const SEGMENT_BYTES_MAX: u64 = 2 * RECORD_BYTES_MAX as u64;
 
 /// One encoded record behind its length and a checksum that matched.

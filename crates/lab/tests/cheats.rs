@@ -9,6 +9,7 @@ use hollowmere_lab::{
     tap::{self, Kind},
 };
 use hollowmere_protocol::Action;
+use hollowmere_rules::{SPEECH_BYTES_MAX, Verb};
 use parking_lot::Mutex;
 
 #[derive(Clone, Default)]
@@ -180,7 +181,8 @@ fn a_download_gets_past_false_short_and_slow_pieces() {
 fn a_flood_makes_no_tick_late() {
     let story = Story::of("flood");
     story.shows(&["flooded", "filled its lane"]);
-    let quota = story.played.plan.founding.lane_quota as usize;
+    // A lane's quota at 7101467.
+    let quota = story.played.plan.founding.world.citizen_slots as usize / 7;
     assert!(story.played.history.iter().any(|record| record.inputs.len() >= quota));
 }
 
@@ -236,7 +238,7 @@ fn a_leader_that_is_as_slow_as_it_may_be_makes_no_tick_late() {
 
 #[test]
 fn a_leader_that_starves_a_few_voters_of_a_full_lane_makes_no_tick_late() {
-    let story = Story::in_world(", lane_quota = 15625", &lasting("dawdle", 1), false);
+    let story = Story::in_world(", machine_cores = 4", &lasting("dawdle", 1), false);
     story.shows(&["starved a few"]);
     assert!(story.judged.failures.is_empty(), "{:?}", story.judged.failures);
 }
@@ -278,11 +280,20 @@ fn one_usurper_makes_no_tick_late() {
 }
 
 #[test]
-fn lanes_full_of_the_longest_actions_make_no_tick_late() {
-    let Story { played, .. } = Story::of("stuff");
-    let quota = played.plan.founding.lane_quota as usize;
-    let is_longest = |action: &&Action| action.body.verb.len() == Action::VERB_BYTES_MAX;
-    assert!(played.history.iter().any(|it| it.inputs.iter().filter(is_longest).count() >= quota));
+fn lanes_full_of_the_dearest_actions_make_no_tick_late() {
+    let Story { played, .. } = Story::play(&lasting("stuff", 2), false);
+    let cap = played.plan.founding.tick_work as usize;
+    let works = |is_counted: fn(&Action) -> bool| {
+        let counted = move |action| if is_counted(action) { Action::work(action) } else { 0 };
+        played.history.iter().map(move |record| record.inputs.iter().map(counted).sum::<usize>())
+    };
+    assert!(works(|_| true).all(|work| work <= cap));
+    let is_speech = |action: &Action| action.verb.len() > SPEECH_BYTES_MAX;
+    let is_walk = |action: &Action| matches!(Verb::decode(&action.verb), Some(Verb::Move { .. }));
+    let is_junk = |action: &Action| Verb::decode(&action.verb).is_none();
+    for kind in [is_speech, is_walk, is_junk] {
+        assert!(works(kind).any(|work| work > cap / 2));
+    }
 }
 
 #[test]

@@ -23,7 +23,7 @@ mod testing;
 mod wants;
 mod witness_set;
 
-pub use actor::{Config, Ordering, Progress, Status, found_log, start};
+pub use actor::{Config, Ordering, Progress, Status, Work, found_log, start};
 pub use admission::Standing;
 pub use cuts::{Agenda, ClosedCut, TICKS_AHEAD_MAX};
 pub use lanes::{Busy, Door};

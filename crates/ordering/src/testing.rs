@@ -1,9 +1,9 @@
 //! Hand-built lanes for the tests.
 
-use crate::lanes::{Batch, BatchBody, Head, Lane};
+use crate::lanes::{Batch, BatchBody, Demand, Head, Lane, OwnLane};
 use hollowmere_network::time::UnixMs;
 use hollowmere_protocol::{
-    Action, Founding, WitnessId,
+    Action, Founding, FoundingRecord, WitnessId,
     keys::{SecretKey, WitnessKey},
     testing::Committee,
 };
@@ -21,24 +21,43 @@ impl Scene {
         Self::of(4)
     }
 
+    /// An even share is 512 actions, and a batch holds 128.
     pub fn of(witness_count: usize) -> Self {
+        Self::with_share(witness_count, 512)
+    }
+
+    pub fn with_share(witness_count: usize, even_share: u32) -> Self {
         let Committee { founding, keys } = Committee::of(witness_count);
+        let tick_work = even_share * witness_count as u32;
+        let record = FoundingRecord { tick_work, ..FoundingRecord::clone(&founding) };
+        let founding = Arc::new(record.check().unwrap());
         let lanes = founding.witness_ids().map(|_| Lane::new(&founding)).collect();
         Self { founding, keys, lanes, sequence: Cell::new(0) }
     }
 
+    pub fn own_lane(&self, lane: WitnessId) -> OwnLane {
+        OwnLane::new(self.founding.clone(), lane, self.keys[usize::from(lane)].ed25519().clone())
+    }
+
+    /// Of one unit each.
     pub fn actions(&self, count: usize) -> Vec<Action> {
         let key = SecretKey::of_founding_citizen(0, 0);
         let next = || self.sequence.replace(self.sequence.get() + 1);
-        (0..count)
-            .map(|_| Action::sign(&self.founding, &key, 0, next(), 9, "verb".into()))
-            .collect()
+        (0..count).map(|_| Action::sign(&self.founding, &key, 0, next(), 9, "\0".into())).collect()
     }
 
     pub fn batch(&self, lane: WitnessId, parent: Head, action_count: usize) -> Arc<Batch> {
         let actions = self.actions(action_count);
-        let body =
-            BatchBody { lane, parent, start: 0, sealed_at: UnixMs(0), closing: true, actions };
+        let demand = Demand { work: 0, cap: self.founding.tick_work };
+        let body = BatchBody {
+            lane,
+            parent,
+            start: 0,
+            sealed_at: UnixMs(0),
+            closing: true,
+            demand,
+            actions,
+        };
         Arc::new(Batch::seal(
             &Batch::namespace(&self.founding),
             self.keys[usize::from(lane)].ed25519(),

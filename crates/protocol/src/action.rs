@@ -41,7 +41,7 @@ impl Action {
     /// The most bytes that one unit of work pays for.
     pub const BYTES_PER_WORK: usize = 160;
     /// What an action takes beside its verb.
-    const HEAD_BYTES: usize = 124;
+    pub const HEAD_BYTES: usize = 124;
     /// The first byte of the verb that takes a citizen's slot.
     pub const JOIN_TAG: u8 = 0xe0;
 
@@ -156,6 +156,19 @@ impl Deref for Action {
 pub struct CheckedAction(Action);
 
 impl CheckedAction {
+    /// Whoever signs an action need not check it. Panics if the verb is too long.
+    pub fn sign(
+        founding: &Founding,
+        key: &SecretKey,
+        citizen: EntityId,
+        sequence: u64,
+        expiry: Tick,
+        verb: Bytes,
+    ) -> Self {
+        assert!(verb.len() <= Action::VERB_BYTES_MAX);
+        Self(Action::sign(founding, key, citizen, sequence, expiry, verb))
+    }
+
     pub fn into_action(self) -> Action {
         self.0
     }

@@ -1,14 +1,14 @@
 //! The founding record: all that anyone needs to check a world. Its hash is the world id.
 
 use crate::{
-    Domain, Hash, Header, Inputs, Signers, Tick, WitnessId,
+    Action, Domain, Hash, Header, Inputs, Signers, Tick, WitnessId,
     keys::{BlsPublicKey, BlsSignature, Namespace, ProvenKey, PublicKey},
 };
 use borsh::BorshSerialize;
 use serde::{Deserialize, Serialize};
 use std::{
     collections::BTreeSet,
-    ops::Deref,
+    ops::{Deref, RangeInclusive},
     time::{Duration, SystemTime},
 };
 
@@ -21,8 +21,8 @@ pub struct FoundingRecord {
     pub tick_ms: u32,
     pub rules_version: u32,
     pub quorum: u16,
-    /// The most actions that one witness's lane may put into one tick.
-    pub lane_quota: u32,
+    /// The cap: the most units of [work](Action::work) in one tick, until an amendment changes it.
+    pub tick_work: u32,
     /// The fewest ticks that lie between an amendment's adoption and its first tick.
     pub notice_ticks: u32,
     pub witnesses: Vec<Card>,
@@ -66,16 +66,19 @@ pub struct Roots {
 
 impl FoundingRecord {
     pub const WITNESSES_MAX: usize = 256;
-    pub const LANE_QUOTA_MAX: u32 = 65_536;
-    /// All lanes' quotas together. A larger tick might not fit a record of history.
-    pub const TICK_ACTIONS_MAX: u32 = 1 << 20;
+    /// A larger tick might not fit a record of history.
+    pub const TICK_WORK_MAX: u32 = 1 << 20;
+    /// The cores of the recommended machine.
+    pub const CORES_USUAL: u32 = 4;
+    /// What one core of it can do in every tick. `journal/work.md` has the measurements.
+    const TICK_WORK_PER_CORE: u32 = 24_000;
     pub const TICK_MS_USUAL: u32 = 600;
     /// Three days, so that operators who are away for a weekend can still upgrade or object.
     pub const NOTICE_TICKS_USUAL: u32 = 3 * 86_400_000 / Self::TICK_MS_USUAL;
     /// For a world whose keys one person holds.
     pub const NOTICE_TICKS_SHORT: u32 = 10;
 
-    /// A record with the usual tick length, quorum, quota and notice, and leaders shuffled by the
+    /// A record with the usual tick length, quorum, cap and notice, and leaders shuffled by the
     /// world's seed.
     pub fn new(
         name: &str,
@@ -86,21 +89,36 @@ impl FoundingRecord {
     ) -> Self {
         let count = witnesses.len().max(1);
         let leaders = Self::leaders(world.seed, witnesses.len());
-        // Room for uneven lanes, yet a third of them full of junk must not make a tick late.
-        let lane_quota = (world.citizen_slots / count as u32).max(512).min(lane_quota_max(count));
         Self {
             name: name.to_owned(),
             founded_at_ms,
             tick_ms: Self::TICK_MS_USUAL,
             rules_version: 1,
             quorum: safe_quorum(count) as u16,
-            lane_quota,
+            tick_work: Self::tick_work_for(Self::CORES_USUAL),
             notice_ticks: Self::NOTICE_TICKS_USUAL,
             witnesses,
             leaders,
             world,
             first_state,
         }
+    }
+
+    /// The cap for witnesses with so many cores, and disks to match.
+    pub fn tick_work_for(core_count: u32) -> u32 {
+        core_count.saturating_mul(Self::TICK_WORK_PER_CORE).min(Self::TICK_WORK_MAX)
+    }
+
+    /// What the cap may become, by amendment or by the witnesses' brake. The size of a batch never
+    /// changes, so below this range a share might not hold one, and above it a cut could not name
+    /// enough of them.
+    pub fn tick_work_range(&self) -> RangeInclusive<u32> {
+        self.tick_work / 4..=self.tick_work.saturating_mul(8).min(Self::TICK_WORK_MAX)
+    }
+
+    /// The most work in one batch, which is also the least share of a lane.
+    pub fn batch_work_max(&self) -> usize {
+        *self.tick_work_range().start() as usize / self.witnesses.len()
     }
 
     /// The usual line of leaders.
@@ -130,13 +148,15 @@ impl FoundingRecord {
         }
         for (field, value, most) in [
             ("tick_ms", self.tick_ms, 60_000),
-            ("lane_quota", self.lane_quota, lane_quota_max(count)),
             ("notice_ticks", self.notice_ticks, u32::MAX),
             ("areas_per_side", self.world.areas_per_side, 256),
         ] {
             if !(1..=most).contains(&value) {
                 return Err(FoundingError::Range { field, most });
             }
+        }
+        if self.batch_work_max() < Action::WORK_MAX || self.tick_work > Self::TICK_WORK_MAX {
+            return Err(FoundingError::TickWork { least: 4 * Action::WORK_MAX * count });
         }
         let mut seen = BTreeSet::new();
         let mut bls_keys = Vec::new();
@@ -161,10 +181,6 @@ impl FoundingRecord {
 
 fn safe_quorum(witness_count: usize) -> usize {
     witness_count - (witness_count - 1) / 3
-}
-
-fn lane_quota_max(witness_count: usize) -> u32 {
-    FoundingRecord::LANE_QUOTA_MAX.min(FoundingRecord::TICK_ACTIONS_MAX / witness_count as u32)
 }
 
 /// A founding record whose keys and quorum were checked.
@@ -291,6 +307,8 @@ pub enum FoundingError {
     Leaders,
     #[error("{field} must be between 1 and {most}")]
     Range { field: &'static str, most: u32 },
+    #[error("tick_work must be between {least} and {}", FoundingRecord::TICK_WORK_MAX)]
+    TickWork { least: usize },
     #[error("the card of {0:?} has a duplicate key: an earlier card holds it too")]
     DuplicateKey(String),
     #[error("the card of {0:?} has a rogue key: it is invalid, or its proof of possession fails")]

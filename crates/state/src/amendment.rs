@@ -1,4 +1,4 @@
-//! How the rules change without a referee: witnesses vote, and a quorum of equal votes amends.
+//! How the rules and the cap on work change without a referee: witnesses vote, and a quorum of equal votes amends.
 //!
 //! A vote is an ordinary action, signed with the Ed25519 key on the witness's card, for a citizen id
 //! that the game never uses. So its signature was checked before the tick, it is part of history,
@@ -10,6 +10,7 @@ use hollowmere_protocol::{
     Action, ENTITY_DEPTH, EntityId, Founding, FoundingRecord, Tick, WitnessId, decode, encode,
 };
 use hollowmere_rules::Ledger;
+use std::fmt;
 
 /// The entity whose record is the [`Schedule`]. It is vacant until the first amendment.
 pub const SCHEDULE_ID: EntityId = (1 << (2 * ENTITY_DEPTH)) - 1;
@@ -18,10 +19,24 @@ const FIRST_VOTER_ID: EntityId = SCHEDULE_ID - FoundingRecord::WITNESSES_MAX as 
 /// Starts every verb, outcome and record here, and none of the game's.
 const TAG: u8 = 0xff;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]
+/// In a vote, 0 for the version or the cap keeps the one in force.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    BorshSerialize,
+    BorshDeserializeBounded,
+    serde::Serialize,
+    serde::Deserialize,
+)]
 pub struct Amendment {
     pub version: u32,
     pub first_tick: Tick,
+    pub tick_work: u32,
 }
 
 /// A voter's record. Its newest vote is the only one that counts.
@@ -31,11 +46,12 @@ pub struct Vote {
     pub amendment: Amendment,
 }
 
-/// The newest amendment, and the version that holds until its first tick.
+/// The newest amendment, and the version and cap that hold until its first tick.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]
 pub struct Schedule {
     pub version_before: u32,
     pub amendment: Amendment,
+    pub tick_work_before: u32,
 }
 
 /// The citizen id under which a witness votes.
@@ -58,7 +74,7 @@ fn untagged<T: BorshDeserializeBounded>(bytes: &[u8]) -> Option<T> {
 
 impl Amendment {
     /// A vote to keep the rules in force. A quorum of these calls an adopted amendment off.
-    pub const NONE: Self = Self { version: 0, first_tick: 0 };
+    pub const NONE: Self = Self { version: 0, first_tick: 0, tick_work: 0 };
 
     /// Whether adoption in `tick` leaves the world's notice before the first tick.
     pub fn leaves_notice(&self, tick: Tick, founding: &Founding) -> bool {
@@ -67,6 +83,17 @@ impl Amendment {
 
     pub fn verb(&self) -> Vec<u8> {
         tagged(self)
+    }
+}
+
+impl fmt::Display for Amendment {
+    /// What it changes.
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match (self.version, self.tick_work) {
+            (version, 0) => write!(f, "version {version}"),
+            (0, tick_work) => write!(f, "a cap of {tick_work}"),
+            (version, tick_work) => write!(f, "version {version} with a cap of {tick_work}"),
+        }
     }
 }
 
@@ -93,9 +120,28 @@ impl Vote {
 impl Schedule {
     /// `record` is that of [`SCHEDULE_ID`].
     pub fn from_record(record: Option<&[u8]>, founding: &Founding) -> Self {
-        let version = founding.rules_version;
-        let founded = Amendment { version, first_tick: 0 };
-        record.and_then(untagged).unwrap_or(Self { version_before: version, amendment: founded })
+        let founded = Self::steady(founding.rules_version, founding.tick_work, 0);
+        record.and_then(untagged).unwrap_or(founded)
+    }
+
+    fn steady(version: u32, tick_work: u32, first_tick: Tick) -> Self {
+        let amendment = Amendment { version, first_tick, tick_work };
+        Self { version_before: version, amendment, tick_work_before: tick_work }
+    }
+
+    /// The cap that witnesses ask ordering for. No tick's result depends on it.
+    pub fn tick_work_at(&self, tick: Tick) -> u32 {
+        let Amendment { first_tick, tick_work, .. } = self.amendment;
+        if tick >= first_tick { tick_work } else { self.tick_work_before }
+    }
+
+    /// The amendment that is not yet in force after `tick`, with 0 for what it keeps.
+    pub fn coming(&self, tick: Tick) -> Option<Amendment> {
+        let Amendment { version, first_tick, tick_work } = self.amendment;
+        let changed = |new, old| if new == old { 0 } else { new };
+        let version = changed(version, self.version_before);
+        let tick_work = changed(tick_work, self.tick_work_before);
+        (first_tick > tick).then_some(Amendment { version, first_tick, tick_work })
     }
 
     pub fn version_at(&self, tick: Tick) -> u32 {
@@ -107,13 +153,23 @@ impl Schedule {
     /// The notice runs from this tick, however old the votes are, because cheats can hold back the
     /// deciding ones. Calling off needs no notice, since every build has the rules in force.
     fn amended(&self, choice: Amendment, tick: Tick, founding: &Founding) -> Option<Self> {
-        let version_before = self.version_at(tick);
-        if choice == Amendment::NONE && self.amendment.first_tick > tick {
-            let amendment = Amendment { version: version_before, first_tick: tick };
-            return Some(Self { version_before, amendment });
+        let steady = Self::steady(self.version_at(tick), self.tick_work_at(tick), tick);
+        if choice == Amendment::NONE {
+            return (self.amendment.first_tick > tick).then_some(steady);
         }
-        let is_adopted = choice.version > version_before && choice.leaves_notice(tick, founding);
-        is_adopted.then_some(Self { version_before, amendment: choice })
+        let version = match choice.version {
+            0 => steady.version_before,
+            version if version > steady.version_before => version,
+            _ => return None,
+        };
+        let tick_work = match choice.tick_work {
+            0 => steady.tick_work_before,
+            tick_work if founding.tick_work_range().contains(&tick_work) => tick_work,
+            _ => return None,
+        };
+        let is_change = (version, tick_work) != (steady.version_before, steady.tick_work_before);
+        let amendment = Amendment { version, tick_work, ..choice };
+        (is_change && choice.leaves_notice(tick, founding)).then_some(Self { amendment, ..steady })
     }
 }
 
@@ -183,8 +239,12 @@ mod tests {
             version: u32,
             first_tick: Tick,
         ) -> Action {
+            self.vote_for(witness, sequence, Amendment { version, first_tick, tick_work: 0 })
+        }
+
+        fn vote_for(&self, witness: WitnessId, sequence: u64, amendment: Amendment) -> Action {
             let key = self.committee.keys[usize::from(witness)].ed25519();
-            let verb = Amendment { version, first_tick }.verb().into();
+            let verb = amendment.verb().into();
             Action::sign(&self.committee.founding, key, voter_id(witness), sequence, 50, verb)
         }
 
@@ -297,7 +357,7 @@ mod tests {
 
     #[test]
     fn a_quorum_calls_an_amendment_off_in_any_tick_of_its_notice() {
-        let Amendment { version, first_tick } = Amendment::NONE;
+        let Amendment { version, first_tick, .. } = Amendment::NONE;
         for tick in 40 - NOTICE_TICKS..40 {
             for (against, version_after) in [(42, VERSION_NEWEST + 1), (43, 1)] {
                 let mut story = ambush(39 - NOTICE_TICKS);
@@ -316,6 +376,33 @@ mod tests {
         story.idle_until(8 - NOTICE_TICKS);
         story.tick(story.votes(3, 2, 3, 9)).unwrap();
         assert_eq!([8, 9].map(|tick| story.version_at(tick)), [1, 2]);
+    }
+
+    #[test]
+    fn a_quorum_changes_the_cap_within_its_range_and_a_later_version_keeps_it() {
+        let mut story = Story::of(4);
+        let founding = story.committee.founding.clone();
+        let (usual, range) = (founding.tick_work, founding.tick_work_range());
+        let mut caps_after = |count, version, tick_work, first_tick| {
+            let (choice, sequence) =
+                (Amendment { version, first_tick, tick_work }, story.header.tick);
+            story
+                .tick((0..count).map(|id| story.vote_for(id, sequence, choice)).collect())
+                .unwrap();
+            let schedule = Schedule::from_record(story.world.record(SCHEDULE_ID), &founding);
+            [first_tick - 1, first_tick].map(|tick| schedule.tick_work_at(tick))
+        };
+        let (least, most) = (*range.start(), *range.end());
+        assert_eq!(caps_after(3, 0, least - 1, 9), [usual; 2]);
+        assert_eq!(caps_after(3, 0, most + 1, 9), [usual; 2]);
+        assert_eq!(caps_after(2, 0, most, 9), [usual; 2]);
+        assert_eq!(caps_after(3, 0, most, 4 + NOTICE_TICKS), [usual; 2]);
+        assert_eq!(caps_after(3, 0, most, 9), [usual, most]);
+        for _ in 6..9 {
+            caps_after(0, 0, 0, 9);
+        }
+        assert_eq!(caps_after(3, 2, 0, 20), [most; 2]);
+        assert_eq!([19, 20].map(|tick| story.version_at(tick)), [1, 2]);
     }
 
     #[test]

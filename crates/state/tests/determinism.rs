@@ -28,7 +28,7 @@ use std::{
 
 const PLAIN: Setup = Setup::PLAIN;
 const RELOADED: Setup = Setup { reload_ticks: Some(1), ..PLAIN };
-const AMENDMENT: Amendment = Amendment { version: 2, first_tick: 70 };
+const AMENDMENT: Amendment = Amendment { version: 2, first_tick: 70, tick_work: 0 };
 
 struct History {
     committee: Arc<Committee>,

@@ -15,6 +15,7 @@ pub mod snapshot;
 mod status;
 
 pub use handle::{Handle, Recent, SavedTick};
+pub use hollowmere_ordering::Work;
 pub use hollowmere_ordering::{Busy, Door, found_log};
 pub use status::{PeerStatus, Phase, Stages, Status};
 

@@ -17,6 +17,8 @@ pub struct Status {
     pub saved: Tick,
     /// The newest tick that this witness signed since it started.
     pub attested: Tick,
+    /// `None` for a follower.
+    pub work: Option<hollowmere_ordering::Work>,
     /// By witness id; empty for a follower.
     pub peers: Vec<PeerStatus>,
     /// The nonce of this start, which a consent must name. `None` for a follower, and while it opens.

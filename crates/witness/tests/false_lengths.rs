@@ -36,8 +36,8 @@ fn no_decoder_allocates_for_a_length_that_the_bytes_do_not_back() {
     for (name, decoder) in decoders {
         let mut most = 0;
         // Zeros are empty lists and first variants, so the claim meets each length field in turn.
-        // A count of 1 after the tag leads into a list's first item.
-        for tag in 0..16 {
+        // A count of 1 after the tag leads into a list's first item. Two verbs with texts have high tags.
+        for tag in (0..16).chain([0x83, 0xe0]) {
             for head in [&[tag][..], &[tag, 1, 0, 0, 0]] {
                 for zeros in 0..400 {
                     for claim in [4096, 1 << 20, u32::MAX] {

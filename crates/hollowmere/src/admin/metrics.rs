@@ -130,6 +130,13 @@ impl Admin {
             ("attested", status.attested),
             ("saved", status.saved),
         ];
+        let work = status.work.unwrap_or_default();
+        let limits = [
+            ("amended", report.tick_work.into()),
+            ("braked", work.cap as u64),
+            ("lane", work.share as u64),
+        ];
+        scrape.gauges("work_max", "The units of work that the next tick may hold", "limit", limits);
         scrape.gauges("newest_tick", "The newest tick to have reached a step", "step", ticks);
         scrape.add(
             "tick_seconds",
@@ -174,7 +181,7 @@ impl Admin {
             leader.map(|row| (&*row.name, 1)),
         );
 
-        let adopted = report.coming.map_or(report.rules_version, |(version, _)| version);
+        let adopted = report.coming.map_or(0, |coming| coming.version).max(report.rules_version);
         let versions = [
             ("in_force", report.rules_version),
             ("adopted", adopted),

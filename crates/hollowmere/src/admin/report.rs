@@ -21,8 +21,10 @@ pub struct Report {
     pub due: Tick,
     pub players: u64,
     pub rules_version: u32,
-    /// The version and first tick of an amendment that is adopted and not yet in force.
-    pub coming: Option<(u32, Tick)>,
+    /// The cap in force. The witnesses' brake may have lowered the one in `status`.
+    pub tick_work: u32,
+    /// An amendment that is adopted and not yet in force.
+    pub coming: Option<Amendment>,
     pub witnesses: Vec<WitnessRow>,
     /// Of the newest ticks.
     pub stages: Vec<Stages>,
@@ -38,8 +40,8 @@ pub struct WitnessRow {
     pub lost_its_log: bool,
     /// How many ticks before our newest its newest signature or preview is. `None` if we saw none.
     pub behind: Option<Tick>,
-    /// The version and first tick that it votes for, while those could still be adopted.
-    pub vote: Option<(u32, Tick)>,
+    /// What it votes for, while that could still be adopted.
+    pub vote: Option<Amendment>,
     /// Whether it votes to keep the rules in force.
     pub against: bool,
 }
@@ -55,7 +57,6 @@ impl Admin {
         // The status may be a tick older than these records.
         let tick = recent.newest().map_or(0, |newest| newest.certified.tick());
         let schedule = Schedule::from_record(record(SCHEDULE_ID), founding);
-        let pair = |amendment: Amendment| (amendment.version, amendment.first_tick);
         let witnesses = founding.witness_ids().zip(&founding.witnesses).map(|(id, card)| {
             let peer = match status.witness == Some(id) {
                 true => PeerStatus {
@@ -76,7 +77,7 @@ impl Admin {
                 signing: is_reachable && behind(signed).is_some_and(|ticks| ticks <= SLACK_TICKS),
                 lost_its_log: status.forgetful.contains(&id),
                 behind: behind(signed.max(peer.previewed)),
-                vote: choice.filter(|it| it.leaves_notice(tick + 1, founding)).map(pair),
+                vote: choice.filter(|it| it.leaves_notice(tick + 1, founding)),
                 against: choice == Some(Amendment::NONE),
             }
         });
@@ -88,7 +89,8 @@ impl Admin {
             due: now_ms().saturating_sub(founding.founded_at_ms) / u64::from(founding.tick_ms),
             players: self.gateway.counters.players.load(Relaxed),
             rules_version: schedule.version_at(tick),
-            coming: (schedule.amendment.first_tick > tick).then(|| pair(schedule.amendment)),
+            tick_work: schedule.tick_work_at(tick),
+            coming: schedule.coming(tick),
             witnesses: witnesses.collect(),
             stages: self.stages.lock().expect("no holder panics").iter().copied().collect(),
             status,

@@ -1,4 +1,4 @@
-//! `hollowmere amend`: casts this witness's vote on the rules. See [`hollowmere_state::amendment`].
+//! `hollowmere amend`: casts this witness's vote on the rules or the cap. See [`hollowmere_state::amendment`].
 
 use std::sync::Arc;
 
@@ -14,17 +14,21 @@ use crate::{
 };
 
 #[derive(clap::Args)]
+#[command(group = clap::ArgGroup::new("change").multiple(true).requires("first_tick"))]
 pub struct Args {
     /// The version of the rules to vote for.
-    #[arg(long, required_unless_present = "against", requires = "first_tick")]
+    #[arg(long, group = "change", value_parser = clap::value_parser!(u32).range(1..))]
     rules_version: Option<u32>,
-    /// Its first tick. Only votes that name the same version and the same tick add up, and the
+    /// The cap on a tick's work to vote for: from a quarter of the founding record's to eight times it.
+    #[arg(long, group = "change", value_name = "UNITS")]
+    tick_work: Option<u32>,
+    /// The first tick of the change. Only votes that name the same change and the same tick add up, and the
     /// last of them must leave the notice that the founding record sets.
-    #[arg(long, requires = "rules_version")]
+    #[arg(long, requires = "change", required_unless_present = "against")]
     first_tick: Option<Tick>,
     /// Vote to keep the rules in force. This takes back your last vote, and a quorum of such votes
     /// calls off an amendment that is adopted and not yet in force.
-    #[arg(long, conflicts_with_all = ["rules_version", "first_tick", "force"])]
+    #[arg(long, conflicts_with_all = ["change", "first_tick", "force"])]
     against: bool,
     /// Vote although this build lacks the version. If a quorum does, the world halts at that tick
     /// until a quorum has a build with it.
@@ -35,18 +39,22 @@ pub struct Args {
 }
 
 pub async fn run(args: Args) -> anyhow::Result<()> {
-    let Args { rules_version, first_tick, against, force, config } = args;
-    let choice = match (rules_version, first_tick) {
-        (Some(version), Some(first_tick)) => Amendment { version, first_tick },
-        _ => Amendment::NONE,
-    };
-    let Amendment { version, first_tick } = choice;
+    let Args { rules_version, tick_work, first_tick, against, force, config } = args;
+    let (version, first_tick) = (rules_version.unwrap_or(0), first_tick.unwrap_or(0));
+    let choice = Amendment { version, first_tick, tick_work: tick_work.unwrap_or(0) };
     ensure!(
-        against || force || (1..=VERSION_NEWEST).contains(&version),
+        force || version <= VERSION_NEWEST,
         "this build has versions 1 to {VERSION_NEWEST} of the rules; install the one you vote for first"
     );
     let config = config.load()?;
     let founding = Arc::new(files::read_founding(&config.founding)?);
+    let range = founding.tick_work_range();
+    ensure!(
+        tick_work.is_none_or(|cap| range.contains(&cap)),
+        "this world's cap must stay between {} and {}",
+        range.start(),
+        range.end()
+    );
     let Identity { id, key } =
         Identity::load(&config, &founding)?.context("voting needs your `key`")?;
     let others =
@@ -82,7 +90,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     } else {
         let last_tick = first_tick - Tick::from(notice_ticks) - 1;
         println!(
-            "Counted in tick {tick}: version {version} from tick {first_tick}. It takes {quorum} \
+            "Counted in tick {tick}: {choice} from tick {first_tick}. It takes {quorum} \
              such votes by tick {last_tick}; `hollowmere status` shows them."
         );
     }

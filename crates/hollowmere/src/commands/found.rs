@@ -61,6 +61,9 @@ pub struct Assemble {
     citizen_slots: u32,
     #[arg(long, default_value_t = 500)]
     joins_per_tick: u32,
+    /// The cap on a tick's work. The default suits witnesses with 4 cores; add a quarter of it for each further core.
+    #[arg(long, value_name = "UNITS", default_value_t = FoundingRecord::tick_work_for(FoundingRecord::CORES_USUAL))]
+    tick_work: u32,
     /// The least time between an amendment's adoption and its first tick, in which operators can
     /// upgrade or call it off. The default is three days.
     #[arg(long = "notice", value_parser = parse_notice, value_name = "TIME")]
@@ -105,6 +108,7 @@ fn assemble(args: Assemble) -> anyhow::Result<()> {
     let founded_at_ms = args.starts.duration_since(SystemTime::UNIX_EPOCH)?.as_millis() as u64;
     let world = state::world_params(&params);
     let mut draft = FoundingRecord::new(&args.name, founded_at_ms, cards, world, Roots::default());
+    draft.tick_work = args.tick_work;
     draft.notice_ticks = args.notice_ticks.unwrap_or(draft.notice_ticks);
     // A bad card should not cost the minutes that a large first state takes.
     Draft { draft: draft.clone() }.check()?;
@@ -184,7 +188,7 @@ pub fn first_state(
 
 /// All that an endorser agrees to.
 fn describe(record: &FoundingRecord) {
-    let FoundingRecord { name, tick_ms, rules_version, quorum, lane_quota, world, .. } = record;
+    let FoundingRecord { name, tick_ms, rules_version, quorum, tick_work, world, .. } = record;
     let names: Vec<_> = record.witnesses.iter().map(|card| card.name.as_str()).collect();
     let leaders: Vec<_> = record.leaders.iter().map(|&id| names[usize::from(id)]).collect();
     let start = SystemTime::UNIX_EPOCH + Duration::from_millis(record.founded_at_ms);
@@ -196,7 +200,7 @@ fn describe(record: &FoundingRecord) {
         leaders.join(", ")
     );
     println!(
-        "ticks       {tick_ms} ms, up to {lane_quota} actions from each lane, rules version {rules_version}"
+        "ticks       {tick_ms} ms, up to {tick_work} units of work each, rules version {rules_version}"
     );
     let notice = Duration::from_millis(u64::from(record.notice_ticks) * u64::from(*tick_ms));
     println!(

@@ -4,6 +4,7 @@ use std::fmt::Write;
 
 use anyhow::Context;
 use hollowmere_witness::Phase;
+use hollowmere_witness::Work;
 
 use crate::{
     admin::{Report, WitnessRow, explain, stage_durations},
@@ -81,9 +82,13 @@ fn render(report: &Report) -> Result<String, std::fmt::Error> {
         writeln!(out, "stages   {}", medians.collect::<Vec<_>>().join(", "))?;
     }
 
+    if let Some(Work { cap, share }) = status.work {
+        let brake = if cap < report.tick_work as usize { ", held down by the brake" } else { "" };
+        writeln!(out, "work     up to {cap} units in a tick{brake}; {share} are this lane's")?;
+    }
     write!(out, "rules    version {}", report.rules_version)?;
-    if let Some((version, tick)) = report.coming {
-        write!(out, "; version {version} is adopted, from tick {tick}")?;
+    if let Some(coming) = report.coming {
+        write!(out, "; {coming} is adopted, from tick {}", coming.first_tick)?;
         let against = witnesses.iter().filter(|row| row.against).count();
         write!(out, " ({against} of {quorum} votes to call it off)")?;
     }
@@ -92,10 +97,10 @@ fn render(report: &Report) -> Result<String, std::fmt::Error> {
     for same in votes.chunk_by(|a, b| a == b).filter(|same| Some(same[0]) != report.coming) {
         write!(
             out,
-            "; {} of {quorum} votes for version {} from tick {}",
+            "; {} of {quorum} votes for {} from tick {}",
             same.len(),
-            same[0].0,
-            same[0].1
+            same[0],
+            same[0].first_tick
         )?;
     }
 

@@ -32,7 +32,7 @@ pub async fn run(clock: &impl Clock, cheater: &Cheater) {
         cheater.wait_for(clock, &[Cheat::Dawdle]).await;
         let each = encode(&*cheater.useless_action(0, Action::VERB_BYTES_MAX)).len();
         let count = TICK_BYTES / cheater.founding.quorum() / each;
-        let numbers = 0..cheater.founding.lane_quota.min(count as u32);
+        let numbers = 0..cheater.founding.tick_work.min(count as u32);
         let useless: Vec<_> =
             numbers.map(|number| cheater.useless_action(number, Action::VERB_BYTES_MAX)).collect();
         while cheater.does(Cheat::Dawdle) {

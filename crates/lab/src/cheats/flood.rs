@@ -1,6 +1,6 @@
-//! `flood` and `stuff`, and the answers that a cheat was slow with.
+//! `flood`, and the answers that a cheat was slow with.
 
-use std::time::Duration;
+use std::{sync::atomic::Ordering::Relaxed, time::Duration};
 
 use bytes::Bytes;
 use commonware_codec::Encode;
@@ -12,7 +12,7 @@ use commonware_runtime::Clock;
 use hollowmere_network::{Channel, To, Topic, time::UnixMs};
 use hollowmere_ordering::{
     engine::{self, Digest, Vote},
-    lanes::{Batch, BatchBody, Claim, Head},
+    lanes::{Batch, BatchBody, Claim, Demand, Head},
     message::{Message, Proposal, Wanted},
     pacemaker::{Backing, Ticket},
 };
@@ -22,7 +22,7 @@ use hollowmere_protocol::{
 use hollowmere_state::catch_up;
 use hollowmere_witness::message::Message as Voice;
 
-use super::Cheater;
+use super::{Cheater, league::BATCHES_MAX};
 use crate::workload::{Cheat, Network};
 
 const ROUND_MS: u64 = 100;
@@ -44,28 +44,12 @@ pub async fn run(clock: &impl Clock, cheater: &Cheater, network: Network) {
         }
         let is_first = useless.is_empty();
         if is_first {
-            (useless, junk) = (cheater.useless_actions(1), cheater.junk(&network));
+            (useless, junk) = (cheater.useless_actions(), cheater.junk(&network));
         }
         cheater.fill_lane(&useless);
         for (channel, message) in cheater.noise(round, is_first, &useless[0], &junk) {
             cheater.did("flooded");
             cheater.outbox.send(To::All, channel, message);
-        }
-    }
-}
-
-/// Breaks no rule: a quota of the longest actions in every tick, and one batch that no cut will ever
-/// name, which keeps its peers from pruning their logs.
-pub async fn stuff(clock: &impl Clock, cheater: &Cheater) {
-    loop {
-        cheater.wait_for(clock, &[Cheat::Stuff]).await;
-        let useless = cheater.useless_actions(Action::VERB_BYTES_MAX);
-        for orphan in cheater.chain(Head { height: 1 << 40, ..Head::default() }, 0, 1, &[]) {
-            cheater.outbox.send(To::All, Channel::Batches, orphan.bytes);
-        }
-        while cheater.does(Cheat::Stuff) {
-            cheater.fill_lane(&useless);
-            clock.sleep(Duration::from_millis(ROUND_MS)).await;
         }
     }
 }
@@ -80,15 +64,21 @@ impl Cheater {
         action.check(&self.founding).expect("it was just signed")
     }
 
-    /// A lane's quota of them.
-    fn useless_actions(&self, verb_bytes: usize) -> Vec<CheckedAction> {
-        (0..self.founding.lane_quota).map(|it| self.useless_action(it, verb_bytes)).collect()
+    /// The shortest, and as many as one cut can name of a lane.
+    fn useless_actions(&self) -> Vec<CheckedAction> {
+        let count =
+            (BATCHES_MAX * self.founding.batch_work_max()).min(self.founding.tick_work as usize);
+        (0..count as u32).map(|it| self.useless_action(it, 1)).collect()
     }
 
     pub(super) fn fill_lane(&self, actions: &[CheckedAction]) {
         let handle = self.handle.get().expect("it has started");
-        let room = actions.iter().take_while(|&action| handle.submit(action.clone()).is_ok());
-        if room.count() > 0 {
+        // Copies within a tick would drop out before execution.
+        let first = self.submitted_count.load(Relaxed) % actions.len();
+        let offered = actions[first..].iter().chain(&actions[..first]);
+        let count = offered.take_while(|&action| handle.submit(action.clone()).is_ok()).count();
+        self.submitted_count.fetch_add(count, Relaxed);
+        if count > 0 {
             self.did("filled its lane");
         }
     }
@@ -150,9 +140,16 @@ impl Cheater {
         let mut forged = action.clone();
         forged.body.sequence = round + 1;
         let parent = heads.get(usize::from(me)).copied().unwrap_or_default();
-        let (actions, closing) = (vec![forged; 16], false);
-        let body =
-            BatchBody { lane: me, parent, start: round, sealed_at: UnixMs(0), closing, actions };
+        let (actions, closing, demand) = (vec![forged; 16], false, Demand::default());
+        let body = BatchBody {
+            lane: me,
+            parent,
+            start: round,
+            sealed_at: UnixMs(0),
+            closing,
+            demand,
+            actions,
+        };
         if is_first || round.is_multiple_of(6) {
             let batch = Batch::seal(&Batch::namespace(&self.founding), self.key.ed25519(), body);
             // Ahead of the junk, after which peers would not even look at it.

@@ -11,15 +11,15 @@ use crate::workload::Cheat;
 
 /// Long enough for voters to complain, and for the term to end.
 const LOOKS_MAX: usize = 60;
-/// A lane's backlog, in quotas.
-const QUOTAS_MAX: usize = 4;
+/// A lane's backlog, in shares.
+const SHARES_MAX: usize = 6;
 
 impl Cheater {
     /// All that a lane may hold goes to just enough voters for a quorum with the league. The leader
     /// must fetch it from them, who serve little, or from the league, which serves nothing.
     pub(super) async fn frame(&self, clock: &impl Clock) {
         for salt in (0..).take_while(|_| self.does(Cheat::Frame)) {
-            let (line, chain) = (self.honest_line(), self.heavy_chain(salt, QUOTAS_MAX));
+            let (line, chain) = (self.honest_line(), self.heavy_chain(salt, SHARES_MAX));
             let other_count = self.founding.faults_max().min(line.len());
             self.give(&line[other_count..], &chain);
             self.show_accomplices(&chain, &[]);

@@ -54,12 +54,12 @@ impl Cheater {
         }
     }
 
-    /// The league's claims make a quorum, so that a quota looks as if everybody could have it.
+    /// The league's claims make a quorum, so that a full share looks as if everybody could have it.
     async fn hoard_claimed(&self, clock: &impl Clock, salt: u64) {
         let (line, chain) = (self.honest_line(), self.heavy_chain(salt, 1));
         self.give(&line[..line.len().saturating_sub(self.founding.faults_max())], &chain);
         self.show_accomplices(&chain, &[]);
-        self.did("gave a quota to a bare quorum");
+        self.did("gave its share to a bare quorum");
         for look in self.looks() {
             if look % 3 == 1 {
                 self.claim(&line, true);
@@ -74,7 +74,7 @@ impl Cheater {
         let (line, chain) = (self.honest_line(), self.heavy_chain(salt, 1));
         self.give(&line[..holder_count.min(line.len())], &chain);
         self.show_accomplices(&chain, &[]);
-        self.did("gave a quota to the leader, and asked for it back");
+        self.did("gave its share to the leader, and asked for it back");
         for _ in self.looks() {
             let mut wanted = Vec::new();
             for (&lane, claims) in &*self.claims.lock() {

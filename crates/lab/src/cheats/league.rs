@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, time::Duration};
 use commonware_runtime::Clock;
 use hollowmere_network::{Channel, To, time::UnixMs};
 use hollowmere_ordering::{
-    lanes::{Batch, BatchBody, Claim, Head},
+    lanes::{Batch, BatchBody, Claim, Demand, Head},
     message::Message,
 };
 use hollowmere_protocol::{Action, WitnessId, decode};
@@ -110,6 +110,7 @@ impl Cheater {
                 parent: chain.last().map_or(base, |batch| batch.head),
                 sealed_at: UnixMs(salt),
                 closing: false,
+                demand: Demand { work: u32::MAX, cap: u32::MAX },
                 actions: actions.to_vec(),
                 ..model.clone()
             };
@@ -118,13 +119,13 @@ impl Cheater {
         chain
     }
 
-    /// A chain of the longest actions, up to so many quotas of them.
-    pub(super) fn heavy_chain(&self, salt: u64, quota_count: usize) -> Vec<Batch> {
-        let quota = self.founding.lane_quota as usize;
+    /// A chain of the longest actions, up to so many of the lane's present shares.
+    pub(super) fn heavy_chain(&self, salt: u64, share_count: usize) -> Vec<Batch> {
+        let share = self.handle.get().and_then(|it| it.status().work).map_or(0, |it| it.share);
         let action = self.useless_action(0, Action::VERB_BYTES_MAX);
-        let actions = vec![Action::clone(&action); quota];
-        let each = Batch::fitting(&actions);
-        let count = BATCHES_MAX.min(quota_count * quota / each);
+        let actions = vec![Action::clone(&action); self.founding.batch_work_max()];
+        let each = Batch::fitting(&actions, &self.founding);
+        let count = BATCHES_MAX.min(share_count * share / (each * action.work()));
         self.chain(self.settled_head(), salt, count, &actions[..each])
     }
 

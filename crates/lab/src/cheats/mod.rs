@@ -27,10 +27,12 @@ mod mouth;
 mod mutate;
 mod port;
 mod postpone;
+mod stuff;
 
 use std::{
     collections::BTreeMap,
-    sync::{Arc, OnceLock},
+    ops::Range,
+    sync::{Arc, OnceLock, atomic::AtomicUsize},
 };
 
 use bytes::Bytes;
@@ -76,6 +78,8 @@ pub struct Cheater {
     best_bid: Mutex<leading::BestBid>,
     postponed: OnceLock<mpsc::UnboundedSender<postpone::Postponed>>,
     mutator: Mutex<mutate::Mutator>,
+    /// How many useless actions its lane has taken.
+    submitted_count: AtomicUsize,
     /// How often it did each thing, which it logs.
     deeds: Mutex<BTreeMap<&'static str, u64>>,
 }
@@ -100,6 +104,7 @@ impl Cheater {
             best_bid: Mutex::default(),
             postponed: OnceLock::new(),
             mutator: Mutex::new(mutate::Mutator::new(&config.founding, faults.witness())),
+            submitted_count: AtomicUsize::new(0),
             deeds: Mutex::default(),
             faults,
         });
@@ -125,6 +130,7 @@ impl Cheater {
         context: impl Spawner + Clock + WallClock,
         handle: Handle,
         network: Network,
+        stuffers_citizens: Range<u32>,
     ) -> Arc<dyn Source> {
         self.handle.get_or_init(|| handle.clone());
         let (cheater, (sender, postponed)) = (self.clone(), mpsc::unbounded());
@@ -132,7 +138,7 @@ impl Cheater {
         context.child("unprompted").spawn(move |clock| async move {
             futures::join!(
                 flood::run(&clock, &cheater, network),
-                flood::stuff(&clock, &cheater),
+                stuff::run(&clock, &cheater, stuffers_citizens),
                 league::run(&clock, &cheater),
                 dawdle::run(&clock, &cheater),
                 postpone::run(&clock, &cheater, network, postponed),

@@ -23,6 +23,7 @@ pub struct Rig {
     /// See [`FaultyDisk::new`].
     pub wait: fn(Duration),
     pub may_cheat: bool,
+    pub stuffers_citizens: std::ops::Range<u32>,
     /// See [`operator::run`].
     pub consents_blindly: bool,
 }
@@ -38,7 +39,8 @@ impl Rig {
         context: impl Runtime,
         mut config: Config,
     ) -> std::io::Result<(Handle, Arc<dyn Source>)> {
-        let Self { faults, network, tap, wait, may_cheat, consents_blindly } = self;
+        let Self { faults, network, tap, wait, may_cheat, stuffers_citizens, consents_blindly } =
+            self;
         let tap: Arc<dyn Fn(Signed) + Send + Sync> = tap.into();
         let (operating, record) = (context.child("operator"), tap.clone());
         let tap = Box::new(move |signed| tap(signed));
@@ -60,7 +62,7 @@ impl Rig {
         operating
             .spawn(move |clock| operator::run(clock, watched, faults, consents_blindly, record));
         let source = match cheater.flatten() {
-            Some(cheater) => cheater.start(cheating, handle.clone(), network),
+            Some(cheater) => cheater.start(cheating, handle.clone(), network, stuffers_citizens),
             None => Arc::new(handle.clone()),
         };
         Ok((handle, source))

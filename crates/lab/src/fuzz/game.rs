@@ -99,7 +99,9 @@ fn vote(script: &mut Script, tick: u64) -> Deed {
     let witness = script.below(4);
     let amendment = match script.below(4) as u32 {
         0 => Amendment::NONE,
-        version => Amendment { version, first_tick: script.number() },
+        version => {
+            Amendment { version, first_tick: script.number(), tick_work: script.number() as u32 }
+        }
     };
     Deed {
         citizen: amendment::voter_id(witness as u16),

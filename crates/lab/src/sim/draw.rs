@@ -43,8 +43,8 @@ const CHEATS: [&str; 19] = [
 ];
 /// These fill their lanes.
 const HEAVY_CHEATS: [&str; 3] = ["flood", "hoard", "stuff"];
-/// That of 64 witnesses with the default million slots.
-const FULL_LANE_QUOTA: u32 = 15_625;
+/// Enough for one lane to put all the bytes into a cut that a cut can name of it.
+const FULL_TICK_WORK: u32 = 48_000;
 /// With the most jitter, 300 ms.
 const QUICK_ROUND_TRIP_MAX_MS: u32 = 290;
 /// The kinds of fault, and how often each is drawn.
@@ -120,10 +120,10 @@ pub fn draw(seed: u64) -> String {
     let entities = if is_wide_ambush { 1_024 * witnesses } else { entities };
     draw.line(format!("name = \"seed-{seed}\"\nseed = {seed}\n\n[world]\nwitnesses = {witnesses}"));
     draw.line(format!("citizens = 60\nentities = {entities}\nstate_mb = {state_mb}"));
-    // Each full lane costs every witness a quota of signatures and 6 MB in each tick.
+    // Each full lane costs every witness thousands of signatures and 4 MB in each tick.
     let has_full_lanes = seed % 20 == 7 && witnesses <= 7;
     if has_full_lanes {
-        draw.line(format!("lane_quota = {FULL_LANE_QUOTA}"));
+        draw.line(format!("tick_work = {FULL_TICK_WORK}"));
         draw.cheats.retain(|how| !HEAVY_CHEATS.contains(how));
     }
     draw.network();

@@ -99,6 +99,7 @@ impl Stage {
             tap,
             wait: |_| (),
             may_cheat: cheats::are_in(workload),
+            stuffers_citizens: workload.stuffers_citizens(),
             consents_blindly: self.switch.script.as_ref().is_some_and(|it| it.consents_blindly),
         };
         rig.start(process.child("node"), config).expect("a drive can be listed")

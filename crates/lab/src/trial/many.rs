@@ -21,12 +21,13 @@ use super::{
     folders::{self, Folders},
     machine::{self, Owned},
     site::{Layout, Site},
+    status::Enquirer,
     usage, world,
 };
 use crate::{
     run::{self, Crash, Run, Usage, read_json, unix_ms, write_json},
     schedule::FaultLog,
-    workload::Workload,
+    workload::{Workload, World},
 };
 
 /// The world is founded this long before the first phase, so that it is ticking when bots log on.
@@ -81,6 +82,9 @@ pub struct Host {
     /// The cores that the witness plans for [default: all].
     #[arg(long)]
     threads: Option<usize>,
+    /// The cap on a tick's work, whatever the workload says: the same on all witnesses' machines.
+    #[arg(long, value_name = "UNITS")]
+    tick_work: Option<u32>,
     /// Adds the workload's delay and loss, for machines that are close together.
     #[arg(long)]
     add_distance: bool,
@@ -169,19 +173,24 @@ impl Common {
         self.work.join(RECORDS).join(format!("roots-{}.json", self.start_ms))
     }
 
-    fn found(&self, resumes: bool) -> Result<(Workload, Founding)> {
+    fn found(
+        &self,
+        resumes: bool,
+        choose_cap: impl FnOnce(&mut World) -> Result<()>,
+    ) -> Result<(Workload, Founding)> {
         let path = if resumes { self.roots_in_use() } else { self.work.join(ROOTS) };
         let roots: Roots = read_json(&path).context("run `prepare` before each trial")?;
-        let workload = Workload::read(&self.records().join(run::WORKLOAD))?;
+        let mut workload = Workload::read(&self.records().join(run::WORKLOAD))?;
         let count = workload.world.witnesses;
         ensure!(self.addresses.len() == count, "give {count} addresses, one for each witness");
-        let founding =
-            world::founding(&workload, roots, self.start_ms.saturating_sub(AGE_AT_START_MS))?;
         let ahead_s = self.start_ms.saturating_sub(unix_ms()) / 1000;
         ensure!(
             resumes || (1..3_600).contains(&ahead_s),
             "--start-ms must be within the next hour"
         );
+        choose_cap(&mut workload.world)?;
+        let founding =
+            world::founding(&workload, roots, self.start_ms.saturating_sub(AGE_AT_START_MS))?;
         fs::rename(path, self.roots_in_use())?;
         fs::write(self.records().join(run::FOUNDING), founding.to_json())?;
         let (place, machines) = ("many-machines".into(), machine::describe());
@@ -198,7 +207,11 @@ impl Host {
     pub fn run(&self) -> Result<()> {
         let common = &self.common;
         let resumes = self.faults_from_outside && common.roots_in_use().exists();
-        let (workload, founding) = common.found(resumes)?;
+        let (workload, founding) = common.found(resumes, |world| {
+            world.machine_cores.get_or_insert(self.threads.unwrap_or_else(machine::cores) as u32);
+            world.tick_work = self.tick_work.or(world.tick_work);
+            Ok(())
+        })?;
         ensure!(self.witness < workload.world.witnesses, "there is no such witness");
         let folders = Folders::under(&common.work, self.log_disk.as_ref().unwrap_or(&common.work));
         ensure!(folders.state.exists(), "this machine was prepared for bots");
@@ -259,7 +272,11 @@ impl Play {
     pub fn run(&self) -> Result<()> {
         let Self { common, machine, machines, threads } = self;
         ensure!(machine < machines, "machines are numbered from 0 to --machines less one");
-        let (workload, _) = common.found(false)?;
+        let (workload, _) = common.found(false, |world| {
+            // The cap may follow from the witnesses' machines, which only they know.
+            world.tick_work = Some(Enquirer::new(&common.addresses)?.tick_work(common.start_ms)?);
+            Ok(())
+        })?;
         usage::record_load(&common.records(), &format!("bots-{machine}"))?;
         let own = workload.most_online().div_ceil(machines * BOTS_PER_PROCESS).max(1);
         let threads = (threads.unwrap_or(machine::cores() as u32) / own).max(1);

@@ -58,11 +58,15 @@ pub struct Args {
     /// The cores that each witness plans for [default: its share of this machine's].
     #[arg(long)]
     pub threads: Option<usize>,
+    /// The cap on a tick's work, whatever the workload says.
+    #[arg(long, value_name = "UNITS")]
+    pub tick_work: Option<u32>,
 }
 
 /// Returns whether every promise was kept.
 pub fn run(args: &Args) -> Result<bool> {
-    let workload = Workload::read(&args.workload)?;
+    let mut workload = Workload::read(&args.workload)?;
+    workload.world.tick_work = args.tick_work.or(workload.world.tick_work);
     begin_run(&args.out, &fs::read(&args.workload)?)?;
     let commit = commit();
     let count = workload.world.witnesses;

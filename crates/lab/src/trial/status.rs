@@ -2,10 +2,12 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use futures::future::join_all;
-use hollowmere_protocol::Tick;
+use hollowmere_protocol::{FoundingRecord, Tick};
 use serde::Deserialize;
+
+use crate::run::unix_ms;
 
 #[derive(Debug, Deserialize)]
 pub struct Status {
@@ -26,6 +28,22 @@ impl Enquirer {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let client = reqwest::Client::builder().no_proxy().pool_max_idle_per_host(0).build()?;
         Ok(Self { runtime, client, gateways: gateways.to_vec() })
+    }
+
+    /// From the founding record of the first witness that serves one before `until_ms`.
+    pub fn tick_work(&self, until_ms: u64) -> Result<u32> {
+        let ask = async |gateway: &String| {
+            let request = self.client.get(format!("http://{gateway}/v1/founding"));
+            let answer = request.timeout(Duration::from_secs(2)).send().await.ok()?;
+            serde_json::from_slice::<FoundingRecord>(&answer.bytes().await.ok()?).ok()
+        };
+        for gateway in self.gateways.iter().cycle().take_while(|_| unix_ms() < until_ms) {
+            if let Some(record) = self.runtime.block_on(ask(gateway)) {
+                return Ok(record.tick_work);
+            }
+            std::thread::sleep(Duration::from_millis(200));
+        }
+        bail!("no witness served its founding record before the start")
     }
 
     /// The answers that come in time, by witness.

@@ -140,6 +140,7 @@ pub fn run(args: Args) -> Result<()> {
             tap,
             wait: thread::sleep,
             may_cheat: cheats::are_in(&workload),
+            stuffers_citizens: workload.stuffers_citizens(),
             consents_blindly: false,
         };
         let (handle, source) = rig.start(context.child("node"), config)?;

@@ -8,7 +8,7 @@ use hollowmere_protocol::{Domain, Founding, FoundingRecord, Roots, WorldParams, 
 use hollowmere_rules::Params;
 use hollowmere_state::{Disk, Folder, Threads};
 
-use crate::workload::Workload;
+use crate::workload::{Cheat, Phase, Workload, World};
 
 pub fn params(workload: &Workload) -> Result<WorldParams> {
     let world = workload.world;
@@ -42,6 +42,25 @@ pub fn founding(workload: &Workload, roots: Roots, founded_at_ms: u64) -> Result
     let cards = (0..workload.world.witnesses).map(card).collect();
     let mut record =
         FoundingRecord::new(&workload.name, founded_at_ms, cards, params(workload)?, roots);
-    record.lane_quota = workload.world.lane_quota.unwrap_or(record.lane_quota);
+    let World { tick_work, machine_cores, .. } = workload.world;
+    let for_machine = machine_cores.map(FoundingRecord::tick_work_for);
+    record.tick_work =
+        tick_work.or(for_machine).unwrap_or_else(|| cap_on_one_machine(&record, workload));
     Ok(record.check()?)
+}
+
+/// Witnesses that share a machine bear less than the recommended one. So the cap is twice what the
+/// honest load needs, but no more than that machine's, unless `flood` would be weaker than at 7101467.
+fn cap_on_one_machine(record: &FoundingRecord, workload: &Workload) -> u32 {
+    let count = workload.world.witnesses as u32;
+    let busiest = workload.phases.iter().map(Phase::work_per_s).fold(0.0, f64::max);
+    let honest = (2.0 * busiest * f64::from(record.tick_ms) / 1000.0) as u32;
+    let modest =
+        honest.max(256 * count).min(FoundingRecord::tick_work_for(FoundingRecord::CORES_USUAL));
+    if !workload.has_cheat(Cheat::Flood) {
+        return modest;
+    }
+    // Each lane could then hold so many actions, and now an even share does.
+    let old_quota = (record.world.citizen_slots / count).clamp(512, 65_536);
+    (count * old_quota + honest).min(FoundingRecord::TICK_WORK_MAX)
 }

@@ -30,8 +30,10 @@ pub struct World {
     /// Citizens included.
     pub entities: u32,
     pub state_mb: u64,
-    /// Gives a small world the lanes of a large one. By default the quota follows from its size.
-    pub lane_quota: Option<u32>,
+    /// The machine that the world is founded for, which sets the cap on a tick's work.
+    pub machine_cores: Option<u32>,
+    /// Sets that cap outright.
+    pub tick_work: Option<u32>,
 }
 
 /// The links between witnesses.
@@ -165,8 +167,37 @@ impl Workload {
         self.timeline().last().map_or(0, |(span, _)| span.end)
     }
 
+    pub fn has_cheat(&self, cheat: Cheat) -> bool {
+        self.faults.iter().any(|fault| fault.harm == Harm::Byzantine { how: cheat })
+    }
+
+    /// The founding citizens that no bot plays, so that `stuff` can: half of those who are never needed.
+    pub fn stuffers_citizens(&self) -> std::ops::Range<u32> {
+        let citizens = self.world.citizens;
+        let spare = citizens.saturating_sub(self.most_online()) / 2;
+        citizens - if self.has_cheat(Cheat::Stuff) { spare } else { 0 }..citizens
+    }
+
     pub fn most_online(&self) -> u32 {
         self.phases.iter().map(|phase| phase.online).max().unwrap_or(0)
+    }
+}
+
+impl Phase {
+    /// About what its honest actions and their valid copies count for.
+    pub fn work_per_s(&self) -> f64 {
+        let Mix { r#move, gather, attack, say, craft, trade, stash, build, join } = self.mix;
+        let by_price = [
+            (1.0, r#move + gather + attack + craft),
+            (2.0, trade),
+            (5.0, say + stash + build),
+            (8.0, join),
+        ];
+        let weights: f64 = by_price.iter().map(|(_, weight)| weight).sum();
+        let work: f64 = by_price.iter().map(|(price, weight)| price * weight).sum();
+        let Hostile { duplicate, equivocate, spam, .. } = self.hostile;
+        let copies = 1.0 + (2.0 * duplicate + equivocate + spam) / 100.0;
+        self.actions_per_s * copies * if weights > 0.0 { work / weights } else { 1.0 }
     }
 }
 

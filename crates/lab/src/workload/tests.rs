@@ -14,9 +14,7 @@ fn every_shipped_workload_and_the_formats_own_example_can_be_read() {
     for entry in fs::read_dir(WORKLOADS).unwrap() {
         let text = fs::read_to_string(entry.unwrap().path()).unwrap();
         let example = text.split("```").nth(1).map(|block| block.trim_start_matches("toml"));
-        // No world has a cap on a tick's work yet, so the example's key for it is an error.
-        let example = example.map(|example| example.replace("machine_cores", "# machine_cores"));
-        example.unwrap_or(text).parse::<Workload>().unwrap();
+        example.unwrap_or(&text).parse::<Workload>().unwrap();
     }
 }
 

@@ -47,7 +47,7 @@ impl Chain {
 
     pub fn offer(&mut self, from: WitnessId, cut: Cut) {
         let digest = cut.digest();
-        if cut.heads.len() == self.offered.len() && !self.kept.contains_key(&digest) {
+        if cut.has_lanes(self.offered.len()) && !self.kept.contains_key(&digest) {
             let offered = &mut self.offered[usize::from(from)];
             offered.retain(|(known, _)| *known != digest);
             offered.push_front((digest, Arc::new(cut)));

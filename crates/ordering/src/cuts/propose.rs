@@ -4,14 +4,15 @@
 //! that some voters may lack, but only as many as it can pass on to them in time, whichever third
 //! of the owners have withheld theirs. Beyond that it names only what they have had time to fetch.
 
-use super::{Cut, TICKS_AHEAD_MAX, assured_bytes, fits};
+use super::{Cut, TICKS_AHEAD_MAX, assured_bytes, fits, room};
 use crate::{
-    lanes::{Batch, Head, Lane},
+    lanes::{Batch, Head, Lane, shares::fair_level},
     pace::Pace,
     witness_set::WitnessSet,
 };
 use hollowmere_network::time::{Instant, Now};
 use hollowmere_protocol::{Founding, Tick};
+use std::sync::Arc;
 
 /// What a leader may have to pass on for one cut: 200 ms of the link of 1 Gbit/s that it must have.
 const PASS_ON_BYTES_MAX: usize = 25_000_000;
@@ -36,7 +37,7 @@ pub struct Proposed {
 }
 
 struct Candidate {
-    head: Head,
+    batch: Arc<Batch>,
     owed_to: WitnessSet,
     /// The bytes that passing it on could take.
     cost: usize,
@@ -46,36 +47,47 @@ impl Proposer<'_> {
     /// The cut after `parent`, or `None` if no tick is due. `saved` is the newest certified tick.
     pub fn propose(&self, parent: &Cut, saved: Tick, now: Now) -> Option<Proposed> {
         // Between what voters demand and what they allow, since their `saved` differs a little.
-        let closed = self.founding.tick_at_ms(now.wall.0).min(saved + TICKS_AHEAD_MAX * 3 / 4);
+        let due = self.founding.tick_at_ms(now.wall.0);
+        let closed = due.min(saved + TICKS_AHEAD_MAX * 3 / 4);
         let tick_count = closed.checked_sub(parent.closed).filter(|&count| count > 0)?;
-        let lanes = self.lanes.iter().zip(&parent.heads);
-        let branches: Vec<_> =
-            lanes.map(|(lane, &base)| self.branch(lane, base, tick_count, now.instant)).collect();
-        let costs = branches.iter().map(|branch| branch.iter().map(|it| it.cost).sum());
-        let budget = PASS_ON_BYTES_MAX / if self.is_bid || self.is_late { 4 } else { 1 };
-        let share = fair_share(costs.collect(), self.founding.faults_max(), budget);
+        // Voters would wait with their votes: see `judge`.
+        let is_empty = closed < due && saved < parent.closed;
+        let lanes = self.lanes.iter().zip(&parent.heads).zip(parent.shares(self.founding));
+        let branches = lanes.map(|((lane, &base), share)| {
+            let room = if is_empty { 0 } else { room(share, tick_count) };
+            self.branch(lane, base, room, now.instant)
+        });
+        let branches: Vec<_> = branches.collect();
 
-        let (mut heads, mut owed) = (parent.heads.clone(), vec![Vec::new(); branches.len()]);
+        // The `faults_max` dearest lanes together stay within the budget.
+        let mut costs: Vec<usize> =
+            branches.iter().map(|branch| branch.iter().map(|it| it.cost).sum()).collect();
+        costs.sort_unstable();
+        let budget = PASS_ON_BYTES_MAX / if self.is_bid || self.is_late { 4 } else { 1 };
+        let cost_max = fair_level(costs.split_off(self.founding.quorum()), budget);
+
+        let mut named = vec![Vec::new(); branches.len()];
+        let mut owed = vec![Vec::new(); branches.len()];
         for (lane, branch) in branches.into_iter().enumerate() {
             let mut spent = 0;
-            for Candidate { head, owed_to, cost } in branch {
+            for Candidate { batch, owed_to, cost } in branch {
                 spent += cost;
-                if spent > share {
+                if spent > cost_max {
                     break;
                 }
-                heads[lane] = head;
-                owed[lane].push((head, owed_to));
+                owed[lane].push((batch.head, owed_to));
+                named[lane].push(batch);
             }
         }
-        Some(Proposed { cut: Cut { parent: parent.digest(), closed, heads }, owed })
+        Some(Proposed { cut: parent.next(closed, &named), owed })
     }
 
     /// The batches that may follow `base`. At a fork it takes the cheapest.
-    fn branch(&self, lane: &Lane, base: Head, tick_count: Tick, now: Instant) -> Vec<Candidate> {
+    fn branch(&self, lane: &Lane, base: Head, room: usize, now: Instant) -> Vec<Candidate> {
         let needs_quorum = self.is_bid || lane.is_on_probation(now);
         let (mut named, mut branch, mut at) = (Vec::new(), Vec::new(), base);
         loop {
-            let price = |batch: &Batch| {
+            let price = |batch: &Arc<Batch>| {
                 let holders = lane.claims.holders(&batch.head);
                 // An honest witness claims it, so by now the others have fetched it.
                 let claimed = holders.quorum_at.zip(assured_bytes(&named, batch));
@@ -84,29 +96,15 @@ impl Proposer<'_> {
                 let owed_to =
                     if is_free { WitnessSet::default() } else { self.voters - holders.all };
                 let cost = owed_to.count() * batch.bytes.len();
-                let is_allowed = fits(self.founding, &named, batch, tick_count)
-                    && (holders.quorum_at.is_some() || !needs_quorum);
-                is_allowed.then_some(Candidate { head: batch.head, owed_to, cost })
+                let is_allowed =
+                    fits(&named, batch, room) && (holders.quorum_at.is_some() || !needs_quorum);
+                is_allowed.then(|| Candidate { batch: batch.clone(), owed_to, cost })
             };
-            let children = lane.children(at).filter_map(|batch| Some((price(batch)?, batch)));
-            let Some((next, batch)) = children.min_by_key(|(it, _)| it.cost) else { return branch };
-            at = next.head;
+            let children = lane.children(at).filter_map(price);
+            let Some(next) = children.min_by_key(|it| it.cost) else { return branch };
+            at = next.batch.head;
+            named.push(next.batch.clone());
             branch.push(next);
-            named.push(batch.clone());
         }
     }
-}
-
-/// The most that one lane may cost, so that the `faults_max` dearest together stay within the budget.
-fn fair_share(mut costs: Vec<usize>, faults_max: usize, mut budget: usize) -> usize {
-    costs.sort_unstable();
-    let dearest = &costs[costs.len() - faults_max..];
-    for (at, &cost) in dearest.iter().enumerate() {
-        let share = budget / (dearest.len() - at);
-        if cost > share {
-            return share;
-        }
-        budget -= cost;
-    }
-    usize::MAX
 }

@@ -10,7 +10,8 @@ fn at(ms: u64) -> Now {
 
 impl Scene {
     fn verdict(&self, cut: &Cut, ms: u64) -> &'static str {
-        match judge(&self.founding, (&Cut::first(&self.founding), cut), &self.lanes, 0, at(ms)) {
+        match judge(&self.founding, (&Cut::first(&self.founding), cut), &self.lanes, (0, 0), at(ms))
+        {
             Verdict::Vote(_) => "vote",
             Verdict::Wait(wanted) if wanted.is_empty() => "wait",
             Verdict::Wait(_) => "fetch",
@@ -39,6 +40,15 @@ impl Scene {
     fn omitted(&self, cut: &Cut, ms: u64) -> Option<WitnessId> {
         let (closed, pace) = (self.closed(cut), Pace::default());
         omitted_lane(&self.founding, (cut, &closed), &self.lanes, pace, at(ms).instant)
+    }
+
+    fn hold_chain(&mut self, lane: WitnessId, length: usize, action_count: usize) -> Vec<Head> {
+        let mut head = Head::default();
+        let heads = (0..length).map(|_| {
+            head = self.hold(lane, head, action_count);
+            head
+        });
+        heads.collect()
     }
 
     fn claim(&mut self, lane: usize, head: Head, by: impl Iterator<Item = WitnessId>, ms: u64) {
@@ -122,7 +132,7 @@ fn a_lane_that_voters_had_to_fetch_needs_a_quorum_of_claims_and_so_does_a_bid() 
 
 #[test]
 fn a_leader_names_no_more_than_it_can_pass_on_and_a_hoarder_crowds_out_no_small_lane() {
-    let mut scene = Scene::of(64);
+    let mut scene = Scene::with_share(64, 2_048);
     let heads: Vec<_> = (0..64).map(|lane| if lane < 21 { 500 } else { 100 }).collect();
     let heads: Vec<_> =
         (0..).zip(heads).map(|(lane, count)| scene.hold(lane, Head::default(), count)).collect();
@@ -133,19 +143,49 @@ fn a_leader_names_no_more_than_it_can_pass_on_and_a_hoarder_crowds_out_no_small_
     for (lane, &head) in heads.iter().enumerate() {
         scene.claim(lane, head, 0..43, 600);
     }
-    assert_ne!(scene.proposal(1_100).heads, heads);
-    assert_eq!(scene.proposal(1_150).heads, heads);
+    assert_ne!(scene.proposal(1_300).heads, heads);
+    assert_eq!(scene.proposal(1_350).heads, heads);
 }
 
 #[test]
-fn waiting_actions_fill_a_run_of_overdue_ticks_from_the_first_up_to_the_quota() {
+fn waiting_actions_fill_two_overdue_ticks_up_to_the_share_and_leave_the_others_empty() {
     let mut scene = Scene::new();
-    let first = scene.hold(0, Head::default(), 400);
-    let second = scene.hold(0, first, 300);
-    assert_eq!(scene.proposal(600).heads[0], first);
-    let mut cut = scene.proposal(1_800);
-    assert_eq!(cut.heads[0], second);
-    assert_eq!([1, 2, 3].map(|tick| scene.closed(&cut).inputs(tick).len()), [512, 188, 0]);
+    let heads = scene.hold_chain(0, 12, 100);
+    assert_eq!(scene.proposal(600).heads[0], heads[4]);
+    let mut cut = scene.proposal(6_000);
+    assert_eq!(cut.heads[0], heads[9]);
+    assert_eq!([1, 2, 3].map(|tick| scene.closed(&cut).inputs(tick).len()), [512, 488, 0]);
     cut.closed = 1;
-    assert_eq!(scene.verdict(&cut, 1_800), "a lane is over its quota");
+    assert_eq!(scene.verdict(&cut, 6_000), "a lane is over its share");
+    (cut.closed, cut.heads[0]) = (10, heads[10]);
+    assert_eq!(scene.verdict(&cut, 6_000), "a lane is over its share");
+}
+
+#[test]
+fn a_leader_cannot_put_a_demand_into_a_lane_s_mouth() {
+    let mut scene = Scene::new();
+    scene.hold(0, Head::default(), 1);
+    for lane in [0, 1] {
+        let mut cut = scene.proposal(600);
+        cut.demands[lane].cap += 1;
+        assert_eq!(scene.verdict(&cut, 600), "it misstates a lane's demand");
+    }
+}
+
+#[test]
+fn work_in_a_cut_that_leaves_ticks_overdue_waits_until_the_work_before_it_is_certified() {
+    let mut scene = Scene::new();
+    scene.hold_chain(0, 8, 128);
+    let (first, a_day) = (scene.proposal(600), 144_000 * 600);
+    let one_by_one = scene.proposer().propose(&first, 0, at(1_200)).unwrap().cut;
+    let votes = |cut: &Cut, saved| {
+        let verdict = judge(&scene.founding, (&first, cut), &scene.lanes, (saved, 999), at(a_day));
+        matches!(verdict, Verdict::Vote(_))
+    };
+    assert_eq!([0, 1].map(|saved| votes(&one_by_one, saved)), [false, true]);
+    for (saved, has_work) in [(0, false), (1, true)] {
+        let honest = scene.proposer().propose(&first, saved, at(a_day)).unwrap().cut;
+        assert!(votes(&honest, saved));
+        assert_eq!(honest.heads != first.heads, has_work);
+    }
 }

@@ -3,7 +3,7 @@
 //! A voter refuses only a cut that every honest voter refuses. A cut that is valid but unfair gets
 //! its vote and a complaint, so no disagreement about who holds what can stop the world.
 
-use super::{ClosedCut, Cut, TICKS_AHEAD_MAX, assured_bytes, fits, room};
+use super::{ClosedCut, Cut, TICKS_AHEAD_MAX, assured_bytes, fits, room, work_of};
 use crate::{
     lanes::{Lane, Path},
     message::Wanted,
@@ -28,7 +28,7 @@ pub fn close(
     lanes: &[Lane],
     now: Instant,
 ) -> Verdict {
-    if cut.closed <= parent.closed || cut.heads.len() != lanes.len() {
+    if cut.closed <= parent.closed || !cut.has_lanes(lanes.len()) {
         return Verdict::Refuse("it closes no tick, or has the wrong number of lanes");
     }
     let (mut batches, mut wanted) = (Vec::new(), Vec::new());
@@ -37,44 +37,54 @@ pub fn close(
         match lane.path(base, cut.heads[usize::from(id)]) {
             Path::Whole(path) => batches.push(path),
             Path::Lacks(head) => {
-                wanted.push(Wanted::Batches { lane: id, head, above: base.height })
+                wanted.push(Wanted::Batches { lane: id, head, above: base.height });
+                batches.push(Vec::new());
             }
             Path::Broken => {
                 return Verdict::Refuse("a head does not extend its lane by good batches");
             }
         }
     }
-    let room = room(founding, cut.closed - parent.closed);
-    if batches.iter().any(|lane| lane.iter().map(|batch| batch.actions.len()).sum::<usize>() > room)
-    {
-        return Verdict::Refuse("a lane is over its quota");
+    let (shares, tick_count) = (parent.shares(founding), cut.closed - parent.closed);
+    if batches.iter().zip(&shares).any(|(lane, &share)| work_of(lane) > room(share, tick_count)) {
+        return Verdict::Refuse("a lane is over its share");
     }
     if !wanted.is_empty() {
         return Verdict::Wait(wanted);
+    }
+    if cut.demands != parent.next(cut.closed, &batches).demands {
+        return Verdict::Refuse("it misstates a lane's demand");
     }
     Verdict::Vote(Arc::new(ClosedCut {
         digest: cut.digest(),
         ticks: parent.closed + 1..=cut.closed,
         closed_at: now,
         lanes: batches,
-        quota: founding.lane_quota as usize,
+        shares,
     }))
 }
 
 /// A vote means "I hold these batches, checked and synced, and their ticks are due".
+///
+/// Each cut may carry work, so a leader who closed overdue ticks one by one could pile it up as fast
+/// as views pass. So if the cut stops short of the `overdue` tick, its work waits until all earlier
+/// work is certified. An honest leader puts no such work into a cut.
 pub fn judge(
     founding: &Founding,
     (parent, cut): (&Cut, &Cut),
     lanes: &[Lane],
-    saved: Tick,
+    (saved, overdue): (Tick, Tick),
     now: Now,
 ) -> Verdict {
     if cut.parent != parent.digest() {
         return Verdict::Refuse("it names another parent");
     }
     let is_early = cut.closed > founding.tick_at_ms(now.wall.0).min(saved + TICKS_AHEAD_MAX);
+    let is_hasty = cut.closed < overdue && saved < parent.closed;
     match close(founding, parent, cut, lanes, now.instant) {
-        Verdict::Vote(_) if is_early => Verdict::Wait(Vec::new()),
+        Verdict::Vote(closed) if is_early || is_hasty && closed.work() > 0 => {
+            Verdict::Wait(Vec::new())
+        }
         verdict => verdict,
     }
 }
@@ -95,7 +105,7 @@ pub fn omitted_lane(
             let claimed_at = lane.claims.holders(&next.head).first_hand_quorum_at;
             let claimed = claimed_at.zip(assured_bytes(named, next));
             claimed.is_some_and(|(at, bytes)| at + pace.inclusion(bytes) <= proposed_at)
-                && fits(founding, named, next, tick_count)
+                && fits(named, next, room(closed.shares[usize::from(id)], tick_count))
         })
     })
 }

@@ -1,5 +1,6 @@
 //! A batch: some actions, signed by the lane's owner so that anyone may pass it on.
 
+use super::Demand;
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use bytes::Bytes;
 use hollowmere_network::time::UnixMs;
@@ -40,6 +41,7 @@ pub struct BatchBody {
     pub sealed_at: UnixMs,
     /// Whether it is the last one before a boundary.
     pub closing: bool,
+    pub demand: Demand,
     pub actions: Vec<Action>,
 }
 
@@ -51,20 +53,23 @@ pub struct Batch {
     signature: Signature,
     pub head: Head,
     pub bytes: Bytes,
+    /// Of all its actions.
+    pub work: usize,
 }
 
 impl Batch {
     /// Small enough to be passed on to every peer at once, in about a hop.
-    pub const BYTES_MAX: usize = 256 << 10;
+    pub const BYTES_MAX: usize = 128 << 10;
     /// What a batch takes beside its actions.
-    const HEAD_BYTES: usize = 127;
+    const HEAD_BYTES: usize = 135;
 
     /// How many of these actions, from the first, fit into one batch.
-    pub fn fitting(actions: &[Action]) -> usize {
-        let mut byte_count = Self::HEAD_BYTES;
+    pub fn fitting(actions: &[Action], founding: &Founding) -> usize {
+        let (mut byte_count, mut work) = (Self::HEAD_BYTES, 0);
         let fitting = actions.iter().take_while(|action| {
             byte_count += borsh::object_length(action).expect("an action is small");
-            byte_count <= Self::BYTES_MAX
+            work += action.work();
+            byte_count <= Self::BYTES_MAX && work <= founding.batch_work_max()
         });
         fitting.count()
     }
@@ -88,19 +93,19 @@ impl Batch {
             return None;
         }
         let body: BatchBody = decode(encoded).ok()?;
-        let fits = body.actions.len() <= founding.lane_quota as usize;
-        if !fits || !founding.witness_ids().contains(&body.lane) {
+        if !founding.witness_ids().contains(&body.lane) {
             return None;
         }
-        let body_hash = BODY.hash(encoded);
-        Self::new(body, body_hash, Signature(signature), bytes)
+        let batch = Self::new(body, BODY.hash(encoded), Signature(signature), bytes.clone())?;
+        (batch.work <= founding.batch_work_max()).then_some(batch)
     }
 
     fn new(body: BatchBody, body_hash: Hash, signature: Signature, bytes: Bytes) -> Option<Self> {
         // The digest covers the signature, or a relay could spoil a good batch's name.
         let digest = DIGEST.hash_encoded(&(body_hash, signature));
         let head = Head { height: body.parent.height.checked_add(1)?, digest };
-        Some(Self { body, body_hash, signature, head, bytes })
+        let work = body.actions.iter().map(Action::work).sum();
+        Some(Self { body, body_hash, signature, head, bytes, work })
     }
 
     /// Its own signature and those of its actions. `None` if an action is malformed.

@@ -11,6 +11,7 @@ pub struct Door(Arc<Mutex<Waiting>>);
 #[derive(Default)]
 struct Waiting {
     actions: Vec<Action>,
+    /// In units of work.
     room: usize,
 }
 
@@ -21,7 +22,7 @@ pub struct Busy;
 impl Door {
     pub fn submit(&self, action: CheckedAction) -> Result<(), Busy> {
         let mut waiting = self.lock();
-        waiting.room = waiting.room.checked_sub(1).ok_or(Busy)?;
+        waiting.room = waiting.room.checked_sub(action.work()).ok_or(Busy)?;
         waiting.actions.push(action.into_action());
         Ok(())
     }
@@ -31,17 +32,17 @@ impl Door {
     }
 
     pub fn is_full(&self) -> bool {
-        self.lock().room == 0
+        self.lock().room < Action::WORK_MAX
     }
 
     pub fn take(&self) -> Vec<Action> {
         std::mem::take(&mut self.lock().actions)
     }
 
-    /// Admits more until this many have been waiting.
-    pub fn open_for(&self, action_count: usize) {
+    /// Admits more until this much work has been waiting.
+    pub fn open_for(&self, work: usize) {
         let mut waiting = self.lock();
-        waiting.room = action_count.saturating_sub(waiting.actions.len());
+        waiting.room = work.saturating_sub(waiting.actions.iter().map(Action::work).sum());
     }
 
     fn lock(&self) -> MutexGuard<'_, Waiting> {

@@ -1,8 +1,8 @@
 //! What this witness holds of one lane, and what its peers say that they hold.
 
-use super::{BATCHES_MAX, Batch, Claim, Claims, Head, Lags, QUOTAS_MAX};
+use super::{BACKLOG_SHARES, BATCHES_MAX, Batch, Claim, Claims, Head, Lags};
 use crate::{log::Segment, witness_set::WitnessSet};
-use hollowmere_network::time::Instant;
+use hollowmere_network::{Budget, time::Instant};
 use hollowmere_protocol::{Founding, Tick, WitnessId};
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
@@ -15,7 +15,9 @@ const ORPHAN_TICKS: Tick = 512;
 /// The same for one that this witness has neither voted for nor claims.
 const STRAY_TICKS: Tick = 8;
 /// Even an empty batch costs something to check and to keep.
-const BATCH_COST: usize = 16;
+const BATCH_WORK_MIN: usize = 16;
+/// The allowance counts in so many parts of a share, so that its rate stays when the share changes.
+const SHARE_PARTS: u64 = 1 << 20;
 /// How long an offence counts. A mended owner must get its lane back in time to rejoin through it, and
 /// on probation a fork that it left behind can keep every batch from a quorum.
 const PROBATION: Duration = Duration::from_secs(5);
@@ -55,7 +57,10 @@ pub enum Path {
 
 #[derive(Clone)]
 pub struct Lane {
-    quota: usize,
+    /// The lane's share of the next cut, but no less than an even one. An owner may have acted on an
+    /// earlier share, which was larger.
+    share: usize,
+    even_share: usize,
     witness_count: WitnessId,
     faults_max: usize,
     held: BTreeMap<Head, Held>,
@@ -67,16 +72,18 @@ pub struct Lane {
     probation_until: Instant,
     final_head: Head,
     final_tick: Tick,
-    /// How many more actions may be checked without a cut that needs them.
-    allowance: usize,
+    /// What may be checked without a cut that needs it.
+    allowance: Budget,
     pub lags: Lags,
 }
 
 impl Lane {
     pub fn new(founding: &Founding) -> Self {
-        let quota = founding.lane_quota as usize;
+        let even_share = founding.tick_work as usize / founding.witnesses.len();
+        let burst = (BACKLOG_SHARES as u64 + 1) * SHARE_PARTS;
         Self {
-            quota,
+            share: even_share,
+            even_share,
             witness_count: founding.witness_ids().end,
             faults_max: founding.faults_max(),
             held: BTreeMap::new(),
@@ -88,7 +95,7 @@ impl Lane {
             probation_until: Instant::default(),
             final_head: Head::default(),
             final_tick: 0,
-            allowance: QUOTAS_MAX * quota,
+            allowance: Budget::new(SHARE_PARTS, founding.tick_length(), burst),
             lags: Lags::default(),
         }
     }
@@ -107,20 +114,24 @@ impl Lane {
     }
 
     /// Whether to check an arriving batch. One that is not `needed` must fit the lane's bounds.
-    pub fn admit(&mut self, batch: &Arc<Batch>, from: WitnessId, needed: bool) -> bool {
+    pub fn admit(
+        &mut self,
+        batch: &Arc<Batch>,
+        from: WitnessId,
+        needed: bool,
+        now: Instant,
+    ) -> bool {
         if self.knows(&batch.head) {
             return false;
         }
         if !needed {
-            let backlog = self.above(self.final_head.height).map(|held| held.batch.actions.len());
-            let (count, actions) =
-                backlog.fold((0, 0), |sum, actions| (sum.0 + 1, sum.1 + actions));
-            let cost = batch.actions.len().max(BATCH_COST);
-            let fits = count < 2 * BATCHES_MAX && actions < 2 * QUOTAS_MAX * self.quota;
-            if !fits || batch.head.height <= self.final_head.height || cost > self.allowance {
+            let backlog = self.above(self.final_head.height).map(|held| held.batch.work);
+            let (count, work) = backlog.fold((0, 0), |sum, work| (sum.0 + 1, sum.1 + work));
+            let fits = count < 2 * BATCHES_MAX && work < 2 * BACKLOG_SHARES * self.share;
+            let is_new = batch.head.height > self.final_head.height;
+            if !fits || !is_new || !self.allowance.try_spend(self.price(batch.work, now), now) {
                 return false;
             }
-            self.allowance -= cost;
         }
         let (is_from_owner, arrival) = (from == batch.lane, self.arrival_count);
         self.checking.insert(batch.head, Checking { batch: batch.clone(), is_from_owner, arrival });
@@ -129,24 +140,29 @@ impl Lane {
     }
 
     /// Whether a batch from the owner is worth even parsing.
-    pub fn has_allowance(&self) -> bool {
-        self.allowance >= BATCH_COST
+    pub fn has_allowance(&self, now: Instant) -> bool {
+        self.allowance.left(now) >= self.price(0, now)
     }
 
-    /// Its owner was caught cheating. For a while the lane is on probation, with a quarter of its quota.
+    /// Of a batch, in parts of a share. A tick's usual batches may all be nearly empty.
+    fn price(&self, work: usize, now: Instant) -> u64 {
+        let per_tick = self.share / if self.is_suspect(now) { 4 } else { 1 } + 4 * BATCH_WORK_MIN;
+        work.max(BATCH_WORK_MIN) as u64 * SHARE_PARTS / per_tick as u64
+    }
+
+    pub fn set_share(&mut self, share: usize) {
+        self.share = share.max(self.even_share);
+    }
+
+    /// Its owner was caught cheating. For a while the lane is on probation, and only a quarter of its
+    /// share is checked unasked.
     pub fn suspect(&mut self, now: Instant) {
-        (self.suspect_until, self.allowance) = (now + PROBATION, 0);
+        self.suspect_until = now + PROBATION;
+        self.allowance.spend(self.allowance.left(now), now);
     }
 
     pub fn is_suspect(&self, now: Instant) -> bool {
         now < self.suspect_until
-    }
-
-    /// Called once a round.
-    pub fn refill(&mut self, tick_count: usize, now: Instant) {
-        let per_tick = self.quota / if self.is_suspect(now) { 4 } else { 1 } + 4 * BATCH_COST;
-        self.allowance =
-            (self.allowance + tick_count * per_tick).min(QUOTAS_MAX.max(tick_count) * per_tick);
     }
 
     pub fn hold(&mut self, batch: Arc<Batch>, segment: Segment) {

@@ -7,7 +7,7 @@ mod claims;
 mod door;
 mod lane;
 mod own;
-mod throttle;
+pub(crate) mod shares;
 mod timing;
 
 pub use batch::{Batch, BatchBody, Head};
@@ -16,11 +16,11 @@ pub use claims::Claim;
 pub(crate) use claims::Claims;
 pub use door::{Busy, Door};
 pub(crate) use lane::{Lane, Path};
-pub(crate) use own::OwnLane;
-pub(crate) use throttle::Throttle;
-pub(crate) use timing::{Lags, next_seal};
+pub(crate) use own::{OwnLane, Seal};
+pub use shares::Demand;
+pub(crate) use timing::{Lags, next_seal, tick_sealed_for};
 
 /// The most batches of one lane in one cut, and the most that an owner has in flight.
 pub(crate) const BATCHES_MAX: usize = 32;
-/// A lane's backlog, and what it may put into a run of overdue ticks, in quotas.
-pub(crate) const QUOTAS_MAX: usize = 4;
+/// The most that an owner has in flight, in shares: enough to keep admitting while a leader is replaced.
+pub(crate) const BACKLOG_SHARES: usize = 3;

@@ -1,48 +1,109 @@
-//! This witness's own lane: the batches that it sealed and that no final cut holds yet.
+//! This witness's own lane: the batches that it sealed and that no final cut holds yet, how much
+//! more its door may admit, and what it demands of the next cuts.
 
-use super::{BATCHES_MAX, Batch, BatchBody, Head, QUOTAS_MAX};
+use super::{BACKLOG_SHARES, BATCHES_MAX, Batch, BatchBody, Demand, Head};
+use crate::cuts::Cut;
 use hollowmere_network::time::UnixMs;
 use hollowmere_protocol::{
-    Action, Founding, WitnessId,
+    Action, Founding, Tick, WitnessId,
     keys::{Namespace, SecretKey},
 };
 use std::{collections::VecDeque, sync::Arc};
 
 pub struct OwnLane {
+    founding: Arc<Founding>,
     lane: WitnessId,
     key: SecretKey,
     namespace: Namespace,
-    quota: usize,
     final_head: Head,
-    in_flight: VecDeque<Arc<Batch>>,
+    final_tick: Tick,
+    /// Of the cut after the final one.
+    share: usize,
+    /// The cap that the final cut has from this lane.
+    final_cap: u32,
+    /// Each with the tick that it was meant for.
+    in_flight: VecDeque<(Arc<Batch>, Tick)>,
     /// How many of those, from the first, an earlier life sealed.
     resumed_count: usize,
     unsealed: Vec<Action>,
+    /// The tick of the last seal, and the work that was admitted for it.
+    admitted: (Tick, usize),
+    /// The most that the lane needed in a recent tick.
+    peak: usize,
+}
+
+/// The occasion of a seal.
+#[derive(Clone, Copy, Default)]
+pub struct Seal {
+    /// This start's nonce.
+    pub start: u64,
+    /// Makes sure that a batch bearing `start` is in flight, even an empty one.
+    pub announce: bool,
+    pub at: UnixMs,
+    pub tick: Tick,
+    pub closing: bool,
+    /// The cap that this witness asks for. `None` while it is too far behind to have a view.
+    pub cap: Option<u32>,
 }
 
 impl OwnLane {
-    pub fn new(founding: &Founding, lane: WitnessId, key: SecretKey) -> Self {
+    pub fn new(founding: Arc<Founding>, lane: WitnessId, key: SecretKey) -> Self {
         Self {
             lane,
             key,
-            namespace: Batch::namespace(founding),
-            quota: founding.lane_quota as usize,
+            namespace: Batch::namespace(&founding),
             final_head: Head::default(),
+            final_tick: 0,
+            share: founding.tick_work as usize / founding.witnesses.len(),
+            final_cap: founding.tick_work,
             in_flight: VecDeque::new(),
             resumed_count: 0,
             unsealed: Vec::new(),
+            admitted: (0, 0),
+            peak: 0,
+            founding,
         }
     }
 
-    /// How many actions the door may admit in the next tick.
-    pub fn room(&self) -> usize {
-        let in_flight: usize = self.in_flight.iter().map(|batch| batch.actions.len()).sum();
-        (QUOTAS_MAX * self.quota).saturating_sub(in_flight + self.unsealed.len()).min(self.quota)
+    pub fn share(&self) -> usize {
+        self.share
+    }
+
+    /// How much more work the door may admit for `tick`. What earlier cuts left out comes first in
+    /// the share, so a queue never stands in the lane.
+    pub fn room(&self, tick: Tick) -> usize {
+        let competing = self.waiting(|meant| meant <= self.final_tick || meant >= tick);
+        let in_all = (BACKLOG_SHARES * self.share).saturating_sub(self.waiting(|_| true));
+        self.share.saturating_sub(competing).min(in_all)
+    }
+
+    /// The work that is not sealed yet, and that of the batches in flight for these ticks.
+    fn waiting(&self, counts: impl Fn(Tick) -> bool) -> usize {
+        let sealed = self.in_flight.iter().filter(|(_, tick)| counts(*tick));
+        let unsealed = self.unsealed.iter().map(Action::work);
+        sealed.map(|(batch, _)| batch.work).chain(unsealed).sum()
+    }
+
+    /// Players wanted more than the share, and nobody knows how much. An even share is always granted.
+    pub fn handle_full_door(&mut self, cap: u32) {
+        let even_share = cap as usize / self.founding.witnesses.len();
+        self.peak = self.peak.max(self.share * 5 / 4).max(even_share);
+    }
+
+    /// Actions come at random, so a tick's work varies by about twice its square root. Four times
+    /// that is enough headroom, and leaves the rest to the busier lanes.
+    fn demand(&self, cap: u32) -> Demand {
+        let left_out = self.waiting(|meant| meant <= self.final_tick);
+        Demand { work: (self.peak + 8 * self.peak.isqrt() + left_out) as u32, cap }
+    }
+
+    fn batches(&self) -> impl DoubleEndedIterator<Item = &Arc<Batch>> {
+        self.in_flight.iter().map(|(batch, _)| batch)
     }
 
     /// The batch in flight that was sealed only for its `start`. It is small enough to repeat.
     pub fn announcement(&self, start: u64) -> Option<&Arc<Batch>> {
-        self.in_flight.iter().find(|batch| batch.start == start && batch.actions.is_empty())
+        self.batches().find(|batch| batch.start == start && batch.actions.is_empty())
     }
 
     /// Goes on from what an earlier life `left` after the final head, if nothing is in flight yet,
@@ -51,61 +112,59 @@ impl OwnLane {
         if !self.in_flight.is_empty() {
             return Vec::new();
         }
-        self.in_flight.extend(left.take(BATCHES_MAX - 1));
+        self.in_flight.extend(left.take(BATCHES_MAX - 1).map(|batch| (batch, 0)));
         // Behind a backlog, which peers may have refused, its number would wait for many ticks.
-        if self.in_flight.iter().map(|batch| batch.actions.len()).sum::<usize>() > self.quota {
+        if self.batches().map(|batch| batch.work).sum::<usize>() > self.share {
             self.in_flight.clear();
         }
         self.resumed_count = self.in_flight.len();
-        self.in_flight.iter().cloned().collect()
+        self.batches().cloned().collect()
     }
 
-    /// With `announce`, makes sure that a batch bearing `start` is in flight, even an empty one.
-    pub fn seal(
-        &mut self,
-        actions: Vec<Action>,
-        start: u64,
-        announce: bool,
-        now: UnixMs,
-        closing: bool,
-    ) -> Vec<Arc<Batch>> {
+    pub fn seal(&mut self, actions: Vec<Action>, seal: Seal) -> Vec<Arc<Batch>> {
+        let Seal { start, announce, at: sealed_at, tick, closing, cap } = seal;
+        if self.admitted.0 != tick {
+            (self.admitted, self.peak) = ((tick, 0), self.peak * 7 / 8);
+        }
+        self.admitted.1 += actions.iter().map(Action::work).sum::<usize>();
+        self.peak = self.peak.max(self.admitted.1);
+        let told_cap = self.batches().next_back().map_or(self.final_cap, |it| it.demand.cap);
+        let demand = self.demand(cap.unwrap_or(told_cap));
         self.unsealed.extend(actions);
+
+        // An idle lane's word on the cap counts as much as a busy one's.
+        let mut has_news = closing && demand.cap != told_cap
+            || announce && self.batches().all(|batch| batch.start != start);
         let mut sealed = Vec::new();
-        while self.in_flight.len() < BATCHES_MAX {
-            let announced = self.in_flight.iter().any(|batch| batch.start == start);
-            if self.unsealed.is_empty() && (announced || !announce) {
-                break;
-            }
-            // Small batches can be checked side by side, and fill a quota more exactly.
-            let count = Batch::fitting(&self.unsealed).min((self.quota / 2).max(1));
-            let body = BatchBody {
-                lane: self.lane,
-                parent: self.in_flight.back().map_or(self.final_head, |batch| batch.head),
-                start,
-                sealed_at: now,
-                closing,
-                actions: self.unsealed.drain(..count).collect(),
-            };
+        while self.in_flight.len() < BATCHES_MAX && (has_news || !self.unsealed.is_empty()) {
+            has_news = false;
+            let count = Batch::fitting(&self.unsealed, &self.founding);
+            let (lane, actions) = (self.lane, self.unsealed.drain(..count).collect());
+            let parent = self.batches().next_back().map_or(self.final_head, |batch| batch.head);
+            let body = BatchBody { lane, parent, start, sealed_at, closing, demand, actions };
             let batch = Arc::new(Batch::seal(&self.namespace, &self.key, body));
             assert!(batch.bytes.len() <= Batch::BYTES_MAX, "peers would take it for junk");
-            self.in_flight.push_back(batch.clone());
+            self.in_flight.push_back((batch.clone(), tick));
             sealed.push(batch);
         }
         sealed
     }
 
-    /// Returns the batch at `head` if it is one of those in flight.
-    pub fn handle_final(&mut self, head: Head) -> Option<Arc<Batch>> {
+    /// Returns the batch at the cut's head if it is one of those in flight. `share` is of the next cut.
+    pub fn handle_final(&mut self, cut: &Cut, share: usize) -> Option<Arc<Batch>> {
+        let (head, demand) =
+            (cut.heads[usize::from(self.lane)], cut.demands[usize::from(self.lane)]);
+        (self.final_tick, self.share, self.final_cap) = (cut.closed, share, demand.cap);
         if std::mem::replace(&mut self.final_head, head) == head {
             return None;
         }
-        if let Some(at) = self.in_flight.iter().position(|batch| batch.head == head) {
+        if let Some(at) = self.in_flight.iter().position(|(batch, _)| batch.head == head) {
             self.resumed_count = self.resumed_count.saturating_sub(at + 1);
-            return self.in_flight.drain(..=at).next_back();
+            return self.in_flight.drain(..=at).next_back().map(|(batch, _)| batch);
         }
         // A branch from before this start won. Go on from it, and carry the actions over.
         let lost = self.in_flight.drain(..).skip(std::mem::take(&mut self.resumed_count));
-        self.unsealed.splice(..0, lost.flat_map(|batch| batch.actions.clone()));
+        self.unsealed.splice(..0, lost.flat_map(|(batch, _)| batch.actions.clone()));
         None
     }
 }
@@ -115,18 +174,26 @@ mod tests {
     use super::*;
     use crate::testing::Scene;
 
+    const ANNOUNCING: Seal =
+        Seal { start: 7, announce: true, at: UnixMs(0), tick: 1, closing: true, cap: None };
+
+    fn cut_at(scene: &Scene, head: Head) -> Cut {
+        Cut { heads: vec![head; 4], ..Cut::first(&scene.founding) }
+    }
+
     #[test]
     fn an_owner_that_lost_its_disk_goes_on_from_its_final_head_and_loses_no_action() {
         let scene = Scene::new();
         let forgotten = scene.batch(0, Head::default(), 1);
-        let mut own = OwnLane::new(&scene.founding, 0, scene.keys[0].ed25519().clone());
-        own.seal(scene.actions(3), 7, true, UnixMs(0), true);
-        assert!(own.handle_final(forgotten.head).is_none());
-        let [again] = &own.seal(Vec::new(), 7, true, UnixMs(0), true)[..] else {
-            panic!("one batch")
-        };
+        let mut own = scene.own_lane(0);
+        own.seal(scene.actions(3), ANNOUNCING);
+        assert!(own.handle_final(&cut_at(&scene, forgotten.head), 512).is_none());
+        let [again] = &own.seal(Vec::new(), ANNOUNCING)[..] else { panic!("one batch") };
         assert_eq!((again.parent, again.actions.len()), (forgotten.head, 3));
-        assert_eq!(own.handle_final(again.head).map(|batch| batch.start), Some(7));
+        assert_eq!(
+            own.handle_final(&cut_at(&scene, again.head), 512).map(|batch| batch.start),
+            Some(7)
+        );
     }
 
     #[test]
@@ -134,31 +201,28 @@ mod tests {
         let scene = Scene::new();
         let left = scene.batch(0, Head::default(), 1);
         let restart = || {
-            let mut own = OwnLane::new(&scene.founding, 0, scene.keys[0].ed25519().clone());
+            let mut own = scene.own_lane(0);
             own.resume([left.clone()].into_iter());
-            assert_eq!(own.seal(Vec::new(), 7, true, UnixMs(0), true)[0].parent, left.head);
+            assert_eq!(own.seal(Vec::new(), ANNOUNCING)[0].parent, left.head);
             own
         };
         let mut own = restart();
-        own.handle_final(left.head);
-        assert!(
-            own.seal(Vec::new(), 7, true, UnixMs(0), true).is_empty(),
-            "its number is still in flight"
-        );
+        own.handle_final(&cut_at(&scene, left.head), 512);
+        assert!(own.seal(Vec::new(), ANNOUNCING).is_empty(), "its number is still in flight");
 
         let (mut own, rival) = (restart(), scene.batch(0, Head::default(), 2));
-        own.handle_final(rival.head);
-        let again = &own.seal(Vec::new(), 7, true, UnixMs(0), true)[0];
+        own.handle_final(&cut_at(&scene, rival.head), 512);
+        let again = &own.seal(Vec::new(), ANNOUNCING)[0];
         assert_eq!((again.parent, again.actions.len()), (rival.head, 0));
     }
 
     #[test]
     fn a_restarted_owner_does_not_queue_behind_a_backlog() {
         let scene = Scene::new();
-        let first = scene.batch(0, Head::default(), 300);
-        let left = [first.clone(), scene.batch(0, first.head, 300)];
-        let mut own = OwnLane::new(&scene.founding, 0, scene.keys[0].ed25519().clone());
-        assert!(own.resume(left.into_iter()).is_empty());
-        assert_eq!(own.seal(Vec::new(), 7, true, UnixMs(0), true)[0].parent, Head::default());
+        let full = |parent| scene.batch(0, parent, scene.founding.batch_work_max());
+        let left = std::iter::successors(Some(full(Head::default())), |last| Some(full(last.head)));
+        let mut own = scene.own_lane(0);
+        assert!(own.resume(left.take(5)).is_empty());
+        assert_eq!(own.seal(Vec::new(), ANNOUNCING)[0].parent, Head::default());
     }
 }

@@ -5,7 +5,7 @@
 //! clock once checked, and tells the lane. So the advice covers distance, load and clock error alike.
 
 use hollowmere_network::time::{Instant, Now, UnixMs};
-use hollowmere_protocol::Founding;
+use hollowmere_protocol::{Founding, Tick};
 use std::{collections::VecDeque, time::Duration};
 
 const SAMPLES_MAX: usize = 16;
@@ -43,6 +43,12 @@ pub fn next_seal(founding: &Founding, after: Instant, lead_ms: i64, now: Now) ->
     (after + Duration::from_millis((early.unwrap_or(tick) - into_tick) as u64), early.is_none())
 }
 
+/// The tick that a batch is meant for, if it is sealed at one of those times or a little later.
+pub fn tick_sealed_for(founding: &Founding, lead_ms: i64, sealed_at: UnixMs) -> Tick {
+    let ahead_ms = lead_ms + i64::from(founding.tick_ms) * 3 / 4;
+    founding.tick_at_ms(sealed_at.0.saturating_add_signed(ahead_ms))
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -60,5 +66,8 @@ mod tests {
         let now = Now { instant: at(1_000), wall: UnixMs(7_000) };
         assert_eq!(next_seal(&founding, at(1_000), lead, now), (at(1_090), true));
         assert_eq!(next_seal(&founding, at(1_090), lead, now), (at(1_330), false));
+        let ticks =
+            [7_090, 7_200, 7_330, 7_690].map(|ms| tick_sealed_for(&founding, lead, UnixMs(ms)));
+        assert_eq!(ticks, [12, 12, 13, 13]);
     }
 }

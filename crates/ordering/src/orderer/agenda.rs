@@ -23,13 +23,14 @@ impl Orderer {
         self.final_segment = Some(self.parts.log.append(&[&[FINAL], &finalization.encode()]));
         let (me, own_head) = (usize::from(self.parts.me), cut.heads[usize::from(self.parts.me)]);
         let moved = own_head != self.lanes[me].final_head();
-        let own_batch = self.own.handle_final(own_head);
+        let shares = cut.shares(&self.parts.founding);
+        let own_batch = self.own.handle_final(&cut, shares[me]);
         let start = own_batch.map_or(!self.admission.nonce(), |batch| batch.start);
         self.admission.handle_cut(finalization.view(), cut.closed, moved.then_some(start), now);
-        self.lanes
-            .iter_mut()
-            .zip(&cut.heads)
-            .for_each(|(lane, &head)| lane.handle_final(head, cut.closed));
+        for ((lane, &head), share) in self.lanes.iter_mut().zip(&cut.heads).zip(shares) {
+            lane.handle_final(head, cut.closed);
+            lane.set_share(share);
+        }
         self.final_cut = (digest, cut);
         self.agenda_stale = true;
     }
@@ -72,6 +73,7 @@ impl Orderer {
         }
         agenda.cuts.reverse();
         agenda.cuts.extend(self.proposed_cuts());
+        self.agenda_work = agenda.cuts.iter().map(|cut| (*cut.ticks.end(), cut.work())).collect();
         agenda
     }
 

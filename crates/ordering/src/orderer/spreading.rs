@@ -1,8 +1,9 @@
 //! Batches: sealing its own, taking in the others', and fetching and serving those that went astray.
 
-use super::{BATCH, Orderer, ROUND, claiming::Owed};
+use super::{BATCH, Orderer, claiming::Owed};
 use crate::{
-    lanes::{self, Arrival, BATCHES_MAX, Batch},
+    Progress,
+    lanes::{self, Arrival, BATCHES_MAX, Batch, Seal, shares},
     message::{Message, Wanted},
     wants::Name,
 };
@@ -11,7 +12,7 @@ use hollowmere_network::{
     Channel, To,
     time::{Instant, Now},
 };
-use hollowmere_protocol::WitnessId;
+use hollowmere_protocol::{Tick, WitnessId};
 use std::{sync::Arc, time::Duration};
 
 /// Until a leader has said better.
@@ -56,14 +57,14 @@ impl Orderer {
                 self.parts.outbox.send(To::All, Channel::Batches, batch.bytes.clone());
             }
         }
-        for batch in self.own.seal(
-            self.parts.door.take(),
-            self.admission.nonce(),
-            announce,
-            now.wall,
-            closing,
-        ) {
-            self.throttle.count(batch.actions.len());
+        let cap = self.cap_wanted();
+        if let Some(cap) = cap.filter(|_| self.parts.door.is_full()) {
+            self.own.handle_full_door(cap);
+        }
+        let (start, tick) =
+            (self.admission.nonce(), lanes::tick_sealed_for(&founding, lead_ms, now.wall));
+        let seal = Seal { start, announce, at: now.wall, tick, closing, cap };
+        for batch in self.own.seal(self.parts.door.take(), seal) {
             self.parts.outbox.send(To::All, Channel::Batches, batch.bytes.clone());
             self.hold(batch);
         }
@@ -71,24 +72,20 @@ impl Orderer {
         if closing {
             self.reports.owe(Owed::Everything);
         }
-        if closing || self.door_opened_at + founding.tick_length() < now.instant {
-            self.door_opened_at = now.instant;
-            let waiting = self.final_tick().saturating_sub(self.progress.saved);
-            let busy_percent = self.progress.execute_ms.saturating_mul(100) / founding.tick_ms;
-            let limit =
-                self.throttle.next_limit(waiting, busy_percent, founding.lane_quota as usize);
-            self.parts.door.open_for(if self.progress.caught_up {
-                self.own.room().min(limit)
-            } else {
-                0
-            });
-        }
+        let room = self.own.room(tick + Tick::from(closing));
+        self.parts.door.open_for(if self.progress.caught_up { room } else { 0 });
         lanes::next_seal(&founding, now.instant + gap, lead_ms, now).0
+    }
+
+    fn cap_wanted(&self) -> Option<u32> {
+        let Progress { caught_up, saved, tick_work, .. } = self.progress;
+        let uncertified = self.agenda_work.iter().filter(|(closed, _)| *closed > saved);
+        caught_up.then(|| shares::braked(tick_work, uncertified.map(|(_, work)| work).sum()))
     }
 
     /// Returns the batch if its signatures are worth checking.
     pub fn handle_batch(&mut self, from: WitnessId, bytes: Bytes, now: Instant) -> Option<Arrival> {
-        if !self.lanes[usize::from(from)].has_allowance() && self.wants.is_empty() {
+        if !self.lanes[usize::from(from)].has_allowance(now) && self.wants.is_empty() {
             return None;
         }
         let Some(batch) = Batch::parse(bytes, &self.parts.founding) else {
@@ -103,7 +100,7 @@ impl Orderer {
         let needed = want.as_ref().is_some_and(|want| want.needed);
         let batch = Arc::new(batch);
         let is_admitted =
-            (want.is_some() || from == batch.lane) && lane.admit(&batch, from, needed);
+            (want.is_some() || from == batch.lane) && lane.admit(&batch, from, needed, now);
         // Its ancestors are right behind it, and must be let in for the same reason.
         if let Some(Wanted::Batches { lane: id, above, .. }) = want.map(|want| want.wanted)
             && let Some(head) = lane.gap(batch.parent, above)
@@ -180,7 +177,7 @@ impl Orderer {
                 Wanted::Cut(digest) if self.serving.spend(to, 1, now) => {
                     let cuts = self.chain.answer(&digest);
                     if !cuts.is_empty()
-                        && self.serving.spend(to, price * cuts.len() * self.lanes.len() * 40, now)
+                        && self.serving.spend(to, price * cuts.len() * self.lanes.len() * 48, now)
                     {
                         Message::Cuts(cuts).send(&*self.parts.outbox, To::One(to));
                     }
@@ -207,12 +204,8 @@ impl Orderer {
         }
     }
 
-    /// Renews each lane's and each peer's budget, and asks for what is still claimed and missing.
+    /// Renews each peer's budget for reports, and asks for what is still claimed and missing.
     pub(super) fn next_round(&mut self, now: Instant) {
-        let tick_count = ROUND.as_millis().div_ceil(self.parts.founding.tick_ms.into()) as usize;
-        for lane in &mut self.lanes {
-            lane.refill(tick_count, now);
-        }
         self.want_all_that_is_claimed(now);
         self.parts.inbox.forgive(|until| until <= now);
         let samples = std::mem::take(&mut self.timings.samples);

@@ -75,7 +75,7 @@ export class Founding {
     check(allOnce(record.witnesses.map((witness) => witness.ed25519)), "a key appears twice");
     check(allOnce(record.leaders) && record.leaders.every((id) => id < count), "the leaders are not the witnesses");
     check(within(record.tick_ms, 60_000), "the tick length is out of range");
-    check(within(record.lane_quota, Math.min(65_536, 2 ** 20 / count)), "the lane quota is out of range");
+    check(within(record.tick_work, 2 ** 20) && record.tick_work >= 32 * count, "the cap on work is out of range");
     check(record.notice_ticks >= 1, "amendments would need no notice");
     check(within(record.world.areas_per_side, 256), "the map's size is out of range");
     this.#keys = record.witnesses.map(provedKey);

@@ -10,7 +10,7 @@ export const FoundingRecord = b.struct({
   tick_ms: b.u32,
   rules_version: b.u32,
   quorum: b.u16,
-  lane_quota: b.u32,
+  tick_work: b.u32,
   notice_ticks: b.u32,
   witnesses: b.list(b.struct({ name: b.string, ed25519: b.hex(32), bls: b.hex(96), possession: b.hex(48) })),
   leaders: b.list(b.u16),

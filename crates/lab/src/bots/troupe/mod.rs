@@ -79,7 +79,8 @@ impl Troupe {
         now_ms: u64,
     ) -> Self {
         let mut chance = chance_for(plan.workload.seed, share, "troupe", 0);
-        let mut citizens: Vec<_> = share.ids(0..plan.params.citizens).map(|id| (id, 0)).collect();
+        let played = 0..plan.workload.stuffers_citizens().start;
+        let mut citizens: Vec<_> = share.ids(played).map(|id| (id, 0)).collect();
         citizens.shuffle(&mut chance);
         let mut vacant: Vec<_> =
             share.ids(plan.params.citizens..plan.params.citizen_slots).collect();

@@ -31,7 +31,7 @@ impl<E: Runtime> Running<'_, E> {
         let threads = self.life.config.threads.clone();
         self.executing = true;
         self.work.push(self.life.context.child("execute").shared(true).spawn(|clock| async move {
-            // One reading of the wall clock, since the time that a tick took throttles the door.
+            // One reading of the wall clock, since the time that a tick took counts towards a leader's deadline.
             let began = time::now(&clock);
             let since = |tick, at: Option<Instant>| {
                 let at = at.unwrap_or_else(|| time::instant(&clock));

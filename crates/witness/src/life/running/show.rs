@@ -11,6 +11,7 @@ use hollowmere_network::{
 };
 use hollowmere_ordering::{Progress, Standing};
 use hollowmere_protocol::Tick;
+use hollowmere_state::amendment::{SCHEDULE_ID, Schedule};
 use std::{sync::Arc, time::Duration};
 
 /// Batches are kept a little beyond need, for peers that are just behind.
@@ -73,8 +74,12 @@ impl<E: Runtime> Running<'_, E> {
         let goal = if executed >= known { known } else { self.life.within_reach(now.instant) };
         let caught_up = informed.to_vote && self.voting.poll(executed, goal, now.instant);
         let saved = self.pipeline.base_tick();
+        let founding = &self.life.founding;
+        let schedule = Schedule::from_record(self.pipeline.base().0.record(SCHEDULE_ID), founding);
         let progress = Progress {
             saved,
+            // What a lane says after this tick's certificate goes into the next cut, and binds the one after.
+            tick_work: schedule.tick_work_at(saved + 2),
             execute_ms: self.recent.newest().and_then(|it| it.stages.execute_ms()).unwrap_or(0),
             needed_after: saved.max(self.life.history.newest()),
             keep_after: self.kept.borrow().saturating_sub(SPARE_TICKS),
@@ -107,6 +112,7 @@ impl<E: Runtime> Running<'_, E> {
         self.life.publish_phase(phase, next - 1);
         self.life.outlets.status.send_modify(|status| {
             status.leader = ordering.map(|ordering| ordering.leader);
+            status.work = ordering.map(|ordering| ordering.work);
             status.ordered = ordering.map_or(next - 1, |ordering| ordering.ordered);
             (status.executed, status.saved) = (self.pipeline.executed_tick(), self.saved_tick());
             status.attested = status.attested.max(self.attested);
