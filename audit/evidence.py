@@ -4,6 +4,7 @@ from bisect import bisect_left, bisect_right
 from collections import defaultdict, namedtuple
 from functools import cached_property
 
+import game
 import protocol
 from protocol import Action, Certificate, EntityProof, FateProof, Invalid, Reader, ReceiptsProof, decode, require
 
@@ -35,7 +36,7 @@ class Evidence:
         self.queries = []  # the answers to requests with a query
         self.claims = []
         self.history = defaultdict(dict)  # by node and tick: (inputs, receipts by citizen)
-        self.hello_of, self.scenes_held = {}, defaultdict(dict)
+        self.hello_of, self.scenes_held, self.record_held = {}, defaultdict(dict), {}
         self.signed = {decode(Action.read, bytes.fromhex(e["action"])): e for e in self.events["signed"]}
 
         for event in record:
@@ -95,10 +96,15 @@ class Evidence:
         self.receipts.append((citizen, header.tick, receipts))
         if update.record:
             self.records.append((citizen, header.tick, update.record.verify(citizen, header)))
+            self.record_held[client] = update.record.record
         if update.surroundings:
-            self.scenes_held[client] = update.surroundings.verify(held, self.founding["world"]["areas_per_side"], header)
+            self.scenes_held[client] = update.surroundings.verify(held, self.founding["world"]["areas_per_side"], header, citizen)
             require(update.record or (held and not receipts), "an update without the record that is due")
-            self.views.append((citizen, header.tick, self.scenes_held[client][protocol.area_index(*update.surroundings.centre)], event))
+            centre = self.scenes_held[client][protocol.area_index(*update.surroundings.centre)]
+            # A resting citizen is in no scene, and sees itself where its proved record says that it is.
+            if game.area_of(self.record_held[client]) == update.surroundings.centre:
+                centre += game.own_entry(citizen)
+            self.views.append((citizen, header.tick, centre, event))
         elif not update.record or update.record.record:
             self.views.append((citizen, header.tick, None, event))
 

@@ -30,6 +30,16 @@ def any_verb(chance, areas_per_side):
     return chance.choices(list(verbs), verbs.values())[0]
 
 
+def area_of(record):
+    r = Reader(record)
+    _kind, _name = r.tag(1), r.bytes()
+    return bytes([r.uint(2) // 32, r.uint(2) // 32])
+
+
+def own_entry(citizen):
+    return pack("<IB", citizen * 256, 0)
+
+
 def coins_gained(outcome):
     """What an outcome put into the bag."""
     if outcome[0] == 1:

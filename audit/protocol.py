@@ -14,7 +14,7 @@ FIRST_VOTER, AMENDMENT = 2**24 - 257, 2**24 - 1  # the entities of docs/amendmen
 REFUSALS = ("malformed oversized other_world forged expired number_used too_early "
             "unauthorised over_allowance duplicate busy not_ready join_elsewhere slot_taken").split()
 FINAL_REFUSALS = REFUSALS[:6]
-GOODBYES = "version other_world bad_hello oversized not_ready busy no_history crowded too_fast forged malformed".split()
+GOODBYES = "version other_world bad_hello oversized not_ready busy no_history too_fast forged malformed".split()
 
 
 class Invalid(Exception):
@@ -209,10 +209,63 @@ def scene_entries(data):
     return entries
 
 
+def joined(entries):
+    """Citizens before fixtures, then by id from its lowest bit up, then by part."""
+    order = lambda key: (key & 128, f"{key >> 8:024b}"[::-1], key & 255)
+    return b"".join(pack("<IB", key, len(entries[key])) + entries[key] for key in sorted(entries, key=order))
+
+
+def is_shown(key, viewer, thinning):
+    return key & 128 or (key >> 8 ^ viewer) % 2 ** thinning == 0
+
+
 @cache
-def apply_delta(scene, delta):
-    entries = scene_entries(scene) | scene_entries(delta)
-    return b"".join(pack("<IB", key, len(sight)) + sight for key, sight in sorted(entries.items()) if sight)
+def apply_delta(scene, delta, viewer, thinning):
+    changes = scene_entries(delta)
+    require(joined(changes) == delta and all(is_shown(key, viewer, thinning) for key in changes), "a delta is out of shape")
+    return joined({key: sight for key, sight in (scene_entries(scene) | changes).items() if sight and is_shown(key, viewer, thinning)})
+
+
+def split(left, right):
+    return H("split", pack("<32sI32sI", *left, *right)), left[1] + right[1]
+
+
+def trie(entries, depth):
+    """The node's hash, and its count of citizens."""
+    if not entries:
+        return EMPTY, 0
+    if depth < 24 and sum(5 + len(sight) for sight in entries.values()) > 1024:
+        return split(*(trie({key: sight for key, sight in entries.items() if key >> 8 + depth & 1 == side}, depth + 1) for side in (0, 1)))
+    data = joined(entries)
+    return H("sights", data + bytes(-len(data) % 256)), sum(key % 256 == 0 for key in entries)
+
+
+def read_unseen(r):
+    return tuple(r.list(lambda r: (r.take(32), r.uint(4)))), r.bytes()
+
+
+@cache
+def complete(scene, viewer, thinning, siblings, rest):
+    """The whole scene's hash, how many citizens are shown, and how many would be with one bit less of thinning."""
+    entries, rest, reached = scene_entries(scene), scene_entries(rest), len(siblings)
+    require(reached <= thinning <= 24, "too many siblings, or too much thinning")
+    require(all(is_shown(key, viewer, reached) and not is_shown(key, viewer, thinning) for key in rest), "a citizen is passed off as unseen")
+    citizens = {key: sight for key, sight in (entries | rest).items() if sight and not key & 128}
+    shown, wider = (sum(key % 256 == 0 and is_shown(key, viewer, bits) for key in citizens) for bits in (thinning, max(thinning - 1, 0)))
+    node = trie(citizens, reached)
+    for depth, sibling in reversed(list(enumerate(siblings))):
+        node = split(sibling, node) if viewer >> depth & 1 else split(node, sibling)
+        wider += sibling[1] if depth == thinning - 1 else 0
+    roots = node[0] + trie({key: sight for key, sight in entries.items() if key & 128}, 0)[0]
+    return H("scene", roots) if any(roots) else EMPTY, shown, wider
+
+
+def verify_scenes(scenes, viewer, thinning, unseen, proof, header):
+    require(len(unseen) == (len(scenes) if thinning else 0), "the unseen are not accounted for")
+    unseen = unseen or [((), b"")] * len(scenes)
+    hashes, shown, wider = zip(*(complete(scene, viewer, thinning, *others) for scene, others in zip(scenes.values(), unseen)))
+    require(sum(shown) <= 12_000 and (thinning == 0 or sum(wider) > 10_000), "a crowd is not thinned by the rule")
+    verify_proof(proof, 8, dict(zip(scenes, hashes)), header.scenes)
 
 
 def area_index(x, y):
@@ -226,29 +279,29 @@ def areas_around(centre, areas_per_side):
     return sorted(area_index(x, y) for x in xs for y in ys)
 
 
-class SceneProof(namedtuple("SceneProof", "scene proof")):
+class SceneProof(namedtuple("SceneProof", "thinning scene unseen proof")):
     @staticmethod
     def read(r):
-        return SceneProof(r.bytes(), read_proof(r))
+        return SceneProof(r.uint(1), r.bytes(), r.option(read_unseen), read_proof(r))
 
     def verify(self, x, y, header):
-        verify_proof(self.proof, 8, {area_index(x, y): H("scene", self.scene) if self.scene else EMPTY}, header.scenes)
+        scenes = {area_index(x, y): apply_delta(b"", self.scene, 0, self.thinning)}
+        verify_scenes(scenes, 0, self.thinning, [self.unseen] if self.unseen else [], self.proof, header)
 
 
-class Surroundings(namedtuple("Surroundings", "centre scenes proof")):
+class Surroundings(namedtuple("Surroundings", "centre thinning scenes unseen proof")):
     @staticmethod
     def read(r):
-        return Surroundings(r.take(2), r.list(lambda r: (r.tag(2), r.bytes())), read_proof(r))
+        return Surroundings(r.take(2), r.uint(1), r.list(lambda r: (r.tag(2), r.bytes())), r.list(read_unseen), read_proof(r))
 
-    def verify(self, held, areas_per_side, header):
+    def verify(self, held, areas_per_side, header, viewer=0):
         """Returns the scenes to hold from now on, by leaf index."""
         areas, scenes = areas_around(self.centre, areas_per_side), {}
-        require(len(areas) == len(self.scenes), "the wrong number of scenes")
+        require(areas and len(areas) == len(self.scenes), "the wrong number of scenes")
         for area, (is_whole, data) in zip(areas, self.scenes):
             require(is_whole or area in held, "a delta for an area that is not held")
-            scenes[area] = data if is_whole else apply_delta(held[area], data)
-        leaves = {area: H("scene", scene) if scene else EMPTY for area, scene in scenes.items()}
-        verify_proof(self.proof, 8, leaves, header.scenes)
+            scenes[area] = apply_delta(b"" if is_whole else held[area], data, viewer, self.thinning)
+        verify_scenes(scenes, viewer, self.thinning, self.unseen, self.proof, header)
         return scenes
 
 

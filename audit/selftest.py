@@ -39,6 +39,8 @@ def vectors():
     yield "a true stream", is_true_stream(founding, citizen, stream["updates"])
     for case in stream["lies_after_the_first_update"]:
         yield case["name"], not is_true_stream(founding, citizen, [first, case])
+    for case in stream["lies_after_the_fifth_update"]:
+        yield case["name"], not is_true_stream(founding, citizen, stream["updates"][:5] + [case])
     for case in stream["from_history_after_the_first_update"]:
         yield f"a tick from history at {case['at_ms']}", is_true_stream(founding, citizen, [first, case]) == case["valid"]
 
@@ -205,7 +207,7 @@ def an_area_without_surroundings(record):
 
 def a_false_scene(record):
     event = newest_ticks(record)[-1]
-    proof = protocol.sized(b"a scene") + protocol.sized(bytes(3)) + protocol.listed([])
+    proof = b"\0" + protocol.sized(protocol.joined({0: b"a sight"})) + b"\0" + protocol.sized(bytes(3)) + protocol.listed([])
     record.append(event | {"path": "/v1/scenes/0/0", "answer": {"certificate": event["answer"], "proof": proof.hex()}})
 
 

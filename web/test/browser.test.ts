@@ -10,7 +10,8 @@ import { concatBytes } from "@noble/hashes/utils.js";
 import { encode, toHex, toUtf8, u32 } from "../src/client/borsh.ts";
 import { distance, Land, Outcome, Sight, stock, World, type Thing } from "../src/client/index.ts";
 import type { Update } from "../src/client/protocol/layouts.ts";
-import { areasAround, Entries } from "../src/client/protocol/scenes.ts";
+import { areasAround } from "../src/client/protocol/scenes.ts";
+import { entriesOf, precedes } from "../src/client/protocol/trie.ts";
 import { HOLLOWMERE, startDevWorld, type DevWorld } from "./dev-world.ts";
 import { DESKTOP, launch, PHONE, Player } from "./player.ts";
 import { hostPage, startProxy } from "./servers.ts";
@@ -238,10 +239,11 @@ describe("a witness that lies is dropped, and its lie is never shown", () => {
     const place = areasAround(centre, world.founding.record.world.areas_per_side).findIndex(
       (area) => distance(area, centre) === 0,
     );
-    const entries = new Map<number, Uint8Array>();
-    for (const old = new Entries(scenes[place]!.bytes); old.key < Infinity; old.next()) entries.set(old.key, old.entry);
+    const entries = new Map(entriesOf(scenes[place]!.bytes).map(({ key, bytes }) => [key, bytes]));
     entries.set(key, concatBytes(encode(u32, key), Uint8Array.of(sight.length), sight));
-    scenes[place]!.bytes = concatBytes(...[...entries].sort(([one], [other]) => one - other).map(([, entry]) => entry));
+    scenes[place]!.bytes = concatBytes(
+      ...[...entries].sort(([one], [other]) => (precedes(one, other) ? -1 : 1)).map(([, entry]) => entry),
+    );
   }
   const forgedSpeech = (at: number) => encode(Sight, { type: "speech", at, text: "FORGED" });
   const lies: [string, string, (update: Update, citizen: number, neighbour: number) => void][] = [
@@ -266,7 +268,7 @@ describe("a witness that lies is dropped, and its lie is never shown", () => {
     [
       "a scene with an entity left out",
       "the surroundings are not the certified ones",
-      (update, _, neighbour) => doctorScene(update, neighbour * 256, new Uint8Array()),
+      (update, _, neighbour) => doctorScene(update, neighbour * 256 + 128, new Uint8Array()),
     ],
   ];
 

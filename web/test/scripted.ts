@@ -12,6 +12,7 @@ import {
   entityHash,
   nodeHash,
   receiptsHash,
+  leafHash,
   sceneHash,
   stateHash,
 } from "../src/client/protocol/hashes.ts";
@@ -113,7 +114,7 @@ export class ScriptedWorld {
     const trees = [
       lone(receiptsHash(receipts), 12),
       lone(entityHash(RECORD, EMPTY), 12),
-      lone(sceneHash(SCENE), 8),
+      lone(sceneHash(leafHash(SCENE), EMPTY), 8),
     ] as const;
     const before = this.#updates.get(tick - 1)?.certificate.header;
     const header = {
@@ -130,7 +131,13 @@ export class ScriptedWorld {
       certificate: { header, signers: QUORUM.signers, signature },
       receipts: { receipts, proof: trees[0].proof },
       record: { record: RECORD, pages: EMPTY, proof: trees[1].proof },
-      surroundings: { centre: { x: 0, y: 0 }, scenes: [{ type: "whole", bytes: SCENE }], proof: trees[2].proof },
+      surroundings: {
+        centre: { x: 0, y: 0 },
+        thinning: 0,
+        scenes: [{ type: "whole", bytes: SCENE }],
+        unseen: [],
+        proof: trees[2].proof,
+      },
     });
   }
 

@@ -8,7 +8,8 @@ import { isValid, Key, verifyFate } from "../src/client/protocol/actions.ts";
 import { Founding } from "../src/client/protocol/founding.ts";
 import { actionId } from "../src/client/protocol/hashes.ts";
 import * as layouts from "../src/client/protocol/layouts.ts";
-import { areaIndex, verifyEntity, verifyPage, verifyScene } from "../src/client/protocol/proofs.ts";
+import { areaIndex, verifyEntity, verifyPage } from "../src/client/protocol/proofs.ts";
+import { verifyScene } from "../src/client/protocol/scenes.ts";
 import { Verifier } from "../src/client/protocol/verifier.ts";
 
 const load = (name: string) => JSON.parse(readFileSync(new URL(`../../vectors/${name}.json`, import.meta.url), "utf8"));
@@ -82,7 +83,7 @@ describe("the protocol", () => {
       expect(passes(() => verifyPage(header, id, number, read(layouts.PageProof, proof)))).toBe(valid);
     }
     for (const { area, proof, valid } of scenes) {
-      expect(passes(() => verifyScene(header, area, read(layouts.SceneProof, proof)))).toBe(valid);
+      expect(passes(() => verifyScene(header, area, 0, read(layouts.SceneProof, proof)))).toBe(valid);
     }
   });
 
@@ -94,12 +95,16 @@ describe("the protocol", () => {
 
   test("a stream gives the same ticks, receipts and scenes", () => {
     const verifier = new Verifier(founding, { type: "citizen", citizen: vectors.stream.citizen });
-    for (const { frame, at_ms, state_hash, receipt_count, scenes } of vectors.stream.updates) {
+    for (const { frame, at_ms, state_hash, receipt_count, scenes, thinning, citizen_count } of vectors.stream.updates) {
       const { certified, receipts, surroundings } = verifier.verify(updateIn(fromHex(frame)), at_ms, at_ms);
       expect([certified.stateHash, receipts.length]).toEqual([state_hash, receipt_count]);
-      expect([...surroundings!.scenes].map(([index, { bytes }]) => [index, toHex(bytes)])).toEqual(
-        scenes.map(({ area, scene }: any) => [areaIndex(area), scene]),
-      );
+      expect(surroundings).toMatchObject({ thinning, citizenCount: citizen_count });
+      expect(
+        [...surroundings!.scenes].map(([index, { leaves }]) => [
+          index,
+          leaves.map(({ bytes }) => toHex(bytes)).join(""),
+        ]),
+      ).toEqual(scenes.map(({ area, scene }: any) => [areaIndex(area), scene]));
     }
   });
 
@@ -107,6 +112,13 @@ describe("the protocol", () => {
     const verifier = afterFirstUpdate();
     expect(() => verifier.verify(updateIn(fromHex(frame)), at_ms, at_ms)).toThrow(Lie);
     verifier.verify(updateIn(fromHex(vectors.stream.updates[1].frame)));
+  });
+
+  test.each<any>(vectors.stream.lies_after_the_fifth_update)("a lie about a crowd: $name", ({ frame, at_ms }) => {
+    const verifier = afterFirstUpdate();
+    for (const { frame } of vectors.stream.updates.slice(1, 5)) verifier.verify(updateIn(fromHex(frame)));
+    expect(() => verifier.verify(updateIn(fromHex(frame)), at_ms, at_ms)).toThrow(Lie);
+    verifier.verify(updateIn(fromHex(vectors.stream.updates[5].frame)));
   });
 
   test("an update without surroundings is taken only once its tick is old", () => {

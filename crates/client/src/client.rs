@@ -232,8 +232,7 @@ impl Client {
     }
 
     pub fn handle_connected(&mut self, link: LinkId, _now: Now) {
-        let around = self.seen.as_ref().and_then(|seen| seen.surroundings.as_ref());
-        let centre = around.map(|around| around.centre);
+        let centre = self.seen.as_ref().and_then(|seen| seen.centre());
         let resume = self.last_tick().map(|after| Resume { after, centre });
         let Some(connected) = self.links.get(link) else { return };
         connected.next = resume.map(|resume| resume.after.saturating_add(1));

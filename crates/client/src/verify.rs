@@ -3,11 +3,11 @@
 use crate::{Instant, Now};
 use bytes::Bytes;
 use hollowmere_protocol::{
-    Area, Certificate, CertificateError, Certified, EntityId, Founding, Hash, Header, Receipt,
-    SCENE_DEPTH, Scene, SightKey, Tick,
+    Area, Certificate, CertificateError, Certified, CrowdFilter, EntityId, Founding, Hash, Header,
+    Receipt, SCENE_DEPTH, Scene, SightKey, Tick,
     api::{Follow, SceneUpdate, SurroundingsUpdate, Update, YOUNG_TICKS},
 };
-use hollowmere_rules::IDS_MAX;
+use hollowmere_rules::{IDS_MAX, area_of};
 use std::sync::{Arc, PoisonError, RwLock};
 
 /// One tick, with everything in it checked against the founding record.
@@ -28,13 +28,15 @@ pub struct Seen {
     passed: Option<(u64, Instant)>,
 }
 
-/// All that is visible in the 3 x 3 areas around `centre`.
+/// All that is visible in the 3 x 3 areas around `centre`. Of a large crowd, that is what `filter` passes.
 #[derive(Debug)]
 pub struct Surroundings {
     pub centre: Area,
+    pub filter: CrowdFilter,
+    /// With those that the filter leaves out.
+    pub citizen_count: u32,
     /// By rising leaf.
     pub scenes: Vec<(Area, Scene)>,
-    /// Kept so that a scene that did not change is not hashed again.
     leaves: Vec<(u32, Hash)>,
 }
 
@@ -68,6 +70,12 @@ impl Seen {
         self.certified.tick()
     }
 
+    /// The centre to name when resuming. None in a thinned crowd: the next witness does not know how it was thinned.
+    pub fn centre(&self) -> Option<Area> {
+        let around = self.surroundings.as_ref()?;
+        (around.filter.thinning() == 0).then_some(around.centre)
+    }
+
     /// `before` is the tick before this one, if that was seen.
     pub fn verify(
         update: Update,
@@ -89,7 +97,7 @@ impl Seen {
         let held = before.and_then(|before| before.surroundings.as_ref());
         let surroundings = update
             .surroundings
-            .map(|update| Surroundings::verify(update, held, header, founding))
+            .map(|update| Surroundings::verify(update, held, follow.viewer(), header, founding))
             .transpose()?;
 
         let mut receipts = Vec::new();
@@ -105,7 +113,11 @@ impl Seen {
                 } else if surroundings.is_some() && (held.is_none() || !receipts.is_empty()) {
                     return Err(Lie::Record);
                 }
-                if surroundings.as_ref().is_some_and(|around| !around.is_centred_on(citizen)) {
+                // A resting citizen is in no scene, so its record says where it is. Only its own
+                // actions move it, and they come with the record.
+                let here = record.as_ref().and_then(|(_, record)| area_of(record));
+                let here = here.map(|area| Area { x: area.x, y: area.y });
+                if surroundings.as_ref().is_some_and(|around| Some(around.centre) != here) {
                     return Err(Lie::Elsewhere);
                 }
             }
@@ -152,46 +164,41 @@ impl Surroundings {
         self.scenes.iter().flat_map(|(_, scene)| scene.sights())
     }
 
-    /// Those of `scenes`, in the same order.
+    /// Those of the whole scenes, in the order of `scenes`.
     pub fn hashes(&self) -> impl Iterator<Item = Hash> {
         self.leaves.iter().map(|&(_, hash)| hash)
-    }
-
-    fn is_centred_on(&self, citizen: EntityId) -> bool {
-        let Some(scene) = self.scene(self.centre) else { return false };
-        scene.sights().map(|(key, _)| key.entity()).find(|&id| id >= citizen) == Some(citizen)
     }
 
     fn verify(
         update: SurroundingsUpdate,
         held: Option<&Self>,
+        viewer: EntityId,
         header: &Header,
         founding: &Founding,
     ) -> Result<Self, Lie> {
         let areas = update.centre.surroundings(founding.world.areas_per_side);
+        let filter = CrowdFilter::new(viewer, update.thinning).ok_or(Lie::Scenes)?;
         if areas.len() != update.scenes.len() {
             return Err(Lie::Scenes);
         }
-        let mut scenes = Vec::with_capacity(areas.len());
-        let mut leaves = Vec::with_capacity(areas.len());
-        for (area, change) in areas.into_iter().zip(update.scenes) {
-            let (scene, known_hash) = match change {
-                SceneUpdate::Whole(scene) => (scene, None),
+        let mut changed = Vec::with_capacity(areas.len());
+        for (&area, change) in areas.iter().zip(&update.scenes) {
+            changed.push(match change {
+                SceneUpdate::Whole(sights) => (Scene::empty(filter), sights),
                 SceneUpdate::Delta(delta) => {
-                    let held = held.ok_or(Lie::Scenes)?;
-                    let at = held.scenes.iter().position(|old| old.0 == area).ok_or(Lie::Scenes)?;
-                    if delta.0.is_empty() {
-                        (held.scenes[at].1.clone(), Some(held.leaves[at].1))
-                    } else {
-                        (held.scenes[at].1.apply(&delta).map_err(|_| Lie::Scenes)?, None)
-                    }
+                    let old = held.and_then(|held| held.scene(area)?.thinned(filter));
+                    (old.ok_or(Lie::Scenes)?, delta)
                 }
-            };
-            leaves.push((area.leaf(), known_hash.unwrap_or_else(|| scene.hash())));
-            scenes.push((area, scene));
+            });
         }
+        let scenes = Scene::apply_each(changed.iter().map(|(old, delta)| (old, *delta)));
+        let scenes = scenes.map_err(|_| Lie::Scenes)?;
+        let census = filter.census(&scenes, &update.unseen).map_err(|_| Lie::Scenes)?;
+        let leaves: Vec<_> = areas.iter().map(|area| area.leaf()).zip(census.hashes).collect();
         update.proof.verify(SCENE_DEPTH, &leaves, &header.scenes).map_err(|_| Lie::Scenes)?;
-        Ok(Self { centre: update.centre, scenes, leaves })
+        let (centre, citizen_count) = (update.centre, census.citizen_count);
+        let scenes = areas.into_iter().zip(scenes).collect();
+        Ok(Self { centre, filter, citizen_count, scenes, leaves })
     }
 }
 

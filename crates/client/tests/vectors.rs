@@ -1,6 +1,6 @@
 //! Pins `docs/protocol.md` in `vectors/protocol.json`. `UPDATE_VECTORS=1` rewrites the file.
 //!
-//! The world here is made by hand, of bytes that mean nothing, so that the game can change and these stay.
+//! The world here is made by hand, of bytes that mean next to nothing, so that the game can change and these stay.
 //! Each case states its verdict, and the Rust must agree with it.
 
 use borsh::BorshSerialize;
@@ -18,13 +18,14 @@ use std::collections::BTreeMap;
 
 const ADA: EntityId = 5;
 const SIDE: u32 = 4;
+const CROWDED: Area = Area { x: 0, y: 1 };
 const PAGES: [&[u8]; 2] = [b"first page", b"second page"];
 
 fn hex(value: &impl BorshSerialize) -> String {
     hex::encode(encode(value))
 }
 
-/// Ada, a neighbour who shares her area and a hermit in the far corner.
+/// Ada, a neighbour who shares her area, some trees there and a hermit in the far corner.
 struct State {
     header: Header,
     centre: Area,
@@ -34,17 +35,28 @@ struct State {
 }
 
 impl State {
-    fn new(previous: Header, centre: Area, body: &str, applied: &[&Action]) -> Self {
-        let scene = |sights: &[(EntityId, u8, &str)]| {
-            let sights = sights.iter().map(|&(id, part, sight)| (SightKey::new(id, part), sight));
-            Scene(SceneDelta::new(sights).0)
+    /// Without a body, Ada is resting. A crowd stands in the area beside the corner.
+    fn new(previous: Header, centre: Area, body: &str, crowd: u32, applied: &[&Action]) -> Self {
+        let scene = |sights: Vec<(EntityId, u8, &str)>| {
+            let sights = sights.into_iter().map(|(id, part, it)| (SightKey::new(id, part), it));
+            Scene::default().apply(&SceneDelta::new(BTreeMap::from_iter(sights))).unwrap()
         };
+        let mut here = vec![(ADA, 0, body), (9, 0, "neighbour"), (10, 0, "another")];
+        here.extend((!body.is_empty()).then_some((ADA, 1, "ada")));
+        let tree = "a tree that takes 200 bytes to describe ".repeat(5);
+        here.extend((100..106).map(|id| (id, 128, &tree[..])));
+        // Few of the crowd have odd ids as Ada has, so that she is sent little of it.
+        let crowd = (0..crowd).map(|at| (1000 + 2 * at + u32::from(at < 3), 0, "one of many"));
         let scenes = BTreeMap::from([
-            (centre.leaf(), scene(&[(ADA, 0, body), (ADA, 1, "ada"), (9, 0, "neighbour")])),
-            (Area { x: 3, y: 3 }.leaf(), scene(&[(12, 0, "hermit")])),
+            (centre.leaf(), scene(here)),
+            (CROWDED.leaf(), scene(crowd.collect())),
+            (Area { x: 3, y: 3 }.leaf(), scene(vec![(12, 0, "hermit")])),
         ]);
         let receipts = applied.iter().map(|it| (it.citizen, Receipt::new(it, "done".into())));
-        let (record, receipts) = (format!("ada {body}").into(), Receipts::new(receipts));
+        // A record starts as a citizen's does in the game: its tag, its name and the tile where it is.
+        let tile = [centre.x, centre.y].map(|at| 32 * u16::from(at));
+        let record = encode(&(0u8, "ada", tile, if body.is_empty() { "far" } else { body })).into();
+        let receipts = Receipts::new(receipts);
         let mut state = Self { header: previous, centre, record, scenes, receipts };
         state.header = Header {
             tick: previous.tick + 1,
@@ -76,24 +88,38 @@ impl State {
         self.scenes.get(&area.leaf()).cloned().unwrap_or_default()
     }
 
-    fn around(&self, centre: Area, before: Option<&Self>) -> SurroundingsUpdate {
-        let areas = centre.surroundings(SIDE);
+    fn filter(&self, centre: Area) -> CrowdFilter {
+        let scenes = Vec::from_iter(centre.surroundings(SIDE).into_iter().map(|it| self.scene(it)));
+        CrowdFilter::choose(ADA, &Vec::from_iter(&scenes), 0)
+    }
+
+    fn around(
+        &self,
+        centre: Area,
+        filter: CrowdFilter,
+        before: Option<&Self>,
+    ) -> SurroundingsUpdate {
+        let (areas, thinning) = (centre.surroundings(SIDE), filter.thinning());
+        let before = before.filter(|it| it.filter(it.centre).thinning() <= thinning);
         let scenes = areas.iter().map(|&area| {
-            let new = self.scene(area);
+            let new = self.scene(area).thinned(filter).unwrap();
             let Some(before) = before.filter(|it| it.centre.surroundings(SIDE).contains(&area))
             else {
-                return SceneUpdate::Whole(new);
+                return SceneUpdate::Whole(new.whole());
             };
-            let old = before.scene(area);
+            let old = before.scene(area).thinned(filter).unwrap();
             let mut changes: BTreeMap<_, &[u8]> = old.sights().map(|it| (it.0, &[][..])).collect();
             changes.extend(new.sights());
-            changes.retain(|key, sight| !old.sights().any(|kept| kept == (*key, *sight)));
+            changes.retain(|key, sight| old.get(*key) != Some(sight));
             SceneUpdate::Delta(SceneDelta::new(changes))
         });
+        let unseen = areas.iter().filter(|_| thinning > 0).map(|&it| self.scene(it).unseen(filter));
         let leaves: Vec<_> = areas.iter().map(|area| area.leaf()).collect();
         SurroundingsUpdate {
             centre,
+            thinning,
             scenes: scenes.collect(),
+            unseen: unseen.collect(),
             proof: self.scene_tree().prove(&leaves),
         }
     }
@@ -103,7 +129,7 @@ impl State {
             certificate: committee.certificate(self.header, 1..4),
             receipts: Some(self.receipts.prove(ADA)),
             record: before.is_none_or(|before| before.record != self.record).then(|| self.ada()),
-            surroundings: Some(self.around(self.centre, before)),
+            surroundings: Some(self.around(self.centre, self.filter(self.centre), before)),
         }
     }
 }
@@ -112,8 +138,9 @@ struct Story {
     committee: Committee,
     /// Applied in tick 2; displaced by that one; never applied, and expired with tick 3.
     actions: [Action; 3],
-    /// Ticks 1 to 4: at rest, a step, at rest, into the next area.
-    states: [State; 4],
+    /// Ticks 1 to 4: at rest, a step, at rest, into the next area. In tick 5 a crowd
+    /// comes, and it grows in tick 6. In tick 7 it has gone, and Ada is resting.
+    states: [State; 7],
 }
 
 impl Story {
@@ -138,12 +165,15 @@ impl Story {
         };
         let actions = [sign(0, 97, "step"), sign(0, 97, "other"), sign(1, 3, "lost")];
         let (corner, beside) = (Area { x: 0, y: 0 }, Area { x: 1, y: 0 });
-        let one = State::new(committee.founding.first_header(), corner, "here", &[]);
-        let two = State::new(one.header, corner, "there", &[&actions[0]]);
-        let three = State::new(two.header, corner, "there", &[]);
+        let one = State::new(committee.founding.first_header(), corner, "here", 0, &[]);
+        let two = State::new(one.header, corner, "there", 0, &[&actions[0]]);
+        let three = State::new(two.header, corner, "there", 0, &[]);
         let last = [sign(2, 99, "far"), sign(3, 99, "farther")];
-        let four = State::new(three.header, beside, "far", &[&last[0], &last[1]]);
-        Self { committee, actions, states: [one, two, three, four] }
+        let four = State::new(three.header, beside, "far", 0, &[&last[0], &last[1]]);
+        let five = State::new(four.header, beside, "far", CROWD_MAX, &[]);
+        let six = State::new(five.header, beside, "far", CROWD_MAX + 1, &[]);
+        let seven = State::new(six.header, beside, "", 0, &[]);
+        Self { committee, actions, states: [one, two, three, four, five, six, seven] }
     }
 
     fn actions(&self) -> Vec<Value> {
@@ -263,8 +293,8 @@ impl Story {
         let area = state.centre;
         let scenes =
             [(state.scene(area), true), (Scene::default(), false)].map(|(scene, valid)| {
-                let proof = SceneProof { scene, proof: state.scene_tree().prove(&[area.leaf()]) };
-                assert_eq!(proof.verify(area, header).is_ok(), valid);
+                let proof = SceneProof::new(&scene, 0, state.scene_tree().prove(&[area.leaf()]));
+                assert_eq!(proof.verify(area, 0, header).is_ok(), valid);
                 json!({ "area": area, "valid": valid, "proof": hex(&proof) })
             });
         let certificate = self.committee.certificate(*header, 1..4);
@@ -288,19 +318,24 @@ impl Story {
             let at_ms = on_time(state.header.tick);
             seen.push(verify(&update, at_ms, seen.last()).unwrap());
             let scenes = seen[at].surroundings.iter().flat_map(|around| &around.scenes);
-            let scenes = scenes.map(|it| json!({ "area": it.0, "scene": hex::encode(&it.1.0) }));
+            let scenes =
+                scenes.map(|it| json!({ "area": it.0, "scene": hex::encode(it.1.whole().0) }));
+            let around = seen[at].surroundings.as_ref().unwrap();
             updates.push(json!({ "frame": frame(&update), "at_ms": at_ms,
                 "state_hash": seen[at].state_hash,
+                "thinning": around.filter.thinning(), "citizen_count": around.citizen_count,
                 "receipt_count": seen[at].receipts.len(), "scenes": Vec::from_iter(scenes) }));
         }
 
-        let [one, two, three, _] = &self.states;
+        let [one, two, three, _, five, six, _] = &self.states;
         let scene = |update: &mut Update, scene| {
             update.surroundings.as_mut().unwrap().scenes[0] = scene;
         };
-        let without_neighbour = two.scene(two.centre).0.slice(..18);
+        let without =
+            |scene: Scene, id| SceneDelta::new(scene.sights().filter(|it| it.0.entity() != id));
+        let (all, half) = (CrowdFilter::default(), CrowdFilter::new(ADA, 1).unwrap());
         type Tell<'a> = &'a dyn Fn(&mut Update);
-        let lies: [(&str, Tell); 14] = [
+        let lies: [(&str, Tell); 15] = [
             ("the same tick again", &|it| *it = one.update(&self.committee, None)),
             ("a tick is skipped", &|it| *it = three.update(&self.committee, None)),
             ("too few signers", &|it| {
@@ -313,7 +348,7 @@ impl Story {
             ("a receipt without the record", &|it| it.record = None),
             ("a change is held back", &|it| scene(it, SceneUpdate::Delta(SceneDelta::default()))),
             ("an entity is left out", &|it| {
-                scene(it, SceneUpdate::Whole(Scene(without_neighbour.clone())));
+                scene(it, SceneUpdate::Whole(without(two.scene(two.centre), 9)));
             }),
             ("an area is left out", &|it| drop(it.surroundings.as_mut().unwrap().scenes.pop())),
             ("no surroundings", &|it| it.surroundings = None),
@@ -321,7 +356,10 @@ impl Story {
                 (it.record, it.surroundings) = (None, None);
             }),
             ("true scenes of another place", &|it| {
-                it.surroundings = Some(two.around(Area { x: 3, y: 3 }, None));
+                it.surroundings = Some(two.around(Area { x: 3, y: 3 }, all, None));
+            }),
+            ("a few are thinned as if they were a crowd", &|it| {
+                it.surroundings = Some(two.around(two.centre, half, None));
             }),
         ];
         let lies = lies.map(|(name, tell)| {
@@ -329,6 +367,37 @@ impl Story {
             tell(&mut update);
             assert!(verify(&update, on_time(2), Some(&seen[0])).is_err(), "{name}");
             json!({ "name": name, "frame": frame(&update), "at_ms": on_time(2) })
+        });
+
+        // The scenes are those of 0,0 and 1,0, where Ada is, and then the crowd's.
+        type Thin<'a> = &'a dyn Fn(&mut SurroundingsUpdate);
+        let seen_here = || six.scene(six.centre).thinned(half).unwrap();
+        let crowd_lies: [(&str, Thin); 7] = [
+            ("thinned further than the rule allows", &|it| {
+                *it = six.around(six.centre, CrowdFilter::new(ADA, 2).unwrap(), None);
+            }),
+            ("a count is false", &|it| it.unseen[2].siblings[0].1 += 1),
+            ("nothing is said of the unseen", &|it| it.unseen.clear()),
+            ("one of the crowd is left out", &|it| {
+                it.scenes[2] =
+                    SceneUpdate::Whole(without(six.scene(CROWDED).thinned(half).unwrap(), 1001));
+            }),
+            ("a neighbour is passed off as unseen", &|it| {
+                it.scenes[1] = SceneUpdate::Whole(without(seen_here(), 9));
+                let rest = [(10, "another"), (9, "neighbour")];
+                it.unseen[1].rest = SceneDelta::new(rest.map(|it| (SightKey::new(it.0, 0), it.1)));
+            }),
+            ("one who is unseen is shown", &|it| {
+                it.scenes[1] = SceneUpdate::Whole(six.scene(six.centre).whole());
+                it.unseen[1].rest = SceneDelta::default();
+            }),
+            ("more bits than an id has", &|it| it.thinning = 25),
+        ];
+        let crowd_lies = crowd_lies.map(|(name, tell)| {
+            let mut update = six.update(&self.committee, Some(five));
+            tell(update.surroundings.as_mut().unwrap());
+            assert!(verify(&update, on_time(6), Some(&seen[4])).is_err(), "{name}");
+            json!({ "name": name, "frame": frame(&update), "at_ms": on_time(6) })
         });
 
         let bare = Update { record: None, surroundings: None, ..two.update(&self.committee, None) };
@@ -344,6 +413,7 @@ impl Story {
         }
 
         json!({ "citizen": ADA, "updates": updates, "lies_after_the_first_update": lies,
+            "lies_after_the_fifth_update": crowd_lies,
             "from_history_after_the_first_update": from_history })
     }
 
@@ -364,7 +434,6 @@ impl Story {
             "refusal: malformed": refusal(None, api::Reason::Malformed),
             "refusal: the first action, busy": refusal(Some(self.actions[0].id()), api::Reason::Busy),
             "goodbye: not_ready": hex(&Reply::Goodbye(api::Goodbye::NotReady)),
-            "goodbye: crowded": hex(&Reply::Goodbye(api::Goodbye::Crowded)),
         })
     }
 
@@ -394,7 +463,7 @@ fn the_committed_vectors_are_what_this_build_makes() {
     let record: &FoundingRecord = &story.committee.founding;
     let vectors = json!({
         "about": "Cases for docs/protocol.md, made by crates/client/tests/vectors.rs. \
-            Records, sights, verbs and outcomes here are not the game's. \
+            Sights, verbs and outcomes here are not the game's, and of a record only the start is. \
             `at_ms` is the Unix time at which a frame arrives.",
         "founding": { "record": record, "bytes": hex(record), "world_id": record.world_id() },
         "founding_records_to_refuse": story.unsound_records(),

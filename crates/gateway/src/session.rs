@@ -6,13 +6,11 @@
 use crate::{Recent, SavedTick, TickReceipts, source::current};
 use hollowmere_protocol::{
     Action, Area, ENTITY_DEPTH, EntityId, Founding, Hash, Receipts, Tick,
-    api::{
-        self, Follow, Goodbye, Hello, Reason, Refusal, Reply, Request, SceneUpdate, Status,
-        SurroundingsUpdate, Update,
-    },
+    api::{self, Follow, Goodbye, Hello, Reason, Refusal, Reply, Request, Status, Update},
     decode,
 };
 use hollowmere_rules::IDS_MAX;
+use hollowmere_state::Held;
 use std::sync::Arc;
 
 /// To drive it: pass each frame to [`Self::handle_frame`], and send what that returns. After a frame and
@@ -24,6 +22,7 @@ pub struct Session {
     next: Tick,
     /// Of the surroundings that the player holds, as of the tick before `next`.
     centre: Option<Area>,
+    thinning: u8,
 }
 
 #[allow(clippy::large_enum_variant, reason = "it is matched at once")]
@@ -36,7 +35,7 @@ pub enum Next {
 
 impl Session {
     pub fn new(founding: Arc<Founding>) -> Self {
-        Self { founding, follow: None, next: 0, centre: None }
+        Self { founding, follow: None, next: 0, centre: None, thinning: 0 }
     }
 
     /// `None` before the hello.
@@ -169,25 +168,18 @@ impl Session {
             Some(Follow::Area(area)) => self.centre = Some(area),
             Some(Follow::Ticks) | None => self.centre = None,
         }
-        let surroundings = self.centre.map(|centre| {
-            let areas = centre.surroundings(self.founding.world.areas_per_side);
-            // Each delta was encoded once, when the tick was executed. Here it is only shared.
-            let scene = |&area: &Area| match held {
-                Some((old, tick)) if old.x.abs_diff(area.x).max(old.y.abs_diff(area.y)) <= 1 => {
-                    SceneUpdate::Delta(tick.deltas.get(area).cloned().unwrap_or_default())
-                }
-                _ => SceneUpdate::Whole(saved.world.scene(area)),
-            };
-            let scenes = areas.iter().map(scene).collect();
-            SurroundingsUpdate { centre, scenes, proof: saved.world.prove_scenes(&areas) }
+        let held = held.map(|(centre, tick)| Held {
+            centre,
+            thinning: self.thinning,
+            deltas: &tick.deltas,
         });
+        let (side, viewer) =
+            (self.founding.world.areas_per_side, self.follow.map_or(0, Follow::viewer));
+        let surroundings =
+            self.centre.map(|centre| saved.world.surroundings(centre, side, viewer, held));
+        self.thinning = surroundings.as_ref().map_or(0, |around| around.thinning);
         self.next += 1;
         let certificate = saved.certified.certificate().clone();
-        let reply = Reply::Update(Update { certificate, receipts, record, surroundings });
-        // The scenes are only shared so far, so measuring them copies nothing.
-        match borsh::object_length(&reply) {
-            Ok(length) if length <= api::REPLY_BYTES_MAX => reply,
-            _ => Reply::Goodbye(Goodbye::Crowded),
-        }
+        Reply::Update(Update { certificate, receipts, record, surroundings })
     }
 }

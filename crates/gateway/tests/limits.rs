@@ -7,7 +7,7 @@ use futures::SinkExt;
 use hollowmere_gateway::{Limits, Recent, Serving};
 use hollowmere_protocol::{
     Area,
-    api::{Follow, Goodbye, REPLY_BYTES_MAX, Reason, Refusal, Reply, Request},
+    api::{Follow, Goodbye, Reason, Refusal, Reply, Request},
 };
 use stage::{
     Stage,
@@ -21,23 +21,6 @@ use tokio::{
     time::sleep,
 };
 use tokio_tungstenite::tungstenite::Message;
-
-#[tokio::test]
-async fn an_update_that_is_too_long_ends_in_a_goodbye_that_says_so() {
-    // A long record stands in for the 200,000 citizens whose scene would be as long.
-    for (record_bytes, fits) in [(REPLY_BYTES_MAX - 100_000, true), (REPLY_BYTES_MAX, false)] {
-        let mut stage = Stage::new(4, 4, 0);
-        let first = std::sync::Arc::get_mut(&mut stage.ticks[0]).unwrap();
-        first.world = first.world.with_record(0, vec![9; record_bytes]);
-        let (backstage, serving) = Backstage::serve(stage, Limits::default(), 1);
-        let mut raw = Raw::open(&serving).await;
-        raw.send(Request::Hello(backstage.hello(Follow::Citizen(0), None))).await;
-        match raw.reply().await.expect("the connection does not just drop") {
-            Reply::Update(_) => assert!(fits),
-            other => assert!(!fits && other == Reply::Goodbye(Goodbye::Crowded)),
-        }
-    }
-}
 
 /// The status and the body.
 async fn get(serving: &Serving, path: &str, headers: &str) -> (u16, serde_json::Value) {

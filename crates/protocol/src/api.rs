@@ -3,8 +3,8 @@
 //! Only an [`Update`] proves anything. A status, a refusal and a goodbye are one witness's advice.
 
 use crate::{
-    Action, ActionId, Area, Certificate, EntityId, EntityProof, Hash, ReceiptsProof, Scene,
-    SceneDelta, Tick, merkle::Proof,
+    Action, ActionId, Area, Certificate, EntityId, EntityProof, Hash, ReceiptsProof, SceneDelta,
+    Tick, Unseen, merkle::Proof,
 };
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use serde::{Deserialize, Serialize};
@@ -13,8 +13,8 @@ pub const VERSION: u16 = 1;
 pub const STREAM_PATH: &str = "/v1/stream";
 /// The longest frame that a player may send.
 pub const REQUEST_BYTES_MAX: usize = 1024;
-/// The longest frame that a player has to take: room for 200,000 citizens in sight.
-pub const REPLY_BYTES_MAX: usize = 32 << 20;
+/// The longest frame that a player has to take. The rule for crowds keeps an update under 2.4 MB.
+pub const REPLY_BYTES_MAX: usize = 4 << 20;
 /// A gateway that has no update to send says its [`Status`] this often, so silence means trouble.
 pub const HEARTBEAT_MS: u64 = 800;
 /// A tick younger than this never comes from history, so a witness cannot hide its surroundings.
@@ -46,12 +46,19 @@ pub enum Follow {
     Citizen(EntityId),
 }
 
+impl Follow {
+    /// The id that decides which part of a large crowd is shown.
+    pub fn viewer(self) -> EntityId {
+        if let Self::Citizen(citizen) = self { citizen } else { 0 }
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]
 pub struct Resume {
     /// The last tick that the player holds.
     pub after: Tick,
-    /// The centre of the surroundings that it holds of that tick, if any. Deltas go on from them,
-    /// so a change of witness costs no whole scenes.
+    /// The centre of the surroundings that it holds of that tick, if it holds any and they are not
+    /// thinned. Deltas go on from them, so a change of witness costs no whole scenes.
     pub centre: Option<Area>,
 }
 
@@ -87,17 +94,22 @@ pub struct Update {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]
 pub struct SurroundingsUpdate {
     pub centre: Area,
+    /// How many of an id's last bits a citizen must share with the viewer to be shown: see
+    /// [`crate::CrowdFilter`]. The viewer is the citizen who is followed, or else the id 0.
+    pub thinning: u8,
     /// One for each of [`Area::surroundings`], in that order.
     pub scenes: Vec<SceneUpdate>,
+    /// One for each scene, or none if `thinning` is 0.
+    pub unseen: Vec<Unseen>,
     /// Of all those areas' leaves.
     pub proof: Proof,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]
 pub enum SceneUpdate {
-    /// Against the same area's scene in the tick before. Empty if nothing changed.
+    /// Against the same area's scene in the tick before, thinned as it is now. Empty if nothing changed.
     Delta(SceneDelta),
-    Whole(Scene),
+    Whole(SceneDelta),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]
@@ -199,8 +211,6 @@ pub enum Goodbye {
     Busy,
     #[error("it lacks the next tick's history")]
     NoHistory,
-    #[error("the surroundings are too crowded to fit in an update")]
-    Crowded,
     #[error("too many frames came on this connection")]
     TooFast,
     #[error("too many forged actions came on this connection")]

@@ -27,7 +27,10 @@ pub use fate::{Fate, FateError, FateProof};
 pub use founding::{Card, Founding, FoundingError, FoundingRecord, Roots, WorldParams};
 pub use hash::{Domain, Hash};
 pub use receipt::{Receipt, Receipts, ReceiptsProof};
-pub use scene::{Area, SCENE_DEPTH, Scene, SceneDelta, SceneError, SceneProof, SightKey};
+pub use scene::{
+    Area, CROWD_MAX, CROWD_WHOLE, Census, CrowdFilter, SCENE_DEPTH, Scene, SceneDelta, SceneError,
+    SceneProof, SightKey, Unseen,
+};
 pub use tick::{Header, Inputs, RecordError, TickRecord};
 
 /// A tick's number. Tick 0 is the first state; tick n's boundary is n tick lengths after the founding.

@@ -1,11 +1,11 @@
 //! A committee whose keys anyone can derive, for tests and trials.
 
 use crate::{
-    Attestation, Certificate, Certified, Domain, Founding, FoundingRecord, Header, Roots, Signers,
-    WitnessId, WorldParams,
+    Attestation, Certificate, Certified, Domain, Founding, FoundingRecord, Hash, Header, Roots,
+    SceneDelta, SightKey, Signers, WitnessId, WorldParams,
     keys::{BlsSignature, WitnessKey},
 };
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 pub struct Committee {
     pub founding: Arc<Founding>,
@@ -58,4 +58,27 @@ impl Committee {
         let certificate = self.certificate(header, 0..self.founding.quorum);
         certificate.verify(&self.founding).expect("a quorum signed")
     }
+}
+
+/// A scene's hash as `docs/protocol.md` defines it, with nothing incremental about it.
+pub fn plain_scene_hash(sights: &BTreeMap<SightKey, Vec<u8>>) -> Hash {
+    fn node(sights: Vec<(SightKey, &Vec<u8>)>, depth: u32) -> (Hash, u32) {
+        let count = sights.iter().filter(|(key, _)| key.part() == 0).count() as u32;
+        let mut bytes = SceneDelta::new(sights.iter().copied()).0.to_vec();
+        if bytes.is_empty() {
+            return (Hash::EMPTY, 0);
+        }
+        if bytes.len() <= 1024 || depth == 24 {
+            bytes.resize(bytes.len().next_multiple_of(256), 0);
+            return (Domain::SIGHTS.hash(&bytes), count);
+        }
+        let (left, right) = sights.into_iter().partition(|(key, _)| key.entity() >> depth & 1 == 0);
+        (Domain::SPLIT.hash_encoded(&(node(left, depth + 1), node(right, depth + 1))), count)
+    }
+    if sights.is_empty() {
+        return Hash::EMPTY;
+    }
+    let all = sights.iter().map(|(&key, sight)| (key, sight));
+    let (citizens, fixtures) = all.partition(|(key, _)| key.part() < 128);
+    Domain::SCENE.hash_encoded(&(node(citizens, 0).0, node(fixtures, 0).0))
 }

@@ -85,7 +85,7 @@ fn zipf(count: usize, skew: f64) -> Vec<f64> {
 }
 
 fn body(record: &[u8]) -> Option<Sight> {
-    Sight::decode(&sights(0, record)?.1[0].1)
+    Sight::decode(&sights(record, 0)?.1[0].1)
 }
 
 fn main() {

@@ -23,11 +23,18 @@ pub const CLAIM_COINS: u64 = 10;
 pub const NEWCOMER_GIFT: [(Good, u64); 3] = [(Good::Coin, 30), (Good::Wood, 6), (Good::Herb, 2)];
 
 pub(crate) fn newcomer(params: &Params, request: &Request, name: String, tick: u64) -> Citizen {
-    // All arrive by the waystone in the middle of the map, so that they meet.
-    let middle = (params.areas_per_side / 2) as u8;
-    let chance = hash(params.seed32(), request.citizen, moment(tick));
-    let at = Area { x: middle, y: middle }.tile((chance & 7).saturating_add(12), 16);
+    let at = arrival(params, hash(params.seed32(), request.citizen, moment(tick)));
     Citizen::new(name, *request.key, Walk::standing(at, tick), Goods::of(&NEWCOMER_GIFT))
+}
+
+/// By a waystone in the middle sixteenth of the map. Newcomers still meet there, but no crowd can
+/// wait for all of them.
+fn arrival(params: &Params, chance: u32) -> Tile {
+    let side = (params.areas_per_side / 4).max(1);
+    let first = (params.areas_per_side / 2).saturating_sub(side / 2);
+    let axis =
+        |bits: u32| first.saturating_add((bits & 0xfff).checked_rem(side).unwrap_or(0)) as u8;
+    Area { x: axis(chance >> 8), y: axis(chance >> 20) }.tile((chance & 7).saturating_add(12), 16)
 }
 
 /// Why a verb stopped early. Only the first may reach a receipt.
@@ -96,7 +103,8 @@ impl<L: Ledger> Turn<'_, L> {
     fn travel(&mut self, area: Area) -> Acted<L> {
         require(self.tick.params.contains(area), Failure::NoSuchTarget)?;
         let chance = hash(self.tick.params.seed32(), self.request.citizen, self.now());
-        self.citizen.walk = Walk::standing(area.road_tile(chance), self.tick.number);
+        self.citizen.walk =
+            Walk::standing(area.open_tile(&self.tick.params, chance), self.tick.number);
         Ok(Outcome::Moved(self.citizen.walk))
     }
 

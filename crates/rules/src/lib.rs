@@ -4,7 +4,7 @@
 //! of clocks, hashes, signatures or witnesses, and count in integers only.
 //!
 //! They are also lazy. A walk, a creature's roaming, regrowth and healing are stored once and read
-//! as functions of the tick number, so a tick without actions changes nothing.
+//! as functions of the tick number, so a tick without actions changes no record.
 //!
 //! - [`Params`], [`first_entity`] and [`first_page`] make the first state.
 //! - [`Tick::apply`] runs one action against a [`Ledger`]; [`reads`] says what it will read.
@@ -87,11 +87,14 @@ pub use map::{AREA_TILES, Area, Terrain, Tile, WALK_TILES_MAX, Walk, hash, terra
 pub use market::{BOOK_SIDE_MAX, Book, Order, Side};
 pub use memory::MemoryLedger;
 pub use page::{PAGE_BYTES_MAX, PAGES_MAX, Page, PageKind};
-pub use params::{IDS_MAX, Params, ParamsError};
+pub use params::{AREA_THINGS_MAX, IDS_MAX, Params, ParamsError};
 pub use record::{
     Citizen, Creature, CreatureKind, Plot, RECORD_BYTES_MAX, Record, Resource, ResourceKind, Speech,
 };
-pub use sight::{PART_BODY, PART_NAME, PART_SPEECH, Parts, Sight, sights, sights_with};
+pub use sight::{
+    PART_BODY, PART_NAME, PART_SPEECH, PART_THING, Parts, RESTING_AFTER_TICKS, SPEECH_TICKS, Sight,
+    area_of, sights, sights_with,
+};
 pub use tick::{
     EXPIRY_TICKS_MAX, Ledger, Reads, Refusal, Request, Tick, UnknownVersion, VERSION_NEWEST, admit,
     is_open, lapse_ticks, reads,

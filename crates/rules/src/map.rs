@@ -130,7 +130,13 @@ impl Area {
         self.tile(16, 16)
     }
 
-    /// Some tile of the area's two roads, so that travellers do not all stand on one another.
+    /// Any tile of the area, so that travellers do not stand on one another. A road if that is blocked.
+    pub(crate) fn open_tile(self, params: &Params, chance: u32) -> Tile {
+        let anywhere = self.tile(chance >> 8, chance >> 16);
+        if terrain(params, anywhere).is_open() { anywhere } else { self.road_tile(chance) }
+    }
+
+    /// Some tile of the area's two roads.
     pub(crate) fn road_tile(self, chance: u32) -> Tile {
         if chance & 32 == 0 { self.tile(chance, 16) } else { self.tile(16, chance) }
     }

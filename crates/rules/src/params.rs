@@ -9,6 +9,9 @@ use core::{fmt, ops::Range};
 /// The ids from here to 2^24 are not the game's.
 pub const IDS_MAX: u32 = (1 << 24) - 512;
 
+/// One for each tile. A player is always shown all things in sight, so this bounds an update.
+pub const AREA_THINGS_MAX: u32 = AREA_TILES * AREA_TILES;
+
 /// One for every good but coins.
 pub(crate) const BOOKS: u32 = 12;
 
@@ -36,6 +39,7 @@ pub enum ParamsError {
     MoreCitizensThanSlots,
     TooManyIds,
     AreasPerSide,
+    TooManyThings,
 }
 
 impl Params {
@@ -66,6 +70,8 @@ impl Params {
             Err(ParamsError::TooManyIds)
         } else if !(1..=256).contains(&self.areas_per_side) {
             Err(ParamsError::AreasPerSide)
+        } else if self.thing_count() > self.area_count().saturating_mul(AREA_THINGS_MAX) {
+            Err(ParamsError::TooManyThings)
         } else {
             Ok(())
         }
@@ -145,6 +151,7 @@ impl fmt::Display for ParamsError {
             Self::MoreCitizensThanSlots => "citizen_slots must be at least citizens",
             Self::TooManyIds => "entities and vacant citizen slots must fit 16,776,704 ids",
             Self::AreasPerSide => "areas_per_side must be from 1 to 256",
+            Self::TooManyThings => "an area holds at most 1,024 things: raise areas_per_side",
         })
     }
 }

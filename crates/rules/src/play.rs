@@ -157,7 +157,7 @@ impl Player {
 
     /// A verb of the wished kind, or a walk when there is nothing to do it with.
     ///
-    /// `body` finds the part [`crate::PART_BODY`] of an entity in the surroundings. It is asked
+    /// `body` finds the part [`crate::PART_THING`] of an entity in the surroundings. It is asked
     /// only about the home area's things, so a crowd of citizens costs nothing.
     pub fn choose(
         &mut self,

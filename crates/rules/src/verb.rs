@@ -17,7 +17,7 @@ data! {
         Join { name: String } = 0xe0,
         /// Walks towards a tile, and stops short of an obstacle or after 24 steps.
         Move { to: Tile } = 0x01,
-        /// A move by waystone: arrives at once, on a road of that area.
+        /// A move by waystone: arrives at once, anywhere in that area.
         Travel { area: Area } = 0x22,
         Say { text: String } = 0x83,
         Gather { resource: u32 } = 0x04,

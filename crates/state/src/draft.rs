@@ -9,7 +9,7 @@ use crate::{
     tree::Leaf,
 };
 use foldhash::{HashMap, HashMapExt};
-use hollowmere_protocol::EntityId;
+use hollowmere_protocol::{EntityId, Tick};
 use hollowmere_rules::Ledger;
 use std::sync::Arc;
 
@@ -69,7 +69,7 @@ impl<'a> Draft<'a> {
     }
 
     /// The leaves that changed, by rising id, and how that changes what is seen.
-    pub fn finish(mut self, threads: &Threads) -> (Vec<Leaf<Entity>>, Vec<Sights>) {
+    pub fn finish(mut self, tick: Tick, threads: &Threads) -> (Vec<Leaf<Entity>>, Vec<Sights>) {
         let mut edits: Vec<_> = self
             .edits
             .iter_mut()
@@ -81,7 +81,8 @@ impl<'a> Draft<'a> {
             touch(edits.iter().map(|(_, edit)| edit.old.record.len()));
             touch_bytes(edits.iter().flat_map(|(_, edit)| [&edit.old.record, edit.record()]));
             touch(edits.iter().map(|(_, edit)| edit.old.pages.len()));
-            let (mut leaves, mut sights) = (Vec::with_capacity(edits.len()), Sights::default());
+            let mut leaves = Vec::with_capacity(edits.len());
+            let mut sights = Sights::between(self.parent.scenes.tick, tick);
             for (id, edit) in edits {
                 if let Some(new) = edit.finish() {
                     sights.compare(*id, &edit.old.record, &new.record);

@@ -161,8 +161,10 @@ impl Execute for Executor {
             played.map_err(|first| self.all_damage(first, parent, inputs))?;
         outcomes.extend(amendment::count_votes(&mut draft, votes, tick, &self.founding));
 
-        let (receipts, (world, deltas, changed)) = threads
-            .join(|| receipts(inputs, outcomes, threads), || next_world(parent, draft, threads));
+        let (receipts, (world, deltas, changed)) = threads.join(
+            || receipts(inputs, outcomes, threads),
+            || next_world(parent, draft, tick, threads),
+        );
         let roots = world.roots();
         let header = Header {
             world: self.founding.id(),
@@ -193,13 +195,14 @@ impl Execute for Executor {
 fn next_world(
     parent: &World,
     draft: Draft,
+    tick: Tick,
     threads: &Threads,
 ) -> (World, SceneDeltas, Vec<EntityId>) {
-    let (leaves, sights) = draft.finish(threads);
-    let changed = leaves.iter().map(|leaf| leaf.index).collect();
+    let (leaves, sights) = draft.finish(tick, threads);
+    let changed: Vec<_> = leaves.iter().map(|leaf| leaf.index).collect();
     let (entities, (scenes, deltas)) = threads.join(
         || parent.entities.with(leaves, threads),
-        || scenes::follow(&parent.scenes, &sights, threads),
+        || scenes::follow(parent, tick, (&changed, sights), threads),
     );
     (World { entities, scenes }, deltas, changed)
 }
@@ -216,7 +219,7 @@ impl Executed {
     /// What the tick would have given, had it left `record` in entity `id`.
     pub fn with_record(self, parent: &World, id: EntityId, record: Vec<u8>) -> Self {
         let entities = self.world.with_record(id, record).entities;
-        let (world, deltas) = parent.with_entities(entities, &Threads::ONE);
+        let (world, deltas) = parent.with_entities(entities, self.header.tick, &Threads::ONE);
         let roots = world.roots();
         let header = Header { entities: roots.entities, scenes: roots.scenes, ..self.header };
         let mut changed = self.changed;

@@ -76,7 +76,7 @@ fn generate(
     let blocks = blocks.into_iter().collect::<io::Result<Vec<_>>>()?;
     let entities =
         Entities::empty(ENTITY_DEPTH).with(blocks.into_iter().flatten().collect(), threads);
-    Ok(World::default().with_entities(entities, threads).0)
+    Ok(World::default().with_entities(entities, 0, threads).0)
 }
 
 fn generate_block(

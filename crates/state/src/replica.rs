@@ -6,11 +6,12 @@ use crate::{
     world_params,
 };
 use hollowmere_protocol::{
-    Action, ActionBody, Area, Domain, ENTITY_DEPTH, Header, Inputs, Roots, SCENE_DEPTH, Scene,
+    Action, ActionBody, Area, Domain, ENTITY_DEPTH, Header, Inputs, Roots, SCENE_DEPTH, SightKey,
     entity_leaf,
     keys::{PublicKey, Signature},
     merkle, page_hash, pages_hash,
     testing::Committee,
+    testing::plain_scene_hash,
 };
 use hollowmere_rules::{self as rules, Audit, Good, Ledger, MemoryLedger, Outcome, testing::Deed};
 use std::{collections::BTreeMap, sync::Arc};
@@ -125,20 +126,19 @@ pub fn contents(world: &World, params: &rules::Params) -> MemoryLedger {
 }
 
 /// The roots as `docs/protocol.md` defines them, from contents alone and with none of our trees.
-pub fn roots_from_nothing(ledger: &MemoryLedger) -> Roots {
+pub fn roots_from_nothing(ledger: &MemoryLedger, tick: u64) -> Roots {
     let mut entities = Vec::new();
-    let mut scenes: BTreeMap<u32, Vec<u8>> = BTreeMap::new();
+    let mut scenes: BTreeMap<u32, BTreeMap<SightKey, Vec<u8>>> = BTreeMap::new();
     for (&id, record) in &ledger.records {
         let pages = ledger.pages.range((id, 0)..(id + 1, 0)).map(|(_, page)| page_hash(page));
         entities.push((id, entity_leaf(record, &pages_hash(pages))));
-        rules::sights_with(record, |rules::Area { x, y }, part, sight| {
+        let now = crate::last_look(id, tick);
+        rules::sights_with(record, now, |rules::Area { x, y }, part, sight| {
             let scene = scenes.entry(Area { x, y }.leaf()).or_default();
-            scene.extend((id << 8 | u32::from(part)).to_le_bytes());
-            scene.push(sight.len() as u8);
-            scene.extend(sight);
+            scene.insert(SightKey::new(id, part), sight.to_vec());
         });
     }
-    let scenes = scenes.into_iter().map(|(leaf, scene)| (leaf, Scene(scene.into()).hash()));
+    let scenes = scenes.into_iter().map(|(leaf, sights)| (leaf, plain_scene_hash(&sights)));
     Roots {
         entities: merkle::Tree::build(ENTITY_DEPTH, entities).root(),
         scenes: merkle::Tree::build(SCENE_DEPTH, scenes.collect()).root(),

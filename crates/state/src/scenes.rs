@@ -1,23 +1,56 @@
-//! Scenes follow from records alone, so they are never stored or downloaded.
+//! Scenes follow from the records and the tick's number alone, so they are never stored or downloaded.
+//!
+//! A citizen's sights fade with time. So that no tick has to look at everyone, time passes for each
+//! citizen in steps of [`LOOK_TICKS`], and a tick looks only at the visible ones whose step it is.
 
 use crate::{
-    Threads,
-    cache::{touch, touch_bytes},
+    Threads, World,
+    cache::{BATCH, touch_bytes},
     tree::{Leaf, Tree},
 };
-use hollowmere_protocol::{Area, EntityId, Hash, Scene, SceneDelta, SightKey};
+use hollowmere_protocol::{
+    Area, CrowdFilter, EntityId, Hash, SCENE_DEPTH, Scene, SceneDelta, SightKey, Tick,
+    api::{SceneUpdate, SurroundingsUpdate},
+};
 use hollowmere_rules as rules;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock, OnceLock};
 
-/// Scenes to work on at a time. Each is some fifty cache lines.
-const SCENES_AT_ONCE: usize = 16;
+const LOOK_BITS: u8 = 5;
+const LOOK_TICKS: Tick = 1 << LOOK_BITS;
+
+/// Enough for their new leaves to be hashed side by side.
+const SCENES_AT_ONCE: usize = 64;
+
+static NO_SCENE: LazyLock<Scene> = LazyLock::new(Scene::default);
+
+/// The time at which an entity is seen in `tick`: the last tick that equals its id, modulo [`LOOK_TICKS`].
+pub fn last_look(id: EntityId, tick: Tick) -> Tick {
+    tick.saturating_sub(tick.wrapping_sub(id.into()) % LOOK_TICKS)
+}
+
+#[derive(Clone)]
+pub(crate) struct Scenes {
+    pub tree: Tree<Scene>,
+    pub tick: Tick,
+    /// One entry for each citizen who is visible anywhere. No root covers it. A scene serves for
+    /// this list since it is persistent, and finds the ids that end in the same bits.
+    visible: Arc<Scene>,
+}
+
+impl Default for Scenes {
+    fn default() -> Self {
+        Self { tree: Tree::empty(SCENE_DEPTH), tick: 0, visible: Arc::default() }
+    }
+}
 
 /// How one tick changed the scenes.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default)]
 pub struct SceneDeltas {
     /// Apart from the deltas, since a gateway searches them nine times for each player.
     leaves: Vec<u32>,
     deltas: Vec<SceneDelta>,
+    /// Of each delta's entries. Found when the first player wants a part of that delta.
+    starts: Vec<OnceLock<Vec<u32>>>,
 }
 
 impl SceneDeltas {
@@ -26,16 +59,29 @@ impl SceneDeltas {
         Some(&self.deltas[self.leaves.binary_search(&area.leaf()).ok()?])
     }
 
+    fn thinned(&self, area: Area, filter: CrowdFilter) -> SceneDelta {
+        let Ok(at) = self.leaves.binary_search(&area.leaf()) else { return SceneDelta::default() };
+        let delta = &self.deltas[at];
+        match filter.thinning() {
+            // Each delta was encoded once, when the tick was executed. Here it is only shared.
+            0 => delta.clone(),
+            _ => delta.thinned(filter, self.starts[at].get_or_init(|| delta.starts())),
+        }
+    }
+
     /// By rising leaf.
     pub fn iter(&self) -> impl ExactSizeIterator<Item = (Area, &SceneDelta)> {
         self.leaves.iter().map(|&leaf| Area::of_leaf(leaf)).zip(&self.deltas)
     }
 }
 
-/// How some entities' sights changed.
+/// How some entities' sights changed from one tick to another.
 #[derive(Default)]
 pub(crate) struct Sights {
+    ticks: (Tick, Tick),
     changes: Vec<Seen>,
+    /// The citizens who appeared (true) or disappeared.
+    visible: Vec<(EntityId, bool)>,
     /// All that was seen, end to end, so that looking allocates nothing.
     bytes: Vec<u8>,
     old: Vec<Seen>,
@@ -57,68 +103,148 @@ impl Seen {
 }
 
 impl Sights {
+    pub fn between(old_tick: Tick, new_tick: Tick) -> Self {
+        Self { ticks: (old_tick, new_tick), ..Self::default() }
+    }
+
     /// A vacant id has an empty record.
     pub fn compare(&mut self, id: EntityId, old_record: &[u8], new_record: &[u8]) {
-        let Self { changes, bytes, old } = self;
+        let Self { ticks, changes, visible, bytes, old } = self;
         let keep = |bytes: &mut Vec<u8>, area: rules::Area, part, sight: &[u8]| {
             let (start, length) = (bytes.len() as u32, sight.len() as u8);
             bytes.extend_from_slice(sight);
             Seen { leaf: area.morton(), key: SightKey::new(id, part), start, length }
         };
-        if !old_record.is_empty() {
-            rules::sights_with(old_record, |area, part, sight| {
-                old.push(keep(bytes, area, part, sight))
-            });
-        }
-        rules::sights_with(new_record, |area, part, sight| {
+        rules::sights_with(old_record, last_look(id, ticks.0), |area, part, sight| {
+            old.push(keep(bytes, area, part, sight))
+        });
+        let (was_visible, mut is_visible) = (old.iter().any(|old| old.key.is_citizen()), false);
+        rules::sights_with(new_record, last_look(id, ticks.1), |area, part, sight| {
             let new = keep(bytes, area, part, sight);
+            is_visible |= new.key.is_citizen();
             let before = old.iter().position(|old| (old.leaf, old.key) == (new.leaf, new.key));
             if before.is_none_or(|at| old.swap_remove(at).of(bytes) != sight) {
                 changes.push(new);
             }
         });
         changes.extend(old.drain(..).map(|gone| Seen { length: 0, ..gone }));
+        if is_visible != was_visible {
+            visible.push((id, is_visible));
+        }
     }
 }
 
-pub(crate) fn area_of(record: &[u8]) -> Option<Area> {
-    rules::sights_with(record, |_, _, _| ()).map(|area| Area { x: area.x, y: area.y })
-}
-
-/// No entity may be in `sights` twice.
+/// The scenes of `tick`, which is not before the parent's. `sights` has each entity of `changed`
+/// once, and those rise by id.
 pub(crate) fn follow(
-    scenes: &Tree<Scene>,
-    sights: &[Sights],
+    parent: &World,
+    tick: Tick,
+    (changed, mut sights): (&[EntityId], Vec<Sights>),
     threads: &Threads,
-) -> (Tree<Scene>, SceneDeltas) {
+) -> (Scenes, SceneDeltas) {
+    sights.extend(fade(parent, tick, changed, threads));
+    let scenes = &parent.scenes;
     let changes = sights.iter().flat_map(|sights| {
-        sights.changes.iter().map(|seen| (seen.leaf, seen.key, seen.of(&sights.bytes)))
+        sights.changes.iter().map(|seen| {
+            let place = u64::from(seen.leaf) << 32 | u64::from(seen.key.rank());
+            (place, seen.key, seen.of(&sights.bytes))
+        })
     });
     let mut changes: Vec<_> = changes.collect();
-    threads.sort(&mut changes, |&(leaf, key, _)| u64::from(leaf) << 32 | u64::from(key.0));
-    let areas: Vec<_> = changes.chunk_by(|a, b| a.0 == b.0).collect();
+    threads.sort(&mut changes, |change| change.0);
+    let areas: Vec<_> = changes.chunk_by(|a, b| a.0 >> 32 == b.0 >> 32).collect();
 
     let batches = threads.map(areas.chunks(SCENES_AT_ONCE).collect(), |areas| {
-        let olds = scenes.get_many(&areas.iter().map(|changes| changes[0].0).collect::<Vec<_>>());
-        touch(olds.iter().flatten().map(|old| old.0.len()));
-        touch_bytes(olds.iter().flatten().map(|old| &old.0[..]));
+        let leaves: Vec<_> = areas.iter().map(|changes| (changes[0].0 >> 32) as u32).collect();
+        let olds = scenes.tree.get_many(&leaves).into_iter().map(|old| old.unwrap_or(&NO_SCENE));
         touch_bytes(areas.iter().copied().flatten().map(|change| change.2));
-        let applied = areas.iter().zip(olds).map(|(changes, old)| {
-            let delta = SceneDelta::new(changes.iter().map(|&(_, key, sight)| (key, sight)));
-            let scene = old.unwrap_or(&Scene::default()).apply(&delta);
-            (scene.expect("the keys are distinct and sorted"), (changes[0].0, delta))
+        let deltas =
+            areas.iter().map(|changes| SceneDelta::new(changes.iter().map(|it| (it.1, it.2))));
+        let deltas: Vec<_> = deltas.collect();
+        let news = Scene::apply_each(olds.zip(&deltas)).expect("the keys are distinct and sorted");
+        let changed = leaves.into_iter().zip(news).zip(deltas).map(|((index, scene), delta)| {
+            let hash = scene.hash();
+            let value = (hash != Hash::EMPTY).then(|| Arc::new(scene));
+            (Leaf { index, hash, value }, (index, delta))
         });
-        let (news, deltas): (Vec<_>, Vec<_>) = applied.unzip();
-        let hashes = Scene::hash_each(&news);
-        let changed =
-            news.into_iter().zip(hashes).zip(deltas).map(|((scene, hash), (index, delta))| {
-                (
-                    Leaf { index, hash, value: (hash != Hash::EMPTY).then(|| Arc::new(scene)) },
-                    (index, delta),
-                )
-            });
         changed.collect::<Vec<_>>()
     });
-    let (changed, (leaves, deltas)) = batches.into_iter().flatten().unzip();
-    (scenes.with(changed, threads), SceneDeltas { leaves, deltas })
+    let (changed, (leaves, deltas)): (_, (Vec<_>, _)) = batches.into_iter().flatten().unzip();
+    let starts = vec![OnceLock::new(); leaves.len()];
+    let (tree, visible) = (scenes.tree.with(changed, threads), visible_after(scenes, &sights));
+    (Scenes { tree, tick, visible }, SceneDeltas { leaves, deltas, starts })
+}
+
+/// What time alone does to the visible citizens whose records did not change.
+fn fade(parent: &World, tick: Tick, changed: &[EntityId], threads: &Threads) -> Vec<Sights> {
+    let old_tick = parent.scenes.tick;
+    let step = match tick.checked_sub(old_tick).expect("scenes are never derived backwards") {
+        0 => return Vec::new(),
+        1 => CrowdFilter::new(tick as EntityId, LOOK_BITS),
+        _ => Some(CrowdFilter::default()),
+    };
+    let due = step.and_then(|step| parent.scenes.visible.thinned(step)).expect("the list is whole");
+    let ids = due.sights().map(|(key, _)| key.entity());
+    let ids: Vec<_> = ids.filter(|id| changed.binary_search(id).is_err()).collect();
+    threads.map(ids.chunks(BATCH).collect(), |ids| {
+        let mut sights = Sights::between(old_tick, tick);
+        for (&id, entity) in ids.iter().zip(parent.look_up(ids)) {
+            sights.compare(id, &entity.record, &entity.record);
+        }
+        sights
+    })
+}
+
+fn visible_after(scenes: &Scenes, sights: &[Sights]) -> Arc<Scene> {
+    let changes = sights
+        .iter()
+        .flat_map(|sights| &sights.visible)
+        .map(|&(id, is_visible)| (SightKey::new(id, 0), if is_visible { &[1][..] } else { &[] }));
+    let mut changes: Vec<_> = changes.collect();
+    changes.sort_unstable();
+    Arc::new(scenes.visible.apply(&SceneDelta::new(changes)).expect("the ids are distinct"))
+}
+
+/// The surroundings that a player holds of the tick before, and what changed since.
+#[derive(Clone, Copy)]
+pub struct Held<'a> {
+    pub centre: Area,
+    pub thinning: u8,
+    pub deltas: &'a SceneDeltas,
+}
+
+impl World {
+    pub fn scene(&self, area: Area) -> &Scene {
+        self.scenes.tree.get(area.leaf()).unwrap_or(&NO_SCENE)
+    }
+
+    /// What `viewer` is sent of the areas around `centre`. Its size is bounded by the rule for crowds.
+    pub fn surroundings(
+        &self,
+        centre: Area,
+        areas_per_side: u32,
+        viewer: EntityId,
+        held: Option<Held>,
+    ) -> SurroundingsUpdate {
+        let areas = centre.surroundings(areas_per_side);
+        let scenes: Vec<_> = areas.iter().map(|&area| self.scene(area)).collect();
+        let filter = CrowdFilter::choose(viewer, &scenes, held.map_or(0, |held| held.thinning));
+        let thinning = filter.thinning();
+        let update = |(&area, scene): (&Area, &&Scene)| match held {
+            Some(Held { centre: old, thinning: held, deltas })
+                if held <= thinning && old.x.abs_diff(area.x).max(old.y.abs_diff(area.y)) <= 1 =>
+            {
+                SceneUpdate::Delta(deltas.thinned(area, filter))
+            }
+            _ => SceneUpdate::Whole(scene.thinned(filter).expect("the scene is whole").whole()),
+        };
+        let unseen = scenes.iter().filter(|_| thinning > 0).map(|scene| scene.unseen(filter));
+        SurroundingsUpdate {
+            centre,
+            thinning,
+            scenes: areas.iter().zip(&scenes).map(update).collect(),
+            unseen: unseen.collect(),
+            proof: self.prove_scenes(&areas),
+        }
+    }
 }

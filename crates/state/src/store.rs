@@ -93,12 +93,13 @@ impl Store {
     ) -> io::Result<(Self, Opened)> {
         let (store, claim) = Self::load(disk, threads)?;
         let entities = store.saved.lock().entities.clone();
-        let world = World::default().with_entities(entities, threads).0;
         let certified = match claim {
             Claim::Unfinished => None,
             Claim::FirstState => Some(Certified::of_founding(founding)),
             Claim::Certified(certificate) => certificate.verify(founding).ok(),
         };
+        let tick = certified.as_ref().map_or(0, Certified::tick);
+        let world = World::default().with_entities(entities, tick, threads).0;
         let opened = match certified {
             Some(certified) => {
                 Snapshot::new(world, certified).map_or_else(Opened::Scrap, Opened::Whole)

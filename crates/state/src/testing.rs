@@ -8,7 +8,7 @@ use hollowmere_protocol::{
     testing::Committee,
 };
 use hollowmere_rules::{
-    self as rules, Outcome, PART_BODY, Sight,
+    self as rules, Outcome, PART_THING, Sight,
     play::{Kind, Player, STANDARD_MIX, Wish},
 };
 use std::collections::BTreeMap;
@@ -129,8 +129,8 @@ impl Traffic {
         let kind = self.load.only.unwrap_or(kind);
         let wish = Wish { kind, home: bot.home, tick: tick - 1, random: self.random.next(), rank };
         let verb = bot.player.choose(&self.params, wish, |id| {
-            let parts = rules::sights(id, world.record(id)?)?.1;
-            Sight::decode(&parts.iter().find(|part| part.0 == PART_BODY)?.1)
+            let parts = rules::sights(world.record(id)?, tick)?.1;
+            Sight::decode(&parts.iter().find(|part| part.0 == PART_THING)?.1)
         });
         let body = ActionBody {
             world: [0; 4],

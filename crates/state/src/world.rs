@@ -5,22 +5,21 @@ use crate::{
     cache::{touch, touch_bytes},
     entity::{BLOCK_IDS, BLOCK_LEVEL, Entities, Entity},
     page::Page,
-    scenes::{self, SceneDeltas, Sights},
+    scenes::{self, SceneDeltas, Scenes, Sights},
     tree::Tree,
 };
 use bytes::Bytes;
 use hollowmere_protocol::{
-    Area, Certified, ENTITY_DEPTH, EntityId, EntityProof, Hash, Roots, SCENE_DEPTH, Scene,
-    merkle::Proof,
+    Area, Certified, ENTITY_DEPTH, EntityId, EntityProof, Hash, Roots, Tick, merkle::Proof,
 };
 use std::sync::Arc;
 
-/// Cloning costs two counts. Dropping the last clone frees what no other world shares, which after
+/// Cloning costs three counts. Dropping the last clone frees what no other world shares, which after
 /// a busy tick takes milliseconds: do that away from the tick's path.
 #[derive(Clone)]
 pub struct World {
     pub(crate) entities: Entities,
-    pub(crate) scenes: Tree<Scene>,
+    pub(crate) scenes: Scenes,
 }
 
 /// A world whose roots are the certified ones.
@@ -45,7 +44,7 @@ impl Snapshot {
         &self.certified
     }
 
-    pub fn tick(&self) -> hollowmere_protocol::Tick {
+    pub fn tick(&self) -> Tick {
         self.certified.tick()
     }
 
@@ -57,13 +56,13 @@ impl Snapshot {
 impl Default for World {
     /// Nothing at all.
     fn default() -> Self {
-        Self { entities: Tree::empty(ENTITY_DEPTH), scenes: Tree::empty(SCENE_DEPTH) }
+        Self { entities: Tree::empty(ENTITY_DEPTH), scenes: Scenes::default() }
     }
 }
 
 impl World {
     pub fn roots(&self) -> Roots {
-        Roots { entities: self.entities.root(), scenes: self.scenes.root() }
+        Roots { entities: self.entities.root(), scenes: self.scenes.tree.root() }
     }
 
     /// `None` if the id is vacant.
@@ -144,47 +143,50 @@ impl World {
         (damaged, 0)
     }
 
-    pub fn scene(&self, area: Area) -> Scene {
-        self.scenes.get(area.leaf()).cloned().unwrap_or_default()
-    }
-
     pub fn scene_hash(&self, area: Area) -> Hash {
-        self.scenes.hash(0, area.leaf())
+        self.scenes.tree.hash(0, area.leaf())
     }
 
     /// `areas` must rise strictly by leaf, as [`Area::surroundings`] gives them.
     pub fn prove_scenes(&self, areas: &[Area]) -> Proof {
-        self.scenes.prove(&areas.iter().map(|area| area.leaf()).collect::<Vec<_>>())
+        self.scenes.tree.prove(&areas.iter().map(|area| area.leaf()).collect::<Vec<_>>())
     }
 
-    /// The area in whose scene an entity is listed.
+    /// Where an entity is, whether it is visible or not.
     pub fn area_of(&self, id: EntityId) -> Option<Area> {
-        scenes::area_of(self.record(id)?)
+        hollowmere_rules::area_of(self.record(id)?).map(|area| Area { x: area.x, y: area.y })
     }
 
     /// The same world with one record replaced, and its scenes following.
     pub fn with_record(&self, id: EntityId, record: Vec<u8>) -> Self {
         let pages = Entity::or_vacant(self.entities.get(id)).pages.clone();
         let leaf = Entity { record: record.into(), pages }.into_leaf(id);
-        self.with_entities(self.entities.with(vec![leaf], &Threads::ONE), &Threads::ONE).0
+        let entities = self.entities.with(vec![leaf], &Threads::ONE);
+        self.with_entities(entities, self.scenes.tick, &Threads::ONE).0
     }
 
-    /// The world that has these entities. It costs as much as they differ from this one's.
+    /// The world that has these entities in `tick`. It costs as much as they differ from this one's,
+    /// unless `tick` is an earlier one: what has faded since cannot be found without looking at all.
     pub(crate) fn with_entities(
         &self,
         entities: Entities,
+        tick: Tick,
         threads: &Threads,
     ) -> (Self, SceneDeltas) {
+        if tick < self.scenes.tick {
+            return Self::default().with_entities(entities, tick, threads);
+        }
         let mut changes = Vec::new();
         entities.changes_since(&self.entities, (ENTITY_DEPTH, 0), |id, old, new| {
             changes.push((id, &*Entity::or_vacant(old).record, &*Entity::or_vacant(new).record));
         });
         let sights = threads.map(changes.chunks(BLOCK_IDS as usize).collect(), |changes| {
-            let mut sights = Sights::default();
+            let mut sights = Sights::between(self.scenes.tick, tick);
             changes.iter().for_each(|&(id, old, new)| sights.compare(id, old, new));
             sights
         });
-        let (scenes, deltas) = scenes::follow(&self.scenes, &sights, threads);
+        let changed: Vec<_> = changes.iter().map(|change| change.0).collect();
+        let (scenes, deltas) = scenes::follow(self, tick, (&changed, sights), threads);
         (Self { entities, scenes }, deltas)
     }
 }

@@ -204,10 +204,10 @@ fn the_reason_for_a_failure_is_under_the_hash() {
 }
 
 #[test]
-fn every_tick_conserves_goods_and_an_empty_one_changes_nothing() {
+fn every_tick_conserves_goods_and_an_empty_one_changes_no_entity() {
     replay(PLAIN, |parent, inputs, executed| {
         replica::audit(parent, executed).unwrap();
-        assert!(!inputs.is_empty() || parent.roots() == executed.world.roots());
+        assert!(!inputs.is_empty() || parent.roots().entities == executed.header.entities);
     });
 }
 
@@ -234,7 +234,11 @@ fn a_plain_executor_that_rebuilds_its_roots_from_nothing_agrees() {
         for &id in executed.changed.iter().filter(|&&id| amendment::is_reserved(id)) {
             ledger.set_record(id, executed.world.record(id).unwrap().to_vec());
         }
-        assert_eq!(replica::roots_from_nothing(&ledger), executed.world.roots(), "tick {tick}");
+        assert_eq!(
+            replica::roots_from_nothing(&ledger, tick),
+            executed.world.roots(),
+            "tick {tick}"
+        );
     });
     assert_eq!(refusals.len(), 7, "the history has all seven refusals");
 }

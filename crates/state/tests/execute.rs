@@ -1,8 +1,8 @@
 //! A tick's result follows from its parent and its inputs, and from nothing else.
 
 use hollowmere_protocol::{
-    Area, Domain, ENTITY_DEPTH, Inputs, SCENE_DEPTH, Scene, SceneDelta, SightKey, entity_leaf,
-    merkle::Tree, page_hash, pages_hash,
+    Area, Domain, ENTITY_DEPTH, Inputs, SCENE_DEPTH, SceneDelta, SightKey, entity_leaf,
+    merkle::Tree, page_hash, pages_hash, testing::plain_scene_hash,
 };
 use hollowmere_rules::{self as rules, Ledger, MemoryLedger, Record};
 use hollowmere_state::{testing::Town, *};
@@ -14,18 +14,18 @@ fn town(citizens: u32) -> Town {
 }
 
 /// The roots as the specification defines them, with nothing incremental about it.
-fn plain_roots(ledger: &mut MemoryLedger, id_count: u32) -> hollowmere_protocol::Roots {
-    let (mut leaves, mut scenes) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
+fn plain_roots(ledger: &mut MemoryLedger, id_count: u32, tick: u64) -> hollowmere_protocol::Roots {
+    let (mut leaves, mut scenes) = (Vec::new(), BTreeMap::<_, BTreeMap<_, _>>::new());
     for id in 0..id_count {
         let Some(record) = ledger.record(id).map(<[u8]>::to_vec) else { continue };
         let pages = (0..).map_while(|number| ledger.page(id, number).unwrap());
         leaves.push((id, entity_leaf(&record, &pages_hash(pages.map(|page| page_hash(&page))))));
-        if let Some((area, parts)) = rules::sights(id, &record) {
+        if let Some((area, parts)) = rules::sights(&record, last_look(id, tick)) {
             let sights = parts.into_iter().map(|(part, sight)| (SightKey::new(id, part), sight));
             scenes.entry(area.morton()).or_default().extend(sights);
         }
     }
-    let scenes = scenes.into_iter().map(|(leaf, all)| (leaf, Scene(SceneDelta::new(all).0).hash()));
+    let scenes = scenes.into_iter().map(|(leaf, all)| (leaf, plain_scene_hash(&all)));
     hollowmere_protocol::Roots {
         entities: Tree::build(ENTITY_DEPTH, leaves).root(),
         scenes: Tree::build(SCENE_DEPTH, scenes.collect()).root(),
@@ -39,7 +39,7 @@ fn any_number_of_threads_gives_what_the_rules_give_one_action_at_a_time() {
     let params = rules_params(&founding.world);
     let key = |id| hollowmere_protocol::keys::SecretKey::of_founding_citizen(params.seed, id);
     let mut ledger = MemoryLedger::found(&params, |id| key(id).public().0);
-    assert_eq!(plain_roots(&mut ledger, params.id_count()), founding.first_state);
+    assert_eq!(plain_roots(&mut ledger, params.id_count(), 0), founding.first_state);
     let spread = Executor::new(founding.clone(), Threads::new(3));
 
     for tick in 1..=20u64 {
@@ -48,7 +48,7 @@ fn any_number_of_threads_gives_what_the_rules_give_one_action_at_a_time() {
         spread.prefetch(&parent, &inputs);
         let again = spread.execute(&parent, &parent_header, &inputs).unwrap();
         assert_eq!((again.header, &again.changed), (executed.header, &executed.changed));
-        assert_eq!(again.deltas, executed.deltas);
+        assert!(again.deltas.iter().eq(executed.deltas.iter()));
 
         let mut in_turn: Vec<_> = inputs.iter().collect();
         in_turn.sort_by_cached_key(|action| {
@@ -66,7 +66,7 @@ fn any_number_of_threads_gives_what_the_rules_give_one_action_at_a_time() {
                 executed.receipts.of(action.citizen).iter().find(|r| r.action == action.id());
             assert_eq!(receipt.map(|receipt| receipt.outcome.to_vec()), outcome);
         }
-        assert_eq!(plain_roots(&mut ledger, params.id_count()), executed.world.roots());
+        assert_eq!(plain_roots(&mut ledger, params.id_count(), tick), executed.world.roots());
     }
 }
 
@@ -74,7 +74,7 @@ fn any_number_of_threads_gives_what_the_rules_give_one_action_at_a_time() {
 fn a_player_can_follow_by_deltas_and_prove_what_it_sees() {
     let mut town = town(400);
     let areas = Area { x: 1, y: 1 }.surroundings(town.committee.founding.world.areas_per_side);
-    let mut scenes: Vec<_> = areas.iter().map(|&area| town.world.scene(area)).collect();
+    let mut scenes: Vec<_> = areas.iter().map(|&area| town.world.scene(area).clone()).collect();
     for _ in 0..10 {
         let parent = town.world.clone();
         let Executed { world, header, deltas, changed, .. } = town.tick().1;

@@ -8,7 +8,7 @@ import { fateIn, VERB_BYTES_MAX, type Fate as RawFate, type Key } from "./protoc
 import type { Certified, Founding } from "./protocol/founding.ts";
 import { actionId } from "./protocol/hashes.ts";
 import { Action, type Follow, type Reason } from "./protocol/layouts.ts";
-import type { Scene, Verified } from "./protocol/verifier.ts";
+import type { Verified } from "./protocol/verifier.ts";
 import { Land, distance, walkPosition } from "./rules/land.ts";
 import { EntityRecord, Outcome, Verb, type Citizen, type Tile } from "./rules/layouts.ts";
 import { liveKey } from "./rules/tables.ts";
@@ -32,8 +32,10 @@ export interface Tick extends Certified {
   readonly me: Citizen | null;
   /** What the citizen's actions did in this tick, whichever key signed them. */
   readonly outcomes: Outcome[];
-  /** Everything in the 3 x 3 areas around, with nothing left out. Null for a tick that came from history. */
+  /** Everything visible in the 3 x 3 areas around, with nothing left out. Null for a tick that came from history. */
   readonly things: Thing[] | null;
+  /** How many citizens are there. `things` has those whose id differs from ours by a multiple of `oneIn`. */
+  readonly crowd: { citizens: number; oneIn: number } | null;
 }
 
 /** How an action ended. Each is proved and final. An action that failed in the game was still `applied`. */
@@ -77,7 +79,6 @@ export class Client extends Emitter<ClientEvents> {
   readonly #stream: Stream;
   readonly #pending = new Map<Hex, Pending>();
   readonly #pace = new Pace();
-  readonly #decoded = new WeakMap<Scene, Thing[]>();
   #sequence = 0n;
   /** Why the client has ended, if it has. */
   #ending: Error | null = null;
@@ -221,8 +222,9 @@ export class Client extends Emitter<ClientEvents> {
       const proved = record?.length ? decode(EntityRecord, record) : null;
       const me = record ? (proved?.type === "citizen" ? proved : null) : (this.tick?.me ?? null);
       const outcomes = receipts.map(({ outcome }) => decode(Outcome, outcome));
-      const things = surroundings && [...surroundings.scenes.values()].flatMap((scene) => this.#thingsIn(scene));
-      return { ...certified, me, outcomes, things };
+      const things = surroundings && thingsIn(surroundings.scenes.values());
+      const crowd = surroundings && { citizens: surroundings.citizenCount, oneIn: 2 ** surroundings.thinning };
+      return { ...certified, me, outcomes, things, crowd };
     } catch (error) {
       if (error instanceof Lie) return null;
       throw error;
@@ -266,10 +268,5 @@ export class Client extends Emitter<ClientEvents> {
       if (refusal && waited >= 0.5) this.#stream.submit(action);
     }
     this.#sendHeld();
-  }
-
-  #thingsIn(scene: Scene): Thing[] {
-    if (!this.#decoded.has(scene)) this.#decoded.set(scene, thingsIn(scene.bytes));
-    return this.#decoded.get(scene)!;
   }
 }

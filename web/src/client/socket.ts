@@ -1,6 +1,6 @@
 import NodeSocket from "ws";
 
-const REPLY_BYTES_MAX = 32 << 20;
+const REPLY_BYTES_MAX = 4 << 20;
 
 export interface Socket {
   send(frame: Uint8Array<ArrayBuffer>): void;

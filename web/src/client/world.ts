@@ -6,7 +6,8 @@ import { Gateways, shuffled } from "./gateways.ts";
 import { isValid, Key, verifyFate } from "./protocol/actions.ts";
 import { Founding, type Certified } from "./protocol/founding.ts";
 import * as layouts from "./protocol/layouts.ts";
-import { verifyEntity, verifyPage, verifyReceipts, verifyScene } from "./protocol/proofs.ts";
+import { verifyEntity, verifyPage, verifyReceipts } from "./protocol/proofs.ts";
+import { verifyScene } from "./protocol/scenes.ts";
 import { EntityRecord, Outcome, Page } from "./rules/layouts.ts";
 import { hasLapsed, isValidText, liveKey, NAME_BYTES_MAX } from "./rules/tables.ts";
 import { thingsIn, type Thing } from "./rules/things.ts";
@@ -146,10 +147,11 @@ export class World {
     });
   }
 
-  scene(area: layouts.Area, since = 0): Promise<Proved<Thing[]>> {
-    return this.#prove(`scenes/${area.x}/${area.y}`, since, (header, answer) => {
-      const scene = verifyScene(header, area, proofIn(layouts.SceneProof, answer));
-      return () => thingsIn(scene);
+  /** Of a crowd of over 12,000, those whom the id `viewer` is shown. */
+  scene(area: layouts.Area, since = 0, viewer = 0): Promise<Proved<Thing[]>> {
+    return this.#prove(`scenes/${area.x}/${area.y}/${viewer}`, since, (header, answer) => {
+      const scene = verifyScene(header, area, viewer, proofIn(layouts.SceneProof, answer));
+      return () => thingsIn([scene]);
     });
   }
 

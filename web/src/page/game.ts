@@ -63,6 +63,8 @@ export class Game extends Emitter<{ change: undefined; tick: Tick; outcome: Outc
   ticks: Certified[] = [];
   /** The newest surroundings, which ticks from history leave as they were. */
   things = new Map<number, Thing>();
+  /** Our citizen has not acted for minutes, so others do not see it. */
+  isResting = false;
   lines: { id: number; at: number; name: string; text: string }[] = [];
 
   saved!: Saved;
@@ -239,6 +241,10 @@ export class Game extends Emitter<{ change: undefined; tick: Tick; outcome: Outc
     if (tick.things) {
       const before = this.things;
       this.things = new Map(tick.things.map((thing) => [thing.id, thing]));
+      const id = this.saved.citizen!;
+      this.isResting = tick.me !== null && !this.things.has(id);
+      if (tick.me && this.isResting)
+        this.things.set(id, { id, type: "citizen", walk: tick.me.walk, name: tick.me.name, speech: null });
       for (const thing of tick.things) {
         if (thing.type !== "citizen" || !thing.speech) continue;
         const old = before.get(thing.id);

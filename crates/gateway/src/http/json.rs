@@ -195,6 +195,10 @@ pub struct Page {
 pub struct Scene {
     #[schema(value_type = shape::Certificate)]
     pub certificate: protocol::Certificate,
+    /// In the area, shown or not.
+    pub citizens: u32,
+    /// One citizen in 2 to this power is shown.
+    pub thinning: u8,
     pub sights: Vec<Sight>,
     /// A `SceneProof`.
     #[serde(with = "hex")]

@@ -12,7 +12,7 @@ use axum::{
 };
 use hollowmere_protocol::{
     Action, Area, Certified, ENTITY_DEPTH, EntityId, Fate, FateProof, FoundingRecord, Hash,
-    PageProof, Receipts, ReceiptsProof, SceneProof, Tick, api::Reason, decode, encode,
+    PageProof, Receipts, ReceiptsProof, SceneProof, Tick, api::{self, Reason}, decode, encode,
 };
 use hollowmere_rules as rules;
 use serde_json::json;
@@ -68,6 +68,7 @@ pub fn described() -> OpenApiRouter<Arc<Gateway>> {
         .routes(routes!(entity))
         .routes(routes!(page))
         .routes(routes!(scene))
+        .routes(routes!(viewed_scene))
 }
 
 /// The founding record
@@ -235,26 +236,39 @@ async fn page(State(gateway): Shared, parts: Parts<(EntityId, u32)>) -> Answer<j
 }
 
 /// All that is visible in an area
+///
+/// A crowd of over 12,000 is thinned as it is for the id 0.
 #[utoipa::path(get, path = "/v1/scenes/{x}/{y}",
     params(("x" = u8, Path, maximum = 255, example = 0), ("y" = u8, Path, maximum = 255, example = 0)),
     responses((status = 200, description = "In the newest tick", body = json::Scene), Problems))]
-async fn scene(
-    State(gateway): Shared,
-    Extension(visitor): Extension<Visitor>,
-    parts: Parts<(u8, u8)>,
-) -> Answer<json::Scene> {
-    let ((x, y), saved) = (parts?.0, gateway.newest()?);
-    let area = Area { x, y };
-    let proof =
-        SceneProof { scene: saved.world.scene(area), proof: saved.world.prove_scenes(&[area]) };
-    // A crowd takes as long to write out as dozens of other answers.
-    let certificate = saved.certified.certificate().clone();
-    drop(saved);
-    let _held = visitor.hold(0, std::slice::from_ref(&proof.scene.0));
-    gateway.messages.pay(&visitor, (proof.scene.0.len() as u64 >> 13) * REQUEST_MESSAGES).await;
+async fn scene(State(gateway): Shared, Extension(visitor): Extension<Visitor>, parts: Parts<(u8, u8)>) -> Answer<json::Scene> {
+    let (x, y) = parts?.0;
+    scene_for(&gateway, &visitor, Area { x, y }, 0).await
+}
+
+/// An area as one id is shown it
+///
+/// Of a thinned crowd, each id is shown those whose ids end in the same bits.
+#[utoipa::path(get, path = "/v1/scenes/{x}/{y}/{viewer}",
+    params(("x" = u8, Path, maximum = 255, example = 0), ("y" = u8, Path, maximum = 255, example = 0), ("viewer" = u32, Path, example = 0)),
+    responses((status = 200, description = "In the newest tick", body = json::Scene), Problems))]
+async fn viewed_scene(State(gateway): Shared, Extension(visitor): Extension<Visitor>, parts: Parts<(u8, u8, u32)>) -> Answer<json::Scene> {
+    let (x, y, viewer) = parts?.0;
+    scene_for(&gateway, &visitor, Area { x, y }, viewer).await
+}
+
+async fn scene_for(gateway: &Gateway, visitor: &Visitor, area: Area, viewer: EntityId) -> Answer<json::Scene> {
+    // A crowd takes as long to write out as dozens of other answers. Nothing is held during the wait.
+    let length = gateway.newest()?.world.scene(area).length().min(api::REPLY_BYTES_MAX / 2);
+    gateway.messages.pay(visitor, (length as u64 >> 13) * REQUEST_MESSAGES).await;
+    let saved = gateway.newest()?;
+    let scene = saved.world.scene(area);
+    let proof = SceneProof::new(scene, viewer, saved.world.prove_scenes(&[area]));
     Ok(Json(json::Scene {
-        certificate,
-        sights: proof.scene.sights().map(Into::into).collect(),
+        certificate: saved.certified.certificate().clone(),
+        citizens: scene.citizen_count(),
+        thinning: proof.thinning,
+        sights: proof.scene.changes().map(Into::into).collect(),
         proof: encode(&proof),
     }))
 }

@@ -296,7 +296,7 @@ impl Person {
                         continue;
                     };
                     assert_eq!(Some(around.centre), truth.world.area_of(citizen));
-                    assert!(around.scenes.iter().all(|(at, it)| *it == truth.world.scene(*at)));
+                    assert!(around.scenes.iter().all(|(at, it)| it == truth.world.scene(*at)));
                     assert_eq!(seen.record.as_ref().map(|it| &*it.1), truth.world.record(citizen));
                 }
                 Event::Settled { action, fate } => {

@@ -9,7 +9,7 @@ use hollowmere_protocol::{
     Action, Area, Certificate, EntityId, EntityProof, FateProof, Header, PageProof, ReceiptsProof,
     SceneProof, Tick, decode, encode, merkle::BadProof,
 };
-use hollowmere_rules::{Page, Record, Verb};
+use hollowmere_rules::{Citizen, Page, Record, Verb};
 use hollowmere_state::rules_params;
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -36,7 +36,13 @@ enum What {
     /// One of an entity's pages: a vault, a journal or a house.
     Page { id: EntityId, number: u32 },
     /// All that is visible in an area.
-    Scene { x: u8, y: u8 },
+    Scene {
+        x: u8,
+        y: u8,
+        /// Of a crowd of over 12,000, list those whom this id is shown.
+        #[arg(long, value_name = "ID", default_value_t = 0)]
+        viewer: EntityId,
+    },
     /// A citizen's receipts in a tick.
     Receipts { tick: Tick, citizen: EntityId },
     /// What became of an action.
@@ -67,9 +73,22 @@ async fn look(Args { what, playing }: Args) -> anyhow::Result<()> {
             let seen = visit.catch_up(&mut player).await?;
             let around = seen.surroundings.as_ref().context("this citizen has not joined")?;
             let sights: Vec<json::Sight> = around.sights().map(Into::into).collect();
-            let found = json!({ "tick": seen.tick(), "centre": around.centre, "sights": sights });
+            let found = json!({
+                "tick": seen.tick(), "centre": around.centre, "citizens": around.citizen_count,
+                "thinning": around.filter.thinning(), "sights": sights,
+            });
             let (me, params) = (visit.citizen()?.citizen, rules_params(&visit.founding.world));
-            playing.print(&found, || words::surroundings(&sights, me, &params, seen.tick()));
+            let record = seen.record.as_ref().and_then(|(_, record)| Citizen::decode(record));
+            let walk = record.context("this build cannot read the citizen's record")?.walk;
+            playing.print(&found, || {
+                let mut lines =
+                    vec![words::surroundings(&sights, (me, walk), &params, seen.tick())];
+                if !sights.iter().any(|sight| sight.entity == me) {
+                    lines.push("You are resting: others will see you when you next act.".into());
+                }
+                lines.extend(words::crowd(around));
+                lines.join("\n")
+            });
             return Ok(());
         }
         What::Tick { tick } => self::tick(&visit, tick).await?,
@@ -84,11 +103,15 @@ async fn look(Args { what, playing }: Args) -> anyhow::Result<()> {
             playing.print(&found, || words::page(&page, tick));
             return Ok(());
         }
-        What::Scene { x, y } => {
-            let verify = |proof: &SceneProof, header: &Header| proof.verify(Area { x, y }, header);
-            let (tick, proof) = proved(&visit, &format!("/v1/scenes/{x}/{y}"), verify).await?;
-            let sights: Vec<json::Sight> = proof.scene.sights().map(Into::into).collect();
-            json!({ "tick": tick, "sights": sights })
+        What::Scene { x, y, viewer } => {
+            let verify = |proof: &SceneProof, header: &Header| {
+                proof.verify(Area { x, y }, viewer, header).map(drop)
+            };
+            let (tick, proof) =
+                proved(&visit, &format!("/v1/scenes/{x}/{y}/{viewer}"), verify).await?;
+            let sights: Vec<json::Sight> =
+                proof.scene.changes().filter(|it| !it.1.is_empty()).map(Into::into).collect();
+            json!({ "tick": tick, "shows_one_citizen_in": 1u32 << proof.thinning, "sights": sights })
         }
         What::Receipts { tick, citizen } => {
             let path = format!("/v1/ticks/{tick}/receipts/{citizen}");

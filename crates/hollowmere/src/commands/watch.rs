@@ -2,7 +2,7 @@ use crate::playing::{self, words};
 use hollowmere_client::{Event, Follow, Health, Seen, now_ms};
 use hollowmere_gateway::json::Receipt;
 use hollowmere_protocol::{Area, EntityId, Founding};
-use hollowmere_rules::{PART_BODY, PART_SPEECH, Sight};
+use hollowmere_rules::{PART_BODY, PART_SPEECH, PART_THING, Sight};
 use serde_json::json;
 
 #[derive(clap::Args)]
@@ -67,7 +67,7 @@ fn show(seen: &Seen, founding: &Founding, playing: &playing::Args) {
     let signers: Vec<_> = seen.certified.signers.iter().collect();
     let receipts: Vec<_> = seen.receipts.iter().map(Receipt::from).collect();
     let sights = || seen.surroundings.iter().flat_map(|around| around.sights());
-    let in_sight = sights().filter(|(key, _)| key.part() == PART_BODY).count();
+    let in_sight = sights().filter(|(key, _)| matches!(key.part(), PART_BODY | PART_THING)).count();
     let speeches = sights().filter(|(key, _)| key.part() == PART_SPEECH);
     let said = Vec::from_iter(speeches.filter_map(|(key, sight)| match Sight::decode(sight)? {
         Sight::Speech(speech) if u64::from(speech.at) == tick => Some((key.entity(), speech.text)),
@@ -76,6 +76,7 @@ fn show(seen: &Seen, founding: &Founding, playing: &playing::Args) {
     let value = json!({
         "tick": tick, "state_hash": state_hash, "age_ms": age_ms, "signers": signers,
         "centre": seen.surroundings.as_ref().map(|around| around.centre), "in_sight": in_sight,
+        "thinning": seen.surroundings.as_ref().map(|around| around.filter.thinning()),
         "receipts": receipts,
         "said": Vec::from_iter(said.iter().map(|it| json!({ "citizen": it.0, "text": it.1 }))),
     });
@@ -84,6 +85,7 @@ fn show(seen: &Seen, founding: &Founding, playing: &playing::Args) {
         let mut text = format!("tick {tick}  {state_hash:.12}  {signed} of {all}  {age_ms:>4} ms");
         if let Some(around) = &seen.surroundings {
             text += &format!("  {in_sight} in sight of {},{}", around.centre.x, around.centre.y);
+            text.extend(words::crowd(around).map(|crowd| format!("\n  {crowd}")));
         }
         let outcome = |it: &Receipt| format!("\n  {}", words::outcome(it.outcome.as_ref()));
         text.extend(receipts.iter().map(outcome));

@@ -8,7 +8,7 @@ use std::sync::{
 use hollowmere_client::{CertificateCache, Config, Event, Fate, Follow, Health, Player, Seen};
 use hollowmere_protocol::{EntityId, Founding, SightKey, keys::SecretKey};
 use hollowmere_rules::{
-    Area, Citizen, Outcome, PART_BODY, Params, Sight, Verb,
+    Area, Citizen, Outcome, PART_THING, Params, Sight, Verb,
     play::{self, STANDARD_MIX, Wish},
 };
 use rand::seq::{IndexedRandom, SliceRandom};
@@ -72,8 +72,5 @@ fn choose(memory: &mut play::Player, params: &Params, home: Area, seen: &Seen) -
     let wish = Wish { kind, home, tick: seen.tick(), random: rand::random(), rank: rand::random() };
     let area = hollowmere_protocol::Area { x: home.x, y: home.y };
     let scene = seen.surroundings.as_ref().and_then(|surroundings| surroundings.scene(area));
-    memory.choose(params, wish, |id| {
-        let (_, body) = scene?.sights().find(|(key, _)| *key == SightKey::new(id, PART_BODY))?;
-        Sight::decode(body)
-    })
+    memory.choose(params, wish, |id| Sight::decode(scene?.get(SightKey::new(id, PART_THING))?))
 }

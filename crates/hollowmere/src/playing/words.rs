@@ -1,8 +1,9 @@
 //! The game's values as plain text. Names and speech are strangers', so they are always escaped.
 
+use hollowmere_client::Surroundings;
 use hollowmere_gateway::json::{self, Fate, FateKind};
 use hollowmere_protocol::{EntityId, Tick};
-use hollowmere_rules::{Outcome, Page, Params, REACH, Sight, Tile, Verb};
+use hollowmere_rules::{Outcome, Page, Params, REACH, Sight, Tile, Verb, Walk};
 use serde::Serialize;
 use serde_json::Value;
 use std::collections::BTreeMap;
@@ -57,8 +58,21 @@ pub fn page(page: &Page, tick: Tick) -> String {
     lines.join("\n")
 }
 
+/// The rule for crowds, if it hides anyone here.
+pub fn crowd(around: &Surroundings) -> Option<String> {
+    let (all, one_in) = (around.citizen_count, 1u32 << around.filter.thinning());
+    (one_in > 1).then(|| {
+        format!("A throng of {all}: you see those whose id differs from yours by a multiple of {one_in}.")
+    })
+}
+
 /// A count of each kind of thing, and the nearest few with their ids.
-pub fn surroundings(sights: &[json::Sight], me: EntityId, params: &Params, tick: Tick) -> String {
+pub fn surroundings(
+    sights: &[json::Sight],
+    (me, walk): (EntityId, Walk),
+    params: &Params,
+    tick: Tick,
+) -> String {
     let mut things: Vec<(EntityId, String, Tile, String)> = Vec::new();
     // An entity's name and speech follow its body.
     for &json::Sight { entity: id, ref sight, .. } in sights {
@@ -83,7 +97,7 @@ pub fn surroundings(sights: &[json::Sight], me: EntityId, params: &Params, tick:
             }
             Some(Sight::Speech(speech)) => {
                 if let Some((.., note)) = things.last_mut() {
-                    *note += &format!(", who last said {:?}", speech.text);
+                    *note += &format!(", who says {:?}", speech.text);
                 }
                 continue;
             }
@@ -91,9 +105,7 @@ pub fn surroundings(sights: &[json::Sight], me: EntityId, params: &Params, tick:
         };
         things.push((id, kind, tile, note));
     }
-    let Some(&(_, _, here, _)) = things.iter().find(|thing| thing.0 == me) else {
-        return "This build cannot read the citizen's surroundings.".into();
-    };
+    let here = walk.position(tick);
     let mut kinds = BTreeMap::<String, Vec<_>>::new();
     for (id, kind, tile, note) in things.into_iter().filter(|thing| thing.0 != me) {
         kinds.entry(kind).or_default().push((here.distance(tile), id, tile, note));

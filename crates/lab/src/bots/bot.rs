@@ -1,12 +1,12 @@
 //! One player: the real client, a sensible way to play, and a record of all that passes.
 
-use std::{cell::LazyCell, collections::VecDeque, net::IpAddr};
+use std::{collections::VecDeque, net::IpAddr};
 
 use bytes::Bytes;
 use hollowmere_client::{Client, Command, Event, Fate, Follow, Health, Now, Seen, Trouble};
-use hollowmere_protocol::{Action, EntityId, WitnessId, keys::SecretKey};
+use hollowmere_protocol::{Action, EntityId, SightKey, WitnessId, keys::SecretKey};
 use hollowmere_rules::{
-    Area, Outcome, PART_BODY, Record as Entity, Sight, Verb,
+    Area, Outcome, PART_THING, Record as Entity, Sight, Verb,
     play::{self, Player, Wish},
 };
 use rand::{RngExt, rngs::Xoshiro256PlusPlus as Chance};
@@ -147,15 +147,7 @@ impl Bot {
         };
         let home = hollowmere_protocol::Area { x: self.home.x, y: self.home.y };
         let scene = seen.surroundings.as_ref().and_then(|around| around.scene(home));
-        let things = LazyCell::new(|| {
-            let sights = scene.into_iter().flat_map(|scene| scene.sights());
-            let sights = sights.skip_while(|(key, _)| key.entity() < plan.params.first_thing());
-            sights.filter(|(key, _)| key.part() == PART_BODY).collect::<Vec<_>>()
-        });
-        let body = |id| {
-            let at = things.binary_search_by_key(&id, |(key, _)| key.entity()).ok()?;
-            Sight::decode(things[at].1)
-        };
+        let body = |id| Sight::decode(scene?.get(SightKey::new(id, PART_THING))?);
         let (random, rank) = (chance.random(), rank(TARGETS, skew, chance) as u32);
         let wish = Wish { kind, home: self.home, tick: seen.tick(), random, rank };
         player.choose(&plan.params, wish, body)

@@ -21,7 +21,7 @@ use std::{collections::BTreeSet, sync::LazyLock};
 pub fn values(mut script: Script) {
     static SAMPLES: LazyLock<Vec<Vec<u8>>> = LazyLock::new(|| {
         let ledger = replica::contents(&HONEST.newest().world, &HONEST.params);
-        let seen = ledger.records.values().filter_map(|record| rules::sights(0, record));
+        let seen = ledger.records.values().filter_map(|record| rules::sights(record, 0));
         let seen = Vec::from_iter(seen.flat_map(|(_, parts)| parts).map(|(_, sight)| sight));
         let played = HONEST.records.iter().flat_map(|record| {
             let verbs = record.inputs.iter().map(|action| &action.verb);
@@ -92,7 +92,7 @@ pub fn ticks(mut script: Script) {
         (world, header) = (executed.world, executed.header);
     }
     let contents = replica::contents(&world, &HONEST.params);
-    assert_eq!(replica::roots_from_nothing(&contents), world.roots());
+    assert_eq!(replica::roots_from_nothing(&contents, header.tick), world.roots());
 }
 
 fn vote(script: &mut Script, tick: u64) -> Deed {

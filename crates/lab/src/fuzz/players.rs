@@ -8,8 +8,8 @@ use hollowmere_client::{CertificateCache, Client, Command, Config, Event, Now, S
 use hollowmere_gateway::{Door, Limits, Next, Sender, Session};
 use hollowmere_network::time::Instant;
 use hollowmere_protocol::{
-    Action, ActionBody, Area, Certificate, EntityProof, Fate, FateProof, PageProof, Scene,
-    SceneDelta, TickRecord,
+    Action, ActionBody, Area, Certificate, EntityProof, Fate, FateProof, PageProof, SceneDelta,
+    SceneProof, TickRecord,
     api::{self, Follow, Hello, Reply, Request, Resume},
     decode, encode,
     keys::SecretKey,
@@ -135,7 +135,7 @@ fn check_seen(seen: &Seen, follow: Follow) -> u64 {
     let truth = &HONEST.ticks[seen.tick() as usize];
     assert_eq!(seen.certified.header, truth.certified.header);
     for (area, scene) in seen.surroundings.iter().flat_map(|around| &around.scenes) {
-        assert_eq!(*scene, truth.world.scene(*area));
+        assert_eq!(scene, truth.world.scene(*area));
     }
     if let Follow::Citizen(citizen) = follow {
         let receipts = truth.executed.as_ref().map_or(&[][..], |tick| tick.receipts.of(citizen));
@@ -197,8 +197,14 @@ pub fn proofs(mut script: Script) {
         4 => {
             let deltas = &newest.executed.as_ref().expect("it was executed").deltas;
             let delta = script.spoil(&deltas.get(area).cloned().unwrap_or_default().0);
-            let scene = Scene(script.spoil(&HONEST.ticks[3].world.scene(area).0).into());
-            let next = scene.apply(&SceneDelta(delta.into())).unwrap_or(scene);
+            let scene = HONEST.ticks[3].world.scene(area);
+            let next = scene.apply(&SceneDelta(delta.into())).unwrap_or_else(|_| scene.clone());
+            let proof = SceneProof::new(&next, 0, newest.world.prove_scenes(&[area]));
+            if let Ok(proof) = decode::<SceneProof>(&script.spoil(&encode(&proof)))
+                && let Ok((proved, _)) = proof.verify(area, 0, &newest.certified.header)
+            {
+                assert_eq!(&proved, newest.world.scene(area));
+            }
             next.sights().for_each(|(_, sight)| drop(Sight::decode(sight)));
         }
         _ => {

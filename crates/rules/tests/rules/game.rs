@@ -44,10 +44,10 @@ fn a_step_in_a_crowd_costs_eleven_bytes_and_travel_changes_the_area_at_once() {
     let mut story = Story::new();
     let area = Area { x: 1, y: 1 };
     story.act(ADA, Verb::Travel { area });
-    let (listed_in, before) = sights(ADA, &story.ledger.records[&ADA]).unwrap();
+    let (listed_in, before) = sights(&story.ledger.records[&ADA], 0).unwrap();
     assert_eq!(listed_in, area);
     story.act(ADA, Verb::Move { to: area.waystone() });
-    let mut changed = sights(ADA, &story.ledger.records[&ADA]).unwrap().1;
+    let mut changed = sights(&story.ledger.records[&ADA], 0).unwrap().1;
     changed.retain(|part| !before.contains(part));
     assert!(matches!(&changed[..], [(PART_BODY, body)] if body.len() == 11));
 }

@@ -53,11 +53,11 @@ fn encodings(params: &Params) -> [(&'static str, Value); 5] {
             }
         }
     }
-    for (&id, bytes) in &ledger.records {
+    for bytes in ledger.records.values() {
         let record = Record::decode(bytes).unwrap();
         let is_free = matches!(record, Record::Plot(Plot { owner: None, .. }));
         records.add(if is_free { " free" } else { "" }, &record, bytes);
-        for (_, bytes) in sights(id, bytes).into_iter().flat_map(|(_, parts)| parts) {
+        for (_, bytes) in sights(bytes, 0).into_iter().flat_map(|(_, parts)| parts) {
             seen.add("", &Sight::decode(&bytes).unwrap(), &bytes);
         }
     }

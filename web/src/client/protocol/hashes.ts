@@ -25,6 +25,8 @@ const H = {
   pages: keyed("pages"),
   entity: keyed("entity"),
   scene: keyed("scene"),
+  sights: keyed("sights"),
+  split: keyed("split"),
 };
 
 export const worldId = (record: FoundingRecord): Hex => toHex(H.world(encode(FoundingRecord, record)));
@@ -49,4 +51,20 @@ export function pagesHash(hashes: Uint8Array[]): Uint8Array {
 export const entityHash = (record: Uint8Array, pages: Uint8Array) =>
   record.length === 0 && isEmpty(pages) ? EMPTY : H.entity(concatBytes(pages, record));
 
-export const sceneHash = (scene: Uint8Array) => (scene.length === 0 ? EMPTY : H.scene(scene));
+export const sceneHash = (citizens: Uint8Array, fixtures: Uint8Array) =>
+  isEmpty(citizens) && isEmpty(fixtures) ? EMPTY : H.scene(concatBytes(citizens, fixtures));
+
+export function leafHash(entries: Uint8Array): Uint8Array {
+  const padded = new Uint8Array(256 * Math.ceil(entries.length / 256));
+  padded.set(entries);
+  return H.sights(padded);
+}
+
+export function splitHash(...children: { hash: Uint8Array; count: number }[]): Uint8Array {
+  const bytes = new Uint8Array(72);
+  children.forEach(({ hash, count }, side) => {
+    bytes.set(hash, 36 * side);
+    bytes.set([count, count >>> 8, count >>> 16, count >>> 24], 36 * side + 32);
+  });
+  return H.split(bytes);
+}

@@ -61,7 +61,10 @@ export type EntityProof = b.Of<typeof EntityProof>;
 export const PageProof = b.struct({ entity: EntityProof, hashes: b.list(b.fixed(32)), page: b.bytes });
 export type PageProof = b.Of<typeof PageProof>;
 
-export const SceneProof = b.struct({ scene: b.bytes, proof: Proof });
+export const Unseen = b.struct({ siblings: b.list(b.struct({ hash: b.fixed(32), count: b.u32 })), rest: b.bytes });
+export type Unseen = b.Of<typeof Unseen>;
+
+export const SceneProof = b.struct({ thinning: b.u8, scene: b.bytes, unseen: b.option(Unseen), proof: Proof });
 export type SceneProof = b.Of<typeof SceneProof>;
 
 export const FateProof = b.struct({
@@ -126,7 +129,6 @@ const Goodbye = b.oneOf([
   "not_ready",
   "busy",
   "no_history",
-  "crowded",
   "too_fast",
   "forged",
   "malformed",
@@ -140,7 +142,9 @@ export const Reply = b.union({
     certificate: Certificate,
     receipts: b.option(ReceiptsProof),
     record: b.option(EntityProof),
-    surroundings: b.option(b.struct({ centre: Area, scenes: b.list(SceneChange), proof: Proof })),
+    surroundings: b.option(
+      b.struct({ centre: Area, thinning: b.u8, scenes: b.list(SceneChange), unseen: b.list(Unseen), proof: Proof }),
+    ),
   },
   refusal: { action: b.option(Hash), reason: Reason, is_final: b.bool },
   goodbye: { reason: Goodbye },

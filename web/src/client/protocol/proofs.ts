@@ -2,8 +2,8 @@
 // caller, who knows what it asked for, and returns only what was proved.
 
 import { check, toHex, type Hex } from "../borsh.ts";
-import { EMPTY, entityHash, nodeHash, pageHash, pagesHash, receiptsHash, sceneHash } from "./hashes.ts";
-import type { Area, EntityProof, Header, PageProof, Proof, Receipt, ReceiptsProof, SceneProof } from "./layouts.ts";
+import { EMPTY, entityHash, nodeHash, pageHash, pagesHash, receiptsHash } from "./hashes.ts";
+import type { Area, EntityProof, Header, PageProof, Proof, Receipt, ReceiptsProof } from "./layouts.ts";
 
 export const ID_DEPTH = 12;
 export const AREA_DEPTH = 8;
@@ -67,9 +67,4 @@ export function areaIndex({ x, y }: Area): number {
 
 export function verifyScenes(header: Header, leaves: Leaf[], proof: Proof): void {
   check(rootOf(proof, AREA_DEPTH, leaves) === header.scenes, "the surroundings are not the certified ones");
-}
-
-export function verifyScene(header: Header, area: Area, { scene, proof }: SceneProof): Uint8Array {
-  verifyScenes(header, [[areaIndex(area), sceneHash(scene)]], proof);
-  return scene;
 }

@@ -1,67 +1,119 @@
-// Scenes and their deltas, as bytes (docs/protocol.md, section 5).
+// Scenes, their deltas and the rule for crowds (docs/protocol.md, section 5).
 
 import { check } from "../borsh.ts";
-import type { Area } from "./layouts.ts";
-import { areaIndex } from "./proofs.ts";
+import { sceneHash } from "./hashes.ts";
+import type { Area, Header, SceneProof, Unseen } from "./layouts.ts";
+import { areaIndex, verifyScenes } from "./proofs.ts";
+import * as trie from "./trie.ts";
+import { entityOf, entriesOf, isCitizen, isFixture, leavesOf, NO_TRIE, sideOf, type Trie } from "./trie.ts";
 
-const ENTRY_HEAD = 5;
+/** The most citizens that a player is shown. */
+export const CROWD_MAX = 12_000;
+/** A crowd of up to this many is never thinned. */
+export const CROWD_WHOLE = 10_000;
 
-/** Steps through the entries of a scene or a delta without copying, and refuses any that are out of shape. */
-export class Entries {
-  /** `Infinity` once there are no more. */
-  key = -1;
-  #start = 0;
-  #end = 0;
-
-  constructor(readonly bytes: Uint8Array) {
-    this.next();
-  }
-
-  next(): void {
-    const { bytes } = this;
-    const at = (this.#start = this.#end);
-    if (at === bytes.length) return void (this.key = Infinity);
-    this.#end = at + ENTRY_HEAD + (bytes[at + 4] ?? 0);
-    check(this.#end <= bytes.length, "a scene ends in the middle of an entry");
-    const key = (bytes[at]! | (bytes[at + 1]! << 8) | (bytes[at + 2]! << 16) | (bytes[at + 3]! << 24)) >>> 0;
-    check(key > this.key, "a scene's entries are out of order");
-    this.key = key;
-  }
-
-  get entity(): number {
-    return Math.floor(this.key / 256);
-  }
-
-  get entry(): Uint8Array {
-    return this.bytes.subarray(this.#start, this.#end);
-  }
-
-  get sight(): Uint8Array {
-    return this.bytes.subarray(this.#start + ENTRY_HEAD, this.#end);
-  }
+/** Passes every fixture, and the citizens whose ids end in the same `thinning` bits as the viewer's. */
+export interface Filter {
+  readonly viewer: number;
+  readonly thinning: number;
 }
 
-export function applyDelta(scene: Uint8Array, delta: Uint8Array): Uint8Array {
-  const merged = new Uint8Array(scene.length + delta.length);
-  let length = 0;
-  const [old, changes] = [new Entries(scene), new Entries(delta)];
-  while (Math.min(old.key, changes.key) < Infinity) {
-    const source = changes.key <= old.key ? changes : old;
-    const { entry } = source;
-    if (entry.length > ENTRY_HEAD) {
-      merged.set(entry, length);
-      length += entry.length;
+const passes = ({ viewer, thinning }: Filter, key: number) =>
+  isFixture(key) || (entityOf(key) ^ viewer) % 2 ** thinning === 0;
+
+const entriesIn = (node: Trie) => leavesOf(node).flatMap(({ bytes }) => entriesOf(bytes));
+
+/** What a filter passes of one area. Immutable. */
+export class Scene {
+  constructor(
+    readonly filter: Filter,
+    /** The node of the area's trie at the depth of the filter's thinning. */
+    readonly citizens = NO_TRIE,
+    readonly fixtures = NO_TRIE,
+  ) {
+    check(filter.thinning <= trie.ID_BITS, "a crowd is thinned by more bits than an id has");
+  }
+
+  get leaves(): trie.Leaf[] {
+    return leavesOf(this.fixtures, leavesOf(this.citizens));
+  }
+
+  apply(delta: Uint8Array): Scene {
+    if (delta.length === 0) return this;
+    const { filter } = this;
+    const changes = entriesOf(delta);
+    check(
+      changes.every(({ key }) => passes(filter, key)),
+      "a thinned crowd has one too many",
+    );
+    return new Scene(
+      filter,
+      trie.apply(
+        this.citizens,
+        filter.thinning,
+        changes.filter(({ key }) => !isFixture(key)),
+      ),
+      trie.apply(
+        this.fixtures,
+        0,
+        changes.filter(({ key }) => isFixture(key)),
+      ),
+    );
+  }
+
+  /** The part of it that is left when the same viewer's crowd is thinned further. */
+  thinned(filter: Filter): Scene {
+    let [node, depth] = [this.citizens, this.filter.thinning];
+    check(filter.thinning >= depth, "a change came for citizens who were never sent");
+    if (filter.thinning === depth) return this;
+    while (depth < filter.thinning && "children" in node) node = node.children[sideOf(filter.viewer, depth++)]!;
+    if (depth < filter.thinning) {
+      node = trie.apply(
+        NO_TRIE,
+        filter.thinning,
+        entriesIn(node).filter(({ key }) => passes(filter, key)),
+      );
     }
-    if (changes.key === old.key) old.next();
-    source.next();
+    return new Scene(filter, node, this.fixtures);
   }
-  return merged.subarray(0, length);
 }
 
-export function lists(scene: Uint8Array, entity: number): boolean {
-  const entries = new Entries(scene);
-  while (entries.entity < entity) entries.next();
-  return entries.entity === entity;
+/** The hashes of the whole scenes, still to be proved, and their citizens. Checks that the rule allows the filter. */
+export function census(filter: Filter, scenes: Scene[], unseen: Unseen[]): { hashes: Uint8Array[]; count: number } {
+  const { viewer, thinning } = filter;
+  check(scenes.reduce((sum, { citizens }) => sum + citizens.count, 0) <= CROWD_MAX, "a crowd is not thinned enough");
+  check(unseen.length === (thinning === 0 ? 0 : scenes.length), "the unseen are not accounted for");
+  let [count, widerCount] = [0, 0];
+  const hashes = scenes.map(({ citizens, fixtures }, place) => {
+    const siblings = unseen[place]?.siblings ?? [];
+    const rest = entriesOf(unseen[place]?.rest ?? new Uint8Array());
+    const reached = siblings.length;
+    const isUnseen = (key: number) => !passes(filter, key) && passes({ viewer, thinning: reached }, key);
+    check(reached <= thinning && rest.every(({ key }) => isUnseen(key)), "a citizen is passed off as unseen");
+    let node: trie.Summary = citizens;
+    if (reached < thinning) {
+      const leaf = (node = trie.apply(trie.apply(NO_TRIE, reached, entriesIn(citizens)), reached, rest));
+      const wider = { viewer, thinning: thinning - 1 };
+      widerCount += entriesIn(leaf).filter(({ key }) => isCitizen(key) && passes(wider, key)).length;
+    } else {
+      widerCount += citizens.count + (siblings.at(-1)?.count ?? 0);
+    }
+    for (let depth = reached - 1; depth >= 0; depth--) {
+      node = sideOf(viewer, depth) === 0 ? trie.splitOf(node, siblings[depth]!) : trie.splitOf(siblings[depth]!, node);
+    }
+    count += node.count;
+    return sceneHash(node.hash, fixtures.hash);
+  });
+  check(thinning === 0 || widerCount > CROWD_WHOLE, "a crowd is thinned further than the rule allows");
+  return { hashes, count };
+}
+
+export function verifyScene(header: Header, area: Area, viewer: number, proof: SceneProof): Scene {
+  const filter = { viewer, thinning: proof.thinning };
+  const scene = new Scene(filter).apply(proof.scene);
+  const { hashes } = census(filter, [scene], proof.unseen ? [proof.unseen] : []);
+  verifyScenes(header, [[areaIndex(area), hashes[0]!]], proof.proof);
+  return scene;
 }
 
 /** The areas within one step of the centre that are on the map, in the order in which they are proved. */

@@ -1,11 +1,11 @@
 // Checks a stream of updates (docs/protocol.md, section 7). A verifier has no socket, and outlives any one witness.
 
 import { check, Lie } from "../borsh.ts";
+import { areaOfRecord } from "../rules/things.ts";
 import type { Certified, Founding } from "./founding.ts";
-import { sceneHash } from "./hashes.ts";
 import type { Area, Follow, Header, Receipt, Request, Update } from "./layouts.ts";
 import { areaIndex, verifyEntity, verifyReceipts, verifyScenes, type Leaf } from "./proofs.ts";
-import { applyDelta, areasAround, lists } from "./scenes.ts";
+import { areasAround, census, Scene } from "./scenes.ts";
 
 /** A tick younger than this never comes from history. */
 const YOUNG_TICKS = 6;
@@ -13,13 +13,12 @@ const YOUNG_TICKS = 6;
 /** A young tick came without its surroundings. Unlike other lies this goes by our own clock, so it convicts nobody. */
 export class Withheld extends Lie {}
 
-export interface Scene {
-  readonly bytes: Uint8Array;
-  readonly hash: Uint8Array;
-}
-
 export interface Surroundings {
   readonly centre: Area;
+  /** One citizen in 2 to this power is shown. */
+  readonly thinning: number;
+  /** Shown or not. */
+  readonly citizenCount: number;
   /** By leaf index. A scene that did not change is the same object as in the tick before. */
   readonly scenes: ReadonlyMap<number, Scene>;
 }
@@ -48,7 +47,9 @@ export class Verifier {
   /** What to tell any witness so that it goes on where the last one stopped. */
   hello(): Request {
     const last = this.#last;
-    const resume = last && { after: last.certified.tick, centre: last.surroundings?.centre ?? null };
+    // A new witness does not know how a crowd was thinned.
+    const centre = last?.surroundings?.thinning === 0 ? last.surroundings.centre : null;
+    const resume = last && { after: last.certified.tick, centre };
     return { type: "hello", version: 1, world: this.founding.id, follow: this.follow, resume };
   }
 
@@ -69,9 +70,13 @@ export class Verifier {
       receipts = verifyReceipts(header, follow.citizen, update.receipts);
       record = update.record && verifyEntity(header, follow.citizen, update.record);
       if (surroundings) {
-        const centre = surroundings.scenes.get(areaIndex(surroundings.centre));
-        check(centre && lists(centre.bytes, follow.citizen), "the surroundings are those of another place");
         check(record || (receipts.length === 0 && this.#last?.surroundings), "the citizen's record was left out");
+        // A resting citizen is in no scene, so its record says where it is. Only its own actions move it.
+        const here = record ? areaOfRecord(record) : this.#last!.surroundings!.centre;
+        check(
+          here && areaIndex(here) === areaIndex(surroundings.centre),
+          "the surroundings are those of another place",
+        );
       }
     } else if (surroundings) {
       const isFollowed = follow.type === "area" && areaIndex(follow.area) === areaIndex(surroundings.centre);
@@ -88,20 +93,27 @@ export class Verifier {
     return (this.#last = { certified, receipts, record, surroundings });
   }
 
-  #surroundings(header: Header, { centre, scenes: changes, proof }: NonNullable<Update["surroundings"]>): Surroundings {
-    const areas = areasAround(centre, this.founding.record.world.areas_per_side);
-    check(changes.length === areas.length, "an area was left out");
-    const scenes = new Map<number, Scene>();
-    const sceneOf = (bytes: Uint8Array) => ({ bytes, hash: sceneHash(bytes) });
-    changes.forEach((change, place) => {
-      const index = areaIndex(areas[place]!);
-      if (change.type === "whole") return scenes.set(index, sceneOf(change.bytes));
-      const held = this.#last?.surroundings?.scenes.get(index);
-      check(held, "a change came for an area that was never sent");
-      scenes.set(index, change.bytes.length === 0 ? held : sceneOf(applyDelta(held.bytes, change.bytes)));
+  #surroundings(header: Header, update: NonNullable<Update["surroundings"]>): Surroundings {
+    const { centre, thinning } = update;
+    const areas = areasAround(centre, this.founding.record.world.areas_per_side).map(areaIndex);
+    check(update.scenes.length === areas.length, "an area was left out");
+    const filter = { viewer: this.follow.type === "citizen" ? this.follow.citizen : 0, thinning };
+    const scenes = update.scenes.map(({ type, bytes }, place) => {
+      const old = type === "whole" ? new Scene(filter) : this.#last?.surroundings?.scenes.get(areas[place]!);
+      check(old, "a change came for an area that was never sent");
+      return old.thinned(filter).apply(bytes);
     });
-    const leaves = [...scenes].map(([index, { hash }]): Leaf => [index, hash]);
-    verifyScenes(header, leaves, proof);
-    return { centre, scenes };
+    const { hashes, count } = census(filter, scenes, update.unseen);
+    verifyScenes(
+      header,
+      areas.map((index, place): Leaf => [index, hashes[place]!]),
+      update.proof,
+    );
+    return {
+      centre,
+      thinning,
+      citizenCount: count,
+      scenes: new Map(areas.map((index, place) => [index, scenes[place]!])),
+    };
   }
 }

@@ -1,5 +1,7 @@
 import { decode } from "../borsh.ts";
-import { Entries } from "../protocol/scenes.ts";
+import type { Area } from "../protocol/layouts.ts";
+import type { Scene } from "../protocol/scenes.ts";
+import { entityOf, entriesOf, sightOf, type Leaf } from "../protocol/trie.ts";
 import { Sight, type Creature, type Plot, type Resource, type Speech, type Walk } from "./layouts.ts";
 
 export interface Person {
@@ -13,11 +15,33 @@ export interface Person {
 /** An entity as it is seen: its parts in a scene, put together. */
 export type Thing = { id: number } & (Person | Resource | Creature | Plot);
 
-export function thingsIn(scene: Uint8Array): Thing[] {
+/** A leaf holds all parts of its entities, and is decoded once for as long as it does not change. */
+const decoded = new WeakMap<Leaf, Thing[]>();
+
+export function thingsIn(scenes: Iterable<Scene>): Thing[] {
   const things: Thing[] = [];
-  for (const entries = new Entries(scene); entries.key < Infinity; entries.next()) {
-    const id = entries.entity;
-    const sight = decode(Sight, entries.sight);
+  for (const leaf of [...scenes].flatMap(({ leaves }) => leaves)) {
+    if (!decoded.has(leaf)) decoded.set(leaf, decodeLeaf(leaf));
+    things.push(...decoded.get(leaf)!);
+  }
+  return things;
+}
+
+/** Where a citizen is. Only the record's start is read, so that newer rules can still be verified. */
+export function areaOfRecord(record: Uint8Array): Area | null {
+  const view = new DataView(record.buffer, record.byteOffset, record.length);
+  if (record.length < 5 || record[0] !== 0) return null;
+  const walk = 5 + view.getUint32(1, true);
+  return walk + 4 > record.length
+    ? null
+    : { x: view.getUint16(walk, true) >> 5, y: view.getUint16(walk + 2, true) >> 5 };
+}
+
+function decodeLeaf({ bytes }: Leaf): Thing[] {
+  const things: Thing[] = [];
+  for (const entry of entriesOf(bytes)) {
+    const id = entityOf(entry.key);
+    const sight = decode(Sight, sightOf(entry));
     const last = things.at(-1);
     if (sight.type === "citizen") things.push({ id, ...sight, name: "", speech: null });
     else if (sight.type !== "name" && sight.type !== "speech") things.push({ id, ...sight });

@@ -6,7 +6,7 @@ import type { Panel } from "../game.ts";
 import { nextLesson } from "../lessons.ts";
 import { Explorer } from "./explorer.tsx";
 import { Bag, Bank, Build, Craft } from "./goods.tsx";
-import { Chat, Deeds, Guide, Purse } from "./hud.tsx";
+import { Chat, Deeds, Guide, Purse, Sight } from "./hud.tsx";
 import { ImportKey, Keys } from "./keys.tsx";
 import { Market } from "./market.tsx";
 import { Icon, type Props } from "./parts.tsx";
@@ -42,6 +42,7 @@ export function App({ game }: Props) {
         <div class="corner">
           <Alerts game={game} />
           {game.me && <Purse game={game} />}
+          {game.me && <Sight game={game} />}
           {game.me && <Guide game={game} />}
         </div>
         {game.me && <Chat game={game} />}

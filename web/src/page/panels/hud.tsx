@@ -36,6 +36,30 @@ export function Purse({ game }: Props) {
   );
 }
 
+/** Who is not shown, and why. */
+export function Sight({ game }: Props) {
+  const crowd = game.tick?.crowd;
+  return (
+    <>
+      {crowd && crowd.oneIn > 1 && (
+        <aside class="card guide sight">
+          <h3>A throng of {figure(crowd.citizens)}</h3>
+          <p>
+            You see 1 in {figure(crowd.oneIn)} of them: those whose number differs from yours by a multiple of{" "}
+            {figure(crowd.oneIn)}. All else works as usual.
+          </p>
+        </aside>
+      )}
+      {game.me && game.isResting && (
+        <aside class="card guide sight">
+          <h3>You are resting</h3>
+          <p>Others will see you when you next do something.</p>
+        </aside>
+      )}
+    </>
+  );
+}
+
 export function Guide({ game }: Props) {
   const lesson = nextLesson(game);
   if (!lesson) return null;

@@ -163,7 +163,8 @@ impl Download {
             return None;
         }
         let from = |world: &World| {
-            let world = world.with_entities(self.copy.entities.clone(), threads).0;
+            let world =
+                world.with_entities(self.copy.entities.clone(), certified.tick(), threads).0;
             Snapshot::new(world, certified.clone())
         };
         // The local scenes may be the very thing that went wrong.

@@ -1,0 +1,324 @@
+//! A scene is all that is visible in one area: citizens, and fixtures such as trees and houses.
+//!
+//! On the wire a scene is entries `key (u32) || length (u8) || sight`, in the order of [`SightKey`].
+//! A delta has the same form, and there an entry of length 0 removes its key. In memory a scene is two
+//! hash tries (see `trie`), and in a large crowd a player holds only a part of one (see `crowd`).
+
+mod crowd;
+#[cfg(test)]
+mod tests;
+mod trie;
+
+use crate::{
+    Domain, EntityId, Hash, Header,
+    merkle::{BadProof, Proof},
+};
+use borsh::{BorshDeserializeBounded, BorshSerialize};
+use bytes::Bytes;
+pub use crowd::{CROWD_MAX, CROWD_WHOLE, Census, CrowdFilter, Unseen};
+use std::cmp::Ordering;
+use trie::{Builder, Trie};
+
+/// Room for 256 x 256 areas.
+pub const SCENE_DEPTH: u8 = 8;
+
+/// 32 x 32 tiles of the map.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    BorshSerialize,
+    BorshDeserializeBounded,
+    serde::Serialize,
+    serde::Deserialize,
+)]
+pub struct Area {
+    pub x: u8,
+    pub y: u8,
+}
+
+impl Area {
+    /// Its leaf in the scenes tree. The bits of x and y alternate, so neighbours share most of a proof.
+    pub fn leaf(self) -> u32 {
+        let spread = |byte: u8| {
+            let bits = u32::from(byte);
+            let bits = (bits | bits << 4) & 0x0f0f;
+            let bits = (bits | bits << 2) & 0x3333;
+            (bits | bits << 1) & 0x5555
+        };
+        spread(self.x) | spread(self.y) << 1
+    }
+
+    pub fn of_leaf(leaf: u32) -> Self {
+        let gather = |bits: u32| (0..8).map(|bit| ((bits >> (2 * bit) & 1) as u8) << bit).sum();
+        Self { x: gather(leaf), y: gather(leaf >> 1) }
+    }
+
+    /// The 3 x 3 areas around it that are on the map, by rising leaf.
+    pub fn surroundings(self, areas_per_side: u32) -> Vec<Self> {
+        let near = |at: u8| {
+            (at.saturating_sub(1)..=at.saturating_add(1))
+                .filter(move |&at| u32::from(at) < areas_per_side)
+        };
+        let mut areas: Vec<_> =
+            near(self.y).flat_map(|y| near(self.x).map(move |x| Self { x, y })).collect();
+        areas.sort_unstable_by_key(|area| area.leaf());
+        areas
+    }
+}
+
+/// Names one visible part of one entity. Parts from 128 up are those of fixtures, which a crowd
+/// never hides. The others are those of citizens, and a citizen who is visible has a part 0.
+///
+/// Citizens sort before fixtures. Then ids are compared from their lowest bit up, and then parts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct SightKey(pub u32);
+
+impl SightKey {
+    pub fn new(entity: EntityId, part: u8) -> Self {
+        Self(entity << 8 | u32::from(part))
+    }
+
+    pub fn entity(self) -> EntityId {
+        self.0 >> 8
+    }
+
+    pub fn part(self) -> u8 {
+        self.0 as u8
+    }
+
+    pub fn is_fixture(self) -> bool {
+        self.part() >= 128
+    }
+
+    /// Whether it is the one key by which a citizen is counted.
+    pub fn is_citizen(self) -> bool {
+        self.part() == 0
+    }
+
+    /// A number that sorts as the key does.
+    #[inline]
+    pub fn rank(self) -> u32 {
+        (self.0 & 128) << 24 | self.entity().reverse_bits() >> 1 | self.0 & 127
+    }
+}
+
+impl Ord for SightKey {
+    #[inline]
+    fn cmp(&self, other: &Self) -> Ordering {
+        self.rank().cmp(&other.rank())
+    }
+}
+
+impl PartialOrd for SightKey {
+    #[inline]
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+/// An immutable value that shares all but its changes with the scene that it was made from.
+/// What came from a witness means nothing until its hash was found under a certified root.
+#[derive(Clone, Debug, Default)]
+pub struct Scene {
+    /// The node of the area's trie at the depth of the filter's thinning.
+    citizens: Trie,
+    fixtures: Trie,
+    filter: CrowdFilter,
+}
+
+impl PartialEq for Scene {
+    fn eq(&self, other: &Self) -> bool {
+        let parts = |scene: &Self| (scene.citizens.hash, scene.fixtures.hash, scene.filter);
+        parts(self) == parts(other)
+    }
+}
+
+/// Changes to a scene. A whole scene travels as the changes to an empty one.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]
+pub struct SceneDelta(pub Bytes);
+
+impl Scene {
+    pub fn empty(filter: CrowdFilter) -> Self {
+        Self { filter, ..Self::default() }
+    }
+
+    /// Of a scene that is not thinned. [`CrowdFilter::census`] gives that of any.
+    pub fn hash(&self) -> Hash {
+        assert_eq!(self.filter.thinning(), 0, "a part of a scene has not the scene's hash");
+        scene_hash(&self.citizens.hash, &self.fixtures.hash)
+    }
+
+    pub fn filter(&self) -> CrowdFilter {
+        self.filter
+    }
+
+    pub fn citizen_count(&self) -> u32 {
+        self.citizens.citizen_count
+    }
+
+    /// Of [`Self::whole`], in bytes.
+    pub fn length(&self) -> usize {
+        self.citizens.length + self.fixtures.length
+    }
+
+    pub fn get(&self, key: SightKey) -> Option<&[u8]> {
+        if key.is_fixture() {
+            self.fixtures.get(key, 0)
+        } else {
+            self.citizens.get(key, self.filter.thinning())
+        }
+    }
+
+    /// In the order of their keys.
+    pub fn sights(&self) -> impl Iterator<Item = (SightKey, &[u8])> {
+        self.leaves().flat_map(entries).map(|entry| (entry.key, entry.sight()))
+    }
+
+    /// All of it, as the changes to an empty scene.
+    pub fn whole(&self) -> SceneDelta {
+        let mut bytes = Vec::with_capacity(self.length());
+        for leaf in self.leaves() {
+            bytes.extend_from_slice(leaf);
+        }
+        SceneDelta(bytes.into())
+    }
+
+    fn leaves(&self) -> impl Iterator<Item = &[u8]> {
+        self.citizens.leaves().chain(self.fixtures.leaves())
+    }
+
+    pub fn apply(&self, delta: &SceneDelta) -> Result<Self, SceneError> {
+        Ok(Self::apply_each([(self, delta)])?.remove(0))
+    }
+
+    /// As [`Self::apply`] for each, but quicker.
+    pub fn apply_each<'a>(
+        changed: impl IntoIterator<Item = (&'a Self, &'a SceneDelta)>,
+    ) -> Result<Vec<Self>, SceneError> {
+        let (mut builder, mut filters) = (Builder::default(), Vec::new());
+        for (scene, delta) in changed {
+            let changes = delta.parse()?;
+            if !changes.iter().all(|change| scene.filter.passes(change.key)) {
+                return Err(SceneError);
+            }
+            let (citizens, fixtures) =
+                changes.split_at(changes.partition_point(|change| !change.key.is_fixture()));
+            builder.apply(&scene.citizens, scene.filter.thinning(), citizens);
+            builder.apply(&scene.fixtures, 0, fixtures);
+            filters.push(scene.filter);
+        }
+        let mut tries = builder.finish().into_iter();
+        let mut next = || tries.next().expect("two tries were planned for each scene");
+        let scene = |filter| Self { citizens: next(), fixtures: next(), filter };
+        Ok(filters.into_iter().map(scene).collect())
+    }
+}
+
+fn scene_hash(citizens: &Hash, fixtures: &Hash) -> Hash {
+    if [citizens, fixtures] == [&Hash::EMPTY; 2] {
+        return Hash::EMPTY;
+    }
+    Domain::SCENE.hash([citizens.0, fixtures.0].as_flattened())
+}
+
+impl SceneDelta {
+    /// `changes` must rise strictly by key. An empty sight removes its key.
+    pub fn new<S: AsRef<[u8]>>(changes: impl IntoIterator<Item = (SightKey, S)>) -> Self {
+        let mut bytes = Vec::new();
+        for (key, sight) in changes {
+            let sight = sight.as_ref();
+            bytes.extend_from_slice(&key.0.to_le_bytes());
+            bytes.push(sight.len().try_into().expect("a sight is at most 255 bytes"));
+            bytes.extend_from_slice(sight);
+        }
+        Self(bytes.into())
+    }
+
+    pub fn changes(&self) -> impl Iterator<Item = (SightKey, &[u8])> {
+        entries(&self.0).map(|entry| (entry.key, entry.sight()))
+    }
+
+    fn parse(&self) -> Result<Vec<Entry<'_>>, SceneError> {
+        let (mut bytes, mut changes) = (&self.0[..], Vec::with_capacity(self.0.len() / 16));
+        let mut last_rank = None;
+        while !bytes.is_empty() {
+            let change = take_entry(&mut bytes).ok_or(SceneError)?;
+            if last_rank.replace(change.key.rank()) >= Some(change.key.rank()) {
+                return Err(SceneError);
+            }
+            changes.push(change);
+        }
+        Ok(changes)
+    }
+}
+
+/// What one viewer is shown of one area.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]
+pub struct SceneProof {
+    pub thinning: u8,
+    pub scene: SceneDelta,
+    /// There if `thinning` is not 0.
+    pub unseen: Option<Unseen>,
+    pub proof: Proof,
+}
+
+impl SceneProof {
+    /// `proof` is that of the scene's leaf.
+    pub fn new(scene: &Scene, viewer: EntityId, proof: Proof) -> Self {
+        let filter = CrowdFilter::choose(viewer, &[scene], 0);
+        let (thinning, seen) = (filter.thinning(), scene.thinned(filter));
+        let unseen = (thinning > 0).then(|| scene.unseen(filter));
+        Self { thinning, scene: seen.expect("the scene is whole").whole(), unseen, proof }
+    }
+
+    /// Returns the scene as the viewer is shown it, and how many citizens the area has in all.
+    pub fn verify(
+        &self,
+        area: Area,
+        viewer: EntityId,
+        header: &Header,
+    ) -> Result<(Scene, u32), BadProof> {
+        let filter = CrowdFilter::new(viewer, self.thinning).ok_or(BadProof)?;
+        let scenes = [Scene::empty(filter).apply(&self.scene).map_err(|_| BadProof)?];
+        let census = filter.census(&scenes, self.unseen.as_slice()).map_err(|_| BadProof)?;
+        self.proof.verify(SCENE_DEPTH, &[(area.leaf(), census.hashes[0])], &header.scenes)?;
+        let [scene] = scenes;
+        Ok((scene, census.citizen_count))
+    }
+}
+
+const ENTRY_HEAD: usize = 5;
+
+#[derive(Clone, Copy)]
+struct Entry<'a> {
+    key: SightKey,
+    /// With the key and the length.
+    bytes: &'a [u8],
+}
+
+impl<'a> Entry<'a> {
+    fn sight(self) -> &'a [u8] {
+        &self.bytes[ENTRY_HEAD..]
+    }
+}
+
+#[inline]
+fn take_entry<'a>(bytes: &mut &'a [u8]) -> Option<Entry<'a>> {
+    let &[a, b, c, d, length] = bytes.first_chunk()?;
+    let bytes = bytes.split_off(..ENTRY_HEAD + usize::from(length))?;
+    Some(Entry { key: SightKey(u32::from_le_bytes([a, b, c, d])), bytes })
+}
+
+fn entries(mut bytes: &[u8]) -> impl Iterator<Item = Entry<'_>> {
+    std::iter::from_fn(move || take_entry(&mut bytes))
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the entries are cut short or out of order, or break the rule for crowds")]
+pub struct SceneError;

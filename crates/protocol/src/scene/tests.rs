@@ -1,0 +1,123 @@
+use super::*;
+use crate::testing::plain_scene_hash;
+use std::collections::BTreeMap;
+
+fn delta(changes: &[(u32, &str)]) -> SceneDelta {
+    SceneDelta::new(changes.iter().map(|&(key, sight)| (SightKey(key), sight)))
+}
+
+fn scene_of(ids: impl IntoIterator<Item = EntityId>) -> Scene {
+    let mut sights = BTreeMap::from([(SightKey::new(7, 128), "tree")]);
+    sights.extend(ids.into_iter().map(|id| (SightKey::new(id, 0), "body")));
+    Scene::default().apply(&SceneDelta::new(sights)).unwrap()
+}
+
+/// As a player does, from the bytes that it is sent.
+fn census(scenes: &[&Scene], filter: CrowdFilter) -> Result<Census, SceneError> {
+    let sent = |scene: &&Scene| Scene::empty(filter).apply(&scene.thinned(filter).unwrap().whole());
+    let unseen = scenes.iter().filter(|_| filter.thinning() > 0).map(|scene| scene.unseen(filter));
+    filter.census(&scenes.iter().map(sent).collect::<Result<Vec<_>, _>>()?, &Vec::from_iter(unseen))
+}
+
+#[test]
+fn a_delta_adds_replaces_and_removes() {
+    let before = Scene::default().apply(&delta(&[(1, "a"), (3, "b"), (5, "c"), (9, "d")])).unwrap();
+    let after = before.apply(&delta(&[(0, "x"), (3, ""), (4, ""), (5, "yy")])).unwrap();
+    assert_eq!(after.whole(), delta(&[(0, "x"), (1, "a"), (5, "yy"), (9, "d")]));
+    assert_eq!(before.apply(&delta(&[(2, "x"), (2, "y")])), Err(SceneError));
+}
+
+#[test]
+fn a_corner_has_four_areas_around_it() {
+    let areas = Area { x: 255, y: 0 }.surroundings(256);
+    assert_eq!(areas.len(), 4);
+    assert!(areas.iter().all(|&area| Area::of_leaf(area.leaf()) == area));
+}
+
+#[test]
+fn a_scene_that_grows_and_shrinks_has_the_hash_of_its_entries_and_so_has_a_part_of_it() {
+    let filter = CrowdFilter::new(5, 3).unwrap();
+    let (mut scene, mut part, mut model) =
+        (Scene::default(), Scene::empty(filter), BTreeMap::new());
+    for round in 0..200u32 {
+        // Ids that share their low bits make deep tries, and one entity can outgrow a leaf alone.
+        let changes = (0..1 + round % 7 * 20).map(|at| {
+            let [id, shift, part, length, luck, ..] = Domain::PAGE.hash_encoded(&(round, at)).0;
+            let id = u32::from(id % 32) << (shift % 3 * 9);
+            let is_removed = u32::from(luck) < round % 100 * 4;
+            let sight = vec![luck; if is_removed { 0 } else { length.into() }];
+            (SightKey::new(id, [0, 1, 2, 3, 4, 5, 128][usize::from(part) % 7]), sight)
+        });
+        let mut changes = BTreeMap::from_iter(changes);
+        if round % 100 > 90 {
+            changes.extend(model.keys().step_by(2).map(|&key| (key, Vec::new())));
+        }
+        let delta = SceneDelta::new(changes.clone());
+        model.extend(changes);
+        model.retain(|_, sight| !sight.is_empty());
+
+        scene = scene.apply(&delta).unwrap();
+        assert_eq!(scene.hash(), plain_scene_hash(&model), "round {round}");
+        assert_eq!(scene.whole(), SceneDelta::new(model.clone()));
+        assert!(model.iter().all(|(&key, sight)| scene.get(key) == Some(sight)));
+        part = part.apply(&delta.thinned(filter, &delta.starts())).unwrap();
+        assert_eq!(Some(&part), scene.thinned(filter).as_ref());
+        assert!(part.sights().eq(scene.sights().filter(|sight| filter.passes(sight.0))));
+    }
+}
+
+#[test]
+fn one_change_makes_one_new_leaf_however_large_the_scene() {
+    let before = scene_of(0..100_000);
+    let after = before.apply(&SceneDelta::new([(SightKey::new(77, 0), "step")])).unwrap();
+    let leaves = before.leaves().zip(after.leaves());
+    let copied: Vec<_> = leaves.filter(|(old, new)| !std::ptr::eq(*old, *new)).collect();
+    assert!(matches!(copied[..], [(_, new)] if new.len() <= 1024));
+}
+
+#[test]
+fn whatever_ids_a_crowd_has_a_viewer_is_shown_itself_and_no_more_than_the_bound() {
+    let few = scene_of([1, 2, 3, 9, 17, 21]);
+    // The second crowd has picked the ids that are most like the viewer's.
+    for crowd in [scene_of(0..215_000), scene_of((0..30_000).map(|at| at << 9 | 5))] {
+        let scenes = [&few, &crowd, &Scene::default()];
+        let filter = CrowdFilter::choose(5, &scenes, 0);
+        let seen = crowd.thinned(filter).unwrap();
+        assert!((CROWD_WHOLE / 2..=CROWD_MAX).contains(&seen.citizen_count()));
+        assert!([(5, 0), (7, 128)].iter().all(|it| seen.get(SightKey::new(it.0, it.1)).is_some()));
+        let census = census(&scenes, filter).unwrap();
+        assert_eq!(census.hashes, scenes.map(Scene::hash));
+        assert_eq!(census.citizen_count, crowd.citizen_count() + 6);
+    }
+}
+
+#[test]
+fn a_crowd_may_be_thinned_only_as_far_as_the_rule_says() {
+    let allowed = |count| {
+        let (crowd, beside) = (scene_of(8..count), scene_of(0..8));
+        let is_allowed =
+            |&it: &u8| census(&[&crowd, &beside], CrowdFilter::new(5, it).unwrap()).is_ok();
+        let chosen =
+            [0, 24].map(|held| CrowdFilter::choose(5, &[&crowd, &beside], held).thinning());
+        (Vec::from_iter((0..5).filter(is_allowed)), chosen)
+    };
+    assert_eq!(allowed(10_000), (vec![0], [0, 0]));
+    assert_eq!(allowed(10_001), (vec![0, 1], [0, 1]));
+    assert_eq!(allowed(12_000), (vec![0, 1], [0, 1]));
+    assert_eq!(allowed(12_001), (vec![1], [1, 1]));
+    assert_eq!(allowed(20_001), (vec![1], [1, 1]));
+    assert_eq!(allowed(20_002), (vec![1, 2], [1, 2]));
+}
+
+#[test]
+fn a_witness_cannot_pass_a_citizen_off_as_unseen_or_show_one_that_is() {
+    let (crowd, few, filter) =
+        (scene_of(8..13_000), scene_of(0..4), CrowdFilter::new(1, 1).unwrap());
+    let (seen, mut unseen) =
+        (crowd.thinned(filter).unwrap(), [&crowd, &few].map(|it| it.unseen(filter)));
+    let hidden = scene_of([1]).thinned(filter).unwrap();
+    unseen[1].rest = SceneDelta::new([0, 2, 3].map(|id| (SightKey::new(id, 0), "body")));
+    assert!(filter.census(&[seen, hidden], &unseen).is_err());
+    // The next witness would send no changes to that one, and be blamed for it.
+    assert_eq!(Scene::empty(filter).apply(&few.whole()), Err(SceneError));
+}

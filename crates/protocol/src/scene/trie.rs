@@ -1,0 +1,231 @@
+//! Entries as a persistent hash trie, so that a change copies and hashes only its leaf and the path above.
+//!
+//! The shape follows from the entries alone. Those that fit in [`LEAF_BYTES_MAX`] are one leaf. More
+//! are split in two by one bit of their entity's id: the lowest bit at depth 0, the next at depth 1.
+//! Entries are sorted by the same bits, so each node holds a stretch of them.
+
+use super::{Entry, SightKey, entries, take_entry};
+use crate::{Domain, EntityId, Hash, hash::PADDING_BYTES};
+use std::sync::Arc;
+
+/// One chunk of BLAKE3, so that sixteen leaves can be hashed at once. journal/scenes.md has other sizes.
+const LEAF_BYTES_MAX: usize = 1024;
+pub(super) const ID_BITS: u8 = 24;
+
+/// What a parent's hash covers of each child: its hash, and how many citizens it lists.
+pub(super) type Summary = (Hash, u32);
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct Trie {
+    pub hash: Hash,
+    pub citizen_count: u32,
+    /// Of all its entries, in bytes.
+    pub length: usize,
+    node: Node,
+}
+
+#[derive(Clone, Debug, Default)]
+enum Node {
+    #[default]
+    Empty,
+    /// With the zeros that pad it for hashing.
+    Leaf(Arc<[u8]>),
+    Split(Arc<[Trie; 2]>),
+}
+
+/// Which child of a split at `depth` lists this entity.
+pub(super) fn side(entity: EntityId, depth: u8) -> usize {
+    (entity >> depth & 1) as usize
+}
+
+pub(super) fn split_summary([left, right]: [Summary; 2]) -> Summary {
+    (Domain::SPLIT.hash_encoded(&(left, right)), left.1.saturating_add(right.1))
+}
+
+impl Trie {
+    pub fn summary(&self) -> Summary {
+        (self.hash, self.citizen_count)
+    }
+
+    /// In order.
+    pub fn leaves(&self) -> impl Iterator<Item = &[u8]> {
+        let (mut next, mut later) = (Some(self), Vec::new());
+        std::iter::from_fn(move || {
+            let mut trie = next.take().or_else(|| later.pop())?;
+            while let Node::Split(children) = &trie.node {
+                later.push(&children[1]);
+                trie = &children[0];
+            }
+            Some(trie.leaf())
+        })
+    }
+
+    /// Goes from this node at depth `from` towards `entity`, until depth `to` or a leaf. Shows each
+    /// sibling on the way to `pass`, and returns the node reached and its depth.
+    pub fn descend(
+        &self,
+        entity: EntityId,
+        (from, to): (u8, u8),
+        mut pass: impl FnMut(&Self),
+    ) -> (&Self, u8) {
+        let (mut trie, mut depth) = (self, from);
+        while depth < to
+            && let Node::Split(children) = &trie.node
+        {
+            pass(&children[1 - side(entity, depth)]);
+            (trie, depth) = (&children[side(entity, depth)], depth + 1);
+        }
+        (trie, depth)
+    }
+
+    pub fn get(&self, key: SightKey, depth: u8) -> Option<&[u8]> {
+        let leaf = self.descend(key.entity(), (depth, ID_BITS), |_| ()).0.leaf();
+        entries(leaf).find(|entry| entry.key == key).map(Entry::sight)
+    }
+
+    /// The entries of a node that is no split.
+    pub fn leaf(&self) -> &[u8] {
+        match &self.node {
+            Node::Empty => &[],
+            Node::Leaf(padded) => &padded[..self.length],
+            Node::Split(_) => unreachable!("the caller went down to a leaf"),
+        }
+    }
+
+    /// The trie at `depth` of these entries, which are in order.
+    pub fn of(bytes: &[u8], depth: u8) -> Self {
+        let mut builder = Builder::default();
+        builder.cut(bytes, depth);
+        builder.finish().pop().expect("one trie was planned")
+    }
+}
+
+/// Changes several tries. All their new leaves are hashed together, which is some four times as quick.
+#[derive(Default)]
+pub(super) struct Builder {
+    /// Children before their parent.
+    steps: Vec<Step>,
+    merged: Vec<u8>,
+    padded: Vec<u8>,
+}
+
+enum Step {
+    Kept(Trie),
+    /// Without its hash.
+    Leaf(Trie),
+    Split,
+}
+
+impl Builder {
+    /// `changes` are in order, and belong under this node. Returns the new length.
+    pub fn apply(&mut self, trie: &Trie, depth: u8, changes: &[Entry]) -> usize {
+        if changes.is_empty() {
+            self.steps.push(Step::Kept(trie.clone()));
+            return trie.length;
+        }
+        let Node::Split(children) = &trie.node else {
+            let mut merged = std::mem::take(&mut self.merged);
+            let citizen_count = merge(trie, changes, &mut merged);
+            let length = merged.len();
+            if length <= LEAF_BYTES_MAX {
+                self.leaf(&[&merged], citizen_count);
+            } else {
+                self.cut(&merged, depth);
+            }
+            self.merged = merged;
+            return length;
+        };
+        let (left, right) =
+            changes.split_at(changes.partition_point(|it| side(it.key.entity(), depth) == 0));
+        let length =
+            self.apply(&children[0], depth + 1, left) + self.apply(&children[1], depth + 1, right);
+        if length > LEAF_BYTES_MAX {
+            self.steps.push(Step::Split);
+        } else {
+            let (right, left) = (self.pop_leaf(), self.pop_leaf());
+            self.leaf(&[left.leaf(), right.leaf()], left.citizen_count + right.citizen_count);
+        }
+        length
+    }
+
+    fn pop_leaf(&mut self) -> Trie {
+        match self.steps.pop() {
+            Some(Step::Kept(leaf) | Step::Leaf(leaf)) => leaf,
+            _ => unreachable!("what is this short is a leaf"),
+        }
+    }
+
+    fn cut(&mut self, bytes: &[u8], depth: u8) {
+        if bytes.len() <= LEAF_BYTES_MAX || depth == ID_BITS {
+            let citizen_count = entries(bytes).filter(|entry| entry.key.is_citizen()).count();
+            return self.leaf(&[bytes], citizen_count as u32);
+        }
+        let left = entries(bytes).take_while(|entry| side(entry.key.entity(), depth) == 0);
+        let (left, right) = bytes.split_at(left.map(|entry| entry.bytes.len()).sum());
+        self.cut(left, depth + 1);
+        self.cut(right, depth + 1);
+        self.steps.push(Step::Split);
+    }
+
+    fn leaf(&mut self, pieces: &[&[u8]], citizen_count: u32) {
+        self.padded.clear();
+        for piece in pieces {
+            self.padded.extend_from_slice(piece);
+        }
+        let length = self.padded.len();
+        if length == 0 {
+            return self.steps.push(Step::Kept(Trie::default()));
+        }
+        self.padded.resize(length.next_multiple_of(PADDING_BYTES), 0);
+        let node = Node::Leaf(self.padded[..].into());
+        self.steps.push(Step::Leaf(Trie { hash: Hash::EMPTY, citizen_count, length, node }));
+    }
+
+    /// One trie for each call of [`Self::apply`], in order.
+    pub fn finish(self) -> Vec<Trie> {
+        let leaves = self.steps.iter().filter_map(|step| match step {
+            Step::Leaf(Trie { node: Node::Leaf(padded), .. }) => Some(&padded[..]),
+            _ => None,
+        });
+        let mut hashes = Domain::SIGHTS.hash_padded(&leaves.collect::<Vec<_>>()).into_iter();
+        let mut tries = Vec::<Trie>::new();
+        for step in self.steps {
+            let trie = match step {
+                Step::Kept(trie) => trie,
+                Step::Leaf(leaf) => Trie { hash: hashes.next().expect("each was hashed"), ..leaf },
+                Step::Split => {
+                    let (right, left) = tries.pop().zip(tries.pop()).expect("children come first");
+                    let (hash, citizen_count) = split_summary([left.summary(), right.summary()]);
+                    let length = left.length + right.length;
+                    Trie { hash, citizen_count, length, node: Node::Split(Arc::new([left, right])) }
+                }
+            };
+            tries.push(trie);
+        }
+        tries
+    }
+}
+
+/// Writes the leaf's entries, as `changes` leave them, to `merged`. Returns their count of citizens.
+fn merge(leaf: &Trie, changes: &[Entry], merged: &mut Vec<u8>) -> u32 {
+    let (mut old, mut citizen_count) = (leaf.leaf(), leaf.citizen_count);
+    merged.clear();
+    for change in changes {
+        let (run, mut kept) = (old, 0);
+        while let Some(entry) = take_entry(&mut { old }).filter(|entry| entry.key <= change.key) {
+            old = &old[entry.bytes.len()..];
+            if entry.key == change.key {
+                citizen_count -= u32::from(entry.key.is_citizen());
+                break;
+            }
+            kept += entry.bytes.len();
+        }
+        merged.extend_from_slice(&run[..kept]);
+        if !change.sight().is_empty() {
+            merged.extend_from_slice(change.bytes);
+            citizen_count += u32::from(change.key.is_citizen());
+        }
+    }
+    merged.extend_from_slice(old);
+    citizen_count
+}

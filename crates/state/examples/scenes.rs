@@ -1,0 +1,126 @@
+//! What a change to one scene costs a witness and a player, in microseconds of processor time.
+//!
+//! `cargo run --release -p hollowmere-state --example scenes`. journal/scenes.md has the figures.
+
+use hollowmere_protocol::{
+    Action, ActionBody, Area, Header, Inputs, Scene,
+    keys::{SecretKey, Signature},
+    testing::Committee,
+};
+use hollowmere_rules::{self as rules, Params, Verb};
+use hollowmere_state::{
+    Execute, Executed, Executor, Threads, World,
+    testing::{Load, Traffic},
+    world_params,
+};
+use rustix::time::{ClockId, clock_gettime};
+
+const AREA: Area = Area { x: 0, y: 0 };
+
+fn main() {
+    println!("citizens  changed  witness: tick  player: delta  player: whole scene");
+    for size in [100, 7_000, 12_000, 215_000] {
+        crowd(size);
+    }
+    usual_mix();
+}
+
+/// The least of some runs, since a busy machine only ever adds time.
+fn micros<T>(run_count: u32, mut work: impl FnMut() -> T) -> f64 {
+    (0..run_count).map(|_| timed(&mut work).1).fold(f64::MAX, f64::min)
+}
+
+fn timed<T>(work: impl FnOnce() -> T) -> (T, f64) {
+    let now = || {
+        let time = clock_gettime(ClockId::ThreadCPUTime);
+        time.tv_sec as f64 * 1e6 + time.tv_nsec as f64 / 1e3
+    };
+    let started = now();
+    let result = std::hint::black_box(work());
+    (result, now() - started)
+}
+
+fn crowd(size: u32) {
+    let params = world_params(&Params {
+        citizen_slots: size,
+        joins_per_tick: size,
+        ..Params::derive(1, 0, 183, 0)
+    });
+    let first = World::first(&params, &Threads::ONE);
+    let founding = Committee::new(4, 0, params, first.roots()).founding;
+    let executor = Executor::new(founding.clone(), Threads::ONE);
+    let execute = |world: &World, header: &Header, inputs: &Inputs| {
+        executor.execute(world, header, inputs).expect("there is no disk")
+    };
+    let joins = inputs(0..size, 0, &Verb::Join { name: "Aldwyn".into() });
+    let Executed { world, header, .. } = execute(&first, &founding.first_header(), &joins);
+    let scene = world.scene(AREA);
+    let whole = scene.whole();
+    let whole_us = micros(20, || Scene::default().apply(&whole).map(|it| it.hash()));
+    for count in [0, 1, 100, size] {
+        // A prime stride picks ids that are scattered over the trie.
+        let ids = (0..count).map(|at| (u64::from(at) * 7919 % u64::from(size)) as u32);
+        let moves = inputs(ids, 1, &Verb::Move { to: rules::Area { x: 0, y: 0 }.tile(2, 16) });
+        let run_count = (200_000 / (count + 1)).clamp(3, 200);
+        let witness_us = micros(run_count, || execute(&world, &header, &moves));
+        let delta = execute(&world, &header, &moves).deltas.get(AREA).cloned().unwrap_or_default();
+        assert_eq!(delta.changes().count(), count as usize);
+        let player_us = micros(run_count, || scene.apply(&delta).map(|it| it.hash()));
+        println!("{size:>8} {count:>8} {witness_us:>14.1} {player_us:>14.1} {whole_us:>20.1}");
+    }
+}
+
+fn inputs(ids: impl Iterator<Item = u32>, sequence: u64, verb: &Verb) -> Inputs {
+    let key = SecretKey::from_seed(&[1; 32]).public();
+    let action = |citizen| {
+        let verb = verb.encode().into();
+        let body = ActionBody { world: [0; 4], citizen, key, sequence, expiry: 50, verb };
+        Action { body, signature: Signature([0; 64]) }
+    };
+    Inputs::new(ids.map(action).collect())
+}
+
+/// A quarter of the full world under a quarter of the peak, with 7,000 in a crowd and without.
+fn usual_mix() {
+    let params = world_params(&Params::derive(1, 100_000, 750_000, 0));
+    let first = World::first(&params, &Threads::ONE);
+    let founding = Committee::new(4, 0, params, first.roots()).founding;
+    let executor = Executor::new(founding.clone(), Threads::ONE);
+    for crowd in [0, 7_000] {
+        let (mut world, mut header) = (first.clone(), founding.first_header());
+        let load = Load { crowd, ..Load::uneven(10_000, 4_500) };
+        let mut traffic = Traffic::new(&world, &params, load, 1);
+        let (mut witness, mut player, mut empty) = (Vec::new(), Vec::new(), Vec::new());
+        let (mut busiest, mut busiest_bytes, mut changed_count) = (Vec::new(), 0, 0);
+        for tick in 1..=400 {
+            let inputs = traffic.inputs(&world, tick);
+            let (executed, witness_us) = timed(|| executor.execute(&world, &header, &inputs));
+            let executed = executed.expect("there is no disk");
+            let changed = traffic.handle_executed(&executed);
+            if tick > 350 {
+                witness.push(witness_us);
+                empty.push(timed(|| executor.execute(&world, &header, &Inputs::default())).1);
+                let follow = |(area, delta)| {
+                    micros(3, || world.scene(area).apply(delta).map(|it| it.hash()))
+                };
+                player.extend(executed.deltas.iter().map(follow));
+                let delta = executed.deltas.get(AREA).expect("it is the busiest area");
+                busiest.push(follow((AREA, delta)));
+                busiest_bytes += delta.0.len();
+                changed_count += changed;
+            }
+            (world, header) = (executed.world, executed.header);
+        }
+        let [witness, empty, player, busiest] =
+            [witness, empty, player, busiest].map(|mut times| {
+                times.sort_by(f64::total_cmp);
+                times[times.len() / 2]
+            });
+        println!(
+            "usual mix, crowd of {crowd}, medians: tick {witness:.0}, empty tick {empty:.0}, player for each \
+             changed scene {player:.1}, for the busiest {busiest:.0} ({} kbit/s); {}% changed state",
+            busiest_bytes * 8 / (50 * 600),
+            changed_count / (50 * 45),
+        );
+    }
+}

@@ -1,0 +1,153 @@
+//! No crowd makes an area unservable, and those who stop playing leave the scene.
+
+use hollowmere_protocol::{
+    Action, ActionBody, Area, CROWD_MAX, Header, Inputs,
+    api::{REPLY_BYTES_MAX, SceneUpdate},
+    encode,
+    keys::{SecretKey, Signature},
+    testing::Committee,
+};
+use hollowmere_rules::{self as rules, Params, Verb};
+use hollowmere_state::*;
+use std::{collections::BTreeSet, ops::Range, sync::Arc};
+
+const AREA: Area = Area { x: 0, y: 0 };
+
+struct Story {
+    committee: Committee,
+    executor: Executor,
+    world: World,
+    header: Header,
+}
+
+impl Story {
+    fn new(params: Params) -> Self {
+        let params =
+            world_params(&Params { citizen_slots: 50_000, joins_per_tick: 50_000, ..params });
+        let world = World::first(&params, &Threads::ONE);
+        let committee = Committee::new(4, 0, params, world.roots());
+        let executor = Executor::new(committee.founding.clone(), Threads::ONE);
+        Self { header: committee.founding.first_header(), committee, executor, world }
+    }
+
+    /// One area with as many things as a world may have.
+    fn in_one_area() -> Self {
+        let params =
+            Params { areas_per_side: 1, ..Params::derive(1, 0, 12 + rules::AREA_THINGS_MAX, 0) };
+        assert!(
+            params.check().is_ok()
+                && Params { entities: params.entities + 1, ..params }.check().is_err()
+        );
+        Self::new(params)
+    }
+
+    fn act(&mut self, ids: Range<u32>, verb: Verb) -> Executed {
+        let (key, tick) = (SecretKey::from_seed(&[1; 32]).public(), self.header.tick + 1);
+        let action = |citizen| {
+            let verb = verb.encode().into();
+            let body =
+                ActionBody { world: [0; 4], citizen, key, sequence: tick, expiry: tick, verb };
+            Action { body, signature: Signature([0; 64]) }
+        };
+        let inputs = Inputs::new(ids.map(action).collect());
+        let executed = self.executor.execute(&self.world, &self.header, &inputs).unwrap();
+        (self.world, self.header) = (executed.world.clone(), executed.header);
+        executed
+    }
+
+    fn wait(&mut self) -> Executed {
+        self.act(0..0, Verb::Say { text: String::new() })
+    }
+
+    fn count(&self, part: u8) -> usize {
+        self.world.scene(AREA).sights().filter(|(key, _)| key.part() == part).count()
+    }
+}
+
+fn join() -> Verb {
+    Verb::Join { name: "n".repeat(rules::NAME_BYTES_MAX) }
+}
+
+fn say() -> Verb {
+    Verb::Say { text: "s".repeat(rules::SPEECH_BYTES_MAX) }
+}
+
+#[test]
+fn the_longest_surroundings_fit_a_reply_with_room_to_spare() {
+    let mut story = Story::in_one_area();
+    story.act(0..2 * CROWD_MAX, join());
+    story.act(0..2 * CROWD_MAX, say());
+    let around = story.world.surroundings(AREA, 1, 0, None);
+    let [SceneUpdate::Whole(scene)] = &around.scenes[..] else { panic!("nothing was held") };
+    assert_eq!(
+        scene.changes().filter(|(key, _)| !key.is_fixture()).count(),
+        3 * CROWD_MAX as usize
+    );
+    // Eight more areas have things, and a delta may also remove all that the player held.
+    let things: usize =
+        scene.changes().filter(|it| it.0.is_fixture()).map(|it| 5 + it.1.len()).sum();
+    let longest = encode(&around).len() + 8 * things + 3 * 5 * CROWD_MAX as usize;
+    assert!(longest < 2_400_000 && longest < REPLY_BYTES_MAX, "{longest}");
+}
+
+#[test]
+fn a_citizen_who_comes_and_goes_at_the_limit_costs_the_others_only_its_own_bytes() {
+    let mut story = Story::new(Params::derive(1, 0, 183 * 9, 0));
+    let (near, far) = (rules::Area { x: 0, y: 0 }, rules::Area { x: 2, y: 2 });
+    story.act(0..CROWD_MAX + 1, join());
+    story.act(0..CROWD_MAX + 1, Verb::Travel { area: near });
+    let mut thinning = story.world.surroundings(AREA, 3, 0, None).thinning;
+    for area in [far, near, far, near] {
+        let deltas = &story.act(2..3, Verb::Travel { area }).deltas;
+        let around =
+            story.world.surroundings(AREA, 3, 0, Some(Held { centre: AREA, thinning, deltas }));
+        thinning = around.thinning;
+        assert!(thinning == 1 && encode(&around).len() < 1_000);
+    }
+}
+
+#[test]
+fn speech_fades_and_the_idle_leave_and_a_reloaded_world_agrees_in_every_tick() {
+    let mut story = Story::in_one_area();
+    story.act(0..64, join());
+    story.act(0..64, say());
+    let (records, mut counts) = (story.world.roots().entities, vec![]);
+    let disk = Arc::new(MemoryDisk::default());
+    let open = |story: &Story| {
+        Store::open(disk.clone(), &story.committee.founding, &Threads::ONE).unwrap()
+    };
+    for _ in 0..340 {
+        let executed = story.wait();
+        assert_eq!(executed.header.entities, records);
+        counts.push((story.count(rules::PART_BODY), story.count(rules::PART_SPEECH)));
+        if executed.header.tick.is_multiple_of(13) {
+            let (store, _) = open(&story);
+            store.checkpoint(&story.world, &story.committee.certify(story.header)).unwrap();
+            store.close();
+            let Opened::Whole(loaded) = open(&story).1 else { panic!("its scenes differ") };
+            story.world = loaded.world().clone();
+        }
+    }
+    // Item n is for n + 1 ticks after the last action.
+    assert_eq!([18, 50, 298, 330].map(|at| counts[at]), [(64, 64), (64, 0), (64, 0), (0, 0)]);
+    assert!(counts.windows(2).all(|pair| pair[0].0 - pair[1].0 <= 2), "the work is spread");
+
+    assert_eq!(story.world.area_of(5), Some(AREA));
+    story.act(5..6, Verb::Say { text: String::new() });
+    assert_eq!((story.count(rules::PART_NAME), story.count(rules::PART_SPEECH)), (1, 0));
+}
+
+#[test]
+fn founding_citizens_are_in_no_scene_and_arrivals_are_spread() {
+    let mut story = Story::new(Params::derive(1, 100, 183 * 16 * 16, 0));
+    let areas = (0..16).flat_map(|x| (0..16).map(move |y| Area { x, y }));
+    assert!(areas.clone().all(|area| story.world.scene(area).citizen_count() == 0));
+
+    story.act(1_000..2_600, join());
+    let counts = Vec::from_iter(areas.map(|area| story.world.scene(area).citizen_count()));
+    assert_eq!(counts.iter().filter(|count| (60..140).contains(*count)).count(), 16);
+
+    story.act(1_000..2_600, Verb::Travel { area: rules::Area { x: 0, y: 0 } });
+    let tile = |id| rules::Citizen::decode(story.world.record(id).unwrap()).unwrap().walk.to;
+    assert!(BTreeSet::from_iter((1_000..2_600).map(tile).map(|it| (it.x, it.y))).len() > 600);
+}
