@@ -201,18 +201,26 @@ class PageProof(namedtuple("PageProof", "entity hashes page")):
 
 # Scenes
 
+def reversed_id(bits):
+    return int(f"{bits:024b}"[::-1], 2)
+
+
+@cache
+def wire_key(key):
+    return (key & 128) << 24 | reversed_id(key >> 8) << 7 | key & 127
+
+
 def scene_entries(data):
+    """By id * 256 + part."""
     r, entries = Reader(data), {}
     while r.at < len(data):
         key = r.uint(4)
-        entries[key] = r.take(r.uint(1))
+        entries[reversed_id(key >> 7 & 0xffffff) << 8 | key >> 24 & 128 | key & 127] = r.take(r.uint(1))
     return entries
 
 
 def joined(entries):
-    """Citizens before fixtures, then by id from its lowest bit up, then by part."""
-    order = lambda key: (key & 128, f"{key >> 8:024b}"[::-1], key & 255)
-    return b"".join(pack("<IB", key, len(entries[key])) + entries[key] for key in sorted(entries, key=order))
+    return b"".join(pack("<IB", wire_key(key), len(entries[key])) + entries[key] for key in sorted(entries, key=wire_key))
 
 
 def is_shown(key, viewer, thinning):
@@ -223,7 +231,9 @@ def is_shown(key, viewer, thinning):
 def apply_delta(scene, delta, viewer, thinning):
     changes = scene_entries(delta)
     require(joined(changes) == delta and all(is_shown(key, viewer, thinning) for key in changes), "a delta is out of shape")
-    return joined({key: sight for key, sight in (scene_entries(scene) | changes).items() if sight and is_shown(key, viewer, thinning)})
+    entries = scene_entries(scene)
+    require(all(sight != entries.get(key, b"") for key, sight in changes.items()), "a change changes nothing")
+    return joined({key: sight for key, sight in (entries | changes).items() if sight and is_shown(key, viewer, thinning)})
 
 
 def split(left, right):
@@ -234,10 +244,9 @@ def trie(entries, depth):
     """The node's hash, and its count of citizens."""
     if not entries:
         return EMPTY, 0
-    if depth < 24 and sum(5 + len(sight) for sight in entries.values()) > 1024:
+    if depth < 24 and sum(5 + len(sight) for sight in entries.values()) > 4096:
         return split(*(trie({key: sight for key, sight in entries.items() if key >> 8 + depth & 1 == side}, depth + 1) for side in (0, 1)))
-    data = joined(entries)
-    return H("sights", data + bytes(-len(data) % 256)), sum(key % 256 == 0 for key in entries)
+    return H("sights", joined(entries)), sum(key % 256 == 0 for key in entries)
 
 
 def read_unseen(r):
@@ -264,7 +273,8 @@ def verify_scenes(scenes, viewer, thinning, unseen, proof, header):
     require(len(unseen) == (len(scenes) if thinning else 0), "the unseen are not accounted for")
     unseen = unseen or [((), b"")] * len(scenes)
     hashes, shown, wider = zip(*(complete(scene, viewer, thinning, *others) for scene, others in zip(scenes.values(), unseen)))
-    require(sum(shown) <= 12_000 and (thinning == 0 or sum(wider) > 10_000), "a crowd is not thinned by the rule")
+    # No story comes near the rate of changes that allows more thinning than this.
+    require(sum(shown) <= 12_000 and (thinning == 0 or sum(wider) > 12_000), "a crowd is not thinned by the rule")
     verify_proof(proof, 8, dict(zip(scenes, hashes)), header.scenes)
 
 

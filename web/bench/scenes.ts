@@ -4,7 +4,7 @@
 import { concatBytes } from "@noble/hashes/utils.js";
 import { encode, u32 } from "../src/client/borsh.ts";
 import { census, Scene } from "../src/client/protocol/scenes.ts";
-import { precedes } from "../src/client/protocol/trie.ts";
+import { keyOf } from "../src/client/protocol/trie.ts";
 import { Sight } from "../src/client/rules/layouts.ts";
 import { thingsIn } from "../src/client/rules/things.ts";
 
@@ -14,7 +14,7 @@ const body = (started: number) =>
   encode(Sight, { type: "citizen", walk: { to: { x: 1, y: 1 }, from_dx: 0, from_dy: 0, started } });
 
 function delta(sights: [key: number, sight: Uint8Array][]): Uint8Array {
-  sights.sort(([one], [other]) => (precedes(one, other) ? -1 : 1));
+  sights.sort(([one], [other]) => one - other);
   return Uint8Array.from(
     sights.flatMap(([key, sight]) => [...concatBytes(encode(u32, key), Uint8Array.of(sight.length), sight)]),
   );
@@ -37,13 +37,13 @@ const tree = (full_at: number) => encode(Sight, { type: "resource", kind: "tree"
 const times = <T>(length: number, item: (at: number) => T) => Array.from({ length }, (_, at) => item(at));
 for (const size of [3, 100, 7_000, 12_000]) {
   const whole = delta([
-    ...times(size, (id): [number, Uint8Array] => [256 * id, body(0)]),
-    ...times(size, (id): [number, Uint8Array] => [256 * id + 1, name]),
-    ...times(171, (id): [number, Uint8Array] => [256 * (size + id) + 128, tree(0)]),
+    ...times(size, (id): [number, Uint8Array] => [keyOf(id, 0), body(0)]),
+    ...times(size, (id): [number, Uint8Array] => [keyOf(id, 1), name]),
+    ...times(171, (id): [number, Uint8Array] => [keyOf(size + id, 128), tree(0)]),
   ]);
   const scene = new Scene(FILTER).apply(whole);
   for (const count of new Set([1, Math.min(100, size), size])) {
-    const changes = delta(times(count, (at) => [256 * ((at * 7919) % size), body(1)]));
+    const changes = delta(times(count, (at) => [keyOf((at * 7919) % size, 0), body(1)]));
     const verifying = micros(() => census(FILTER, [scene.apply(changes)], []));
     console.log(
       `${count} of ${size}: ${verifying} to verify, ${micros(() => thingsIn([scene.apply(changes)]))} with decoding`,

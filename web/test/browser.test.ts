@@ -11,7 +11,7 @@ import { encode, toHex, toUtf8, u32 } from "../src/client/borsh.ts";
 import { distance, Land, Outcome, Sight, stock, World, type Thing } from "../src/client/index.ts";
 import type { Update } from "../src/client/protocol/layouts.ts";
 import { areasAround } from "../src/client/protocol/scenes.ts";
-import { entriesOf, precedes } from "../src/client/protocol/trie.ts";
+import { keyOf, select } from "../src/client/protocol/trie.ts";
 import { HOLLOWMERE, startDevWorld, type DevWorld } from "./dev-world.ts";
 import { DESKTOP, launch, PHONE, Player } from "./player.ts";
 import { hostPage, startProxy } from "./servers.ts";
@@ -239,10 +239,12 @@ describe("a witness that lies is dropped, and its lie is never shown", () => {
     const place = areasAround(centre, world.founding.record.world.areas_per_side).findIndex(
       (area) => distance(area, centre) === 0,
     );
-    const entries = new Map(entriesOf(scenes[place]!.bytes).map(({ key, bytes }) => [key, bytes]));
-    entries.set(key, concatBytes(encode(u32, key), Uint8Array.of(sight.length), sight));
+    const { bytes } = scenes[place]!;
+    const entry = concatBytes(encode(u32, key), Uint8Array.of(sight.length), sight);
     scenes[place]!.bytes = concatBytes(
-      ...[...entries].sort(([one], [other]) => (precedes(one, other) ? -1 : 1)).map(([, entry]) => entry),
+      select(bytes, (other) => other < key),
+      entry,
+      select(bytes, (other) => other > key),
     );
   }
   const forgedSpeech = (at: number) => encode(Sight, { type: "speech", at, text: "FORGED" });
@@ -263,12 +265,12 @@ describe("a witness that lies is dropped, and its lie is never shown", () => {
     [
       "a tampered scene",
       "the surroundings are not the certified ones",
-      (update, citizen) => doctorScene(update, citizen * 256 + 2, forgedSpeech(update.certificate.header.tick)),
+      (update, citizen) => doctorScene(update, keyOf(citizen, 2), forgedSpeech(update.certificate.header.tick)),
     ],
     [
       "a scene with an entity left out",
       "the surroundings are not the certified ones",
-      (update, _, neighbour) => doctorScene(update, neighbour * 256 + 128, new Uint8Array()),
+      (update, _, neighbour) => doctorScene(update, keyOf(neighbour, 128), new Uint8Array()),
     ],
   ];
 

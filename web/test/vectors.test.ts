@@ -9,7 +9,7 @@ import { Founding } from "../src/client/protocol/founding.ts";
 import { actionId } from "../src/client/protocol/hashes.ts";
 import * as layouts from "../src/client/protocol/layouts.ts";
 import { areaIndex, verifyEntity, verifyPage } from "../src/client/protocol/proofs.ts";
-import { verifyScene } from "../src/client/protocol/scenes.ts";
+import { Meter, verifyScene } from "../src/client/protocol/scenes.ts";
 import { Verifier } from "../src/client/protocol/verifier.ts";
 
 const load = (name: string) => JSON.parse(readFileSync(new URL(`../../vectors/${name}.json`, import.meta.url), "utf8"));
@@ -119,6 +119,14 @@ describe("the protocol", () => {
     for (const { frame } of vectors.stream.updates.slice(1, 5)) verifier.verify(updateIn(fromHex(frame)));
     expect(() => verifier.verify(updateIn(fromHex(frame)), at_ms, at_ms)).toThrow(Lie);
     verifier.verify(updateIn(fromHex(vectors.stream.updates[5].frame)));
+  });
+
+  test("changes that come too fast allow a crowd to be thinned, for a while", () => {
+    let meter = new Meter();
+    for (const { tick, thinning, wider, delta_bytes, allowed } of vectors.stream.meter) {
+      meter = meter.after(tick, thinning, wider, delta_bytes);
+      expect([allowed, allowed + 1].map((deeper) => meter.allows(tick + 1, deeper, 901))).toEqual([true, false]);
+    }
   });
 
   test("an update without surroundings is taken only once its tick is old", () => {

@@ -3,8 +3,8 @@
 use crate::{Instant, Now};
 use bytes::Bytes;
 use hollowmere_protocol::{
-    Area, Certificate, CertificateError, Certified, CrowdFilter, EntityId, Founding, Hash, Header,
-    Receipt, SCENE_DEPTH, Scene, SightKey, Tick,
+    Area, Certificate, CertificateError, Certified, CrowdFilter, CrowdMeter, EntityId, Founding,
+    Hash, Header, Receipt, SCENE_DEPTH, Scene, SightKey, Tick,
     api::{Follow, SceneUpdate, SurroundingsUpdate, Update, YOUNG_TICKS},
 };
 use hollowmere_rules::{IDS_MAX, area_of};
@@ -38,6 +38,7 @@ pub struct Surroundings {
     /// By rising leaf.
     pub scenes: Vec<(Area, Scene)>,
     leaves: Vec<(u32, Hash)>,
+    meter: CrowdMeter,
 }
 
 /// What no honest witness sends.
@@ -60,8 +61,9 @@ pub enum Lie {
     Scenes,
     #[error("its scenes are of another place")]
     Elsewhere,
-    /// Unlike the others this goes by the local clock, so it convicts nobody.
-    #[error("it held back the surroundings of a tick that is too young to come from history")]
+    /// Unlike the others this convicts nobody. It goes by the local clock, or by how another witness
+    /// thinned a crowd.
+    #[error("it held back some or all of the surroundings of a young tick")]
     Withheld,
 }
 
@@ -186,8 +188,8 @@ impl Surroundings {
             changed.push(match change {
                 SceneUpdate::Whole(sights) => (Scene::empty(filter), sights),
                 SceneUpdate::Delta(delta) => {
-                    let old = held.and_then(|held| held.scene(area)?.thinned(filter));
-                    (old.ok_or(Lie::Scenes)?, delta)
+                    let old = held.and_then(|held| held.scene(area)).ok_or(Lie::Scenes)?;
+                    (old.thinned(filter).ok_or(Lie::Withheld)?, delta)
                 }
             });
         }
@@ -196,9 +198,14 @@ impl Surroundings {
         let census = filter.census(&scenes, &update.unseen).map_err(|_| Lie::Scenes)?;
         let leaves: Vec<_> = areas.iter().map(|area| area.leaf()).zip(census.hashes).collect();
         update.proof.verify(SCENE_DEPTH, &leaves, &header.scenes).map_err(|_| Lie::Scenes)?;
+        let mut meter = held.map_or_else(CrowdMeter::default, |held| held.meter);
+        if !meter.allows(header.tick, update.thinning, census.wider_count) {
+            return Err(Lie::Withheld);
+        }
+        meter.record(header.tick, update.thinning, census.wider_count, &update.scenes);
         let (centre, citizen_count) = (update.centre, census.citizen_count);
         let scenes = areas.into_iter().zip(scenes).collect();
-        Ok(Self { centre, filter, citizen_count, scenes, leaves })
+        Ok(Self { centre, filter, citizen_count, scenes, leaves, meter })
     }
 }
 

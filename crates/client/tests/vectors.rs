@@ -41,10 +41,12 @@ impl State {
             let sights = sights.into_iter().map(|(id, part, it)| (SightKey::new(id, part), it));
             Scene::default().apply(&SceneDelta::new(BTreeMap::from_iter(sights))).unwrap()
         };
-        let mut here = vec![(ADA, 0, body), (9, 0, "neighbour"), (10, 0, "another")];
-        here.extend((!body.is_empty()).then_some((ADA, 1, "ada")));
+        let mut here = vec![(9, 0, "neighbour"), (10, 0, "another")];
+        if !body.is_empty() {
+            here.extend([(ADA, 0, body), (ADA, 1, "ada")]);
+        }
         let tree = "a tree that takes 200 bytes to describe ".repeat(5);
-        here.extend((100..106).map(|id| (id, 128, &tree[..])));
+        here.extend((100..121).map(|id| (id, 128, &tree[..])));
         // Few of the crowd have odd ids as Ada has, so that she is sent little of it.
         let crowd = (0..crowd).map(|at| (1000 + 2 * at + u32::from(at < 3), 0, "one of many"));
         let scenes = BTreeMap::from([
@@ -90,7 +92,7 @@ impl State {
 
     fn filter(&self, centre: Area) -> CrowdFilter {
         let scenes = Vec::from_iter(centre.surroundings(SIDE).into_iter().map(|it| self.scene(it)));
-        CrowdFilter::choose(ADA, &Vec::from_iter(&scenes), 0)
+        CrowdMeter::default().choose(0, ADA, &Vec::from_iter(&scenes)).0
     }
 
     fn around(
@@ -335,7 +337,7 @@ impl Story {
             |scene: Scene, id| SceneDelta::new(scene.sights().filter(|it| it.0.entity() != id));
         let (all, half) = (CrowdFilter::default(), CrowdFilter::new(ADA, 1).unwrap());
         type Tell<'a> = &'a dyn Fn(&mut Update);
-        let lies: [(&str, Tell); 15] = [
+        let lies: [(&str, Tell); 16] = [
             ("the same tick again", &|it| *it = one.update(&self.committee, None)),
             ("a tick is skipped", &|it| *it = three.update(&self.committee, None)),
             ("too few signers", &|it| {
@@ -349,6 +351,11 @@ impl Story {
             ("a change is held back", &|it| scene(it, SceneUpdate::Delta(SceneDelta::default()))),
             ("an entity is left out", &|it| {
                 scene(it, SceneUpdate::Whole(without(two.scene(two.centre), 9)));
+            }),
+            ("a change that changes nothing", &|it| {
+                let changes =
+                    [(ADA, "there"), (9, "neighbour")].map(|it| (SightKey::new(it.0, 0), it.1));
+                scene(it, SceneUpdate::Delta(SceneDelta::new(BTreeMap::from(changes))));
             }),
             ("an area is left out", &|it| drop(it.surroundings.as_mut().unwrap().scenes.pop())),
             ("no surroundings", &|it| it.surroundings = None),
@@ -413,6 +420,7 @@ impl Story {
         }
 
         json!({ "citizen": ADA, "updates": updates, "lies_after_the_first_update": lies,
+            "meter": meter(),
             "lies_after_the_fifth_update": crowd_lies,
             "from_history_after_the_first_update": from_history })
     }
@@ -455,6 +463,30 @@ impl Story {
         };
         cases.map(case).into()
     }
+}
+
+/// Updates one after another, and the deepest thinning that each allows for a crowd of 901 in the next tick.
+fn meter() -> Vec<Value> {
+    let mut meter = CrowdMeter::default();
+    let updates = [
+        (1, 0, 0, 1_150_000, 0),
+        (2, 0, 0, 150_000, 0),
+        (3, 0, 0, 150_001, 1),
+        (4, 1, 7_000, 150_001, 2),
+        (5, 2, 3_500, 149_999, 2),
+        (6, 2, 3_500, 150_001, 2),
+        (100, 1, 12_001, 0, 2),
+        (202, 1, 12_000, 0, 2),
+        (203, 1, 12_000, 0, 1),
+        (299, 1, 12_000, 0, 0),
+    ];
+    let case = |(tick, thinning, wider, delta_bytes, allowed): (Tick, u8, u32, usize, u8)| {
+        let delta = SceneUpdate::Delta(SceneDelta(vec![0; delta_bytes].into()));
+        meter.record(tick, thinning, wider, &[delta]);
+        assert_eq!((0..=24).rfind(|&it| meter.allows(tick + 1, it, 901)), Some(allowed), "{tick}");
+        json!({ "tick": tick, "thinning": thinning, "wider": wider, "delta_bytes": delta_bytes, "allowed": allowed })
+    };
+    updates.map(case).into()
 }
 
 #[test]

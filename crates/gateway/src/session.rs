@@ -5,12 +5,11 @@
 
 use crate::{Recent, SavedTick, TickReceipts, source::current};
 use hollowmere_protocol::{
-    Action, Area, ENTITY_DEPTH, EntityId, Founding, Hash, Receipts, Tick,
+    Action, Area, CrowdMeter, ENTITY_DEPTH, EntityId, Founding, Hash, Receipts, Tick,
     api::{self, Follow, Goodbye, Hello, Reason, Refusal, Reply, Request, Status, Update},
     decode,
 };
 use hollowmere_rules::IDS_MAX;
-use hollowmere_state::Held;
 use std::sync::Arc;
 
 /// To drive it: pass each frame to [`Self::handle_frame`], and send what that returns. After a frame and
@@ -22,7 +21,7 @@ pub struct Session {
     next: Tick,
     /// Of the surroundings that the player holds, as of the tick before `next`.
     centre: Option<Area>,
-    thinning: u8,
+    meter: CrowdMeter,
 }
 
 #[allow(clippy::large_enum_variant, reason = "it is matched at once")]
@@ -35,7 +34,7 @@ pub enum Next {
 
 impl Session {
     pub fn new(founding: Arc<Founding>) -> Self {
-        Self { founding, follow: None, next: 0, centre: None, thinning: 0 }
+        Self { founding, follow: None, next: 0, centre: None, meter: CrowdMeter::default() }
     }
 
     /// `None` before the hello.
@@ -168,16 +167,12 @@ impl Session {
             Some(Follow::Area(area)) => self.centre = Some(area),
             Some(Follow::Ticks) | None => self.centre = None,
         }
-        let held = held.map(|(centre, tick)| Held {
-            centre,
-            thinning: self.thinning,
-            deltas: &tick.deltas,
-        });
+        let held = held.map(|(centre, tick)| (centre, &tick.deltas));
         let (side, viewer) =
             (self.founding.world.areas_per_side, self.follow.map_or(0, Follow::viewer));
-        let surroundings =
-            self.centre.map(|centre| saved.world.surroundings(centre, side, viewer, held));
-        self.thinning = surroundings.as_ref().map_or(0, |around| around.thinning);
+        let surroundings = self
+            .centre
+            .map(|centre| saved.world.surroundings((centre, side), viewer, held, &mut self.meter));
         self.next += 1;
         let certificate = saved.certified.certificate().clone();
         Reply::Update(Update { certificate, receipts, record, surroundings })

@@ -6,13 +6,11 @@
 use crate::encoding::hex_array;
 use blake3::{
     CHUNK_LEN, IncrementCounter,
+    hazmat::{HasherExt, Mode, merge_subtrees_non_root, merge_subtrees_root},
     platform::{Platform, words_from_le_bytes_32},
 };
 use borsh::BorshSerialize;
 use std::io::{BufWriter, Write};
-
-/// Only inputs of equal length can be hashed side by side, so a scene's leaves are padded to a multiple of this.
-pub(crate) const PADDING_BYTES: usize = CHUNK_LEN / 4;
 
 hex_array!(Hash, 32);
 
@@ -55,33 +53,72 @@ impl Domain {
         Hash(*blake3::keyed_hash(&self.0, bytes).as_bytes())
     }
 
-    /// As [`Self::hash`] of each, but up to sixteen at once. `N` is a multiple of 64, and at most a chunk.
-    pub(crate) fn hash_many<const N: usize>(&self, inputs: &[&[u8; N]]) -> Vec<Hash> {
-        // BLAKE3's flags: on every block, on the first, and on the last.
-        let (keyed, start, end) = (16, 1, 2 | 8);
-        let (key, mut values) = (words_from_le_bytes_32(&self.0), vec![[0; 32]; inputs.len()]);
-        let out = values.as_flattened_mut();
-        Platform::detect().hash_many(inputs, &key, 0, IncrementCounter::No, keyed, start, end, out);
-        values.into_iter().map(Hash).collect()
+    /// As [`Self::hash`] of each, but up to sixteen at once.
+    pub(crate) fn hash_nodes(&self, inputs: &[&[u8; 128]]) -> Vec<Hash> {
+        self.chunks(inputs, 0, true).into_iter().map(Hash).collect()
     }
 
-    /// As [`Self::hash`] of each. Quicker for inputs of one to four times [`PADDING_BYTES`].
-    pub(crate) fn hash_padded(&self, inputs: &[&[u8]]) -> Vec<Hash> {
-        fn those_of<const N: usize>(domain: &Domain, inputs: &[&[u8]]) -> std::vec::IntoIter<Hash> {
-            let inputs = inputs.iter().filter_map(|&input| input.try_into().ok());
-            domain.hash_many::<N>(&inputs.collect::<Vec<_>>()).into_iter()
-        }
-        let mut by_length = [
-            (PADDING_BYTES, those_of::<PADDING_BYTES>(self, inputs)),
-            (2 * PADDING_BYTES, those_of::<{ 2 * PADDING_BYTES }>(self, inputs)),
-            (3 * PADDING_BYTES, those_of::<{ 3 * PADDING_BYTES }>(self, inputs)),
-            (4 * PADDING_BYTES, those_of::<{ 4 * PADDING_BYTES }>(self, inputs)),
-        ];
-        let hash = |input: &&[u8]| match by_length.iter_mut().find(|it| it.0 == input.len()) {
-            Some((_, hashes)) => hashes.next().expect("it was hashed above"),
-            None => self.hash(input),
+    /// As [`Self::hash`] of each. An input of a few chunks cannot fill the lanes, but several can.
+    pub(crate) fn hash_each(&self, inputs: &[&[u8]]) -> Vec<Hash> {
+        const CHUNKS_MAX: usize = 8;
+        let is_medium =
+            |input: &[u8]| (2 * CHUNK_LEN..CHUNKS_MAX * CHUNK_LEN).contains(&input.len());
+        let medium = || inputs.iter().filter(|input| is_medium(input));
+        let mut by_number: [_; CHUNKS_MAX] = std::array::from_fn(|number| {
+            let whole = medium().filter_map(|input| input.as_chunks::<CHUNK_LEN>().0.get(number));
+            self.chunks(&whole.collect::<Vec<_>>(), number as u64, false).into_iter()
+        });
+        let hash = |input: &&[u8]| {
+            if !is_medium(input) {
+                return self.hash(input);
+            }
+            let (mut values, mut count) = ([[0; 32]; CHUNKS_MAX], input.len().div_ceil(CHUNK_LEN));
+            for (number, chunk) in input.chunks(CHUNK_LEN).enumerate() {
+                values[number] = if chunk.len() == CHUNK_LEN {
+                    by_number[number].next().expect("it was hashed above")
+                } else {
+                    let offset = (number * CHUNK_LEN) as u64;
+                    self.hasher().set_input_offset(offset).update(chunk).finalize_non_root()
+                };
+            }
+            // Pairing from the left gives BLAKE3's tree.
+            let mode = Mode::KeyedHash(&self.0);
+            while count > 2 {
+                for at in 0..count.div_ceil(2) {
+                    values[at] = match &values[2 * at..count] {
+                        [left, right, ..] => merge_subtrees_non_root(left, right, mode),
+                        odd => odd[0],
+                    };
+                }
+                count = count.div_ceil(2);
+            }
+            Hash(merge_subtrees_root(&values[0], &values[1], mode).into())
         };
         inputs.iter().map(hash).collect()
+    }
+
+    /// Of chunks that each have this number in their input. `N` is a multiple of 64.
+    fn chunks<const N: usize>(
+        &self,
+        chunks: &[&[u8; N]],
+        number: u64,
+        is_root: bool,
+    ) -> Vec<[u8; 32]> {
+        // BLAKE3's flags: on every block, on the first, and on the last.
+        let (keyed, start, end) = (16, 1, if is_root { 2 | 8 } else { 2 });
+        let (key, mut values) = (words_from_le_bytes_32(&self.0), vec![[0; 32]; chunks.len()]);
+        let out = values.as_flattened_mut();
+        Platform::detect().hash_many(
+            chunks,
+            &key,
+            number,
+            IncrementCounter::No,
+            keyed,
+            start,
+            end,
+            out,
+        );
+        values
     }
 
     pub fn hash_encoded(&self, value: &(impl BorshSerialize + ?Sized)) -> Hash {
@@ -112,10 +149,10 @@ mod tests {
     fn inputs_of_every_length_hash_together_as_they_do_alone() {
         let mut bytes = vec![0; 20_000];
         Domain::PAGE.hasher().finalize_xof().fill(&mut bytes);
-        let inputs: Vec<_> = (0..1_000).map(|at| &bytes[at..][..at * 37 % 23 * 64]).collect();
+        let inputs: Vec<_> = (0..10_000).map(|at| &bytes[at..][..at * 37 % 10_000]).collect();
         for batch in inputs.chunks(61).chain(inputs.chunks(3)) {
             let alone: Vec<_> = batch.iter().map(|input| Domain::SCENE.hash(input)).collect();
-            assert_eq!(Domain::SCENE.hash_padded(batch), alone);
+            assert_eq!(Domain::SCENE.hash_each(batch), alone);
         }
     }
 }

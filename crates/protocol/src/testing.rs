@@ -64,12 +64,11 @@ impl Committee {
 pub fn plain_scene_hash(sights: &BTreeMap<SightKey, Vec<u8>>) -> Hash {
     fn node(sights: Vec<(SightKey, &Vec<u8>)>, depth: u32) -> (Hash, u32) {
         let count = sights.iter().filter(|(key, _)| key.part() == 0).count() as u32;
-        let mut bytes = SceneDelta::new(sights.iter().copied()).0.to_vec();
+        let bytes = SceneDelta::new(sights.iter().copied()).0;
         if bytes.is_empty() {
             return (Hash::EMPTY, 0);
         }
-        if bytes.len() <= 1024 || depth == 24 {
-            bytes.resize(bytes.len().next_multiple_of(256), 0);
+        if bytes.len() <= 4096 || depth == 24 {
             return (Domain::SIGHTS.hash(&bytes), count);
         }
         let (left, right) = sights.into_iter().partition(|(key, _)| key.entity() >> depth & 1 == 0);

@@ -100,15 +100,15 @@ fn area_of_walk(walk: &[u8]) -> Option<Area> {
     Some(Tile { x, y }.area())
 }
 
-/// `allowance.at`, from the fields of a citizen that follow its speech.
+/// `allowance.at`, from the fields of a citizen that follow its speech. The tests below pin the offsets.
 fn last_action(fields: &[u8]) -> Option<u64> {
     const HEALED_AT_AND_BAG_BYTES: usize = 4 + 8 * Good::ALL.len();
-    const VAULTS_AND_SPENT_BYTES: usize = 4 + 1;
+    const VAULTS_EARNED_AND_SPENT_BYTES: usize = 4 + 1 + 1;
     let after_plot = match fields.get(HEALED_AT_AND_BAG_BYTES..)? {
         [1, _, _, _, _, rest @ ..] | [_, rest @ ..] => rest,
         [] => return None,
     };
-    Some(u64::from_le_bytes(*after_plot.get(VAULTS_AND_SPENT_BYTES..)?.first_chunk()?))
+    Some(u64::from_le_bytes(*after_plot.get(VAULTS_EARNED_AND_SPENT_BYTES..)?.first_chunk()?))
 }
 
 /// Splits after the string whose length stands at `start`.

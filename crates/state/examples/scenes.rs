@@ -1,9 +1,10 @@
 //! What a change to one scene costs a witness and a player, in microseconds of processor time.
 //!
-//! `cargo run --release -p hollowmere-state --example scenes`. journal/scenes.md has the figures.
+//! `cargo run --release -p hollowmere-state --example scenes`. With the argument `floods`, what
+//! hostile crowds cost a player in bytes. journal/scenes.md has the figures.
 
 use hollowmere_protocol::{
-    Action, ActionBody, Area, Header, Inputs, Scene,
+    Action, ActionBody, Area, CrowdMeter, Header, Inputs, Scene, encode,
     keys::{SecretKey, Signature},
     testing::Committee,
 };
@@ -18,6 +19,9 @@ use rustix::time::{ClockId, clock_gettime};
 const AREA: Area = Area { x: 0, y: 0 };
 
 fn main() {
+    if std::env::args().any(|argument| argument == "floods") {
+        return floods();
+    }
     println!("citizens  changed  witness: tick  player: delta  player: whole scene");
     for size in [100, 7_000, 12_000, 215_000] {
         crowd(size);
@@ -74,7 +78,8 @@ fn inputs(ids: impl Iterator<Item = u32>, sequence: u64, verb: &Verb) -> Inputs 
     let key = SecretKey::from_seed(&[1; 32]).public();
     let action = |citizen| {
         let verb = verb.encode().into();
-        let body = ActionBody { world: [0; 4], citizen, key, sequence, expiry: 50, verb };
+        let body =
+            ActionBody { world: [0; 4], citizen, key, sequence, expiry: sequence + 50, verb };
         Action { body, signature: Signature([0; 64]) }
     };
     Inputs::new(ids.map(action).collect())
@@ -103,7 +108,8 @@ fn usual_mix() {
                 let follow = |(area, delta)| {
                     micros(3, || world.scene(area).apply(delta).map(|it| it.hash()))
                 };
-                player.extend(executed.deltas.iter().map(follow));
+                let all: f64 = executed.deltas.iter().map(follow).sum();
+                player.push(all / executed.deltas.iter().len() as f64);
                 let delta = executed.deltas.get(AREA).expect("it is the busiest area");
                 busiest.push(follow((AREA, delta)));
                 busiest_bytes += delta.0.len();
@@ -114,13 +120,68 @@ fn usual_mix() {
         let [witness, empty, player, busiest] =
             [witness, empty, player, busiest].map(|mut times| {
                 times.sort_by(f64::total_cmp);
-                times[times.len() / 2]
+                times[times.len() / 10]
             });
         println!(
-            "usual mix, crowd of {crowd}, medians: tick {witness:.0}, empty tick {empty:.0}, player for each \
+            "usual mix, crowd of {crowd}, lowest tenth: tick {witness:.0}, empty tick {empty:.0}, player for each \
              changed scene {player:.1}, for the busiest {busiest:.0} ({} kbit/s); {}% changed state",
             busiest_bytes * 8 / (50 * 600),
             changed_count / (50 * 45),
+        );
+    }
+}
+
+/// Citizens from 1 up are the attacker's, and 0 is a player in the corner who only watches.
+fn floods() {
+    let (near, far) = (rules::Area { x: 0, y: 0 }, rules::Area { x: 2, y: 2 });
+    let travel = |ids, tick, area| inputs(ids, tick, &Verb::Travel { area }).to_vec();
+    let shout = |ids, tick| inputs(ids, tick, &Verb::Say { text: "s".repeat(100) }).to_vec();
+    type Flood<'a> = &'a dyn Fn(u64) -> Vec<Action>;
+    let floods: [(&str, u32, Flood); 4] = [
+        ("11,900 shout in every tick", 11_900, &|tick| shout(1..11_900, tick)),
+        ("215,000 shout, 12,000 in a tick", 215_000, &|tick| {
+            let first = (tick % 17) as u32 * 12_000;
+            shout(first + 1..first + 12_001, tick)
+        }),
+        ("2,000 of 12,001 come and go", 12_001, &|tick| {
+            let walkers = travel(
+                2_001 + tick as u32 % 10 * 1_000..3_001 + tick as u32 % 10 * 1_000,
+                tick,
+                near,
+            );
+            [walkers, travel(1..2_001, tick, [near, far][tick as usize % 2])].concat()
+        }),
+        ("11,900 shout, go and come", 11_900, &|tick| match tick % 9 {
+            0 => shout(1..11_900, tick),
+            step => travel(1..11_900, tick, [near, far][step as usize % 2]),
+        }),
+    ];
+    for (name, size, flood) in floods {
+        let params =
+            world_params(&Params { citizen_slots: size, ..Params::derive(1, 0, 183 * 9, 0) });
+        let mut world = World::first(&params, &Threads::ONE);
+        let founding = Committee::new(4, 0, params, world.roots()).founding;
+        let (mut header, executor) =
+            (founding.first_header(), Executor::new(founding, Threads::new(3)));
+        let (mut meter, mut lengths) = (CrowdMeter::default(), Vec::new());
+        for tick in 1..=622 {
+            let inputs = match tick {
+                1 => inputs(0..size, tick, &Verb::Join { name: "n".repeat(24) }),
+                2 => Inputs::new(travel(0..size, tick, near)),
+                _ => Inputs::new(flood(tick)),
+            };
+            let executed = executor.execute(&world, &header, &inputs).expect("there is no disk");
+            (world, header) = (executed.world, executed.header);
+            if tick > 1 {
+                let held = (tick > 2).then_some((AREA, &executed.deltas));
+                lengths.push(encode(&world.surroundings((AREA, 3), 0, held, &mut meter)).len());
+            }
+        }
+        let kbit_s = lengths.iter().sum::<usize>() * 8 / (600 * lengths.len());
+        let longest = lengths.iter().max().expect("there were ticks");
+        println!(
+            "{name}: {kbit_s} kbit/s, longest {longest} bytes, last thinning {}",
+            meter.thinning()
         );
     }
 }

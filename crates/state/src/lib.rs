@@ -32,7 +32,7 @@ pub use divergence::{Divergence, EntityDifference, FieldDifference};
 pub use execute::{Execute, ExecuteError, Executed, Executor, request, rules_params, world_params};
 pub use first::found;
 pub use page::{Damaged, PageName};
-pub use scenes::{Held, SceneDeltas, last_look};
+pub use scenes::{SceneDeltas, last_look};
 pub use store::{Opened, Pace, Store};
 pub use threads::{Threads, yield_to_voting};
 pub use world::{Snapshot, World};

@@ -9,7 +9,7 @@ use crate::{
     tree::{Leaf, Tree},
 };
 use hollowmere_protocol::{
-    Area, CrowdFilter, EntityId, Hash, SCENE_DEPTH, Scene, SceneDelta, SightKey, Tick,
+    Area, CrowdFilter, CrowdMeter, EntityId, Hash, SCENE_DEPTH, Scene, SceneDelta, SightKey, Tick,
     api::{SceneUpdate, SurroundingsUpdate},
 };
 use hollowmere_rules as rules;
@@ -146,7 +146,7 @@ pub(crate) fn follow(
     let scenes = &parent.scenes;
     let changes = sights.iter().flat_map(|sights| {
         sights.changes.iter().map(|seen| {
-            let place = u64::from(seen.leaf) << 32 | u64::from(seen.key.rank());
+            let place = u64::from(seen.leaf) << 32 | u64::from(seen.key.0);
             (place, seen.key, seen.of(&sights.bytes))
         })
     });
@@ -205,46 +205,40 @@ fn visible_after(scenes: &Scenes, sights: &[Sights]) -> Arc<Scene> {
     Arc::new(scenes.visible.apply(&SceneDelta::new(changes)).expect("the ids are distinct"))
 }
 
-/// The surroundings that a player holds of the tick before, and what changed since.
-#[derive(Clone, Copy)]
-pub struct Held<'a> {
-    pub centre: Area,
-    pub thinning: u8,
-    pub deltas: &'a SceneDeltas,
-}
-
 impl World {
     pub fn scene(&self, area: Area) -> &Scene {
         self.scenes.tree.get(area.leaf()).unwrap_or(&NO_SCENE)
     }
 
-    /// What `viewer` is sent of the areas around `centre`. Its size is bounded by the rule for crowds.
+    /// What `viewer` is sent of the areas around `centre`. `held` is the centre that it holds of the tick
+    /// before, and what changed since. The rule for crowds bounds the size, and through `meter` the rate.
     pub fn surroundings(
         &self,
-        centre: Area,
-        areas_per_side: u32,
+        (centre, areas_per_side): (Area, u32),
         viewer: EntityId,
-        held: Option<Held>,
+        held: Option<(Area, &SceneDeltas)>,
+        meter: &mut CrowdMeter,
     ) -> SurroundingsUpdate {
+        if held.is_none() {
+            // The player's own meter may have started afresh, and must allow all that this one does.
+            *meter = CrowdMeter::default();
+        }
         let areas = centre.surroundings(areas_per_side);
         let scenes: Vec<_> = areas.iter().map(|&area| self.scene(area)).collect();
-        let filter = CrowdFilter::choose(viewer, &scenes, held.map_or(0, |held| held.thinning));
+        let (filter, wider_count) = meter.choose(self.scenes.tick, viewer, &scenes);
         let thinning = filter.thinning();
         let update = |(&area, scene): (&Area, &&Scene)| match held {
-            Some(Held { centre: old, thinning: held, deltas })
-                if held <= thinning && old.x.abs_diff(area.x).max(old.y.abs_diff(area.y)) <= 1 =>
+            Some((old, deltas))
+                if meter.thinning() <= thinning
+                    && old.x.abs_diff(area.x).max(old.y.abs_diff(area.y)) <= 1 =>
             {
                 SceneUpdate::Delta(deltas.thinned(area, filter))
             }
             _ => SceneUpdate::Whole(scene.thinned(filter).expect("the scene is whole").whole()),
         };
-        let unseen = scenes.iter().filter(|_| thinning > 0).map(|scene| scene.unseen(filter));
-        SurroundingsUpdate {
-            centre,
-            thinning,
-            scenes: areas.iter().zip(&scenes).map(update).collect(),
-            unseen: unseen.collect(),
-            proof: self.prove_scenes(&areas),
-        }
+        let unseen = scenes.iter().filter(|_| thinning > 0).map(|it| it.unseen(filter)).collect();
+        let scenes: Vec<_> = areas.iter().zip(&scenes).map(update).collect();
+        meter.record(self.scenes.tick, thinning, wider_count, &scenes);
+        SurroundingsUpdate { centre, thinning, scenes, unseen, proof: self.prove_scenes(&areas) }
     }
 }

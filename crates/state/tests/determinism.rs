@@ -28,6 +28,7 @@ use std::{
 
 const PLAIN: Setup = Setup::PLAIN;
 const RELOADED: Setup = Setup { reload_ticks: Some(1), ..PLAIN };
+const FAILURE_COUNT: usize = 22;
 const AMENDMENT: Amendment = Amendment { version: 2, first_tick: 70, tick_work: 0 };
 
 struct History {
@@ -57,11 +58,19 @@ fn path(name: &str) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("../../vectors/history").join(name)
 }
 
+/// Some failures are rare, so it takes the first mob that meets them all.
 fn write_history() {
+    let seed = (1..20).find(|&seed| write_history_of(seed) == FAILURE_COUNT);
+    assert!(seed.is_some(), "no mob meets every failure");
+}
+
+/// Returns how many kinds of failure it has.
+fn write_history_of(seed: u64) -> usize {
     let params = Params::derive(11, 240, 1700, 2);
     let committee = replica::committee(&params, 1);
-    let (mut replica, mut mob) = (Replica::new(committee.clone(), PLAIN), Mob::new(&params, 1, 40));
-    let (mut ticks, mut hashes) = (Vec::new(), String::new());
+    let (mut replica, mut mob) =
+        (Replica::new(committee.clone(), PLAIN), Mob::new(&params, seed, 40));
+    let (mut ticks, mut hashes, mut failures) = (Vec::new(), String::new(), BTreeSet::new());
     for tick in 1..=130 {
         let count = match tick {
             2 | 69 | 71 | 125 => 700,
@@ -73,13 +82,19 @@ fn write_history() {
             let (citizen, key) = (amendment::voter_id(witness), card.ed25519.0);
             deeds.push(Deed { citizen, key, sequence: 0, expiry: tick, verb: AMENDMENT.verb() });
         }
-        let header = replica.advance(&replica::inputs(deeds.clone())).header;
+        let Executed { header, receipts, .. } = replica.advance(&replica::inputs(deeds.clone()));
+        for (_, receipt) in receipts.iter() {
+            if let Some(Outcome::Failed(failure)) = Outcome::decode(&receipt.outcome) {
+                failures.insert(failure as u8);
+            }
+        }
         hashes += &format!("{}\n", header.state_hash());
         ticks.push(deeds);
     }
     fs::write(path("founding.json"), committee.founding.to_json()).unwrap();
     fs::write(path("actions.bin"), encode(&ticks)).unwrap();
     fs::write(path("state-hashes.txt"), hashes).unwrap();
+    failures.len()
 }
 
 /// Replays the history, compares every hash, and shows each tick to `look` with its parent.
@@ -123,7 +138,7 @@ fn the_history_has_every_verb_outcome_and_failure() {
         let number = |action: &Action| (action.citizen, action.key, action.sequence);
         ties += inputs.windows(2).filter(|pair| number(&pair[0]) == number(&pair[1])).count();
     });
-    assert_eq!([verbs, outcomes, failures].map(|seen| seen.len()), [15, 13, 22]);
+    assert_eq!([verbs, outcomes, failures].map(|seen| seen.len()), [15, 13, FAILURE_COUNT]);
     assert!(cloaks_woven > 0 && ties > 10);
 }
 

@@ -1,28 +1,91 @@
-//! The rule for crowds. An area takes any number of citizens, but a player is shown at most
-//! [`CROWD_MAX`] of them: those whose id ends in the same bits as the player's own.
+//! The rule for crowds. An area takes any number of citizens, but if they are too many, or change
+//! too fast, a player is shown only those whose id ends in the same bits as the player's own.
 //!
 //! Those are one node of each scene's trie, so they come with a proof that none is missing. The nodes
-//! above it count their citizens, which proves that the crowd had to be thinned. The rule changes no
-//! state and refuses no action, so filling an area keeps nobody out of it.
+//! above it count their citizens, and the player has seen the changes, so it also knows that the crowd
+//! had to be thinned. The rule changes no state and refuses no action: filling an area keeps nobody out.
 
 use super::{
     Scene, SceneDelta, SceneError, SightKey, entries, scene_hash,
-    trie::{Builder, ID_BITS, Trie, side, split_summary},
+    trie::{Builder, ID_BITS, Trie, split_summary},
 };
-use crate::{EntityId, Hash};
+use crate::{EntityId, Hash, Tick, api::SceneUpdate};
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 
 /// The most citizens that a player is shown, in all its scenes together.
 pub const CROWD_MAX: u32 = 12_000;
-/// A crowd of up to this many is never thinned. From here to [`CROWD_MAX`] a gateway keeps the
-/// thinning that the player has. Otherwise one citizen who came and went would cost everyone half a crowd.
-pub const CROWD_WHOLE: u32 = 10_000;
+/// Changes beyond this many bytes a tick thin a crowd further: 2 Mbit/s at the usual tick length.
+const BYTES_PER_TICK: usize = 150_000;
+/// Beyond that rate, once. Enough for 7,000 citizens to arrive in one tick.
+const BURST_BYTES: usize = 1_000_000;
+/// This many citizens cannot exceed that rate, so they are never thinned.
+const CROWD_FEW: u32 = 900;
+/// How long a thinning may outlast its cause. Widening costs whole scenes, and without this a
+/// few citizens who come and go could have them sent in every other tick.
+const HOLD_TICKS: Tick = 200;
+
+/// What one player's updates so far allow of thinning. The gateway keeps one to decide, and the player to check.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct CrowdMeter {
+    /// Of the last update.
+    thinning: u8,
+    debt_bytes: usize,
+    /// For each thinning, the first tick in which it is no longer allowed.
+    allowed_until: [Tick; ID_BITS as usize + 1],
+}
+
+impl CrowdMeter {
+    pub fn thinning(&self) -> u8 {
+        self.thinning
+    }
+
+    /// Whether a crowd may be thinned to `thinning` in `tick`, if one bit less shows `wider_count` citizens.
+    pub fn allows(&self, tick: Tick, thinning: u8, wider_count: u32) -> bool {
+        let mut deeper = self.allowed_until.iter().skip(thinning.into());
+        thinning == 0
+            || wider_count > CROWD_MAX
+            || wider_count > CROWD_FEW && deeper.any(|&until| tick < until)
+    }
+
+    /// The thinnest filter that is allowed for these whole scenes, and its `wider_count`.
+    pub fn choose(&self, tick: Tick, viewer: EntityId, scenes: &[&Scene]) -> (CrowdFilter, u32) {
+        let (mut filter, mut wider_count) = (CrowdFilter::default(), 0);
+        loop {
+            let count = scenes.iter().map(|scene| scene.count_passing(filter)).sum();
+            if !self.allows(tick, filter.thinning + 1, count) {
+                return (filter, wider_count);
+            }
+            filter =
+                CrowdFilter::new(viewer, filter.thinning + 1).expect("one citizen is no crowd");
+            wider_count = count;
+        }
+    }
+
+    /// Only deltas count. A witness cannot pad those, since each of their entries must change something.
+    pub fn record(&mut self, tick: Tick, thinning: u8, wider_count: u32, scenes: &[SceneUpdate]) {
+        let delta_bytes = |scene: &SceneUpdate| match scene {
+            SceneUpdate::Delta(delta) => delta.0.len(),
+            SceneUpdate::Whole(_) => 0,
+        };
+        let bytes: usize = scenes.iter().map(delta_bytes).sum();
+        let debt_bytes = (self.debt_bytes + bytes).saturating_sub(BYTES_PER_TICK);
+        let until = tick.saturating_add(HOLD_TICKS);
+        if debt_bytes > BURST_BYTES {
+            self.allowed_until[usize::from(ID_BITS.min(thinning + 1))] = until;
+        }
+        if wider_count > CROWD_MAX {
+            self.allowed_until[usize::from(thinning)] = until;
+        }
+        (self.thinning, self.debt_bytes) = (thinning, debt_bytes.min(BURST_BYTES));
+    }
+}
 
 /// Passes every fixture, and the citizens whose ids end in the same `thinning` bits as the viewer's.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct CrowdFilter {
     thinning: u8,
-    ending: EntityId,
+    /// The least key of a citizen that passes.
+    first: SightKey,
 }
 
 /// What leads from the citizens that a filter passes to the hash of all in the scene.
@@ -38,28 +101,15 @@ pub struct Unseen {
 pub struct Census {
     pub hashes: Vec<Hash>,
     pub citizen_count: u32,
+    /// How many would be shown with one bit less of thinning, or 0 if there is none.
+    pub wider_count: u32,
 }
 
 impl CrowdFilter {
     /// `None` if an id has not that many bits.
     pub fn new(viewer: EntityId, thinning: u8) -> Option<Self> {
-        (thinning <= ID_BITS).then(|| Self { thinning, ending: viewer % (1 << thinning) })
-    }
-
-    /// The filter that the rule allows for these whole scenes, and that is nearest to the thinning `held`.
-    pub fn choose(viewer: EntityId, scenes: &[&Scene], held: u8) -> Self {
-        let filter = |thinning| Self::new(viewer, thinning).expect("one citizen is no crowd");
-        let count = |thinning| -> u32 {
-            scenes.iter().map(|scene| scene.count_passing(filter(thinning))).sum()
-        };
-        let mut thinning = held;
-        while thinning > 0 && count(thinning - 1) <= CROWD_WHOLE {
-            thinning -= 1;
-        }
-        while count(thinning) > CROWD_MAX {
-            thinning += 1;
-        }
-        filter(thinning)
+        (thinning <= ID_BITS)
+            .then(|| Self { thinning, first: SightKey::new(viewer % (1 << thinning), 0) })
     }
 
     /// One citizen in 2 to this power passes.
@@ -68,10 +118,10 @@ impl CrowdFilter {
     }
 
     pub fn passes(self, key: SightKey) -> bool {
-        key.is_fixture() || key.entity() % (1 << self.thinning) == self.ending
+        key.is_fixture() || self.is_under(key, self.thinning)
     }
 
-    /// Completes scenes that have this filter, and checks that the rule allows it. `unseen` has one
+    /// Completes scenes that have this filter, and checks that they show no more than [`CROWD_MAX`]. `unseen` has one
     /// item for each scene, or none if nothing is thinned. The hashes are still to be proved.
     pub fn census(self, scenes: &[Scene], unseen: &[Unseen]) -> Result<Census, SceneError> {
         assert!(scenes.iter().all(|scene| scene.filter == self));
@@ -81,13 +131,13 @@ impl CrowdFilter {
             return Err(SceneError);
         }
         let Some(wider) =
-            self.thinning.checked_sub(1).and_then(|less| Self::new(self.ending, less))
+            self.thinning.checked_sub(1).and_then(|less| Self::new(self.first.entity(), less))
         else {
             let hashes = scenes.iter().map(Scene::hash).collect();
-            return Ok(Census { hashes, citizen_count: seen_count });
+            return Ok(Census { hashes, citizen_count: seen_count, wider_count: 0 });
         };
 
-        let (mut census, mut wider_count) = (Census { hashes: Vec::new(), citizen_count: 0 }, 0);
+        let mut census = Census { hashes: Vec::new(), citizen_count: 0, wider_count: 0 };
         for (scene, Unseen { siblings, rest }) in scenes.iter().zip(unseen) {
             let rest = rest.parse()?;
             let reached = u8::try_from(siblings.len()).map_err(|_| SceneError)?;
@@ -97,41 +147,39 @@ impl CrowdFilter {
                 return Err(SceneError);
             }
             let mut summary = scene.citizens.summary();
-            if is_leaf {
+            let wider_count = if is_leaf {
                 let seen = Vec::from_iter(scene.citizens.leaves()).concat();
                 let mut builder = Builder::default();
-                builder.apply(&Trie::of(&seen, reached), reached, &rest);
+                builder.apply(&Trie::of(&seen, reached), reached, &rest)?;
                 let leaf = builder.finish().pop().expect("one trie was planned");
-                let keys = leaf.leaves().flat_map(entries).map(|entry| entry.key);
-                wider_count +=
-                    keys.filter(|&key| key.is_citizen() && wider.passes(key)).count() as u64;
                 summary = leaf.summary();
+                let keys = leaf.leaves().flat_map(entries).map(|entry| entry.key);
+                keys.filter(|&key| key.is_citizen() && wider.passes(key)).count() as u32
             } else {
-                wider_count += u64::from(summary.1) + u64::from(siblings[siblings.len() - 1].1);
-            }
+                summary.1.saturating_add(siblings[siblings.len() - 1].1)
+            };
+            census.wider_count = census.wider_count.saturating_add(wider_count);
             for (depth, &sibling) in (0..reached).zip(siblings).rev() {
                 let mut children = [sibling; 2];
-                children[side(self.ending, depth)] = summary;
+                children[self.first.side(depth)] = summary;
                 summary = split_summary(children);
             }
             census.hashes.push(scene_hash(&summary.0, &scene.fixtures.hash));
             census.citizen_count = census.citizen_count.saturating_add(summary.1);
         }
-        if wider_count > CROWD_WHOLE.into() { Ok(census) } else { Err(SceneError) }
+        Ok(census)
     }
 
     /// Whether the key belongs under the node at `depth` on the way down to this filter's citizens.
     fn is_under(self, key: SightKey, depth: u8) -> bool {
-        (key.entity() ^ self.ending).is_multiple_of(1 << depth)
+        (key.0 ^ self.first.0) >> (31 - depth) == 0
     }
 }
 
 impl Scene {
     /// What `filter` passes of it. `None` if that is more than it holds.
     pub fn thinned(&self, filter: CrowdFilter) -> Option<Self> {
-        if CrowdFilter::new(filter.ending, self.filter.thinning) != Some(self.filter)
-            || filter.thinning < self.filter.thinning
-        {
+        if !self.filter.passes(filter.first) || filter.thinning < self.filter.thinning {
             return None;
         }
         let citizens = match self.descend(filter, |_| ()) {
@@ -162,7 +210,7 @@ impl Scene {
     }
 
     fn descend(&self, filter: CrowdFilter, pass: impl FnMut(&Trie)) -> (&Trie, u8) {
-        self.citizens.descend(filter.ending, (self.filter.thinning, filter.thinning), pass)
+        self.citizens.descend(filter.first, (self.filter.thinning, filter.thinning), pass)
     }
 }
 
@@ -190,7 +238,7 @@ impl SceneDelta {
             });
             starts.get(at).map_or(self.0.len(), |&start| start as usize)
         };
-        let least = SightKey::new(filter.ending, 0);
+        let least = filter.first;
         let start = first_that_is_not(&|key| key < least);
         let end = first_that_is_not(&|key| key < least || !key.is_fixture() && filter.passes(key));
         let fixtures = first_that_is_not(&|key| !key.is_fixture());

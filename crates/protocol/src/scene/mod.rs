@@ -1,6 +1,6 @@
 //! A scene is all that is visible in one area: citizens, and fixtures such as trees and houses.
 //!
-//! On the wire a scene is entries `key (u32) || length (u8) || sight`, in the order of [`SightKey`].
+//! On the wire a scene is entries `key (u32) || length (u8) || sight`, by rising key.
 //! A delta has the same form, and there an entry of length 0 removes its key. In memory a scene is two
 //! hash tries (see `trie`), and in a large crowd a player holds only a part of one (see `crowd`).
 
@@ -15,8 +15,7 @@ use crate::{
 };
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use bytes::Bytes;
-pub use crowd::{CROWD_MAX, CROWD_WHOLE, Census, CrowdFilter, Unseen};
-use std::cmp::Ordering;
+pub use crowd::{CROWD_MAX, Census, CrowdFilter, CrowdMeter, Unseen};
 use trie::{Builder, Trie};
 
 /// Room for 256 x 256 areas.
@@ -75,25 +74,27 @@ impl Area {
 /// Names one visible part of one entity. Parts from 128 up are those of fixtures, which a crowd
 /// never hides. The others are those of citizens, and a citizen who is visible has a part 0.
 ///
-/// Citizens sort before fixtures. Then ids are compared from their lowest bit up, and then parts.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+/// From the top, its bits are the part's highest, the id's 24 in reverse, and the part's other seven.
+/// So citizens sort before fixtures, and ids that end in the same bits are neighbours.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct SightKey(pub u32);
 
 impl SightKey {
     pub fn new(entity: EntityId, part: u8) -> Self {
-        Self(entity << 8 | u32::from(part))
+        let part = u32::from(part);
+        Self((part & 128) << 24 | (entity << 8 >> 8).reverse_bits() >> 1 | part & 127)
     }
 
     pub fn entity(self) -> EntityId {
-        self.0 >> 8
+        (self.0 >> 7 << 8).reverse_bits()
     }
 
     pub fn part(self) -> u8 {
-        self.0 as u8
+        (self.0 >> 24 & 128 | self.0 & 127) as u8
     }
 
     pub fn is_fixture(self) -> bool {
-        self.part() >= 128
+        self.0 >> 31 == 1
     }
 
     /// Whether it is the one key by which a citizen is counted.
@@ -101,24 +102,9 @@ impl SightKey {
         self.part() == 0
     }
 
-    /// A number that sorts as the key does.
-    #[inline]
-    pub fn rank(self) -> u32 {
-        (self.0 & 128) << 24 | self.entity().reverse_bits() >> 1 | self.0 & 127
-    }
-}
-
-impl Ord for SightKey {
-    #[inline]
-    fn cmp(&self, other: &Self) -> Ordering {
-        self.rank().cmp(&other.rank())
-    }
-}
-
-impl PartialOrd for SightKey {
-    #[inline]
-    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
-        Some(self.cmp(other))
+    /// Which child of a trie's node at `depth` holds it: that bit of its id.
+    fn side(self, depth: u8) -> usize {
+        (self.0 >> (30 - depth) & 1) as usize
     }
 }
 
@@ -209,8 +195,8 @@ impl Scene {
             }
             let (citizens, fixtures) =
                 changes.split_at(changes.partition_point(|change| !change.key.is_fixture()));
-            builder.apply(&scene.citizens, scene.filter.thinning(), citizens);
-            builder.apply(&scene.fixtures, 0, fixtures);
+            builder.apply(&scene.citizens, scene.filter.thinning(), citizens)?;
+            builder.apply(&scene.fixtures, 0, fixtures)?;
             filters.push(scene.filter);
         }
         let mut tries = builder.finish().into_iter();
@@ -228,7 +214,7 @@ fn scene_hash(citizens: &Hash, fixtures: &Hash) -> Hash {
 }
 
 impl SceneDelta {
-    /// `changes` must rise strictly by key. An empty sight removes its key.
+    /// `changes` must rise strictly by key. An empty sight removes its key, and each must change something.
     pub fn new<S: AsRef<[u8]>>(changes: impl IntoIterator<Item = (SightKey, S)>) -> Self {
         let mut bytes = Vec::new();
         for (key, sight) in changes {
@@ -246,10 +232,10 @@ impl SceneDelta {
 
     fn parse(&self) -> Result<Vec<Entry<'_>>, SceneError> {
         let (mut bytes, mut changes) = (&self.0[..], Vec::with_capacity(self.0.len() / 16));
-        let mut last_rank = None;
+        let mut last_key = None;
         while !bytes.is_empty() {
             let change = take_entry(&mut bytes).ok_or(SceneError)?;
-            if last_rank.replace(change.key.rank()) >= Some(change.key.rank()) {
+            if last_key.replace(change.key) >= Some(change.key) {
                 return Err(SceneError);
             }
             changes.push(change);
@@ -271,7 +257,7 @@ pub struct SceneProof {
 impl SceneProof {
     /// `proof` is that of the scene's leaf.
     pub fn new(scene: &Scene, viewer: EntityId, proof: Proof) -> Self {
-        let filter = CrowdFilter::choose(viewer, &[scene], 0);
+        let (filter, _) = CrowdMeter::default().choose(0, viewer, &[scene]);
         let (thinning, seen) = (filter.thinning(), scene.thinned(filter));
         let unseen = (thinning > 0).then(|| scene.unseen(filter));
         Self { thinning, scene: seen.expect("the scene is whole").whole(), unseen, proof }
@@ -288,6 +274,9 @@ impl SceneProof {
         let scenes = [Scene::empty(filter).apply(&self.scene).map_err(|_| BadProof)?];
         let census = filter.census(&scenes, self.unseen.as_slice()).map_err(|_| BadProof)?;
         self.proof.verify(SCENE_DEPTH, &[(area.leaf(), census.hashes[0])], &header.scenes)?;
+        if !CrowdMeter::default().allows(header.tick, self.thinning, census.wider_count) {
+            return Err(BadProof);
+        }
         let [scene] = scenes;
         Ok((scene, census.citizen_count))
     }
@@ -320,5 +309,5 @@ fn entries(mut bytes: &[u8]) -> impl Iterator<Item = Entry<'_>> {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("the entries are cut short or out of order, or break the rule for crowds")]
+#[error("the entries are cut short or out of order, change nothing, or break the rule for crowds")]
 pub struct SceneError;

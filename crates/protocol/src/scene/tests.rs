@@ -1,5 +1,5 @@
 use super::*;
-use crate::testing::plain_scene_hash;
+use crate::{api::SceneUpdate, testing::plain_scene_hash};
 use std::collections::BTreeMap;
 
 fn delta(changes: &[(u32, &str)]) -> SceneDelta {
@@ -22,9 +22,20 @@ fn census(scenes: &[&Scene], filter: CrowdFilter) -> Result<Census, SceneError> 
 #[test]
 fn a_delta_adds_replaces_and_removes() {
     let before = Scene::default().apply(&delta(&[(1, "a"), (3, "b"), (5, "c"), (9, "d")])).unwrap();
-    let after = before.apply(&delta(&[(0, "x"), (3, ""), (4, ""), (5, "yy")])).unwrap();
+    let after = before.apply(&delta(&[(0, "x"), (3, ""), (5, "yy")])).unwrap();
     assert_eq!(after.whole(), delta(&[(0, "x"), (1, "a"), (5, "yy"), (9, "d")]));
     assert_eq!(before.apply(&delta(&[(2, "x"), (2, "y")])), Err(SceneError));
+    for padding in [(3, "b"), (4, "")] {
+        assert_eq!(before.apply(&delta(&[padding])), Err(SceneError));
+    }
+}
+
+#[test]
+fn a_key_holds_any_id_and_part() {
+    for (id, part) in [(0, 0), (1, 127), (0xab_cdef, 128), ((1 << 24) - 1, 255)] {
+        let key = SightKey::new(id, part);
+        assert_eq!((key.entity(), key.part(), key.is_fixture()), (id, part, part >= 128));
+    }
 }
 
 #[test]
@@ -36,22 +47,23 @@ fn a_corner_has_four_areas_around_it() {
 
 #[test]
 fn a_scene_that_grows_and_shrinks_has_the_hash_of_its_entries_and_so_has_a_part_of_it() {
-    let filter = CrowdFilter::new(5, 3).unwrap();
+    let filter = CrowdFilter::new(5, 2).unwrap();
     let (mut scene, mut part, mut model) =
         (Scene::default(), Scene::empty(filter), BTreeMap::new());
     for round in 0..200u32 {
         // Ids that share their low bits make deep tries, and one entity can outgrow a leaf alone.
-        let changes = (0..1 + round % 7 * 20).map(|at| {
+        let changes = (0..1 + round % 7 * 50).map(|at| {
             let [id, shift, part, length, luck, ..] = Domain::PAGE.hash_encoded(&(round, at)).0;
-            let id = u32::from(id % 32) << (shift % 3 * 9);
+            let id = u32::from(id % 8) << (shift % 3 * 10);
             let is_removed = u32::from(luck) < round % 100 * 4;
             let sight = vec![luck; if is_removed { 0 } else { length.into() }];
-            (SightKey::new(id, [0, 1, 2, 3, 4, 5, 128][usize::from(part) % 7]), sight)
+            (SightKey::new(id, part % 64 + u8::from(part > 200) * 128), sight)
         });
         let mut changes = BTreeMap::from_iter(changes);
         if round % 100 > 90 {
             changes.extend(model.keys().step_by(2).map(|&key| (key, Vec::new())));
         }
+        changes.retain(|key, sight| sight != model.get(key).unwrap_or(&Vec::new()));
         let delta = SceneDelta::new(changes.clone());
         model.extend(changes);
         model.retain(|_, sight| !sight.is_empty());
@@ -72,7 +84,7 @@ fn one_change_makes_one_new_leaf_however_large_the_scene() {
     let after = before.apply(&SceneDelta::new([(SightKey::new(77, 0), "step")])).unwrap();
     let leaves = before.leaves().zip(after.leaves());
     let copied: Vec<_> = leaves.filter(|(old, new)| !std::ptr::eq(*old, *new)).collect();
-    assert!(matches!(copied[..], [(_, new)] if new.len() <= 1024));
+    assert!(matches!(copied[..], [(_, new)] if new.len() <= 4096));
 }
 
 #[test]
@@ -81,32 +93,52 @@ fn whatever_ids_a_crowd_has_a_viewer_is_shown_itself_and_no_more_than_the_bound(
     // The second crowd has picked the ids that are most like the viewer's.
     for crowd in [scene_of(0..215_000), scene_of((0..30_000).map(|at| at << 9 | 5))] {
         let scenes = [&few, &crowd, &Scene::default()];
-        let filter = CrowdFilter::choose(5, &scenes, 0);
+        let (filter, wider_count) = CrowdMeter::default().choose(0, 5, &scenes);
         let seen = crowd.thinned(filter).unwrap();
-        assert!((CROWD_WHOLE / 2..=CROWD_MAX).contains(&seen.citizen_count()));
+        assert!((CROWD_MAX / 2..=CROWD_MAX).contains(&seen.citizen_count()));
         assert!([(5, 0), (7, 128)].iter().all(|it| seen.get(SightKey::new(it.0, it.1)).is_some()));
         let census = census(&scenes, filter).unwrap();
         assert_eq!(census.hashes, scenes.map(Scene::hash));
         assert_eq!(census.citizen_count, crowd.citizen_count() + 6);
+        assert_eq!(census.wider_count, wider_count);
     }
 }
 
 #[test]
 fn a_crowd_may_be_thinned_only_as_far_as_the_rule_says() {
-    let allowed = |count| {
-        let (crowd, beside) = (scene_of(8..count), scene_of(0..8));
-        let is_allowed =
-            |&it: &u8| census(&[&crowd, &beside], CrowdFilter::new(5, it).unwrap()).is_ok();
-        let chosen =
-            [0, 24].map(|held| CrowdFilter::choose(5, &[&crowd, &beside], held).thinning());
-        (Vec::from_iter((0..5).filter(is_allowed)), chosen)
+    let allowed = |meter: &CrowdMeter, tick, count| {
+        let scenes = [&scene_of(8..count), &scene_of(0..8)];
+        let is_allowed = |&thinning: &u8| {
+            let census = census(&scenes, CrowdFilter::new(5, thinning).unwrap());
+            census.is_ok_and(|census| meter.allows(tick, thinning, census.wider_count))
+        };
+        let allowed = Vec::from_iter((0..6).filter(is_allowed));
+        assert_eq!(allowed.last(), Some(&meter.choose(tick, 5, &scenes).0.thinning()));
+        allowed
     };
-    assert_eq!(allowed(10_000), (vec![0], [0, 0]));
-    assert_eq!(allowed(10_001), (vec![0, 1], [0, 1]));
-    assert_eq!(allowed(12_000), (vec![0, 1], [0, 1]));
-    assert_eq!(allowed(12_001), (vec![1], [1, 1]));
-    assert_eq!(allowed(20_001), (vec![1], [1, 1]));
-    assert_eq!(allowed(20_002), (vec![1, 2], [1, 2]));
+    let mut meter = CrowdMeter::default();
+    assert_eq!(
+        [12_000, 12_001, 24_001, 24_002].map(|it| allowed(&meter, 1, it)),
+        [[0], [1], [1], [2]]
+    );
+
+    meter.record(1, 2, 12_001, &[]);
+    assert_eq!(allowed(&meter, 200, 7_000), [0, 1, 2]);
+    assert_eq!(allowed(&meter, 200, 901), [0, 1]);
+    assert_eq!(allowed(&meter, 200, 900), [0]);
+    assert_eq!(allowed(&meter, 201, 7_000), [0]);
+
+    let bytes = |length| SceneDelta(vec![0; length].into());
+    meter.record(
+        201,
+        0,
+        0,
+        &[SceneUpdate::Whole(bytes(2_000_000)), SceneUpdate::Delta(bytes(1_150_000))],
+    );
+    meter.record(202, 0, 0, &[SceneUpdate::Delta(bytes(150_000))]);
+    assert_eq!(allowed(&meter, 203, 7_000), [0]);
+    meter.record(203, 0, 0, &[SceneUpdate::Delta(bytes(150_001))]);
+    assert_eq!(allowed(&meter, 204, 7_000), [0, 1]);
 }
 
 #[test]

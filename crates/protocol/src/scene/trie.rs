@@ -4,12 +4,12 @@
 //! are split in two by one bit of their entity's id: the lowest bit at depth 0, the next at depth 1.
 //! Entries are sorted by the same bits, so each node holds a stretch of them.
 
-use super::{Entry, SightKey, entries, take_entry};
-use crate::{Domain, EntityId, Hash, hash::PADDING_BYTES};
+use super::{Entry, SceneError, SightKey, entries, take_entry};
+use crate::{Domain, Hash};
 use std::sync::Arc;
 
-/// One chunk of BLAKE3, so that sixteen leaves can be hashed at once. journal/scenes.md has other sizes.
-const LEAF_BYTES_MAX: usize = 1024;
+/// Smaller leaves make one change cheaper, and a busy crowd dearer: journal/scenes.md has the figures.
+const LEAF_BYTES_MAX: usize = 4096;
 pub(super) const ID_BITS: u8 = 24;
 
 /// What a parent's hash covers of each child: its hash, and how many citizens it lists.
@@ -28,14 +28,8 @@ pub(super) struct Trie {
 enum Node {
     #[default]
     Empty,
-    /// With the zeros that pad it for hashing.
     Leaf(Arc<[u8]>),
     Split(Arc<[Trie; 2]>),
-}
-
-/// Which child of a split at `depth` lists this entity.
-pub(super) fn side(entity: EntityId, depth: u8) -> usize {
-    (entity >> depth & 1) as usize
 }
 
 pub(super) fn split_summary([left, right]: [Summary; 2]) -> Summary {
@@ -60,11 +54,11 @@ impl Trie {
         })
     }
 
-    /// Goes from this node at depth `from` towards `entity`, until depth `to` or a leaf. Shows each
+    /// Goes from this node at depth `from` towards `key`, until depth `to` or a leaf. Shows each
     /// sibling on the way to `pass`, and returns the node reached and its depth.
     pub fn descend(
         &self,
-        entity: EntityId,
+        key: SightKey,
         (from, to): (u8, u8),
         mut pass: impl FnMut(&Self),
     ) -> (&Self, u8) {
@@ -72,14 +66,14 @@ impl Trie {
         while depth < to
             && let Node::Split(children) = &trie.node
         {
-            pass(&children[1 - side(entity, depth)]);
-            (trie, depth) = (&children[side(entity, depth)], depth + 1);
+            pass(&children[1 - key.side(depth)]);
+            (trie, depth) = (&children[key.side(depth)], depth + 1);
         }
         (trie, depth)
     }
 
     pub fn get(&self, key: SightKey, depth: u8) -> Option<&[u8]> {
-        let leaf = self.descend(key.entity(), (depth, ID_BITS), |_| ()).0.leaf();
+        let leaf = self.descend(key, (depth, ID_BITS), |_| ()).0.leaf();
         entries(leaf).find(|entry| entry.key == key).map(Entry::sight)
     }
 
@@ -87,7 +81,7 @@ impl Trie {
     pub fn leaf(&self) -> &[u8] {
         match &self.node {
             Node::Empty => &[],
-            Node::Leaf(padded) => &padded[..self.length],
+            Node::Leaf(bytes) => bytes,
             Node::Split(_) => unreachable!("the caller went down to a leaf"),
         }
     }
@@ -100,13 +94,12 @@ impl Trie {
     }
 }
 
-/// Changes several tries. All their new leaves are hashed together, which is some four times as quick.
+/// Changes several tries. All their new leaves are hashed together, which is quicker.
 #[derive(Default)]
 pub(super) struct Builder {
     /// Children before their parent.
     steps: Vec<Step>,
     merged: Vec<u8>,
-    padded: Vec<u8>,
 }
 
 enum Step {
@@ -118,34 +111,41 @@ enum Step {
 
 impl Builder {
     /// `changes` are in order, and belong under this node. Returns the new length.
-    pub fn apply(&mut self, trie: &Trie, depth: u8, changes: &[Entry]) -> usize {
+    pub fn apply(
+        &mut self,
+        trie: &Trie,
+        depth: u8,
+        changes: &[Entry],
+    ) -> Result<usize, SceneError> {
         if changes.is_empty() {
             self.steps.push(Step::Kept(trie.clone()));
-            return trie.length;
+            return Ok(trie.length);
         }
         let Node::Split(children) = &trie.node else {
             let mut merged = std::mem::take(&mut self.merged);
-            let citizen_count = merge(trie, changes, &mut merged);
+            let citizen_count = merge(trie, changes, &mut merged)?;
             let length = merged.len();
             if length <= LEAF_BYTES_MAX {
-                self.leaf(&[&merged], citizen_count);
+                self.leaf(&merged, citizen_count);
             } else {
                 self.cut(&merged, depth);
             }
             self.merged = merged;
-            return length;
+            return Ok(length);
         };
-        let (left, right) =
-            changes.split_at(changes.partition_point(|it| side(it.key.entity(), depth) == 0));
-        let length =
-            self.apply(&children[0], depth + 1, left) + self.apply(&children[1], depth + 1, right);
+        let (left, right) = changes.split_at(changes.partition_point(|it| it.key.side(depth) == 0));
+        let length = self.apply(&children[0], depth + 1, left)?
+            + self.apply(&children[1], depth + 1, right)?;
         if length > LEAF_BYTES_MAX {
             self.steps.push(Step::Split);
         } else {
             let (right, left) = (self.pop_leaf(), self.pop_leaf());
-            self.leaf(&[left.leaf(), right.leaf()], left.citizen_count + right.citizen_count);
+            self.leaf(
+                &[left.leaf(), right.leaf()].concat(),
+                left.citizen_count + right.citizen_count,
+            );
         }
-        length
+        Ok(length)
     }
 
     fn pop_leaf(&mut self) -> Trie {
@@ -158,36 +158,30 @@ impl Builder {
     fn cut(&mut self, bytes: &[u8], depth: u8) {
         if bytes.len() <= LEAF_BYTES_MAX || depth == ID_BITS {
             let citizen_count = entries(bytes).filter(|entry| entry.key.is_citizen()).count();
-            return self.leaf(&[bytes], citizen_count as u32);
+            return self.leaf(bytes, citizen_count as u32);
         }
-        let left = entries(bytes).take_while(|entry| side(entry.key.entity(), depth) == 0);
+        let left = entries(bytes).take_while(|entry| entry.key.side(depth) == 0);
         let (left, right) = bytes.split_at(left.map(|entry| entry.bytes.len()).sum());
         self.cut(left, depth + 1);
         self.cut(right, depth + 1);
         self.steps.push(Step::Split);
     }
 
-    fn leaf(&mut self, pieces: &[&[u8]], citizen_count: u32) {
-        self.padded.clear();
-        for piece in pieces {
-            self.padded.extend_from_slice(piece);
-        }
-        let length = self.padded.len();
-        if length == 0 {
+    fn leaf(&mut self, bytes: &[u8], citizen_count: u32) {
+        if bytes.is_empty() {
             return self.steps.push(Step::Kept(Trie::default()));
         }
-        self.padded.resize(length.next_multiple_of(PADDING_BYTES), 0);
-        let node = Node::Leaf(self.padded[..].into());
+        let (length, node) = (bytes.len(), Node::Leaf(bytes.into()));
         self.steps.push(Step::Leaf(Trie { hash: Hash::EMPTY, citizen_count, length, node }));
     }
 
     /// One trie for each call of [`Self::apply`], in order.
     pub fn finish(self) -> Vec<Trie> {
         let leaves = self.steps.iter().filter_map(|step| match step {
-            Step::Leaf(Trie { node: Node::Leaf(padded), .. }) => Some(&padded[..]),
+            Step::Leaf(leaf) => Some(leaf.leaf()),
             _ => None,
         });
-        let mut hashes = Domain::SIGHTS.hash_padded(&leaves.collect::<Vec<_>>()).into_iter();
+        let mut hashes = Domain::SIGHTS.hash_each(&leaves.collect::<Vec<_>>()).into_iter();
         let mut tries = Vec::<Trie>::new();
         for step in self.steps {
             let trie = match step {
@@ -207,18 +201,22 @@ impl Builder {
 }
 
 /// Writes the leaf's entries, as `changes` leave them, to `merged`. Returns their count of citizens.
-fn merge(leaf: &Trie, changes: &[Entry], merged: &mut Vec<u8>) -> u32 {
+fn merge(leaf: &Trie, changes: &[Entry], merged: &mut Vec<u8>) -> Result<u32, SceneError> {
     let (mut old, mut citizen_count) = (leaf.leaf(), leaf.citizen_count);
     merged.clear();
     for change in changes {
-        let (run, mut kept) = (old, 0);
+        let (run, mut kept, mut replaced) = (old, 0, &[][..]);
         while let Some(entry) = take_entry(&mut { old }).filter(|entry| entry.key <= change.key) {
             old = &old[entry.bytes.len()..];
             if entry.key == change.key {
                 citizen_count -= u32::from(entry.key.is_citizen());
+                replaced = entry.sight();
                 break;
             }
             kept += entry.bytes.len();
+        }
+        if change.sight() == replaced {
+            return Err(SceneError);
         }
         merged.extend_from_slice(&run[..kept]);
         if !change.sight().is_empty() {
@@ -227,5 +225,5 @@ fn merge(leaf: &Trie, changes: &[Entry], merged: &mut Vec<u8>) -> u32 {
         }
     }
     merged.extend_from_slice(old);
-    citizen_count
+    Ok(citizen_count)
 }

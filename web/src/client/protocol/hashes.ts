@@ -54,11 +54,7 @@ export const entityHash = (record: Uint8Array, pages: Uint8Array) =>
 export const sceneHash = (citizens: Uint8Array, fixtures: Uint8Array) =>
   isEmpty(citizens) && isEmpty(fixtures) ? EMPTY : H.scene(concatBytes(citizens, fixtures));
 
-export function leafHash(entries: Uint8Array): Uint8Array {
-  const padded = new Uint8Array(256 * Math.ceil(entries.length / 256));
-  padded.set(entries);
-  return H.sights(padded);
-}
+export const leafHash = H.sights;
 
 export function splitHash(...children: { hash: Uint8Array; count: number }[]): Uint8Array {
   const bytes = new Uint8Array(72);

@@ -1,16 +1,41 @@
 // Scenes, their deltas and the rule for crowds (docs/protocol.md, section 5).
 
+import { concatBytes } from "@noble/hashes/utils.js";
 import { check } from "../borsh.ts";
 import { sceneHash } from "./hashes.ts";
 import type { Area, Header, SceneProof, Unseen } from "./layouts.ts";
 import { areaIndex, verifyScenes } from "./proofs.ts";
 import * as trie from "./trie.ts";
-import { entityOf, entriesOf, isCitizen, isFixture, leavesOf, NO_TRIE, sideOf, type Trie } from "./trie.ts";
+import { eachEntry, isCitizen, isFixture, keyOf, leavesOf, NO_TRIE, select, sideOf, type Trie } from "./trie.ts";
 
 /** The most citizens that a player is shown. */
 export const CROWD_MAX = 12_000;
-/** A crowd of up to this many is never thinned. */
-export const CROWD_WHOLE = 10_000;
+const BYTES_PER_TICK = 150_000;
+const BURST_BYTES = 1_000_000;
+const CROWD_FEW = 900;
+const HOLD_TICKS = 200;
+
+/** What the updates so far allow of thinning. Immutable. */
+export class Meter {
+  constructor(
+    readonly debt = 0,
+    /** For each thinning, the first tick in which it is no longer allowed. */
+    readonly until: readonly number[] = Array(trie.ID_BITS + 1).fill(0),
+  ) {}
+
+  /** `wider` citizens would be shown with one bit less of thinning. */
+  allows(tick: number, thinning: number, wider: number): boolean {
+    const isHeld = this.until.slice(thinning).some((until) => tick < until);
+    return thinning === 0 || wider > CROWD_MAX || (wider > CROWD_FEW && isHeld);
+  }
+
+  after(tick: number, thinning: number, wider: number, deltaBytes: number): Meter {
+    const [debt, until] = [Math.max(0, this.debt + deltaBytes - BYTES_PER_TICK), [...this.until]];
+    if (debt > BURST_BYTES) until[Math.min(thinning + 1, trie.ID_BITS)] = tick + HOLD_TICKS;
+    if (wider > CROWD_MAX) until[thinning] = tick + HOLD_TICKS;
+    return new Meter(Math.min(debt, BURST_BYTES), until);
+  }
+}
 
 /** Passes every fixture, and the citizens whose ids end in the same `thinning` bits as the viewer's. */
 export interface Filter {
@@ -18,10 +43,12 @@ export interface Filter {
   readonly thinning: number;
 }
 
-const passes = ({ viewer, thinning }: Filter, key: number) =>
-  isFixture(key) || (entityOf(key) ^ viewer) % 2 ** thinning === 0;
+function testOf({ viewer, thinning }: Filter): (key: number) => boolean {
+  const own = keyOf(viewer, 0);
+  return (key) => isFixture(key) || (key ^ own) >>> (31 - thinning) === 0;
+}
 
-const entriesIn = (node: Trie) => leavesOf(node).flatMap(({ bytes }) => entriesOf(bytes));
+const entriesIn = (node: Trie) => concatBytes(...leavesOf(node).map(({ bytes }) => bytes));
 
 /** What a filter passes of one area. Immutable. */
 export class Scene {
@@ -41,78 +68,66 @@ export class Scene {
   apply(delta: Uint8Array): Scene {
     if (delta.length === 0) return this;
     const { filter } = this;
-    const changes = entriesOf(delta);
-    check(
-      changes.every(({ key }) => passes(filter, key)),
-      "a thinned crowd has one too many",
-    );
+    const passes = testOf(filter);
+    eachEntry(delta, (key) => check(passes(key), "a thinned crowd has one too many"));
+    const [citizens, fixtures] = trie.cutAt(delta, 31);
     return new Scene(
       filter,
-      trie.apply(
-        this.citizens,
-        filter.thinning,
-        changes.filter(({ key }) => !isFixture(key)),
-      ),
-      trie.apply(
-        this.fixtures,
-        0,
-        changes.filter(({ key }) => isFixture(key)),
-      ),
+      trie.apply(this.citizens, filter.thinning, citizens),
+      trie.apply(this.fixtures, 0, fixtures),
     );
   }
 
   /** The part of it that is left when the same viewer's crowd is thinned further. */
   thinned(filter: Filter): Scene {
     let [node, depth] = [this.citizens, this.filter.thinning];
-    check(filter.thinning >= depth, "a change came for citizens who were never sent");
     if (filter.thinning === depth) return this;
-    while (depth < filter.thinning && "children" in node) node = node.children[sideOf(filter.viewer, depth++)]!;
-    if (depth < filter.thinning) {
-      node = trie.apply(
-        NO_TRIE,
-        filter.thinning,
-        entriesIn(node).filter(({ key }) => passes(filter, key)),
-      );
-    }
+    while (depth < filter.thinning && "children" in node)
+      node = node.children[sideOf(keyOf(filter.viewer, 0), depth++)]!;
+    if (depth < filter.thinning) node = trie.apply(NO_TRIE, filter.thinning, select(entriesIn(node), testOf(filter)));
     return new Scene(filter, node, this.fixtures);
   }
 }
 
-/** The hashes of the whole scenes, still to be proved, and their citizens. Checks that the rule allows the filter. */
-export function census(filter: Filter, scenes: Scene[], unseen: Unseen[]): { hashes: Uint8Array[]; count: number } {
+/** The hashes of the whole scenes, still to be proved, their citizens, and how many one bit less would show. */
+export function census(filter: Filter, scenes: Scene[], unseen: Unseen[]) {
   const { viewer, thinning } = filter;
   check(scenes.reduce((sum, { citizens }) => sum + citizens.count, 0) <= CROWD_MAX, "a crowd is not thinned enough");
   check(unseen.length === (thinning === 0 ? 0 : scenes.length), "the unseen are not accounted for");
   let [count, widerCount] = [0, 0];
   const hashes = scenes.map(({ citizens, fixtures }, place) => {
     const siblings = unseen[place]?.siblings ?? [];
-    const rest = entriesOf(unseen[place]?.rest ?? new Uint8Array());
+    const rest = unseen[place]?.rest ?? new Uint8Array();
     const reached = siblings.length;
-    const isUnseen = (key: number) => !passes(filter, key) && passes({ viewer, thinning: reached }, key);
-    check(reached <= thinning && rest.every(({ key }) => isUnseen(key)), "a citizen is passed off as unseen");
+    check(reached <= thinning, "the unseen have too many siblings");
+    const [isShown, isUnder] = [testOf(filter), testOf({ viewer, thinning: reached })];
+    eachEntry(rest, (key) => check(isUnder(key) && !isShown(key), "a citizen is passed off as unseen"));
     let node: trie.Summary = citizens;
     if (reached < thinning) {
       const leaf = (node = trie.apply(trie.apply(NO_TRIE, reached, entriesIn(citizens)), reached, rest));
-      const wider = { viewer, thinning: thinning - 1 };
-      widerCount += entriesIn(leaf).filter(({ key }) => isCitizen(key) && passes(wider, key)).length;
+      const isWider = testOf({ viewer, thinning: thinning - 1 });
+      eachEntry(entriesIn(leaf), (key) => (widerCount += Number(isCitizen(key) && isWider(key))));
     } else {
       widerCount += citizens.count + (siblings.at(-1)?.count ?? 0);
     }
     for (let depth = reached - 1; depth >= 0; depth--) {
-      node = sideOf(viewer, depth) === 0 ? trie.splitOf(node, siblings[depth]!) : trie.splitOf(siblings[depth]!, node);
+      node =
+        sideOf(keyOf(viewer, 0), depth) === 0
+          ? trie.splitOf(node, siblings[depth]!)
+          : trie.splitOf(siblings[depth]!, node);
     }
     count += node.count;
     return sceneHash(node.hash, fixtures.hash);
   });
-  check(thinning === 0 || widerCount > CROWD_WHOLE, "a crowd is thinned further than the rule allows");
-  return { hashes, count };
+  return { hashes, count, wider: thinning === 0 ? 0 : widerCount };
 }
 
 export function verifyScene(header: Header, area: Area, viewer: number, proof: SceneProof): Scene {
   const filter = { viewer, thinning: proof.thinning };
   const scene = new Scene(filter).apply(proof.scene);
-  const { hashes } = census(filter, [scene], proof.unseen ? [proof.unseen] : []);
+  const { hashes, wider } = census(filter, [scene], proof.unseen ? [proof.unseen] : []);
   verifyScenes(header, [[areaIndex(area), hashes[0]!]], proof.proof);
+  check(new Meter().allows(header.tick, proof.thinning, wider), "a crowd is thinned further than the rule allows");
   return scene;
 }
 

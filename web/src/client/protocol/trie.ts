@@ -6,44 +6,55 @@ import { check } from "../borsh.ts";
 import { EMPTY, leafHash, splitHash } from "./hashes.ts";
 
 const ENTRY_HEAD = 5;
-const LEAF_BYTES_MAX = 1024;
+const LEAF_BYTES_MAX = 4096;
 export const ID_BITS = 24;
 
-export const entityOf = (key: number) => key >>> 8;
-export const isFixture = (key: number) => (key & 128) !== 0;
-export const isCitizen = (key: number) => (key & 255) === 0;
-export const sideOf = (entity: number, depth: number) => (entity >>> depth) & 1;
-
-/** Citizens come before fixtures. Then ids are compared from their lowest bit up, and then parts. */
-export function precedes(key: number, other: number): boolean {
-  const differing = key ^ other;
-  if (isFixture(differing)) return isFixture(other);
-  const ids = differing & ~255;
-  return ids === 0 ? key < other : (other & ids & -ids) !== 0;
+/** The id's 24 bits, in reverse. */
+function reversed(id: number): number {
+  let bits = 0;
+  for (let bit = 0; bit < ID_BITS; bit++) bits = (bits << 1) | ((id >>> bit) & 1);
+  return bits;
 }
+
+export const keyOf = (entity: number, part: number) =>
+  (((part & 128) << 24) | (reversed(entity) << 7) | (part & 127)) >>> 0;
+export const entityOf = (key: number) => reversed(key >>> 7);
+export const isFixture = (key: number) => key >>> 31 === 1;
+export const isCitizen = (key: number) => (key & 0x8000007f) === 0;
+/** Which child of a node at `depth` holds the key: that bit of its id. */
+export const sideOf = (key: number, depth: number) => (key >>> (30 - depth)) & 1;
 
 const keyAt = (bytes: Uint8Array, at: number) =>
   (bytes[at]! | (bytes[at + 1]! << 8) | (bytes[at + 2]! << 16) | (bytes[at + 3]! << 24)) >>> 0;
 const endOf = (bytes: Uint8Array, at: number) => at + ENTRY_HEAD + (bytes[at + 4] ?? 0);
 
-export interface Entry {
-  readonly key: number;
-  /** With the key and the length. */
-  readonly bytes: Uint8Array;
+/** Shows each entry's key to `visit`, with where its sight lies. Refuses entries that are out of shape. */
+export function eachEntry(bytes: Uint8Array, visit: (key: number, start: number, end: number) => void): void {
+  for (let [at, last] = [0, -1]; at < bytes.length; at = endOf(bytes, at)) {
+    check(endOf(bytes, at) <= bytes.length, "a scene ends in the middle of an entry");
+    check(keyAt(bytes, at) > last, "a scene's entries are out of order");
+    visit((last = keyAt(bytes, at)), at + ENTRY_HEAD, endOf(bytes, at));
+  }
 }
 
-export const sightOf = ({ bytes }: Entry) => bytes.subarray(ENTRY_HEAD);
+export function select(bytes: Uint8Array, isWanted: (key: number) => boolean): Uint8Array {
+  const [wanted, end] = [new Uint8Array(bytes.length), { at: 0 }];
+  eachEntry(bytes, (key, from, to) => isWanted(key) && copy(bytes, from - ENTRY_HEAD, to, wanted, end));
+  return wanted.subarray(0, end.at);
+}
 
-/** Refuses any that are out of shape. */
-export function entriesOf(bytes: Uint8Array): Entry[] {
-  const entries: Entry[] = [];
-  for (let at = 0; at < bytes.length; at = endOf(bytes, at)) {
-    check(endOf(bytes, at) <= bytes.length, "a scene ends in the middle of an entry");
-    const [key, last] = [keyAt(bytes, at), entries.at(-1)];
-    check(!last || precedes(last.key, key), "a scene's entries are out of order");
-    entries.push({ key, bytes: bytes.subarray(at, endOf(bytes, at)) });
-  }
-  return entries;
+/** Cuts entries in two before the first whose key has this bit. */
+export function cutAt(bytes: Uint8Array, bit: number): [Uint8Array, Uint8Array] {
+  let at = 0;
+  while (at < bytes.length && ((keyAt(bytes, at) >>> bit) & 1) === 0) at = endOf(bytes, at);
+  return [bytes.subarray(0, at), bytes.subarray(at)];
+}
+
+/** An entry is too short for `subarray` and `set` to pay. */
+function copy(source: Uint8Array, from: number, to: number, target: Uint8Array, end: { at: number }): void {
+  let { at } = end;
+  while (from < to) target[at++] = source[from++]!;
+  end.at = at;
 }
 
 /** What a parent's hash covers of each child. */
@@ -80,12 +91,12 @@ function build(bytes: Uint8Array, depth: number): Trie {
   if (bytes.length <= LEAF_BYTES_MAX || depth === ID_BITS) {
     let count = 0;
     for (let at = 0; at < bytes.length; at = endOf(bytes, at)) if (isCitizen(keyAt(bytes, at))) count++;
-    // A copy, so that a leaf keeps no larger buffer alive.
-    return { hash: leafHash(bytes), count, length: bytes.length, bytes: bytes.slice() };
+    return { hash: leafHash(bytes), count, length: bytes.length, bytes };
   }
-  let at = 0;
-  while (at < bytes.length && sideOf(entityOf(keyAt(bytes, at)), depth) === 0) at = endOf(bytes, at);
-  return join(build(bytes.subarray(0, at), depth + 1), build(bytes.subarray(at), depth + 1), depth);
+  // Copies, so that a leaf keeps no larger buffer alive.
+  const child = (half: Uint8Array) => build(half.length <= LEAF_BYTES_MAX ? half.slice() : half, depth + 1);
+  const [left, right] = cutAt(bytes, 30 - depth);
+  return join(child(left), child(right), depth);
 }
 
 function join(left: Trie, right: Trie, depth: number): Trie {
@@ -94,33 +105,28 @@ function join(left: Trie, right: Trie, depth: number): Trie {
   return build(concatBytes((left as Leaf).bytes, (right as Leaf).bytes), depth);
 }
 
-/** `changes` are in order, and belong under this node. */
-export function apply(trie: Trie, depth: number, changes: Entry[]): Trie {
+/** `changes` are in shape, and belong under this node. */
+export function apply(trie: Trie, depth: number, changes: Uint8Array): Trie {
   if (changes.length === 0) return trie;
   if ("bytes" in trie) return build(merge(trie.bytes, changes), depth);
-  const child = (side: 0 | 1) =>
-    apply(
-      trie.children[side],
-      depth + 1,
-      changes.filter(({ key }) => sideOf(entityOf(key), depth) === side),
-    );
-  return join(child(0), child(1), depth);
+  const [left, right] = cutAt(changes, 30 - depth);
+  return join(apply(trie.children[0], depth + 1, left), apply(trie.children[1], depth + 1, right), depth);
 }
 
-function merge(old: Uint8Array, changes: Entry[]): Uint8Array {
-  const merged = new Uint8Array(changes.reduce((length, { bytes }) => length + bytes.length, old.length));
-  let [at, length] = [0, 0];
-  const add = (bytes: Uint8Array) => {
-    merged.set(bytes, length);
-    length += bytes.length;
-  };
-  for (const { key, bytes } of changes) {
-    const start = at;
-    while (at < old.length && precedes(keyAt(old, at), key)) at = endOf(old, at);
-    add(old.subarray(start, at));
+function merge(old: Uint8Array, changes: Uint8Array): Uint8Array {
+  const [merged, end] = [new Uint8Array(old.length + changes.length), { at: 0 }];
+  let at = 0;
+  for (let change = 0; change < changes.length; change = endOf(changes, change)) {
+    const [key, start] = [keyAt(changes, change), at];
+    while (at < old.length && keyAt(old, at) < key) at = endOf(old, at);
+    copy(old, start, at, merged, end);
+    const replaced = at;
     if (at < old.length && keyAt(old, at) === key) at = endOf(old, at);
-    if (bytes.length > ENTRY_HEAD) add(bytes);
+    let same = 0;
+    while (replaced + same < at && old[replaced + same] === changes[change + same]) same++;
+    check(at > replaced ? replaced + same < at : changes[change + 4] !== 0, "a change changes nothing");
+    if (changes[change + 4] !== 0) copy(changes, change, endOf(changes, change), merged, end);
   }
-  add(old.subarray(at));
-  return merged.subarray(0, length);
+  merged.set(old.subarray(at), end.at);
+  return merged.subarray(0, end.at + old.length - at);
 }

@@ -5,12 +5,15 @@ import { areaOfRecord } from "../rules/things.ts";
 import type { Certified, Founding } from "./founding.ts";
 import type { Area, Follow, Header, Receipt, Request, Update } from "./layouts.ts";
 import { areaIndex, verifyEntity, verifyReceipts, verifyScenes, type Leaf } from "./proofs.ts";
-import { areasAround, census, Scene } from "./scenes.ts";
+import { areasAround, census, Meter, Scene } from "./scenes.ts";
 
 /** A tick younger than this never comes from history. */
 const YOUNG_TICKS = 6;
 
-/** A young tick came without its surroundings. Unlike other lies this goes by our own clock, so it convicts nobody. */
+/**
+ * A young tick came without some or all of its surroundings. Unlike other lies this goes by our own clock, or by how
+ * another witness thinned a crowd, so it convicts nobody.
+ */
 export class Withheld extends Lie {}
 
 export interface Surroundings {
@@ -19,6 +22,7 @@ export interface Surroundings {
   readonly thinning: number;
   /** Shown or not. */
   readonly citizenCount: number;
+  readonly meter: Meter;
   /** By leaf index. A scene that did not change is the same object as in the tick before. */
   readonly scenes: ReadonlyMap<number, Scene>;
 }
@@ -101,15 +105,20 @@ export class Verifier {
     const scenes = update.scenes.map(({ type, bytes }, place) => {
       const old = type === "whole" ? new Scene(filter) : this.#last?.surroundings?.scenes.get(areas[place]!);
       check(old, "a change came for an area that was never sent");
+      if (old.filter.thinning > thinning) throw new Withheld("it held back a part of the crowd");
       return old.thinned(filter).apply(bytes);
     });
-    const { hashes, count } = census(filter, scenes, update.unseen);
+    const { hashes, count, wider } = census(filter, scenes, update.unseen);
     verifyScenes(
       header,
       areas.map((index, place): Leaf => [index, hashes[place]!]),
       update.proof,
     );
+    const meter = this.#last?.surroundings?.meter ?? new Meter();
+    if (!meter.allows(header.tick, thinning, wider)) throw new Withheld("it held back a part of the crowd");
+    const deltaBytes = update.scenes.reduce((sum, { type, bytes }) => sum + (type === "delta" ? bytes.length : 0), 0);
     return {
+      meter: meter.after(header.tick, thinning, wider, deltaBytes),
       centre,
       thinning,
       citizenCount: count,

@@ -1,7 +1,7 @@
 import { decode } from "../borsh.ts";
 import type { Area } from "../protocol/layouts.ts";
 import type { Scene } from "../protocol/scenes.ts";
-import { entityOf, entriesOf, sightOf, type Leaf } from "../protocol/trie.ts";
+import { eachEntry, entityOf, type Leaf } from "../protocol/trie.ts";
 import { Sight, type Creature, type Plot, type Resource, type Speech, type Walk } from "./layouts.ts";
 
 export interface Person {
@@ -39,15 +39,15 @@ export function areaOfRecord(record: Uint8Array): Area | null {
 
 function decodeLeaf({ bytes }: Leaf): Thing[] {
   const things: Thing[] = [];
-  for (const entry of entriesOf(bytes)) {
-    const id = entityOf(entry.key);
-    const sight = decode(Sight, sightOf(entry));
+  eachEntry(bytes, (key, start, end) => {
+    const id = entityOf(key);
+    const sight = decode(Sight, bytes.subarray(start, end));
     const last = things.at(-1);
     if (sight.type === "citizen") things.push({ id, ...sight, name: "", speech: null });
     else if (sight.type !== "name" && sight.type !== "speech") things.push({ id, ...sight });
-    else if (last?.id !== id || last.type !== "citizen") continue;
+    else if (last?.id !== id || last.type !== "citizen") return;
     else if (sight.type === "name") last.name = sight.text;
     else last.speech = { at: sight.at, text: sight.text };
-  }
+  });
   return things;
 }

@@ -45,8 +45,8 @@ export function Sight({ game }: Props) {
         <aside class="card guide sight">
           <h3>A throng of {figure(crowd.citizens)}</h3>
           <p>
-            You see 1 in {figure(crowd.oneIn)} of them: those whose number differs from yours by a multiple of{" "}
-            {figure(crowd.oneIn)}. All else works as usual.
+            Too much is going on to show it all. You see 1 in {figure(crowd.oneIn)} of them: those whose number differs
+            from yours by a multiple of {figure(crowd.oneIn)}. All else works as usual.
           </p>
         </aside>
       )}

@@ -1,8 +1,9 @@
 //! No crowd makes an area unservable, and those who stop playing leave the scene.
 
+use hollowmere_client::{Follow, Now, Seen};
 use hollowmere_protocol::{
-    Action, ActionBody, Area, CROWD_MAX, Header, Inputs,
-    api::{REPLY_BYTES_MAX, SceneUpdate},
+    Action, ActionBody, Area, CROWD_MAX, CrowdMeter, Header, Inputs,
+    api::{REPLY_BYTES_MAX, SceneUpdate, Update},
     encode,
     keys::{SecretKey, Signature},
     testing::Committee,
@@ -64,6 +65,41 @@ impl Story {
     }
 }
 
+/// A player who verifies every tick, and what its gateway remembers of it.
+struct Viewer {
+    citizen: u32,
+    meter: CrowdMeter,
+    seen: Option<Seen>,
+}
+
+impl Viewer {
+    fn of(citizen: u32) -> Self {
+        Self { citizen, meter: CrowdMeter::default(), seen: None }
+    }
+
+    /// Returns the thinning, and the length of the surroundings.
+    fn follow(&mut self, story: &Story, tick: &Executed) -> (u8, usize) {
+        let (citizen, founding) = (self.citizen, &story.committee.founding);
+        let centre = (tick.world.area_of(citizen).unwrap(), founding.world.areas_per_side);
+        let held =
+            self.seen.as_ref().map(|it| (it.surroundings.as_ref().unwrap().centre, &tick.deltas));
+        let around = tick.world.surroundings(centre, citizen, held, &mut self.meter);
+        let (thinning, length) = (around.thinning, encode(&around).len());
+        let update = Update {
+            certificate: story.committee.certificate(tick.header, 0..3),
+            receipts: Some(tick.receipts.prove(citizen)),
+            record: Some(tick.world.prove_entity(citizen)),
+            surroundings: Some(around),
+        };
+        let (now, follow) = (Now::on_one_clock(0), Follow::Citizen(citizen));
+        let seen =
+            Seen::verify(update, 0, now, self.seen.as_ref(), follow, founding, None).unwrap();
+        assert_eq!(seen.centre().is_some(), thinning == 0, "only a whole crowd can be resumed");
+        self.seen = Some(seen);
+        (thinning, length)
+    }
+}
+
 fn join() -> Verb {
     Verb::Join { name: "n".repeat(rules::NAME_BYTES_MAX) }
 }
@@ -77,7 +113,7 @@ fn the_longest_surroundings_fit_a_reply_with_room_to_spare() {
     let mut story = Story::in_one_area();
     story.act(0..2 * CROWD_MAX, join());
     story.act(0..2 * CROWD_MAX, say());
-    let around = story.world.surroundings(AREA, 1, 0, None);
+    let around = story.world.surroundings((AREA, 1), 0, None, &mut CrowdMeter::default());
     let [SceneUpdate::Whole(scene)] = &around.scenes[..] else { panic!("nothing was held") };
     assert_eq!(
         scene.changes().filter(|(key, _)| !key.is_fixture()).count(),
@@ -87,7 +123,7 @@ fn the_longest_surroundings_fit_a_reply_with_room_to_spare() {
     let things: usize =
         scene.changes().filter(|it| it.0.is_fixture()).map(|it| 5 + it.1.len()).sum();
     let longest = encode(&around).len() + 8 * things + 3 * 5 * CROWD_MAX as usize;
-    assert!(longest < 2_400_000 && longest < REPLY_BYTES_MAX, "{longest}");
+    assert!(longest < REPLY_BYTES_MAX.min(2_400_000), "{longest}");
 }
 
 #[test]
@@ -95,15 +131,34 @@ fn a_citizen_who_comes_and_goes_at_the_limit_costs_the_others_only_its_own_bytes
     let mut story = Story::new(Params::derive(1, 0, 183 * 9, 0));
     let (near, far) = (rules::Area { x: 0, y: 0 }, rules::Area { x: 2, y: 2 });
     story.act(0..CROWD_MAX + 1, join());
-    story.act(0..CROWD_MAX + 1, Verb::Travel { area: near });
-    let mut thinning = story.world.surroundings(AREA, 3, 0, None).thinning;
+    let (gathered, mut viewer) =
+        (story.act(0..CROWD_MAX + 1, Verb::Travel { area: near }), Viewer::of(0));
+    viewer.follow(&story, &gathered);
     for area in [far, near, far, near] {
-        let deltas = &story.act(2..3, Verb::Travel { area }).deltas;
-        let around =
-            story.world.surroundings(AREA, 3, 0, Some(Held { centre: AREA, thinning, deltas }));
-        thinning = around.thinning;
-        assert!(thinning == 1 && encode(&around).len() < 1_000);
+        let tick = story.act(2..3, Verb::Travel { area });
+        assert!(matches!(viewer.follow(&story, &tick), (1, ..1_000)));
     }
+    // Where few are, all are shown at once.
+    let tick = story.act(0..2, Verb::Travel { area: far });
+    assert_eq!(viewer.follow(&story, &tick).0, 0);
+}
+
+#[test]
+fn seven_thousand_who_walk_all_the_time_are_shown_whole_and_if_they_shout_they_are_thinned() {
+    let (mut story, mut viewer) = (Story::in_one_area(), Viewer::of(7_777));
+    let alone = story.act(7_777..7_778, join());
+    viewer.follow(&story, &alone);
+    let walks = (0..6).map(|_| Verb::Travel { area: rules::Area { x: 0, y: 0 } });
+    for verb in [join()].into_iter().chain(walks) {
+        let tick = story.act(0..7_000, verb);
+        assert_eq!(viewer.follow(&story, &tick).0, 0);
+    }
+    let mut shout = || {
+        let tick = story.act(0..7_000, say());
+        viewer.follow(&story, &tick)
+    };
+    let updates: [_; 7] = std::array::from_fn(|_| shout());
+    assert!(matches!(updates, [(0, 700_000..), .., (3, ..150_000), (3, ..150_000)]), "{updates:?}");
 }
 
 #[test]
@@ -112,12 +167,14 @@ fn speech_fades_and_the_idle_leave_and_a_reloaded_world_agrees_in_every_tick() {
     story.act(0..64, join());
     story.act(0..64, say());
     let (records, mut counts) = (story.world.roots().entities, vec![]);
+    let mut viewer = Viewer::of(5);
     let disk = Arc::new(MemoryDisk::default());
     let open = |story: &Story| {
         Store::open(disk.clone(), &story.committee.founding, &Threads::ONE).unwrap()
     };
     for _ in 0..340 {
         let executed = story.wait();
+        viewer.follow(&story, &executed);
         assert_eq!(executed.header.entities, records);
         counts.push((story.count(rules::PART_BODY), story.count(rules::PART_SPEECH)));
         if executed.header.tick.is_multiple_of(13) {
