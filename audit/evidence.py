@@ -103,7 +103,7 @@ class Evidence:
             centre = self.scenes_held[client][protocol.area_index(*update.surroundings.centre)]
             # A resting citizen is in no scene, and sees itself where its proved record says that it is.
             if game.area_of(self.record_held[client]) == update.surroundings.centre:
-                centre += game.own_entry(citizen)
+                centre += protocol.joined({citizen * 256: b"itself"})
             self.views.append((citizen, header.tick, centre, event))
         elif not update.record or update.record.record:
             self.views.append((citizen, header.tick, None, event))

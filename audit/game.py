@@ -36,10 +36,6 @@ def area_of(record):
     return bytes([r.uint(2) // 32, r.uint(2) // 32])
 
 
-def own_entry(citizen):
-    return pack("<IB", citizen * 256, 0)
-
-
 def coins_gained(outcome):
     """What an outcome put into the bag."""
     if outcome[0] == 1:

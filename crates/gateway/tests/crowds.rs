@@ -119,6 +119,11 @@ fn the_longest_surroundings_fit_a_reply_with_room_to_spare() {
         scene.changes().filter(|(key, _)| !key.is_fixture()).count(),
         3 * CROWD_MAX as usize
     );
+    let shares = |viewer| {
+        let around = story.world.surroundings((AREA, 1), viewer, None, &mut CrowdMeter::default());
+        matches!(&around.scenes[0], SceneUpdate::Whole(other) if other.0.as_ptr() == scene.0.as_ptr())
+    };
+    assert!(shares(2) && !shares(1), "those who are shown the same share one copy");
     // Eight more areas have things, and a delta may also remove all that the player held.
     let things: usize =
         scene.changes().filter(|it| it.0.is_fixture()).map(|it| 5 + it.1.len()).sum();

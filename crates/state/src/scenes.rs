@@ -8,18 +8,24 @@ use crate::{
     cache::{BATCH, touch_bytes},
     tree::{Leaf, Tree},
 };
+use bytes::Bytes;
+use foldhash::HashMap;
 use hollowmere_protocol::{
     Area, CrowdFilter, CrowdMeter, EntityId, Hash, SCENE_DEPTH, Scene, SceneDelta, SightKey, Tick,
     api::{SceneUpdate, SurroundingsUpdate},
 };
 use hollowmere_rules as rules;
-use std::sync::{Arc, LazyLock, OnceLock};
+use parking_lot::Mutex;
+use std::sync::{Arc, LazyLock, OnceLock, Weak};
 
 const LOOK_BITS: u8 = 5;
 const LOOK_TICKS: Tick = 1 << LOOK_BITS;
 
 /// Enough for their new leaves to be hashed side by side.
 const SCENES_AT_ONCE: usize = 64;
+
+/// Less is quicker to copy than to look up.
+const SHARED_BYTES_MIN: usize = 16 << 10;
 
 static NO_SCENE: LazyLock<Scene> = LazyLock::new(Scene::default);
 
@@ -35,11 +41,56 @@ pub(crate) struct Scenes {
     /// One entry for each citizen who is visible anywhere. No root covers it. A scene serves for
     /// this list since it is persistent, and finds the ids that end in the same bits.
     visible: Arc<Scene>,
+    copies: Arc<Copies>,
+}
+
+/// Long whole scenes and thinned deltas that are on their way to some player. Others who want the same
+/// share those bytes. Nothing here keeps them alive, so the gateway's budget for memory covers them all.
+#[derive(Default)]
+struct Copies(Mutex<HashMap<CopyName, Weak<SceneDelta>>>);
+
+/// An area, its filter, and whether the scene is whole.
+type CopyName = (Area, CrowdFilter, bool);
+
+struct SharedCopy(Arc<SceneDelta>);
+
+impl AsRef<[u8]> for SharedCopy {
+    fn as_ref(&self) -> &[u8] {
+        &self.0.0
+    }
+}
+
+impl Copies {
+    /// `make` gives at most `length_max` bytes.
+    fn share(
+        &self,
+        name: CopyName,
+        length_max: usize,
+        make: impl FnOnce() -> SceneDelta,
+    ) -> SceneDelta {
+        if length_max < SHARED_BYTES_MIN {
+            return make();
+        }
+        let known = self.0.lock().get(&name).and_then(Weak::upgrade);
+        let copy = known.unwrap_or_else(|| {
+            let copy = Arc::new(make());
+            if copy.0.len() >= SHARED_BYTES_MIN {
+                self.0.lock().insert(name, Arc::downgrade(&copy));
+            }
+            copy
+        });
+        SceneDelta(Bytes::from_owner(SharedCopy(copy)))
+    }
 }
 
 impl Default for Scenes {
     fn default() -> Self {
-        Self { tree: Tree::empty(SCENE_DEPTH), tick: 0, visible: Arc::default() }
+        Self {
+            tree: Tree::empty(SCENE_DEPTH),
+            tick: 0,
+            visible: Arc::default(),
+            copies: Arc::default(),
+        }
     }
 }
 
@@ -59,13 +110,15 @@ impl SceneDeltas {
         Some(&self.deltas[self.leaves.binary_search(&area.leaf()).ok()?])
     }
 
-    fn thinned(&self, area: Area, filter: CrowdFilter) -> SceneDelta {
+    fn thinned(&self, area: Area, filter: CrowdFilter, copies: &Copies) -> SceneDelta {
         let Ok(at) = self.leaves.binary_search(&area.leaf()) else { return SceneDelta::default() };
         let delta = &self.deltas[at];
         match filter.thinning() {
             // Each delta was encoded once, when the tick was executed. Here it is only shared.
             0 => delta.clone(),
-            _ => delta.thinned(filter, self.starts[at].get_or_init(|| delta.starts())),
+            _ => copies.share((area, filter, false), delta.0.len(), || {
+                delta.thinned(filter, self.starts[at].get_or_init(|| delta.starts()))
+            }),
         }
     }
 
@@ -172,7 +225,7 @@ pub(crate) fn follow(
     let (changed, (leaves, deltas)): (_, (Vec<_>, _)) = batches.into_iter().flatten().unzip();
     let starts = vec![OnceLock::new(); leaves.len()];
     let (tree, visible) = (scenes.tree.with(changed, threads), visible_after(scenes, &sights));
-    (Scenes { tree, tick, visible }, SceneDeltas { leaves, deltas, starts })
+    (Scenes { tree, tick, visible, copies: Arc::default() }, SceneDeltas { leaves, deltas, starts })
 }
 
 /// What time alone does to the visible citizens whose records did not change.
@@ -226,15 +279,17 @@ impl World {
         let areas = centre.surroundings(areas_per_side);
         let scenes: Vec<_> = areas.iter().map(|&area| self.scene(area)).collect();
         let (filter, wider_count) = meter.choose(self.scenes.tick, viewer, &scenes);
-        let thinning = filter.thinning();
+        let (thinning, copies) = (filter.thinning(), &*self.scenes.copies);
         let update = |(&area, scene): (&Area, &&Scene)| match held {
             Some((old, deltas))
                 if meter.thinning() <= thinning
                     && old.x.abs_diff(area.x).max(old.y.abs_diff(area.y)) <= 1 =>
             {
-                SceneUpdate::Delta(deltas.thinned(area, filter))
+                SceneUpdate::Delta(deltas.thinned(area, filter, copies))
             }
-            _ => SceneUpdate::Whole(scene.thinned(filter).expect("the scene is whole").whole()),
+            _ => SceneUpdate::Whole(copies.share((area, filter, true), scene.length(), || {
+                scene.thinned(filter).expect("the scene is whole").whole()
+            })),
         };
         let unseen = scenes.iter().filter(|_| thinning > 0).map(|it| it.unseen(filter)).collect();
         let scenes: Vec<_> = areas.iter().zip(&scenes).map(update).collect();

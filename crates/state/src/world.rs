@@ -14,7 +14,7 @@ use hollowmere_protocol::{
 };
 use std::sync::Arc;
 
-/// Cloning costs three counts. Dropping the last clone frees what no other world shares, which after
+/// Cloning costs four counts. Dropping the last clone frees what no other world shares, which after
 /// a busy tick takes milliseconds: do that away from the tick's path.
 #[derive(Clone)]
 pub struct World {

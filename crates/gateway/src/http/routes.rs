@@ -12,7 +12,9 @@ use axum::{
 };
 use hollowmere_protocol::{
     Action, Area, Certified, ENTITY_DEPTH, EntityId, Fate, FateProof, FoundingRecord, Hash,
-    PageProof, Receipts, ReceiptsProof, SceneProof, Tick, api::{self, Reason}, decode, encode,
+    PageProof, Receipts, ReceiptsProof, SceneProof, Tick,
+    api::{self, Reason},
+    decode, encode,
 };
 use hollowmere_rules as rules;
 use serde_json::json;
@@ -241,7 +243,11 @@ async fn page(State(gateway): Shared, parts: Parts<(EntityId, u32)>) -> Answer<j
 #[utoipa::path(get, path = "/v1/scenes/{x}/{y}",
     params(("x" = u8, Path, maximum = 255, example = 0), ("y" = u8, Path, maximum = 255, example = 0)),
     responses((status = 200, description = "In the newest tick", body = json::Scene), Problems))]
-async fn scene(State(gateway): Shared, Extension(visitor): Extension<Visitor>, parts: Parts<(u8, u8)>) -> Answer<json::Scene> {
+async fn scene(
+    State(gateway): Shared,
+    Extension(visitor): Extension<Visitor>,
+    parts: Parts<(u8, u8)>,
+) -> Answer<json::Scene> {
     let (x, y) = parts?.0;
     scene_for(&gateway, &visitor, Area { x, y }, 0).await
 }
@@ -252,12 +258,21 @@ async fn scene(State(gateway): Shared, Extension(visitor): Extension<Visitor>, p
 #[utoipa::path(get, path = "/v1/scenes/{x}/{y}/{viewer}",
     params(("x" = u8, Path, maximum = 255, example = 0), ("y" = u8, Path, maximum = 255, example = 0), ("viewer" = u32, Path, example = 0)),
     responses((status = 200, description = "In the newest tick", body = json::Scene), Problems))]
-async fn viewed_scene(State(gateway): Shared, Extension(visitor): Extension<Visitor>, parts: Parts<(u8, u8, u32)>) -> Answer<json::Scene> {
+async fn viewed_scene(
+    State(gateway): Shared,
+    Extension(visitor): Extension<Visitor>,
+    parts: Parts<(u8, u8, u32)>,
+) -> Answer<json::Scene> {
     let (x, y, viewer) = parts?.0;
     scene_for(&gateway, &visitor, Area { x, y }, viewer).await
 }
 
-async fn scene_for(gateway: &Gateway, visitor: &Visitor, area: Area, viewer: EntityId) -> Answer<json::Scene> {
+async fn scene_for(
+    gateway: &Gateway,
+    visitor: &Visitor,
+    area: Area,
+    viewer: EntityId,
+) -> Answer<json::Scene> {
     // A crowd takes as long to write out as dozens of other answers. Nothing is held during the wait.
     let length = gateway.newest()?.world.scene(area).length().min(api::REPLY_BYTES_MAX / 2);
     gateway.messages.pay(visitor, (length as u64 >> 13) * REQUEST_MESSAGES).await;

@@ -81,7 +81,7 @@ impl CrowdMeter {
 }
 
 /// Passes every fixture, and the citizens whose ids end in the same `thinning` bits as the viewer's.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct CrowdFilter {
     thinning: u8,
     /// The least key of a citizen that passes.
