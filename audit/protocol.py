@@ -385,7 +385,7 @@ Goodbye = namedtuple("Goodbye", "reason")
 def hello(world, citizen=None, after=None, centre=None, area=None):
     follow = b"\1" + area if area else b"\0" if citizen is None else pack("<BI", 2, citizen)
     resume = b"\0" if after is None else pack("<BQ", 1, after) + (b"\1" + centre if centre else b"\0")
-    return pack("<BH", 0, 1) + world + follow + resume
+    return pack("<BH", 0, 1) + world + follow + resume + pack("<Q", 2**64 - 1)  # every tick
 
 
 def submit(action):

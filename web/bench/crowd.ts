@@ -66,7 +66,7 @@ async function gatherCrowd(): Promise<void> {
 async function measureChecking(): Promise<void> {
   const verifier = new Verifier((await World.open(dev.url)).founding, watcher.follow);
   const socket = await connect(dev.witnesses[0]!.url);
-  socket.send(encode(Request, verifier.hello()));
+  socket.send(encode(Request, verifier.hello(0n)));
   const frames: Buffer[] = [];
   socket.on("message", (frame: Buffer) => frame[0] === 1 && frames.push(frame));
   await watcher.next(() => frames.length > 30);

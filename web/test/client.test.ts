@@ -26,8 +26,8 @@ afterEach(() => {
   vi.useRealTimers();
 });
 
-async function play(mayJump = false): Promise<void> {
-  client = script.world.play(0, { key: KEY, connect: script.connect, mayJump: () => mayJump });
+async function play(everyTick = false): Promise<void> {
+  client = script.world.play(0, { key: KEY, connect: script.connect, everyTick });
   client.on("tick", ({ tick }) => ticks.push(tick));
   client.on("health", (health) => healths.push(health));
   await vi.advanceTimersByTimeAsync(200);
@@ -43,10 +43,10 @@ async function pass(count: number, { isHalted = false } = {}): Promise<void> {
   }
 }
 
-function act(): { fate?: Fate } {
+function act(lifeTicks?: number): { fate?: Fate } {
   const settled: { fate?: Fate } = {};
   // One that is still pending when the test ends is rejected by `close`.
-  client.act(HELLO).then(
+  client.act(HELLO, { lifeTicks }).then(
     (fate) => (settled.fate = fate),
     () => {},
   );
@@ -77,7 +77,7 @@ test.each(["dead", "silent", "censoring", "bare", "busy"] as const)(
 test("when every door is busy we knock seldom, and catch up afterwards", async () => {
   await play();
   for (const witness of script.witnesses) witness.is = "busy";
-  const actions = Array.from({ length: 10 }, act);
+  const actions = Array.from({ length: 10 }, () => act(96));
   await pass(40);
   expect(script.knocks).toBeLessThan(10 + 40);
   for (const witness of script.witnesses) witness.is = "honest";
@@ -88,7 +88,7 @@ test("when every door is busy we knock seldom, and catch up afterwards", async (
 test("a revocation waits behind no routine action, and overtakes no change of keys", async () => {
   await play();
   for (const witness of script.witnesses) witness.is = "busy";
-  Array.from({ length: 10 }, act);
+  Array.from({ length: 10 }, () => act(96));
   await pass(5);
   const key = "09".repeat(32);
   const fates = [client.act({ type: "add_key", key, owner: false }), client.act({ type: "revoke_key", key })];
@@ -125,7 +125,7 @@ test("a witness that feeds us true ticks slowly is left", async () => {
 });
 
 test("a halt is reported, and an action waits through it", async () => {
-  await play();
+  await play(true);
   await pass(10, { isHalted: true });
   const action = act();
   await pass(10, { isHalted: true });
@@ -157,8 +157,8 @@ test("an action whose number another took is rejected", async () => {
 
 test("an action that nobody carries is rejected at its expiry, and no sooner", async () => {
   for (const witness of script.witnesses) witness.is = "censoring";
-  await play(true);
-  const action = act();
+  await play();
+  const action = act(96);
   await pass(95);
   expect(action.fate).toBeUndefined();
   await pass(2);
@@ -179,27 +179,61 @@ test("a witness cannot make a citizen seem gone by leaving out its record", asyn
   expect(client.tick!.me?.name).toBe("Ada");
 });
 
+/** Sends two actions, of which only the second applies, and misses 30 ticks. */
+async function fallBehind(): Promise<{ fate?: Fate }[]> {
+  const actions = [act(), act()];
+  script.waiting.shift();
+  for (let i = 0; i < 30; i++) script.certify();
+  vi.setSystemTime(FOUNDING.boundaryMs(script.newest) + 100);
+  script.serve();
+  await vi.advanceTimersByTimeAsync(500);
+  return actions;
+}
+
 test.each([
-  ["jumps to the newest tick", false],
-  ["reads every tick while an action is pending", true],
-])("far behind, a client that may jump %s", async (_, isPending) => {
+  ["honest", 1],
+  ["hiding", 2],
+] as const)("far behind, we skip to the newest tick and still prove each fate (%s witness)", async (is, recalls) => {
+  await play();
+  const news: unknown[] = [];
+  client.on("skipped", (skipped) => news.push(skipped));
+  client.on("recalled", (recalled) => news.push(recalled));
+  await pass(1);
+  const last = script.newest;
+  script.witnesses[0]!.is = is;
+  expect((await fallBehind()).map(({ fate }) => [fate?.type, fate?.tick])).toEqual([
+    ["expired", last + 20],
+    ["applied", last + 1],
+  ]);
+  expect([ticks, script.recalls]).toEqual([[START, last, last + 30], recalls]);
+  expect(news).toEqual([
+    { from: last + 1, through: last + 29 },
+    { tick: last + 1, outcomes: [{ type: "said" }] },
+  ]);
+});
+
+test("far behind, a caller that asked for every tick gets them", async () => {
   await play(true);
-  await pass(150, { isHalted: true });
-  for (const witness of script.witnesses) witness.is = "censoring";
-  if (isPending) act();
-  for (let i = 0; i < 40; i++) script.certify();
-  // The backlog comes in pieces, as through a socket.
-  script.witnesses[0]!.stuckAt = START + 5;
-  script.serve();
-  script.witnesses[0]!.stuckAt = Infinity;
-  await vi.advanceTimersByTimeAsync(300);
-  script.serve();
-  expect(ticks).toEqual(isPending ? everyTick() : [...everyTick().slice(0, 6), script.newest]);
+  await fallBehind();
+  expect([ticks, script.recalls]).toEqual([everyTick(), 0]);
+});
+
+test("a pause of every witness costs one more connection, and no move", async () => {
+  await play();
+  await pass(2);
+  const action = act();
+  for (const witness of script.witnesses) witness.is = "silent";
+  await pass(3, { isHalted: true });
+  for (const witness of script.witnesses) witness.is = "honest";
+  await pass(1, { isHalted: true });
+  for (let i = 0; i < 4; i++) script.certify();
+  await pass(10);
+  expect([script.connects, client.url, action.fate?.type]).toEqual([2, "http://w0", "applied"]);
 });
 
 test("a device whose clock is an hour ahead still gets every tick", async () => {
   vi.setSystemTime(Date.now() + 3_600_000);
-  await play(true);
+  await play();
   await pass(15);
   expect(ticks).toEqual(everyTick());
 });

@@ -17,6 +17,7 @@ import {
   stateHash,
 } from "../src/client/protocol/hashes.ts";
 import { Reply, Request, type ActionBody, type Update } from "../src/client/protocol/layouts.ts";
+import { maySkip } from "../src/client/protocol/verifier.ts";
 import type { Connect, SocketHandlers } from "../src/client/socket.ts";
 
 const bls = bls12_381.shortSignatures;
@@ -46,19 +47,26 @@ export const FOUNDING = new Founding({
 
 export const KEY = new Key("07".repeat(32));
 const walk = { to: { x: 16, y: 16 }, from_dx: 0, from_dy: 0, started: 0 };
-const RECORD = encode(EntityRecord, {
-  type: "citizen",
-  name: "Ada",
-  walk,
-  speech: null,
-  healed_at: 0,
-  bag: Object.fromEntries(GOODS.map((good) => [good, 0])) as Goods,
-  plot: null,
-  vaults: 0,
-  allowance: { spent: 0, at: 0 },
-  has_earned: true,
-  keys: [{ public: KEY.public, owner: true, revoked_at: null, window: { highest: 0n, used: "00".repeat(64) } }],
-});
+
+function recordAfter(applied: ActionBody[]): Uint8Array {
+  const used = new Uint8Array(64);
+  for (const { sequence } of applied) used[Number(sequence) >> 3]! |= 1 << (Number(sequence) & 7);
+  const highest = applied.reduce((most, { sequence }) => (sequence > most ? sequence : most), 0n);
+  return encode(EntityRecord, {
+    type: "citizen",
+    name: "Ada",
+    walk,
+    speech: null,
+    healed_at: 0,
+    bag: Object.fromEntries(GOODS.map((good) => [good, 0])) as Goods,
+    plot: null,
+    vaults: 0,
+    allowance: { spent: 0, at: 0 },
+    has_earned: true,
+    keys: [{ public: KEY.public, owner: true, revoked_at: null, window: { highest, used: toHex(used) } }],
+  });
+}
+
 const SIGHT = encode(Sight, { type: "citizen", walk });
 const SCENE = concatBytes(encode(u32, 0), Uint8Array.of(SIGHT.length), SIGHT);
 
@@ -70,7 +78,7 @@ function lone(leaf: Uint8Array, depth: number) {
 
 export interface Witness {
   url: string;
-  is: "honest" | "dead" | "silent" | "censoring" | "bare" | "busy";
+  is: "honest" | "dead" | "silent" | "censoring" | "bare" | "busy" | "hiding";
   /** It has no tick after this one. */
   stuckAt: number;
 }
@@ -79,7 +87,7 @@ interface Link {
   witness: Witness;
   handlers: SocketHandlers;
   next?: number;
-  isTicksOnly?: boolean;
+  skipFrom?: bigint;
 }
 
 export class ScriptedWorld {
@@ -92,6 +100,8 @@ export class ScriptedWorld {
   /** What the next tick will hold. */
   waiting: ActionBody[] = [];
   knocks = 0;
+  connects = 0;
+  recalls = 0;
   /** What every action comes to. */
   outcome = encode(Outcome, { type: "said" });
   readonly applied: ActionBody[] = [];
@@ -111,9 +121,10 @@ export class ScriptedWorld {
         outcome: this.outcome,
       };
     });
+    const record = recordAfter(this.applied);
     const trees = [
       lone(receiptsHash(receipts), 12),
-      lone(entityHash(RECORD, EMPTY), 12),
+      lone(entityHash(record, EMPTY), 12),
       lone(sceneHash(leafHash(SCENE), EMPTY), 8),
     ] as const;
     const before = this.#updates.get(tick - 1)?.certificate.header;
@@ -130,7 +141,7 @@ export class ScriptedWorld {
       type: "update",
       certificate: { header, signers: QUORUM.signers, signature },
       receipts: { receipts, proof: trees[0].proof },
-      record: { record: RECORD, pages: EMPTY, proof: trees[1].proof },
+      record: { record, pages: EMPTY, proof: trees[1].proof },
       surroundings: {
         centre: { x: 0, y: 0 },
         thinning: 0,
@@ -149,22 +160,33 @@ export class ScriptedWorld {
   connect: Connect = (url, handlers) => {
     const link: Link = { witness: this.witnesses.find((witness) => witness.url === url)!, handlers };
     this.links.add(link);
+    this.connects++;
     setTimeout(() => (link.witness.is === "dead" ? this.#serve(link) : this.links.has(link) && handlers.opened()), 10);
     return {
       close: () => this.links.delete(link),
       send: (frame) => {
         const request = decode(Request, frame);
         if (request.type === "submit") return this.#knock(link, request.action.body);
+        if (request.type === "recall") return this.#recall(link, request);
         link.next = request.resume ? request.resume.after + 1 : Math.min(this.newest, link.witness.stuckAt);
-        link.isTicksOnly = request.follow.type === "ticks";
+        link.skipFrom = request.skip_from;
         setTimeout(() => this.#serve(link), 10);
       },
     };
   };
 
+  #recall(link: Link, { from, through }: { from: number; through: number }): void {
+    this.recalls++;
+    let tick = link.witness.is === "hiding" ? through : from;
+    while (tick < through && this.#updates.get(tick)!.receipts!.receipts.length === 0) tick++;
+    const { certificate, receipts } = this.#updates.get(tick)!;
+    const recalled = encode(Reply, { type: "recalled", certificate, receipts: receipts! });
+    setTimeout(() => this.links.has(link) && link.handlers.frame(recalled), 10);
+  }
+
   #knock(link: Link, body: ActionBody): void {
     this.knocks++;
-    if (link.witness.is === "honest") this.waiting.push(body);
+    if (["honest", "hiding"].includes(link.witness.is)) this.waiting.push(body);
     if (link.witness.is !== "busy") return;
     const refusal = encode(Reply, { type: "refusal", action: actionId(body), reason: "busy", is_final: false });
     setTimeout(() => this.links.has(link) && link.handlers.frame(refusal), 10);
@@ -177,9 +199,10 @@ export class ScriptedWorld {
     const send = (reply: Reply) => this.links.has(link) && handlers.frame(encode(Reply, reply));
     const newest = Math.min(this.newest, witness.stuckAt);
     send({ type: "status", newest });
+    if (maySkip(link.next, link.skipFrom!, newest)) link.next = newest;
     while (link.next <= newest) {
       const update = this.#updates.get(link.next++)!;
-      send(witness.is === "bare" || link.isTicksOnly ? { ...update, record: null, surroundings: null } : update);
+      send(witness.is === "bare" ? { ...update, record: null, surroundings: null } : update);
     }
   }
 }

@@ -2,17 +2,20 @@
 
 use crate::{
     CertificateCache, Command, Gateway, Instant, Lie, LinkId, Now, Seen, Trouble, UnixMs,
-    links::Links, pace::Pace, pending::Pending,
+    gaps::{Gaps, Number, first_free_sequence},
+    links::{Change, Links},
+    pending::{Arrival, Pending},
+    verify::verify_certificate,
 };
 use bytes::Bytes;
 use hollowmere_protocol::{
-    Action, Fate, Founding, Tick,
-    api::{self, Follow, Hello, Refusal, Reply, Request, Resume, Update},
+    Action, Fate, Founding, Receipt, Tick,
+    api::{self, Follow, Hello, Reason, Recalled, Refusal, Reply, Request, Resume, Update},
     decode, encode,
     keys::SecretKey,
 };
-use hollowmere_rules::Citizen;
-use std::{collections::VecDeque, sync::Arc, time::Duration};
+use hollowmere_rules::Verb;
+use std::{collections::VecDeque, ops::Range, sync::Arc, time::Duration};
 
 /// A tick that is not here this long after its boundary is worth asking another witness for.
 const OVERDUE: Duration = Duration::from_millis(1300);
@@ -20,9 +23,21 @@ const OVERDUE: Duration = Duration::from_millis(1300);
 const OVERDUE_SPREAD_MS: u64 = 1000;
 /// The world's own promise: with a quorum, no tick takes longer.
 const LATE: Duration = Duration::from_secs(2);
-/// A little short of an action's longest life, for a door that is a few ticks behind.
-const LIFE_TICKS: Tick = Action::LIFE_TICKS - 4;
-const PENDING_MAX: usize = 256;
+/// How long an action is tried unless the caller says otherwise: 12 s with the usual tick. That outlasts a halt of
+/// 3 s with its backlog, or a run of bad witnesses, and it is also the longest that any backlog can last.
+pub const LIFE_TICKS_DEFAULT: Tick = 20;
+/// A little short of what the rules allow, for a door that is a few ticks behind.
+pub const LIFE_TICKS_MAX: Tick = Action::LIFE_TICKS - 4;
+/// Half a key's window, so that no action shuts out another that is still being sent.
+const ALIVE_MAX: usize = 256;
+/// With those that only wait for the proof of their expiry, as in a long halt.
+const PENDING_MAX: usize = 4096;
+/// Each witness that was tried in vain lets the next one send this many more ticks before it may skip, up to the
+/// limit. So a run of bad witnesses costs the player no tick.
+const TICKS_PER_ATTEMPT: Tick = 3;
+const ATTEMPTS_MAX: u64 = 8;
+/// A witness that has not found a gap's receipts in this time is treated like one that swallows actions.
+const RECALL_TIME_MAX: Duration = Duration::from_secs(10);
 
 #[derive(Clone)]
 pub struct Config {
@@ -31,8 +46,10 @@ pub struct Config {
     pub key: Option<SecretKey>,
     /// In the order in which to try them. Shuffle it, or a dead witness's players all go to the same one.
     pub gateways: Vec<Gateway>,
-    /// Start with the tick after this one, instead of the newest.
+    /// Start with the tick after this one, instead of the newest, and skip none.
     pub after: Option<Tick>,
+    /// Never skip to the newest tick, however long catching up takes.
+    pub every_tick: bool,
     pub certificates: Option<Arc<CertificateCache>>,
     /// Spreads the waits of different clients.
     pub seed: u64,
@@ -41,14 +58,22 @@ pub struct Config {
 impl Config {
     pub fn new(follow: Follow, key: Option<SecretKey>, gateways: Vec<Gateway>) -> Self {
         let seed = if let Follow::Citizen(citizen) = follow { citizen.into() } else { 0 };
-        Self { follow, key, gateways, after: None, certificates: None, seed }
+        Self { follow, key, gateways, after: None, every_tick: false, certificates: None, seed }
     }
 }
 
 #[derive(Clone, Debug)]
 pub enum Event {
-    /// Always the tick after the last one. It comes before the fates that it settles.
+    /// The tick after the last one, or after those just skipped. A tick comes before the fates that it settles.
     Tick(Arc<Seen>),
+    /// The client was [`api::SKIP_TICKS`] or more behind, and will not be shown these ticks.
+    Skipped(Range<Tick>),
+    /// All of the citizen's receipts in a skipped tick. Each skipped tick with a receipt of this client's actions
+    /// is recalled once, and after a gap of at most 256 ticks so is each with any receipt of the citizen.
+    Recalled {
+        tick: Tick,
+        receipts: Vec<Receipt>,
+    },
     /// Exactly once for each action.
     Settled {
         action: Action,
@@ -85,7 +110,7 @@ pub enum ActError {
     NotReady,
     #[error("the verb is longer than {} bytes", Action::VERB_BYTES_MAX)]
     Oversized,
-    #[error("{PENDING_MAX} actions are still waiting for their fate")]
+    #[error("too many actions are still waiting for their fate")]
     TooManyWaiting,
 }
 
@@ -98,7 +123,13 @@ pub struct Client {
     config: Config,
     links: Links,
     pending: Pending,
-    pace: Pace,
+    gaps: Gaps,
+    /// The open question about a gap: to which link, and its first and last tick.
+    recall: Option<(LinkId, Tick, Tick)>,
+    /// Since when the own witness has had such questions.
+    recalling_since: Option<Instant>,
+    /// The numbers of the receipts that came without the record, in ticks from history.
+    unrecorded: Vec<Number>,
     events: VecDeque<Event>,
     seen: Option<Arc<Seen>>,
     seen_at: Instant,
@@ -117,12 +148,16 @@ impl Client {
     pub fn new(founding: Arc<Founding>, mut config: Config, now: Now) -> Self {
         let mut links = Links::new(std::mem::take(&mut config.gateways), config.seed);
         let spread = Duration::from_millis(links.up_to(OVERDUE_SPREAD_MS));
+        config.every_tick |= config.after.is_some();
         let mut client = Self {
+            pending: Pending::new(founding.tick_length()),
             founding,
             config,
             links,
-            pending: Pending::default(),
-            pace: Pace::CALM,
+            gaps: Gaps::default(),
+            recall: None,
+            recalling_since: None,
+            unrecorded: Vec::new(),
             events: VecDeque::new(),
             seen: None,
             seen_at: now.instant,
@@ -155,16 +190,29 @@ impl Client {
     }
 
     pub fn gateway(&self) -> Option<Gateway> {
-        self.links.own.as_ref().map(|own| own.gateway)
+        self.links.own().map(|own| own.gateway)
     }
 
     /// How many actions have no fate yet.
     pub fn waiting(&self) -> usize {
-        self.pending.len()
+        self.pending.actions().len()
     }
 
-    /// Signs `verb` under the next free number, and sends it until it has a fate.
+    /// Signs `verb` under the next free number, and tries it for [`LIFE_TICKS_DEFAULT`], or a change of keys
+    /// for as long as the rules allow.
     pub fn act(&mut self, verb: Bytes, now: Now) -> Result<Action, ActError> {
+        let life_ticks = if changes_keys(&verb) { LIFE_TICKS_MAX } else { LIFE_TICKS_DEFAULT };
+        self.act_within(verb, life_ticks, now)
+    }
+
+    /// Like [`Self::act`], for an action that is worth trying for `life_ticks` from now, at most
+    /// [`LIFE_TICKS_MAX`]. They pass in a halt too. An action needs two or three even when all is well.
+    pub fn act_within(
+        &mut self,
+        verb: Bytes,
+        life_ticks: Tick,
+        now: Now,
+    ) -> Result<Action, ActError> {
         let (Follow::Citizen(citizen), Some(key)) = (self.config.follow, &self.config.key) else {
             return Err(ActError::NoKey);
         };
@@ -173,16 +221,25 @@ impl Client {
         if verb.len() > Action::VERB_BYTES_MAX {
             return Err(ActError::Oversized);
         }
-        if self.pending.len() >= PENDING_MAX {
+        if self.pending.alive(now.instant) >= ALIVE_MAX || self.waiting() >= PENDING_MAX {
             return Err(ActError::TooManyWaiting);
         }
-        let sequence = self.next_sequence.max(first_free_sequence(record, key));
+        let sequence = self.next_sequence.max(first_free_sequence(record, key.public()));
         self.next_sequence = sequence.saturating_add(1);
-        // In a long halt, an expiry near the last tick would pass in the rush that follows it.
-        let expiry = (seen.tick() + LIFE_TICKS).max(self.tick_at(now) + LIFE_TICKS / 4);
+        let life_ticks = life_ticks.clamp(1, LIFE_TICKS_MAX);
+        // Counting on from the last tick is safe, but too little if that tick was old. The wall clock may add
+        // as much as cannot make the action too early.
+        let counted = seen.tick()
+            + (now.instant - self.seen_at).as_millis() as Tick / Tick::from(self.founding.tick_ms);
+        let expiry =
+            (self.tick_at(now) + life_ticks).clamp(counted + life_ticks, counted + LIFE_TICKS_MAX);
+        let is_urgent = changes_keys(&verb);
         let action = Action::sign(&self.founding, key, citizen, sequence, expiry, verb);
-        self.pending.hold(action.clone());
-        self.send_held(now);
+        let give_up_at = now.instant + self.founding.tick_length() * life_ticks as u32;
+        let may_send = self.links.outlet().is_some() && has_begun(&action, seen.tick());
+        if self.pending.add(action.clone(), is_urgent, give_up_at, may_send, now.instant) {
+            self.submit([action.clone()]);
+        }
         Ok(action)
     }
 
@@ -193,8 +250,8 @@ impl Client {
 
     /// Sends any bytes to the own witness, once, and keeps no track of them. False if there is none.
     pub fn send_untracked(&mut self, frame: Bytes) -> bool {
-        let Some(own) = &self.links.own else { return false };
-        self.links.commands.push_back(Command::Send { link: own.id, frame });
+        let Some(link) = self.links.outlet() else { return false };
+        self.links.send(link, frame);
         true
     }
 
@@ -219,7 +276,9 @@ impl Client {
     pub fn handle_timeout(&mut self, now: Now) {
         self.now = now;
         self.links.handle_timeout(self.overdue_at(), now.instant);
-        let is_answered = self.links.own.is_some() && self.links.suspicion != Some(Trouble::Silent);
+        self.follow_changes(now);
+        self.ask_about_gaps(now);
+        let is_answered = !self.links.is_silent(now.instant);
         let health = match self.seen {
             Some(_) if now.instant < self.next_boundary() + LATE => Health::Live,
             Some(_) if now.instant < self.seen_at + LATE => Health::CatchingUp,
@@ -234,16 +293,20 @@ impl Client {
     pub fn handle_connected(&mut self, link: LinkId, _now: Now) {
         let centre = self.seen.as_ref().and_then(|seen| seen.centre());
         let resume = self.last_tick().map(|after| Resume { after, centre });
+        let next = resume.map(|resume| resume.after.saturating_add(1));
+        let spare_ticks = TICKS_PER_ATTEMPT * self.links.attempts().min(ATTEMPTS_MAX);
+        let skip_from =
+            if self.config.every_tick { Tick::MAX } else { next.unwrap_or(0) + spare_ticks };
         let Some(connected) = self.links.get(link) else { return };
-        connected.next = resume.map(|resume| resume.after.saturating_add(1));
+        (connected.next, connected.skip_from) = (next, skip_from);
         let (world, follow) = (self.founding.id(), self.config.follow);
-        let hello = Request::Hello(Hello { version: api::VERSION, world, follow, resume });
-        self.links.commands.push_back(Command::Send { link, frame: encode(&hello).into() });
+        let hello = Hello { version: api::VERSION, world, follow, resume, skip_from };
+        self.links.send(link, encode(&Request::Hello(hello)));
     }
 
     /// The connection ended, or could not be made.
     pub fn handle_closed(&mut self, link: LinkId, now: Now) {
-        self.leave(link, Trouble::Closed, now);
+        self.links.fail(link, Trouble::Closed, now.instant);
         self.handle_timeout(now);
     }
 
@@ -255,46 +318,31 @@ impl Client {
         let handled = match decode(frame) {
             Ok(Reply::Update(update)) => self.handle_update(link, update, frame.len(), now),
             Ok(Reply::Status(status)) => {
-                self.handle_status(link, status.newest, now);
+                let is_near = status.newest.saturating_add(1) >= self.last_tick().unwrap_or(0);
+                self.links.handle_status(link, is_near, now.instant);
                 Ok(())
             }
             Ok(Reply::Refusal(refusal)) => {
-                self.handle_refusal(refusal, now);
+                self.handle_refusal(link, refusal, now);
                 Ok(())
+            }
+            Ok(Reply::Recalled(recalled)) => {
+                self.handle_recalled(link, recalled, now).map_err(Trouble::Lied)
             }
             Ok(Reply::Goodbye(goodbye)) => Err(Trouble::Goodbye(goodbye)),
             Err(_) => Err(Trouble::Lied(Lie::Malformed)),
         };
         if let Err(trouble) = handled {
-            self.leave(link, trouble, now);
+            self.links.fail(link, trouble, now.instant);
         }
         self.handle_timeout(now);
     }
 
-    fn handle_status(&mut self, link: LinkId, newest: Tick, now: Now) {
-        if !self.links.is_rival(link) {
-            return;
-        }
-        let last = self.last_tick();
-        let is_near = last.is_none_or(|last| newest.saturating_add(1) >= last);
-        if self.links.own.is_none() || (self.links.suspicion.is_some() && is_near) {
-            self.promote(now);
-        } else if last.is_some_and(|last| newest < last.saturating_add(self.links.lead_wanted())) {
-            self.links.dismiss_rival(now.instant);
-        }
-        // Otherwise it claims to be ahead, and wins by sending the next tick.
-    }
-
-    fn handle_refusal(&mut self, refusal: Refusal, now: Now) {
-        match (refusal.action, refusal.reason) {
-            (None, _) | (_, api::Reason::Duplicate) => {}
-            (Some(action), api::Reason::Busy | api::Reason::OverAllowance) => {
-                self.pending.hold_again(action);
-                self.pace.handle_refusal();
-            }
-            (Some(action), _) => {
-                let next = self.last_tick().unwrap_or(0).saturating_add(1).max(self.tick_at(now));
-                self.pending.handle_refusal(action, next);
+    fn handle_refusal(&mut self, link: LinkId, refusal: Refusal, now: Now) {
+        if let Some(action) = refusal.action.filter(|_| self.links.outlet() == Some(link)) {
+            self.pending.handle_refusal(action, refusal.reason, now.instant);
+            if refusal.reason == Reason::JoinElsewhere {
+                self.links.set_swallowing(true);
             }
         }
         self.events.push_back(Event::Refused(refusal));
@@ -309,46 +357,42 @@ impl Client {
     ) -> Result<(), Trouble> {
         let (tick, last) = (update.certificate.header.tick, self.last_tick());
         let link = self.links.get(id).ok_or(Trouble::Closed)?;
+        if !link.has_answered {
+            return Err(Trouble::Lied(Lie::Malformed));
+        }
         let due = link.next.replace(tick.saturating_add(1)).unwrap_or(tick);
-        let due = due.min(last.map_or(tick, |last| last.saturating_add(1)));
-        if tick != due {
+        if tick != due && !api::may_skip(due, link.skip_from, tick) {
             return Err(Trouble::Lied(Lie::OutOfOrder { sent: tick, due }));
         }
-        if last.is_some_and(|last| tick <= last) {
-            // The other link was quicker with this one.
-            return Ok(());
+        // Otherwise the other link was quicker with this tick.
+        if last.is_none_or(|last| tick > last) {
+            let (follow, cache) = (self.config.follow, self.config.certificates.as_deref());
+            let is_after_gap = last.is_some_and(|last| last + 1 < tick);
+            let before = self.seen.as_deref().filter(|_| !is_after_gap);
+            let seen =
+                Seen::verify(update, frame_bytes, now, before, follow, &self.founding, cache)
+                    .map_err(|lie| match lie {
+                        Lie::Withheld => Trouble::Withholding,
+                        lie => Trouble::Lied(lie),
+                    })?;
+            if last.is_none() {
+                self.check_first(tick, now)?;
+            } else if is_after_gap && !seen.is_complete(follow) {
+                return Err(Trouble::Withholding);
+            }
+            if last.is_none() || !seen.is_complete(follow) {
+                self.links.keep_only(id, now.instant);
+            }
+            self.follow_changes(now);
+            self.handle_tick(seen, now);
         }
-        let (follow, cache) = (self.config.follow, self.config.certificates.as_deref());
-        let before = self.seen.as_deref();
-        let seen = Seen::verify(update, frame_bytes, now, before, follow, &self.founding, cache)
-            .map_err(|lie| {
-                if lie == Lie::Withheld { Trouble::Withholding } else { Trouble::Lied(lie) }
-            })?;
-        if last.is_none() {
-            self.check_first(tick, now)?;
-        }
-        let is_complete = seen.is_complete(follow);
-        self.show(seen);
-        self.links.handle_tick(now.instant);
-        if self.links.is_rival(id) {
-            self.promote(now);
-        } else if last.is_none() || !is_complete {
-            // Its hello no longer says what this client holds.
-            self.links.close_rival();
-        }
-        self.late_ticks = if self.is_timely(now) { 0 } else { self.late_ticks.saturating_add(1) };
-        if self.late_ticks == 0 {
-            self.links.handle_timely();
-        } else if now.instant < self.seen_at + self.founding.tick_length() / 2 {
-            self.links.handle_gaining(now.instant);
-        }
-        self.seen_at = now.instant;
-        self.resend_overdue(tick, now);
+        let last = self.last_tick().expect("a tick has come");
+        self.links.handle_tick(id, last, self.is_timely(now), now.instant);
         Ok(())
     }
 
-    /// The stream has no gaps, so a witness that opened it with an ancient tick could keep a player
-    /// catching up for days. An old first tick is believed only once three witnesses had nothing newer.
+    /// A witness could open the stream with an ancient tick, and keep a client that wants every tick catching up
+    /// for days. An old first tick is believed only once three witnesses had nothing newer.
     fn check_first(&mut self, tick: Tick, now: Now) -> Result<(), Trouble> {
         let (count, newest) = self.doubts;
         self.doubts = (count + 1, newest.max(tick));
@@ -357,47 +401,115 @@ impl Client {
         if is_recent || is_confirmed { Ok(()) } else { Err(Trouble::Stale) }
     }
 
-    fn show(&mut self, seen: Seen) {
-        let seen = self.seen.insert(Arc::new(seen));
+    fn handle_tick(&mut self, seen: Seen, now: Now) {
+        let (tick, seen) = (seen.tick(), Arc::new(seen));
+        if !self.config.every_tick {
+            self.unrecorded.extend(seen.receipts.iter().map(|it| (it.key, it.sequence)));
+        }
+        if let Some(before) = self.seen.replace(seen.clone()).filter(|it| it.tick() + 1 < tick) {
+            let gap = before.tick() + 1..tick;
+            let records = [&before, &seen].map(|it| it.record.as_ref().map_or(&[][..], |it| &it.1));
+            self.gaps.open(gap.clone(), records, &self.unrecorded, self.pending.actions());
+            self.events.push_back(Event::Skipped(gap));
+        }
+        if seen.record.as_ref().is_some_and(|(proved_in, _)| *proved_in == tick) {
+            self.unrecorded.clear();
+        }
         self.events.push_back(Event::Tick(seen.clone()));
-        self.pending.settle(seen.tick(), &seen.receipts, |action, fate| {
-            self.events.push_back(Event::Settled { action, fate });
-        });
-    }
+        let has_applied = self.settle(tick, &seen.receipts, now);
 
-    fn resend_overdue(&mut self, tick: Tick, now: Now) {
-        let is_swallowing = self.pending.hold_overdue(tick);
-        let (round, is_holding) = (self.tick_at(now), self.pending.is_holding());
-        self.pace.handle_round(round, is_holding, |most| self.links.up_to(most));
-        // A late tick does not renew its patience, or a cheat would make just that one late.
-        let is_blamed = self.is_timely(now) && (self.pace.loses_patience() || is_swallowing);
-        if is_blamed && self.links.gateway_count() > 1 {
-            // The next witness gets them.
-            self.links.suspicion = Some(Trouble::Swallowing);
-        } else {
+        let arrival = Arrival {
+            now: now.instant,
+            since_last: now.instant - std::mem::replace(&mut self.seen_at, now.instant),
+            since_boundary: self.age(tick, now),
+        };
+        self.late_ticks = if self.is_timely(now) { 0 } else { self.late_ticks.saturating_add(1) };
+        let is_blamed = self.pending.handle_tick(arrival, has_applied)
+            || self.recalling_since.is_some_and(|since| now.instant >= since + RECALL_TIME_MAX);
+        if is_blamed || (has_applied && !self.links.is_moving()) {
+            self.links.set_swallowing(is_blamed);
+        }
+        if is_blamed {
+            self.links.handle_timeout(self.overdue_at(), now.instant);
+        }
+        if !self.links.is_moving() {
             self.send_held(now);
         }
     }
 
-    fn send_held(&mut self, now: Now) {
-        let (due, is_excused) = (self.due(now), !self.is_timely(now));
-        for action in self.pending.release(due, is_excused, || self.pace.take()) {
-            self.send_untracked(encode(&Request::Submit(action)).into());
+    /// Returns whether one of this client's actions applied in `tick`.
+    fn settle(&mut self, tick: Tick, receipts: &[Receipt], now: Now) -> bool {
+        let last = self.last_tick().expect("a tick has come");
+        let mut settled = |action, fate| self.events.push_back(Event::Settled { action, fate });
+        let has_applied = self.pending.settle(tick, receipts, now.instant, &mut settled);
+        self.pending.expire(|action| action.expiry <= last && !self.gaps.may_hold(action), settled);
+        has_applied
+    }
+
+    fn ask_about_gaps(&mut self, now: Now) {
+        let Some(own) = self.links.own().map(|own| own.id) else { return };
+        if self.recall.is_some_and(|(link, ..)| link == own) {
+            return;
+        }
+        self.recall = self.gaps.question().map(|(from, through)| (own, from, through));
+        match self.recall {
+            Some((_, from, through)) => {
+                self.recalling_since.get_or_insert(now.instant);
+                self.links.send(own, encode(&Request::Recall { from, through }));
+            }
+            None => self.recalling_since = None,
         }
     }
 
-    fn promote(&mut self, now: Now) {
-        let left = self.links.promote(now.instant);
-        self.events.extend(left.map(|(gateway, trouble)| Event::Left { gateway, trouble }));
-        self.events.extend(self.gateway().map(Event::Joined));
-        self.pending.hold_all();
-        self.pace.handle_move();
-        self.send_held(now);
+    fn handle_recalled(&mut self, id: LinkId, recalled: Recalled, now: Now) -> Result<(), Lie> {
+        let tick = recalled.certificate.header.tick;
+        let asked = self
+            .recall
+            .take_if(|&mut (link, from, through)| link == id && (from..=through).contains(&tick));
+        let (Some((_, from, _)), Follow::Citizen(citizen)) = (asked, self.config.follow) else {
+            return Err(Lie::Malformed);
+        };
+        let cache = self.config.certificates.as_deref();
+        let certified = verify_certificate(recalled.certificate, &self.founding, cache)?;
+        recalled.receipts.verify(citizen, &certified.header).map_err(|_| Lie::Receipts)?;
+        let receipts = recalled.receipts.receipts;
+        if self.gaps.handle_answer(from, tick, &receipts) {
+            self.events.push_back(Event::Recalled { tick, receipts: receipts.clone() });
+        }
+        self.settle(tick, &receipts, now);
+        Ok(())
     }
 
-    fn leave(&mut self, link: LinkId, trouble: Trouble, now: Now) {
-        let left = self.links.fail(link, trouble, now.instant);
-        self.events.extend(left.map(|gateway| Event::Left { gateway, trouble }));
+    fn follow_changes(&mut self, now: Now) {
+        while let Some(change) = self.links.changes.pop_front() {
+            match change {
+                Change::Left(gateway, trouble) => {
+                    self.events.push_back(Event::Left { gateway, trouble });
+                }
+                Change::Joined(gateway) => {
+                    self.recalling_since = None;
+                    self.events.push_back(Event::Joined(gateway));
+                }
+                Change::Outlet => {
+                    let again = self.pending.handle_move(now.instant);
+                    self.submit(again);
+                    self.send_held(now);
+                }
+            }
+        }
+    }
+
+    fn send_held(&mut self, now: Now) {
+        let Some(last) = self.last_tick().filter(|_| self.links.outlet().is_some()) else { return };
+        let is_sendable = |action: &Action| has_begun(action, last) && !self.gaps.may_hold(action);
+        let released = self.pending.release(now.instant, is_sendable);
+        self.submit(released);
+    }
+
+    fn submit(&mut self, actions: impl IntoIterator<Item = Action>) {
+        for action in actions {
+            self.send_untracked(encode(&Request::Submit(action)).into());
+        }
     }
 
     fn last_tick(&self) -> Option<Tick> {
@@ -408,9 +520,8 @@ impl Client {
         self.founding.tick_at_ms(now.wall.0)
     }
 
-    /// The tick by which an action that is sent now should have its receipt, with one to spare.
-    fn due(&self, now: Now) -> Tick {
-        self.last_tick().unwrap_or(0).saturating_add(3).max(self.tick_at(now) + 2)
+    fn age(&self, tick: Tick, now: Now) -> Duration {
+        Duration::from_millis(now.wall.0.saturating_sub(self.founding.boundary_ms(tick)))
     }
 
     fn next_boundary(&self) -> Instant {
@@ -419,25 +530,31 @@ impl Client {
     }
 
     fn overdue_at(&self) -> Instant {
-        match self.seen {
+        let overdue_at = match self.seen {
             // Or a witness could keep every tick just short of this client's patience.
             Some(_) if self.late_ticks >= 3 => self.next_boundary() + OVERDUE,
             Some(_) => self.next_boundary() + OVERDUE + self.spread,
             None => self.seen_at + LATE,
-        }
+        };
+        // While ticks come faster than the world makes them, another witness would be no help.
+        overdue_at.max(self.seen_at + self.founding.tick_length() / 2)
     }
 
     /// Whether the newest tick is as fresh as a healthy witness's.
     fn is_timely(&self, now: Now) -> bool {
-        let boundary = |seen: &Arc<Seen>| self.founding.boundary_ms(seen.tick());
-        self.seen
-            .as_ref()
-            .is_some_and(|seen| now.wall.0 < boundary(seen) + OVERDUE.as_millis() as u64)
+        self.seen.as_ref().is_some_and(|seen| self.age(seen.tick(), now) < OVERDUE)
     }
 }
 
-/// A revoked key counts too: its numbers stay used if it is added again.
-fn first_free_sequence(record: &[u8], key: &SecretKey) -> u64 {
-    let keys = Citizen::decode(record).map_or(Vec::new(), |citizen| citizen.keys.0);
-    keys.iter().find(|known| known.public == key.public().0).map_or(0, |known| known.window.next())
+/// Whether a door that holds tick `last` would no longer call the action too early.
+fn has_begun(action: &Action, last: Tick) -> bool {
+    *action.life().start() <= last + 1
+}
+
+/// A change of keys goes before all else, since a thief may be using the old one.
+fn changes_keys(verb: &[u8]) -> bool {
+    matches!(
+        Verb::decode(verb),
+        Some(Verb::AddKey { .. } | Verb::RevokeKey { .. } | Verb::ReplaceKey { .. })
+    )
 }

@@ -11,6 +11,8 @@ const DRAWS_MAX: usize = 64;
 /// The first draws pass lapsed citizens over, so that those are replaced only when slots are short.
 const DRAWS_FOR_A_VACANCY: usize = 4;
 const FIRST_TICK_PATIENCE: Duration = Duration::from_secs(15);
+/// Longer than for other actions, since a newcomer may have to try many doors.
+const JOIN_LIFE_TICKS: u64 = 40;
 
 /// A citizen who has just joined.
 pub struct Newcomer {
@@ -68,7 +70,7 @@ pub async fn join(
             continue;
         }
         save(id)?;
-        let join = player.act(Verb::Join { name: name.into() }.encode())?;
+        let join = player.act_within(Verb::Join { name: name.into() }.encode(), JOIN_LIFE_TICKS)?;
         if let Some(fate) = fate_unless_taken(&mut player, key).await? {
             return Ok(Newcomer { player, join, fate });
         }

@@ -1,21 +1,22 @@
 //! A player's side of the protocol. It trusts the founding record, and no witness.
 //!
 //! [`Client`] is the logic, without I/O. [`Player`] drives it over WebSockets.
-//! What they promise: ticks are shown verified, in order and without gaps, and every action ends in
-//! exactly one [`Fate`], whichever witnesses die, stall or lie.
+//! What they promise: ticks are shown verified, and in order, and every action ends in
+//! exactly one [`Fate`], whichever witnesses die, stall or lie. Ticks are skipped only by a client that is
+//! far behind, which is told so.
 //!
 //! Time is passed in. The clocks decide when to worry, and whether a tick is old enough to come without
 //! its surroundings, but never what is true.
 
 mod client;
+mod gaps;
 mod join;
 mod links;
-mod pace;
 mod pending;
 mod player;
 mod verify;
 
-pub use client::{ActError, Client, Config, Event, Health};
+pub use client::{ActError, Client, Config, Event, Health, LIFE_TICKS_DEFAULT, LIFE_TICKS_MAX};
 pub use hollowmere_protocol::{
     Fate,
     api::Follow,

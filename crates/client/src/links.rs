@@ -1,8 +1,8 @@
 //! Which witness to listen to.
 //!
-//! A client has its *own* link, and for a short while a *rival*. From where it stands, a stale witness
-//! and a halted world look alike, so it never gives up a link that answers until a rival does better.
-//! A rival that is not clearly ahead is closed at once, and the next one is tried after a longer wait.
+//! From one connection, a failed witness and a stalled world look alike. So a client that doubts its *own*
+//! link keeps it, opens a *rival*, and takes each tick from whichever brings it first. The client moves only
+//! on evidence: the own link closed or lied, stayed behind the rival, or let no action through.
 
 use crate::{Instant, Lie};
 use bytes::Bytes;
@@ -57,51 +57,88 @@ pub enum Trouble {
 }
 
 const SILENCE: Duration = Duration::from_millis(HEARTBEAT_MS + 500);
+/// The own link loses once it has been behind the rival for this long without a break. A shorter lead is a race.
+const LEAD: Duration = Duration::from_secs(1);
+/// How long a rival has to answer, and then again to do better. After a silence the first gets twice as long, so
+/// that one connection outlasts a pause of the whole world.
+const TRIAL: Duration = Duration::from_secs(1);
+/// The backoff after each rival in a row. A third of the witnesses may be bad, so the first few follow at once.
+const RESTS_MS: [u64; 9] = [0, 0, 0, 0, 0, 500, 1000, 3000, 6500];
+/// A move from a slow witness counts as this many rivals. If the next witness is slow too, the fault is
+/// probably the player's own line, which a rival only loads further.
+const TRIES_PER_MOVE: usize = 4;
+/// The backoff starts afresh after this long without a rival.
+const SETTLED: Duration = Duration::from_secs(15);
 /// Refused connections cost little, and a third of the witnesses may be down.
 const FAILURES_WITHOUT_WAIT: u32 = 6;
-
-/// Between rivals. Short at first, since the next few may be among a third that are cut off too.
-const RESTS_MS: [u64; 9] = [300, 400, 500, 800, 1200, 2000, 3200, 5000, 8000];
-
-/// How long to stay, after each in a row of moves from a slow witness. If the next is slow too, the fault is
-/// probably the player's own line, and a move only throws away what is on its way through it.
-const STAYS_MS: [u64; 3] = [2000, 6000, 16_000];
-/// A stay ends after this long without a tick. With 5 s, players on a narrow line began to run again.
-const HUNGER: Duration = Duration::from_secs(8);
-/// A move after this long is the first in a row again.
-const SETTLED: Duration = Duration::from_secs(30);
 
 pub struct Link {
     pub id: LinkId,
     pub gateway: Gateway,
     /// The tick that it must send next, once that is known.
     pub next: Option<Tick>,
-    /// When it was last heard; for a rival, when it was opened.
-    heard: Instant,
+    /// What its hello said.
+    pub skip_from: Tick,
+    pub has_answered: bool,
+    /// When it was last heard, or else opened.
+    heard_at: Instant,
+}
+
+/// Something that the client must act on.
+pub enum Change {
+    Left(Gateway, Trouble),
+    Joined(Gateway),
+    /// Actions now go to a witness that has seen none of them.
+    Outlet,
 }
 
 pub struct Links {
-    pub own: Option<Link>,
-    pub rival: Option<Link>,
+    own: Option<Link>,
+    rival: Option<Link>,
     pub commands: VecDeque<Command>,
-    /// Set while the own link should be left for any rival that is not behind.
-    pub suspicion: Option<Trouble>,
+    pub changes: VecDeque<Change>,
+    /// The link that actions go to: the own one, or a rival that is clearly in better health.
+    outlet: Option<LinkId>,
+    /// The own link lets no action through, so any rival that is not behind is better.
+    is_swallowing: bool,
+    /// Since when the rival has been ahead of the own link.
+    behind_since: Option<Instant>,
+    /// The rival that last led the own link by two ticks, and when. Once may be a race after a halt.
+    outrun_by: Option<(LinkId, Instant)>,
+    trial_ends_at: Instant,
+    /// When the own link last broke a silence.
+    woke_at: Option<Instant>,
+    /// Rivals in a row, and when the last one ended.
+    tries: usize,
+    tried_at: Instant,
+    /// Links that broke since the last timely tick.
+    failures: u32,
+    /// No link is opened before this.
+    rest_until: Instant,
+    /// How long the own link took to answer its hello.
+    greeting: Duration,
+    choice: Choice,
+    opened: u32,
+    random: u64,
+}
+
+/// Which witness to try next.
+struct Choice {
     order: Vec<Gateway>,
     liars: Vec<Gateway>,
     turn: usize,
-    opened: u32,
-    /// Links that failed, and rivals that had nothing newer, since the last timely tick.
-    failures: u32,
-    probes: usize,
-    /// How long the own link took to answer its hello.
-    greeting: Duration,
-    /// No rival is opened before this.
-    rest_until: Instant,
-    /// The last move from a slow witness: its place in their row, and until when to stay.
-    flight: Option<(usize, Instant)>,
-    /// The last new tick, or move.
-    fed_at: Instant,
-    random: u64,
+}
+
+impl Choice {
+    /// A liar comes last, and the own gateway only if there is no other: its link may have died unseen.
+    fn next(&mut self, own: Option<Gateway>) -> Gateway {
+        let count = self.order.len();
+        let turns = (self.turn..self.turn + count).map(|turn| turn % count);
+        let rank = |gateway| (Some(gateway) == own, self.liars.contains(&gateway));
+        let turn = turns.min_by_key(|&turn| rank(self.order[turn])).expect("there is a gateway");
+        self.turn = turn + 1;
+        self.order[turn]
+    }
 }
 
 impl Links {
@@ -111,178 +148,266 @@ impl Links {
             own: None,
             rival: None,
             commands: VecDeque::new(),
-            suspicion: None,
-            order,
-            liars: Vec::new(),
-            turn: 0,
-            opened: 0,
+            changes: VecDeque::new(),
+            outlet: None,
+            is_swallowing: false,
+            behind_since: None,
+            trial_ends_at: Instant::default(),
+            outrun_by: None,
+            woke_at: None,
+            tries: 0,
+            tried_at: Instant::default(),
             failures: 0,
-            probes: 0,
-            greeting: Duration::from_millis(500),
             rest_until: Instant::default(),
-            flight: None,
-            fed_at: Instant::default(),
+            greeting: Duration::ZERO,
+            choice: Choice { order, liars: Vec::new(), turn: 0 },
+            opened: 0,
             random: seed,
         }
     }
 
     pub fn gateway_count(&self) -> usize {
-        self.order.len()
+        self.choice.order.len()
     }
 
     pub fn get(&mut self, id: LinkId) -> Option<&mut Link> {
         self.own.iter_mut().chain(&mut self.rival).find(|link| link.id == id)
     }
 
-    pub fn is_rival(&self, id: LinkId) -> bool {
-        self.rival.as_ref().is_some_and(|rival| rival.id == id)
+    /// The own link, once it has answered.
+    pub fn own(&self) -> Option<&Link> {
+        self.own.as_ref().filter(|own| own.has_answered)
+    }
+
+    pub fn outlet(&self) -> Option<LinkId> {
+        self.outlet
+    }
+
+    pub fn is_silent(&self, now: Instant) -> bool {
+        self.own().is_none_or(|own| now >= own.heard_at + SILENCE)
+    }
+
+    /// Whether the actions that wait had better wait for the rival.
+    pub fn is_moving(&self) -> bool {
+        self.is_swallowing && self.rival.is_some()
+    }
+
+    /// How many witnesses were tried in vain of late.
+    pub fn attempts(&self) -> u64 {
+        self.tries as u64 + u64::from(self.failures)
+    }
+
+    pub fn send(&mut self, link: LinkId, frame: impl Into<Bytes>) {
+        self.commands.push_back(Command::Send { link, frame: frame.into() });
+    }
+
+    pub fn set_swallowing(&mut self, is_swallowing: bool) {
+        self.is_swallowing = is_swallowing && self.gateway_count() > 1;
     }
 
     pub fn handle_heard(&mut self, id: LinkId, now: Instant) {
-        if let Some(own) = self.own.as_mut().filter(|own| own.id == id) {
-            own.heard = now;
-            self.suspicion.take_if(|trouble| *trouble == Trouble::Silent);
+        if self.own().is_some_and(|own| own.id == id) && self.is_silent(now) {
+            self.woke_at = Some(now);
+        }
+        if let Some(link) = self.get(id).filter(|link| link.has_answered) {
+            link.heard_at = now;
         }
     }
 
-    pub fn handle_tick(&mut self, now: Instant) {
-        self.fed_at = now;
+    /// `is_near` says that the witness claims to have about the client's last tick, or more.
+    pub fn handle_status(&mut self, id: LinkId, is_near: bool, now: Instant) {
+        let is_own = self.own.as_ref().is_some_and(|own| own.id == id);
+        let Some(link) = self.get(id) else { return };
+        if !std::mem::replace(&mut link.has_answered, true) {
+            let (gateway, greeting) = (link.gateway, now - link.heard_at);
+            link.heard_at = now;
+            if is_own {
+                self.greeting = greeting;
+                self.changes.push_back(Change::Joined(gateway));
+                self.set_outlet(id);
+            } else {
+                self.trial_ends_at = now + self.trial(now);
+            }
+        }
+        if is_own {
+            return;
+        }
+        if self.own().is_none() {
+            self.promote(Trouble::Silent, now);
+        } else if is_near && self.is_swallowing {
+            self.promote(Trouble::Swallowing, now);
+        } else if is_near && self.is_silent(now) {
+            self.set_outlet(id);
+        }
     }
 
-    /// A tick came on time, so all is well again.
-    pub fn handle_timely(&mut self) {
-        (self.failures, self.probes) = (0, 0);
-        if self.suspicion.is_none() {
-            self.rest_until = Instant::default();
+    /// A link has sent a tick, and `last` is the client's newest now.
+    pub fn handle_tick(&mut self, id: LinkId, last: Tick, is_timely: bool, now: Instant) {
+        let Some(own) = &self.own else { return };
+        let lag = last.saturating_add(1).saturating_sub(own.next.unwrap_or(0));
+        if lag == 0 {
+            self.behind_since = None;
+            if is_timely {
+                self.failures = 0;
+                if !self.is_swallowing {
+                    self.end_trial(now);
+                }
+            }
+        } else if own.id != id {
+            self.behind_since.get_or_insert(now);
+            if lag >= 2 {
+                self.set_outlet(id);
+                let earlier = self.outrun_by.replace((id, now));
+                if earlier.is_some_and(|(other, at)| other != id && now < at + SETTLED) {
+                    self.promote(self.lateness(now), now);
+                }
+            }
+        }
+    }
+
+    /// Closes the other link, whose hello no longer says what the client holds.
+    pub fn keep_only(&mut self, id: LinkId, now: Instant) {
+        if self.rival.as_ref().is_some_and(|rival| rival.id == id) {
+            self.promote(self.lateness(now), now);
+        } else {
+            self.end_trial(now);
+        }
+    }
+
+    pub fn fail(&mut self, id: LinkId, trouble: Trouble, now: Instant) {
+        let Some(link) = self.get(id) else { return };
+        let (gateway, had_answered) = (link.gateway, link.has_answered);
+        let is_own = self.own.as_ref().is_some_and(|own| own.id == id);
+        let has_lied = matches!(trouble, Trouble::Lied(_));
+        if has_lied && !self.choice.liars.contains(&gateway) {
+            self.choice.liars.push(gateway);
+        }
+        if has_lied || (is_own && had_answered) {
+            self.changes.push_back(Change::Left(gateway, trouble));
+        }
+        if is_own {
+            self.replace_own();
+        } else {
             self.close_rival();
-        }
-    }
-
-    /// Ticks come faster than the world makes them: another witness would be no help.
-    pub fn handle_gaining(&mut self, now: Instant) {
-        if self.suspicion.is_none() {
-            self.rest_until = self.rest_until.max(now + Duration::from_millis(HEARTBEAT_MS));
-        }
-    }
-
-    /// Returns its gateway if it was the own link, or a liar.
-    pub fn fail(&mut self, id: LinkId, trouble: Trouble, now: Instant) -> Option<Gateway> {
-        let own = self.own.take_if(|own| own.id == id);
-        let was_own = own.is_some();
-        let link = own.or_else(|| self.rival.take_if(|rival| rival.id == id))?;
-        self.commands.push_back(Command::Close { link: id });
-        let lied = matches!(trouble, Trouble::Lied(_));
-        if lied && !self.liars.contains(&link.gateway) {
-            self.liars.push(link.gateway);
-        }
-        if was_own {
-            self.suspicion = None;
         }
         self.failures += 1;
         // With a link that still answers, there is less hurry.
-        let doublings_max = if self.own.is_some() { 6 } else { 4 };
+        let doublings_max = if self.own().is_some() { 6 } else { 4 };
         self.rest_until = match self.failures.checked_sub(FAILURES_WITHOUT_WAIT) {
             Some(beyond) => now + self.about(125 << beyond.min(doublings_max)),
             None => now,
         };
-        (was_own || lied).then_some(link.gateway)
-    }
-
-    /// How many ticks a rival must be ahead. One proves little at first: the own link's copy may be on its way.
-    pub fn lead_wanted(&self) -> Tick {
-        if self.probes < 3 { 2 } else { 1 }
-    }
-
-    /// The rival knows no more than the own link.
-    pub fn dismiss_rival(&mut self, now: Instant) {
-        self.close_rival();
-        self.rest(now);
-    }
-
-    pub fn close_rival(&mut self) {
-        self.commands.extend(self.rival.take().map(|rival| Command::Close { link: rival.id }));
-    }
-
-    /// Makes the rival the own link. Returns the gateway that was left, and why.
-    pub fn promote(&mut self, now: Instant) -> Option<(Gateway, Trouble)> {
-        self.greeting = self.rival.as_ref().map_or(Duration::ZERO, |rival| now - rival.heard);
-        let rival = self.rival.take().map(|rival| Link { heard: now, ..rival });
-        let trouble = self.suspicion.take().unwrap_or(Trouble::Stale);
-        let left = std::mem::replace(&mut self.own, rival);
-        self.fed_at = now;
-        self.rest(now);
-        let left = left?;
-        if trouble != Trouble::Swallowing {
-            let recent = self.flight.filter(|&(_, until)| now < until + SETTLED);
-            let place = recent.map_or(0, |(place, _)| (place + 1).min(STAYS_MS.len() - 1));
-            self.flight = Some((place, now + self.about(STAYS_MS[place])));
-        }
-        self.commands.push_back(Command::Close { link: left.id });
-        Some((left.gateway, trouble))
     }
 
     /// `overdue_at` is when the next tick will have taken too long.
     pub fn handle_timeout(&mut self, overdue_at: Instant, now: Instant) {
-        if self.own.as_ref().is_some_and(|own| now >= own.heard + SILENCE) {
-            self.suspicion.get_or_insert(Trouble::Silent);
-        }
-        if let Some(rival) = self.rival.as_ref().filter(|rival| now >= self.deadline(rival)) {
-            self.fail(rival.id, Trouble::Silent, now);
+        if self.rival.is_some() && now >= self.verdict_at() {
+            let has_answered = self.rival.as_ref().is_some_and(|rival| rival.has_answered);
+            if self.behind_since.is_some() || (has_answered && self.is_silent(now)) {
+                self.promote(self.lateness(now), now);
+            } else {
+                self.end_trial(now);
+            }
         }
         if self.rival.is_none() && now >= self.open_at(overdue_at) {
-            self.open_rival(now);
+            self.open(now);
         }
     }
 
     pub fn poll_timeout(&self, overdue_at: Instant) -> Instant {
-        let rival_at = self.rival.as_ref().map_or(self.open_at(overdue_at), |r| self.deadline(r));
-        match (&self.own, self.suspicion) {
-            (Some(own), None) => rival_at.min(own.heard + SILENCE),
-            _ => rival_at,
-        }
+        if self.rival.is_some() { self.verdict_at() } else { self.open_at(overdue_at) }
+    }
+
+    fn verdict_at(&self) -> Instant {
+        self.behind_since.map_or(self.trial_ends_at, |since| since + LEAD)
     }
 
     fn open_at(&self, overdue_at: Instant) -> Instant {
-        let stay_until =
-            self.flight.map_or(Instant::default(), |(_, until)| until.min(self.fed_at + HUNGER));
-        self.rest_until.max(match (&self.own, self.suspicion) {
-            (Some(_), None) => stay_until.max(overdue_at),
-            (Some(_), Some(Trouble::Silent)) => stay_until,
+        self.rest_until.max(match &self.own {
+            Some(own) if !own.has_answered => own.heard_at + SILENCE,
+            Some(own) if !self.is_swallowing => overdue_at.min(own.heard_at + SILENCE),
             _ => Instant::default(),
         })
     }
 
-    fn deadline(&self, rival: &Link) -> Instant {
-        let patience = (4 * self.greeting).clamp(Duration::from_secs(1), Duration::from_secs(3));
-        rival.heard + patience + Duration::from_millis(50) * self.failures.min(12).pow(2)
+    fn lateness(&self, now: Instant) -> Trouble {
+        if self.is_silent(now) { Trouble::Silent } else { Trouble::Stale }
     }
 
-    fn open_rival(&mut self, now: Instant) {
-        let own = self.own.as_ref().map(|own| own.gateway);
-        let count = self.order.len();
-        let turns = || self.turn..self.turn + count;
-        let others = || turns().filter(|turn| Some(self.order[turn % count]) != own);
-        // A liar comes last, and the own gateway only if there is no other: its link may have died unseen.
-        let turn = others()
-            .find(|turn| !self.liars.contains(&self.order[turn % count]))
-            .or_else(|| others().next())
-            .unwrap_or(self.turn);
-        let gateway = self.order[turn % count];
-        self.turn = (turn + 1) % count;
+    fn trial(&self, now: Instant) -> Duration {
+        let was_silent = self.is_silent(now) || self.woke_at.is_some_and(|at| now < at + 2 * TRIAL);
+        let least = if self.tries == 0 && was_silent { 2 * TRIAL } else { TRIAL };
+        (4 * self.greeting).clamp(least, 3 * TRIAL)
+    }
+
+    fn open(&mut self, now: Instant) {
+        if now >= self.tried_at + SETTLED {
+            self.tries = 0;
+        }
+        let gateway = self.choice.next(self.own.as_ref().map(|own| own.gateway));
         self.opened += 1;
         let id = LinkId(self.opened);
-        self.rival = Some(Link { id, gateway, next: None, heard: now });
+        let place = if self.own.is_none() { &mut self.own } else { &mut self.rival };
+        *place = Some(Link {
+            id,
+            gateway,
+            next: None,
+            skip_from: 0,
+            has_answered: false,
+            heard_at: now,
+        });
+        self.trial_ends_at = now + self.trial(now);
         self.commands.push_back(Command::Connect { link: id, gateway });
     }
 
-    fn rest(&mut self, now: Instant) {
-        self.rest_until = now + self.about(RESTS_MS[self.probes]);
-        self.probes = (self.probes + 1).min(RESTS_MS.len() - 1);
+    fn promote(&mut self, trouble: Trouble, now: Instant) {
+        let left = self.own().map(|own| own.gateway);
+        self.changes.extend(left.map(|gateway| Change::Left(gateway, trouble)));
+        self.replace_own();
+        let was_slow = left.is_some() && trouble != Trouble::Swallowing;
+        self.rest(if was_slow { TRIES_PER_MOVE } else { 1 }, now);
     }
 
-    /// Within a quarter of `wait_ms`, so that the clients of one witness do not all move in step.
+    fn replace_own(&mut self) {
+        let old = std::mem::replace(&mut self.own, self.rival.take());
+        self.commands.extend(old.map(|old| Command::Close { link: old.id }));
+        (self.is_swallowing, self.behind_since, self.outrun_by) = (false, None, None);
+        match self.own().map(|own| (own.id, own.gateway)) {
+            Some((id, gateway)) => {
+                self.changes.push_back(Change::Joined(gateway));
+                self.set_outlet(id);
+            }
+            None => self.outlet = None,
+        }
+    }
+
+    fn end_trial(&mut self, now: Instant) {
+        if self.rival.is_some() {
+            self.close_rival();
+            self.rest(1, now);
+        }
+    }
+
+    /// What went to the rival is not sent again: it is probably in that witness's lane.
+    fn close_rival(&mut self) {
+        self.commands.extend(self.rival.take().map(|rival| Command::Close { link: rival.id }));
+        (self.outlet, self.behind_since) = (self.own().map(|own| own.id), None);
+    }
+
+    fn set_outlet(&mut self, id: LinkId) {
+        if self.outlet.replace(id) != Some(id) {
+            self.changes.push_back(Change::Outlet);
+        }
+    }
+
+    fn rest(&mut self, tries: usize, now: Instant) {
+        self.tries = (self.tries + tries).min(RESTS_MS.len() - 1);
+        (self.tried_at, self.rest_until) = (now, now + self.about(RESTS_MS[self.tries]));
+    }
+
+    /// Up to a quarter less than `wait_ms`, so that clients fall out of step.
     fn about(&mut self, wait_ms: u64) -> Duration {
-        Duration::from_millis(wait_ms - wait_ms / 4 + self.up_to(wait_ms / 2))
+        Duration::from_millis(wait_ms - self.up_to(wait_ms / 4))
     }
 
     pub fn up_to(&mut self, most: u64) -> u64 {

@@ -3,7 +3,7 @@
 use crate::{ActError, Client, Command, Config, Event, Instant, LinkId, Now, Seen, UnixMs};
 use bytes::Bytes;
 use futures::{FutureExt, SinkExt, StreamExt, future::BoxFuture};
-use hollowmere_protocol::{Action, Fate, Founding, api};
+use hollowmere_protocol::{Action, Fate, Founding, Tick, api};
 use std::{
     collections::VecDeque,
     future::poll_fn,
@@ -102,6 +102,17 @@ impl Player {
     /// Sends at once. The fate comes later, as an event.
     pub fn act(&mut self, verb: impl Into<Bytes>) -> Result<Action, ActError> {
         let action = self.client.act(verb.into(), now())?;
+        self.send_now();
+        Ok(action)
+    }
+
+    /// See [`Client::act_within`].
+    pub fn act_within(
+        &mut self,
+        verb: impl Into<Bytes>,
+        life_ticks: Tick,
+    ) -> Result<Action, ActError> {
+        let action = self.client.act_within(verb.into(), life_ticks, now())?;
         self.send_now();
         Ok(action)
     }

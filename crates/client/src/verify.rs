@@ -88,10 +88,7 @@ impl Seen {
         founding: &Founding,
         cache: Option<&CertificateCache>,
     ) -> Result<Self, Lie> {
-        let certified = match cache {
-            Some(cache) => cache.verify(update.certificate, founding)?,
-            None => Arc::new(update.certificate.verify(founding)?),
-        };
+        let certified = verify_certificate(update.certificate, founding, cache)?;
         let header = &certified.header;
         if before.is_some_and(|before| before.state_hash != header.previous) {
             return Err(Lie::Fork(header.tick));
@@ -206,6 +203,17 @@ impl Surroundings {
         let (centre, citizen_count) = (update.centre, census.citizen_count);
         let scenes = areas.into_iter().zip(scenes).collect();
         Ok(Self { centre, filter, citizen_count, scenes, leaves, meter })
+    }
+}
+
+pub fn verify_certificate(
+    certificate: Certificate,
+    founding: &Founding,
+    cache: Option<&CertificateCache>,
+) -> Result<Arc<Certified>, CertificateError> {
+    match cache {
+        Some(cache) => cache.verify(certificate, founding),
+        None => Ok(Arc::new(certificate.verify(founding)?)),
     }
 }
 

@@ -427,16 +427,20 @@ impl Story {
 
     fn messages(&self) -> Value {
         let (version, world) = (api::VERSION, self.committee.founding.id());
-        let hello = |follow, resume| {
-            hex(&api::Request::Hello(api::Hello { version, world, follow, resume }))
+        let hello = |follow, resume, skip_from| {
+            hex(&api::Request::Hello(api::Hello { version, world, follow, resume, skip_from }))
         };
         let area = Area { x: 1, y: 2 };
         let resume = api::Resume { after: 3, centre: Some(area) };
         let refusal = |action, reason| hex(&Reply::Refusal(api::Refusal::new(action, reason)));
+        let Update { certificate, receipts, .. } = self.states[1].update(&self.committee, None);
+        let recalled = api::Recalled { certificate, receipts: receipts.unwrap() };
         json!({
-            "hello: ticks": hello(Follow::Ticks, None),
-            "hello: area 1,2": hello(Follow::Area(area), None),
-            "hello: citizen 5, after tick 3, centre 1,2": hello(Follow::Citizen(ADA), Some(resume)),
+            "recalled: tick 2": hex(&Reply::Recalled(recalled)),
+            "hello: ticks, every one": hello(Follow::Ticks, None, u64::MAX),
+            "hello: area 1,2": hello(Follow::Area(area), None, 0),
+            "hello: citizen 5, after tick 3, centre 1,2, skip from 7": hello(Follow::Citizen(ADA), Some(resume), 7),
+            "recall: ticks 2 to 9": hex(&api::Request::Recall { from: 2, through: 9 }),
             "submit: the first action": hex(&api::Request::Submit(self.actions[0].clone())),
             "status: tick 4": hex(&Reply::Status(api::Status { newest: 4 })),
             "refusal: malformed": refusal(None, api::Reason::Malformed),

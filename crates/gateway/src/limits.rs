@@ -7,9 +7,13 @@
 use hollowmere_network::Budget;
 use serde::{Deserialize, Serialize};
 
-/// What an HTTP request, a new stream or a tick from history costs, in messages.
+/// What an HTTP request or a new stream costs, in messages.
 pub(crate) const REQUEST_MESSAGES: u64 = 10;
 pub(crate) const MB: u64 = 1_000_000;
+/// Ticks looked up in history have a budget of their own, so that the past never holds up the present.
+/// Most are cached, and history itself paces those that it must rebuild.
+pub(crate) const OLD_TICKS_PER_S: u64 = 20_000;
+pub(crate) const OLD_TICKS_PER_ADDRESS_PER_S: u64 = 1_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]

@@ -1,8 +1,8 @@
 //! The listening socket, and what all connections share.
 
 use crate::{
-    Door, Fair, Limits, Recent, Refusals, Sender, Source, http,
-    limits::MB,
+    Door, Fair, Limits, Recent, Refusals, Sender, Source, TickReceipts, http,
+    limits::{MB, OLD_TICKS_PER_ADDRESS_PER_S, OLD_TICKS_PER_S},
     occupancy::{Occupancy, Visitor},
     shaper::Shaper,
     socket::UNSENT_BYTES_MAX,
@@ -11,7 +11,7 @@ use crate::{
 use axum::{Router, extract::Request};
 use hollowmere_network::{Budget, time::Instant, watch};
 use hollowmere_protocol::{
-    Action,
+    Action, Tick,
     api::{Goodbye, Reason},
 };
 use hyper::{body::Incoming, server::conn::http1, service::service_fn};
@@ -86,6 +86,7 @@ pub struct Gateway {
     pub(crate) messages: Shaper,
     pub(crate) player_bytes: Shaper,
     pub(crate) follower_bytes: Shaper,
+    old_ticks: Shaper,
     /// Followers' requests in progress. Each answer may take megabytes.
     pub(crate) asks: Mutex<Fair<()>>,
     pub counters: Counters,
@@ -125,6 +126,7 @@ impl Gateway {
             seats: Seats::default(),
             messages: shaper(limits.messages_per_s, limits.messages_per_address_per_s, 1),
             player_bytes: shaper(limits.player_mb_per_s, limits.player_mb_per_address_per_s, MB),
+            old_ticks: Shaper::new(OLD_TICKS_PER_S, OLD_TICKS_PER_ADDRESS_PER_S),
             follower_bytes: shaper(
                 limits.follower_mb_per_s,
                 limits.follower_mb_per_address_per_s,
@@ -186,7 +188,7 @@ impl Gateway {
     }
 
     pub fn load(&self) -> Load {
-        let [waiting_messages, waiting_bytes, _] = self.shapers().map(Shaper::backlog);
+        let [waiting_messages, waiting_bytes, ..] = self.shapers().map(Shaper::backlog);
         let (connections, waiting_work) = (self.occupancy.connections(), self.door.backlog());
         let delivery = Duration::from_micros(self.counters.delivery_us.load(Relaxed));
         let is_busy = waiting_messages + waiting_bytes > 0
@@ -197,8 +199,18 @@ impl Gateway {
         Load { connections, memory_bytes, waiting_work, waiting_messages, waiting_bytes, is_busy }
     }
 
-    pub(crate) fn shapers(&self) -> [&Shaper; 3] {
-        [&self.messages, &self.player_bytes, &self.follower_bytes]
+    pub(crate) fn shapers(&self) -> [&Shaper; 4] {
+        [&self.messages, &self.player_bytes, &self.follower_bytes, &self.old_ticks]
+    }
+
+    /// A tick from history, once the visitor's turn has come.
+    pub(crate) async fn read_past(
+        &self,
+        visitor: &Visitor,
+        tick: Tick,
+    ) -> Option<Arc<TickReceipts>> {
+        self.old_ticks.pay(visitor, 1).await;
+        self.source.past(tick).await
     }
 
     /// As [`Door::offer`], and sees to it that the door is served.

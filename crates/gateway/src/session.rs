@@ -2,15 +2,21 @@
 //!
 //! A session queues nothing. It remembers a tick number and an area, and makes each update from the
 //! witness's shared ticks when the socket can take it. So a slow reader holds one update at most.
+//! A reader that is far behind skips to the newest tick, and may then ask for its receipts in the ticks between.
 
 use crate::{Recent, SavedTick, TickReceipts, source::current};
 use hollowmere_protocol::{
-    Action, Area, CrowdMeter, ENTITY_DEPTH, EntityId, Founding, Hash, Receipts, Tick,
-    api::{self, Follow, Goodbye, Hello, Reason, Refusal, Reply, Request, Status, Update},
+    Action, Area, Certified, CrowdMeter, ENTITY_DEPTH, EntityId, Founding, Hash, Receipts, Tick,
+    api::{
+        self, Follow, Goodbye, Hello, Reason, Recalled, Refusal, Reply, Request, Status, Update,
+    },
     decode,
 };
 use hollowmere_rules::IDS_MAX;
 use std::sync::Arc;
+
+/// One recall searches no further than this.
+const RECALL_TICKS_MAX: Tick = 128;
 
 /// To drive it: pass each frame to [`Self::handle_frame`], and send what that returns. After a frame and
 /// whenever the witness's ticks change, call [`Self::poll`] until it is idle. Send [`Self::heartbeat`] whenever
@@ -22,24 +28,40 @@ pub struct Session {
     /// Of the surroundings that the player holds, as of the tick before `next`.
     centre: Option<Area>,
     meter: CrowdMeter,
+    skip_from: Tick,
+    /// The first and the last tick that are still to be searched for the citizen's receipts.
+    recall: Option<(Tick, Tick)>,
 }
 
 #[allow(clippy::large_enum_variant, reason = "it is matched at once")]
 pub enum Next {
     Idle,
     Send(Reply),
-    /// Read this tick from history, and pass it to [`Session::handle_past`].
+    /// Read this tick from history, and pass it to [`Session::handle_past`]. Meanwhile go on as if the session
+    /// were idle: the past must hold up neither new ticks nor heartbeats.
     Past(Tick),
 }
 
 impl Session {
     pub fn new(founding: Arc<Founding>) -> Self {
-        Self { founding, follow: None, next: 0, centre: None, meter: CrowdMeter::default() }
+        Self {
+            founding,
+            follow: None,
+            next: 0,
+            centre: None,
+            meter: CrowdMeter::default(),
+            skip_from: 0,
+            recall: None,
+        }
     }
 
     /// `None` before the hello.
     pub fn follow(&self) -> Option<Follow> {
         self.follow
+    }
+
+    pub fn is_recalling(&self) -> bool {
+        self.recall.is_some()
     }
 
     /// `admit` is a [`crate::Door`]'s.
@@ -61,7 +83,13 @@ impl Session {
                 let id = action.id();
                 refuse(Some(id), admit(action).err()?)
             }
-            Err(_) => refuse(None, Reason::Malformed),
+            Ok(Request::Recall { from, through })
+                if self.citizen().is_some() && from <= through =>
+            {
+                self.recall = Some((from, through.min(from.saturating_add(RECALL_TICKS_MAX - 1))));
+                None
+            }
+            Ok(Request::Recall { .. }) | Err(_) => refuse(None, Reason::Malformed),
         }
     }
 
@@ -88,6 +116,7 @@ impl Session {
         self.follow = Some(hello.follow);
         self.next = hello.resume.map_or(newest, |resume| resume.after.saturating_add(1));
         self.centre = hello.resume.and_then(|resume| resume.centre);
+        self.skip_from = hello.skip_from;
         Ok(Status { newest })
     }
 
@@ -100,9 +129,15 @@ impl Session {
     }
 
     pub fn poll(&mut self, recent: &Recent) -> Next {
-        let is_due = current(recent).is_some_and(|newest| self.next <= newest.certified.tick());
-        if self.follow.is_none() || !is_due {
+        let Some(newest) = current(recent).filter(|_| self.follow.is_some()) else {
             return Next::Idle;
+        };
+        let newest = newest.certified.tick();
+        if self.next > newest {
+            return self.poll_recall(recent, newest);
+        }
+        if api::may_skip(self.next, self.skip_from, newest) {
+            (self.next, self.centre) = (newest, None);
         }
         let Some(saved) = recent.get(self.next) else {
             return match self.next {
@@ -119,14 +154,51 @@ impl Session {
         }
     }
 
+    fn poll_recall(&mut self, recent: &Recent, newest: Tick) -> Next {
+        while let Some((tick, _)) = self.recall.filter(|&(tick, _)| tick <= newest) {
+            let saved = recent.get(tick);
+            let Some((saved, executed)) = saved.zip(saved.and_then(|it| it.executed.as_ref()))
+            else {
+                return Next::Past(tick);
+            };
+            if let Some(reply) = self.search(&saved.certified, &executed.receipts) {
+                return Next::Send(reply);
+            }
+        }
+        Next::Idle
+    }
+
+    /// Takes one step of the recall.
+    fn search(&mut self, certified: &Certified, receipts: &Receipts) -> Option<Reply> {
+        let (citizen, (tick, through)) = self.citizen().zip(self.recall.take())?;
+        if tick < through && receipts.of(citizen).is_empty() {
+            self.recall = Some((tick + 1, through));
+            return None;
+        }
+        let certificate = certified.certificate().clone();
+        Some(Reply::Recalled(Recalled { certificate, receipts: receipts.prove(citizen) }))
+    }
+
+    /// `past` is what history gave for `tick`. Poll again afterwards, also if there is nothing to send.
     pub fn handle_past(
         &mut self,
+        tick: Tick,
         past: Option<&TickReceipts>,
         recent: &Recent,
         unix_ms: u64,
-    ) -> Reply {
-        let Some(past) = past else { return Reply::Goodbye(Goodbye::NoHistory) };
-        assert_eq!(past.certified.tick(), self.next, "history gives the tick that was asked for");
+    ) -> Option<Reply> {
+        if tick != self.next && self.recall.is_none_or(|(wanted, _)| tick != wanted) {
+            return None;
+        }
+        let Some(past) = past else { return Some(Reply::Goodbye(Goodbye::NoHistory)) };
+        assert_eq!(past.certified.tick(), tick, "history gives the tick that was asked for");
+        match tick == self.next {
+            true => Some(self.old_update(past, recent, unix_ms)),
+            false => self.search(&past.certified, &past.receipts),
+        }
+    }
+
+    fn old_update(&mut self, past: &TickReceipts, recent: &Recent, unix_ms: u64) -> Reply {
         if let Some(saved) = recent.get(self.next) {
             return self.update(saved, &past.receipts);
         }

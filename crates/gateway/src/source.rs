@@ -59,6 +59,29 @@ impl Source for Handle {
     }
 }
 
+type Past = Option<Arc<TickReceipts>>;
+
+/// The one tick of history that a session waits for, while its driver goes on serving the present.
+#[derive(Default)]
+pub struct Reading<'a>(Option<(Tick, BoxFuture<'a, Past>)>);
+
+impl<'a> Reading<'a> {
+    /// Calls `read` unless this tick is being read already, which would lose its place in history's queue.
+    pub fn want(&mut self, tick: Tick, read: impl FnOnce() -> BoxFuture<'a, Past>) {
+        if self.0.as_ref().is_none_or(|(wanted, _)| *wanted != tick) {
+            self.0 = Some((tick, read()));
+        }
+    }
+
+    /// Never resolves while nothing is wanted. Safe to cancel.
+    pub async fn done(&mut self) -> (Tick, Past) {
+        let Some((tick, read)) = &mut self.0 else { return std::future::pending().await };
+        let done = (*tick, read.await);
+        self.0 = None;
+        done
+    }
+}
+
 /// The newest tick, unless the witness knows that it is behind: old state must not pass for new.
 pub(crate) fn current(recent: &Recent) -> Option<&Arc<SavedTick>> {
     recent.newest().filter(|_| recent.current)

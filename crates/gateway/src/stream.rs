@@ -1,8 +1,7 @@
 //! Drives a [`Session`] for each WebSocket, and wakes them all when a tick is saved.
 
 use crate::{
-    Gateway, Next, Recent, Refusals, Session,
-    limits::REQUEST_MESSAGES,
+    Gateway, Next, Reading, Recent, Refusals, Session, TickReceipts,
     occupancy::Visitor,
     server::{PATIENCE, now, now_us},
     socket::{Ended, Frame, Received, Socket},
@@ -111,6 +110,7 @@ struct Stream {
     visitor: Visitor,
     bell: Arc<Notify>,
     seat: Option<usize>,
+    reading: Reading<'static>,
     frames: Budget,
     frame_count: u64,
     /// Of actions that waited at the door. Nothing is read while one is here, so they stay few.
@@ -123,6 +123,7 @@ pub async fn serve(gateway: Arc<Gateway>, socket: Socket, visitor: Visitor) {
         visitor: visitor.clone(),
         bell: Arc::default(),
         seat: None,
+        reading: Reading::default(),
         frames: gateway.config.limits.frames(),
         frame_count: 0,
         refusals: mpsc::unbounded_channel(),
@@ -155,6 +156,7 @@ impl Stream {
                 () = self.bell.notified() => self.handle_bell().await?,
                 Some((id, reason)) = self.refusals.1.recv() => self.refuse(id, reason).await?,
                 received = self.socket.recv() => self.handle_message(received?).await?,
+                (tick, past) = self.reading.done() => Box::pin(self.handle_past(tick, past)).await?,
                 () = impatience() => return Err(Ended::With(Goodbye::BadHello)),
             }
         }
@@ -171,7 +173,7 @@ impl Stream {
         Ok(())
     }
 
-    /// Returns whether there were any.
+    /// Returns whether there were any. Never waits for history.
     async fn send_updates(&mut self) -> Result<bool, Ended> {
         let mut count = 0u64;
         loop {
@@ -180,7 +182,12 @@ impl Stream {
             let reply = match next {
                 Next::Idle => return Ok(count > 0),
                 Next::Send(reply) => reply,
-                Next::Past(tick) => Box::pin(self.past(tick)).await,
+                Next::Past(tick) => {
+                    let (gateway, visitor) = (self.gateway.clone(), self.visitor.clone());
+                    let read = async move { gateway.read_past(&visitor, tick).await };
+                    self.reading.want(tick, || read.boxed());
+                    return Ok(count > 0);
+                }
             };
             self.send(reply).await?;
             count += 1;
@@ -193,12 +200,19 @@ impl Stream {
         }
     }
 
-    async fn past(&mut self, tick: Tick) -> Reply {
-        let gateway = &self.gateway;
-        gateway.messages.pay(&self.visitor, REQUEST_MESSAGES).await;
-        let past = gateway.source.past(tick).await;
+    async fn handle_past(
+        &mut self,
+        tick: Tick,
+        past: Option<Arc<TickReceipts>>,
+    ) -> Result<(), Ended> {
         let unix_ms = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
-        self.session.handle_past(past.as_deref(), &gateway.recent(), unix_ms)
+        let reply =
+            self.session.handle_past(tick, past.as_deref(), &self.gateway.recent(), unix_ms);
+        drop(past);
+        if let Some(reply) = reply {
+            self.send(reply).await?;
+        }
+        self.send_updates().await.map(drop)
     }
 
     async fn handle_message(&mut self, message: Received) -> Result<(), Ended> {
@@ -206,6 +220,8 @@ impl Stream {
         if let (None, Some(follow)) = (self.seat, self.session.follow()) {
             self.seat = Some(self.gateway.seats.taken.lock().insert((follow, self.bell.clone())));
             self.gateway.counters.players.fetch_add(1, Relaxed);
+            Box::pin(self.send_updates()).await?;
+        } else if self.session.is_recalling() {
             Box::pin(self.send_updates()).await?;
         }
         Ok(())

@@ -99,6 +99,7 @@ fn a_lie_is_never_shown_and_its_teller_is_left() {
 #[test]
 fn a_halt_is_called_one_and_brings_no_storm() {
     let mut town = Town::new(4, 40, 1);
+    town.persist();
     town.run(3500);
     town.halted_until = town.now + 30_000;
     town.run(40_000);
@@ -117,6 +118,7 @@ fn a_halt_is_called_one_and_brings_no_storm() {
 #[test]
 fn an_overload_is_not_multiplied_by_those_whom_it_refuses() {
     let mut town = Town::new(16, 120, 1);
+    town.persist();
     town.run(3500);
     // They offer 54 actions a tick.
     (town.capacity, town.knocks, town.admitted, town.connects) = (30, 0, 0, 0);
@@ -136,6 +138,7 @@ fn an_overload_is_not_multiplied_by_those_whom_it_refuses() {
 #[test]
 fn a_revocation_waits_behind_no_routine_action_and_overtakes_no_change_of_keys() {
     let mut town = Town::new(4, 1, 1);
+    town.persist();
     town.act_every_ms = 0;
     town.run(2000);
     town.capacity = 0;
@@ -192,8 +195,8 @@ fn after_many_moves_a_witness_that_gives_no_tick_is_still_left_within_eight_seco
 }
 
 #[test]
-fn after_a_long_absence_every_tick_comes_from_history() {
-    let mut town = Town::new(4, 8, 1);
+fn after_a_long_absence_every_tick_comes_from_history_for_those_who_want_it() {
+    let mut town = Town::with(4, 8, 1, |config| Config { every_tick: true, ..config });
     town.run(3450);
     town.act_every_ms = 0;
     town.moods.fill(Mood::Dead);
@@ -247,7 +250,7 @@ fn of_two_devices_that_pick_one_number_one_is_proved_displaced() {
     let mut town = Town::new(4, 1, 1);
     town.act_every_ms = 0;
     town.run(2000);
-    let other = town.stage.sign(0, 0, 50, &say("first"));
+    let other = town.stage.sign(0, 0, 10, &say("first"));
     let frame =
         hollowmere_protocol::encode(&hollowmere_protocol::api::Request::Submit(other.clone()));
     town.people[0].client.send_untracked(frame.into());
@@ -315,7 +318,32 @@ fn a_silent_witness_is_left_on_time_however_the_clock_is_set() {
         client.handle_timeout(at(100, wall_ms));
         assert_eq!(client.poll_command(), None);
         client.handle_timeout(at(3_000, wall_ms + 2_900));
-        assert!(matches!(client.poll_command(), Some(Command::Close { .. })));
         assert!(matches!(client.poll_command(), Some(Command::Connect { gateway: 1, .. })));
     }
+}
+
+#[test]
+fn a_censor_cannot_keep_its_players_by_passing_itself_off_as_a_stalled_world() {
+    let mut town = Town::new(4, 40, 1);
+    town.run(3500);
+    for _ in 0..1000 {
+        town.moods[0] = Mood::CutOff(town.stage.newest() / 4 * 4);
+        town.run(10);
+    }
+    assert!(town.people.iter().all(|person| person.client.gateway() != Some(0)));
+}
+
+#[test]
+fn a_witness_that_throttles_its_players_with_a_refusal_now_and_then_is_left() {
+    let mut town = Town::new(4, 1, 1);
+    town.act_every_ms = 300;
+    town.run(3500);
+    for _ in 0..3000 {
+        // It lets two actions through for each that it refuses.
+        let person = &town.people[0];
+        town.moods[0] =
+            if person.waits.len() > 2 * person.refusals + 10 { Mood::Busy } else { Mood::Honest };
+        town.run(10);
+    }
+    assert_eq!(town.people[0].troubles, [Trouble::Swallowing]);
 }

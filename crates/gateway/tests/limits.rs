@@ -269,3 +269,25 @@ async fn a_slow_reader_holds_up_nobody_is_cut_off_and_can_resume() {
         assert_eq!(resumed.tick().await, Some(next));
     }
 }
+
+#[tokio::test]
+async fn a_stream_that_waits_for_history_still_gets_new_ticks_and_heartbeats() {
+    let mut stage = Stage::new(4, 4, 0);
+    for tick in 1..=30 {
+        stage.advance(Vec::from_iter((tick == 5).then(|| stage.sign(0, 0, 50, &say("hello")))));
+    }
+    let (backstage, serving) = Backstage::serve(stage, Limits::default(), 1);
+    let shut = backstage.history_gate.write().await;
+    let mut raw = Raw::open(&serving).await;
+    let hello = backstage.hello(Follow::Citizen(0), Some(1));
+    raw.send(Request::Hello(hollowmere_protocol::api::Hello { skip_from: 0, ..hello })).await;
+    assert_eq!(raw.tick().await, Some(30));
+    raw.send(Request::Recall { from: 2, through: 29 }).await;
+    let heartbeat = futures::StreamExt::next(&mut raw.0).await.unwrap().unwrap().into_data();
+    assert!(matches!(hollowmere_protocol::decode(&heartbeat), Ok(Reply::Status(_))));
+    backstage.advance();
+    assert_eq!(raw.tick().await, Some(31));
+    drop(shut);
+    let Some(Reply::Recalled(recalled)) = raw.reply().await else { panic!("no answer") };
+    assert_eq!((recalled.certificate.header.tick, recalled.receipts.receipts.len()), (5, 1));
+}

@@ -13,6 +13,7 @@ mod fetch;
 mod log;
 mod mend;
 mod plain;
+mod prove;
 mod ranges;
 mod runtime;
 mod seal;
@@ -43,10 +44,6 @@ use tokio::sync::{Notify, Semaphore, mpsc, oneshot};
 const SEGMENT_BYTES: usize = 16 << 20;
 /// An archive that hangs must not hang those who could ask a peer instead.
 const ARCHIVE_TIME_MAX: Duration = Duration::from_secs(10);
-/// A receipt in memory, with its share of the tree.
-const RECEIPT_BYTES: usize = 256;
-/// About three times what it takes to check an input and put its receipt in a tree.
-const REST_PER_INPUT: Duration = Duration::from_micros(3);
 
 #[derive(Clone)]
 pub struct Config {
@@ -128,9 +125,9 @@ struct Shared {
     survey: Mutex<Survey>,
     newest: watch::Sender<Tick>,
     file_filled: Notify,
-    /// Peers and players each get a few turns at the disk; the witness itself never waits for one.
+    /// Peers get a few turns at the disk; the witness itself never waits for one.
     serving: Semaphore,
-    proving: Arc<Semaphore>,
+    wanted: Mutex<prove::Wanted>,
     large_records: Mutex<Cache<Bytes>>,
     receipts: Mutex<Cache<Arc<TickReceipts>>>,
 }
@@ -156,7 +153,7 @@ impl History {
             survey: Mutex::default(),
             file_filled: Notify::new(),
             serving: Semaphore::new(4),
-            proving: Semaphore::new(2).into(),
+            wanted: Mutex::default(),
             large_records: Mutex::new(Cache::new(32 << 20)),
             receipts: Mutex::new(Cache::new(config.receipts_cache_bytes)),
             config,
@@ -219,25 +216,7 @@ impl History {
     /// Like [`Self::get`], but cached, and ready to prove. Anybody may cause this work, so all of it
     /// together gets about half a core.
     pub async fn receipts(&self, tick: Tick) -> Option<Arc<TickReceipts>> {
-        if let Some(found) = self.shared.receipts().get(tick) {
-            return Some(found);
-        }
-        let turn = self.shared.proving.clone().acquire_owned().await;
-        // Players who resume together all want the same tick.
-        if let Some(found) = self.shared.receipts().get(tick) {
-            return Some(found);
-        }
-        let (shared, (sender, built)) = (self.shared.clone(), oneshot::channel());
-        // A task of its own keeps the turn, also for a player who hangs up.
-        self.shared.runtime.spawn("prove", async move {
-            let Some((record, receipts)) = shared.verified(tick).await else { return };
-            let (receipts, input_count) = (Arc::new(receipts), record.inputs.len());
-            shared.receipts().insert(tick, receipts.clone(), input_count * RECEIPT_BYTES);
-            drop((sender.send(receipts), record));
-            shared.runtime.sleep(REST_PER_INPUT * input_count as u32).await;
-            drop(turn);
-        });
-        built.await.ok()
+        self.shared.prove(tick).await
     }
 
     /// Answers a peer's request on the history topic. It may wait 2 s for the next tick.

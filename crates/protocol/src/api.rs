@@ -1,6 +1,6 @@
 //! What a player and a gateway say to each other over a WebSocket: one binary frame for each message.
 //!
-//! Only an [`Update`] proves anything. A status, a refusal and a goodbye are one witness's advice.
+//! Only an [`Update`] and a [`Recalled`] prove anything. A status, a refusal and a goodbye are one witness's advice.
 
 use crate::{
     Action, ActionId, Area, Certificate, EntityId, EntityProof, Hash, ReceiptsProof, SceneDelta,
@@ -19,12 +19,24 @@ pub const REPLY_BYTES_MAX: usize = 4 << 20;
 pub const HEARTBEAT_MS: u64 = 800;
 /// A tick younger than this never comes from history, so a witness cannot hide its surroundings.
 pub const YOUNG_TICKS: Tick = 6;
+/// A stream that is this many ticks behind goes on with the newest, so being behind has a bounded cost.
+pub const SKIP_TICKS: Tick = 16;
+
+/// Whether a stream whose next tick is `next` goes on with `newest` instead.
+pub fn may_skip(next: Tick, skip_from: Tick, newest: Tick) -> bool {
+    newest.saturating_sub(next.max(skip_from)) >= SKIP_TICKS
+}
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]
 pub enum Request {
     Hello(Hello),
     /// Any citizen's action, with or without a hello before it. Only a refusal is answered.
     Submit(Action),
+    /// Asks for the first of these ticks in which the followed citizen has receipts. A later recall replaces it.
+    Recall {
+        from: Tick,
+        through: Tick,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]
@@ -34,6 +46,8 @@ pub struct Hello {
     pub follow: Follow,
     /// `None` starts at the witness's newest tick.
     pub resume: Option<Resume>,
+    /// Ticks before this one do not count towards [`SKIP_TICKS`]. `Tick::MAX` asks for every tick.
+    pub skip_from: Tick,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]
@@ -71,6 +85,15 @@ pub enum Reply {
     Refusal(Refusal),
     /// The last message of a connection.
     Goodbye(Goodbye),
+    Recalled(Recalled),
+}
+
+/// The answer to a recall: a tick of its range, before which the witness saw no receipt of the citizen.
+/// The witness may stop at any tick, so the receipts may be none.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]
+pub struct Recalled {
+    pub certificate: Certificate,
+    pub receipts: ReceiptsProof,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]

@@ -2,12 +2,13 @@
 
 import { decode, encode, Lie, toHex, type Hex } from "./borsh.ts";
 import { Emitter } from "./emitter.ts";
+import { Gaps, type Numbered, type Ticks } from "./gaps.ts";
 import type { Gateways } from "./gateways.ts";
-import { Pace } from "./pace.ts";
-import { fateIn, VERB_BYTES_MAX, type Fate as RawFate, type Key } from "./protocol/actions.ts";
+import { Pending, type Entry } from "./pending.ts";
+import { fateIn, LIFE_TICKS, VERB_BYTES_MAX, type Fate as RawFate, type Key } from "./protocol/actions.ts";
 import type { Certified, Founding } from "./protocol/founding.ts";
 import { actionId } from "./protocol/hashes.ts";
-import { Action, type Follow, type Reason } from "./protocol/layouts.ts";
+import { Action, type Follow, type Receipt } from "./protocol/layouts.ts";
 import type { Verified } from "./protocol/verifier.ts";
 import { Land, distance, walkPosition } from "./rules/land.ts";
 import { EntityRecord, Outcome, Verb, type Citizen, type Tile } from "./rules/layouts.ts";
@@ -15,14 +16,18 @@ import { liveKey } from "./rules/tables.ts";
 import { thingsIn, type Thing } from "./rules/things.ts";
 import { Stream, type Health, type StreamEvents, type StreamOptions } from "./stream.ts";
 
-const EXPIRY_TICKS = 96;
-/** Well inside a key's window of 512 numbers, so that no action of ours shuts out another. */
-const OPEN_NUMBERS_MAX = 256n;
+/** Long enough for a halt of 3 s or a run of bad witnesses. No backlog can last longer than this either. */
+const LIFE_TICKS_DEFAULT = 20;
+/** A little short of what the rules allow, for a door that is a few ticks behind. */
+const LIFE_TICKS_MAX = LIFE_TICKS - 4;
+/** Half a key's window, so that no action of ours shuts out another that is still being sent. */
+const ALIVE_MAX = 256;
+/** With those that only wait for the proof of their expiry, as in a long halt. */
+const PENDING_MAX = 4_096;
+/** A witness that has not found a gap's receipts in this time is left. */
+const RECALL_MS_MAX = 10_000;
 /** An earlier run with this key may still have actions on their way. */
 const RESTART_GAP = 32n;
-const PATIENCE_TICKS = 4;
-/** Refusals that pass by themselves, or that every honest witness would give. */
-const PATIENCE_TICKS_IF_REFUSED = 12;
 /** Sent before all else, since a thief may be using the old key. Adding too, or its revocation could overtake it. */
 const KEY_VERBS: Verb["type"][] = ["add_key", "revoke_key", "replace_key"];
 
@@ -52,15 +57,7 @@ export function readFate(action: Action, tick: number, fate: RawFate): Fate {
     : { ...common, type: fate.type };
 }
 
-interface Pending {
-  action: Action;
-  /** The newest tick when it was first sent to the present witness, and when that was. */
-  sentTick: number;
-  sentAt: number;
-  refusal: Reason | null;
-  /** It waits for its turn to be sent. */
-  isHeld: boolean;
-  changesKeys: boolean;
+interface Promised extends Entry {
   resolve(fate: Fate): void;
   reject(error: Error): void;
 }
@@ -69,7 +66,19 @@ export interface ClientOptions extends StreamOptions {
   key?: Key;
 }
 
-type ClientEvents = Omit<StreamEvents, "verified"> & { tick: Tick; closed: undefined };
+export interface ActOptions {
+  /** For how many ticks from now it is worth trying, in a halt too: 20 unless it changes keys, and at most 96. */
+  lifeTicks?: number;
+}
+
+type ClientEvents = Omit<StreamEvents, "verified" | "recalled" | "outlet"> & {
+  tick: Tick;
+  /** We were far behind, and will not be shown these ticks. */
+  skipped: Ticks;
+  /** What the citizen did in a skipped tick. After a gap of over 256 ticks, only those with our own actions come. */
+  recalled: { tick: number; outcomes: Outcome[] };
+  closed: undefined;
+};
 
 export class Client extends Emitter<ClientEvents> {
   readonly key: Key | undefined;
@@ -77,8 +86,13 @@ export class Client extends Emitter<ClientEvents> {
   /** The newest verified tick. */
   tick: Tick | null = null;
   readonly #stream: Stream;
-  readonly #pending = new Map<Hex, Pending>();
-  readonly #pace = new Pace();
+  readonly #pending: Pending<Promised>;
+  readonly #gaps = new Gaps();
+  /** Since when the present witness has been asked about gaps. */
+  #recallingSince: number | null = null;
+  /** The receipts that came without the record, in ticks from history. */
+  #unrecorded: Numbered[] = [];
+  #tickAt = performance.now();
   #sequence = 0n;
   /** Why the client has ended, if it has. */
   #ending: Error | null = null;
@@ -87,30 +101,30 @@ export class Client extends Emitter<ClientEvents> {
     readonly founding: Founding,
     gateways: Gateways,
     readonly follow: Follow,
-    { key, connect, mayJump }: ClientOptions = {},
+    { key, ...options }: ClientOptions = {},
   ) {
     super();
     this.key = key;
     this.land = new Land(founding.record.world);
-    // An action's fate is read from every tick of its life, so none may be skipped while one is pending.
-    const stream = new Stream(founding, gateways, follow, {
-      connect,
-      mayJump: () => this.#pending.size === 0 && mayJump?.() === true,
-    });
+    this.#pending = new Pending(founding.record.tick_ms);
+    const stream = new Stream(founding, gateways, follow, options);
     this.#stream = stream;
     stream.on("verified", (verified) => this.#handleVerified(verified));
     stream.on("health", (health) => this.emit("health", health));
     stream.on("left", (left) => this.emit("left", left));
-    stream.on("connected", (connected) => {
-      for (const pending of this.#pending.values()) pending.isHeld = true;
-      this.#pace.handleMove();
+    stream.on("recalled", (recalled) => this.#handleRecalled(recalled));
+    stream.on("outlet", () => {
+      for (const action of this.#pending.handleMove(performance.now())) stream.submit(action);
       this.#sendHeld();
+    });
+    stream.on("connected", (connected) => {
+      this.#recallingSince = null;
+      this.#askAboutGaps();
       this.emit("connected", connected);
     });
     stream.on("refused", (refused) => {
-      const pending = this.#pending.get(refused.action);
-      if (pending) Object.assign(pending, { refusal: refused.reason, isHeld: refused.reason === "busy" });
-      if (refused.reason === "busy") this.#pace.handleBusy();
+      this.#pending.handleRefusal(refused.action, refused.reason, performance.now());
+      if (refused.reason === "join_elsewhere") stream.complain("it takes no more joins from here");
       this.emit("refused", refused);
     });
   }
@@ -148,23 +162,29 @@ export class Client extends Emitter<ClientEvents> {
    * Signs the verb and sends it, again and to other witnesses if need be, until a certified tick settles it. While the
    * world is halted, it waits. It rejects only for a mistake in the call, or when the client is closed or outdated.
    */
-  async act(verb: Verb): Promise<Fate> {
+  async act(verb: Verb, { lifeTicks }: ActOptions = {}): Promise<Fate> {
     const { key, citizen } = this;
     if (!key) throw new Error("this client has no key");
     const bytes = encode(Verb, verb);
     if (bytes.length > VERB_BYTES_MAX) throw new RangeError(`a verb has at most ${VERB_BYTES_MAX} bytes`);
     if (!this.tick || this.#ending) await this.next();
-    const [oldest] = this.#pending.values();
-    if (oldest && this.#sequence - oldest.action.body.sequence >= OPEN_NUMBERS_MAX) {
+    const [now, waiting] = [performance.now(), this.#pending.all()];
+    if (waiting.filter(({ giveUpAt }) => now < giveUpAt).length >= ALIVE_MAX || waiting.length >= PENDING_MAX) {
       throw new Error("too many actions are waiting for their fate");
     }
-    const expiry = this.tick!.tick + EXPIRY_TICKS;
+    const isUrgent = KEY_VERBS.includes(verb.type);
+    const wanted = Math.floor(lifeTicks ?? (isUrgent ? LIFE_TICKS_MAX : LIFE_TICKS_DEFAULT));
+    const life = Math.min(LIFE_TICKS_MAX, Math.max(1, wanted));
+    // Counting on from the last tick is safe, but too little if that tick was old. The wall clock may add as much as
+    // cannot make the action too early.
+    const { tick_ms } = this.founding.record;
+    const counted = Math.floor((now - this.#tickAt) / tick_ms);
+    const ahead = Math.max(counted, Math.floor((Date.now() - this.tick!.boundaryMs) / tick_ms));
+    const expiry = this.tick!.tick + Math.min(ahead + life, counted + LIFE_TICKS_MAX);
     const action = key.sign(this.founding.id, { citizen, sequence: this.#sequence++, expiry, verb: bytes });
     return new Promise((resolve, reject) => {
-      const changesKeys = KEY_VERBS.includes(verb.type);
-      const pending = { action, sentTick: 0, sentAt: 0, refusal: null, isHeld: true, changesKeys, resolve, reject };
-      this.#pending.set(actionId(action.body), pending);
-      this.#sendHeld();
+      const entry = { id: actionId(action.body), action, isUrgent, giveUpAt: now + life * tick_ms, resolve, reject };
+      if (this.#pending.add(entry, this.#maySend(action), now)) this.#stream.submit(action);
     });
   }
 
@@ -202,18 +222,17 @@ export class Client extends Emitter<ClientEvents> {
 
   #end(why: Error): void {
     this.#ending ??= why;
-    for (const { reject } of this.#pending.values()) reject(why);
-    this.#pending.clear();
+    for (const { reject } of this.#pending.all()) reject(why);
     this.emit("closed", undefined);
   }
 
+  #maySend({ body }: Action): boolean {
+    return this.#stream.canSubmit && body.expiry - LIFE_TICKS <= this.tick!.tick + 1 && !this.#gaps.mayHold(body);
+  }
+
   #sendHeld(): void {
-    const inTurn = [...this.#pending.values()].sort((one, other) => +other.changesKeys - +one.changesKeys);
-    for (const pending of inTurn) {
-      if (!pending.isHeld || !this.#pace.take()) continue;
-      Object.assign(pending, { sentTick: this.tick!.tick, sentAt: performance.now(), refusal: null, isHeld: false });
-      this.#stream.submit(pending.action);
-    }
+    const released = this.#pending.release(performance.now(), (action) => this.#maySend(action));
+    for (const action of released) this.#stream.submit(action);
   }
 
   /** Null if some of it cannot be decoded. The bytes are certified, so that is nobody's lie. */
@@ -232,41 +251,75 @@ export class Client extends Emitter<ClientEvents> {
   }
 
   #handleVerified(verified: Verified): void {
-    const { certified, receipts } = verified;
+    const { certified, receipts, record } = verified;
     const tick = this.#read(verified);
-    if (!tick) {
-      this.#stream.closeAsOutdated();
-      return this.#end(new Error(`This client is outdated: it cannot read tick ${certified.tick}.`));
-    }
+    if (!tick) return this.#endAsOutdated(certified.tick);
     const { me } = tick;
     const highest = me && this.key && liveKey(me, this.key.public)?.window.highest;
     if (typeof highest === "bigint" && highest >= this.#sequence) {
       this.#sequence = highest + (this.tick ? 1n : RESTART_GAP);
     }
+    const before = this.tick;
     this.tick = tick;
-
-    for (const [id, { action, resolve }] of this.#pending) {
-      const fate = fateIn(certified.tick, receipts, action.body, id);
-      if (!fate) continue;
-      this.#pending.delete(id);
-      resolve(readFate(action, certified.tick, fate));
+    if (!this.#stream.options.everyTick) this.#unrecorded.push(...receipts);
+    const gap = before && before.tick + 1 < tick.tick && { from: before.tick + 1, through: tick.tick - 1 };
+    if (gap) {
+      const pending = this.#pending.all().map(({ action }) => action.body);
+      const keys = me?.keys ?? (record?.length ? null : []);
+      this.#gaps.open(gap, before.me?.keys ?? [], keys, this.#unrecorded, pending);
+      this.#askAboutGaps();
     }
-    this.#chase(certified.tick);
-    this.emit("tick", this.tick);
+    if (record) this.#unrecorded = [];
+
+    const [now, hasApplied] = [performance.now(), this.#settle(tick.tick, receipts)];
+    if (this.#pending.handleTick(now, now - this.#tickAt, Date.now() - tick.boundaryMs, hasApplied)) {
+      this.#stream.complain("actions sent to it got no receipt");
+    } else if (now - (this.#recallingSince ?? now) >= RECALL_MS_MAX) {
+      this.#stream.complain("it did not find our receipts");
+    } else if (hasApplied && !this.#stream.isMoving) this.#stream.complain(null);
+    this.#tickAt = now;
+    if (!this.#stream.isMoving) this.#sendHeld();
+    if (gap) this.emit("skipped", gap);
+    this.emit("tick", tick);
   }
 
-  /** A witness can drop an action without a word, so one that takes too long is carried to another. */
-  #chase(now: number): void {
-    const pending = [...this.#pending.values()];
-    if (this.#pace.handleTick(pending.some(({ isHeld }) => isHeld))) return this.#stream.leave("it was busy");
-    for (const { action, sentTick, sentAt, refusal } of pending.filter(({ isHeld }) => !isHeld)) {
-      // Counted on both clocks, because ticks come in a rush after a halt.
-      const waited = Math.min(now - sentTick, (performance.now() - sentAt) / this.founding.record.tick_ms);
-      if (refusal === "not_ready" || waited >= (refusal ? PATIENCE_TICKS_IF_REFUSED : PATIENCE_TICKS)) {
-        return this.#stream.leave(refusal ? `it refused an action: ${refusal}` : "an action got no receipt");
-      }
-      if (refusal && waited >= 0.5) this.#stream.submit(action);
+  #handleRecalled({ from, tick, receipts }: StreamEvents["recalled"]): void {
+    let outcomes: Outcome[];
+    try {
+      outcomes = receipts.map(({ outcome }) => decode(Outcome, outcome));
+    } catch {
+      return this.#endAsOutdated(tick);
     }
-    this.#sendHeld();
+    const isNews = this.#gaps.handleAnswer(from, tick, receipts);
+    this.#settle(tick, receipts);
+    this.#askAboutGaps();
+    if (isNews) this.emit("recalled", { tick, outcomes });
+  }
+
+  #askAboutGaps(): void {
+    const question = this.#gaps.question();
+    this.#recallingSince = question && (this.#recallingSince ?? performance.now());
+    if (question) this.#stream.recall(question);
+  }
+
+  /** Returns whether one of our actions applied in `tick`. */
+  #settle(tick: number, receipts: Receipt[]): boolean {
+    let hasApplied = false;
+    for (const { id, action, resolve } of this.#pending.all()) {
+      const fate = fateIn(tick, receipts, action.body, id);
+      // One tick proves no expiry after a gap.
+      const hasReceipt = fate !== null && fate.type !== "expired";
+      if (hasReceipt) resolve(readFate(action, tick, fate));
+      else if (action.body.expiry > this.tick!.tick || this.#gaps.mayHold(action.body)) continue;
+      else resolve(readFate(action, action.body.expiry, { type: "expired" }));
+      this.#pending.remove(id, !hasReceipt, performance.now());
+      hasApplied ||= hasReceipt;
+    }
+    return hasApplied;
+  }
+
+  #endAsOutdated(tick: number): void {
+    this.#stream.closeAsOutdated();
+    this.#end(new Error(`This client is outdated: it cannot read tick ${tick}.`));
   }
 }

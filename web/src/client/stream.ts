@@ -1,28 +1,46 @@
 // Keeps one verified stream of ticks going, whichever witnesses die, stall or lie (docs/protocol.md, section 11).
 //
-// One connection carries the stream. When its ticks are late, a second asks the other witnesses in turn for their
-// newest certificate. A newer one proves that ours is behind; none means that the world has halted. A witness's word
-// for its newest tick is never a reason to do anything, since it costs nothing to lie about.
+// From one connection, a failed witness and a stalled world look alike. So when we doubt our own link we keep it, open
+// a rival, and take each tick from whichever brings it first. We move only on evidence: the own link closed or lied,
+// stayed behind the rival, or let no action through.
 
-import { decode, encode, Lie, type Hex } from "./borsh.ts";
+import { check, decode, encode, Lie, type Hex } from "./borsh.ts";
 import { Emitter } from "./emitter.ts";
+import type { Ticks } from "./gaps.ts";
 import type { Gateways } from "./gateways.ts";
 import type { Certified, Founding } from "./protocol/founding.ts";
-import { Reply, Request, type Action, type Follow, type Reason, type Update } from "./protocol/layouts.ts";
-import { Verifier, Withheld, type Verified } from "./protocol/verifier.ts";
+import {
+  Reply,
+  Request,
+  type Action,
+  type Follow,
+  type Reason,
+  type Receipt,
+  type Update,
+} from "./protocol/layouts.ts";
+import { EVERY_TICK, maySkip, Verifier, Withheld, type Verified } from "./protocol/verifier.ts";
 import { connectWebSocket, type Connect, type Socket } from "./socket.ts";
 
-const CHECK_MS = 200;
-/** An idle witness speaks every 800 ms. A phone's network needs more slack than a server's. */
-const SILENCE_MS = 2_500;
-const SILENCE_MS_MAX = 20_000;
-const LATE_MS = 1_500;
+const CHECK_MS = 100;
+/** An idle witness speaks every 800 ms. Doubt costs only a second connection, so it may come early. */
+const SILENCE_MS = 1_300;
+/** A tick is overdue this long after its boundary, and for each player up to `SPREAD_MS` later. */
+const OVERDUE_MS = 1_300;
+const SPREAD_MS = 1_000;
+/** The own link loses once it has been behind the rival for this long without a break. A shorter lead is a race. */
+const LEAD_MS = 1_000;
+/** How long a rival has to answer, and then again to do better. */
+const TRIAL_MS = 1_000;
+/** The backoff after each rival in a row. A third of the witnesses may be bad, so the first few follow at once. */
+const RESTS_MS = [0, 0, 0, 0, 0, 500, 1_000, 3_000, 6_500];
+/** A move from a slow witness counts as this many rivals: if the next is slow too, our own line probably is. */
+const TRIES_PER_MOVE = 4;
+const SETTLED_MS = 15_000;
+const FAILURES_WITHOUT_WAIT = 6;
 const HALT_MS = 3_000;
 const OLD_MS = 4_000;
 /** How many other witnesses are asked before we believe that there is nothing newer. */
 const OPINIONS = 3;
-const JUMP_TICKS = 100;
-const JUMP_EVERY_MS = 5_000;
 
 export type Health =
   /** No tick yet. */
@@ -39,24 +57,33 @@ export type Health =
 
 export interface StreamOptions {
   connect?: Connect;
-  /** Asked when the stream is far behind. If true, it goes on from the newest tick: the only way to get a gap. */
-  mayJump?: () => boolean;
+  /** Never skip to the newest tick, however long catching up takes. */
+  everyTick?: boolean;
 }
 
 export interface StreamEvents {
   verified: Verified;
+  /** The answer to `recall`: all of the citizen's receipts in `tick`. */
+  recalled: { from: number; tick: number; receipts: Receipt[] };
+  /** Actions now go to a witness that has seen none of them. */
+  outlet: undefined;
+  refused: { action: Hex; reason: Reason };
   health: Health;
-  /** A witness has taken over the stream. It has seen none of our actions. */
+  /** A witness has taken over the stream. */
   connected: { url: string };
   left: { url: string; why: string };
-  refused: { action: Hex; reason: Reason };
 }
 
 interface Link {
   url: string;
   socket: Socket;
+  /** When it was last heard, or else opened. */
   heardAt: number;
   hasAnswered: boolean;
+  /** The tick that it must send next, once that is known. */
+  next: number | null;
+  skipFrom: bigint;
+  asked: Ticks | null;
 }
 
 export class Stream extends Emitter<StreamEvents> {
@@ -64,26 +91,36 @@ export class Stream extends Emitter<StreamEvents> {
   #verifier: Verifier;
   #newest: Certified | null = null;
   #tickAt = performance.now();
-  #link: Link | null = null;
-  #url: string | undefined;
+  #lateTicks = 0;
+  readonly #spreadMs = Math.random() * SPREAD_MS;
+
+  #own: Link | null = null;
+  #rival: Link | null = null;
+  /** The link that actions go to: the own one, or a rival that is clearly in better health. */
+  #outlet: Link | null = null;
+  /** Why any rival that is not behind is better than the own link. */
+  #complaint: string | null = null;
+  #behindSince: number | null = null;
+  /** The rival that last led the own link by two ticks, and when. Once may be a race after a halt. */
+  #outrun: { by: Link; at: number } | null = null;
+  #trialEndsAt = 0;
+  /** When the own link last broke a silence, and how long it took to answer its hello. */
+  #wokeAt = -Infinity;
+  #greetingMs = 0;
+  /** Rivals in a row, and links that broke since the last timely tick. */
+  #tries = 0;
   #failures = 0;
-  #silences = 0;
-  #connectAt = 0;
+  #triedAt = 0;
+  #restUntil = 0;
+  #lastUrl: string | undefined;
+  /** Rivals that had nothing newer, since the last tick. */
+  #opinions = 0;
   /** Until the first tick: the newest that a witness has proved, and how many were passed over as old. */
   #floor = 0;
   #doubts = 0;
-  #jumpedAt = performance.now();
-
-  #probe: Link | null = null;
-  #probeUrl: string | undefined;
-  #probeAt = 0;
-  /** Probes that found nothing newer, since ticks were last on time, and since the last tick. */
-  #probes = 0;
-  #opinions = 0;
 
   readonly #timer = setInterval(() => this.#check(), CHECK_MS);
   #checkedAt = performance.now();
-  #tickAtLastCheck = 0;
   #isClosed = false;
 
   constructor(
@@ -94,38 +131,45 @@ export class Stream extends Emitter<StreamEvents> {
   ) {
     super();
     this.#verifier = new Verifier(founding, follow);
-    this.#connect();
+    this.#steer();
   }
 
   get url(): string | undefined {
-    return this.#link?.hasAnswered ? this.#link.url : undefined;
+    return this.#own?.hasAnswered ? this.#own.url : undefined;
   }
 
-  /** Does nothing between connections: send again on `connected`. */
+  get canSubmit(): boolean {
+    return this.#outlet !== null;
+  }
+
+  /** Whether the actions that wait had better wait for the rival. */
+  get isMoving(): boolean {
+    return this.#complaint !== null && this.#rival !== null;
+  }
+
   submit(action: Action): void {
-    if (this.#link?.hasAnswered) this.#link.socket.send(encode(Request, { type: "submit", action }));
+    this.#outlet?.socket.send(encode(Request, { type: "submit", action }));
   }
 
-  /** Goes on with the next witness, or with the one named. */
-  leave(why: string, next?: string): void {
-    const link = this.#link;
-    if (!link) return;
-    link.socket.close();
-    this.#link = null;
-    this.#failures++;
-    const rounds = Math.floor(this.#failures / Math.max(1, this.gateways.after().length));
-    const backoffMs = this.#failures < 6 ? 0 : Math.min(2_000, 100 * rounds) * (0.5 + Math.random());
-    this.#connectAt = performance.now() + backoffMs;
-    this.emit("left", { url: link.url, why });
-    if (next || backoffMs === 0) this.#connect(next);
+  /** Does nothing between connections, or while a question is open: ask again on `connected` and `recalled`. */
+  recall(ticks: Ticks): void {
+    if (!this.#own?.hasAnswered || this.#own.asked) return;
+    this.#own.asked = ticks;
+    this.#own.socket.send(encode(Request, { type: "recall", ...ticks }));
+  }
+
+  /** Moves to the next witness that answers, as soon as the backoff allows. Null takes that back. */
+  complain(why: string | null): void {
+    this.#complaint = this.gateways.after().length > 1 ? why : null;
+    this.#steer();
   }
 
   close(): void {
     this.#isClosed = true;
     clearInterval(this.#timer);
-    this.#link?.socket.close();
-    this.#probe?.socket.close();
-    this.#link = this.#probe = null;
+    this.#own?.socket.close();
+    this.#rival?.socket.close();
+    this.#own = this.#rival = this.#outlet = null;
   }
 
   /** Ends the stream for good, since its reader cannot understand what was certified. */
@@ -134,165 +178,258 @@ export class Stream extends Emitter<StreamEvents> {
     this.emit("health", (this.health = "outdated"));
   }
 
-  #connect(url = this.gateways.after(this.#url)[0]): void {
-    if (url === undefined || this.#isClosed) return;
-    this.#url = url;
-    this.#link = this.#open(
-      url,
-      this.#verifier,
-      (reply) => this.#handleReply(reply),
-      (why) => this.leave(why),
-    );
+  /** The next witness to try. The own one only if there is no other: its link may have died unseen. */
+  #choose(): string | undefined {
+    const urls = this.gateways.after(this.#lastUrl);
+    return (this.#lastUrl = urls.find((url) => url !== this.#own?.url) ?? urls[0]);
   }
 
-  /** `handle` checks a reply and returns what to do about it, so that a listener's error is never taken for a lie. */
-  #open(url: string, verifier: Verifier, handle: (reply: Reply) => () => void, lost: (why: string) => void): Link {
+  #open(now: number): void {
+    const url = this.#choose();
+    if (url === undefined) return;
+    if (now >= this.#triedAt + SETTLED_MS) this.#tries = 0;
     const socket = (this.options.connect ?? connectWebSocket)(url, {
-      opened: () => socket.send(encode(Request, verifier.hello())),
-      closed: () => lost("the connection closed"),
+      opened: () => this.#greet(link),
+      closed: () => this.#fail(link, "the connection closed"),
       frame: (frame) => {
         let next: () => void;
         try {
-          const reply = decode(Reply, frame);
-          next = reply.type === "goodbye" ? () => lost(`it said goodbye: ${reply.reason}`) : handle(reply);
+          next = this.#handleReply(link, decode(Reply, frame));
         } catch (error) {
           if (!(error instanceof Lie)) throw error;
-          if (error instanceof Withheld) return lost(error.message);
+          if (error instanceof Withheld) return this.#fail(link, error.message);
           this.gateways.drop(url, error.message);
-          return lost(`it lied: ${error.message}`);
+          return this.#fail(link, `it lied: ${error.message}`);
         }
-        link.heardAt = performance.now();
+        if (link === this.#own && this.#isSilent() && link.hasAnswered) this.#wokeAt = performance.now();
+        if (link.hasAnswered) link.heardAt = performance.now();
         next();
       },
     });
-    const link = { url, socket, heardAt: performance.now(), hasAnswered: false };
-    return link;
+    const link: Link = { url, socket, heardAt: now, hasAnswered: false, next: null, skipFrom: 0n, asked: null };
+    if (this.#own) this.#rival = link;
+    else this.#own = link;
+    this.#startTrial();
   }
 
-  #handleReply(reply: Reply): () => void {
-    if (reply.type === "update") return this.#handleUpdate(reply);
-    return () => {
-      const link = this.#link!;
-      if (reply.type === "refusal" && reply.action)
-        this.emit("refused", { action: reply.action, reason: reply.reason });
-      if (link.hasAnswered) return;
-      link.hasAnswered = true;
-      this.emit("connected", { url: link.url });
-    };
+  #greet(link: Link): void {
+    link.next = this.#newest && this.#newest.tick + 1;
+    // Each witness that was tried in vain adds three ticks, so that a run of bad ones costs the player no tick.
+    const spareTicks = 3 * Math.min(8, this.#tries + this.#failures);
+    link.skipFrom = this.options.everyTick ? EVERY_TICK : BigInt((link.next ?? 0) + spareTicks);
+    link.socket.send(encode(Request, this.#verifier.hello(link.skipFrom)));
   }
 
-  #handleUpdate(update: Update): () => void {
-    const verified = this.#verifier.verify(update);
+  /** Checks a reply and returns what to do about it, so that a listener's error is never taken for a lie. */
+  #handleReply(link: Link, reply: Reply): () => void {
+    switch (reply.type) {
+      case "status":
+        return () => this.#handleStatus(link, reply.newest);
+      case "update":
+        return this.#handleUpdate(link, reply);
+      case "goodbye":
+        return () => this.#fail(link, `it said goodbye: ${reply.reason}`);
+      case "refusal": {
+        const { action, reason } = reply;
+        return () => action && link === this.#outlet && this.emit("refused", { action, reason });
+      }
+      case "recalled": {
+        const [{ asked }, { tick }] = [link, reply.certificate.header];
+        check(asked && asked.from <= tick && tick <= asked.through, "it recalled a tick that was not asked for");
+        const receipts = this.#verifier.verifyRecalled(reply);
+        link.asked = null;
+        return () => this.emit("recalled", { from: asked.from, tick, receipts });
+      }
+    }
+  }
+
+  #handleStatus(link: Link, newest: number): void {
+    if (!link.hasAnswered) {
+      if (link === this.#own) this.#greetingMs = performance.now() - link.heardAt;
+      [link.hasAnswered, link.heardAt] = [true, performance.now()];
+      if (link === this.#own) this.#join();
+      else this.#startTrial();
+    }
+    if (link !== this.#rival) return;
+    const isNear = newest + 1 >= (this.#newest?.tick ?? 0);
+    if (!this.url) this.#promote();
+    else if (isNear && this.#complaint) this.#promote(this.#complaint);
+    else if (isNear && this.#isSilent()) this.#setOutlet(link);
+  }
+
+  #handleUpdate(link: Link, update: Update): () => void {
+    const { tick } = update.certificate.header;
+    const due = link.next ?? tick;
+    check(link.hasAnswered, "it gave no status");
+    check(tick === due || maySkip(due, link.skipFrom, tick), "a tick was skipped or repeated");
+    link.next = tick + 1;
+    const last = this.#newest;
+    // The other link was quicker with this one.
+    if (last && tick <= last.tick) return () => this.#compare(link);
+
+    const verified = this.#verifier.verify(update, Date.now(), performance.now(), tick !== due);
     const { certified } = verified;
     const ageMs = Date.now() - certified.boundaryMs;
-
     const isBare = this.#verifier.follow.type !== "ticks" && !verified.surroundings && verified.record?.length !== 0;
 
     // A true but old first tick could leave us years to catch up, so others are asked before we start from one.
-    const isDoubtful = !this.#newest && ageMs > OLD_MS && this.#doubts < Math.min(OPINIONS, this.#others().length);
+    const isDoubtful = !last && ageMs > OLD_MS && this.#doubts < this.#opinionsWanted();
     // A first tick without the record would look like a vacant id.
-    if (isDoubtful || certified.tick < this.#floor || (isBare && !this.#newest)) {
+    if (isDoubtful || tick < this.#floor || (isBare && !last)) {
       return () => {
         this.#doubts++;
-        this.#startAfresh(certified.tick);
-        this.leave("its first tick was old or bare");
+        this.#floor = Math.max(this.#floor, tick);
+        this.#verifier = new Verifier(this.founding, this.#verifier.follow);
+        this.#fail(link, "its first tick was old or bare");
       };
     }
     return () => {
-      this.#newest = certified;
-      this.#tickAt = performance.now();
-      this.#failures = this.#silences = this.#opinions = 0;
-      if (ageMs < LATE_MS) this.#probes = this.#probeAt = 0;
+      [this.#newest, this.#tickAt] = [certified, performance.now()];
+      this.#lateTicks = ageMs < OVERDUE_MS ? 0 : this.#lateTicks + 1;
+      // The other link's hello no longer says what we hold.
+      if ((!last || isBare) && link === this.#rival) this.#promote();
+      else if (!last || isBare) this.#endTrial();
       this.emit("verified", verified);
+      this.#compare(link);
+      this.#opinions = 0;
       this.#reportHealth();
     };
   }
 
-  #startAfresh(floor: number): void {
-    this.#floor = Math.max(this.#floor, floor);
-    this.#verifier = new Verifier(this.founding, this.#verifier.follow);
+  /** `link` has just sent a tick. */
+  #compare(link: Link): void {
+    if (!this.#own) return;
+    const lag = this.#newest!.tick + 1 - (this.#own.next ?? 0);
+    if (lag <= 0) {
+      this.#behindSince = null;
+      if (Date.now() - this.#newest!.boundaryMs >= OVERDUE_MS) return;
+      this.#failures = 0;
+      if (!this.#complaint) this.#endTrial();
+    } else if (link === this.#rival) {
+      this.#behindSince ??= performance.now();
+      if (lag < 2) return;
+      this.#setOutlet(link);
+      const earlier = this.#outrun;
+      this.#outrun = { by: link, at: performance.now() };
+      if (earlier && earlier.by !== link && performance.now() < earlier.at + SETTLED_MS) this.#promote();
+    }
   }
 
-  #others(): string[] {
-    return this.gateways.after(this.#probeUrl ?? this.#url).filter((url) => url !== this.#url);
+  #fail(link: Link, why: string): void {
+    // With a link that still answers, there is less hurry.
+    const doublingsMax = link !== this.#own && this.url ? 6 : 4;
+    const beyond = ++this.#failures - FAILURES_WITHOUT_WAIT;
+    this.#restFor(beyond < 0 ? 0 : 125 << Math.min(beyond, doublingsMax));
+    if (link === this.#own) this.#replaceOwn(why);
+    else this.#closeRival();
+    this.#steer();
   }
 
   #check(): void {
     const now = performance.now();
     // After a long pause of our own, frames may be waiting: nobody is blamed before they have been read.
-    const wasAsleep = now - this.#checkedAt > 5 * CHECK_MS;
+    const wasAsleep = now - this.#checkedAt > 10 * CHECK_MS;
     this.#checkedAt = now;
-    if (wasAsleep) for (const link of [this.#link, this.#probe]) if (link) link.heardAt = now;
+    if (wasAsleep) return void setTimeout(() => this.#steer(), CHECK_MS);
+    this.#steer();
+    this.#reportHealth();
+  }
 
-    // Patience grows, or a first update that is slow to arrive would be abandoned for ever.
-    const patienceMs = Math.min(SILENCE_MS_MAX, SILENCE_MS * (1 + this.#silences / 2));
-    if (this.#link && now - this.#link.heardAt > patienceMs) {
-      this.#silences++;
-      this.leave("it went silent");
+  /** Ends a rival's trial that is over, and opens a link if one is needed. */
+  #steer(): void {
+    const now = performance.now();
+    if (this.#rival && now >= (this.#behindSince === null ? this.#trialEndsAt : this.#behindSince + LEAD_MS)) {
+      if (this.#behindSince !== null || (this.#rival.hasAnswered && this.#isSilent())) this.#promote();
+      else this.#endTrial();
     }
-    if (!this.#link && now >= this.#connectAt) this.#connect();
+    const isDoubted = this.#isSilent() || this.#complaint !== null || (this.url !== undefined && this.#isOverdue());
+    if (isDoubted && !this.#rival && now >= this.#restUntil && !this.#isClosed) this.#open(now);
+  }
 
+  #isSilent(): boolean {
+    return !this.#own || performance.now() - this.#own.heardAt >= SILENCE_MS;
+  }
+
+  #isOverdue(): boolean {
     const { tick_ms } = this.founding.record;
-    const quietMs = now - this.#tickAt - tick_ms;
+    const quietMs = performance.now() - this.#tickAt - tick_ms;
     const lateMs = this.#newest ? Date.now() - this.#newest.boundaryMs - tick_ms : 0;
-    if (this.#probe && now - this.#probe.heardAt > SILENCE_MS) this.#endProbe();
-    if (this.#link && !this.#probe && now >= this.#probeAt && Math.max(quietMs, lateMs) > LATE_MS) this.#startProbe();
-
-    const isFarBehind = this.health === "catching_up" && quietMs < 0 && lateMs > JUMP_TICKS * tick_ms;
-    if (isFarBehind && this.#isFlooded() && now - this.#jumpedAt > JUMP_EVERY_MS && this.options.mayJump?.()) {
-      this.#jumpedAt = now;
-      this.#startAfresh(this.#newest!.tick + 1);
-      this.leave("we jumped to the newest tick", this.#url);
-    }
-    this.#tickAtLastCheck = this.#newest?.tick ?? 0;
-    if (!wasAsleep) this.#reportHealth();
+    // Or a witness could keep every tick just short of our patience.
+    const patienceMs = OVERDUE_MS + (this.#lateTicks >= 3 ? 0 : this.#spreadMs);
+    // While ticks come faster than the world makes them, another witness would be no help.
+    return quietMs > -tick_ms / 2 && Math.max(quietMs, lateMs) > patienceMs;
   }
 
-  /** Ticks come faster than the world makes them, so we really are behind, whatever this device's clock says. */
-  #isFlooded(): boolean {
-    return this.#newest!.tick - this.#tickAtLastCheck >= 2;
+  /** After a silence the first rival gets twice as long, so that one connection outlasts a pause of the whole world. */
+  #startTrial(): void {
+    const now = performance.now();
+    const wasSilent = this.#isSilent() || now < this.#wokeAt + 2 * TRIAL_MS;
+    const leastMs = this.#tries === 0 && wasSilent ? 2 * TRIAL_MS : TRIAL_MS;
+    this.#trialEndsAt = now + Math.min(3 * TRIAL_MS, Math.max(leastMs, 4 * this.#greetingMs));
   }
 
-  #startProbe(): void {
-    const url = this.#others()[0];
-    if (url === undefined) return;
-    this.#probeUrl = url;
-    const verifier = new Verifier(this.founding, { type: "ticks" });
-    const handle = (reply: Reply) => {
-      if (reply.type !== "update") return () => {};
-      const { tick } = verifier.verify(reply).certified;
-      return () => {
-        // A tick or two ahead is just a race, and ours may be sending history as fast as it can.
-        const sinceTickMs = performance.now() - this.#tickAt;
-        const lead = tick - (this.#newest?.tick ?? -1);
-        const isStalled = sinceTickMs > this.founding.record.tick_ms + LATE_MS;
-        const isAhead = isStalled ? lead > 0 : lead > 2 && !this.#isFlooded();
-        this.#endProbe();
-        if (!isAhead) return;
-        this.#opinions = 0;
-        this.leave("another witness has newer ticks", url);
-      };
-    };
-    const probe = this.#open(url, verifier, handle, () => this.#endProbe());
-    this.#probe = probe;
+  #promote(complaint?: string): void {
+    this.#rest(this.url && !complaint ? TRIES_PER_MOVE : 1);
+    this.#replaceOwn(complaint ?? (this.#isSilent() ? "it went silent" : "another witness has newer ticks"));
   }
 
-  #endProbe(): void {
-    this.#probe?.socket.close();
-    this.#probe = null;
-    this.#probes++;
+  #replaceOwn(why: string): void {
+    const old = this.#own!;
+    old.socket.close();
+    [this.#own, this.#rival, this.#complaint, this.#behindSince, this.#outrun] = [this.#rival, null, null, null, null];
+    if (this.#outlet === old) this.#outlet = null;
+    this.emit("left", { url: old.url, why });
+    if (this.url) this.#join();
+  }
+
+  #join(): void {
+    const own = this.#own!;
+    this.#setOutlet(own);
+    this.emit("connected", { url: own.url });
+  }
+
+  #endTrial(): void {
+    if (!this.#rival) return;
+    this.#closeRival();
+    this.#rest(1);
+  }
+
+  /** What went to the rival is not sent again: it is probably in that witness's lane. */
+  #closeRival(): void {
+    this.#rival?.socket.close();
+    [this.#rival, this.#behindSince, this.#outlet] = [null, null, this.url ? this.#own : null];
     this.#opinions++;
-    this.#probeAt = performance.now() + Math.min(5_000, 250 * Math.max(0, this.#probes - OPINIONS));
+  }
+
+  #setOutlet(link: Link): void {
+    if (this.#outlet === link) return;
+    this.#outlet = link;
+    this.emit("outlet", undefined);
+  }
+
+  #rest(tries: number): void {
+    this.#tries = Math.min(RESTS_MS.length - 1, this.#tries + tries);
+    this.#triedAt = performance.now();
+    this.#restFor(RESTS_MS[this.#tries]!);
+  }
+
+  /** Up to a quarter less, so that players fall out of step. */
+  #restFor(waitMs: number): void {
+    this.#restUntil = performance.now() + waitMs * (1 - Math.random() / 4);
+  }
+
+  #opinionsWanted(): number {
+    return Math.min(OPINIONS, this.gateways.after().length - 1);
   }
 
   #reportHealth(): void {
     const quietMs = performance.now() - this.#tickAt - this.founding.record.tick_ms;
-    const hasAskedAround = this.#opinions >= Math.min(OPINIONS, this.#others().length);
+    const isAnswered = this.url !== undefined && !this.#isSilent();
+    const hasAskedAround = this.#opinions + (isAnswered ? 0 : this.#failures) >= this.#opinionsWanted();
     let health = this.health;
-    if (quietMs > HALT_MS && !this.url && this.#failures + 1 >= Math.min(OPINIONS, this.gateways.after().length)) {
-      health = "unreachable";
-    } else if (!this.#newest) health = "connecting";
-    else if (quietMs > HALT_MS && this.url && hasAskedAround) health = "halted";
+    if (quietMs > HALT_MS && hasAskedAround && !isAnswered) health = "unreachable";
+    else if (!this.#newest) health = "connecting";
+    else if (quietMs > HALT_MS && hasAskedAround) health = "halted";
     else if (quietMs < 0) health = Date.now() - this.#newest.boundaryMs > OLD_MS ? "catching_up" : "live";
     if (health !== this.health && !this.#isClosed) this.emit("health", (this.health = health));
   }

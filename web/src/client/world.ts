@@ -110,7 +110,9 @@ export class World {
         client.on("refused", ({ reason }) => (isRefused ||= reason === "join_elsewhere"));
         // If another key gets there first, there is no need to wait for our action to expire.
         const taken = client.next((tick) => !isOpen(tick));
-        const expired = client.act({ type: "join", name }).then((fate) => (fate.type === "applied" ? taken : null));
+        const expired = client
+          .act({ type: "join", name }, { lifeTicks: 40 })
+          .then((fate) => (fate.type === "applied" ? taken : null));
         const me = (await Promise.race([taken, expired]))?.me;
         if (me && liveKey(me, key.public)) return client;
         if (!me) {

@@ -19,8 +19,6 @@ let client: Client | undefined;
 let shown = -1;
 
 const tell = (news: News | Answer) => postMessage(news);
-/** A player would rather see the present than a replay of the hours that the laptop was shut. */
-const mayJump = () => true;
 
 function show(tick: Tick): void {
   // A new stream may begin a tick before the last one ended. The page never goes backwards.
@@ -46,11 +44,11 @@ const calls = {
     world.gateways.on("lie", (lie) => tell({ type: "lie", ...lie }));
     return { id: world.founding.id, record: world.founding.record, gateways: world.gateways.after() };
   },
-  watch: async (area: Area) => follow(world.watch(area, { mayJump })),
-  play: async (citizen: number, secret: Hex) => follow(world.play(citizen, { key: new Key(secret), mayJump })),
+  watch: async (area: Area) => follow(world.watch(area)),
+  play: async (citizen: number, secret: Hex) => follow(world.play(citizen, { key: new Key(secret) })),
   async join(name: string, secret: Hex) {
     const onDraw = (citizen: number) => tell({ type: "drawn", citizen });
-    follow(await world.join(name, { key: new Key(secret), mayJump, onDraw }));
+    follow(await world.join(name, { key: new Key(secret), onDraw }));
   },
   newKey: async (secret?: Hex) => ({ ...new Key(secret) }),
   act: (verb: Verb) => client!.act(verb),

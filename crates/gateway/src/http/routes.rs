@@ -328,8 +328,7 @@ impl Gateway {
                 None => {}
             }
         }
-        self.messages.pay(visitor, REQUEST_MESSAGES).await;
-        let past = self.source.past(tick).await.ok_or_else(|| {
+        let past = self.read_past(visitor, tick).await.ok_or_else(|| {
             let message = "this witness cannot read that tick now";
             Problem::new(StatusCode::SERVICE_UNAVAILABLE, "no_history", message)
         })?;

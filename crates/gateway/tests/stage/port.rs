@@ -21,6 +21,8 @@ pub struct Backstage {
     pub recent: watch::Sender<Arc<Recent>>,
     /// `None` for a lane that is full.
     pub lane: Mutex<Option<Vec<Action>>>,
+    /// History answers nobody while a test holds this for writing.
+    pub history_gate: tokio::sync::RwLock<()>,
     /// Each admitted action's sequence number, and when that was.
     pub admissions: Mutex<Vec<(u64, SystemTime)>>,
 }
@@ -32,6 +34,7 @@ impl Backstage {
             recent: watch::Sender::new(stage.recent(stage.newest()).into()),
             stage: stage.into(),
             lane: Some(Vec::new()).into(),
+            history_gate: tokio::sync::RwLock::default(),
             admissions: Mutex::default(),
         });
         let gateway = Gateway::new(backstage.clone(), Config { limits, ..Config::default() });
@@ -48,7 +51,13 @@ impl Backstage {
 
     pub fn hello(&self, follow: Follow, after: Option<Tick>) -> Hello {
         let resume = after.map(|after| Resume { after, centre: None });
-        Hello { version: api::VERSION, world: self.founding.id(), follow, resume }
+        Hello {
+            version: api::VERSION,
+            world: self.founding.id(),
+            follow,
+            resume,
+            skip_from: Tick::MAX,
+        }
     }
 }
 
@@ -71,7 +80,10 @@ impl Source for Backstage {
     }
 
     fn past(&self, tick: Tick) -> BoxFuture<'_, Option<Arc<TickReceipts>>> {
-        Box::pin(async move { self.stage.lock().past(tick).map(Arc::new) })
+        Box::pin(async move {
+            let _open = self.history_gate.read().await;
+            self.stage.lock().past(tick).map(Arc::new)
+        })
     }
 
     fn status(&self) -> Status {

@@ -10,8 +10,8 @@ use hollowmere_client::{
 use hollowmere_gateway::{Door, Limits, Next, Recent, Session};
 use hollowmere_protocol::{
     Action, ActionId, Tick,
-    api::{HEARTBEAT_MS, Reason, Reply, Update},
-    encode,
+    api::{HEARTBEAT_MS, Reason, Reply, Request, Update},
+    decode, encode,
 };
 use hollowmere_rules::{Area, Verb};
 use std::{collections::BTreeMap, sync::Arc};
@@ -37,6 +37,10 @@ pub enum Mood {
     /// It loaded or downloaded this tick, and has those before it only as history.
     StartedAt(Tick),
     Liar(fn(&mut Update)),
+    /// It answers a recall with the last tick asked for, whatever came before it.
+    Hiding,
+    /// Its history never answers.
+    Forgetful,
 }
 
 pub struct Town {
@@ -48,10 +52,11 @@ pub struct Town {
     pub halted_until: Millis,
     /// Each person acts this often; 0 for never.
     pub act_every_ms: Millis,
-    /// All doors together say "busy" once this many actions wait for a tick.
+    /// All doors together say "busy" once this many actions wait for a tick that is still open.
     pub capacity: usize,
     pub connects: usize,
     pub knocks: usize,
+    pub history_reads: usize,
     pub admitted: usize,
     doors: Vec<Door>,
     lanes: Vec<(Millis, Action)>,
@@ -59,11 +64,21 @@ pub struct Town {
 
 pub struct Person {
     pub client: Client,
+    /// `None` for the client's default.
+    pub life_ticks: Option<Tick>,
+    /// Its device does nothing at all.
+    pub is_asleep: bool,
     pub waits: Vec<Millis>,
     pub rejections: Vec<Fate>,
+    /// When each settled action was signed, and its wait. A rejected one waits for ever.
+    pub ends: Vec<(Millis, Millis)>,
+    pub refusals: usize,
     pub troubles: Vec<Trouble>,
     pub healths: Vec<Health>,
     pub ticks_from_history: usize,
+    pub ticks_skipped: u64,
+    /// The skipped ticks that hold receipts of its citizen, and were not recalled yet.
+    pub unrecalled: Vec<Tick>,
     last_tick: Option<Tick>,
     sent_at: BTreeMap<ActionId, Millis>,
     wires: Vec<Wire>,
@@ -81,6 +96,10 @@ struct Wire {
 impl Town {
     /// Person `i` starts on witness `i % witnesses`, and has an order of its own for the rest.
     pub fn new(witnesses: usize, people: u32, seed: u64) -> Self {
+        Self::with(witnesses, people, seed, |config| config)
+    }
+
+    pub fn with(witnesses: usize, people: u32, seed: u64, change: fn(Config) -> Config) -> Self {
         let stage = Stage::new(witnesses, people, 0);
         let certificates = Some(Arc::new(CertificateCache::default()));
         let person = |citizen: u32| {
@@ -88,7 +107,7 @@ impl Town {
             let luck = |&at: &usize| hollowmere_rules::hash(seed as u32, citizen, at as u32);
             gateways.sort_by_key(|at| (*at != citizen as usize % witnesses, luck(at)));
             let config = Config::new(Follow::Citizen(citizen), Some(stage.key(citizen)), gateways);
-            let config = Config { certificates: certificates.clone(), ..config };
+            let config = change(Config { certificates: certificates.clone(), ..config });
             Person::new(Client::new(stage.founding.clone(), config, Now::on_one_clock(0)))
         };
         Self {
@@ -104,9 +123,22 @@ impl Town {
             capacity: usize::MAX,
             connects: 0,
             knocks: 0,
+            history_reads: 0,
             admitted: 0,
             lanes: Vec::new(),
         }
+    }
+
+    /// From now on every action is tried for as long as the rules allow.
+    pub fn persist(&mut self) {
+        for person in &mut self.people {
+            person.life_ticks = Some(hollowmere_client::LIFE_TICKS_MAX);
+        }
+    }
+
+    /// Puts an action of some other device into a lane.
+    pub fn smuggle(&mut self, action: Action) {
+        self.lanes.push((self.now, action));
     }
 
     /// Lets every action get its fate, and returns all waits, rising.
@@ -128,7 +160,7 @@ impl Town {
             self.certify();
             let recents: Vec<_> = self.moods.iter().map(|&mood| self.recent(mood)).collect();
             let mut people = std::mem::take(&mut self.people);
-            for (citizen, person) in people.iter_mut().enumerate() {
+            for (citizen, person) in people.iter_mut().enumerate().filter(|it| !it.1.is_asleep) {
                 self.exchange(person, &recents);
                 if person.client.poll_timeout().as_ms() <= self.now {
                     person.client.handle_timeout(Now::on_one_clock(self.now));
@@ -147,10 +179,19 @@ impl Town {
         }
     }
 
+    fn closed_at(&self) -> Millis {
+        let boundary = self.stage.founding.boundary_ms(self.stage.newest() + 1);
+        boundary.max(self.halted_until.saturating_sub(400))
+    }
+
+    fn unsealed(&self) -> usize {
+        let is_sealed = self.now + 100 > self.closed_at();
+        self.lanes.iter().filter(|(at, _)| !is_sealed || at + 100 > self.closed_at()).count()
+    }
+
     /// After a halt, overdue ticks come one a step, and waiting actions fill the first.
     fn certify(&mut self) {
-        let boundary = self.stage.founding.boundary_ms(self.stage.newest() + 1);
-        let closed_at = boundary.max(self.halted_until.saturating_sub(400));
+        let closed_at = self.closed_at();
         if self.now >= closed_at + 400 {
             let inputs = self.lanes.extract_if(.., |(at, _)| *at + 100 <= closed_at);
             self.stage.advance(inputs.map(|(_, action)| action).collect());
@@ -200,10 +241,13 @@ impl Town {
     fn serve(&mut self, wire: &mut Wire, mood: Mood, recent: &Recent) -> Vec<Reply> {
         let (session, now) = (wire.session.as_mut().unwrap(), self.now);
         let mut replies = Vec::new();
-        for frame in wire.requests.drain(..) {
+        for mut frame in wire.requests.drain(..) {
+            if let (Mood::Hiding, Ok(Request::Recall { through, .. })) = (mood, decode(&frame)) {
+                frame = encode(&Request::Recall { from: through, through });
+            }
             replies.extend(session.handle_frame(&frame, recent, |action| {
                 self.knocks += 1;
-                let is_busy = matches!(mood, Mood::Busy) || self.lanes.len() >= self.capacity;
+                let is_busy = matches!(mood, Mood::Busy) || self.unsealed() >= self.capacity;
                 if is_busy && recent.current {
                     return Err(Reason::Busy);
                 }
@@ -221,8 +265,13 @@ impl Town {
             replies.push(match session.poll(recent) {
                 Next::Idle => break,
                 Next::Send(reply) => reply,
+                Next::Past(_) if matches!(mood, Mood::Forgetful) => break,
                 Next::Past(tick) => {
-                    session.handle_past(self.stage.past(tick).as_ref(), recent, now)
+                    self.history_reads += 1;
+                    let past = self.stage.past(tick);
+                    let reply = session.handle_past(tick, past.as_ref(), recent, now);
+                    let Some(reply) = reply else { continue };
+                    reply
                 }
             });
         }
@@ -240,11 +289,17 @@ impl Person {
     pub fn new(client: Client) -> Self {
         Self {
             client,
+            life_ticks: None,
+            is_asleep: false,
             waits: Vec::new(),
             rejections: Vec::new(),
+            ends: Vec::new(),
+            refusals: 0,
             troubles: Vec::new(),
             healths: Vec::new(),
             ticks_from_history: 0,
+            ticks_skipped: 0,
+            unrecalled: Vec::new(),
             last_tick: None,
             sent_at: BTreeMap::new(),
             wires: Vec::new(),
@@ -252,7 +307,11 @@ impl Person {
     }
 
     pub fn act(&mut self, verb: &Verb, now: Millis) -> Option<Action> {
-        let action = self.client.act(verb.encode().into(), Now::on_one_clock(now)).ok()?;
+        let (verb, at) = (verb.encode().into(), Now::on_one_clock(now));
+        let action = match self.life_ticks {
+            Some(life_ticks) => self.client.act_within(verb, life_ticks, at).ok()?,
+            None => self.client.act(verb, at).ok()?,
+        };
         self.sent_at.insert(action.id(), now);
         Some(action)
     }
@@ -299,6 +358,17 @@ impl Person {
                     assert!(around.scenes.iter().all(|(at, it)| it == truth.world.scene(*at)));
                     assert_eq!(seen.record.as_ref().map(|it| &*it.1), truth.world.record(citizen));
                 }
+                Event::Skipped(ticks) => {
+                    assert_eq!(self.last_tick.replace(ticks.end - 1), Some(ticks.start - 1));
+                    self.ticks_skipped += ticks.end - ticks.start;
+                    let receipts = |tick| stage.past(tick).unwrap().receipts;
+                    self.unrecalled
+                        .extend(ticks.filter(|&it| !receipts(it).of(citizen).is_empty()));
+                }
+                Event::Recalled { tick, receipts } => {
+                    assert_eq!(receipts, stage.past(tick).unwrap().receipts.of(citizen));
+                    assert_eq!(self.unrecalled.extract_if(.., |it| *it == tick).count(), 1);
+                }
                 Event::Settled { action, fate } => {
                     let id = action.id();
                     let sent_at = self.sent_at.remove(&id).expect("an action has one fate");
@@ -309,14 +379,17 @@ impl Person {
                     if let Fate::Applied { tick, .. } = fate {
                         assert!(applied_in.eq([tick]));
                         self.waits.push(now - sent_at);
+                        self.ends.push((sent_at, now - sent_at));
                     } else {
                         assert_eq!(applied_in.count(), 0);
                         self.rejections.push(fate);
+                        self.ends.push((sent_at, Millis::MAX));
                     }
                 }
                 Event::Left { trouble, .. } => self.troubles.push(trouble),
                 Event::Health(health) => self.healths.push(health),
-                Event::Joined(_) | Event::Refused(_) => {}
+                Event::Refused(_) => self.refusals += 1,
+                Event::Joined(_) => {}
             }
         }
     }

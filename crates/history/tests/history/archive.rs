@@ -59,8 +59,35 @@ fn players_who_ask_for_old_ticks_and_hang_up_cannot_keep_the_processor_busy() {
         }
         context.sleep(Duration::from_millis(20)).await;
         let built = (1..=20).filter_map(|tick| history.receipts(tick).now_or_never());
-        assert_eq!(built.count(), 2);
+        assert_eq!(built.count(), 0);
         assert!(history.receipts(20).await.is_some());
+    });
+}
+
+#[test]
+fn a_recent_tick_does_not_wait_behind_a_crowd_that_browses_old_ones() {
+    let chain = Chain::new(400, |_| 10);
+    simulate(|context| async move {
+        let history = chain.open(&context, "a", &Archive::memory()).await;
+        chain.append(&history, 1..=400).await;
+        let mut browsing: Vec<_> = (1..=100).map(|tick| Box::pin(history.receipts(tick))).collect();
+        assert!(browsing.iter_mut().all(|asking| asking.now_or_never().is_none()));
+        assert!(history.receipts(399).await.is_some());
+        assert!(browsing.iter_mut().filter_map(|asking| asking.now_or_never()).count() < 10);
+    });
+}
+
+#[test]
+fn a_crowd_that_wants_more_old_ticks_than_the_cache_holds_has_each_rebuilt_once() {
+    let chain = Chain::new(20, |_| 1_000);
+    simulate(|context| async move {
+        let config = Config { receipts_cache_bytes: 0, ..chain.config("a", &Archive::memory()) };
+        let history = History::open(context.child("history"), config).await.unwrap();
+        chain.append(&history, 1..=20).await;
+        let asking = (0..400).map(|player| history.receipts(1 + player % 20));
+        let answers = futures::future::join_all(asking).await;
+        let rebuilt = answers.iter().map(|answer| Arc::as_ptr(answer.as_ref().unwrap()));
+        assert_eq!(rebuilt.collect::<std::collections::BTreeSet<_>>().len(), 20);
     });
 }
 

@@ -52,6 +52,9 @@ async fn watch(Args { citizen, area, ticks, playing }: Args) -> anyhow::Result<(
                     Health::Halted => "The world has halted: no witness has a newer tick.",
                 }
             ),
+            Event::Skipped(ticks) => {
+                eprintln!("Far behind: skipped ticks {} to {}.", ticks.start, ticks.end - 1);
+            }
             Event::Left { gateway, trouble } => {
                 eprintln!("Left {}: {trouble}.", visit.remotes.urls()[gateway]);
             }

@@ -234,7 +234,13 @@ impl Attacker {
             _ => Follow::Ticks,
         };
         let world = self.founding.id();
-        Request::Hello(Hello { version: api::VERSION, world, follow, resume: None })
+        Request::Hello(Hello {
+            version: api::VERSION,
+            world,
+            follow,
+            resume: None,
+            skip_from: u64::MAX,
+        })
     }
 
     /// Never returns, so that the reader learns why the connection ended.

@@ -213,7 +213,7 @@ impl Bot {
                     out.record(self.citizen, gateway as WitnessId, what);
                     continue;
                 }
-                Event::Health(_) => continue,
+                Event::Health(_) | Event::Skipped(_) | Event::Recalled { .. } => continue,
             };
             out.record(self.citizen, self.witness, what);
         }

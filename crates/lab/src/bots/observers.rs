@@ -63,7 +63,13 @@ impl Players for Observers {
         let Some(after) = self.post(link).map(|post| post.after) else { return };
         let resume = Some(Resume { after: after.min(self.held_through), centre: None });
         let world = self.plan.founding.id();
-        let hello = Hello { version: api::VERSION, world, follow: Follow::Ticks, resume };
+        let hello = Hello {
+            version: api::VERSION,
+            world,
+            follow: Follow::Ticks,
+            resume,
+            skip_from: u64::MAX,
+        };
         self.out
             .orders
             .push_back(Order::Send { link, frame: encode(&Request::Hello(hello)).into() });

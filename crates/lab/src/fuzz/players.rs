@@ -43,7 +43,10 @@ pub fn gateway(mut script: Script) {
             let centre = (script.byte() > 128).then(|| Area { x: script.byte(), y: script.byte() });
             let resume = (script.byte() > 64).then(|| Resume { after: script.number(), centre });
             let (world, follow) = (founding.id(), *script.pick(&FOLLOWS));
-            Request::Hello(Hello { version: api::VERSION, world, follow, resume })
+            let skip_from = script.number();
+            Request::Hello(Hello { version: api::VERSION, world, follow, resume, skip_from })
+        } else if script.byte() < 32 {
+            Request::Recall { from: script.number(), through: script.number() }
         } else {
             let (citizen, signer) = (script.number() as u32, script.below(8) as u32);
             let model = script.pick(&HONEST.records[0].inputs);

@@ -14,7 +14,7 @@ use std::{
 use bytes::Bytes;
 use commonware_macros::select;
 use commonware_runtime::{Clock, Spawner, Supervisor};
-use hollowmere_gateway::{Door, Limits, Next, Sender, Session, Source};
+use hollowmere_gateway::{Door, Limits, Next, Reading, Sender, Session, Source};
 use hollowmere_network::time::instant;
 use hollowmere_protocol::{
     api::{Goodbye, HEARTBEAT_MS, Refusal, Reply},
@@ -109,7 +109,7 @@ async fn serve(
     let (refusals, mut refused) = unbounded_channel();
     let mut watch = source.watch();
     let heartbeat = || Box::pin(clock.sleep(Duration::from_millis(HEARTBEAT_MS)));
-    let mut silence = heartbeat();
+    let (mut silence, mut reading) = (heartbeat(), Reading::default());
     socket.events.send((socket.link, Event::Opened)).ok()?;
     loop {
         select! {
@@ -130,6 +130,12 @@ async fn serve(
                     socket.send(&Reply::Goodbye(Goodbye::Forged), costs).await?;
                 }
             },
+            (tick, past) = reading.done() => {
+                let (recent, now) = (watch.borrow().clone(), now_ms(clock));
+                if let Some(reply) = session.handle_past(tick, past.as_deref(), &recent, now) {
+                    socket.send(&reply, costs).await?;
+                }
+            },
             () = &mut silence => {
                 silence = heartbeat();
                 let heartbeat = session.heartbeat(&watch.borrow());
@@ -142,11 +148,13 @@ async fn serve(
                 Next::Idle => break,
                 Next::Send(reply) => reply,
                 Next::Past(tick) => {
-                    let past = source.past(tick).await;
-                    if let Some(past) = &past {
-                        costs.rebuild(past).await;
-                    }
-                    session.handle_past(past.as_deref(), &watch.borrow(), now_ms(clock))
+                    let read = async move {
+                        let past = source.past(tick).await?;
+                        costs.rebuild(&past).await;
+                        Some(past)
+                    };
+                    reading.want(tick, || Box::pin(read));
+                    break;
                 }
             };
             socket.send(&reply, costs).await?;

@@ -98,8 +98,10 @@ export const Request = b.union({
     world: Hash,
     follow: Follow,
     resume: b.option(b.struct({ after: b.u64, centre: b.option(Area) })),
+    skip_from: b.bigU64,
   },
   submit: { action: Action },
+  recall: { from: b.u64, through: b.u64 },
 });
 export type Request = b.Of<typeof Request>;
 
@@ -148,6 +150,8 @@ export const Reply = b.union({
   },
   refusal: { action: b.option(Hash), reason: Reason, is_final: b.bool },
   goodbye: { reason: Goodbye },
+  recalled: { certificate: Certificate, receipts: ReceiptsProof },
 });
 export type Reply = b.Of<typeof Reply>;
 export type Update = Extract<Reply, { type: "update" }>;
+export type Recalled = Extract<Reply, { type: "recalled" }>;

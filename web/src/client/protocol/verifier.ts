@@ -3,12 +3,19 @@
 import { check, Lie } from "../borsh.ts";
 import { areaOfRecord } from "../rules/things.ts";
 import type { Certified, Founding } from "./founding.ts";
-import type { Area, Follow, Header, Receipt, Request, Update } from "./layouts.ts";
+import type { Area, Follow, Header, Recalled, Receipt, Request, Update } from "./layouts.ts";
 import { areaIndex, verifyEntity, verifyReceipts, verifyScenes, type Leaf } from "./proofs.ts";
 import { areasAround, census, Meter, Scene } from "./scenes.ts";
 
 /** A tick younger than this never comes from history. */
 const YOUNG_TICKS = 6;
+const SKIP_TICKS = 16n;
+/** The `skip_from` of a hello that wants no tick skipped. */
+export const EVERY_TICK = 2n ** 64n - 1n;
+
+/** Whether a stream whose next tick is `next` may go on with `tick` instead. */
+export const maySkip = (next: number, skipFrom: bigint, tick: number) =>
+  BigInt(tick - next) >= SKIP_TICKS && BigInt(tick) - skipFrom >= SKIP_TICKS;
 
 /**
  * A young tick came without some or all of its surroundings. Unlike other lies this goes by our own clock, or by how
@@ -49,24 +56,25 @@ export class Verifier {
   ) {}
 
   /** What to tell any witness so that it goes on where the last one stopped. */
-  hello(): Request {
+  hello(skipFrom: bigint): Request {
     const last = this.#last;
     // A new witness does not know how a crowd was thinned.
     const centre = last?.surroundings?.thinning === 0 ? last.surroundings.centre : null;
     const resume = last && { after: last.certified.tick, centre };
-    return { type: "hello", version: 1, world: this.founding.id, follow: this.follow, resume };
+    return { type: "hello", version: 1, world: this.founding.id, follow: this.follow, resume, skip_from: skipFrom };
   }
 
-  /** Throws a `Lie` and changes nothing, unless every part of the update is proved. */
-  verify(update: Update, wallMs = Date.now(), monotonicMs = performance.now()): Verified {
+  /** Throws a `Lie` and changes nothing, unless every part of the update is proved. A skip must stand alone. */
+  verify(update: Update, wallMs = Date.now(), monotonicMs = performance.now(), isSkip = false): Verified {
     const { follow } = this;
     const { header } = update.certificate;
-    const before = this.#last?.certified;
+    const last = isSkip ? null : this.#last;
+    const before = last?.certified;
     check(!before || header.tick === before.tick + 1, "a tick was skipped or repeated");
     const certified = this.founding.verify(update.certificate);
     check(!before || header.previous === before.stateHash, "the tick does not follow from the one before");
 
-    const surroundings = update.surroundings && this.#surroundings(header, update.surroundings);
+    const surroundings = update.surroundings && this.#surroundings(header, update.surroundings, last);
     let receipts: Receipt[] = [];
     let record: Uint8Array | null = null;
     if (follow.type === "citizen") {
@@ -74,7 +82,7 @@ export class Verifier {
       receipts = verifyReceipts(header, follow.citizen, update.receipts);
       record = update.record && verifyEntity(header, follow.citizen, update.record);
       if (surroundings) {
-        check(record || (receipts.length === 0 && this.#last?.surroundings), "the citizen's record was left out");
+        check(record || (receipts.length === 0 && last?.surroundings), "the citizen's record was left out");
         // A resting citizen is in no scene, so its record says where it is. Only its own actions move it.
         const here = record ? areaOfRecord(record) : this.#last!.surroundings!.centre;
         check(
@@ -91,19 +99,29 @@ export class Verifier {
     const isNowhere = follow.type === "citizen" && record && (record.length === 0 || follow.citizen >= citizen_slots);
     if (follow.type === "ticks" || surroundings || isNowhere) {
       this.#offsetMs = certified.boundaryMs - monotonicMs;
-    } else if (Math.max(wallMs, monotonicMs + this.#offsetMs) < this.founding.boundaryMs(header.tick + YOUNG_TICKS)) {
+    } else if (
+      isSkip ||
+      Math.max(wallMs, monotonicMs + this.#offsetMs) < this.founding.boundaryMs(header.tick + YOUNG_TICKS)
+    ) {
       throw new Withheld("it held back the surroundings");
     }
     return (this.#last = { certified, receipts, record, surroundings });
   }
 
-  #surroundings(header: Header, update: NonNullable<Update["surroundings"]>): Surroundings {
+  /** All of the followed citizen's receipts in that tick. */
+  verifyRecalled({ certificate, receipts }: Recalled): Receipt[] {
+    check(this.follow.type === "citizen", "no citizen is followed");
+    this.founding.verify(certificate);
+    return verifyReceipts(certificate.header, this.follow.citizen, receipts);
+  }
+
+  #surroundings(header: Header, update: NonNullable<Update["surroundings"]>, last: Verified | null): Surroundings {
     const { centre, thinning } = update;
     const areas = areasAround(centre, this.founding.record.world.areas_per_side).map(areaIndex);
     check(update.scenes.length === areas.length, "an area was left out");
     const filter = { viewer: this.follow.type === "citizen" ? this.follow.citizen : 0, thinning };
     const scenes = update.scenes.map(({ type, bytes }, place) => {
-      const old = type === "whole" ? new Scene(filter) : this.#last?.surroundings?.scenes.get(areas[place]!);
+      const old = type === "whole" ? new Scene(filter) : last?.surroundings?.scenes.get(areas[place]!);
       check(old, "a change came for an area that was never sent");
       if (old.filter.thinning > thinning) throw new Withheld("it held back a part of the crowd");
       return old.thinned(filter).apply(bytes);
@@ -114,7 +132,7 @@ export class Verifier {
       areas.map((index, place): Leaf => [index, hashes[place]!]),
       update.proof,
     );
-    const meter = this.#last?.surroundings?.meter ?? new Meter();
+    const meter = last?.surroundings?.meter ?? new Meter();
     if (!meter.allows(header.tick, thinning, wider)) throw new Withheld("it held back a part of the crowd");
     const deltaBytes = update.scenes.reduce((sum, { type, bytes }) => sum + (type === "delta" ? bytes.length : 0), 0);
     return {
