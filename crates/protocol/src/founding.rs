@@ -221,6 +221,12 @@ impl Founding {
         all.min((2 * all).div_ceil(self.witnesses.len()).max(32))
     }
 
+    /// The joins that voters let one lane bring for each tick, whatever its door does. A bound for
+    /// all lanes together could be used up by one cheat.
+    pub fn lane_joins_max(&self) -> usize {
+        2 * self.door_joins()
+    }
+
     pub fn witness_ids(&self) -> std::ops::Range<WitnessId> {
         0..self.witnesses.len() as WitnessId
     }

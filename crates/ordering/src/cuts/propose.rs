@@ -4,7 +4,7 @@
 //! that some voters may lack, but only as many as it can pass on to them in time, whichever third
 //! of the owners have withheld theirs. Beyond that it names only what they have had time to fetch.
 
-use super::{Cut, TICKS_AHEAD_MAX, assured_bytes, fits, room};
+use super::{Cut, Room, TICKS_AHEAD_MAX, assured_bytes, fits};
 use crate::{
     lanes::{Batch, Head, Lane, shares::fair_level},
     pace::Pace,
@@ -54,7 +54,11 @@ impl Proposer<'_> {
         let is_empty = closed < due && saved < parent.closed;
         let lanes = self.lanes.iter().zip(&parent.heads).zip(parent.shares(self.founding));
         let branches = lanes.map(|((lane, &base), share)| {
-            let room = if is_empty { 0 } else { room(share, tick_count) };
+            let room = if is_empty {
+                Room::default()
+            } else {
+                Room::new(self.founding, share, tick_count)
+            };
             self.branch(lane, base, room, now.instant)
         });
         let branches: Vec<_> = branches.collect();
@@ -83,7 +87,7 @@ impl Proposer<'_> {
     }
 
     /// The batches that may follow `base`. At a fork it takes the cheapest.
-    fn branch(&self, lane: &Lane, base: Head, room: usize, now: Instant) -> Vec<Candidate> {
+    fn branch(&self, lane: &Lane, base: Head, room: Room, now: Instant) -> Vec<Candidate> {
         let needs_quorum = self.is_bid || lane.is_on_probation(now);
         let (mut named, mut branch, mut at) = (Vec::new(), Vec::new(), base);
         loop {

@@ -162,6 +162,26 @@ fn waiting_actions_fill_two_overdue_ticks_up_to_the_share_and_leave_the_others_e
 }
 
 #[test]
+fn joins_beyond_a_lane_s_bound_wait_for_the_next_cut_and_keep_no_other_lane_s_out() {
+    let mut scene = Scene::new();
+    assert_eq!(scene.founding.lane_joins_max(), 2);
+    let [greedy, modest] = [(0, 7), (1, 1)].map(|(lane, count)| {
+        let mut joins = scene.actions(count);
+        joins.iter_mut().for_each(|join| join.body.verb = vec![Action::JOIN_TAG].into());
+        let batches = scene.own_lane(lane).seal(joins, Default::default());
+        batches.iter().for_each(|batch| scene.lanes[usize::from(lane)].hold(batch.clone(), 0));
+        Vec::from_iter(batches.iter().map(|batch| batch.head))
+    });
+    assert_eq!(scene.proposal(1_800).heads[0], greedy[2]);
+    let mut cut = scene.proposal(600);
+    assert_eq!(cut.heads[..2], [greedy[0], modest[0]]);
+    scene.claim(0, greedy[1], 0..3, 0);
+    assert_eq!(scene.omitted(&cut, 9_000), None);
+    cut.heads[0] = greedy[1];
+    assert_eq!(scene.verdict(&cut, 600), "a lane is over its share");
+}
+
+#[test]
 fn a_leader_cannot_put_a_demand_into_a_lane_s_mouth() {
     let mut scene = Scene::new();
     scene.hold(0, Head::default(), 1);

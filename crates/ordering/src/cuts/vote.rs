@@ -3,9 +3,9 @@
 //! A voter refuses only a cut that every honest voter refuses. A cut that is valid but unfair gets
 //! its vote and a complaint, so no disagreement about who holds what can stop the world.
 
-use super::{ClosedCut, Cut, TICKS_AHEAD_MAX, assured_bytes, fits, room, work_of};
+use super::{ClosedCut, Cut, Room, TICKS_AHEAD_MAX, assured_bytes, fits};
 use crate::{
-    lanes::{Lane, Path},
+    lanes::{Batch, Lane, Path},
     message::Wanted,
     pace::Pace,
 };
@@ -46,7 +46,10 @@ pub fn close(
         }
     }
     let (shares, tick_count) = (parent.shares(founding), cut.closed - parent.closed);
-    if batches.iter().zip(&shares).any(|(lane, &share)| work_of(lane) > room(share, tick_count)) {
+    let is_within = |(lane, &share): (&Vec<Arc<Batch>>, _)| {
+        Room::new(founding, share, tick_count).holds(lane.iter().map(Arc::as_ref))
+    };
+    if !batches.iter().zip(&shares).all(is_within) {
         return Verdict::Refuse("a lane is over its share");
     }
     if !wanted.is_empty() {
@@ -105,7 +108,11 @@ pub fn omitted_lane(
             let claimed_at = lane.claims.holders(&next.head).first_hand_quorum_at;
             let claimed = claimed_at.zip(assured_bytes(named, next));
             claimed.is_some_and(|(at, bytes)| at + pace.inclusion(bytes) <= proposed_at)
-                && fits(named, next, room(closed.shares[usize::from(id)], tick_count))
+                && fits(
+                    named,
+                    next,
+                    Room::new(founding, closed.shares[usize::from(id)], tick_count),
+                )
         })
     })
 }

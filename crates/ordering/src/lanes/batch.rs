@@ -55,6 +55,7 @@ pub struct Batch {
     pub bytes: Bytes,
     /// Of all its actions.
     pub work: usize,
+    pub joins: usize,
 }
 
 impl Batch {
@@ -65,11 +66,14 @@ impl Batch {
 
     /// How many of these actions, from the first, fit into one batch.
     pub fn fitting(actions: &[Action], founding: &Founding) -> usize {
-        let (mut byte_count, mut work) = (Self::HEAD_BYTES, 0);
+        let (mut byte_count, mut work, mut joins) = (Self::HEAD_BYTES, 0, 0);
         let fitting = actions.iter().take_while(|action| {
             byte_count += borsh::object_length(action).expect("an action is small");
             work += action.work();
-            byte_count <= Self::BYTES_MAX && work <= founding.batch_work_max()
+            joins += usize::from(action.is_join());
+            byte_count <= Self::BYTES_MAX
+                && work <= founding.batch_work_max()
+                && joins <= founding.lane_joins_max()
         });
         fitting.count()
     }
@@ -105,7 +109,8 @@ impl Batch {
         let digest = DIGEST.hash_encoded(&(body_hash, signature));
         let head = Head { height: body.parent.height.checked_add(1)?, digest };
         let work = body.actions.iter().map(Action::work).sum();
-        Some(Self { body, body_hash, signature, head, bytes, work })
+        let joins = body.actions.iter().filter(|action| action.is_join()).count();
+        Some(Self { body, body_hash, signature, head, bytes, work, joins })
     }
 
     /// Its own signature and those of its actions. `None` if an action is malformed.
