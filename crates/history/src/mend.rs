@@ -6,7 +6,7 @@ use crate::fetch::Fetch;
 use crate::ranges::Ranges;
 use crate::segment::{self, Frame, Span};
 use futures::TryStreamExt;
-use hollowmere_network::Peers;
+use hollowmere_network::{Budget, Peers};
 use hollowmere_protocol::Tick;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -19,6 +19,7 @@ const PAUSE: Duration = Duration::from_secs(1);
 const PATIENCE: Duration = Duration::from_secs(10);
 /// What checking a certificate costs, counted as bytes, so that empty ticks are paced too.
 const TICK_COST_BYTES: usize = 8 << 10;
+const BURST_BYTES: u64 = 256 << 10;
 const DAMAGED_MAX: usize = 1_024;
 
 /// What is known about the archive.
@@ -50,9 +51,17 @@ impl Shared {
         }
     }
 
-    async fn pace(&self, bytes: usize) {
-        let seconds = bytes as f64 / self.config.mend_bytes_per_s.max(1) as f64;
-        self.runtime.sleep(Duration::from_secs_f64(seconds)).await;
+    /// Filling holes and the scrub each have one.
+    fn mend_budget(&self) -> Budget {
+        Budget::per_second(self.config.mend_bytes_per_s, BURST_BYTES)
+    }
+
+    async fn pay(&self, budget: &mut Budget, bytes: usize) {
+        let now = self.runtime.now();
+        budget.spend(bytes as u64, now);
+        if !budget.debt(now).is_zero() {
+            self.runtime.sleep(budget.debt(now)).await;
+        }
     }
 }
 
@@ -145,17 +154,15 @@ impl<'a> Rebinder<'a> {
     async fn fetch(&mut self, peers: &Peers, ticks: Range<Tick>) -> Result<Tick, ArchiveError> {
         let Shared { runtime, config, .. } = self.shared;
         let mut fetch: Fetch = Fetch::gently(runtime, &config.founding, peers, ticks.clone());
-        let mut owed_bytes = 0;
+        let mut budget = self.shared.mend_budget();
         for tick in ticks.clone() {
             let Some(record) = runtime.timeout(PATIENCE, fetch.next()).await else {
                 return Ok(tick);
             };
             let frame = runtime.compute(move || Frame::new(&record)).await;
-            owed_bytes += frame.bytes.len() + TICK_COST_BYTES;
+            let cost = frame.bytes.len() + TICK_COST_BYTES;
             self.push(frame).await?;
-            if owed_bytes > 256 << 10 {
-                self.shared.pace(std::mem::take(&mut owed_bytes)).await;
-            }
+            self.shared.pay(&mut budget, cost).await;
         }
         Ok(ticks.end)
     }
@@ -185,7 +192,7 @@ async fn scrub_once(shared: &Shared) -> Result<(), ArchiveError> {
     // A witness that often restarts must not always check the same first chapters.
     let start = shared.salt as usize % chapters.len().max(1);
     chapters.rotate_left(start);
-    let world = shared.config.founding.id();
+    let (world, mut budget) = (shared.config.founding.id(), shared.mend_budget());
     for chapter in chapters {
         for span in shared.shelf.list(Some(chapter)).try_collect::<BTreeSet<_>>().await? {
             let bytes = shared.shelf.read(span).await.unwrap_or_default();
@@ -193,7 +200,7 @@ async fn scrub_once(shared: &Shared) -> Result<(), ArchiveError> {
             if !shared.runtime.compute(move || segment::is_intact(span, &bytes, &world)).await {
                 shared.note_damage(span);
             }
-            shared.pace(length).await;
+            shared.pay(&mut budget, length).await;
         }
     }
     Ok(())

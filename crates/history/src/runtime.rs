@@ -64,10 +64,6 @@ impl Runtime {
         self.0.now()
     }
 
-    pub fn since(&self, start: Instant) -> Duration {
-        self.now() - start
-    }
-
     pub fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()> {
         self.0.sleep(duration)
     }

@@ -3,7 +3,7 @@
 //! On [`Channel::Asks`] a message is `kind (u8) || number (u64) || body`, where the kind is a
 //! request's [`Topic`], or 0 for an answer, which repeats its request's number.
 
-use crate::{Channel, Inbox, MESSAGE_BYTES_MAX, Outbox, To};
+use crate::{Budget, Channel, Inbox, MESSAGE_BYTES_MAX, Outbox, To, fetcher::PeerTable, time};
 use bytes::{Buf, Bytes};
 use commonware_macros::select;
 use commonware_runtime::Clock;
@@ -15,7 +15,7 @@ use std::{
         Arc, Mutex,
         atomic::{AtomicU64, Ordering},
     },
-    time::{Duration, SystemTime},
+    time::Duration,
 };
 use tokio::sync::oneshot;
 
@@ -23,11 +23,11 @@ const ANSWER: u8 = 0;
 const HEAD_BYTES: usize = 9;
 /// What the rest of a quorum sends to one asker between them: more than its link of 1 Gbit/s takes.
 /// Cheats are half as many, so all of them together cannot fill one witness's link with answers.
-const QUORUM_BYTES_PER_S: f64 = 180e6;
+const QUORUM_BYTES_PER_S: u64 = 180_000_000;
 /// Between the starts of any two answers, so that a burst of requests cannot take every core.
 const GAP: Duration = Duration::from_millis(3);
-/// A short fetch is not slowed at all.
-const CREDIT: Duration = Duration::from_secs(1);
+/// Each request costs so much in advance, so that cheats together can take only half of the starts.
+const LEAST_BYTES: u64 = QUORUM_BYTES_PER_S / 1000 * GAP.as_millis() as u64;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Topic {
@@ -42,6 +42,7 @@ type Ask = dyn Fn(WitnessId, Topic, Bytes) -> BoxFuture<'static, Option<Bytes>> 
 pub struct Peers {
     ids: Arc<[WitnessId]>,
     ask: Arc<Ask>,
+    table: PeerTable,
 }
 
 impl Peers {
@@ -55,11 +56,16 @@ impl Peers {
         ask: impl Fn(WitnessId, Topic, Bytes) -> F + Send + Sync + 'static,
     ) -> Self {
         let ask = Arc::new(move |peer, topic, request| ask(peer, topic, request).boxed());
-        Self { ids: ids.into_iter().collect(), ask }
+        Self { ids: ids.into_iter().collect(), ask, table: PeerTable::default() }
     }
 
     pub fn ids(&self) -> &[WitnessId] {
         &self.ids
+    }
+
+    /// All clones share it.
+    pub fn table(&self) -> &PeerTable {
+        &self.table
     }
 
     /// May never end: the caller sets a time limit, and drops it.
@@ -73,21 +79,10 @@ impl Peers {
     }
 }
 
-/// What one peer has been asking for. Its debt is time, and so pays itself off.
-#[derive(Default)]
+/// What one peer has been asking for.
 struct Account {
     in_flight: usize,
-    paid_at: Option<SystemTime>,
-}
-
-impl Account {
-    /// Returns how long it will be until all is paid for.
-    fn charge(&mut self, cost: Duration, now: SystemTime) -> Duration {
-        let owed =
-            self.paid_at.and_then(|at| at.duration_since(now).ok()).unwrap_or_default() + cost;
-        self.paid_at = Some(now + owed);
-        owed
-    }
+    bytes: Budget,
 }
 
 /// Both ends of [`Channel::Asks`].
@@ -127,14 +122,14 @@ impl Asker {
         answer: impl Fn(Topic, Bytes) -> F,
     ) {
         let mut accounts = BTreeMap::<WitnessId, Account>::new();
-        let everybody = Mutex::new(Account::default());
-        let others = (quorum as u32 - 1).max(1);
-        // Paid in advance, so that cheats together can take only half of the starts.
-        let least_cost = GAP * others;
-        let in_turn = async |peer, owed: Duration, topic, request| {
-            wait(clock, owed.saturating_sub(CREDIT)).await;
-            let turn = everybody.lock().expect("no holder panics").charge(GAP, clock.current());
-            wait(clock, turn - GAP).await;
+        // A second's worth may be taken at once, so a short fetch is not slowed at all.
+        let share = QUORUM_BYTES_PER_S / (quorum as u64 - 1).max(1);
+        let new_account = || Account { in_flight: 0, bytes: Budget::per_second(share, share) };
+        let starts = Mutex::new(Budget::new(1, GAP, 1));
+        let in_turn = async |peer, debt, topic, request| {
+            wait(clock, debt).await;
+            let turn = pay(&mut starts.lock().expect("no holder panics"), 1, clock);
+            wait(clock, turn).await;
             if inbox.shuns(peer) { Bytes::new() } else { answer(topic, request).await }
         };
         let mut answering = FuturesUnordered::new();
@@ -148,21 +143,20 @@ impl Asker {
             select! {
                 answered = answered => {
                     let (peer, number, body): (_, _, Bytes) = answered;
-                    let account = accounts.entry(peer).or_default();
+                    let account = accounts.entry(peer).or_insert_with(new_account);
                     account.in_flight -= 1;
-                    let cost = Duration::from_secs_f64(body.len() as f64 / QUORUM_BYTES_PER_S) * others;
-                    account.charge(cost.saturating_sub(least_cost), clock.current());
+                    pay(&mut account.bytes, (body.len() as u64).saturating_sub(LEAST_BYTES), clock);
                     self.send(peer, ANSWER, number, &body);
                 },
                 (peer, mut body) = inbox.recv(Channel::Asks) => {
                     let Some((topic, number)) = take_head(&mut body) else { continue };
-                    let account = accounts.entry(peer).or_default();
+                    let account = accounts.entry(peer).or_insert_with(new_account);
                     match topic {
                         Some(_) if account.in_flight == Peers::IN_FLIGHT_MAX || inbox.shuns(peer) => {}
                         Some(topic) => {
                             account.in_flight += 1;
-                            let owed = account.charge(least_cost, clock.current());
-                            let answer = in_turn(peer, owed, topic, body);
+                            let debt = pay(&mut account.bytes, LEAST_BYTES, clock);
+                            let answer = in_turn(peer, debt, topic, body);
                             answering.push(answer.map(move |body| (peer, number, body)));
                         }
                         None => self.handle_answer(peer, number, body),
@@ -190,6 +184,13 @@ fn take_head(message: &mut Bytes) -> Option<(Option<Topic>, u64)> {
     let (kind, number) = (message.try_get_u8().ok()?, message.try_get_u64_le().ok()?);
     let topic = [Topic::History, Topic::Snapshot].into_iter().find(|&topic| topic as u8 == kind);
     Some((topic, number))
+}
+
+/// Returns how long it will be until all is paid for.
+fn pay(budget: &mut Budget, amount: u64, clock: &impl Clock) -> Duration {
+    let now = time::instant(clock);
+    budget.spend(amount, now);
+    budget.debt(now)
 }
 
 async fn wait(clock: &impl Clock, duration: Duration) {

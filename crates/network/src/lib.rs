@@ -5,6 +5,7 @@
 
 mod ask;
 mod budget;
+pub mod fetcher;
 mod inbox;
 mod sockets;
 pub mod time;

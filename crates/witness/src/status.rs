@@ -33,7 +33,7 @@ pub struct Status {
     pub divergences: u32,
     /// Witnesses that it caught signing two hashes for one tick.
     pub conflicts: u32,
-    pub download: Option<hollowmere_state::catch_up::Progress>,
+    pub download: Option<crate::snapshot::Progress>,
     /// How far its wall clock is at least ahead of most peers', or behind if negative. `None` for a
     /// follower, and while too few peers answer.
     pub clock_ahead_ms: Option<i64>,

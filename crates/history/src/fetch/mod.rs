@@ -12,7 +12,7 @@ use bytes::Bytes;
 use commonware_runtime::{Clock, Spawner};
 use futures::future::{OptionFuture, abortable};
 use futures::stream::{self, FuturesUnordered, StreamExt};
-use hollowmere_network::{Peers, Topic};
+use hollowmere_network::{Peers, Topic, fetcher::ASK_TIME_MAX};
 use hollowmere_protocol::{
     Certificate, Founding, Tick, TickRecord, WitnessId, decode, decode_first, encode,
 };
@@ -23,8 +23,7 @@ use std::sync::Arc;
 use std::time::Duration;
 use tokio::sync::mpsc;
 
-const ASK_TIME_MAX: Duration = Duration::from_secs(30);
-/// Only the job that the reader waits for may be larger.
+/// Only the tick that the reader waits for may be larger.
 const EARLY_RECORD_BYTES_MAX: usize = 16 << 20;
 
 /// Fetches ahead in a task of its own, by a bounded amount, until it is dropped.
@@ -57,7 +56,7 @@ impl<T: Checked> Fetch<T> {
         peers: &Peers,
         ticks: Range<Tick>,
     ) -> Self {
-        Self::spawn(runtime, founding, peers, ticks, 16)
+        Self::spawn(runtime, founding, peers, ticks, 32)
     }
 
     pub(crate) fn gently(
@@ -74,14 +73,13 @@ impl<T: Checked> Fetch<T> {
         founding: &Arc<Founding>,
         peers: &Peers,
         ticks: Range<Tick>,
-        window: usize,
+        ahead_max: usize,
     ) -> Self {
-        let seed = runtime.now().as_ms();
         let ticks = ticks.start.max(1)..ticks.end;
-        let plan = Plan::new(ticks, peers.ids().len(), seed, window, founding.tick_length());
+        let plan = Plan::new(ticks, peers, ahead_max, runtime.now());
         let (sender, batches) = mpsc::channel(1);
         let fetcher =
-            Fetcher { runtime: runtime.clone(), founding: founding.clone(), peers: peers.clone() };
+            Driver { runtime: runtime.clone(), founding: founding.clone(), peers: peers.clone() };
         runtime.spawn("fetch", fetcher.run(plan, sender));
         Self { batches, batch: Vec::new().into_iter() }
     }
@@ -116,34 +114,46 @@ pub async fn newest_of(founding: &Founding, peers: &Peers, peer: WitnessId) -> O
     }
 }
 
-struct Fetcher {
+struct Driver {
     runtime: Runtime,
     founding: Arc<Founding>,
     peers: Peers,
 }
 
-impl Fetcher {
+impl Driver {
     async fn run<T: Checked>(self, mut plan: Plan<T>, batches: mpsc::Sender<Vec<T>>) {
         const LOOK_AGAIN: Duration = Duration::from_millis(100);
         let mut asking = FuturesUnordered::new();
         let mut aborts = BTreeMap::new();
         let mut timer = self.runtime.sleep(LOOK_AGAIN);
-        let started_at = self.runtime.now();
+        let mut calling = FuturesUnordered::new();
         let mut finished = None;
         while !batches.is_closed() {
-            let now = self.runtime.since(started_at);
-            if let Some((number, outcome)) = finished.take() {
-                plan.handle_outcome(number, outcome, now);
+            let now = self.runtime.now();
+            if let Some((id, outcome)) = finished.take() {
+                plan.handle_outcome(id, outcome, now);
             }
-            while let Some((number, ask)) = plan.poll_ask(now) {
+            // Before asking, so that the tick that the reader now waits for gets the first free place.
+            if plan.is_ready()
+                && let Ok(permit) = batches.try_reserve()
+            {
+                permit.send(plan.take_ready());
+            }
+            while let Some((id, ask)) = plan.poll_ask(now) {
                 let outcome = self.runtime.timeout(ASK_TIME_MAX, self.ask(ask));
                 let (future, abort) =
-                    abortable(async move { (number, outcome.await.unwrap_or(Outcome::Silent)) });
+                    abortable(async move { (id, outcome.await.unwrap_or(Outcome::Silent)) });
                 asking.push(future);
-                aborts.insert(number, abort);
+                aborts.insert(id, abort);
             }
-            for (_, abort) in aborts.extract_if(.., |it, _| !plan.asks.contains_key(it)) {
+            for (_, abort) in aborts.extract_if(.., |&id, _| !plan.is_in_flight(id)) {
                 abort.abort();
+            }
+            if plan.poll_roll_call(now) {
+                let peers = self.peers.ids().iter();
+                let peers = peers.filter(|&&peer| !self.peers.table().is_blamed(peer, now));
+                calling
+                    .extend(peers.map(|&peer| self.runtime.timeout(ASK_TIME_MAX, self.call(peer))));
             }
             let room = OptionFuture::from(plan.is_ready().then(|| batches.reserve()));
             commonware_macros::select! {
@@ -152,8 +162,20 @@ impl Fetcher {
                     Err(_) => return,
                 },
                 result = or_never(asking.next()) => finished = result.ok(),
+                _ = or_never(calling.next()) => {},
                 _ = &mut timer => timer = self.runtime.sleep(LOOK_AGAIN),
             }
+        }
+    }
+
+    /// Nobody has this tick, so a true answer holds only the peer's newest.
+    async fn call(&self, peer: WitnessId) {
+        let ask = Ask { peer, from: Tick::MAX, count: 0, urgent: false };
+        let (outcome, now) = (self.exchange::<()>(ask, 0).await, self.runtime.now());
+        match outcome {
+            Err(Outcome::Lacks { newest }) => self.peers.table().handle_tip(peer, newest, now),
+            Err(Outcome::Silent) => {}
+            _ => self.peers.table().blame(peer, now),
         }
     }
 
@@ -190,7 +212,7 @@ impl Fetcher {
     async fn exchange<T>(&self, ask: Ask, piece: u16) -> Result<Answer, Outcome<T>> {
         let request = Request { from: ask.from, count: ask.count, piece, wait: ask.urgent };
         let request = Bytes::from(encode(&request));
-        let answer = self.peers.ask(self.peers.ids()[ask.peer], Topic::History, request).await;
+        let answer = self.peers.ask(ask.peer, Topic::History, request).await;
         // A peer that is not ready answers with nothing at all.
         let answer = answer.filter(|bytes| !bytes.is_empty()).ok_or(Outcome::Silent)?;
         match decode::<Answer>(&answer) {

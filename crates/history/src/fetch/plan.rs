@@ -1,56 +1,35 @@
-//! Whom to ask for which ticks next.
+//! Which ticks to ask for next. The [`Fetcher`] says whom to ask, and when to ask again.
 //!
-//! The ticks ahead are cut into jobs, a window of which is in flight. A job that takes too long is
-//! asked of another peer as well, and the first good answer wins. So a peer that is dead, slow or
-//! lying costs a second, and is then passed over for those that did better.
-//!
-//! A peer's first large answer takes some eight round trips, while TCP finds its pace, and the next
-//! only one. So it is not held against the peer.
+//! The next request is always for the first ticks that are neither here nor awaited.
 //!
 //! A cheat could hand out true ticks one by one and claim that there are no more yet. So all peers
 //! are asked now and then how far the world is. This roll call also shows who is dead.
-//!
-//! Cheats can also teach us that slow is usual, and honest peers look bad after our own link was
-//! down. So while we gain too little on the world, the next ask goes by lot, which nobody can steer.
 
 use crate::serve::ANSWER_TICKS_MAX;
-use hollowmere_protocol::Tick;
-use rand::SeedableRng;
-use rand::rngs::Xoshiro256PlusPlus;
-use rand::seq::{IteratorRandom, SliceRandom};
-use std::collections::BTreeMap;
+use hollowmere_network::{
+    Peers,
+    fetcher::{AskId, Fetcher, Holds, PeerTable, Verdict},
+    time::Instant,
+};
+use hollowmere_protocol::{Tick, WitnessId};
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
-const JOB_BYTES: usize = 1 << 20;
-const WINDOW_MIN: usize = 2;
-const ASKS_PER_JOB_MAX: usize = 3;
-/// After so many, the first answer may be a large one on a thin link.
-const ASKS_IN_VAIN_MAX: u32 = 6;
-const ASKS_PER_PEER_MAX: usize = 8;
-const DELAY_UNKNOWN: Duration = Duration::from_millis(500);
-/// An answer that took longer stood in a queue, where more asks would only stand behind it. A first
-/// answer from afar takes up to 2 s with none.
-const DELAY_QUEUED: Duration = Duration::from_secs(3);
-const DELAY_MAX: Duration = Duration::from_secs(30);
+const ANSWER_BYTES: usize = 1 << 20;
+/// Bounds the memory for the tick that the reader waits for, which may be very large.
+const ASKS_PER_TICK_MAX: usize = 3;
 /// A fetch that is over by then troubles nobody else.
 const ROLL_CALL_FIRST: Duration = Duration::from_millis(500);
 const ROLL_CALL_EVERY: Duration = Duration::from_secs(10);
-/// A liar's answer may be as large as any.
-const ROLL_CALL_AFTER_LIE: Duration = Duration::from_secs(600);
-/// How far we may fall short of twice the world's pace before a lot is drawn.
-const SLACK: Duration = Duration::from_secs(3);
-/// Nobody has it, so the answer holds only the peer's newest tick.
-const ROLL_CALL: Tick = Tick::MAX;
 
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Ask {
-    pub peer: usize,
+    pub peer: WitnessId,
     pub from: Tick,
     pub count: u16,
     /// These are the very ticks that the reader waits for.
     pub urgent: bool,
-    at: Duration,
 }
 
 pub(super) enum Outcome<T> {
@@ -63,295 +42,148 @@ pub(super) enum Outcome<T> {
     Lacks {
         newest: Tick,
     },
-    /// Too large to hold for a job that is not urgent.
+    /// Too large to hold before the reader waits for it.
     Large,
     Silent,
     Lied,
 }
 
-struct Job<T> {
-    end: Tick,
-    large: bool,
-    records: Vec<T>,
-}
-
-struct Peer {
-    has_answered: bool,
-    delay: Duration,
-    newest: Option<Tick>,
-    rests_until: Duration,
-    call_at: Duration,
-    heard_at: Option<Duration>,
-}
-
-impl Peer {
-    /// How far it says the world is, unless it has missed a roll call since.
-    fn claim(&self, now: Duration) -> Option<Tick> {
-        self.newest.filter(|_| self.heard_at.is_some_and(|at| now < at + ROLL_CALL_EVERY * 2))
-    }
-}
-
-/// Times are since the start of the fetch.
 pub(super) struct Plan<T> {
-    /// By first tick, with no gaps between them.
-    jobs: BTreeMap<Tick, Job<T>>,
-    unplanned: Range<Tick>,
-    /// In flight, by number. One that is taken out of here is to be dropped.
-    pub asks: BTreeMap<u64, Ask>,
-    ask_count: u64,
-    peers: Vec<Peer>,
-    /// Breaks ties. It is shuffled, so that neither the dead nor cheats stand in a row.
-    order: Vec<usize>,
-    lots: Xoshiro256PlusPlus,
-    lot_at: Duration,
-    window: usize,
-    window_max: usize,
-    ticks_per_job: u64,
-    usual_delay: Duration,
-    /// Whether the last answer was large, and how many jobs were asked again since.
-    is_heavy: bool,
-    asks_in_vain: u32,
-    tick_length: Duration,
+    fetcher: Fetcher<Ask>,
+    table: PeerTable,
+    /// The ticks that the reader has not taken.
+    wanted: Range<Tick>,
+    /// Answers by their first tick. They may overlap.
+    ready: BTreeMap<Tick, Vec<T>>,
+    /// How many answers may be ready or awaited.
+    ahead_max: usize,
+    /// Ticks that are asked for only once they are urgent.
+    large: BTreeSet<Tick>,
+    ticks_per_ask: u64,
+    roll_call_at: Instant,
 }
 
 impl<T> Plan<T> {
-    pub fn new(
-        ticks: Range<Tick>,
-        peer_count: usize,
-        seed: u64,
-        window_max: usize,
-        tick_length: Duration,
-    ) -> Self {
-        let peer = || Peer {
-            has_answered: false,
-            delay: DELAY_UNKNOWN,
-            newest: None,
-            rests_until: Duration::ZERO,
-            call_at: ROLL_CALL_FIRST,
-            heard_at: None,
-        };
-        let mut lots = Xoshiro256PlusPlus::seed_from_u64(seed);
-        let mut order = Vec::from_iter(0..peer_count);
-        order.shuffle(&mut lots);
+    pub fn new(wanted: Range<Tick>, peers: &Peers, ahead_max: usize, now: Instant) -> Self {
+        // Until an answer has shown how large ticks are. Requests can go side by side only for ticks
+        // that are known to exist, and then each must get an answer of its own however large they are.
+        let ticks_per_ask = if wanted.start < peers.table().common_tip(now) { 1 } else { 64 };
         Self {
-            jobs: BTreeMap::new(),
-            unplanned: ticks,
-            asks: BTreeMap::new(),
-            ask_count: 0,
-            peers: (0..peer_count).map(|_| peer()).collect(),
-            order,
-            lots,
-            lot_at: SLACK,
-            window: window_max.min(4),
-            window_max,
-            ticks_per_job: 64,
-            usual_delay: Duration::ZERO,
-            is_heavy: false,
-            asks_in_vain: 0,
-            tick_length,
+            fetcher: Fetcher::new(peers, ahead_max, now),
+            table: peers.table().clone(),
+            wanted,
+            ready: BTreeMap::new(),
+            ahead_max,
+            large: BTreeSet::new(),
+            ticks_per_ask,
+            roll_call_at: now + ROLL_CALL_FIRST,
         }
     }
 
     pub fn is_ready(&self) -> bool {
-        self.jobs.first_key_value().is_some_and(|(_, job)| !job.records.is_empty())
+        self.ready.first_key_value().is_some_and(|(&from, _)| from <= self.wanted.start)
     }
 
     pub fn take_ready(&mut self) -> Vec<T> {
         assert!(self.is_ready());
-        self.jobs.pop_first().expect("it is ready").1.records
+        let (from, mut records) = self.ready.pop_first().expect("it is ready");
+        records.drain(..records.len().min((self.wanted.start - from) as usize));
+        self.wanted.start += records.len() as Tick;
+        self.large = self.large.split_off(&self.wanted.start);
+        records
     }
 
-    pub fn poll_ask(&mut self, now: Duration) -> Option<(u64, Ask)> {
-        let ask = self.poll_job(now).or_else(|| self.poll_roll_call(now))?;
-        self.ask_count += 1;
-        self.asks.insert(self.ask_count, ask);
-        Some((self.ask_count, ask))
-    }
-
-    fn poll_roll_call(&mut self, now: Duration) -> Option<Ask> {
-        let peer = *self.order.iter().find(|&&id| now >= self.peers[id].call_at)?;
-        self.peers[peer].call_at = now + ROLL_CALL_EVERY;
-        // The silence goes on, so the new call is as old as the one that it replaces.
-        let at = self.drop_call(peer).map_or(now, |call| call.at);
-        Some(Ask { peer, from: ROLL_CALL, count: 0, urgent: false, at })
-    }
-
-    fn drop_call(&mut self, peer: usize) -> Option<Ask> {
-        let (number, _) = self.asks_for(ROLL_CALL).find(|(_, ask)| ask.peer == peer)?;
-        self.asks.remove(&number)
-    }
-
-    /// More than a third of those who answer say that they have it. It steers whom we ask, and no more.
-    fn vouched(&self, now: Duration) -> Tick {
-        let mut claims = Vec::from_iter(self.peers.iter().filter_map(|peer| peer.claim(now)));
-        claims.sort_unstable();
-        claims.iter().nth_back(claims.len() / 3).map_or(0, |&claim| claim)
-    }
-
-    fn poll_job(&mut self, now: Duration) -> Option<Ask> {
-        let vouched = self.vouched(now);
-        let helpers = self.peers.iter().filter(|peer| peer.has_answered);
-        let horizon = helpers.filter_map(|peer| peer.newest).fold(vouched, Tick::max);
-        while !self.unplanned.is_empty()
-            && (self.jobs.is_empty()
-                || self.jobs.len() < self.window && self.unplanned.start <= horizon)
-        {
-            let start = self.unplanned.start;
-            let end = start.saturating_add(self.ticks_per_job).min(self.unplanned.end);
-            self.jobs.insert(start, Job { end, large: false, records: Vec::new() });
-            self.unplanned.start = end;
+    /// Whether to call the roll now.
+    pub fn poll_roll_call(&mut self, now: Instant) -> bool {
+        let is_due = now >= self.roll_call_at;
+        if is_due {
+            self.roll_call_at = now + ROLL_CALL_EVERY;
         }
-        if self.jobs.range(..=vouched).next().is_none() {
-            // We are not behind.
-            self.lot_at = now + SLACK;
-        }
-        let patience = (self.usual_delay * 2).max(self.tick_length + Duration::from_millis(400));
-        let mut ask =
-            self.jobs.iter().take(self.window).enumerate().find_map(|(at, (&from, job))| {
-                let urgent = at == 0;
-                let ask_count = self.asks_for(from).count() as u32;
-                // Asking again is cheap unless answers are large, and a few dead peers must not add up.
-                let is_cheap = !self.is_heavy && self.asks_in_vain < ASKS_IN_VAIN_MAX;
-                let patience = patience * if is_cheap { 1 } else { ask_count };
-                let due = self.asks_for(from).all(|(_, ask)| now >= ask.at + patience);
-                if !due || !job.records.is_empty() || !urgent && (job.large || from > horizon) {
-                    return None;
-                }
-                let peer = self.choose_peer(from, urgent, now)?;
-                let count = (job.end - from).min(self.ticks_per_job) as u16;
-                Some(Ask { peer, from, count, urgent, at: now })
-            })?;
-        if now >= self.lot_at {
-            ask.peer = self.draw_lot(ask.from, now).unwrap_or(ask.peer);
-        }
-        let earlier: Vec<u64> = self.asks_for(ask.from).map(|(number, _)| number).collect();
-        if !earlier.is_empty() {
-            self.asks_in_vain = self.asks_in_vain.saturating_add(1);
-            // It may be our own link that is slow, and then more asks only make it worse.
-            self.window = (self.window * 3 / 4).max(WINDOW_MIN);
-        }
-        if earlier.len() == ASKS_PER_JOB_MAX {
-            // The oldest stays, or no answer that takes long would ever arrive.
-            self.give_up(earlier[1], now);
-        }
-        Some(ask)
+        is_due
     }
 
-    fn asks_for(&self, from: Tick) -> impl Iterator<Item = (u64, &Ask)> {
-        self.asks.iter().filter(move |(_, ask)| ask.from == from).map(|(it, ask)| (*it, ask))
+    /// The driver drops a request once this is false.
+    pub fn is_in_flight(&self, id: AskId) -> bool {
+        self.fetcher.flights().any(|(other, _)| other == id)
     }
 
-    fn choose_peer(&self, from: Tick, urgent: bool, now: Duration) -> Option<usize> {
-        let costs = self.order.iter().filter_map(|&id| {
-            let peer = &self.peers[id];
-            let own = || self.asks.values().filter(|ask| ask.peer == id);
-            let has_it = peer.newest.is_none_or(|newest| newest >= from);
-            if now < peer.rests_until || !urgent && (!has_it || own().count() >= ASKS_PER_PEER_MAX)
-            {
-                return None;
-            }
-            let delay = own().map(|ask| now.saturating_sub(ask.at)).fold(peer.delay, Duration::max);
-            Some(((own().any(|ask| ask.from == from), delay * (own().count() as u32 + 1)), id))
-        });
-        costs.min_by_key(|(cost, _)| *cost).map(|(_, id)| id)
-    }
-
-    fn draw_lot(&mut self, from: Tick, now: Duration) -> Option<usize> {
-        let busy = Vec::from_iter(self.asks.values().map(|ask| ask.peer));
-        let holders = self.peers.iter_mut().enumerate().filter(|(id, peer)| {
-            peer.claim(now) >= Some(from) && now >= peer.rests_until && !busy.contains(id)
-        });
-        let (id, peer) = holders.choose(&mut self.lots)?;
-        // It is judged afresh, and its connection may have gone cold.
-        peer.has_answered = false;
-        // After a long wait there are two, since one in three may fall on a cheat.
-        self.lot_at = now.max(self.lot_at + SLACK);
-        Some(id)
-    }
-
-    fn give_up(&mut self, number: u64, now: Duration) {
-        let ask = self.asks.remove(&number).expect("it is in flight");
-        let delay = &mut self.peers[ask.peer].delay;
-        *delay = (now.saturating_sub(ask.at) * 2).max(*delay);
-    }
-
-    pub fn handle_outcome(&mut self, number: u64, outcome: Outcome<T>, now: Duration) {
-        let Some(ask) = self.asks.remove(&number) else { return };
-        let took = now.saturating_sub(ask.at);
-        if !matches!(outcome, Outcome::Silent) {
-            self.drop_call(ask.peer);
-            self.peers[ask.peer].heard_at = Some(now);
+    pub fn poll_ask(&mut self, now: Instant) -> Option<(AskId, Ask)> {
+        while self.fetcher.poll_overdue(now).is_some() {}
+        let gap = self.first_gap()?;
+        let (from, urgent) = (gap.start, gap.start == self.wanted.start);
+        let ahead = self.ready.len() + self.fetcher.awaited().count();
+        if !urgent && (ahead >= self.ahead_max || from > self.table.common_tip(now)) {
+            return None;
         }
-        let vouched = self.vouched(now);
-        let peer = &mut self.peers[ask.peer];
-        let (rest_ms, newest) = match outcome {
-            Outcome::Records { records, bytes, newest } => {
-                let end = ask.from + records.len() as u64;
-                let is_last = newest.max(vouched) < end;
-                // Waiting for a tick to be certified is not slowness.
-                let waited = is_last && took <= self.tick_length * 3 / 2;
-                let delay = if waited { took.min(DELAY_UNKNOWN / 2) } else { took };
-                peer.delay = if peer.has_answered || delay >= DELAY_QUEUED {
-                    (peer.delay + delay * 3) / 4
-                } else {
-                    delay.min(DELAY_UNKNOWN / 2)
-                };
-                (peer.has_answered, peer.newest) = (true, Some(newest));
-                // One quick answer shows that our link is not the slow thing.
-                let remembered = (self.usual_delay * 7 + delay) / 8;
-                self.usual_delay = delay.max(remembered.min(delay + DELAY_QUEUED / 2));
-                self.lot_at =
-                    (self.lot_at + self.tick_length * records.len() as u32 / 2).min(now + SLACK);
-                let window = if delay < DELAY_QUEUED { self.window + 1 } else { self.window - 1 };
-                self.window = window.clamp(WINDOW_MIN, self.window_max);
-                (self.is_heavy, self.asks_in_vain) = (bytes > JOB_BYTES / 4, 0);
-                let fit = (JOB_BYTES * records.len() / bytes.max(1)) as u64;
-                // An answer ends after a few of the peer's files. Where those are short, only many small
-                // jobs side by side are quicker than one answer a round trip.
-                let is_short = records.len() < ask.count.into() && !is_last;
-                let most = if is_short { 2 * records.len() as u64 } else { 4 * self.ticks_per_job };
-                self.ticks_per_job = fit.min(most).clamp(1, ANSWER_TICKS_MAX);
-                return self.finish_job(ask.from, records, now);
-            }
-            Outcome::Large if !ask.urgent => {
-                self.jobs.entry(ask.from).and_modify(|job| job.large = true);
-                // Nothing proves it, so it must not be free.
-                (0, peer.newest.unwrap_or(ask.from))
-            }
-            Outcome::Lacks { newest } if newest < ask.from && !ask.urgent => {
-                peer.newest = Some(newest);
-                return;
-            }
-            Outcome::Lacks { newest } => (200, newest.min(ask.from - 1)),
-            // It may be our own link that is down, and then no peer should pay for it later.
-            Outcome::Silent if ask.from == ROLL_CALL => return,
-            Outcome::Silent => (500, 0),
-            Outcome::Large | Outcome::Lied => {
-                peer.call_at = now + ROLL_CALL_AFTER_LIE;
-                (10_000, 0)
-            }
+        let holds = |peer| match self.table.tip(peer) >= from {
+            true => Holds::Claims,
+            false if urgent => Holds::Maybe,
+            false => Holds::No,
         };
-        // What it says it has no longer makes us plan ahead.
-        peer.newest = Some(newest);
-        peer.rests_until = now + Duration::from_millis(rest_ms);
-        peer.delay = (peer.delay.max(took).max(DELAY_UNKNOWN) * 2).min(DELAY_MAX);
+        let peer = self.fetcher.choose(holds, now)?;
+        let earlier = self.asks_for(from..from + 1);
+        if earlier.len() == ASKS_PER_TICK_MAX {
+            // The oldest stays, or no answer that takes long would ever arrive.
+            self.fetcher.take(earlier[1]);
+        }
+        let count = (gap.end - from).min(self.ticks_per_ask) as u16;
+        let ask = Ask { peer, from, count, urgent };
+        Some((self.fetcher.handle_sent(peer, ask, now), ask))
     }
 
-    fn finish_job(&mut self, from: Tick, records: Vec<T>, now: Duration) {
-        for number in Vec::from_iter(self.asks_for(from).map(|(number, _)| number)) {
-            self.give_up(number, now);
-        }
-        let end = from + records.len() as u64;
-        let job = self.jobs.insert(from, Job { end, large: false, records });
-        let job_end = job.expect("an ask in flight has its job").end;
-        if job_end == self.unplanned.start {
-            self.unplanned.start = end;
-        } else {
-            // As one job, the rest would come one short answer at a time.
-            for start in (end..job_end).step_by(self.ticks_per_job as usize) {
-                let end = job_end.min(start + self.ticks_per_job);
-                self.jobs.insert(start, Job { end, large: false, records: Vec::new() });
+    fn first_gap(&self) -> Option<Range<Tick>> {
+        let ready = self.ready.iter().map(|(&from, records)| (from, records.len() as Tick));
+        let awaited = self.fetcher.awaited().map(|ask| (ask.from, ask.count.into()));
+        let large = self.large.range(self.wanted.start + 1..).map(|&tick| (tick, 1));
+        let mut covered = Vec::from_iter(ready.chain(awaited).chain(large));
+        covered.sort_unstable();
+        let mut gap = self.wanted.clone();
+        for (from, count) in covered {
+            if from > gap.start {
+                return Some(gap.start..from);
             }
+            gap.start = gap.start.max(from + count);
         }
+        (!gap.is_empty()).then_some(gap)
+    }
+
+    fn asks_for(&self, ticks: Range<Tick>) -> Vec<AskId> {
+        let asks = self.fetcher.flights().filter(|(_, flight)| ticks.contains(&flight.work.from));
+        asks.map(|(id, _)| id).collect()
+    }
+
+    pub fn handle_outcome(&mut self, id: AskId, outcome: Outcome<T>, now: Instant) {
+        let Some(flight) = self.fetcher.take(id) else { return };
+        let ask = flight.work;
+        let verdict = match outcome {
+            Outcome::Records { records, bytes, newest } => {
+                self.table.handle_tip(ask.peer, newest, now);
+                let (count, end) = (records.len() as u64, ask.from + records.len() as Tick);
+                let is_last = newest == end - 1 && self.table.common_tip(now) < end;
+                let is_short = count < ask.count.into() && !is_last;
+                // An answer ends after a few of the peer's files. Where those are short, only many
+                // small requests side by side are quicker than one answer a round trip.
+                let most = if is_short { 2 * count } else { ANSWER_TICKS_MAX };
+                let fit = ANSWER_BYTES as u64 * count / bytes.max(1) as u64;
+                self.ticks_per_ask = fit.min(most).clamp(1, ANSWER_TICKS_MAX);
+                for beaten in self.asks_for(ask.from..end) {
+                    self.fetcher.take(beaten);
+                }
+                self.ready.insert(ask.from, records);
+                if is_last { Verdict::Awaited } else { Verdict::Useful }
+            }
+            Outcome::Lacks { newest } => {
+                self.table.handle_tip(ask.peer, newest, now);
+                Verdict::Useless
+            }
+            // Nothing proves it, so it must not be free.
+            Outcome::Large if !ask.urgent => {
+                self.large.insert(ask.from);
+                Verdict::Useless
+            }
+            Outcome::Silent => Verdict::Useless,
+            Outcome::Large | Outcome::Lied => Verdict::False,
+        };
+        self.fetcher.judge(&flight, verdict, now);
     }
 }

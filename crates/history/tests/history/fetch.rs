@@ -353,6 +353,39 @@ fn dead_peers_in_a_row_cost_a_second_each() {
     }
 }
 
+/// After a crash everywhere, one of 63 peers holds tick 1. `claimants` have reported that they do.
+fn time_to_find_the_holder(holder: u16, claimants: Vec<u16>) -> Duration {
+    let chain = Chain::new(1, |_| 3);
+    deterministic::Runner::timed(Duration::from_secs(600)).start(|context| async move {
+        let history = chain.open(&context, "a", &Archive::memory()).await;
+        chain.append(&history, 1..=1).await;
+        let mut kinds = vec![Peer::Dead; 63];
+        kinds[usize::from(holder)] = Peer::Honest;
+        let (peers, start) = (network(&context, &history, kinds, 1_000).0, context.current());
+        for peer in 0..63 {
+            let tip = claimants.contains(&peer).into();
+            peers.table().handle_tip(peer, tip, hollowmere_network::time::instant(&context));
+        }
+        let mut fetch: Fetch = history.fetch(&peers, 1);
+        assert_eq!(fetch.next().await, chain.at(1));
+        context.current().duration_since(start).unwrap()
+    })
+}
+
+#[test]
+fn the_one_peer_that_claims_a_tick_is_asked_first() {
+    for holder in [0, 31, 62] {
+        assert!(time_to_find_the_holder(holder, vec![holder]) < 3 * HOP);
+    }
+}
+
+#[test]
+fn a_claimant_that_brings_nothing_hides_the_holder_only_for_a_while() {
+    for holder in [0, 31, 62] {
+        assert!(time_to_find_the_holder(holder, vec![1]) < Duration::from_secs(4));
+    }
+}
+
 /// Says how long after its peers a follower had each of 100 new ticks.
 fn follow(kinds: Vec<Peer>) -> Vec<Duration> {
     let chain = Chain::new(100, |_| 50);

@@ -7,9 +7,11 @@ use super::{
 use anyhow::Result;
 use commonware_runtime::{Clock, Runner, Supervisor, tokio as runtime};
 use hollowmere_network::Peers;
+use hollowmere_protocol::decode;
 use hollowmere_protocol::{Certified, WitnessId};
-use hollowmere_state::{Disk, Execute, Executor, Folder, Store, Threads, World, catch_up::Wanted};
-use hollowmere_witness::snapshot::Snapshots;
+use hollowmere_state::catch_up::Request;
+use hollowmere_state::{Disk, Execute, Executor, Folder, Store, Threads, World};
+use hollowmere_witness::snapshot::{Snapshots, Wanted};
 use parking_lot::Mutex;
 use serde_json::{Value, json};
 use std::{
@@ -176,7 +178,9 @@ impl Network {
             async move {
                 let (snapshots, stream) = &network.peers[usize::from(peer)];
                 network.bytes[0].fetch_add(request.len() as u64, Relaxed);
-                if usize::from(peer) < network.stalling && request.len() > 1 {
+                if usize::from(peer) < network.stalling
+                    && !matches!(decode(&request), Ok(Request::Ticks { .. }))
+                {
                     return std::future::pending().await;
                 }
                 network.context.sleep(ONE_WAY).await;

@@ -7,13 +7,14 @@ use super::{
 use commonware_runtime::{Clock, Runner, Supervisor, deterministic};
 use futures::{FutureExt, TryStreamExt, executor::block_on};
 use hollowmere_history::{Archive, Config, History};
-use hollowmere_network::Peers;
+use hollowmere_network::{Peers, time::Instant};
 use hollowmere_protocol::{Domain, TickRecord, decode, encode};
 use hollowmere_state::{
     Disk, MemoryDisk, Opened, Snapshot, Store, Threads, World,
-    catch_up::{Download, Shelf, Wanted},
+    catch_up::Shelf,
     replica::{Replica, Setup},
 };
+use hollowmere_witness::snapshot::{Download, Wanted};
 use object_store::{ObjectStoreExt, path::Path};
 use parking_lot::Mutex;
 use std::{
@@ -30,16 +31,20 @@ fn open(disk: &Arc<MemoryDisk>) -> (Store, Opened) {
 fn download(store: Store, local: World, script: &mut Script) -> (Arc<Store>, Snapshot) {
     let (newest, mut shelf) = (HONEST.newest(), Shelf::default());
     let snapshot = Snapshot::new(newest.world.clone(), newest.certified.clone()).unwrap();
-    drop(shelf.offer(snapshot, Duration::ZERO));
+    drop(shelf.offer(snapshot, Instant::default()));
     let (founding, store) = (HONEST.founding.clone(), Arc::new(store));
-    let mut download = Download::new(founding, store.clone(), local, &[1, 2, 3], Wanted::default());
-    for now in (0..3000).map(|step| Duration::from_millis(100 * step)) {
+    let (local, peers) = ((store.clone(), local), Peers::new(1..=3, |_, _, _| async { None }));
+    let mut download =
+        Download::new(founding, local, &peers, Wanted::default(), Instant::default());
+    for now in (0..3000).map(|step| Instant::from_ms(100 * step)) {
         for ask in download.poll_asks(now) {
             let mut spoil =
                 |bytes: Vec<u8>| if ask.peer == 1 { script.spoil(&bytes) } else { bytes };
             let request = decode(&spoil(encode(&ask.request)));
             let answer = request.map(|request| encode(&shelf.prepare(request, now)()));
-            download.handle_answer(ask.id, &spoil(answer.unwrap_or_default()), now).unwrap();
+            download
+                .handle_answer((ask.id, ask.peer), &spoil(answer.unwrap_or_default()), now)
+                .unwrap();
         }
         if let Some(snapshot) = download.poll_finished(now, &Threads::ONE) {
             return (store, snapshot);

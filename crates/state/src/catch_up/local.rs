@@ -1,51 +1,78 @@
 //! The local copy while it is brought to match a certified root. Only checked pieces enter it.
 
-use super::message::{BlockRequest, Change, fingerprint};
+use super::message::*;
 use crate::{
-    PageName,
+    Pace, PageName, Snapshot, Store, Threads, World,
+    checkpoint::Claim,
     entity::{BLOCK_IDS, BLOCK_LEVEL, BLOCKS_MAX, Entities, Entity, Pages},
     page::Page,
 };
+use bytes::Bytes;
 use hollowmere_protocol::{
-    ENTITY_DEPTH, EntityId, Hash, entity_leaf,
+    Certified, ENTITY_DEPTH, EntityId, Hash, Tick, entity_leaf,
     merkle::{self, Tree},
-    pages_hash,
+    page_hash, pages_hash,
 };
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    io,
+    sync::Arc,
+};
 
 /// An entity and a page number, whatever version of the page is there.
-pub(super) type PagePlace = (EntityId, u32);
+type PagePlace = (EntityId, u32);
 
 /// A piece that does not lead to the certified root.
-pub(super) struct False;
+pub struct False;
 
-pub(super) struct LocalCopy {
-    pub entities: Entities,
+/// What one request is for.
+pub enum Work {
+    Top,
+    Blocks(Vec<u32>),
+    Pages(Vec<PageName>),
+}
+
+/// A download's progress, on its way to disk.
+pub struct Unsaved(Arc<Store>, Entities);
+
+impl Unsaved {
+    pub fn save(self) -> io::Result<()> {
+        self.0.save(Pace::Fast, &self.1, Claim::Unfinished)
+    }
+}
+
+pub struct LocalCopy {
+    store: Arc<Store>,
+    /// Only for its scenes, so that just those that differ are derived again.
+    first: World,
+    entities: Entities,
     /// What each block should be. Those that are left out should be vacant.
     target: BTreeMap<u32, Hash>,
+    /// What is still to be asked for, unless a late answer has brought it meanwhile.
+    blocks: VecDeque<u32>,
+    pages: VecDeque<PagePlace>,
+    salt: u8,
 }
 
 impl LocalCopy {
-    pub fn new(entities: Entities) -> Self {
-        Self { entities, target: BTreeMap::new() }
-    }
-
-    pub fn missing_pages(&self) -> Vec<PagePlace> {
-        let mut missing = Vec::new();
-        self.entities.each(ENTITY_DEPTH, 0, |id, _, entity| {
-            let pages = (0..).zip(entity.pages.iter()).filter(|(_, page)| page.is_missing());
-            missing.extend(pages.map(|(number, _)| (id, number)));
+    /// Fetched pages go straight into `store`. `first` is any world of that store, or an empty one.
+    pub fn new(store: Arc<Store>, first: World) -> Self {
+        let (entities, mut pages) = (first.entities.clone(), VecDeque::new());
+        entities.each(ENTITY_DEPTH, 0, |id, _, entity| {
+            let missing = (0..).zip(entity.pages.iter()).filter(|(_, page)| page.is_missing());
+            pages.extend(missing.map(|(number, _)| (id, number)));
         });
-        missing
+        let (target, blocks) = Default::default();
+        Self { store, first, entities, target, blocks, pages, salt: 0 }
     }
 
-    pub fn missing_page(&self, (entity, number): PagePlace) -> Option<(PageName, &Arc<Page>)> {
+    fn missing_page(&self, (entity, number): PagePlace) -> Option<(PageName, &Arc<Page>)> {
         let page = self.entities.get(entity)?.pages.get(number as usize)?;
         page.is_missing().then_some((PageName { entity, number, hash: page.hash }, page))
     }
 
-    /// Returns the blocks that differ.
-    pub fn aim(&mut self, blocks: Vec<(u32, Hash)>, root: &Hash) -> Result<Vec<u32>, False> {
+    /// Queues the blocks that differ, in place of those of an earlier aim.
+    pub fn aim(&mut self, blocks: Vec<(u32, Hash)>, root: &Hash) -> Result<(), False> {
         let in_order = blocks.is_sorted_by(|a, b| a.0 < b.0);
         if !in_order || blocks.last().is_some_and(|last| last.0 >= BLOCKS_MAX) {
             return Err(False);
@@ -54,10 +81,11 @@ impl LocalCopy {
             return Err(False);
         }
         self.target = blocks.into_iter().collect();
-        Ok((0..BLOCKS_MAX).filter(|&block| self.differs(block)).collect())
+        self.blocks = (0..BLOCKS_MAX).filter(|&block| self.differs(block)).collect();
+        Ok(())
     }
 
-    pub fn differs(&self, block: u32) -> bool {
+    fn differs(&self, block: u32) -> bool {
         self.entities.hash(BLOCK_LEVEL, block) != self.target_of(block)
     }
 
@@ -65,23 +93,151 @@ impl LocalCopy {
         self.target.get(&block).copied().unwrap_or(Hash::EMPTY)
     }
 
-    pub fn request(&self, block: u32, salt: u8) -> BlockRequest {
-        let mut leaves = self.entities.leaf_hashes(BLOCK_LEVEL, block);
-        while leaves.pop_if(|leaf| *leaf == Hash::EMPTY).is_some() {}
-        BlockRequest {
-            block,
-            fingerprints: leaves.iter().map(|leaf| fingerprint(leaf, salt)).collect(),
+    pub fn has_work(&mut self) -> bool {
+        while self.blocks.front().is_some_and(|&block| !self.differs(block)) {
+            self.blocks.pop_front();
+        }
+        while self.pages.front().is_some_and(|&at| self.missing_page(at).is_none()) {
+            self.pages.pop_front();
+        }
+        self.blocks.len() + self.pages.len() > 0
+    }
+
+    /// A few blocks are spread over up to `request_count` requests, since one can fill an answer.
+    pub fn next_work(&mut self, request_count: usize) -> Option<Work> {
+        if !self.has_work() {
+            return None;
+        }
+        if !self.blocks.is_empty() {
+            let count = (self.blocks.len() / request_count).clamp(1, BLOCKS_PER_REQUEST);
+            return Some(Work::Blocks(self.blocks.drain(..count).collect()));
+        }
+        let mut names = Vec::new();
+        while names.len() < PAGES_PER_REQUEST
+            && let Some(at) = self.pages.pop_front()
+        {
+            names.extend(self.missing_page(at).map(|(name, _)| name));
+        }
+        Some(Work::Pages(names))
+    }
+
+    /// Whether some of this work is not done.
+    pub fn lacks(&self, work: &Work) -> bool {
+        match work {
+            Work::Top => false,
+            Work::Blocks(blocks) => blocks.iter().any(|&block| self.differs(block)),
+            Work::Pages(names) => {
+                names.iter().any(|name| self.missing_page((name.entity, name.number)).is_some())
+            }
         }
     }
 
-    /// Takes the entities if, with our other leaves, they hash to the block's certified hash. Adds
-    /// the pages that are missing because of that to `missing`, and says whether anything changed.
-    pub fn adopt(
+    /// Queues whatever part of the work is not done. A new aim has queued its own blocks.
+    pub fn requeue(&mut self, work: &Work, is_of_this_aim: bool) {
+        match work {
+            Work::Blocks(blocks) if is_of_this_aim => {
+                let left = Vec::from_iter(blocks.iter().filter(|&&block| self.differs(block)));
+                self.blocks.extend(left);
+            }
+            Work::Pages(names) => {
+                let places = names.iter().map(|name| (name.entity, name.number));
+                let left = Vec::from_iter(places.filter(|&at| self.missing_page(at).is_some()));
+                self.pages.extend(left);
+            }
+            _ => {}
+        }
+    }
+
+    /// The blocks and the pages that are queued or `awaited`, and an estimate of their bytes.
+    pub fn left<'a>(&self, awaited: impl Iterator<Item = &'a Work>) -> (usize, usize, u64) {
+        const BLOCK_BYTES: usize = 128 << 10;
+        let (mut blocks, mut pages) = (self.blocks.len(), self.pages.len());
+        for work in awaited {
+            match work {
+                Work::Top => {}
+                Work::Blocks(asked) => blocks += asked.len(),
+                Work::Pages(names) => pages += names.len(),
+            }
+        }
+        (blocks, pages, (blocks * BLOCK_BYTES + pages * (ANSWER_BYTES / PAGES_PER_REQUEST)) as u64)
+    }
+
+    pub fn request(&mut self, work: &Work, tick: Tick) -> Request {
+        self.salt = self.salt.wrapping_add(1);
+        let block_request = |&block| {
+            let mut leaves = self.entities.leaf_hashes(BLOCK_LEVEL, block);
+            while leaves.pop_if(|leaf| *leaf == Hash::EMPTY).is_some() {}
+            let fingerprints = leaves.iter().map(|leaf| fingerprint(leaf, self.salt)).collect();
+            BlockRequest { block, fingerprints }
+        };
+        match work {
+            Work::Top => Request::Top { tick },
+            Work::Blocks(blocks) => {
+                let blocks = blocks.iter().map(block_request).collect();
+                Request::Blocks { tick, salt: self.salt, blocks }
+            }
+            Work::Pages(names) => Request::Pages { tick: Some(tick), names: names.clone() },
+        }
+    }
+
+    /// Says whether the answer was of use, or that it was false.
+    pub fn take_blocks(
         &mut self,
-        block: u32,
-        changes: Vec<(u16, Change)>,
-        missing: &mut impl Extend<PagePlace>,
+        asked: &[u32],
+        blocks: Vec<Vec<(u16, Change)>>,
     ) -> Result<bool, False> {
+        let mut bytes = 0;
+        for (&block, changes) in asked.iter().zip(blocks) {
+            if self.differs(block) {
+                bytes += self.adopt(block, changes)?;
+            }
+        }
+        // An honest answer is whole or full. A drip is taken, but earns nothing.
+        Ok(bytes >= ANSWER_BYTES / 2 || !asked.iter().any(|&block| self.differs(block)))
+    }
+
+    /// Says whether the answer was of use, or that it was false. Fails only if the disk does.
+    pub fn take_pages(
+        &mut self,
+        names: &[PageName],
+        pages: &[Option<Bytes>],
+    ) -> io::Result<Result<bool, False>> {
+        let given = names.iter().zip(pages).filter_map(|(name, page)| Some((name, page.as_ref()?)));
+        if given.clone().any(|(name, bytes)| page_hash(bytes) != name.hash) {
+            return Ok(Err(False));
+        }
+        let bytes: usize = given.clone().map(|(_, bytes)| bytes.len()).sum();
+        let useful = 2 * given.clone().count() > names.len() || bytes >= ANSWER_BYTES / 2;
+        let wanted = given.filter_map(|(name, bytes)| {
+            let (_, page) = self.missing_page((name.entity, name.number))?;
+            (page.hash == name.hash).then_some((*name, &**page, &bytes[..]))
+        });
+        self.store.fill(wanted.collect())?;
+        Ok(Ok(useful))
+    }
+
+    /// A certified checkpoint is worth more than a little progress, since it needs no peer.
+    pub fn unsaved(&self, fetched_bytes: u64) -> Option<Unsaved> {
+        let store = &self.store;
+        let is_little = store.holds_certified() && fetched_bytes < store.page_file_bytes() / 8;
+        (!is_little).then(|| Unsaved(store.clone(), self.entities.clone()))
+    }
+
+    /// Call it once no work is left for the root of `certified`.
+    pub fn finish(&self, certified: Certified, threads: &Threads) -> Snapshot {
+        let from = |world: &World| {
+            let world = world.with_entities(self.entities.clone(), certified.tick(), threads).0;
+            Snapshot::new(world, certified.clone())
+        };
+        // The local scenes may be the very thing that went wrong.
+        let snapshot = from(&self.first).or_else(|_| from(&World::default()));
+        // The entities are certified, so only rules that see them differently can fail this.
+        snapshot.expect("this build derives the certified scenes from the certified entities")
+    }
+
+    /// Takes the entities if, with our other leaves, they hash to the block's certified hash. Queues
+    /// the pages that are missing because of that, and says how many bytes were new.
+    fn adopt(&mut self, block: u32, changes: Vec<(u16, Change)>) -> Result<usize, False> {
         let ours = self.entities.leaf_hashes(BLOCK_LEVEL, block);
         let mut theirs = ours.clone();
         if !changes.is_sorted_by(|a, b| a.0 < b.0) {
@@ -99,21 +255,21 @@ impl LocalCopy {
             return Err(False);
         }
 
-        let mut leaves = Vec::new();
+        let (mut leaves, mut bytes) = (Vec::new(), 0);
         for (place, change) in changes {
             let (id, place) = (block * BLOCK_IDS + u32::from(place), usize::from(place));
             if let Change::Entity { record, pages } = change
                 && ours[place] != theirs[place]
             {
+                bytes += Change::entity_bytes(&record, pages.len());
                 let old = Entity::or_vacant(self.entities.get(id));
                 let new = Entity { record, pages: reuse(&old.pages, pages) };
-                missing.extend(new.pages_since(old).map(|(number, _)| (id, number)));
+                self.pages.extend(new.pages_since(old).map(|(number, _)| (id, number)));
                 leaves.push(new.into_leaf(id));
             }
         }
-        let changed = !leaves.is_empty();
-        self.entities = self.entities.with(leaves, &crate::Threads::ONE);
-        Ok(changed)
+        self.entities = self.entities.with(leaves, &Threads::ONE);
+        Ok(bytes)
     }
 }
 

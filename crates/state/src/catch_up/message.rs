@@ -13,7 +13,10 @@ pub(super) const BLOCKS_PER_REQUEST: usize = 8;
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserializeBounded)]
 pub enum Request {
-    Ticks,
+    /// Which snapshots the peer holds. It also pins the one that the asker is downloading.
+    Ticks {
+        keep: Option<Tick>,
+    },
     Top {
         tick: Tick,
     },
@@ -39,7 +42,7 @@ pub struct BlockRequest {
 /// Lists answer the first of the things asked for, as many as fit.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserializeBounded)]
 pub enum Answer {
-    /// The snapshots that it holds.
+    /// The snapshots that it holds, newest first.
     Ticks(Vec<Tick>),
     /// The hashes of the blocks that are not vacant.
     Top { certificate: Box<Certificate>, blocks: Vec<(u32, Hash)> },
@@ -57,6 +60,13 @@ pub enum Change {
     Entity { record: Box<[u8]>, pages: Vec<Hash> },
     /// It did not fit. Its leaf lets the asker check the others, and ask again.
     LeftOut(Hash),
+}
+
+impl Change {
+    /// What an entity takes of an answer.
+    pub(super) fn entity_bytes(record: &[u8], page_count: usize) -> usize {
+        11 + record.len() + 32 * page_count
+    }
 }
 
 /// Four bytes stand for a leaf. When two collide, the block fails its check and is asked for again

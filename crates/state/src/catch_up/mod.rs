@@ -11,12 +11,10 @@
 //! Progress is nothing but a world with some old entities and some missing pages. So it can be
 //! checkpointed like any other, and when peers drop a snapshot, the next costs only the difference.
 
-mod download;
 mod local;
 mod message;
 mod serve;
-mod sources;
 
-pub use download::{Ask, AskId, Download, Progress, Unsaved, Wanted};
+pub use local::{False, LocalCopy, Unsaved, Work};
 pub use message::{Answer, BlockRequest, Change, PAGES_PER_REQUEST, Request};
 pub use serve::Shelf;

@@ -5,7 +5,7 @@ use crate::{
     PageName, Snapshot, World,
     entity::{BLOCK_IDS, BLOCK_LEVEL, BLOCKS_MAX, Entity},
 };
-use hollowmere_protocol::Tick;
+use hollowmere_protocol::{Tick, time::Instant};
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 /// The newest snapshots are kept for anyone.
@@ -19,7 +19,7 @@ const PIN_AGE_MAX: Duration = Duration::from_secs(360);
 /// These ticks start out pinned. After a long halt, ticks pass faster than a peer can ask for one.
 const LANDMARK_TICKS: Tick = 256;
 
-/// Certified worlds that peers may ask about. Times count from any fixed moment.
+/// Certified worlds that peers may ask about.
 #[derive(Default)]
 pub struct Shelf {
     held: BTreeMap<Tick, Held>,
@@ -27,14 +27,14 @@ pub struct Shelf {
 
 struct Held {
     snapshot: Arc<Snapshot>,
-    offered_at: Duration,
-    asked_at: Option<Duration>,
+    offered_at: Instant,
+    asked_at: Option<Instant>,
 }
 
 impl Shelf {
     /// Returns the snapshots that it lets go, to be dropped where that delays nothing.
     #[must_use]
-    pub fn offer(&mut self, snapshot: Snapshot, now: Duration) -> Vec<Arc<Snapshot>> {
+    pub fn offer(&mut self, snapshot: Snapshot, now: Instant) -> Vec<Arc<Snapshot>> {
         let tick = snapshot.tick();
         let asked_at = tick.is_multiple_of(LANDMARK_TICKS).then_some(now);
         let held = Held { snapshot: Arc::new(snapshot), offered_at: now, asked_at };
@@ -57,7 +57,10 @@ impl Shelf {
 
     /// Takes what the request needs off the shelf, and pins it. Calling the result may block on the
     /// disk, and takes a few milliseconds at most.
-    pub fn prepare(&mut self, request: Request, now: Duration) -> impl FnOnce() -> Answer + use<> {
+    pub fn prepare(&mut self, request: Request, now: Instant) -> impl FnOnce() -> Answer + use<> {
+        if let Request::Ticks { keep: Some(tick) } = request {
+            self.held.entry(tick).and_modify(|held| held.asked_at = Some(now));
+        }
         let snapshots: Vec<_> = match request {
             Request::Top { tick }
             | Request::Blocks { tick, .. }
@@ -68,7 +71,7 @@ impl Shelf {
                 });
                 held.into_iter().collect()
             }
-            Request::Ticks | Request::Pages { tick: None, .. } => {
+            Request::Ticks { .. } | Request::Pages { tick: None, .. } => {
                 self.held.values().rev().map(|held| held.snapshot.clone()).collect()
             }
         };
@@ -78,7 +81,9 @@ impl Shelf {
 
 fn answer(request: &Request, snapshots: &[Arc<Snapshot>]) -> Answer {
     match (request, snapshots) {
-        (Request::Ticks, _) => Answer::Ticks(snapshots.iter().map(|held| held.tick()).collect()),
+        (Request::Ticks { .. }, _) => {
+            Answer::Ticks(snapshots.iter().map(|held| held.tick()).collect())
+        }
         (_, []) => Answer::Gone,
         (Request::Top { .. }, [snapshot, ..]) => {
             let entities = &snapshot.world().entities;
@@ -119,7 +124,7 @@ fn changes(world: &World, asked: &BlockRequest, salt: u8, bytes: &mut usize) -> 
         }
         let entity =
             Entity::or_vacant(world.entities.get(asked.block * BLOCK_IDS + u32::from(place)));
-        *bytes += 11 + entity.record.len() + 32 * entity.pages.len();
+        *bytes += Change::entity_bytes(&entity.record, entity.pages.len());
         let pages = entity.pages.iter().map(|page| page.hash).collect();
         (place, Change::Entity { record: entity.record.clone(), pages })
     });

@@ -12,7 +12,10 @@ mod scribe;
 mod voice;
 
 use crate::{
-    Config, Phase, Recent, Role, Status, attester::Attester, handle::Stores, snapshot::Snapshots,
+    Config, Phase, Recent, Role, Status,
+    attester::Attester,
+    handle::Stores,
+    snapshot::{Snapshots, Wanted},
 };
 use commonware_macros::select;
 use commonware_runtime::Handle;
@@ -24,7 +27,7 @@ use hollowmere_network::{
 };
 use hollowmere_ordering::{self as ordering, Agenda, Door, Progress, Standing};
 use hollowmere_protocol::{Certified, Founding, Tick};
-use hollowmere_state::{Divergence, Executed, Opened, Snapshot, Store, World, catch_up::Wanted};
+use hollowmere_state::{Divergence, Executed, Opened, Snapshot, Store, World};
 use parking_lot::Mutex;
 use promises::Promises;
 use std::{convert::Infallible, future::pending, io, sync::Arc, time::Duration};
@@ -283,6 +286,11 @@ impl<E: Runtime> Life<E> {
         let seat = self.seat.as_mut()?;
         let (from, message) = seat.inbox.try_recv(hollowmere_network::Channel::Attestations)?;
         let mut news = seat.voice.handle_message(from, &message, now);
+        if let Some(saved) = &news.certificate {
+            // A peer that is starting reports less than its history holds.
+            let table = self.peers.table();
+            table.handle_tip(from, saved.header.tick.max(table.tip(from)), now.instant);
+        }
         // One from the future, of a key that once cheated, would keep every later life from serving.
         let due = known.max(self.founding.tick_at_ms(now.wall.0));
         news.recalled.retain(|attestation| attestation.tick <= due);

@@ -194,12 +194,6 @@ impl Voice {
         claims.into_iter().nth_back(self.founding.faults_max()).unwrap_or(0)
     }
 
-    /// The live peers that claim a later tick than this.
-    pub fn ahead_of(&self, tick: Tick, now: Instant) -> impl Iterator<Item = WitnessId> {
-        let peers = self.founding.witness_ids().zip(&self.peers);
-        peers.filter(move |(_, peer)| peer.is_live(now) && peer.saved > tick).map(|(id, _)| id)
-    }
-
     /// Whether enough peers have said what this key signed before this start.
     pub fn has_recalled(&self) -> bool {
         self.is_quorum(|peer| peer.recalled)

@@ -1,14 +1,16 @@
 //! Carries a download's requests to peers, and its checking and writing to blocking threads.
 
-use super::{Shared, Snapshots};
+use super::{Ask, Download, Shared, Snapshots, Wanted, rounds::STUCK};
 use bytes::Bytes;
 use commonware_macros::select;
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
-use hollowmere_network::Peers;
-use hollowmere_state::{
-    Snapshot, World,
-    catch_up::{Ask, AskId, Download, Unsaved, Wanted},
+use hollowmere_network::{
+    Peers,
+    fetcher::{ASK_TIME_MAX, AskId},
+    time::Instant,
 };
+use hollowmere_protocol::WitnessId;
+use hollowmere_state::{Snapshot, World, catch_up::Unsaved};
 use std::{io, sync::Arc, time::Duration};
 
 const POLL_EVERY: Duration = Duration::from_millis(100);
@@ -40,18 +42,18 @@ impl Snapshots {
         wanted: Wanted,
     ) -> io::Result<Snapshot> {
         let _running = Running(&self.0);
-        let (tasks, shared, ids) = (&self.0.tasks, self.0.clone(), peers.ids().to_vec());
+        let (tasks, shared, sources) = (&self.0.tasks, self.0.clone(), peers.clone());
+        let (started_at, mut logged_at) = (tasks.now(), tasks.now());
         let new = move || {
-            Download::new(shared.founding.clone(), shared.store.clone(), local, &ids, wanted)
+            let local = (shared.store.clone(), local);
+            Download::new(shared.founding.clone(), local, &sources, wanted, started_at)
         };
         let mut download = tasks.blocking(new).await?;
-        let (started_at, mut logged_at) = (tasks.now(), Duration::ZERO);
         let mut asked = FuturesUnordered::new();
         let mut saving: Option<BoxFuture<_>> = None;
         let mut answers = Vec::new();
         let snapshot = loop {
-            let (shared, now, may_save) =
-                (self.0.clone(), tasks.now() - started_at, saving.is_none());
+            let (shared, now, may_save) = (self.0.clone(), tasks.now(), saving.is_none());
             let arrived = std::mem::take(&mut answers);
             let work = move || (step(&shared, &mut download, arrived, now, may_save), download);
             let stepped;
@@ -60,9 +62,12 @@ impl Snapshots {
                 Step::Going(asks, unsaved) => (asks, unsaved),
                 Step::Finished(snapshot) => break *snapshot,
             };
-            for Ask { id, peer, request, patience } in asks {
+            for Ask { id, peer, request } in asks {
+                let patience = if id.is_some() { ASK_TIME_MAX } else { STUCK };
                 asked.push(
-                    tasks.ask(peers, peer, &request, patience).map(move |answer| (id, answer)),
+                    tasks
+                        .ask(peers, peer, &request, patience)
+                        .map(move |answer| ((id, peer), answer)),
                 );
             }
             if let Some(unsaved) = unsaved {
@@ -73,7 +78,7 @@ impl Snapshots {
             }
             if now >= logged_at + LOG_EVERY {
                 logged_at = now;
-                log(&download, now, "downloading a snapshot");
+                log(&download, started_at, now, "downloading a snapshot");
             }
 
             let mut ready =
@@ -88,7 +93,7 @@ impl Snapshots {
         if let Some(saving) = saving {
             saving.await??;
         }
-        log(&download, tasks.now() - started_at, "downloaded a snapshot");
+        log(&download, started_at, tasks.now(), "downloaded a snapshot");
         let store = self.0.store.clone();
         let finish = move || {
             drop(download);
@@ -101,12 +106,12 @@ impl Snapshots {
 fn step(
     shared: &Arc<Shared>,
     download: &mut Download,
-    answers: Vec<(AskId, Bytes)>,
-    now: Duration,
+    answers: Vec<((Option<AskId>, WitnessId), Bytes)>,
+    now: Instant,
     may_save: bool,
 ) -> io::Result<Step> {
-    for (id, answer) in answers {
-        download.handle_answer(id, &answer, now)?;
+    for (ask, answer) in answers {
+        download.handle_answer(ask, &answer, now)?;
     }
     if let Some(snapshot) = download.poll_finished(now, &shared.threads) {
         return Ok(Step::Finished(Box::new(snapshot)));
@@ -116,13 +121,13 @@ fn step(
     Ok(Step::Going(download.poll_asks(now), unsaved))
 }
 
-fn log(download: &Download, now: Duration, message: &str) {
+fn log(download: &Download, started_at: Instant, now: Instant, message: &str) {
     let progress = download.progress(now);
     tracing::info!(
         tick = progress.tick,
         fetched_mb = progress.fetched_bytes / 1_000_000,
         left_mb = progress.left_bytes / 1_000_000,
-        took_s = now.as_secs(),
+        took_s = (now - started_at).as_secs(),
         left_s = progress.left_s,
         rounds = progress.rounds,
         false_answers = progress.false_answers,

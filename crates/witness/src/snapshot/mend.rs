@@ -1,9 +1,12 @@
 //! A page that the disk got wrong is fetched by its hash and written again.
 
 use super::Snapshots;
-use futures::{StreamExt, stream::FuturesUnordered};
-use hollowmere_network::Peers;
-use hollowmere_protocol::{WitnessId, decode};
+use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
+use hollowmere_network::{
+    Peers,
+    fetcher::{Fetcher, Holds, Verdict},
+};
+use hollowmere_protocol::decode;
 use hollowmere_state::{
     PageName, World,
     catch_up::{Answer, PAGES_PER_REQUEST, Request},
@@ -12,7 +15,7 @@ use std::{io, time::Duration};
 
 /// Several at once, since a tick may be waiting and a third of them may be dead.
 const ASKED_AT_ONCE: usize = 4;
-const TRIES: usize = 4;
+const TRIES: usize = 16;
 const PATIENCE: Duration = Duration::from_secs(1);
 /// About 1.3 MB/s, so 20 GB is read in a little over four hours.
 const SCRUBBED_PAGES_PER_S: usize = 512;
@@ -26,16 +29,10 @@ impl Snapshots {
         world: &World,
         damaged: &[PageName],
     ) -> io::Result<bool> {
+        let mut fetcher = Fetcher::new(peers, ASKED_AT_ONCE, self.0.tasks.now());
         for names in damaged.chunks(PAGES_PER_REQUEST) {
             let mut names = names.to_vec();
-            // Starting by the hash spreads the asking, and needs no randomness.
-            let turn = peers.ids().iter().cycle().skip(names[0].hash.0[0].into());
-            let turn: Vec<_> = turn.take(TRIES * ASKED_AT_ONCE).copied().collect();
-            for group in turn.chunks(ASKED_AT_ONCE.min(peers.ids().len()).max(1)) {
-                if !names.is_empty() {
-                    self.mend_from(peers, group, world, &mut names).await?;
-                }
-            }
+            self.mend_some(peers, &mut fetcher, world, &mut names).await?;
             if !names.is_empty() {
                 tracing::warn!(pages = names.len(), "no peer had a copy of some damaged pages");
                 return Ok(false);
@@ -46,29 +43,47 @@ impl Snapshots {
     }
 
     /// Takes the names of those that it mends off the list.
-    async fn mend_from(
+    async fn mend_some(
         &self,
         peers: &Peers,
-        group: &[WitnessId],
+        fetcher: &mut Fetcher<Vec<PageName>>,
         world: &World,
         names: &mut Vec<PageName>,
     ) -> io::Result<()> {
-        let asked = names.clone();
-        let request = Request::Pages { tick: None, names: asked.clone() };
-        let ask = |&peer| self.0.tasks.ask(peers, peer, &request, PATIENCE);
-        let mut answers: FuturesUnordered<_> = group.iter().map(ask).collect();
-        while !names.is_empty()
-            && let Some(answer) = answers.next().await
-        {
-            let (store, world, asked) = (self.0.store.clone(), world.clone(), asked.clone());
+        let (tasks, mut tries) = (&self.0.tasks, TRIES);
+        let mut answers = FuturesUnordered::new();
+        while !names.is_empty() {
+            while tries > 0
+                && let Some(peer) = fetcher.choose(|_| Holds::Claims, tasks.now())
+            {
+                tries -= 1;
+                let id = fetcher.handle_sent(peer, names.clone(), tasks.now());
+                let request = Request::Pages { tick: None, names: names.clone() };
+                answers.push(tasks.ask(peers, peer, &request, PATIENCE).map(move |it| (id, it)));
+            }
+            let Some((id, answer)) = answers.next().await else {
+                // All peers have just failed, and are resting.
+                let Some(left) = tries.checked_sub(1) else { break };
+                tries = left;
+                tasks.sleep(PATIENCE / 4).await;
+                continue;
+            };
+            let flight = fetcher.take(id).expect("each request ends once");
+            let (store, world, asked) = (self.0.store.clone(), world.clone(), flight.work.clone());
             let write = move || {
                 let Ok(Answer::Pages(pages)) = decode(&answer) else { return Ok(Vec::new()) };
                 let copies = asked.into_iter().zip(&pages);
                 let copies = copies.filter_map(|(name, page)| Some((name, &page.as_ref()?[..])));
                 store.mend(&world, &copies.collect::<Vec<_>>())
             };
-            let mended = self.0.tasks.blocking(write).await??;
+            let mended = tasks.blocking(write).await??;
+            let is_useful = 2 * mended.len() > flight.work.len();
+            let verdict = if is_useful { Verdict::Useful } else { Verdict::Useless };
+            fetcher.judge(&flight, verdict, tasks.now());
             names.retain(|name| !mended.contains(name));
+        }
+        for id in Vec::from_iter(fetcher.flights().map(|(id, _)| id)) {
+            fetcher.take(id);
         }
         Ok(())
     }

@@ -1,19 +1,23 @@
 //! Serving snapshots, downloading one, and mending pages: the tasks and timers around
-//! `state::catch_up`, which makes the decisions.
+//! `state::catch_up`, which checks every piece.
 
 mod download;
 mod mend;
+mod rounds;
 mod tasks;
+
+pub use rounds::{Ask, Download, Progress, Wanted};
 
 use bytes::Bytes;
 use commonware_runtime::{Clock, Spawner};
+use hollowmere_network::Budget;
 use hollowmere_protocol::{Certified, Founding, decode, encode};
 use hollowmere_state::{
     Snapshot, Store, Threads, World,
-    catch_up::{Progress, Request, Shelf},
+    catch_up::{Request, Shelf},
 };
 use parking_lot::Mutex;
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 use tasks::Tasks;
 use tokio::sync::Semaphore;
 
@@ -34,8 +38,7 @@ struct Shared {
     threads: Threads,
     shelf: Mutex<Shelf>,
     serving: Arc<Semaphore>,
-    /// When the bytes served so far will have been paid for.
-    served_until: Mutex<Duration>,
+    served: Mutex<Budget>,
     progress: Mutex<Option<Progress>>,
 }
 
@@ -53,7 +56,7 @@ impl Snapshots {
             threads,
             shelf: Mutex::default(),
             serving: Arc::new(Semaphore::new(SERVED_AT_ONCE)),
-            served_until: Mutex::default(),
+            served: Mutex::new(Budget::per_second(SERVED_BYTES_PER_S, SERVED_BYTES_PER_S / 100)),
             progress: Mutex::default(),
         }))
     }
@@ -75,18 +78,18 @@ impl Snapshots {
 
     /// Answers anybody. An empty answer means that the request made no sense.
     pub async fn answer(&self, request: Bytes) -> Bytes {
-        let Shared { tasks, shelf, serving, served_until, .. } = &*self.0;
+        let Shared { tasks, shelf, serving, served, .. } = &*self.0;
         let request = Some(request).filter(|request| request.len() <= REQUEST_BYTES_MAX);
         let Some(Ok(request)) = request.map(|request| decode::<Request>(&request)) else {
             return Bytes::new();
         };
-        if let Request::Ticks = request {
+        if let Request::Ticks { .. } = request {
             let answer = shelf.lock().prepare(request, tasks.now());
             return encode(&answer()).into();
         }
         // The permit goes with the work, so an asker that hangs up cannot start more of it.
         let permit = serving.clone().acquire_owned().await.expect("it is never closed");
-        let owed = served_until.lock().saturating_sub(tasks.now());
+        let owed = served.lock().debt(tasks.now());
         if !owed.is_zero() {
             tasks.sleep(owed).await;
         }
@@ -95,9 +98,7 @@ impl Snapshots {
         let serve = move || {
             let answer = encode(&answer());
             // Even a short answer may have cost a walk through eight blocks.
-            let cost = (answer.len() as u64).max(32 << 10) * 1_000_000 / SERVED_BYTES_PER_S;
-            let mut served_until = shared.served_until.lock();
-            *served_until = started_at.max(*served_until) + Duration::from_micros(cost);
+            shared.served.lock().spend((answer.len() as u64).max(32 << 10), started_at);
             drop(permit);
             Bytes::from(answer)
         };

@@ -14,7 +14,6 @@ use tokio::sync::oneshot;
 
 pub(super) struct Tasks {
     context: Box<dyn Context>,
-    started_at: Instant,
 }
 
 trait Context: Send + Sync {
@@ -39,11 +38,11 @@ impl<C: Spawner + Clock> Context for C {
 
 impl Tasks {
     pub fn new(context: impl Spawner + Clock) -> Self {
-        Self { started_at: time::instant(&context), context: Box::new(context) }
+        Self { context: Box::new(context) }
     }
 
-    pub fn now(&self) -> Duration {
-        self.context.read_clock() - self.started_at
+    pub fn now(&self) -> Instant {
+        self.context.read_clock()
     }
 
     pub fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()> {

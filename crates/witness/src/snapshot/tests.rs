@@ -8,10 +8,13 @@ use hollowmere_network::Peers;
 use hollowmere_protocol::WitnessId;
 use hollowmere_state::{
     Disk, Execute, ExecuteError, MemoryDisk, Opened,
-    catch_up::{Answer, Wanted},
+    catch_up::Answer,
     testing::{Random, Town},
 };
-use std::{pin::pin, time::SystemTime};
+use std::{
+    pin::pin,
+    time::{Duration, SystemTime},
+};
 
 type Context = deterministic::Context;
 
@@ -112,7 +115,7 @@ impl Network {
 
     async fn answer(self: Arc<Self>, conduct: Conduct, request: Bytes) -> Option<Bytes> {
         self.context.sleep(Duration::from_millis(100)).await;
-        let is_offer = matches!(decode(&request), Ok(Request::Ticks));
+        let is_offer = matches!(decode(&request), Ok(Request::Ticks { .. }));
         if let (Conduct::Foretells, Ok(Request::Top { tick })) = (conduct, decode(&request)) {
             while self.town.lock().header.tick < tick {
                 self.context.sleep(Duration::from_millis(100)).await;
@@ -351,7 +354,8 @@ fn junk_requests_get_short_answers_and_pin_little() {
                 }
             }
         }
-        let ticks = decode(&network.served.answer(encode(&Request::Ticks).into()).await);
+        let ticks =
+            decode(&network.served.answer(encode(&Request::Ticks { keep: None }).into()).await);
         assert!(matches!(ticks, Ok(Answer::Ticks(ticks)) if ticks.len() == 16 + 3));
     });
 }

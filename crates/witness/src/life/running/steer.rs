@@ -5,10 +5,11 @@ use crate::life::{
     Stranded,
     feeds::{self, Fed},
 };
+use crate::snapshot::Wanted;
 use hollowmere_history::CertifiedInputs;
-use hollowmere_network::{Peers, Runtime, time::Instant};
+use hollowmere_network::{Runtime, time::Instant};
 use hollowmere_protocol::Tick;
-use hollowmere_state::{Executed, catch_up::Wanted};
+use hollowmere_state::Executed;
 use std::{sync::Arc, time::Duration};
 use tokio::sync::mpsc;
 
@@ -27,8 +28,7 @@ impl<E: Runtime> Running<'_, E> {
             return None;
         }
         let is_behind = base < known && base < self.life.within_reach(now);
-        let claimants = self.life.seat.iter().flat_map(|seat| seat.voice.ahead_of(base, now));
-        if self.lag.poll_restart(is_behind, claimants, now) {
+        if self.lag.poll_restart(is_behind, now) {
             self.stop_feed();
         }
         // No download begins while the tick is out of reach: it may have to be voted for again.
@@ -51,7 +51,7 @@ impl<E: Runtime> Running<'_, E> {
         {
             let (out, records) = mpsc::channel(2);
             let pages = (self.life.config.executor.clone(), self.life.outlets.recent.subscribe());
-            let sources = (self.life.history.clone(), self.sources());
+            let sources = (self.life.history.clone(), self.life.peers.clone());
             let task = self
                 .life
                 .context
@@ -60,14 +60,6 @@ impl<E: Runtime> Running<'_, E> {
             self.feed = Some((task, records));
         }
         None
-    }
-
-    fn sources(&self) -> Peers {
-        let (all, few) = (self.life.peers.clone(), self.lag.few_holders());
-        if few.is_empty() {
-            return all;
-        }
-        Peers::new(few.clone(), move |peer, topic, body| all.ask(peer, topic, body))
     }
 
     pub(super) fn handle_fed(&mut self, Fed { tick, is_local }: Fed) {

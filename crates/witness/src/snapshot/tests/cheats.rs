@@ -2,7 +2,7 @@
 
 use super::*;
 use hollowmere_protocol::{entity_leaf, pages_hash};
-use hollowmere_state::catch_up::Change;
+use hollowmere_state::catch_up::{Change, LocalCopy, Work};
 
 impl Network {
     /// How long a wiped witness takes, if under 550 s.
@@ -78,6 +78,39 @@ fn a_third_who_drip_cannot_hold_the_last_pages() {
     assert!(worst < 5 * honest);
 }
 
+/// What is left is still true.
+fn keep_one_entity(blocks: &mut Vec<Vec<(u16, Change)>>) {
+    blocks.truncate(1);
+    for (_, change) in blocks[0].iter_mut().skip(1) {
+        if let Change::Entity { record, pages } = change {
+            let pages = pages_hash(pages.iter().copied());
+            *change = Change::LeftOut(entity_leaf(record, &pages));
+        }
+    }
+}
+
+/// Such an answer is quick, so its sender would otherwise be the first to be asked again.
+#[test]
+fn one_true_entity_of_a_block_counts_as_a_useless_answer() {
+    run(FAST, async |network| {
+        let ask = async |request| decode(&network.served.answer(encode(&request).into()).await);
+        let store = network.open(&Arc::default()).0.0.store.clone();
+        let mut copy = LocalCopy::new(store, World::default());
+        let Ok(Answer::Top { certificate, blocks }) = ask(Request::Top { tick: 0 }).await else {
+            panic!("no top")
+        };
+        assert!(copy.aim(blocks, &certificate.header.entities).is_ok());
+        for is_dripped in [true, false] {
+            let request = copy.request(&Work::Blocks(vec![0]), 0);
+            let Ok(Answer::Blocks(mut blocks)) = ask(request).await else { panic!("no blocks") };
+            if is_dripped {
+                keep_one_entity(&mut blocks);
+            }
+            assert_eq!(copy.take_blocks(&[0], blocks).ok(), Some(!is_dripped));
+        }
+    });
+}
+
 /// 21 cheats answer first and name the newest tick, which the nearest `ahead` honest have when they
 /// answer. The others have it a moment later. The cheats also take the honest peers' three pins, so
 /// that the tick expires like any other. Then they give one entity, or just over half the pages asked.
@@ -118,15 +151,7 @@ fn captured(ahead: u16) -> Option<Duration> {
                 let mut answer = decode(&own.answer(request).await).unwrap();
                 match &mut answer {
                     Answer::Pages(pages) => pages.truncate(pages.len().min(97)),
-                    Answer::Blocks(blocks) => {
-                        blocks.truncate(1);
-                        for (_, change) in blocks[0].iter_mut().skip(1) {
-                            if let Change::Entity { record, pages } = change {
-                                let pages = pages_hash(pages.iter().copied());
-                                *change = Change::LeftOut(entity_leaf(record, &pages));
-                            }
-                        }
-                    }
+                    Answer::Blocks(blocks) => keep_one_entity(blocks),
                     _ => return Some(encode(&answer).into()),
                 }
                 // Between them, one answer every 4 s. The rest get none.

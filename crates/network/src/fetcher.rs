@@ -1,0 +1,324 @@
+//! Whom to ask for the next part of a bulk download, how many parts at once, and when to ask again.
+//!
+//! The caller checks every answer, so all that a cheat can take is time. Four rules bound that:
+//!
+//! 1. **A request goes to the peer that would answer it soonest**, judged by its last answer and by
+//!    what it still owes. A useless answer counts as a slow one, and so does being dead or a liar.
+//!    A cheat therefore keeps getting requests only by serving as well as the honest peers.
+//! 2. **Every two seconds one request goes by lot**, which no peer can steer. So honest peers that
+//!    look bad because our own link was down are found again.
+//! 3. **A late request is given to another peer once a later one has been answered**, which shows
+//!    that our own link is not the cause. Late means three times the median delay, which a minority
+//!    cannot move far. While nothing at all is answered, only the oldest request is given to
+//!    another, with a backoff that ends at six seconds.
+//! 4. **The window of requests grows while answers are prompt**, and shrinks while they queue.
+
+use crate::{Peers, time::Instant};
+use hollowmere_protocol::{Tick, WitnessId};
+use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus, seq::IteratorRandom};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::{Arc, Mutex, MutexGuard},
+    time::Duration,
+};
+
+/// The caller drops a request that has had no answer for so long.
+pub const ASK_TIME_MAX: Duration = Duration::from_secs(30);
+const PATIENCE_MIN: Duration = Duration::from_secs(1);
+/// A slower answer stood in a queue, which more requests would only lengthen. Without any queue,
+/// the first large answer on a connection takes up to 2 s while TCP finds its pace.
+const QUEUED: Duration = Duration::from_secs(3);
+/// Whatever slow cheats have taught us, another peer is asked after so long without an answer.
+const SILENCE_MAX: Duration = Duration::from_secs(6);
+const LOT_EVERY: Duration = Duration::from_secs(2);
+/// Of a far peer. A peer that fails rests for so long, which prevents a busy loop.
+const ROUND_TRIP: Duration = Duration::from_millis(200);
+const DELAYS_KEPT: usize = 31;
+/// Half of what a peer accepts, which leaves room for overdue requests.
+const ASKS_PER_PEER_MAX: usize = Peers::IN_FLIGHT_MAX / 2;
+/// A peer counts as alive for so long after it was heard.
+const ALIVE: Duration = Duration::from_secs(20);
+/// Long, since a lie can be as large as any answer. A liar is still asked when all others fail.
+const BLAMED: Duration = Duration::from_secs(600);
+
+/// What a node knows of its peers, from their reports and from all its downloads.
+#[derive(Clone, Default)]
+pub struct PeerTable(Arc<Mutex<BTreeMap<WitnessId, Known>>>);
+
+#[derive(Clone, Copy, Default)]
+struct Known {
+    alive_until: Instant,
+    blamed_until: Instant,
+    /// By its own word, so it may only steer whom we ask.
+    tip: Tick,
+}
+
+impl Known {
+    fn is_trusted(&self, now: Instant) -> bool {
+        (self.blamed_until..self.alive_until).contains(&now)
+    }
+}
+
+impl PeerTable {
+    pub fn handle_tip(&self, peer: WitnessId, tip: Tick, now: Instant) {
+        self.handle_alive(peer, now);
+        self.lock().entry(peer).or_default().tip = tip;
+    }
+
+    pub fn handle_alive(&self, peer: WitnessId, now: Instant) {
+        self.lock().entry(peer).or_default().alive_until = now + ALIVE;
+    }
+
+    pub fn blame(&self, peer: WitnessId, now: Instant) {
+        self.lock().entry(peer).or_default().blamed_until = now + BLAMED;
+    }
+
+    pub fn is_blamed(&self, peer: WitnessId, now: Instant) -> bool {
+        now < self.get(peer).blamed_until
+    }
+
+    /// The newest tick that this peer has claimed, or 0.
+    pub fn tip(&self, peer: WitnessId) -> Tick {
+        self.get(peer).tip
+    }
+
+    /// The newest tick that more than a third of the live peers claim.
+    pub fn common_tip(&self, now: Instant) -> Tick {
+        let table = self.lock();
+        let trusted = table.values().filter(|known| known.is_trusted(now));
+        let mut tips = Vec::from_iter(trusted.map(|known| known.tip));
+        tips.sort_unstable();
+        tips.iter().nth_back(tips.len() / 3).copied().unwrap_or(0)
+    }
+
+    fn get(&self, peer: WitnessId) -> Known {
+        self.lock().get(&peer).copied().unwrap_or_default()
+    }
+
+    fn lock(&self) -> MutexGuard<'_, BTreeMap<WitnessId, Known>> {
+        self.0.lock().expect("no holder panics")
+    }
+}
+
+/// Whether a peer has what is wanted, as far as the caller can tell.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Holds {
+    Claims,
+    Maybe,
+    No,
+}
+
+/// What the caller made of an answer.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Verdict {
+    Useful,
+    /// Useful, but the peer had to wait for the thing to exist, so its delay says nothing.
+    Awaited,
+    /// Missing, empty, or much less than was asked for.
+    Useless,
+    False,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct AskId(u64);
+
+/// A request that has not been answered. `W` is the caller's note of what was asked for.
+pub struct Flight<W> {
+    pub peer: WitnessId,
+    pub work: W,
+    /// Its work is for others now, though its answer is still welcome.
+    pub is_overdue: bool,
+    sent_at: Instant,
+}
+
+/// How a peer has done in this download. Another download asks for other things.
+#[derive(Default)]
+struct Score {
+    delay: Option<Duration>,
+    failed_at: Option<Instant>,
+}
+
+impl Score {
+    fn is_resting(&self, now: Instant) -> bool {
+        self.failed_at.is_some_and(|at| now < at + ROUND_TRIP)
+    }
+
+    /// Failures that come together have one cause, and count once.
+    fn handle_failure(&mut self, took: Duration, now: Instant) {
+        if !self.is_resting(now) {
+            let delay = self.delay.unwrap_or_default().max(took).max(PATIENCE_MIN);
+            *self = Self { delay: Some(ASK_TIME_MAX.min(2 * delay)), failed_at: Some(now) };
+        }
+    }
+}
+
+pub struct Fetcher<W> {
+    table: PeerTable,
+    scores: BTreeMap<WitnessId, Score>,
+    flights: BTreeMap<AskId, Flight<W>>,
+    next_id: u64,
+    window: usize,
+    window_max: usize,
+    /// Of the latest useful answers.
+    delays: VecDeque<Duration>,
+    /// When the newest request was sent that has had a useful answer, and how long that took.
+    answered: (Instant, Duration),
+    /// Since the last useful answer or timeout, and the timeouts in a row.
+    silence: (Instant, u32),
+    lots: Xoshiro256PlusPlus,
+    lot_at: Instant,
+}
+
+impl<W> Fetcher<W> {
+    pub fn new(peers: &Peers, window_max: usize, now: Instant) -> Self {
+        Self {
+            table: peers.table().clone(),
+            scores: peers.ids().iter().map(|&peer| (peer, Score::default())).collect(),
+            flights: BTreeMap::new(),
+            next_id: 0,
+            window: (window_max / 4).max(4).min(window_max),
+            window_max,
+            delays: VecDeque::new(),
+            answered: (now, Duration::ZERO),
+            silence: (now, 0),
+            lots: Xoshiro256PlusPlus::seed_from_u64(now.as_ms()),
+            lot_at: now + LOT_EVERY,
+        }
+    }
+
+    /// Oldest first.
+    pub fn flights(&self) -> impl Iterator<Item = (AskId, &Flight<W>)> + Clone {
+        self.flights.iter().map(|(&id, flight)| (id, flight))
+    }
+
+    /// The work that is in flight and not overdue.
+    pub fn awaited(&self) -> impl Iterator<Item = &W> + Clone {
+        self.flights.values().filter(|flight| !flight.is_overdue).map(|flight| &flight.work)
+    }
+
+    /// The median delay of the latest useful answers.
+    pub fn usual_delay(&self) -> Option<Duration> {
+        let mut delays = Vec::from(self.delays.clone());
+        delays.sort_unstable();
+        delays.get(delays.len().saturating_sub(1) / 2).copied()
+    }
+
+    /// Whether its last answer failed, and less than its delay ago. That doubles with each failure.
+    pub fn has_failed_lately(&self, peer: WitnessId, now: Instant) -> bool {
+        let Score { delay, failed_at } = self.scores[&peer];
+        failed_at.zip(delay).is_some_and(|(at, delay)| now < at + delay)
+    }
+
+    fn patience(&self) -> Duration {
+        PATIENCE_MIN.max(3 * self.usual_delay().unwrap_or_default())
+    }
+
+    /// The peer for the next request. `None` if that must wait, for the window or for the best peer.
+    pub fn choose(
+        &mut self,
+        holds: impl Fn(WitnessId) -> Holds,
+        now: Instant,
+    ) -> Option<WitnessId> {
+        if self.awaited().count() >= self.window {
+            return None;
+        }
+        let mut owed = BTreeMap::<WitnessId, (Duration, u32, usize)>::new();
+        for flight in self.flights.values() {
+            let (_, count, awaited) =
+                owed.entry(flight.peer).or_insert((now - flight.sent_at, 0, 0));
+            (*count, *awaited) = (*count + 1, *awaited + usize::from(!flight.is_overdue));
+        }
+        let (patience, untried) = (self.patience(), self.untried_delay());
+        let (mut offers, mut claimants, mut trusted_count) = (Vec::new(), Vec::new(), 0);
+        for (&peer, score) in &self.scores {
+            let (age, count, awaited) = owed.get(&peer).copied().unwrap_or_default();
+            let (holds, is_full) = (holds(peer), awaited >= ASKS_PER_PEER_MAX);
+            // A full peer is worth waiting for, unless its requests were lost.
+            if holds == Holds::No || score.is_resting(now) || is_full && age > patience {
+                continue;
+            }
+            let is_trusted = self.table.get(peer).is_trusted(now);
+            trusted_count += usize::from(is_trusted);
+            if is_trusted && holds == Holds::Claims && !is_full {
+                claimants.push(peer);
+            }
+            let delay = if is_trusted { score.delay.unwrap_or(untried) } else { ASK_TIME_MAX };
+            let cost = delay.max(age) * (count + 1);
+            offers.push((cost, holds, self.lots.random::<u32>(), peer, is_full));
+        }
+        // If only a third claim it, the lot would fall on a cheat every time.
+        if now >= self.lot_at && 3 * claimants.len() > trusted_count {
+            return claimants.into_iter().choose(&mut self.lots);
+        }
+        let (.., peer, is_full) = offers.into_iter().min()?;
+        (!is_full).then_some(peer)
+    }
+
+    /// Worse than the usual peer, so that the last piece of work goes to one that has proved itself.
+    /// Better than any slow one, so that cheats cannot keep us from trying others.
+    fn untried_delay(&self) -> Duration {
+        PATIENCE_MIN.min(self.patience() / 2)
+    }
+
+    pub fn handle_sent(&mut self, peer: WitnessId, work: W, now: Instant) -> AskId {
+        if now >= self.lot_at {
+            self.lot_at = now + LOT_EVERY;
+        }
+        self.next_id += 1;
+        let id = AskId(self.next_id);
+        self.flights.insert(id, Flight { peer, work, is_overdue: false, sent_at: now });
+        id
+    }
+
+    /// Work that has just become overdue, and should be asked of another peer.
+    pub fn poll_overdue(&mut self, now: Instant) -> Option<&W> {
+        let patience = self.patience();
+        let oldest = self.flights.values_mut().find(|flight| !flight.is_overdue)?;
+        // The answers to requests that were sent together join the queue in any order.
+        if oldest.sent_at + ROUND_TRIP <= self.answered.0 {
+            // One quick answer is enough, even if only slow cheats had answered before it.
+            let patience = patience.min(3 * self.answered.1 + QUEUED);
+            oldest.is_overdue = now - oldest.sent_at >= patience;
+        } else {
+            let (since, count) = self.silence;
+            if now - since.max(oldest.sent_at) >= SILENCE_MAX.min(patience * (count + 1)) {
+                (oldest.is_overdue, self.silence) = (true, (now, count + 1));
+            }
+        }
+        if oldest.is_overdue {
+            self.scores.entry(oldest.peer).or_default().handle_failure(now - oldest.sent_at, now);
+        }
+        oldest.is_overdue.then_some(&oldest.work)
+    }
+
+    /// Takes a request out of the window. If that is because of an answer, [`Self::judge`] it.
+    pub fn take(&mut self, id: AskId) -> Option<Flight<W>> {
+        self.flights.remove(&id)
+    }
+
+    pub fn judge(&mut self, flight: &Flight<W>, verdict: Verdict, now: Instant) {
+        if verdict == Verdict::False {
+            self.table.blame(flight.peer, now);
+        }
+        let (score, took) = (self.scores.entry(flight.peer).or_default(), now - flight.sent_at);
+        if took >= QUEUED {
+            // With two, one can overtake the other.
+            self.window = (self.window - 1).max(2);
+        }
+        let delay = match verdict {
+            // The connection was new, and TCP will carry the next answer in a fraction of the time.
+            Verdict::Useful if score.delay.is_none() && took < QUEUED => took / 4,
+            Verdict::Useful => took,
+            Verdict::Awaited => Duration::ZERO,
+            Verdict::Useless | Verdict::False => return score.handle_failure(took, now),
+        };
+        *score = Score { delay: Some(delay), failed_at: None };
+        self.table.handle_alive(flight.peer, now);
+        (self.answered, self.silence) = (self.answered.max((flight.sent_at, took)), (now, 0));
+        if verdict == Verdict::Useful {
+            self.delays.truncate(DELAYS_KEPT - 1);
+            self.delays.push_front(took);
+            self.window = (self.window + usize::from(took < QUEUED)).min(self.window_max);
+        }
+    }
+}

@@ -1,0 +1,357 @@
+//! Which snapshot a download is after, and which part of it is asked for next. The [`Fetcher`] says
+//! whom to ask. Answers and the time go in, and requests come out.
+//!
+//! A round picks one of the snapshots that peers offer, and works until the local copy matches it.
+//! Work is always either in a queue or in a request that is not yet overdue.
+
+use hollowmere_network::{
+    Peers,
+    fetcher::{AskId, Fetcher, Holds, PeerTable, Verdict},
+    time::Instant,
+};
+use hollowmere_protocol::{Certified, Founding, Tick, WitnessId, decode};
+use hollowmere_state::{
+    Snapshot, Store, Threads, World,
+    catch_up::{Answer, False, LocalCopy, Request, Unsaved, Work},
+};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    io,
+    sync::Arc,
+    time::Duration,
+};
+
+/// 64 MB: twice what a link of 1 Gbit/s holds in a round trip of 250 ms.
+const IN_FLIGHT_MAX: usize = 128;
+/// No honest peer holds more snapshots.
+const TICKS_MAX: usize = 64;
+/// How long a round waits for more peers to name their snapshots.
+const OFFERS_WAIT: Duration = Duration::from_secs(1);
+pub(super) const STUCK: Duration = Duration::from_secs(5);
+/// After a longer round the world has moved so far that another round is cheaper than a replay.
+const ROUND_SHORT: Duration = Duration::from_secs(12);
+const SAVE_EVERY: Duration = Duration::from_secs(5);
+
+/// Which snapshot will do.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Wanted {
+    pub at_least: Tick,
+    /// Taken if peers still hold it, to compare with a diverged world.
+    pub preferred: Option<Tick>,
+}
+
+#[derive(Debug)]
+pub struct Ask {
+    /// `None` asks for the peer's offer, which is small and takes no place in the window.
+    pub id: Option<AskId>,
+    pub peer: WitnessId,
+    pub request: Request,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub struct Progress {
+    /// `None` while no peer has shown a certified snapshot.
+    pub tick: Option<Tick>,
+    pub fetched_bytes: u64,
+    /// An estimate, which grows while blocks are left, since they name the pages.
+    pub left_bytes: u64,
+    pub left_s: Option<u64>,
+    pub blocks_left: usize,
+    pub pages_left: usize,
+    pub rounds: u32,
+    pub false_answers: u32,
+}
+
+#[derive(Default)]
+struct Offer {
+    /// The snapshots that the peer last named.
+    ticks: Option<Vec<Tick>>,
+    asked_at: Option<Instant>,
+}
+
+#[derive(Default)]
+struct Round {
+    started_at: Instant,
+    progressed_at: Instant,
+    tick: Option<Tick>,
+    certified: Option<Certified>,
+}
+
+pub struct Download {
+    founding: Arc<Founding>,
+    wanted: Wanted,
+    copy: LocalCopy,
+    started_at: Instant,
+    round: Round,
+    last_round_took: Duration,
+    offers: BTreeMap<WitnessId, Offer>,
+    /// Each request with the number of its round.
+    fetcher: Fetcher<(u32, Work)>,
+    table: PeerTable,
+    progress: Progress,
+    /// When progress was last written, and how many bytes had been fetched by then.
+    saved: (Instant, u64),
+}
+
+impl Download {
+    /// Fetched pages go straight into `store`. `local` is any world of that store, or an empty one.
+    pub fn new(
+        founding: Arc<Founding>,
+        (store, local): (Arc<Store>, World),
+        peers: &Peers,
+        wanted: Wanted,
+        now: Instant,
+    ) -> Self {
+        Self {
+            founding,
+            wanted,
+            copy: LocalCopy::new(store, local),
+            started_at: now,
+            round: Round { started_at: now, ..Round::default() },
+            last_round_took: Duration::MAX,
+            offers: peers.ids().iter().map(|&peer| (peer, Offer::default())).collect(),
+            fetcher: Fetcher::new(peers, IN_FLIGHT_MAX, now),
+            table: peers.table().clone(),
+            progress: Progress { rounds: 1, ..Progress::default() },
+            saved: (now, 0),
+        }
+    }
+
+    /// Call it after answers, and every tenth of a second or so without any.
+    pub fn poll_asks(&mut self, now: Instant) -> Vec<Ask> {
+        while let Some((round, work)) = self.fetcher.poll_overdue(now) {
+            self.copy.requeue(work, *round == self.progress.rounds);
+        }
+        self.steer(now);
+        let mut asks = Vec::new();
+        for (&peer, offer) in &mut self.offers {
+            // A link that is still being dialled loses requests. Later ones keep the snapshot pinned
+            // at peers that get no work, and show when it is gone.
+            let every = if offer.ticks.is_none() { OFFERS_WAIT / 2 } else { 2 * OFFERS_WAIT };
+            if offer.asked_at.is_none_or(|at| now >= at + every) {
+                offer.asked_at = Some(now);
+                let request = Request::Ticks { keep: self.round.tick };
+                asks.push(Ask { id: None, peer, request });
+            }
+        }
+        asks.extend(std::iter::from_fn(|| self.poll_work(now)));
+        asks
+    }
+
+    fn poll_work(&mut self, now: Instant) -> Option<Ask> {
+        let (round, tick) = (self.progress.rounds, self.round.tick?);
+        let holds = |peer| match self.offers[&peer].ticks.as_deref().unwrap_or_default() {
+            ticks if ticks.contains(&tick) => Holds::Claims,
+            // One that was a tick or two behind when it answered has it by now.
+            [newest, ..] if *newest < tick && tick - newest <= 2 => Holds::Maybe,
+            _ => Holds::No,
+        };
+        let peer = self.fetcher.choose(holds, now)?;
+        let work = if self.round.certified.is_some() {
+            self.copy.next_work(IN_FLIGHT_MAX)?
+        } else {
+            // Three at once, since all else waits for it.
+            let tops =
+                self.fetcher.awaited().filter(|it| matches!(it, (r, Work::Top) if *r == round));
+            (tops.count() < 3).then_some(Work::Top)?
+        };
+        let request = self.copy.request(&work, tick);
+        Some(Ask { id: Some(self.fetcher.handle_sent(peer, (round, work), now)), peer, request })
+    }
+
+    /// Picks the round's snapshot, changes it, or gives the round up.
+    fn steer(&mut self, now: Instant) {
+        let offers =
+            self.offers.iter().filter_map(|(&peer, offer)| Some((peer, offer.ticks.as_deref()?)));
+        let sound = offers.clone().filter(|&(peer, _)| !self.fetcher.has_failed_lately(peer, now));
+        let best = || choose(sound.clone().map(|(_, ticks)| ticks), self.wanted);
+        let delay = self.fetcher.usual_delay().unwrap_or_default();
+        let offer_count = offers.clone().count();
+        let Some(tick) = self.round.tick else {
+            let enough = (self.founding.quorum() - 1).min(self.offers.len());
+            if offer_count >= enough || now - self.round.started_at >= OFFERS_WAIT {
+                (self.round.tick, self.round.progressed_at) = (best(), now);
+            }
+            return;
+        };
+        let holder_count = offers.clone().filter(|(_, ticks)| ticks.contains(&tick)).count();
+        // Under half may all be cheats: those who answered first, or those who kept it longest.
+        if 2 * holder_count < offer_count
+            && let Some(best) = best()
+            && sound.filter(|(_, ticks)| ticks.contains(&best)).count() > holder_count
+        {
+            self.change_round(Some(best), now);
+        } else if holder_count == 0 || now - self.round.progressed_at > STUCK + 4 * delay {
+            self.start_round(now);
+        }
+    }
+
+    fn start_round(&mut self, now: Instant) {
+        self.change_round(None, now);
+        self.offers.values_mut().for_each(|offer| *offer = Offer::default());
+    }
+
+    fn change_round(&mut self, tick: Option<Tick>, now: Instant) {
+        self.progress.rounds += 1;
+        self.round = Round { started_at: now, progressed_at: now, tick, certified: None };
+    }
+
+    /// An empty answer stands for none. Fails only if the disk does.
+    pub fn handle_answer(
+        &mut self,
+        (id, peer): (Option<AskId>, WitnessId),
+        bytes: &[u8],
+        now: Instant,
+    ) -> io::Result<()> {
+        self.progress.fetched_bytes += bytes.len() as u64;
+        let answer = decode(bytes).ok();
+        let Some(id) = id else {
+            if let Some(Answer::Ticks(mut ticks)) = answer {
+                ticks.truncate(TICKS_MAX);
+                self.offers.entry(peer).or_default().ticks = Some(ticks);
+                self.table.handle_alive(peer, now);
+            }
+            return Ok(());
+        };
+        let Some(flight) = self.fetcher.take(id) else { return Ok(()) };
+        let (is_current, work) = (flight.work.0 == self.progress.rounds, &flight.work.1);
+        let useful = match (work, answer) {
+            (Work::Pages(names), Some(Answer::Pages(pages))) => {
+                self.copy.take_pages(names, &pages)?
+            }
+            (_, Some(_)) if !is_current => {
+                self.copy.requeue(work, false);
+                return Ok(());
+            }
+            (Work::Top, Some(Answer::Top { .. })) if self.round.certified.is_some() => Ok(true),
+            (Work::Top, Some(Answer::Top { certificate, blocks })) => {
+                let certified = certificate.verify(&self.founding).ok();
+                self.round.certified = certified.filter(|it| {
+                    Some(it.tick()) == self.round.tick
+                        && self.copy.aim(blocks, &it.header.entities).is_ok()
+                });
+                self.round.certified.as_ref().map(|_| true).ok_or(False)
+            }
+            (Work::Blocks(asked), Some(Answer::Blocks(blocks))) => {
+                self.copy.take_blocks(asked, blocks)
+            }
+            (_, Some(Answer::Gone)) => {
+                self.offers.entry(peer).or_default().ticks = None;
+                Ok(false)
+            }
+            _ if bytes.is_empty() => Ok(false),
+            _ => Err(False),
+        };
+        let verdict = match useful {
+            Ok(true) => Verdict::Useful,
+            Ok(false) => Verdict::Useless,
+            Err(False) => Verdict::False,
+        };
+        self.progress.false_answers += u32::from(verdict == Verdict::False);
+        if is_current && verdict == Verdict::Useful {
+            self.round.progressed_at = now;
+        }
+        if !flight.is_overdue {
+            self.copy.requeue(work, is_current);
+        }
+        self.fetcher.judge(&flight, verdict, now);
+        Ok(())
+    }
+
+    /// The result, once there is one. Its pages are on disk, but not yet in a checkpoint.
+    pub fn poll_finished(&mut self, now: Instant, threads: &Threads) -> Option<Snapshot> {
+        let certified = self.round.certified.clone()?;
+        // An answer that was overdue, or of an earlier round, may have done what is still awaited.
+        if self.copy.has_work() || self.fetcher.awaited().any(|(_, work)| self.copy.lacks(work)) {
+            return None;
+        }
+        let took = now - self.round.started_at;
+        if took > ROUND_SHORT && took < self.last_round_took / 2 {
+            self.last_round_took = took;
+            self.start_round(now);
+            return None;
+        }
+        Some(self.copy.finish(certified, threads))
+    }
+
+    /// What to write, every few seconds, so that a restart goes on from here.
+    pub fn poll_unsaved(&mut self, now: Instant) -> Option<Unsaved> {
+        let fetched = self.progress.fetched_bytes;
+        if now < self.saved.0 + SAVE_EVERY || self.round.certified.is_none() {
+            return None;
+        }
+        let is_new = std::mem::replace(&mut self.saved, (now, fetched)).1 != fetched;
+        self.copy.unsaved(fetched).filter(|_| is_new)
+    }
+
+    pub fn progress(&self, now: Instant) -> Progress {
+        let (blocks_left, pages_left, left_bytes) =
+            self.copy.left(self.fetcher.awaited().map(|(_, work)| work));
+        let tick = self.round.certified.as_ref().map(Certified::tick);
+        let bytes_per_s = self.progress.fetched_bytes / (now - self.started_at).as_secs().max(1);
+        let left_s = tick.and(left_bytes.checked_div(bytes_per_s));
+        Progress { tick, left_bytes, left_s, blocks_left, pages_left, ..self.progress }
+    }
+}
+
+/// The snapshot to download. Nothing that peers name is proven yet, so this goes by numbers: the
+/// preferred tick or else the newest that half of them hold, or failing that the most widely held.
+fn choose<'a>(offers: impl Iterator<Item = &'a [Tick]>, wanted: Wanted) -> Option<Tick> {
+    let (mut holder_counts, mut offer_count) = (BTreeMap::<Tick, usize>::new(), 0usize);
+    for ticks in offers {
+        let ticks = BTreeSet::from_iter(ticks.iter().filter(|&&tick| tick >= wanted.at_least));
+        offer_count += usize::from(!ticks.is_empty());
+        for &tick in ticks {
+            *holder_counts.entry(tick).or_default() += 1;
+        }
+    }
+    let rank = |&(tick, count): &(Tick, usize)| {
+        (count.min(offer_count.div_ceil(2)), Some(tick) == wanted.preferred, tick)
+    };
+    holder_counts.into_iter().max_by_key(rank).map(|(tick, _)| tick)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use hollowmere_protocol::{encode, testing::Committee};
+    use hollowmere_state::MemoryDisk;
+
+    #[test]
+    fn a_minority_can_lure_neither_to_an_old_tick_nor_to_an_invented_one() {
+        let offers: [&[Tick]; 5] = [&[7, 8, 9], &[7, 8], &[8, 9, 7], &[1, 99, 99, 99], &[1, 99]];
+        let choose = |preferred| choose(offers.into_iter(), Wanted { at_least: 0, preferred });
+        assert_eq!(choose(None), Some(8));
+        assert_eq!(choose(Some(7)), Some(7));
+        assert_eq!(choose(Some(1)), Some(8));
+    }
+
+    #[test]
+    fn a_round_ends_at_once_when_second_offers_leave_its_snapshot_no_holder() {
+        let (founding, at) = (Committee::of(4).founding, Instant::from_ms);
+        let disk = Arc::new(MemoryDisk::default());
+        let store = Arc::new(Store::open(disk, &founding, &Threads::ONE).unwrap().0);
+        let (local, peers) =
+            ((store, World::default()), Peers::new(1..=3, |_, _, _| async { None }));
+        let download = &mut Download::new(founding, local, &peers, Wanted::default(), at(0));
+        let answer_all = |download: &mut Download, asks: Vec<Ask>, answer: Answer, ms| {
+            assert_eq!(asks.len(), 3);
+            for ask in asks {
+                download.handle_answer((ask.id, ask.peer), &encode(&answer), at(ms)).unwrap();
+            }
+        };
+
+        // A round trip takes 900 ms, so each peer is asked twice for its offer.
+        let (first, second) = (download.poll_asks(at(0)), download.poll_asks(at(500)));
+        answer_all(download, first, Answer::Ticks(vec![5]), 900);
+        let tops = download.poll_asks(at(900));
+        assert!(tops.iter().all(|ask| matches!(ask.request, Request::Top { tick: 5 })));
+        answer_all(download, second, Answer::Ticks(vec![30]), 1_400);
+        answer_all(download, tops, Answer::Gone, 1_800);
+
+        let asks = download.poll_asks(at(1_800));
+        let goes_on =
+            |ask: &Ask| matches!(ask.request, Request::Ticks { .. } | Request::Top { tick: 30 });
+        assert!(!asks.is_empty() && asks.iter().all(goes_on), "{asks:?}");
+    }
+}
