@@ -29,13 +29,13 @@ use archive::Shelf;
 use bytes::Bytes;
 use cache::Cache;
 use commonware_runtime::{Clock, Spawner, Storage};
-use hollowmere_network::{Peers, watch};
+use hollowmere_network::{Peers, Tasks, watch};
 use hollowmere_protocol::{
     Certificate, Certified, Founding, Inputs, Receipts, Tick, TickRecord, decode,
 };
 use log::{Log, Stage, Write};
 use mend::Survey;
-use runtime::{Disk, Partition, Runtime};
+use runtime::{Disk, Partition};
 use segment::{Frame, Span};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
@@ -116,7 +116,7 @@ pub struct History {
 
 struct Shared {
     config: Config,
-    runtime: Runtime,
+    runtime: Tasks,
     disk: Box<dyn Disk>,
     shelf: Shelf,
     /// Random, to keep witnesses out of step.
@@ -145,7 +145,7 @@ impl History {
         let (file, _) = disk.open(number).await?;
         let shared = Arc::new(Shared {
             salt: context.next_u64(),
-            runtime: Runtime::new(context),
+            runtime: Tasks::new(context),
             disk,
             shelf: Shelf::new(&config.archive, config.founding.id()),
             newest: watch::Sender::new(log.newest()),
@@ -226,7 +226,8 @@ impl History {
 
     /// Every tick from `from` on, also those yet to be certified. It appends nothing.
     pub fn fetch<T: Checked>(&self, peers: &Peers, from: Tick) -> Fetch<T> {
-        Fetch::quickly(&self.shared.runtime, &self.shared.config.founding, peers, from..Tick::MAX)
+        let Shared { runtime, config, .. } = &*self.shared;
+        Fetch::spawn(runtime, &config.founding, peers, from..Tick::MAX, fetch::AHEAD_MAX)
     }
 
     pub fn status(&self) -> Status {

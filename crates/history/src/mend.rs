@@ -153,7 +153,7 @@ impl<'a> Rebinder<'a> {
     /// Returns the first tick that no peer gave, or the end.
     async fn fetch(&mut self, peers: &Peers, ticks: Range<Tick>) -> Result<Tick, ArchiveError> {
         let Shared { runtime, config, .. } = self.shared;
-        let mut fetch: Fetch = Fetch::gently(runtime, &config.founding, peers, ticks.clone());
+        let mut fetch: Fetch = Fetch::spawn(runtime, &config.founding, peers, ticks.clone(), 2);
         let mut budget = self.shared.mend_budget();
         for tick in ticks.clone() {
             let Some(record) = runtime.timeout(PATIENCE, fetch.next()).await else {

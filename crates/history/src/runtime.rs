@@ -1,43 +1,18 @@
-//! The runtime behind a trait object, so that [`crate::History`] has no type parameter.
+//! The runtime's storage behind a trait object, so that [`crate::History`] has no type parameter.
 
 use bytes::Bytes;
-use commonware_runtime::{Clock, Error, ReadOptions, Spawner, Storage, WriteOptions};
+use commonware_runtime::{Error, ReadOptions, Storage, WriteOptions};
 use futures::future::{BoxFuture, FutureExt};
-use hollowmere_network::time::{self, Instant};
+use hollowmere_network::{Host, time::Instant};
 use std::sync::Arc;
 use std::time::Duration;
-use tokio::sync::oneshot;
-
-/// Tasks and time. Tasks end with the one that owns the context.
-#[derive(Clone)]
-pub(crate) struct Runtime(Arc<dyn Tasks>);
-
-trait Tasks: Send + Sync {
-    fn now(&self) -> Instant;
-    fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()>;
-    fn spawn(&self, label: &'static str, blocks: bool, task: BoxFuture<'static, ()>);
-}
-
-impl<C: Spawner + Clock> Tasks for C {
-    fn now(&self) -> Instant {
-        time::instant(self)
-    }
-
-    fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()> {
-        Clock::sleep(self, duration).boxed()
-    }
-
-    fn spawn(&self, label: &'static str, blocks: bool, task: BoxFuture<'static, ()>) {
-        Spawner::spawn(self.child(label).shared(blocks), |_| task);
-    }
-}
 
 /// For tools, which have no storage folder to start a Commonware runtime on.
-struct Tokio {
-    started_at: std::time::Instant,
+pub(crate) struct Tokio {
+    pub started_at: std::time::Instant,
 }
 
-impl Tasks for Tokio {
+impl Host for Tokio {
     fn now(&self) -> Instant {
         Instant::default() + self.started_at.elapsed()
     }
@@ -48,46 +23,6 @@ impl Tasks for Tokio {
 
     fn spawn(&self, _: &'static str, _: bool, task: BoxFuture<'static, ()>) {
         tokio::spawn(task);
-    }
-}
-
-impl Runtime {
-    pub fn new(context: impl Spawner + Clock) -> Self {
-        Self(Arc::new(context))
-    }
-
-    pub fn tokio() -> Self {
-        Self(Arc::new(Tokio { started_at: std::time::Instant::now() }))
-    }
-
-    pub fn now(&self) -> Instant {
-        self.0.now()
-    }
-
-    pub fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()> {
-        self.0.sleep(duration)
-    }
-
-    pub async fn timeout<T>(&self, limit: Duration, future: impl Future<Output = T>) -> Option<T> {
-        commonware_macros::select! {
-            value = future => Some(value),
-            _ = self.sleep(limit) => None,
-        }
-    }
-
-    pub fn spawn(&self, label: &'static str, task: impl Future<Output = ()> + Send + 'static) {
-        self.0.spawn(label, false, task.boxed());
-    }
-
-    /// Keeps hashing and signature checks off the threads that carry votes.
-    /// Never resolves once the runtime's tasks were aborted.
-    pub async fn compute<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
-        let (sender, result) = oneshot::channel();
-        self.0.spawn("compute", true, async move { drop(sender.send(work())) }.boxed());
-        match result.await {
-            Ok(value) => value,
-            Err(_) => std::future::pending().await,
-        }
     }
 }
 

@@ -8,6 +8,7 @@ mod budget;
 pub mod fetcher;
 mod inbox;
 mod sockets;
+mod tasks;
 pub mod time;
 pub mod watch;
 
@@ -15,6 +16,7 @@ pub use ask::{Asker, Peers, Topic};
 pub use budget::Budget;
 pub use inbox::Inbox;
 pub use sockets::{Address, AddressError, SILENCE_MAX, connect};
+pub use tasks::{Host, Tasks};
 
 use bytes::Bytes;
 use commonware_runtime::{Clock, Metrics, Spawner, Storage};

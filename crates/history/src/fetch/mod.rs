@@ -5,14 +5,14 @@ mod plan;
 
 pub use check::{CertifiedInputs, Checked};
 
-use crate::runtime::Runtime;
+use crate::runtime::Tokio;
 use crate::segment::RECORD_BYTES_MAX;
 use crate::serve::{ANSWER_BYTES_MAX, Answer, Request};
 use bytes::Bytes;
 use commonware_runtime::{Clock, Spawner};
 use futures::future::{OptionFuture, abortable};
 use futures::stream::{self, FuturesUnordered, StreamExt};
-use hollowmere_network::{Peers, Topic, fetcher::ASK_TIME_MAX};
+use hollowmere_network::{Peers, Tasks, Topic, fetcher::ASK_TIME_MAX};
 use hollowmere_protocol::{
     Certificate, Founding, Tick, TickRecord, WitnessId, decode, decode_first, encode,
 };
@@ -23,6 +23,8 @@ use std::sync::Arc;
 use std::time::Duration;
 use tokio::sync::mpsc;
 
+/// Answers that may be held or awaited: at peak, ten times the world's pace even if each takes 2 s.
+pub(crate) const AHEAD_MAX: usize = 32;
 /// Only the tick that the reader waits for may be larger.
 const EARLY_RECORD_BYTES_MAX: usize = 16 << 20;
 
@@ -40,36 +42,19 @@ impl Fetch {
         peers: &Peers,
         ticks: Range<Tick>,
     ) -> Self {
-        Self::quickly(&Runtime::new(context), founding, peers, ticks)
+        Self::spawn(&Tasks::new(context), founding, peers, ticks, AHEAD_MAX)
     }
 
     /// The same, on the Tokio runtime that calls it.
     pub fn on_tokio(founding: &Arc<Founding>, peers: &Peers, ticks: Range<Tick>) -> Self {
-        Self::quickly(&Runtime::tokio(), founding, peers, ticks)
+        let tasks = Tasks::new(Tokio { started_at: std::time::Instant::now() });
+        Self::spawn(&tasks, founding, peers, ticks, AHEAD_MAX)
     }
 }
 
 impl<T: Checked> Fetch<T> {
-    pub(crate) fn quickly(
-        runtime: &Runtime,
-        founding: &Arc<Founding>,
-        peers: &Peers,
-        ticks: Range<Tick>,
-    ) -> Self {
-        Self::spawn(runtime, founding, peers, ticks, 32)
-    }
-
-    pub(crate) fn gently(
-        runtime: &Runtime,
-        founding: &Arc<Founding>,
-        peers: &Peers,
-        ticks: Range<Tick>,
-    ) -> Self {
-        Self::spawn(runtime, founding, peers, ticks, 2)
-    }
-
-    fn spawn(
-        runtime: &Runtime,
+    pub(crate) fn spawn(
+        runtime: &Tasks,
         founding: &Arc<Founding>,
         peers: &Peers,
         ticks: Range<Tick>,
@@ -115,7 +100,7 @@ pub async fn newest_of(founding: &Founding, peers: &Peers, peer: WitnessId) -> O
 }
 
 struct Driver {
-    runtime: Runtime,
+    runtime: Tasks,
     founding: Arc<Founding>,
     peers: Peers,
 }

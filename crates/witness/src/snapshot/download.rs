@@ -64,11 +64,8 @@ impl Snapshots {
             };
             for Ask { id, peer, request } in asks {
                 let patience = if id.is_some() { ASK_TIME_MAX } else { STUCK };
-                asked.push(
-                    tasks
-                        .ask(peers, peer, &request, patience)
-                        .map(move |answer| ((id, peer), answer)),
-                );
+                let answer = self.ask((peers, peer), &request, patience);
+                asked.push(answer.map(move |answer| ((id, peer), answer)));
             }
             if let Some(unsaved) = unsaved {
                 saving = Some(tasks.blocking(|| unsaved.save()));

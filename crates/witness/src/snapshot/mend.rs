@@ -59,7 +59,7 @@ impl Snapshots {
                 tries -= 1;
                 let id = fetcher.handle_sent(peer, names.clone(), tasks.now());
                 let request = Request::Pages { tick: None, names: names.clone() };
-                answers.push(tasks.ask(peers, peer, &request, PATIENCE).map(move |it| (id, it)));
+                answers.push(self.ask((peers, peer), &request, PATIENCE).map(move |it| (id, it)));
             }
             let Some((id, answer)) = answers.next().await else {
                 // All peers have just failed, and are resting.

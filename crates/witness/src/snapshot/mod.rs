@@ -4,21 +4,19 @@
 mod download;
 mod mend;
 mod rounds;
-mod tasks;
 
 pub use rounds::{Ask, Download, Progress, Wanted};
 
 use bytes::Bytes;
 use commonware_runtime::{Clock, Spawner};
-use hollowmere_network::Budget;
-use hollowmere_protocol::{Certified, Founding, decode, encode};
+use hollowmere_network::{Budget, Peers, Tasks, Topic};
+use hollowmere_protocol::{Certified, Founding, WitnessId, decode, encode};
 use hollowmere_state::{
     Snapshot, Store, Threads, World,
     catch_up::{Request, Shelf},
 };
 use parking_lot::Mutex;
-use std::sync::Arc;
-use tasks::Tasks;
+use std::{sync::Arc, time::Duration};
 use tokio::sync::Semaphore;
 
 /// Serving yields to voting: it gets half of a link of 1 Gbit/s, and at most two threads.
@@ -74,6 +72,17 @@ impl Snapshots {
     /// `None` unless a download is running.
     pub fn progress(&self) -> Option<Progress> {
         *self.0.progress.lock()
+    }
+
+    /// A peer that says nothing in time has given an empty answer.
+    fn ask(
+        &self,
+        (peers, peer): (&Peers, WitnessId),
+        request: &Request,
+        patience: Duration,
+    ) -> impl Future<Output = Bytes> + use<'_> {
+        let answer = peers.ask(peer, Topic::Snapshot, encode(request).into());
+        async move { self.0.tasks.timeout(patience, answer).await.flatten().unwrap_or_default() }
     }
 
     /// Answers anybody. An empty answer means that the request made no sense.

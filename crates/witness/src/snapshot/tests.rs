@@ -4,17 +4,12 @@ mod cheats;
 
 use super::*;
 use commonware_runtime::{Runner, Supervisor, deterministic};
-use hollowmere_network::Peers;
-use hollowmere_protocol::WitnessId;
 use hollowmere_state::{
     Disk, Execute, ExecuteError, MemoryDisk, Opened,
     catch_up::Answer,
     testing::{Random, Town},
 };
-use std::{
-    pin::pin,
-    time::{Duration, SystemTime},
-};
+use std::{pin::pin, time::SystemTime};
 
 type Context = deterministic::Context;
 
