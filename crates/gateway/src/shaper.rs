@@ -2,6 +2,9 @@
 //!
 //! Nobody is refused. Whoever must wait for the rate in all does so in a [`Fair`] queue, in which a
 //! small piece passes the large ones. [`Schedule`] is the logic, and [`Shaper`] gives it a clock.
+//!
+//! The rate is first split between running streams and all else. Anybody can ask for a crowd and
+//! hang up, at no cost, but to take from the streams' half it has to stay and read.
 
 use crate::{Fair, occupancy::Visitor, server::now};
 use hollowmere_network::{Budget, time::Instant};
@@ -12,8 +15,11 @@ use tokio::{
     time::timeout,
 };
 
-/// Network, address and connection.
-type Path = [u64; 3];
+/// Class, network, address and connection. Each has one piece waiting at most.
+type Path = [u64; 4];
+
+const STREAM: u64 = 0;
+const REQUEST: u64 = 1;
 
 struct Schedule<T> {
     per_address_per_s: u64,
@@ -55,10 +61,7 @@ impl<T> Schedule<T> {
         // Each connection gets an equal part of its address's rate. In a common queue, the
         // neighbours of a greedy player would wait behind its large pieces.
         let wait_ms = (cost * connections.max(1) * 1000).div_ceil(self.per_address_per_s);
-        let mut due = now + Duration::from_millis(wait_ms);
-        while self.resting.contains_key(&(due, path)) {
-            due = due + Duration::from_millis(1);
-        }
+        let due = now + Duration::from_millis(wait_ms);
         self.resting.insert((due, path), (cost, item));
         due
     }
@@ -85,7 +88,7 @@ impl<T> Schedule<T> {
         rested.into_iter().chain(solvent).min()
     }
 
-    fn address(&mut self, [_, address, _]: Path) -> &mut Budget {
+    fn address(&mut self, [_, _, address, _]: Path) -> &mut Budget {
         let per_s = self.per_address_per_s;
         self.addresses.entry(address).or_insert_with(|| Budget::per_second(per_s, per_s))
     }
@@ -104,9 +107,19 @@ impl Shaper {
         Self { schedule: Schedule::new(per_s, per_address_per_s).into(), pushed: Notify::new() }
     }
 
-    /// Returns once `cost` is paid for. [`Self::run`] must be running.
+    /// Returns once a request, its answer or a whole scene is paid for. [`Self::run`] must be running.
     pub async fn pay(&self, visitor: &Visitor, cost: u64) {
-        let (path, now) = (visitor.sender.path(), now());
+        self.pay_as(REQUEST, visitor, cost).await;
+    }
+
+    /// The same for a stream's frames.
+    pub async fn pay_for_stream(&self, visitor: &Visitor, cost: u64) {
+        self.pay_as(STREAM, visitor, cost).await;
+    }
+
+    async fn pay_as(&self, class: u64, visitor: &Visitor, cost: u64) {
+        let [network, address, connection] = visitor.sender.path();
+        let (path, now) = ([class, network, address, connection], now());
         if self.schedule.lock().try_pay(path, cost, now) {
             return;
         }
@@ -158,15 +171,16 @@ mod tests {
     /// Returns what the greedy got in 60 s, in MB, and the other's longest wait, in ms.
     fn contest(greedy: impl Iterator<Item = [u64; 2]>, connections: u64) -> (u64, u64) {
         let mut schedule = Schedule::new(100_000_000, 24_000_000);
-        let greedy = greedy.zip(1..).map(|([network, address], number)| [network, address, number]);
+        let greedy =
+            greedy.zip(1..).map(|([network, address], number)| [STREAM, network, address, number]);
         let (mut asking, mut taken_mb, mut longest_ms) = (Vec::from_iter(greedy), 0, 0);
         for ms in 0..60_000 {
             if ms % 600 == 300 {
-                asking.push([0; 3]);
+                asking.push([0; 4]);
             }
             let (now, mut paid) = (Instant::from_ms(ms), Vec::new());
             for path in asking.drain(..) {
-                let cost = if path == [0; 3] { 5_000 } else { 1_000_000 };
+                let cost = if path == [0; 4] { 5_000 } else { 1_000_000 };
                 if schedule.try_pay(path, cost, now) {
                     paid.push((path, ms));
                 } else {
@@ -175,7 +189,7 @@ mod tests {
             }
             schedule.poll(now, |piece| paid.push(piece));
             for (path, asked_ms) in paid {
-                if path == [0; 3] {
+                if path == [0; 4] {
                     longest_ms = longest_ms.max(ms - asked_ms);
                 } else {
                     taken_mb += 1;
@@ -190,6 +204,26 @@ mod tests {
     fn an_address_is_held_to_its_rate_and_a_greedy_neighbour_hardly_delays_a_player() {
         let (taken_mb, wait_ms) = contest((0..250).map(|_| [0, 0]), 251);
         assert!((1_200..=1_470).contains(&taken_mb) && wait_ms < 70, "{taken_mb} MB, {wait_ms} ms");
+    }
+
+    #[test]
+    fn requests_from_many_networks_leave_the_streams_of_one_address_all_that_they_need() {
+        let mut schedule = Schedule::new(100_000_000, 24_000_000);
+        let start = Instant::default();
+        for connection in 0..720 {
+            let network = 1 + connection % 72;
+            schedule.push([REQUEST, network, network, connection], 10, 2_000_000, REQUEST, start);
+        }
+        schedule.poll(start, drop);
+        // A tick for 200 phones in a crowd.
+        for connection in 0..200 {
+            schedule.push([STREAM, 0, 0, connection], 200, 36_000, STREAM, start);
+        }
+        let mut delivered = 0;
+        for ms in 1..=200 {
+            schedule.poll(Instant::from_ms(ms), |class| delivered += u64::from(class == STREAM));
+        }
+        assert_eq!(delivered, 200);
     }
 
     #[test]

@@ -16,6 +16,7 @@ use hollowmere_protocol::{
 use parking_lot::Mutex;
 use slab::Slab;
 use std::{
+    collections::BTreeMap,
     convert::Infallible,
     future::pending,
     pin::pin,
@@ -43,9 +44,15 @@ const WIRE_BYTES_PER_MESSAGE: u64 = 256;
 /// Everyone who said hello. One task wakes them, so that none needs a timer, and so that it can pick the order.
 #[derive(Default)]
 pub struct Seats {
-    taken: Mutex<Slab<(Follow, Arc<Notify>)>>,
+    taken: Mutex<Slab<Seat>>,
     woken_at_us: AtomicU64,
     delivery_us: AtomicU64,
+}
+
+struct Seat {
+    follow: Follow,
+    network: u64,
+    bell: Arc<Notify>,
 }
 
 pub async fn announce(gateway: Arc<Gateway>) {
@@ -70,7 +77,8 @@ pub async fn announce(gateway: Arc<Gateway>) {
 }
 
 impl Gateway {
-    /// Those who wait for a receipt go first.
+    /// Idle citizens go last. Within either group networks take turns, so that one network's
+    /// thousands of streams delay only its own.
     ///
     /// They are woken a few at a time. A task that waits in the runtime's queue reads nothing, so waking all
     /// at once would hold up the very actions that are in a hurry for the next boundary.
@@ -78,23 +86,24 @@ impl Gateway {
         self.counters.delivery_us.store(self.seats.delivery_us.swap(0, Relaxed), Relaxed);
         self.seats.woken_at_us.store(now_us(), Relaxed);
         let executed = recent.newest().and_then(|newest| newest.executed.as_deref());
-        let (mut bells, mut idle) = (Vec::new(), Vec::new());
-        for (_, (follow, bell)) in self.seats.taken.lock().iter() {
-            match (follow, executed) {
-                (Follow::Citizen(id), Some(tick)) if tick.receipts.of(*id).is_empty() => {
-                    idle.push(bell.clone());
-                }
-                _ => bells.push(bell.clone()),
-            }
+        let (mut bells, mut counts) = (Vec::new(), BTreeMap::<_, u32>::new());
+        for (_, seat) in self.seats.taken.lock().iter() {
+            let is_idle = match (seat.follow, executed) {
+                (Follow::Citizen(id), Some(tick)) => tick.receipts.of(id).is_empty(),
+                _ => false,
+            };
+            let turn = counts.entry((is_idle, seat.network)).or_default();
+            *turn += 1;
+            bells.push(((is_idle, *turn), seat.bell.clone()));
         }
-        bells.append(&mut idle);
+        bells.sort_by_key(|&(rank, _)| rank);
         let line = Arc::new((bells, AtomicUsize::new(0)));
         for _ in 0..Handle::current().metrics().num_workers() {
             let line = line.clone();
             tokio::spawn(async move {
                 while let Some(few) = line.0.chunks(WAKE_AT_ONCE).nth(line.1.fetch_add(1, Relaxed))
                 {
-                    few.iter().for_each(|bell| bell.notify_one());
+                    few.iter().for_each(|(_, bell)| bell.notify_one());
                     // Comes back once this thread has served them, and has looked at its sockets.
                     yield_now().await;
                 }
@@ -218,7 +227,9 @@ impl Stream {
     async fn handle_message(&mut self, message: Received) -> Result<(), Ended> {
         self.handle_frame(message).await?;
         if let (None, Some(follow)) = (self.seat, self.session.follow()) {
-            self.seat = Some(self.gateway.seats.taken.lock().insert((follow, self.bell.clone())));
+            let (network, bell) = (self.visitor.sender.origin.network(), self.bell.clone());
+            self.seat =
+                Some(self.gateway.seats.taken.lock().insert(Seat { follow, network, bell }));
             self.gateway.counters.players.fetch_add(1, Relaxed);
             Box::pin(self.send_updates()).await?;
         } else if self.session.is_recalling() {
@@ -232,7 +243,7 @@ impl Stream {
         if !self.frames.try_spend(cost, now()) {
             return Err(Ended::With(Goodbye::TooFast));
         }
-        self.gateway.messages.pay(&self.visitor, cost).await;
+        self.gateway.messages.pay_for_stream(&self.visitor, cost).await;
         let reply = received.payload.and_then(|frame| {
             let (recent, sender) = (self.gateway.recent(), &self.visitor.sender);
             let offer = |action| self.gateway.offer(action, sender, &self.refusals.0, &recent);
@@ -272,7 +283,7 @@ impl Stream {
         let frame = Frame::new(&reply);
         drop(reply);
         let mut sending = pin!(async {
-            gateway.player_bytes.pay(visitor, frame.len() as u64).await;
+            gateway.player_bytes.pay_for_stream(visitor, frame.len() as u64).await;
             gateway.counters.bytes_sent.fetch_add(frame.len() as u64, Relaxed);
             socket.send(&frame, visitor).await
         });

@@ -92,10 +92,12 @@ async fn limit(State(gateway): State<Arc<Gateway>>, mut request: Request, next: 
         return closing(problem.into_response());
     }
     let visitor = visitor.clone();
-    gateway.messages.pay(&visitor, REQUEST_MESSAGES).await;
+    let is_follower = request.uri().path().starts_with("/v1/peer/");
+    let body_bytes_max = if is_follower { BODY_BYTES_MAX } else { MESSAGE_BYTES_MAX } as u64;
+    let body_bytes = request.body().size_hint().upper().unwrap_or(u64::MAX).min(body_bytes_max);
+    gateway.messages.pay(&visitor, REQUEST_MESSAGES + (body_bytes >> 10)).await;
 
-    let body_bytes = request.body().size_hint().upper().unwrap_or(u64::MAX);
-    let held = (body_bytes > 0).then(|| visitor.hold(body_bytes.min(BODY_BYTES_MAX as u64), &[]));
+    let held = (body_bytes > 0).then(|| visitor.hold(body_bytes, &[]));
     let (head, body) = next.run(request).await.into_parts();
     drop(held);
 

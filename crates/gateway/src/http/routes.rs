@@ -187,6 +187,7 @@ async fn fate(
     let (citizen, newest) = (in_tree(action.citizen)?, gateway.newest()?.certified.tick());
     let mut ticks = Vec::new();
     for tick in FateProof::first_tick(&action)..=action.expiry.min(newest) {
+        let _held = visitor.hold(borsh::object_length(&ticks).unwrap_or(0) as u64, &[]);
         let (certified, receipts) = gateway.receipts(tick, citizen, &visitor).await?;
         let fate = Fate::in_tick(&action, tick, &receipts.receipts);
         if matches!(fate, Some(Fate::Applied { .. } | Fate::Displaced { .. })) {
