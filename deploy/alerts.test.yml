@@ -193,6 +193,17 @@ tests:
 
   - interval: 1m
     input_series:
+      - { series: 'hollowmere_gateway_busy{instance="a",job="hollowmere"}', values: 0x4 1 0x4 1x15 }
+    alert_rule_test:
+      - { alertname: HollowmereGatewayBusy, eval_time: 11m }
+      - alertname: HollowmereGatewayBusy
+        eval_time: 22m
+        exp_alerts:
+          - exp_labels: { instance: a, job: hollowmere, severity: warn }
+            exp_annotations: { summary: "The public port is at one of its limits." }
+
+  - interval: 1m
+    input_series:
       - { series: 'hollowmere_clock_ahead_seconds{instance="a",job="hollowmere"}', values: 0.1x5 -600x10 }
     alert_rule_test:
       - { alertname: HollowmereClockWrong, eval_time: 6m }

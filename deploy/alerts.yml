@@ -107,3 +107,9 @@ groups:
         for: 5m
         labels: { severity: warn }
         annotations: { summary: "Actions are refused as busy." }
+
+      - alert: HollowmereGatewayBusy
+        expr: avg_over_time(hollowmere_gateway_busy[5m]) > 0.5
+        for: 5m
+        labels: { severity: warn }
+        annotations: { summary: "The public port is at one of its limits." }
