@@ -7,10 +7,14 @@ use crate::{Fair, Limits, Origin, Sender, limits::MB};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use std::{collections::BTreeMap, net::IpAddr, sync::Arc};
-use tokio::sync::Notify;
+use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
+
+/// Connections that were displaced and are not closed yet. Each still has a file descriptor.
+const LEAVING_MAX: usize = 128;
 
 pub(crate) struct Occupancy {
     limits: Limits,
+    descriptors: Arc<Semaphore>,
     state: Mutex<State>,
 }
 
@@ -46,6 +50,7 @@ struct Place {
     occupancy: Arc<Occupancy>,
     path: Mutex<[u64; 3]>,
     leave: Arc<Notify>,
+    _descriptor: OwnedSemaphorePermit,
 }
 
 /// Memory that is counted until this is dropped.
@@ -56,11 +61,22 @@ pub(crate) struct Held {
 
 impl Occupancy {
     pub fn new(limits: Limits) -> Arc<Self> {
-        Arc::new(Self { limits, state: Mutex::default() })
+        let descriptors = Arc::new(Semaphore::new(limits.connections as usize + LEAVING_MAX));
+        Arc::new(Self { limits, descriptors, state: Mutex::default() })
+    }
+
+    /// Leave to accept one connection. Without this wait, a flood of newcomers could displace
+    /// connections faster than they close, until the witness can open no file.
+    pub async fn descriptor(&self) -> OwnedSemaphorePermit {
+        self.descriptors.clone().acquire_owned().await.expect("it is never closed")
     }
 
     /// `None` if the newcomer itself is the one who has to leave.
-    pub fn enter(self: &Arc<Self>, peer: IpAddr) -> Option<Visitor> {
+    pub fn enter(
+        self: &Arc<Self>,
+        peer: IpAddr,
+        descriptor: OwnedSemaphorePermit,
+    ) -> Option<Visitor> {
         let mut state = self.state.lock();
         let (sender, leave) = (Sender::new(peer.into(), state.new_id()), Arc::default());
         // A proxy's connections all have its address, until their requests name the real ones.
@@ -75,7 +91,12 @@ impl Occupancy {
             }
             loser.notify_one();
         }
-        let place = Place { occupancy: self.clone(), path: sender.path().into(), leave };
+        let place = Place {
+            occupancy: self.clone(),
+            path: sender.path().into(),
+            leave,
+            _descriptor: descriptor,
+        };
         Some(Visitor { sender, place: Arc::new(place) })
     }
 
@@ -195,7 +216,9 @@ mod tests {
     use futures::FutureExt;
 
     fn enter(occupancy: &Arc<Occupancy>, address: &str) -> Option<Visitor> {
-        occupancy.enter(address.parse().unwrap())
+        // These tests keep those who were displaced, to count them.
+        occupancy.descriptors.add_permits(1);
+        occupancy.enter(address.parse().unwrap(), occupancy.descriptor().now_or_never().unwrap())
     }
 
     fn count_displaced(visitors: &[Visitor]) -> usize {
@@ -216,6 +239,19 @@ mod tests {
             assert_eq!((count_displaced(&honest), occupancy.connections()), (0, 18_000));
             assert!(count_displaced(&idle) >= 1_200);
         }
+    }
+
+    #[test]
+    fn nobody_is_accepted_while_too_many_who_were_displaced_are_still_open() {
+        let occupancy = Occupancy::new(Limits { connections: 500, ..Limits::default() });
+        let accept = |index: usize| {
+            let address = [10, (index / 500) as u8, 0, 1].into();
+            occupancy.enter(address, occupancy.descriptor().now_or_never()?)
+        };
+        let mut open = Vec::from_iter((0..1_000).map_while(accept));
+        assert_eq!(open.len(), 500 + LEAVING_MAX);
+        drop(open.remove(499));
+        assert!(accept(999).is_some());
     }
 
     #[test]

@@ -269,6 +269,7 @@ impl Gateway {
 
     async fn accept(self: Arc<Self>, listener: TcpListener, router: Router) {
         loop {
+            let descriptor = self.occupancy.descriptor().await;
             let (socket, peer) = match listener.accept().await {
                 Ok(accepted) => accepted,
                 Err(error) => {
@@ -277,7 +278,7 @@ impl Gateway {
                     continue;
                 }
             };
-            match self.occupancy.enter(peer.ip()) {
+            match self.occupancy.enter(peer.ip(), descriptor) {
                 Some(visitor) => {
                     drop(tokio::spawn(self.clone().converse(socket, visitor, router.clone())))
                 }

@@ -128,6 +128,27 @@ impl Session {
         }
     }
 
+    /// The bytes of the scenes that come into sight with the next update. They can be megabytes,
+    /// and this lets the driver have them paid for before [`Self::poll`] copies them.
+    pub fn new_scenes_length(&self, recent: &Recent) -> Option<usize> {
+        let (follow, newest) = (self.follow?, current(recent)?.certified.tick());
+        let skips = self.next <= newest && api::may_skip(self.next, self.skip_from, newest);
+        let saved = recent.get(if skips { newest } else { self.next })?;
+        let held = self.centre.zip(saved.executed.as_deref()).filter(|_| !skips);
+        let centre = match (follow, held) {
+            (Follow::Ticks, _) => return None,
+            (Follow::Area(area), _) => area,
+            (Follow::Citizen(id), Some((_, tick))) if tick.changed.binary_search(&id).is_err() => {
+                return None;
+            }
+            (Follow::Citizen(id), _) => saved.world.area_of(id)?,
+        };
+        let (side, held) = (self.founding.world.areas_per_side, held.map(|(centre, _)| centre));
+        let length =
+            || saved.world.new_scenes_length((centre, side), follow.viewer(), held, &self.meter);
+        (held != Some(centre)).then(length)
+    }
+
     pub fn poll(&mut self, recent: &Recent) -> Next {
         let Some(newest) = current(recent).filter(|_| self.follow.is_some()) else {
             return Next::Idle;

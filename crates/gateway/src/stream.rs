@@ -7,7 +7,10 @@ use crate::{
     socket::{Ended, Frame, Received, Socket},
     source::current,
 };
-use futures::FutureExt;
+use futures::{
+    FutureExt,
+    future::{BoxFuture, OptionFuture},
+};
 use hollowmere_network::Budget;
 use hollowmere_protocol::{
     ActionId, Tick,
@@ -36,10 +39,14 @@ use tokio::{
 
 /// About a millisecond's work.
 const WAKE_AT_ONCE: usize = 32;
+/// The head start over idle citizens: more than 200 players of one address have receipts at one witness.
+const IDLE_TURNS: u32 = 64;
 /// A flood gets this many frames read before every other connection has had its turn.
 const FRAMES_AT_ONCE: u64 = 4;
 /// A longer message counts as several, since it may be made of empty fragments.
 const WIRE_BYTES_PER_MESSAGE: u64 = 256;
+/// So many bytes of whole scenes cost about as much to copy as the rest of an update costs to make.
+const UNPAID_BYTES_MAX: u64 = 8 << 10;
 
 /// Everyone who said hello. One task wakes them, so that none needs a timer, and so that it can pick the order.
 #[derive(Default)]
@@ -77,8 +84,8 @@ pub async fn announce(gateway: Arc<Gateway>) {
 }
 
 impl Gateway {
-    /// Idle citizens go last. Within either group networks take turns, so that one network's
-    /// thousands of streams delay only its own.
+    /// Networks take turns, so that one network's thousands of streams delay only its own.
+    /// Those who wait for a receipt start before those who do not.
     ///
     /// They are woken a few at a time. A task that waits in the runtime's queue reads nothing, so waking all
     /// at once would hold up the very actions that are in a hurry for the next boundary.
@@ -94,7 +101,7 @@ impl Gateway {
             };
             let turn = counts.entry((is_idle, seat.network)).or_default();
             *turn += 1;
-            bells.push(((is_idle, *turn), seat.bell.clone()));
+            bells.push((*turn + if is_idle { IDLE_TURNS } else { 0 }, seat.bell.clone()));
         }
         bells.sort_by_key(|&(rank, _)| rank);
         let line = Arc::new((bells, AtomicUsize::new(0)));
@@ -120,6 +127,9 @@ struct Stream {
     bell: Arc<Notify>,
     seat: Option<usize>,
     reading: Reading<'static>,
+    /// Whole scenes are paid for before they are made. Actions and heartbeats go on meanwhile.
+    paying: Option<BoxFuture<'static, u64>>,
+    prepaid_bytes: u64,
     frames: Budget,
     frame_count: u64,
     /// Of actions that waited at the door. Nothing is read while one is here, so they stay few.
@@ -133,6 +143,8 @@ pub async fn serve(gateway: Arc<Gateway>, socket: Socket, visitor: Visitor) {
         bell: Arc::default(),
         seat: None,
         reading: Reading::default(),
+        paying: None,
+        prepaid_bytes: 0,
         frames: gateway.config.limits.frames(),
         frame_count: 0,
         refusals: mpsc::unbounded_channel(),
@@ -166,6 +178,10 @@ impl Stream {
                 Some((id, reason)) = self.refusals.1.recv() => self.refuse(id, reason).await?,
                 received = self.socket.recv() => self.handle_message(received?).await?,
                 (tick, past) = self.reading.done() => Box::pin(self.handle_past(tick, past)).await?,
+                Some(bytes) = OptionFuture::from(self.paying.as_mut()) => {
+                    (self.paying, self.prepaid_bytes) = (None, self.prepaid_bytes + bytes);
+                    Box::pin(self.send_updates()).await?;
+                }
                 () = impatience() => return Err(Ended::With(Goodbye::BadHello)),
             }
         }
@@ -187,7 +203,10 @@ impl Stream {
         let mut count = 0u64;
         loop {
             // No tick is held across a write, or a slow reader would keep old worlds alive.
-            let next = self.session.poll(&self.gateway.recent());
+            let next = {
+                let recent = self.gateway.recent();
+                if self.is_paid_for(&recent) { self.session.poll(&recent) } else { Next::Idle }
+            };
             let reply = match next {
                 Next::Idle => return Ok(count > 0),
                 Next::Send(reply) => reply,
@@ -207,6 +226,29 @@ impl Stream {
                 self.handle_frame(message?).await?;
             }
         }
+    }
+
+    /// Whether the next update may be made. If not, it is being paid for.
+    fn is_paid_for(&mut self, recent: &Recent) -> bool {
+        let length = self.session.new_scenes_length(recent).unwrap_or(0) as u64;
+        let owed = length.saturating_sub(self.prepaid_bytes);
+        if owed <= UNPAID_BYTES_MAX {
+            self.paying = None;
+            return true;
+        }
+        if self.paying.is_none() {
+            let (gateway, visitor) = (self.gateway.clone(), self.visitor.clone());
+            let mut paying = Box::pin(async move {
+                gateway.player_bytes.pay(&visitor, owed).await;
+                owed
+            });
+            if (&mut paying).now_or_never().is_some() {
+                self.prepaid_bytes += owed;
+                return true;
+            }
+            self.paying = Some(paying);
+        }
+        false
     }
 
     async fn handle_past(
@@ -274,16 +316,23 @@ impl Stream {
 
     async fn send(&mut self, reply: Reply) -> Result<(), Ended> {
         let Self { gateway, socket, visitor, .. } = self;
+        let mut prepaid_bytes = 0;
         match reply {
             Reply::Goodbye(goodbye) => return Err(Ended::With(goodbye)),
             Reply::Refusal(refusal) => gateway.count_refusal(refusal.reason),
-            Reply::Update(_) => _ = gateway.counters.updates.fetch_add(1, Relaxed),
+            Reply::Update(_) => {
+                gateway.counters.updates.fetch_add(1, Relaxed);
+                prepaid_bytes = std::mem::take(&mut self.prepaid_bytes);
+            }
             _ => {}
         }
         let frame = Frame::new(&reply);
         drop(reply);
         let mut sending = pin!(async {
-            gateway.player_bytes.pay_for_stream(visitor, frame.len() as u64).await;
+            gateway
+                .player_bytes
+                .pay_for_stream(visitor, (frame.len() as u64).saturating_sub(prepaid_bytes))
+                .await;
             gateway.counters.bytes_sent.fetch_add(frame.len() as u64, Relaxed);
             socket.send(&frame, visitor).await
         });

@@ -120,6 +120,31 @@ async fn readers_that_never_read_hold_bounded_memory_and_a_player_still_gets_a_l
 }
 
 #[tokio::test]
+async fn a_crowd_is_paid_for_before_it_is_copied_and_the_player_can_act_meanwhile() {
+    let mut stage = Stage::new(4, 2_000, 0);
+    let area = hollowmere_rules::Area { x: 1, y: 1 };
+    let verbs = [hollowmere_rules::Verb::Travel { area }, say(&"a".repeat(100))];
+    for (sequence, verb) in (0..).zip(verbs) {
+        stage.advance((0..2_000).map(|citizen| stage.sign(citizen, sequence, 50, &verb)).collect());
+    }
+    let limits = Limits { player_mb_per_address_per_s: 1, ..Limits::default() };
+    let (backstage, serving) = Backstage::serve(stage, limits, 1);
+    let mut streams = Vec::new();
+    for citizen in 0..200 {
+        let mut stream = Raw::open(&serving).await;
+        stream.send(Request::Hello(backstage.hello(Follow::Citizen(citizen), None))).await;
+        streams.push(stream);
+    }
+    // The address's rate leaves the last stream waiting for most of a minute.
+    let (last, action) = (&mut streams[199], backstage.stage.lock().sign(199, 0, 50, &say("hi")));
+    last.send(Request::Submit(action.clone())).await;
+    let refusal = Refusal::new(Some(action.id()), Reason::NumberUsed);
+    assert_eq!(last.reply().await, Some(Reply::Refusal(refusal)));
+    let made = serving.gateway.counters.updates.load(Relaxed);
+    assert!((1..100).contains(&made), "{made} updates were made");
+}
+
+#[tokio::test]
 async fn a_forger_is_cut_off_and_its_neighbour_is_not() {
     let (backstage, serving) = Backstage::serve(Stage::new(4, 4, 0), Limits::default(), 1);
     let (mut forger, mut neighbour) = (Raw::open(&serving).await, Raw::open(&serving).await);

@@ -281,10 +281,7 @@ impl World {
         let (filter, wider_count) = meter.choose(self.scenes.tick, viewer, &scenes);
         let (thinning, copies) = (filter.thinning(), &*self.scenes.copies);
         let update = |(&area, scene): (&Area, &&Scene)| match held {
-            Some((old, deltas))
-                if meter.thinning() <= thinning
-                    && old.x.abs_diff(area.x).max(old.y.abs_diff(area.y)) <= 1 =>
-            {
+            Some((old, deltas)) if meter.thinning() <= thinning && is_in_sight(old, area) => {
                 SceneUpdate::Delta(deltas.thinned(area, filter, copies))
             }
             _ => SceneUpdate::Whole(copies.share((area, filter, true), scene.length(), || {
@@ -296,4 +293,28 @@ impl World {
         meter.record(self.scenes.tick, thinning, wider_count, &scenes);
         SurroundingsUpdate { centre, thinning, scenes, unseen, proof: self.prove_scenes(&areas) }
     }
+
+    /// The bytes of the scenes that [`Self::surroundings`] would send whole because the player did
+    /// not have them in sight from `held`. Copies nothing.
+    pub fn new_scenes_length(
+        &self,
+        (centre, areas_per_side): (Area, u32),
+        viewer: EntityId,
+        held: Option<Area>,
+        meter: &CrowdMeter,
+    ) -> usize {
+        let areas = centre.surroundings(areas_per_side);
+        let scenes: Vec<_> = areas.iter().map(|&area| self.scene(area)).collect();
+        let meter = if held.is_some() { meter } else { &CrowdMeter::default() };
+        let (filter, _) = meter.choose(self.scenes.tick, viewer, &scenes);
+        let new = areas
+            .iter()
+            .zip(scenes)
+            .filter(|&(&area, _)| held.is_none_or(|old| !is_in_sight(old, area)));
+        new.map(|(_, scene)| scene.thinned(filter).expect("the scene is whole").length()).sum()
+    }
+}
+
+fn is_in_sight(centre: Area, area: Area) -> bool {
+    centre.x.abs_diff(area.x).max(centre.y.abs_diff(area.y)) <= 1
 }
