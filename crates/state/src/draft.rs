@@ -42,6 +42,10 @@ impl<'a> Draft<'a> {
         self.places.get(&id).is_some_and(|&place| self.edits[place as usize].is_written())
     }
 
+    pub fn page_bytes(&self) -> usize {
+        self.edits.iter().flat_map(|edit| &edit.pages).map(|(_, page)| page.len()).sum()
+    }
+
     /// Takes an edit of an entity that it has not written itself.
     pub fn take(&mut self, edit: Edit<'a>) {
         if edit.is_written() {

@@ -31,6 +31,10 @@ pub struct Executed {
     pub deltas: SceneDeltas,
     /// The entities that differ from the parent's, rising.
     pub changed: Vec<EntityId>,
+    /// Of its inputs.
+    pub work: usize,
+    /// Of the pages that it wrote, which stay in memory until a checkpoint.
+    pub page_bytes: usize,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -159,6 +163,7 @@ impl Execute for Executor {
         let (played, inputs_root) = threads.join(|| game.play(threads), || inputs.root());
         let (mut draft, mut outcomes) =
             played.map_err(|first| self.all_damage(first, parent, inputs))?;
+        let page_bytes = draft.page_bytes();
         outcomes.extend(amendment::count_votes(&mut draft, votes, tick, &self.founding));
 
         let (receipts, (world, deltas, changed)) = threads.join(
@@ -175,7 +180,8 @@ impl Execute for Executor {
             entities: roots.entities,
             scenes: roots.scenes,
         };
-        Ok(Executed { world, header, receipts, deltas, changed })
+        let work = inputs.iter().map(Action::work).sum();
+        Ok(Executed { world, header, receipts, deltas, changed, work, page_bytes })
     }
 
     fn prefetch(&self, world: &World, actions: &[Action]) {
@@ -226,6 +232,6 @@ impl Executed {
         if let Err(at) = changed.binary_search(&id) {
             changed.insert(at, id);
         }
-        Self { world, header, receipts: self.receipts, deltas, changed }
+        Self { world, header, deltas, changed, ..self }
     }
 }

@@ -49,18 +49,23 @@ pub(crate) struct Saved {
 }
 
 /// How hard a checkpoint may press on the disk.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Pace {
+#[derive(Clone, Copy)]
+pub enum Pace<'a> {
     Fast,
     /// A little at a time, each bit synced. One large sync holds up every vote's sync for seconds.
-    Gentle,
+    /// The disk also rests after each bit, unless the caller has set `hurry`.
+    Gentle {
+        hurry: &'a AtomicBool,
+    },
 }
 
-impl Pace {
+impl Pace<'_> {
     pub(crate) fn after_write(self, disk: &dyn Disk, name: &str) -> io::Result<()> {
-        if self == Self::Gentle {
+        if let Self::Gentle { hurry } = self {
             disk.sync(name)?;
-            disk.rest();
+            if !hurry.load(Ordering::Relaxed) {
+                disk.rest();
+            }
         }
         Ok(())
     }

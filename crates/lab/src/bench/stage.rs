@@ -119,7 +119,8 @@ impl Chores {
         let (store, disk, folder) = (stage.store.clone(), stage.disk.clone(), stage.folder.clone());
         let checkpoint = move |(world, certified): (World, Certified)| {
             let started = Instant::now();
-            store.checkpoint_at(hollowmere_state::Pace::Gentle, &world, &certified)?;
+            let pace = hollowmere_state::Pace::Gentle { hurry: &false.into() };
+            store.checkpoint_at(pace, &world, &certified)?;
             let took = started.elapsed();
             if cold {
                 empty_cache(&folder)?;

@@ -8,6 +8,8 @@ mod door;
 mod lane;
 mod own;
 pub(crate) mod shares;
+#[cfg(test)]
+mod tests;
 mod timing;
 
 pub use batch::{Batch, BatchBody, Head};

@@ -3,6 +3,7 @@
 //! It alternates between [`running`], which executes and certifies tick after tick, and a
 //! download, which is the way out whenever its state is missing, too old, damaged or wrong.
 
+mod brake;
 mod clock_check;
 mod feeds;
 mod keeper;

@@ -18,7 +18,7 @@ const UNKEPT_TICKS_MAX: Tick = 256;
 
 impl<E: Runtime> Running<'_, E> {
     pub(super) fn execute(&mut self) {
-        let history_lags = self.pipeline.base_tick() > *self.kept.borrow() + UNKEPT_TICKS_MAX;
+        let history_lags = self.pipeline.base_tick() > self.kept.borrow().tick + UNKEPT_TICKS_MAX;
         if self.executing
             || self.stopped.is_some()
             || history_lags

@@ -11,7 +11,7 @@ mod steer;
 use super::{
     Error, Life, Stranded,
     feeds::Fed,
-    keeper::{Keep, Keeper},
+    keeper::{Keep, Keeper, Kept},
     scribe::{Scribe, Write},
 };
 use crate::{
@@ -55,7 +55,7 @@ struct Running<'a, E> {
     write: mpsc::UnboundedSender<Write>,
     keep: mpsc::UnboundedSender<Keep>,
     /// The newest tick that the keeper is done with.
-    kept: watch::Receiver<Tick>,
+    kept: watch::Receiver<Kept>,
     feed: Option<(Handle<()>, mpsc::Receiver<Fed>)>,
     /// Ticks that came from its own history, and need not be written there again.
     local: BTreeSet<Tick>,
@@ -82,7 +82,7 @@ pub async fn run<E: Runtime>(life: &mut Life<E>, snapshot: Snapshot) -> Result<S
     let (world, certified) = snapshot.into_parts();
     let tick = certified.tick();
     let (keep, work) = mpsc::unbounded_channel();
-    let (kept_sender, kept) = watch::channel(tick);
+    let (kept_sender, kept) = watch::channel(Kept { tick, page_bytes: 0 });
     let checkpoint_ticks = life.config.checkpoint_ticks.max(1);
     let keeper = Keeper {
         store: life.store.clone(),

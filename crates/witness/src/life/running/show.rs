@@ -3,7 +3,7 @@
 use super::{Running, since_boundary};
 use crate::{
     Phase, Recent, SavedTick,
-    life::{keeper::Keep, voice::Informed},
+    life::{brake, keeper::Keep, voice::Informed},
 };
 use hollowmere_network::{
     Runtime,
@@ -74,23 +74,32 @@ impl<E: Runtime> Running<'_, E> {
         let goal = if executed >= known { known } else { self.life.within_reach(now.instant) };
         let caught_up = informed.to_vote && self.voting.poll(executed, goal, now.instant);
         let saved = self.pipeline.base_tick();
-        let founding = &self.life.founding;
-        let schedule = Schedule::from_record(self.pipeline.base().0.record(SCHEDULE_ID), founding);
         let progress = Progress {
             saved,
-            // What a lane says after this tick's certificate goes into the next cut, and binds the one after.
-            tick_work: schedule.tick_work_at(saved + 2),
+            tick_work: self.cap_wanted(),
             execute_ms: self.recent.newest().and_then(|it| it.stages.execute_ms()).unwrap_or(0),
             needed_after: saved.max(self.life.history.newest()),
-            keep_after: self.kept.borrow().saturating_sub(SPARE_TICKS),
+            keep_after: self.kept.borrow().tick.saturating_sub(SPARE_TICKS),
             caught_up,
             consent: *self.life.outlets.consent.lock(),
         };
         self.life.progress.send_if_modified(|old| std::mem::replace(old, progress) != progress);
     }
 
+    fn cap_wanted(&self) -> u32 {
+        let (founding, (world, base)) = (&self.life.founding, self.pipeline.base());
+        // What a lane says after this tick's certificate goes into the next cut, and binds the one after.
+        let schedule = Schedule::from_record(world.record(SCHEDULE_ID), founding);
+        let cap = schedule.tick_work_at(base.tick() + 2);
+        let newest = self.recent.newest();
+        let timed = newest.and_then(|it| it.executed.as_ref().zip(it.stages.execute_ms()));
+        let (work, execute_ms) = timed.map_or((0, 0), |(executed, ms)| (executed.work, ms));
+        brake::for_processor(cap, founding.tick_ms, work, execute_ms)
+            .min(brake::for_disk(cap, self.kept.borrow().page_bytes))
+    }
+
     pub(super) fn publish_status(&mut self, now: Now) {
-        self.life.promises.forget_through(*self.kept.borrow());
+        self.life.promises.forget_through(self.kept.borrow().tick);
         self.life.publish_clock_error(now);
         let next = self.pipeline.base_tick() + 1;
         let halted = self.is_overdue(HALT, now);

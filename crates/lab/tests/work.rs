@@ -1,0 +1,83 @@
+//! No load makes a tick late. Each action here costs as much as 100 real ones, so a cap of 960 units
+//! stands for that of the recommended machine.
+
+use hollowmere_lab::{
+    sim::{self, Judged, Played},
+    workload::Workload,
+};
+use hollowmere_protocol::Action;
+
+const CAP: usize = 960;
+
+/// Insists that it passes as a seed would have to, with no tick late or over the cap.
+#[track_caller]
+fn story(scale: u32, rest: &str) -> (Played, Judged) {
+    let workload: Workload = format!(
+        "name = 'work'
+        seed = 1
+        world = {{ witnesses = 7, citizens = 1200, entities = 3000, state_mb = 1, tick_work = {CAP} }}
+        network = {{ round_trip_ms = 200 }}
+        simulator = {{ scale = {scale}, sharing_nothing = 0, ends_in_blackout = false }}
+        {rest}"
+    )
+    .parse()
+    .unwrap();
+    let played = sim::play(&workload, workload.simulator).unwrap();
+    let judged = sim::judge(&played).unwrap();
+    assert!(judged.failures.is_empty(), "{:?}\n{}", judged.failures, judged.report);
+    assert_eq!(judged.report.ticks_late, 0);
+    assert!(works(&played, 0..u64::MAX >> 20).all(|work| work <= CAP));
+    (played, judged)
+}
+
+/// Of the ticks that fall due in these seconds.
+fn works(played: &Played, span_s: std::ops::Range<u64>) -> impl Iterator<Item = usize> {
+    let ticks =
+        [span_s.start, span_s.end].map(|s| played.plan.tick_at(played.plan.start_ms + s * 1000));
+    let records = played.history.iter().filter(move |it| (ticks[0]..ticks[1]).contains(&it.tick()));
+    records.map(|record| record.inputs.iter().map(Action::work).sum())
+}
+
+fn mean(works: impl Iterator<Item = usize>) -> usize {
+    let works = Vec::from_iter(works);
+    works.iter().sum::<usize>() / works.len()
+}
+
+const PEAK: &str =
+    "online = 100, actions_per_s = 150, gateway_skew = 0.5, mix = { move = 3, say = 1 }";
+const STUFF: &str = "{ at_s = 1, do = 'byzantine', how = 'stuff', who = { count = 2 } }";
+
+#[test]
+fn a_step_to_twice_what_the_witnesses_can_execute_fills_the_ticks_and_makes_none_late() {
+    let phases = "phase = [
+        { for_s = 3, online = 250, actions_per_s = 60, gateway_skew = 0.3, mix = { say = 1 } },
+        { for_s = 7, actions_per_s = 800 },
+    ]";
+    let (played, _) = story(100, phases);
+    assert!(mean(works(&played, 5..10)) > CAP * 9 / 10);
+}
+
+#[test]
+fn a_third_that_stuffs_makes_no_tick_late_and_no_honest_player_is_refused() {
+    let (played, Judged { report, .. }) =
+        story(100, &format!("phase = [{{ for_s = 20, {PEAK} }}]\nfault = [{STUFF}]"));
+    assert!(mean(works(&played, 5..20)) > CAP * 2 / 3);
+    assert!(!report.refusals.contains_key("Busy"), "{report}");
+    assert!(report.phases[0].wait_ms.p99.is_some_and(|ms| ms <= 2_600), "{report}");
+}
+
+#[test]
+fn on_machines_that_take_twice_as_long_the_brake_holds_the_stuffers_back_and_not_the_honest() {
+    let (_, Judged { report, .. }) =
+        story(250, &format!("phase = [{{ for_s = 30, {PEAK} }}]\nfault = [{STUFF}]"));
+    assert!(report.phases[0].wait_ms.p99.is_some_and(|ms| ms <= 2_600), "{report}");
+}
+
+#[test]
+fn the_backlog_of_a_halt_is_cleared_at_once_although_a_third_stuffs() {
+    let halt = "{ at_s = 5, do = 'partition', sides = [3, 4], for_s = 12 }";
+    let (_, Judged { report, .. }) =
+        story(100, &format!("phase = [{{ for_s = 24, {PEAK} }}]\nfault = [{STUFF}, {halt}]"));
+    let mut after = report.series.ticks.iter().filter(|it| (21.0..24.0).contains(&it.at_s));
+    assert!(after.all(|it| it.tick_ms.is_some_and(|ms| ms < 2_000)), "{report}");
+}

@@ -1,0 +1,145 @@
+//! Doors, demands and shares in a closed loop, at the size of a full world.
+
+use super::{OwnLane, Seal};
+use crate::{cuts::Cut, testing::Scene};
+use hollowmere_protocol::{Action, FoundingRecord};
+use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
+
+/// The usual peak, in a tick.
+const PEAK_ACTIONS: usize = 18_000;
+/// More than any share.
+const ENDLESS: usize = usize::MAX;
+
+struct Doors {
+    scene: Scene,
+    lanes: Vec<OwnLane>,
+    cut: Cut,
+    /// By price.
+    actions: Vec<Action>,
+    rng: Xoshiro256PlusPlus,
+}
+
+impl Doors {
+    fn new(count: usize) -> Self {
+        let cap = FoundingRecord::tick_work_for(FoundingRecord::CORES_USUAL);
+        let scene = Scene::with_share(count, cap / count as u32);
+        let priced = |price: u8| {
+            let mut action = scene.actions(1).remove(0);
+            action.body.verb = vec![price.saturating_sub(1) << 5].into();
+            action
+        };
+        Self {
+            actions: (0..=8).map(priced).collect(),
+            lanes: scene.founding.witness_ids().map(|id| scene.own_lane(id)).collect(),
+            cut: Cut::first(&scene.founding),
+            rng: Xoshiro256PlusPlus::seed_from_u64(1),
+            scene,
+        }
+    }
+
+    /// Spreads actions at random over the first `count` lanes, by Zipf's law.
+    fn spread(&mut self, action_count: usize, count: usize, skew: f64) -> Vec<usize> {
+        let mut sum = 0.0;
+        let sums = (1..=count).map(|rank| {
+            sum += (rank as f64).powf(-skew);
+            sum
+        });
+        let (sums, mut offers) = (Vec::from_iter(sums), vec![0; self.lanes.len()]);
+        for _ in 0..action_count {
+            let lot = self.rng.random_range(0.0..sums[count - 1]);
+            offers[sums.partition_point(|&sum| sum < lot)] += 1;
+        }
+        offers
+    }
+
+    /// Offers each lane so many actions of the usual mix. Returns how many each did not take.
+    fn tick(&mut self, offers: &[usize]) -> Vec<usize> {
+        let (tick, cap) = (self.cut.closed + 1, self.scene.founding.tick_work);
+        let (mut named, mut refused) = (Vec::new(), Vec::new());
+        for (lane, &offered) in self.lanes.iter_mut().zip(offers) {
+            let (mut room, mut admitted) = (lane.room(tick), Vec::new());
+            while admitted.len() < offered {
+                let price = match self.rng.random_range(0..100) {
+                    _ if offered == ENDLESS => 8,
+                    0..84 => 1,
+                    84..89 => 2,
+                    _ => 5,
+                };
+                let Some(left) = room.checked_sub(price) else { break };
+                room = left;
+                admitted.push(self.actions[price].clone());
+            }
+            if room < Action::WORK_MAX {
+                lane.handle_full_door(cap);
+            }
+            refused.push(if offered == ENDLESS { 0 } else { offered - admitted.len() });
+            let seal = Seal { tick, closing: true, cap: Some(cap), ..Seal::default() };
+            named.push(lane.seal(admitted, seal));
+        }
+        assert!(named.iter().flatten().map(|batch| batch.work).sum::<usize>() <= cap as usize);
+        self.cut = self.cut.next(tick, &named);
+        for (lane, share) in self.lanes.iter_mut().zip(self.cut.shares(&self.scene.founding)) {
+            lane.handle_final(&self.cut, share);
+        }
+        refused
+    }
+
+    /// How many actions did not fit into each of 30 ticks. The last lanes' owners may `stuff`.
+    fn play(&mut self, actions: usize, (count, skew): (usize, f64), stuff: bool) -> Vec<usize> {
+        let tick = |_| {
+            let mut offers = self.spread(actions, count, skew);
+            offers[count..].fill(if stuff { ENDLESS } else { 0 });
+            self.tick(&offers).into_iter().sum()
+        };
+        (0..30).map(tick).collect()
+    }
+}
+
+#[test]
+fn the_usual_peak_fits_uneven_lanes_and_so_does_the_rush_after_21_deaths() {
+    let mut doors = Doors::new(64);
+    assert_eq!(doors.play(PEAK_ACTIONS, (64, 0.5), false)[1..], [0; 29]);
+    assert_eq!(doors.play(PEAK_ACTIONS, (43, 0.5), false), [0; 30]);
+}
+
+#[test]
+fn beside_21_lanes_that_take_all_they_can_get_hardly_any_of_the_peak_waits_for_the_next_tick() {
+    let refused = Doors::new(64).play(PEAK_ACTIONS, (43, 0.5), true);
+    assert!(refused[5..].iter().sum::<usize>() < 25 * PEAK_ACTIONS / 1_000, "{refused:?}");
+}
+
+#[test]
+fn three_times_the_peak_fits_thirteen_uneven_lanes() {
+    let refused = Doors::new(13).play(3 * PEAK_ACTIONS, (13, 0.3), false);
+    assert!(refused[10..].iter().sum::<usize>() < 20 * 3 * PEAK_ACTIONS / 1_000, "{refused:?}");
+}
+
+#[test]
+fn an_idle_lane_has_an_even_share_one_tick_after_players_come_whatever_the_others_take() {
+    let (mut doors, mut offers) = (Doors::new(64), vec![ENDLESS; 64]);
+    offers[0] = 0;
+    for _ in 0..10 {
+        doors.tick(&offers);
+    }
+    assert_eq!(doors.lanes[0].share(), doors.scene.founding.batch_work_max());
+    offers[0] = 900;
+    assert_ne!(doors.tick(&offers)[0], 0);
+    assert!(doors.lanes[0].share() >= doors.scene.founding.tick_work as usize / 64);
+}
+
+#[test]
+fn what_a_cut_left_out_comes_off_the_door_s_room_and_a_halt_shuts_it_after_three_shares() {
+    let scene = Scene::new();
+    let (mut lane, first) = (scene.own_lane(0), Cut::first(&scene.founding));
+    let mut fill = |tick| {
+        let room = lane.room(tick);
+        lane.seal(scene.actions(room), Seal { tick, ..Seal::default() });
+        room
+    };
+    assert_eq!([1, 1, 2, 3, 4].map(&mut fill), [512, 0, 512, 512, 0]);
+
+    let mut lane = scene.own_lane(0);
+    lane.seal(scene.actions(100), Seal { tick: 1, ..Seal::default() });
+    lane.handle_final(&Cut { closed: 1, ..first }, 512);
+    assert_eq!(lane.room(2), 412);
+}
