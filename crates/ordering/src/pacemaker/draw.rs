@@ -63,7 +63,7 @@ pub struct Backing {
 enum Rank {
     Heir,
     Drawn(Hash),
-    /// It led last, or failed as that leader's heir.
+    /// It led in the last final view or since, or failed as the last leader's heir.
     Replaced(Hash),
 }
 
@@ -74,6 +74,7 @@ pub struct Succession<'a> {
     /// A term's first.
     pub view: View,
     pub deputy: Option<WitnessId>,
+    pub ledger: &'a Ledger,
 }
 
 impl Succession<'_> {
@@ -93,7 +94,7 @@ impl Succession<'_> {
     }
 
     fn is_replaced(&self, witness: WitnessId, parent: (View, Motion)) -> bool {
-        witness == parent.1.leader || Some(witness) == self.next_in_line(parent)
+        self.ledger.has_led(witness, parent.0) || Some(witness) == self.next_in_line(parent)
     }
 
     fn rank(&self, Backing { bidder, lot, .. }: Backing, parent: (View, Motion)) -> Rank {

@@ -4,7 +4,7 @@ use crate::{
     cuts::Cut,
     engine::{Motion, View, first_of_term, next_term, term_of},
 };
-use hollowmere_protocol::Founding;
+use hollowmere_protocol::{Founding, WitnessId};
 use std::collections::{BTreeMap, BTreeSet};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -60,6 +60,11 @@ impl Ledger {
     pub fn newest_parent(&self, view: View) -> Option<(View, Motion)> {
         let mut earlier = self.notarized.range(..view).rev();
         earlier.find_map(|(&parent, _)| Some((parent, self.parent(parent, view)?)))
+    }
+
+    /// Whether the witness led in a notarized view from the newest final one up to `view`.
+    pub fn has_led(&self, witness: WitnessId, view: View) -> bool {
+        self.notarized.range(..=view).any(|(_, motion)| motion.leader == witness)
     }
 
     /// How many terms have ended since the last one that made something final.

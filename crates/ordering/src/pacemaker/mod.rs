@@ -298,7 +298,12 @@ impl Pacemaker {
 
     fn succession(&self) -> Succession<'_> {
         let view = first_of_term(self.view);
-        Succession { founding: &self.founding, view, deputy: self.term.deputy }
+        Succession {
+            founding: &self.founding,
+            view,
+            deputy: self.term.deputy,
+            ledger: &self.ledger,
+        }
     }
 
     /// All must give a term the same deadlines, whether they drew its leader or followed others.

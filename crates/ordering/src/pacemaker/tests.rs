@@ -200,6 +200,19 @@ fn the_leader_that_was_just_replaced_ranks_last() {
 }
 
 #[test]
+fn two_cheats_cannot_take_turns_while_nothing_becomes_final() {
+    let mut story = Story::new();
+    let led = Motion { parent: 4, cut: cut(2), leader: story.line[1] };
+    story.pacemaker.handle_notarized(TERM_2, led, story.now());
+    let (founding, ledger) = (&story.committee.founding, &story.pacemaker.ledger);
+    let heir = |deputy| {
+        let (view, deputy) = (next_term(TERM_2), Some(deputy));
+        Succession { founding, view, deputy, ledger }.heir((TERM_2, led))
+    };
+    assert_eq!([0, 1, 2].map(|at| heir(story.line[at])), [None, None, Some(story.line[2])]);
+}
+
+#[test]
 fn a_late_bid_counts_only_if_another_witness_backs_it() {
     for (backer_place, winner_place) in [(0, 1), (2, 0)] {
         let mut story = Story::new();
