@@ -214,6 +214,7 @@ impl<T> Node<T> {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use rand::{RngExt, SeedableRng, rngs::StdRng};
 
     fn count(items: impl Iterator<Item = Option<char>>, of: &str) -> Vec<usize> {
         let items: Vec<_> = items.flatten().collect();
@@ -266,6 +267,33 @@ mod tests {
             fair.pop()
         };
         assert_eq!(count((10..1_000).map(next), "d"), [1]);
+    }
+
+    #[test]
+    fn whatever_is_done_in_whatever_order_each_item_comes_out_once_and_nothing_is_left() {
+        let (mut fair, mut inside) = (Fair::default(), BTreeMap::new());
+        let mut rng = StdRng::seed_from_u64(1);
+        for item in 0..50_000 {
+            let path = [(); 3].map(|()| rng.random_range(0..3));
+            let out = match rng.random_range(0..20) {
+                0..11 => {
+                    let cost = [0, 1, 8, 4_000_000][rng.random_range(0..4)];
+                    fair.push(&path, cost, item);
+                    inside.insert(item, cost);
+                    Vec::new()
+                }
+                11..16 => Vec::from_iter(fair.pop()),
+                16 | 17 => Vec::from_iter(fair.pop_heaviest()),
+                18 => Vec::from_iter(fair.pop_if(&path, |item| item % 2 == 0)),
+                _ => fair.remove(&path[..rng.random_range(1..4)]),
+            };
+            for item in out {
+                inside.remove(&item).expect("it came out once");
+            }
+            assert_eq!(fair.weight(&[]), inside.values().sum::<u64>());
+            assert_eq!(fair.is_empty(), inside.is_empty());
+            assert_eq!(fair.root.children.is_empty(), inside.is_empty());
+        }
     }
 
     #[test]

@@ -159,10 +159,6 @@ impl Visitor {
     pub async fn displaced(&self) {
         self.place.leave.notified().await;
     }
-
-    pub fn connections_at_address(&self) -> u64 {
-        self.place.occupancy.state.lock().connections.weight(&self.sender.path()[..2])
-    }
 }
 
 impl State {

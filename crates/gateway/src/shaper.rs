@@ -1,15 +1,15 @@
 //! Holds a flow, of bytes or of messages, to a rate in all and to a rate for each address.
 //!
-//! Nobody is refused. Whoever must wait for the rate in all does so in a [`Fair`] queue, in which a
-//! small piece passes the large ones. [`Schedule`] is the logic, and [`Shaper`] gives it a clock.
+//! Nobody is refused. A piece waits for either rate in a [`Fair`] queue, in which a small piece
+//! passes the large ones. [`Schedule`] is the logic, and [`Shaper`] gives it a clock.
 //!
-//! The rate is first split between running streams and all else. Anybody can ask for a crowd and
+//! Each rate is first split between running streams and all else. Anybody can ask for a crowd and
 //! hang up, at no cost, but to take from the streams' half it has to stay and read.
 
 use crate::{Fair, occupancy::Visitor, server::now};
 use hollowmere_network::{Budget, time::Instant};
 use parking_lot::Mutex;
-use std::{collections::BTreeMap, time::Duration};
+use std::collections::{BTreeMap, BTreeSet};
 use tokio::{
     sync::{Notify, oneshot},
     time::timeout,
@@ -23,74 +23,108 @@ const REQUEST: u64 = 1;
 
 struct Schedule<T> {
     per_address_per_s: u64,
-    all: Budget,
-    addresses: BTreeMap<u64, Budget>,
-    /// Pieces that wait for their address's rate, by when they have waited enough.
-    resting: BTreeMap<(Instant, Path), (u64, T)>,
-    waiting: Fair<T>,
+    addresses: BTreeMap<u64, Line<T>>,
+    /// The addresses at which pieces wait, by when they are out of debt.
+    due: BTreeSet<(Instant, u64)>,
+    all: Line<T>,
+}
+
+/// One rate, and those who wait for it.
+struct Line<T> {
+    budget: Budget,
+    waiting: Fair<Piece<T>>,
+}
+
+struct Piece<T> {
+    path: Path,
+    cost: u64,
+    item: T,
 }
 
 impl<T> Schedule<T> {
-    /// A second's worth of either rate may go at once, as when a tick is delivered.
     fn new(per_s: u64, per_address_per_s: u64) -> Self {
         Self {
-            per_address_per_s: per_address_per_s.max(1),
-            all: Budget::per_second(per_s, per_s),
+            per_address_per_s,
             addresses: BTreeMap::new(),
-            resting: BTreeMap::new(),
-            waiting: Fair::default(),
+            due: BTreeSet::new(),
+            all: Line::new(per_s),
         }
     }
 
     /// Pays at once, if nobody is passed by that.
     fn try_pay(&mut self, path: Path, cost: u64, now: Instant) -> bool {
-        let is_free = self.waiting.is_empty() && self.all.debt(now).is_zero();
-        let is_paid = is_free && self.address(path).try_spend(cost, now);
-        if is_paid {
-            self.all.spend(cost, now);
+        if !self.all.is_free(now) {
+            return false;
         }
-        is_paid
+        let address = self.address(path[2]);
+        let is_free = address.is_free(now);
+        if is_free {
+            address.budget.spend(cost, now);
+            self.all.budget.spend(cost, now);
+        }
+        is_free
     }
 
-    /// Queues a piece for one of the `connections` of an address. Returns what [`Self::cancel`] needs.
-    fn push(&mut self, path: Path, connections: u64, cost: u64, item: T, now: Instant) -> Instant {
-        if self.address(path).try_spend(cost, now) {
-            self.waiting.push(&path, cost, item);
-            return now;
+    fn push(&mut self, path: Path, cost: u64, item: T, now: Instant) {
+        let address = self.address(path[2]);
+        let was_empty = address.waiting.is_empty();
+        address.push(Piece { path, cost, item });
+        if was_empty {
+            self.due.insert((now, path[2]));
         }
-        // Each connection gets an equal part of its address's rate. In a common queue, the
-        // neighbours of a greedy player would wait behind its large pieces.
-        let wait_ms = (cost * connections.max(1) * 1000).div_ceil(self.per_address_per_s);
-        let due = now + Duration::from_millis(wait_ms);
-        self.resting.insert((due, path), (cost, item));
-        due
     }
 
-    fn cancel(&mut self, path: Path, due: Instant) {
-        if self.resting.remove(&(due, path)).is_none() {
-            self.waiting.remove(&path);
-        }
+    fn cancel(&mut self, path: Path) {
+        self.address(path[2]).waiting.remove(&path);
+        self.all.waiting.remove(&path);
     }
 
     /// Hands over the pieces that are paid for. Returns when to call again, if any are left.
     fn poll(&mut self, now: Instant, mut paid: impl FnMut(T)) -> Option<Instant> {
-        while let Some(first) = self.resting.first_entry().filter(|first| first.key().0 <= now) {
-            let ((_, path), (cost, item)) = first.remove_entry();
-            self.address(path).spend(cost, now);
-            self.waiting.push(&path, cost, item);
+        while let Some(&(_, address)) = self.due.first().filter(|&&(due, _)| due <= now) {
+            self.due.pop_first();
+            while let Some(piece) = self.address(address).pop(now) {
+                self.all.push(piece);
+            }
+            if let Some(due) = self.address(address).due(now) {
+                self.due.insert((due, address));
+            }
         }
-        while let Some(cost) = self.waiting.next_cost().filter(|_| self.all.debt(now).is_zero()) {
-            self.all.spend(cost, now);
-            paid(self.waiting.pop().expect("it has a cost"));
+        while let Some(piece) = self.all.pop(now) {
+            paid(piece.item);
         }
-        let rested = self.resting.first_key_value().map(|(&(due, _), _)| due);
-        let solvent = (!self.waiting.is_empty()).then(|| now + self.all.debt(now));
-        rested.into_iter().chain(solvent).min()
+        self.due.first().map(|&(due, _)| due).into_iter().chain(self.all.due(now)).min()
     }
 
-    fn address(&mut self, [_, _, address, _]: Path) -> &mut Budget {
-        let per_s = self.per_address_per_s;
-        self.addresses.entry(address).or_insert_with(|| Budget::per_second(per_s, per_s))
+    fn address(&mut self, address: u64) -> &mut Line<T> {
+        self.addresses.entry(address).or_insert_with(|| Line::new(self.per_address_per_s))
+    }
+}
+
+impl<T> Line<T> {
+    /// A second's worth may go at once, as when a tick is delivered.
+    fn new(per_s: u64) -> Self {
+        Self { budget: Budget::per_second(per_s, per_s), waiting: Fair::default() }
+    }
+
+    fn is_free(&self, now: Instant) -> bool {
+        self.waiting.is_empty() && self.budget.debt(now).is_zero()
+    }
+
+    fn push(&mut self, piece: Piece<T>) {
+        let Piece { path, cost, .. } = piece;
+        self.waiting.push(&path, cost, piece);
+    }
+
+    fn pop(&mut self, now: Instant) -> Option<Piece<T>> {
+        if !self.budget.debt(now).is_zero() {
+            return None;
+        }
+        self.waiting.pop().inspect(|piece| self.budget.spend(piece.cost, now))
+    }
+
+    fn due(&self, now: Instant) -> Option<Instant> {
+        (!self.waiting.is_empty()).then(|| now + self.budget.debt(now))
     }
 }
 
@@ -100,7 +134,7 @@ pub(crate) struct Shaper {
 }
 
 /// Takes a piece out of the schedule if its connection is closed while it waits.
-struct Queued<'a>(&'a Shaper, Path, Instant);
+struct Queued<'a>(&'a Shaper, Path);
 
 impl Shaper {
     pub fn new(per_s: u64, per_address_per_s: u64) -> Self {
@@ -123,9 +157,9 @@ impl Shaper {
         if self.schedule.lock().try_pay(path, cost, now) {
             return;
         }
-        let ((call, paid), connections) = (oneshot::channel(), visitor.connections_at_address());
-        let due = self.schedule.lock().push(path, connections, cost, call, now);
-        let queued = Queued(self, path, due);
+        let (call, paid) = oneshot::channel();
+        self.schedule.lock().push(path, cost, call, now);
+        let queued = Queued(self, path);
         self.pushed.notify_one();
         let _ = paid.await;
         std::mem::forget(queued);
@@ -148,18 +182,21 @@ impl Shaper {
 
     /// The cost of all that waits for the rate in all.
     pub fn backlog(&self) -> u64 {
-        self.schedule.lock().waiting.weight(&[])
+        self.schedule.lock().all.waiting.weight(&[])
     }
 
     pub fn forget_idle(&self) {
         let now = now();
-        self.schedule.lock().addresses.retain(|_, budget| !budget.is_full(now));
+        self.schedule
+            .lock()
+            .addresses
+            .retain(|_, line| !line.waiting.is_empty() || !line.budget.is_full(now));
     }
 }
 
 impl Drop for Queued<'_> {
     fn drop(&mut self) {
-        self.0.schedule.lock().cancel(self.1, self.2);
+        self.0.schedule.lock().cancel(self.1);
     }
 }
 
@@ -169,7 +206,7 @@ mod tests {
 
     /// Greedy connections ask for 1 MB again and again, and one at `[0, 0]` for 5 kB in each tick.
     /// Returns what the greedy got in 60 s, in MB, and the other's longest wait, in ms.
-    fn contest(greedy: impl Iterator<Item = [u64; 2]>, connections: u64) -> (u64, u64) {
+    fn contest(greedy: impl Iterator<Item = [u64; 2]>) -> (u64, u64) {
         let mut schedule = Schedule::new(100_000_000, 24_000_000);
         let greedy =
             greedy.zip(1..).map(|([network, address], number)| [STREAM, network, address, number]);
@@ -184,7 +221,7 @@ mod tests {
                 if schedule.try_pay(path, cost, now) {
                     paid.push((path, ms));
                 } else {
-                    schedule.push(path, connections, cost, (path, ms), now);
+                    schedule.push(path, cost, (path, ms), now);
                 }
             }
             schedule.poll(now, |piece| paid.push(piece));
@@ -202,8 +239,14 @@ mod tests {
 
     #[test]
     fn an_address_is_held_to_its_rate_and_a_greedy_neighbour_hardly_delays_a_player() {
-        let (taken_mb, wait_ms) = contest((0..250).map(|_| [0, 0]), 251);
-        assert!((1_200..=1_470).contains(&taken_mb) && wait_ms < 70, "{taken_mb} MB, {wait_ms} ms");
+        let (taken_mb, wait_ms) = contest((0..250).map(|_| [0, 0]));
+        assert!((1_440..=1_470).contains(&taken_mb) && wait_ms < 70, "{taken_mb} MB, {wait_ms} ms");
+    }
+
+    #[test]
+    fn a_few_connections_may_use_all_of_the_rate_of_their_address() {
+        let (taken_mb, _) = contest((0..3).map(|_| [0, 0]));
+        assert!((1_440..=1_470).contains(&taken_mb), "{taken_mb} MB");
     }
 
     #[test]
@@ -212,12 +255,12 @@ mod tests {
         let start = Instant::default();
         for connection in 0..720 {
             let network = 1 + connection % 72;
-            schedule.push([REQUEST, network, network, connection], 10, 2_000_000, REQUEST, start);
+            schedule.push([REQUEST, network, network, connection], 2_000_000, REQUEST, start);
         }
         schedule.poll(start, drop);
         // A tick for 200 phones in a crowd.
         for connection in 0..200 {
-            schedule.push([STREAM, 0, 0, connection], 200, 36_000, STREAM, start);
+            schedule.push([STREAM, 0, 0, connection], 36_000, STREAM, start);
         }
         let mut delivered = 0;
         for ms in 1..=200 {
@@ -228,8 +271,8 @@ mod tests {
 
     #[test]
     fn many_addresses_are_held_to_the_rate_in_all_and_hardly_delay_a_player() {
-        let in_one_network = contest((1..5_000).map(|address| [1, address]), 1);
-        let in_72_networks = contest((0..3_600).map(|index| [1 + index % 72; 2]), 50);
+        let in_one_network = contest((1..5_000).map(|address| [1, address]));
+        let in_72_networks = contest((0..3_600).map(|index| [1 + index % 72; 2]));
         for (taken_mb, wait_ms) in [in_one_network, in_72_networks] {
             assert!(
                 (5_900..=6_110).contains(&taken_mb) && wait_ms <= 20,

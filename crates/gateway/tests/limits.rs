@@ -135,7 +135,7 @@ async fn a_crowd_is_paid_for_before_it_is_copied_and_the_player_can_act_meanwhil
         stream.send(Request::Hello(backstage.hello(Follow::Citizen(citizen), None))).await;
         streams.push(stream);
     }
-    // The address's rate leaves the last stream waiting for most of a minute.
+    // The address's rate leaves the last stream waiting for about 40 s.
     let (last, action) = (&mut streams[199], backstage.stage.lock().sign(199, 0, 50, &say("hi")));
     last.send(Request::Submit(action.clone())).await;
     let refusal = Refusal::new(Some(action.id()), Reason::NumberUsed);
