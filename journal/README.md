@@ -35,6 +35,8 @@ named beside it, and [bench/](../bench/README.md) has the present ones. Where a 
 | [catch-up](catch-up.md) | How does it get 20 GB from peers who may lie? |
 | [followers](followers.md) | How are more players served without more votes? |
 | [floods](floods.md) | What can 21 cheats make the rest do? |
+| [gateway-budgets](gateway-budgets.md) | What can one script make a gateway hold or send, and who yields when it is full? |
+| [fair-door](fair-door.md) | Whose actions get in when a lane is full? |
 | [overload](overload.md) | What happens when players ask for more than it can do? |
 | [half-a-core](half-a-core.md) | How do 64 witnesses fit on one machine? |
 | [full-size](full-size.md) | What holds on 64 machines, and what gives way first? |

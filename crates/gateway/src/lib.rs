@@ -3,6 +3,9 @@
 //! It is given certified ticks only, so it cannot show anything else. [`Session`] and [`Door`] are its
 //! logic, without I/O; [`Gateway`] serves them over WebSockets and HTTP, on threads of its own so that
 //! players cannot hold up a vote.
+//!
+//! Whatever players can use up has a bound in [`Limits`], and is shared out by one structure, [`Fair`]:
+//! the lane's room and signature checks in `door`, rates in `shaper`, connections and memory in `occupancy`.
 
 mod door;
 mod fair;

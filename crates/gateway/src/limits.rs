@@ -18,7 +18,7 @@ pub(crate) const OLD_TICKS_PER_ADDRESS_PER_S: u64 = 1_000;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Limits {
-    /// In all. Keep it well below the limit on open files, which peers and disks share.
+    /// In all. Each is an open file.
     pub connections: u32,
     pub connections_per_address: u32,
     /// For requests and replies that are on their way. Each connection may use 24 kB besides.

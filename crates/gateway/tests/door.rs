@@ -178,3 +178,39 @@ fn forgers_get_their_share_of_the_checks_and_keep_out_neither_neighbours_nor_vic
     assert_eq!(porch.open(10_000, 0).len(), 200);
     assert!(porch.refused() == [Reason::Forged; 300]);
 }
+
+#[test]
+#[ignore = "a measurement"]
+fn measure_what_a_door_spends_on_an_action() {
+    const COUNT: u32 = 4_096;
+    let limits = Limits { signature_checks_per_s: u32::MAX, ..Limits::default() };
+    let mut porch = Porch::new(COUNT, limits);
+    let actions = Vec::from_iter((0..COUNT).map(|citizen| porch.sign(citizen, 0)));
+    let address = |index| format!("11.{}.{}.1", index / 256, index % 256);
+    let senders = Vec::from_iter((0..COUNT).map(|index| sender(&address(index), index.into())));
+    let (recent, now, rng) = (porch.stage.recent(0), Instant::default(), &mut rand::rng());
+    for (name, at_once, room) in [
+        ("admitted alone", 1, usize::MAX),
+        ("admitted in batches", 4_096, usize::MAX),
+        ("refused", 4_096, 0),
+    ] {
+        let mut quickest = std::time::Duration::MAX;
+        for _ in 0..9 {
+            porch.door = Door::new(porch.stage.founding.clone(), &limits);
+            let start = std::time::Instant::now();
+            for (actions, senders) in actions.chunks(at_once).zip(senders.chunks(at_once)) {
+                for (action, sender) in actions.iter().zip(senders) {
+                    porch
+                        .door
+                        .offer(action.clone(), sender, &porch.refusals.0, &recent, now)
+                        .unwrap();
+                }
+                while porch.door.serve(room, now, rng, |_| Ok(())) {}
+            }
+            porch.open(0, 900);
+            quickest = quickest.min(start.elapsed() / COUNT);
+            assert_eq!(porch.refused().len() as u32, if room == 0 { COUNT } else { 0 });
+        }
+        println!("{name}: {quickest:?}");
+    }
+}

@@ -135,6 +135,11 @@ async fn a_crowd_is_paid_for_before_it_is_copied_and_the_player_can_act_meanwhil
         stream.send(Request::Hello(backstage.hello(Follow::Citizen(citizen), None))).await;
         streams.push(stream);
     }
+    let Some(Reply::Update(first)) = streams[0].reply().await else { panic!() };
+    let sent = first.surroundings.unwrap();
+    let world = backstage.stage.lock().ticks[2].world.clone();
+    let place = (sent.centre, backstage.founding.world.areas_per_side);
+    assert!(sent == world.surroundings(place, 0, None, &mut <_>::default()), "shared parts arrive");
     // The address's rate leaves the last stream waiting for about 40 s.
     let (last, action) = (&mut streams[199], backstage.stage.lock().sign(199, 0, 50, &say("hi")));
     last.send(Request::Submit(action.clone())).await;

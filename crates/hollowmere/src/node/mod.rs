@@ -141,6 +141,13 @@ impl Node {
         let (config, stop) = (&self.config, stop_signal()?);
         let gateways = self.public_urls();
         let mut limits = config.limits;
+        // Or whoever filled the public port would leave the witness no way to open its own files.
+        let files = u32::try_from(raise_open_files_limit()).unwrap_or(u32::MAX);
+        let connections_max = files - OWN_FILES.min(files / 2);
+        if limits.connections > connections_max {
+            tracing::warn!(connections_max, "the limit on open files lowers `connections`");
+            limits.connections = connections_max;
+        }
         if config.key.is_none() {
             // Witnesses would count a follower's newcomers as one site's, and could not tell them so.
             limits.joins_per_site = 0;
@@ -196,6 +203,9 @@ pub fn stop_signal() -> std::io::Result<impl Future<Output = ()>> {
         }
     })
 }
+
+/// Open files that are kept from players, for disks and peers.
+pub const OWN_FILES: u32 = 1000;
 
 /// Every player is an open file, and the usual soft limit is 1,024. Returns the new limit.
 pub fn raise_open_files_limit() -> u64 {
