@@ -1,5 +1,5 @@
-//! Where admitted actions wait for the next batch. When it is full the player is told "busy".
-//! This is the inner side of the door. `gateway::Door` is the outer one, which decides what is admitted.
+//! Where admitted actions wait for the next batch, and how much room the lane has for more.
+//! Nothing is decided here: `gateway::Door` reads the room, and chooses who gets it.
 
 use hollowmere_protocol::{Action, CheckedAction};
 use std::sync::{Arc, Mutex, MutexGuard};
