@@ -33,6 +33,8 @@ named beside it, and [bench/](../bench/README.md) has the present ones. Where a 
 | [links](links.md) | How does a witness that starts, or has moved, get all its links at once? |
 | [clocks](clocks.md) | What may a wrong clock cost, and who tells the operator? |
 | [catch-up](catch-up.md) | How does it get 20 GB from peers who may lie? |
+| [fetcher](fetcher.md) | Whom does it ask for ticks and state, so that cheats cost little time? |
+| [replay](replay.md) | How does a witness that slept gain on the world? |
 | [followers](followers.md) | How are more players served without more votes? |
 | [floods](floods.md) | What can 21 cheats make the rest do? |
 | [gateway-budgets](gateway-budgets.md) | What can one script make a gateway hold or send, and who yields when it is full? |

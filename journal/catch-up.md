@@ -40,6 +40,8 @@ A second review found the way round that: name a tick that 11 honest peers name 
 
 ## Slow and lying peers
 
+This is the first scheme, which [one fetcher](fetcher.md) has since replaced.
+
 No peer is judged. Each has a window of up to 8 requests of 512 KB that grows while it answers quickly. A request that is overdue has its work queued again, but may still be
 answered. A lie, a silence and an empty answer all earn a rest, from half a second up to 16.
 

@@ -35,6 +35,8 @@ about half a core in all, and by arithmetic 4 s for that lookup. Storing each ti
 
 ## Fetching
 
+This is the first plan, which [one fetcher](fetcher.md) has since replaced. Its attacks are still the tests.
+
 The ticks ahead are cut into jobs of about 1 MB, up to 16 in flight. A job that is late is asked of a second peer too, and peers are ranked by
 how long they took. In simulated time, with 200 ms round trips and every record verified (`tests/history/fetch.rs`):
 
