@@ -236,37 +236,47 @@ def apply_delta(scene, delta, viewer, thinning):
     return joined({key: sight for key, sight in (entries | changes).items() if sight and is_shown(key, viewer, thinning)})
 
 
+def size(entries):
+    return sum(key % 256 == 0 for key in entries), sum(5 + len(sight) for sight in entries.values())
+
+
+def total(sizes):
+    return tuple(map(sum, zip(*sizes)))
+
+
 def split(left, right):
-    return H("split", pack("<32sI32sI", *left, *right)), left[1] + right[1]
+    return H("split", pack("<32sII32sII", left[0], *left[1], right[0], *right[1])), total([left[1], right[1]])
 
 
 def trie(entries, depth):
-    """The node's hash, and its count of citizens."""
-    if not entries:
-        return EMPTY, 0
-    if depth < 24 and sum(5 + len(sight) for sight in entries.values()) > 4096:
+    """The node's hash, and its size: its count of citizens and its bytes."""
+    if depth < 24 and size(entries)[1] > 4096:
         return split(*(trie({key: sight for key, sight in entries.items() if key >> 8 + depth & 1 == side}, depth + 1) for side in (0, 1)))
-    return H("sights", joined(entries)), sum(key % 256 == 0 for key in entries)
+    return H("sights", joined(entries)) if entries else EMPTY, size(entries)
 
 
 def read_unseen(r):
-    return tuple(r.list(lambda r: (r.take(32), r.uint(4)))), r.bytes()
+    return tuple(r.list(lambda r: (r.take(32), (r.uint(4), r.uint(4))))), r.bytes()
 
 
 @cache
 def complete(scene, viewer, thinning, siblings, rest):
-    """The whole scene's hash, how many citizens are shown, and how many would be with one bit less of thinning."""
+    """The whole scene's hash, the size of what is shown, and of what would be with one bit less of thinning."""
     entries, rest, reached = scene_entries(scene), scene_entries(rest), len(siblings)
     require(reached <= thinning <= 24, "too many siblings, or too much thinning")
     require(all(is_shown(key, viewer, reached) and not is_shown(key, viewer, thinning) for key in rest), "a citizen is passed off as unseen")
     citizens = {key: sight for key, sight in (entries | rest).items() if sight and not key & 128}
-    shown, wider = (sum(key % 256 == 0 and is_shown(key, viewer, bits) for key in citizens) for bits in (thinning, max(thinning - 1, 0)))
+    shown, wider = (size({key: sight for key, sight in citizens.items() if is_shown(key, viewer, bits)}) for bits in (thinning, max(thinning - 1, 0)))
     node = trie(citizens, reached)
     for depth, sibling in reversed(list(enumerate(siblings))):
         node = split(sibling, node) if viewer >> depth & 1 else split(node, sibling)
-        wider += sibling[1] if depth == thinning - 1 else 0
+        wider = total([wider, sibling[1]]) if depth == thinning - 1 else wider
     roots = node[0] + trie({key: sight for key, sight in entries.items() if key & 128}, 0)[0]
     return H("scene", roots) if any(roots) else EMPTY, shown, wider
+
+
+def is_too_large(count, length):
+    return count > 12_000 or length > 700_000
 
 
 def verify_scenes(scenes, viewer, thinning, unseen, proof, header):
@@ -274,7 +284,7 @@ def verify_scenes(scenes, viewer, thinning, unseen, proof, header):
     unseen = unseen or [((), b"")] * len(scenes)
     hashes, shown, wider = zip(*(complete(scene, viewer, thinning, *others) for scene, others in zip(scenes.values(), unseen)))
     # No story comes near the rate of changes that allows more thinning than this.
-    require(sum(shown) <= 12_000 and (thinning == 0 or sum(wider) > 12_000), "a crowd is not thinned by the rule")
+    require(not is_too_large(*total(shown)) and (thinning == 0 or is_too_large(*total(wider))), "a crowd is not thinned by the rule")
     verify_proof(proof, 8, dict(zip(scenes, hashes)), header.scenes)
 
 

@@ -125,7 +125,9 @@ describe("the protocol", () => {
     let meter = new Meter();
     for (const { tick, thinning, wider, delta_bytes, allowed } of vectors.stream.meter) {
       meter = meter.after(tick, thinning, wider, delta_bytes);
-      expect([allowed, allowed + 1].map((deeper) => meter.allows(tick + 1, deeper, 901))).toEqual([true, false]);
+      expect(
+        [allowed, allowed + 1].map((deeper) => meter.allows(tick + 1, deeper, { count: 1, length: 150_001 })),
+      ).toEqual([true, false]);
     }
   });
 

@@ -196,10 +196,10 @@ impl Surroundings {
         let leaves: Vec<_> = areas.iter().map(|area| area.leaf()).zip(census.hashes).collect();
         update.proof.verify(SCENE_DEPTH, &leaves, &header.scenes).map_err(|_| Lie::Scenes)?;
         let mut meter = held.map_or_else(CrowdMeter::default, |held| held.meter);
-        if !meter.allows(header.tick, update.thinning, census.wider_count) {
+        if !meter.allows(header.tick, update.thinning, census.wider) {
             return Err(Lie::Withheld);
         }
-        meter.record(header.tick, update.thinning, census.wider_count, &update.scenes);
+        meter.record(header.tick, update.thinning, census.wider, &update.scenes);
         let (centre, citizen_count) = (update.centre, census.citizen_count);
         let scenes = areas.into_iter().zip(scenes).collect();
         Ok(Self { centre, filter, citizen_count, scenes, leaves, meter })

@@ -172,8 +172,8 @@ impl Story {
         let three = State::new(two.header, corner, "there", 0, &[]);
         let last = [sign(2, 99, "far"), sign(3, 99, "farther")];
         let four = State::new(three.header, beside, "far", 0, &[&last[0], &last[1]]);
-        let five = State::new(four.header, beside, "far", CROWD_MAX, &[]);
-        let six = State::new(five.header, beside, "far", CROWD_MAX + 1, &[]);
+        let five = State::new(four.header, beside, "far", CROWD_MAX.count, &[]);
+        let six = State::new(five.header, beside, "far", CROWD_MAX.count + 1, &[]);
         let seven = State::new(six.header, beside, "", 0, &[]);
         Self { committee, actions, states: [one, two, three, four, five, six, seven] }
     }
@@ -383,7 +383,7 @@ impl Story {
             ("thinned further than the rule allows", &|it| {
                 *it = six.around(six.centre, CrowdFilter::new(ADA, 2).unwrap(), None);
             }),
-            ("a count is false", &|it| it.unseen[2].siblings[0].1 += 1),
+            ("a count is false", &|it| it.unseen[2].siblings[0].1.count += 1),
             ("nothing is said of the unseen", &|it| it.unseen.clear()),
             ("one of the crowd is left out", &|it| {
                 it.scenes[2] =
@@ -469,26 +469,36 @@ impl Story {
     }
 }
 
-/// Updates one after another, and the deepest thinning that each allows for a crowd of 901 in the next tick.
+/// Updates one after another, and the deepest thinning that each allows for a crowd of 150,001 bytes in the next tick.
 fn meter() -> Vec<Value> {
     let mut meter = CrowdMeter::default();
     let updates = [
-        (1, 0, 0, 1_150_000, 0),
-        (2, 0, 0, 150_000, 0),
-        (3, 0, 0, 150_001, 1),
-        (4, 1, 7_000, 150_001, 2),
-        (5, 2, 3_500, 149_999, 2),
-        (6, 2, 3_500, 150_001, 2),
-        (100, 1, 12_001, 0, 2),
-        (202, 1, 12_000, 0, 2),
-        (203, 1, 12_000, 0, 1),
-        (299, 1, 12_000, 0, 0),
+        (1, 0, (0, 0), 450_000, 0),
+        (2, 0, (0, 0), 150_000, 0),
+        (3, 0, (0, 0), 150_001, 1),
+        (4, 1, (7_000, 400_000), 150_001, 2),
+        (5, 2, (3_500, 200_000), 149_999, 2),
+        (6, 2, (3_500, 200_000), 150_001, 2),
+        (90, 1, (12_001, 400_000), 0, 2),
+        (202, 1, (12_000, 700_000), 0, 2),
+        (203, 1, (12_000, 700_000), 0, 1),
+        (289, 1, (12_000, 700_000), 0, 0),
+        (290, 1, (5_000, 700_001), 0, 1),
     ];
-    let case = |(tick, thinning, wider, delta_bytes, allowed): (Tick, u8, u32, usize, u8)| {
+    let case = |(tick, thinning, (count, bytes), delta_bytes, allowed): (
+        Tick,
+        u8,
+        _,
+        usize,
+        u8,
+    )| {
         let delta = SceneUpdate::Delta(SceneDelta(vec![0; delta_bytes].into()));
-        meter.record(tick, thinning, wider, &[delta]);
-        assert_eq!((0..=24).rfind(|&it| meter.allows(tick + 1, it, 901)), Some(allowed), "{tick}");
-        json!({ "tick": tick, "thinning": thinning, "wider": wider, "delta_bytes": delta_bytes, "allowed": allowed })
+        meter.record(tick, thinning, CrowdSize { count, bytes }, &[delta]);
+        let allows =
+            |&deeper: &u8| meter.allows(tick + 1, deeper, CrowdSize { count: 1, bytes: 150_001 });
+        assert_eq!((0..=24).rfind(allows), Some(allowed), "{tick}");
+        json!({ "tick": tick, "thinning": thinning, "wider": { "count": count, "length": bytes },
+            "delta_bytes": delta_bytes, "allowed": allowed })
     };
     updates.map(case).into()
 }

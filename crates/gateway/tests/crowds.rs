@@ -23,8 +23,7 @@ struct Story {
 
 impl Story {
     fn new(params: Params) -> Self {
-        let params =
-            world_params(&Params { citizen_slots: 50_000, joins_per_tick: 50_000, ..params });
+        let params = world_params(&Params { citizen_slots: 50_000, ..params });
         let world = World::first(&params, &Threads::ONE);
         let committee = Committee::new(4, 0, params, world.roots());
         let executor = Executor::new(committee.founding.clone(), Threads::ONE);
@@ -111,13 +110,15 @@ fn say() -> Verb {
 #[test]
 fn the_longest_surroundings_fit_a_reply_with_room_to_spare() {
     let mut story = Story::in_one_area();
-    story.act(0..2 * CROWD_MAX, join());
-    story.act(0..2 * CROWD_MAX, say());
+    // With the longest name and speech, a citizen takes 164 bytes.
+    let shown_count = CROWD_MAX.bytes / 164;
+    story.act(0..2 * shown_count, join());
+    story.act(0..2 * shown_count, say());
     let around = story.world.surroundings((AREA, 1), 0, None, &mut CrowdMeter::default());
     let [SceneUpdate::Whole(scene)] = &around.scenes[..] else { panic!("nothing was held") };
     assert_eq!(
         scene.changes().filter(|(key, _)| !key.is_fixture()).count(),
-        3 * CROWD_MAX as usize
+        3 * shown_count as usize
     );
     let shares = |viewer| {
         let around = story.world.surroundings((AREA, 1), viewer, None, &mut CrowdMeter::default());
@@ -127,17 +128,17 @@ fn the_longest_surroundings_fit_a_reply_with_room_to_spare() {
     // Eight more areas have things, and a delta may also remove all that the player held.
     let things: usize =
         scene.changes().filter(|it| it.0.is_fixture()).map(|it| 5 + it.1.len()).sum();
-    let longest = encode(&around).len() + 8 * things + 3 * 5 * CROWD_MAX as usize;
-    assert!(longest < REPLY_BYTES_MAX.min(2_400_000), "{longest}");
+    let longest = encode(&around).len() + 8 * things + 3 * 5 * CROWD_MAX.count as usize;
+    assert!(longest < REPLY_BYTES_MAX.min(1_200_000), "{longest}");
 }
 
 #[test]
 fn a_citizen_who_comes_and_goes_at_the_limit_costs_the_others_only_its_own_bytes() {
     let mut story = Story::new(Params::derive(1, 0, 183 * 9, 0));
     let (near, far) = (rules::Area { x: 0, y: 0 }, rules::Area { x: 2, y: 2 });
-    story.act(0..CROWD_MAX + 1, join());
+    story.act(0..CROWD_MAX.count + 1, join());
     let (gathered, mut viewer) =
-        (story.act(0..CROWD_MAX + 1, Verb::Travel { area: near }), Viewer::of(0));
+        (story.act(0..CROWD_MAX.count + 1, Verb::Travel { area: near }), Viewer::of(0));
     viewer.follow(&story, &gathered);
     for area in [far, near, far, near] {
         let tick = story.act(2..3, Verb::Travel { area });
@@ -162,8 +163,8 @@ fn seven_thousand_who_walk_all_the_time_are_shown_whole_and_if_they_shout_they_a
         let tick = story.act(0..7_000, say());
         viewer.follow(&story, &tick)
     };
-    let updates: [_; 7] = std::array::from_fn(|_| shout());
-    assert!(matches!(updates, [(0, 700_000..), .., (3, ..150_000), (3, ..150_000)]), "{updates:?}");
+    let updates: [_; 4] = std::array::from_fn(|_| shout());
+    assert!(matches!(updates, [(1, ..450_000), (1 | 2, _), _, (3, ..150_000)]), "{updates:?}");
 }
 
 #[test]

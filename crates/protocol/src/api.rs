@@ -13,7 +13,7 @@ pub const VERSION: u16 = 1;
 pub const STREAM_PATH: &str = "/v1/stream";
 /// The longest frame that a player may send.
 pub const REQUEST_BYTES_MAX: usize = 1024;
-/// The longest frame that a player has to take. The rule for crowds keeps an update under 2.4 MB.
+/// The longest frame that a player has to take. The rule for crowds keeps an update under 1.2 MB.
 pub const REPLY_BYTES_MAX: usize = 4 << 20;
 /// A gateway that has no update to send says its [`Status`] this often, so silence means trouble.
 pub const HEARTBEAT_MS: u64 = 800;

@@ -28,8 +28,8 @@ pub use founding::{Card, Founding, FoundingError, FoundingRecord, Roots, WorldPa
 pub use hash::{Domain, Hash};
 pub use receipt::{Receipt, Receipts, ReceiptsProof};
 pub use scene::{
-    Area, CROWD_MAX, Census, CrowdFilter, CrowdMeter, SCENE_DEPTH, Scene, SceneDelta, SceneError,
-    SceneProof, SightKey, Unseen,
+    Area, CROWD_MAX, Census, CrowdFilter, CrowdMeter, CrowdSize, SCENE_DEPTH, Scene, SceneDelta,
+    SceneError, SceneProof, SightKey, Unseen,
 };
 pub use tick::{Header, Inputs, RecordError, TickRecord};
 

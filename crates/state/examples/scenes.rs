@@ -45,11 +45,7 @@ fn timed<T>(work: impl FnOnce() -> T) -> (T, f64) {
 }
 
 fn crowd(size: u32) {
-    let params = world_params(&Params {
-        citizen_slots: size,
-        joins_per_tick: size,
-        ..Params::derive(1, 0, 183, 0)
-    });
+    let params = world_params(&Params { citizen_slots: size, ..Params::derive(1, 0, 183, 0) });
     let first = World::first(&params, &Threads::ONE);
     let founding = Committee::new(4, 0, params, first.roots()).founding;
     let executor = Executor::new(founding.clone(), Threads::ONE);
@@ -124,8 +120,9 @@ fn usual_mix() {
             });
         println!(
             "usual mix, crowd of {crowd}, lowest tenth: tick {witness:.0}, empty tick {empty:.0}, player for each \
-             changed scene {player:.1}, for the busiest {busiest:.0} ({} kbit/s); {}% changed state",
+             changed scene {player:.1}, for the busiest {busiest:.0} ({} kbit/s, {} bytes whole); {}% changed state",
             busiest_bytes * 8 / (50 * 600),
+            world.scene(AREA).length(),
             changed_count / (50 * 45),
         );
     }

@@ -278,7 +278,7 @@ impl World {
         }
         let areas = centre.surroundings(areas_per_side);
         let scenes: Vec<_> = areas.iter().map(|&area| self.scene(area)).collect();
-        let (filter, wider_count) = meter.choose(self.scenes.tick, viewer, &scenes);
+        let (filter, wider) = meter.choose(self.scenes.tick, viewer, &scenes);
         let (thinning, copies) = (filter.thinning(), &*self.scenes.copies);
         let update = |(&area, scene): (&Area, &&Scene)| match held {
             Some((old, deltas)) if meter.thinning() <= thinning && is_in_sight(old, area) => {
@@ -290,7 +290,7 @@ impl World {
         };
         let unseen = scenes.iter().filter(|_| thinning > 0).map(|it| it.unseen(filter)).collect();
         let scenes: Vec<_> = areas.iter().zip(&scenes).map(update).collect();
-        meter.record(self.scenes.tick, thinning, wider_count, &scenes);
+        meter.record(self.scenes.tick, thinning, wider, &scenes);
         SurroundingsUpdate { centre, thinning, scenes, unseen, proof: self.prove_scenes(&areas) }
     }
 

@@ -149,7 +149,7 @@ export class World {
     });
   }
 
-  /** Of a crowd of over 12,000, those whom the id `viewer` is shown. */
+  /** Of a thinned crowd, those whom the id `viewer` is shown. */
   scene(area: layouts.Area, since = 0, viewer = 0): Promise<Proved<Thing[]>> {
     return this.#prove(`scenes/${area.x}/${area.y}/${viewer}`, since, (header, answer) => {
       const scene = verifyScene(header, area, viewer, proofIn(layouts.SceneProof, answer));

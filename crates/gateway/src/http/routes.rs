@@ -11,10 +11,8 @@ use axum::{
     http::StatusCode,
 };
 use hollowmere_protocol::{
-    Action, Area, Certified, ENTITY_DEPTH, EntityId, Fate, FateProof, FoundingRecord, Hash,
-    PageProof, Receipts, ReceiptsProof, SceneProof, Tick,
-    api::{self, Reason},
-    decode, encode,
+    Action, Area, CROWD_MAX, Certified, ENTITY_DEPTH, EntityId, Fate, FateProof, FoundingRecord,
+    Hash, PageProof, Receipts, ReceiptsProof, SceneProof, Tick, api::Reason, decode, encode,
 };
 use hollowmere_rules as rules;
 use serde_json::json;
@@ -240,7 +238,7 @@ async fn page(State(gateway): Shared, parts: Parts<(EntityId, u32)>) -> Answer<j
 
 /// All that is visible in an area
 ///
-/// A crowd of over 12,000 is thinned as it is for the id 0.
+/// A large crowd is thinned as it is for the id 0.
 #[utoipa::path(get, path = "/v1/scenes/{x}/{y}",
     params(("x" = u8, Path, maximum = 255, example = 0), ("y" = u8, Path, maximum = 255, example = 0)),
     responses((status = 200, description = "In the newest tick", body = json::Scene), Problems))]
@@ -275,7 +273,7 @@ async fn scene_for(
     viewer: EntityId,
 ) -> Answer<json::Scene> {
     // A crowd takes as long to write out as dozens of other answers. Nothing is held during the wait.
-    let length = gateway.newest()?.world.scene(area).length().min(api::REPLY_BYTES_MAX / 2);
+    let length = gateway.newest()?.world.scene(area).length().min(CROWD_MAX.bytes as usize);
     gateway.messages.pay(visitor, (length as u64 >> 13) * REQUEST_MESSAGES).await;
     let saved = gateway.newest()?;
     let scene = saved.world.scene(area);

@@ -39,7 +39,7 @@ enum What {
     Scene {
         x: u8,
         y: u8,
-        /// Of a crowd of over 12,000, list those whom this id is shown.
+        /// Of a thinned crowd, list those whom this id is shown.
         #[arg(long, value_name = "ID", default_value_t = 0)]
         viewer: EntityId,
     },

@@ -2,34 +2,62 @@
 //! too fast, a player is shown only those whose id ends in the same bits as the player's own.
 //!
 //! Those are one node of each scene's trie, so they come with a proof that none is missing. The nodes
-//! above it count their citizens, and the player has seen the changes, so it also knows that the crowd
+//! above it state their size, and the player has seen the changes, so it also knows that the crowd
 //! had to be thinned. The rule changes no state and refuses no action: filling an area keeps nobody out.
 
 use super::{
-    Scene, SceneDelta, SceneError, SightKey, entries, scene_hash,
+    Entry, Scene, SceneDelta, SceneError, SightKey, entries, scene_hash,
     trie::{Builder, ID_BITS, Trie, split_summary},
 };
 use crate::{EntityId, Hash, Tick, api::SceneUpdate};
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 
-/// The most citizens that a player is shown, in all its scenes together.
-pub const CROWD_MAX: u32 = 12_000;
+/// The most that a player is shown, in all its scenes together. The count bounds what a page has to
+/// draw, and the bytes what a phone has to fetch: 3 s at 2 Mbit/s. 7,000 ordinary players take half of that.
+pub const CROWD_MAX: CrowdSize = CrowdSize { count: 12_000, bytes: 700_000 };
 /// Changes beyond this many bytes a tick thin a crowd further: 2 Mbit/s at the usual tick length.
-const BYTES_PER_TICK: usize = 150_000;
+const BYTES_PER_TICK: u32 = 150_000;
 /// Beyond that rate, once. Enough for 7,000 citizens to arrive in one tick.
-const BURST_BYTES: usize = 1_000_000;
-/// This many citizens cannot exceed that rate, so they are never thinned.
-const CROWD_FEW: u32 = 900;
+const BURST_BYTES: u32 = 300_000;
 /// How long a thinning may outlast its cause. Widening costs whole scenes, and without this a
 /// few citizens who come and go could have them sent in every other tick.
 const HOLD_TICKS: Tick = 200;
+
+/// Of some citizens' entries.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]
+pub struct CrowdSize {
+    pub count: u32,
+    pub bytes: u32,
+}
+
+impl CrowdSize {
+    pub(super) fn of<'a>(entries: impl Iterator<Item = Entry<'a>>) -> Self {
+        let size = |entry: Entry| Self {
+            count: entry.key.is_citizen().into(),
+            bytes: entry.bytes.len() as u32,
+        };
+        entries.map(size).fold(Self::default(), Self::plus)
+    }
+
+    /// Saturates, since a witness can claim any size.
+    pub(super) fn plus(self, other: Self) -> Self {
+        Self {
+            count: self.count.saturating_add(other.count),
+            bytes: self.bytes.saturating_add(other.bytes),
+        }
+    }
+
+    fn is_too_large(self) -> bool {
+        self.count > CROWD_MAX.count || self.bytes > CROWD_MAX.bytes
+    }
+}
 
 /// What one player's updates so far allow of thinning. The gateway keeps one to decide, and the player to check.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct CrowdMeter {
     /// Of the last update.
     thinning: u8,
-    debt_bytes: usize,
+    debt_bytes: u32,
     /// For each thinning, the first tick in which it is no longer allowed.
     allowed_until: [Tick; ID_BITS as usize + 1],
 }
@@ -39,41 +67,48 @@ impl CrowdMeter {
         self.thinning
     }
 
-    /// Whether a crowd may be thinned to `thinning` in `tick`, if one bit less shows `wider_count` citizens.
-    pub fn allows(&self, tick: Tick, thinning: u8, wider_count: u32) -> bool {
+    /// Whether a crowd may be thinned to `thinning` in `tick`, if one bit less shows `wider`.
+    pub fn allows(&self, tick: Tick, thinning: u8, wider: CrowdSize) -> bool {
         let mut deeper = self.allowed_until.iter().skip(thinning.into());
+        // A crowd that could be sent whole in every tick is never thinned.
         thinning == 0
-            || wider_count > CROWD_MAX
-            || wider_count > CROWD_FEW && deeper.any(|&until| tick < until)
+            || wider.is_too_large()
+            || wider.bytes > BYTES_PER_TICK && deeper.any(|&until| tick < until)
     }
 
-    /// The thinnest filter that is allowed for these whole scenes, and its `wider_count`.
-    pub fn choose(&self, tick: Tick, viewer: EntityId, scenes: &[&Scene]) -> (CrowdFilter, u32) {
-        let (mut filter, mut wider_count) = (CrowdFilter::default(), 0);
+    /// The thinnest filter that is allowed for these whole scenes, and what one bit less would show.
+    pub fn choose(
+        &self,
+        tick: Tick,
+        viewer: EntityId,
+        scenes: &[&Scene],
+    ) -> (CrowdFilter, CrowdSize) {
+        let (mut filter, mut wider) = (CrowdFilter::default(), CrowdSize::default());
         loop {
-            let count = scenes.iter().map(|scene| scene.count_passing(filter)).sum();
-            if !self.allows(tick, filter.thinning + 1, count) {
-                return (filter, wider_count);
+            let sizes = scenes.iter().map(|scene| scene.size_passing(filter));
+            let size = sizes.fold(CrowdSize::default(), CrowdSize::plus);
+            if !self.allows(tick, filter.thinning + 1, size) {
+                return (filter, wider);
             }
             filter =
                 CrowdFilter::new(viewer, filter.thinning + 1).expect("one citizen is no crowd");
-            wider_count = count;
+            wider = size;
         }
     }
 
     /// Only deltas count. A witness cannot pad those, since each of their entries must change something.
-    pub fn record(&mut self, tick: Tick, thinning: u8, wider_count: u32, scenes: &[SceneUpdate]) {
+    pub fn record(&mut self, tick: Tick, thinning: u8, wider: CrowdSize, scenes: &[SceneUpdate]) {
         let delta_bytes = |scene: &SceneUpdate| match scene {
             SceneUpdate::Delta(delta) => delta.0.len(),
             SceneUpdate::Whole(_) => 0,
         };
         let bytes: usize = scenes.iter().map(delta_bytes).sum();
-        let debt_bytes = (self.debt_bytes + bytes).saturating_sub(BYTES_PER_TICK);
+        let debt_bytes = (self.debt_bytes + bytes as u32).saturating_sub(BYTES_PER_TICK);
         let until = tick.saturating_add(HOLD_TICKS);
         if debt_bytes > BURST_BYTES {
             self.allowed_until[usize::from(ID_BITS.min(thinning + 1))] = until;
         }
-        if wider_count > CROWD_MAX {
+        if wider.is_too_large() {
             self.allowed_until[usize::from(thinning)] = until;
         }
         (self.thinning, self.debt_bytes) = (thinning, debt_bytes.min(BURST_BYTES));
@@ -91,8 +126,8 @@ pub struct CrowdFilter {
 /// What leads from the citizens that a filter passes to the hash of all in the scene.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]
 pub struct Unseen {
-    /// The hash and the count of citizens of each sibling, from the top down.
-    pub siblings: Vec<(Hash, u32)>,
+    /// The hash and the size of each sibling, from the top down.
+    pub siblings: Vec<(Hash, CrowdSize)>,
     /// If the way down ends early, in a leaf: the leaf's entries that the filter does not pass.
     pub rest: SceneDelta,
 }
@@ -101,8 +136,8 @@ pub struct Unseen {
 pub struct Census {
     pub hashes: Vec<Hash>,
     pub citizen_count: u32,
-    /// How many would be shown with one bit less of thinning, or 0 if there is none.
-    pub wider_count: u32,
+    /// What would be shown with one bit less of thinning, or nothing if there is none.
+    pub wider: CrowdSize,
 }
 
 impl CrowdFilter {
@@ -125,19 +160,21 @@ impl CrowdFilter {
     /// item for each scene, or none if nothing is thinned. The hashes are still to be proved.
     pub fn census(self, scenes: &[Scene], unseen: &[Unseen]) -> Result<Census, SceneError> {
         assert!(scenes.iter().all(|scene| scene.filter == self));
-        let seen_count: u32 = scenes.iter().map(Scene::citizen_count).sum();
+        let seen =
+            scenes.iter().map(|it| it.citizens.size).fold(CrowdSize::default(), CrowdSize::plus);
         let unseen_due = if self.thinning == 0 { 0 } else { scenes.len() };
-        if seen_count > CROWD_MAX || unseen.len() != unseen_due {
+        if seen.is_too_large() || unseen.len() != unseen_due {
             return Err(SceneError);
         }
         let Some(wider) =
             self.thinning.checked_sub(1).and_then(|less| Self::new(self.first.entity(), less))
         else {
             let hashes = scenes.iter().map(Scene::hash).collect();
-            return Ok(Census { hashes, citizen_count: seen_count, wider_count: 0 });
+            return Ok(Census { hashes, citizen_count: seen.count, wider: CrowdSize::default() });
         };
 
-        let mut census = Census { hashes: Vec::new(), citizen_count: 0, wider_count: 0 };
+        let mut census =
+            Census { hashes: Vec::new(), citizen_count: 0, wider: CrowdSize::default() };
         for (scene, Unseen { siblings, rest }) in scenes.iter().zip(unseen) {
             let rest = rest.parse()?;
             let reached = u8::try_from(siblings.len()).map_err(|_| SceneError)?;
@@ -147,25 +184,24 @@ impl CrowdFilter {
                 return Err(SceneError);
             }
             let mut summary = scene.citizens.summary();
-            let wider_count = if is_leaf {
+            let wider_size = if is_leaf {
                 let seen = Vec::from_iter(scene.citizens.leaves()).concat();
                 let mut builder = Builder::default();
                 builder.apply(&Trie::of(&seen, reached), reached, &rest)?;
                 let leaf = builder.finish().pop().expect("one trie was planned");
                 summary = leaf.summary();
-                let keys = leaf.leaves().flat_map(entries).map(|entry| entry.key);
-                keys.filter(|&key| key.is_citizen() && wider.passes(key)).count() as u32
+                CrowdSize::of(leaf.leaves().flat_map(entries).filter(|it| wider.passes(it.key)))
             } else {
-                summary.1.saturating_add(siblings[siblings.len() - 1].1)
+                summary.1.plus(siblings[siblings.len() - 1].1)
             };
-            census.wider_count = census.wider_count.saturating_add(wider_count);
+            census.wider = census.wider.plus(wider_size);
             for (depth, &sibling) in (0..reached).zip(siblings).rev() {
                 let mut children = [sibling; 2];
                 children[self.first.side(depth)] = summary;
                 summary = split_summary(children);
             }
             census.hashes.push(scene_hash(&summary.0, &scene.fixtures.hash));
-            census.citizen_count = census.citizen_count.saturating_add(summary.1);
+            census.citizen_count = census.citizen_count.saturating_add(summary.1.count);
         }
         Ok(census)
     }
@@ -199,13 +235,10 @@ impl Scene {
         unseen
     }
 
-    fn count_passing(&self, filter: CrowdFilter) -> u32 {
+    fn size_passing(&self, filter: CrowdFilter) -> CrowdSize {
         match self.descend(filter, |_| ()) {
-            (trie, reached) if reached == filter.thinning => trie.citizen_count,
-            (leaf, _) => {
-                let keys = entries(leaf.leaf()).map(|entry| entry.key);
-                keys.filter(|&key| key.is_citizen() && filter.passes(key)).count() as u32
-            }
+            (trie, reached) if reached == filter.thinning => trie.size,
+            (leaf, _) => CrowdSize::of(entries(leaf.leaf()).filter(|it| filter.passes(it.key))),
         }
     }
 
@@ -223,7 +256,7 @@ impl SceneDelta {
     /// Where each entry starts.
     pub fn starts(&self) -> Vec<u32> {
         let mut end = 0;
-        let start = |entry: super::Entry| {
+        let start = |entry: Entry| {
             end += entry.bytes.len();
             (end - entry.bytes.len()) as u32
         };

@@ -15,7 +15,7 @@ use crate::{
 };
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use bytes::Bytes;
-pub use crowd::{CROWD_MAX, Census, CrowdFilter, CrowdMeter, Unseen};
+pub use crowd::{CROWD_MAX, Census, CrowdFilter, CrowdMeter, CrowdSize, Unseen};
 use trie::{Builder, Trie};
 
 /// Room for 256 x 256 areas.
@@ -145,12 +145,12 @@ impl Scene {
     }
 
     pub fn citizen_count(&self) -> u32 {
-        self.citizens.citizen_count
+        self.citizens.size.count
     }
 
     /// Of [`Self::whole`], in bytes.
     pub fn length(&self) -> usize {
-        self.citizens.length + self.fixtures.length
+        self.citizens.size.plus(self.fixtures.size).bytes as usize
     }
 
     pub fn get(&self, key: SightKey) -> Option<&[u8]> {
@@ -274,7 +274,7 @@ impl SceneProof {
         let scenes = [Scene::empty(filter).apply(&self.scene).map_err(|_| BadProof)?];
         let census = filter.census(&scenes, self.unseen.as_slice()).map_err(|_| BadProof)?;
         self.proof.verify(SCENE_DEPTH, &[(area.leaf(), census.hashes[0])], &header.scenes)?;
-        if !CrowdMeter::default().allows(header.tick, self.thinning, census.wider_count) {
+        if !CrowdMeter::default().allows(header.tick, self.thinning, census.wider) {
             return Err(BadProof);
         }
         let [scene] = scenes;

@@ -2,13 +2,16 @@ use super::*;
 use crate::{api::SceneUpdate, testing::plain_scene_hash};
 use std::collections::BTreeMap;
 
+/// An entry of 50 bytes.
+const BODY: &str = "a citizen whose sight takes forty-five bytes.";
+
 fn delta(changes: &[(u32, &str)]) -> SceneDelta {
     SceneDelta::new(changes.iter().map(|&(key, sight)| (SightKey(key), sight)))
 }
 
 fn scene_of(ids: impl IntoIterator<Item = EntityId>) -> Scene {
     let mut sights = BTreeMap::from([(SightKey::new(7, 128), "tree")]);
-    sights.extend(ids.into_iter().map(|id| (SightKey::new(id, 0), "body")));
+    sights.extend(ids.into_iter().map(|id| (SightKey::new(id, 0), BODY)));
     Scene::default().apply(&SceneDelta::new(sights)).unwrap()
 }
 
@@ -93,14 +96,14 @@ fn whatever_ids_a_crowd_has_a_viewer_is_shown_itself_and_no_more_than_the_bound(
     // The second crowd has picked the ids that are most like the viewer's.
     for crowd in [scene_of(0..215_000), scene_of((0..30_000).map(|at| at << 9 | 5))] {
         let scenes = [&few, &crowd, &Scene::default()];
-        let (filter, wider_count) = CrowdMeter::default().choose(0, 5, &scenes);
+        let (filter, wider) = CrowdMeter::default().choose(0, 5, &scenes);
         let seen = crowd.thinned(filter).unwrap();
-        assert!((CROWD_MAX / 2..=CROWD_MAX).contains(&seen.citizen_count()));
+        assert!((CROWD_MAX.count / 2..=CROWD_MAX.count).contains(&seen.citizen_count()));
         assert!([(5, 0), (7, 128)].iter().all(|it| seen.get(SightKey::new(it.0, it.1)).is_some()));
         let census = census(&scenes, filter).unwrap();
         assert_eq!(census.hashes, scenes.map(Scene::hash));
         assert_eq!(census.citizen_count, crowd.citizen_count() + 6);
-        assert_eq!(census.wider_count, wider_count);
+        assert_eq!(census.wider, wider);
     }
 }
 
@@ -110,7 +113,7 @@ fn a_crowd_may_be_thinned_only_as_far_as_the_rule_says() {
         let scenes = [&scene_of(8..count), &scene_of(0..8)];
         let is_allowed = |&thinning: &u8| {
             let census = census(&scenes, CrowdFilter::new(5, thinning).unwrap());
-            census.is_ok_and(|census| meter.allows(tick, thinning, census.wider_count))
+            census.is_ok_and(|census| meter.allows(tick, thinning, census.wider))
         };
         let allowed = Vec::from_iter((0..6).filter(is_allowed));
         assert_eq!(allowed.last(), Some(&meter.choose(tick, 5, &scenes).0.thinning()));
@@ -122,22 +125,22 @@ fn a_crowd_may_be_thinned_only_as_far_as_the_rule_says() {
         [[0], [1], [1], [2]]
     );
 
-    meter.record(1, 2, 12_001, &[]);
+    meter.record(1, 2, CrowdSize { count: 1, bytes: 700_001 }, &[]);
     assert_eq!(allowed(&meter, 200, 7_000), [0, 1, 2]);
-    assert_eq!(allowed(&meter, 200, 901), [0, 1]);
-    assert_eq!(allowed(&meter, 200, 900), [0]);
+    assert_eq!(allowed(&meter, 200, 3_001), [0, 1]);
+    assert_eq!(allowed(&meter, 200, 3_000), [0]);
     assert_eq!(allowed(&meter, 201, 7_000), [0]);
 
     let bytes = |length| SceneDelta(vec![0; length].into());
     meter.record(
         201,
         0,
-        0,
-        &[SceneUpdate::Whole(bytes(2_000_000)), SceneUpdate::Delta(bytes(1_150_000))],
+        CrowdSize::default(),
+        &[SceneUpdate::Whole(bytes(2_000_000)), SceneUpdate::Delta(bytes(450_000))],
     );
-    meter.record(202, 0, 0, &[SceneUpdate::Delta(bytes(150_000))]);
+    meter.record(202, 0, CrowdSize::default(), &[SceneUpdate::Delta(bytes(150_000))]);
     assert_eq!(allowed(&meter, 203, 7_000), [0]);
-    meter.record(203, 0, 0, &[SceneUpdate::Delta(bytes(150_001))]);
+    meter.record(203, 0, CrowdSize::default(), &[SceneUpdate::Delta(bytes(150_001))]);
     assert_eq!(allowed(&meter, 204, 7_000), [0, 1]);
 }
 
@@ -148,7 +151,7 @@ fn a_witness_cannot_pass_a_citizen_off_as_unseen_or_show_one_that_is() {
     let (seen, mut unseen) =
         (crowd.thinned(filter).unwrap(), [&crowd, &few].map(|it| it.unseen(filter)));
     let hidden = scene_of([1]).thinned(filter).unwrap();
-    unseen[1].rest = SceneDelta::new([0, 2, 3].map(|id| (SightKey::new(id, 0), "body")));
+    unseen[1].rest = SceneDelta::new([0, 2, 3].map(|id| (SightKey::new(id, 0), BODY)));
     assert!(filter.census(&[seen, hidden], &unseen).is_err());
     // The next witness would send no changes to that one, and be blamed for it.
     assert_eq!(Scene::empty(filter).apply(&few.whole()), Err(SceneError));

@@ -4,7 +4,7 @@
 //! are split in two by one bit of their entity's id: the lowest bit at depth 0, the next at depth 1.
 //! Entries are sorted by the same bits, so each node holds a stretch of them.
 
-use super::{Entry, SceneError, SightKey, entries, take_entry};
+use super::{CrowdSize, Entry, SceneError, SightKey, entries, take_entry};
 use crate::{Domain, Hash};
 use std::sync::Arc;
 
@@ -12,15 +12,13 @@ use std::sync::Arc;
 const LEAF_BYTES_MAX: usize = 4096;
 pub(super) const ID_BITS: u8 = 24;
 
-/// What a parent's hash covers of each child: its hash, and how many citizens it lists.
-pub(super) type Summary = (Hash, u32);
+/// What a parent's hash covers of each child: its hash and its size.
+pub(super) type Summary = (Hash, CrowdSize);
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Trie {
     pub hash: Hash,
-    pub citizen_count: u32,
-    /// Of all its entries, in bytes.
-    pub length: usize,
+    pub size: CrowdSize,
     node: Node,
 }
 
@@ -33,12 +31,12 @@ enum Node {
 }
 
 pub(super) fn split_summary([left, right]: [Summary; 2]) -> Summary {
-    (Domain::SPLIT.hash_encoded(&(left, right)), left.1.saturating_add(right.1))
+    (Domain::SPLIT.hash_encoded(&(left, right)), left.1.plus(right.1))
 }
 
 impl Trie {
     pub fn summary(&self) -> Summary {
-        (self.hash, self.citizen_count)
+        (self.hash, self.size)
     }
 
     /// In order.
@@ -119,7 +117,7 @@ impl Builder {
     ) -> Result<usize, SceneError> {
         if changes.is_empty() {
             self.steps.push(Step::Kept(trie.clone()));
-            return Ok(trie.length);
+            return Ok(trie.size.bytes as usize);
         }
         let Node::Split(children) = &trie.node else {
             let mut merged = std::mem::take(&mut self.merged);
@@ -140,10 +138,7 @@ impl Builder {
             self.steps.push(Step::Split);
         } else {
             let (right, left) = (self.pop_leaf(), self.pop_leaf());
-            self.leaf(
-                &[left.leaf(), right.leaf()].concat(),
-                left.citizen_count + right.citizen_count,
-            );
+            self.leaf(&[left.leaf(), right.leaf()].concat(), left.size.count + right.size.count);
         }
         Ok(length)
     }
@@ -157,8 +152,7 @@ impl Builder {
 
     fn cut(&mut self, bytes: &[u8], depth: u8) {
         if bytes.len() <= LEAF_BYTES_MAX || depth == ID_BITS {
-            let citizen_count = entries(bytes).filter(|entry| entry.key.is_citizen()).count();
-            return self.leaf(bytes, citizen_count as u32);
+            return self.leaf(bytes, CrowdSize::of(entries(bytes)).count);
         }
         let left = entries(bytes).take_while(|entry| entry.key.side(depth) == 0);
         let (left, right) = bytes.split_at(left.map(|entry| entry.bytes.len()).sum());
@@ -171,8 +165,12 @@ impl Builder {
         if bytes.is_empty() {
             return self.steps.push(Step::Kept(Trie::default()));
         }
-        let (length, node) = (bytes.len(), Node::Leaf(bytes.into()));
-        self.steps.push(Step::Leaf(Trie { hash: Hash::EMPTY, citizen_count, length, node }));
+        let size = CrowdSize { count: citizen_count, bytes: bytes.len() as u32 };
+        self.steps.push(Step::Leaf(Trie {
+            hash: Hash::EMPTY,
+            size,
+            node: Node::Leaf(bytes.into()),
+        }));
     }
 
     /// One trie for each call of [`Self::apply`], in order.
@@ -189,9 +187,8 @@ impl Builder {
                 Step::Leaf(leaf) => Trie { hash: hashes.next().expect("each was hashed"), ..leaf },
                 Step::Split => {
                     let (right, left) = tries.pop().zip(tries.pop()).expect("children come first");
-                    let (hash, citizen_count) = split_summary([left.summary(), right.summary()]);
-                    let length = left.length + right.length;
-                    Trie { hash, citizen_count, length, node: Node::Split(Arc::new([left, right])) }
+                    let (hash, size) = split_summary([left.summary(), right.summary()]);
+                    Trie { hash, size, node: Node::Split(Arc::new([left, right])) }
                 }
             };
             tries.push(trie);
@@ -202,7 +199,7 @@ impl Builder {
 
 /// Writes the leaf's entries, as `changes` leave them, to `merged`. Returns their count of citizens.
 fn merge(leaf: &Trie, changes: &[Entry], merged: &mut Vec<u8>) -> Result<u32, SceneError> {
-    let (mut old, mut citizen_count) = (leaf.leaf(), leaf.citizen_count);
+    let (mut old, mut citizen_count) = (leaf.leaf(), leaf.size.count);
     merged.clear();
     for change in changes {
         let (run, mut kept, mut replaced) = (old, 0, &[][..]);

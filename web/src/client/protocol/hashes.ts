@@ -56,11 +56,13 @@ export const sceneHash = (citizens: Uint8Array, fixtures: Uint8Array) =>
 
 export const leafHash = H.sights;
 
-export function splitHash(...children: { hash: Uint8Array; count: number }[]): Uint8Array {
-  const bytes = new Uint8Array(72);
-  children.forEach(({ hash, count }, side) => {
-    bytes.set(hash, 36 * side);
-    bytes.set([count, count >>> 8, count >>> 16, count >>> 24], 36 * side + 32);
+export function splitHash(...children: { hash: Uint8Array; count: number; length: number }[]): Uint8Array {
+  const bytes = new Uint8Array(80);
+  const view = new DataView(bytes.buffer);
+  children.forEach(({ hash, count, length }, side) => {
+    bytes.set(hash, 40 * side);
+    view.setUint32(40 * side + 32, count, true);
+    view.setUint32(40 * side + 36, length, true);
   });
   return H.split(bytes);
 }

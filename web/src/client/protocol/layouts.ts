@@ -61,7 +61,10 @@ export type EntityProof = b.Of<typeof EntityProof>;
 export const PageProof = b.struct({ entity: EntityProof, hashes: b.list(b.fixed(32)), page: b.bytes });
 export type PageProof = b.Of<typeof PageProof>;
 
-export const Unseen = b.struct({ siblings: b.list(b.struct({ hash: b.fixed(32), count: b.u32 })), rest: b.bytes });
+export const Unseen = b.struct({
+  siblings: b.list(b.struct({ hash: b.fixed(32), count: b.u32, length: b.u32 })),
+  rest: b.bytes,
+});
 export type Unseen = b.Of<typeof Unseen>;
 
 export const SceneProof = b.struct({ thinning: b.u8, scene: b.bytes, unseen: b.option(Unseen), proof: Proof });

@@ -6,13 +6,12 @@ import { sceneHash } from "./hashes.ts";
 import type { Area, Header, SceneProof, Unseen } from "./layouts.ts";
 import { areaIndex, verifyScenes } from "./proofs.ts";
 import * as trie from "./trie.ts";
-import { eachEntry, isCitizen, isFixture, keyOf, leavesOf, NO_TRIE, select, sideOf, type Trie } from "./trie.ts";
+import { eachEntry, isFixture, keyOf, leavesOf, NO_TRIE, select, sideOf, sumOf, type Size, type Trie } from "./trie.ts";
 
-/** The most citizens that a player is shown. */
-export const CROWD_MAX = 12_000;
+/** More than a player is ever shown. */
+const isTooLarge = ({ count, length }: Size) => count > 12_000 || length > 700_000;
 const BYTES_PER_TICK = 150_000;
-const BURST_BYTES = 1_000_000;
-const CROWD_FEW = 900;
+const BURST_BYTES = 300_000;
 const HOLD_TICKS = 200;
 
 /** What the updates so far allow of thinning. Immutable. */
@@ -23,16 +22,16 @@ export class Meter {
     readonly until: readonly number[] = Array(trie.ID_BITS + 1).fill(0),
   ) {}
 
-  /** `wider` citizens would be shown with one bit less of thinning. */
-  allows(tick: number, thinning: number, wider: number): boolean {
+  /** `wider` would be shown with one bit less of thinning. */
+  allows(tick: number, thinning: number, wider: Size): boolean {
     const isHeld = this.until.slice(thinning).some((until) => tick < until);
-    return thinning === 0 || wider > CROWD_MAX || (wider > CROWD_FEW && isHeld);
+    return thinning === 0 || isTooLarge(wider) || (wider.length > BYTES_PER_TICK && isHeld);
   }
 
-  after(tick: number, thinning: number, wider: number, deltaBytes: number): Meter {
+  after(tick: number, thinning: number, wider: Size, deltaBytes: number): Meter {
     const [debt, until] = [Math.max(0, this.debt + deltaBytes - BYTES_PER_TICK), [...this.until]];
     if (debt > BURST_BYTES) until[Math.min(thinning + 1, trie.ID_BITS)] = tick + HOLD_TICKS;
-    if (wider > CROWD_MAX) until[thinning] = tick + HOLD_TICKS;
+    if (isTooLarge(wider)) until[thinning] = tick + HOLD_TICKS;
     return new Meter(Math.min(debt, BURST_BYTES), until);
   }
 }
@@ -92,9 +91,9 @@ export class Scene {
 /** The hashes of the whole scenes, still to be proved, their citizens, and how many one bit less would show. */
 export function census(filter: Filter, scenes: Scene[], unseen: Unseen[]) {
   const { viewer, thinning } = filter;
-  check(scenes.reduce((sum, { citizens }) => sum + citizens.count, 0) <= CROWD_MAX, "a crowd is not thinned enough");
+  check(!isTooLarge(sumOf(...scenes.map(({ citizens }) => citizens))), "a crowd is not thinned enough");
   check(unseen.length === (thinning === 0 ? 0 : scenes.length), "the unseen are not accounted for");
-  let [count, widerCount] = [0, 0];
+  let [count, wider] = [0, sumOf()];
   const hashes = scenes.map(({ citizens, fixtures }, place) => {
     const siblings = unseen[place]?.siblings ?? [];
     const rest = unseen[place]?.rest ?? new Uint8Array();
@@ -105,10 +104,9 @@ export function census(filter: Filter, scenes: Scene[], unseen: Unseen[]) {
     let node: trie.Summary = citizens;
     if (reached < thinning) {
       const leaf = (node = trie.apply(trie.apply(NO_TRIE, reached, entriesIn(citizens)), reached, rest));
-      const isWider = testOf({ viewer, thinning: thinning - 1 });
-      eachEntry(entriesIn(leaf), (key) => (widerCount += Number(isCitizen(key) && isWider(key))));
-    } else {
-      widerCount += citizens.count + (siblings.at(-1)?.count ?? 0);
+      wider = sumOf(wider, trie.sizeOf(select(entriesIn(leaf), testOf({ viewer, thinning: thinning - 1 }))));
+    } else if (thinning > 0) {
+      wider = sumOf(wider, citizens, siblings.at(-1)!);
     }
     for (let depth = reached - 1; depth >= 0; depth--) {
       node =
@@ -119,7 +117,7 @@ export function census(filter: Filter, scenes: Scene[], unseen: Unseen[]) {
     count += node.count;
     return sceneHash(node.hash, fixtures.hash);
   });
-  return { hashes, count, wider: thinning === 0 ? 0 : widerCount };
+  return { hashes, count, wider };
 }
 
 export function verifyScene(header: Header, area: Area, viewer: number, proof: SceneProof): Scene {

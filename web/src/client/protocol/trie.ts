@@ -20,7 +20,7 @@ export const keyOf = (entity: number, part: number) =>
   (((part & 128) << 24) | (reversed(entity) << 7) | (part & 127)) >>> 0;
 export const entityOf = (key: number) => reversed(key >>> 7);
 export const isFixture = (key: number) => key >>> 31 === 1;
-export const isCitizen = (key: number) => (key & 0x8000007f) === 0;
+const isCitizen = (key: number) => (key & 0x8000007f) === 0;
 /** Which child of a node at `depth` holds the key: that bit of its id. */
 export const sideOf = (key: number, depth: number) => (key >>> (30 - depth)) & 1;
 
@@ -57,25 +57,39 @@ function copy(source: Uint8Array, from: number, to: number, target: Uint8Array, 
   end.at = at;
 }
 
-/** What a parent's hash covers of each child. */
-export interface Summary {
-  readonly hash: Uint8Array;
-  /** Of citizens. */
+/** Of some entries: how many citizens they list, and their bytes. */
+export interface Size {
   readonly count: number;
+  readonly length: number;
+}
+
+export const sumOf = (...sizes: Size[]): Size => ({
+  count: sizes.reduce((sum, { count }) => sum + count, 0),
+  length: sizes.reduce((sum, { length }) => sum + length, 0),
+});
+
+export function sizeOf(bytes: Uint8Array): Size {
+  let count = 0;
+  for (let at = 0; at < bytes.length; at = endOf(bytes, at)) if (isCitizen(keyAt(bytes, at))) count++;
+  return { count, length: bytes.length };
+}
+
+/** What a parent's hash covers of each child. */
+export interface Summary extends Size {
+  readonly hash: Uint8Array;
 }
 
 export interface Leaf extends Summary {
-  readonly length: number;
   readonly bytes: Uint8Array;
 }
 
-export type Trie = Leaf | (Summary & { readonly length: number; readonly children: readonly [Trie, Trie] });
+export type Trie = Leaf | (Summary & { readonly children: readonly [Trie, Trie] });
 
 export const NO_TRIE: Trie = { hash: EMPTY, count: 0, length: 0, bytes: new Uint8Array() };
 
 export const splitOf = (left: Summary, right: Summary): Summary => ({
   hash: splitHash(left, right),
-  count: left.count + right.count,
+  ...sumOf(left, right),
 });
 
 /** In order. A leaf that did not change is the same object as before. */
@@ -88,11 +102,7 @@ export function leavesOf(trie: Trie, leaves: Leaf[] = []): Leaf[] {
 /** The trie at `depth` of these entries, which are in order. */
 function build(bytes: Uint8Array, depth: number): Trie {
   if (bytes.length === 0) return NO_TRIE;
-  if (bytes.length <= LEAF_BYTES_MAX || depth === ID_BITS) {
-    let count = 0;
-    for (let at = 0; at < bytes.length; at = endOf(bytes, at)) if (isCitizen(keyAt(bytes, at))) count++;
-    return { hash: leafHash(bytes), count, length: bytes.length, bytes };
-  }
+  if (bytes.length <= LEAF_BYTES_MAX || depth === ID_BITS) return { hash: leafHash(bytes), ...sizeOf(bytes), bytes };
   // Copies, so that a leaf keeps no larger buffer alive.
   const child = (half: Uint8Array) => build(half.length <= LEAF_BYTES_MAX ? half.slice() : half, depth + 1);
   const [left, right] = cutAt(bytes, 30 - depth);
@@ -100,8 +110,7 @@ function build(bytes: Uint8Array, depth: number): Trie {
 }
 
 function join(left: Trie, right: Trie, depth: number): Trie {
-  const length = left.length + right.length;
-  if (length > LEAF_BYTES_MAX) return { ...splitOf(left, right), length, children: [left, right] };
+  if (left.length + right.length > LEAF_BYTES_MAX) return { ...splitOf(left, right), children: [left, right] };
   return build(concatBytes((left as Leaf).bytes, (right as Leaf).bytes), depth);
 }
 
