@@ -17,6 +17,7 @@ named beside it, and [bench/](../bench/README.md) has the present ones. Where a 
 | [showing](showing.md) | What must be on the disk before a player sees a tick? |
 | [receipts](receipts.md) | How is it proved that an action never applied? |
 | [crowds](crowds.md) | How does a tick reach 15,000 players, or 7,000 in one place? |
+| [scenes](scenes.md) | How does a scene cost only what changed in it, and what is shown of 215,000 in one place? |
 | [failover](failover.md) | When should a client leave its witness? |
 | [browser](browser.md) | Can a page check every tick while it draws a crowd? |
 | **The world** | |

@@ -46,5 +46,5 @@ In the crowd's run, with fewer players, the same change took actions from 17 to 
 
 - An update costs the gateway about 24 µs: a third in the kernel, a fifth for proofs (before 240c978, which saved 8% of the whole). 15,000 players therefore need four threads or more to be served in 100 ms.
 - A client spends 55 to 65 µs a tick, over a third of it on hashing and on applying deltas, because a scene is hashed whole. That is nothing to a player, but a bot machine
-  with 2,500 bots to a thread needs 150 ms for a tick, and the measured wait includes it. A tree inside each scene would make this follow the changes; it was not built.
+  with 2,500 bots to a thread needs 150 ms for a tick, and the measured wait includes it. A tree inside each scene would make this follow the changes; it came later, in [scenes](scenes.md).
 - Entering a crowd costs its whole scene, some hundreds of kB. When 7,000 arrived within seconds on only 8 witnesses, ticks reached the slowest 1% of players after up to 4.8 s (5ea5005).

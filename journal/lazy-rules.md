@@ -16,7 +16,7 @@ in the standard mix with the workloads' skews, every bot two ticks behind. The m
 | **Store the cause, and read the effect as a function of the tick** | only what an action touched |
 
 So a tree stores the tick at which it is full again, a creature when it was last struck, and a citizen its last walk. Roaming stores nothing.
-Three things follow for free. An empty tick leaves both roots as they are, so a day of overdue ticks is cheap. A roaming creature sends no
+Three things follow for free. An empty tick changes no record (only [scenes](scenes.md) fade), so a day of overdue ticks is cheap. A roaming creature sends no
 bytes to anybody. And a step in a crowd is one sight of 11 bytes, 16 with its key, however long the walk.
 
 The price is that every client repeats six small functions, which is why they use 32-bit integers and fit on a page. A creature cannot

@@ -5,7 +5,7 @@
 
 use crate::{
     Threads, World,
-    cache::{BATCH, touch_bytes},
+    cache::{BATCH, touch, touch_bytes},
     tree::{Leaf, Tree},
 };
 use bytes::Bytes;
@@ -22,7 +22,7 @@ const LOOK_BITS: u8 = 5;
 const LOOK_TICKS: Tick = 1 << LOOK_BITS;
 
 /// Enough for their new leaves to be hashed side by side.
-const SCENES_AT_ONCE: usize = 64;
+const SCENES_AT_ONCE: usize = 32;
 
 /// Less is quicker to copy than to look up.
 const SHARED_BYTES_MIN: usize = 16 << 10;
@@ -210,11 +210,18 @@ pub(crate) fn follow(
     let batches = threads.map(areas.chunks(SCENES_AT_ONCE).collect(), |areas| {
         let leaves: Vec<_> = areas.iter().map(|changes| (changes[0].0 >> 32) as u32).collect();
         let olds = scenes.tree.get_many(&leaves).into_iter().map(|old| old.unwrap_or(&NO_SCENE));
+        let olds: Vec<_> = olds.collect();
+        touch(olds.iter().map(|old| old.length()));
+        // Most scenes have one leaf of citizens, which sort first, and one of fixtures.
+        touch_bytes(olds.iter().zip(areas).flat_map(|(old, changes)| {
+            [changes[0].1, changes[changes.len() - 1].1].map(|key| old.leaf_for(key))
+        }));
         touch_bytes(areas.iter().copied().flatten().map(|change| change.2));
         let deltas =
             areas.iter().map(|changes| SceneDelta::new(changes.iter().map(|it| (it.1, it.2))));
         let deltas: Vec<_> = deltas.collect();
-        let news = Scene::apply_each(olds.zip(&deltas)).expect("the keys are distinct and sorted");
+        let news = Scene::apply_each(olds.into_iter().zip(&deltas))
+            .expect("the keys are distinct and sorted");
         let changed = leaves.into_iter().zip(news).zip(deltas).map(|((index, scene), delta)| {
             let hash = scene.hash();
             let value = (hash != Hash::EMPTY).then(|| Arc::new(scene));

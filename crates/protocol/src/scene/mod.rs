@@ -16,7 +16,7 @@ use crate::{
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use bytes::Bytes;
 pub use crowd::{CROWD_MAX, Census, CrowdFilter, CrowdMeter, CrowdSize, Unseen};
-use trie::{Builder, Trie};
+use trie::{Builder, ID_BITS, Trie};
 
 /// Room for 256 x 256 areas.
 pub const SCENE_DEPTH: u8 = 8;
@@ -154,11 +154,17 @@ impl Scene {
     }
 
     pub fn get(&self, key: SightKey) -> Option<&[u8]> {
-        if key.is_fixture() {
-            self.fixtures.get(key, 0)
+        entries(self.leaf_for(key)).find(|entry| entry.key == key).map(Entry::sight)
+    }
+
+    /// The entries that a change to `key` will read, for callers that fetch them into the cache first.
+    pub fn leaf_for(&self, key: SightKey) -> &[u8] {
+        let (trie, depth) = if key.is_fixture() {
+            (&self.fixtures, 0)
         } else {
-            self.citizens.get(key, self.filter.thinning())
-        }
+            (&self.citizens, self.filter.thinning())
+        };
+        trie.descend(key, (depth, ID_BITS), |_| ()).0.leaf()
     }
 
     /// In the order of their keys.

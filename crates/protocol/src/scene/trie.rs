@@ -70,11 +70,6 @@ impl Trie {
         (trie, depth)
     }
 
-    pub fn get(&self, key: SightKey, depth: u8) -> Option<&[u8]> {
-        let leaf = self.descend(key, (depth, ID_BITS), |_| ()).0.leaf();
-        entries(leaf).find(|entry| entry.key == key).map(Entry::sight)
-    }
-
     /// The entries of a node that is no split.
     pub fn leaf(&self) -> &[u8] {
         match &self.node {
