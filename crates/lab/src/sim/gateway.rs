@@ -110,17 +110,23 @@ async fn serve(
     let mut watch = source.watch();
     let heartbeat = || Box::pin(clock.sleep(Duration::from_millis(HEARTBEAT_MS)));
     let (mut silence, mut reading) = (heartbeat(), Reading::default());
+    let handle_frame = |session: &mut Session, frame: Bytes| {
+        let (recent, now) = (source.watch().borrow().clone(), instant(clock));
+        let offer = |action| door.offer(action, &sender, &refusals, &recent, now);
+        let reply = session.handle_frame(&frame, &recent, offer);
+        if reply.is_none() {
+            knocker.notify_one();
+        }
+        reply
+    };
     socket.events.send((socket.link, Event::Opened)).ok()?;
     loop {
         select! {
             changed = watch.changed() => changed.ok()?,
             frame = socket.frames.recv() => {
                 costs.receive().await;
-                let (recent, now) = (watch.borrow().clone(), instant(clock));
-                let offer = |action| door.offer(action, &sender, &refusals, &recent, now);
-                match session.handle_frame(&frame?, &recent, offer) {
-                    Some(reply) => socket.send(&reply, costs).await?,
-                    None => knocker.notify_one(),
+                if let Some(reply) = handle_frame(&mut session, frame?) {
+                    socket.send(&reply, costs).await?;
                 }
             },
             refusal = refused.recv() => {
@@ -142,7 +148,7 @@ async fn serve(
                 socket.send(&heartbeat, costs).await?;
             },
         }
-        loop {
+        for count in 1.. {
             let next = session.poll(&watch.borrow_and_update());
             let reply = match next {
                 Next::Idle => break,
@@ -159,6 +165,15 @@ async fn serve(
             };
             socket.send(&reply, costs).await?;
             silence = heartbeat();
+            // As on a real stream, actions do not wait for a long catch-up.
+            if count > 1
+                && let Ok(frame) = socket.frames.try_recv()
+            {
+                costs.receive().await;
+                if let Some(reply) = handle_frame(&mut session, frame) {
+                    socket.send(&reply, costs).await?;
+                }
+            }
             // A reader that reads at all keeps up with this.
             if socket.unread.load(Relaxed) > UNREAD_FRAMES_MAX / 2 {
                 clock.sleep(Duration::from_millis(5)).await;
