@@ -34,6 +34,11 @@ A table of each message's fields would be stale at the next change of protocol, 
 bytes from other messages of the same kind, and keeps what decodes. It needed no change when the choice of leaders was rewritten. Our first version aimed most edits at a message's first 160 bytes, and in its story never
 signed two hashes for a tick, since attestations come last in a report.
 
+## Skipped ticks
+
+A client that is far behind now goes to the newest tick, so "every tick is the one after the last" had to give way. Any skip could have been allowed, since the fates are still checked. But then a client that lost ticks whenever its witness died would pass.
+So a skip needs a cause in the 10 s before it, and each of the three causes is counted. The rule errs towards passing in one place: doors that were busy excuse every bot's skip, also at another witness.
+
 ## What a simulated second costs
 
 Of a run with 64 witnesses, about 30% is Ed25519 and about 25% is BLS, by a profile. Both are called from inside the crates that ship, so a memo of checks that all simulated witnesses share would

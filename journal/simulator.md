@@ -66,9 +66,44 @@ petabytes and aborted every start. Such an entry is now skipped, like a damaged 
 
 After all this, the 966 seeds up to 1,000 with at most 16 witnesses pass, and so do eight with 64. The ten thousand above ran with the older checks.
 
+## What work costs
+
+Ten thousand seeds had passed while real players took 44 s to come back from a halt of 20 s. Serving them cost nothing here, and no seed asked whether they were back.
+Now [`costs.rs`](../crates/lab/src/sim/costs.rs) charges simulated time to four queues on each machine, and [a seed fails](../docs/lab.md#the-simulator) if its players are not back 10 s after a heal.
+
+| Charge | Time | From |
+| --- | --- | --- |
+| executing a unit of work | 3.5 µs | 4 cores took 2.7 µs at the peak, 3.3 µs at twice and about 4.8 µs at three times the peak |
+| a signature in a lane, on the same queue | 1.5 µs | [5.9 µs](signatures.md), on 4 cores |
+| a frame to a player | 12 µs | [24 µs](crowds.md), on 2 cores |
+| a frame from a player; a new connection | 8 µs; 100 µs | estimates |
+| a byte to a player | 8 ns | 1 Gbit/s |
+| rebuilding an old tick, for each receipt | 2.2 µs | [1.2 µs](history.md), on half a core |
+
+40,000 bots would take 20 minutes a run, so **each bot and action costs as much as `scale` real ones**, and history's cache is as much smaller. We did not charge the processor time that the code really takes, since a seed must repeat.
+Simulated time cannot pass within a call, and the witness times its own execution. So the executing task alone sees a later clock, and its result is held back until then.
+
+`mid-heal` at a hundredth of its size, at 369d253, whose client and throttle are those of f1e431d. One run each:
+
+| | Ticks on the clock, s after the heal | Wait p99 from 15 s after the heal, ms | Moves for each player |
+| --- | --- | --- | --- |
+| 13 real machines, at 7101467 | 6 | 11,846 | 3.4 |
+| 7 simulated, nothing charged | 1.5 | 1,142 | 0.3 |
+| **7 simulated** ([the test](../crates/lab/tests/heal.toml)) | 6.7 | **7,845** | 3.3 |
+| 13 simulated | 13.5 | 7,676 | 0.8 |
+| the same 7, with the cap and the client of 8d898d7 | 2.6 | 1,264 | 0.1 |
+
+The charges were not fitted to this. Our first ones (7 µs for any action) gave 7.7 s and 6,158 ms. With 4 witnesses the gateways were full before the fault, and never came back.
+`mid-step` on 13 is milder than on real machines: no late tick against 9, and 3,910 ms against 17,530. The queues are independent, while a real gateway takes cores from execution.
+Signatures delay no vote, and serving peers is free. So the simulator shows whether a design can get stuck, and gives no figure for a machine.
+
+The rule alone found nothing: the 195 seeds of the tests passed it with the old client, since 16 bots overload nobody. So about one seed in 130 now has the load of the peak. With the client of 8d898d7, 22 of the first 23 pass.
+**Seed 1039 fails.** Two of seven witnesses are dead, and a split of 7.4 s is too short for a skip. Each player dials about once a second in the halt, and 20 s after the heal the wait is not yet normal.
+We first blamed the simulator, whose stream read no actions during a catch-up, unlike the shipped one. With that corrected the seed was worse, and also had a late tick.
+
 ## What it cannot show
 
-Computing takes no simulated time beyond a fixed few milliseconds, so it says nothing about load. It has no sockets, HTTP or threads: Commonware's
+Its charges are a model, so its times under load are not measurements. It has no sockets, HTTP or threads: Commonware's
 transport and the gateway's server are covered by trials alone. A state checkpoint happens in one instant, so a fuse seldom lands inside one; the
 state crate's own tests do that. `hollowmere-lab sim workloads/smoke.toml` gives a wait p99 of 1,135 ms where the first real trial gave 1,299.
 

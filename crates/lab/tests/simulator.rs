@@ -9,7 +9,7 @@ use std::{
 
 use hollowmere_lab::{
     bots::record::{Kind, What},
-    check::RecoveryReport,
+    check::{NORMAL_WAIT_MS, RecoveryReport},
     sim::{self, Judged, Played, Setup},
     workload::Workload,
 };
@@ -138,6 +138,63 @@ fn bots_do_all_that_a_phase_asks_for() {
     assert!(crowd.iter().filter(|at| (at.x, at.y) == (area.x, area.y)).count() >= 20);
     first_witnesses.sort_unstable();
     assert!(first_witnesses[3] > 3 * first_witnesses[2], "{first_witnesses:?}");
+}
+
+#[test]
+fn players_are_judged_from_10_s_after_a_heal_and_fail_a_seed_if_they_are_not_back() {
+    let (mut played, _) = story(
+        4,
+        "network = { round_trip_ms = 200 }
+        phase = [{ for_s = 22, online = 5, actions_per_s = 5 }]
+        fault = [{ at_s = 5, do = 'partition', sides = [2, 2], for_s = 2.5 }]",
+    );
+    assert_eq!(sim::settled_seconds(&played), [0, 1, 18, 19, 20, 21]);
+    let (start_ms, records) = (played.plan.start_ms, played.bots.clone());
+    // The bots get all that they would have got within `held_s` only at its end.
+    let mut fails_if = |held_s: std::ops::Range<u64>, is_held: fn(&What) -> bool| {
+        played.bots = records.clone();
+        for record in played.bots.iter_mut().filter(|record| is_held(&record.what)) {
+            if held_s.contains(&(record.at_ms.saturating_sub(start_ms) / 1000)) {
+                record.at_ms = start_ms + held_s.end * 1000;
+            }
+        }
+        played.bots.sort_by_key(|record| record.at_ms);
+        sim::judge(&played).unwrap().failures.iter().any(|it| it.starts_with("Players"))
+    };
+    let kinds: [fn(&What) -> bool; 2] =
+        [|what| matches!(what, What::Applied { .. }), |what| matches!(what, What::Saw { .. })];
+    for is_held in kinds {
+        assert!(!fails_if(8..18, is_held) && fails_if(8..22, is_held));
+    }
+}
+
+/// `mid-heal` at a hundredth of its size. With the client of f1e431d the last phase's p99 was 7.8 s.
+#[test]
+fn after_a_halt_at_the_peak_the_players_are_back_as_soon_as_the_world_is() {
+    let played = play_file(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/heal.toml").as_ref());
+    let Judged { report, failures, .. } = sim::judge(&played).unwrap();
+    assert!(failures.is_empty(), "{failures:?}\n{report}");
+    assert!(report.phases[2].wait_ms.p99.is_some_and(|ms| ms <= NORMAL_WAIT_MS), "{report}");
+}
+
+#[test]
+fn without_a_cap_more_work_than_the_machine_can_execute_makes_ticks_late() {
+    let ticks_late = |verb: &str| {
+        let workload: Workload = format!(
+            "name = 'uncapped'
+            seed = 1
+            world = {{ witnesses = 7, citizens = 400, entities = 4000, state_mb = 1, tick_work = 96_000 }}
+            network = {{ round_trip_ms = 200 }}
+            phase = [{{ for_s = 10, online = 20, actions_per_s = 60, mix = {{ {verb} = 1 }} }}]
+            simulator = {{ scale = 1200, sharing_nothing = 0, ends_in_blackout = false }}"
+        )
+        .parse()
+        .unwrap();
+        sim::judge(&sim::play(&workload, workload.simulator).unwrap()).unwrap().report.ticks_late
+    };
+    // The players and the frames are the same, and a `say` is five times the work.
+    assert_eq!(ticks_late("move"), 0);
+    assert!(ticks_late("say") > 0);
 }
 
 #[test]

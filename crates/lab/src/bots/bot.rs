@@ -4,7 +4,7 @@ use std::{collections::VecDeque, net::IpAddr};
 
 use bytes::Bytes;
 use hollowmere_client::{Client, Command, Event, Fate, Follow, Health, Now, Seen, Trouble};
-use hollowmere_protocol::{Action, EntityId, SightKey, WitnessId, keys::SecretKey};
+use hollowmere_protocol::{Action, EntityId, Receipt, SightKey, Tick, WitnessId, keys::SecretKey};
 use hollowmere_rules::{
     Area, Outcome, PART_THING, Record as Entity, Sight, Verb,
     play::{self, Player, Wish},
@@ -124,7 +124,6 @@ impl Bot {
             && self.is_ready()
             && !self.is_leaving
             && acted + self.held.len() < ACTIONS_PER_TICK_MAX
-            && self.waiting.len() < 250
     }
 
     pub fn is_idle(&self) -> bool {
@@ -213,7 +212,12 @@ impl Bot {
                     out.record(self.citizen, gateway as WitnessId, what);
                     continue;
                 }
-                Event::Health(_) | Event::Skipped(_) | Event::Recalled { .. } => continue,
+                Event::Recalled { tick, receipts } => {
+                    self.handle_receipts(tick, &receipts, out);
+                    continue;
+                }
+                // The checker finds a skip by the ticks that were shown, whatever the client says.
+                Event::Health(_) | Event::Skipped(_) => continue,
             };
             out.record(self.citizen, self.witness, what);
         }
@@ -262,21 +266,28 @@ impl Bot {
         out.record(self.citizen, self.witness, saw);
         self.is_behind &= !seen.is_complete(Follow::Citizen(self.citizen))
             || self.client.health() != Health::Live;
-        if self.role == Role::Spammer {
-            for receipt in &seen.receipts {
-                let (action, outcome) = (Tag::of(&receipt.action), receipt.outcome.clone());
-                out.record(self.citizen, self.witness, What::Applied { action, tick, outcome });
-            }
-        }
-        if let Some(player) = &mut self.player {
-            let outcomes = seen.receipts.iter().filter_map(|it| Outcome::decode(&it.outcome));
-            outcomes.for_each(|outcome| player.handle_outcome(&outcome));
-        } else if let Some((_, record)) = &seen.record
+        self.handle_receipts(tick, &seen.receipts, out);
+        if self.player.is_none()
+            && let Some((_, record)) = &seen.record
             && let Some(Entity::Citizen(citizen)) = Entity::decode(record)
         {
             self.player = Some(Player::new(&citizen));
             let key = citizen.keys.live(&self.key.public().0);
             self.next_sequence = key.map_or(0, |key| key.window.next());
+        }
+    }
+
+    fn handle_receipts(&mut self, tick: Tick, receipts: &[Receipt], out: &mut Output) {
+        for receipt in receipts {
+            if self.role == Role::Spammer {
+                let (action, outcome) = (Tag::of(&receipt.action), receipt.outcome.clone());
+                out.record(self.citizen, self.witness, What::Applied { action, tick, outcome });
+            }
+            if let Some(player) = &mut self.player
+                && let Some(outcome) = Outcome::decode(&receipt.outcome)
+            {
+                player.handle_outcome(&outcome);
+            }
         }
     }
 

@@ -45,6 +45,8 @@ const CHEATS: [&str; 19] = [
 const HEAVY_CHEATS: [&str; 3] = ["flood", "hoard", "stuff"];
 /// Enough for one lane to put all the bytes into a cut that a cut can name of it.
 const FULL_TICK_WORK: u32 = 48_000;
+/// In a seed at the peak, each bot and action stands for so many.
+const PEAK_SCALE: u32 = 100;
 /// With the most jitter, 300 ms.
 const QUICK_ROUND_TRIP_MAX_MS: u32 = 290;
 /// The kinds of fault, and how often each is drawn.
@@ -119,7 +121,15 @@ pub fn draw(seed: u64) -> String {
     let is_wide_ambush = seed % 16 == 13 && draw.faults_max() > 1 && witnesses < 17;
     let entities = if is_wide_ambush { 1_024 * witnesses } else { entities };
     draw.line(format!("name = \"seed-{seed}\"\nseed = {seed}\n\n[world]\nwitnesses = {witnesses}"));
-    draw.line(format!("citizens = 60\nentities = {entities}\nstate_mb = {state_mb}"));
+    // Fewer gateways could not carry the peak with a third of them down.
+    let is_at_peak = seed % 50 == 39 && (7..17).contains(&witnesses);
+    let (citizens, entities) =
+        if is_at_peak { (4_000, entities.max(7_500)) } else { (60, entities) };
+    draw.line(format!("citizens = {citizens}\nentities = {entities}\nstate_mb = {state_mb}"));
+    if is_at_peak {
+        let cap = FoundingRecord::tick_work_for(FoundingRecord::CORES_USUAL);
+        draw.line(format!("tick_work = {}", cap / PEAK_SCALE));
+    }
     // Each full lane costs every witness thousands of signatures and 4 MB in each tick.
     let has_full_lanes = seed % 20 == 7 && witnesses <= 7;
     if has_full_lanes {
@@ -153,8 +163,15 @@ pub fn draw(seed: u64) -> String {
     if seed % 4 >= 2 && draw.recovers_fully {
         draw.aftershock(seed);
     }
-    draw.phases(stormy_s.into());
+    if is_at_peak {
+        draw.peak();
+    } else {
+        draw.phases(stormy_s.into());
+    }
     draw.simulator(seed % 2 == 1);
+    if is_at_peak {
+        draw.line(format!("scale = {PEAK_SCALE}"));
+    }
     draw.text
 }
 
@@ -391,6 +408,21 @@ impl Draw {
         let calm_s = (self.healthy_s + 2.0 - stormy_s - 2.0).ceil().max(2.0);
         self.line(format!("\n[[phase]]\nfor_s = {calm_s}\nactions_per_s = 2\nchurn_per_s = 0"));
         self.line("slow_reader_percent = 0\nhostile = {}");
+    }
+
+    /// The peak's load, which goes on for 10 s after all is over, so that players who are stuck show.
+    fn peak(&mut self) {
+        self.line(format!("[[phase]]\nfor_s = {}\nmeasured = true", self.healthy_s.ceil() + 10.0));
+        self.line(format!(
+            "online = {}\nactions_per_s = {}",
+            40_000 / PEAK_SCALE,
+            30_000 / PEAK_SCALE
+        ));
+        self.line(
+            "mix = { move = 55, gather = 12, attack = 12, say = 6, craft = 5, trade = 5, \
+             stash = 3, build = 2 }",
+        );
+        self.line("citizen_skew = 0.6\nplace_skew = 0.8\ntarget_skew = 1.0\nin_step_percent = 20");
     }
 
     fn simulator(&mut self, has_twins: bool) {
