@@ -5,7 +5,7 @@ use std::{
     fs,
     net::{TcpListener, UdpSocket},
     path::Path,
-    process::{Child, Command},
+    process::{Child, Command, Stdio},
     thread,
     time::Duration,
 };
@@ -153,6 +153,24 @@ fn machines_that_share_only_command_lines_make_one_trial() {
 fn a_fault_from_outside_is_held_against_those_that_it_really_hit() {
     let report = on_many_machines("at_s = 1, do = 'kill', who = { all = true }, for_s = 10", true);
     assert!(report.recoveries.iter().map(|row| row.witness).eq([0, 1]));
+}
+
+#[test]
+fn machines_that_meet_learn_one_time_and_the_counter_fails_if_one_is_missing() {
+    let meet = |others: usize, within_s: u64| {
+        let at = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
+        let come = |flags: String| {
+            let mut lab = Command::new(env!("CARGO_BIN_EXE_hollowmere-lab"));
+            lab.args(format!("meet {at} --within-s {within_s} {flags}").split_whitespace());
+            lab.stdout(Stdio::piped()).spawn().unwrap()
+        };
+        let all = [String::new(), String::new(), format!("--others {others}")].map(come);
+        all.map(|machine| machine.wait_with_output().unwrap())
+    };
+    let all = meet(2, 60);
+    assert!(all.iter().all(|one| one.status.success() && one.stdout == all[0].stdout));
+    assert!(String::from_utf8_lossy(&all[0].stdout).trim().parse::<u64>().is_ok());
+    assert!(!meet(3, 1)[2].status.success());
 }
 
 /// If the fault is `from_outside`, the hosts of witnesses 0 and 1 are killed and started again.
