@@ -91,9 +91,10 @@ Simulated time cannot pass within a call, and the witness times its own executio
 | 7 simulated, nothing charged | 1.5 | 1,142 | 0.3 |
 | **7 simulated** ([the test](../crates/lab/tests/heal.toml)) | 6.7 | **7,845** | 3.3 |
 | 13 simulated | 13.5 | 7,676 | 0.8 |
-| the same 7, with the cap and the client of 8d898d7 | 2.6 | 1,264 | 0.1 |
+| the same 7, with the cap and the client of 8d898d7 | 2.6 | 1,264 | 0.09 |
+| 13 real machines with those, run afterwards | 2.4 | 1,252 | 0.05 |
 
-The charges were not fitted to this. Our first ones (7 µs for any action) gave 7.7 s and 6,158 ms. With 4 witnesses the gateways were full before the fault, and never came back.
+With the new client both opened 10 connections for each player. The charges were not fitted to any of this. Our first ones (7 µs for any action) gave 7.7 s and 6,158 ms. With 4 witnesses the gateways were full before the fault, and never came back.
 `mid-step` on 13 is milder than on real machines: no late tick against 9, and 3,910 ms against 17,530. The queues are independent, while a real gateway takes cores from execution.
 Signatures delay no vote, and serving peers is free. So the simulator shows whether a design can get stuck, and gives no figure for a machine.
 

@@ -155,7 +155,7 @@ impl Page<'_> {
     fn phases(&self, html: &mut String) -> fmt::Result {
         let heads = [
             "Phase",
-            "online",
+            "saw the<br>median tick",
             "certified /s",
             "changed state",
             "wait ms<br>p50 / p99 / p99.9",
@@ -305,7 +305,10 @@ impl Page<'_> {
         let load = vec![
             Line::new("certified", seconds().map(|(at_s, point)| (at_s, point.certified as f64))),
             Line::new("sent", seconds().map(|(at_s, point)| (at_s, point.sent as f64))),
-            Line::new("players online", ticks().map(|(at_s, point)| (at_s, point.online as f64))),
+            Line::new(
+                "players who saw the tick",
+                ticks().map(|(at_s, point)| (at_s, point.online as f64)),
+            ),
             self.each_second("receipts, by when they came", |point| point.receipts),
         ];
         self.plot(html, "Honest actions due each second", Style::Lines, None, load)
