@@ -138,6 +138,8 @@ pub struct Client {
     spread: Duration,
     /// Ticks in a row that were not timely.
     late_ticks: u32,
+    /// The last tick followed the one before it much sooner than the world makes them.
+    is_gaining: bool,
     health: Health,
     next_sequence: u64,
     /// First ticks that were turned down as old: how many, and the newest of them.
@@ -146,7 +148,10 @@ pub struct Client {
 
 impl Client {
     pub fn new(founding: Arc<Founding>, mut config: Config, now: Now) -> Self {
-        let mut links = Links::new(std::mem::take(&mut config.gateways), config.seed);
+        // Gateways beyond the witnesses are followers, which may all be behind.
+        let bad_max =
+            founding.witnesses.len().max(config.gateways.len()) - usize::from(founding.quorum);
+        let mut links = Links::new(std::mem::take(&mut config.gateways), bad_max, config.seed);
         let spread = Duration::from_millis(links.up_to(OVERDUE_SPREAD_MS));
         config.every_tick |= config.after.is_some();
         let mut client = Self {
@@ -164,6 +169,7 @@ impl Client {
             now,
             spread,
             late_ticks: 0,
+            is_gaining: false,
             health: Health::Connecting,
             next_sequence: 0,
             doubts: (0, 0),
@@ -357,7 +363,7 @@ impl Client {
     ) -> Result<(), Trouble> {
         let (tick, last) = (update.certificate.header.tick, self.last_tick());
         let link = self.links.get(id).ok_or(Trouble::Closed)?;
-        if !link.has_answered {
+        if !link.has_answered() {
             return Err(Trouble::Lied(Lie::Malformed));
         }
         let due = link.next.replace(tick.saturating_add(1)).unwrap_or(tick);
@@ -423,8 +429,9 @@ impl Client {
             since_last: now.instant - std::mem::replace(&mut self.seen_at, now.instant),
             since_boundary: self.age(tick, now),
         };
+        self.is_gaining = arrival.since_last < self.founding.tick_length() * 3 / 4;
         self.late_ticks = if self.is_timely(now) { 0 } else { self.late_ticks.saturating_add(1) };
-        let is_blamed = self.pending.handle_tick(arrival, has_applied)
+        let is_blamed = self.pending.handle_tick(arrival, has_applied, self.links.attempts())
             || self.recalling_since.is_some_and(|since| now.instant >= since + RECALL_TIME_MAX);
         if is_blamed || (has_applied && !self.links.is_moving()) {
             self.links.set_swallowing(is_blamed);
@@ -537,7 +544,8 @@ impl Client {
             None => self.seen_at + LATE,
         };
         // While ticks come faster than the world makes them, another witness would be no help.
-        overdue_at.max(self.seen_at + self.founding.tick_length() / 2)
+        let patience = if self.is_gaining { OVERDUE } else { self.founding.tick_length() / 2 };
+        overdue_at.max(self.seen_at + patience)
     }
 
     /// Whether the newest tick is as fresh as a healthy witness's.

@@ -59,14 +59,20 @@ pub enum Trouble {
 const SILENCE: Duration = Duration::from_millis(HEARTBEAT_MS + 500);
 /// The own link loses once it has been behind the rival for this long without a break. A shorter lead is a race.
 const LEAD: Duration = Duration::from_secs(1);
-/// How long a rival has to answer, and then again to do better. After a silence the first gets twice as long, so
+/// How long a rival has to answer, and then again to do better. After a silence the first gets the longest, so
 /// that one connection outlasts a pause of the whole world.
 const TRIAL: Duration = Duration::from_secs(1);
+const TRIAL_MAX: Duration = Duration::from_secs(3);
 /// The backoff after each rival in a row. A third of the witnesses may be bad, so the first few follow at once.
 const RESTS_MS: [u64; 9] = [0, 0, 0, 0, 0, 500, 1000, 3000, 6500];
-/// A move from a slow witness counts as this many rivals. If the next witness is slow too, the fault is
-/// probably the player's own line, which a rival only loads further.
-const TRIES_PER_MOVE: usize = 4;
+/// Lateness opens no rival for this long after a sign that one witness is not its cause: a rival was no quicker, more
+/// witnesses were tried than can be faulty, or the client has just moved from a slow one. Rivals would only add to the
+/// load, on the world or on the player's line.
+const STAY_MS: u64 = 6500;
+/// If a second rival is no quicker either, the world is slow. Then, for this long, ticks may be `TRIAL_MAX` later.
+const PATIENT: Duration = Duration::from_secs(30);
+/// A rival that takes this long to answer was stalled too.
+const SLOW_GREETING: Duration = Duration::from_millis(500);
 /// The backoff starts afresh after this long without a rival.
 const SETTLED: Duration = Duration::from_secs(15);
 /// Refused connections cost little, and a third of the witnesses may be down.
@@ -79,9 +85,18 @@ pub struct Link {
     pub next: Option<Tick>,
     /// What its hello said.
     pub skip_from: Tick,
-    pub has_answered: bool,
     /// When it was last heard, or else opened.
     heard_at: Instant,
+    /// How long it took to answer its hello.
+    greeting: Option<Duration>,
+    /// It has been heard again since.
+    is_lively: bool,
+}
+
+impl Link {
+    pub fn has_answered(&self) -> bool {
+        self.greeting.is_some()
+    }
 }
 
 /// Something that the client must act on.
@@ -106,8 +121,13 @@ pub struct Links {
     /// The rival that last led the own link by two ticks, and when. Once may be a race after a halt.
     outrun_by: Option<(LinkId, Instant)>,
     trial_ends_at: Instant,
-    /// When the own link last broke a silence.
-    woke_at: Option<Instant>,
+    /// The own link has kept up with this rival: it sent a tick and was not outrun, or woke when the rival did.
+    has_kept_up: bool,
+    stay_until: Instant,
+    patient_until: Instant,
+    /// Rivals that had nothing better since the last tick, and how many witnesses may be bad while the world goes on.
+    opinions: usize,
+    bad_max: usize,
     /// Rivals in a row, and when the last one ended.
     tries: usize,
     tried_at: Instant,
@@ -115,8 +135,6 @@ pub struct Links {
     failures: u32,
     /// No link is opened before this.
     rest_until: Instant,
-    /// How long the own link took to answer its hello.
-    greeting: Duration,
     choice: Choice,
     opened: u32,
     random: u64,
@@ -142,7 +160,7 @@ impl Choice {
 }
 
 impl Links {
-    pub fn new(order: Vec<Gateway>, seed: u64) -> Self {
+    pub fn new(order: Vec<Gateway>, bad_max: usize, seed: u64) -> Self {
         assert!(!order.is_empty(), "a client needs at least one gateway");
         Self {
             own: None,
@@ -154,12 +172,16 @@ impl Links {
             behind_since: None,
             trial_ends_at: Instant::default(),
             outrun_by: None,
-            woke_at: None,
+            has_kept_up: false,
+            stay_until: Instant::default(),
+            patient_until: Instant::default(),
+            opinions: 0,
+            // One opinion is too few even in the smallest world: a gateway can lag while its witness votes.
+            bad_max: bad_max.max(2),
             tries: 0,
             tried_at: Instant::default(),
             failures: 0,
             rest_until: Instant::default(),
-            greeting: Duration::ZERO,
             choice: Choice { order, liars: Vec::new(), turn: 0 },
             opened: 0,
             random: seed,
@@ -176,7 +198,7 @@ impl Links {
 
     /// The own link, once it has answered.
     pub fn own(&self) -> Option<&Link> {
-        self.own.as_ref().filter(|own| own.has_answered)
+        self.own.as_ref().filter(|own| own.has_answered())
     }
 
     pub fn outlet(&self) -> Option<LinkId> {
@@ -207,10 +229,14 @@ impl Links {
 
     pub fn handle_heard(&mut self, id: LinkId, now: Instant) {
         if self.own().is_some_and(|own| own.id == id) && self.is_silent(now) {
-            self.woke_at = Some(now);
+            let greeting = |rival: &Link| rival.greeting.unwrap_or(now - rival.heard_at);
+            if self.rival.as_ref().is_some_and(|rival| greeting(rival) >= SLOW_GREETING) {
+                self.has_kept_up = true;
+                self.end_trial(now);
+            }
         }
-        if let Some(link) = self.get(id).filter(|link| link.has_answered) {
-            link.heard_at = now;
+        if let Some(link) = self.get(id).filter(|link| link.has_answered()) {
+            (link.heard_at, link.is_lively) = (now, true);
         }
     }
 
@@ -218,11 +244,10 @@ impl Links {
     pub fn handle_status(&mut self, id: LinkId, is_near: bool, now: Instant) {
         let is_own = self.own.as_ref().is_some_and(|own| own.id == id);
         let Some(link) = self.get(id) else { return };
-        if !std::mem::replace(&mut link.has_answered, true) {
-            let (gateway, greeting) = (link.gateway, now - link.heard_at);
-            link.heard_at = now;
+        if !link.has_answered() {
+            (link.greeting, link.heard_at) = (Some(now - link.heard_at), now);
+            let gateway = link.gateway;
             if is_own {
-                self.greeting = greeting;
                 self.changes.push_back(Change::Joined(gateway));
                 self.set_outlet(id);
             } else {
@@ -244,7 +269,10 @@ impl Links {
     /// A link has sent a tick, and `last` is the client's newest now.
     pub fn handle_tick(&mut self, id: LinkId, last: Tick, is_timely: bool, now: Instant) {
         let Some(own) = &self.own else { return };
+        self.opinions = 0;
         let lag = last.saturating_add(1).saturating_sub(own.next.unwrap_or(0));
+        let rival = self.rival.as_ref().map(|rival| rival.id);
+        self.has_kept_up |= own.id == id && self.outrun_by.is_none_or(|(by, _)| Some(by) != rival);
         if lag == 0 {
             self.behind_since = None;
             if is_timely {
@@ -276,7 +304,7 @@ impl Links {
 
     pub fn fail(&mut self, id: LinkId, trouble: Trouble, now: Instant) {
         let Some(link) = self.get(id) else { return };
-        let (gateway, had_answered) = (link.gateway, link.has_answered);
+        let (gateway, had_answered) = (link.gateway, link.has_answered());
         let is_own = self.own.as_ref().is_some_and(|own| own.id == id);
         let has_lied = matches!(trouble, Trouble::Lied(_));
         if has_lied && !self.choice.liars.contains(&gateway) {
@@ -289,6 +317,7 @@ impl Links {
             self.replace_own();
         } else {
             self.close_rival();
+            self.opinions += 1;
         }
         self.failures += 1;
         // With a link that still answers, there is less hurry.
@@ -302,8 +331,9 @@ impl Links {
     /// `overdue_at` is when the next tick will have taken too long.
     pub fn handle_timeout(&mut self, overdue_at: Instant, now: Instant) {
         if self.rival.is_some() && now >= self.verdict_at() {
-            let has_answered = self.rival.as_ref().is_some_and(|rival| rival.has_answered);
-            if self.behind_since.is_some() || (has_answered && self.is_silent(now)) {
+            // A rival that fell silent after its answer is no better, and a move would lose the own link's place.
+            let is_lively = self.rival.as_ref().is_some_and(|rival| rival.is_lively);
+            if self.behind_since.is_some() || (is_lively && self.is_silent(now)) {
                 self.promote(self.lateness(now), now);
             } else {
                 self.end_trial(now);
@@ -324,8 +354,11 @@ impl Links {
 
     fn open_at(&self, overdue_at: Instant) -> Instant {
         self.rest_until.max(match &self.own {
-            Some(own) if !own.has_answered => own.heard_at + SILENCE,
-            Some(own) if !self.is_swallowing => overdue_at.min(own.heard_at + SILENCE),
+            Some(own) if !own.has_answered() => own.heard_at + SILENCE,
+            Some(own) if !self.is_swallowing => {
+                let doubt_at = overdue_at.min(own.heard_at + SILENCE);
+                doubt_at.max(self.stay_until).max(self.patient_until.min(doubt_at + TRIAL_MAX))
+            }
             _ => Instant::default(),
         })
     }
@@ -335,9 +368,9 @@ impl Links {
     }
 
     fn trial(&self, now: Instant) -> Duration {
-        let was_silent = self.is_silent(now) || self.woke_at.is_some_and(|at| now < at + 2 * TRIAL);
-        let least = if self.tries == 0 && was_silent { 2 * TRIAL } else { TRIAL };
-        (4 * self.greeting).clamp(least, 3 * TRIAL)
+        let least = if self.tries == 0 && self.is_silent(now) { TRIAL_MAX } else { TRIAL };
+        let greeting = self.own.as_ref().and_then(|own| own.greeting).unwrap_or_default();
+        (4 * greeting).clamp(least, TRIAL_MAX)
     }
 
     fn open(&mut self, now: Instant) {
@@ -345,7 +378,7 @@ impl Links {
             self.tries = 0;
         }
         let gateway = self.choice.next(self.own.as_ref().map(|own| own.gateway));
-        self.opened += 1;
+        (self.opened, self.has_kept_up) = (self.opened + 1, false);
         let id = LinkId(self.opened);
         let place = if self.own.is_none() { &mut self.own } else { &mut self.rival };
         *place = Some(Link {
@@ -353,7 +386,8 @@ impl Links {
             gateway,
             next: None,
             skip_from: 0,
-            has_answered: false,
+            greeting: None,
+            is_lively: false,
             heard_at: now,
         });
         self.trial_ends_at = now + self.trial(now);
@@ -365,12 +399,13 @@ impl Links {
         self.changes.extend(left.map(|gateway| Change::Left(gateway, trouble)));
         self.replace_own();
         let was_slow = left.is_some() && trouble != Trouble::Swallowing;
-        self.rest(if was_slow { TRIES_PER_MOVE } else { 1 }, now);
+        self.rest(was_slow, now);
     }
 
     fn replace_own(&mut self) {
         let old = std::mem::replace(&mut self.own, self.rival.take());
         self.commands.extend(old.map(|old| Command::Close { link: old.id }));
+        self.opinions = 0;
         (self.is_swallowing, self.behind_since, self.outrun_by) = (false, None, None);
         match self.own().map(|own| (own.id, own.gateway)) {
             Some((id, gateway)) => {
@@ -384,7 +419,11 @@ impl Links {
     fn end_trial(&mut self, now: Instant) {
         if self.rival.is_some() {
             self.close_rival();
-            self.rest(1, now);
+            self.opinions += 1;
+            if self.has_kept_up && self.tries > 0 {
+                self.patient_until = now + PATIENT;
+            }
+            self.rest(self.has_kept_up || self.opinions >= self.bad_max, now);
         }
     }
 
@@ -400,8 +439,11 @@ impl Links {
         }
     }
 
-    fn rest(&mut self, tries: usize, now: Instant) {
-        self.tries = (self.tries + tries).min(RESTS_MS.len() - 1);
+    fn rest(&mut self, stays: bool, now: Instant) {
+        if stays {
+            self.stay_until = now + self.about(STAY_MS);
+        }
+        self.tries = (self.tries + 1).min(RESTS_MS.len() - 1);
         (self.tried_at, self.rest_until) = (now, now + self.about(RESTS_MS[self.tries]));
     }
 

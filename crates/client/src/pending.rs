@@ -20,12 +20,14 @@ const OVERDRAFT: f32 = 4.0;
 const CREDIT_MAX: f32 = ALLOWANCE_BURST as f32 - OVERDRAFT;
 /// A gap between ticks that is this much longer than usual was a stall.
 const STALL: Duration = Duration::from_millis(1300);
-/// After a sign that the world is congested, for this many ticks, a witness gets `SLACK_TICKS` more for each action.
+/// For this many ticks after a sign of congestion, a witness gets more time for each action.
 const CONGESTED_TICKS: u32 = 10;
+/// How many ticks more: after a stall, or if the witness has let actions through, but late or only some.
+const SLACK_TICKS_AFTER_STALL: u32 = 6;
 const SLACK_TICKS: u32 = 3;
-/// A witness is blamed after this many ticks with a refusal and no receipt between them.
-const REFUSED_TICKS_MAX: u32 = 2;
-/// A witness that lets some actions through is blamed after this many, unless the refusals stop for a while.
+/// After this many witnesses in a row, a refusal says more about the world than about the witness.
+const ATTEMPTS_IN_HASTE: u64 = 3;
+/// A witness that lets some actions through is blamed after this many ticks with a refusal, unless the refusals stop for a while.
 /// Another witness may have room, or this one may be throttling the player on purpose.
 const THROTTLED_TICKS_MAX: u32 = 8;
 
@@ -43,20 +45,23 @@ pub struct Pending {
     /// A door has said `busy` since the last tick, so nothing is sent before the next.
     is_paused: bool,
     is_refused: bool,
+    /// Ticks with a refusal at this witness: since its last receipt, and in all.
     refused_ticks: u32,
     throttled_ticks: u32,
     refused_at: Instant,
-    /// An action has expired since the backlog was last empty. Not all can be sent in time, so the newest go first.
+    /// An action has expired since the backlog was last empty. Not all can be sent in time, so the newest go
+    /// first, and while doors refuse, none in the second half of its life: an overload then leaves little behind.
     is_shedding: bool,
     congested_until: Instant,
-    /// Until this, the doors are clearing a stall's backlog, and refusals are nobody's fault.
-    excused_until: Instant,
+    /// Until this, the doors are clearing a stall's backlog.
+    stalled_until: Instant,
 }
 
 struct Waiting {
     action: Action,
     id: ActionId,
     is_urgent: bool,
+    half_life_at: Instant,
     give_up_at: Instant,
     /// `None` while it is held back.
     sent_at: Option<Instant>,
@@ -90,7 +95,7 @@ impl Pending {
             refused_at: Instant::default(),
             is_shedding: false,
             congested_until: Instant::default(),
-            excused_until: Instant::default(),
+            stalled_until: Instant::default(),
         }
     }
 
@@ -124,6 +129,7 @@ impl Pending {
                 action,
                 id,
                 is_urgent,
+                half_life_at: now + (give_up_at - now) / 2,
                 give_up_at,
                 sent_at,
                 is_late: false,
@@ -140,6 +146,9 @@ impl Pending {
         if self.is_shedding {
             let urgent = held.partition_point(|waiting| waiting.is_urgent);
             held[urgent..].reverse();
+            if now < self.refused_at + CONGESTED_TICKS * self.tick_length {
+                held.retain(|waiting| waiting.is_urgent || now < waiting.half_life_at);
+            }
         }
         let mut released = Vec::new();
         for waiting in held.into_iter().filter(|waiting| is_sendable(&waiting.action)) {
@@ -163,6 +172,7 @@ impl Pending {
         (self.refused_ticks, self.throttled_ticks) = (0, 0);
         let mut again = Vec::new();
         for waiting in &mut self.waiting {
+            waiting.is_late = false;
             if waiting.sent_at.take().is_some() && now < waiting.give_up_at {
                 waiting.sent_at = Some(now);
                 again.push(waiting.action.clone());
@@ -184,7 +194,6 @@ impl Pending {
                 (self.rate, self.halved_at) = ((self.rate / 2.0).max(RATE_MIN), now);
             }
             (self.credit, self.is_paused, self.quiet_ticks) = (self.credit.min(0.0), true, 0.0);
-            self.congested_until = now + CONGESTED_TICKS * self.tick_length;
         }
     }
 
@@ -196,14 +205,14 @@ impl Pending {
         now: Instant,
         mut settled: impl FnMut(Action, Fate),
     ) -> bool {
-        let mut has_applied = false;
+        let (mut has_applied, window) = (false, CONGESTED_TICKS * self.tick_length);
         self.waiting.retain(|waiting| match Fate::in_tick(&waiting.action, tick, receipts) {
             // One tick proves no expiry after a gap.
             None | Some(Fate::Expired { .. }) => true,
             Some(fate) => {
                 has_applied = true;
-                if waiting.is_late {
-                    self.congested_until = now + CONGESTED_TICKS * self.tick_length;
+                if waiting.is_late || (self.throttled_ticks > 0 && now < self.refused_at + window) {
+                    self.congested_until = now + window;
                 }
                 settled(waiting.action.clone(), fate);
                 false
@@ -227,11 +236,10 @@ impl Pending {
 
     /// Adds credit, and holds the actions that this tick should have settled. Returns whether the witness
     /// is to blame, since it swallows or refuses actions.
-    pub fn handle_tick(&mut self, arrival: Arrival, has_applied: bool) -> bool {
+    pub fn handle_tick(&mut self, arrival: Arrival, has_applied: bool, attempts: u64) -> bool {
         let now = arrival.now;
         if arrival.since_last > self.tick_length + STALL {
-            self.congested_until = now + CONGESTED_TICKS * self.tick_length;
-            self.excused_until = self.congested_until;
+            self.stalled_until = now + CONGESTED_TICKS * self.tick_length;
             for waiting in &mut self.waiting {
                 if waiting.sent_at.is_some() && !std::mem::replace(&mut waiting.was_stalled, true) {
                     waiting.sent_at = Some(now);
@@ -241,6 +249,13 @@ impl Pending {
         if has_applied {
             self.refused_ticks = 0;
         }
+        let slack_ticks = if now < self.stalled_until {
+            SLACK_TICKS_AFTER_STALL
+        } else if has_applied || now < self.congested_until {
+            SLACK_TICKS
+        } else {
+            0
+        };
         let mut is_blamed = false;
         if now >= self.credited_at + self.tick_length / 2 {
             if !std::mem::take(&mut self.is_paused) {
@@ -253,9 +268,10 @@ impl Pending {
             if std::mem::take(&mut self.is_refused) {
                 self.refused_ticks += u32::from(!has_applied);
                 self.throttled_ticks += 1;
-                let excused_ticks = if now < self.excused_until { SLACK_TICKS } else { 0 };
-                is_blamed = self.refused_ticks >= REFUSED_TICKS_MAX + excused_ticks
-                    || self.throttled_ticks >= THROTTLED_TICKS_MAX;
+                let borne =
+                    slack_ticks.max(if attempts < ATTEMPTS_IN_HASTE { 0 } else { SLACK_TICKS });
+                is_blamed =
+                    self.refused_ticks > borne || self.throttled_ticks >= THROTTLED_TICKS_MAX;
             }
         }
 
@@ -264,8 +280,7 @@ impl Pending {
         let way_back =
             arrival.since_boundary.clamp(Duration::from_millis(500), Duration::from_secs(5));
         let due = way_back * 9 / 5;
-        let is_congested = has_applied || now < self.congested_until;
-        let slack = if is_congested { SLACK_TICKS * self.tick_length } else { Duration::ZERO };
+        let slack = slack_ticks * self.tick_length;
         for waiting in &mut self.waiting {
             let Some(sent_at) = waiting.sent_at else { continue };
             if now >= sent_at + due && !std::mem::replace(&mut waiting.is_late, true) && has_applied

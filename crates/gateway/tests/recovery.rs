@@ -244,3 +244,11 @@ fn a_caller_chooses_how_long_its_action_is_tried() {
         assert_eq!(town.finish().len(), usize::from(applies));
     }
 }
+
+#[test]
+fn a_login_that_is_slow_everywhere_is_not_begun_again() {
+    let mut town = Town::new(4, 4, 1);
+    town.moods.fill(Mood::SlowToStart(5000));
+    town.run(5100);
+    assert!(town.people.iter().all(|person| person.client.seen().is_some()));
+}

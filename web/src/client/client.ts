@@ -272,7 +272,9 @@ export class Client extends Emitter<ClientEvents> {
     if (record) this.#unrecorded = [];
 
     const [now, hasApplied] = [performance.now(), this.#settle(tick.tick, receipts)];
-    if (this.#pending.handleTick(now, now - this.#tickAt, Date.now() - tick.boundaryMs, hasApplied)) {
+    if (
+      this.#pending.handleTick(now, now - this.#tickAt, Date.now() - tick.boundaryMs, hasApplied, this.#stream.attempts)
+    ) {
       this.#stream.complain("actions sent to it got no receipt");
     } else if (now - (this.#recallingSince ?? now) >= RECALL_MS_MAX) {
       this.#stream.complain("it did not find our receipts");

@@ -16,12 +16,14 @@ const GROWTH = 0.02;
 const [CREDIT_MAX, OVERDRAFT] = [12, 4];
 /** A gap between ticks that is this much longer than usual was a stall. */
 const STALL_MS = 1_300;
-/** After a sign that the world is congested, for this many ticks, a witness gets `SLACK_TICKS` more for each action. */
+/** For this many ticks after a sign of congestion, a witness gets more time for each action. */
 const CONGESTED_TICKS = 10;
+/** How many ticks more: after a stall, or if the witness has let actions through, but late or only some. */
+const SLACK_TICKS_AFTER_STALL = 6;
 const SLACK_TICKS = 3;
-/** A witness is blamed after this many ticks with a refusal and no receipt between them. */
-const REFUSED_TICKS_MAX = 2;
-/** A witness that lets some actions through is blamed after this many, unless the refusals stop for a while. */
+/** After this many witnesses in a row, a refusal says more about the world than about the witness. */
+const ATTEMPTS_IN_HASTE = 3;
+/** A witness that lets some actions through is blamed after this many ticks with a refusal, unless they stop. */
 const THROTTLED_TICKS_MAX = 8;
 
 export interface Entry {
@@ -33,6 +35,7 @@ export interface Entry {
 }
 
 interface Progress {
+  readonly halfLifeAt: number;
   /** Null while it is held back. */
   sentAt: number | null;
   /** A tick that should have held it did not. */
@@ -58,11 +61,14 @@ export class Pending<T extends Entry> {
   #refusedTicks = 0;
   #throttledTicks = 0;
   #refusedAt = -Infinity;
-  /** An action has expired since the backlog was last empty. Not all can be sent in time, so the newest go first. */
+  /**
+   * An action has expired since the backlog was last empty. Not all can be sent in time, so the newest go first, and
+   * while doors refuse, none in the second half of its life: an overload then leaves little behind.
+   */
   #isShedding = false;
   #congestedUntil = 0;
-  /** Until this, the doors are clearing a stall's backlog, and refusals are nobody's fault. */
-  #excusedUntil = 0;
+  /** Until this, the doors are clearing a stall's backlog. */
+  #stalledUntil = 0;
 
   constructor(readonly tickMs: number) {}
 
@@ -75,13 +81,19 @@ export class Pending<T extends Entry> {
     const isBlocked = [...this.#waiting.values()].some((other) => other.isUrgent && isHeld(other, now));
     const isSent = maySend && !isBlocked && !this.#isPaused && this.#credit >= 1 - OVERDRAFT;
     if (isSent) this.#credit--;
-    this.#waiting.set(entry.id, { ...entry, sentAt: isSent ? now : null, isLate: false, wasStalled: false });
+    this.#waiting.set(entry.id, {
+      ...entry,
+      halfLifeAt: (now + entry.giveUpAt) / 2,
+      sentAt: isSent ? now : null,
+      isLate: false,
+      wasStalled: false,
+    });
     return isSent;
   }
 
   remove(id: Hex, isExpired: boolean, now: number): void {
     if (isExpired) this.#isShedding = true;
-    else if (this.#waiting.get(id)!.isLate) this.#congest(now);
+    else if (this.#waiting.get(id)!.isLate || (this.#throttledTicks > 0 && this.#wasRefused(now))) this.#congest(now);
     this.#waiting.delete(id);
   }
 
@@ -89,7 +101,8 @@ export class Pending<T extends Entry> {
   release(now: number, isSendable: (action: Action) => boolean): Action[] {
     const held = [...this.#waiting.values()].filter((waiting) => isHeld(waiting, now));
     if (held.length === 0) this.#isShedding = false;
-    const routine = held.filter(({ isUrgent }) => !isUrgent);
+    const isCulling = this.#isShedding && this.#wasRefused(now);
+    const routine = held.filter(({ isUrgent, halfLifeAt }) => !isUrgent && !(isCulling && now >= halfLifeAt));
     const released = [];
     for (const waiting of [...held.filter((it) => it.isUrgent), ...(this.#isShedding ? routine.reverse() : routine)]) {
       if (!isSendable(waiting.action)) continue;
@@ -108,6 +121,7 @@ export class Pending<T extends Entry> {
     this.#credit = Math.max(this.#credit, this.#rate);
     [this.#isPaused, this.#isRefused, this.#refusedTicks, this.#throttledTicks] = [false, false, 0, 0];
     return [...this.#waiting.values()].flatMap((waiting) => {
+      waiting.isLate = false;
       waiting.sentAt = waiting.sentAt !== null && now < waiting.giveUpAt ? now : null;
       return waiting.sentAt === null ? [] : [waiting.action];
     });
@@ -119,31 +133,37 @@ export class Pending<T extends Entry> {
     if (reason === "busy" || reason === "over_allowance") {
       if (waiting.sentAt > this.#halvedAt) [this.#rate, this.#halvedAt] = [Math.max(RATE_MIN, this.#rate / 2), now];
       [this.#credit, this.#isPaused, this.#quietTicks] = [Math.min(0, this.#credit), true, 0];
-      this.#congest(now);
     }
     waiting.sentAt = null;
-    if (now >= this.#refusedAt + CONGESTED_TICKS * this.tickMs) this.#refusedTicks = this.#throttledTicks = 0;
+    if (!this.#wasRefused(now)) this.#refusedTicks = this.#throttledTicks = 0;
     [this.#isRefused, this.#refusedAt] = [true, now];
   }
 
   /** Adds credit, and holds the actions that this tick should have settled. Returns whether the witness is to blame. */
-  handleTick(now: number, sinceLastMs: number, sinceBoundaryMs: number, hasApplied: boolean): boolean {
+  handleTick(
+    now: number,
+    sinceLastMs: number,
+    sinceBoundaryMs: number,
+    hasApplied: boolean,
+    attempts: number,
+  ): boolean {
     if (sinceLastMs > this.tickMs + STALL_MS) {
-      this.#congest(now);
-      this.#excusedUntil = this.#congestedUntil;
+      this.#stalledUntil = now + CONGESTED_TICKS * this.tickMs;
       for (const waiting of this.#waiting.values()) {
         if (waiting.sentAt !== null && !waiting.wasStalled) [waiting.sentAt, waiting.wasStalled] = [now, true];
       }
     }
     if (hasApplied) this.#refusedTicks = 0;
+    const isCongested = hasApplied || now < this.#congestedUntil;
+    const slackTicks = now < this.#stalledUntil ? SLACK_TICKS_AFTER_STALL : isCongested ? SLACK_TICKS : 0;
     let isBlamed = false;
     if (now >= this.#creditedAt + this.tickMs / 2) {
       if (!this.#isPaused) this.#rate = Math.min(RATE_MAX, this.#rate + GROWTH * (++this.#quietTicks) ** 2);
       this.#credit = Math.min(this.#credit + this.#rate, Math.max(1, (CREDIT_MAX * this.#rate) / RATE_MAX));
       if (this.#isRefused) {
         if (!hasApplied) this.#refusedTicks++;
-        const refusedTicksMax = REFUSED_TICKS_MAX + (now < this.#excusedUntil ? SLACK_TICKS : 0);
-        isBlamed = ++this.#throttledTicks >= THROTTLED_TICKS_MAX || this.#refusedTicks >= refusedTicksMax;
+        const borne = Math.max(slackTicks, attempts < ATTEMPTS_IN_HASTE ? 0 : SLACK_TICKS);
+        isBlamed = ++this.#throttledTicks >= THROTTLED_TICKS_MAX || this.#refusedTicks > borne;
       }
       [this.#creditedAt, this.#isPaused, this.#isRefused] = [now, false, false];
     }
@@ -151,7 +171,7 @@ export class Pending<T extends Entry> {
     // The way from a player into a tick is shorter than the way from its boundary back to the player. The bounds are
     // for a wall clock that is wrong.
     const dueMs = 1.8 * Math.min(5_000, Math.max(500, sinceBoundaryMs));
-    const slackMs = hasApplied || now < this.#congestedUntil ? SLACK_TICKS * this.tickMs : 0;
+    const slackMs = slackTicks * this.tickMs;
     for (const waiting of this.#waiting.values()) {
       if (waiting.sentAt === null || now < waiting.sentAt + dueMs) continue;
       if (!waiting.isLate && hasApplied) this.#congest(now);
@@ -161,6 +181,10 @@ export class Pending<T extends Entry> {
       isBlamed ||= now < waiting.giveUpAt;
     }
     return isBlamed;
+  }
+
+  #wasRefused(now: number): boolean {
+    return now < this.#refusedAt + CONGESTED_TICKS * this.tickMs;
   }
 
   #congest(now: number): void {

@@ -31,10 +31,18 @@ const SPREAD_MS = 1_000;
 const LEAD_MS = 1_000;
 /** How long a rival has to answer, and then again to do better. */
 const TRIAL_MS = 1_000;
+const TRIAL_MS_MAX = 3_000;
 /** The backoff after each rival in a row. A third of the witnesses may be bad, so the first few follow at once. */
 const RESTS_MS = [0, 0, 0, 0, 0, 500, 1_000, 3_000, 6_500];
-/** A move from a slow witness counts as this many rivals: if the next is slow too, our own line probably is. */
-const TRIES_PER_MOVE = 4;
+/**
+ * Lateness opens no rival for this long after a sign that one witness is not its cause: a rival was no quicker, more
+ * witnesses were tried than can be faulty, or we have just moved from a slow one. Rivals would only add to the load.
+ */
+const STAY_MS = 6_500;
+/** If a second rival is no quicker either, the world is slow. Then, for this long, ticks may be `TRIAL_MS_MAX` later. */
+const PATIENT_MS = 30_000;
+/** A rival that takes this long to answer was stalled too. */
+const SLOW_GREETING_MS = 500;
 const SETTLED_MS = 15_000;
 const FAILURES_WITHOUT_WAIT = 6;
 const HALT_MS = 3_000;
@@ -80,6 +88,10 @@ interface Link {
   /** When it was last heard, or else opened. */
   heardAt: number;
   hasAnswered: boolean;
+  /** How long it took to answer its hello. */
+  greetingMs: number;
+  /** It has been heard again since. */
+  isLively: boolean;
   /** The tick that it must send next, once that is known. */
   next: number | null;
   skipFrom: bigint;
@@ -92,6 +104,8 @@ export class Stream extends Emitter<StreamEvents> {
   #newest: Certified | null = null;
   #tickAt = performance.now();
   #lateTicks = 0;
+  /** The last tick followed the one before it much sooner than the world makes them. */
+  #isGaining = false;
   readonly #spreadMs = Math.random() * SPREAD_MS;
 
   #own: Link | null = null;
@@ -104,9 +118,10 @@ export class Stream extends Emitter<StreamEvents> {
   /** The rival that last led the own link by two ticks, and when. Once may be a race after a halt. */
   #outrun: { by: Link; at: number } | null = null;
   #trialEndsAt = 0;
-  /** When the own link last broke a silence, and how long it took to answer its hello. */
-  #wokeAt = -Infinity;
-  #greetingMs = 0;
+  /** The own link has kept up with this rival: it sent a tick and was not outrun, or woke when the rival did. */
+  #hasKeptUp = false;
+  #stayUntil = 0;
+  #patientUntil = 0;
   /** Rivals in a row, and links that broke since the last timely tick. */
   #tries = 0;
   #failures = 0;
@@ -145,6 +160,11 @@ export class Stream extends Emitter<StreamEvents> {
   /** Whether the actions that wait had better wait for the rival. */
   get isMoving(): boolean {
     return this.#complaint !== null && this.#rival !== null;
+  }
+
+  /** How many witnesses were tried in vain of late. */
+  get attempts(): number {
+    return this.#tries + this.#failures;
   }
 
   submit(action: Action): void {
@@ -201,21 +221,32 @@ export class Stream extends Emitter<StreamEvents> {
           this.gateways.drop(url, error.message);
           return this.#fail(link, `it lied: ${error.message}`);
         }
-        if (link === this.#own && this.#isSilent() && link.hasAnswered) this.#wokeAt = performance.now();
-        if (link.hasAnswered) link.heardAt = performance.now();
+        if (link === this.#own && this.#isSilent() && link.hasAnswered) this.#handleWaking();
+        if (link.hasAnswered) [link.heardAt, link.isLively] = [performance.now(), true];
         next();
       },
     });
-    const link: Link = { url, socket, heardAt: now, hasAnswered: false, next: null, skipFrom: 0n, asked: null };
+    const link: Link = {
+      url,
+      socket,
+      heardAt: now,
+      hasAnswered: false,
+      greetingMs: 0,
+      isLively: false,
+      next: null,
+      skipFrom: 0n,
+      asked: null,
+    };
     if (this.#own) this.#rival = link;
     else this.#own = link;
+    this.#hasKeptUp = false;
     this.#startTrial();
   }
 
   #greet(link: Link): void {
     link.next = this.#newest && this.#newest.tick + 1;
     // Each witness that was tried in vain adds three ticks, so that a run of bad ones costs the player no tick.
-    const spareTicks = 3 * Math.min(8, this.#tries + this.#failures);
+    const spareTicks = 3 * Math.min(8, this.attempts);
     link.skipFrom = this.options.everyTick ? EVERY_TICK : BigInt((link.next ?? 0) + spareTicks);
     link.socket.send(encode(Request, this.#verifier.hello(link.skipFrom)));
   }
@@ -243,9 +274,16 @@ export class Stream extends Emitter<StreamEvents> {
     }
   }
 
+  #handleWaking(): void {
+    const rival = this.#rival;
+    if (!rival || (rival.hasAnswered ? rival.greetingMs : performance.now() - rival.heardAt) < SLOW_GREETING_MS) return;
+    this.#hasKeptUp = true;
+    this.#endTrial();
+  }
+
   #handleStatus(link: Link, newest: number): void {
     if (!link.hasAnswered) {
-      if (link === this.#own) this.#greetingMs = performance.now() - link.heardAt;
+      link.greetingMs = performance.now() - link.heardAt;
       [link.hasAnswered, link.heardAt] = [true, performance.now()];
       if (link === this.#own) this.#join();
       else this.#startTrial();
@@ -284,6 +322,7 @@ export class Stream extends Emitter<StreamEvents> {
       };
     }
     return () => {
+      this.#isGaining = performance.now() - this.#tickAt < (this.founding.record.tick_ms * 3) / 4;
       [this.#newest, this.#tickAt] = [certified, performance.now()];
       this.#lateTicks = ageMs < OVERDUE_MS ? 0 : this.#lateTicks + 1;
       // The other link's hello no longer says what we hold.
@@ -300,6 +339,7 @@ export class Stream extends Emitter<StreamEvents> {
   #compare(link: Link): void {
     if (!this.#own) return;
     const lag = this.#newest!.tick + 1 - (this.#own.next ?? 0);
+    if (link === this.#own && this.#outrun?.by !== this.#rival) this.#hasKeptUp = true;
     if (lag <= 0) {
       this.#behindSince = null;
       if (Date.now() - this.#newest!.boundaryMs >= OVERDUE_MS) return;
@@ -339,37 +379,38 @@ export class Stream extends Emitter<StreamEvents> {
   #steer(): void {
     const now = performance.now();
     if (this.#rival && now >= (this.#behindSince === null ? this.#trialEndsAt : this.#behindSince + LEAD_MS)) {
-      if (this.#behindSince !== null || (this.#rival.hasAnswered && this.#isSilent())) this.#promote();
+      if (this.#behindSince !== null || (this.#rival.isLively && this.#isSilent())) this.#promote();
       else this.#endTrial();
     }
-    const isDoubted = this.#isSilent() || this.#complaint !== null || (this.url !== undefined && this.#isOverdue());
+    const graceMs = now < this.#patientUntil ? TRIAL_MS_MAX : 0;
+    const isLate = now >= this.#stayUntil && (this.#isSilent(graceMs) || this.#isOverdue(graceMs));
+    const isDoubted = this.url === undefined ? this.#isSilent() : isLate || this.#complaint !== null;
     if (isDoubted && !this.#rival && now >= this.#restUntil && !this.#isClosed) this.#open(now);
   }
 
-  #isSilent(): boolean {
-    return !this.#own || performance.now() - this.#own.heardAt >= SILENCE_MS;
+  #isSilent(graceMs = 0): boolean {
+    return !this.#own || performance.now() - this.#own.heardAt >= SILENCE_MS + graceMs;
   }
 
-  #isOverdue(): boolean {
+  #isOverdue(graceMs: number): boolean {
     const { tick_ms } = this.founding.record;
     const quietMs = performance.now() - this.#tickAt - tick_ms;
     const lateMs = this.#newest ? Date.now() - this.#newest.boundaryMs - tick_ms : 0;
     // Or a witness could keep every tick just short of our patience.
     const patienceMs = OVERDUE_MS + (this.#lateTicks >= 3 ? 0 : this.#spreadMs);
     // While ticks come faster than the world makes them, another witness would be no help.
-    return quietMs > -tick_ms / 2 && Math.max(quietMs, lateMs) > patienceMs;
+    const isFed = quietMs + tick_ms < (this.#isGaining ? OVERDUE_MS : tick_ms / 2);
+    return !isFed && Math.max(quietMs, lateMs) > patienceMs + graceMs;
   }
 
-  /** After a silence the first rival gets twice as long, so that one connection outlasts a pause of the whole world. */
+  /** After a silence the first rival gets the longest, so that one connection outlasts a pause of the whole world. */
   #startTrial(): void {
-    const now = performance.now();
-    const wasSilent = this.#isSilent() || now < this.#wokeAt + 2 * TRIAL_MS;
-    const leastMs = this.#tries === 0 && wasSilent ? 2 * TRIAL_MS : TRIAL_MS;
-    this.#trialEndsAt = now + Math.min(3 * TRIAL_MS, Math.max(leastMs, 4 * this.#greetingMs));
+    const leastMs = this.#tries === 0 && this.#isSilent() ? TRIAL_MS_MAX : TRIAL_MS;
+    this.#trialEndsAt = performance.now() + Math.min(TRIAL_MS_MAX, Math.max(leastMs, 4 * this.#own!.greetingMs));
   }
 
   #promote(complaint?: string): void {
-    this.#rest(this.url && !complaint ? TRIES_PER_MOVE : 1);
+    this.#rest(this.url !== undefined && !complaint);
     this.#replaceOwn(complaint ?? (this.#isSilent() ? "it went silent" : "another witness has newer ticks"));
   }
 
@@ -391,7 +432,8 @@ export class Stream extends Emitter<StreamEvents> {
   #endTrial(): void {
     if (!this.#rival) return;
     this.#closeRival();
-    this.#rest(1);
+    if (this.#hasKeptUp && this.#tries > 0) this.#patientUntil = performance.now() + PATIENT_MS;
+    this.#rest(this.#hasKeptUp || this.#opinions >= this.#badMax());
   }
 
   /** What went to the rival is not sent again: it is probably in that witness's lane. */
@@ -407,8 +449,16 @@ export class Stream extends Emitter<StreamEvents> {
     this.emit("outlet", undefined);
   }
 
-  #rest(tries: number): void {
-    this.#tries = Math.min(RESTS_MS.length - 1, this.#tries + tries);
+  /** How many gateways may be bad while the world goes on. Those beyond the witnesses are followers, which all may. */
+  #badMax(): number {
+    const { witnesses, quorum } = this.founding.record;
+    // One opinion is too few even in the smallest world: a gateway can lag while its witness votes.
+    return Math.max(2, Math.max(witnesses.length, this.gateways.after().length) - quorum);
+  }
+
+  #rest(stays: boolean): void {
+    if (stays) this.#stayUntil = performance.now() + STAY_MS * (1 - Math.random() / 4);
+    this.#tries = Math.min(RESTS_MS.length - 1, this.#tries + 1);
     this.#triedAt = performance.now();
     this.#restFor(RESTS_MS[this.#tries]!);
   }
@@ -425,7 +475,8 @@ export class Stream extends Emitter<StreamEvents> {
   #reportHealth(): void {
     const quietMs = performance.now() - this.#tickAt - this.founding.record.tick_ms;
     const isAnswered = this.url !== undefined && !this.#isSilent();
-    const hasAskedAround = this.#opinions + (isAnswered ? 0 : this.#failures) >= this.#opinionsWanted();
+    const hasAskedAround =
+      this.#opinions + (isAnswered ? 0 : this.#failures) >= Math.min(this.#opinionsWanted(), this.#badMax());
     let health = this.health;
     if (quietMs > HALT_MS && hasAskedAround && !isAnswered) health = "unreachable";
     else if (!this.#newest) health = "connecting";

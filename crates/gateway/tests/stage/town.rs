@@ -39,6 +39,8 @@ pub enum Mood {
     Liar(fn(&mut Update)),
     /// It answers a recall with the last tick asked for, whatever came before it.
     Hiding,
+    /// It answers a hello, and then needs this long for the first update.
+    SlowToStart(Millis),
     /// Its history never answers.
     Forgetful,
 }
@@ -90,6 +92,7 @@ struct Wire {
     /// `None` until it is accepted.
     session: Option<Session>,
     requests: Vec<Vec<u8>>,
+    opened_at: Millis,
     heartbeat_at: Millis,
 }
 
@@ -219,6 +222,7 @@ impl Town {
                 (Mood::Paused, _) => {}
                 (Mood::Dead, _) => person.client.handle_closed(wire.link, Now::on_one_clock(now)),
                 (_, None) => {
+                    wire.opened_at = now;
                     wire.session = Some(Session::new(self.stage.founding.clone()));
                     person.client.handle_connected(wire.link, Now::on_one_clock(now));
                 }
@@ -260,6 +264,9 @@ impl Town {
                     }
                 })
             }));
+        }
+        if matches!(mood, Mood::SlowToStart(ms) if now < wire.opened_at + ms) {
+            return replies;
         }
         while !matches!(replies.last(), Some(Reply::Goodbye(_))) {
             replies.push(match session.poll(recent) {
@@ -329,6 +336,7 @@ impl Person {
                         witness,
                         session: None,
                         requests,
+                        opened_at: 0,
                         heartbeat_at: 0,
                     });
                     assert!(self.wires.len() <= 2);
