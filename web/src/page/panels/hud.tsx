@@ -42,8 +42,10 @@ export function Sight({ game }: Props) {
   return (
     <>
       {crowd && crowd.oneIn > 1 && (
-        <aside class="card guide sight">
-          <h3>A throng of {figure(crowd.citizens)}</h3>
+        <aside class="card guide">
+          <header>
+            <h3>A throng of {figure(crowd.citizens)}</h3>
+          </header>
           <p>
             Too much is going on to show it all. You see 1 in {figure(crowd.oneIn)} of them: those whose number differs
             from yours by a multiple of {figure(crowd.oneIn)}. All else works as usual.
@@ -51,8 +53,10 @@ export function Sight({ game }: Props) {
         </aside>
       )}
       {game.me && game.isResting && (
-        <aside class="card guide sight">
-          <h3>You are resting</h3>
+        <aside class="card guide">
+          <header>
+            <h3>You are resting</h3>
+          </header>
           <p>Others will see you when you next do something.</p>
         </aside>
       )}
