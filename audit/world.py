@@ -118,7 +118,7 @@ class World:
                 "listen-public": f"{self.host(node)}:{PUBLIC_PORT}",
                 "listen-admin": f"{self.host(node)}:{ADMIN_PORT}",
                 "threads": 2,
-                "requests-per-address-per-s": 10000,  # all clients come from one address
+                "messages-per-address-per-s": 100000,  # all clients come from one address, and a request counts as ten
             }
             if node == self.follower:
                 settings["follow"] = ",".join(map(self.url, self.witnesses))
