@@ -26,7 +26,6 @@ use super::{
     world::{World, middle},
 };
 
-pub const NEWCOMERS: u32 = 20;
 /// After the last action is due, and after a newcomer sets out, so long is waited for the result.
 const DRAIN: Duration = Duration::from_secs(6);
 const JOIN_MAX: Duration = Duration::from_secs(15);
@@ -80,6 +79,10 @@ pub struct Summary {
     pub resident_kbit_per_s: u64,
     /// The most by which a player overslept. If this is large, the waits measure the lab's machine.
     pub lag_ms: u64,
+}
+
+pub fn newcomer_count(is_school: bool) -> u32 {
+    if is_school { 200 } else { 20 }
 }
 
 fn shares_address(citizen: EntityId) -> bool {
@@ -137,15 +140,19 @@ impl Honest {
         Ok(honest)
     }
 
-    /// They set out one by one within `spread`, and know only the attacked witness. Half share an address.
+    /// They set out one by one within `spread`, and know only the attacked witness. Half share
+    /// an address, or in a school all.
     pub async fn send_newcomers(
         &mut self,
         world: &World,
+        is_school: bool,
         spread: Duration,
         visits_crowd: bool,
     ) -> Result<()> {
-        for number in 0..NEWCOMERS {
-            let from = if number % 4 < 2 { SHARED } else { addresses::own(30_000 + number) };
+        let count = newcomer_count(is_school);
+        for number in 0..count {
+            let from =
+                if is_school || number % 4 < 2 { SHARED } else { addresses::own(30_000 + number) };
             let urls = urls(from, &world.doors()[..1]).await?;
             let (founding, record) = (world.founding.clone(), self.record.clone());
             self.tasks.spawn(async move {
@@ -155,7 +162,7 @@ impl Honest {
                     record.lock().joins.push(began.elapsed());
                 }
             });
-            sleep(spread / NEWCOMERS).await;
+            sleep(spread / count).await;
         }
         Ok(())
     }

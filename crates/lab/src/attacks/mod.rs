@@ -50,6 +50,9 @@ pub struct Args {
     /// Honest players know no witness but the attacked one.
     #[arg(long)]
     only_attacked: bool,
+    /// The newcomers are 200 behind the shared address, and all set out as the attack begins.
+    #[arg(long)]
+    school: bool,
     /// Witnesses trust no proxy, and addresses are loopback source addresses. All are IPv4 then.
     #[arg(long)]
     direct: bool,
@@ -119,9 +122,12 @@ fn stage(args: &Args, attack: Attack, cores: &Cores) -> Result<Report> {
             end.get_or_init(|| began + length);
             attacker.begin();
             if attack.has_newcomers {
-                // Late enough for the attack to have its hold.
-                sleep(length / 3).await;
-                honest.send_newcomers(&world, length / 3, attack.means.has_crowd()).await?;
+                // Late enough for the attack to have its hold. A school meets its first burst instead.
+                let spread = if args.school { Duration::ZERO } else { length / 3 };
+                sleep(spread).await;
+                honest
+                    .send_newcomers(&world, args.school, spread, attack.means.has_crowd())
+                    .await?;
             }
             honest.finish().await
         };

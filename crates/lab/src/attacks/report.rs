@@ -9,7 +9,7 @@ use super::{
     addresses::Origin,
     attacker,
     catalogue::{Attack, Means},
-    honest::{self, NEWCOMERS, Waits},
+    honest::{self, Waits},
     world::Usage,
 };
 use crate::trial;
@@ -42,6 +42,7 @@ pub struct Setting {
     connections: u32,
     per_second: u32,
     honest: u32,
+    newcomers: u32,
     residents: u32,
     pin: bool,
     only_attacked: bool,
@@ -72,6 +73,7 @@ impl Report {
                 connections,
                 per_second,
                 honest: args.honest,
+                newcomers: honest::newcomer_count(args.school),
                 residents,
                 pin,
                 only_attacked,
@@ -97,7 +99,8 @@ impl Report {
         let mistakes = ["Malformed", "OtherWorld", "Version", "BadHello", "TooEarly", "NumberUsed"];
         let is_well_formed = mistakes.map(heard).iter().sum::<u64>() <= attacker.frames_sent / 100;
         let honest_actions = honest.waits.actions + honest.while_the_crowd_gathered.actions;
-        let is_admitted = witness.actions_admitted > honest_actions as u64 + u64::from(NEWCOMERS);
+        let is_admitted =
+            witness.actions_admitted > honest_actions as u64 + u64::from(self.setting.newcomers);
         let is_gathered = attacker.crowd.is_some_and(|crowd| crowd.percent >= 95);
         let is_connected = attacker.streams + heard("HTTP") >= u64::from(self.setting.connections);
         is_well_formed
@@ -125,8 +128,9 @@ impl Report {
         let growth_mb = self.witness.growth_mb.iter().copied().max().unwrap_or(0);
         require(growth_mb < GROWTH_MB_LIMIT, format!("a witness grew by {growth_mb} MB"));
         let in_time = self.honest.joins_ms.iter().filter(|&&ms| ms <= JOIN_MS_MAX).count();
-        let is_met = !has_newcomers || in_time == NEWCOMERS as usize;
-        require(is_met, format!("{in_time} of {NEWCOMERS} newcomers joined within 10 s"));
+        let newcomers = self.setting.newcomers;
+        let is_met = !has_newcomers || in_time == newcomers as usize;
+        require(is_met, format!("{in_time} of {newcomers} newcomers joined within 10 s"));
     }
 }
 
