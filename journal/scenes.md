@@ -46,7 +46,7 @@ to cut into leaves, where hashing it took 39. I had expected the trie to win the
 | 16 KiB | 7.6 | 88 | 232 | |
 
 8 KiB would be a little quicker. But in a thinned crowd, an area beside it whose trie ends early sends the rest of that leaf in every tick: at worst 430 kbit/s with 4 KiB, and twice that with 8.
-The first build also kept keys as `id * 256 + part`, and reversed their bits for each comparison. Sending them reversed took the busy crowd from 460 to 281.
+The first build also kept keys as `id * 256 + part`, and reversed their bits for each comparison; now they are sent reversed. Its row is of one run only, so it is not quite comparable.
 
 **The usual mix** (a quarter of the full world and of the peak) costs a player 2.6 for each changed scene, where it cost 3.0, and the busiest area 24 instead of 13. On the witness the scenes' part
 of a tick first rose from 6,400 to 6,900, since a scene is now three cache misses deep. Fetching a batch's leaves beforehand brought it to 5,700, of a tick of about 34,000.
@@ -64,7 +64,7 @@ of a tick first rose from 6,400 to 6,900, since a scene is now three cache misse
 Things are in a trie of their own, which is never thinned, so every verb has its targets. What an attacker still gets is that people near its crowd see fewer of each other.
 Ids like a victim's make that very few. The page and the command line say so.
 
-The rule took three attempts, and the lab's attacks found both holes before any long run did.
+The rule took three attempts, and both holes were found while writing the lab's attacks `crowd` and `chatter`.
 
 1. **A count alone** (e88e446), with a band from 10,000 to 12,000 against flapping. It bounds an update's size and not the rate: 11,900 who shout in every tick are legal, and
    cost each player 19 Mbit/s by arithmetic. And 2,001 who come and go cross the band in every tick. No game rule closes that: limit speech, and travellers carry their names in and out.
@@ -81,6 +81,8 @@ The same example with the argument `floods` follows one player through 620 ticks
 | 215,000 shout, 12,000 in a tick | 301 | 347 kB |
 | 2,000 of 12,001 come and go | 611 | 611 kB |
 | 11,900 shout, go and come | 1,803 | 606 kB |
+
+On four real witnesses, a resident got 1,154 kbit/s under `attack chatter` and 187 under `attack crowd`, and 20 of 20 newcomers joined and entered the crowd.
 
 A whole scene used to be shared by all who were sent it. Now it has to be put together, so a world remembers those on their way, by weak references. The gateway's budget for memory counts them,
 and its budget for bytes bounds what going in and out of a crowd can cost: at most 0.9 MB each time.
