@@ -41,6 +41,9 @@ const GATHER_PER_S: u32 = 30_000;
 const GATHER_MAX: Duration = Duration::from_secs(90);
 /// On loopback, doors reopen about this long before a boundary.
 const BURST_LEAD_MS: u64 = 20;
+/// With the lowest price in its tag, a verb of this length gets the most bytes for each unit of work.
+const JUNK_BYTES: usize = 2 * Action::BYTES_PER_WORK - Action::HEAD_BYTES;
+const NO_VERB: u8 = 0x1f;
 const REDIAL: Duration = Duration::from_millis(100);
 /// A little longer than a gateway waits for a reader.
 const DEAF: Duration = Duration::from_secs(11);
@@ -332,8 +335,8 @@ impl Attacker {
             }
             Means::Flood => Verb::Craft { recipe: rules::Recipe::Sword }.encode(),
             Means::Junk => {
-                let mut junk = vec![0; Action::VERB_BYTES_MAX];
-                rand::rng().fill_bytes(&mut junk);
+                let mut junk = vec![NO_VERB; JUNK_BYTES];
+                rand::rng().fill_bytes(&mut junk[1..]);
                 junk
             }
             _ => speech().encode(),

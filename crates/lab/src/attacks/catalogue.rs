@@ -41,7 +41,7 @@ pub enum Means {
     Flood,
     /// One WebSocket message that never ends, in empty frames.
     Fragments,
-    /// Valid actions with the longest verbs, of random bytes.
+    /// Valid actions with as many random bytes as their price allows.
     Junk,
     /// Connections that watch some area, and send nothing.
     Idle,
@@ -169,7 +169,7 @@ pub const ATTACKS: &[Attack] = &[
         means: Means::Junk,
         citizens: 50_000,
         connections: 1_000,
-        per_second: 45_000,
+        per_second: 80_000,
         is_at_every_door: true,
         ..USUAL
     },

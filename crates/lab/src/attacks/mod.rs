@@ -56,6 +56,9 @@ pub struct Args {
     /// Witnesses trust no proxy, and addresses are loopback source addresses. All are IPv4 then.
     #[arg(long)]
     direct: bool,
+    /// Attack all four witnesses, as attacks 3, 4 and 10 always do.
+    #[arg(long)]
+    every_door: bool,
     /// Honest players, two thirds of whom share one IPv4 address.
     #[arg(long, default_value_t = 300)]
     honest: u32,
@@ -92,6 +95,7 @@ pub fn run(args: &Args) -> Result<bool> {
             connections: args.connections.unwrap_or(attack.connections),
             per_second: args.per_second.unwrap_or(attack.per_second),
             residents: args.residents.unwrap_or(attack.residents),
+            is_at_every_door: args.every_door || attack.is_at_every_door,
             ..attack
         };
         let report = stage(args, attack, &cores).with_context(|| format!("in {}", attack.name))?;
