@@ -3,6 +3,7 @@
 use std::{
     io,
     net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr},
+    sync::Arc,
 };
 
 use serde::{Deserialize, Serialize};
@@ -78,25 +79,40 @@ pub fn forwarded_for(from: IpAddr) -> String {
     format!("x-forwarded-for: {from}\r\n")
 }
 
-/// Starts a proxy through which the shipped client comes to a witness from `from`, and returns its URL.
-pub async fn proxy(from: IpAddr, to: SocketAddr) -> io::Result<String> {
-    let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await?;
-    let url = format!("http://{}", listener.local_addr()?);
-    tokio::spawn(async move {
-        loop {
-            if let Ok((player, _)) = listener.accept().await {
-                tokio::spawn(relay(player, from, to));
+/// Gives the shipped client an address, as a proxy in front of a witness would.
+#[derive(Clone, Copy)]
+pub struct Proxy(SocketAddr);
+
+impl Proxy {
+    pub async fn start() -> io::Result<Self> {
+        let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await?;
+        let proxy = Self(listener.local_addr()?);
+        tokio::spawn(async move {
+            loop {
+                if let Ok((player, _)) = listener.accept().await {
+                    tokio::spawn(relay(player));
+                }
             }
-        }
-    });
-    Ok(url)
+        });
+        Ok(proxy)
+    }
+
+    /// The URLs through which a player comes to these witnesses from `from`.
+    pub fn urls(self, from: IpAddr, doors: &[SocketAddr]) -> Arc<[String]> {
+        doors.iter().map(|to| format!("http://{}/{from}/{to}", self.0)).collect()
+    }
 }
 
-async fn relay(player: TcpStream, from: IpAddr, to: SocketAddr) -> io::Result<()> {
+async fn relay(player: TcpStream) -> anyhow::Result<()> {
     player.set_nodelay(true)?;
     let (mut player, mut request_line) = (BufReader::new(player), String::new());
     player.read_line(&mut request_line).await?;
-    let mut witness = dial(from, to).await?;
-    witness.write_all((request_line + &forwarded_for(from)).as_bytes()).await?;
-    copy_bidirectional(&mut player, &mut witness).await.map(drop)
+    let [method, from, to, rest] = Vec::from_iter(request_line.splitn(4, '/'))[..] else {
+        anyhow::bail!("the URL is not one of the proxy's");
+    };
+    let from = from.parse()?;
+    let mut witness = dial(from, to.parse()?).await?;
+    witness.write_all(format!("{method}/{rest}{}", forwarded_for(from)).as_bytes()).await?;
+    copy_bidirectional(&mut player, &mut witness).await?;
+    Ok(())
 }

@@ -179,7 +179,7 @@ pub const ATTACKS: &[Attack] = &[
         aim: "hold every place at a gateway",
         means: Means::Idle,
         from: Origin::Scattered,
-        connections: 18_200,
+        connections: 18_000,
         has_newcomers: true,
         ..USUAL
     },

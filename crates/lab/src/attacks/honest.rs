@@ -4,7 +4,6 @@
 
 use std::{
     collections::{BTreeMap, VecDeque},
-    net::{IpAddr, SocketAddr},
     sync::{Arc, OnceLock},
     time::{Duration, Instant},
 };
@@ -22,7 +21,7 @@ use tokio::{
 
 use super::{
     Args,
-    addresses::{self, SHARED},
+    addresses::{self, Proxy, SHARED},
     world::{World, middle},
 };
 
@@ -31,6 +30,7 @@ const DRAIN: Duration = Duration::from_secs(6);
 const JOIN_MAX: Duration = Duration::from_secs(15);
 
 pub struct Honest {
+    proxy: Proxy,
     /// The citizens below this id live in the middle of the map.
     residents: EntityId,
     record: Arc<Mutex<Record>>,
@@ -89,14 +89,6 @@ fn shares_address(citizen: EntityId) -> bool {
     !citizen.is_multiple_of(3)
 }
 
-async fn urls(from: IpAddr, doors: &[SocketAddr]) -> Result<Arc<[String]>> {
-    let mut urls = Vec::new();
-    for &door in doors {
-        urls.push(addresses::proxy(from, door).await?);
-    }
-    Ok(urls.into())
-}
-
 impl Honest {
     /// Returns once every player is at the attacked witness and has had a receipt. They play until `end`.
     pub async fn arrive(
@@ -107,19 +99,16 @@ impl Honest {
     ) -> Result<Self> {
         let (founding, mut doors) = (&world.founding, world.doors());
         doors.truncate(if args.only_attacked { 1 } else { doors.len() });
-        let (shared, cache) = (urls(SHARED, &doors).await?, Arc::<CertificateCache>::default());
+        let (proxy, cache) = (Proxy::start().await?, Arc::<CertificateCache>::default());
         let mut arriving = JoinSet::new();
         for citizen in 0..args.honest {
-            let urls = match shares_address(citizen) {
-                true => shared.clone(),
-                false => urls(addresses::own(citizen), &doors).await?,
-            };
+            let from = if shares_address(citizen) { SHARED } else { addresses::own(citizen) };
             let mut order: Vec<_> = (0..doors.len()).collect();
             order[1..].rotate_left(citizen as usize % (doors.len() - 1).max(1));
             let key = SecretKey::of_founding_citizen(founding.world.seed, citizen);
             let mut config = Config::new(Follow::Citizen(citizen), Some(key), order);
             config.certificates = Some(cache.clone());
-            let mut player = Player::new(founding.clone(), urls, config);
+            let mut player = Player::new(founding.clone(), proxy.urls(from, &doors), config);
             let anywhere = || rand::random_range(0..founding.world.areas_per_side) as u8;
             let home = match citizen < residents {
                 true => middle(founding),
@@ -132,7 +121,7 @@ impl Honest {
             sleep(Duration::from_millis(5)).await;
         }
         let arrived = timeout(Duration::from_secs(60), arriving.join_all()).await;
-        let mut honest = Self { residents, record: Arc::default(), tasks: JoinSet::new() };
+        let mut honest = Self { proxy, residents, record: Arc::default(), tasks: JoinSet::new() };
         for one in arrived.context("the honest players could not play even before the attack")? {
             let (player, citizen, home) = one?;
             honest.tasks.spawn(play(player, citizen, home, honest.record.clone(), end.clone()));
@@ -148,12 +137,12 @@ impl Honest {
         is_school: bool,
         spread: Duration,
         visits_crowd: bool,
-    ) -> Result<()> {
+    ) {
         let count = newcomer_count(is_school);
         for number in 0..count {
             let from =
                 if is_school || number % 4 < 2 { SHARED } else { addresses::own(30_000 + number) };
-            let urls = urls(from, &world.doors()[..1]).await?;
+            let urls = self.proxy.urls(from, &world.doors()[..1]);
             let (founding, record) = (world.founding.clone(), self.record.clone());
             self.tasks.spawn(async move {
                 let began = Instant::now();
@@ -164,7 +153,6 @@ impl Honest {
             });
             sleep(spread / count).await;
         }
-        Ok(())
     }
 
     pub async fn finish(&mut self) -> Result<()> {

@@ -129,9 +129,7 @@ fn stage(args: &Args, attack: Attack, cores: &Cores) -> Result<Report> {
                 // Late enough for the attack to have its hold. A school meets its first burst instead.
                 let spread = if args.school { Duration::ZERO } else { length / 3 };
                 sleep(spread).await;
-                honest
-                    .send_newcomers(&world, args.school, spread, attack.means.has_crowd())
-                    .await?;
+                honest.send_newcomers(&world, args.school, spread, attack.means.has_crowd()).await;
             }
             honest.finish().await
         };

@@ -194,8 +194,10 @@ impl<'a> Meter<'a> {
     pub async fn watch(&mut self) -> String {
         loop {
             for (id, witness) in self.world.witnesses.iter().enumerate() {
-                let ((processor_s, rss), most) =
-                    (witness.processor_s_and_rss(), &mut self.most[id]);
+                let Some((processor_s, rss)) = cpu_s_and_rss(witness.process.0.id()) else {
+                    return "the lab cannot open a file; raise its limit on open files".into();
+                };
+                let most = &mut self.most[id];
                 *most = (most.0.max(processor_s), most.1.max(rss));
                 if rss == 0 {
                     return format!("witness {id} ended");
