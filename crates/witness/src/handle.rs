@@ -33,6 +33,30 @@ pub struct Recent {
 
 impl Recent {
     pub const TICKS_MAX: usize = 16;
+    /// A world holds in memory each page that a later tick rewrote before a checkpoint took it. Three
+    /// times the peak writes this much in 16 ticks, and full ticks of speech in 5.
+    const PAGE_BYTES_MAX: usize = 256 << 20;
+    /// Enough for a player or a peer that is two seconds behind.
+    const TICKS_MIN: usize = 4;
+
+    /// Adds the next tick, and returns those that no longer fit.
+    pub(crate) fn push(&mut self, saved: Arc<SavedTick>) -> Vec<Arc<SavedTick>> {
+        self.ticks.push_back(saved);
+        let page_bytes =
+            self.ticks.iter().map(|it| it.executed.as_ref().map_or(0, |it| it.page_bytes));
+        let count = Self::fitting(page_bytes.rev());
+        self.ticks.drain(..self.ticks.len().saturating_sub(count)).collect()
+    }
+
+    /// How many ticks are kept that wrote so many bytes of pages, newest first.
+    fn fitting(page_bytes: impl Iterator<Item = usize>) -> usize {
+        let mut sum = 0;
+        let fitting = page_bytes.take(Self::TICKS_MAX).take_while(|bytes| {
+            sum += bytes;
+            sum <= Self::PAGE_BYTES_MAX
+        });
+        fitting.count().max(Self::TICKS_MIN)
+    }
 
     pub fn newest(&self) -> Option<&Arc<SavedTick>> {
         self.ticks.back()
@@ -152,5 +176,16 @@ mod tests {
         stores.send_replace(None);
         assert_eq!(answer.as_mut().now_or_never(), Some(None));
         assert_eq!(Arc::strong_count(&files), 1);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn fewer_ticks_are_kept_when_they_rewrite_many_pages() {
+        let kept = [0, 15, 48, 999].map(|mb| Recent::fitting(std::iter::repeat(mb * 1_000_000)));
+        assert_eq!(kept, [16, 16, 5, 4]);
     }
 }

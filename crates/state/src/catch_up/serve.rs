@@ -8,9 +8,7 @@ use crate::{
 use hollowmere_protocol::{Tick, time::Instant};
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-/// The newest snapshots are kept for anyone.
-const RECENT: usize = 16;
-/// Older ones are pinned while they are asked for. A peer that finds the pins taken still gets on,
+/// Snapshots beyond the recent ones are pinned while they are asked for. A peer that finds the pins taken still gets on,
 /// from one recent snapshot to the next, so nobody gains much by holding them.
 const PINS_MAX: usize = 3;
 const PIN_IDLE_MAX: Duration = Duration::from_secs(15);
@@ -20,9 +18,16 @@ const PIN_AGE_MAX: Duration = Duration::from_secs(360);
 const LANDMARK_TICKS: Tick = 256;
 
 /// Certified worlds that peers may ask about.
-#[derive(Default)]
 pub struct Shelf {
     held: BTreeMap<Tick, Held>,
+    /// So many of the newest are kept for anyone. At least 1.
+    pub recent_count: usize,
+}
+
+impl Default for Shelf {
+    fn default() -> Self {
+        Self { held: BTreeMap::new(), recent_count: 16 }
+    }
 }
 
 struct Held {
@@ -40,7 +45,9 @@ impl Shelf {
         let held = Held { snapshot: Arc::new(snapshot), offered_at: now, asked_at };
         self.held.entry(tick).or_insert(held);
 
-        let Some(&first_recent) = self.held.keys().nth_back(RECENT - 1) else { return Vec::new() };
+        let Some(&first_recent) = self.held.keys().nth_back(self.recent_count - 1) else {
+            return Vec::new();
+        };
         let mut pin_count = 0;
         let let_go = self.held.extract_if(..first_recent, |_, held| {
             let in_use = held.asked_at.is_some_and(|at| now < at + PIN_IDLE_MAX);

@@ -37,7 +37,7 @@ pub struct Kept {
 pub struct Keep {
     pub saved: Arc<SavedTick>,
     /// To be dropped here, since freeing a state takes a while.
-    pub expired: Option<Arc<SavedTick>>,
+    pub expired: Vec<Arc<SavedTick>>,
 }
 
 pub struct Keeper {
@@ -67,7 +67,7 @@ impl Keeper {
             let newest = work.last().expect("something was received").saved.clone();
             let executed = work.iter().filter_map(|keep| keep.saved.executed.as_ref());
             waiting_bytes += executed.map(|it| it.page_bytes).sum::<usize>();
-            let expired: Vec<_> = work.drain(..).filter_map(|keep| keep.expired).collect();
+            let expired: Vec<_> = work.drain(..).flat_map(|keep| keep.expired).collect();
             // Freeing waits for an idle core, unless it has fallen behind.
             if freeing.as_mut().is_none_or(|last| last.now_or_never().is_some()) {
                 let leisure = self.leisure.clone();

@@ -59,6 +59,10 @@ impl Snapshots {
         }))
     }
 
+    pub fn keep_recent(&self, count: usize) {
+        self.0.shelf.lock().recent_count = count;
+    }
+
     /// Lets peers download this world for a while. Old ones are dropped on a blocking thread.
     pub fn offer(&self, world: World, certified: Certified) {
         let snapshot =

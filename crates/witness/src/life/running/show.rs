@@ -28,11 +28,12 @@ impl<E: Runtime> Running<'_, E> {
             let stages = &mut saved.stages;
             stages.saved = Some(since_boundary(&self.life.founding, saved.certified.tick(), now));
             (stages.spread_ms, stages.check_ms) = (ordering.spread_ms, ordering.check_ms);
-            self.life.snapshots.offer(saved.world.clone(), saved.certified.clone());
             let saved = Arc::new(saved);
-            self.recent.ticks.push_back(saved.clone());
-            let is_full = self.recent.ticks.len() > Recent::TICKS_MAX;
-            let expired = self.recent.ticks.pop_front_if(|_| is_full);
+            let expired = self.recent.push(saved.clone());
+            if !expired.is_empty() {
+                self.life.snapshots.keep_recent(self.recent.ticks.len());
+            }
+            self.life.snapshots.offer(saved.world.clone(), saved.certified.clone());
             let _ = self.keep.send(Keep { saved, expired });
         }
         self.show();
