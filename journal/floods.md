@@ -41,6 +41,6 @@ We never close the link, and forgive after 3 s, since a mended witness may be th
 
 ## Limits
 
-- 21 lanes that are full of well-signed, useless actions, from owners that send nothing false, must be checked and executed. At full size that is many times the peak. It was not measured.
+- 21 lanes that are full of well-signed, useless actions, from owners that send nothing false, must be checked and executed. That was many times the peak, until [the cap on work](work.md) replaced the quotas.
 - A leader serves what its proposal names outside the shared budget, so 21 cheats can draw about 420 Mbit/s from it, by arithmetic.
 - The 20 GB download (208 s) was measured before answers were paced. By arithmetic 42 peers now give 180 MB/s, more than the link takes.

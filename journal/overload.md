@@ -20,6 +20,8 @@ Not built: a door that says how long to wait. A cheat would say "for ever".
 
 ## The throttle swung, and execution starved
 
+The throttle is gone: [a cap on each tick's work](work.md) replaced it, and cured the miss at the end of this section.
+
 [`overload`](../bench/workloads/overload.toml) gives 16 witnesses of 2 cores 20,000 actions a second, then 70,000 for 30 s, then 20,000 again. Each had a machine of its own, whose tunnel took
 about a quarter of it and its host 9 to 18%. One run each ([reports](../bench/results/overload)):
 

@@ -33,11 +33,11 @@ pub struct Recent {
 
 impl Recent {
     pub const TICKS_MAX: usize = 16;
-    /// A world holds in memory each page that a later tick rewrote before a checkpoint took it. Three
-    /// times the peak writes this much in 16 ticks, and full ticks of speech in 5.
-    const PAGE_BYTES_MAX: usize = 256 << 20;
-    /// Enough for a player or a peer that is two seconds behind.
-    const TICKS_MIN: usize = 4;
+    /// A world holds in memory each page that a later tick rewrote before a checkpoint took it. Twice
+    /// the peak writes less than this in 16 ticks, and full ticks of speech more in 4.
+    const PAGE_BYTES_MAX: usize = 160 << 20;
+    /// Players take a younger tick only with its surroundings, which history does not have.
+    const TICKS_MIN: usize = hollowmere_protocol::api::YOUNG_TICKS as usize + 1;
 
     /// Adds the next tick, and returns those that no longer fit.
     pub(crate) fn push(&mut self, saved: Arc<SavedTick>) -> Vec<Arc<SavedTick>> {
@@ -177,15 +177,10 @@ mod tests {
         assert_eq!(answer.as_mut().now_or_never(), Some(None));
         assert_eq!(Arc::strong_count(&files), 1);
     }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
 
     #[test]
     fn fewer_ticks_are_kept_when_they_rewrite_many_pages() {
-        let kept = [0, 15, 48, 999].map(|mb| Recent::fitting(std::iter::repeat(mb * 1_000_000)));
-        assert_eq!(kept, [16, 16, 5, 4]);
+        let kept = [0, 10, 15, 999].map(|mb| Recent::fitting(std::iter::repeat(mb * 1_000_000)));
+        assert_eq!(kept, [16, 16, 11, 7]);
     }
 }

@@ -10,6 +10,10 @@ use hollowmere_protocol::{
 };
 use std::{collections::VecDeque, sync::Arc};
 
+/// What a lane may send to all peers together in a second: half of the link that a witness must have.
+/// A share can be far more than that, and a witness that sent it all would be late with its votes.
+const SENT_BYTES_PER_S_MAX: usize = 62_500_000;
+
 pub struct OwnLane {
     founding: Arc<Founding>,
     lane: WitnessId,
@@ -74,7 +78,12 @@ impl OwnLane {
     pub fn room(&self, tick: Tick) -> usize {
         let competing = self.waiting(|meant| meant <= self.final_tick || meant >= tick);
         let in_all = (BACKLOG_SHARES * self.share).saturating_sub(self.waiting(|_| true));
-        self.share.saturating_sub(competing).min(in_all)
+        let sent = self.in_flight.iter().filter(|(_, meant)| *meant >= tick);
+        let sent_bytes: usize = sent.map(|(batch, _)| batch.bytes.len()).sum();
+        let peer_count = self.founding.witnesses.len() - 1;
+        let bytes_max = SENT_BYTES_PER_S_MAX * self.founding.tick_ms as usize / 1000 / peer_count;
+        let on_link = bytes_max.saturating_sub(sent_bytes) / Action::BYTES_PER_WORK;
+        self.share.saturating_sub(competing).min(in_all).min(on_link)
     }
 
     /// The work that is not sealed yet, and that of the batches in flight for these ticks.

@@ -143,3 +143,17 @@ fn what_a_cut_left_out_comes_off_the_door_s_room_and_a_halt_shuts_it_after_three
     lane.handle_final(&Cut { closed: 1, ..first }, 512);
     assert_eq!(lane.room(2), 412);
 }
+
+#[test]
+fn a_flooded_door_admits_no_more_than_half_of_its_link_can_carry_to_all_peers() {
+    let Doors { scene, mut lanes, cut, .. } = Doors::new(64);
+    let (lane, mut longest) = (&mut lanes[0], scene.actions(1).remove(0));
+    longest.body.verb = vec![0; Action::BYTES_PER_WORK - Action::HEAD_BYTES].into();
+    lane.handle_final(&cut, 60_000);
+    let mut seal = |_| {
+        let actions = vec![longest.clone(); lane.room(1)];
+        lane.seal(actions, Seal { tick: 1, ..Seal::default() })
+    };
+    let byte_count: usize = (0..3).flat_map(&mut seal).map(|batch| batch.bytes.len()).sum();
+    assert!((37_000_000..38_000_000).contains(&(63 * byte_count)), "{byte_count}");
+}

@@ -2,7 +2,7 @@
 
 use super::{Running, since_boundary};
 use crate::{
-    Phase, Recent, SavedTick,
+    Phase, SavedTick,
     life::{brake, keeper::Keep, voice::Informed},
 };
 use hollowmere_network::{
