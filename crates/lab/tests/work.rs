@@ -2,6 +2,7 @@
 //! stands for that of the recommended machine.
 
 use hollowmere_lab::{
+    bots::record::{Record, What},
     sim::{self, Judged, Played},
     workload::Workload,
 };
@@ -58,11 +59,14 @@ fn a_step_to_twice_what_the_witnesses_can_execute_fills_the_ticks_and_makes_none
 }
 
 #[test]
-fn a_third_that_stuffs_makes_no_tick_late_and_no_honest_player_is_refused() {
+fn a_third_that_stuffs_makes_no_tick_late_and_no_honest_door_is_busy() {
     let (played, Judged { report, .. }) =
         story(100, &format!("phase = [{{ for_s = 20, {PEAK} }}]\nfault = [{STUFF}]"));
     assert!(mean(works(&played, 5..20)) > CAP * 2 / 3);
-    assert!(!report.refusals.contains_key("Busy"), "{report}");
+    // A stuffer's own door has no room for players.
+    let is_honest = |record: &&Record| !played.faults.faults[0].hits(record.witness.into());
+    let is_busy = |it: &Record| matches!(&it.what, What::Refused { reason } if reason == "Busy");
+    assert!(!played.bots.iter().filter(is_honest).any(is_busy), "{report}");
     assert!(report.phases[0].wait_ms.p99.is_some_and(|ms| ms <= 2_600), "{report}");
 }
 
