@@ -57,8 +57,8 @@ impl Default for Limits {
             // 200 phones, some of which try twice.
             joins_per_site: 256,
             player_mb_per_s: 100,
-            // 200 phones in a crowd of 7,000 take 12 MB a second.
-            player_mb_per_address_per_s: 24,
+            // 200 phones in a crowd, at 2 Mbit/s each.
+            player_mb_per_address_per_s: 50,
             follower_mb_per_s: 48,
             follower_mb_per_address_per_s: 24,
             trust_forwarded_for: false,

@@ -45,6 +45,9 @@ const IDLE_TURNS: u32 = 64;
 const FRAMES_AT_ONCE: u64 = 4;
 /// A longer message counts as several, since it may be made of empty fragments.
 const WIRE_BYTES_PER_MESSAGE: u64 = 256;
+/// What a stream that is cut off has cost without paying: its last message, its forgeries, and
+/// what is read and dropped after the goodbye.
+const CUT_OFF_MESSAGES: u64 = 100;
 /// So many bytes of whole scenes cost about as much to copy as the rest of an update costs to make.
 const UNPAID_BYTES_MAX: u64 = 8 << 10;
 
@@ -154,7 +157,7 @@ pub async fn serve(gateway: Arc<Gateway>, socket: Socket, visitor: Visitor) {
     let ended = tokio::select! {
         biased;
         () = visitor.displaced() => Ended::With(Goodbye::Busy),
-        Err(ended) = stream.run() => ended,
+        ended = stream.run_and_settle() => ended,
     };
     let counters = &stream.gateway.counters;
     counters.slow_readers.fetch_add((ended == Ended::TimedOut).into(), Relaxed);
@@ -167,6 +170,15 @@ pub async fn serve(gateway: Arc<Gateway>, socket: Socket, visitor: Visitor) {
 }
 
 impl Stream {
+    async fn run_and_settle(&mut self) -> Ended {
+        use Goodbye::{Forged, Malformed, Oversized, TooFast};
+        let Err(ended) = self.run().await;
+        if let Ended::With(Oversized | TooFast | Forged | Malformed) = ended {
+            self.gateway.messages.pay(&self.visitor, CUT_OFF_MESSAGES).await;
+        }
+        ended
+    }
+
     async fn run(&mut self) -> Result<Infallible, Ended> {
         loop {
             let is_seated = self.seat.is_some();
