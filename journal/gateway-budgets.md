@@ -42,3 +42,19 @@ The library still reads the WebSocket. Replies go past it in one vectored write,
 - **Displacing within a full address.** It would let a newcomer in beside a script that holds the address's 1,000 connections, and would let that script throw out those who are playing.
 - **A goodbye in the middle of an update.** The protocol has no place for one, and its reader is not reading.
 - **Counting what the kernel has sent and nobody has acknowledged.** It is capped for each stream, and not in all. The [threat model](../docs/threat-model.md) has this and the other limits.
+
+## Under attack
+
+`hollowmere-lab attack NAME --only-attacked` with the shipped limits, one run each, on loopback and a machine with more work than cores. The attacker has a /48.
+The first four are of fd5c552, and the last two of the commit that made being cut off cost 100 messages, which took them from 2.8 and 1.9 cores to 1.0 and 0.3.
+
+| | Honest wait p99, ms | The attacked witness grew by, MB | The others, MB |
+| --- | --- | --- | --- |
+| `never-read` | 768 | 801 | 703 to 802 |
+| `in-and-out` | 766 | 869 | 686 to 795 |
+| `flood` | 1,220 | 522 | 457 to 468 |
+| `idle`; 20 of 20 newcomers joined within 714 ms | 1,965 | 287 | 19 to 46 |
+| `forgeries` | 836 | 134 | 6 to 40 |
+| `fragments` | 644 | 42 | 29 to 48 |
+
+What all four witnesses grow by is the cost of executing the attacker's legal actions, which no gateway bounds.
