@@ -47,8 +47,9 @@ Two suspects were innocent. Players' signatures were never checked again, since 
 | `3746866` | 42 | 11.6 s | 5.3 |
 | the new fetcher, just before `538d6cd` | 100 | 8.6 s | 6.8, but the starved world had stalled, so some of its ticks were light |
 | the same, with the new scenes | 71 | 22.5 s | 3.2. It got 1.2 of its 4 cores, and a fifth of that went to players who kept connecting. |
+| `4274af5` | 110 | 15.5 s | 4.2, on 1.4 of its 4 cores |
 
-**These wall times show only that the machine was busy.** A run with ticks offered four times the peak's load starved in the same way: the witness had replayed its 64 ticks after 14 s, but the ticks were not shown to be full.
+**These wall times show only that the machine was busy**, which in the last three runs also made ticks late. A run with ticks offered four times the peak's load starved in the same way: the witness had replayed its 64 ticks after 14 s, but the ticks were not shown to be full.
 The figures that count are those of [`mid-catch-up`](../bench/workloads/mid-catch-up.toml) and [`mid-catch-up-full`](../bench/workloads/mid-catch-up-full.toml) on machines of their own.
 
 A witness has 10 s to sign again after a wake, however long it slept. After a minute that needs seven times the pace, so five does not meet it.
