@@ -6,6 +6,8 @@ We first blamed the client alone. There were four causes.
 
 ## A refused client sent more
 
+The pace below, and the stays of the last section, were replaced by one loop: see [recovery.md](recovery.md).
+
 It sent every refused action again within a tick or two, and all of them to the next witness. Now it halves its rate, as TCP does, and moves less and less often (`client/src/pace.rs`, and the same in TypeScript).
 A full door also says "busy" before it checks the signature.
 

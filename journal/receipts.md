@@ -28,6 +28,8 @@ is known to be hopeless at once and *proved* so only a minute later.
 
 ## For those who did not follow the stream
 
+A stream may now skip ticks, and then uses C to learn which ticks it needs D for: see [recovery.md](recovery.md).
+
 `GET /v1/fate/…` gives the one tick with the receipt, or for an expiry all 101 ticks of the action's life. Headers chain, so that takes one
 certificate: by arithmetic 101 x (200 + 658) B = 87 kB. The cost is the witness's. History keeps outcomes and not trees, and rebuilding
 a full-size tick's tree took 86 to 89 ms (on a shared machine at load 150), so an old expiry at the peak takes several seconds of one core.

@@ -148,9 +148,9 @@ pub struct Client {
 
 impl Client {
     pub fn new(founding: Arc<Founding>, mut config: Config, now: Now) -> Self {
-        // Gateways beyond the witnesses are followers, which may all be behind.
-        let bad_max =
-            founding.witnesses.len().max(config.gateways.len()) - usize::from(founding.quorum);
+        // Any quorum has this many honest witnesses. All other gateways may be cut off, or cheat.
+        let honest = 2 * usize::from(founding.quorum) - founding.witnesses.len();
+        let bad_max = founding.witnesses.len().max(config.gateways.len()) - honest;
         let mut links = Links::new(std::mem::take(&mut config.gateways), bad_max, config.seed);
         let spread = Duration::from_millis(links.up_to(OVERDUE_SPREAD_MS));
         config.every_tick |= config.after.is_some();

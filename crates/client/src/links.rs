@@ -66,7 +66,7 @@ const TRIAL_MAX: Duration = Duration::from_secs(3);
 /// The backoff after each rival in a row. A third of the witnesses may be bad, so the first few follow at once.
 const RESTS_MS: [u64; 9] = [0, 0, 0, 0, 0, 500, 1000, 3000, 6500];
 /// Lateness opens no rival for this long after a sign that one witness is not its cause: a rival was no quicker, more
-/// witnesses were tried than can be faulty, or the client has just moved from a slow one. Rivals would only add to the
+/// witnesses were tried than can be bad, or the client has just moved from a slow one. Rivals would only add to the
 /// load, on the world or on the player's line.
 const STAY_MS: u64 = 6500;
 /// If a second rival is no quicker either, the world is slow. Then, for this long, ticks may be `TRIAL_MAX` later.
@@ -121,7 +121,7 @@ pub struct Links {
     /// The rival that last led the own link by two ticks, and when. Once may be a race after a halt.
     outrun_by: Option<(LinkId, Instant)>,
     trial_ends_at: Instant,
-    /// The own link has kept up with this rival: it sent a tick and was not outrun, or woke when the rival did.
+    /// The own link has kept up with this rival: it sent a tick and was not outrun, or it broke a silence.
     has_kept_up: bool,
     stay_until: Instant,
     patient_until: Instant,
@@ -176,8 +176,7 @@ impl Links {
             stay_until: Instant::default(),
             patient_until: Instant::default(),
             opinions: 0,
-            // One opinion is too few even in the smallest world: a gateway can lag while its witness votes.
-            bad_max: bad_max.max(2),
+            bad_max,
             tries: 0,
             tried_at: Instant::default(),
             failures: 0,
@@ -230,8 +229,8 @@ impl Links {
     pub fn handle_heard(&mut self, id: LinkId, now: Instant) {
         if self.own().is_some_and(|own| own.id == id) && self.is_silent(now) {
             let greeting = |rival: &Link| rival.greeting.unwrap_or(now - rival.heard_at);
+            self.has_kept_up = true;
             if self.rival.as_ref().is_some_and(|rival| greeting(rival) >= SLOW_GREETING) {
-                self.has_kept_up = true;
                 self.end_trial(now);
             }
         }
@@ -277,8 +276,9 @@ impl Links {
             self.behind_since = None;
             if is_timely {
                 self.failures = 0;
+                // This earns no backoff, or a cheat would deliver whenever a rival is due, and be late in between.
                 if !self.is_swallowing {
-                    self.end_trial(now);
+                    self.close_rival();
                 }
             }
         } else if own.id != id {
@@ -368,7 +368,9 @@ impl Links {
     }
 
     fn trial(&self, now: Instant) -> Duration {
-        let least = if self.tries == 0 && self.is_silent(now) { TRIAL_MAX } else { TRIAL };
+        // An overdue tick can open the rival just before the silence would.
+        let least =
+            if self.tries == 0 && self.is_silent(now + SILENCE / 4) { TRIAL_MAX } else { TRIAL };
         let greeting = self.own.as_ref().and_then(|own| own.greeting).unwrap_or_default();
         (4 * greeting).clamp(least, TRIAL_MAX)
     }

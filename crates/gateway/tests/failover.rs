@@ -347,3 +347,20 @@ fn a_witness_that_throttles_its_players_with_a_refusal_now_and_then_is_left() {
     }
     assert_eq!(town.people[0].troubles, [Trouble::Swallowing]);
 }
+
+#[test]
+fn a_cheat_earns_no_patience_by_delivering_just_as_a_rival_is_opened() {
+    let mut town = Town::new(4, 1, 1);
+    town.act_every_ms = 0;
+    town.run(3500);
+    for _ in 0..6000 {
+        let (last, connects) = (town.people[0].client.seen().unwrap().tick(), town.connects);
+        assert!(town.now < town.stage.founding.boundary_ms(last + 1) + 2400, "at {}", town.now);
+        town.moods[0] = Mood::CutOff(last);
+        town.run(10);
+        if town.connects > connects {
+            town.moods[0] = Mood::Honest;
+            town.run(10);
+        }
+    }
+}

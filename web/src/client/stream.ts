@@ -36,7 +36,7 @@ const TRIAL_MS_MAX = 3_000;
 const RESTS_MS = [0, 0, 0, 0, 0, 500, 1_000, 3_000, 6_500];
 /**
  * Lateness opens no rival for this long after a sign that one witness is not its cause: a rival was no quicker, more
- * witnesses were tried than can be faulty, or we have just moved from a slow one. Rivals would only add to the load.
+ * witnesses were tried than can be bad, or we have just moved from a slow one. Rivals would only add to the load.
  */
 const STAY_MS = 6_500;
 /** If a second rival is no quicker either, the world is slow. Then, for this long, ticks may be `TRIAL_MS_MAX` later. */
@@ -118,7 +118,7 @@ export class Stream extends Emitter<StreamEvents> {
   /** The rival that last led the own link by two ticks, and when. Once may be a race after a halt. */
   #outrun: { by: Link; at: number } | null = null;
   #trialEndsAt = 0;
-  /** The own link has kept up with this rival: it sent a tick and was not outrun, or woke when the rival did. */
+  /** The own link has kept up with this rival: it sent a tick and was not outrun, or it broke a silence. */
   #hasKeptUp = false;
   #stayUntil = 0;
   #patientUntil = 0;
@@ -275,9 +275,9 @@ export class Stream extends Emitter<StreamEvents> {
   }
 
   #handleWaking(): void {
+    this.#hasKeptUp = true;
     const rival = this.#rival;
     if (!rival || (rival.hasAnswered ? rival.greetingMs : performance.now() - rival.heardAt) < SLOW_GREETING_MS) return;
-    this.#hasKeptUp = true;
     this.#endTrial();
   }
 
@@ -344,7 +344,8 @@ export class Stream extends Emitter<StreamEvents> {
       this.#behindSince = null;
       if (Date.now() - this.#newest!.boundaryMs >= OVERDUE_MS) return;
       this.#failures = 0;
-      if (!this.#complaint) this.#endTrial();
+      // This earns no backoff, or a cheat would deliver whenever a rival is due, and be late in between.
+      if (!this.#complaint && this.#rival) this.#closeRival();
     } else if (link === this.#rival) {
       this.#behindSince ??= performance.now();
       if (lag < 2) return;
@@ -405,7 +406,8 @@ export class Stream extends Emitter<StreamEvents> {
 
   /** After a silence the first rival gets the longest, so that one connection outlasts a pause of the whole world. */
   #startTrial(): void {
-    const leastMs = this.#tries === 0 && this.#isSilent() ? TRIAL_MS_MAX : TRIAL_MS;
+    // An overdue tick can open the rival just before the silence would.
+    const leastMs = this.#tries === 0 && this.#isSilent(-SILENCE_MS / 4) ? TRIAL_MS_MAX : TRIAL_MS;
     this.#trialEndsAt = performance.now() + Math.min(TRIAL_MS_MAX, Math.max(leastMs, 4 * this.#own!.greetingMs));
   }
 
@@ -449,11 +451,10 @@ export class Stream extends Emitter<StreamEvents> {
     this.emit("outlet", undefined);
   }
 
-  /** How many gateways may be bad while the world goes on. Those beyond the witnesses are followers, which all may. */
+  /** How many gateways may be cut off, or cheat, while the world goes on: all but the honest part of a quorum. */
   #badMax(): number {
     const { witnesses, quorum } = this.founding.record;
-    // One opinion is too few even in the smallest world: a gateway can lag while its witness votes.
-    return Math.max(2, Math.max(witnesses.length, this.gateways.after().length) - quorum);
+    return Math.max(witnesses.length, this.gateways.after().length) - (2 * quorum - witnesses.length);
   }
 
   #rest(stays: boolean): void {

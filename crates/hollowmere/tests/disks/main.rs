@@ -8,6 +8,7 @@ mod clocks;
 mod newcomers;
 mod players;
 mod s3;
+mod skipping;
 mod world;
 
 use std::{fs, path::Path};
