@@ -30,7 +30,7 @@ fn main() {
     tokio::Runner::new(config).start(|context| async move {
         let stopwatch = Arc::new(Stopwatch(Instant::now(), Mutex::default()));
         let network = Network { round_trip_ms: 200.0, ..Network::default() };
-        let arrivals = Arrivals::new(context.child("in"), stopwatch.clone(), &network, 64, 1);
+        let arrivals = Arrivals::new(context.child("in"), stopwatch.clone(), &network, 0, 64, 1);
         let mut spent = Duration::ZERO;
         for _ in 0..BURSTS {
             for from in 1..64 {

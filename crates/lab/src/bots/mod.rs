@@ -5,6 +5,7 @@
 
 mod address;
 mod bot;
+mod distance;
 mod hostile;
 mod observers;
 mod plan;
@@ -25,6 +26,7 @@ use std::{
 
 use anyhow::{Context, Result, anyhow, ensure};
 use bytes::Bytes;
+pub use distance::Distant;
 use hollowmere_client::CertificateCache;
 use hollowmere_protocol::{EntityId, WitnessId};
 pub use observers::Observers;
@@ -32,7 +34,7 @@ pub use plan::{Plan, Share};
 use record::{Record, What, Writer};
 pub use troupe::Troupe;
 
-use crate::{check, run::unix_ms};
+use crate::{check, run::unix_ms, workload::Workload};
 
 /// A thread's worth. Real players have a device each, and the last bot of a thread waits for all
 /// the others' updates: about 40 ms with this many.
@@ -121,6 +123,9 @@ pub struct Args {
     /// Afterwards, fetch the history from the witnesses and write this shard's verdict.
     #[arg(long)]
     judge: bool,
+    /// The witnesses are as far away as they should be, so the workload's regions add no delay.
+    #[arg(long)]
+    real_network: bool,
 }
 
 pub fn run(args: &Args) -> Result<()> {
@@ -143,6 +148,9 @@ pub fn run(args: &Args) -> Result<()> {
         let share = Share { troupe, troupes: threads * shards };
         let writer = Writer::create(&record::troupe_file(dir, troupe))?;
         let troupe = Troupe::new(plan.clone(), share, certificates.clone(), unix_ms());
+        let Workload { network, seed, .. } = &plan.workload;
+        let network = if args.real_network { network.without_distance() } else { network.clone() };
+        let troupe = Distant::new(troupe, network, share, *seed, unix_ms);
         sockets::drive(troupe, addresses, writer, || true)
     };
     let all_played = AtomicBool::new(false);

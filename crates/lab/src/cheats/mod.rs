@@ -137,7 +137,7 @@ impl Cheater {
         self.postponed.get_or_init(|| sender);
         context.child("unprompted").spawn(move |clock| async move {
             futures::join!(
-                flood::run(&clock, &cheater, network),
+                flood::run(&clock, &cheater, network.clone()),
                 stuff::run(&clock, &cheater, stuffers_citizens),
                 league::run(&clock, &cheater),
                 dawdle::run(&clock, &cheater),

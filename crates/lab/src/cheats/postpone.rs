@@ -35,7 +35,12 @@ pub async fn run(
     network: Network,
     postponed: mpsc::UnboundedReceiver<Postponed>,
 ) {
-    let hop_ms = (network.round_trip_ms / 2.0).max(HOP_MIN_MS);
+    // On a map, what counts is the hop that reaches a quorum.
+    let (own, peers) = (cheater.faults.witness().into(), 0..cheater.founding.witnesses.len());
+    let mut round_trips_ms =
+        Vec::from_iter(peers.map(|peer| network.round_trip_ms_between(own, peer)));
+    round_trips_ms.sort_by(f64::total_cmp);
+    let hop_ms = (round_trips_ms[cheater.founding.quorum() - 1] / 2.0).max(HOP_MIN_MS);
     let release = |Postponed { since, hops, route, channel, message }| async move {
         let now_ms = clock.wall().0;
         let since_ms = since.map_or(now_ms, |tick| cheater.founding.boundary_ms(tick).min(now_ms));

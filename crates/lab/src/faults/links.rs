@@ -172,10 +172,14 @@ impl<C: Clock + Spawner> Arrivals<C> {
         context: C,
         inner: Arc<dyn Deliver>,
         network: &Network,
+        witness: usize,
         witness_count: usize,
         seed: u64,
     ) -> Self {
-        let wire = (Cap::new(network, witness_count), Distance::new(network, seed));
+        let wire = (
+            Cap::new(network, witness_count),
+            Distance::new(network, witness, witness_count, seed),
+        );
         let shared = Arc::new(Mutex::new((Line::new(witness_count), wire)));
         release(&context, shared.clone(), move |from, channel, message| {
             inner.deliver(from, channel, message);
@@ -188,7 +192,8 @@ impl<C: Clock> Deliver for Arrivals<C> {
     fn deliver(&self, from: WitnessId, channel: Channel, message: Bytes) {
         let now = self.clock.current();
         let (line, (cap, distance)) = &mut *self.shared.lock();
-        if let Some(hop) = distance.hop(message.len()).filter(|_| !line.is_full(from)) {
+        if let Some(hop) = distance.hop(from.into(), message.len()).filter(|_| !line.is_full(from))
+        {
             line.push(cap.pass(now, from.into(), message.len()) + hop, from, channel, message);
         }
     }

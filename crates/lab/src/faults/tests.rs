@@ -54,13 +54,27 @@ fn a_hop_is_never_shorter_than_asked_and_loss_delays_a_link_without_reordering_i
     simulate(|context| async move {
         let network = Network { round_trip_ms: 200.0, jitter_ms: 10.0, ..Network::default() };
         for (loss_percent, slowest_ms) in [(0.0, 104..108), (5.0, 350..2_000)] {
-            let (record, network) = (Record::new(&context), Network { loss_percent, ..network });
-            let arrivals = Arrivals::new(context.child("in"), record.clone(), &network, 4, 7);
+            let (record, network) =
+                (Record::new(&context), Network { loss_percent, ..network.clone() });
+            let arrivals = Arrivals::new(context.child("in"), record.clone(), &network, 0, 4, 7);
             (0..200).for_each(|number| arrivals.deliver(1, Channel::Votes, vec![number].into()));
             let arrived = record.after_a_minute().await;
             assert!(arrived.iter().map(|message| message.2).eq(0..200));
             assert!(arrived[0].1 >= 100 && slowest_ms.contains(&arrived[199].1), "{arrived:?}");
         }
+    });
+}
+
+#[test]
+fn a_hop_takes_half_the_round_trip_between_the_two_regions() {
+    simulate(|context| async move {
+        let round_trips_ms = vec![vec![20.0, 300.0], vec![300.0, 80.0]];
+        let network = Network { regions: vec![1, 3], round_trips_ms, ..Network::default() };
+        let record = Record::new(&context);
+        let arrivals = Arrivals::new(context.child("in"), record.clone(), &network, 3, 4, 7);
+        (0..2).for_each(|from| arrivals.deliver(from, Channel::Votes, vec![0].into()));
+        let arrived = record.after_a_minute().await;
+        assert!(arrived.iter().map(|it| (it.0, it.1 / 10)).eq([(1, 4), (0, 15)]), "{arrived:?}");
     });
 }
 

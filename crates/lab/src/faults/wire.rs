@@ -40,16 +40,19 @@ impl Cap {
 
 /// The distance to one witness.
 pub struct Distance {
-    round_trip: Duration,
+    /// From each of the others.
+    round_trips: Vec<Duration>,
     jitter: Duration,
     loss: f64,
     rng: Xoshiro256PlusPlus,
 }
 
 impl Distance {
-    pub fn new(network: &Network, seed: u64) -> Self {
+    pub fn new(network: &Network, to: usize, witness_count: usize, seed: u64) -> Self {
+        let round_trip =
+            |from| Duration::from_secs_f64(network.round_trip_ms_between(from, to) / 1e3);
         Self {
-            round_trip: Duration::from_secs_f64(network.round_trip_ms / 1e3),
+            round_trips: (0..witness_count).map(round_trip).collect(),
             jitter: Duration::from_secs_f64(network.jitter_ms / 1e3),
             loss: network.loss_percent / 100.0,
             rng: Xoshiro256PlusPlus::seed_from_u64(seed),
@@ -58,8 +61,9 @@ impl Distance {
 
     /// The time of one hop. TCP turns loss into delay: the first resend follows after a round trip
     /// and a quarter, later ones after a timeout that doubles. Congestion control is left out.
-    pub fn hop(&mut self, bytes: usize) -> Option<Duration> {
-        let mut delay = (self.round_trip + self.jitter.mul_f64(self.rng.random())) / 2;
+    pub fn hop(&mut self, from: usize, bytes: usize) -> Option<Duration> {
+        let round_trip = *self.round_trips.get(from)?;
+        let mut delay = (round_trip + self.jitter.mul_f64(self.rng.random())) / 2;
         if self.loss == 0.0 {
             return Some(delay);
         }
@@ -71,8 +75,8 @@ impl Distance {
                 return Some(delay);
             }
             delay += match copies {
-                1 => self.round_trip * 5 / 4,
-                _ => (self.round_trip + TIMEOUT_MIN) * (1 << (copies - 2)),
+                1 => round_trip * 5 / 4,
+                _ => (round_trip + TIMEOUT_MIN) * (1 << (copies - 2)),
             };
         }
         None

@@ -27,7 +27,7 @@ use super::{
     time,
 };
 use crate::{
-    bots::{Observers, Plan, Players, Share, Troupe, record::Record},
+    bots::{Distant, Observers, Plan, Players, Share, Troupe, record::Record},
     check::Excuse,
     run::Inside,
     schedule::{Conditions, FaultLog, Memento, Observed, Schedule, Step, mementos},
@@ -126,7 +126,10 @@ impl Director {
         self.look(FOUNDED_MS);
         self.context.sleep(Duration::from_millis(BOOT_MS)).await;
         let (share, mut now) = (Share { troupe: 0, troupes: 1 }, now_ms(&self.context));
-        let mut bots = Seats::new(Troupe::new(plan.clone(), share, Arc::default(), now));
+        let troupe = Troupe::new(plan.clone(), share, Arc::default(), now);
+        let (Workload { network, seed, .. }, clock) = (&plan.workload, self.context.child("bots"));
+        let mut bots =
+            Seats::new(Distant::new(troupe, network.clone(), share, *seed, move || now_ms(&clock)));
         let mut observers = Seats::new(Observers::new(plan.clone(), now));
         let mut look_ms = 0;
         loop {

@@ -95,7 +95,7 @@ impl Stage {
         });
         let rig = Rig {
             faults: faults.clone(),
-            network: workload.network,
+            network: workload.network.clone(),
             tap,
             wait: |_| (),
             may_cheat: cheats::are_in(workload),

@@ -68,7 +68,8 @@ impl Switch {
             let (listener, seed) =
                 (Arc::<Listener>::default(), workload.seed << 8 ^ witness as u64);
             let context = context.child("port");
-            (Arrivals::new(context, listener.clone(), &workload.network, count, seed), listener)
+            let (network, witness) = (&workload.network, witness % count);
+            (Arrivals::new(context, listener.clone(), network, witness, count, seed), listener)
         };
         let down_until = Mutex::new(vec![vec![SystemTime::UNIX_EPOCH; count]; count]);
         let ports = (0..count << usize::from(has_twins)).map(port).collect();

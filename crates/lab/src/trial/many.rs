@@ -111,6 +111,9 @@ pub struct Play {
     /// How many machines run bots.
     #[arg(long)]
     machines: u32,
+    /// Adds the delay between the workload's regions, for machines that are close together.
+    #[arg(long)]
+    add_distance: bool,
     /// The cores that the bots use: the same on every machine [default: all].
     #[arg(long)]
     threads: Option<u32>,
@@ -270,7 +273,7 @@ impl Host {
 
 impl Play {
     pub fn run(&self) -> Result<()> {
-        let Self { common, machine, machines, threads } = self;
+        let Self { common, machine, machines, threads, add_distance } = self;
         ensure!(machine < machines, "machines are numbered from 0 to --machines less one");
         let (workload, _) = common.found(false, |world| {
             // The cap may follow from the witnesses' machines, which only they know.
@@ -285,6 +288,7 @@ impl Play {
         let start = |shard| {
             let (dir, shards) = (common.records(), own * machines);
             let mut bots = super::bots(&dir, shard, shards, common.start_ms, &common.addresses);
+            bots.args((!add_distance).then_some("--real-network"));
             bots.arg("--judge").arg(format!("--threads={threads}")).spawn().map(Owned)
         };
         let mut bots =

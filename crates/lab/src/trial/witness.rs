@@ -25,7 +25,7 @@ use crate::{
     faults::{Arrivals, Faults, FaultyContext, Rig},
     run,
     tap::{self, Signed},
-    workload::{Network, Workload},
+    workload::Workload,
 };
 
 /// Runs one witness that takes its faults from standard input. Trials start it themselves.
@@ -120,17 +120,24 @@ pub fn run(args: Args) -> Result<()> {
         let written = borsh::to_vec(&entry).and_then(|bytes| (&signed).write_all(&bytes));
         written.unwrap_or_else(|error| give_up(&error.into()));
     });
-    let mut network = workload.network;
-    if args.real_network {
-        network = Network { witness_mbit_s: network.witness_mbit_s, ..Network::default() };
-    }
+    let network = if args.real_network {
+        workload.network.without_distance()
+    } else {
+        workload.network.clone()
+    };
 
     node.runner().start(|context| async move {
         let context = Monotonic(context);
         let (count, seed) = (faults.witness_count(), workload.seed ^ u64::from(*id) << 32);
         let inbox = Inbox::new(count);
-        let arrivals =
-            Arrivals::new(context.child("in"), Arc::new(inbox.clone()), &network, count, seed);
+        let arrivals = Arrivals::new(
+            context.child("in"),
+            Arc::new(inbox.clone()),
+            &network,
+            (*id).into(),
+            count,
+            seed,
+        );
         let sockets = FaultyContext::new(context.child("sockets"), faults.clone());
         let outbox = node.connect(&sockets, key, Arc::new(arrivals))?;
         let config = node.witness_config(Role::Witness { key: key.clone(), outbox, inbox })?;

@@ -36,14 +36,20 @@ pub struct World {
     pub tick_work: Option<u32>,
 }
 
-/// The links between witnesses.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Deserialize)]
+/// The links between witnesses, and with regions also those of bots.
+#[derive(Clone, Debug, Default, PartialEq, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Network {
     pub round_trip_ms: f64,
     pub jitter_ms: f64,
     pub loss_percent: f64,
     pub witness_mbit_s: Option<f64>,
+    /// How many witnesses each region has, in the order of their ids.
+    pub regions: Vec<usize>,
+    /// Between regions, in place of `round_trip_ms`.
+    pub round_trips_ms: Vec<Vec<f64>>,
+    /// A bot's own line, added to each of its round trips.
+    pub player_ms: f64,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Deserialize)]
@@ -201,6 +207,56 @@ impl Phase {
     }
 }
 
+impl Network {
+    pub fn round_trip_ms_between(&self, one: usize, other: usize) -> f64 {
+        let region = |witness| {
+            let mut end = 0;
+            self.regions.iter().position(|count| {
+                end += count;
+                witness < end
+            })
+        };
+        match (region(one), region(other)) {
+            (Some(one), Some(other)) => self.round_trips_ms[one][other],
+            _ => self.round_trip_ms,
+        }
+    }
+
+    /// What is still to be added to links that are long and lossy already.
+    pub fn without_distance(&self) -> Self {
+        Self { witness_mbit_s: self.witness_mbit_s, ..Self::default() }
+    }
+
+    fn check(&self, witnesses: usize) -> Result<()> {
+        let Self { regions, round_trips_ms: map, .. } = self;
+        let delays = [self.round_trip_ms, self.jitter_ms, self.player_ms];
+        let is_delay = |ms| (0.0..f64::MAX).contains(ms);
+        ensure!(
+            delays.iter().chain(map.iter().flatten()).all(is_delay),
+            "a delay cannot be negative"
+        );
+        ensure!((0.0..=100.0).contains(&self.loss_percent), "`loss_percent` is from 0 to 100");
+        ensure!(
+            self.witness_mbit_s.is_none_or(|cap| cap > 0.0),
+            "`witness_mbit_s` must be above 0"
+        );
+        ensure!(
+            map.len() == regions.len() && map.iter().all(|row| row.len() == regions.len()),
+            "`round_trips_ms` needs a row and a column for each of the `regions`"
+        );
+        if regions.is_empty() {
+            ensure!(self.player_ms == 0.0, "`player_ms` needs `regions`");
+        } else {
+            ensure!(self.round_trip_ms == 0.0, "give `round_trip_ms` or `regions`, not both");
+            ensure!(
+                regions.iter().sum::<usize>() == witnesses,
+                "`regions` must add up to `witnesses`"
+            );
+        }
+        Ok(())
+    }
+}
+
 impl World {
     pub fn quorum(&self) -> usize {
         self.witnesses - (self.witnesses - 1) / 3
@@ -214,10 +270,7 @@ impl FromStr for Workload {
         let File { name, seed, world, network, phase, fault, simulator } = toml::from_str(text)?;
         ensure!(world.witnesses > 0, "a world needs a witness");
         ensure!(world.citizens <= world.entities, "`entities` includes the `citizens`");
-        let Network { round_trip_ms, jitter_ms, loss_percent, witness_mbit_s } = network;
-        ensure!(round_trip_ms >= 0.0 && jitter_ms >= 0.0, "a delay cannot be negative");
-        ensure!((0.0..=100.0).contains(&loss_percent), "`loss_percent` is from 0 to 100");
-        ensure!(witness_mbit_s.is_none_or(|cap| cap > 0.0), "`witness_mbit_s` must be above 0");
+        network.check(world.witnesses)?;
         ensure!(!phase.is_empty(), "a workload needs a phase");
 
         let mut keys = toml::Table::new();

@@ -34,6 +34,12 @@ fn a_key_that_means_nothing_there_is_an_error_that_names_it() {
     assert!(refusal("mix = { fly = 3 }").contains("fly"));
     assert!(refusal("churn_per_s = -1").contains("churn_per_s"));
     assert!(refusal("[network]\nlatency = 3").contains("latency"));
+    let map =
+        |keys: &str| refusal(&format!("[network]\nround_trips_ms = [[8, 90], [90, 8]]\n{keys}"));
+    assert!(map("regions = [4]").contains("a row and a column"));
+    assert!(map("regions = [3, 2]").contains("add up"));
+    assert!(map("regions = [3, 1]\nround_trip_ms = 5").contains("not both"));
+    assert!(refusal("[network]\nplayer_ms = 3").contains("needs `regions`"));
     let fault = |keys: &str| refusal(&format!("[[fault]]\nat_s = 1\n{keys}"));
     assert!(fault("do = 'kill'\nwho = { all = true }\ndelay_ms = 3").contains("delay_ms"));
     assert!(fault("do = 'partition'\nsides = [2, 2]\nwho = { all = true }").contains("`who`"));
