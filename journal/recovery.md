@@ -55,20 +55,21 @@ A refusal that also forgave the overdraft gave 5,381 refusals against 1,914. Not
 
 ## Before and after
 
-Simulated at 1:100 with the simulator's charges: 7 witnesses (4 for the pause), 400 players (600 for the step) and 300 actions a second. One run each, before (4c0972d) and after (20ad5ba).
+Simulated at 1:100 with the simulator's charges: 7 witnesses (4 for the pause), 400 players (600 for the step) and 300 actions a second. One run each, before (4c0972d) and after (a09968f).
 The wait is the p99 of the 15 s that begin 15 s after a halt, 10 s after the step, 20 s after the power is back and 7 s after the pause. Connections leave out the logins.
 
 | | Wait, ms | Refusals | Connections | Moves | Never applied |
 | --- | --- | --- | --- | --- | --- |
-| a split of 3 s | 1,277; **1,264** | 966; 47 | 1,783; 800 | 114; 7 | 0; 0 |
-| a split of 20 s | 7,721; **1,248** | 5,253; 1,230 | 4,861; 1,703 | 1,181; 38 | 0; 4,362 |
-| a split of 90 s | 11,749; **1,254** | 5,792; 1,362 | 7,796; 5,961 | 461; 70 | 28,158; 26,140 |
-| no power for 10 s | 1,379; **1,254** | 2,867; 1,992 | 7,330; 6,542 | 911; 645 | 0; 503 |
+| a split of 3 s | 1,277; **1,260** | 966; 186 | 1,783; 1,166 | 114; 36 | 0; 0 |
+| a split of 20 s | 7,721; **1,251** | 5,253; 1,162 | 4,861; 2,400 | 1,181; 0 | 0; 4,354 |
+| a split of 90 s | 11,749; **1,252** | 5,792; 1,640 | 7,796; 6,519 | 461; 42 | 28,158; 26,282 |
+| no power for 10 s | 1,379; **1,254** | 2,867; 2,036 | 7,330; 6,544 | 911; 652 | 0; 494 |
 | six times the load for 25 s | never; **1,281** | 6,312; 15,515 | 30,034; 1,071 | 3,505; 1,071 | 35,412; 10,848 |
-| every witness paused for 2 s | never; **1,334** | 0; 0 | 15,420; 401 | 52; 0 | 6,610; 0 |
+| every witness paused for 2 s | never; **1,339** | 0; 0 | 15,420; 400 | 52; 0 | 6,610; 0 |
 
 The price is plain: what is sent into a halt of more than about 10 s is now mostly rejected, where it used to apply up to a minute late.
-And in the step a third of the actions meet a refusal, which is not a small share.
+And in the step a third of the actions meet a refusal, which is not a small share. Nor are the connections in a halt few: a client cannot tell a halt from a run of bad witnesses
+until it has tried two thirds of them, so it opens 6 to 10 in the first 20 s. A loss of power of 10 s costs about 16.
 
 ## What I had wrong
 
