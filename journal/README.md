@@ -51,6 +51,7 @@ named beside it, and [bench/](../bench/README.md) has the present ones. Where a 
 | [excuses](excuses.md) | What does the checker let pass, and how often? |
 | [fault-injection](fault-injection.md) | How are real processes broken, with no switch in what ships? |
 | [cheats](cheats.md) | How is a witness made to cheat plausibly? |
+| [hostile-players](hostile-players.md) | What can one laptop with free keys do, and how do attacks keep up with the defences? |
 | [simulator](simulator.md), [simulator-bugs](simulator-bugs.md) | What do thousands of seeds show, what does work cost in them, and what did they find? |
 | [planted-bugs](planted-bugs.md) | Can those checks fail at all? |
 | [model-checks](model-checks.md) | What can one cheat of four do to the rules of ordering, if every move is tried? |
