@@ -63,6 +63,10 @@ A player cannot see a join before it has applied, and so cannot take its id. **A
 | A taken id leads on to 16 others | A snipe costs 16 slots and not one, and every client must follow its citizen to another id. |
 | The door stamps the join with its lane, and the rules pick the slot from that lane's part | This would do it all. It changes the bytes of every action and of history, and is the next step if cheating doors ever matter. |
 
+**Copies could block a lane.** At first a join that had been paid for went into the lane again, free, once a second. A citizen can have its own join dropped in every tick, by using up its allowance at another door.
+So one site's 256 joins brought up to 150 copies a tick for a minute, where voters take 64, and all of that lane's actions waited behind them. A door must admit no more than voters allow, so a join now enters a lane once
+(`copies_of_joins_that_never_apply_stay_within_what_voters_let_a_lane_bring`). If the lane loses it in a restart, the client takes it to another door, or signs another when it expires.
+
 ## Slots that come back
 
 Lapsing is no defence, since one `gather` makes a Sybil permanent. It is for visitors who look once, and for what careless scripts leave behind. Nothing is swept: a join replaces the lapsed record.

@@ -38,7 +38,8 @@ pub struct Joins {
     sites: BTreeMap<u64, Budget>,
     reserve: Budget,
     pace: Budget,
-    /// Admitted joins, by expiry. Sending one again, as every client does in a halt, is free.
+    /// Admitted joins, by expiry. Sending one again, as every client does in a halt, is free. The copy
+    /// stays out of the lane, where it would count against the voters' bound and hold up all behind it.
     paid: BTreeSet<(Tick, ActionId)>,
 }
 
@@ -63,11 +64,13 @@ impl Joins {
 
     /// Changes nothing, so it can be asked before the signature is checked.
     pub fn may_enter(&self, join: Join, now: Instant) -> Result<(), Reason> {
+        if self.paid.contains(&(join.expiry, join.id)) {
+            return Err(Reason::Duplicate);
+        }
         let used = self.site_burst - self.site(join).left(now);
         let is_spent = used == self.site_burst || used >= self.share && self.reserve.left(now) == 0;
         let has_room = !is_spent && self.pace.left(now) > used.min(self.per_tick);
-        let is_paid = self.paid.contains(&(join.expiry, join.id));
-        if has_room || is_paid { Ok(()) } else { Err(Reason::JoinElsewhere) }
+        if has_room { Ok(()) } else { Err(Reason::JoinElsewhere) }
     }
 
     /// Counts a join that went into the lane.
@@ -77,9 +80,7 @@ impl Joins {
         while self.paid.first().is_some_and(|&(expiry, _)| expiry < begun) {
             self.paid.pop_first();
         }
-        if !self.paid.insert((join.expiry, join.id)) {
-            return;
-        }
+        self.paid.insert((join.expiry, join.id));
         let mut site = self.site(join);
         if self.site_burst - site.left(now) >= self.share {
             self.reserve.spend(1, now);
@@ -234,7 +235,8 @@ mod tests {
     #[test]
     fn sending_a_join_again_is_free_and_nothing_is_kept_of_it_after_its_expiry() {
         let mut world = Doors::new(64);
-        assert!((0..1000).all(|_| world.send(0, ipv4(1), 0).is_ok()));
+        assert_eq!(world.send(0, ipv4(1), 0), Ok(()));
+        assert!((0..1000).all(|_| world.send(0, ipv4(1), 0) == Err(Reason::Duplicate)));
         world.tick += 250;
         assert_eq!(world.flood(0, |_| ipv4(1)), 32);
         assert_eq!(world.doors[0].paid.len(), 32);

@@ -103,6 +103,20 @@ fn an_allowance_is_spent_only_by_its_own_citizen() {
     assert_eq!(porch.knock(&revoke, 600), Ok(()));
 }
 
+/// A citizen can have its join dropped in every tick, by using up its allowance at another door.
+/// Voters would take only so many of the copies, and the whole lane would wait behind the rest.
+#[test]
+fn copies_of_joins_that_never_apply_stay_within_what_voters_let_a_lane_bring() {
+    let (porch, key) = (Porch::new(4, Limits::default()), SecretKey::from_seed(&[1; 32]));
+    let (founding, verb) = (&porch.stage.founding, Verb::Join { name: "x".into() }.encode());
+    let join = |id: EntityId| Action::sign(founding, &key, id, 0, 50, verb.clone().into());
+    let (joins, tick_count) = (Vec::from_iter((4..260).map(join)), 20);
+    let admitted = |tick| joins.iter().filter(|it| porch.knock(it, tick * 600).is_ok()).count();
+    let admitted: usize = (0..tick_count).map(admitted).sum();
+    assert!(admitted <= tick_count as usize * founding.lane_joins_max(), "{admitted}");
+    assert_eq!(porch.knock(&joins[0], tick_count * 600), Err(Reason::Duplicate));
+}
+
 #[test]
 fn joins_which_anyone_can_sign_cannot_fill_a_lane() {
     let (porch, key) = (Porch::new(4, Limits::default()), SecretKey::from_seed(&[1; 32]));
@@ -113,7 +127,6 @@ fn joins_which_anyone_can_sign_cannot_fill_a_lane() {
     let (admitted, refused) = answers.split_at(founding.door_joins());
     assert!(admitted.iter().all(Result::is_ok));
     assert!(refused.iter().all(|&answer| answer == Err(Reason::JoinElsewhere)));
-    assert_eq!(porch.knock(&join(4), 1_000), Ok(()), "a copy is let through, and is not counted");
     assert_eq!(porch.knock(&porch.stage.sign(0, 0, 50, &say("hi")), 0), Ok(()));
 }
 
