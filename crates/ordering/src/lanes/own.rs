@@ -23,6 +23,8 @@ pub struct OwnLane {
     final_tick: Tick,
     /// Of the cut after the final one.
     share: usize,
+    /// Whether the final cut had room for the first batch that it left out.
+    is_held_up: bool,
     /// The cap that the final cut has from this lane.
     final_cap: u32,
     /// Each with the tick that it was meant for.
@@ -59,6 +61,7 @@ impl OwnLane {
             final_head: Head::default(),
             final_tick: 0,
             share: founding.tick_work as usize / founding.witnesses.len(),
+            is_held_up: false,
             final_cap: founding.tick_work,
             in_flight: VecDeque::new(),
             resumed_count: 0,
@@ -73,10 +76,10 @@ impl OwnLane {
         self.share
     }
 
-    /// How much more work the door may admit for `tick`. What earlier cuts left out comes first in
-    /// the share, so a queue never stands in the lane.
+    /// How much more work the door may admit for `tick`. What earlier cuts had no room for comes
+    /// first in the share, so the door never makes a queue stand in the lane.
     pub fn room(&self, tick: Tick) -> usize {
-        let competing = self.waiting(|meant| meant <= self.final_tick || meant >= tick);
+        let competing = self.waiting(|meant| self.overflowed(meant) || meant >= tick);
         let in_all = (BACKLOG_SHARES * self.share).saturating_sub(self.waiting(|_| true));
         let sent = self.in_flight.iter().filter(|(_, meant)| *meant >= tick);
         let sent_bytes: usize = sent.map(|(batch, _)| batch.bytes.len()).sum();
@@ -84,6 +87,12 @@ impl OwnLane {
         let bytes_max = SENT_BYTES_PER_S_MAX * self.founding.tick_ms as usize / 1000 / peer_count;
         let on_link = bytes_max.saturating_sub(sent_bytes) / Action::BYTES_PER_WORK;
         self.share.saturating_sub(competing).min(in_all).min(on_link)
+    }
+
+    /// Whether a batch in flight was left out for want of room. A leader may also name every batch
+    /// three ticks late, and a door that counted those would shrink to a quarter of its share.
+    fn overflowed(&self, meant: Tick) -> bool {
+        meant <= self.final_tick && !self.is_held_up
     }
 
     /// The work that is not sealed yet, and that of the batches in flight for these ticks.
@@ -102,7 +111,7 @@ impl OwnLane {
     /// Actions come at random, so a tick's work varies by about twice its square root. Four times
     /// that is enough headroom, and leaves the rest to the busier lanes.
     fn demand(&self, cap: u32) -> Demand {
-        let left_out = self.waiting(|meant| meant <= self.final_tick);
+        let left_out = self.waiting(|meant| self.overflowed(meant));
         Demand { work: (self.peak + 8 * self.peak.isqrt() + left_out) as u32, cap }
     }
 
@@ -163,6 +172,8 @@ impl OwnLane {
     pub fn handle_final(&mut self, cut: &Cut, share: usize) -> Option<Arc<Batch>> {
         let (head, demand) =
             (cut.heads[usize::from(self.lane)], cut.demands[usize::from(self.lane)]);
+        let with_next = self.batches().take_while(|batch| batch.parent.height <= head.height);
+        self.is_held_up = with_next.map(|batch| batch.work).sum::<usize>() <= self.share;
         (self.final_tick, self.share, self.final_cap) = (cut.closed, share, demand.cap);
         if std::mem::replace(&mut self.final_head, head) == head {
             return None;

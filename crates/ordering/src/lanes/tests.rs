@@ -1,9 +1,10 @@
 //! Doors, demands and shares in a closed loop, at the size of a full world.
 
-use super::{OwnLane, Seal};
+use super::{Batch, OwnLane, Seal};
 use crate::{cuts::Cut, testing::Scene};
-use hollowmere_protocol::{Action, FoundingRecord};
+use hollowmere_protocol::{Action, FoundingRecord, Tick};
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
+use std::{collections::VecDeque, sync::Arc};
 
 /// The usual peak, in a tick.
 const PEAK_ACTIONS: usize = 18_000;
@@ -17,6 +18,10 @@ struct Doors {
     /// By price.
     actions: Vec<Action>,
     rng: Xoshiro256PlusPlus,
+    /// The leader names no batch until so many ticks after the one that it was meant for.
+    delay_ticks: Tick,
+    /// By lane, each with that tick.
+    unnamed: Vec<VecDeque<(Arc<Batch>, Tick)>>,
 }
 
 impl Doors {
@@ -33,6 +38,8 @@ impl Doors {
             lanes: scene.founding.witness_ids().map(|id| scene.own_lane(id)).collect(),
             cut: Cut::first(&scene.founding),
             rng: Xoshiro256PlusPlus::seed_from_u64(1),
+            delay_ticks: 0,
+            unnamed: vec![VecDeque::new(); count],
             scene,
         }
     }
@@ -56,7 +63,8 @@ impl Doors {
     fn tick(&mut self, offers: &[usize]) -> Vec<usize> {
         let (tick, cap) = (self.cut.closed + 1, self.scene.founding.tick_work);
         let (mut named, mut refused) = (Vec::new(), Vec::new());
-        for (lane, &offered) in self.lanes.iter_mut().zip(offers) {
+        for ((lane, &offered), unnamed) in self.lanes.iter_mut().zip(offers).zip(&mut self.unnamed)
+        {
             let (mut room, mut admitted) = (lane.room(tick), Vec::new());
             while admitted.len() < offered {
                 let price = match self.rng.random_range(0..100) {
@@ -74,7 +82,15 @@ impl Doors {
             }
             refused.push(if offered == ENDLESS { 0 } else { offered - admitted.len() });
             let seal = Seal { tick, closing: true, cap: Some(cap), ..Seal::default() };
-            named.push(lane.seal(admitted, seal));
+            unnamed.extend(lane.seal(admitted, seal).into_iter().map(|batch| (batch, tick)));
+            let mut work = 0;
+            let fitting = unnamed.iter().take_while(|(batch, meant)| {
+                work += batch.work;
+                meant + self.delay_ticks <= tick && work <= lane.share()
+            });
+            let count = fitting.count();
+            named.push(Vec::from_iter(unnamed.drain(..count).map(|(batch, _)| batch)));
+            assert!(self.delay_ticks > 0 || unnamed.is_empty(), "a door keeps within its share");
         }
         assert!(named.iter().flatten().map(|batch| batch.work).sum::<usize>() <= cap as usize);
         self.cut = self.cut.next(tick, &named);
@@ -108,6 +124,13 @@ fn beside_21_lanes_that_take_all_they_can_get_hardly_any_of_the_peak_waits_for_t
     assert!(refused[5..].iter().sum::<usize>() < 25 * PEAK_ACTIONS / 1_000, "{refused:?}");
 }
 
+/// Voters complain of no batch that is younger than about three ticks.
+#[test]
+fn a_leader_that_names_every_batch_as_late_as_it_may_has_none_of_the_peak_refused() {
+    let refused = Doors { delay_ticks: 3, ..Doors::new(64) }.play(PEAK_ACTIONS, (64, 0.5), false);
+    assert_eq!(refused[15..], [0; 15], "{refused:?}");
+}
+
 #[test]
 fn three_times_the_peak_fits_thirteen_uneven_lanes() {
     let refused = Doors::new(13).play(3 * PEAK_ACTIONS, (13, 0.3), false);
@@ -138,10 +161,14 @@ fn what_a_cut_left_out_comes_off_the_door_s_room_and_a_halt_shuts_it_after_three
     };
     assert_eq!([1, 1, 2, 3, 4].map(&mut fill), [512, 0, 512, 512, 0]);
 
-    let mut lane = scene.own_lane(0);
-    lane.seal(scene.actions(100), Seal { tick: 1, ..Seal::default() });
-    lane.handle_final(&Cut { closed: 1, ..first }, 512);
-    assert_eq!(lane.room(2), 412);
+    let room_after = |named_count| {
+        let mut lane = scene.own_lane(0);
+        let batches = lane.seal(scene.actions(612), Seal { tick: 1, ..Seal::default() });
+        let named = [batches[..named_count].to_vec(), Vec::new(), Vec::new(), Vec::new()];
+        lane.handle_final(&first.next(1, &named), 512);
+        lane.room(2)
+    };
+    assert_eq!([4, 3].map(room_after), [412, 512], "unless it had room for more");
 }
 
 #[test]
