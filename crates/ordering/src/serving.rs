@@ -2,11 +2,11 @@
 //!
 //! Each peer has an equal share, so those who ask for everything keep nobody else waiting.
 
+use crate::lanes::Batch;
 use hollowmere_network::{Budget, time::Instant};
-use hollowmere_protocol::WitnessId;
+use hollowmere_protocol::{Founding, WitnessId};
 
-/// For all peers together. Among 64 that is 138 kB a tick for each, and the rule against censorship
-/// needs 125 kB: a batch in each of 21 lanes, from 22 honest holders.
+/// For all peers together. Among 64 that is 138 kB a tick for each.
 const BYTES_PER_S: u64 = 14_500_000;
 
 pub struct Serving {
@@ -19,6 +19,18 @@ impl Serving {
         let share = BYTES_PER_S / (witness_count as u64 - 1);
         // The burst and one batch are all that can be queued ahead of a vote.
         Self { budgets: vec![Budget::per_second(share, share / 5); witness_count] }
+    }
+
+    /// How much of each lane a leader may count on voters to fetch in a tick, and voters may demand
+    /// of a leader. As many honest peers hold a batch as lanes may cheat, so each lane has one
+    /// peer's share. Copies and requests to liars waste up to two thirds of that.
+    ///
+    /// A fetcher's window is two batches, and no lane could move with less than one. From about
+    /// 22 witnesses on, one is more than peers are sure to serve: see `journal/censorship.md`.
+    pub fn assured_bytes(founding: &Founding) -> usize {
+        let share = BYTES_PER_S / (founding.witnesses.len() as u64 - 1);
+        let per_tick = share * u64::from(founding.tick_ms) / 1000;
+        (per_tick as usize / 3).clamp(Batch::BYTES_MAX, 2 * Batch::BYTES_MAX)
     }
 
     /// Whether the peer may have so many bytes, which are then charged to it.

@@ -94,7 +94,7 @@ impl Proposer<'_> {
             let price = |batch: &Arc<Batch>| {
                 let holders = lane.claims.holders(&batch.head);
                 // An honest witness claims it, so by now the others have fetched it.
-                let claimed = holders.quorum_at.zip(assured_bytes(&named, batch));
+                let claimed = holders.quorum_at.zip(assured_bytes(self.founding, &named, batch));
                 let is_free = !self.is_bid
                     && claimed.is_some_and(|(at, bytes)| now >= at + self.pace.settling(bytes));
                 let owed_to =

@@ -92,6 +92,20 @@ fn leaving_out_what_a_quorum_has_long_claimed_earns_a_vote_and_a_complaint() {
 }
 
 #[test]
+fn one_cheating_leader_cannot_hold_a_lane_of_13_below_its_part_of_the_peak() {
+    let mut scene = Scene::with_share(13, 96_000 / 13);
+    let heads = scene.hold_chain(2, 3, 18_000 / 13 / 3);
+    let claims = heads.iter().map(|&head| Claim { head, is_first_hand: true, size_kib: 57 });
+    for from in 0..13 {
+        scene.lanes[2].claims.handle_report(from, claims.clone().collect(), at(0).instant);
+    }
+    let mut cut = scene.proposal(600);
+    assert_eq!(scene.omitted(&cut, 9_000), None);
+    cut.heads[2] = heads[1];
+    assert_eq!(scene.omitted(&cut, 9_000), Some(2));
+}
+
+#[test]
 fn either_branch_of_a_fork_satisfies_every_voter() {
     let mut scene = Scene::new();
     let [common, rare] = [1, 2].map(|count| scene.hold(2, Head::default(), count));

@@ -106,7 +106,7 @@ pub fn omitted_lane(
         let (lane, named) = (&lanes[usize::from(id)], &closed.lanes[usize::from(id)]);
         lane.children(cut.heads[usize::from(id)]).any(|next| {
             let claimed_at = lane.claims.holders(&next.head).first_hand_quorum_at;
-            let claimed = claimed_at.zip(assured_bytes(named, next));
+            let claimed = claimed_at.zip(assured_bytes(founding, named, next));
             claimed.is_some_and(|(at, bytes)| at + pace.inclusion(bytes) <= proposed_at)
                 && fits(
                     named,

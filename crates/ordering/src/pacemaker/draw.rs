@@ -78,7 +78,8 @@ pub struct Succession<'a> {
 }
 
 impl Succession<'_> {
-    /// It follows from a bid's own parent, so all who hold the bid rank it alike.
+    /// All who hold a bid rank it alike, since this follows from the bid's own parent. The exception
+    /// is an earlier leader's, if a later view has become final for only some of them.
     pub fn heir(&self, parent: (View, Motion)) -> Option<WitnessId> {
         match self.next_in_line(parent) {
             Some(next) if self.view == next_term(parent.0) => Some(next),
