@@ -47,6 +47,26 @@ Ten simulated minutes with 64 witnesses, at [a0fd5f1](../bench/results/leaders/2
 | `frame` | 826 | 828 | 1,106 |
 | `frame_fork` | 826 | 828 | 1,106 |
 
+## What peers can serve
+
+At c5d16ff the old limit of 4.2 MB came back, and the free bytes were halved to match: each peer serves 138 kB a tick, and the argument needs 125 kB. **That arithmetic left out the waste.** A fetcher asks one peer, then 5, then 25, and every copy is charged,
+while half of those who claim the batch may be liars. `cuts/backlog.rs` runs the shipped fetching and serving against 21 lanes that each gave 32 batches of 60 kB to a bare quorum.
+
+| Peers serve, MB/s | 14.5 (shipped) | 19 | 29 | 45 | 62.5 |
+| --- | --- | --- | --- | --- | --- |
+| Fetched of each lane in a tick, kB | 77 | 101 | 154 | 199 | 223 |
+| Batches of 672 that come too late for a leader, in two runs | 264, 280 | 94, 127 | 10, 14 | 0, 0 | 0, 0 |
+
+So a peer's share must be three times the free bytes. The free bytes now follow from that where they can: 256 KiB up to 12 witnesses, and 242 kB with 13. Before, one cheating leader of 13 could hold every lane to 128 KiB a tick, which is below
+a lane's part of the peak, and no voter complained. With 22 witnesses one batch of 224 is late, and with 64 the rate is far too low. The test for those is ignored, and fails.
+
+| For 64 witnesses | Verdict |
+| --- | --- |
+| Ask for each lane's lowest batch first, or ask fewer peers at once | Seven such rules were tried in the model. All fetched less, 58 to 72 kB, since a request to a liar then costs a whole try. |
+| Only one batch of 60 kB is free | 5% still come late, and one cheating leader could then hold the world at about the peak, with no accomplice. |
+| Serve 45 MB/s | Enough in the model. But 21 greedy peers could then draw 9 MB a tick, and the flood test allows 4.2 MB. |
+| **Leave it, and say so** | For now. The attack needs a full third, and costs changes of leader, never a halt. |
+
 ## What remains
 
 - A league with full lanes can still have an honest leader replaced now and then: three in 20 s, with 5 cheats of 16 at fd88acf, and no late tick. We suspect that served batches delay pulses and votes, but did not trace it.

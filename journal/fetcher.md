@@ -67,6 +67,11 @@ Over modelled links in real time, on a busy machine, 2.2 GB took 24.2 s before a
 **The code hardly shrank.** A review had guessed 350 lines. The files that changed, tests aside, went from 3,868 lines to 3,848 and from 72 constants to 66, and that includes merging two wrappers of the runtime (`ddc6672`). Without that they grew by 58 lines.
 Most of the old lines were about what to ask for, and those remain. The gain is that a remedy now exists once.
 
+## Attacks from the source
+
+Reading found no way to have a false tick or state accepted, or to panic a fetcher with a peer's numbers. A replayed tick's inputs are checked against its certificate, and its outcomes are computed again. Each block and page
+is checked against the certified root before it enters the copy, and work is queued again whenever its request ends or falls overdue. A cheat can pad a record for replay without being blamed, since its outcomes go unread, but is then judged by its delay.
+
 ## Limits
 
 - A cheat that serves as well as the honest and then stalls costs one patience each time, usually 1 to 2 s.

@@ -108,6 +108,8 @@ We did not rank empty bids last: an honest heir's bid is often empty, and a chea
 - Two cheating leaders in a row take about 2 s, and three are late. No rule avoids that altogether.
 - The model shows [three ways](model-checks.md#what-it-found) in which one cheat can fail an honest witness's term. The first can recur in every draw. A wait of 2.1 hops for bids closes it, and would cost
   every draw 100 ms. We left it open, since a deputy needs no draw, and since every wait grows after eight failed terms.
+- Who ranks last follows from a witness's own newest final view. Cheats who release a finalization in mid-draw can so split that draw, if the leader before last is the deputy or has the lowest ticket. And a leader whose view was both
+  notarized and nullified escapes the last rank by bidding on the older parent. Both were found by reading. The first costs a term in about one such draw of 32, and the second still needs the best ticket.
 - A cheat whose ticket would make it deputy can show that ticket to only some, who then differ about the deputy. That costs a term. We found it by reading, and have neither modelled nor run it.
 - **A leader that starves voters can make a tick late before it is replaced.** Its certificate needs every one of the starved, so the unluckiest fetch sets the time. Asking five peers for a cut took one such leader behind 20 dead
   from 2,029 ms to 1,478. Batches are still asked of one peer first.

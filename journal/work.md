@@ -62,6 +62,21 @@ It had no memory, so it let the full cap back in whenever the backlog was gone: 
 backlog could have grown to the size of the state. Now 256 MiB of pages make a checkpoint due, it gives up its rests when it falls behind, and the cap falls if that is not enough.
 The 16 newest worlds also hold every page that a later tick rewrote. `attack chatter` grew a witness by 1.3 to 1.4 GB that way, and by 1.0 GB once at most 256 MiB of those were kept. The limit is now 160 MiB, but seven ticks are always kept, and it grows by 0.90 to 0.97 GB.
 
+## Attacks from the source
+
+**A slow leader could shut the doors.** A door took all that cuts had left out off its room, so that no queue would stand in its lane. But voters let a leader name every batch three ticks late, and a door then kept a quarter of its share.
+In `lanes/tests.rs` one such leader had 20% of the peak refused. A door now counts only what a cut had no room for, and none is refused. The bound of three shares in flight still holds, so such a leader leaves a lane about two thirds of its share.
+
+Reading found no way to do any of these:
+
+- Pass the cap, also in a cut of two ticks, or make voters differ on a cut. Shares follow from the parent alone, whose lanes are counted before it is kept, and no sum can overflow.
+- Wedge a lane or its nonce by a falling cap. The least share holds the largest batch, and batches above a gap are dropped after 8 ticks, so they cannot keep the missing one out.
+- Hold the cap down. Each part of the brake lets go once the work is gone, and a dead lane's last word counts among the third.
+- Make voters wait on an honest leader by the rule for overdue ticks, which begins 11 hops after the boundary, when the view has failed anyway.
+
+By arithmetic, the allowance for checking is saved in parts of a share, so cheats who take a large share in turn get about 2.3 caps checked in a tick, and not 1. And a record of over 15 MiB is fetched only when its turn has come,
+which would slow catching up on full ticks once the cap is above 96,000. Neither was run or changed.
+
 ## Results
 
 | | Before | With the cap |
