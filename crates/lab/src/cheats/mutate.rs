@@ -270,6 +270,8 @@ impl Cheater {
                 let mut voice: Voice = decode(&message).ok()?;
                 if let Voice::Report { attestations, .. } = &mut voice {
                     for it in attestations {
+                        // Scrambling seldom hits the hash, and a story could pass with no false one.
+                        it.state_hash.0[0] ^= u8::from(rng.random_bool(0.5));
                         *it = Attestation::sign(founding, key, it.tick, it.state_hash);
                     }
                 }
