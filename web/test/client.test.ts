@@ -124,6 +124,17 @@ test("a witness that feeds us true ticks slowly is left", async () => {
   expect(ticks).toEqual(everyTick());
 });
 
+test("a witness that sends ticks in pairs does not pass for one that catches up", async () => {
+  await play();
+  for (let ms = 0; ms < 30_000; ms += 40) {
+    if (ms % 600 === 560) script.certify();
+    script.witnesses[0]!.stuckAt = START + 2 * Math.floor(ms / 1_280);
+    script.serve();
+    await vi.advanceTimersByTimeAsync(40);
+  }
+  expect([client.url, ticks]).toEqual(["http://w1", everyTick()]);
+});
+
 test("a halt is reported, and an action waits through it", async () => {
   await play(true);
   await pass(10, { isHalted: true });

@@ -138,7 +138,10 @@ pub struct Client {
     spread: Duration,
     /// Ticks in a row that were not timely.
     late_ticks: u32,
-    /// The last tick followed the one before it much sooner than the world makes them.
+    /// The least age at which one of those came.
+    age_least: Duration,
+    /// The last tick was clearly younger than all of them. Being younger than the one before is not enough: a
+    /// witness could send ticks in pairs, and fall behind for ever.
     is_gaining: bool,
     health: Health,
     next_sequence: u64,
@@ -169,6 +172,7 @@ impl Client {
             now,
             spread,
             late_ticks: 0,
+            age_least: Duration::ZERO,
             is_gaining: false,
             health: Health::Connecting,
             next_sequence: 0,
@@ -415,7 +419,13 @@ impl Client {
         if let Some(before) = self.seen.replace(seen.clone()).filter(|it| it.tick() + 1 < tick) {
             let gap = before.tick() + 1..tick;
             let records = [&before, &seen].map(|it| it.record.as_ref().map_or(&[][..], |it| &it.1));
-            self.gaps.open(gap.clone(), records, &self.unrecorded, self.pending.actions());
+            let pending = self.pending.actions().filter(|action| {
+                matches!(
+                    Fate::in_tick(action, tick, &seen.receipts),
+                    None | Some(Fate::Expired { .. })
+                )
+            });
+            self.gaps.open(gap.clone(), records, &self.unrecorded, pending);
             self.events.push_back(Event::Skipped(gap));
         }
         if seen.record.as_ref().is_some_and(|(proved_in, _)| *proved_in == tick) {
@@ -429,7 +439,9 @@ impl Client {
             since_last: now.instant - std::mem::replace(&mut self.seen_at, now.instant),
             since_boundary: self.age(tick, now),
         };
-        self.is_gaining = arrival.since_last < self.founding.tick_length() * 3 / 4;
+        let age = arrival.since_boundary;
+        self.is_gaining = age + self.founding.tick_length() / 4 < self.age_least;
+        self.age_least = if self.late_ticks == 0 { age } else { self.age_least.min(age) };
         self.late_ticks = if self.is_timely(now) { 0 } else { self.late_ticks.saturating_add(1) };
         let is_blamed = self.pending.handle_tick(arrival, has_applied, self.links.attempts())
             || self.recalling_since.is_some_and(|since| now.instant >= since + RECALL_TIME_MAX);

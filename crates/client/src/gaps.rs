@@ -3,11 +3,12 @@
 //! Every receipt uses one sequence number, and the citizen's record lists the used numbers of each key. So the
 //! records on both sides of a gap prove which receipts it holds. An action whose number is still unused did
 //! not apply, which takes no old tick to prove. For the others the witness is asked where they are. If it
-//! passes one over, each tick is asked for by itself, and then it cannot.
+//! passes one over, each tick is asked for by itself, and then it cannot. The same is done
+//! from the start where the records cannot list the gap's numbers, since a window slid past some or was forgotten.
 
 use hollowmere_protocol::{Action, Receipt, Tick, keys::PublicKey};
 use hollowmere_rules::{Citizen, Key, Window};
-use std::ops::Range;
+use std::{collections::BTreeSet, ops::Range};
 
 /// In a longer gap only the client's own actions are looked for, so no gap costs more than this one.
 const GAP_TICKS_MAX: Tick = 256;
@@ -17,11 +18,16 @@ const SOUGHT_MAX: usize = 4096;
 pub type Number = (PublicKey, u64);
 
 #[derive(Default)]
-pub struct Gaps(Vec<Sought>);
+pub struct Gaps {
+    sought: Vec<Sought>,
+    /// The ticks with receipts that were found, for as long as one can be asked for again.
+    found: BTreeSet<Tick>,
+}
 
 /// A number that may have a receipt in `ticks`.
 struct Sought {
-    number: Number,
+    /// `None` for any number at all, so that no receipt ends the search.
+    number: Option<Number>,
     ticks: Range<Tick>,
     /// The first tick that is still to be searched.
     next: Tick,
@@ -31,7 +37,8 @@ struct Sought {
 
 impl Gaps {
     /// `before` and `after` are the citizen's records around the gap. `shown` are the numbers of the receipts
-    /// that came since `before` was proved, those of the tick after the gap included.
+    /// that came since `before` was proved, those of the tick after the gap included. `pending` are the actions
+    /// whose numbers have no receipt in that tick.
     pub fn open<'a>(
         &mut self,
         gap: Range<Tick>,
@@ -39,57 +46,57 @@ impl Gaps {
         shown: &[Number],
         pending: impl Iterator<Item = &'a Action>,
     ) {
-        let (before, after) = (keys(before).unwrap_or_default(), keys(after));
-        let length = gap.end - gap.start;
-        let mut sought = Vec::new();
-        if length <= GAP_TICKS_MAX && self.0.len() < SOUGHT_MAX {
-            for key in after.iter().flatten() {
-                let (public, old) = (PublicKey(key.public), window(&before, key.public));
-                let new = marked(&key.window).filter(|&sequence| !old.is_used(sequence));
-                sought.extend(new.map(|sequence| ((public, sequence), gap.clone())));
+        let (before, after) = (keys(before).unwrap_or_default().0, keys(after));
+        // The rules forget a used number only in an action that comes more than an action's life later.
+        let kept =
+            after.as_ref().filter(|(_, acted_at)| *acted_at <= gap.start + Action::LIFE_TICKS);
+        let kept = kept.map(|(keys, _)| keys);
+        if after.is_some() && gap.end - gap.start <= GAP_TICKS_MAX && self.sought.len() < SOUGHT_MAX
+        {
+            match kept.and_then(|after| used_since(&before, after)) {
+                Some(numbers) => {
+                    for number in numbers.into_iter().filter(|number| !shown.contains(number)) {
+                        self.seek(Some(number), gap.clone());
+                    }
+                }
+                None => self.seek(None, gap.clone()),
             }
         }
         for action in pending {
-            let is_unused = after.as_ref().is_some_and(|after| {
-                let (old, new) = (window(&before, action.key.0), window(after, action.key.0));
-                // The rules remember a used number for an action's life. Later they may forget a revoked key,
-                // and one that is added again starts empty: the old numbers show that this did not happen.
-                let is_kept = length < Action::LIFE_TICKS
-                    || (old.is_used(old.highest) && marked(&old).all(|used| new.is_used(used)));
-                is_kept && !new.is_used(action.sequence)
-            });
-            let number = (action.key, action.sequence);
-            if !is_unused && sought.iter().all(|(other, _)| *other != number) {
+            // Only within the action's life is a number sure to be used at most once.
+            if kept.is_none_or(|after| window(after, action.key.0).is_used(action.sequence)) {
                 let (first, last) = action.life().into_inner();
-                sought.push((number, gap.start.max(first)..gap.end.min(last.saturating_add(1))));
+                let ticks = gap.start.max(first)..gap.end.min(last.saturating_add(1));
+                self.seek(Some((action.key, action.sequence)), ticks);
             }
         }
-        for (number, ticks) in sought {
-            if !ticks.is_empty() && !shown.contains(&number) {
-                self.0.push(Sought { number, next: ticks.start, ticks, is_thorough: false });
-            }
+    }
+
+    fn seek(&mut self, number: Option<Number>, ticks: Range<Tick>) {
+        if !ticks.is_empty() {
+            let (next, is_thorough) = (ticks.start, number.is_none());
+            self.sought.push(Sought { number, ticks, next, is_thorough });
         }
     }
 
     /// Whether a skipped tick may hold a receipt of this action's number.
     pub fn may_hold(&self, action: &Action) -> bool {
-        self.0.iter().any(|sought| sought.number == (action.key, action.sequence))
+        self.sought.iter().any(|sought| sought.number == Some((action.key, action.sequence)))
     }
 
     /// The first and the last tick to ask for.
     pub fn question(&self) -> Option<(Tick, Tick)> {
-        let first = self.0.iter().min_by_key(|sought| (sought.next, !sought.is_thorough))?;
+        let first = self.sought.iter().min_by_key(|sought| (sought.next, !sought.is_thorough))?;
         Some((first.next, if first.is_thorough { first.next } else { first.ticks.end - 1 }))
     }
 
     /// `receipts` are proved to be all of the citizen's in `tick`, and the witness says that there are none from
     /// `from` up to there. Returns whether they are news.
     pub fn handle_answer(&mut self, from: Tick, tick: Tick, receipts: &[Receipt]) -> bool {
-        let mut is_news = false;
-        self.0.retain_mut(|sought| {
-            let is_it = |receipt: &Receipt| (receipt.key, receipt.sequence) == sought.number;
+        let is_news = !receipts.is_empty() && self.found.insert(tick);
+        self.sought.retain_mut(|sought| {
+            let is_it = |receipt: &Receipt| Some((receipt.key, receipt.sequence)) == sought.number;
             if sought.ticks.contains(&tick) && receipts.iter().any(is_it) {
-                is_news = true;
                 return false;
             }
             let passed = if sought.is_thorough { tick } else { from };
@@ -101,13 +108,37 @@ impl Gaps {
             }
             sought.next < sought.ticks.end
         });
+        let first = self.sought.iter().map(|sought| sought.ticks.start).min();
+        self.found = self.found.split_off(&first.unwrap_or(Tick::MAX));
         is_news
     }
 }
 
-/// `None` for a record that is no citizen's, such as a voter's: it proves nothing about numbers.
-fn keys(record: &[u8]) -> Option<Vec<Key>> {
-    if record.is_empty() { Some(Vec::new()) } else { Some(Citizen::decode(record)?.keys.0) }
+/// With the tick of the citizen's last action. `None` for a record that is no citizen's, such as a voter's: it
+/// proves nothing about numbers.
+fn keys(record: &[u8]) -> Option<(Vec<Key>, Tick)> {
+    if record.is_empty() {
+        return Some(Default::default());
+    }
+    Citizen::decode(record).map(|citizen| (citizen.keys.0, citizen.allowance.at))
+}
+
+/// The numbers that had a receipt between two records. `None` if the windows cannot tell.
+fn used_since(before: &[Key], after: &[Key]) -> Option<Vec<Number>> {
+    let mut numbers = Vec::new();
+    for key in after {
+        let (old, new) = (window(before, key.public), &key.window);
+        let has_come_back = before.iter().any(|old| {
+            old.public == key.public && old.revoked_at.is_some_and(|at| key.revoked_at != Some(at))
+        });
+        let lowest = new.highest.saturating_sub(new.used.len() as u64 * 8 - 1);
+        if has_come_back || lowest > old.next() {
+            return None;
+        }
+        let used = (lowest..=new.highest).filter(|&it| new.is_used(it) && !old.is_used(it));
+        numbers.extend(used.map(|sequence| (PublicKey(key.public), sequence)));
+    }
+    Some(numbers)
 }
 
 /// A revoked key counts too: its numbers stay used if it is added again.
@@ -116,11 +147,5 @@ fn window(keys: &[Key], public: [u8; 32]) -> Window {
 }
 
 pub fn first_free_sequence(record: &[u8], key: PublicKey) -> u64 {
-    window(&keys(record).unwrap_or_default(), key.0).next()
-}
-
-/// The numbers that surely had a receipt. Those below the window only count as used.
-fn marked(window: &Window) -> impl Iterator<Item = u64> {
-    let lowest = window.highest.saturating_sub(window.used.len() as u64 * 8 - 1);
-    (lowest..=window.highest).filter(|&sequence| window.is_used(sequence))
+    window(&keys(record).unwrap_or_default().0, key.0).next()
 }

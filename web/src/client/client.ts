@@ -264,9 +264,12 @@ export class Client extends Emitter<ClientEvents> {
     if (!this.#stream.options.everyTick) this.#unrecorded.push(...receipts);
     const gap = before && before.tick + 1 < tick.tick && { from: before.tick + 1, through: tick.tick - 1 };
     if (gap) {
-      const pending = this.#pending.all().map(({ action }) => action.body);
-      const keys = me?.keys ?? (record?.length ? null : []);
-      this.#gaps.open(gap, before.me?.keys ?? [], keys, this.#unrecorded, pending);
+      const pending = this.#pending
+        .all()
+        .filter(({ id, action }) => (fateIn(tick.tick, receipts, action.body, id)?.type ?? "expired") === "expired")
+        .map(({ action }) => action.body);
+      const after = me || !record?.length ? { keys: me?.keys ?? [], actedAt: me?.allowance.at ?? 0 } : null;
+      this.#gaps.open(gap, before.me?.keys ?? [], after, this.#unrecorded, pending);
       this.#askAboutGaps();
     }
     if (record) this.#unrecorded = [];

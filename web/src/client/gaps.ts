@@ -1,7 +1,8 @@
 // Finds the citizen's receipts in ticks that the stream skipped (docs/protocol.md, "Skipping").
 //
 // Every receipt uses one sequence number, so the citizen's records on both sides of a gap prove which receipts it
-// holds. The witness is asked where they are. If it passes one over, each tick is asked for by itself.
+// holds. The witness is asked where they are. If it passes one over, each tick is asked for by itself. The same is
+// done from the start where the records cannot list the gap's numbers, since a window slid past some or was forgotten.
 
 import type { Hex } from "./borsh.ts";
 import { LIFE_TICKS } from "./protocol/actions.ts";
@@ -29,13 +30,15 @@ type Keys = Citizen["keys"];
 type Window = Keys[number]["window"];
 
 /** A number that may have a receipt in these ticks. */
-interface Sought extends Numbered, Ticks {
+interface Sought extends Ticks {
+  /** Null for any number at all, so that no receipt ends the search. */
+  number: Numbered | null;
   next: number;
   /** The second pass, which takes no witness's word for any tick. */
   isThorough: boolean;
 }
 
-const isSame = (one: Numbered) => (other: Numbered) => one.key === other.key && one.sequence === other.sequence;
+const isSame = (one: Numbered | null) => (other: Numbered) => one?.key === other.key && one.sequence === other.sequence;
 
 const windowOf = (keys: Keys, key: Hex): Window =>
   keys.find((known) => known.public === key)?.window ?? { highest: 0n, used: "00".repeat(64) };
@@ -47,47 +50,60 @@ function isUsed({ highest, used }: Window, sequence: bigint): boolean {
   return highest - sequence >= WINDOW_NUMBERS || ((byte >> (bit & 7)) & 1) === 1;
 }
 
-/** The numbers that surely had a receipt. Those below the window only count as used. */
-const marked = (window: Window) =>
-  Array.from({ length: Number(WINDOW_NUMBERS) }, (_, age) => window.highest - BigInt(age)).filter(
-    (sequence) => sequence >= 0n && isUsed(window, sequence),
-  );
+/** The numbers that had a receipt between two records. Null if the windows cannot tell. */
+function usedSince(before: Keys, after: Keys): Numbered[] | null {
+  const numbers: Numbered[] = [];
+  for (const { public: key, revoked_at, window } of after) {
+    const old = windowOf(before, key);
+    const hasComeBack = before.some((it) => it.public === key && it.revoked_at !== null && it.revoked_at !== revoked_at);
+    const lowest = window.highest < WINDOW_NUMBERS ? 0n : window.highest - WINDOW_NUMBERS + 1n;
+    if (hasComeBack || lowest > old.highest + BigInt(isUsed(old, old.highest))) return null;
+    for (let sequence = lowest; sequence <= window.highest; sequence++) {
+      if (isUsed(window, sequence) && !isUsed(old, sequence)) numbers.push({ key, sequence });
+    }
+  }
+  return numbers;
+}
 
 export class Gaps {
   #sought: Sought[] = [];
+  /** The ticks with receipts that were found, for as long as one can be asked for again. */
+  #found: number[] = [];
 
   /**
-   * `after` is null for a record that is no citizen's, which proves nothing. `shown` are the receipts that came since
-   * `before` was proved, those of the tick after the gap included.
+   * `after` has the tick of the citizen's last action, and is null for a record that is no citizen's, which proves
+   * nothing. `shown` are the receipts that came since `before` was proved, those of the tick after the gap included.
+   * `pending` are the actions whose numbers have no receipt in that tick.
    */
-  open(gap: Ticks, before: Keys, after: Keys | null, shown: Numbered[], pending: ActionBody[]): void {
-    const length = gap.through - gap.from + 1;
-    const sought: (Numbered & Ticks)[] = [];
-    if (length <= GAP_TICKS_MAX && this.#sought.length < SOUGHT_MAX) {
-      for (const { public: key, window } of after ?? []) {
-        const old = windowOf(before, key);
-        for (const sequence of marked(window)) if (!isUsed(old, sequence)) sought.push({ key, sequence, ...gap });
+  open(
+    gap: Ticks,
+    before: Keys,
+    after: { keys: Keys; actedAt: number } | null,
+    shown: Numbered[],
+    pending: ActionBody[],
+  ): void {
+    // The rules forget a used number only in an action that comes more than an action's life later.
+    const kept = after && after.actedAt <= gap.from + LIFE_TICKS ? after.keys : null;
+    if (after && gap.through - gap.from < GAP_TICKS_MAX && this.#sought.length < SOUGHT_MAX) {
+      for (const number of (kept && usedSince(before, kept)) ?? [null]) {
+        if (!shown.some(isSame(number))) this.#seek(number, gap);
       }
     }
     for (const { key, sequence, expiry } of pending) {
-      const [old, now] = [windowOf(before, key), windowOf(after ?? [], key)];
-      // The rules remember a used number for an action's life. Later they may forget a revoked key, and one that is
-      // added again starts empty: the old numbers show that this did not happen.
-      const isKept = length < LIFE_TICKS || (isUsed(old, old.highest) && marked(old).every((it) => isUsed(now, it)));
-      if ((after && isKept && !isUsed(now, sequence)) || sought.some(isSame({ key, sequence }))) continue;
+      if (kept && !isUsed(windowOf(kept, key), sequence)) continue;
+      // Only within the action's life is a number sure to be used at most once.
       const [from, through] = [Math.max(gap.from, expiry - LIFE_TICKS), Math.min(gap.through, expiry)];
-      sought.push({ key, sequence, from, through });
+      this.#seek({ key, sequence }, { from, through });
     }
-    for (const one of sought) {
-      if (one.from <= one.through && !shown.some(isSame(one))) {
-        this.#sought.push({ ...one, next: one.from, isThorough: false });
-      }
-    }
+  }
+
+  #seek(number: Numbered | null, { from, through }: Ticks): void {
+    if (from <= through) this.#sought.push({ number, from, through, next: from, isThorough: number === null });
   }
 
   /** Whether a skipped tick may hold a receipt of this number. */
   mayHold(number: Numbered): boolean {
-    return this.#sought.some(isSame(number));
+    return this.#sought.some((one) => isSame(one.number)(number));
   }
 
   question(): Ticks | null {
@@ -100,14 +116,17 @@ export class Gaps {
    * up to there. Returns whether they are news.
    */
   handleAnswer(from: number, tick: number, receipts: Numbered[]): boolean {
-    const isFound = (one: Sought) => one.from <= tick && tick <= one.through && receipts.some(isSame(one));
-    const isNews = this.#sought.some(isFound);
+    const isFound = (one: Sought) => one.from <= tick && tick <= one.through && receipts.some(isSame(one.number));
+    const isNews = receipts.length > 0 && !this.#found.includes(tick);
+    if (isNews) this.#found.push(tick);
     this.#sought = this.#sought.filter((one) => {
       if (isFound(one)) return false;
       if ((one.isThorough ? tick : from) <= one.next && one.next <= tick) one.next = tick + 1;
       if (one.next > one.through && !one.isThorough) [one.next, one.isThorough] = [one.from, true];
       return one.next <= one.through;
     });
+    const first = this.#sought.reduce((least, { from }) => Math.min(least, from), Infinity);
+    this.#found = this.#found.filter((found) => found >= first);
     return isNews;
   }
 }

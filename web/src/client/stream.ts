@@ -104,7 +104,12 @@ export class Stream extends Emitter<StreamEvents> {
   #newest: Certified | null = null;
   #tickAt = performance.now();
   #lateTicks = 0;
-  /** The last tick followed the one before it much sooner than the world makes them. */
+  /** The least age at which one of those late ticks came. */
+  #ageLeastMs = -Infinity;
+  /**
+   * The last tick was clearly younger than all of them. Being younger than the one before is not enough: a witness
+   * could send ticks in pairs, and fall behind for ever.
+   */
   #isGaining = false;
   readonly #spreadMs = Math.random() * SPREAD_MS;
 
@@ -322,7 +327,8 @@ export class Stream extends Emitter<StreamEvents> {
       };
     }
     return () => {
-      this.#isGaining = performance.now() - this.#tickAt < (this.founding.record.tick_ms * 3) / 4;
+      this.#isGaining = ageMs + this.founding.record.tick_ms / 4 < this.#ageLeastMs;
+      this.#ageLeastMs = this.#lateTicks === 0 ? ageMs : Math.min(this.#ageLeastMs, ageMs);
       [this.#newest, this.#tickAt] = [certified, performance.now()];
       this.#lateTicks = ageMs < OVERDUE_MS ? 0 : this.#lateTicks + 1;
       // The other link's hello no longer says what we hold.

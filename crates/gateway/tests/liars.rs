@@ -1,0 +1,109 @@
+//! A gateway that sends only true ticks can still choose when, and what to pass over.
+
+mod stage;
+
+use hollowmere_client::Fate;
+use hollowmere_protocol::{Action, Tick, keys::SecretKey};
+use hollowmere_rules::Verb;
+use stage::{
+    say,
+    town::{Millis, Mood, Town},
+};
+
+/// Its one person has used the number 0, sends the number 1, which applies, and falls asleep.
+fn sleeper() -> Town {
+    let mut town = Town::new(4, 1, 1);
+    town.act_every_ms = 0;
+    town.run(2000);
+    for text in ["good evening", "good night"] {
+        town.finish();
+        town.people[0].act(&say(text), town.now).unwrap();
+        town.run(20);
+    }
+    town.people[0].is_asleep = true;
+    town.run(2000);
+    town
+}
+
+/// Another device acts for the sleeper's citizen.
+fn act(town: &mut Town, key: &SecretKey, sequence: u64, verb: Verb) {
+    let (founding, expiry) = (&town.stage.founding, town.stage.newest() + 9);
+    town.smuggle(Action::sign(founding, key, 0, sequence, expiry, verb.encode().into()));
+    town.run(1200);
+}
+
+/// The town checks each fate and each recalled receipt against the truth.
+fn wake(mut town: Town, mood: Mood) {
+    town.moods.fill(mood);
+    town.people[0].is_asleep = false;
+    town.run(6000);
+    let person = &town.people[0];
+    assert!(person.ticks_skipped > 0);
+    assert_eq!((person.waits.len(), &person.rejections[..]), (2, &[] as &[Fate]));
+    assert_eq!(person.unrecalled, [0; 0]);
+}
+
+#[test]
+fn an_applied_action_is_not_taken_for_expired_when_its_key_comes_back_and_counts_from_zero() {
+    // The number 1 stays unused, is used again in the gap, or in the tick after the gap.
+    for (numbers, rest_ms) in [(1, 2000), (2, 2000), (2, 0)] {
+        for mood in [Mood::Honest, Mood::Hiding] {
+            let mut town = sleeper();
+            let [own, other, third] = [0, 1, 2].map(|id| town.stage.key(id));
+            act(&mut town, &own, 100, Verb::ReplaceKey { key: other.public().0 });
+            town.run(65_000);
+            act(&mut town, &other, 0, Verb::AddKey { key: third.public().0, owner: false });
+            act(&mut town, &other, 1, Verb::AddKey { key: own.public().0, owner: true });
+            for sequence in 0..numbers {
+                act(&mut town, &own, sequence, say("back"));
+            }
+            let last = town.stage.past(town.stage.newest()).unwrap();
+            assert_eq!(last.receipts.of(0).len(), 1);
+            town.run(rest_ms);
+            wake(town, mood);
+        }
+    }
+}
+
+#[test]
+fn a_thief_cannot_hide_a_receipt_in_a_gap_by_pushing_its_number_out_of_the_window() {
+    for mood in [Mood::Honest, Mood::Hiding] {
+        let mut town = sleeper();
+        let stolen = town.stage.key(0);
+        act(&mut town, &stolen, 2, say("mine now"));
+        act(&mut town, &stolen, 1000, say("nothing happened"));
+        town.run(15_000);
+        wake(town, mood);
+    }
+}
+
+/// Witness 0 shows the tick that `shown` names for each time. Returns when its player left it.
+fn leaves_after(mut shown: impl FnMut(&Town) -> Tick) -> Option<Millis> {
+    let mut town = Town::new(4, 1, 1);
+    town.act_every_ms = 0;
+    town.run(6000);
+    while town.people[0].client.gateway() == Some(0) && town.now < 126_000 {
+        town.moods[0] = Mood::CutOff(shown(&town).min(town.stage.newest()));
+        town.run(10);
+    }
+    (town.people[0].client.gateway() != Some(0)).then_some(town.now - 6000)
+}
+
+#[test]
+fn a_gateway_that_sends_ticks_in_pairs_does_not_pass_for_one_that_catches_up() {
+    let left_ms = leaves_after(|town| 9 + (town.now - 6000) / 1280 * 2);
+    assert!(left_ms.is_some_and(|ms| ms < 20_000), "{left_ms:?}");
+}
+
+#[test]
+fn a_gateway_that_is_quick_only_while_it_has_a_rival_is_left() {
+    let (mut connects, mut shown) = (1, 9);
+    let left_ms = leaves_after(|town| {
+        // A real one must guess at the rival, and can, since the client's patience is known.
+        if town.connects > connects || town.stage.newest() > shown + 6 {
+            (connects, shown) = (town.connects, town.stage.newest());
+        }
+        shown
+    });
+    assert!(left_ms.is_some_and(|ms| ms < 50_000), "{left_ms:?}");
+}

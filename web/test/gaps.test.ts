@@ -1,0 +1,51 @@
+// What the records around a gap prove, and what they do not. crates/gateway/tests/liars.rs tells the same stories.
+
+import { expect, test } from "vitest";
+import { toHex } from "../src/client/borsh.ts";
+import { Gaps } from "../src/client/gaps.ts";
+import { FOUNDING, KEY } from "./scripted.ts";
+
+const GAP = { from: 1_000, through: 1_149 };
+const ACTION = KEY.sign(FOUNDING.id, { citizen: 0, sequence: 1n, expiry: 1_019, verb: new Uint8Array() }).body;
+
+const numbered = (sequence: number) => ({ key: KEY.public, sequence: BigInt(sequence) });
+
+function keysAfter(...sequences: number[]) {
+  const [used, highest] = [new Uint8Array(64), Math.max(...sequences)];
+  for (const it of sequences) if (highest - it < 512) used[(it % 512) >> 3]! |= 1 << (it & 7);
+  const window = { highest: BigInt(highest), used: toHex(used) };
+  return [{ public: KEY.public, owner: true, revoked_at: null, window }];
+}
+
+/** `truth` has the number that was used in each tick. Returns the ticks that were news. */
+function search(gaps: Gaps, truth: Record<number, number>, isHiding: boolean): number[] {
+  const news = [];
+  for (let asked; (asked = gaps.question()); ) {
+    let tick = isHiding ? asked.through : asked.from;
+    while (tick < asked.through && !(tick in truth)) tick++;
+    if (gaps.handleAnswer(asked.from, tick, tick in truth ? [numbered(truth[tick]!)] : [])) news.push(tick);
+  }
+  return news.toSorted();
+}
+
+test.each([false, true])("a key that was forgotten and counts from zero hides no receipt (hiding: %s)", (isHiding) => {
+  for (const [again, shown] of [[{ 1_140: 0 }], [{ 1_140: 0, 1_149: 1 }], [{ 1_140: 0 }, 1]] as const) {
+    const [gaps, later] = [new Gaps(), shown ? [shown] : []];
+    const after = { keys: keysAfter(...Object.values(again), ...later), actedAt: 1_140 };
+    gaps.open(GAP, keysAfter(0), after, later.map(numbered), [ACTION]);
+    expect(gaps.mayHold(ACTION)).toBe(true);
+    expect(search(gaps, { 1_001: 1, ...again }, isHiding)).toEqual([1_001, ...Object.keys(again).map(Number)]);
+  }
+});
+
+test.each([false, true])("a number that slid out of the window hides no receipt (hiding: %s)", (isHiding) => {
+  const gaps = new Gaps();
+  gaps.open(GAP, keysAfter(0), { keys: keysAfter(0, 1, 1_000), actedAt: 1_005 }, [], []);
+  expect(search(gaps, { 1_002: 1, 1_005: 1_000 }, isHiding)).toEqual([1_002, 1_005]);
+});
+
+test("after a long halt, an action that did not apply needs no old tick", () => {
+  const gaps = new Gaps();
+  gaps.open(GAP, keysAfter(0), { keys: keysAfter(0), actedAt: 990 }, [], [ACTION]);
+  expect(gaps.question()).toBeNull();
+});
