@@ -135,6 +135,21 @@ test("a witness that sends ticks in pairs does not pass for one that catches up"
   expect([client.url, ticks]).toEqual(["http://w1", everyTick()]);
 });
 
+test("a witness cannot earn backoff after backoff by keeping up with an accomplice", async () => {
+  await play();
+  const [own, accomplice] = script.witnesses;
+  [own!.stuckAt, accomplice!.is] = [START, "silent"];
+  for (let [ms, connects] = [0, 1]; client.url === own!.url; ms += 5) {
+    expect(ms).toBeLessThan(50_000);
+    if (ms % 600 === 500) script.certify();
+    const isRivalNew = connects < script.connects;
+    if (isRivalNew) own!.stuckAt = [...script.links][1]?.witness === accomplice ? own!.stuckAt + 1 : script.newest;
+    connects = script.connects;
+    if (isRivalNew || ms % 100 === 0) script.serve();
+    await vi.advanceTimersByTimeAsync(5);
+  }
+}, 30_000);
+
 test("a halt is reported, and an action waits through it", async () => {
   await play(true);
   await pass(10, { isHalted: true });

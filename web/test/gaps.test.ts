@@ -20,7 +20,7 @@ function keysAfter(...sequences: number[]) {
 /** `truth` has the number that was used in each tick. Returns the ticks that were news. */
 function search(gaps: Gaps, truth: Record<number, number>, isHiding: boolean): number[] {
   const news = [];
-  for (let asked; (asked = gaps.question()); ) {
+  for (let asked; (asked = gaps.question());) {
     let tick = isHiding ? asked.through : asked.from;
     while (tick < asked.through && !(tick in truth)) tick++;
     if (gaps.handleAnswer(asked.from, tick, tick in truth ? [numbered(truth[tick]!)] : [])) news.push(tick);

@@ -71,6 +71,10 @@ const RESTS_MS: [u64; 9] = [0, 0, 0, 0, 0, 500, 1000, 3000, 6500];
 const STAY_MS: u64 = 6500;
 /// If a second rival is no quicker either, the world is slow. Then, for this long, ticks may be `TRIAL_MAX` later.
 const PATIENT: Duration = Duration::from_secs(30);
+/// A rival that was no quicker may have been the own witness's accomplice. So a link that such rivals have excused in
+/// this many spells of lateness is left for the next rival that answers, until the last spell is `EXCUSES_KEPT` old.
+const EXCUSES_MAX: u32 = 2;
+const EXCUSES_KEPT: Duration = Duration::from_secs(600);
 /// A rival that takes this long to answer was stalled too.
 const SLOW_GREETING: Duration = Duration::from_millis(500);
 /// The backoff starts afresh after this long without a rival.
@@ -91,11 +95,19 @@ pub struct Link {
     greeting: Option<Duration>,
     /// It has been heard again since.
     is_lively: bool,
+    /// A rival has been no quicker since this link's last timely tick.
+    is_excused: bool,
+    /// How many such spells have ended, and when the last one did.
+    excuses: (u32, Instant),
 }
 
 impl Link {
     pub fn has_answered(&self) -> bool {
         self.greeting.is_some()
+    }
+
+    fn excuse_count(&self, now: Instant) -> u32 {
+        if now < self.excuses.1 + EXCUSES_KEPT { self.excuses.0 } else { 0 }
     }
 }
 
@@ -260,6 +272,8 @@ impl Links {
             self.promote(Trouble::Silent, now);
         } else if is_near && self.is_swallowing {
             self.promote(Trouble::Swallowing, now);
+        } else if is_near && self.is_out_of_excuses(now) {
+            self.promote(self.lateness(now), now);
         } else if is_near && self.is_silent(now) {
             self.set_outlet(id);
         }
@@ -277,8 +291,11 @@ impl Links {
             if is_timely {
                 self.failures = 0;
                 // This earns no backoff, or a cheat would deliver whenever a rival is due, and be late in between.
-                if !self.is_swallowing {
+                if !self.is_swallowing && !self.is_out_of_excuses(now) {
                     self.close_rival();
+                }
+                if let Some(own) = self.own.as_mut().filter(|own| own.is_excused) {
+                    (own.is_excused, own.excuses) = (false, (own.excuse_count(now) + 1, now));
                 }
             }
         } else if own.id != id {
@@ -363,6 +380,10 @@ impl Links {
         })
     }
 
+    fn is_out_of_excuses(&self, now: Instant) -> bool {
+        self.own().is_some_and(|own| own.excuse_count(now) >= EXCUSES_MAX)
+    }
+
     fn lateness(&self, now: Instant) -> Trouble {
         if self.is_silent(now) { Trouble::Silent } else { Trouble::Stale }
     }
@@ -390,6 +411,8 @@ impl Links {
             skip_from: 0,
             greeting: None,
             is_lively: false,
+            is_excused: false,
+            excuses: (0, now),
             heard_at: now,
         });
         self.trial_ends_at = now + self.trial(now);
@@ -422,6 +445,9 @@ impl Links {
         if self.rival.is_some() {
             self.close_rival();
             self.opinions += 1;
+            if let Some(own) = &mut self.own {
+                own.is_excused = true;
+            }
             if self.has_kept_up && self.tries > 0 {
                 self.patient_until = now + PATIENT;
             }

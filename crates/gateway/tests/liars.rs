@@ -77,33 +77,43 @@ fn a_thief_cannot_hide_a_receipt_in_a_gap_by_pushing_its_number_out_of_the_windo
     }
 }
 
-/// Witness 0 shows the tick that `shown` names for each time. Returns when its player left it.
-fn leaves_after(mut shown: impl FnMut(&Town) -> Tick) -> Option<Millis> {
-    let mut town = Town::new(4, 1, 1);
+/// Of 13 witnesses, the player's own shows the tick that `shown` names, and three more are paused. Returns for
+/// how long in two minutes the player's next tick was over 2.4 s late.
+fn time_behind(mut shown: impl FnMut(&Town) -> Tick) -> Millis {
+    let mut town = Town::new(13, 1, 1);
     town.act_every_ms = 0;
+    town.moods[1..4].fill(Mood::Paused);
     town.run(6000);
-    while town.people[0].client.gateway() == Some(0) && town.now < 126_000 {
+    let mut behind_ms = 0;
+    while town.now < 126_000 {
         town.moods[0] = Mood::CutOff(shown(&town).min(town.stage.newest()));
         town.run(10);
+        let next = town.people[0].client.seen().unwrap().tick() + 1;
+        behind_ms += 10 * Millis::from(town.now > town.stage.founding.boundary_ms(next) + 2400);
     }
-    (town.people[0].client.gateway() != Some(0)).then_some(town.now - 6000)
+    println!("behind for {behind_ms} ms");
+    behind_ms
 }
 
 #[test]
 fn a_gateway_that_sends_ticks_in_pairs_does_not_pass_for_one_that_catches_up() {
-    let left_ms = leaves_after(|town| 9 + (town.now - 6000) / 1280 * 2);
-    assert!(left_ms.is_some_and(|ms| ms < 20_000), "{left_ms:?}");
+    let behind_ms = time_behind(|town| 9 + (town.now - 6000) / 1280 * 2);
+    assert!(behind_ms < 5000, "{behind_ms} ms");
 }
 
 #[test]
-fn a_gateway_that_is_quick_only_while_it_has_a_rival_is_left() {
-    let (mut connects, mut shown) = (1, 9);
-    let left_ms = leaves_after(|town| {
-        // A real one must guess at the rival, and can, since the client's patience is known.
-        if town.connects > connects || town.stage.newest() > shown + 6 {
-            (connects, shown) = (town.connects, town.stage.newest());
-        }
-        shown
-    });
-    assert!(left_ms.is_some_and(|ms| ms < 50_000), "{left_ms:?}");
+fn a_gateway_cannot_earn_backoff_after_backoff_by_keeping_up_with_accomplices() {
+    // With one late tick it passes for a slow world, and with none for a halted one.
+    for ticks_in_trial in [1, 0] {
+        let (mut connects, mut shown) = (1, 9);
+        let behind_ms = time_behind(|town| {
+            // A real one knows when a rival is due, and hears from an accomplice.
+            if std::mem::replace(&mut connects, town.connects) < town.connects {
+                let is_accomplice = town.people[0].rival().is_some_and(|rival| rival < 4);
+                shown = if is_accomplice { shown + ticks_in_trial } else { town.stage.newest() };
+            }
+            shown
+        });
+        assert!(behind_ms < 20_000, "{behind_ms} ms");
+    }
 }

@@ -55,7 +55,9 @@ function usedSince(before: Keys, after: Keys): Numbered[] | null {
   const numbers: Numbered[] = [];
   for (const { public: key, revoked_at, window } of after) {
     const old = windowOf(before, key);
-    const hasComeBack = before.some((it) => it.public === key && it.revoked_at !== null && it.revoked_at !== revoked_at);
+    const hasComeBack = before.some(
+      (it) => it.public === key && it.revoked_at !== null && it.revoked_at !== revoked_at,
+    );
     const lowest = window.highest < WINDOW_NUMBERS ? 0n : window.highest - WINDOW_NUMBERS + 1n;
     if (hasComeBack || lowest > old.highest + BigInt(isUsed(old, old.highest))) return null;
     for (let sequence = lowest; sequence <= window.highest; sequence++) {

@@ -41,6 +41,12 @@ const RESTS_MS = [0, 0, 0, 0, 0, 500, 1_000, 3_000, 6_500];
 const STAY_MS = 6_500;
 /** If a second rival is no quicker either, the world is slow. Then, for this long, ticks may be `TRIAL_MS_MAX` later. */
 const PATIENT_MS = 30_000;
+/**
+ * A rival that was no quicker may have been the own witness's accomplice. So a link that such rivals have excused in
+ * this many spells of lateness is left for the next rival that answers, until the last spell is `EXCUSES_KEPT_MS` old.
+ */
+const EXCUSES_MAX = 2;
+const EXCUSES_KEPT_MS = 600_000;
 /** A rival that takes this long to answer was stalled too. */
 const SLOW_GREETING_MS = 500;
 const SETTLED_MS = 15_000;
@@ -92,6 +98,10 @@ interface Link {
   greetingMs: number;
   /** It has been heard again since. */
   isLively: boolean;
+  /** A rival has been no quicker since this link's last timely tick. */
+  isExcused: boolean;
+  /** How many such spells have ended, and when the last one did. */
+  excuses: { count: number; at: number };
   /** The tick that it must send next, once that is known. */
   next: number | null;
   skipFrom: bigint;
@@ -238,6 +248,8 @@ export class Stream extends Emitter<StreamEvents> {
       hasAnswered: false,
       greetingMs: 0,
       isLively: false,
+      isExcused: false,
+      excuses: { count: 0, at: now },
       next: null,
       skipFrom: 0n,
       asked: null,
@@ -297,6 +309,7 @@ export class Stream extends Emitter<StreamEvents> {
     const isNear = newest + 1 >= (this.#newest?.tick ?? 0);
     if (!this.url) this.#promote();
     else if (isNear && this.#complaint) this.#promote(this.#complaint);
+    else if (isNear && this.#excuseCount() >= EXCUSES_MAX) this.#promote();
     else if (isNear && this.#isSilent()) this.#setOutlet(link);
   }
 
@@ -351,7 +364,9 @@ export class Stream extends Emitter<StreamEvents> {
       if (Date.now() - this.#newest!.boundaryMs >= OVERDUE_MS) return;
       this.#failures = 0;
       // This earns no backoff, or a cheat would deliver whenever a rival is due, and be late in between.
-      if (!this.#complaint && this.#rival) this.#closeRival();
+      if (!this.#complaint && this.#rival && this.#excuseCount() < EXCUSES_MAX) this.#closeRival();
+      if (this.#own.isExcused) this.#own.excuses = { count: this.#excuseCount() + 1, at: performance.now() };
+      this.#own.isExcused = false;
     } else if (link === this.#rival) {
       this.#behindSince ??= performance.now();
       if (lag < 2) return;
@@ -393,6 +408,10 @@ export class Stream extends Emitter<StreamEvents> {
     const isLate = now >= this.#stayUntil && (this.#isSilent(graceMs) || this.#isOverdue(graceMs));
     const isDoubted = this.url === undefined ? this.#isSilent() : isLate || this.#complaint !== null;
     if (isDoubted && !this.#rival && now >= this.#restUntil && !this.#isClosed) this.#open(now);
+  }
+
+  #excuseCount(): number {
+    return this.#own && performance.now() < this.#own.excuses.at + EXCUSES_KEPT_MS ? this.#own.excuses.count : 0;
   }
 
   #isSilent(graceMs = 0): boolean {
@@ -440,6 +459,7 @@ export class Stream extends Emitter<StreamEvents> {
   #endTrial(): void {
     if (!this.#rival) return;
     this.#closeRival();
+    this.#own!.isExcused = true;
     if (this.#hasKeptUp && this.#tries > 0) this.#patientUntil = performance.now() + PATIENT_MS;
     this.#rest(this.#hasKeptUp || this.#opinions >= this.#badMax());
   }

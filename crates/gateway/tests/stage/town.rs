@@ -323,6 +323,11 @@ impl Person {
         Some(action)
     }
 
+    /// The witness of its second connection.
+    pub fn rival(&self) -> Option<usize> {
+        self.wires.get(1).map(|wire| wire.witness)
+    }
+
     /// Returns how many connections it opened.
     fn obey(&mut self) -> usize {
         let mut connects = 0;
