@@ -57,3 +57,5 @@ N hostile networks leave a shared address 1/(N+1) of the lane. In one `flood --f
 Players with their own address had a p99 of 1,957 ms, and the 200 behind one address, who were not allowed to move, did not get through.
 Weighting a network by its connections would have passed that run, and fails against the same attacker with 250 connections on each address: it then looks exactly like 72 more carriers.
 So the remedy is the one that the world has anyway: those 200 spread over its witnesses.
+
+A review read the source for ways to hold up a citizen by forging in its name, and found none: the citizen is the last level of the path, below the forger's own connection, and only a checked action is remembered or charged.

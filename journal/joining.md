@@ -92,3 +92,8 @@ Behind one address nothing tells the attacker from its neighbours, and 0.38 join
 The month is a test of the doors' logic on a pretend clock (`gateway/src/joins.rs`). In the simulator, `bench/workloads/launch.toml` joins 833 a second for 30 s beside 3,000 other actions,
 with no refusal and a wait p99.9 of 1,334 ms, logins included.
 With 64 witnesses and `gateway_skew = 1` for 6 s, the popular doors sent 774 joins elsewhere. All applied, and the p99.9 was 1,257 ms.
+
+## Attacks on lapsing that failed
+
+A review read the source for these. A slot opens more than 100 ticks after its last action, by when every action that applied has expired, joins included, so none applies twice and no proof of a fate changes.
+Whatever writes a page, holds an order or owns a plot counts as earning, and only the holder of an order is ever paid, so a newcomer inherits nothing.

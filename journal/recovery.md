@@ -26,7 +26,7 @@ After a split of 20 s on 13 machines, ticks were on time 6 s after the heal and 
 The witness keeps no index. It looks through the range with one binary search a tick, and the client stops asking when it has every number. Own actions apply within a few ticks of
 the gap's start, so waking after 30 s and after 5 minutes reads the same few ticks (`recovery.rs`). A witness that passes a tick over is not convicted. The client asks for each tick by itself, and that cannot be lied about.
 
-Windows have one hole. After 100 ticks a revoked key can be forgotten and added again, empty. So after a longer gap the new window counts only if it still holds the old one's numbers.
+Windows have one hole. After 100 ticks a revoked key can be forgotten and added again, empty. So the new window counts only if the citizen's last action came too early for that.
 Another device's receipts are recalled only after gaps of up to 256 ticks, since finding them costs as much as the gap is long. A caller that needs them all asks for every tick.
 
 History rebuilds the wanted ticks in sweeps, and each rebuild serves all who wait for it. Before, a waiter looked in the cache when its turn came, by which time the tick could be gone. Recent ticks get every other turn.
@@ -83,6 +83,25 @@ A miss was noticed 0.6 s sooner, but a late receipt or a `busy` then bought the 
 `box-cheats` has the same faults in 165 s. Simulating it takes over 18 GB, so it was left for real processes.
 
 Four more holes came from reading, and each has its test: a censor could fake one stall after another, a cheat could earn a stay by delivering just as a rival was opened, a door could throttle a player for ever by refusing one action in three, and a slow login was begun again at a witness that was just as slow.
+
+## What a review with the source found
+
+Each was a failing test first, in `gateway/tests/liars.rs`. Both clients had all four.
+
+| Attack | What happened | The missing invariant |
+| --- | --- | --- |
+| A key is revoked, forgotten and added again in a gap, and another device counts from 0 | **An applied action was reported as expired**, by an honest witness too. The test for a forgotten window was that it had lost a number, and the new device had used that number again. | Forgetting takes an action over 100 ticks later, and the record has the tick of the last one. That test is exact, and shorter. A number is unique only within an action's life, so only a receipt there ends its search. |
+| A stolen key acts under number 2, and then under 1,000 | The first receipt was never shown, though an honest witness had sent it. | A window that slid past the old one lists nothing for certain, so every tick is asked for. Any proved tick with receipts is shown, once. |
+| A gateway sends two ticks every 1.28 s | The second of each pair counted as catching up, so no rival was ever opened. The player was over 2.4 s behind for 91 of 120 s, and fell further without bound. Now 0 s. | Catching up means being younger than *every* tick of this spell. |
+| A gateway is late beside accomplices (3 of 12 rivals), and quick beside honest rivals | It earned one backoff after another: over 2.4 s behind for 62 of 120 s. Now 18 s, and then it is left. | A rival's word is evidence against the world only if the rival is honest, so a link is excused for two spells in 10 minutes. Counting only the stays failed (35 s): trials without any tick also raise the backoff. |
+
+Left as they are: a gateway that delivers just as each rival is opened keeps its players up to 2.3 s late. Counting those spells too would move honest players at every third late tick.
+A client whose clock is over 1.3 s ahead sees no timely tick, so it counts no spells. And a hole in the old window that slides out in a gap is not searched for, since every expired action leaves one.
+
+A throwaway fuzzer then ran 160 stories of five gaps each (17 to 300 ticks; keys added, revoked and replaced; jumps of numbers; hiding and censoring witnesses). All 1,183 fates were right.
+
+These failed, by reading: an update that is not verified because the other link was quicker cannot move a link past the client's last tick; a skip must be complete, so the record after a gap is always
+proved; a second gap keeps the first one's searches; and a recall outside the range asked for is a lie.
 
 ## The price of staying
 

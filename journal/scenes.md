@@ -100,3 +100,9 @@ one slot in 32, each of which cost it an action.
 
 A resting citizen is not in its own scene, so the client now checks the centre against the proved record. Only the citizen's own actions move it, and those come with the record.
 Newcomers arrive in the middle sixteenth of the map, and travellers anywhere in their area.
+
+## Attacks that failed
+
+A review read the source for these, and found no hole. A false size for a sibling changes its parent's hash. A way down that ends too early or too late gives another hash, since the shape follows from the entries.
+A delta cannot be padded to earn a thinning. A gateway's meter is never ahead of its player's on one link, and where two links disagree nobody is convicted.
+A loaded world cannot differ from an executed one, since a changed entity is compared at both ticks' looks, and time only removes parts, so the list of the visible misses nobody.

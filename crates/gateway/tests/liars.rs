@@ -91,7 +91,6 @@ fn time_behind(mut shown: impl FnMut(&Town) -> Tick) -> Millis {
         let next = town.people[0].client.seen().unwrap().tick() + 1;
         behind_ms += 10 * Millis::from(town.now > town.stage.founding.boundary_ms(next) + 2400);
     }
-    println!("behind for {behind_ms} ms");
     behind_ms
 }
 
