@@ -5,22 +5,31 @@ import itertools
 import json
 import random
 import time
-from contextlib import suppress
+from contextlib import asynccontextmanager, suppress
 
 import aiohttp
 from nacl.signing import SigningKey
 
 import game
 import protocol
-from protocol import Action, Update
+from protocol import NEVER_SKIP, Action, Recalled, Update
 
 UNREACHABLE = (aiohttp.ClientError, OSError, asyncio.TimeoutError)
 PATIENCE_S = 2.5
+SEARCH_PATIENCE_S = 10  # docs/protocol.md, section 11
 
 
 class Http:
     def __init__(self, world, session):
         self.world, self.session = world, session
+
+    @staticmethod
+    @asynccontextmanager
+    async def open(world, network=None):
+        """With a number, from a loopback network of its own. Gateways share their room by network."""
+        connector = aiohttp.TCPConnector(limit=0, local_addr=network and (f"127.251.{network}.1", 0))
+        async with aiohttp.ClientSession(connector=connector) as session:
+            yield Http(world, session)
 
     async def ask(self, node, path, patience_s=PATIENCE_S, action=None, **body):
         """Returns the body of a successful answer: JSON, or hex where the request was binary."""
@@ -29,7 +38,10 @@ class Http:
             async with self.session.request("POST" if body else "GET", self.world.url(node) + path, **body,
                                             timeout=aiohttp.ClientTimeout(patience_s)) as response:
                 data = await response.read()
-            answer = data.hex() if response.ok and "data" in body else json.loads(data)
+            try:
+                answer = data.hex() if response.ok and "data" in body else json.loads(data)
+            except ValueError:
+                answer = {"not JSON": data.hex()}
             self.world.note("http", node=node, asked=asked, path=path, action=action, status=response.status, answer=answer)
             if response.ok and (path == "/v1/ticks/newest" or path.startswith(("/v1/entities", "/v1/scenes"))):
                 self.world.gave(node, asked, answer.get("certificate", answer)["header"]["tick"])
@@ -40,6 +52,7 @@ class Watcher:
     """Follows the ticks at one node, and resumes there whatever happens to it."""
 
     citizen = area = None
+    skip_from = NEVER_SKIP
 
     def __init__(self, http, name, node):
         self.http, self.world, self.name, self.node = http, http.world, name, node
@@ -58,8 +71,8 @@ class Watcher:
             with suppress(*UNREACHABLE):
                 async with patience, self.http.session.ws_connect(self.world.url(self.node) + "/v1/stream") as socket:
                     self.world.note("hello", client=self.name, node=self.node, asked=asked, citizen=self.citizen, after=self.tick,
-                                    area=self.area and self.area.hex())
-                    await socket.send_bytes(protocol.hello(self.world.id, self.citizen, self.tick, self.centre, self.area))
+                                    area=self.area and self.area.hex(), skip_from=self.skip_from)
+                    await socket.send_bytes(protocol.hello(self.world.id, self.citizen, self.tick, self.centre, self.area, self.skip_from))
                     self.socket = socket
                     async for message in socket:
                         if message.type != aiohttp.WSMsgType.BINARY:
@@ -68,11 +81,13 @@ class Watcher:
                         reply = protocol.decode(protocol.read_reply, message.data)
                         if isinstance(reply, Update):
                             patience.reschedule(loop.time() + PATIENCE_S)
-                            self.tick = reply.certificate.header.tick
+                            before, self.tick = self.tick, reply.certificate.header.tick
+                            if before is not None and self.tick > before + 1:
+                                self.on_gap(before + 1, self.tick - 1)
                             self.world.saw(self.node, self.tick)
                             self.on_update(reply)
-                        elif isinstance(reply, protocol.Refusal) and reply.reason == "join_elsewhere":
-                            await self.join_elsewhere()
+                        if await self.answer(reply) == "leave":
+                            return
                     ended_by = "node"
         finally:
             if self.socket:
@@ -85,7 +100,10 @@ class Watcher:
     def on_update(self, update):
         pass
 
-    async def join_elsewhere(self):
+    def on_gap(self, first, last):
+        pass
+
+    async def answer(self, reply):
         pass
 
 
@@ -132,10 +150,17 @@ class Player(Watcher):
             if action.fate_in(self.tick, update.receipts.receipts):
                 del self.open[action]
 
-    async def join_elsewhere(self):
-        """It stays at its node, which may be the follower, and takes only the join to another."""
-        for action in list(self.open):
-            await self.post(action, self.chance.choice(self.world.witnesses))
+    def is_settled(self):
+        return not self.open
+
+    def present(self):
+        return self.tick
+
+    async def answer(self, reply):
+        """The player stays at its node, which may be the follower, and takes only the join to another."""
+        if isinstance(reply, protocol.Refusal) and reply.reason == "join_elsewhere":
+            for action in list(self.open):
+                await self.post(action, self.chance.choice(self.world.witnesses))
 
     async def play(self, tasks):
         while True:
@@ -165,7 +190,7 @@ class Player(Watcher):
     def sign(self, verb, life=96, sequence=None, forged=False):
         if sequence is None:
             sequence = self.signed[-1].sequence + 1 if self.signed else 0
-        action = Action.sign(self.world.id, self.citizen, self.key, sequence, self.tick + life, verb)
+        action = Action.sign(self.world.id, self.citizen, self.key, sequence, self.present() + life, verb)
         if forged:
             action = action._replace(signature=self.key.sign(b"something else").signature)
         elif life:
@@ -188,6 +213,120 @@ class Player(Watcher):
             node = self.chance.choice(self.world.nodes)
         self.world.note("sent", node=node, action=action.id().hex())
         await self.http.ask(node, "/v1/actions", action=action.id().hex(), json=action.json())
+
+
+class Idler(Player):
+    """Speaks, and then does nothing until it has rested for a while."""
+
+    due = 0
+
+    async def act(self, tasks):
+        if self.tick >= self.due:
+            self.due = self.tick + 360
+            await self.send(self.sign(game.say("I shall rest")))
+
+
+class Absentee(Player):
+    """Leaves the stream again and again, and acts over HTTP meanwhile. Back at any node, it skips to the newest tick and recalls the gap."""
+
+    def __init__(self, http, number, seed, absence_s):
+        super().__init__(http, number, seed)
+        self.absence_s, self.gaps, self.leaves_at, self.recalled_at = absence_s, [], 0, None
+
+    async def follow(self):
+        while True:
+            self.skip_from, self.recalled_at = (self.tick or 0) + 1 + self.chance.choice([0, 0, 0, 3]), None
+            await self.connect()
+            self.choose_node()
+            await asyncio.sleep(0.05)
+            if self.wants_to_leave():
+                returns_at = time.time() + self.chance.uniform(*self.absence_s)
+                while self.is_playing and time.time() < returns_at:
+                    await asyncio.sleep(0.1)
+                self.leaves_at = float("inf")
+
+    def wants_to_leave(self):
+        return self.has_joined and self.is_playing and not self.gaps and time.time() > self.leaves_at
+
+    def is_settled(self):
+        return not self.open and not self.gaps
+
+    def present(self):
+        return self.world.newest
+
+    def on_gap(self, first, last):
+        self.gaps.append((first, last))
+
+    async def answer(self, reply):
+        await super().answer(reply)
+        if isinstance(reply, Update):
+            self.leaves_at = min(self.leaves_at, time.time() + 2)
+        if isinstance(reply, Recalled) and self.recalled_at:
+            (_, last), tick, self.recalled_at = self.gaps.pop(0), reply.certificate.header.tick, None
+            self.open = {action: due for action, due in self.open.items()
+                         if action.expiry > tick and not action.fate_in(tick, reply.receipts.receipts)}
+            if tick < last:
+                self.gaps.insert(0, (tick + 1, last))
+        if self.gaps and not self.recalled_at and isinstance(reply, (protocol.Status, Update, Recalled)):
+            self.recalled_at, self.has_submitted = time.time(), True
+            self.world.note("recall", client=self.name, node=self.node, first=self.gaps[0][0], last=self.gaps[0][1])
+            await self.socket.send_bytes(protocol.recall(*self.gaps[0]))
+        if self.recalled_at and time.time() > self.recalled_at + SEARCH_PATIENCE_S:
+            self.world.note("recall_given_up", client=self.name, node=self.node, began=self.recalled_at)
+            return "leave"
+        return "leave" if self.wants_to_leave() else None
+
+    async def act(self, tasks):
+        if self.chance.random() < 0.2:  # so that a gap has ticks with receipts and ticks without
+            await super().act(tasks)
+
+    async def send(self, action):
+        await super().send(action)
+        if not self.socket:
+            await self.post(action)
+
+
+class Flooder(Watcher):
+    """Has many citizens, and spends the whole allowance of each on dear actions at one node, whatever it is told."""
+
+    LIFE_TICKS = 5
+    numbers = itertools.count()
+
+    def __init__(self, http, node, citizen_count, seed):
+        number = next(self.numbers)
+        super().__init__(http, f"flooder {number}", node)
+        self.chance = random.Random(f"{seed} {self.name}")
+        self.key = SigningKey(self.chance.randbytes(32))
+        first = self.world.founding["world"]["citizen_slots"] - 1000 * (number + 1)
+        self.citizens = range(first, first + citizen_count)
+
+    def sign(self, citizen, sequence, verb):
+        action = Action.sign(self.world.id, citizen, self.key, sequence, self.world.newest + self.LIFE_TICKS, verb)
+        self.world.note("signed", client=self.name, action=action.encode().hex(), forged=False)
+        return action
+
+    async def join(self, citizen, node):
+        """One try. Returns whether the door let it in."""
+        action = self.sign(citizen, 0, game.join(self.name))
+        return await self.http.ask(node, "/v1/actions", action=action.id().hex(), json=action.json())
+
+    async def join_all(self):
+        async def join(citizen):
+            node = self.node % len(self.world.witnesses)
+            while not (await self.http.ask(node, f"/v1/entities/{citizen}") or {}).get("record"):
+                await self.join(citizen, node)
+                await asyncio.sleep(0.6)
+        await asyncio.gather(*map(join, self.citizens))
+
+    async def flood(self):
+        for sequence in itertools.count(1):
+            pause = asyncio.create_task(asyncio.sleep(self.world.founding["tick_ms"] / 4000))
+            for citizen in self.citizens:
+                if self.socket:
+                    self.has_submitted = True
+                    with suppress(*UNREACHABLE):
+                        await self.socket.send_bytes(protocol.submit(self.sign(citizen, sequence, game.dear_verb(self.chance))))
+            await pause
 
 
 async def probe(http, node, players, seed):

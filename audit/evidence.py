@@ -22,26 +22,32 @@ class Evidence:
         self.answers = 0
         self.certificates = {}  # each with the event that first had it
         self.first_seen = {}  # by tick
-        self.streams = defaultdict(list)  # each client's headers, in the order of arrival
+        self.last_tick = {}  # by client
         self.receipts = []  # (citizen, tick, receipts)
         self.records = []  # (citizen, tick, record)
         self.fates = []  # (action, fate, tick)
         self.pending = []  # (action, event)
         self.refusals = []  # (action's id, reason, event)
         self.finalities = []  # (reason, whether it was called final, event)
-        self.views = []  # (citizen, tick, the centre's scene if there were surroundings, event), unless the id was proved vacant
+        self.views = []  # (citizen, tick, the centre and its scene if there were surroundings, the last record, event), unless the id was proved vacant
+        self.steps = []  # (the tick before, the hello, the update, event), for each update but a client's first
+        self.recalled = []  # (citizen, the recall that was open, tick, receipts, event)
+        self.errors = []  # every answer over HTTP that is one
         self.area_views = []  # (area, tick, the surroundings' centre if there were any, event)
         self.connections = defaultdict(list)  # by client and when it connected: (its hello, reply, event)
         self.amendments = []  # (tick, the record of the amendment's entity)
         self.queries = []  # the answers to requests with a query
         self.claims = []
         self.history = defaultdict(dict)  # by node and tick: (inputs, receipts by citizen)
-        self.hello_of, self.scenes_held, self.record_held = {}, defaultdict(dict), {}
+        self.hello_of, self.recall_of, self.scenes_held, self.record_held = {}, {}, defaultdict(dict), {}
         self.signed = {decode(Action.read, bytes.fromhex(e["action"])): e for e in self.events["signed"]}
 
         for event in record:
             if event["kind"] == "hello":
                 self.hello_of[event["client"]] = event
+                self.recall_of.pop(event["client"], None)
+            elif event["kind"] == "recall":
+                self.recall_of[event["client"]] = event
             elif event["kind"] in ("frame", "http"):
                 self.answers += 1
                 try:
@@ -80,11 +86,20 @@ class Evidence:
                 self.finalities.append((reason, is_final, event))
             case protocol.Update() as update:
                 self.read_update(update, event)
+            case protocol.Recalled(certificate, proof):
+                citizen, header = self.hello_of[event["client"]]["citizen"], self.saw(certificate, event)
+                self.receipts.append((citizen, header.tick, proof.verify(citizen, header)))
+                self.recalled.append((citizen, self.recall_of.pop(event["client"], None), header.tick, proof.receipts, event))
 
     def read_update(self, update, event):
         client, header = event["client"], self.saw(update.certificate, event)
-        self.streams[client].append(header)
         held, self.scenes_held[client] = self.scenes_held[client], {}
+        before, self.last_tick[client] = self.last_tick.get(client), header.tick
+        if before is not None:
+            self.steps.append((before, self.hello_of[client], update, event))
+            if header.tick > before + 1:  # a skip, which is verified as a first update is
+                held = {}
+                self.claim(event, header.tick, "a skip")
         if area := self.hello_of[client]["area"]:
             if update.surroundings:
                 self.scenes_held[client] = update.surroundings.verify(held, self.founding["world"]["areas_per_side"], header)
@@ -100,16 +115,15 @@ class Evidence:
         if update.surroundings:
             self.scenes_held[client] = update.surroundings.verify(held, self.founding["world"]["areas_per_side"], header, citizen)
             require(update.record or (held and not receipts), "an update without the record that is due")
-            centre = self.scenes_held[client][protocol.area_index(*update.surroundings.centre)]
-            # A resting citizen is in no scene, and sees itself where its proved record says that it is.
-            if game.area_of(self.record_held[client]) == update.surroundings.centre:
-                centre += protocol.joined({citizen * 256: b"itself"})
-            self.views.append((citizen, header.tick, centre, event))
+            centre = update.surroundings.centre
+            self.views.append((citizen, header.tick, (centre, self.scenes_held[client][protocol.area_index(*centre)]), self.record_held[client], event))
         elif not update.record or update.record.record:
-            self.views.append((citizen, header.tick, None, event))
+            self.views.append((citizen, header.tick, None, None, event))
 
     def read_http(self, event):
         answer, path = event["answer"], event["path"].split("/")[2:]
+        if event["status"] >= 400:
+            self.errors.append(event)
         if "?" in event["path"]:
             return self.queries.append(event)
         if event["status"] >= 400:
@@ -171,6 +185,35 @@ class Evidence:
             if tick in self.ticks and (fate := action.fate_in(tick, self.ticks[tick][1].get(action.citizen, []))):
                 return fate, tick
         return None, None
+
+    @cached_property
+    def actions(self):
+        return {action.id(): action for action in self.signed}
+
+    def receipts_in(self, citizen, first, last):
+        """By the certified history: (tick, receipt)."""
+        return [(tick, receipt) for tick in range(first, last + 1) for receipt in self.ticks.get(tick, ([], {}))[1].get(citizen, [])]
+
+    @cached_property
+    def uses(self):
+        """By citizen and key, and then by sequence number: the tick that first used it."""
+        uses = defaultdict(dict)
+        for tick, (_, receipts) in sorted(self.ticks.items()):
+            for citizen, its in receipts.items():
+                for receipt in its:
+                    uses[citizen, receipt.key].setdefault(receipt.sequence, tick)
+        return uses
+
+    def used_in(self, action):
+        """The first tick after which the key's window has the action's number as used: by a receipt for it, or for one far above it."""
+        uses = self.uses[action.citizen, action.key]
+        if action.sequence in uses:
+            return uses[action.sequence]
+        return min((tick for number, tick in uses.items() if number >= action.sequence + game.WINDOW), default=None)
+
+    @cached_property
+    def work(self):
+        return {tick: sum(action.work() for action in inputs) for tick, (inputs, _) in self.ticks.items()}
 
     def due(self, tick):
         """The tick's boundary, or the earlier time at which a quorum's clocks, set ahead, had passed it."""

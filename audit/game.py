@@ -1,11 +1,14 @@
 """The little of docs/rules.md that the audit plays and reads."""
 
+from collections import namedtuple
+from functools import cache
 from struct import pack
 
 from protocol import Reader, sized
 
 NEWCOMER_COINS = 30
 COIN = 0
+WINDOW = 512
 
 
 def join(name):
@@ -30,7 +33,13 @@ def any_verb(chance, areas_per_side):
     return chance.choices(list(verbs), verbs.values())[0]
 
 
+def dear_verb(chance):
+    """One is dear by its tag, one by its length, and one writes a page."""
+    return chance.choice([b"\xfe no verb", b"\xfe no verb", b"\1" + bytes(255), say(f"{chance.random():.<100}")])
+
+
 def area_of(record):
+    """Reads no further than the walk's end, since the records in vectors/protocol.json have no more."""
     r = Reader(record)
     _kind, _name = r.tag(1), r.bytes()
     return bytes([r.uint(2) // 32, r.uint(2) // 32])
@@ -47,9 +56,36 @@ def coins_gained(outcome):
 
 
 def coins_in_bag(record):
-    if not record:
-        return 0
-    r = Reader(record)
-    _kind, _name, _walk = r.tag(1), r.bytes(), r.take(10)
-    _speech, _healed_at = r.option(lambda r: (r.uint(4), r.bytes())), r.uint(4)
-    return r.uint(8)
+    return Citizen.read(record).coins if record else 0
+
+
+class Citizen(namedtuple("Citizen", "name walk speech coins acted_at windows")):
+    """A record. Each key's window is its `highest`, and its `used` as one number."""
+
+    @staticmethod
+    @cache
+    def read(record):
+        r = Reader(record)
+        _kind, name, walk, speech = r.tag(1), r.bytes(), r.take(10), r.option(lambda r: (r.uint(4), r.bytes()))
+        _healed_at, coins, _other_goods, _plot = r.uint(4), r.uint(8), r.take(96), r.option(lambda r: r.uint(4))
+        _vaults, _has_earned, _spent, acted_at = r.uint(4), r.tag(2), r.uint(1), r.uint(8)
+        keys = r.list(lambda r: (r.take(32), r.tag(2), r.option(lambda r: r.uint(8)), r.uint(8), r.uint(64)))
+        return Citizen(name, walk, speech, coins, acted_at, {key: (highest, used) for key, _, _, highest, used in keys})
+
+    def sights(self, citizen, now):
+        """Its entries in its area's scene, by part. A resting citizen has none, and speech fades."""
+        look = max(0, now - (now - citizen) % 32)
+        if not self.acted_at or look - self.acted_at >= 300:
+            return {}
+        sights = {0: b"\0" + self.walk, 1: b"\4" + sized(self.name)}
+        if self.speech and look - self.speech[0] < 20:
+            sights[2] = pack("<BI", 5, self.speech[0]) + sized(self.speech[1])
+        return sights
+
+
+def window(numbers):
+    """What a record holds of a key that has used these numbers, given as the bits of one number."""
+    highest = max(numbers.bit_length() - 1, 0)
+    lowest = max(highest - WINDOW + 1, 0)
+    used = numbers >> lowest << lowest % WINDOW
+    return highest, (used | used >> WINDOW) % 2**WINDOW

@@ -12,13 +12,17 @@ from hashlib import sha256
 from itertools import pairwise
 from pathlib import Path
 
+import game
 import promises
+import protocol
 import selftest
 import stories
 import trial
 from evidence import Evidence
+from trial import Plan
 
 AUDIT = Path(__file__).resolve().parent
+PLAIN_STORIES, FLOODED_STORIES = stories.FULL + stories.SHORT, stories.FULL_FLOODED + stories.SHORT_FLOODED
 
 
 def parse_arguments():
@@ -27,8 +31,9 @@ def parse_arguments():
     length = parser.add_mutually_exclusive_group(required=True)
     length.add_argument("--commit", help="the full run, which writes to audit/reports/: the commit that the binary was built from")
     length.add_argument("--short", action="store_true", help="4 witnesses, no check of speed, and the checker's own tests")
-    parser.add_argument("--story", action="append", choices=[s.__name__ for s in stories.FULL + stories.SHORT], metavar="NAME",
+    parser.add_argument("--story", action="append", choices=[s.__name__ for s in PLAIN_STORIES + FLOODED_STORIES], metavar="NAME",
                         help="act out only this one of stories.py, to look into a finding; may be repeated")
+    parser.add_argument("--world", choices=["plain", "flooded"], help="only this one of the two worlds")
     parser.add_argument("--witnesses", type=int, choices=range(4, 11), metavar="4..10", help="with --story: this many, so that more can be spared")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--work", type=Path, default=AUDIT.parent / "target/audit", help="where a failed run's record and logs stay")
@@ -48,6 +53,14 @@ def figures(e):
     yield f"- From boundary to first client, with a healthy quorum: median {delays[len(delays) // 2]:.3f} s, most {delays[-1]:.3f} s."
     if losses := [f"{delay:.2f} s ({loss['how']} {len(loss['nodes'])})" for loss, delay, _ in e.after_a_lost_leader()]:
         yield "- The slowest tick after a leader was lost, alone or with those next in line: " + ", ".join(losses) + "."
+    gaps = [tick - before - 1 for before, _, update, _ in e.steps if (tick := update.certificate.header.tick) > before + 1]
+    yield (f"- {len(gaps)} skips, the longest over {max(gaps, default=0)} ticks; {len(e.recalled)} answers to recalls, "
+           f"with {sum(len(receipts) for _, _, _, receipts, _ in e.recalled)} receipts. "
+           f"{sum(not game.Citizen.read(record).sights(citizen, tick) for citizen, tick, _, record, _ in e.views if record)} updates to a resting citizen.")
+    yield f"- The cap was founded as {e.founding['tick_work']} units, and the fullest tick held {max(e.work.values(), default=0)}."
+    for ticks, sent in promises.floods(e):
+        if works := sorted(e.work[tick] for tick in ticks):
+            yield f"- A flood sent {sent // len(ticks)} units a tick for {len(ticks)} ticks, which held {works[len(works) // 2]} in the median."
     loads = [event["load"] for event in e.events["story"]] or [float("nan")]
     yield f"- The machine's load average was {min(loads):.0f} to {max(loads):.0f}, on {os.cpu_count()} cores."
     yield "\n| Story | Began | Lasted, s | Then all were ready in, s |\n| --- | --- | --- | --- |"
@@ -64,41 +77,62 @@ def verdicts(judged):
         yield from (f"- **{promise.__name__}**: {complaint.strip()}" for complaint in complaints[:10])
 
 
+def worlds(arguments):
+    """(title, plan, checks) of each world that the run founds, one after the other."""
+    brief, long = [trial.SHORT_ABSENCE_S], [trial.LONG_ABSENCE_S]
+    if arguments.short:
+        plain = Plan(witnesses=4, players=6, absences=brief * 2, idlers=0, tick_work=None, stories=stories.SHORT), promises.UNTIMED
+        flooded = Plan(witnesses=4, players=2, absences=[], idlers=0, tick_work=512, stories=stories.SHORT_FLOODED), promises.UNTIMED_FLOODED
+    else:
+        plain = Plan(witnesses=7, players=64, absences=brief * 8 + long, idlers=1, tick_work=None, stories=stories.FULL), promises.ALL
+        flooded = Plan(witnesses=7, players=8, absences=brief * 4, idlers=0, tick_work=1024, stories=stories.FULL_FLOODED), promises.ALL_FLOODED
+    for title, (plan, checks), known in (("plain", plain, PLAIN_STORIES), ("flooded", flooded, FLOODED_STORIES)):
+        if arguments.story:
+            plot = [story for name in arguments.story if (story := getattr(stories, name)) in known]
+            plan = plan._replace(witnesses=arguments.witnesses or plan.witnesses, stories=plot)
+        if plan.stories and arguments.world in (None, title):
+            yield title, plan, checks
+
+
 def main():
     arguments, began = parse_arguments(), time.time()
     name = time.strftime("%Y-%m-%d-%H%M%S", time.gmtime())
     folder = arguments.work.resolve() / name
-    witnesses, players, plot, checks = (4, 6, stories.SHORT, promises.UNTIMED) if arguments.short else (7, 64, stories.FULL, promises.ALL)
-    if arguments.story:
-        witnesses, plot = arguments.witnesses or witnesses, [getattr(stories, story) for story in arguments.story]
 
     signal.signal(signal.SIGTERM, signal.default_int_handler)  # so that no paused witness is left behind
     folder.mkdir(parents=True)
     binary = Path(shutil.copy(arguments.binary, folder))  # a build may replace the original meanwhile
-    record = asyncio.run(trial.run(binary, folder, witnesses, players, plot, arguments.seed))
-    with open(folder / "record.jsonl", "w") as file:
-        file.writelines(json.dumps(event) + "\n" for event in record)
+    results, parts = [], []
+    for title, plan, checks in worlds(arguments):
+        record = asyncio.run(trial.run(binary, folder / title, plan, arguments.seed))
+        with open(folder / title / "record.jsonl", "w") as file:
+            file.writelines(json.dumps(event) + "\n" for event in record)
 
-    evidence = Evidence(record)
-    judged = {promise: promises.judge(promise, evidence) for promise in checks}
-    if arguments.story:
-        judged = {promise: verdict for promise, verdict in judged.items() if verdict[0]}  # a few stories may not touch them all
-    results = [(promise.__name__, not complaints) for promise, (_, complaints) in judged.items()]
+        evidence = Evidence(record)
+        judged = {promise: promises.judge(promise, evidence) for promise in checks}
+        if arguments.story:
+            judged = {promise: verdict for promise, verdict in judged.items() if verdict[0]}  # a few stories may not touch them all
+        results += [(f"{promise.__name__} ({title})", not complaints) for promise, (_, complaints) in judged.items()]
+        if arguments.short and not arguments.story:
+            results += selftest.doctored(record, title)
+        parts += [f"\n## The {title} world\n", f"- {plan.witnesses} witnesses, 1 follower, {plan.players} players, {len(plan.absences)} who skip.",
+                  *figures(evidence), "", *verdicts(judged)]
+        del record, evidence
+        protocol.forget()  # or collecting this garbage would stall the next world's links
     if arguments.short and not arguments.story:
-        results += [*selftest.vectors(), *selftest.doctored(record)]
+        results += selftest.vectors()
     failed = [test for test, passed in results if not passed]
 
     report = "\n".join([
         f"# Audit {name}: " + ("FAILED " + ", ".join(failed) if failed else "every check passed") + "\n",
         f"- Commit {arguments.commit or 'not given'}, program's SHA-256 {sha256(binary.read_bytes()).hexdigest()}.",
-        f"- {witnesses} witnesses, 1 follower, {players} players, seed {arguments.seed}, {time.time() - began:.0f} s in all.",
-        *figures(evidence), "", *verdicts(judged),
-    ]).replace(str(folder), ".").rstrip() + "\n"
+        f"- Seed {arguments.seed}, {time.time() - began:.0f} s in all.", *parts,
+    ]).replace(str(folder), ".").replace("\n\n\n", "\n\n").rstrip() + "\n"
     print(report)
     if arguments.commit:
         (AUDIT / "reports" / f"{name}-{arguments.commit[:8]}.md").write_text(report)
     if failed:
-        print(f"The record and the logs are in {folder}")
+        print(f"The records and the logs are in {folder}")
     else:
         shutil.rmtree(folder)
     print(f"audit: {len(results) - len(failed)} passed, {len(failed)} failed")

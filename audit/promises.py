@@ -1,17 +1,21 @@
 """One check for each promise. It yields (kept, what is wrong if not) for every case. A check with no case fails."""
 
 from collections import Counter, defaultdict
+from math import inf
 from struct import pack, unpack
 
 import game
 import signatures
-from protocol import FINAL_REFUSALS, FIRST_VOTER, Goodbye, Invalid, Refusal, Status, Update, boundary, first_header, scene_entries, world_id
+from protocol import (FINAL_REFUSALS, FIRST_VOTER, HTTP_STATUS, LIFE_TICKS, SKIP_TICKS, Goodbye, Invalid, Refusal, Status, Update, boundary,
+                      decode, first_header, read_reply, scene_entries, world_id)
 
 PY_ECC_SAMPLE = 3
 ALLOWANCE_S, ALLOWANCE_AFTER_A_HARMED_DISK_S = 10, 20  # without their share for the state's size, which is small here
 LONG_LIFE_S = 40
 LEADER_LOST_S, HEIR_LOST_TOO_S = 0.8, 1.1  # docs/witness-protocol.md, where a hop counts as at least 100 ms
 TWINS_SHOWN_S = 10  # "within seconds"
+RECALL_TICKS, JOINS_AT_ONCE = 128, 256
+CAP_LAG_TICKS = 2  # docs/amendments.md: "within a tick or two of its first tick"
 SILENCE_S = 1.3  # after which a good client looks for another witness
 
 
@@ -64,10 +68,15 @@ def never_early(e):
 
 
 def in_order(e):
-    """Each client gets every tick once, in order, across all its connections."""
-    for client, headers in e.streams.items():
-        for a, b in zip(headers, headers[1:]):
-            yield b.tick == a.tick + 1, f"{client} got tick {b.tick} after {a.tick}"
+    """Each client gets every tick once, in order, across all its connections. A gap needs its leave, and is at least 16 ticks long."""
+    for before, hello, update, event in e.steps:
+        tick = update.certificate.header.tick
+        yield tick == before + 1 or tick >= skips_at(before, hello), f"{event['client']} got tick {tick} after {before}"
+
+
+def skips_at(after, hello):
+    """The least newest tick at which a stream skips."""
+    return max(after + 1, hello["skip_from"]) + SKIP_TICKS
 
 
 def never_lost(e):
@@ -90,29 +99,37 @@ def catches_up_first(e):
         fate, tick = e.fate(action)
         yield not fate or tick > e.seen_before_start(event["node"], event["asked"]), (
             f"node {event['node']} at {event['at']:.3f} called an action pending that was {fate} in tick {tick}, before it started")
+    for action_id, reason, event in e.refusals:
+        if reason in ("too_early", "unauthorised") and (action := e.actions.get(action_id)):
+            true_until = action.expiry - LIFE_TICKS if reason == "too_early" else min(e.uses[action.citizen, action.key].values(), default=inf)
+            yield true_until > e.seen_before_start(event["node"], event["asked"]), (
+                f"node {event['node']} at {event['at']:.3f} refused an action as {reason}, which ended with tick {true_until}, before it started")
 
 
-def is_an_operators_vote(e, action):
-    """`hollowmere amend` signs these, so the record has the command and not the bytes."""
-    for vote in e.events["vote"]:
+def commands_behind(e, action, tick):
+    """`hollowmere amend` signs these, so the record has the commands and not the bytes. Returns those that can have made the action."""
+    def fits(vote):
         key = bytes.fromhex(e.founding["witnesses"][vote["node"]]["ed25519"])
-        if (action.citizen, action.key, action.verb) == (FIRST_VOTER + vote["node"], key, pack("<BIQ4x", 0xff, vote["version"], vote["first_tick"])):
-            return action.is_signed(world_id(e.founding))
-    return False
+        verb = pack("<BIQI", 0xff, vote["version"], vote["first_tick"], vote["cap"])
+        return (action.citizen, action.key, action.verb) == (FIRST_VOTER + vote["node"], key, verb) and vote["at"] < e.first_seen[tick]
+    return [vote for vote in e.events["vote"] if fits(vote) and action.is_signed(world_id(e.founding))]
 
 
 def at_most_once(e):
-    """Only actions that were truly signed apply, within their life, and each number once."""
-    numbers = set()
+    """Only actions that were truly signed apply, by their citizen's key, within their life, and each number or operator's command once."""
+    numbers, owners, votes = set(), {}, Counter()
     for tick, (inputs, receipts) in sorted(e.ticks.items()):
         applied = {receipt.action for its in receipts.values() for receipt in its}
         for action in inputs:
-            name = f"action {action.id().hex()} in tick {tick}"
-            yield action in e.signed and not e.signed[action]["forged"] or is_an_operators_vote(e, action), f"nobody signed {name}"
+            name, commands = f"action {action.id().hex()} in tick {tick}", commands_behind(e, action, tick) if action.citizen >= FIRST_VOTER else []
+            yield action in e.signed and not e.signed[action]["forged"] or commands, f"nobody signed {name}"
             if action.id() in applied:
-                number = (action.citizen, action.key, action.sequence)
-                yield tick in action.life() and number not in numbers, f"{name} applied outside its life, or under a used number"
-                numbers.add(number)
+                yield tick in action.life() and action.number() not in numbers, f"{name} applied outside its life, or under a used number"
+                yield owners.setdefault(action.citizen, action.key) == action.key, f"{name} applied under another's key"
+                numbers.add(action.number())
+                if commands:
+                    votes[action.citizen, action.verb] += 1
+                    yield votes[action.citizen, action.verb] <= len(commands), f"{name} is a second vote from one command"
 
 
 def one_fate(e):
@@ -140,21 +157,128 @@ def effects_once(e):
             yield has == owed, f"citizen {citizen} has {has} coins in tick {tick}, but receipts for {owed}"
 
 
+def decided_in(e, action, reason):
+    """The tick whose certificate makes the refusal true, if there is one."""
+    return action.expiry if reason == "expired" else e.used_in(action)
+
+
 def true_refusals(e):
-    """A final refusal is true, and its action does not apply afterwards."""
-    actions = {action.id(): action for action in e.signed}
+    """A final refusal is true by history, of a tick that was due and is certified, so that its action can never apply afterwards."""
     for action_id, reason, event in e.refusals:
         if reason not in FINAL_REFUSALS:
             continue
-        is_true = False
-        if action := actions.get(action_id):
-            fate, tick = e.fate(action)
-            is_true = {
-                "forged": e.signed[action]["forged"],
-                "expired": e.due(action.expiry) <= event["at"],
-                "number_used": fate and e.due(tick) <= event["at"],
-            }.get(reason)
+        is_true, action = False, e.actions.get(action_id)
+        if action and reason == "forged":
+            is_true = e.signed[action]["forged"]
+        elif action and reason in ("expired", "number_used") and (tick := decided_in(e, action, reason)) is not None:
+            is_true = (not tick or tick in e.first_seen) and e.due(tick) <= event["at"]
         yield is_true, f"node {event['node']} at {event['at']:.3f} refused {action_id and action_id.hex()} as {reason}"
+
+
+def recalls(e):
+    """A client that skips is given the newest tick in full, and its recalls bring exactly the receipts that history has in the gap."""
+    recalled = defaultdict(list)
+    for citizen, recall, tick, receipts, event in e.recalled:
+        where = f"node {event['node']} at {event['at']:.3f} recalled tick {tick} for {event['client']}"
+        yield recall and recall["first"] <= tick <= min(recall["last"], recall["first"] + RECALL_TICKS - 1), f"{where}, which is out of the range"
+        if recall:
+            yield not e.receipts_in(citizen, recall["first"], tick - 1), f"{where}, and passed over receipts since {recall['first']}"
+        recalled[citizen] += [(tick, receipt) for receipt in receipts]
+    for before, hello, update, event in e.steps:
+        if (tick := update.certificate.header.tick) > before + 1 and (citizen := hello["citizen"]) is not None:
+            where = f"{event['client']}, which skipped from {before} to {tick} at node {event['node']},"
+            yield update.record and update.surroundings, f"{where} got no record or no surroundings"
+            learnt, held = [it for it in recalled[citizen] if before < it[0] < tick], e.receipts_in(citizen, before + 1, tick - 1)
+            yield learnt == held, f"{where} learnt {len(learnt)} receipts of the gap, where history has {len(held)}"
+
+
+def windows_are_true(e):
+    """Every proved record marks exactly the numbers that have had a receipt, so that two records prove what a gap holds."""
+    numbers, records = defaultdict(int), defaultdict(set)
+    for citizen, tick, record in e.records:
+        if record:
+            records[tick].add((citizen, record))
+    for tick, (_, receipts) in sorted(e.ticks.items()):
+        for citizen, its in receipts.items():
+            for receipt in its:
+                if citizen < FIRST_VOTER:
+                    numbers[citizen, receipt.key] |= 1 << receipt.sequence
+        for citizen, record in records[tick]:
+            for key, window in game.Citizen.read(record).windows.items():
+                yield window == game.window(numbers[citizen, key]), f"in tick {tick} the window of citizen {citizen} is not what its receipts make it"
+
+
+def under_the_cap(e):
+    """No certified tick holds more work than the cap: the founding record's, or an amendment's from two ticks after its first."""
+    _, caps, _ = amendments(e)
+    for tick, work in e.work.items():
+        cap = max(caps[t] for t in range(max(tick - CAP_LAG_TICKS, 0), tick + 1))
+        yield work <= cap, f"tick {tick} holds {work} units, and the cap is {cap}"
+
+
+def floods(e):
+    """Each flood's ticks, and the work that the flooders sent meanwhile."""
+    for flood in e.events["flood"]:
+        ticks = [tick for tick in e.work if flood["began"] < boundary(e.founding, tick) < flood["at"]]
+        yield ticks, sum(action.work() for action, event in e.signed.items()
+                         if flood["began"] < event["at"] < flood["at"] and event["client"].startswith("flooder"))
+
+
+def works_when_overloaded(e):
+    """Sent more than the cap, the world still certifies ticks that are over half full, and refuses the rest as `busy`."""
+    _, caps, _ = amendments(e)
+    for ticks, _ in floods(e):
+        yield any(2 * e.work[tick] > caps[tick] for tick in ticks), f"none of the flood's ticks {ticks[:1]} to {ticks[-1:]} was half full"
+        yield any(reason == "busy" for _, reason, _ in e.refusals), "nothing was refused as busy, so there was no overload"
+
+
+def fair_door(e):
+    """While a flood is the only fault, no witness tells a player with a network of its own that it is `busy`."""
+    for span in e.events["only_a_flood"]:
+        busy = {(action_id, event["node"]) for action_id, reason, event in e.refusals if reason == "busy" and span["began"] < event["at"] < span["at"]}
+        for sent in e.events["sent"]:
+            if span["began"] < sent["at"] < span["at"] and sent["node"] < len(e.founding["witnesses"]):
+                yield (bytes.fromhex(sent["action"]), sent["node"]) not in busy, f"node {sent['node']} refused a player's {sent['action']} as busy"
+
+
+def joins_by_site(e):
+    """One door lets in at most 256 joins from one address at once, sends the rest elsewhere, and still lets in another address."""
+    for story in e.events["school"]:
+        school, newcomer = ([action for action, event in e.signed.items() if event["client"] == story[who]] for who in ("school", "newcomer"))
+        joined, ids = sum(e.fate(action)[0] == "applied" for action in school), {action.id() for action in school}
+        yield 0 < joined <= JOINS_AT_ONCE, f"{joined} joined from one address"
+        yield any(action_id in ids and reason == "join_elsewhere" for action_id, reason, _ in e.refusals), "none was sent elsewhere"
+        yield e.fate(newcomer[0])[0] == "applied", "a newcomer from another address did not get in"
+
+
+def typed(e):
+    """Every offence gets the refusal or goodbye of the protocol, every error has its reason's form, and no stream ends without a goodbye."""
+    for offence in e.events["offence"]:
+        replies = [decode(read_reply, bytes.fromhex(frame)) for frame in offence["frames"]]
+        last, owed = replies[-1] if replies else None, offence["owed"]
+        if "action" in owed:
+            is_kept = last == Refusal(owed["action"] and bytes.fromhex(owed["action"]), owed["reason"], owed["is_final"])
+        else:
+            is_kept = last == Goodbye(owed["reason"]) and offence["is_closed"]
+        got = last if isinstance(last, (Refusal, Goodbye)) else "nothing"
+        yield is_kept, f"node {offence['node']} at {offence['at']:.3f} answered {offence['what']} with {got}, and not with {owed['reason']}"
+    for event in e.events["offence_by_post"] + e.errors:
+        reason = event["answer"].get("error")
+        form = event["status"], event["answer"].get("final"), type(event["answer"].get("message"))
+        yield reason == event.get("owed", reason) and form == (HTTP_STATUS.get(reason), reason in FINAL_REFUSALS, str), (
+            f"node {event['node']} at {event['at']:.3f} answered {event.get('path') or event['owed']} with {event['status']} {event['answer']}")
+    outages = e.outages()
+    for hello, _, end in e.hellos():
+        if end["by"] == "node" and not end["submitted"]:  # a client's own write may lose it the goodbye
+            frames = e.connections.get((hello["client"], hello["asked"]))
+            is_excused = any(began < end["at"] and hello["asked"] < ended for began, ended in outages[hello["node"]])
+            yield is_excused or frames and isinstance(frames[-1][1], Goodbye), f"node {hello['node']} at {end['at']:.3f} hung up on {hello['client']}"
+
+
+def recalls_in_time(e):
+    """No node that goes on streaming leaves a recall without an answer for 10 s."""
+    yield from ((True, "") for _ in e.recalled)
+    yield from ((False, f"node {event['node']} did not answer {event['client']} from {event['began']:.3f}") for event in e.events["recall_given_up"])
 
 
 def replays(e):
@@ -212,30 +336,38 @@ def final_is_certified(e):
     """Only the six final reasons are called final, and none rests on a tick that a halt has kept from being certified."""
     for reason, is_final, event in e.finalities:
         yield is_final == (reason in FINAL_REFUSALS), f"node {event['node']} at {event['at']:.3f} gave {reason} with final = {is_final}"
-    actions, halted = {action.id(): action for action in e.signed}, e.spans("halted")
+    halted = e.spans("halted")
     for action_id, reason, event in e.refusals:
-        if reason in ("expired", "number_used") and (action := actions.get(action_id)):
-            tick = action.expiry if reason == "expired" else e.fate(action)[1] or action.expiry
+        if reason in ("expired", "number_used") and (action := e.actions.get(action_id)) and (tick := decided_in(e, action, reason)):
             yield not any(began < boundary(e.founding, tick) and began < event["at"] < ended for began, ended in halted), (
                 f"node {event['node']} at {event['at']:.3f}, in a halt, refused {action_id.hex()} as {reason} by tick {tick}")
 
 
 def in_sight(e):
     """Surroundings are centred on the citizen or area that is followed, and come with every tick that is under six ticks old."""
-    for citizen, tick, scene, event in e.views:
+    for citizen, tick, view, record, event in e.views:
         where = f"node {event['node']} at {event['at']:.3f} gave citizen {citizen} tick {tick}"
-        if scene is None:
+        if view is None:
             age = event["at"] - boundary(e.founding, tick)
             yield event["at"] >= boundary(e.founding, tick + 6), f"{where} without surroundings, {age:.2f} s after its boundary"
         else:
-            yield citizen * 256 in scene_entries(scene), f"{where} with a centre that does not list it"
+            yield record and view[0] == game.area_of(record), f"{where} with a centre where its record does not put it"
     for area, tick, centre, event in e.area_views:
         is_kept = centre == area if centre else event["at"] >= boundary(e.founding, tick + 6)
         yield is_kept, f"node {event['node']} at {event['at']:.3f} gave tick {tick} of area {area} with the centre {centre}"
 
 
+def sees_itself(e):
+    """The centre lists the citizen exactly as its record has it, unless by the rule it rests, or its speech has faded."""
+    for citizen, tick, view, record, event in e.views:
+        if view and record:
+            listed = {key % 256: sight for key, sight in scene_entries(view[1]).items() if key // 256 == citizen}
+            yield listed == game.Citizen.read(record).sights(citizen, tick), (
+                f"node {event['node']} at {event['at']:.3f} gave citizen {citizen} tick {tick}, with its parts {sorted(listed)} not as in its record")
+
+
 def greets(e):
-    """A hello gets a Status and then the tick that it asked for, and a good client is sent away only as not ready or for want of history."""
+    """A hello gets a Status and then the tick that it asked for, or the newest if it may skip. And a good client is sent away only as not ready or for want of history."""
     for (client, _), frames in e.connections.items():
         hello, replies = frames[0][0], [reply for _, reply, _ in frames if not isinstance(reply, Refusal)]
         where = f"node {hello['node']}, to the hello of {client} at {hello['at']:.3f},"
@@ -243,7 +375,11 @@ def greets(e):
         if ticks and not isinstance(replies[0], Status):
             yield False, f"{where} gave no Status"
         elif ticks:
-            yield ticks[0] >= replies[0].newest if hello["after"] is None else ticks[0] == hello["after"] + 1, f"{where} began at tick {ticks[0]}"
+            if hello["after"] is None or replies[0].newest >= skips_at(hello["after"], hello):
+                is_kept = ticks[0] >= replies[0].newest
+            else:
+                is_kept = ticks[0] == hello["after"] + 1 or ticks[0] >= skips_at(hello["after"], hello)
+            yield is_kept, f"{where} began at tick {ticks[0]}"
         for reply in replies:
             if isinstance(reply, Goodbye):
                 yield reply.reason in ("not_ready", "no_history") and reply is replies[-1], f"{where} said {reply.reason}, or went on after it"
@@ -287,35 +423,44 @@ def twins_are_noticed(e):
         yield event["at"] - event["began"] <= TWINS_SHOWN_S, f"the twins said so after {event['at'] - event['began']:.1f} s"
 
 
-def notice_is_kept(e):
-    """Every proved record of the amendment is what the counted votes make it: adopted by a quorum with notice, or called off by one."""
-    votes, records, pending, old, effects = {}, {0: b""}, None, e.founding["rules_version"], set()
-    cap = e.founding["tick_work"]
+def amendments(e):
+    """By the counted votes: each tick's record of the amendment, each tick's cap, and the effects that quorums had."""
+    votes, pending, effects, founded = {}, None, set(), e.founding["tick_work"]
+    version, cap, records, caps = e.founding["rules_version"], founded, {0: b""}, {0: founded}
     for tick in range(1, max(e.ticks, default=0) + 1):
         inputs, receipts = e.ticks.get(tick, ([], {}))
-        counted = {receipt.action for citizen, its in receipts.items() if citizen >= FIRST_VOTER for receipt in its}
-        records[tick] = records[tick - 1]
-        if not counted:
-            continue
-        votes |= {action.citizen: unpack("<xIQ4x", action.verb) for action in inputs if action.id() in counted}
         if pending and pending[1] <= tick:
-            old, pending = pending[0], None
-        (version, first_tick), count = Counter(votes.values()).most_common(1)[0]
+            (version, _, cap), pending = pending, None
+        records[tick], caps[tick] = records[tick - 1], cap
+        if not (counted := {receipt.action for citizen, its in receipts.items() if citizen >= FIRST_VOTER for receipt in its}):
+            continue
+        votes |= {action.citizen: unpack("<xIQI", action.verb) for action in inputs if action.id() in counted}
+        (new_version, first_tick, new_cap), count = Counter(votes.values()).most_common(1)[0]
         if count < e.founding["quorum"]:
             continue
-        if version > old and first_tick > tick + e.founding["notice_ticks"]:
-            pending, records[tick] = (version, first_tick), pack("<BIIQII", 0xff, old, version, first_tick, cap, cap)
+        is_change = (new_version or new_cap) and (not new_version or new_version > version) and (not new_cap or founded // 4 <= new_cap <= 8 * founded)
+        if is_change and first_tick > tick + e.founding["notice_ticks"]:
+            pending = new_version or version, first_tick, new_cap or cap
+            records[tick] = pack("<BIIQII", 0xff, version, *pending, cap)
             effects.add("adopted")
-        elif (version, first_tick) == (0, 0) and pending:
-            pending, records[tick] = None, pack("<BIIQII", 0xff, old, old, tick, cap, cap)
+        elif (new_version, first_tick, new_cap) == (0, 0, 0) and pending:
+            pending, records[tick] = None, pack("<BIIQII", 0xff, version, version, tick, cap, cap)
             effects.add("called off")
-        elif version > old:
+        elif is_change:
             effects.add("too late")
+    return records, caps, effects
+
+
+def notice_is_kept(e):
+    """Every proved record of the amendment is what the counted votes make it: adopted by a quorum with notice, or called off by one."""
+    records, caps, effects = amendments(e)
     for tick, record in e.amendments:
         if tick in records:
             yield record == records[tick], f"in tick {tick} the amendment is '{record.hex()}', but by the votes '{records[tick].hex()}'"
-    if e.events["vote"]:
+    if any(vote["version"] for vote in e.events["vote"]):
         yield len(effects) == 3, f"the story's quorums were only {sorted(effects)}"
+    for cap in {vote["cap"] for vote in e.events["vote"]} - {0}:
+        yield cap in caps.values(), f"the cap of {cap} that all voted for never came into force"
 
 
 def queries_are_refused(e):
@@ -326,9 +471,11 @@ def queries_are_refused(e):
 
 
 UNTIMED = [certified, proved, no_fork, halts, in_order, never_lost, catches_up_first, at_most_once, one_fate, effects_once,
-           true_refusals, replays, recovers, greets, never_early]
-ALL = UNTIMED + [on_time, in_allowance, gets_through, never_back, final_is_certified, in_sight, keeps_talking,
-                 replaced_in_time, twins_are_noticed, notice_is_kept, queries_are_refused]
+           true_refusals, replays, recovers, greets, never_early, final_is_certified, under_the_cap, recalls, windows_are_true, typed, sees_itself]
+TIMED = [on_time, in_allowance, gets_through, never_back, in_sight, keeps_talking, recalls_in_time, notice_is_kept]
+ALL = UNTIMED + TIMED + [replaced_in_time, twins_are_noticed, queries_are_refused]
+ALL_FLOODED = UNTIMED + TIMED + [works_when_overloaded, fair_door, joins_by_site]
+UNTIMED_FLOODED = [check for check in UNTIMED if check not in (halts, recalls)] + [works_when_overloaded]  # too brief for a halt or a gap
 
 
 def judge(promise, evidence):

@@ -10,10 +10,13 @@ from nacl.signing import VerifyKey
 
 EMPTY = bytes(32)
 LIFE_TICKS = 100
+SKIP_TICKS, NEVER_SKIP = 16, 2**64 - 1
 FIRST_VOTER, AMENDMENT = 2**24 - 257, 2**24 - 1  # the entities of docs/amendments.md
 REFUSALS = ("malformed oversized other_world forged expired number_used too_early "
             "unauthorised over_allowance duplicate busy not_ready join_elsewhere slot_taken").split()
 FINAL_REFUSALS = REFUSALS[:6]
+HTTP_STATUS = dict(zip(REFUSALS, (400, 413, 409, 403, 409, 409, 409, 403, 429, 409, 503, 503, 429, 409), strict=True),
+                   not_found=404, unknown_parameter=400, too_many_requests=429, no_history=503)
 GOODBYES = "version other_world bad_hello oversized not_ready busy no_history too_fast forged malformed".split()
 
 
@@ -124,7 +127,7 @@ class Certificate(namedtuple("Certificate", "header signers signature")):
 # Trees
 
 def read_proof(r):
-    return r.bytes(), r.list(Reader.hash)
+    return r.bytes(), tuple(r.list(Reader.hash))
 
 
 def climb(leaves, depth, sibling):
@@ -139,8 +142,13 @@ def climb(leaves, depth, sibling):
 
 
 def verify_proof(proof, depth, leaves, root):
+    verify_leaves(proof, depth, tuple(leaves.items()), root)
+
+
+@cache  # selftest.py reads one record many times
+def verify_leaves(proof, depth, leaves, root):
     present, hashes = proof
-    bits, hashes, siblings = int.from_bytes(present, "little"), hashes[::-1], 0
+    bits, hashes, siblings = int.from_bytes(present, "little"), list(reversed(hashes)), 0
 
     def sibling():
         nonlocal siblings
@@ -151,7 +159,7 @@ def verify_proof(proof, depth, leaves, root):
         require(hashes[-1] != EMPTY, "a proof lists an empty sibling")
         return hashes.pop()
 
-    require(climb(leaves, depth, sibling) == root, "a proof leads to another root")
+    require(climb(dict(leaves), depth, sibling) == root, "a proof leads to another root")
     require(not hashes and len(present) == (siblings + 7) // 8, "a proof has the wrong length")
     require(not bits >> siblings, "a proof has a spare bit set")
 
@@ -262,7 +270,7 @@ def read_unseen(r):
 @cache
 def complete(scene, viewer, thinning, siblings, rest):
     """The whole scene's hash, the size of what is shown, and of what would be with one bit less of thinning."""
-    entries, rest, reached = scene_entries(scene), scene_entries(rest), len(siblings)
+    entries, rest, reached = scene_entries(scene), scene_entries(apply_delta(b"", rest, viewer, 0)), len(siblings)
     require(reached <= thinning <= 24, "too many siblings, or too much thinning")
     require(all(is_shown(key, viewer, reached) and not is_shown(key, viewer, thinning) for key in rest), "a citizen is passed off as unseen")
     citizens = {key: sight for key, sight in (entries | rest).items() if sight and not key & 128}
@@ -355,6 +363,12 @@ class Action(namedtuple("Action", "world citizen key sequence expiry verb signat
     def id(self):
         return H("action", self.body())
 
+    def work(self):
+        return max(1 + (self.verb[0] >> 5 if self.verb else 0), -(-len(self.encode()) // 160))
+
+    def number(self):
+        return self.citizen, self.key, self.sequence
+
     def life(self):
         return range(min(max(self.expiry - LIFE_TICKS, 1), self.expiry), self.expiry + 1)
 
@@ -390,20 +404,25 @@ Status = namedtuple("Status", "newest")
 Update = namedtuple("Update", "certificate receipts record surroundings")
 Refusal = namedtuple("Refusal", "action reason is_final")
 Goodbye = namedtuple("Goodbye", "reason")
+Recalled = namedtuple("Recalled", "certificate receipts")
 
 
-def hello(world, citizen=None, after=None, centre=None, area=None):
+def hello(world, citizen=None, after=None, centre=None, area=None, skip_from=NEVER_SKIP):
     follow = b"\1" + area if area else b"\0" if citizen is None else pack("<BI", 2, citizen)
     resume = b"\0" if after is None else pack("<BQ", 1, after) + (b"\1" + centre if centre else b"\0")
-    return pack("<BH", 0, 1) + world + follow + resume + pack("<Q", 2**64 - 1)  # every tick
+    return pack("<BH", 0, 1) + world + follow + resume + pack("<Q", skip_from)
 
 
 def submit(action):
     return b"\1" + action.encode()
 
 
+def recall(first, last):
+    return pack("<BQQ", 2, first, last)
+
+
 def read_reply(r):
-    match r.tag(4):
+    match r.tag(5):
         case 0:
             return Status(r.uint(8))
         case 1:
@@ -412,6 +431,8 @@ def read_reply(r):
             return Refusal(r.option(Reader.hash), REFUSALS[r.tag(len(REFUSALS))], r.tag(2))
         case 3:
             return Goodbye(GOODBYES[r.tag(len(GOODBYES))])
+        case 4:
+            return Recalled(Certificate.read(r), ReceiptsProof.read(r))
 
 
 # History
@@ -441,3 +462,8 @@ def verify_tick_body(header, body):
     leaves = {citizen: receipts_leaf(its) for citizen, its in receipts.items()}
     require(climb(leaves, 12, lambda: EMPTY) == header.receipts, "the outcomes give another root of receipts")
     return inputs, receipts
+
+
+def forget():
+    for function in (verify_leaves, apply_delta, complete, verify_tick_body):
+        function.cache_clear()

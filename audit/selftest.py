@@ -4,6 +4,8 @@ import json
 from pathlib import Path
 from struct import pack
 
+from nacl.signing import SigningKey
+
 import promises
 import protocol
 import signatures
@@ -34,6 +36,12 @@ def vectors():
     for number, case in enumerate(cases["lookups"]["entities"]):
         proof = decode(EntityProof.read, bytes.fromhex(case["proof"]))
         yield f"entity proof {number}", promises.attempt("", proof.verify, case["id"], header)[0] == case["valid"]
+    for number, case in enumerate(cases["lookups"]["pages"]):
+        proof = decode(protocol.PageProof.read, bytes.fromhex(case["proof"]))
+        yield f"page proof {number}", promises.attempt("", proof.verify, case["id"], case["number"], header)[0] == case["valid"]
+    for case in cases["actions"]:
+        yield f"the work of {case['name']}", decode(Action.read, bytes.fromhex(case["bytes"])).work() == case["work"]
+    yield "a recall", protocol.recall(2, 9).hex() == cases["messages"]["recall: ticks 2 to 9"]
     stream = cases["stream"]
     first, citizen = stream["updates"][0], stream["citizen"]
     yield "a true stream", is_true_stream(founding, citizen, stream["updates"])
@@ -48,7 +56,7 @@ def vectors():
 def is_true_stream(founding, citizen, updates):
     """Whether the checks that judge a real run find nothing wrong with these updates."""
     connection = {"client": "vectors", "node": 0, "asked": 0}
-    record = [{"kind": "founding", "record": founding}, connection | {"kind": "hello", "citizen": citizen, "area": None}]
+    record = [{"kind": "founding", "record": founding}, connection | {"kind": "hello", "citizen": citizen, "area": None, "skip_from": protocol.NEVER_SKIP}]
     record += [connection | {"kind": "frame", "frame": update["frame"], "at": update["at_ms"] / 1000} for update in updates]
     evidence = Evidence(record)
     checks = promises.proved, promises.in_order, promises.in_sight, promises.no_fork
@@ -179,7 +187,7 @@ def all_silent_together(record):
 def add_an_unanswered_hello(record, by, seconds):
     """Before the run began, so that no fault and no stall excuses it."""
     connection = {"client": "a stranger", "node": 0, "asked": 0}
-    record.append(connection | {"kind": "hello", "at": 0, "citizen": None, "after": None, "area": None})
+    record.append(connection | {"kind": "hello", "at": 0, "citizen": None, "after": None, "area": None, "skip_from": protocol.NEVER_SKIP})
     record.extend({"kind": "pulse", "at": n / 50} for n in range(int(seconds * 50)))
     record.append(connection | {"kind": "closed", "at": seconds, "by": by, "submitted": False})
     return connection
@@ -242,6 +250,109 @@ def a_query_ignored(record):
     record.append(newest_ticks(record)[-1] | {"path": "/v1/ticks/newest?tick=1"})
 
 
+def recall_answers(record):
+    """Those with receipts."""
+    answers = find(record, "frame", lambda e: e["frame"].startswith("04"))
+    return [event for event in answers if decode(protocol.read_reply, bytes.fromhex(event["frame"])).receipts.receipts]
+
+
+def a_receipt_never_recalled(record):
+    record.remove(recall_answers(record)[0])
+
+
+def a_recall_answered_twice(record):
+    answer = find(record, "frame", lambda e: e["frame"].startswith("04"))[0]
+    record.insert(record.index(answer), answer)
+
+
+def a_recall_that_passes_receipts_over(record):
+    for recall in find(record, "recall"):
+        recall["first"] = max(1, recall["last"] - 127)
+
+
+def a_skip_without_leave(record):
+    for hello in find(record, "hello"):
+        hello["skip_from"] = protocol.NEVER_SKIP
+
+
+def a_skip_withheld(record):
+    for hello in find(record, "hello", lambda e: e["after"] and e["client"] == "player 0"):
+        hello["skip_from"] = 0
+        for status in find(record, "frame", lambda e: e["frame"].startswith("00") and (e["client"], e["asked"]) == ("player 0", hello["asked"])):
+            status["frame"] = pack("<BQ", 0, hello["after"] + 17).hex()
+
+
+def a_recall_left_open(record):
+    record.append({"kind": "recall_given_up", "at": 10, "began": 0, "node": 0, "client": "player 0"})
+
+
+def add_a_refusal(record, action, reason):
+    """After everything else, so that every tick is due and the node has been started again."""
+    frame = f"0201{action.id().hex()}{protocol.REFUSALS.index(reason):02x}{reason in protocol.FINAL_REFUSALS:02x}"
+    record.append(updates(record)[-1] | {"frame": frame, "asked": record[-1]["at"], "at": record[-1]["at"]})
+
+
+def first_action(record):
+    return decode(Action.read, bytes.fromhex(find(record, "signed")[0]["action"]))
+
+
+def add_an_action(record, **changes):
+    action = first_action(record)._replace(**changes)
+    record.append(find(record, "signed")[0] | {"action": action.encode().hex()})
+    return action
+
+
+def an_unused_number_refused_as_used(record):
+    """Of an action that has expired, and so has a fate."""
+    add_a_refusal(record, add_an_action(record, sequence=10**9, expiry=1), "number_used")
+
+
+def a_living_action_refused_as_expired(record):
+    add_a_refusal(record, add_an_action(record, expiry=10**9), "expired")
+
+
+def too_early_by_an_old_state(record):
+    add_a_refusal(record, add_an_action(record, expiry=102), "too_early")
+
+
+def unauthorised_by_an_old_state(record):
+    add_a_refusal(record, first_action(record), "unauthorised")
+
+
+def a_stream_ended_without_a_goodbye(record):
+    connection = add_an_unanswered_hello(record, "node", 0.01)
+    record.append(connection | {"kind": "frame", "at": 0.005, "frame": "00" * 9})
+
+
+def another_goodbye(record):
+    find(record, "offence", lambda e: e["what"] == "another version")[0]["frames"] = ["0302"]
+
+
+def an_offence_without_an_answer(record):
+    find(record, "offence", lambda e: e["what"] == "an action")[0]["frames"] = []
+
+
+def an_error_with_another_status(record):
+    find(record, "offence_by_post")[0]["status"] = 500
+
+
+def an_error_without_a_reason(record):
+    record.append(newest_ticks(record)[-1] | {"status": 503, "answer": {"not JSON": ""}})
+
+
+def a_modest_player_refused(record):
+    record.append({"kind": "only_a_flood", "began": 0, "at": record[-1]["at"] + 1})
+    action = add_an_action(record, sequence=10**9)
+    record.append({"kind": "sent", "at": record[-1]["at"], "node": 0, "action": action.id().hex()})
+    record.append(updates(record)[-1] | {"node": 0, "frame": f"0201{action.id().hex()}0a00"})
+
+
+def a_site_without_a_limit(record):
+    """A flooder, whose joins all got in, passed off as the school."""
+    flooder = find(record, "signed", lambda e: e["client"].startswith("flooder"))[0]["client"]
+    record.append({"kind": "school", "at": 0, "school": flooder, "newcomer": "player 0"})
+
+
 # These doctor the facts, as a quorum that signs wrong results would.
 
 def an_action_applied_twice(evidence):
@@ -263,9 +374,53 @@ def an_honest_action_dropped(evidence):
 
 def an_amendment_without_notice(evidence):
     first_tick = 1 + evidence.founding["notice_ticks"]
-    votes = [Action(bytes(4), protocol.FIRST_VOTER + w, bytes(32), 1, 1, pack("<BIQ4x", 0xff, 2, first_tick), b"") for w in range(4)]
+    votes = [Action(bytes(4), protocol.FIRST_VOTER + w, bytes(32), 1, 1, pack("<BIQI", 0xff, 2, first_tick, 0), b"") for w in range(4)]
     evidence.ticks[1] = (votes, {vote.citizen: [protocol.Receipt(vote.id(), vote.key, 1, b"\xff")] for vote in votes})
     evidence.amendments.append((1, pack("<BIIQII", 0xff, 1, 2, first_tick, *2 * [evidence.founding["tick_work"]])))
+
+
+def a_tick_one_unit_over_the_cap(evidence):
+    tick = max(evidence.ticks)
+    evidence.ticks[tick] = ([Action(bytes(4), 0, bytes(32), 0, 0, b"\1", bytes(64))] * (evidence.founding["tick_work"] + 1), {})
+
+
+def a_lowered_cap_ignored(evidence):
+    evidence.founding["notice_ticks"], verb = 1, pack("<BIQI", 0xff, 0, 3, evidence.founding["tick_work"] // 4)
+    votes = [Action(bytes(4), protocol.FIRST_VOTER + w, bytes(32), 1, 1, verb, b"") for w in range(4)]
+    evidence.ticks[1] = (votes, {vote.citizen: [protocol.Receipt(vote.id(), vote.key, 1, b"\xff")] for vote in votes})
+
+
+def empty_ticks_in_a_flood(evidence):
+    evidence.ticks = {tick: ([], {}) for tick in evidence.ticks}
+
+
+def a_number_marked_without_a_receipt(evidence):
+    citizen, _, record = next(r for r in reversed(evidence.records) if r[2])
+    evidence.records.append((citizen, 1, record))
+
+
+def an_active_citizen_left_out(evidence):
+    citizen, tick, (centre, _), record, event = next(view for view in evidence.views if view[2])
+    evidence.views.append((citizen, tick, (centre, b""), record, event))
+
+
+def a_resting_citizen_shown(evidence):
+    citizen, tick, *rest = next(view for view in evidence.views if view[2])
+    evidence.views.append((citizen, tick + 332, *rest))
+
+
+def an_action_under_anothers_key(evidence):
+    action = next(action for action in evidence.signed if evidence.fate(action)[0] == "applied")._replace(key=bytes(32), expiry=max(evidence.ticks))
+    evidence.signed[action] = {"forged": False}
+    evidence.ticks[action.expiry] = ([action], {action.citizen: [protocol.Receipt(action.id(), action.key, action.sequence, b"\3")]})
+
+
+def two_votes_from_one_command(evidence):
+    key, tick = SigningKey(bytes(32)), max(evidence.ticks)
+    evidence.founding["witnesses"][0]["ed25519"] = bytes(key.verify_key).hex()
+    evidence.events["vote"].append({"at": 0, "node": 0, "version": 0, "first_tick": 0, "cap": 0})
+    votes = [Action.sign(protocol.world_id(evidence.founding), protocol.FIRST_VOTER, key, n, tick, b"\xff" + bytes(16)) for n in (1, 2)]
+    evidence.ticks[tick] = (votes, {protocol.FIRST_VOTER: [protocol.Receipt(vote.id(), vote.key, vote.sequence, b"\xff") for vote in votes]})
 
 
 DOCTORED_RECORDS = {
@@ -283,22 +438,38 @@ DOCTORED_RECORDS = {
     a_hello_never_answered: promises.keeps_talking, a_hello_that_gets_only_refusals: promises.keeps_talking,
     early_ticks_by_a_minoritys_clocks: promises.never_early, a_slow_change_of_leader: promises.replaced_in_time,
     twins_noticed_late: promises.twins_are_noticed, a_query_ignored: promises.queries_are_refused,
+    a_receipt_never_recalled: promises.recalls, a_recall_answered_twice: promises.recalls, a_recall_that_passes_receipts_over: promises.recalls,
+    a_skip_without_leave: promises.in_order, a_skip_withheld: promises.greets, a_recall_left_open: promises.recalls_in_time,
+    too_early_by_an_old_state: promises.catches_up_first, unauthorised_by_an_old_state: promises.catches_up_first,
 }
 DOCTORED_FACTS = {
     an_action_applied_twice: promises.at_most_once, a_receipt_that_history_lacks: promises.one_fate,
     an_effect_without_a_receipt: promises.effects_once, an_honest_action_dropped: promises.gets_through,
     an_amendment_without_notice: promises.notice_is_kept,
 }
+FLOODED_RECORDS = {
+    an_unused_number_refused_as_used: promises.true_refusals, a_living_action_refused_as_expired: promises.true_refusals,
+    a_stream_ended_without_a_goodbye: promises.typed, another_goodbye: promises.typed, an_offence_without_an_answer: promises.typed,
+    an_error_with_another_status: promises.typed, an_error_without_a_reason: promises.typed, a_modest_player_refused: promises.fair_door,
+    a_site_without_a_limit: promises.joins_by_site,
+}
+FLOODED_FACTS = {
+    a_tick_one_unit_over_the_cap: promises.under_the_cap, a_lowered_cap_ignored: promises.under_the_cap,
+    empty_ticks_in_a_flood: promises.works_when_overloaded, a_number_marked_without_a_receipt: promises.windows_are_true,
+    an_active_citizen_left_out: promises.sees_itself, a_resting_citizen_shown: promises.sees_itself,
+    an_action_under_anothers_key: promises.at_most_once, two_votes_from_one_command: promises.at_most_once,
+}
 
 
-def doctored(record):
+def doctored(record, world):
     """A doctoring is caught if its promise has a complaint that the true record does not cause."""
     text, true = json.dumps(record), Evidence(record)
-    for doctor, promise in (DOCTORED_RECORDS | DOCTORED_FACTS).items():
+    of_records, of_facts = (DOCTORED_RECORDS, DOCTORED_FACTS) if world == "plain" else (FLOODED_RECORDS, FLOODED_FACTS)
+    for doctor, promise in (of_records | of_facts).items():
         copy = json.loads(text)
-        if doctor in DOCTORED_RECORDS:
+        if doctor in of_records:
             doctor(copy)
         evidence = Evidence(copy)
-        if doctor in DOCTORED_FACTS:
+        if doctor in of_facts:
             doctor(evidence)
         yield doctor.__name__, bool(set(promises.judge(promise, evidence)[1]) - set(promises.judge(promise, true)[1]))

@@ -8,9 +8,10 @@ import asyncio
 import os
 import random
 import time
-from contextlib import asynccontextmanager, suppress
+from contextlib import AsyncExitStack, asynccontextmanager, suppress
 
-from clients import UNREACHABLE, Onlooker
+import offences
+from clients import UNREACHABLE, Flooder, Http, Onlooker
 from protocol import AMENDMENT, boundary
 from world import ADMIN_PORT, PEER_PORT, PUBLIC_PORT, UNKNOWN_PEER_PORT, rot, tear
 
@@ -23,7 +24,8 @@ class Stuck(Exception):
 
 
 class Stage:
-    def __init__(self, http, seed):
+    def __init__(self, http, seed, players):
+        self.seed, self.players = seed, players
         self.http, self.world, self.chance = http, http.world, random.Random(seed)
         self.spare = len(self.world.witnesses) - self.world.founding["quorum"]
         self.mended = None  # when the fault ended, if that was before its story did
@@ -127,6 +129,43 @@ class Stage:
         finally:
             for task in tasks:
                 task.cancel()
+
+    @asynccontextmanager
+    async def flood(self):
+        """Every node is sent actions from a network of its own, together three times the cap."""
+        world = self.world
+        citizens = world.founding["tick_work"] // (8 * len(world.nodes))  # each sends four actions a tick, of six units on average
+        async with AsyncExitStack() as stack:
+            flooders = [Flooder(await stack.enter_async_context(Http.open(world, 100 + node)), node, citizens, self.seed) for node in world.nodes]
+            try:
+                await asyncio.wait_for(asyncio.gather(*(flooder.join_all() for flooder in flooders)), STUCK_AFTER_S)
+            except TimeoutError:
+                raise Stuck("the flooders could not join") from None
+            tasks, began = [asyncio.create_task(work) for flooder in flooders for work in (flooder.follow(), flooder.flood())], time.time()
+            try:
+                yield
+            finally:
+                for task in tasks:
+                    task.cancel()
+                world.note("flood", began=began)
+        await self.ticks(Flooder.LIFE_TICKS)
+
+    async def offend(self, is_patient):
+        async def have_joined():
+            return all(player.has_joined for player in self.players)
+        await self.until("the players could not join", have_joined)
+        await self.recover()  # so that every node knows the joins
+        await asyncio.gather(*(offences.commit_all(self.http, node, self.players[0], is_patient) for node in self.world.nodes))
+
+    async def amend(self, node, version=0, first_tick=0, cap=0):
+        world = self.world
+        flags = [f"--rules-version={version}" if version else f"--tick-work={cap}", f"--first-tick={first_tick}"] if first_tick else ["--against"]
+        world.note("vote", node=node, version=version, first_tick=first_tick, cap=cap)
+        lines = (f"w{w} {world.host(w)}:{PEER_PORT} {world.url(node)}\n" for w in world.witnesses)
+        (world.home(node) / "one-door.txt").write_text("".join(lines))  # or the vote goes round a cut, through another witness
+        code, output = await world.command(node, "amend", *flags, "--addresses=one-door.txt", f"--listen-public={world.host(node)}:{PUBLIC_PORT}",
+                                           f"--listen-admin={world.host(node)}:{ADMIN_PORT}")
+        world.note("voted", node=node, code=code, output=output)
 
     @asynccontextmanager
     async def halt(self, seconds=4):
@@ -420,16 +459,7 @@ async def amendments_need_notice(stage, world):
     voters = stage.chance.sample(world.witnesses, quorum)
 
     async def vote(nodes, version, first_tick):
-        flags = [f"--rules-version={version}", f"--first-tick={first_tick}"] if version else ["--against"]
-
-        async def cast(node):
-            world.note("vote", node=node, version=version, first_tick=first_tick)
-            lines = (f"w{w} {world.host(w)}:{PEER_PORT} {world.url(node)}\n" for w in world.witnesses)
-            (world.home(node) / "one-door.txt").write_text("".join(lines))  # or the vote goes round a cut, through another witness
-            code, output = await world.command(node, "amend", *flags, "--addresses=one-door.txt", f"--listen-public={world.host(node)}:{PUBLIC_PORT}",
-                                               f"--listen-admin={world.host(node)}:{ADMIN_PORT}")
-            world.note("voted", node=node, code=code, output=output)
-        await asyncio.gather(*map(cast, nodes))
+        await asyncio.gather(*(stage.amend(node, version, first_tick) for node in nodes))
         await stage.ticks(2)
         await read()
 
@@ -665,6 +695,92 @@ async def wiped_in_a_halt_and_killed(stage, world):
     world.resume(*paused)
 
 
+# In a world with a small cap
+
+async def broken_clients(stage, world):
+    await stage.offend(is_patient=True)
+
+
+async def broken_clients_in_brief(stage, world):
+    """Without the offences that depend on time."""
+    await stage.offend(is_patient=False)
+
+
+async def one_site_asks_for_many_slots(stage, world):
+    """300 joins from one address at one door, at a pace that its lane can carry. Then one from another address."""
+    door = stage.chance.choice(world.witnesses)
+    async with Http.open(world, 200) as greedy, Http.open(world, 201) as other:
+        school, newcomer = Flooder(greedy, door, 300, stage.seed), Flooder(other, door, 1, stage.seed)
+        for first in range(0, 300, 15):
+            await asyncio.gather(stage.ticks(1), *(school.join(citizen, door) for citizen in school.citizens[first:first + 15]))
+        await newcomer.join(newcomer.citizens[0], door)
+    world.note("school", school=school.name, newcomer=newcomer.name)
+    await stage.ticks(Flooder.LIFE_TICKS)
+
+
+async def flooded_in_brief(stage, world):
+    async with stage.flood():
+        await stage.ticks(4)
+        leader = await stage.leader()
+        world.pause(leader)
+        await stage.ticks(3)
+        world.resume(leader)
+        await stage.recover()
+        victim = (leader + 1) % len(world.witnesses)
+        await world.kill(victim)
+        await stage.ticks(2)
+        world.start(victim)
+        await stage.recover()
+
+
+async def flooded_while_nodes_fail(stage, world):
+    """One flood, under which older stories are told again."""
+    async with stage.flood():
+        await stage.ticks(3)
+        began = time.time()
+        await stage.ticks(12)
+        world.note("only_a_flood", began=began)
+        for story in (leader_killed, leader_paused, minority_cut_off, leader_killed_and_the_next_paused, leader_and_follower_wiped,
+                      too_many_paused, long_halt, back_after_long_on_old_disks, all_killed_and_a_bare_quorum_returns):
+            began = time.time()
+            await story(stage, world)
+            await stage.mend(f"flooded_while_nodes_fail: {story.__name__}", began)
+            await stage.ticks(3)
+
+
+async def long_halt(stage, world):
+    """So many ticks fall due that a stream may skip, and the doors are full when it ends."""
+    async with stage.halt(seconds=12):
+        world.cut_off(*await stage.victims(stage.spare + 1))
+    world.heal()
+
+
+async def back_after_long_on_old_disks(stage, world):
+    """A witness and the follower come back many ticks behind, and another witness wakes from a pause as long."""
+    assert stage.spare >= 2, "this needs the full run's 7 witnesses"
+    old, sleeper = await stage.victims(2)
+    await world.back_up(old, world.follower)
+    await stage.ticks(4)
+    await world.kill(old, world.follower)
+    world.pause(sleeper)
+    await stage.ticks(30)
+    for node in (old, world.follower):
+        world.roll_back(node)
+    world.start(old, world.follower)
+    world.resume(sleeper)
+
+
+async def flooded_as_the_cap_is_halved(stage, world):
+    """The votes go through flooded doors. Afterwards all are killed, and must not fall back to the founding record's cap."""
+    async with stage.flood():
+        first_tick = world.newest + world.founding["notice_ticks"] + 15
+        await asyncio.gather(*(stage.amend(node, 0, first_tick, world.founding["tick_work"] // 2) for node in world.witnesses))
+        await stage.ticks(max(0, first_tick - world.newest) + 8)
+        await stage.restart(world.nodes)
+        await stage.ticks(8)
+        await asyncio.gather(*(stage.http.ask(node, f"/v1/entities/{AMENDMENT}") for node in world.nodes))
+
+
 FULL = [
     calm, leader_killed, leader_paused, minority_cut_off, leader_hears_but_is_not_heard, leader_and_follower_wiped,
     leader_and_follower_rolled_back, one_folder_lost_and_another_old, old_disks_return_cut_off,
@@ -681,3 +797,5 @@ SHORT = [
     wiped_witness_would_complete_the_quorum, all_killed_and_an_old_disk_returns_first, all_killed_the_instant_a_tick_is_shown,
     a_third_wiped_meet_the_stale, leaders_clock_stepped_back_and_ahead,
 ]
+FULL_FLOODED = [broken_clients, one_site_asks_for_many_slots, flooded_while_nodes_fail, flooded_as_the_cap_is_halved]
+SHORT_FLOODED = [broken_clients_in_brief, flooded_in_brief]

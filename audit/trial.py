@@ -2,32 +2,38 @@
 
 import asyncio
 import time
-
-import aiohttp
+from collections import namedtuple
+from contextlib import AsyncExitStack
 
 import protocol
-from clients import Http, Player, Watcher, probe
+from clients import Absentee, Http, Idler, Player, Watcher, probe
 from stories import Stage, Stuck
 from world import World
 
 FATES_ASKED_PER_PLAYER = 8
 PULSE_S = 0.02
+SHORT_ABSENCE_S, LONG_ABSENCE_S = (8, 20), (120, 130)  # either side of a skip's 16 ticks; beyond a recall's 128
+
+# With `tick_work`, the world has that cap, so that the audit can overload it, and each player has a network of its own.
+Plan = namedtuple("Plan", "witnesses players absences idlers tick_work stories")
 
 
-async def run(binary, folder, witness_count, player_count, stories, seed):
-    world = World(binary, folder, witness_count)
+async def run(binary, folder, plan, seed):
+    world = World(binary, folder, plan.witnesses)
     try:
-        await world.found()
+        await world.found(plan.tick_work)
         world.start(*world.nodes)
-        async with aiohttp.ClientSession(connector=aiohttp.TCPConnector(limit=0)) as session, asyncio.TaskGroup() as tasks:
-            http = Http(world, session)
-            players = [Player(http, number, seed) for number in range(player_count)]
+        async with Http.open(world) as http, AsyncExitStack() as sessions, asyncio.TaskGroup() as tasks:
+            players = []
+            for kind, *more in [[Player]] * plan.players + [[Absentee, absence] for absence in plan.absences] + [[Idler]] * plan.idlers:
+                its = await sessions.enter_async_context(Http.open(world, 1 + len(players))) if plan.tick_work else http
+                players.append(kind(its, len(players), seed, *more))
             watchers = [Watcher(http, f"watcher {node}", node) for node in world.nodes]
             clients = [client.follow() for client in players + watchers] + [player.play(tasks) for player in players] + [pulse(world)]
             clients = [tasks.create_task(c) for c in clients + [probe(http, node, players, seed) for node in world.nodes]]
-            stage = Stage(http, seed)
+            stage = Stage(http, seed, players)
             try:
-                await act_out(stage, stories)
+                await act_out(stage, plan.stories)
                 await drain(stage, players)
                 await gather_history(stage, world.newest)
             except Stuck as stuck:
@@ -78,7 +84,7 @@ async def drain(stage, players):
         player.is_playing = False
 
     async def all_have_a_fate():
-        return not any(player.open for player in players)
+        return all(player.is_settled() for player in players)
     await stage.until("an action got no fate", all_have_a_fate)
     await stage.ticks(2)
     for player in players:

@@ -83,7 +83,7 @@ class World:
                                        stdout=subprocess.PIPE, stderr=subprocess.STDOUT, timeout=120)
         return done.returncode, done.stdout
 
-    async def found(self):
+    async def found(self, tick_work):
         async def step(node, *arguments):
             code, output = await self.command(node, *arguments)
             assert code == 0, output
@@ -93,7 +93,8 @@ class World:
         await asyncio.gather(*(step(w, "init", f"w{w}") for w in self.witnesses))
         draft = self.folder / "draft.json"
         await step(0, "found", "assemble", *self.folder.glob("*/*.card.json"), "--name", "Audit", "--starts", "3s",
-                   "--notice", NOTICE, "--entities", 20000, "--state-mb", 10, "--out", draft)
+                   "--notice", NOTICE, "--entities", 20000, "--state-mb", 10, "--out", draft,
+                   *(["--tick-work", tick_work] if tick_work else []))
         await asyncio.gather(*(step(w, "found", "endorse", draft) for w in self.witnesses))
         await asyncio.gather(*(step(w, "found", "seal", draft, *self.folder.glob("*/*.endorsement.json")) for w in self.witnesses))
         shutil.copy(self.home(0) / "founding.json", self.home(self.follower))

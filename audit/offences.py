@@ -1,0 +1,118 @@
+"""What a broken client sends, and the refusal or goodbye that docs/protocol.md gives for each. The bytes go over a bare socket."""
+
+import asyncio
+from contextlib import suppress
+from struct import pack
+
+from nacl.signing import SigningKey
+
+import game
+import protocol
+from protocol import Action, hello, recall, submit
+from world import PUBLIC_PORT
+
+PATIENCE_S = 30  # only so that a run ends
+TEXT, BINARY, RESERVED, CLOSE = 1, 2, 3, 8
+UPGRADE = (b"GET /v1/stream HTTP/1.1\r\nHost: witness\r\nConnection: Upgrade\r\nUpgrade: websocket\r\n"
+           b"Sec-WebSocket-Version: 13\r\nSec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r\n\r\n")
+
+
+def frame(data, opcode=BINARY):
+    """With a mask of zeros."""
+    length = pack("B", 0x80 | len(data)) if len(data) < 126 else pack(">BH", 0x80 | 126, len(data))
+    return pack("B", 0x80 | opcode) + length + bytes(4) + data
+
+
+def bad_actions(world, node, player):
+    """By the reason that each must get. None is noted as signed, so `at_most_once` complains if one gets into history."""
+    def sign(verb=game.say("no"), key=player.key, citizen=player.citizen, life=50, of=world.id, sequence=10**6):
+        return Action.sign(of, citizen, key, sequence, world.newest + life, verb)
+
+    stranger, vacant = SigningKey(bytes(range(32))), player.citizen + 500_000
+    yield "oversized", sign(bytes(257))
+    yield "other_world", sign(of=bytes(32))
+    yield "forged", sign()._replace(signature=sign(b"another").signature)
+    yield "expired", sign(life=1 - world.newest)
+    yield "number_used", sign(sequence=0)
+    yield "too_early", sign(life=1000)
+    yield "unauthorised", sign(key=stranger)
+    yield "unauthorised", sign(key=stranger, citizen=vacant)
+    if node == world.follower:
+        yield "join_elsewhere", sign(game.join("a stranger"), stranger, vacant)
+    else:
+        yield "slot_taken", sign(game.join("a stranger"), stranger)
+
+
+def offences(world, node, player, is_patient):
+    """(what is done, the reply that is owed, the bytes)."""
+    greeting, side = frame(hello(world.id)), world.founding["world"]["areas_per_side"]
+    actions = list(bad_actions(world, node, player))
+    for reason, action in actions:
+        yield "an action", protocol.Refusal(action.id(), reason, reason in protocol.FINAL_REFUSALS), frame(submit(action))
+    for what, data in {
+        "an unknown request": frame(b"\x09"),
+        "a byte too many": frame(submit(actions[-1][1]) + b"\0"),
+        "a text frame": frame(b"hello", TEXT),
+        "a recall without a hello": frame(recall(1, 2)),
+        "a recall that follows no citizen": greeting + frame(recall(1, 2)),
+        "a recall that ends before it begins": frame(hello(world.id, player.citizen)) + frame(recall(2, 1)),
+    }.items():
+        yield what, protocol.Refusal(None, "malformed", True), data
+    yield "a request of 2,000 bytes", protocol.Refusal(None, "oversized", True), frame(b"\1" + bytes(1999))
+    forgery = dict(actions)["forged"]
+    for what, (reason, data) in {
+        "another version": ("version", frame(b"\0\2" + hello(world.id)[2:])),
+        "another world": ("other_world", frame(hello(bytes(32)))),
+        "two hellos": ("bad_hello", greeting * 2),
+        "an area off the map": ("bad_hello", frame(hello(world.id, area=bytes([side, 0])))),
+        "no citizen's slot": ("bad_hello", frame(hello(world.id, world.founding["world"]["citizen_slots"]))),
+        "a message of 10,000 bytes": ("oversized", frame(bytes(10_000))),
+        "a reserved opcode": ("malformed", frame(b"", RESERVED)),
+        **({"silence": ("bad_hello", b""),
+            "4,000 frames at once": ("too_fast", frame(b"\x09") * 4000),
+            "200 forgeries": ("forged", b"".join(frame(submit(forgery._replace(citizen=player.citizen + 500_001 + n, verb=game.join("forger"))))
+                                                 for n in range(200)))}
+           if is_patient else {}),
+    }.items():
+        if reason != "forged" or node != world.follower:  # a follower refuses a join before it looks at the signature
+            yield what, protocol.Goodbye(reason), data
+
+
+async def offend(world, node, what, owed, data):
+    """Reads until the first refusal if that is what is owed, and otherwise to the connection's end."""
+    frames, writer, is_closed = [], None, False
+    try:
+        async with asyncio.timeout(PATIENCE_S):
+            reader, writer = await asyncio.open_connection(world.host(node), PUBLIC_PORT)
+            writer.write(UPGRADE)
+            await reader.readuntil(b"\r\n\r\n")
+            writer.write(data)
+            while not is_closed and not (isinstance(owed, protocol.Refusal) and frames and frames[-1].startswith("02")):
+                first, length = await reader.readexactly(2)
+                if length >= 126:
+                    length = int.from_bytes(await reader.readexactly(2 if length == 126 else 8), "big")
+                payload, is_closed = await reader.readexactly(length), first % 16 == CLOSE
+                if first % 16 == BINARY:
+                    frames.append(payload.hex())
+    except (OSError, EOFError) as error:
+        is_closed = not isinstance(error, TimeoutError)
+    finally:
+        if writer:
+            writer.transport.abort()
+    owed = owed._asdict() | ({"action": owed.action.hex()} if getattr(owed, "action", None) else {})
+    world.note("offence", node=node, what=what, owed=owed, frames=frames[-3:], is_closed=is_closed)
+
+
+async def post(http, node, reason, action):
+    """Not through `Http.ask`, whose actions the checker takes for a good client's."""
+    with suppress(TimeoutError):
+        async with asyncio.timeout(PATIENCE_S), http.session.post(http.world.url(node) + "/v1/actions", json=action) as response:
+            return http.world.note("offence_by_post", node=node, owed=reason, status=response.status, answer=await response.json())
+    http.world.note("offence_by_post", node=node, owed=reason, status=None, answer={})
+
+
+async def commit_all(http, node, player, is_patient):
+    world = http.world
+    await asyncio.gather(*(offend(world, node, *offence) for offence in offences(world, node, player, is_patient)))
+    await asyncio.gather(post(http, node, "malformed", {"no": "action"}),
+                         *(post(http, node, reason, action.json()) for reason, action in bad_actions(world, node, player)))
