@@ -1,6 +1,8 @@
 """What a broken client sends, and the refusal or goodbye that docs/protocol.md gives for each. The bytes go over a bare socket."""
 
 import asyncio
+import json
+import re
 from contextlib import suppress
 from struct import pack
 
@@ -78,29 +80,62 @@ def offences(world, node, player, is_patient):
             yield what, protocol.Goodbye(reason), data
 
 
-async def offend(world, node, what, owed, data):
-    """Reads until the first refusal if that is what is owed, and otherwise to the connection's end."""
-    frames, writer, is_closed = [], None, False
+async def talk(world, node, data, seconds=PATIENCE_S, until_refused=False, address=None):
+    """Returns the last frames that came, whether the node ended the connection, and its answer if it opened no stream."""
+    frames, writer, is_closed, error = [], None, False, None
     try:
-        async with asyncio.timeout(PATIENCE_S):
-            reader, writer = await asyncio.open_connection(world.host(node), PUBLIC_PORT)
+        async with asyncio.timeout(seconds):
+            reader, writer = await asyncio.open_connection(world.host(node), PUBLIC_PORT, local_addr=address and (address, 0))
             writer.write(UPGRADE)
-            await reader.readuntil(b"\r\n\r\n")
-            writer.write(data)
-            while not is_closed and not (isinstance(owed, protocol.Refusal) and frames and frames[-1].startswith("02")):
+            head = await reader.readuntil(b"\r\n\r\n")
+            if (status := int(head.split()[1])) != 101:
+                length = re.search(rb"content-length: (\d+)", head.lower())
+                error = {"status": status, "answer": json.loads(await (reader.readexactly(int(length[1])) if length else reader.read()))}
+            else:
+                writer.write(data)
+            while not error and not is_closed and not (until_refused and frames and frames[-1].startswith("02")):
                 first, length = await reader.readexactly(2)
                 if length >= 126:
                     length = int.from_bytes(await reader.readexactly(2 if length == 126 else 8), "big")
                 payload, is_closed = await reader.readexactly(length), first % 16 == CLOSE
                 if first % 16 == BINARY:
                     frames.append(payload.hex())
-    except (OSError, EOFError) as error:
-        is_closed = not isinstance(error, TimeoutError)
+    except (OSError, EOFError, ValueError) as end:
+        is_closed = not isinstance(end, TimeoutError)
     finally:
         if writer:
             writer.transport.abort()
+    return {"frames": frames[-3:], "is_closed": is_closed, "error": error}
+
+
+async def offend(world, node, what, owed, data):
+    heard = await talk(world, node, data, until_refused=isinstance(owed, protocol.Refusal))
     owed = owed._asdict() | ({"action": owed.action.hex()} if getattr(owed, "action", None) else {})
-    world.note("offence", node=node, what=what, owed=owed, frames=frames[-3:], is_closed=is_closed)
+    world.note("offence", node=node, what=what, owed=owed, **heard)
+
+
+async def send_extremes(world, node, player):
+    """The protocol names no answer to these. The node may go on, or say any goodbye."""
+    async def send(what, data):
+        world.note("oddity", node=node, what=what, may_say=protocol.GOODBYES, **await talk(world, node, data, seconds=3))
+
+    most, follow = 2**64 - 1, frame(hello(world.id, player.citizen))
+    await asyncio.gather(
+        *(send(f"a hello after {after}, skipping from {skip_from}", frame(hello(world.id, player.citizen, after, b"\xff\xff", skip_from=skip_from)))
+          for after in (0, most - 1, most) for skip_from in (0, most - 1)),
+        *(send(f"a recall of {first} to {last}", follow + frame(recall(first, last))) for first, last in ((0, 0), (0, most), (most - 1, most), (most, most))),
+        *(send(f"an action that expires in {expiry}", follow + frame(submit(Action.sign(world.id, 2**32 - 1, player.key, most, expiry, b""))))
+          for expiry in (0, most)))
+
+
+async def hog(world, node, count):
+    """Opens streams from one address, and keeps them for a while."""
+    async def hold(number):
+        await asyncio.sleep(number / 50)
+        heard = await talk(world, node, frame(hello(world.id)), seconds=5, address="127.251.210.1")
+        world.note("oddity", node=node, what="one stream of too many", may_say=["busy"], **heard)
+    await asyncio.gather(*map(hold, range(count)))
+    world.note("hogged", node=node)
 
 
 async def post(http, node, reason, action):
@@ -116,3 +151,5 @@ async def commit_all(http, node, player, is_patient):
     await asyncio.gather(*(offend(world, node, *offence) for offence in offences(world, node, player, is_patient)))
     await asyncio.gather(post(http, node, "malformed", {"no": "action"}),
                          *(post(http, node, reason, action.json()) for reason, action in bad_actions(world, node, player)))
+    if is_patient:
+        await send_extremes(world, node, player)

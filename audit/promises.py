@@ -15,6 +15,7 @@ LONG_LIFE_S = 40
 LEADER_LOST_S, HEIR_LOST_TOO_S = 0.8, 1.1  # docs/witness-protocol.md, where a hop counts as at least 100 ms
 TWINS_SHOWN_S = 10  # "within seconds"
 RECALL_TICKS, JOINS_AT_ONCE = 128, 256
+HELD_S = 1.3  # a door's one and a half ticks, and 0.4 s for the way there and back
 CAP_LAG_TICKS = 2  # docs/amendments.md: "within a tick or two of its first tick"
 SILENCE_S = 1.3  # after which a good client looks for another witness
 
@@ -241,6 +242,20 @@ def fair_door(e):
                 yield (bytes.fromhex(sent["action"]), sent["node"]) not in busy, f"node {sent['node']} refused a player's {sent['action']} as busy"
 
 
+def door_answers(e):
+    """While a flood is the only fault, each action that a witness's door holds gets into a tick, or is refused within 1.3 s."""
+    included, refused_at = {action.id() for inputs, _ in e.ticks.values() for action in inputs}, {}
+    for action_id, _, event in e.refusals:
+        refused_at.setdefault(action_id, event["at"])
+    for span in e.events["only_a_flood"]:
+        for action, sent in e.signed.items():
+            if span["began"] < sent["at"] < span["at"] - 2 and sent["client"].startswith("flooder") and action.id() not in included:
+                node, waited = e.hello_of[sent["client"]]["node"], refused_at.get(action.id(), inf) - sent["at"]
+                if node < len(e.founding["witnesses"]):
+                    yield waited <= HELD_S or waited < inf and waited - e.own_stall(sent["at"], sent["at"] + waited) <= HELD_S, (
+                        f"node {node} left the action that was sent at {sent['at']:.3f} without an answer for {waited:.2f} s")
+
+
 def joins_by_site(e):
     """One door lets in at most 256 joins from one address at once, sends the rest elsewhere, and still lets in another address."""
     for story in e.events["school"]:
@@ -262,7 +277,15 @@ def typed(e):
             is_kept = last == Goodbye(owed["reason"]) and offence["is_closed"]
         got = last if isinstance(last, (Refusal, Goodbye)) else "nothing"
         yield is_kept, f"node {offence['node']} at {offence['at']:.3f} answered {offence['what']} with {got}, and not with {owed['reason']}"
-    for event in e.events["offence_by_post"] + e.errors:
+    turned_away = [oddity | oddity["error"] | {"owed": "busy"} for oddity in e.events["oddity"] if oddity["error"]]
+    ended = [oddity for oddity in e.events["oddity"] if oddity["is_closed"]]
+    for oddity in ended:
+        last = [decode(read_reply, bytes.fromhex(frame)) for frame in oddity["frames"][-1:]]
+        yield last and isinstance(last[0], Goodbye) and last[0].reason in oddity["may_say"], (
+            f"node {oddity['node']} at {oddity['at']:.3f} hung up on {oddity['what']} without its goodbye")
+    for _ in e.events["hogged"]:
+        yield any(oddity["may_say"] == ["busy"] for oddity in ended + turned_away), "no stream of too many was refused"
+    for event in e.events["offence_by_post"] + e.errors + turned_away:
         reason = event["answer"].get("error")
         form = event["status"], event["answer"].get("final"), type(event["answer"].get("message"))
         yield reason == event.get("owed", reason) and form == (HTTP_STATUS.get(reason), reason in FINAL_REFUSALS, str), (
@@ -474,7 +497,7 @@ UNTIMED = [certified, proved, no_fork, halts, in_order, never_lost, catches_up_f
            true_refusals, replays, recovers, greets, never_early, final_is_certified, under_the_cap, recalls, windows_are_true, typed, sees_itself]
 TIMED = [on_time, in_allowance, gets_through, never_back, in_sight, keeps_talking, recalls_in_time, notice_is_kept]
 ALL = UNTIMED + TIMED + [replaced_in_time, twins_are_noticed, queries_are_refused]
-ALL_FLOODED = UNTIMED + TIMED + [works_when_overloaded, fair_door, joins_by_site]
+ALL_FLOODED = UNTIMED + TIMED + [works_when_overloaded, fair_door, door_answers, joins_by_site]
 UNTIMED_FLOODED = [check for check in UNTIMED if check not in (halts, recalls)] + [works_when_overloaded]  # too brief for a halt or a gap
 
 

@@ -1,7 +1,7 @@
 """The bytes, hashes and proofs of docs/protocol.md and docs/history.md. Whatever is wrong raises `Invalid`."""
 
 from collections import namedtuple
-from functools import cache
+from functools import cache, lru_cache
 from struct import pack
 
 from blake3 import blake3
@@ -218,12 +218,20 @@ def wire_key(key):
     return (key & 128) << 24 | reversed_id(key >> 8) << 7 | key & 127
 
 
+@cache
+def plain_key(data):
+    key = int.from_bytes(data, "little")
+    return reversed_id(key >> 7 & 0xffffff) << 8 | key >> 24 & 128 | key & 127
+
+
+@lru_cache(4096)
 def scene_entries(data):
-    """By id * 256 + part."""
-    r, entries = Reader(data), {}
-    while r.at < len(data):
-        key = r.uint(4)
-        entries[reversed_id(key >> 7 & 0xffffff) << 8 | key >> 24 & 128 | key & 127] = r.take(r.uint(1))
+    """By id * 256 + part. Most of the judging is spent here, so there is no `Reader`."""
+    at, entries = 0, {}
+    while at + 5 <= len(data):
+        end = at + 5 + data[at + 4]
+        entries[plain_key(data[at:at + 4])], at = data[at + 5:end], end
+    require(at == len(data), "bytes are missing")
     return entries
 
 

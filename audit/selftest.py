@@ -298,7 +298,7 @@ def first_action(record):
 
 def add_an_action(record, **changes):
     action = first_action(record)._replace(**changes)
-    record.append(find(record, "signed")[0] | {"action": action.encode().hex()})
+    record.append(find(record, "signed")[0] | {"action": action.encode().hex(), "at": record[-1]["at"]})
     return action
 
 
@@ -341,10 +341,20 @@ def an_error_without_a_reason(record):
 
 
 def a_modest_player_refused(record):
-    record.append({"kind": "only_a_flood", "began": 0, "at": record[-1]["at"] + 1})
-    action = add_an_action(record, sequence=10**9)
-    record.append({"kind": "sent", "at": record[-1]["at"], "node": 0, "action": action.id().hex()})
-    record.append(updates(record)[-1] | {"node": 0, "frame": f"0201{action.id().hex()}0a00"})
+    action, now = add_an_action(record, sequence=10**9), record[-1]["at"]
+    record.append({"kind": "sent", "at": now, "node": 0, "action": action.id().hex()})
+    record.append(updates(record)[-1] | {"at": now, "node": 0, "frame": f"0201{action.id().hex()}0a00"})
+    record.append({"kind": "only_a_flood", "began": now - 1, "at": now + 1})
+
+
+def held_and_never_answered(record):
+    add_an_action(record, sequence=10**9)
+    record[-1]["client"] = find(record, "hello", lambda e: e["client"].startswith("flooder") and e["node"] == 0)[0]["client"]
+    record.append({"kind": "only_a_flood", "began": record[-1]["at"] - 0.001, "at": record[-1]["at"] + 3})
+
+
+def displaced_without_a_goodbye(record):
+    record.append({"kind": "oddity", "at": 0, "node": 0, "what": "a hog", "may_say": ["busy"], "frames": ["00" * 9], "is_closed": True, "error": None})
 
 
 def a_site_without_a_limit(record):
@@ -451,7 +461,7 @@ FLOODED_RECORDS = {
     an_unused_number_refused_as_used: promises.true_refusals, a_living_action_refused_as_expired: promises.true_refusals,
     a_stream_ended_without_a_goodbye: promises.typed, another_goodbye: promises.typed, an_offence_without_an_answer: promises.typed,
     an_error_with_another_status: promises.typed, an_error_without_a_reason: promises.typed, a_modest_player_refused: promises.fair_door,
-    a_site_without_a_limit: promises.joins_by_site,
+    a_site_without_a_limit: promises.joins_by_site, held_and_never_answered: promises.door_answers, displaced_without_a_goodbye: promises.typed,
 }
 FLOODED_FACTS = {
     a_tick_one_unit_over_the_cap: promises.under_the_cap, a_lowered_cap_ignored: promises.under_the_cap,

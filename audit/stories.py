@@ -718,6 +718,14 @@ async def one_site_asks_for_many_slots(stage, world):
     await stage.ticks(Flooder.LIFE_TICKS)
 
 
+async def one_address_fills_a_gateway(stage, world):
+    """Its own streams are displaced or turned away, and nobody else's, which `greets` would notice."""
+    node = stage.chance.choice(world.witnesses)
+    await stage.restart([node], connections=80)
+    await offences.hog(world, node, 120)
+    await stage.restart([node])
+
+
 async def flooded_in_brief(stage, world):
     async with stage.flood():
         await stage.ticks(4)
@@ -797,5 +805,5 @@ SHORT = [
     wiped_witness_would_complete_the_quorum, all_killed_and_an_old_disk_returns_first, all_killed_the_instant_a_tick_is_shown,
     a_third_wiped_meet_the_stale, leaders_clock_stepped_back_and_ahead,
 ]
-FULL_FLOODED = [broken_clients, one_site_asks_for_many_slots, flooded_while_nodes_fail, flooded_as_the_cap_is_halved]
+FULL_FLOODED = [broken_clients, one_site_asks_for_many_slots, flooded_while_nodes_fail, flooded_as_the_cap_is_halved, one_address_fills_a_gateway]
 SHORT_FLOODED = [broken_clients_in_brief, flooded_in_brief]

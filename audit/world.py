@@ -112,7 +112,7 @@ class World:
 
     # Processes
 
-    def start(self, *nodes, peer_port=PEER_PORT, disk_may_fail=False, own_clock=False):
+    def start(self, *nodes, peer_port=PEER_PORT, disk_may_fail=False, own_clock=False, **more):
         for node in nodes:
             settings = {
                 "listen-witnesses": f"{self.host(node)}:{peer_port}",
@@ -120,6 +120,7 @@ class World:
                 "listen-admin": f"{self.host(node)}:{ADMIN_PORT}",
                 "threads": 2,
                 "messages-per-address-per-s": 100000,  # all clients come from one address, and a request counts as ten
+                **more,
             }
             if node == self.follower:
                 settings["follow"] = ",".join(map(self.url, self.witnesses))
