@@ -130,7 +130,8 @@ def main():
     ]).replace(str(folder), ".").replace("\n\n\n", "\n\n").rstrip() + "\n"
     print(report)
     if arguments.commit:
-        (AUDIT / "reports" / f"{name}-{arguments.commit[:8]}.md").write_text(report)
+        part = "-stories" if arguments.story else f"-{arguments.world}" if arguments.world else ""
+        (AUDIT / "reports" / f"{name}-{arguments.commit[:8]}{part}.md").write_text(report)
     if failed:
         print(f"The records and the logs are in {folder}")
     else:
