@@ -288,7 +288,8 @@ def typed(e):
     for event in e.events["offence_by_post"] + e.errors + turned_away:
         reason = event["answer"].get("error")
         form = event["status"], event["answer"].get("final"), type(event["answer"].get("message"))
-        yield reason == event.get("owed", reason) and form == (HTTP_STATUS.get(reason), reason in FINAL_REFUSALS, str), (
+        is_final = reason in FINAL_REFUSALS or reason == "unknown_parameter"  # the protocol is silent, but no node ever takes a query
+        yield reason == event.get("owed", reason) and form == (HTTP_STATUS.get(reason), is_final, str), (
             f"node {event['node']} at {event['at']:.3f} answered {event.get('path') or event['owed']} with {event['status']} {event['answer']}")
     outages = e.outages()
     for hello, _, end in e.hellos():
