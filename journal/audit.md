@@ -184,6 +184,37 @@ but both were signing before the boundary. The story is `clocks_stepped_on_a_min
 
 **A smaller one:** `/v1/entities/16777215` gave `record: null` while its proof held an adopted amendment (`679a4a3`). `docs/protocol.md` gives null for a vacant id.
 
+## The cap, the door, and clients that skip
+
+A twelfth auditor, who had not read the program, listed the promises anew after the cap on work, the fair door, skipping and the scenes' tries had come. No limit, story or seed of the older
+audit changed. Its world got ten more players, with draws of their own: nine who leave, skip and recall, and one who rests.
+
+**A second world**, because Python cannot fill a cap of 96,000 units, and an amendment can only quarter it. That world is founded with 1,024 and flooded at every door. Its ticks are full but cheap,
+so it tests the bound and the door, and says nothing of the time that a full tick takes at the default cap. The fullest ticks held 1,020 of 1,024 units, and 512 of 512 in a short run, so an error of a few units would show.
+
+**The review of older checks**, and of the developers' edits since `f1e431d`. The new bytes follow the documents, and no limit was moved. Four things were loose:
+
+| Check | What passed that should not | Now |
+| --- | --- | --- |
+| `in_sight`, as widened for resting citizens | any citizen missing from its own scene, resting or not; and a centre that either the scene or the record bore out | the centre must be the record's. `sees_itself` computes the citizen's entries from its record and the tick, and compares the bytes |
+| `true_refusals` | `number_used` for an action that had merely expired, since any fate counted as a use; `expired` by the clock alone, for a tick that was never certified | history must hold a receipt that used the number, or the expiry tick. `final_is_certified`, which covers halts, is in the short run too |
+| `at_most_once` | any number of votes for one command of an operator, even before it; an action that applied under a stranger's key | one vote for each command, and after it; only the key that joined |
+| the unseen of a thinned scene | a `rest` that was out of order, or had a key twice | refused |
+
+Taking a tick as due by a quorum's clocks, in `true_refusals`, is sound: `never_early` holds every tick to that time. The close without a goodbye after a `Status`, a [blind spot](#stricter-checks) until now, is judged by `typed`.
+
+| Code | Run, at a load of 19 to 118 on 32 cores | Verdict |
+| --- | --- | --- |
+| `1f3e6fd` | full, seed 1, and short, both with the checks as the developers left them | passed; the slowest tick with a healthy quorum took 0.98 s |
+| `2dc4b68` | each half of the short run, while writing it; no reports are kept | both ended in an error of the audit's, which read too far into a record of `vectors/`. Judged afterwards, both records passed, and one doctoring was found to be badly made |
+| `2dc4b68` | short | **failed** one doctoring, which was badly made. The promises held |
+| `2dc4b68` | short on two cores; then its flooded half six times at once on two cores, whose reports are not kept | all passed. The short run takes 146 s, and took 125 s before |
+| `2dc4b68` | the flooded world, seed 1, before and after `door_answers` and the full gateway were added; two of its stories alone | all passed; the slowest ticks with a healthy quorum took 0.07 and 0.56 s, and the slowest recovery 1.8 s |
+| `2dc4b68` | the plain world, seed 1 | **failed** `typed`, by the check's own mistake: see below. After two leaders were paused a tick took 1.19 s, where 1.1 s is allowed; the audit itself stood still for 0.47 s just then, which `replaced_in_time` subtracts |
+
+**The mistake in `typed`.** It demanded `final: false` of every error outside section 8 of the protocol, which does not say what `final` is for those. Nodes call `unknown_parameter` final, which is true to the word's meaning.
+All 64 complaints were of that. The check now demands `true` there and `false` for the other three, so it pins every value as before.
+
 ## The slowest ticks
 
 A developer's full runs after the fix for 22, on a shared machine. They are no independent pass, and their reports are not kept.
@@ -216,4 +247,5 @@ record: three of about 0.4 s, and one of 1.9 s, which made a tick 2.35 s late as
 - Recoveries of 15 and 20 s looked like the protocol. The processes had waited that long to start, on a busy machine.
 - We blamed finding 20 on the padding of headers, then on a page, and finding 21 on a lock in the storage library, and shipped two fixes without having reproduced either.
   Aimed at the instant that mattered, each showed within three minutes.
+- I expected the new door, the cap or recalls at wiped nodes to break under faults. Every failure of that pass was the audit's own.
 - One story took two witnesses away and expected ticks. With 4 witnesses that is a halt; it now refuses to run with fewer than 7.
