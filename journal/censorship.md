@@ -60,6 +60,14 @@ while half of those who claim the batch may be liars. `cuts/backlog.rs` runs the
 So a peer's share must be three times the free bytes. The free bytes now follow from that where they can: 256 KiB up to 12 witnesses, and 242 kB with 13. Before, one cheating leader of 13 could hold every lane to 128 KiB a tick, which is below
 a lane's part of the peak, and no voter complained. With 22 witnesses one batch of 224 is late, and with 64 the rate is far too low. The test for those is ignored, and fails.
 
+The whole simulator agrees, as far as its memory allows. These are single runs of `hollowmere-lab leaders` at b0f50fc, with 21 cheats of 64 and links of 1 Gbit/s. None had a late tick, but each lasted only seconds.
+
+| Honest leaders replaced | 14.5 MB/s | 45 MB/s |
+| --- | --- | --- |
+| `hoard`, a cap of 96,000, 20 s | 1 | 0 |
+| `frame`, a cap of 48,000, 12 s | 3 | not known: it outgrew 9.5 GB |
+| `frame`, a cap of 32,000, 11 s | 0 | 0 |
+
 | For 64 witnesses | Verdict |
 | --- | --- |
 | Ask for each lane's lowest batch first, or ask fewer peers at once | Seven such rules were tried in the model. All fetched less, 58 to 72 kB, since a request to a liar then costs a whole try. |
