@@ -272,7 +272,7 @@ test("a certified outcome that we cannot read makes us outdated for good, and bl
   for (const ending of waiting) expect(await ending).toContain("outdated");
   await expect(client.act(HELLO)).rejects.toThrow("outdated");
   expect([healths, ticks, client.health]).toEqual([["live", "outdated"], [START], "outdated"]);
-  expect(script.world.gateways.after()).toHaveLength(4);
+  expect(script.world.gateways.all()).toHaveLength(4);
 });
 
 test("with a clock that is set an hour back, ticks from history are still taken", async () => {
@@ -291,4 +291,50 @@ test("closing rejects what is pending", async () => {
   const pending = client.act(HELLO);
   client.close();
   await expect(pending).rejects.toThrow("closed");
+});
+
+/** Plays with witnesses at these round trips, and returns a list of those that become the client's own. */
+async function playAt(roundTripsMs: number[]): Promise<number[]> {
+  script.witnesses.forEach((witness, id) => (witness.pongMs = roundTripsMs[id]!));
+  await play();
+  const owns: number[] = [];
+  client.on("connected", ({ url }) => owns.push(Number(url.at(-1))));
+  return owns;
+}
+
+test("a client at a near witness opens no other connection", async () => {
+  const owns = await playAt([55, 5, 5, 5]);
+  await pass(12);
+  expect([owns, script.connects]).toEqual([[], 1]);
+});
+
+test("a client moves to the first witness that is near, and loses no tick or action on the way", async () => {
+  const owns = await playAt([200, 190, 50, 5]);
+  const actions = [];
+  for (let tick = 0; tick < 12; tick++) {
+    actions.push(act());
+    await pass(1);
+  }
+  expect([owns, script.connects]).toEqual([[2], 3]);
+  expect(ticks).toEqual(everyTick());
+  expect(actions.map(({ fate }) => fate?.type)).toEqual(Array(12).fill("applied"));
+});
+
+test("a witness that guesses at a ping, or is near and has no new ticks, draws nobody", async () => {
+  script.witnesses[1]!.guesses = true;
+  script.witnesses[2]!.stuckAt = START;
+  const owns = await playAt([200, 300, 5, 100]);
+  await pass(20);
+  expect([owns, script.connects]).toEqual([[3], 4]);
+});
+
+test("a client fails over to the next nearest, and the near witness that it left does not win it back", async () => {
+  const owns = await playAt([250, 240, 150, 70]);
+  await pass(15);
+  expect(owns).toEqual([2, 3]);
+  script.witnesses[3]!.is = "censoring";
+  const action = act();
+  await pass(40);
+  expect(owns).toEqual([2, 3, 2]);
+  expect(action.fate?.type).toBe("applied");
 });

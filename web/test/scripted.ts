@@ -81,6 +81,10 @@ export interface Witness {
   is: "honest" | "dead" | "silent" | "censoring" | "bare" | "busy" | "hiding";
   /** It has no tick after this one. */
   stuckAt: number;
+  /** How long it takes to answer a ping. */
+  pongMs: number;
+  /** It also answers at once, with a number that it guessed. */
+  guesses?: boolean;
 }
 
 interface Link {
@@ -91,7 +95,12 @@ interface Link {
 }
 
 export class ScriptedWorld {
-  readonly witnesses: Witness[] = [0, 1, 2, 3].map((id) => ({ url: `http://w${id}`, is: "honest", stuckAt: Infinity }));
+  readonly witnesses: Witness[] = [0, 1, 2, 3].map((id) => ({
+    url: `http://w${id}`,
+    is: "honest",
+    stuckAt: Infinity,
+    pongMs: 10,
+  }));
   readonly world = new World(
     FOUNDING,
     this.witnesses.map(({ url }) => url),
@@ -168,12 +177,20 @@ export class ScriptedWorld {
         const request = decode(Request, frame);
         if (request.type === "submit") return this.#knock(link, request.action.body);
         if (request.type === "recall") return this.#recall(link, request);
+        if (request.type === "ping") return this.#pong(link, request.number);
         link.next = request.resume ? request.resume.after + 1 : Math.min(this.newest, link.witness.stuckAt);
         link.skipFrom = request.skip_from;
         setTimeout(() => this.#serve(link), 10);
       },
     };
   };
+
+  #pong(link: Link, number: bigint): void {
+    const send = (number: bigint) =>
+      this.links.has(link) && link.handlers.frame(encode(Reply, { type: "pong", number }));
+    if (link.witness.guesses) setTimeout(() => send(0n));
+    if (link.witness.is !== "silent") setTimeout(() => send(number), link.witness.pongMs);
+  }
 
   #recall(link: Link, { from, through }: { from: number; through: number }): void {
     this.recalls++;

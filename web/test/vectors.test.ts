@@ -88,7 +88,7 @@ describe("the protocol", () => {
   });
 
   test.each<[string, any]>(Object.entries(vectors.messages))("message %s", (name, hex) => {
-    const codec: Codec<{ type: string }> = /^(hello|submit|recall:)/.test(name) ? layouts.Request : layouts.Reply;
+    const codec: Codec<{ type: string }> = /^(hello|submit|ping|recall:)/.test(name) ? layouts.Request : layouts.Reply;
     expect(name.startsWith(read(codec, hex).type)).toBe(true);
     expect(toHex(encode(codec, read(codec, hex)))).toBe(hex);
   });

@@ -46,6 +46,8 @@ pub struct Config {
     pub key: Option<SecretKey>,
     /// In the order in which to try them. Shuffle it, or a dead witness's players all go to the same one.
     pub gateways: Vec<Gateway>,
+    /// Moves from a far gateway to a near one. Without this the client stays with the first that serves it well.
+    pub finds_nearest: bool,
     /// Start with the tick after this one, instead of the newest, and skip none.
     pub after: Option<Tick>,
     /// Never skip to the newest tick, however long catching up takes.
@@ -58,7 +60,16 @@ pub struct Config {
 impl Config {
     pub fn new(follow: Follow, key: Option<SecretKey>, gateways: Vec<Gateway>) -> Self {
         let seed = if let Follow::Citizen(citizen) = follow { citizen.into() } else { 0 };
-        Self { follow, key, gateways, after: None, every_tick: false, certificates: None, seed }
+        Self {
+            follow,
+            key,
+            gateways,
+            finds_nearest: true,
+            after: None,
+            every_tick: false,
+            certificates: None,
+            seed,
+        }
     }
 }
 
@@ -154,7 +165,8 @@ impl Client {
         // Any quorum has this many honest witnesses. All other gateways may be cut off, or cheat.
         let honest = 2 * usize::from(founding.quorum) - founding.witnesses.len();
         let bad_max = founding.witnesses.len().max(config.gateways.len()) - honest;
-        let mut links = Links::new(std::mem::take(&mut config.gateways), bad_max, config.seed);
+        let order = std::mem::take(&mut config.gateways);
+        let mut links = Links::new(order, config.finds_nearest, bad_max, config.seed);
         let spread = Duration::from_millis(links.up_to(OVERDUE_SPREAD_MS));
         config.every_tick |= config.after.is_some();
         let mut client = Self {
@@ -300,7 +312,15 @@ impl Client {
         }
     }
 
-    pub fn handle_connected(&mut self, link: LinkId, _now: Now) {
+    pub fn handle_connected(&mut self, link: LinkId, now: Now) {
+        if self.links.is_probe(link) {
+            self.links.handle_probe_connected(now.instant);
+        } else {
+            self.say_hello(link);
+        }
+    }
+
+    fn say_hello(&mut self, link: LinkId) {
         let centre = self.seen.as_ref().and_then(|seen| seen.centre());
         let resume = self.last_tick().map(|after| Resume { after, centre });
         let next = resume.map(|resume| resume.after.saturating_add(1));
@@ -316,11 +336,21 @@ impl Client {
 
     /// The connection ended, or could not be made.
     pub fn handle_closed(&mut self, link: LinkId, now: Now) {
+        if self.links.is_probe(link) {
+            return self.links.close_probe();
+        }
         self.links.fail(link, Trouble::Closed, now.instant);
         self.handle_timeout(now);
     }
 
     pub fn handle_frame(&mut self, link: LinkId, frame: &[u8], now: Now) {
+        if self.links.is_probe(link) {
+            match decode(frame) {
+                Ok(Reply::Pong(number)) => self.handle_pong(link, number, now),
+                _ => self.links.close_probe(),
+            }
+            return;
+        }
         if self.links.get(link).is_none() {
             return;
         }
@@ -339,6 +369,10 @@ impl Client {
             Ok(Reply::Recalled(recalled)) => {
                 self.handle_recalled(link, recalled, now).map_err(Trouble::Lied)
             }
+            Ok(Reply::Pong(number)) => {
+                self.handle_pong(link, number, now);
+                Ok(())
+            }
             Ok(Reply::Goodbye(goodbye)) => Err(Trouble::Goodbye(goodbye)),
             Err(_) => Err(Trouble::Lied(Lie::Malformed)),
         };
@@ -346,6 +380,12 @@ impl Client {
             self.links.fail(link, trouble, now.instant);
         }
         self.handle_timeout(now);
+    }
+
+    fn handle_pong(&mut self, link: LinkId, number: u64, now: Now) {
+        if self.links.handle_pong(link, number, now.instant) {
+            self.say_hello(link);
+        }
     }
 
     fn handle_refusal(&mut self, link: LinkId, refusal: Refusal, now: Now) {

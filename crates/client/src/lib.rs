@@ -8,6 +8,7 @@
 //! Time is passed in. The clocks decide when to worry, and whether a tick is old enough to come without
 //! its surroundings, but never what is true.
 
+mod choice;
 mod client;
 mod gaps;
 mod join;
@@ -16,6 +17,7 @@ mod pending;
 mod player;
 mod verify;
 
+pub use choice::Gateway;
 pub use client::{ActError, Client, Config, Event, Health, LIFE_TICKS_DEFAULT, LIFE_TICKS_MAX};
 pub use hollowmere_protocol::{
     Fate,
@@ -23,6 +25,6 @@ pub use hollowmere_protocol::{
     time::{Instant, Now, UnixMs},
 };
 pub use join::{JoinError, Newcomer, join};
-pub use links::{Command, Gateway, LinkId, Trouble};
+pub use links::{Command, LinkId, Trouble};
 pub use player::{Player, Socket, connect, now_ms};
 pub use verify::{CertificateCache, Lie, Seen, Surroundings};

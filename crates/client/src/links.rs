@@ -3,17 +3,21 @@
 //! From one connection, a failed witness and a stalled world look alike. So a client that doubts its *own*
 //! link keeps it, opens a *rival*, and takes each tick from whichever brings it first. The client moves only
 //! on evidence: the own link closed or lied, stayed behind the rival, or let no action through.
+//!
+//! While all is well and the own witness is far, the second link is a *probe*: it says no hello, and times one ping.
+//! A probe that is nearer becomes a rival, and takes over once it has also kept up with a tick.
 
-use crate::{Instant, Lie};
+use crate::{
+    Gateway, Instant, Lie,
+    choice::{Choice, NEAR, is_nearer},
+};
 use bytes::Bytes;
 use hollowmere_protocol::{
     Tick,
-    api::{Goodbye, HEARTBEAT_MS},
+    api::{Goodbye, HEARTBEAT_MS, Request},
+    encode,
 };
 use std::{collections::VecDeque, time::Duration};
-
-/// A place in the caller's list of addresses.
-pub type Gateway = usize;
 
 /// Names one connection. Ids are never used again, so news of a closed one is simply ignored.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -46,6 +50,8 @@ pub enum Trouble {
     Silent,
     #[error("another witness had newer ticks")]
     Stale,
+    #[error("another witness was nearer")]
+    Far,
     #[error("actions sent to it got no receipt")]
     Swallowing,
     #[error("it held back the surroundings")]
@@ -81,6 +87,8 @@ const SLOW_GREETING: Duration = Duration::from_millis(500);
 const SETTLED: Duration = Duration::from_secs(15);
 /// Refused connections cost little, and a third of the witnesses may be down.
 const FAILURES_WITHOUT_WAIT: u32 = 6;
+/// A busy moment delays one answer, so the own link gets this many pings before it counts as far.
+const PINGS_MIN: u32 = 2;
 
 pub struct Link {
     pub id: LinkId,
@@ -99,6 +107,11 @@ pub struct Link {
     is_excused: bool,
     /// How many such spells have ended, and when the last one did.
     excuses: (u32, Instant),
+    /// The number of the open ping, and when it was sent.
+    ping: Option<(u64, Instant)>,
+    pings: u32,
+    /// The shortest so far. `Duration::MAX` until a ping is answered.
+    round_trip: Duration,
 }
 
 impl Link {
@@ -108,6 +121,13 @@ impl Link {
 
     fn excuse_count(&self, now: Instant) -> u32 {
         if now < self.excuses.1 + EXCUSES_KEPT { self.excuses.0 } else { 0 }
+    }
+
+    fn ping(&mut self, now: Instant) -> Command {
+        // Not from the client's seed, which a witness could guess, and then answer ahead of time.
+        let number = rand::random();
+        (self.ping, self.pings) = (Some((number, now)), self.pings + 1);
+        Command::Send { link: self.id, frame: encode(&Request::Ping(number)).into() }
     }
 }
 
@@ -122,6 +142,11 @@ pub enum Change {
 pub struct Links {
     own: Option<Link>,
     rival: Option<Link>,
+    /// Never beside a rival.
+    probe: Option<Link>,
+    finds_nearest: bool,
+    /// The client's newest tick, and when it came.
+    newest: (Tick, Instant),
     pub commands: VecDeque<Command>,
     pub changes: VecDeque<Change>,
     /// The link that actions go to: the own one, or a rival that is clearly in better health.
@@ -152,31 +177,14 @@ pub struct Links {
     random: u64,
 }
 
-/// Which witness to try next.
-struct Choice {
-    order: Vec<Gateway>,
-    liars: Vec<Gateway>,
-    turn: usize,
-}
-
-impl Choice {
-    /// A liar comes last, and the own gateway only if there is no other: its link may have died unseen.
-    fn next(&mut self, own: Option<Gateway>) -> Gateway {
-        let count = self.order.len();
-        let turns = (self.turn..self.turn + count).map(|turn| turn % count);
-        let rank = |gateway| (Some(gateway) == own, self.liars.contains(&gateway));
-        let turn = turns.min_by_key(|&turn| rank(self.order[turn])).expect("there is a gateway");
-        self.turn = turn + 1;
-        self.order[turn]
-    }
-}
-
 impl Links {
-    pub fn new(order: Vec<Gateway>, bad_max: usize, seed: u64) -> Self {
-        assert!(!order.is_empty(), "a client needs at least one gateway");
+    pub fn new(order: Vec<Gateway>, finds_nearest: bool, bad_max: usize, seed: u64) -> Self {
         Self {
             own: None,
             rival: None,
+            probe: None,
+            finds_nearest,
+            newest: Default::default(),
             commands: VecDeque::new(),
             changes: VecDeque::new(),
             outlet: None,
@@ -193,14 +201,14 @@ impl Links {
             tried_at: Instant::default(),
             failures: 0,
             rest_until: Instant::default(),
-            choice: Choice { order, liars: Vec::new(), turn: 0 },
+            choice: Choice::new(order),
             opened: 0,
             random: seed,
         }
     }
 
     pub fn gateway_count(&self) -> usize {
-        self.choice.order.len()
+        self.choice.count()
     }
 
     pub fn get(&mut self, id: LinkId) -> Option<&mut Link> {
@@ -236,6 +244,35 @@ impl Links {
 
     pub fn set_swallowing(&mut self, is_swallowing: bool) {
         self.is_swallowing = is_swallowing && self.gateway_count() > 1;
+    }
+
+    pub fn is_probe(&self, id: LinkId) -> bool {
+        self.probe.as_ref().is_some_and(|probe| probe.id == id)
+    }
+
+    pub fn handle_probe_connected(&mut self, now: Instant) {
+        self.commands.extend(self.probe.as_mut().map(|probe| probe.ping(now)));
+    }
+
+    /// Returns whether this made a rival of the probe, which must now say hello.
+    pub fn handle_pong(&mut self, id: LinkId, number: u64, now: Instant) -> bool {
+        let link = self.own.iter_mut().chain(&mut self.probe).find(|link| link.id == id);
+        if let Some(link) = link
+            && let Some((_, sent_at)) = link.ping.take_if(|(open, _)| *open == number)
+        {
+            link.round_trip = link.round_trip.min(now - sent_at);
+        }
+        let Some(probe) = self.probe.as_ref().filter(|probe| probe.id == id) else { return false };
+        let own = self.own().map_or(Duration::ZERO, |own| own.round_trip);
+        if own <= NEAR || !is_nearer(probe.round_trip, own) {
+            self.choice.set_round_trip(probe.gateway, probe.round_trip);
+            self.close_probe();
+            return false;
+        }
+        self.choice.send_back(probe.gateway);
+        self.rival = self.probe.take().map(|probe| Link { heard_at: now, ..probe });
+        self.trial_ends_at = now + self.trial(now);
+        true
     }
 
     pub fn handle_heard(&mut self, id: LinkId, now: Instant) {
@@ -283,6 +320,16 @@ impl Links {
     pub fn handle_tick(&mut self, id: LinkId, last: Tick, is_timely: bool, now: Instant) {
         let Some(own) = &self.own else { return };
         self.opinions = 0;
+        if last > self.newest.0 {
+            self.newest = (last, now);
+        }
+        if self.nearer_rival().is_some_and(|rival| rival.id == id && rival.next > Some(last))
+            && now <= self.newest.1 + NEAR
+        {
+            let trouble = if self.is_swallowing { Trouble::Swallowing } else { Trouble::Far };
+            self.leave(trouble);
+            return self.replace_own();
+        }
         let lag = last.saturating_add(1).saturating_sub(own.next.unwrap_or(0));
         let rival = self.rival.as_ref().map(|rival| rival.id);
         self.has_kept_up |= own.id == id && self.outrun_by.is_none_or(|(by, _)| Some(by) != rival);
@@ -290,9 +337,13 @@ impl Links {
             self.behind_since = None;
             if is_timely {
                 self.failures = 0;
+                let is_at_ease = !self.is_swallowing && self.nearer_rival().is_none();
                 // This earns no backoff, or a cheat would deliver whenever a rival is due, and be late in between.
-                if !self.is_swallowing && !self.is_out_of_excuses(now) {
+                if is_at_ease && !self.is_out_of_excuses(now) {
                     self.close_rival();
+                }
+                if is_at_ease && self.rival.is_none() {
+                    self.search(now);
                 }
                 if let Some(own) = self.own.as_mut().filter(|own| own.is_excused) {
                     (own.is_excused, own.excuses) = (false, (own.excuse_count(now) + 1, now));
@@ -310,6 +361,33 @@ impl Links {
         }
     }
 
+    /// One step for each timely tick, so the search costs a slow or halted world nothing.
+    fn search(&mut self, now: Instant) {
+        if self.probe.as_ref().is_some_and(|probe| now >= probe.heard_at + TRIAL_MAX) {
+            self.close_probe();
+        }
+        if !self.finds_nearest || !self.choice.handle_timely_tick() {
+            return;
+        }
+        let Some(own) = self.own.as_mut().filter(|own| own.round_trip > NEAR) else { return };
+        let Some(gateway) = self.choice.worth_probing(own.gateway, own.round_trip) else { return };
+        self.commands.push_back(own.ping(now));
+        if own.pings > PINGS_MIN && self.probe.is_none() {
+            // Until it answers.
+            self.choice.pass_over(gateway);
+            self.probe = Some(self.dial(gateway, now));
+        }
+    }
+
+    /// The rival, if it is on trial for being near. No other rival has been pinged.
+    fn nearer_rival(&self) -> Option<&Link> {
+        self.rival.as_ref().filter(|rival| rival.pings > 0)
+    }
+
+    pub fn close_probe(&mut self) {
+        self.commands.extend(self.probe.take().map(|probe| Command::Close { link: probe.id }));
+    }
+
     /// Closes the other link, whose hello no longer says what the client holds.
     pub fn keep_only(&mut self, id: LinkId, now: Instant) {
         if self.rival.as_ref().is_some_and(|rival| rival.id == id) {
@@ -324,10 +402,13 @@ impl Links {
         let (gateway, had_answered) = (link.gateway, link.has_answered());
         let is_own = self.own.as_ref().is_some_and(|own| own.id == id);
         let has_lied = matches!(trouble, Trouble::Lied(_));
-        if has_lied && !self.choice.liars.contains(&gateway) {
-            self.choice.liars.push(gateway);
+        if has_lied {
+            self.choice.handle_lie(gateway);
         }
-        if has_lied || (is_own && had_answered) {
+        self.choice.pass_over(gateway);
+        if is_own && had_answered {
+            self.leave(trouble);
+        } else if has_lied {
             self.changes.push_back(Change::Left(gateway, trouble));
         }
         if is_own {
@@ -390,8 +471,9 @@ impl Links {
 
     fn trial(&self, now: Instant) -> Duration {
         // An overdue tick can open the rival just before the silence would.
+        let follows_silence = self.tries == 0 && self.is_silent(now + SILENCE / 4);
         let least =
-            if self.tries == 0 && self.is_silent(now + SILENCE / 4) { TRIAL_MAX } else { TRIAL };
+            if follows_silence || self.nearer_rival().is_some() { TRIAL_MAX } else { TRIAL };
         let greeting = self.own.as_ref().and_then(|own| own.greeting).unwrap_or_default();
         (4 * greeting).clamp(least, TRIAL_MAX)
     }
@@ -401,10 +483,18 @@ impl Links {
             self.tries = 0;
         }
         let gateway = self.choice.next(self.own.as_ref().map(|own| own.gateway));
+        self.close_probe();
+        let link = self.dial(gateway, now);
+        let place = if self.own.is_none() { &mut self.own } else { &mut self.rival };
+        *place = Some(link);
+        self.trial_ends_at = now + self.trial(now);
+    }
+
+    fn dial(&mut self, gateway: Gateway, now: Instant) -> Link {
         (self.opened, self.has_kept_up) = (self.opened + 1, false);
         let id = LinkId(self.opened);
-        let place = if self.own.is_none() { &mut self.own } else { &mut self.rival };
-        *place = Some(Link {
+        self.commands.push_back(Command::Connect { link: id, gateway });
+        Link {
             id,
             gateway,
             next: None,
@@ -414,16 +504,29 @@ impl Links {
             is_excused: false,
             excuses: (0, now),
             heard_at: now,
-        });
-        self.trial_ends_at = now + self.trial(now);
-        self.commands.push_back(Command::Connect { link: id, gateway });
+            ping: None,
+            pings: 0,
+            round_trip: Duration::MAX,
+        }
+    }
+
+    fn leave(&mut self, trouble: Trouble) {
+        let Some((gateway, round_trip)) = self.own().map(|own| (own.gateway, own.round_trip))
+        else {
+            return;
+        };
+        self.changes.push_back(Change::Left(gateway, trouble));
+        if trouble == Trouble::Far {
+            self.choice.set_round_trip(gateway, round_trip);
+        } else {
+            self.choice.handle_departure(gateway);
+        }
     }
 
     fn promote(&mut self, trouble: Trouble, now: Instant) {
-        let left = self.own().map(|own| own.gateway);
-        self.changes.extend(left.map(|gateway| Change::Left(gateway, trouble)));
+        let was_slow = self.own().is_some() && trouble != Trouble::Swallowing;
+        self.leave(trouble);
         self.replace_own();
-        let was_slow = left.is_some() && trouble != Trouble::Swallowing;
         self.rest(was_slow, now);
     }
 
@@ -442,7 +545,9 @@ impl Links {
     }
 
     fn end_trial(&mut self, now: Instant) {
-        if self.rival.is_some() {
+        if self.nearer_rival().is_some() {
+            self.close_rival();
+        } else if self.rival.is_some() {
             self.close_rival();
             self.opinions += 1;
             if let Some(own) = &mut self.own {

@@ -442,6 +442,8 @@ impl Story {
             "hello: citizen 5, after tick 3, centre 1,2, skip from 7": hello(Follow::Citizen(ADA), Some(resume), 7),
             "recall: ticks 2 to 9": hex(&api::Request::Recall { from: 2, through: 9 }),
             "submit: the first action": hex(&api::Request::Submit(self.actions[0].clone())),
+            "ping: 258": hex(&api::Request::Ping(258)),
+            "pong: 258": hex(&Reply::Pong(258)),
             "status: tick 4": hex(&Reply::Status(api::Status { newest: 4 })),
             "refusal: malformed": refusal(None, api::Reason::Malformed),
             "refusal: the first action, busy": refusal(Some(self.actions[0].id()), api::Reason::Busy),

@@ -89,6 +89,7 @@ impl Session {
                 self.recall = Some((from, through.min(from.saturating_add(RECALL_TICKS_MAX - 1))));
                 None
             }
+            Ok(Request::Ping(number)) => Some(Reply::Pong(number)),
             Ok(Request::Recall { .. }) | Err(_) => refuse(None, Reason::Malformed),
         }
     }

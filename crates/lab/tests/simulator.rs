@@ -355,3 +355,39 @@ fn newcomers_join_at_the_founding_s_full_rate_while_the_leader_dies() {
     assert_eq!(phase.never_certified, 0, "{report}");
     assert!(phase.wait_ms.p999.is_some_and(|ms| ms <= 10_000), "{report}");
 }
+
+#[test]
+fn on_a_map_bots_pay_for_their_distance_until_they_have_found_their_own_region() {
+    let (played, _) = story(
+        4,
+        "network = { regions = [2, 2], round_trips_ms = [[8, 200], [200, 8]], player_ms = 30 }
+        [[phase]]
+        for_s = 10
+        online = 40
+        actions_per_s = 20",
+    );
+    let (mut dialled_ms, mut greetings_ms) = (BTreeMap::new(), BTreeMap::<_, Vec<_>>::new());
+    for record in &played.bots {
+        match record.what {
+            What::Dialled => drop(dialled_ms.insert(record.citizen, record.at_ms)),
+            What::Chose => {
+                let greeting_ms = record.at_ms - dialled_ms[&record.citizen];
+                greetings_ms.entry(record.citizen).or_default().push((greeting_ms, record.witness));
+            }
+            _ => {}
+        }
+    }
+    // A login takes three round trips.
+    let is_near = |(ms, _): (u64, u16)| match ms {
+        114..140 => true,
+        690..720 => false,
+        _ => panic!("a login took {ms} ms"),
+    };
+    for chosen in greetings_ms.values() {
+        let regions = Vec::from_iter(chosen.iter().map(|(_, witness)| witness / 2));
+        let first = regions[0];
+        assert_eq!(regions, if is_near(chosen[0]) { vec![first] } else { vec![first, 1 - first] });
+    }
+    let in_first_region = greetings_ms.values().filter(|it| it.last().unwrap().1 < 2).count();
+    assert!((19..=21).contains(&in_first_region), "{in_first_region}");
+}

@@ -37,6 +37,9 @@ pub enum Request {
         from: Tick,
         through: Tick,
     },
+    /// Asks for the same number back at once, with or without a hello. A number that cannot be guessed cannot be
+    /// answered ahead of time.
+    Ping(u64),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]
@@ -86,6 +89,7 @@ pub enum Reply {
     /// The last message of a connection.
     Goodbye(Goodbye),
     Recalled(Recalled),
+    Pong(u64),
 }
 
 /// The answer to a recall: a tick of its range, before which the witness saw no receipt of the citizen.

@@ -28,10 +28,9 @@ export class Gateways extends Emitter<{ lie: { url: string; lie: string } }> {
     }
   }
 
-  /** All that were not caught lying, in turn from the one after `url`, which comes last. */
-  after(url?: string): string[] {
-    const start = url === undefined ? 0 : this.#urls.indexOf(url) + 1;
-    return [...this.#urls.slice(start), ...this.#urls.slice(0, start)].filter((other) => !this.#liars.has(other));
+  /** All that were not caught lying. */
+  all(): string[] {
+    return this.#urls.filter((url) => !this.#liars.has(url));
   }
 
   /** A liar is never used again. */

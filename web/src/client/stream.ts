@@ -3,8 +3,13 @@
 // From one connection, a failed witness and a stalled world look alike. So when we doubt our own link we keep it, open
 // a rival, and take each tick from whichever brings it first. We move only on evidence: the own link closed or lied,
 // stayed behind the rival, or let no action through.
+//
+// While all is well and the own witness is far, the second link is a probe: it says no hello, and times one ping.
+// A probe that is nearer becomes a rival, and takes over once it has also kept up with a tick.
 
+import { randomBytes } from "@noble/hashes/utils.js";
 import { check, decode, encode, Lie, type Hex } from "./borsh.ts";
+import { Choice, isNearer, NEAR_MS } from "./choice.ts";
 import { Emitter } from "./emitter.ts";
 import type { Ticks } from "./gaps.ts";
 import type { Gateways } from "./gateways.ts";
@@ -51,6 +56,9 @@ const EXCUSES_KEPT_MS = 600_000;
 const SLOW_GREETING_MS = 500;
 const SETTLED_MS = 15_000;
 const FAILURES_WITHOUT_WAIT = 6;
+/** A busy moment delays one answer, so the own link gets this many pings before it counts as far. */
+const PINGS_MIN = 2;
+const FAR = "another witness is nearer";
 const HALT_MS = 3_000;
 const OLD_MS = 4_000;
 /** How many other witnesses are asked before we believe that there is nothing newer. */
@@ -73,6 +81,8 @@ export interface StreamOptions {
   connect?: Connect;
   /** Never skip to the newest tick, however long catching up takes. */
   everyTick?: boolean;
+  /** Unless this is false, the stream moves from a far witness to a near one. */
+  findsNearest?: boolean;
 }
 
 export interface StreamEvents {
@@ -106,6 +116,11 @@ interface Link {
   next: number | null;
   skipFrom: bigint;
   asked: Ticks | null;
+  /** The open ping. */
+  ping: { number: bigint; at: number } | null;
+  pings: number;
+  /** The shortest so far. Infinite until a ping is answered. */
+  roundTripMs: number;
 }
 
 export class Stream extends Emitter<StreamEvents> {
@@ -125,6 +140,9 @@ export class Stream extends Emitter<StreamEvents> {
 
   #own: Link | null = null;
   #rival: Link | null = null;
+  /** Never beside a rival. */
+  #probe: Link | null = null;
+  readonly #choice: Choice;
   /** The link that actions go to: the own one, or a rival that is clearly in better health. */
   #outlet: Link | null = null;
   /** Why any rival that is not behind is better than the own link. */
@@ -142,7 +160,6 @@ export class Stream extends Emitter<StreamEvents> {
   #failures = 0;
   #triedAt = 0;
   #restUntil = 0;
-  #lastUrl: string | undefined;
   /** Rivals that had nothing newer, since the last tick. */
   #opinions = 0;
   /** Until the first tick: the newest that a witness has proved, and how many were passed over as old. */
@@ -161,6 +178,7 @@ export class Stream extends Emitter<StreamEvents> {
   ) {
     super();
     this.#verifier = new Verifier(founding, follow);
+    this.#choice = new Choice(gateways);
     this.#steer();
   }
 
@@ -195,7 +213,7 @@ export class Stream extends Emitter<StreamEvents> {
 
   /** Moves to the next witness that answers, as soon as the backoff allows. Null takes that back. */
   complain(why: string | null): void {
-    this.#complaint = this.gateways.after().length > 1 ? why : null;
+    this.#complaint = this.gateways.all().length > 1 ? why : null;
     this.#steer();
   }
 
@@ -204,6 +222,7 @@ export class Stream extends Emitter<StreamEvents> {
     clearInterval(this.#timer);
     this.#own?.socket.close();
     this.#rival?.socket.close();
+    this.#closeProbe();
     this.#own = this.#rival = this.#outlet = null;
   }
 
@@ -213,18 +232,20 @@ export class Stream extends Emitter<StreamEvents> {
     this.emit("health", (this.health = "outdated"));
   }
 
-  /** The next witness to try. The own one only if there is no other: its link may have died unseen. */
-  #choose(): string | undefined {
-    const urls = this.gateways.after(this.#lastUrl);
-    return (this.#lastUrl = urls.find((url) => url !== this.#own?.url) ?? urls[0]);
-  }
-
   #open(now: number): void {
-    const url = this.#choose();
+    const url = this.#choice.next(this.#own?.url);
     if (url === undefined) return;
     if (now >= this.#triedAt + SETTLED_MS) this.#tries = 0;
+    this.#closeProbe();
+    const link = this.#dial(url, now);
+    if (this.#own) this.#rival = link;
+    else this.#own = link;
+    this.#startTrial();
+  }
+
+  #dial(url: string, now: number): Link {
     const socket = (this.options.connect ?? connectWebSocket)(url, {
-      opened: () => this.#greet(link),
+      opened: () => (link === this.#probe ? this.#ping(link) : this.#greet(link)),
       closed: () => this.#fail(link, "the connection closed"),
       frame: (frame) => {
         let next: () => void;
@@ -253,11 +274,58 @@ export class Stream extends Emitter<StreamEvents> {
       next: null,
       skipFrom: 0n,
       asked: null,
+      ping: null,
+      pings: 0,
+      roundTripMs: Infinity,
     };
-    if (this.#own) this.#rival = link;
-    else this.#own = link;
     this.#hasKeptUp = false;
+    return link;
+  }
+
+  /** One step for each timely tick, so the search costs a slow or halted world nothing. */
+  #search(own: Link): void {
+    const now = performance.now();
+    if (this.#probe && now >= this.#probe.heardAt + TRIAL_MS_MAX) this.#closeProbe();
+    if (this.options.findsNearest === false || !this.#choice.handleTimelyTick() || own.roundTripMs <= NEAR_MS) return;
+    const url = this.#choice.worthProbing(own.url, own.roundTripMs);
+    if (url === undefined) return;
+    this.#ping(own);
+    if (own.pings <= PINGS_MIN || this.#probe) return;
+    // Until it answers.
+    this.#choice.roundTripsMs.set(url, Infinity);
+    this.#probe = this.#dial(url, now);
+  }
+
+  #ping(link: Link): void {
+    // A number that a witness could guess, it could answer ahead of time.
+    const number = new DataView(randomBytes(8).buffer).getBigUint64(0);
+    link.ping = { number, at: performance.now() };
+    link.pings++;
+    link.socket.send(encode(Request, { type: "ping", number }));
+  }
+
+  #handlePong(link: Link, number: bigint): void {
+    if (link.ping?.number === number) link.roundTripMs = Math.min(link.roundTripMs, performance.now() - link.ping.at);
+    if (link !== this.#probe) return;
+    const ownMs = this.#own?.roundTripMs ?? 0;
+    if (ownMs <= NEAR_MS || !isNearer(link.roundTripMs, ownMs)) {
+      this.#choice.roundTripsMs.set(link.url, link.roundTripMs);
+      return this.#closeProbe();
+    }
+    this.#choice.sendBack(link.url);
+    [this.#rival, this.#probe, link.heardAt] = [link, null, performance.now()];
     this.#startTrial();
+    this.#greet(link);
+  }
+
+  /** Whether a rival is on trial for being near. No other rival has been pinged. */
+  #isRivalNearer(): boolean {
+    return this.#rival !== null && this.#rival.pings > 0;
+  }
+
+  #closeProbe(): void {
+    this.#probe?.socket.close();
+    this.#probe = null;
   }
 
   #greet(link: Link): void {
@@ -270,7 +338,10 @@ export class Stream extends Emitter<StreamEvents> {
 
   /** Checks a reply and returns what to do about it, so that a listener's error is never taken for a lie. */
   #handleReply(link: Link, reply: Reply): () => void {
+    if (link === this.#probe && reply.type !== "pong") return () => this.#closeProbe();
     switch (reply.type) {
+      case "pong":
+        return () => this.#handlePong(link, reply.number);
       case "status":
         return () => this.#handleStatus(link, reply.newest);
       case "update":
@@ -357,14 +428,18 @@ export class Stream extends Emitter<StreamEvents> {
   /** `link` has just sent a tick. */
   #compare(link: Link): void {
     if (!this.#own) return;
+    const isAbreast = link.next! > this.#newest!.tick && performance.now() <= this.#tickAt + NEAR_MS;
+    if (link === this.#rival && this.#isRivalNearer() && isAbreast) return this.#replaceOwn(this.#complaint ?? FAR);
     const lag = this.#newest!.tick + 1 - (this.#own.next ?? 0);
     if (link === this.#own && this.#outrun?.by !== this.#rival) this.#hasKeptUp = true;
     if (lag <= 0) {
       this.#behindSince = null;
       if (Date.now() - this.#newest!.boundaryMs >= OVERDUE_MS) return;
       this.#failures = 0;
+      const isAtEase = !this.#complaint && !this.#isRivalNearer();
       // This earns no backoff, or a cheat would deliver whenever a rival is due, and be late in between.
-      if (!this.#complaint && this.#rival && this.#excuseCount() < EXCUSES_MAX) this.#closeRival();
+      if (isAtEase && this.#rival && this.#excuseCount() < EXCUSES_MAX) this.#closeRival();
+      if (isAtEase && !this.#rival) this.#search(this.#own);
       if (this.#own.isExcused) this.#own.excuses = { count: this.#excuseCount() + 1, at: performance.now() };
       this.#own.isExcused = false;
     } else if (link === this.#rival) {
@@ -378,6 +453,8 @@ export class Stream extends Emitter<StreamEvents> {
   }
 
   #fail(link: Link, why: string): void {
+    if (link === this.#probe) return this.#closeProbe();
+    this.#choice.roundTripsMs.set(link.url, Infinity);
     // With a link that still answers, there is less hurry.
     const doublingsMax = link !== this.#own && this.url ? 6 : 4;
     const beyond = ++this.#failures - FAILURES_WITHOUT_WAIT;
@@ -432,7 +509,8 @@ export class Stream extends Emitter<StreamEvents> {
   /** After a silence the first rival gets the longest, so that one connection outlasts a pause of the whole world. */
   #startTrial(): void {
     // An overdue tick can open the rival just before the silence would.
-    const leastMs = this.#tries === 0 && this.#isSilent(-SILENCE_MS / 4) ? TRIAL_MS_MAX : TRIAL_MS;
+    const followsSilence = this.#tries === 0 && this.#isSilent(-SILENCE_MS / 4);
+    const leastMs = followsSilence || this.#isRivalNearer() ? TRIAL_MS_MAX : TRIAL_MS;
     this.#trialEndsAt = performance.now() + Math.min(TRIAL_MS_MAX, Math.max(leastMs, 4 * this.#own!.greetingMs));
   }
 
@@ -444,6 +522,8 @@ export class Stream extends Emitter<StreamEvents> {
   #replaceOwn(why: string): void {
     const old = this.#own!;
     old.socket.close();
+    if (why === FAR) this.#choice.roundTripsMs.set(old.url, old.roundTripMs);
+    else if (old.hasAnswered) this.#choice.handleDeparture(old.url);
     [this.#own, this.#rival, this.#complaint, this.#behindSince, this.#outrun] = [this.#rival, null, null, null, null];
     if (this.#outlet === old) this.#outlet = null;
     this.emit("left", { url: old.url, why });
@@ -458,6 +538,7 @@ export class Stream extends Emitter<StreamEvents> {
 
   #endTrial(): void {
     if (!this.#rival) return;
+    if (this.#isRivalNearer()) return this.#closeRival();
     this.#closeRival();
     this.#own!.isExcused = true;
     if (this.#hasKeptUp && this.#tries > 0) this.#patientUntil = performance.now() + PATIENT_MS;
@@ -480,7 +561,7 @@ export class Stream extends Emitter<StreamEvents> {
   /** How many gateways may be cut off, or cheat, while the world goes on: all but the honest part of a quorum. */
   #badMax(): number {
     const { witnesses, quorum } = this.founding.record;
-    return Math.max(witnesses.length, this.gateways.after().length) - (2 * quorum - witnesses.length);
+    return Math.max(witnesses.length, this.gateways.all().length) - (2 * quorum - witnesses.length);
   }
 
   #rest(stays: boolean): void {
@@ -496,7 +577,7 @@ export class Stream extends Emitter<StreamEvents> {
   }
 
   #opinionsWanted(): number {
-    return Math.min(OPINIONS, this.gateways.after().length - 1);
+    return Math.min(OPINIONS, this.gateways.all().length - 1);
   }
 
   #reportHealth(): void {

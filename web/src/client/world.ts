@@ -66,7 +66,7 @@ export class World {
    * Give the world's `id` unless you trust that address: without it, any record is taken.
    */
   static async open(addresses: string | string[], id?: Hex): Promise<World> {
-    const urls = new Gateways([addresses].flat()).after();
+    const urls = new Gateways([addresses].flat()).all();
     const troubles: string[] = [];
     for (const url of urls) {
       try {
@@ -197,7 +197,7 @@ export class World {
 
   /** Asks one witness after another until an answer passes. */
   async #ask<T>(path: string, verify: (answer: any) => T): Promise<T> {
-    const urls = this.gateways.after();
+    const urls = this.gateways.all();
     const first = Math.max(0, urls.indexOf(this.#lookupUrl ?? ""));
     let trouble = "every witness was dropped";
     for (const url of [...urls.slice(first), ...urls.slice(0, first)].slice(0, LOOKUP_TRIES)) {

@@ -42,7 +42,7 @@ const calls = {
   async open(addresses: string[], id?: Hex) {
     world = await World.open(addresses, id);
     world.gateways.on("lie", (lie) => tell({ type: "lie", ...lie }));
-    return { id: world.founding.id, record: world.founding.record, gateways: world.gateways.after() };
+    return { id: world.founding.id, record: world.founding.record, gateways: world.gateways.all() };
   },
   watch: async (area: Area) => follow(world.watch(area)),
   play: async (citizen: number, secret: Hex) => follow(world.play(citizen, { key: new Key(secret) })),

@@ -43,11 +43,15 @@ pub enum Mood {
     SlowToStart(Millis),
     /// Its history never answers.
     Forgetful,
+    /// It answers a ping before that has come, with a number that it guessed.
+    Guessing,
 }
 
 pub struct Town {
     pub stage: Stage,
     pub moods: Vec<Mood>,
+    /// How much longer each witness takes to answer a ping. Only this makes a witness near or far here.
+    pub pong_ms: Vec<Millis>,
     pub people: Vec<Person>,
     pub now: Millis,
     /// No tick is certified before this.
@@ -92,6 +96,7 @@ struct Wire {
     /// `None` until it is accepted.
     session: Option<Session>,
     requests: Vec<Vec<u8>>,
+    pongs: Vec<(Millis, Reply)>,
     opened_at: Millis,
     heartbeat_at: Millis,
 }
@@ -118,6 +123,7 @@ impl Town {
             doors: (0..witnesses)
                 .map(|_| Door::new(stage.founding.clone(), &Limits::default()))
                 .collect(),
+            pong_ms: vec![0; witnesses],
             moods: vec![Mood::Honest; witnesses],
             stage,
             now: 0,
@@ -265,6 +271,12 @@ impl Town {
                 })
             }));
         }
+        let pongs = replies.extract_if(.., |reply| matches!(reply, Reply::Pong(_)));
+        wire.pongs.extend(pongs.map(|pong| (now + self.pong_ms[wire.witness], pong)));
+        if matches!(mood, Mood::Guessing) && !wire.pongs.is_empty() {
+            replies.push(Reply::Pong(0));
+        }
+        replies.extend(wire.pongs.extract_if(.., |(at, _)| *at <= now).map(|(_, pong)| pong));
         if matches!(mood, Mood::SlowToStart(ms) if now < wire.opened_at + ms) {
             return replies;
         }
@@ -285,7 +297,7 @@ impl Town {
         if replies.is_empty() && now >= wire.heartbeat_at && session.follow().is_some() {
             replies.push(session.heartbeat(recent));
         }
-        if replies.iter().any(|reply| !matches!(reply, Reply::Refusal(_))) {
+        if replies.iter().any(|reply| !matches!(reply, Reply::Refusal(_) | Reply::Pong(_))) {
             wire.heartbeat_at = now + HEARTBEAT_MS;
         }
         replies
@@ -341,6 +353,7 @@ impl Person {
                         witness,
                         session: None,
                         requests,
+                        pongs: Vec::new(),
                         opened_at: 0,
                         heartbeat_at: 0,
                     });

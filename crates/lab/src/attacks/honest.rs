@@ -107,6 +107,8 @@ impl Honest {
             order[1..].rotate_left(citizen as usize % (doors.len() - 1).max(1));
             let key = SecretKey::of_founding_citizen(founding.world.seed, citizen);
             let mut config = Config::new(Follow::Citizen(citizen), Some(key), order);
+            // An attack makes its witness slow to answer, and the players are to stay for as long as it serves them.
+            config.finds_nearest = false;
             config.certificates = Some(cache.clone());
             let mut player = Player::new(founding.clone(), proxy.urls(from, &doors), config);
             let anywhere = || rand::random_range(0..founding.world.areas_per_side) as u8;

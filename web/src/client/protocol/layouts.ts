@@ -105,6 +105,7 @@ export const Request = b.union({
   },
   submit: { action: Action },
   recall: { from: b.u64, through: b.u64 },
+  ping: { number: b.bigU64 },
 });
 export type Request = b.Of<typeof Request>;
 
@@ -154,6 +155,7 @@ export const Reply = b.union({
   refusal: { action: b.option(Hash), reason: Reason, is_final: b.bool },
   goodbye: { reason: Goodbye },
   recalled: { certificate: Certificate, receipts: ReceiptsProof },
+  pong: { number: b.bigU64 },
 });
 export type Reply = b.Of<typeof Reply>;
 export type Update = Extract<Reply, { type: "update" }>;

@@ -45,6 +45,8 @@ impl Troupe {
         self.out.record(citizen, gateways[0] as u16, What::LoggedOn { shares_checks });
         let config = Config {
             certificates: shares_checks.then(|| self.certificates.clone()),
+            // Without regions, `gateway_skew` says where bots are.
+            finds_nearest: !plan.workload.network.regions.is_empty(),
             ..Config::new(Follow::Citizen(citizen), Some(key.clone()), gateways)
         };
         let client = Client::new(plan.founding.clone(), config, Now::on_one_clock(self.out.now_ms));
