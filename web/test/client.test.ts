@@ -2,6 +2,8 @@
 
 import { afterEach, beforeEach, expect, test, vi } from "vitest";
 import type { Client, Fate, Health } from "../src/client/index.ts";
+import { Choice } from "../src/client/choice.ts";
+import { Gateways } from "../src/client/gateways.ts";
 import { actionId } from "../src/client/protocol/hashes.ts";
 import { FOUNDING, KEY, ScriptedWorld } from "./scripted.ts";
 
@@ -337,4 +339,17 @@ test("a client fails over to the next nearest, and the near witness that it left
   await pass(40);
   expect(owns).toEqual([2, 3, 2]);
   expect(action.fate?.type).toBe("applied");
+});
+
+test("a search ends after 16 probes, and each departure allows a new one after twice the rest", async () => {
+  await play();
+  const choice = new Choice(new Gateways(Array.from({ length: 64 }, (_, id) => `http://w${id}`)));
+  for (const restTicks of [8, 16, 32]) {
+    const own = choice.next()!;
+    let [probes, ticks] = [0, 1];
+    for (let url; (url = choice.worthProbing(own, 200)); probes++) choice.handleProbe(url);
+    choice.handleDeparture(own);
+    while (!choice.handleTimelyTick()) ticks++;
+    expect([probes, ticks]).toEqual([16, restTicks]);
+  }
 });

@@ -17,6 +17,8 @@ pub type Gateway = usize;
 pub const NEAR: Duration = Duration::from_millis(60);
 /// Round trips that differ by no more than this count as equal.
 const MARGIN: Duration = Duration::from_millis(30);
+/// For a player who has no witness near. This many nearly always include one of the nearest quarter.
+const PROBES_MAX: u32 = 16;
 /// The search rests for this many timely ticks after the first departure, and at most 512 times as long.
 const REST_TICKS: u32 = 8;
 const DOUBLINGS_MAX: u32 = 9;
@@ -29,6 +31,8 @@ pub struct Choice {
     turn: usize,
     /// Of those that were measured. `Duration::MAX` for one that gave no answer, or did not keep up.
     round_trips: BTreeMap<Gateway, Duration>,
+    /// Since the last departure.
+    probes: u32,
     departures: u32,
     rest_ticks: u32,
     /// Whether the next try after trouble goes by nearness. Only one in a row does.
@@ -49,6 +53,7 @@ impl Choice {
             left,
             turn: 0,
             round_trips,
+            probes: 0,
             departures: 0,
             rest_ticks: 0,
             prefers_near: false,
@@ -89,7 +94,7 @@ impl Choice {
     pub fn worth_probing(&self, own: Gateway, round_trip: Duration) -> Option<Gateway> {
         let may_be_nearer =
             |it: &Gateway| self.round_trips.get(it).is_none_or(|&its| is_nearer(its, round_trip));
-        self.others(Some(own)).find(may_be_nearer)
+        self.others(Some(own)).find(may_be_nearer).filter(|_| self.probes < PROBES_MAX)
     }
 
     fn others(&self, own: Option<Gateway>) -> impl Iterator<Item = Gateway> + Clone {
@@ -115,6 +120,12 @@ impl Choice {
         self.set_round_trip(gateway, Duration::MAX);
     }
 
+    /// A gateway is passed over until it has answered its probe.
+    pub fn handle_probe(&mut self, gateway: Gateway) {
+        self.pass_over(gateway);
+        self.probes += 1;
+    }
+
     pub fn handle_lie(&mut self, gateway: Gateway) {
         if !self.liars.contains(&gateway) {
             self.liars.push(gateway);
@@ -124,6 +135,7 @@ impl Choice {
     /// The client has left its own gateway because of trouble.
     pub fn handle_departure(&mut self, gateway: Gateway) {
         self.left.insert(gateway);
+        self.probes = 0;
         self.rest_ticks = REST_TICKS << self.departures;
         self.departures = (self.departures + 1).min(DOUBLINGS_MAX);
     }

@@ -373,8 +373,7 @@ impl Links {
         let Some(gateway) = self.choice.worth_probing(own.gateway, own.round_trip) else { return };
         self.commands.push_back(own.ping(now));
         if own.pings > PINGS_MIN && self.probe.is_none() {
-            // Until it answers.
-            self.choice.pass_over(gateway);
+            self.choice.handle_probe(gateway);
             self.probe = Some(self.dial(gateway, now));
         }
     }

@@ -29,11 +29,13 @@ fn players_spread_over_the_near_witnesses_and_being_nearer_still_draws_nobody() 
 }
 
 #[test]
-fn where_all_are_about_as_far_nobody_moves_and_each_witness_is_probed_once() {
-    let mut town = town_at(&[180, 200, 190, 200], 8);
-    town.run(15_000);
-    assert_eq!(town.connects, 8 * 4);
-    assert!(town.people.iter().all(|person| person.troubles.is_empty()));
+fn where_all_are_about_as_far_nobody_moves_and_the_search_ends() {
+    for (witnesses, probes) in [(4, 3), (24, 16)] {
+        let mut town = town_at(&[180, 200].repeat(witnesses / 2), 8);
+        town.run(18_000);
+        assert_eq!(town.connects, 8 * (1 + probes));
+        assert!(town.people.iter().all(|person| person.troubles.is_empty()));
+    }
 }
 
 #[test]

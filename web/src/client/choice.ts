@@ -11,6 +11,8 @@ import type { Gateways } from "./gateways.ts";
 export const NEAR_MS = 60;
 /** Round trips that differ by no more than this count as equal. */
 const MARGIN_MS = 30;
+/** For a player who has no witness near. This many nearly always include one of the nearest quarter. */
+const PROBES_MAX = 16;
 /** The search rests for this many timely ticks after the first departure, and at most 512 times as long. */
 const REST_TICKS = 8;
 const DOUBLINGS_MAX = 9;
@@ -23,6 +25,8 @@ export class Choice {
   /** Those that have had a turn, with the longest ago first. */
   readonly #taken = new Set<string>();
   readonly #left = new Set<string>();
+  /** Since the last departure. */
+  #probes = 0;
   #departures = 0;
   #restTicks = 0;
   /** Whether the next try after trouble goes by nearness. Only one in a row does. */
@@ -47,6 +51,7 @@ export class Choice {
 
   /** The first in turn that may be nearer than the own witness, which is `roundTripMs` away. */
   worthProbing(own: string, roundTripMs: number): string | undefined {
+    if (this.#probes >= PROBES_MAX) return undefined;
     return this.#others(own).find((url) => isNearer(this.roundTripsMs.get(url) ?? -Infinity, roundTripMs));
   }
 
@@ -56,9 +61,16 @@ export class Choice {
     this.#taken.add(url);
   }
 
+  /** A witness is passed over until it has answered its probe. */
+  handleProbe(url: string): void {
+    this.roundTripsMs.set(url, Infinity);
+    this.#probes++;
+  }
+
   /** We have left our own witness because of trouble. */
   handleDeparture(url: string): void {
     this.#left.add(url);
+    this.#probes = 0;
     this.#restTicks = REST_TICKS << Math.min(this.#departures++, DOUBLINGS_MAX);
   }
 

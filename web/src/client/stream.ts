@@ -291,8 +291,7 @@ export class Stream extends Emitter<StreamEvents> {
     if (url === undefined) return;
     this.#ping(own);
     if (own.pings <= PINGS_MIN || this.#probe) return;
-    // Until it answers.
-    this.#choice.roundTripsMs.set(url, Infinity);
+    this.#choice.handleProbe(url);
     this.#probe = this.#dial(url, now);
   }
 
