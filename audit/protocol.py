@@ -430,6 +430,7 @@ def recall(first, last):
 
 
 def read_reply(r):
+    """The audit sends no ping, so a pong (5) is as wrong as an unknown tag."""
     match r.tag(5):
         case 0:
             return Status(r.uint(8))
