@@ -22,7 +22,7 @@ One simulated run of each. The wait includes the player's distance. Connections 
 | Stop at the first within 60 ms | 753 / 1,189 ms | 1,046 / 1,421 ms | 6.2 | 63 | 3 to 19 |
 | **The same, or after 16 probes** | **770 / 1,183 ms** | **1,045 / 1,401 ms** | not counted | **16** | not counted |
 
-The fourth is the commit "Clients find a near witness by timing pings". The second and third are that commit with the stop at 60 ms taken out, and for the third no probe after a client's ninth connection.
+The fourth is 4582db9. The second and third are that commit with the stop at 60 ms taken out, and for the third no probe after a client's ninth connection.
 All are as even as chance is. Over the whole run the last made 5,908 connections, against 6,096 for the fourth, 5,968 for the third, 41,051 for the second and 837 for the first.
 Without Europe, its players go to Virginia, whose witnesses then have about twice the others' players (14 to 34, in the fourth run).
 
