@@ -211,9 +211,20 @@ Taking a tick as due by a quorum's clocks, in `true_refusals`, is sound: `never_
 | `2dc4b68` | short on two cores; then its flooded half six times at once on two cores, whose reports are not kept | all passed. The short run takes 146 s, and took 125 s before |
 | `2dc4b68` | the flooded world, seed 1, before and after `door_answers` and the full gateway were added; two of its stories alone | all passed; the slowest ticks with a healthy quorum took 0.07 and 0.56 s, and the slowest recovery 1.8 s |
 | `2dc4b68` | the plain world, seed 1 | **failed** `typed`, by the check's own mistake: see below. After two leaders were paused a tick took 1.19 s, where 1.1 s is allowed; the audit itself stood still for 0.47 s just then, which `replaced_in_time` subtracts |
+| `2dc4b68` | full, seed 489737, drawn at random, and begun before that mistake was known | **failed** `typed` in the same way, and passed the other 64 checks; the slowest ticks with a healthy quorum took 1.01 s and, in the flooded world, 0.13 s |
+| `2dc4b68` | the plain world, seed 1, with `typed` corrected | passed; the slowest tick with a healthy quorum took 1.38 s, and its cause was not traced |
+
+No run had a wrong answer, or a tick over 2 s with a healthy quorum. The program has changed since `2dc4b68`, and no whole run of both worlds has been made with the corrected check.
+To repeat the pass, on a quiet machine and with a release build of the commit:
+
+```sh
+audit/run --commit COMMIT target/release/hollowmere                  # seed 1, about 15 minutes
+audit/run --commit COMMIT --seed 489737 target/release/hollowmere    # and once more, with a seed drawn at random
+audit/run --short target/release/hollowmere                          # the only run that tests the checker itself
+```
 
 **The mistake in `typed`.** It demanded `final: false` of every error outside section 8 of the protocol, which does not say what `final` is for those. Nodes call `unknown_parameter` final, which is true to the word's meaning.
-All 64 complaints were of that. The check now demands `true` there and `false` for the other three, so it pins every value as before.
+In each of the two runs, all 64 complaints were of that. The check now demands `true` there and `false` for the other three, so it pins every value as before. That correction has had no second reader.
 
 ## The slowest ticks
 
