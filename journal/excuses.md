@@ -37,7 +37,7 @@ signed two hashes for a tick, since attestations come last in a report.
 ## Skipped ticks
 
 A client that is far behind now goes to the newest tick, so "every tick is the one after the last" had to give way. Any skip could have been allowed, since the fates are still checked. But then a client that lost ticks whenever its witness died would pass.
-So a skip needs a cause in the 10 s before it, and each of the three causes is counted. The rule errs towards passing in one place: doors that were busy excuse every bot's skip, also at another witness.
+So a skip needs a cause in the 10 s before it, and each of the three causes is counted. The rule errs towards passing in one place: honest doors that were busy excuse every bot's skip, also at another witness.
 
 ## What a simulated second costs
 
@@ -69,3 +69,25 @@ Somebody who wrote none of this read the checker at 679a4a3, and every fault tes
 | `Serving` | **Less strict.** 21 greedy peers could draw 4.2 MB in each 600 ms, and may now draw 12.9 MB on average. That follows from equal shares of half a link, so the old limit would fail. |
 | The frozen seeds | The same 48, unchanged since they were frozen. But [four fixes have no test that fails without them](simulator-bugs.md#which-frozen-seeds-still-reach-their-bugs), and 17 seeds were not checked. |
 | The checker's test of forgetting, the audit's consents, the sockets' twin, the lab's wrong clock | As strict or stricter. |
+
+## A second independent check
+
+Somebody who wrote none of it read every test, cheat, workload and rule of the lab's judges that changed from f1e431d to 2c99b04, and three older changes.
+
+| Change | Verdict |
+| --- | --- |
+| The lab's cap under `frame`, `frame_fork`, `hoard` and `dawdle` | **Wrongly looser, mended.** In the stories a lane had held 2,454 of the longest actions, and now all lanes together held 597. An even share holds the old quota again, unless `flood` or `stuff` comes too. |
+| The lab's cap under `flood` | **Wrongly looser, mended.** With an even share of one old quota, a fifth fewer actions reached a tick than at f1e431d, in each of four seeds. The share is now a third larger, and the story counts them. We first asked for two quotas in one tick, which failed at either share: f1e431d reached that only as the backlog drained after the fault. A flooder also uses its own door, which sends at most half a link, so in a world of 64 witnesses and over about 300,000 slots it is still weaker (by arithmetic). |
+| The checker's excuse for a skip in an overload | **Wrongly looser, mended.** A cheat's own "busy" excused every bot. The other causes of a skip follow from the design. |
+| The clients' tests of failover | **Wrongly looser, mended.** Their town had begun to let any skip pass, also when a witness died or lied. |
+| A stream that catches up over its address's rate; a greedy follower | **Wrongly looser, mended.** The first ran at ten times its rate. The second had lost its bound on requests in progress. |
+| `usurpers_cost_only_time_and_only_while_they_last` | **Wrongly looser, mended.** It passed any late tick, and needs no more than the usual excuse. |
+| The throttle's test, replaced by `lab/tests/work.rs` | Mended: the step is to three times the cap, as it was to three times the capacity. The rest is stricter. Only a stuffer's own door may say "busy". |
+| A tick that loses its quorum within the second that a spoiled term excuses; a restart just after signing unlogged votes | Looser, and right: the judge had asked for what no witness can give. Neither excuses a run without such a cheat, and both are counted. |
+| The story and the seeds of `stuff` | Looser by design: its actions are dearer, but the cap of a small world is 256 units for each witness. `work.rs` plays it against the full cap, scaled. |
+| Full lanes of 4 MB, not 6; a hoarder's settling, 200 ms later; overdue ticks; joins and their copies; a damaged action's refusal; a full door's delay; scenes that fade; an action's life of 20 ticks; the first link that is kept | Looser by design. Tests that need the old life, or every tick, ask for it. |
+| Seeds at the peak | Stricter in load. Those seeds, under one in fifty and none of them frozen, lose their hostile bots and churn. |
+| `Serving` | As strict as at 7101467: under 4.2 MB in each 600 ms. `cuts/backlog.rs` shows that this is too little from 22 witnesses on, in a test that fails and is ignored. |
+| Whom `Wants` asks, at 453cc15 | As strict. No unit test covers that commit's shorter wait after a restart. |
+| Claimants of a tick, snapshots, history, fuzz targets, `mutate`, the town's count of waiting actions, the judge of players' recovery | As strict or stricter. |
+| The 50 frozen seeds, and the 18 workloads that were given to us | The files are unchanged. We found no commit that undid another. |

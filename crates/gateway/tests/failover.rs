@@ -21,6 +21,7 @@ fn one_witness_turns(mood: Mood, halt_ms: Millis) -> (Millis, Vec<Trouble>) {
     let longest = *town.finish().last().unwrap();
     for person in &town.people {
         assert!(person.rejections.is_empty() && person.client.gateway() != Some(0));
+        assert_eq!(person.ticks_skipped, 0);
         assert_eq!(person.client.seen().unwrap().tick(), town.stage.newest());
     }
     let mut troubles: Vec<_> = town.people.iter().flat_map(|it| it.troubles.clone()).collect();
@@ -73,7 +74,7 @@ fn a_cheat_cannot_keep_those_whom_it_refuses_by_making_every_other_tick_late() {
         town.run(10);
     }
     for person in town.people.iter().step_by(4) {
-        assert!(!person.troubles.is_empty());
+        assert!(!person.troubles.is_empty() && person.ticks_skipped == 0);
     }
 }
 
@@ -170,7 +171,7 @@ fn a_player_whose_own_line_is_slow_soon_stops_running_from_witness_to_witness() 
     assert!((3..=5).contains(&moves), "{moves} moves");
     town.moods.fill(Mood::Honest);
     town.finish();
-    assert!(town.people[0].rejections.is_empty());
+    assert!(town.people[0].rejections.is_empty() && town.people[0].ticks_skipped == 0);
 }
 
 #[test]
@@ -191,6 +192,7 @@ fn after_many_moves_a_witness_that_gives_no_tick_is_still_left_within_eight_seco
         }
         town.run(1000);
         assert_eq!(town.people[0].client.seen().unwrap().tick(), town.stage.newest());
+        assert_eq!(town.people[0].ticks_skipped, 0);
     }
 }
 
@@ -227,7 +229,7 @@ fn a_witness_that_has_just_started_gives_no_young_tick_from_history() {
         assert!(town.people.iter().all(|person| person.ticks_from_history == 0));
         town.run(8000);
         for person in &town.people {
-            assert_eq!(person.ticks_from_history, 1);
+            assert_eq!((person.ticks_from_history, person.ticks_skipped), (1, 0));
             assert_eq!(person.client.seen().unwrap().tick(), town.stage.newest());
         }
     }

@@ -3,7 +3,7 @@
 
 mod stage;
 
-use futures::SinkExt;
+use futures::{SinkExt, StreamExt, stream::FuturesUnordered};
 use hollowmere_gateway::{Limits, Recent, Serving};
 use hollowmere_protocol::{
     Area,
@@ -197,7 +197,8 @@ async fn empty_fragments_count_and_a_broken_frame_gets_a_reason() {
 
 #[tokio::test]
 async fn a_stream_catches_up_though_its_address_is_over_its_rate() {
-    let limits = Limits { messages_per_address_per_s: 100, ..Limits::default() };
+    // One request a second, which is less than the world makes of ticks.
+    let limits = Limits { messages_per_address_per_s: 10, ..Limits::default() };
     let (backstage, serving) = Backstage::serve(Stage::new(4, 4, 0), limits, 1);
     let mut newest = 30;
     (0..newest).for_each(|_| backstage.advance());
@@ -214,6 +215,29 @@ async fn a_stream_catches_up_though_its_address_is_over_its_rate() {
             }
         }
     }
+}
+
+#[tokio::test]
+async fn a_greedy_follower_gets_its_share_of_the_requests_in_progress_and_leaves_the_rest() {
+    let (backstage, serving) = Backstage::serve(Stage::new(4, 4, 0), behind_a_proxy(), 1);
+    let ask = async |address: &str, topic: &str| {
+        let mut socket = TcpStream::connect(serving.address).await.unwrap();
+        let head = format!("host: x\r\nx-forwarded-for: {address}\r\ncontent-length: 0");
+        let request = format!("POST /v1/peer/{topic} HTTP/1.1\r\n{head}\r\n\r\n");
+        socket.write_all(request.as_bytes()).await.unwrap();
+        let mut status = [0; 12];
+        socket.read_exact(&mut status).await.unwrap();
+        String::from_utf8_lossy(&status[9..]).into_owned()
+    };
+    let shut = backstage.history_gate.write().await;
+    let mut greedy = FuturesUnordered::from_iter((0..100).map(|_| ask("198.51.100.1", "history")));
+    for _ in 32..100 {
+        assert_eq!(greedy.next().await.unwrap(), "429");
+    }
+    // Only history is held up, so the greedy still has its 32 in progress.
+    assert_eq!(ask("192.0.2.1", "snapshot").await, "200");
+    drop(shut);
+    assert_eq!(greedy.collect::<Vec<_>>().await, ["200"; 32]);
 }
 
 #[tokio::test]

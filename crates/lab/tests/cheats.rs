@@ -184,6 +184,10 @@ fn a_flood_makes_no_tick_late() {
     // A lane's quota at 7101467.
     let quota = story.played.plan.founding.world.citizen_slots as usize / 7;
     assert!(story.played.history.iter().any(|record| record.inputs.len() >= quota));
+    // Before the cap replaced quotas, this story brought eleven of them.
+    let inputs = story.played.history.iter().flat_map(|record| record.inputs.iter());
+    let useless_count = inputs.filter(|action| action.expiry == 0).count();
+    assert!(useless_count >= 11 * quota, "only {useless_count}");
 }
 
 #[test]
@@ -262,7 +266,7 @@ fn usurpers_cost_only_time_and_only_while_they_last() {
     let story = Story::unjudged(&cheat("usurp"), false);
     story.shows(&["backed a bid to a few", "claimed a term ahead of time", "voted early against"]);
     let Judged { failures, report, .. } = &story.judged;
-    assert!(failures.iter().all(|it| it.starts_with("TwoSeconds: tick")), "{report}");
+    assert!(failures.is_empty(), "{failures:?}\n{report}");
     assert!(story.slowest_tick_ms(8.0..36.0) < 1_000, "{report}");
 }
 

@@ -49,10 +49,10 @@ const PEAK: &str =
 const STUFF: &str = "{ at_s = 1, do = 'byzantine', how = 'stuff', who = { count = 2 } }";
 
 #[test]
-fn a_step_to_twice_what_the_witnesses_can_execute_fills_the_ticks_and_makes_none_late() {
+fn a_step_to_three_times_the_cap_fills_the_ticks_and_makes_none_late() {
     let phases = "phase = [
-        { for_s = 3, online = 250, actions_per_s = 60, gateway_skew = 0.3, mix = { say = 1 } },
-        { for_s = 7, actions_per_s = 800 },
+        { for_s = 3, online = 300, actions_per_s = 60, gateway_skew = 0.3, mix = { say = 1 } },
+        { for_s = 7, actions_per_s = 960 },
     ]";
     let (played, _) = story(100, phases);
     assert!(mean(works(&played, 5..10)) > CAP * 9 / 10);

@@ -90,8 +90,13 @@ impl Source for Backstage {
         Status::default()
     }
 
-    fn answer(&self, _: Topic, _: Bytes) -> BoxFuture<'_, Bytes> {
-        Box::pin(async { Bytes::new() })
+    fn answer(&self, topic: Topic, _: Bytes) -> BoxFuture<'_, Bytes> {
+        Box::pin(async move {
+            if matches!(topic, Topic::History) {
+                drop(self.history_gate.read().await);
+            }
+            Bytes::new()
+        })
     }
 }
 

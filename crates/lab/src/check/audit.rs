@@ -182,7 +182,9 @@ impl<'a> Audit<'a> {
             What::Refused { reason } => {
                 let second = self.happenings(at_ms);
                 second.refusals += 1;
-                second.busy += u64::from(reason.starts_with("Busy"));
+                if reason.starts_with("Busy") {
+                    *second.busy.entry(witness).or_default() += 1;
+                }
                 *self.verdict.refusals.entry(reason).or_default() += 1;
             }
             What::Caught { lie } => {

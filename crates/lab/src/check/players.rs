@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use hollowmere_protocol::Tick;
+use hollowmere_protocol::{Tick, WitnessId};
 
 use super::{
     Evidence, Excuse, Excuses, Findings, Histogram, Promise,
@@ -10,7 +10,7 @@ use super::{
     report::*,
     verdict::Skippers,
 };
-use crate::workload::Phase;
+use crate::workload::{Harm, Phase};
 
 /// How long after a halt, an overload or its own stall a bot may still be behind because of it.
 /// A witness has as long after a heal.
@@ -59,9 +59,17 @@ impl Evidence<'_> {
         at_ms.saturating_sub(self.plan.start_ms) as f64 / 1000.0
     }
 
-    /// Whether doors said "busy" at least once for every hundred honest actions that were due.
+    /// Whether honest doors said "busy" at least once for every hundred honest actions that were due.
     fn is_overloaded(&self, second: u32) -> bool {
-        let busy = self.verdict.happenings.get(&second).map_or(0, |tally| tally.busy);
+        let from_ms = self.plan.start_ms + u64::from(second) * 1000;
+        let cheats = |witness: WitnessId| {
+            self.faults_on(witness.into()).any(|fault| {
+                matches!(fault.harm, Harm::Byzantine { .. })
+                    && (fault.in_force_at(from_ms) || fault.in_force_at(from_ms + 999))
+            })
+        };
+        let doors = self.verdict.happenings.get(&second).into_iter().flat_map(|tally| &tally.busy);
+        let busy: u64 = doors.filter(|(witness, _)| !cheats(**witness)).map(|(_, busy)| busy).sum();
         busy > 0 && busy * 100 >= self.verdict.seconds.get(&second).map_or(0, Histogram::count)
     }
 

@@ -387,6 +387,10 @@ fn certified_only_breaks_on_a_skip_unless_a_halt_an_overload_or_a_stall_came_jus
     skips(&[CertifiedOnly], &|story| refuse(story, 7_999, "Busy"));
     skips(&[CertifiedOnly], &|story| refuse(story, 22_000, "Busy"));
     skips(&[CertifiedOnly], &|story| refuse(story, 18_000, "OverAllowance"));
+    skips(&[CertifiedOnly], &|story| {
+        story.fault(Harm::Byzantine { how: Cheat::Stuff }, &[1], 1_000, 21_000);
+        refuse(story, 18_000, "Busy");
+    });
 
     for (at_ms, what, broken) in [
         (17_900, What::Stalled, &[][..]),

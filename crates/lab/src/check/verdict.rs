@@ -109,8 +109,8 @@ pub struct Verdict {
 pub struct SecondTally {
     pub receipts: u64,
     pub refusals: u64,
-    /// Those of the refusals that said "busy".
-    pub busy: u64,
+    /// Those of the refusals that said "busy", by the bot's witness.
+    pub busy: BTreeMap<WitnessId, u64>,
     pub connections: u64,
     pub moves: u64,
     /// The newest tick of each bot as the second ends. Those who stalled on purpose are left out.
@@ -192,7 +192,7 @@ impl SecondTally {
     fn merge(&mut self, other: Self) {
         self.receipts += other.receipts;
         self.refusals += other.refusals;
-        self.busy += other.busy;
+        merge(&mut self.busy, other.busy, |all, more| *all += more);
         self.connections += other.connections;
         self.moves += other.moves;
         self.newest_ticks.merge(&other.newest_ticks);

@@ -4,7 +4,9 @@
 use std::{path::Path, sync::Arc};
 
 use anyhow::{Context, Result};
-use hollowmere_protocol::{Domain, Founding, FoundingRecord, Roots, WorldParams, keys::WitnessKey};
+use hollowmere_protocol::{
+    Action, Domain, Founding, FoundingRecord, Roots, WorldParams, keys::WitnessKey,
+};
 use hollowmere_rules::Params;
 use hollowmere_state::{Disk, Folder, Threads};
 
@@ -50,17 +52,27 @@ pub fn founding(workload: &Workload, roots: Roots, founded_at_ms: u64) -> Result
 }
 
 /// Witnesses that share a machine bear less than the recommended one. So the cap is twice what the
-/// honest load needs, but no more than that machine's, unless `flood` would be weaker than at 7101467.
+/// honest load needs, but no more than that machine's, unless a cheat's lane would be lighter than at 7101467.
 fn cap_on_one_machine(record: &FoundingRecord, workload: &Workload) -> u32 {
     let count = workload.world.witnesses as u32;
     let busiest = workload.phases.iter().map(Phase::work_per_s).fold(0.0, f64::max);
     let honest = (2.0 * busiest * f64::from(record.tick_ms) / 1000.0) as u32;
     let modest =
         honest.max(256 * count).min(FoundingRecord::tick_work_for(FoundingRecord::CORES_USUAL));
-    if !workload.has_cheat(Cheat::Flood) {
-        return modest;
-    }
-    // Each lane could then hold so many actions, and now an even share does.
+    // Each lane could then hold so many actions.
     let old_quota = (record.world.citizen_slots / count).clamp(512, 65_536);
-    (count * old_quota + honest).min(FoundingRecord::TICK_WORK_MAX)
+    let sends_the_longest = [Cheat::Dawdle, Cheat::Frame, Cheat::FrameFork, Cheat::Hoard]
+        .into_iter()
+        .any(|cheat| workload.has_cheat(cheat));
+    let even_share = if workload.has_cheat(Cheat::Flood) {
+        // With a share of just that quota, a fifth fewer of a flood's actions reached a tick.
+        old_quota * 4 / 3
+    } else if sends_the_longest && !workload.has_cheat(Cheat::Stuff) {
+        let longest_bytes = Action::HEAD_BYTES + Action::VERB_BYTES_MAX;
+        old_quota * longest_bytes.div_ceil(Action::BYTES_PER_WORK) as u32
+    } else {
+        // Stuffers would fill the whole of a larger cap, which one machine cannot execute for all.
+        return modest;
+    };
+    (count * even_share + honest).min(FoundingRecord::TICK_WORK_MAX)
 }
