@@ -91,7 +91,10 @@ mod tests {
         client.write_all(&[0]).unwrap();
         server.read_exact(&mut [0]).unwrap();
         let sockets = super::sockets().unwrap();
-        let sent = sockets.iter().filter(|socket| socket.local_port == port).map(|s| s.bytes_sent);
+        // A bot on another loopback address may have the same port.
+        let ports = (port, client.local_addr().unwrap().port());
+        let own = sockets.iter().filter(|socket| (socket.local_port, socket.remote_port) == ports);
+        let sent = own.map(|socket| socket.bytes_sent);
         assert_eq!(sent.collect::<Vec<_>>(), [5_000]);
     }
 }
