@@ -72,7 +72,7 @@ Somebody who wrote none of this read the checker at 679a4a3, and every fault tes
 
 ## A second independent check
 
-Somebody who wrote none of it read every test, cheat, workload and rule of the lab's judges that changed from f1e431d to 2c99b04, and three older changes.
+Somebody who wrote none of it read every test, cheat, workload and rule of the lab's judges that changed from f1e431d to cb71861, and three older changes.
 
 | Change | Verdict |
 | --- | --- |
@@ -89,5 +89,6 @@ Somebody who wrote none of it read every test, cheat, workload and rule of the l
 | Seeds at the peak | Stricter in load. Those seeds, under one in fifty and none of them frozen, lose their hostile bots and churn. |
 | `Serving` | As strict as at 7101467: under 4.2 MB in each 600 ms. `cuts/backlog.rs` shows that this is too little from 22 witnesses on, in a test that fails and is ignored. |
 | Whom `Wants` asks, at 453cc15 | As strict. No unit test covers that commit's shorter wait after a restart. |
+| The audit's `typed`, which first demanded that `unknown_parameter` is not final | As strict: it now demands the opposite, and the same request can never succeed. |
 | Claimants of a tick, snapshots, history, fuzz targets, `mutate`, the town's count of waiting actions, the judge of players' recovery | As strict or stricter. |
 | The 50 frozen seeds, and the 18 workloads that were given to us | The files are unchanged. We found no commit that undid another. |
