@@ -87,14 +87,14 @@ pub(crate) fn entries(
 
 pub(crate) struct Writer<'a> {
     disk: &'a dyn Disk,
-    pace: Pace<'a>,
+    pace: Pace,
     frames: Vec<Frame>,
     written: u64,
     buffer: Vec<u8>,
 }
 
 impl<'a> Writer<'a> {
-    pub fn new(disk: &'a dyn Disk, pace: Pace<'a>) -> Self {
+    pub fn new(disk: &'a dyn Disk, pace: Pace) -> Self {
         Self { disk, pace, frames: Vec::new(), written: 0, buffer: Vec::new() }
     }
 

@@ -1,7 +1,7 @@
 //! What a tick has changed so far, laid over its parent.
 
 use crate::{
-    Damaged, PageName, Threads, World,
+    Damaged, NewPages, PageName, Threads, World,
     cache::{BATCH, touch, touch_bytes},
     entity::{Entity, Pages},
     page::Page,
@@ -72,8 +72,12 @@ impl<'a> Draft<'a> {
         self.edit(id, || Entity::or_vacant(parent.entities.get(id)))
     }
 
-    /// The leaves that changed, by rising id, and how that changes what is seen.
-    pub fn finish(mut self, tick: Tick, threads: &Threads) -> (Vec<Leaf<Entity>>, Vec<Sights>) {
+    /// The leaves that changed, by rising id, how that changes what is seen, and their new pages.
+    pub fn finish(
+        mut self,
+        tick: Tick,
+        threads: &Threads,
+    ) -> (Vec<Leaf<Entity>>, Vec<Sights>, NewPages) {
         let mut edits: Vec<_> = self
             .edits
             .iter_mut()
@@ -85,18 +89,20 @@ impl<'a> Draft<'a> {
             touch(edits.iter().map(|(_, edit)| edit.old.record.len()));
             touch_bytes(edits.iter().flat_map(|(_, edit)| [&edit.old.record, edit.record()]));
             touch(edits.iter().map(|(_, edit)| edit.old.pages.len()));
-            let mut leaves = Vec::with_capacity(edits.len());
+            let (mut leaves, mut pages) = (Vec::with_capacity(edits.len()), Vec::new());
             let mut sights = Sights::between(self.parent.scenes.tick, tick);
             for (id, edit) in edits {
                 if let Some(new) = edit.finish() {
                     sights.compare(*id, &edit.old.record, &new.record);
+                    pages.extend(new.pages_since(edit.old).map(|(_, page)| Arc::downgrade(page)));
                     leaves.push(new.into_leaf(*id));
                 }
             }
-            (leaves, sights)
+            (leaves, sights, pages)
         });
-        let (leaves, sights): (Vec<_>, _) = batches.into_iter().unzip();
-        (leaves.into_iter().flatten().collect(), sights)
+        let (leaves, sights, pages): (Vec<_>, _, Vec<_>) = batches.into_iter().collect();
+        let pages = NewPages(pages.into_iter().flatten().collect());
+        (leaves.into_iter().flatten().collect(), sights, pages)
     }
 }
 

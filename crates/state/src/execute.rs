@@ -1,7 +1,7 @@
 //! One tick as a pure function: a world and inputs in, the next world and its header out.
 
 use crate::{
-    Damaged, PageName, SceneDeltas, Threads, World,
+    Damaged, NewPages, PageName, SceneDeltas, Threads, World,
     amendment::{self, SCHEDULE_ID, Schedule},
     draft::Draft,
     page::Page,
@@ -33,7 +33,9 @@ pub struct Executed {
     pub changed: Vec<EntityId>,
     /// Of its inputs.
     pub work: usize,
-    /// Of the pages that it wrote, which stay in memory until a checkpoint.
+    /// They stay in memory until they are checkpointed or spilled.
+    pub new_pages: NewPages,
+    /// Of its new pages.
     pub page_bytes: usize,
 }
 
@@ -166,7 +168,7 @@ impl Execute for Executor {
         let page_bytes = draft.page_bytes();
         outcomes.extend(amendment::count_votes(&mut draft, votes, tick, &self.founding));
 
-        let (receipts, (world, deltas, changed)) = threads.join(
+        let (receipts, (world, deltas, changed, new_pages)) = threads.join(
             || receipts(inputs, outcomes, threads),
             || next_world(parent, draft, tick, threads),
         );
@@ -181,7 +183,7 @@ impl Execute for Executor {
             scenes: roots.scenes,
         };
         let work = inputs.iter().map(Action::work).sum();
-        Ok(Executed { world, header, receipts, deltas, changed, work, page_bytes })
+        Ok(Executed { world, header, receipts, deltas, changed, work, new_pages, page_bytes })
     }
 
     fn prefetch(&self, world: &World, actions: &[Action]) {
@@ -203,14 +205,14 @@ fn next_world(
     draft: Draft,
     tick: Tick,
     threads: &Threads,
-) -> (World, SceneDeltas, Vec<EntityId>) {
-    let (leaves, sights) = draft.finish(tick, threads);
+) -> (World, SceneDeltas, Vec<EntityId>, NewPages) {
+    let (leaves, sights, new_pages) = draft.finish(tick, threads);
     let changed: Vec<_> = leaves.iter().map(|leaf| leaf.index).collect();
     let (entities, (scenes, deltas)) = threads.join(
         || parent.entities.with(leaves, threads),
         || scenes::follow(parent, tick, (&changed, sights), threads),
     );
-    (World { entities, scenes }, deltas, changed)
+    (World { entities, scenes }, deltas, changed, new_pages)
 }
 
 fn receipts(inputs: &Inputs, outcomes: Vec<Option<Vec<u8>>>, threads: &Threads) -> Receipts {

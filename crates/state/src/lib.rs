@@ -31,7 +31,7 @@ pub use disk::{Disk, Folder, MemoryDisk};
 pub use divergence::{Divergence, EntityDifference, FieldDifference};
 pub use execute::{Execute, ExecuteError, Executed, Executor, request, rules_params, world_params};
 pub use first::found;
-pub use page::{Damaged, PageName};
+pub use page::{Damaged, NewPages, PageName};
 pub use scenes::{SceneDeltas, last_look};
 pub use store::{Opened, Pace, Store};
 pub use threads::{Threads, yield_to_voting};

@@ -11,7 +11,11 @@ use crate::{
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use hollowmere_protocol::{EntityId, Hash, page_hash};
 use parking_lot::Mutex;
-use std::{io, ops::Range, sync::Arc};
+use std::{
+    io,
+    ops::Range,
+    sync::{Arc, Weak},
+};
 
 pub(crate) const PAGE_FILE: &str = "pages";
 
@@ -38,6 +42,16 @@ pub(crate) struct Location {
 impl Location {
     pub fn slot(self) -> Range<u64> {
         self.offset..self.offset.saturating_add(slot_length(self.length as usize))
+    }
+}
+
+/// The pages that one tick wrote, for [`crate::Store::spill`]. This keeps none of them alive.
+#[derive(Clone, Debug)]
+pub struct NewPages(pub(crate) Arc<[Weak<Page>]>);
+
+impl NewPages {
+    pub fn count(&self) -> usize {
+        self.0.len()
     }
 }
 

@@ -83,6 +83,13 @@ impl Copies {
     }
 }
 
+impl World {
+    /// The citizens who are visible anywhere.
+    pub fn visible_count(&self) -> usize {
+        self.scenes.visible.citizen_count() as usize
+    }
+}
+
 impl Default for Scenes {
     fn default() -> Self {
         Self {

@@ -6,19 +6,19 @@
 //! behind is unknown, and opening it again is the one way back.
 
 use crate::{
-    Disk, PageName, Snapshot, Threads, World,
+    Disk, NewPages, PageName, Snapshot, Threads, World,
     checkpoint::{self, Claim, Writer},
     entity::{BLOCK_IDS, BLOCK_LEVEL, Entities, Entity},
     load::load,
     page::{PAGE_FILE, Page, PageFile},
 };
 use hollowmere_protocol::{Certified, ENTITY_DEPTH, Founding, page_hash};
-use parking_lot::{Mutex, RwLock};
+use parking_lot::{Mutex, MutexGuard, RwLock};
 use std::{
     collections::{BTreeMap, BTreeSet},
     io,
     sync::{
-        Arc,
+        Arc, Weak,
         atomic::{AtomicBool, Ordering},
     },
 };
@@ -36,6 +36,8 @@ pub struct Store {
     /// Held by every writer, so that `close` can wait for them.
     writing: RwLock<()>,
     closed: AtomicBool,
+    /// Whether placing pages has failed. The lock keeps a spill and a checkpoint from placing one page twice.
+    placing: Mutex<bool>,
 }
 
 /// The last checkpoint.
@@ -50,22 +52,17 @@ pub(crate) struct Saved {
 
 /// How hard a checkpoint may press on the disk.
 #[derive(Clone, Copy)]
-pub enum Pace<'a> {
+pub enum Pace {
     Fast,
     /// A little at a time, each bit synced. One large sync holds up every vote's sync for seconds.
-    /// The disk also rests after each bit, unless the caller has set `hurry`.
-    Gentle {
-        hurry: &'a AtomicBool,
-    },
+    Gentle,
 }
 
-impl Pace<'_> {
+impl Pace {
     pub(crate) fn after_write(self, disk: &dyn Disk, name: &str) -> io::Result<()> {
-        if let Self::Gentle { hurry } = self {
+        if let Self::Gentle = self {
             disk.sync(name)?;
-            if !hurry.load(Ordering::Relaxed) {
-                disk.rest();
-            }
+            disk.rest();
         }
         Ok(())
     }
@@ -119,8 +116,14 @@ impl Store {
         let pages = PageFile::new(disk);
         let loaded = load(&pages, threads)?;
         let (saved, rewrite) = (Mutex::new(loaded.saved), Mutex::new(loaded.damaged_blocks));
-        let store =
-            Self { pages, saved, rewrite, writing: RwLock::default(), closed: false.into() };
+        let store = Self {
+            pages,
+            saved,
+            rewrite,
+            writing: RwLock::default(),
+            closed: false.into(),
+            placing: false.into(),
+        };
         Ok((store, loaded.claim))
     }
 
@@ -144,6 +147,18 @@ impl Store {
             &world.entities,
             Claim::Certified(Box::new(certified.certificate().clone())),
         )
+    }
+
+    /// Moves to disk those of the pages that some world still names. Their slots count as free after
+    /// a restart, unless a checkpoint has named them.
+    pub fn spill(&self, pages: &NewPages) -> io::Result<()> {
+        self.write(|| {
+            for pages in pages.0.chunks(PAGES_AT_ONCE) {
+                let alive: Vec<_> = pages.iter().filter_map(Weak::upgrade).collect();
+                self.place(Pace::Gentle, alive.iter().map(|page| &**page))?;
+            }
+            Ok(())
+        })
     }
 
     /// Waits for writes in progress and refuses later ones. Then the disk may be opened again.
@@ -206,7 +221,7 @@ impl Store {
             let mut writer = Writer::new(&*self.pages.disk, pace);
             let whole = self.write_frames(&mut writer, &saved, entities, rewrite)?;
             // Only now, since a page may have been filled while the frames were written.
-            self.pages.disk.sync(PAGE_FILE)?;
+            self.in_turn(|| self.pages.disk.sync(PAGE_FILE))?;
             writer.commit(number, claim.clone())?;
 
             saved.entities = entities.clone();
@@ -230,13 +245,39 @@ impl Store {
             pages.extend(changed.filter(|page| page.location_in(&self.pages).is_none()));
         });
         for pages in pages.chunks(PAGES_AT_ONCE) {
-            let read: Vec<_> =
-                pages.iter().filter_map(|&page| Some((page, page.read()?))).collect();
-            let read: Vec<_> = read.iter().map(|(page, bytes)| (*page, &bytes[..])).collect();
-            self.pages.place(&read)?;
-            pace.after_write(&*self.pages.disk, PAGE_FILE)?;
+            if self.place(pace, pages.iter().copied())? && matches!(pace, Pace::Gentle) {
+                self.pages.disk.rest();
+            }
         }
         Ok(())
+    }
+
+    /// Says whether any of them was not on the disk yet.
+    fn place<'a>(&self, pace: Pace, pages: impl Iterator<Item = &'a Page>) -> io::Result<bool> {
+        self.in_turn(|| {
+            let homeless = pages.filter(|page| page.location_in(&self.pages).is_none());
+            let read: Vec<_> = homeless.filter_map(|page| Some((page, page.read()?))).collect();
+            if read.is_empty() {
+                return Ok(false);
+            }
+            let read: Vec<_> = read.iter().map(|(page, bytes)| (*page, &bytes[..])).collect();
+            self.pages.place(&read)?;
+            if let Pace::Gentle = pace {
+                self.pages.disk.sync(PAGE_FILE)?;
+            }
+            Ok(true)
+        })
+    }
+
+    /// A failed sync is reported only once, so a running checkpoint must learn of a spill's here.
+    fn in_turn<T>(&self, write: impl FnOnce() -> io::Result<T>) -> io::Result<T> {
+        let mut has_failed = self.placing.lock();
+        if *has_failed {
+            return Err(io::Error::other("an earlier write of pages failed"));
+        }
+        let result = write().inspect_err(|_| *has_failed = true);
+        MutexGuard::unlock_fair(has_failed);
+        result
     }
 
     /// Writes what changed, and then as many bytes again of the blocks that were written whole the

@@ -193,3 +193,34 @@ fn a_pinned_world_stays_readable_and_its_space_is_used_again() {
     // Only the checkpoint files' share still varies.
     assert!(play(300) < bytes_with_pin + 300_000);
 }
+
+#[test]
+fn spilled_pages_leave_memory_and_harm_no_checkpoint() {
+    let disk = Arc::new(MemoryDisk::default());
+    let mut town = founded(disk.clone(), 120, 1);
+    let store = move_in(&mut town, disk.clone());
+    let (mut old_worlds, mut random) = (Vec::new(), Random(1));
+    for tick in 1..=22 {
+        let executed = town.tick().1;
+        let saved = tick / 4 * 4;
+        // Either may come first, and both may run at once.
+        std::thread::scope(|scope| {
+            scope.spawn(|| store.spill(&executed.new_pages).unwrap());
+            if tick == saved {
+                store.checkpoint(&town.world, &town.certified()).unwrap();
+            }
+        });
+        let left = disk.after_power_loss(|| random.below(2) == 0);
+        assert_eq!(checkpoint_on(left, &town.committee.founding).tick(), saved);
+        old_worlds.push(executed.world);
+    }
+    assert!(old_worlds.iter().all(is_sound));
+    disk.write("pages", 0, &vec![0; store.page_file_bytes() as usize]).unwrap();
+    for world in old_worlds {
+        let pages =
+            (0..town.committee.founding.world.entities).flat_map(|id| (0..8).map(move |n| (id, n)));
+        assert!(
+            pages.into_iter().all(|(id, number)| !matches!(world.page(id, number), Ok(Some(_))))
+        );
+    }
+}

@@ -33,29 +33,33 @@ pub struct Recent {
 
 impl Recent {
     pub const TICKS_MAX: usize = 16;
-    /// A world holds in memory each page that a later tick rewrote before a checkpoint took it. Twice
-    /// the peak writes less than this in 16 ticks, and full ticks of speech more in 4.
-    const PAGE_BYTES_MAX: usize = 160 << 20;
     /// Players take a younger tick only with its surroundings, which history does not have.
     const TICKS_MIN: usize = hollowmere_protocol::api::YOUNG_TICKS as usize + 1;
+    /// A tick holds its receipts and the records that it replaced. All together hold no more work than
+    /// the fewest would if they were full, at the default cap.
+    const WORK_MAX: usize = Self::TICKS_MIN * 96_000;
+    /// A busy tick rewrites nearly every scene's leaves, which take up to 140 bytes for each citizen.
+    const VISIBLE_MAX: usize = 1_000_000;
+    /// Of the batches that are kept beyond need: 16 ticks of the peak, or 4 full ones.
+    /// A unit takes at most 160 bytes as it came, and about as many again decoded.
+    const SPARE_WORK_MAX: usize = 450_000;
 
     /// Adds the next tick, and returns those that no longer fit.
     pub(crate) fn push(&mut self, saved: Arc<SavedTick>) -> Vec<Arc<SavedTick>> {
         self.ticks.push_back(saved);
-        let page_bytes =
-            self.ticks.iter().map(|it| it.executed.as_ref().map_or(0, |it| it.page_bytes));
-        let count = Self::fitting(page_bytes.rev());
-        self.ticks.drain(..self.ticks.len().saturating_sub(count)).collect()
+        let visible = self.ticks.iter().rev().map(|it| it.world.visible_count());
+        let count = fitting(self.work(), Self::WORK_MAX).min(fitting(visible, Self::VISIBLE_MAX));
+        self.ticks.drain(..self.ticks.len().saturating_sub(count.max(Self::TICKS_MIN))).collect()
     }
 
-    /// How many ticks are kept that wrote so many bytes of pages, newest first.
-    fn fitting(page_bytes: impl Iterator<Item = usize>) -> usize {
-        let mut sum = 0;
-        let fitting = page_bytes.take(Self::TICKS_MAX).take_while(|bytes| {
-            sum += bytes;
-            sum <= Self::PAGE_BYTES_MAX
-        });
-        fitting.count().max(Self::TICKS_MIN)
+    /// For how many ticks batches are kept, for peers that are just behind. Others ask history.
+    pub(crate) fn spare_ticks(&self) -> Tick {
+        fitting(self.work(), Self::SPARE_WORK_MAX).max(2) as Tick
+    }
+
+    /// Newest first.
+    fn work(&self) -> impl Iterator<Item = usize> {
+        self.ticks.iter().rev().map(|it| it.executed.as_ref().map_or(0, |it| it.work))
     }
 
     pub fn newest(&self) -> Option<&Arc<SavedTick>> {
@@ -66,6 +70,16 @@ impl Recent {
         let age = tick.checked_sub(self.ticks.front()?.certified.tick())?;
         self.ticks.get(usize::try_from(age).ok()?)
     }
+}
+
+/// How many ticks may be kept that weigh so much, newest first.
+fn fitting(weights: impl Iterator<Item = usize>, weight_max: usize) -> usize {
+    let mut sum = 0;
+    let too_heavy = weights.take(Recent::TICKS_MAX).position(|weight| {
+        sum += weight;
+        sum > weight_max
+    });
+    too_heavy.unwrap_or(Recent::TICKS_MAX)
 }
 
 /// What is opened anew each time that the witness starts again from its disk.
@@ -179,8 +193,10 @@ mod tests {
     }
 
     #[test]
-    fn fewer_ticks_are_kept_when_they_rewrite_many_pages() {
-        let kept = [0, 10, 15, 999].map(|mb| Recent::fitting(std::iter::repeat(mb * 1_000_000)));
-        assert_eq!(kept, [16, 16, 11, 7]);
+    fn the_peak_keeps_every_tick_and_batch_and_full_ticks_keep_few() {
+        let kept =
+            |max| [0, 27_000, 54_000, 96_000].map(|work| fitting(std::iter::repeat(work), max));
+        assert_eq!(kept(Recent::WORK_MAX), [16, 16, 12, 7]);
+        assert_eq!(kept(Recent::SPARE_WORK_MAX), [16, 16, 8, 4]);
     }
 }

@@ -119,7 +119,7 @@ impl Chores {
         let (store, disk, folder) = (stage.store.clone(), stage.disk.clone(), stage.folder.clone());
         let checkpoint = move |(world, certified): (World, Certified)| {
             let started = Instant::now();
-            let pace = hollowmere_state::Pace::Gentle { hurry: &false.into() };
+            let pace = hollowmere_state::Pace::Gentle;
             store.checkpoint_at(pace, &world, &certified)?;
             let took = started.elapsed();
             if cold {

@@ -1,4 +1,4 @@
-//! Work that follows a saved tick at leisure: checkpoints, and freeing old states.
+//! Work that follows a saved tick at leisure: checkpoints, spilling pages, and freeing old states.
 //!
 //! History has synced every tick that comes here, so a checkpoint never passes history.
 
@@ -8,14 +8,8 @@ use commonware_runtime::Handle;
 use futures::FutureExt;
 use hollowmere_network::{Runtime, time, watch};
 use hollowmere_protocol::Tick;
-use hollowmere_state::{Pace, Store, Threads};
-use std::{
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
-    },
-    time::Duration,
-};
+use hollowmere_state::{NewPages, Pace, Store, Threads};
+use std::{collections::VecDeque, sync::Arc, time::Duration};
 use tokio::sync::mpsc;
 
 /// Players are being sent the tick meanwhile, and they come first.
@@ -23,14 +17,18 @@ const PAUSE: Duration = Duration::from_millis(60);
 /// Empty ticks can come by the hundred a second, and are cheap to replay.
 const CHECKPOINT_PAUSE: Duration = Duration::from_secs(2);
 
-/// So many bytes of new pages make a checkpoint due early. The peak writes them in 50 ticks.
-pub const PAGE_BYTES_DUE: usize = 256 << 20;
+/// So many bytes of the newest ticks' pages may wait in memory for a checkpoint. Older ones are spilled,
+/// whichever world still names them. The peak writes this much in 40 ticks.
+pub const PAGE_BYTES_HELD: usize = 192 << 20;
+/// A full tick of the usual mix writes fewer pages. One that writes more needs the memory for its
+/// records and scenes, so no page is held.
+const TICK_PAGES_MAX: usize = 8_192;
 
 /// How far the keeper has come.
 #[derive(Clone, Copy)]
 pub struct Kept {
     pub tick: Tick,
-    /// Of the pages that ticks wrote and that no finished checkpoint holds.
+    /// Of the pages that may be in memory still.
     pub page_bytes: usize,
 }
 
@@ -50,6 +48,37 @@ pub struct Keeper {
     pub kept: watch::Sender<Kept>,
 }
 
+/// The newest ticks' pages and their bytes, oldest first.
+#[derive(Default)]
+struct Held {
+    ticks: VecDeque<(NewPages, usize)>,
+    bytes: usize,
+}
+
+impl Held {
+    fn push(&mut self, pages: NewPages, bytes: usize) {
+        if bytes > 0 {
+            self.ticks.push_back((pages, bytes));
+            self.bytes += bytes;
+        }
+    }
+
+    fn has_excess(&self) -> bool {
+        self.bytes > PAGE_BYTES_HELD || self.ticks.iter().any(|it| it.0.count() > TICK_PAGES_MAX)
+    }
+
+    fn take_excess(&mut self) -> Vec<(NewPages, usize)> {
+        let mut excess = Vec::new();
+        while self.has_excess()
+            && let Some(oldest) = self.ticks.pop_front()
+        {
+            self.bytes -= oldest.1;
+            excess.push(oldest);
+        }
+        excess
+    }
+}
+
 impl Keeper {
     /// Ends once its sender is gone and all is on the disk.
     pub async fn run(mut self, context: impl Runtime) -> Result<(), Error> {
@@ -57,16 +86,15 @@ impl Keeper {
         let mut freeing: Option<Handle<()>> = None;
         let mut checkpoint_after = time::instant(&context);
         let mut work = Vec::new();
-        // The bytes of the pages that the running checkpoint writes, and of those since.
-        let (mut writing_bytes, mut waiting_bytes) = (0, 0);
-        let hurry = Arc::new(AtomicBool::new(false));
+        let mut spilling: Option<Handle<std::io::Result<()>>> = None;
+        let (mut held, mut spilling_bytes) = (Held::default(), 0);
         while self.work.recv_many(&mut work, 64).await > 0 {
             if work.len() == 1 {
                 context.sleep(PAUSE).await;
             }
             let newest = work.last().expect("something was received").saved.clone();
             let executed = work.iter().filter_map(|keep| keep.saved.executed.as_ref());
-            waiting_bytes += executed.map(|it| it.page_bytes).sum::<usize>();
+            executed.for_each(|it| held.push(it.new_pages.clone(), it.page_bytes));
             let expired: Vec<_> = work.drain(..).flat_map(|keep| keep.expired).collect();
             // Freeing waits for an idle core, unless it has fallen behind.
             if freeing.as_mut().is_none_or(|last| last.now_or_never().is_some()) {
@@ -77,32 +105,35 @@ impl Keeper {
             }
             let tick = newest.certified.tick();
             if let Some(ended) = checkpoint.as_mut().and_then(FutureExt::now_or_never) {
-                (checkpoint, writing_bytes) = (None, 0);
+                checkpoint = None;
                 ended??;
             }
-            self.kept.send_replace(Kept { tick, page_bytes: writing_bytes + waiting_bytes });
+            if let Some(ended) = spilling.as_mut().and_then(FutureExt::now_or_never) {
+                (spilling, spilling_bytes) = (None, 0);
+                ended??;
+            }
+            if spilling.is_none() && held.has_excess() {
+                let (excess, store) = (held.take_excess(), self.store.clone());
+                spilling_bytes = excess.iter().map(|(_, bytes)| bytes).sum();
+                let spill = move || excess.iter().try_for_each(|(pages, _)| store.spill(pages));
+                spilling = Some(blocking(&context, spill));
+            }
+            self.kept.send_replace(Kept { tick, page_bytes: held.bytes + spilling_bytes });
 
             if checkpoint.is_none()
-                && (tick >= self.next_checkpoint || waiting_bytes >= PAGE_BYTES_DUE)
+                && tick >= self.next_checkpoint
                 && time::instant(&context) >= checkpoint_after
             {
                 self.next_checkpoint = tick + self.checkpoint_ticks;
                 checkpoint_after = time::instant(&context) + CHECKPOINT_PAUSE;
-                writing_bytes = std::mem::take(&mut waiting_bytes);
-                let (store, hurry) = (self.store.clone(), hurry.clone());
+                let store = self.store.clone();
                 checkpoint = Some(blocking(&context, move || {
-                    store.checkpoint_at(
-                        Pace::Gentle { hurry: &hurry },
-                        &newest.world,
-                        &newest.certified,
-                    )
+                    store.checkpoint_at(Pace::Gentle, &newest.world, &newest.certified)
                 }));
             }
-            // With its rests a checkpoint writes 30 MB/s at most, which is less than full ticks do.
-            hurry.store(writing_bytes + waiting_bytes >= PAGE_BYTES_DUE * 3 / 2, Relaxed);
         }
-        if let Some(checkpoint) = checkpoint {
-            checkpoint.await??;
+        for writing in checkpoint.into_iter().chain(spilling) {
+            writing.await??;
         }
         Ok(())
     }

@@ -14,8 +14,6 @@ use hollowmere_protocol::Tick;
 use hollowmere_state::amendment::{SCHEDULE_ID, Schedule};
 use std::{sync::Arc, time::Duration};
 
-/// Batches are kept a little beyond need, for peers that are just behind.
-const SPARE_TICKS: Tick = 16;
 /// Once the next tick is this late, the status speaks of a halt.
 const HALT: Duration = Duration::from_millis(2_500);
 
@@ -80,7 +78,7 @@ impl<E: Runtime> Running<'_, E> {
             tick_work: self.cap_wanted(),
             execute_ms: self.recent.newest().and_then(|it| it.stages.execute_ms()).unwrap_or(0),
             needed_after: saved.max(self.life.history.newest()),
-            keep_after: self.kept.borrow().tick.saturating_sub(SPARE_TICKS),
+            keep_after: self.kept.borrow().tick.saturating_sub(self.recent.spare_ticks()),
             caught_up,
             consent: *self.life.outlets.consent.lock(),
         };
