@@ -22,4 +22,12 @@ mod tests {
         // SAFETY: no test sets an option.
         assert_eq!(unsafe { libmimalloc_sys::mi_option_get(super::PURGE_DELAY) }, 1_000);
     }
+
+    #[test]
+    #[expect(unsafe_code, reason = "the allocator has no safe way to ask this")]
+    fn the_allocator_was_built_without_large_pages() {
+        // SAFETY: it only computes. With large pages it would round up to a size class, of 320 KiB.
+        let size = unsafe { libmimalloc_sys::mi_good_size(257 << 10) };
+        assert!(size < 320 << 10, "CFLAGS lacks the flag in .cargo/config.toml");
+    }
 }
