@@ -45,6 +45,7 @@ named beside it, and [bench/](../bench/README.md) has the present ones. Where a 
 | [fair-door](fair-door.md) | Whose actions get in when a lane is full? |
 | [overload](overload.md) | What happens when players ask for more than it can do? |
 | [work](work.md) | How much may one tick hold, and who gets to fill it? |
+| [memory](memory.md) | What do full ticks leave in memory, and what bounds it? |
 | [half-a-core](half-a-core.md) | How do 64 witnesses fit on one machine? |
 | [full-size](full-size.md) | What holds on 64 machines, and what gives way first? |
 | **How we know** | |

@@ -3,7 +3,7 @@
 **Decision.** Each known attack by players is a lab command, [`hollowmere-lab attack`](../docs/lab.md#hostile-players), that runs against the shipped program with its default
 parameters and limits, while 300 shipped clients play. An attack is defined by its aim, and its means are rewritten against each new defence by somebody who wrote none of it.
 **Reason.** Trials lifted the gateway's limits for their bots, so they never met what one laptop with free keys could do. And an attack that stays as it was first written only proves
-that one script was stopped. On c797413, 7 of the 11 attacks are withstood. Three still grow every witness by more than 1 GB, and one missed the wait once.
+that one script was stopped. On c797413, 7 of the 11 attacks are withstood. Three grew every witness by more than 1 GB, which [has been mended since](memory.md), and one missed the wait once.
 
 ## Before and after
 
@@ -27,7 +27,7 @@ forms below. The limits are a wait p99 of 2.6 s, growth under 1 GB, and 20 of 20
 
 - With `--pin`, `forgeries` gave 0.6 s, and 1.7 s when players could move. Both its 3.1 s and its 0.6 s stand until a quiet machine decides. `junk` gave 1.6 s with `--pin`.
 - The memory that is left is not the gateway's: the three witnesses that hold none of the attack's connections grow nearly as much in `never-read` and `in-and-out`. Legal ticks
-  take it ([work](work.md)). Over 50 s, `junk` reached 1,831 MB, so the growth is slow after the first 20 s, and it wrote 31 MB a second to each disk, or 2.6 TB a day.
+  take it ([work](work.md)). Over 50 s, `junk` reached 1,831 MB, so the growth is slow after the first 20 s, and it wrote 31 MB a second to each disk, of which [only the archive's part lasts](memory.md#the-disk).
 - `in-and-out` drew 1,261 MB a second from the old gateway, and draws 88 from the new. `joins` gets about 1,000 slots, and is then refused 20,000 times a second.
 - `fragments` cost the old gateway 4.1 cores and the new one 1.8; `forgeries` cost 3.6 and now 2.5.
 - Being free to move changed one verdict on f1e431d: `forgeries` gave 1.1 s. A second run of `idle` there let 13 newcomers in within 10 s.
@@ -48,7 +48,7 @@ forms below. The limits are a wait p99 of 2.6 s, growth under 1 GB, and 20 of 20
 
 | Hole | Evidence | Now |
 | --- | --- | --- |
-| Legal load grows every witness, whatever the gateway does | 2.4 GB in `burst` | halved, and **open** |
+| Legal load grows every witness, whatever the gateway does | 2.4 GB in `burst` | [0.6 GB](memory.md) |
 | The rule for crowds bounded an update's size, but not the rate of updates | by reading: 19 Mbit/s for each player | crowds are also thinned by their traffic |
 | That thinning came one bit a tick, and began again at each reconnection | `chatter`: residents' p99 9.6 s, later without end | scenes commit to their bytes; 1.2 s |
 | An address in debt gave each connection an equal part, also those that wanted nothing | `chatter`: p99 8.1 s behind the shared address, 1.4 s elsewhere | its rate goes to those who wait |

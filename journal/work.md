@@ -60,7 +60,7 @@ It had no memory, so it let the full cap back in whenever the backlog was gone: 
 
 **Memory was the cost that we had not priced.** Written pages wait in memory for a checkpoint, and a checkpoint rested 40 ms after each 512 pages, so it wrote 30 MB/s at most. Under speech alone one took 25 to 30 s, and full ticks write 80 MB/s, so the
 backlog could have grown to the size of the state. Now 256 MiB of pages make a checkpoint due, it gives up its rests when it falls behind, and the cap falls if that is not enough.
-The 16 newest worlds also hold every page that a later tick rewrote. `attack chatter` grew a witness by 1.3 to 1.4 GB that way, and by 1.0 GB once at most 256 MiB of those were kept. The limit is now 160 MiB, but seven ticks are always kept, and it grows by 0.90 to 0.97 GB.
+The 16 newest worlds also hold every page that a later tick rewrote. `attack chatter` grew a witness by 1.3 to 1.4 GB that way, and by 1.0 GB once at most 256 MiB of those were kept. The limit is now 160 MiB, but seven ticks are always kept, and it grows by 0.90 to 0.97 GB. [Spilling pages](memory.md) has since replaced that limit, the early checkpoint and its hurry.
 
 ## Attacks from the source
 
@@ -91,6 +91,5 @@ which would slow catching up on full ticks once the cap is above 96,000. Neither
 
 - The brake needs half of the witnesses, and a certificate two thirds. If between a third and a half are slow, only the uncertified work holds the cap down, and that lets ticks take up to 1.7 s.
 - A few slow disks get no relief, and their pages pile up in memory.
-- Full ticks of speech still grow a witness by more than the 1 GB that the attacks allow: `attack crowd` by 1.45 GB, and `attack burst` by 1.2. The seven recent worlds, the pages that wait for a checkpoint and the lanes' last 16 ticks are our suspects. We did not profile it.
 - The cap can be amended only between a quarter of the founding record's and eight times it, since the size of a batch is fixed.
 - A lane that demands much and sends nothing wastes its share.
