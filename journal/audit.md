@@ -241,6 +241,8 @@ And **the audit's own process carries every link, and stands still** whenever Py
 that is a dead network, while the record says "healthy". A leader has 0.1 s to spare, so such a pause can cost a term. Of four slow ticks traced with the engine's log, each fell on a gap in the audit's
 record: three of about 0.4 s, and one of 1.9 s, which made a tick 2.35 s late as that trial started. One live leader lost its term twice more, just after a peer's restart; those were not traced.
 
+**On `de30169` the full audit passed twice**, on quiet machines, with seeds 1 and 733019: 65 of 65 each. The developers ran it.
+
 ## Choices
 
 - arkworks verifies every certificate. py-ecc is far slower, and verifies three of each run and the vectors.

@@ -32,6 +32,8 @@ forms below. The limits are a wait p99 of 2.6 s, growth under 1 GB, and 20 of 20
 - `fragments` cost the old gateway 4.1 cores and the new one 1.8; `forgeries` cost 3.6 and now 2.5.
 - Being free to move changed one verdict on f1e431d: `forgeries` gave 1.1 s. A second run of `idle` there let 13 newcomers in within 10 s.
 
+At de30169, after [memory was bounded](memory.md), [all eleven were withstood](../bench/results/attacks/2027-01-02-de30169.json) in one run with `--pin --only-attacked`: the wait p99 was at most 1,285 ms, and the growth at most 799 MB.
+
 ## How each attack was made stronger
 
 | Defence | The attack's answer |

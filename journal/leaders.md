@@ -88,6 +88,7 @@ On real processes, `box-cheats` keeps every promise but **misses** its limit on 
 | 3000000 to 3002999 | 3707cc1 | 3000400, 3002500 and 3002752 |
 | the same | a0fd5f1 | 3001646, 3002500 and 3002752 |
 | 3100000 to 3102999, which led to no fix | 453cc15 | 3101369 and 3101977 |
+| 3200000 to 3202999, which led to no fix | de30169 | 3200238, 3200950 and 3202510 |
 
 None gave a wrong answer. 3000400 and 3001646 were the made-up view above, and 3002752 was a bid that waited for its parent. Those three pass at 453cc15. These failed then:
 
@@ -96,6 +97,12 @@ None gave a wrong answer. 3000400 and 3001646 were the made-up view above, and 3
   The judge was wrong: it gave the tick a further second, but asked for a healthy quorum only during the first two. The seed is frozen as `split-begins-after-two-spoiled-terms`.
 - **3101369.** A cheat signed a vote that its log lacks, lost power, and was shown that vote. To its new start the log looked old, so it rightly stayed out of a halt, and its side of a split had no quorum without it.
   The judge was wrong to call it healthy. Such a start now counts as one on a damaged log. The seed is frozen as `mended-cheat-restarts-in-a-split`.
+
+At de30169, 3200950 and 3202510 each have a late tick, of 2,033 and 2,304 ms, under a third who dawdle. In 3200238 the players waited up to 3,760 ms for 3 s. They are not traced.
+
+[The failovers were run again](../bench/results/leaders/2027-01-02-de30169.csv) there. Dead or mute leaders in a row took at most 1,117 ms. Of 200 failovers with 21 down, none had a late tick at 0.1% loss, and 24 at 1%.
+With 21 spoilers **at 0.1% loss, 69 of 200 had one**, against 19 without loss: two spoilers in a row take 1,950 ms, so one resent packet makes them late.
+Three equivocators in a row can also take over 2 s at 240 ms, which no excuse covers. Their test passes only because its seed draws an honest third leader.
 
 ### Clocks that are behind
 

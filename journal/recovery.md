@@ -84,6 +84,29 @@ A miss was noticed 0.6 s sooner, but a late receipt or a `busy` then bought the 
 
 Four more holes came from reading, and each has its test: a censor could fake one stall after another, a cheat could earn a stay by delivering just as a rival was opened, a door could throttle a player for ever by refusing one action in three, and a slow login was begun again at a witness that was just as slow.
 
+## On real machines
+
+13 witnesses of 4 cores and 10 machines of bots, at de30169, three runs each. The [reports](../bench/README.md#where-we-stand) have the rest.
+
+| | Wait p99 afterwards, ms | Wait normal, s after the ticks | Connections, with 42,000 to 62,000 logins | "Busy" |
+| --- | --- | --- | --- | --- |
+| a split of 3 s | 1,213 to 1,233 | 2.3 to 4.4 | 122,000 to 133,000 | 9,000 to 22,000 |
+| a split of 20 s. At 7101467: 11,846 ms | 1,229 to 1,248 | 5.5 to 6.7 | 406,000 | 193,000 to 219,000 |
+| a split of 90 s | 1,237 to 1,245 | 5.7 to 7.2 | 827,000 | 240,000 to 252,000 |
+| no power | 1,225 to 1,239 | 4.5 to 5.2 | 669,000 to 692,000 | 63,000 to 92,000 |
+| six times the load. At 7101467: 17,530 ms | 1,229 to 1,252 | 9.0 | 302,000 to 318,000 | 917,000 to 1,143,000 |
+
+So the players come back, but connections and refusals are not yet a small share of the load.
+
+**`box-pause` is missed.** The pause itself went as designed: 40,010 connections for 40,000 players, and a wait of 1,250 ms. But about 60 players opened a second connection and moved 5 s after it.
+We suspect actions that went to a rival just before it was closed, for which the own witness is then blamed. And the run's first five seconds, in which all log in at four witnesses, moved 16% of the players.
+We suspect the gateway's 100 MB/s, of which the busiest uses 73 at the peak. Neither was traced.
+
+**`box-cheats` got worse**, from 3,144 to 3,759 ms, though the flood is now stronger too. Under `withhold` and `censor` the slowest 1% still wait 7 to 8 s, since a player tries bad witnesses one after another.
+Under `flood` 369 actions expired. Sending a swallowed action to two witnesses at once would shorten such runs, and was not tried.
+
+**The loop is not small.** It can be stated in a paragraph, but `links.rs` and `pending.rs` hold some twenty constants, and several of them answer one story each.
+
 ## What a review with the source found
 
 Each was a failing test first, in `gateway/tests/liars.rs`. Both clients had all four.

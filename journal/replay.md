@@ -51,5 +51,6 @@ Two suspects were innocent. Players' signatures were never checked again, since 
 
 **These wall times show only that the machine was busy**, which in the last three runs also made ticks late. A run with ticks offered four times the peak's load starved in the same way: the witness had replayed its 64 ticks after 14 s, but the ticks were not shown to be full.
 The figures that count are those of [`mid-catch-up`](../bench/workloads/mid-catch-up.toml) and [`mid-catch-up-full`](../bench/workloads/mid-catch-up-full.toml) on machines of their own.
+There the pace was **6.8** at the peak (2dc4b68) and **3.7** on full ticks (de30169), in one run each. The witness signed again after 10.3 and 22.6 s.
 
 A witness has 10 s to sign again after a wake, however long it slept. After a minute that needs seven times the pace, so five does not meet it.

@@ -99,7 +99,7 @@ With the new client both opened 10 connections for each player. The charges were
 Signatures delay no vote, and serving peers is free. So the simulator shows whether a design can get stuck, and gives no figure for a machine.
 
 The rule alone found nothing: the 195 seeds of the tests passed it with the old client, since 16 bots overload nobody. So about one seed in 130 now has the load of the peak. With the client of 8d898d7, 22 of the first 23 pass.
-**Seed 1039 fails.** Two of seven witnesses are dead, and a split of 7.4 s is too short for a skip. Each player dials about once a second in the halt, and 20 s after the heal the wait is not yet normal.
+**Seed 1039 failed**, and passes since [the client opens fewer connections](recovery.md#what-i-had-wrong). Two of seven witnesses are dead, and a split of 7.4 s is too short for a skip. Each player dials about once a second in the halt, and 20 s after the heal the wait is not yet normal.
 We first blamed the simulator, whose stream read no actions during a catch-up, unlike the shipped one. With that corrected the seed was worse, and also had a late tick.
 
 ## What it cannot show

@@ -85,7 +85,12 @@ which would slow catching up on full ticks once the cap is above 96,000. Neither
 | A step to 2,400 units a tick, simulated, on machines that bear about 1,500 | with a cap of 9,600: 11 late ticks | with 960: none |
 | One stuffer of four for 75 s, real processes on one busy machine, 1 GB, the cap for 4 cores (c797413) | not run | none late, the slowest 1,096 ms; honest wait p99 1,945 ms; 1.8 GB of memory |
 
-`mid-stuff` has not been run on real machines yet. In the run of `mid-step` a tick of about 79,000 units took 530 ms to execute, and the peak's 27,000 took 62. So a unit cost three times as much while the gateways refused the rest and took 50,000 connections a second, and the brake held the cap down.
+On real machines at de30169, `mid-stuff` had no late tick and a wait p99 of at most 2,485 ms, and `mid-step` gave 80,091, 81,490 and 83,067 receipts a second.
+
+Before [memory was bounded](memory.md), `mid-step` gave only 66,631 at 2dc4b68. We tried priorities there, one run each: 72,518 with the gateway's threads at niceness 19, and 76,610 with execution's at 0. Both left the logins or the ticks about as slow, so neither was kept.
+In `mid-triple` a machine was 88% busy: 23% in the witness's tasks and signatures, 20% in execution, 19% in the gateway and its door, 19% in the tunnel and the kernel's workers, and 3% in freeing. No function took over 2%. So 90,000 a second needs less work, and not another schedule.
+
+In the first run of `mid-step` a tick of about 79,000 units took 530 ms to execute, and the peak's 27,000 took 62. So a unit cost three times as much while the gateways refused the rest and took 50,000 connections a second, and the brake held the cap down.
 
 ## What remains
 
