@@ -255,7 +255,7 @@ async fn scene(
 ///
 /// Of a thinned crowd, each id is shown those whose ids end in the same bits.
 #[utoipa::path(get, path = "/v1/scenes/{x}/{y}/{viewer}",
-    params(("x" = u8, Path, maximum = 255, example = 0), ("y" = u8, Path, maximum = 255, example = 0), ("viewer" = u32, Path, example = 0)),
+    params(("x" = u8, Path, maximum = 255, example = 0), ("y" = u8, Path, maximum = 255, example = 0), ("viewer" = u64, Path, maximum = 4294967295u32, example = 0)),
     responses((status = 200, description = "In the newest tick", body = json::Scene), Problems))]
 async fn viewed_scene(
     State(gateway): Shared,
