@@ -87,7 +87,7 @@ which would slow catching up on full ticks once the cap is above 96,000. Neither
 
 On real machines at de30169, `mid-stuff` had no late tick and a wait p99 of at most 2,485 ms, and `mid-step` gave 80,091, 81,490 and 83,067 receipts a second.
 
-Before [memory was bounded](memory.md), `mid-step` gave only 66,631 at 2dc4b68. We tried priorities there, one run each: 72,518 with the gateway's threads at niceness 19, and 76,610 with execution's at 0. Both left the logins or the ticks about as slow, so neither was kept.
+Before [memory was bounded](memory.md), `mid-step` gave only 66,631 at 2dc4b68. We tried priorities there, one run each: 72,518 with the gateway's threads at niceness 19, and 76,610 with execution's at 0. Neither reached 80,000, and we did not measure what they cost votes and delivery elsewhere, so neither was kept.
 In `mid-triple` a machine was 88% busy: 23% in the witness's tasks and signatures, 20% in execution, 19% in the gateway and its door, 19% in the tunnel and the kernel's workers, and 3% in freeing. No function took over 2%. So 90,000 a second needs less work, and not another schedule.
 
 In the first run of `mid-step` a tick of about 79,000 units took 530 ms to execute, and the peak's 27,000 took 62. So a unit cost three times as much while the gateways refused the rest and took 50,000 connections a second, and the brake held the cap down.
