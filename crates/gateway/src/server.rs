@@ -161,13 +161,13 @@ impl Gateway {
             .worker_threads(threads.max(1))
             .max_blocking_threads(4)
             .thread_name("gateway")
-            .on_thread_start(move || hollowmere_state::yield_to_voting(niceness))
+            .on_thread_start(move || hollowmere_host::yield_to_voting(niceness))
             .enable_all()
             .build()?;
         let serving = Serving { gateway: self.clone(), address, runtime: Some(runtime) };
         let gateway = self.clone();
         let door = thread::Builder::new().name("door".into()).spawn(move || {
-            hollowmere_state::yield_to_voting(niceness);
+            hollowmere_host::yield_to_voting(niceness);
             gateway.keep_door();
         })?;
         self.door_thread.set(door.thread().clone()).expect("a gateway is served once");

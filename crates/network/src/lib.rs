@@ -4,31 +4,21 @@
 //! [`Deliver`] are the whole seam: [`connect`] joins them to real sockets, and the lab to its own.
 
 mod ask;
-mod budget;
 pub mod fetcher;
 mod inbox;
 mod sockets;
-mod tasks;
-pub mod time;
-pub mod watch;
 
 pub use ask::{Asker, Peers, Topic};
-pub use budget::Budget;
 pub use inbox::Inbox;
 pub use sockets::{Address, AddressError, SILENCE_MAX, connect};
-pub use tasks::{Host, Tasks};
+// Until every crate names `hollowmere_host` itself.
+pub use hollowmere_host::{Budget, Host, Runtime, Tasks, time, watch};
 
 use bytes::Bytes;
-use commonware_runtime::{Clock, Metrics, Spawner, Storage};
 use hollowmere_protocol::WitnessId;
-use time::WallClock;
 
 /// No message is larger.
 pub const MESSAGE_BYTES_MAX: usize = 4 << 20;
-
-/// All that a witness knows of its machine, real or simulated. The [`Clock`] is monotonic.
-pub trait Runtime: Clock + WallClock + Spawner + Storage + Metrics + rand::CryptoRng {}
-impl<E: Clock + WallClock + Spawner + Storage + Metrics + rand::CryptoRng> Runtime for E {}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Channel {

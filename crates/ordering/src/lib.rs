@@ -11,7 +11,6 @@ pub mod engine;
 #[cfg(test)]
 mod exploring;
 pub mod lanes;
-pub mod log;
 pub mod message;
 mod orderer;
 mod pace;
@@ -26,6 +25,8 @@ mod witness_set;
 pub use actor::{Config, Ordering, Progress, Status, Work, found_log, start};
 pub use admission::Standing;
 pub use cuts::{Agenda, ClosedCut, TICKS_AHEAD_MAX};
+// Until every module names `hollowmere_host::wal` itself.
+pub use hollowmere_host::wal as log;
 pub use lanes::{Busy, Door};
 pub use stand_by::stand_by;
 

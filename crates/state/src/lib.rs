@@ -34,5 +34,5 @@ pub use first::found;
 pub use page::{Damaged, NewPages, PageName};
 pub use scenes::{SceneDeltas, last_look};
 pub use store::{Opened, Pace, Store};
-pub use threads::{Threads, yield_to_voting};
+pub use threads::Threads;
 pub use world::{Snapshot, World};

@@ -1,5 +1,6 @@
 //! Work that may be spread over threads, with results that never depend on how many.
 
+use hollowmere_host::yield_to_voting;
 use rayon::prelude::*;
 use std::sync::Arc;
 
@@ -77,13 +78,5 @@ impl Threads {
             Some(pool) => pool.install(|| items.par_sort_unstable_by_key(key)),
             None => items.sort_unstable_by_key(key),
         }
-    }
-}
-
-/// Makes the calling thread this much nicer. A vote needs microseconds, and must not wait for a core.
-pub fn yield_to_voting(niceness: i32) {
-    // Elsewhere the call would slow the whole process.
-    if cfg!(target_os = "linux") {
-        let _ = rustix::process::nice(niceness);
     }
 }

@@ -26,7 +26,7 @@ pub const BUGS: &[Bug] = &[
         ("witness/src/life/promises.rs", "self.log.after_sync(then);", "if BUG { then(); self.log.after_sync(|| ()) } else { OLD }"),
     ] },
     Bug { name: "votes-are-never-synced", edits: &[
-        ("ordering/src/log.rs", "blob.write_at(offset, chunk, WriteOptions::SYNC)",
+        ("host/src/wal.rs", "blob.write_at(offset, chunk, WriteOptions::SYNC)",
             "blob.write_at(offset, chunk, if BUG && name != \"promises\" { WriteOptions::default() } else { WriteOptions::SYNC })"),
     ] },
     Bug { name: "history-is-never-synced", edits: &[

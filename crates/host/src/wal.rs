@@ -7,9 +7,9 @@
 //! After damage the reader searches bytes that a player may have chosen. So each checksum is masked
 //! with a *secret*, which may be 0 only for a log that holds no stranger's bytes.
 
+use crate::{Runtime, time};
 use bytes::{Buf, Bytes};
 use commonware_runtime::{Blob, Error, Handle, ReadOptions, Storage, WriteOptions};
-use hollowmere_network::{Runtime, time};
 use hollowmere_protocol::Domain;
 use std::{
     collections::VecDeque,
