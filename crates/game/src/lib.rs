@@ -1,0 +1,187 @@
+//! The interface between the engine and a game: implement [`Game`], and witnesses can run it.
+//!
+//! The engine owns the accounts. Before a game sees an action, the engine has checked the key, the
+//! sequence number, the expiry and the allowance, and it handles joins and changes of keys itself.
+//! A game reaches the state only through a [`Ledger`], which never carries an account, so no game
+//! and no amendment can make an action apply twice. Scenes are cut from the stored [`Entity`]
+//! without running any code of the game.
+//!
+//! In return a game must be a pure function of its arguments, on every machine: no clock, float,
+//! hash map, `usize` in a result, or state of its own. It must not panic on any verb, because that
+//! stops every witness. Every version of its rules must stay in the code, so that history replays.
+
+#![no_std]
+
+extern crate alloc;
+
+mod entity;
+mod world;
+
+pub use entity::{Entity, Sight};
+pub use serde_json::Value as Json;
+pub use world::{Area, WorldParams};
+
+use alloc::vec::Vec;
+
+/// An entity's place in the state. A citizen is an entity.
+pub type EntityId = u32;
+
+/// The ids from here to 2^24 are the engine's, and no game can read or write them.
+pub const IDS_MAX: EntityId = (1 << 24) - 512;
+/// A longer outcome is cut off.
+pub const OUTCOME_BYTES_MAX: usize = 256;
+pub const PAGE_BYTES_MAX: usize = 4096;
+/// The most pages of one entity.
+pub const PAGES_MAX: u32 = 4096;
+
+/// A game's rules, in all their versions.
+pub trait Game: core::fmt::Debug + Sync {
+    /// The name in the founding record. A witness refuses to run a world of another game.
+    fn name(&self) -> &'static str;
+
+    /// Versions start at 1. A witness stops before a tick that needs a later one than this.
+    fn version_newest(&self) -> u32 {
+        1
+    }
+
+    /// Says what is wrong with a world's parameters, before it is founded or run.
+    fn check(&self, _context: &Context) -> Result<(), &'static str> {
+        Ok(())
+    }
+
+    /// Writes one entity of the first state, with its pages. The engine calls this for each of
+    /// [`WorldParams::first_ids`], in any order and on many threads, so the ledger holds only `id`.
+    fn first(&self, context: &Context, id: EntityId, ledger: &mut dyn Ledger);
+
+    /// Writes a newcomer's entity, and returns the outcome for its receipt. A join cannot fail here:
+    /// the engine has admitted it. If the slot was a lapsed citizen's, the ledger still has that one's
+    /// entity.
+    fn join(&self, context: &Context, id: EntityId, name: &str, ledger: &mut dyn Ledger)
+    -> Vec<u8>;
+
+    /// Runs one action, whose verb may be any bytes. The action has used its sequence number and
+    /// gets a receipt whatever happens here, so a failure is an outcome like any other.
+    fn apply(&self, context: &Context, call: &Call, ledger: &mut dyn Ledger) -> Applied;
+
+    /// Runs once, after all of a tick's actions, for each entity that some of them named in
+    /// [`Applied::settle`], by rising id. A market can clear here at one price.
+    ///
+    /// `waiting` has those actions in the order in which they were applied, and is never empty. They
+    /// pay for this call, so its cost must be in proportion to their number, and be part of their price.
+    fn settle(
+        &self,
+        _context: &Context,
+        _id: EntityId,
+        _waiting: &mut [Waiting],
+        _ledger: &mut dyn Ledger,
+    ) {
+    }
+
+    /// What [`Self::apply`] will read beside the citizen's own entity. This is only a hint, for
+    /// reading ahead and for running turns side by side. A wrong one costs time and changes no result.
+    fn reads(&self, _context: &Context, _call: &Call) -> Reads {
+        Reads::default()
+    }
+
+    /// The game's bytes as people should see them, in the HTTP API and in reports. They may have been
+    /// written by any version up to the context's. For `None`, the engine shows them in hex.
+    fn describe(&self, _context: &Context, _subject: Subject) -> Option<Json> {
+        None
+    }
+}
+
+/// What every call knows.
+#[derive(Clone, Copy, Debug)]
+pub struct Context<'a> {
+    pub world: &'a WorldParams,
+    /// The founding record's `game_params`, which mean nothing to the engine.
+    pub params: &'a str,
+    /// The version of the rules that is in force in `tick`.
+    pub version: u32,
+    /// 0 for the first state.
+    pub tick: u64,
+    /// For dice: new in each tick, and the same on every witness. It is the state hash of the tick
+    /// before, which a player can learn shortly before this tick closes. It is all zeros in the calls
+    /// that are no part of a tick: `check`, `first`, `reads` and `describe`.
+    pub seed: [u8; 32],
+}
+
+impl<'a> Context<'a> {
+    /// For the first state of a world that has version 1 of the rules and no parameters of the game.
+    pub fn new(world: &'a WorldParams) -> Self {
+        Self { world, params: "", version: 1, tick: 0, seed: [0; 32] }
+    }
+}
+
+/// An action, without its key and its expiry.
+#[derive(Clone, Copy, Debug)]
+pub struct Call<'a> {
+    pub citizen: EntityId,
+    /// The player chooses it, so keep it out of dice.
+    pub sequence: u64,
+    /// At most 256 bytes. The top three bits of the first byte, plus one, are the action's price in
+    /// units of work. Verbs that begin with 0x4c, 0x4d, 0x4e or 0xe0 are the engine's.
+    pub verb: &'a [u8],
+}
+
+/// What came of an action.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Applied {
+    /// For the receipt. Outcomes that begin with 0xfe or 0xff would be mistaken for the engine's.
+    pub outcome: Vec<u8>,
+    /// Whether the citizen now owns something worth keeping. Until one of its actions says so, a
+    /// citizen who stays away for long lapses, and a newcomer may take its slot.
+    pub has_earned: bool,
+    /// An entity for which [`Game::settle`] must run in this tick, with this action among those waiting.
+    pub settle: Option<EntityId>,
+}
+
+/// An action that waits for [`Game::settle`], which may still change its outcome.
+#[derive(Clone, Debug)]
+pub struct Waiting<'a> {
+    pub call: Call<'a>,
+    pub outcome: Vec<u8>,
+}
+
+/// The result of [`Game::reads`]. The entity and the page need not exist.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Reads {
+    pub entity: Option<EntityId>,
+    /// An entity's id, and the number of one of its pages.
+    pub page: Option<(EntityId, u32)>,
+    /// So many actions write `entity` in a tick that running this one ahead would be wasted.
+    pub is_contended: bool,
+}
+
+/// What [`Game::describe`] is asked about.
+#[derive(Clone, Copy, Debug)]
+pub enum Subject<'a> {
+    Outcome(&'a [u8]),
+    Entity(&'a Entity<'a>),
+    Sight(&'a [u8]),
+    Page(&'a [u8]),
+}
+
+/// The state as a game sees it. A read returns what was last set, also within a tick.
+///
+/// The engine drops a write that breaks a limit, on every witness alike, because a world that
+/// stopped at a game's bug could not even vote for the fix.
+pub trait Ledger {
+    /// `None` if the id is vacant, or is not below [`IDS_MAX`].
+    fn entity(&self, id: EntityId) -> Option<Entity<'_>>;
+
+    /// Dropped if the entity does not [fit](Entity::fits), if the id is not below [`IDS_MAX`], or if
+    /// it is a citizen's slot in which nobody has joined.
+    ///
+    /// A citizen changes its area only in its own actions, since its client relies on that. In any
+    /// other call its area stays as it was. An area that is not on the map counts as nowhere.
+    fn set_entity(&mut self, id: EntityId, entity: &Entity);
+
+    /// `None` if the entity has no such page. It is also `None` if this witness's disk has damaged the
+    /// page, so a game must not panic on it. The engine then discards the tick, and runs it again.
+    fn page(&mut self, id: EntityId, number: u32) -> Option<Vec<u8>>;
+
+    /// Replaces one of an entity's pages, or adds the next one. Dropped if that would leave a gap in
+    /// their numbers, beyond [`PAGES_MAX`] and [`PAGE_BYTES_MAX`], and for the same ids as an entity.
+    fn set_page(&mut self, id: EntityId, number: u32, page: Vec<u8>);
+}
