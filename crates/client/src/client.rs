@@ -25,16 +25,16 @@ const OVERDUE_SPREAD_MS: u64 = 1000;
 const LATE: Duration = Duration::from_secs(2);
 /// How long an action is tried unless the caller says otherwise: 12 s with the usual tick. That outlasts a halt of
 /// 3 s with its backlog, or a run of bad witnesses, and it is also the longest that any backlog can last.
-pub const LIFE_TICKS_DEFAULT: Tick = 20;
+pub const LIFE_TICKS_DEFAULT: u64 = 20;
 /// A little short of what the rules allow, for a door that is a few ticks behind.
-pub const LIFE_TICKS_MAX: Tick = Action::LIFE_TICKS - 4;
+pub const LIFE_TICKS_MAX: u64 = Action::LIFE_TICKS - 4;
 /// Half a key's window, so that no action shuts out another that is still being sent.
 const ALIVE_MAX: usize = 256;
 /// With those that only wait for the proof of their expiry, as in a long halt.
 const PENDING_MAX: usize = 4096;
 /// Each witness that was tried in vain lets the next one send this many more ticks before it may skip, up to the
 /// limit. So a run of bad witnesses costs the player no tick.
-const TICKS_PER_ATTEMPT: Tick = 3;
+const TICKS_PER_ATTEMPT: u64 = 3;
 const ATTEMPTS_MAX: u64 = 8;
 /// A witness that has not found a gap's receipts in this time is treated like one that swallows actions.
 const RECALL_TIME_MAX: Duration = Duration::from_secs(10);
@@ -188,7 +188,7 @@ impl Client {
             is_gaining: false,
             health: Health::Connecting,
             next_sequence: 0,
-            doubts: (0, 0),
+            doubts: (0, Tick(0)),
         };
         client.handle_timeout(now);
         client
@@ -232,7 +232,7 @@ impl Client {
     pub fn act_within(
         &mut self,
         verb: Bytes,
-        life_ticks: Tick,
+        life_ticks: u64,
         now: Now,
     ) -> Result<Action, ActError> {
         let (Follow::Citizen(citizen), Some(key)) = (self.config.follow, &self.config.key) else {
@@ -252,7 +252,7 @@ impl Client {
         // Counting on from the last tick is safe, but too little if that tick was old. The wall clock may add
         // as much as cannot make the action too early.
         let counted = seen.tick()
-            + (now.instant - self.seen_at).as_millis() as Tick / Tick::from(self.founding.tick_ms);
+            + (now.instant - self.seen_at).as_millis() as u64 / u64::from(self.founding.tick_ms);
         let expiry =
             (self.tick_at(now) + life_ticks).clamp(counted + life_ticks, counted + LIFE_TICKS_MAX);
         let is_urgent = changes_keys(&verb);
@@ -326,7 +326,7 @@ impl Client {
         let next = resume.map(|resume| resume.after.saturating_add(1));
         let spare_ticks = TICKS_PER_ATTEMPT * self.links.attempts().min(ATTEMPTS_MAX);
         let skip_from =
-            if self.config.every_tick { Tick::MAX } else { next.unwrap_or(0) + spare_ticks };
+            if self.config.every_tick { Tick::MAX } else { next.unwrap_or(Tick(0)) + spare_ticks };
         let Some(connected) = self.links.get(link) else { return };
         (connected.next, connected.skip_from) = (next, skip_from);
         let (world, follow) = (self.founding.id(), self.config.follow);
@@ -358,7 +358,8 @@ impl Client {
         let handled = match decode(frame) {
             Ok(Reply::Update(update)) => self.handle_update(link, update, frame.len(), now),
             Ok(Reply::Status(status)) => {
-                let is_near = status.newest.saturating_add(1) >= self.last_tick().unwrap_or(0);
+                let is_near =
+                    status.newest.saturating_add(1) >= self.last_tick().unwrap_or(Tick(0));
                 self.links.handle_status(link, is_near, now.instant);
                 Ok(())
             }
@@ -584,7 +585,7 @@ impl Client {
     }
 
     fn next_boundary(&self) -> Instant {
-        let next = self.seen.as_ref().map_or(0, |seen| seen.tick() + 1);
+        let next = self.seen.as_ref().map_or(Tick(0), |seen| seen.tick() + 1);
         self.now.instant_at(UnixMs(self.founding.boundary_ms(next)))
     }
 

@@ -11,7 +11,7 @@ use hollowmere_rules::{Citizen, Key, Window};
 use std::{collections::BTreeSet, ops::Range};
 
 /// In a longer gap only the client's own actions are looked for, so no gap costs more than this one.
-const GAP_TICKS_MAX: Tick = 256;
+const GAP_TICKS_MAX: u64 = 256;
 /// Bounds what a witness that skips and never answers can make a client hold.
 const SOUGHT_MAX: usize = 4096;
 
@@ -120,7 +120,7 @@ fn keys(record: &[u8]) -> Option<(Vec<Key>, Tick)> {
     if record.is_empty() {
         return Some(Default::default());
     }
-    Citizen::decode(record).map(|citizen| (citizen.keys.0, citizen.allowance.at))
+    Citizen::decode(record).map(|citizen| (citizen.keys.0, Tick(citizen.allowance.at)))
 }
 
 /// The numbers that had a receipt between two records. `None` if the windows cannot tell.

@@ -66,7 +66,7 @@ pub async fn join(
         let own = gateways.iter().position(|&gateway| Some(gateway) == player.client().gateway());
         gateways.rotate_left(own.unwrap_or(0));
         let is_wanted = record(&seen).is_none() || draw >= DRAWS_FOR_A_VACANCY;
-        if !is_wanted || !rules::is_open(slots.end, record(&seen), seen.tick() + 1) {
+        if !is_wanted || !rules::is_open(slots.end, record(&seen), seen.tick().next().0) {
             continue;
         }
         save(id)?;
@@ -109,7 +109,7 @@ async fn fate_unless_taken(
             Event::Settled { fate: fate @ Fate::Applied { .. }, .. } => return Ok(Some(fate)),
             Event::Settled { .. } if is_refused => return Err(JoinError::NoDoor),
             Event::Settled { .. } => return Err(JoinError::Expired),
-            Event::Tick(seen) if !rules::is_open(slots, record(&seen), seen.tick() + 1) => {
+            Event::Tick(seen) if !rules::is_open(slots, record(&seen), seen.tick().next().0) => {
                 let holder = record(&seen).and_then(rules::Citizen::decode);
                 if holder.is_none_or(|holder| holder.keys.live(&key.public().0).is_none()) {
                     return Ok(None);

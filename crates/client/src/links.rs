@@ -330,7 +330,7 @@ impl Links {
             self.leave(trouble);
             return self.replace_own();
         }
-        let lag = last.saturating_add(1).saturating_sub(own.next.unwrap_or(0));
+        let lag = last.saturating_add(1).since(own.next.unwrap_or(Tick(0)));
         let rival = self.rival.as_ref().map(|rival| rival.id);
         self.has_kept_up |= own.id == id && self.outrun_by.is_none_or(|(by, _)| Some(by) != rival);
         if lag == 0 {
@@ -497,7 +497,7 @@ impl Links {
             id,
             gateway,
             next: None,
-            skip_from: 0,
+            skip_from: Tick(0),
             greeting: None,
             is_lively: false,
             is_excused: false,

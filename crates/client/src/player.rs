@@ -3,7 +3,7 @@
 use crate::{ActError, Client, Command, Config, Event, Instant, LinkId, Now, Seen, UnixMs};
 use bytes::Bytes;
 use futures::{FutureExt, SinkExt, StreamExt, future::BoxFuture};
-use hollowmere_protocol::{Action, Fate, Founding, Tick, api};
+use hollowmere_protocol::{Action, Fate, Founding, api};
 use std::{
     collections::VecDeque,
     future::poll_fn,
@@ -110,7 +110,7 @@ impl Player {
     pub fn act_within(
         &mut self,
         verb: impl Into<Bytes>,
-        life_ticks: Tick,
+        life_ticks: u64,
     ) -> Result<Action, ActError> {
         let action = self.client.act_within(verb.into(), life_ticks, now())?;
         self.send_now();

@@ -235,7 +235,7 @@ impl CertificateCache {
         founding: &Founding,
     ) -> Result<Arc<Certified>, CertificateError> {
         let header = certificate.header;
-        let slot = &self.0[header.tick as usize % self.0.len()];
+        let slot = &self.0[header.tick.0 as usize % self.0.len()];
         let known = slot.read().unwrap_or_else(PoisonError::into_inner).clone();
         if let Some(known) = known.filter(|k| k.header == header && header.world == founding.id()) {
             return Ok(known);

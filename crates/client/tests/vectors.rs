@@ -92,7 +92,7 @@ impl State {
 
     fn filter(&self, centre: Area) -> CrowdFilter {
         let scenes = Vec::from_iter(centre.surroundings(SIDE).into_iter().map(|it| self.scene(it)));
-        CrowdMeter::default().choose(0, ADA, &Vec::from_iter(&scenes)).0
+        CrowdMeter::default().choose(Tick(0), ADA, &Vec::from_iter(&scenes)).0
     }
 
     fn around(
@@ -165,12 +165,13 @@ impl Story {
         let sign = |sequence, expiry, verb: &'static str| {
             Action::sign(&committee.founding, &key, ADA, sequence, expiry, verb.into())
         };
-        let actions = [sign(0, 97, "step"), sign(0, 97, "other"), sign(1, 3, "lost")];
+        let actions =
+            [sign(0, Tick(97), "step"), sign(0, Tick(97), "other"), sign(1, Tick(3), "lost")];
         let (corner, beside) = (Area { x: 0, y: 0 }, Area { x: 1, y: 0 });
         let one = State::new(committee.founding.first_header(), corner, "here", 0, &[]);
         let two = State::new(one.header, corner, "there", 0, &[&actions[0]]);
         let three = State::new(two.header, corner, "there", 0, &[]);
-        let last = [sign(2, 99, "far"), sign(3, 99, "farther")];
+        let last = [sign(2, Tick(99), "far"), sign(3, Tick(99), "farther")];
         let four = State::new(three.header, beside, "far", 0, &[&last[0], &last[1]]);
         let five = State::new(four.header, beside, "far", CROWD_MAX.count, &[]);
         let six = State::new(five.header, beside, "far", CROWD_MAX.count + 1, &[]);
@@ -191,7 +192,7 @@ impl Story {
             ("another sequence number", false, altered(&|it| it.body.sequence = 1)),
             ("another world's tag", false, altered(&|it| it.body.world[0] ^= 1)),
             ("a verb of 257 bytes", false, {
-                Action::sign(founding, &SecretKey::from_seed(&[7; 32]), ADA, 0, 97, long)
+                Action::sign(founding, &SecretKey::from_seed(&[7; 32]), ADA, 0, Tick(97), long)
             }),
         ];
         let case = |(name, valid, action): (&str, bool, Action)| {
@@ -372,8 +373,8 @@ impl Story {
         let lies = lies.map(|(name, tell)| {
             let mut update = two.update(&self.committee, Some(one));
             tell(&mut update);
-            assert!(verify(&update, on_time(2), Some(&seen[0])).is_err(), "{name}");
-            json!({ "name": name, "frame": frame(&update), "at_ms": on_time(2) })
+            assert!(verify(&update, on_time(Tick(2)), Some(&seen[0])).is_err(), "{name}");
+            json!({ "name": name, "frame": frame(&update), "at_ms": on_time(Tick(2)) })
         });
 
         // The scenes are those of 0,0 and 1,0, where Ada is, and then the crowd's.
@@ -403,12 +404,12 @@ impl Story {
         let crowd_lies = crowd_lies.map(|(name, tell)| {
             let mut update = six.update(&self.committee, Some(five));
             tell(update.surroundings.as_mut().unwrap());
-            assert!(verify(&update, on_time(6), Some(&seen[4])).is_err(), "{name}");
-            json!({ "name": name, "frame": frame(&update), "at_ms": on_time(6) })
+            assert!(verify(&update, on_time(Tick(6)), Some(&seen[4])).is_err(), "{name}");
+            json!({ "name": name, "frame": frame(&update), "at_ms": on_time(Tick(6)) })
         });
 
         let bare = Update { record: None, surroundings: None, ..two.update(&self.committee, None) };
-        let old_ms = founding.boundary_ms(2 + api::YOUNG_TICKS);
+        let old_ms = founding.boundary_ms(Tick(2 + api::YOUNG_TICKS));
         let from_history = [(old_ms - 1, false), (old_ms, true)].map(|(at_ms, valid)| {
             assert_eq!(verify(&bare, at_ms, Some(&seen[0])).is_ok(), valid);
             json!({ "frame": frame(&bare), "at_ms": at_ms, "valid": valid })
@@ -431,20 +432,20 @@ impl Story {
             hex(&api::Request::Hello(api::Hello { version, world, follow, resume, skip_from }))
         };
         let area = Area { x: 1, y: 2 };
-        let resume = api::Resume { after: 3, centre: Some(area) };
+        let resume = api::Resume { after: Tick(3), centre: Some(area) };
         let refusal = |action, reason| hex(&Reply::Refusal(api::Refusal::new(action, reason)));
         let Update { certificate, receipts, .. } = self.states[1].update(&self.committee, None);
         let recalled = api::Recalled { certificate, receipts: receipts.unwrap() };
         json!({
             "recalled: tick 2": hex(&Reply::Recalled(recalled)),
-            "hello: ticks, every one": hello(Follow::Ticks, None, u64::MAX),
-            "hello: area 1,2": hello(Follow::Area(area), None, 0),
-            "hello: citizen 5, after tick 3, centre 1,2, skip from 7": hello(Follow::Citizen(ADA), Some(resume), 7),
-            "recall: ticks 2 to 9": hex(&api::Request::Recall { from: 2, through: 9 }),
+            "hello: ticks, every one": hello(Follow::Ticks, None, Tick::MAX),
+            "hello: area 1,2": hello(Follow::Area(area), None, Tick(0)),
+            "hello: citizen 5, after tick 3, centre 1,2, skip from 7": hello(Follow::Citizen(ADA), Some(resume), Tick(7)),
+            "recall: ticks 2 to 9": hex(&api::Request::Recall { from: Tick(2), through: Tick(9) }),
             "submit: the first action": hex(&api::Request::Submit(self.actions[0].clone())),
             "ping: 258": hex(&api::Request::Ping(258)),
             "pong: 258": hex(&Reply::Pong(258)),
-            "status: tick 4": hex(&Reply::Status(api::Status { newest: 4 })),
+            "status: tick 4": hex(&Reply::Status(api::Status { newest: Tick(4) })),
             "refusal: malformed": refusal(None, api::Reason::Malformed),
             "refusal: the first action, busy": refusal(Some(self.actions[0].id()), api::Reason::Busy),
             "goodbye: not_ready": hex(&Reply::Goodbye(api::Goodbye::NotReady)),
@@ -487,17 +488,12 @@ fn meter() -> Vec<Value> {
         (289, 1, (12_000, 700_000), 0, 0),
         (290, 1, (5_000, 700_001), 0, 1),
     ];
-    let case = |(tick, thinning, (count, bytes), delta_bytes, allowed): (
-        Tick,
-        u8,
-        _,
-        usize,
-        u8,
-    )| {
+    let case = |(tick, thinning, (count, bytes), delta_bytes, allowed): (u64, u8, _, usize, u8)| {
         let delta = SceneUpdate::Delta(SceneDelta(vec![0; delta_bytes].into()));
-        meter.record(tick, thinning, CrowdSize { count, bytes }, &[delta]);
-        let allows =
-            |&deeper: &u8| meter.allows(tick + 1, deeper, CrowdSize { count: 1, bytes: 150_001 });
+        meter.record(Tick(tick), thinning, CrowdSize { count, bytes }, &[delta]);
+        let allows = |&deeper: &u8| {
+            meter.allows(Tick(tick + 1), deeper, CrowdSize { count: 1, bytes: 150_001 })
+        };
         assert_eq!((0..=24).rfind(allows), Some(allowed), "{tick}");
         json!({ "tick": tick, "thinning": thinning, "wider": { "count": count, "length": bytes },
             "delta_bytes": delta_bytes, "allowed": allowed })

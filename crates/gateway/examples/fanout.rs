@@ -28,9 +28,9 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// Time to make the world and execute its ticks; then to log in; then the measured ticks.
 const LEAD: Duration = Duration::from_secs(30);
-const WALKING: Tick = 20;
-const LOGIN: Tick = WALKING + 10;
-const LAST: Tick = LOGIN + 25;
+const WALKING: u64 = 20;
+const LOGIN: u64 = WALKING + 10;
+const LAST: u64 = LOGIN + 25;
 
 fn main() {
     let numbers: Vec<usize> = std::env::args().skip(1).map(|it| it.parse().unwrap()).collect();
@@ -49,12 +49,12 @@ fn serve(players: usize, crowd: u32, threads: usize) {
     let mut traffic = Traffic::new(&stage.ticks[0].world, &founding.world, load, 5);
     let mut online = BTreeSet::new();
     for tick in 1..=LAST {
-        let inputs = traffic.inputs(&stage.ticks.last().unwrap().world, tick);
+        let inputs = traffic.inputs(&stage.ticks.last().unwrap().world, Tick(tick));
         online.extend(inputs.iter().map(|action| action.citizen).filter(|_| tick <= WALKING));
         stage.advance(inputs.to_vec());
         traffic.handle_executed(stage.ticks.last().unwrap().executed.as_ref().unwrap());
     }
-    let recents: Vec<_> = (0..=LAST).map(|tick| Arc::new(stage.recent(tick))).collect();
+    let recents: Vec<_> = (0..=LAST).map(|tick| Arc::new(stage.recent(Tick(tick)))).collect();
     // All players come from one address.
     let (connections_per_address, player_mb_per_address_per_s) = (u32::MAX, u32::MAX);
     let limits = Limits {
@@ -67,25 +67,25 @@ fn serve(players: usize, crowd: u32, threads: usize) {
     let show = |tick: Tick| {
         let wait = founding.boundary(tick).duration_since(SystemTime::now());
         std::thread::sleep(wait.expect("this machine is too slow for the lead time"));
-        backstage.recent.send_replace(recents[tick as usize].clone());
+        backstage.recent.send_replace(recents[tick.0 as usize].clone());
     };
-    show(WALKING);
+    show(Tick(WALKING));
 
     let citizens: Vec<_> = online.into_iter().take(players).collect();
     let mut child = Command::new(std::env::current_exe().unwrap());
     let mut child = child.stdin(Stdio::piped()).spawn().unwrap();
     let orders = serde_json::json!((founding.to_json(), serving.address, citizens));
     write!(child.stdin.take().unwrap(), "{orders}").unwrap();
-    (WALKING + 1..=LOGIN).for_each(show);
+    Tick(WALKING + 1).through(Tick(LOGIN)).for_each(show);
     let (cpu_before, mut written) = (cpu_ms(), Vec::new());
     for tick in LOGIN + 1..=LAST {
-        show(tick);
+        show(Tick(tick));
         written.push(serving.gateway.counters.delivery_us.load(Relaxed) as f64 / 1000.0);
     }
     let cpu = (cpu_ms() - cpu_before) / (LAST - LOGIN) as f64;
     child.wait().unwrap();
     let admissions = backstage.admissions.lock();
-    let measured = admissions.iter().filter(|(_, at)| *at > founding.boundary(LOGIN));
+    let measured = admissions.iter().filter(|(_, at)| *at > founding.boundary(Tick(LOGIN)));
     let delays = measured.map(|&(sent_us, at)| (unix_us(at) - sent_us) as f64 / 1000.0);
     println!("an action: admitted after {} ms", spread(delays.collect()));
     println!("gateway: {cpu:.0} ms of processor a tick; last write after {} ms", spread(written));
@@ -141,7 +141,7 @@ async fn play() {
                     }
                 };
                 match event {
-                    Event::Tick(seen) if seen.tick() > LOGIN => {
+                    Event::Tick(seen) if seen.tick() > Tick(LOGIN) => {
                         let age = player.client().founding().boundary(seen.tick()).elapsed();
                         let age_ms = age.unwrap().as_secs_f64() * 1000.0;
                         ticks.push((age_ms, !seen.receipts.is_empty(), seen.frame_bytes));
@@ -154,7 +154,8 @@ async fn play() {
         })
     };
     let players = Vec::from_iter(citizens.into_iter().map(follow));
-    tokio::time::sleep(founding.boundary(LOGIN).duration_since(SystemTime::now()).unwrap()).await;
+    tokio::time::sleep(founding.boundary(Tick(LOGIN)).duration_since(SystemTime::now()).unwrap())
+        .await;
     let cpu_before = cpu_ms();
     let players = futures::future::try_join_all(players).await.unwrap();
     let cpu_us = (cpu_ms() - cpu_before) * 1000.0 / (LAST - LOGIN) as f64 / players.len() as f64;

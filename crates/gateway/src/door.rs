@@ -127,7 +127,7 @@ impl Door {
         if amendment::is_reserved(action.citizen) {
             Vote::cast_by(&action, record, tick, &self.founding).ok_or(Reason::Unauthorised)?;
         } else {
-            rules::admit(&self.params, record, &request(&action), tick).map_err(reason)?;
+            rules::admit(&self.params, record, &request(&action), tick.0).map_err(reason)?;
         }
 
         let revokes = matches!(Verb::decode(&action.verb), Some(Verb::RevokeKey { .. }));

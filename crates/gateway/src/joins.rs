@@ -108,7 +108,7 @@ mod tests {
     use std::net::{IpAddr, Ipv4Addr};
 
     const TICK_MS: u64 = 600;
-    const HOUR_TICKS: Tick = 6_000;
+    const HOUR_TICKS: u64 = 6_000;
     const SLOTS: u32 = 1_000_000;
 
     /// The doors of a world with the default founding and limits.
@@ -131,13 +131,14 @@ mod tests {
             };
             let founding = Committee::new(count as _, 0, world, Default::default()).founding;
             let doors = (0..count).map(|_| Joins::new(&founding, 256)).collect();
-            Self { doors, tick: 1, signed: 0 }
+            Self { doors, tick: Tick(1), signed: 0 }
         }
 
         fn send(&mut self, door: usize, from: Origin, number: u64) -> Result<(), Reason> {
             let mut id = Hash::default();
             id.0[..8].copy_from_slice(&number.to_le_bytes());
-            let (expiry, now) = (self.tick / 50 * 50 + 100, Instant::from_ms(self.tick * TICK_MS));
+            let (expiry, now) =
+                (Tick(self.tick.0 / 50 * 50 + 100), Instant::from_ms(self.tick.0 * TICK_MS));
             let join = Join { id, expiry, origin: from };
             self.doors[door].may_enter(join, now).map(|()| self.doors[door].count(join, now))
         }
@@ -170,7 +171,7 @@ mod tests {
         let mut world = Doors::new(64);
         let mut joined = 0;
         for tick in (1..100).chain((1..=30 * 24).map(|hour| hour * HOUR_TICKS)) {
-            world.tick = tick;
+            world.tick = Tick(tick);
             joined += world.flood_all(in_the_48);
         }
         assert_eq!(joined, 64 * (256 + 8 * 30 / 7));
@@ -181,7 +182,7 @@ mod tests {
         let ticks_needed = |count| {
             let (mut world, mut waiting) = (Doors::new(count), 200);
             (1..100).find(|&tick| {
-                world.tick = tick;
+                world.tick = Tick(tick);
                 world.flood_all(in_the_48);
                 waiting -= (0..waiting).filter(|_| world.join(0, ipv4(1)).is_ok()).count();
                 waiting == 0
@@ -196,7 +197,7 @@ mod tests {
         for count in [4, 64] {
             let (mut world, mut newcomers) = (Doors::new(count), 0..);
             for tick in 1..=200 {
-                world.tick = tick;
+                world.tick = Tick(tick);
                 world.flood_all(in_the_48);
                 for number in newcomers.by_ref().take(500) {
                     let from = ipv4(if number % 10 == 1 { number / 2000 * 10 + 1 } else { number });
@@ -211,7 +212,7 @@ mod tests {
     fn a_fresh_site_gets_in_while_many_others_use_up_the_pace() {
         let mut world = Doors::new(4);
         for tick in 1..=20 {
-            world.tick = tick;
+            world.tick = Tick(tick);
             let joined = (0..7200).filter(|turn| world.join(0, ipv4(turn % 72)).is_ok()).count();
             assert!(joined >= 200, "only {joined} in tick {tick}");
             assert_eq!(world.join(0, ipv4(1000 + tick as u32)), Ok(()), "tick {tick}");

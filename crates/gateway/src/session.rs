@@ -16,7 +16,7 @@ use hollowmere_rules::IDS_MAX;
 use std::sync::Arc;
 
 /// One recall searches no further than this.
-const RECALL_TICKS_MAX: Tick = 128;
+const RECALL_TICKS_MAX: u64 = 128;
 
 /// To drive it: pass each frame to [`Self::handle_frame`], and send what that returns. After a frame and
 /// whenever the witness's ticks change, call [`Self::poll`] until it is idle. Send [`Self::heartbeat`] whenever
@@ -47,10 +47,10 @@ impl Session {
         Self {
             founding,
             follow: None,
-            next: 0,
+            next: Tick(0),
             centre: None,
             meter: CrowdMeter::default(),
-            skip_from: 0,
+            skip_from: Tick(0),
             recall: None,
         }
     }
@@ -163,7 +163,7 @@ impl Session {
         }
         let Some(saved) = recent.get(self.next) else {
             return match self.next {
-                0 => Next::Send(Reply::Goodbye(Goodbye::NoHistory)),
+                Tick(0) => Next::Send(Reply::Goodbye(Goodbye::NoHistory)),
                 tick => Next::Past(tick),
             };
         };
@@ -226,8 +226,8 @@ impl Session {
         }
         // Just after a start or a download, memory begins at a young tick. The one before it has no
         // surroundings here, and must wait until it is old, by a tick more for the player's clock.
-        let newest = recent.newest().map_or(0, |newest| newest.certified.tick());
-        let age = newest.max(self.founding.tick_at_ms(unix_ms)).saturating_sub(self.next);
+        let newest = recent.newest().map_or(Tick(0), |newest| newest.certified.tick());
+        let age = newest.max(self.founding.tick_at_ms(unix_ms)).since(self.next);
         if age <= api::YOUNG_TICKS && self.follow != Some(Follow::Ticks) {
             return Reply::Goodbye(Goodbye::NotReady);
         }

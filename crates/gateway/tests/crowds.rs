@@ -46,7 +46,7 @@ impl Story {
         let action = |citizen| {
             let verb = verb.encode().into();
             let body =
-                ActionBody { world: [0; 4], citizen, key, sequence: tick, expiry: tick, verb };
+                ActionBody { world: [0; 4], citizen, key, sequence: tick.0, expiry: tick, verb };
             Action { body, signature: Signature([0; 64]) }
         };
         let inputs = Inputs::new(ids.map(action).collect());

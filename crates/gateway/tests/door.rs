@@ -4,7 +4,7 @@ mod stage;
 
 use hollowmere_gateway::{Door, Limits, Recent, Refusals, Sender};
 use hollowmere_network::time::Instant;
-use hollowmere_protocol::{Action, ActionId, EntityId, api::Reason, keys::SecretKey};
+use hollowmere_protocol::{Action, ActionId, EntityId, Tick, api::Reason, keys::SecretKey};
 use hollowmere_rules::Verb;
 use stage::{Stage, say, sender};
 use std::ops::Range;
@@ -24,7 +24,7 @@ impl Porch {
     }
 
     fn sign(&self, citizen: EntityId, sequence: u64) -> Action {
-        self.stage.sign(citizen, sequence, 50, &say("hi"))
+        self.stage.sign(citizen, sequence, Tick(50), &say("hi"))
     }
 
     fn forge(&self, citizen: EntityId, sequence: u64) -> Action {
@@ -34,11 +34,11 @@ impl Porch {
     }
 
     fn knock(&self, action: &Action, now_ms: u64) -> Result<(), Reason> {
-        stage::knock(&self.door, action.clone(), &self.stage.recent(0), now_ms, |_| Ok(()))
+        stage::knock(&self.door, action.clone(), &self.stage.recent(Tick(0)), now_ms, |_| Ok(()))
     }
 
     fn offer(&self, action: Action, sender: &Sender, now_ms: u64) {
-        let (recent, now) = (self.stage.recent(0), Instant::from_ms(now_ms));
+        let (recent, now) = (self.stage.recent(Tick(0)), Instant::from_ms(now_ms));
         self.door.offer(action, sender, &self.refusals.0, &recent, now).unwrap();
     }
 
@@ -65,7 +65,7 @@ fn count(admitted: &[EntityId], citizens: Range<EntityId>) -> usize {
 #[test]
 fn a_copy_is_dropped_at_first_and_let_through_later() {
     let porch = Porch::new(4, Limits::default());
-    let (action, recent) = (porch.sign(0, 0), porch.stage.recent(0));
+    let (action, recent) = (porch.sign(0, 0), porch.stage.recent(Tick(0)));
     let full = stage::knock(&porch.door, action.clone(), &recent, 0, |_| Err(Reason::Busy));
     assert_eq!(full, Err(Reason::Busy));
     assert_eq!(porch.knock(&action, 1), Ok(()), "a refused copy is not remembered");
@@ -80,7 +80,7 @@ fn a_full_door_spends_no_time_on_a_signature_and_holds_nothing_for_long() {
     assert_eq!((porch.open(0, 899), porch.refused()), (vec![], vec![]));
     assert_eq!((porch.open(0, 900), porch.refused()), (vec![], vec![Reason::Busy]));
     // The lane of a witness that is catching up is closed too, but its players should not wait for it.
-    let behind = Recent { current: false, ..porch.stage.recent(0) };
+    let behind = Recent { current: false, ..porch.stage.recent(Tick(0)) };
     let refusal = stage::knock(&porch.door, porch.sign(0, 0), &behind, 0, |_| unreachable!());
     assert_eq!(refusal, Err(Reason::NotReady));
 }
@@ -99,7 +99,7 @@ fn an_allowance_is_spent_only_by_its_own_citizen() {
     assert_eq!(admitted(1, 0..64, 0), 16);
     assert_eq!(admitted(0, 16..64, 600), 4);
     // Or a thief could fend off the revocation of the key that he stole.
-    let revoke = porch.stage.sign(0, 99, 50, &Verb::RevokeKey { key: [9; 32] });
+    let revoke = porch.stage.sign(0, 99, Tick(50), &Verb::RevokeKey { key: [9; 32] });
     assert_eq!(porch.knock(&revoke, 600), Ok(()));
 }
 
@@ -109,7 +109,7 @@ fn an_allowance_is_spent_only_by_its_own_citizen() {
 fn copies_of_joins_that_never_apply_stay_within_what_voters_let_a_lane_bring() {
     let (porch, key) = (Porch::new(4, Limits::default()), SecretKey::from_seed(&[1; 32]));
     let (founding, verb) = (&porch.stage.founding, Verb::Join { name: "x".into() }.encode());
-    let join = |id: EntityId| Action::sign(founding, &key, id, 0, 50, verb.clone().into());
+    let join = |id: EntityId| Action::sign(founding, &key, id, 0, Tick(50), verb.clone().into());
     let (joins, tick_count) = (Vec::from_iter((4..260).map(join)), 20);
     let admitted = |tick| joins.iter().filter(|it| porch.knock(it, tick * 600).is_ok()).count();
     let admitted: usize = (0..tick_count).map(admitted).sum();
@@ -121,13 +121,13 @@ fn copies_of_joins_that_never_apply_stay_within_what_voters_let_a_lane_bring() {
 fn joins_which_anyone_can_sign_cannot_fill_a_lane() {
     let (porch, key) = (Porch::new(4, Limits::default()), SecretKey::from_seed(&[1; 32]));
     let (founding, verb) = (&porch.stage.founding, Verb::Join { name: "x".into() }.encode());
-    let join = |id: EntityId| Action::sign(founding, &key, id, 0, 50, verb.clone().into());
+    let join = |id: EntityId| Action::sign(founding, &key, id, 0, Tick(50), verb.clone().into());
     assert!(join(4).is_join());
     let answers = Vec::from_iter((4..1000).map(|id| porch.knock(&join(id), 0)));
     let (admitted, refused) = answers.split_at(founding.door_joins());
     assert!(admitted.iter().all(Result::is_ok));
     assert!(refused.iter().all(|&answer| answer == Err(Reason::JoinElsewhere)));
-    assert_eq!(porch.knock(&porch.stage.sign(0, 0, 50, &say("hi")), 0), Ok(()));
+    assert_eq!(porch.knock(&porch.stage.sign(0, 0, Tick(50), &say("hi")), 0), Ok(()));
 }
 
 #[test]
@@ -201,7 +201,7 @@ fn measure_what_a_door_spends_on_an_action() {
     let actions = Vec::from_iter((0..COUNT).map(|citizen| porch.sign(citizen, 0)));
     let address = |index| format!("11.{}.{}.1", index / 256, index % 256);
     let senders = Vec::from_iter((0..COUNT).map(|index| sender(&address(index), index.into())));
-    let (recent, now, rng) = (porch.stage.recent(0), Instant::default(), &mut rand::rng());
+    let (recent, now, rng) = (porch.stage.recent(Tick(0)), Instant::default(), &mut rand::rng());
     for (name, at_once, room) in [
         ("admitted alone", 1, usize::MAX),
         ("admitted in batches", 4_096, usize::MAX),

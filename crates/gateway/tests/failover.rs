@@ -3,7 +3,10 @@
 mod stage;
 
 use hollowmere_client::{Client, Command, Config, Fate, Follow, Health, Lie, Now, Trouble, UnixMs};
-use hollowmere_protocol::api::{Goodbye, SceneUpdate, Update};
+use hollowmere_protocol::{
+    Tick,
+    api::{Goodbye, SceneUpdate, Update},
+};
 use hollowmere_rules::Verb;
 use stage::town::Millis;
 use stage::{
@@ -51,7 +54,7 @@ fn play_goes_on_when_the_own_witness_dies_with_the_leader() {
 fn a_witness_that_stalls_refuses_or_swallows_is_left() {
     for (mood, trouble) in [
         (Mood::Paused, Trouble::Silent),
-        (Mood::CutOff(5), Trouble::Stale),
+        (Mood::CutOff(Tick(5)), Trouble::Stale),
         (Mood::Stale(3), Trouble::Stale),
         (Mood::Censor, Trouble::Swallowing),
         (Mood::Busy, Trouble::Swallowing),
@@ -70,7 +73,7 @@ fn a_cheat_cannot_keep_those_whom_it_refuses_by_making_every_other_tick_late() {
     town.capacity = 0;
     for _ in 0..800 {
         let late = (town.now - 1310) / 600;
-        town.moods[0] = Mood::CutOff((late | 1).min(town.stage.newest()));
+        town.moods[0] = Mood::CutOff(Tick((late | 1).min(town.stage.newest().0)));
         town.run(10);
     }
     for person in town.people.iter().step_by(4) {
@@ -252,20 +255,20 @@ fn of_two_devices_that_pick_one_number_one_is_proved_displaced() {
     let mut town = Town::new(4, 1, 1);
     town.act_every_ms = 0;
     town.run(2000);
-    let other = town.stage.sign(0, 0, 10, &say("first"));
+    let other = town.stage.sign(0, 0, Tick(10), &say("first"));
     let frame =
         hollowmere_protocol::encode(&hollowmere_protocol::api::Request::Submit(other.clone()));
     town.people[0].client.send_untracked(frame.into());
     town.people[0].act(&say("second"), town.now).unwrap();
     town.finish();
-    assert_eq!(town.people[0].rejections, [Fate::Displaced { tick: 4, by: other.id() }]);
+    assert_eq!(town.people[0].rejections, [Fate::Displaced { tick: Tick(4), by: other.id() }]);
 }
 
 #[test]
 fn a_newcomer_is_not_led_into_the_distant_past() {
     let mut town = Town::new(4, 1, 1);
     town.run(30_000);
-    town.moods[0] = Mood::CutOff(2);
+    town.moods[0] = Mood::CutOff(Tick(2));
     town.act_every_ms = 0;
     let config = Config::new(Follow::Citizen(0), Some(town.stage.key(0)), vec![0, 1]);
     town.people[0] =
@@ -285,7 +288,7 @@ fn measure_a_third_of_64_witnesses_failing() {
     for (name, mood, halt_ms) in [
         ("killed, with the leader", Mood::Dead, 1500),
         ("paused, with the leader", Mood::Paused, 1500),
-        ("cut off", Mood::CutOff(5), 0),
+        ("cut off", Mood::CutOff(Tick(5)), 0),
         ("3 ticks stale", Mood::Stale(3), 0),
         ("censoring", Mood::Censor, 0),
         ("fine, and one tick is 1 s late", Mood::Honest, 1500),
@@ -329,7 +332,7 @@ fn a_censor_cannot_keep_its_players_by_passing_itself_off_as_a_stalled_world() {
     let mut town = Town::new(4, 40, 1);
     town.run(3500);
     for _ in 0..1000 {
-        town.moods[0] = Mood::CutOff(town.stage.newest() / 4 * 4);
+        town.moods[0] = Mood::CutOff(Tick(town.stage.newest().0 / 4 * 4));
         town.run(10);
     }
     assert!(town.people.iter().all(|person| person.client.gateway() != Some(0)));

@@ -40,7 +40,7 @@ fn wake(mut town: Town, mood: Mood) {
     let person = &town.people[0];
     assert!(person.ticks_skipped > 0);
     assert_eq!((person.waits.len(), &person.rejections[..]), (2, &[] as &[Fate]));
-    assert_eq!(person.unrecalled, [0; 0]);
+    assert_eq!(person.unrecalled, []);
 }
 
 #[test]
@@ -96,7 +96,7 @@ fn time_behind(mut shown: impl FnMut(&Town) -> Tick) -> Millis {
 
 #[test]
 fn a_gateway_that_sends_ticks_in_pairs_does_not_pass_for_one_that_catches_up() {
-    let behind_ms = time_behind(|town| 9 + (town.now - 6000) / 1280 * 2);
+    let behind_ms = time_behind(|town| Tick(9 + (town.now - 6000) / 1280 * 2));
     assert!(behind_ms < 5000, "{behind_ms} ms");
 }
 
@@ -109,9 +109,9 @@ fn a_gateway_cannot_earn_backoff_after_backoff_by_keeping_up_with_accomplices() 
             // A real one knows when a rival is due, and hears from an accomplice.
             if std::mem::replace(&mut connects, town.connects) < town.connects {
                 let is_accomplice = town.people[0].rival().is_some_and(|rival| rival < 4);
-                shown = if is_accomplice { shown + ticks_in_trial } else { town.stage.newest() };
+                shown = if is_accomplice { shown + ticks_in_trial } else { town.stage.newest().0 };
             }
-            shown
+            Tick(shown)
         });
         assert!(behind_ms < 20_000, "{behind_ms} ms");
     }

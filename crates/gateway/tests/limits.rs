@@ -6,7 +6,7 @@ mod stage;
 use futures::{SinkExt, StreamExt, stream::FuturesUnordered};
 use hollowmere_gateway::{Limits, Recent, Serving};
 use hollowmere_protocol::{
-    Area,
+    Area, Tick,
     api::{Follow, Goodbye, Reason, Refusal, Reply, Request},
 };
 use stage::{
@@ -71,7 +71,7 @@ async fn a_full_gateway_says_so_and_makes_room_at_the_cost_of_the_network_that_h
     let enter = async |address: String| {
         let mut stream = Raw::open_from(&serving, &address).await.unwrap();
         stream.send(Request::Hello(backstage.hello(Follow::Ticks, None))).await;
-        assert_eq!(stream.tick().await, Some(0));
+        assert_eq!(stream.tick().await, Some(Tick(0)));
         stream
     };
     let mut streams = Vec::new();
@@ -116,7 +116,7 @@ async fn readers_that_never_read_hold_bounded_memory_and_a_player_still_gets_a_l
     }
     let mut player = Raw::open_from(&serving, "192.0.2.1").await.unwrap();
     player.send(hello()).await;
-    assert_eq!(player.tick().await, Some(0));
+    assert_eq!(player.tick().await, Some(Tick(0)));
 }
 
 #[tokio::test]
@@ -125,7 +125,9 @@ async fn a_crowd_is_paid_for_before_it_is_copied_and_the_player_can_act_meanwhil
     let area = hollowmere_rules::Area { x: 1, y: 1 };
     let verbs = [hollowmere_rules::Verb::Travel { area }, say(&"a".repeat(100))];
     for (sequence, verb) in (0..).zip(verbs) {
-        stage.advance((0..2_000).map(|citizen| stage.sign(citizen, sequence, 50, &verb)).collect());
+        stage.advance(
+            (0..2_000).map(|citizen| stage.sign(citizen, sequence, Tick(50), &verb)).collect(),
+        );
     }
     let limits = Limits { player_mb_per_address_per_s: 1, ..Limits::default() };
     let (backstage, serving) = Backstage::serve(stage, limits, 1);
@@ -141,7 +143,8 @@ async fn a_crowd_is_paid_for_before_it_is_copied_and_the_player_can_act_meanwhil
     let place = (sent.centre, backstage.founding.world.areas_per_side);
     assert!(sent == world.surroundings(place, 0, None, &mut <_>::default()), "shared parts arrive");
     // The address's rate leaves the last stream waiting for about 40 s.
-    let (last, action) = (&mut streams[199], backstage.stage.lock().sign(199, 0, 50, &say("hi")));
+    let (last, action) =
+        (&mut streams[199], backstage.stage.lock().sign(199, 0, Tick(50), &say("hi")));
     last.send(Request::Submit(action.clone())).await;
     let refusal = Refusal::new(Some(action.id()), Reason::NumberUsed);
     assert_eq!(last.reply().await, Some(Reply::Refusal(refusal)));
@@ -153,7 +156,7 @@ async fn a_crowd_is_paid_for_before_it_is_copied_and_the_player_can_act_meanwhil
 async fn a_forger_is_cut_off_and_its_neighbour_is_not() {
     let (backstage, serving) = Backstage::serve(Stage::new(4, 4, 0), Limits::default(), 1);
     let (mut forger, mut neighbour) = (Raw::open(&serving).await, Raw::open(&serving).await);
-    let action = backstage.stage.lock().sign(0, 0, 50, &say("hi"));
+    let action = backstage.stage.lock().sign(0, 0, Tick(50), &say("hi"));
     let mut forged = action.clone();
     forged.signature.0[0] ^= 1;
     for _ in 0..100 {
@@ -203,11 +206,11 @@ async fn a_stream_catches_up_though_its_address_is_over_its_rate() {
     let mut newest = 30;
     (0..newest).for_each(|_| backstage.advance());
     let mut stream = Raw::open(&serving).await;
-    stream.send(Request::Hello(backstage.hello(Follow::Ticks, Some(0)))).await;
+    stream.send(Request::Hello(backstage.hello(Follow::Ticks, Some(Tick(0))))).await;
     let mut seen = 0;
     while seen < newest {
         tokio::select! {
-            tick = stream.tick() => seen = tick.unwrap(),
+            tick = stream.tick() => seen = tick.unwrap().0,
             () = sleep(Duration::from_millis(600)) => {
                 backstage.advance();
                 newest += 1;
@@ -258,14 +261,14 @@ async fn an_overloaded_witness_says_busy_and_keeps_sending_ticks() {
     let (backstage, serving) = Backstage::serve(Stage::new(4, 4, 0), Limits::default(), 1);
     let mut stream = Raw::open(&serving).await;
     stream.send(Request::Hello(backstage.hello(Follow::Citizen(0), None))).await;
-    assert_eq!(stream.tick().await, Some(0));
+    assert_eq!(stream.tick().await, Some(Tick(0)));
     *backstage.lane.lock() = None;
-    let action = backstage.stage.lock().sign(0, 0, 50, &say("hi"));
+    let action = backstage.stage.lock().sign(0, 0, Tick(50), &say("hi"));
     stream.send(Request::Submit(action.clone())).await;
     let refusal = Refusal { action: Some(action.id()), reason: Reason::Busy, is_final: false };
     assert_eq!(stream.reply().await, Some(Reply::Refusal(refusal)));
     backstage.advance();
-    assert_eq!(stream.tick().await, Some(1));
+    assert_eq!(stream.tick().await, Some(Tick(1)));
 }
 
 #[tokio::test]
@@ -274,10 +277,10 @@ async fn a_witness_that_is_catching_up_says_so_and_shows_nothing() {
     let hello = || Request::Hello(backstage.hello(Follow::Citizen(0), None));
     let mut early = Raw::open(&serving).await;
     early.send(hello()).await;
-    assert_eq!(early.tick().await, Some(0));
+    assert_eq!(early.tick().await, Some(Tick(0)));
 
     backstage.stage.lock().advance(Vec::new());
-    let behind = Recent { current: false, ..backstage.stage.lock().recent(1) };
+    let behind = Recent { current: false, ..backstage.stage.lock().recent(Tick(1)) };
     backstage.recent.send_replace(behind.into());
     let mut late = Raw::open(&serving).await;
     late.send(hello()).await;
@@ -298,29 +301,30 @@ async fn a_slow_reader_holds_up_nobody_is_cut_off_and_can_resume() {
     let (mut slow, mut quick) = (Raw::open(&serving).await, Raw::open(&serving).await);
     for stream in [&mut slow, &mut quick] {
         stream.send(hello(None)).await;
-        assert_eq!(stream.tick().await, Some(0));
+        assert_eq!(stream.tick().await, Some(Tick(0)));
     }
     let mut tick = 0;
     while serving.gateway.counters.slow_readers.load(Relaxed) == 0 {
-        let chatter =
-            |citizen| backstage.stage.lock().sign(citizen, tick, tick + 9, &say(&"a".repeat(100)));
+        let chatter = |citizen| {
+            backstage.stage.lock().sign(citizen, tick, Tick(tick + 9), &say(&"a".repeat(100)))
+        };
         *backstage.lane.lock() = Some((0..400).map(chatter).collect());
         backstage.advance();
         tick += 1;
-        assert_eq!(quick.tick().await, Some(tick));
+        assert_eq!(quick.tick().await, Some(Tick(tick)));
         sleep(Duration::from_millis(100)).await;
         assert!(tick < 2000, "it was never cut off");
     }
 
     let mut last = 0;
     while let Some(next) = slow.tick().await {
-        assert_eq!(next, std::mem::replace(&mut last, next) + 1);
+        assert_eq!(next, Tick(std::mem::replace(&mut last, next.0) + 1));
     }
     assert!(last < tick);
     let mut resumed = Raw::open(&serving).await;
-    resumed.send(hello(Some(last))).await;
+    resumed.send(hello(Some(Tick(last)))).await;
     for next in last + 1..=tick {
-        assert_eq!(resumed.tick().await, Some(next));
+        assert_eq!(resumed.tick().await, Some(Tick(next)));
     }
 }
 
@@ -328,20 +332,22 @@ async fn a_slow_reader_holds_up_nobody_is_cut_off_and_can_resume() {
 async fn a_stream_that_waits_for_history_still_gets_new_ticks_and_heartbeats() {
     let mut stage = Stage::new(4, 4, 0);
     for tick in 1..=30 {
-        stage.advance(Vec::from_iter((tick == 5).then(|| stage.sign(0, 0, 50, &say("hello")))));
+        stage.advance(Vec::from_iter(
+            (tick == 5).then(|| stage.sign(0, 0, Tick(50), &say("hello"))),
+        ));
     }
     let (backstage, serving) = Backstage::serve(stage, Limits::default(), 1);
     let shut = backstage.history_gate.write().await;
     let mut raw = Raw::open(&serving).await;
-    let hello = backstage.hello(Follow::Citizen(0), Some(1));
-    raw.send(Request::Hello(hollowmere_protocol::api::Hello { skip_from: 0, ..hello })).await;
-    assert_eq!(raw.tick().await, Some(30));
-    raw.send(Request::Recall { from: 2, through: 29 }).await;
+    let hello = backstage.hello(Follow::Citizen(0), Some(Tick(1)));
+    raw.send(Request::Hello(hollowmere_protocol::api::Hello { skip_from: Tick(0), ..hello })).await;
+    assert_eq!(raw.tick().await, Some(Tick(30)));
+    raw.send(Request::Recall { from: Tick(2), through: Tick(29) }).await;
     let heartbeat = futures::StreamExt::next(&mut raw.0).await.unwrap().unwrap().into_data();
     assert!(matches!(hollowmere_protocol::decode(&heartbeat), Ok(Reply::Status(_))));
     backstage.advance();
-    assert_eq!(raw.tick().await, Some(31));
+    assert_eq!(raw.tick().await, Some(Tick(31)));
     drop(shut);
     let Some(Reply::Recalled(recalled)) = raw.reply().await else { panic!("no answer") };
-    assert_eq!((recalled.certificate.header.tick, recalled.receipts.receipts.len()), (5, 1));
+    assert_eq!((recalled.certificate.header.tick, recalled.receipts.receipts.len()), (Tick(5), 1));
 }

@@ -6,7 +6,7 @@
 mod stage;
 
 use hollowmere_client::{Fate, Health};
-use hollowmere_protocol::Action;
+use hollowmere_protocol::{Action, Tick};
 use hollowmere_rules::Verb;
 use stage::{
     say,
@@ -188,7 +188,7 @@ fn no_receipt_of_any_key_can_be_hidden_in_a_gap() {
         town.run(20_000);
         wake(&mut town, mood);
         town.run(3000);
-        assert_eq!(town.people[0].unrecalled, [0; 0]);
+        assert_eq!(town.people[0].unrecalled, []);
     }
 }
 
@@ -202,7 +202,7 @@ fn a_number_that_the_record_has_forgotten_is_not_taken_for_unused() {
         town.run(2000);
     };
     town.run(2000);
-    town.smuggle(town.stage.sign(0, 100, 50, &Verb::ReplaceKey { key: other.public().0 }));
+    town.smuggle(town.stage.sign(0, 100, Tick(50), &Verb::ReplaceKey { key: other.public().0 }));
     town.run(65_000);
     let third = town.stage.key(2).public().0;
     by_other(&mut town, 0, Verb::AddKey { key: third, owner: false });

@@ -44,7 +44,7 @@ fn main() {
     let [ticks, actions, in_flight] = [2, 3, 4].map(|at| arguments[at].parse::<u64>().unwrap());
     let committee = Committee::of(4);
     let records: Vec<_> =
-        (1..=ticks).into_par_iter().map(|tick| record(&committee, tick, actions)).collect();
+        (1..=ticks).into_par_iter().map(|tick| record(&committee, Tick(tick), actions)).collect();
     let config = Config::new(committee.founding, Archive::folder(&folder.join("archive")).unwrap());
     let runner = runtime::Config::new().with_storage_directory(folder.join("log"));
     runtime::Runner::new(runner).start(|context| async move {

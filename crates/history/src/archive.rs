@@ -100,7 +100,7 @@ impl Shelf {
 
     /// The segments that should hold this tick.
     pub async fn find(&self, tick: Tick) -> Result<Vec<Span>, ArchiveError> {
-        let chapter = tick / CHAPTER_TICKS;
+        let chapter = tick.0 / CHAPTER_TICKS;
         let mut chapters = self.chapters.lock().await;
         let cached = chapters.iter().position(|(other, _)| *other == chapter);
         let spans = match cached.and_then(|at| chapters.remove(at)) {

@@ -276,7 +276,7 @@ impl Shared {
 
     async fn verified(&self, tick: Tick) -> Option<(TickRecord, TickReceipts)> {
         let founding = self.config.founding.clone();
-        if tick == 0 {
+        if tick == Tick(0) {
             let (certified, receipts) = (Certified::of_founding(&founding), Receipts::new([]));
             let record = TickRecord::new((*certified).clone(), Inputs::default(), &receipts);
             return Some((record, TickReceipts { certified, receipts }));
@@ -337,7 +337,10 @@ impl Shared {
     fn note_bad(&self, tick: Tick, source: Source) {
         match source {
             Source::Log => {
-                tracing::warn!(tick, "a tick is damaged in the history log; peers have it");
+                tracing::warn!(
+                    tick = tick.0,
+                    "a tick is damaged in the history log; peers have it"
+                );
                 self.log().places.remove(&tick);
             }
             Source::Archive(span) => self.note_damage(span),

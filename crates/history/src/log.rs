@@ -95,7 +95,7 @@ impl Log {
     }
 
     pub fn newest(&self) -> Tick {
-        self.places.last_key_value().map_or(0, |(tick, _)| *tick)
+        self.places.last_key_value().map_or(Tick(0), |(tick, _)| *tick)
     }
 
     pub fn next_number(&self) -> u64 {
@@ -105,7 +105,7 @@ impl Log {
     /// One stretch of one file with at most `count` frames: what fits in `bytes_max`, at least one.
     pub fn find(&self, from: Tick, count: u64, bytes_max: usize) -> Option<(Arc<dyn File>, Place)> {
         let mut stretch = *self.places.get(&from)?;
-        for tick in (from..from.saturating_add(count)).skip(1) {
+        for tick in from.until(from.saturating_add(count)).skip(1) {
             let Some(next) = self.places.get(&tick).filter(|next| {
                 (next.file, next.offset) == (stretch.file, stretch.offset + stretch.length as u64)
                     && stretch.length + next.length <= bytes_max
@@ -192,7 +192,7 @@ impl Writer {
             {
                 waiting.push(done);
                 let tick = certificate.header.tick;
-                if tick > 0 && !shared.log().places.contains_key(&tick) {
+                if tick > Tick(0) && !shared.log().places.contains_key(&tick) {
                     let (head, offset) = (draft.head(&certificate), length as u64);
                     let place = Place { file: number, offset, length: head.len() + draft.0.len() };
                     (length, ticks) = (length + place.length, ticks + 1);

@@ -38,16 +38,20 @@ impl Shared {
         let newest = *self.newest.borrow();
         let in_log: Vec<Tick> = self.log().places.keys().copied().collect();
         let mut held = Some(self.survey()).filter(|it| it.listed)?.archived.clone();
-        for run in in_log.chunk_by(|a, b| a + 1 == *b) {
+        for run in in_log.chunk_by(|a, b| a.next() == *b) {
             held.insert(run[0]..run[run.len() - 1] + 1);
         }
-        Some(held.holes(1..newest + 1))
+        Some(held.holes(Tick(1)..newest + 1))
     }
 
     pub(crate) fn note_damage(&self, span: Span) {
         let mut survey = self.survey();
         if survey.damaged.len() < DAMAGED_MAX && survey.damaged.insert(span) {
-            tracing::warn!(span.first, span.last, "an archived segment is damaged; mending it");
+            tracing::warn!(
+                first = span.first.0,
+                last = span.last.0,
+                "an archived segment is damaged; mending it"
+            );
         }
     }
 
@@ -87,7 +91,7 @@ async fn mend_once(shared: &Shared, peers: &Peers) -> Result<(), ArchiveError> {
     }
     mend_damaged(shared, peers).await?;
     for mut hole in shared.holes().unwrap_or_default().into_iter().rev() {
-        tracing::info!(first = hole.start, last = hole.end - 1, "filling history from peers");
+        tracing::info!(first = hole.start.0, last = hole.end.0 - 1, "filling history from peers");
         while !hole.is_empty() {
             let mut rebinder = Rebinder::new(shared, shared.config.segment_bytes);
             let reached = rebinder.fetch(peers, hole.clone()).await?;
@@ -155,7 +159,7 @@ impl<'a> Rebinder<'a> {
         let Shared { runtime, config, .. } = self.shared;
         let mut fetch: Fetch = Fetch::spawn(runtime, &config.founding, peers, ticks.clone(), 2);
         let mut budget = self.shared.mend_budget();
-        for tick in ticks.clone() {
+        for tick in ticks.start.until(ticks.end) {
             let Some(record) = runtime.timeout(PATIENCE, fetch.next()).await else {
                 return Ok(tick);
             };

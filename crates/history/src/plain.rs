@@ -34,7 +34,12 @@ pub struct Reader {
 impl Archive {
     pub fn read(&self, founding: &Arc<Founding>, from: Tick) -> Reader {
         let shelf = Shelf::new(self, founding.id());
-        Reader { shelf, founding: founding.clone(), next: from.max(1), ready: VecDeque::new() }
+        Reader {
+            shelf,
+            founding: founding.clone(),
+            next: from.max(Tick(1)),
+            ready: VecDeque::new(),
+        }
     }
 
     pub fn write(&self, founding: &Founding) -> Writer {
@@ -51,7 +56,7 @@ impl Reader {
                 return Ok(newest);
             }
         }
-        Ok(0)
+        Ok(Tick(0))
     }
 
     /// `None` after the last tick.
@@ -81,7 +86,8 @@ impl Reader {
             let bytes = self.shelf.read(span).await?;
             let frames = segment::scan(&bytes, span.frames_start(), &self.founding).into_iter();
             let frames = frames.map(|(_, frame)| frame).skip_while(|frame| frame.tick != tick);
-            let run = frames.zip(tick..=span.last).take_while(|(frame, tick)| frame.tick == *tick);
+            let run =
+                frames.zip(tick.through(span.last)).take_while(|(frame, tick)| frame.tick == *tick);
             let check = |(frame, _): (Frame, Tick)| {
                 let record = decode::<TickRecord>(&frame.record_bytes()).map_err(|_| None)?;
                 record.verify(&self.founding).map_err(Some)?;

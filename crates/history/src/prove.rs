@@ -16,7 +16,7 @@ use tokio::sync::oneshot;
 
 /// Two, so that an archive that is slow with one tick does not stop the rest.
 const WORKERS_MAX: usize = 2;
-const RECENT_TICKS: Tick = 256;
+const RECENT_TICKS: u64 = 256;
 /// A receipt in memory, with its share of the tree.
 const RECEIPT_BYTES: usize = 256;
 /// About three times what it takes to check an input and put its receipt in a tree.

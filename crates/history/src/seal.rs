@@ -52,7 +52,7 @@ async fn archive_file(shared: &Shared, number: u64, file: LogFile) -> Result<(),
     let mut whole = BTreeSet::new();
     for (span, bytes) in shared.runtime.compute(bind).await {
         shared.archive(span, bytes).await?;
-        whole.extend(span.ticks());
+        whole.extend(span.first.through(span.last));
     }
     let mut log = shared.log();
     // What rotted since it was written is a hole now, for the mender to fill.

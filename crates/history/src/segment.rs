@@ -14,7 +14,7 @@ const FRAME_HEAD_BYTES: usize = 4 + 16;
 const MAGIC: &[u8; 8] = b"HMTICKS1";
 
 /// No segment crosses a multiple of this, so finding a tick lists one small folder.
-pub(crate) const CHAPTER_TICKS: Tick = 10_000;
+pub(crate) const CHAPTER_TICKS: u64 = 10_000;
 /// Holds any tick that a founding record allows: a unit of work pays for at most 160 bytes of
 /// actions, and with their outcomes for under 200. A tick at peak has 2.2 MB. This bounds what a disk or a peer can make us allocate.
 pub(crate) const RECORD_BYTES_MAX: usize = 512 * FoundingRecord::TICK_WORK_MAX as usize;
@@ -62,7 +62,7 @@ impl Frame {
         let (length, rest) = bytes.get(offset..)?.split_first_chunk()?;
         let (checksum, rest) = rest.split_first_chunk::<16>()?;
         let body = rest.get(..u32::from_le_bytes(*length) as usize)?;
-        let tick = Tick::from_le_bytes(*body.strip_prefix(&world.0)?.first_chunk()?);
+        let tick = Tick(u64::from_le_bytes(*body.strip_prefix(&world.0)?.first_chunk()?));
         let whole = FRAME.hash(body).0.starts_with(checksum);
         whole.then(|| Self {
             tick,
@@ -108,7 +108,7 @@ fn find_after_damage(bytes: &Bytes, from: usize, founding: &Founding) -> Option<
 /// The frames of `first` and the ticks after it, as far as they are whole and in order.
 pub(crate) fn run(bytes: &Bytes, first: Tick, world: &Hash) -> Vec<Frame> {
     let mut offset = 0;
-    let frames = (first..=Tick::MAX).map_while(|tick| {
+    let frames = first.through(Tick::MAX).map_while(|tick| {
         let frame = Frame::at(bytes, offset, world).filter(|frame| frame.tick == tick)?;
         offset += frame.bytes.len();
         Some(frame)
@@ -129,7 +129,7 @@ impl Span {
     }
 
     pub fn chapter(&self) -> u64 {
-        self.first / CHAPTER_TICKS
+        self.first.0 / CHAPTER_TICKS
     }
 
     /// The world's tag keeps us from mending, and so destroying, another world's segments.
@@ -140,9 +140,9 @@ impl Span {
     pub fn from_path(path: &str, world: &Hash) -> Option<Self> {
         let (first, last) = path.split_once('/')?.1.split_once('.')?.0.split_once('-')?;
         let span = Self { first: first.parse().ok()?, last: last.parse().ok()? };
-        let sound = (1..=span.last).contains(&span.first)
+        let sound = (Tick(1)..=span.last).contains(&span.first)
             && span.last < Tick::MAX
-            && span.last / CHAPTER_TICKS == span.chapter();
+            && span.last.0 / CHAPTER_TICKS == span.chapter();
         (sound && span.path(world) == path).then_some(span)
     }
 

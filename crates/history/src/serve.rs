@@ -54,7 +54,7 @@ impl Shared {
         let end = from.saturating_add(count).min(self.newest.borrow().saturating_add(1));
         let (mut records, mut byte_count) = (Vec::new(), 0);
         for _ in 0..READS_MAX {
-            let next = from + records.len() as Tick;
+            let next = from + records.len() as u64;
             if next >= end || byte_count >= SHORT_BYTES {
                 break;
             }
@@ -86,9 +86,9 @@ impl Shared {
                 let mut pieces = record.chunks(ANSWER_BYTES_MAX);
                 let count = pieces.len() as u16;
                 let piece = pieces.nth(request.piece.into()).map(|it| record.slice_ref(it));
-                Answer { newest: 0, pieces: count, records: Vec::from_iter(piece) }
+                Answer { newest: Tick(0), pieces: count, records: Vec::from_iter(piece) }
             }
-            _ => Answer { newest: 0, pieces: 1, records },
+            _ => Answer { newest: Tick(0), pieces: 1, records },
         }
     }
 }

@@ -38,14 +38,14 @@ impl Case {
             let say = |citizen| {
                 let key = SecretKey::of_founding_citizen(params.seed, citizen);
                 let verb = Verb::Say { text: format!("tick {tick}") }.encode().into();
-                let mut action = Action::sign(founding, &key, citizen, tick, tick + 9, verb);
-                action.signature.0[40] ^= u8::from(lie == Some(Lie::Signature(tick)));
+                let mut action = Action::sign(founding, &key, citizen, tick, Tick(tick + 9), verb);
+                action.signature.0[40] ^= u8::from(lie == Some(Lie::Signature(Tick(tick))));
                 action
             };
             let inputs = Inputs::new((0..5).map(say).collect());
             let executed = executor.execute(&world, &header, &inputs).unwrap();
             (world, header) = (executed.world, executed.header);
-            header.entities.0[0] ^= u8::from(lie == Some(Lie::State(tick)));
+            header.entities.0[0] ^= u8::from(lie == Some(Lie::State(Tick(tick))));
             records.push(TickRecord::new(
                 committee.certificate(header, 0..3),
                 inputs,
@@ -103,8 +103,8 @@ fn a_true_history_replays_to_its_last_hash_and_resumes() {
 
 #[test]
 fn a_replay_names_the_first_tick_that_a_quorum_lied_about() {
-    Case::new(Some(Lie::State(9))).expect("replay --from whole", false, "tick 9 is bad");
-    Case::new(Some(Lie::Signature(4))).expect("replay --from whole", false, "tick 4 is bad");
+    Case::new(Some(Lie::State(Tick(9)))).expect("replay --from whole", false, "tick 9 is bad");
+    Case::new(Some(Lie::Signature(Tick(4)))).expect("replay --from whole", false, "tick 4 is bad");
 }
 
 #[test]
@@ -162,13 +162,13 @@ fn evidence_convicts_only_the_witness_that_signed_twice() {
         Attestation::sign(founding, &keys[witness], tick, Hash([byte; 32]))
     };
     for (witness, second, holds) in [
-        (2, sign(2, 5, 2), true),
-        (2, sign(2, 5, 1), false),
-        (2, sign(2, 6, 2), false),
-        (2, sign(1, 5, 2), false),
-        (9, sign(2, 5, 2), false),
+        (2, sign(2, Tick(5), 2), true),
+        (2, sign(2, Tick(5), 1), false),
+        (2, sign(2, Tick(6), 2), false),
+        (2, sign(1, Tick(5), 2), false),
+        (9, sign(2, Tick(5), 2), false),
     ] {
-        let conflict = Conflict { witness, first: sign(2, 5, 1), second };
+        let conflict = Conflict { witness, first: sign(2, Tick(5), 1), second };
         case.write("evidence.json", serde_json::to_string(&conflict).unwrap());
         case.expect("verify evidence.json", holds, if holds { "witness-2" } else { "are not" });
     }

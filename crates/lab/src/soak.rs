@@ -107,7 +107,7 @@ fn world(seed: u64, ticks: u64, totals: &Totals, is_over: impl Fn() -> bool) -> 
     let contents = replica::contents(&busy.world, &params);
     ensure!(contents == serial, "the state differs from one action after another");
     ensure!(
-        replica::roots_from_nothing(&contents, busy.header.tick) == busy.world.roots(),
+        replica::roots_from_nothing(&contents, busy.header.tick.0) == busy.world.roots(),
         "a rebuild differs"
     );
     whole.explains(&contents.audit()).map_err(|good| anyhow!("{good:?} was not conserved"))?;

@@ -107,9 +107,9 @@ fn statements(channel: Channel, message: &Bytes) -> Vec<Statement> {
             let Ok(Message::Report { previews, attestations, .. }) = decode(message) else {
                 return Vec::new();
             };
-            let previews = previews.iter().map(|it| (Kind::Preview, it.tick, it.state_hash));
+            let previews = previews.iter().map(|it| (Kind::Preview, it.tick.0, it.state_hash));
             previews
-                .chain(attestations.iter().map(|it| (Kind::Attestation, it.tick, it.state_hash)))
+                .chain(attestations.iter().map(|it| (Kind::Attestation, it.tick.0, it.state_hash)))
                 .collect()
         }
         _ => Vec::new(),

@@ -8,7 +8,7 @@ use hollowmere_lab::{
     sim::{self, Judged, Played, Setup},
     tap::{self, Kind},
 };
-use hollowmere_protocol::Action;
+use hollowmere_protocol::{Action, Tick};
 use hollowmere_rules::{SPEECH_BYTES_MAX, Verb};
 use parking_lot::Mutex;
 
@@ -155,7 +155,8 @@ fn false_hashes_and_bad_shares_certify_nothing_and_leave_evidence() {
 fn votes_before_the_boundary_certify_no_tick_early() {
     let Story { played, .. } = Story::of("rush_clock");
     let is_early = |it: &&tap::Signed| {
-        it.kind == Kind::Preview && it.at_ms + 100 < played.plan.founding.boundary_ms(it.number)
+        it.kind == Kind::Preview
+            && it.at_ms + 100 < played.plan.founding.boundary_ms(Tick(it.number))
     };
     let cheats = &played.faults.faults[0].witnesses;
     let early: Vec<_> = played.signed.iter().filter(is_early).collect();
@@ -186,7 +187,7 @@ fn a_flood_makes_no_tick_late() {
     assert!(story.played.history.iter().any(|record| record.inputs.len() >= quota));
     // Before the cap replaced quotas, this story brought eleven of them.
     let inputs = story.played.history.iter().flat_map(|record| record.inputs.iter());
-    let useless_count = inputs.filter(|action| action.expiry == 0).count();
+    let useless_count = inputs.filter(|action| action.expiry == Tick(0)).count();
     assert!(useless_count >= 11 * quota, "only {useless_count}");
 }
 

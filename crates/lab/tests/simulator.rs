@@ -128,7 +128,12 @@ fn bots_do_all_that_a_phase_asks_for() {
             What::Sent(sent) if sent.kind == Kind::Honest => {
                 *per_tick.entry((record.citizen, tick)).or_insert(0) += 1;
             }
-            What::Saw { tick: 25, view: Some(view), in_crowd: true, .. } => crowd.push(view.centre),
+            What::Saw {
+                tick: hollowmere_protocol::Tick(25),
+                view: Some(view),
+                in_crowd: true,
+                ..
+            } => crowd.push(view.centre),
             What::LoggedOn { .. } => first_witnesses[usize::from(record.witness)] += 1,
             _ => {}
         }

@@ -88,7 +88,7 @@ impl PeerTable {
         let trusted = table.values().filter(|known| known.is_trusted(now));
         let mut tips = Vec::from_iter(trusted.map(|known| known.tip));
         tips.sort_unstable();
-        tips.iter().nth_back(tips.len() / 3).copied().unwrap_or(0)
+        tips.iter().nth_back(tips.len() / 3).copied().unwrap_or(Tick(0))
     }
 
     fn get(&self, peer: WitnessId) -> Known {

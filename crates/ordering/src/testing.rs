@@ -3,7 +3,7 @@
 use crate::lanes::{Batch, BatchBody, Demand, Head, Lane, OwnLane};
 use hollowmere_network::time::UnixMs;
 use hollowmere_protocol::{
-    Action, Founding, FoundingRecord, WitnessId,
+    Action, Founding, FoundingRecord, Tick, WitnessId,
     keys::{SecretKey, WitnessKey},
     testing::Committee,
 };
@@ -43,7 +43,9 @@ impl Scene {
     pub fn actions(&self, count: usize) -> Vec<Action> {
         let key = SecretKey::of_founding_citizen(0, 0);
         let next = || self.sequence.replace(self.sequence.get() + 1);
-        (0..count).map(|_| Action::sign(&self.founding, &key, 0, next(), 9, "\0".into())).collect()
+        (0..count)
+            .map(|_| Action::sign(&self.founding, &key, 0, next(), Tick(9), "\0".into()))
+            .collect()
     }
 
     pub fn batch(&self, lane: WitnessId, parent: Head, action_count: usize) -> Arc<Batch> {

@@ -35,7 +35,7 @@ pub struct Action {
 impl Action {
     pub const VERB_BYTES_MAX: usize = 256;
     /// How far ahead of a tick an action's expiry may be.
-    pub const LIFE_TICKS: Tick = 100;
+    pub const LIFE_TICKS: u64 = 100;
     /// The most units of work that one action counts for.
     pub const WORK_MAX: usize = 8;
     /// The most bytes that one unit of work pays for.
@@ -200,7 +200,7 @@ mod tests {
     #[test]
     fn an_action_counts_for_its_tag_s_price_and_pays_for_all_its_bytes() {
         let (founding, key) = (Committee::of(4).founding, SecretKey::from_seed(&[1; 32]));
-        let sign = |verb: Vec<u8>| Action::sign(&founding, &key, 0, 0, 0, verb.into());
+        let sign = |verb: Vec<u8>| Action::sign(&founding, &key, 0, 0, Tick(0), verb.into());
         assert_eq!([0x00, 0x1f, 0x20, 0xff].map(|tag| sign(vec![tag]).work()), [1, 1, 2, 8]);
         assert_eq!([0, 36, 37, 256].map(|length| sign(vec![0; length]).work()), [1, 1, 2, 3]);
         for length in 0..=Action::VERB_BYTES_MAX {

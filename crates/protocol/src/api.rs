@@ -18,13 +18,13 @@ pub const REPLY_BYTES_MAX: usize = 4 << 20;
 /// A gateway that has no update to send says its [`Status`] this often, so silence means trouble.
 pub const HEARTBEAT_MS: u64 = 800;
 /// A tick younger than this never comes from history, so a witness cannot hide its surroundings.
-pub const YOUNG_TICKS: Tick = 6;
+pub const YOUNG_TICKS: u64 = 6;
 /// A stream that is this many ticks behind goes on with the newest, so being behind has a bounded cost.
-pub const SKIP_TICKS: Tick = 16;
+pub const SKIP_TICKS: u64 = 16;
 
 /// Whether a stream whose next tick is `next` goes on with `newest` instead.
 pub fn may_skip(next: Tick, skip_from: Tick, newest: Tick) -> bool {
-    newest.saturating_sub(next.max(skip_from)) >= SKIP_TICKS
+    newest.since(next.max(skip_from)) >= SKIP_TICKS
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]

@@ -117,7 +117,7 @@ impl Certificate {
         if self.header.world != founding.id() {
             return Err(CertificateError::OtherWorld { tick });
         }
-        if tick == 0 && self == Self::of_founding(founding) {
+        if tick == Tick(0) && self == Self::of_founding(founding) {
             return Ok(Certified(self));
         }
         let signer_count = self.signers.count();
@@ -126,7 +126,7 @@ impl Certificate {
         }
         let sum =
             Attestation { tick, state_hash: self.header.state_hash(), signature: self.signature };
-        if tick == 0 || !sum.is_sum_of(&self.signers, founding) {
+        if tick == Tick(0) || !sum.is_sum_of(&self.signers, founding) {
             return Err(CertificateError::Forged { tick });
         }
         Ok(Certified(self))
@@ -178,14 +178,14 @@ mod tests {
     fn only_a_quorum_on_this_very_header_certifies() {
         let committee = Committee::of(64);
         let founding = &committee.founding;
-        let header = Header { tick: 7, ..founding.first_header() };
+        let header = Header { tick: Tick(7), ..founding.first_header() };
         assert!(committee.certificate(header, 21..64).verify(founding).is_ok());
 
         let too_few = committee.certificate(header, 22..64);
-        let error = CertificateError::TooFewSigners { tick: 7, signer_count: 42 };
+        let error = CertificateError::TooFewSigners { tick: Tick(7), signer_count: 42 };
         assert_eq!(too_few.clone().verify(founding), Err(error));
 
-        let forged = Err(CertificateError::Forged { tick: 7 });
+        let forged = Err(CertificateError::Forged { tick: Tick(7) });
         let padded = Certificate { signers: Signers::new(founding, 21..64), ..too_few };
         assert_eq!(padded.verify(founding), forged);
         let mut altered = committee.certificate(header, 0..64);

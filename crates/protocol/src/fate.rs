@@ -55,7 +55,7 @@ pub struct FateProof {
 impl FateProof {
     /// Tick 0 has no inputs, so an action can apply from tick 1 on.
     pub fn first_tick(action: &Action) -> Tick {
-        (*action.life().start()).max(1).min(action.expiry)
+        (*action.life().start()).max(Tick(1)).min(action.expiry)
     }
 
     pub fn verify(&self, action: &Action, founding: &Founding) -> Result<Fate, FateError> {

@@ -249,7 +249,7 @@ impl Founding {
     }
 
     pub fn boundary_ms(&self, tick: Tick) -> u64 {
-        self.founded_at_ms.saturating_add(tick.saturating_mul(self.tick_ms.into()))
+        self.founded_at_ms.saturating_add(tick.0.saturating_mul(self.tick_ms.into()))
     }
 
     pub fn boundary(&self, tick: Tick) -> SystemTime {
@@ -258,19 +258,19 @@ impl Founding {
 
     /// The newest tick whose boundary has passed.
     pub fn tick_at(&self, time: SystemTime) -> Tick {
-        let age = time.duration_since(self.boundary(0)).unwrap_or_default();
-        age.as_millis() as u64 / u64::from(self.tick_ms)
+        let age = time.duration_since(self.boundary(Tick(0))).unwrap_or_default();
+        Tick(age.as_millis() as u64 / u64::from(self.tick_ms))
     }
 
     pub fn tick_at_ms(&self, unix_ms: u64) -> Tick {
-        unix_ms.saturating_sub(self.founded_at_ms) / u64::from(self.tick_ms)
+        Tick(unix_ms.saturating_sub(self.founded_at_ms) / u64::from(self.tick_ms))
     }
 
     /// Tick 0 needs no certificate: the world id covers it.
     pub fn first_header(&self) -> Header {
         Header {
             world: self.id,
-            tick: 0,
+            tick: Tick(0),
             previous: Hash::EMPTY,
             inputs: Inputs::default().root(),
             receipts: Hash::EMPTY,

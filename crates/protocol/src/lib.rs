@@ -13,6 +13,7 @@ mod founding;
 mod hash;
 pub mod keys;
 pub mod merkle;
+mod ordinal;
 mod receipt;
 mod scene;
 pub mod testing;
@@ -26,6 +27,7 @@ pub use entity::{ENTITY_DEPTH, EntityProof, PageProof, entity_leaf, page_hash, p
 pub use fate::{Fate, FateError, FateProof};
 pub use founding::{Card, Founding, FoundingError, FoundingRecord, Roots, WorldParams};
 pub use hash::{Domain, Hash};
+pub use ordinal::{Epoch, Tick};
 pub use receipt::{Receipt, Receipts, ReceiptsProof};
 pub use scene::{
     Area, CROWD_MAX, Census, CrowdFilter, CrowdMeter, CrowdSize, SCENE_DEPTH, Scene, SceneDelta,
@@ -33,8 +35,6 @@ pub use scene::{
 };
 pub use tick::{Header, Inputs, RecordError, TickRecord};
 
-/// A tick's number. Tick 0 is the first state; tick n's boundary is n tick lengths after the founding.
-pub type Tick = u64;
 /// An entity's place in the entities tree. A citizen is an entity.
 pub type EntityId = u32;
 /// A witness's place in the founding record.

@@ -168,7 +168,7 @@ mod tests {
             citizen: u32::from(b % 3) * 255,
             key: PublicKey([c % 2; 32]),
             sequence: u64::from(d % 2),
-            expiry: u64::from(e % 2),
+            expiry: Tick(u64::from(e % 2)),
             verb: vec![f % 2; usize::from(f % 3)].into(),
         };
         Action { body, signature: Signature([g; 64]) }

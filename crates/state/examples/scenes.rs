@@ -4,7 +4,7 @@
 //! hostile crowds cost a player in bytes. journal/scenes.md has the figures.
 
 use hollowmere_protocol::{
-    Action, ActionBody, Area, CrowdMeter, Header, Inputs, Scene, encode,
+    Action, ActionBody, Area, CrowdMeter, Header, Inputs, Scene, Tick, encode,
     keys::{SecretKey, Signature},
     testing::Committee,
 };
@@ -75,7 +75,7 @@ fn inputs(ids: impl Iterator<Item = u32>, sequence: u64, verb: &Verb) -> Inputs 
     let action = |citizen| {
         let verb = verb.encode().into();
         let body =
-            ActionBody { world: [0; 4], citizen, key, sequence, expiry: sequence + 50, verb };
+            ActionBody { world: [0; 4], citizen, key, sequence, expiry: Tick(sequence + 50), verb };
         Action { body, signature: Signature([0; 64]) }
     };
     Inputs::new(ids.map(action).collect())
@@ -94,7 +94,7 @@ fn usual_mix() {
         let (mut witness, mut player, mut empty) = (Vec::new(), Vec::new(), Vec::new());
         let (mut busiest, mut busiest_bytes, mut changed_count) = (Vec::new(), 0, 0);
         for tick in 1..=400 {
-            let inputs = traffic.inputs(&world, tick);
+            let inputs = traffic.inputs(&world, Tick(tick));
             let (executed, witness_us) = timed(|| executor.execute(&world, &header, &inputs));
             let executed = executed.expect("there is no disk");
             let changed = traffic.handle_executed(&executed);

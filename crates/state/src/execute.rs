@@ -116,7 +116,7 @@ pub fn world_params(params: &rules::Params) -> WorldParams {
 /// An action, as the rules take it.
 pub fn request(action: &Action) -> rules::Request<'_> {
     let (citizen, sequence, expiry) = (action.citizen, action.sequence, action.expiry);
-    rules::Request { citizen, key: &action.key.0, sequence, expiry, verb: &action.verb }
+    rules::Request { citizen, key: &action.key.0, sequence, expiry: expiry.0, verb: &action.verb }
 }
 
 impl Executor {
@@ -149,7 +149,7 @@ impl Execute for Executor {
         let version =
             Schedule::from_record(parent.record(SCHEDULE_ID), &self.founding).version_at(tick);
         let threads = self.threads.for_items(inputs.len());
-        let rules = rules::Tick::new(&self.params, version, tick)
+        let rules = rules::Tick::new(&self.params, version, tick.0)
             .map_err(|_| ExecuteError::UnknownRules { tick, version })?;
 
         let (plays, votes) =

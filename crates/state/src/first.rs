@@ -8,7 +8,9 @@ use crate::{
     rules_params,
     tree::Leaf,
 };
-use hollowmere_protocol::{ENTITY_DEPTH, EntityId, Roots, WorldParams, keys::SecretKey, page_hash};
+use hollowmere_protocol::{
+    ENTITY_DEPTH, EntityId, Roots, Tick, WorldParams, keys::SecretKey, page_hash,
+};
 use hollowmere_rules as rules;
 use std::{
     io,
@@ -76,7 +78,7 @@ fn generate(
     let blocks = blocks.into_iter().collect::<io::Result<Vec<_>>>()?;
     let entities =
         Entities::empty(ENTITY_DEPTH).with(blocks.into_iter().flatten().collect(), threads);
-    Ok(World::default().with_entities(entities, 0, threads).0)
+    Ok(World::default().with_entities(entities, Tick(0), threads).0)
 }
 
 fn generate_block(

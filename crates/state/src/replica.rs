@@ -7,7 +7,7 @@ use crate::{
 };
 use hollowmere_protocol::{
     Action, ActionBody, Area, Domain, ENTITY_DEPTH, Header, Inputs, Roots, SCENE_DEPTH, SightKey,
-    entity_leaf,
+    Tick, entity_leaf,
     keys::{PublicKey, Signature},
     merkle, page_hash, pages_hash,
     testing::Committee,
@@ -57,7 +57,7 @@ pub fn committee(params: &rules::Params, rules_version: u32) -> Arc<Committee> {
 pub fn inputs(deeds: impl IntoIterator<Item = Deed>) -> Inputs {
     let action = |Deed { citizen, key, sequence, expiry, verb }| {
         let (key, verb) = (PublicKey(key), verb.into());
-        let body = ActionBody { world: [0; 4], citizen, key, sequence, expiry, verb };
+        let body = ActionBody { world: [0; 4], citizen, key, sequence, expiry: Tick(expiry), verb };
         Action { body, signature: Signature([0; 64]) }
     };
     Inputs::new(deeds.into_iter().map(action).collect())
@@ -98,7 +98,9 @@ impl Replica {
     }
 
     fn reload(&mut self) {
-        let Some((disk, store)) = self.stored.take_if(|_| self.header.tick > 0) else { return };
+        let Some((disk, store)) = self.stored.take_if(|_| self.header.tick > Tick(0)) else {
+            return;
+        };
         store.checkpoint(&self.world, &self.committee.certify(self.header)).expect("it is memory");
         store.close();
         let founding = &self.committee.founding;
@@ -132,8 +134,8 @@ pub fn roots_from_nothing(ledger: &MemoryLedger, tick: u64) -> Roots {
     for (&id, record) in &ledger.records {
         let pages = ledger.pages.range((id, 0)..(id + 1, 0)).map(|(_, page)| page_hash(page));
         entities.push((id, entity_leaf(record, &pages_hash(pages))));
-        let now = crate::last_look(id, tick);
-        rules::sights_with(record, now, |rules::Area { x, y }, part, sight| {
+        let now = crate::last_look(id, Tick(tick));
+        rules::sights_with(record, now.0, |rules::Area { x, y }, part, sight| {
             let scene = scenes.entry(Area { x, y }.leaf()).or_default();
             scene.insert(SightKey::new(id, part), sight.to_vec());
         });

@@ -19,7 +19,7 @@ use parking_lot::Mutex;
 use std::sync::{Arc, LazyLock, OnceLock, Weak};
 
 const LOOK_BITS: u8 = 5;
-const LOOK_TICKS: Tick = 1 << LOOK_BITS;
+const LOOK_TICKS: u64 = 1 << LOOK_BITS;
 
 /// Enough for their new leaves to be hashed side by side.
 const SCENES_AT_ONCE: usize = 32;
@@ -31,7 +31,7 @@ static NO_SCENE: LazyLock<Scene> = LazyLock::new(Scene::default);
 
 /// The time at which an entity is seen in `tick`: the last tick that equals its id, modulo [`LOOK_TICKS`].
 pub fn last_look(id: EntityId, tick: Tick) -> Tick {
-    tick.saturating_sub(tick.wrapping_sub(id.into()) % LOOK_TICKS)
+    tick.saturating_sub(tick.0.wrapping_sub(id.into()) % LOOK_TICKS)
 }
 
 #[derive(Clone)]
@@ -94,7 +94,7 @@ impl Default for Scenes {
     fn default() -> Self {
         Self {
             tree: Tree::empty(SCENE_DEPTH),
-            tick: 0,
+            tick: Tick(0),
             visible: Arc::default(),
             copies: Arc::default(),
         }
@@ -175,11 +175,11 @@ impl Sights {
             bytes.extend_from_slice(sight);
             Seen { leaf: area.morton(), key: SightKey::new(id, part), start, length }
         };
-        rules::sights_with(old_record, last_look(id, ticks.0), |area, part, sight| {
+        rules::sights_with(old_record, last_look(id, ticks.0).0, |area, part, sight| {
             old.push(keep(bytes, area, part, sight))
         });
         let (was_visible, mut is_visible) = (old.iter().any(|old| old.key.is_citizen()), false);
-        rules::sights_with(new_record, last_look(id, ticks.1), |area, part, sight| {
+        rules::sights_with(new_record, last_look(id, ticks.1).0, |area, part, sight| {
             let new = keep(bytes, area, part, sight);
             is_visible |= new.key.is_citizen();
             let before = old.iter().position(|old| (old.leaf, old.key) == (new.leaf, new.key));
@@ -245,9 +245,9 @@ pub(crate) fn follow(
 /// What time alone does to the visible citizens whose records did not change.
 fn fade(parent: &World, tick: Tick, changed: &[EntityId], threads: &Threads) -> Vec<Sights> {
     let old_tick = parent.scenes.tick;
-    let step = match tick.checked_sub(old_tick).expect("scenes are never derived backwards") {
+    let step = match tick.0.checked_sub(old_tick.0).expect("scenes are never derived backwards") {
         0 => return Vec::new(),
-        1 => CrowdFilter::new(tick as EntityId, LOOK_BITS),
+        1 => CrowdFilter::new(tick.0 as EntityId, LOOK_BITS),
         _ => Some(CrowdFilter::default()),
     };
     let due = step.and_then(|step| parent.scenes.visible.thinned(step)).expect("the list is whole");

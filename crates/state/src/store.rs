@@ -12,7 +12,7 @@ use crate::{
     load::load,
     page::{PAGE_FILE, Page, PageFile},
 };
-use hollowmere_protocol::{Certified, ENTITY_DEPTH, Founding, page_hash};
+use hollowmere_protocol::{Certified, ENTITY_DEPTH, Founding, Tick, page_hash};
 use parking_lot::{Mutex, MutexGuard, RwLock};
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -100,7 +100,7 @@ impl Store {
             Claim::FirstState => Some(Certified::of_founding(founding)),
             Claim::Certified(certificate) => certificate.verify(founding).ok(),
         };
-        let tick = certified.as_ref().map_or(0, Certified::tick);
+        let tick = certified.as_ref().map_or(Tick(0), Certified::tick);
         let world = World::default().with_entities(entities, tick, threads).0;
         let opened = match certified {
             Some(certified) => {

@@ -102,7 +102,7 @@ impl Traffic {
         let area = u64::from(rank) * 7919 % u64::from(self.params.area_count());
         let key = SecretKey::of_founding_citizen(self.params.seed, citizen).public();
         let home = self.params.area(area as u32);
-        Bot { citizen, key, player: Player::new(&record), home, acted: (0, 0) }
+        Bot { citizen, key, player: Player::new(&record), home, acted: (Tick(0), 0) }
     }
 
     /// What the bots send for `tick`, having seen `world`.
@@ -127,16 +127,17 @@ impl Traffic {
         let kind = kinds.find(|kind| lot.checked_sub(kind.1).inspect(|rest| lot = *rest).is_none());
         let (kind, rank) = (kind.expect("the mix adds up").0, self.targets.draw(&mut self.random));
         let kind = self.load.only.unwrap_or(kind);
-        let wish = Wish { kind, home: bot.home, tick: tick - 1, random: self.random.next(), rank };
+        let wish =
+            Wish { kind, home: bot.home, tick: tick.0 - 1, random: self.random.next(), rank };
         let verb = bot.player.choose(&self.params, wish, |id| {
-            let parts = rules::sights(world.record(id)?, tick)?.1;
+            let parts = rules::sights(world.record(id)?, tick.0)?.1;
             Sight::decode(&parts.iter().find(|part| part.0 == PART_THING)?.1)
         });
         let body = ActionBody {
             world: [0; 4],
             citizen: bot.citizen,
             key: bot.key,
-            sequence: 2 * tick + u64::from(bot.acted.1),
+            sequence: 2 * tick.0 + u64::from(bot.acted.1),
             expiry: tick + 10,
             verb: verb.encode().into(),
         };
@@ -231,7 +232,7 @@ impl Town {
 
     pub fn certified(&self) -> Certified {
         match self.header.tick {
-            0 => Certified::of_founding(&self.committee.founding),
+            Tick(0) => Certified::of_founding(&self.committee.founding),
             _ => self.committee.certify(self.header),
         }
     }

@@ -6,7 +6,7 @@
 //! needs a new rules version. Only before a world was founded may `UPDATE_VECTORS=1` rewrite it.
 
 use hollowmere_protocol::{
-    Action, Area, Domain, Founding, Inputs, Receipts, decode, encode, keys::Signature,
+    Action, Area, Domain, Founding, Inputs, Receipts, Tick, decode, encode, keys::Signature,
     testing::Committee,
 };
 use hollowmere_rules::{
@@ -29,7 +29,7 @@ use std::{
 const PLAIN: Setup = Setup::PLAIN;
 const RELOADED: Setup = Setup { reload_ticks: Some(1), ..PLAIN };
 const FAILURE_COUNT: usize = 22;
-const AMENDMENT: Amendment = Amendment { version: 2, first_tick: 70, tick_work: 0 };
+const AMENDMENT: Amendment = Amendment { version: 2, first_tick: Tick(70), tick_work: 0 };
 
 struct History {
     committee: Arc<Committee>,
@@ -236,10 +236,10 @@ fn a_plain_executor_that_rebuilds_its_roots_from_nothing_agrees() {
     replay(Setup { threads: 4, ..PLAIN }, |_, inputs, executed| {
         let tick = executed.header.tick;
         let version = if tick < AMENDMENT.first_tick { 1 } else { 2 };
-        let rules = rules::Tick::new(&params, version, tick).unwrap();
+        let rules = rules::Tick::new(&params, version, tick.0).unwrap();
         for action in replica::in_turn(inputs, &executed.header).into_iter().map(|at| &inputs[at]) {
             let advice =
-                rules::admit(&params, ledger.record(action.citizen), &request(action), tick);
+                rules::admit(&params, ledger.record(action.citizen), &request(action), tick.0);
             let Ok(outcome) = rules.apply(&mut ledger, request(action));
             assert_eq!(outcome.is_some(), advice.is_ok(), "no action is dropped without a reason");
             refusals.extend(advice.err().map(|refusal| refusal as u8));
@@ -250,7 +250,7 @@ fn a_plain_executor_that_rebuilds_its_roots_from_nothing_agrees() {
             ledger.set_record(id, executed.world.record(id).unwrap().to_vec());
         }
         assert_eq!(
-            replica::roots_from_nothing(&ledger, tick),
+            replica::roots_from_nothing(&ledger, tick.0),
             executed.world.roots(),
             "tick {tick}"
         );

@@ -1,7 +1,7 @@
 //! A tick's result follows from its parent and its inputs, and from nothing else.
 
 use hollowmere_protocol::{
-    Area, Domain, ENTITY_DEPTH, Inputs, SCENE_DEPTH, SceneDelta, SightKey, entity_leaf,
+    Area, Domain, ENTITY_DEPTH, Inputs, SCENE_DEPTH, SceneDelta, SightKey, Tick, entity_leaf,
     merkle::Tree, page_hash, pages_hash, testing::plain_scene_hash,
 };
 use hollowmere_rules::{self as rules, Ledger, MemoryLedger, Record};
@@ -20,7 +20,7 @@ fn plain_roots(ledger: &mut MemoryLedger, id_count: u32, tick: u64) -> hollowmer
         let Some(record) = ledger.record(id).map(<[u8]>::to_vec) else { continue };
         let pages = (0..).map_while(|number| ledger.page(id, number).unwrap());
         leaves.push((id, entity_leaf(&record, &pages_hash(pages.map(|page| page_hash(&page))))));
-        if let Some((area, parts)) = rules::sights(&record, last_look(id, tick)) {
+        if let Some((area, parts)) = rules::sights(&record, last_look(id, Tick(tick)).0) {
             let sights = parts.into_iter().map(|(part, sight)| (SightKey::new(id, part), sight));
             scenes.entry(area.morton()).or_default().extend(sights);
         }
@@ -111,6 +111,6 @@ fn a_divergence_names_the_tick_the_entity_and_the_field() {
     let wrong = right.clone().with_record(&parent, 7, Record::Citizen(citizen).encode());
 
     let found = Divergence::between((&wrong.world, &wrong.header), (&right.world, &right.header));
-    assert_eq!((found.tick, found.entity_count), (1, 1));
+    assert_eq!((found.tick, found.entity_count), (Tick(1), 1));
     assert!(found.to_string().contains("entity 7, record.citizen.healed_at: ours 4, certified 0"));
 }

@@ -1,6 +1,6 @@
 //! Whatever a disk does, opening it gives a certified world or says that it cannot.
 
-use hollowmere_protocol::{Certified, Founding};
+use hollowmere_protocol::{Certified, Founding, Tick};
 use hollowmere_state::{
     testing::{Random, Town},
     *,
@@ -104,9 +104,9 @@ fn power_may_fail_between_any_two_writes() {
     for last in (0..32).step_by(4) {
         (0..4).for_each(|_| drop(town.tick()));
         store.checkpoint(&town.world, &town.certified()).unwrap();
-        assert!(ticks.lock().drain(..).all(|tick| tick == last || tick == last + 4));
+        assert!(ticks.lock().drain(..).all(|tick| tick == Tick(last) || tick == Tick(last + 4)));
         let left = disk.after_power_loss(|| false);
-        assert_eq!(checkpoint_on(left, &town.committee.founding).tick(), last + 4);
+        assert_eq!(checkpoint_on(left, &town.committee.founding).tick(), Tick(last + 4));
     }
 }
 
@@ -125,8 +125,8 @@ fn a_failed_write_or_sync_costs_one_checkpoint_and_no_more() {
             (0..3).for_each(|_| drop(town.tick()));
             store.checkpoint(&town.world, &town.certified()).ok().map(|()| town.header.tick)
         });
-        let saved = saved.by_ref().last().unwrap_or(0);
-        if saved == 9 {
+        let saved = saved.by_ref().last().unwrap_or(Tick(0));
+        if saved == Tick(9) {
             return assert!(failing > 12);
         }
         assert!(is_sound(&town.world));
@@ -211,7 +211,7 @@ fn spilled_pages_leave_memory_and_harm_no_checkpoint() {
             }
         });
         let left = disk.after_power_loss(|| random.below(2) == 0);
-        assert_eq!(checkpoint_on(left, &town.committee.founding).tick(), saved);
+        assert_eq!(checkpoint_on(left, &town.committee.founding).tick(), Tick(saved));
         old_worlds.push(executed.world);
     }
     assert!(old_worlds.iter().all(is_sound));

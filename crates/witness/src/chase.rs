@@ -38,10 +38,10 @@ mod tests {
     #[test]
     fn it_keeps_up_through_a_burst_but_not_while_replaying_or_stuck() {
         let mut chase = Chase::default();
-        assert!(!chase.poll(10, 500, Instant::from_ms(0)));
-        assert!(!chase.poll(500, 560, Instant::from_ms(30_000)));
-        assert!(chase.poll(560, 561, Instant::from_ms(31_000)));
-        assert!(chase.poll(561, 650, Instant::from_ms(31_500)));
-        assert!(!chase.poll(600, 650, Instant::from_ms(34_000)));
+        assert!(!chase.poll(Tick(10), Tick(500), Instant::from_ms(0)));
+        assert!(!chase.poll(Tick(500), Tick(560), Instant::from_ms(30_000)));
+        assert!(chase.poll(Tick(560), Tick(561), Instant::from_ms(31_000)));
+        assert!(chase.poll(Tick(561), Tick(650), Instant::from_ms(31_500)));
+        assert!(!chase.poll(Tick(600), Tick(650), Instant::from_ms(34_000)));
     }
 }

@@ -53,8 +53,8 @@ impl Recent {
     }
 
     /// For how many ticks batches are kept, for peers that are just behind. Others ask history.
-    pub(crate) fn spare_ticks(&self) -> Tick {
-        fitting(self.work(), Self::SPARE_WORK_MAX).max(2) as Tick
+    pub(crate) fn spare_ticks(&self) -> u64 {
+        fitting(self.work(), Self::SPARE_WORK_MAX).max(2) as u64
     }
 
     /// Newest first.
@@ -67,8 +67,7 @@ impl Recent {
     }
 
     pub fn get(&self, tick: Tick) -> Option<&Arc<SavedTick>> {
-        let age = tick.checked_sub(self.ticks.front()?.certified.tick())?;
-        self.ticks.get(usize::try_from(age).ok()?)
+        self.ticks.get(tick.index_from(self.ticks.front()?.certified.tick())?)
     }
 }
 

@@ -20,7 +20,7 @@ pub use hollowmere_ordering::{Busy, Door, found_log};
 pub use status::{PeerStatus, Phase, Stages, Status};
 
 use hollowmere_network::{Asker, Channel, Inbox, Outbox, Peers, Runtime, To, watch};
-use hollowmere_protocol::{Founding, Tick, encode, keys::WitnessKey};
+use hollowmere_protocol::{Founding, encode, keys::WitnessKey};
 use hollowmere_state::{Disk, Execute, Threads};
 use std::{sync::Arc, time::Duration};
 
@@ -36,7 +36,7 @@ pub struct Config {
     /// For what can wait until a core is idle.
     pub leisure: Threads,
     /// How often the state goes to the disk. A restart replays at most about this many ticks.
-    pub checkpoint_ticks: Tick,
+    pub checkpoint_ticks: u64,
 }
 
 impl Config {
@@ -50,7 +50,7 @@ impl Config {
         let history = hollowmere_history::Config::new(founding.clone(), archive);
         let executor = Arc::new(hollowmere_state::Executor::new(founding.clone(), threads.clone()));
         // A small state loads at once, so replaying is most of its restart.
-        let checkpoint_ticks = (20 + Tick::from(founding.world.state_mb) / 100).min(50);
+        let checkpoint_ticks = (20 + u64::from(founding.world.state_mb) / 100).min(50);
         let leisure = threads.at_leisure();
         Self { founding, role, disk, history, executor, threads, leisure, checkpoint_ticks }
     }

@@ -127,12 +127,12 @@ impl Pipeline {
     }
 
     pub fn executed_tick(&self) -> Tick {
-        self.base_tick() + self.ahead.len() as Tick
+        self.base_tick() + self.ahead.len() as u64
     }
 
     pub fn run_mut(&mut self, tick: Tick) -> Option<&mut Run> {
-        let at = tick.checked_sub(self.base_tick() + 1)?;
-        self.ahead.get_mut(usize::try_from(at).ok()?)
+        let at = tick.index_from(self.base_tick().next())?;
+        self.ahead.get_mut(at)
     }
 
     pub fn has_certificate(&self, tick: Tick) -> bool {
@@ -161,7 +161,7 @@ impl Pipeline {
     /// Undoes what the agenda overrules, and returns the ticks that it makes final.
     pub fn handle_agenda(&mut self, agenda: &Agenda) -> Vec<Tick> {
         let mut finals = Vec::new();
-        for (tick, run) in (self.base_tick() + 1..).zip(&mut self.ahead) {
+        for (tick, run) in self.base_tick().next().through(Tick::MAX).zip(&mut self.ahead) {
             let Some(digest) = run.tentative else { continue };
             let Some(cut) = agenda.cut_of(tick) else { break };
             if cut.digest != digest {
@@ -192,7 +192,7 @@ impl Pipeline {
         if self.ahead.len() >= 4 && action_count >= ACTIONS_AHEAD_MAX {
             return None;
         }
-        let ticks = self.executed_tick() + 1..=self.base_tick() + TICKS_AHEAD_MAX;
+        let ticks = self.executed_tick().next().through(self.base_tick() + TICKS_AHEAD_MAX);
         let source = |tick| {
             let record = self.records.get(&tick).cloned().map(Source::Record);
             record.or_else(|| agenda.cut_of(tick).cloned().map(Source::Cut))

@@ -6,7 +6,7 @@ use commonware_runtime::{Clock, Runner, Supervisor, deterministic};
 use hollowmere_history::Archive;
 use hollowmere_network::{Channel, Deliver, Inbox, Outbox, To, time::WallClock};
 use hollowmere_ordering::message::Message::Present;
-use hollowmere_protocol::{Header, WitnessId, encode, testing::Committee};
+use hollowmere_protocol::{Header, Tick, WitnessId, encode, testing::Committee};
 use hollowmere_state::{self as state, MemoryDisk, Threads, testing::Town};
 use hollowmere_witness::{Config, Phase, Role, message::Message};
 use std::{
@@ -40,7 +40,7 @@ fn conduct_with(claimant_count: WitnessId) -> Conduct {
         let committee = Committee::new(4, context.wall().0, params, roots);
         let (founding, key) = (committee.founding.clone(), committee.keys[0].clone());
         let first = founding.first_header();
-        let header = Header { tick: 1, previous: first.state_hash(), ..first };
+        let header = Header { tick: Tick(1), previous: first.state_hash(), ..first };
         let claim = Message::Report {
             saved: committee.certificate(header, 1..4).into(),
             whole: true,

@@ -40,7 +40,14 @@ fn whole<'de, D: Deserializer<'de>, T: TryFrom<u64>>(json: D) -> Result<T, D::Er
 impl From<SignedAction> for Action {
     fn from(json: SignedAction) -> Self {
         let SignedAction { world, citizen, key, sequence, expiry, verb, signature } = json;
-        let body = ActionBody { world, citizen, key, sequence, expiry, verb: verb.into() };
+        let body = ActionBody {
+            world,
+            citizen,
+            key,
+            sequence,
+            expiry: hollowmere_protocol::Tick(expiry),
+            verb: verb.into(),
+        };
         Self { body, signature }
     }
 }
@@ -48,7 +55,7 @@ impl From<SignedAction> for Action {
 impl From<Action> for SignedAction {
     fn from(Action { body, signature }: Action) -> Self {
         let ActionBody { world, citizen, key, sequence, expiry, verb } = body;
-        Self { world, citizen, key, sequence, expiry, verb: verb.into(), signature }
+        Self { world, citizen, key, sequence, expiry: expiry.0, verb: verb.into(), signature }
     }
 }
 
@@ -158,7 +165,13 @@ impl Fate {
             Some(protocol::Fate::Displaced { .. }) => (FateKind::Displaced, None),
             Some(protocol::Fate::Expired { .. }) => (FateKind::Expired, None),
         };
-        Self { action: action.id(), fate: kind, tick: fate.map(|fate| fate.tick()), outcome, proof }
+        Self {
+            action: action.id(),
+            fate: kind,
+            tick: fate.map(|fate| fate.tick().0),
+            outcome,
+            proof,
+        }
     }
 }
 

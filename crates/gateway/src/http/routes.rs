@@ -94,7 +94,7 @@ async fn status(State(gateway): Shared) -> Json<json::Status> {
         leader: status.leader,
         ready: current(&recent).is_some(),
         phase: json!(status.phase).as_str().unwrap_or("stopped").to_owned(),
-        newest,
+        newest: newest.map(|tick| tick.0),
         age_ms: newest.map(|tick| age(tick).as_millis() as u64),
         players: gateway.counters.players.load(Relaxed),
         busy: gateway.load().is_busy,
@@ -184,7 +184,7 @@ async fn fate(
     let action = action.ok_or_else(|| Problem::not_found("this is not the hex of an action"))?;
     let (citizen, newest) = (in_tree(action.citizen)?, gateway.newest()?.certified.tick());
     let mut ticks = Vec::new();
-    for tick in FateProof::first_tick(&action)..=action.expiry.min(newest) {
+    for tick in FateProof::first_tick(&action).through(action.expiry.min(newest)) {
         let _held = visitor.hold(borsh::object_length(&ticks).unwrap_or(0) as u64, &[]);
         let (certified, receipts) = gateway.receipts(tick, citizen, &visitor).await?;
         let fate = Fate::in_tick(&action, tick, &receipts.receipts);
@@ -316,7 +316,7 @@ impl Gateway {
             return Err(Problem::not_found("this tick is not certified yet"));
         }
         let none = |certified| Ok((certified, Receipts::new([]).prove(citizen)));
-        if tick == 0 {
+        if tick == Tick(0) {
             return none(Certified::of_founding(self.source.founding()));
         }
         if let Some(saved) = self.recent().get(tick) {

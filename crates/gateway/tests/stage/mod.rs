@@ -39,7 +39,7 @@ impl Stage {
     }
 
     pub fn newest(&self) -> Tick {
-        self.ticks.len() as Tick - 1
+        Tick(self.ticks.len() as u64 - 1)
     }
 
     pub fn advance(&mut self, actions: Vec<Action>) {
@@ -57,13 +57,13 @@ impl Stage {
 
     /// What a witness holds in memory when `newest` is its newest tick.
     pub fn recent(&self, newest: Tick) -> Recent {
-        let held = &self.ticks[..=newest as usize];
+        let held = &self.ticks[..=newest.0 as usize];
         let ticks = held[held.len().saturating_sub(Recent::TICKS_MAX)..].iter().cloned().collect();
         Recent { ticks, current: true }
     }
 
     pub fn past(&self, tick: Tick) -> Option<TickReceipts> {
-        let saved = self.ticks.get(tick as usize)?;
+        let saved = self.ticks.get(tick.0 as usize)?;
         let receipts = saved.executed.as_ref()?.receipts.clone();
         Some(TickReceipts { certified: saved.certified.clone(), receipts })
     }

@@ -30,7 +30,7 @@ pub enum Mood {
     /// It answers, but gets no tick after this one, and its lane reaches nobody.
     CutOff(Tick),
     /// It holds every tick back by this many.
-    Stale(Tick),
+    Stale(u64),
     Censor,
     Busy,
     CatchingUp,
@@ -71,7 +71,7 @@ pub struct Town {
 pub struct Person {
     pub client: Client,
     /// `None` for the client's default.
-    pub life_ticks: Option<Tick>,
+    pub life_ticks: Option<u64>,
     /// Its device does nothing at all.
     pub is_asleep: bool,
     pub waits: Vec<Millis>,
@@ -373,7 +373,7 @@ impl Person {
         while let Some(event) = self.client.poll_event() {
             match event {
                 Event::Tick(seen) => {
-                    let (tick, truth) = (seen.tick(), &stage.ticks[seen.tick() as usize]);
+                    let (tick, truth) = (seen.tick(), &stage.ticks[seen.tick().0 as usize]);
                     assert!(self.last_tick.replace(tick).is_none_or(|last| last + 1 == tick));
                     assert_eq!(seen.certified.header, truth.certified.header);
                     let Some(around) = &seen.surroundings else {
@@ -388,8 +388,12 @@ impl Person {
                     assert_eq!(self.last_tick.replace(ticks.end - 1), Some(ticks.start - 1));
                     self.ticks_skipped += ticks.end - ticks.start;
                     let receipts = |tick| stage.past(tick).unwrap().receipts;
-                    self.unrecalled
-                        .extend(ticks.filter(|&it| !receipts(it).of(citizen).is_empty()));
+                    self.unrecalled.extend(
+                        ticks
+                            .start
+                            .until(ticks.end)
+                            .filter(|&it| !receipts(it).of(citizen).is_empty()),
+                    );
                 }
                 Event::Recalled { tick, receipts } => {
                     assert_eq!(receipts, stage.past(tick).unwrap().receipts.of(citizen));

@@ -60,7 +60,7 @@ impl<T: Checked> Fetch<T> {
         ticks: Range<Tick>,
         ahead_max: usize,
     ) -> Self {
-        let ticks = ticks.start.max(1)..ticks.end;
+        let ticks = ticks.start.max(Tick(1))..ticks.end;
         let plan = Plan::new(ticks, peers, ahead_max, runtime.now());
         let (sender, batches) = mpsc::channel(1);
         let fetcher =
@@ -90,7 +90,7 @@ pub async fn newest_of(founding: &Founding, peers: &Peers, peer: WitnessId) -> O
         decode::<Answer>(&peers.ask(peer, Topic::History, request.into()).await?).ok()
     };
     match ask(Tick::MAX).await?.newest {
-        0 => Some(0),
+        Tick(0) => Some(Tick(0)),
         claimed => {
             let record = ask(claimed).await?.records.pop()?;
             let certificate: Certificate = decode_first(&mut &record[..]).ok()?;
@@ -211,7 +211,7 @@ impl Driver {
 }
 
 fn verify<T: Checked>(founding: &Founding, from: Tick, answer: Answer) -> Outcome<T> {
-    let records = answer.records.iter().zip(from..=Tick::MAX);
+    let records = answer.records.iter().zip(from.through(Tick::MAX));
     let records = records.map(|(bytes, tick)| T::check(bytes, tick, founding));
     let Some(records) = records.collect() else { return Outcome::Lied };
     let bytes = answer.records.iter().map(Bytes::len).sum();

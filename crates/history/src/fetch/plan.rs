@@ -88,7 +88,7 @@ impl<T> Plan<T> {
         assert!(self.is_ready());
         let (from, mut records) = self.ready.pop_first().expect("it is ready");
         records.drain(..records.len().min((self.wanted.start - from) as usize));
-        self.wanted.start += records.len() as Tick;
+        self.wanted.start += records.len() as u64;
         self.large = self.large.split_off(&self.wanted.start);
         records
     }
@@ -132,7 +132,7 @@ impl<T> Plan<T> {
     }
 
     fn first_gap(&self) -> Option<Range<Tick>> {
-        let ready = self.ready.iter().map(|(&from, records)| (from, records.len() as Tick));
+        let ready = self.ready.iter().map(|(&from, records)| (from, records.len() as u64));
         let awaited = self.fetcher.awaited().map(|ask| (ask.from, ask.count.into()));
         let large = self.large.range(self.wanted.start + 1..).map(|&tick| (tick, 1));
         let mut covered = Vec::from_iter(ready.chain(awaited).chain(large));
@@ -158,7 +158,7 @@ impl<T> Plan<T> {
         let verdict = match outcome {
             Outcome::Records { records, bytes, newest } => {
                 self.table.handle_tip(ask.peer, newest, now);
-                let (count, end) = (records.len() as u64, ask.from + records.len() as Tick);
+                let (count, end) = (records.len() as u64, ask.from + records.len() as u64);
                 let is_last = newest == end - 1 && self.table.common_tip(now) < end;
                 let is_short = count < ask.count.into() && !is_last;
                 // An answer ends after a few of the peer's files. Where those are short, only many

@@ -19,11 +19,11 @@ async fn edit(archive: &Archive, path: &Path, edit: impl FnOnce(&mut Vec<u8>)) {
 
 /// How many ticks come out right, and what ended them.
 async fn read_all(chain: &Chain, archive: &Archive) -> (Tick, Option<ReadError>) {
-    let (mut reader, mut count) = (archive.read(&chain.committee.founding, 1), 0);
+    let (mut reader, mut count) = (archive.read(&chain.committee.founding, Tick(1)), 0);
     loop {
         match reader.next().await {
             Ok(Some(record)) => assert_eq!(record, *chain.at(count + 1)),
-            end => return (count, end.err()),
+            end => return (Tick(count), end.err()),
         }
         count += 1;
     }
@@ -39,7 +39,7 @@ fn the_log_stays_small_and_old_receipts_stay_provable() {
         assert!(history.status().log_bytes < 50_000, "{:?}", history.status());
         assert_eq!(chain.absent(&history, 1..=300).await, NONE);
 
-        let old = history.receipts(7).await.unwrap();
+        let old = history.receipts(Tick(7)).await.unwrap();
         for (citizen, count) in [(6, 1), (7, 0)] {
             let proof = old.receipts.prove(citizen);
             assert_eq!(proof.receipts.len(), count);
@@ -55,12 +55,12 @@ fn players_who_ask_for_old_ticks_and_hang_up_cannot_keep_the_processor_busy() {
         let history = chain.open(&context, "a", &Archive::memory()).await;
         chain.append(&history, 1..=20).await;
         for tick in 1..=20 {
-            assert!(history.receipts(tick).now_or_never().is_none());
+            assert!(history.receipts(Tick(tick)).now_or_never().is_none());
         }
         context.sleep(Duration::from_millis(20)).await;
-        let built = (1..=20).filter_map(|tick| history.receipts(tick).now_or_never());
+        let built = (1..=20).filter_map(|tick| history.receipts(Tick(tick)).now_or_never());
         assert_eq!(built.count(), 0);
-        assert!(history.receipts(20).await.is_some());
+        assert!(history.receipts(Tick(20)).await.is_some());
     });
 }
 
@@ -70,9 +70,10 @@ fn a_recent_tick_does_not_wait_behind_a_crowd_that_browses_old_ones() {
     simulate(|context| async move {
         let history = chain.open(&context, "a", &Archive::memory()).await;
         chain.append(&history, 1..=400).await;
-        let mut browsing: Vec<_> = (1..=100).map(|tick| Box::pin(history.receipts(tick))).collect();
+        let mut browsing: Vec<_> =
+            (1..=100).map(|tick| Box::pin(history.receipts(Tick(tick)))).collect();
         assert!(browsing.iter_mut().all(|asking| asking.now_or_never().is_none()));
-        assert!(history.receipts(399).await.is_some());
+        assert!(history.receipts(Tick(399)).await.is_some());
         assert!(browsing.iter_mut().filter_map(|asking| asking.now_or_never()).count() < 10);
     });
 }
@@ -84,7 +85,7 @@ fn a_crowd_that_wants_more_old_ticks_than_the_cache_holds_has_each_rebuilt_once(
         let config = Config { receipts_cache_bytes: 0, ..chain.config("a", &Archive::memory()) };
         let history = History::open(context.child("history"), config).await.unwrap();
         chain.append(&history, 1..=20).await;
-        let asking = (0..400).map(|player| history.receipts(1 + player % 20));
+        let asking = (0..400).map(|player| history.receipts(Tick(1 + player % 20)));
         let answers = futures::future::join_all(asking).await;
         let rebuilt = answers.iter().map(|answer| Arc::as_ptr(answer.as_ref().unwrap()));
         assert_eq!(rebuilt.collect::<std::collections::BTreeSet<_>>().len(), 20);
@@ -172,7 +173,7 @@ fn the_scrub_mends_segments_that_nobody_reads_from_a_peer_with_damage_of_its_own
         archive.store().delete(&paths[5]).await.unwrap();
         assert!(matches!(
             read_all(&chain, &archive).await,
-            (3, Some(ReadError::Damaged { tick: 4, .. }))
+            (Tick(3), Some(ReadError::Damaged { tick: Tick(4), .. }))
         ));
 
         history.mend_from(&peers_of(&[peer]));
@@ -198,7 +199,7 @@ fn a_forgery_with_good_checksums_is_named_never_served_and_replaced() {
         }
         writer.finish().await.unwrap();
         let read = read_all(&chain, &archive).await;
-        assert!(matches!(read, (12, Some(ReadError::False { tick: 13, .. }))));
+        assert!(matches!(read, (Tick(12), Some(ReadError::False { tick: Tick(13), .. }))));
 
         let history = chain.open(&context, "a", &archive).await;
         assert_eq!(chain.absent(&history, 1..=20).await, [13]);
@@ -215,7 +216,7 @@ fn a_reader_tells_a_hole_from_the_end() {
     let chain = Chain::new(9, |_| 1);
     let folder = tempfile::tempdir().unwrap();
     let archive = Archive::folder(folder.path()).unwrap();
-    let write = async |ticks: RangeInclusive<Tick>| {
+    let write = async |ticks: RangeInclusive<u64>| {
         let mut writer = archive.write(&chain.committee.founding);
         for tick in ticks {
             writer.push(&chain.at(tick)).await.unwrap();
@@ -224,10 +225,13 @@ fn a_reader_tells_a_hole_from_the_end() {
     };
     block_on(async {
         write(1..=4).await;
-        assert!(matches!(read_all(&chain, &archive).await, (4, None)));
+        assert!(matches!(read_all(&chain, &archive).await, (Tick(4), None)));
         write(7..=9).await;
-        assert!(matches!(read_all(&chain, &archive).await, (4, Some(ReadError::Missing(5)))));
+        assert!(matches!(
+            read_all(&chain, &archive).await,
+            (Tick(4), Some(ReadError::Missing(Tick(5))))
+        ));
         write(3..=8).await;
-        assert!(matches!(read_all(&chain, &archive).await, (9, None)));
+        assert!(matches!(read_all(&chain, &archive).await, (Tick(9), None)));
     });
 }

@@ -94,7 +94,7 @@ fn network(
             context.sleep(HOP).await;
             let age = context.current().duration_since(start).unwrap();
             let mut request = request.to_vec();
-            let is_roll_call = request.starts_with(&Tick::MAX.to_le_bytes());
+            let is_roll_call = request.starts_with(&Tick::MAX.0.to_le_bytes());
             let is_urgent = request[12] == 1;
             if kind.drips() {
                 request[8..10].copy_from_slice(&1u16.to_le_bytes());
@@ -154,13 +154,13 @@ fn network(
 fn race(chain: &Arc<Chain>, kinds: Vec<Peer>, mbit_s: u64) -> (f64, f64) {
     let chain = chain.clone();
     deterministic::Runner::timed(Duration::from_secs(600)).start(|context| async move {
-        let (founding, ticks) = (&chain.committee.founding, chain.records.len() as Tick);
+        let (founding, ticks) = (&chain.committee.founding, chain.records.len() as u64);
         let config = Config::new(founding.clone(), Archive::memory());
         let history = History::open(context.child("history"), config).await.unwrap();
         chain.append(&history, 1..=ticks).await;
         let (peers, carried) = network(&context, &history, kinds, mbit_s);
         let start = context.current();
-        let mut fetch = Fetch::start(context.child("fetch"), founding, &peers, 1..Tick::MAX);
+        let mut fetch = Fetch::start(context.child("fetch"), founding, &peers, Tick(1)..Tick::MAX);
         for tick in 1..=ticks {
             assert!(fetch.next().await == chain.at(tick));
         }
@@ -298,7 +298,7 @@ fn a_tick_of_full_lanes_and_the_longest_verbs_is_kept_and_fetched() {
         let history = chain.open(&context, "holder", &Archive::memory()).await;
         chain.append(&history, 1..=1).await;
         let (founding, peers) = (&chain.committee.founding, peers_of(&[history]));
-        let mut fetch = Fetch::start(context.child("fetch"), founding, &peers, 1..2);
+        let mut fetch = Fetch::start(context.child("fetch"), founding, &peers, Tick(1)..Tick(2));
         commonware_macros::select! {
             record = fetch.next() => assert!(record == chain.at(1)),
             _ = seconds(&context, 10) => panic!("the tick was not fetched"),
@@ -313,11 +313,11 @@ fn peers_that_each_hold_a_part_give_the_whole() {
         let mut parts = Vec::new();
         for (part, name) in ["a", "b", "c"].into_iter().enumerate() {
             parts.push(chain.open(&context, name, &Archive::memory()).await);
-            for tick in (1..=90).filter(|tick| tick / 7 % 3 == part as Tick) {
+            for tick in (1..=90).filter(|tick| tick / 7 % 3 == part as u64) {
                 chain.append(&parts[part], tick..=tick).await;
             }
         }
-        let mut fetch: Fetch = parts[0].fetch(&peers_of(&parts), 1);
+        let mut fetch: Fetch = parts[0].fetch(&peers_of(&parts), Tick(1));
         for tick in 1..=90 {
             assert_eq!(fetch.next().await, chain.at(tick));
         }
@@ -334,7 +334,7 @@ fn a_minute_of_ticks_in_tiny_files_comes_in_a_few_round_trips() {
             chain.append(&history, tick..=tick).await;
         }
         let (peers, _) = network(&context, &history, vec![Peer::Honest; 3], 1_000);
-        let (start, mut fetch): (_, Fetch) = (context.current(), history.fetch(&peers, 1));
+        let (start, mut fetch): (_, Fetch) = (context.current(), history.fetch(&peers, Tick(1)));
         for tick in 1..=100 {
             assert_eq!(fetch.next().await, chain.at(tick));
         }
@@ -363,10 +363,10 @@ fn time_to_find_the_holder(holder: u16, claimants: Vec<u16>) -> Duration {
         kinds[usize::from(holder)] = Peer::Honest;
         let (peers, start) = (network(&context, &history, kinds, 1_000).0, context.current());
         for peer in 0..63 {
-            let tip = claimants.contains(&peer).into();
+            let tip = Tick(claimants.contains(&peer).into());
             peers.table().handle_tip(peer, tip, hollowmere_network::time::instant(&context));
         }
-        let mut fetch: Fetch = history.fetch(&peers, 1);
+        let mut fetch: Fetch = history.fetch(&peers, Tick(1));
         assert_eq!(fetch.next().await, chain.at(1));
         context.current().duration_since(start).unwrap()
     })
@@ -394,7 +394,7 @@ fn follow(kinds: Vec<Peer>) -> Vec<Duration> {
         let (peers, _) = network(&context, &history, kinds, 1_000);
         let start = context.current();
         let world = chain.clone();
-        let mut fetch: Fetch = history.fetch(&peers, 1);
+        let mut fetch: Fetch = history.fetch(&peers, Tick(1));
         context.child("world").spawn(move |context| async move {
             for tick in 1..=100 {
                 context.sleep_until(start + TICK * tick).await;
@@ -431,12 +431,12 @@ fn no_flipped_bit_changes_the_inputs_that_a_witness_replays() {
     let chain = Chain::new(2, |_| 2);
     let (founding, record) = (&chain.committee.founding, chain.at(1));
     let bytes = encode(&*record);
-    assert_eq!(*CertifiedInputs::check(&bytes, 1, founding).unwrap().inputs, record.inputs);
-    assert!(CertifiedInputs::check(&bytes, 2, founding).is_none());
+    assert_eq!(*CertifiedInputs::check(&bytes, Tick(1), founding).unwrap().inputs, record.inputs);
+    assert!(CertifiedInputs::check(&bytes, Tick(2), founding).is_none());
     for at in 0..bytes.len() - encode(&record.outcomes).len() {
         let mut bytes = bytes.clone();
         bytes[at] ^= 1;
-        assert!(CertifiedInputs::check(&bytes, 1, founding).is_none(), "byte {at}");
+        assert!(CertifiedInputs::check(&bytes, Tick(1), founding).is_none(), "byte {at}");
     }
 }
 

@@ -48,7 +48,7 @@ fn every_confirmed_tick_survives_power_cuts_that_tear_the_tail() {
         let checkpoint;
         (confirmed, checkpoint) = runner.start_and_recover(|context| async move {
             let history = chain.open(&context, "history", archive).await;
-            assert!(history.newest() >= confirmed);
+            assert!(history.newest() >= Tick(confirmed));
             assert_eq!(chain.absent(&history, 1..=confirmed).await, NONE);
             while confirmed < 120 {
                 let record = chain.at(confirmed + 1);
@@ -112,7 +112,7 @@ fn a_frame_that_a_player_hid_in_an_action_is_not_taken_for_a_tick() {
             .await;
             flip(&context, offset as u64).await;
             life(&context, &chain, async move |chain, history| {
-                assert_eq!(history.newest(), last);
+                assert_eq!(history.newest(), Tick(last));
                 assert_eq!(chain.absent(&history, 1..=last).await, [damaged]);
             })
             .await;
@@ -124,14 +124,14 @@ fn a_frame_that_a_player_hid_in_an_action_is_not_taken_for_a_tick() {
 fn a_newest_tick_with_a_good_checksum_and_a_false_certificate_is_not_believed() {
     let chain = Chain::new(3, |_| 1);
     let mut forged = TickRecord::clone(&chain.at(3));
-    forged.certificate.header.tick = 1_000_000;
+    forged.certificate.header.tick = Tick(1_000_000);
     let frame = frame_of(&encode(&forged));
     simulate(|context| async move {
         life(&context, &chain, async |chain, history| chain.append(&history, 1..=2).await).await;
         let (file, length) = context.open("history", &0u64.to_be_bytes()).await.unwrap();
         file.write_at(length, frame, WriteOptions::SYNC).await.unwrap();
         drop(file);
-        life(&context, &chain, async |_, history| assert_eq!(history.newest(), 2)).await;
+        life(&context, &chain, async |_, history| assert_eq!(history.newest(), Tick(2))).await;
     });
 }
 
@@ -146,7 +146,7 @@ fn after_a_failed_sync_it_opens_again_though_an_old_handle_lives() {
             assert!(history.append(chain.at(4)).await.is_err());
             faults.write().sync_rate = None;
             assert!(history.append(chain.at(5)).await.is_err(), "a failed sync is not retried");
-            assert_eq!((history.newest(), history.get(4).await), (3, None));
+            assert_eq!((history.newest(), history.get(Tick(4)).await), (Tick(3), None));
             keep.send(history).unwrap();
         })
         .await;
@@ -191,7 +191,10 @@ fn a_draft_counts_only_with_its_certificate_and_a_wrong_one_leaves_nothing_behin
         })
         .await;
         life(&context, &chain, async |chain, history| {
-            assert_eq!((history.newest(), chain.absent(&history, 1..=4).await), (2, vec![3, 4]));
+            assert_eq!(
+                (history.newest(), chain.absent(&history, 1..=4).await),
+                (Tick(2), vec![3, 4])
+            );
         })
         .await;
     });

@@ -19,7 +19,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
-const NONE: [Tick; 0] = [];
+const NONE: [u64; 0] = [];
 
 /// Certified ticks of made-up actions. History does not care what they mean.
 struct Chain {
@@ -28,7 +28,7 @@ struct Chain {
 }
 
 impl Chain {
-    fn new(ticks: Tick, actions_in: impl Fn(Tick) -> u32) -> Arc<Self> {
+    fn new(ticks: u64, actions_in: impl Fn(u64) -> u32) -> Arc<Self> {
         let mut chain = Self { committee: Committee::of(4), records: Vec::new() };
         for tick in 1..=ticks {
             chain.push(actions_in(tick), Bytes::from_static(b"walk!"));
@@ -43,7 +43,7 @@ impl Chain {
         let actions = (0..action_count).map(|citizen| {
             let (key, verb) = (PublicKey([7; 32]), verb.clone());
             let body =
-                ActionBody { world: [0; 4], citizen, key, sequence: tick, expiry: tick, verb };
+                ActionBody { world: [0; 4], citizen, key, sequence: tick.0, expiry: tick, verb };
             Action { body, signature: Signature([9; 64]) }
         });
         let inputs = Inputs::new(actions.collect());
@@ -56,7 +56,7 @@ impl Chain {
         self.records.push(Arc::new(TickRecord::new(certificate, inputs, &receipts)));
     }
 
-    fn at(&self, tick: Tick) -> Arc<TickRecord> {
+    fn at(&self, tick: u64) -> Arc<TickRecord> {
         self.records[tick as usize - 1].clone()
     }
 
@@ -75,15 +75,15 @@ impl Chain {
         History::open(context.child("history"), self.config(name, archive)).await.unwrap()
     }
 
-    async fn append(&self, history: &History, ticks: RangeInclusive<Tick>) {
+    async fn append(&self, history: &History, ticks: RangeInclusive<u64>) {
         try_join_all(ticks.map(|tick| history.append(self.at(tick)))).await.unwrap();
     }
 
     /// Fails on a wrong answer, and names the ticks that got none.
-    async fn absent(&self, history: &History, ticks: RangeInclusive<Tick>) -> Vec<Tick> {
+    async fn absent(&self, history: &History, ticks: RangeInclusive<u64>) -> Vec<u64> {
         let mut absent = Vec::new();
         for tick in ticks {
-            match history.get(tick).await {
+            match history.get(Tick(tick)).await {
                 Some(record) => assert_eq!(record, self.at(tick)),
                 None => absent.push(tick),
             }

@@ -137,6 +137,7 @@ impl Admin {
             ("lane", work.share as u64),
         ];
         scrape.gauges("work_max", "The units of work that the next tick may hold", "limit", limits);
+        let ticks = ticks.map(|(step, tick)| (step, tick.0));
         scrape.gauges("newest_tick", "The newest tick to have reached a step", "step", ticks);
         scrape.add(
             "tick_seconds",

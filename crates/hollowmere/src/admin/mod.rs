@@ -5,6 +5,7 @@ mod consent;
 mod metrics;
 mod report;
 
+use hollowmere_protocol::Tick;
 use std::{
     collections::VecDeque,
     sync::{Arc, Mutex},
@@ -65,7 +66,7 @@ impl Admin {
 
     /// Records the stages of each tick that this witness saves. Runs as long as the witness does.
     pub async fn time_ticks(&self) {
-        let (mut watch, mut last) = (self.handle.watch(), 0);
+        let (mut watch, mut last) = (self.handle.watch(), Tick(0));
         while watch.changed().await.is_ok() {
             let recent = watch.borrow_and_update().clone();
             let mut kept = self.stages.lock().expect("no holder panics");

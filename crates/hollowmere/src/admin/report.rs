@@ -39,7 +39,7 @@ pub struct WitnessRow {
     /// By its own word, and only while the world is halted: it waits for its operator's consent.
     pub lost_its_log: bool,
     /// How many ticks before our newest its newest signature or preview is. `None` if we saw none.
-    pub behind: Option<Tick>,
+    pub behind: Option<u64>,
     /// What it votes for, while that could still be adopted.
     pub vote: Option<Amendment>,
     /// Whether it votes to keep the rules in force.
@@ -47,7 +47,7 @@ pub struct WitnessRow {
 }
 
 /// A witness this few ticks behind is merely slower than the quorum.
-const SLACK_TICKS: Tick = 3;
+const SLACK_TICKS: u64 = 3;
 
 impl Admin {
     pub(super) fn report(&self) -> Report {
@@ -55,7 +55,7 @@ impl Admin {
             (self.handle.founding(), self.handle.status(), self.handle.recent());
         let record = |id| recent.newest()?.world.record(id);
         // The status may be a tick older than these records.
-        let tick = recent.newest().map_or(0, |newest| newest.certified.tick());
+        let tick = recent.newest().map_or(Tick(0), |newest| newest.certified.tick());
         let schedule = Schedule::from_record(record(SCHEDULE_ID), founding);
         let witnesses = founding.witness_ids().zip(&founding.witnesses).map(|(id, card)| {
             let peer = match status.witness == Some(id) {
@@ -67,8 +67,8 @@ impl Admin {
                 false => status.peers.get(usize::from(id)).copied().unwrap_or_default(),
             };
             let certified = recent.ticks.iter().rfind(|tick| tick.certified.signers.contains(id));
-            let signed = certified.map_or(0, |tick| tick.certified.tick()).max(peer.attested);
-            let behind = |tick: Tick| (tick > 0).then(|| status.saved.saturating_sub(tick));
+            let signed = certified.map_or(Tick(0), |tick| tick.certified.tick()).max(peer.attested);
+            let behind = |tick: Tick| (tick > Tick(0)).then(|| status.saved.since(tick));
             let is_reachable = peer.connected || status.witness.is_none();
             let choice = Vote::from_record(record(voter_id(id))).map(|vote| vote.amendment);
             WitnessRow {
@@ -86,7 +86,7 @@ impl Admin {
             name: founding.name.clone(),
             build: env!("CARGO_PKG_VERSION").into(),
             quorum: founding.quorum(),
-            due: now_ms().saturating_sub(founding.founded_at_ms) / u64::from(founding.tick_ms),
+            due: founding.tick_at_ms(now_ms()),
             players: self.gateway.counters.players.load(Relaxed),
             rules_version: schedule.version_at(tick),
             tick_work: schedule.tick_work_at(tick),

@@ -40,7 +40,7 @@ pub struct Args {
 
 pub async fn run(args: Args) -> anyhow::Result<()> {
     let Args { rules_version, tick_work, first_tick, against, force, config } = args;
-    let (version, first_tick) = (rules_version.unwrap_or(0), first_tick.unwrap_or(0));
+    let (version, first_tick) = (rules_version.unwrap_or(0), first_tick.unwrap_or(Tick(0)));
     let choice = Amendment { version, first_tick, tick_work: tick_work.unwrap_or(0) };
     ensure!(
         force || version <= VERSION_NEWEST,
@@ -88,7 +88,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
              off an adopted amendment; `hollowmere status` shows them."
         );
     } else {
-        let last_tick = first_tick - Tick::from(notice_ticks) - 1;
+        let last_tick = first_tick - u64::from(notice_ticks) - 1;
         println!(
             "Counted in tick {tick}: {choice} from tick {first_tick}. It takes {quorum} \
              such votes by tick {last_tick}; `hollowmere status` shows them."

@@ -11,7 +11,7 @@ use anyhow::ensure;
 use futures::future::join_all;
 use hollowmere_client::now_ms;
 use hollowmere_gateway::json;
-use hollowmere_protocol::Founding;
+use hollowmere_protocol::{Founding, Tick};
 use tokio::{net::TcpStream, time::timeout};
 
 use crate::{
@@ -91,7 +91,7 @@ async fn clock_offset_ms(address: &Address, founding: &Founding) -> Option<i64> 
         let status: json::Status = serde_json::from_slice(&body).ok()?;
         // Before the world starts, an age of 0 is no reading of the clock.
         let age_ms = status.age_ms.filter(|&age| age > 0 && status.world == founding.id())?;
-        let theirs = founding.boundary_ms(status.newest?).saturating_add(age_ms);
+        let theirs = founding.boundary_ms(Tick(status.newest?)).saturating_add(age_ms);
         samples.push((took, (sent + took / 2).checked_signed_diff(theirs)?));
     }
     samples.into_iter().min().map(|(_, offset)| offset)

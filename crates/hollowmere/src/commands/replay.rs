@@ -38,7 +38,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let mut source = Source::open(&founding, &args.from)?;
     let (newest, from) = (source.newest(), args.from.join(" and "));
     let to = args.to.unwrap_or(newest);
-    ensure!(args.to.is_some() || newest > 0, "there is no tick of this world in {from}");
+    ensure!(args.to.is_some() || newest > Tick(0), "there is no tick of this world in {from}");
     ensure!(source.may_have(to), "the newest tick in {from} is {newest}");
 
     let work = args.work.clone().unwrap_or_else(|| default_work(&founding, &args));
@@ -56,12 +56,12 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     bar.finish_and_clear();
     let start = replay.certified().tick();
     ensure!(start <= to, "{} is already at tick {start}; pass another --work", work.display());
-    if start > 0 {
+    if start > Tick(0) {
         println!("Resuming after tick {start}, from {}.", work.display());
     }
 
-    let bar = progress_bar("replaying ticks").with_position(start);
-    bar.set_length(to);
+    let bar = progress_bar("replaying ticks").with_position(start.0);
+    bar.set_length(to.0);
     bar.reset_eta();
     let (began, mut action_count) = (Instant::now(), 0);
     let result = replay.run(&mut source, to, |record, _| {

@@ -33,9 +33,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let Some(from) = args.from else { return verify_files(&founding, &args.files) };
     let mut source = Source::open(&founding, &[&from])?;
     let newest = source.newest();
-    ensure!(newest > 0, "there is no tick of this world in {from}");
+    ensure!(newest > Tick(0), "there is no tick of this world in {from}");
     let certified = match args.tick.unwrap_or(newest) {
-        0 => Certified::of_founding(&founding),
+        Tick(0) => Certified::of_founding(&founding),
         tick if !source.may_have(tick) => bail!("the newest tick in {from} is {newest}"),
         tick => source.get(tick)?.certificate.clone().verify(&founding)?,
     };
@@ -96,7 +96,7 @@ fn describe(founding: &Founding, certified: &Certified) {
     println!("Tick {} of {:?} is certified.", certified.tick(), founding.name);
     println!("  Its state hash is {}.", certified.header.state_hash());
     match certified.tick() {
-        0 => println!("  The founding record itself vouches for it."),
+        Tick(0) => println!("  The founding record itself vouches for it."),
         _ => println!(
             "  {} of {} witnesses signed it, where {} are a quorum.",
             certified.signers.count(),

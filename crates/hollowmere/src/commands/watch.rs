@@ -1,7 +1,7 @@
 use crate::playing::{self, words};
 use hollowmere_client::{Event, Follow, Health, Seen, now_ms};
 use hollowmere_gateway::json::Receipt;
-use hollowmere_protocol::{Area, EntityId, Founding};
+use hollowmere_protocol::{Area, EntityId, Founding, Tick};
 use hollowmere_rules::{PART_BODY, PART_SPEECH, PART_THING, Sight};
 use serde_json::json;
 
@@ -73,7 +73,9 @@ fn show(seen: &Seen, founding: &Founding, playing: &playing::Args) {
     let in_sight = sights().filter(|(key, _)| matches!(key.part(), PART_BODY | PART_THING)).count();
     let speeches = sights().filter(|(key, _)| key.part() == PART_SPEECH);
     let said = Vec::from_iter(speeches.filter_map(|(key, sight)| match Sight::decode(sight)? {
-        Sight::Speech(speech) if u64::from(speech.at) == tick => Some((key.entity(), speech.text)),
+        Sight::Speech(speech) if Tick(speech.at.into()) == tick => {
+            Some((key.entity(), speech.text))
+        }
         _ => None,
     }));
     let value = json!({

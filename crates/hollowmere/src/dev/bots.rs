@@ -69,7 +69,8 @@ async fn play(mut player: Player, citizen: EntityId, applied: Arc<AtomicU64>) {
 fn choose(memory: &mut play::Player, params: &Params, home: Area, seen: &Seen) -> Verb {
     let kind =
         STANDARD_MIX.choose_weighted(&mut rand::rng(), |kind| kind.1).expect("it has weights").0;
-    let wish = Wish { kind, home, tick: seen.tick(), random: rand::random(), rank: rand::random() };
+    let wish =
+        Wish { kind, home, tick: seen.tick().0, random: rand::random(), rank: rand::random() };
     let area = hollowmere_protocol::Area { x: home.x, y: home.y };
     let scene = seen.surroundings.as_ref().and_then(|surroundings| surroundings.scene(area));
     memory.choose(params, wish, |id| Sight::decode(scene?.get(SightKey::new(id, PART_THING))?))

@@ -20,7 +20,7 @@ use std::{
 use anyhow::Context;
 use futures::future::join_all;
 use hollowmere_client::{Config, Event, Follow, Health, Player, now_ms};
-use hollowmere_protocol::{Founding, FoundingRecord, Roots};
+use hollowmere_protocol::{Founding, FoundingRecord, Roots, Tick};
 use hollowmere_rules::Params;
 use tokio::{net::TcpListener, sync::Mutex};
 
@@ -136,7 +136,7 @@ async fn catch_up(founding: &Founding, urls: &[String]) {
         tokio::time::sleep(Duration::from_millis(200)).await;
         let newest = join_all((0..urls.len()).map(newest_at)).await.into_iter().max().flatten();
         let Some(newest) = newest else { continue };
-        let overdue = founding.tick_at(SystemTime::now()).saturating_sub(newest);
+        let overdue = founding.tick_at(SystemTime::now()).since(Tick(newest));
         if overdue < 20 {
             return;
         }
@@ -171,7 +171,7 @@ async fn show_ticks(mut observer: Player, applied: &AtomicU64) {
                     say(format!(
                         "tick {tick:<6} {hash:.12}  signed {signers}  after {age_ms:>4} ms  {actions:>3} actions"
                     ));
-                } else if tick % 1000 == 0 {
+                } else if tick.is_multiple_of(1000) {
                     say(format!("tick {tick:<6} catching up: {overdue} more are overdue"));
                 }
             }

@@ -77,13 +77,13 @@ pub fn surroundings(
     // An entity's name and speech follow its body.
     for &json::Sight { entity: id, ref sight, .. } in sights {
         let (kind, tile, note) = match sight {
-            Some(Sight::Citizen(walk)) => ("citizen".into(), walk.position(tick), String::new()),
+            Some(Sight::Citizen(walk)) => ("citizen".into(), walk.position(tick.0), String::new()),
             Some(Sight::Resource(it)) => {
-                (plain(&it.kind), it.tile, format!(", stock {}", it.stock(tick)))
+                (plain(&it.kind), it.tile, format!(", stock {}", it.stock(tick.0)))
             }
             Some(Sight::Creature(it)) => {
-                let health = format!(", health {}", it.health(tick));
-                (plain(&it.kind), it.position(params, id, tick), health)
+                let health = format!(", health {}", it.health(tick.0));
+                (plain(&it.kind), it.position(params, id, tick.0), health)
             }
             Some(Sight::Plot(plot)) => match plot.owner {
                 Some(owner) => ("house".into(), plot.tile, format!(", owned by {owner}")),
@@ -105,7 +105,7 @@ pub fn surroundings(
         };
         things.push((id, kind, tile, note));
     }
-    let here = walk.position(tick);
+    let here = walk.position(tick.0);
     let mut kinds = BTreeMap::<String, Vec<_>>::new();
     for (id, kind, tile, note) in things.into_iter().filter(|thing| thing.0 != me) {
         kinds.entry(kind).or_default().push((here.distance(tile), id, tile, note));

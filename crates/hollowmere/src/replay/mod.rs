@@ -20,7 +20,7 @@ use rayon::prelude::*;
 
 /// About 50 ticks at peak.
 const CHECKPOINT_INPUTS: usize = 1_000_000;
-const CHECKPOINT_TICKS: Tick = 10_000;
+const CHECKPOINT_TICKS: u64 = 10_000;
 
 pub struct Replay {
     founding: Arc<Founding>,
@@ -80,7 +80,7 @@ impl Replay {
         mut each: impl FnMut(&TickRecord, &Executed),
     ) -> anyhow::Result<()> {
         let Self { founding, executor, store, world, certified } = self;
-        let (founding, store, ticks) = (&**founding, &*store, certified.tick() + 1..=to);
+        let (founding, store, ticks) = (&**founding, &*store, certified.tick().next().through(to));
         // The source has checked every certificate. Only those that are kept are checked again.
         let certify = |last: &Certificate| last.clone().verify(founding).expect("it passed before");
         let mut last = certified.certificate().clone();

@@ -44,11 +44,11 @@ impl Source {
         let runtime = tokio::runtime::Builder::new_multi_thread().enable_all().build()?;
         let (urls, places): (Vec<_>, Vec<_>) =
             locations.iter().map(AsRef::as_ref).partition(|location| is_url(location));
-        let (mut archives, mut peers, mut newest) = (Vec::new(), None, 0);
+        let (mut archives, mut peers, mut newest) = (Vec::new(), None, Tick(0));
         runtime.block_on(async {
             for place in places {
                 let archive = open_archive(founding, place).await?;
-                let last = archive.read(founding, 1).newest().await;
+                let last = archive.read(founding, Tick(1)).newest().await;
                 newest = newest.max(last.with_context(|| format!("cannot list {place}"))?);
                 archives.push(archive);
             }
@@ -62,7 +62,7 @@ impl Source {
                     "{} gives no certified tick of this world; check the URL and the founding record",
                     urls.join(" or ")
                 );
-                newest = newest.max(shown.unwrap_or(0));
+                newest = newest.max(shown.unwrap_or(Tick(0)));
             }
             Ok(())
         })?;
@@ -108,7 +108,7 @@ impl Source {
     /// Copies every tick into one archive, and names the last.
     pub fn copy_to(&mut self, archive: &Archive) -> anyhow::Result<Tick> {
         let mut writer = archive.write(&self.founding);
-        let copied = (1..=self.newest).try_for_each(|tick| {
+        let copied = Tick(1).through(self.newest).try_for_each(|tick| {
             let record = self.get(tick)?;
             anyhow::Ok(self.runtime.block_on(writer.push(&record))?)
         });

@@ -7,7 +7,7 @@ use std::{
 };
 
 use hollowmere::{follower::forward, remote::Remotes};
-use hollowmere_protocol::{Action, Founding, Tick, keys::SecretKey};
+use hollowmere_protocol::{Action, Founding, keys::SecretKey};
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use serde::Serialize;
 use serde_json::json;
@@ -17,13 +17,13 @@ use crate::{
     world::{FOLLOWER, WITNESSES, World, until},
 };
 
-const DAY: Tick = 144_000;
+const DAY: u64 = 144_000;
 
 /// Of each figure, the largest among the nodes.
 #[derive(Clone, Copy, Debug, Default, Serialize)]
 struct Sample {
     at_s: u64,
-    tick: Tick,
+    tick: u64,
     memory_mb: u64,
     threads: u64,
     open_files: u64,
@@ -33,11 +33,11 @@ struct Sample {
 }
 
 /// One sample for each twentieth of the way to `last`, with the most that was seen in it.
-async fn watch_until(world: &World, node_count: usize, last: Tick) -> Vec<Sample> {
+async fn watch_until(world: &World, node_count: usize, last: u64) -> Vec<Sample> {
     let (start, nodes) = (Instant::now(), &world.nodes[..node_count]);
     let (mut samples, mut tick) = (vec![Sample::default(); 20], 0);
     while tick < last {
-        let saved = async || Some(nodes[0].report().await?.status.saved).filter(|&it| it > tick);
+        let saved = async || Some(nodes[0].report().await?.status.saved.0).filter(|&it| it > tick);
         tick = until("another tick", saved).await;
         let sample = &mut samples[((tick - 1) * 20 / last).min(19) as usize];
         (sample.at_s, sample.tick) = (start.elapsed().as_secs(), tick);
@@ -68,7 +68,7 @@ async fn watch_until(world: &World, node_count: usize, last: Tick) -> Vec<Sample
 }
 
 /// The last quarter may exceed the first half by a fifth and a little, which is an allocator's noise.
-fn assert_flat(samples: &[Sample], last: Tick) {
+fn assert_flat(samples: &[Sample], last: u64) {
     type Figure = fn(&Sample) -> u64;
     let figures: [(&str, Figure); 4] = [
         ("memory", |it| it.memory_mb),
@@ -77,15 +77,15 @@ fn assert_flat(samples: &[Sample], last: Tick) {
         ("the state", |it| it.state_mb),
     ];
     for (name, figure) in figures {
-        let most = |ticks: std::ops::Range<Tick>| {
+        let most = |ticks: std::ops::Range<u64>| {
             samples.iter().filter(|it| ticks.contains(&it.tick)).map(figure).max().unwrap()
         };
-        let (early, late) = (most(0..last / 2), most(last * 3 / 4..Tick::MAX));
+        let (early, late) = (most(0..last / 2), most(last * 3 / 4..u64::MAX));
         assert!(late <= early * 6 / 5 + 24, "{name} grew from {early} to {late}: {samples:?}");
     }
 }
 
-async fn catch_up(overdue: Tick) {
+async fn catch_up(overdue: u64) {
     let mut world = World::found(100, 600, overdue);
     WITNESSES.for_each(|id| world.start(id));
     let samples = watch_until(&world, 4, overdue).await;

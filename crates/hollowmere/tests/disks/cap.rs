@@ -1,14 +1,12 @@
 //! A quorum changes the cap on a tick's work while the world runs.
 
-use hollowmere_protocol::Tick;
-
 use crate::{
     players::Players,
     world::{WITNESSES, World, until},
 };
 
 /// Beyond the notice, for three votes to be cast on a busy machine.
-const AHEAD_TICKS: Tick = 50;
+const AHEAD_TICKS: u64 = 50;
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn three_of_four_double_the_cap_and_a_wiped_witness_learns_it() {

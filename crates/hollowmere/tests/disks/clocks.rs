@@ -1,6 +1,7 @@
 //! The shipped program under libfaketime, which sets the wall clock of a whole process, libraries
 //! included, and leaves its monotonic clock alone.
 
+use hollowmere_protocol::Tick;
 use std::{fs, path::PathBuf};
 
 use crate::world::{World, until};
@@ -35,7 +36,7 @@ async fn set_clock(world: &World, offset_s: i64) {
         let due = world.nodes[WRONG].report().await?.due;
         let shown_ms = hollowmere_client::now_ms().saturating_add_signed(offset_s * 1000);
         let expected = world.founding.tick_at_ms(shown_ms);
-        (due.abs_diff(expected) < 100 && (due == 0) == (expected == 0)).then_some(())
+        (due.abs_diff(expected) < 100 && (due == Tick(0)) == (expected == Tick(0))).then_some(())
     })
     .await;
 }

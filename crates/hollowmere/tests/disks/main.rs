@@ -22,7 +22,7 @@ use world::{FOLLOWER, WITNESSES, World, until};
 
 const CITIZENS: u32 = 100;
 /// More than a segment holds.
-const OVERDUE: Tick = 1_100;
+const OVERDUE: u64 = 1_100;
 
 async fn running_world() -> (World, Players) {
     let mut world = World::found(CITIZENS, 600, OVERDUE);
@@ -75,7 +75,8 @@ async fn a_wiped_witness_shows_no_tick_that_its_log_lacks() {
     world.start(3);
     let is_waiting = async || {
         let status = world.nodes[3].report().await?.status;
-        (status.saved > 0 && matches!(status.phase, Phase::Forgot | Phase::NoQuorum)).then_some(())
+        (status.saved > Tick(0) && matches!(status.phase, Phase::Forgot | Phase::NoQuorum))
+            .then_some(())
     };
     until("the download and the halt", is_waiting).await;
     if let Some(tick) = world.nodes[3].shown().await {
@@ -205,13 +206,13 @@ async fn a_follower_with_only_the_founding_record_serves_players_and_keeps_all_h
 
     // A player who was away since before the follower began misses nothing.
     let mut config = Config::new(Follow::Citizen(0), None, vec![0]);
-    config.after = Some(OVERDUE - 20);
+    config.after = Some(Tick(OVERDUE - 20));
     let mut returner = Player::new(world.founding.clone(), world.urls([FOLLOWER]), config);
     let early = others.finish().await;
     let mut receipt_count = 0;
-    for tick in OVERDUE - 19..=early.last_tick() {
+    for tick in OVERDUE - 19..=early.last_tick().0 {
         let seen = returner.next_tick().await;
-        assert_eq!(seen.tick(), tick);
+        assert_eq!(seen.tick(), Tick(tick));
         assert!(seen.receipts.iter().all(|receipt| early.fates.contains_key(&receipt.action)));
         receipt_count += seen.receipts.len();
     }

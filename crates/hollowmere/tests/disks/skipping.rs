@@ -1,7 +1,7 @@
 //! A player who comes back after a long time, on real processes.
 
 use hollowmere_client::{Config, Event, Fate, Follow, Player};
-use hollowmere_protocol::{api::Request, encode, keys::SecretKey};
+use hollowmere_protocol::{Tick, api::Request, encode, keys::SecretKey};
 use hollowmere_rules::Verb;
 
 use crate::world::{WITNESSES, World};
@@ -32,7 +32,7 @@ async fn a_player_who_slept_skips_to_the_newest_tick_and_gets_each_fate_from_his
         courier.send_untracked(encode(&Request::Submit(carried.clone())).into());
     }
 
-    let (mut skipped, mut fates) = (0..0, Vec::new());
+    let (mut skipped, mut fates) = (Tick(0)..Tick(0), Vec::new());
     while fates.len() < 2 {
         match sleeper.next().await {
             Event::Skipped(ticks) => skipped = ticks,

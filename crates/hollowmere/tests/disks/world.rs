@@ -50,7 +50,7 @@ pub struct Node {
 
 impl World {
     /// Nothing runs yet, and `overdue` ticks are due already.
-    pub fn found(citizens: u32, tick_ms: u32, overdue: Tick) -> Self {
+    pub fn found(citizens: u32, tick_ms: u32, overdue: u64) -> Self {
         Self::found_with(
             Params::derive(11, citizens, citizens * 8, citizens / 50),
             tick_ms,
@@ -58,7 +58,7 @@ impl World {
         )
     }
 
-    pub fn found_with(params: Params, tick_ms: u32, overdue: Tick) -> Self {
+    pub fn found_with(params: Params, tick_ms: u32, overdue: u64) -> Self {
         let home = tempfile::tempdir().unwrap();
         let node = |id| {
             let folder = home.path().join(format!("{id}"));
@@ -182,7 +182,7 @@ impl Node {
     pub async fn shown(&self) -> Option<Tick> {
         let client = reqwest::Client::builder().tls_certs_only([]).build().unwrap();
         let answer = client.get(format!("{}/v1/ticks/newest", self.url)).send().await.ok()?;
-        answer.json::<serde_json::Value>().await.ok()?["header"]["tick"].as_u64()
+        answer.json::<serde_json::Value>().await.ok()?["header"]["tick"].as_u64().map(Tick)
     }
 
     pub async fn metric(&self, name: &str) -> Option<f64> {

@@ -12,7 +12,7 @@ use futures::future::join_all;
 use guide::{Person, patiently, step, until};
 use hollowmere::files::read_founding;
 use hollowmere_network::watch;
-use hollowmere_protocol::{Founding, keys::SecretKey};
+use hollowmere_protocol::{Founding, Tick, keys::SecretKey};
 use hollowmere_rules::{VERSION_NEWEST, Verb};
 use rustix::process::Signal;
 
@@ -91,7 +91,7 @@ async fn four_operators_found_a_world_run_it_restart_in_turn_amend_it_and_a_fift
     let diaries = patiently("the players", join_all(load)).await;
     let diaries: Vec<_> = diaries.into_iter().map(Result::unwrap).collect();
     let tries: Vec<_> = diaries.iter().flat_map(|diary| &diary.tries).collect();
-    assert!(tries.iter().all(|&&(tick, is_known)| is_known == (tick >= first_tick)));
+    assert!(tries.iter().all(|&&(tick, is_known)| is_known == (tick >= Tick(first_tick))));
     assert!(tries.iter().any(|one| one.1) && tries.iter().any(|one| !one.1));
     let slowest = diaries.iter().map(|diary| diary.slowest_tick_ms).max().unwrap();
     println!("{} receipts; the slowest tick reached a player after {slowest} ms", tries.len());

@@ -174,8 +174,13 @@ async fn bad_bytes_are_refused_by_name(ada: &Ada) {
 
 async fn bad_hellos_get_a_goodbye(ada: &Ada) {
     let world = ada.world.founding.id();
-    let good =
-        Hello { version: api::VERSION, world, follow: Follow::Ticks, resume: None, skip_from: 0 };
+    let good = Hello {
+        version: api::VERSION,
+        world,
+        follow: Follow::Ticks,
+        resume: None,
+        skip_from: Tick(0),
+    };
     for (hellos, goodbye) in [
         (vec![Hello { version: 2, ..good }], Goodbye::Version),
         (vec![Hello { world: Hash::EMPTY, ..good }], Goodbye::OtherWorld),

@@ -106,7 +106,7 @@ async fn no_tick_or_action_is_lost_or_doubled_as_witnesses_die_and_the_world_hal
             }
         }
     }
-    assert!(ticks.is_sorted_by(|a, b| a + 1 == *b), "{ticks:?}");
+    assert!(ticks.is_sorted_by(|a, b| a.next() == *b), "{ticks:?}");
     assert_eq!(receipts, 1 + 6);
 }
 

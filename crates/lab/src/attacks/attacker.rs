@@ -242,7 +242,7 @@ impl Attacker {
             world,
             follow,
             resume: None,
-            skip_from: u64::MAX,
+            skip_from: Tick::MAX,
         })
     }
 

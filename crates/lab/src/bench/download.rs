@@ -103,7 +103,7 @@ fn play(
         (world, header) = (executed.world.clone(), executed.header);
         let certified = stage.committee.certify(header);
         network.offer(&world, &certified);
-        tip.store(header.tick, Relaxed);
+        tip.store(header.tick.0, Relaxed);
         chores.handle_tick(inputs, executed, &certified);
         thread::sleep(next_at.saturating_duration_since(Instant::now()));
     }

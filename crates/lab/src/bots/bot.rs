@@ -53,13 +53,13 @@ pub struct Bot {
     /// Actions that wait for its next tick, to be sent in step with it.
     pub held: Vec<Due>,
     pub next_sequence: u64,
-    pub equivocated_in: Option<u64>,
+    pub equivocated_in: Option<Tick>,
     /// When its timer is set for.
     pub wake_ms: u64,
     /// When each action without a fate was due, oldest first.
     waiting: VecDeque<(u64, u64)>,
     /// The tick in which it last acted, by the clock, and how often.
-    acted: (u64, usize),
+    acted: (Tick, usize),
     player: Option<Player>,
     /// After a stall its first ticks are old, which is nobody's fault but its own.
     is_behind: bool,
@@ -100,7 +100,7 @@ impl Bot {
             equivocated_in: None,
             wake_ms: u64::MAX,
             waiting: VecDeque::new(),
-            acted: (0, 0),
+            acted: (Tick(0), 0),
             player: None,
             is_behind: false,
             witness: 0,
@@ -118,7 +118,7 @@ impl Bot {
     }
 
     /// Whether it may take one more honest action in this tick of the clock.
-    pub fn has_room(&self, tick: u64) -> bool {
+    pub fn has_room(&self, tick: Tick) -> bool {
         let acted = if self.acted.0 == tick { self.acted.1 } else { 0 };
         self.role == Role::Honest
             && self.is_ready()
@@ -148,7 +148,7 @@ impl Bot {
         let scene = seen.surroundings.as_ref().and_then(|around| around.scene(home));
         let body = |id| Sight::decode(scene?.get(SightKey::new(id, PART_THING))?);
         let (random, rank) = (chance.random(), rank(TARGETS, skew, chance) as u32);
-        let wish = Wish { kind, home: self.home, tick: seen.tick(), random, rank };
+        let wish = Wish { kind, home: self.home, tick: seen.tick().0, random, rank };
         player.choose(&plan.params, wish, body)
     }
 
@@ -161,12 +161,12 @@ impl Bot {
         Some(action)
     }
 
-    pub fn count_action(&mut self, tick: u64) {
+    pub fn count_action(&mut self, tick: Tick) {
         self.acted = (tick, if self.acted.0 == tick { self.acted.1 + 1 } else { 1 });
     }
 
     /// Behind the client's back.
-    pub fn sign(&self, sequence: u64, expiry: u64, verb: &Verb) -> Action {
+    pub fn sign(&self, sequence: u64, expiry: Tick, verb: &Verb) -> Action {
         let verb = Bytes::from(verb.encode());
         Action::sign(self.client.founding(), &self.key, self.citizen, sequence, expiry, verb)
     }

@@ -4,7 +4,7 @@
 //! bot. There are enough of them that a limit for each connection turns little away for free.
 
 use hollowmere_protocol::{
-    Action, WitnessId,
+    Action, Tick, WitnessId,
     api::{self, Follow, Hello, Reply, Request},
     decode, encode,
 };
@@ -86,7 +86,7 @@ impl Attacker {
                 world,
                 follow: Follow::Ticks,
                 resume: None,
-                skip_from: u64::MAX,
+                skip_from: Tick::MAX,
             },
             redial_ms: if wanted == 0 { u64::MAX } else { 0 },
             certified: Vec::new(),
@@ -172,7 +172,7 @@ impl Attacker {
 
     /// Under the bot's next number, so that an honest action suffers if this one gets anywhere.
     pub fn spoil(&mut self, bot: &Bot, kind: Kind, due: Due, out: &mut Output) {
-        let seen = bot.client.seen().map_or(0, |seen| seen.tick());
+        let seen = bot.client.seen().map_or(Tick(0), |seen| seen.tick());
         let expiry = match kind {
             Kind::Expired => seen.saturating_sub(self.chance.random_range(0..8)),
             _ => seen + Action::LIFE_TICKS / 2,
@@ -186,7 +186,7 @@ impl Attacker {
     }
 
     pub fn spam(&mut self, bot: &mut Bot, plan: &Plan, due: Due, out: &mut Output) {
-        let expiry = bot.client.seen().map_or(0, |seen| seen.tick()) + Action::LIFE_TICKS / 2;
+        let expiry = bot.client.seen().map_or(Tick(0), |seen| seen.tick()) + Action::LIFE_TICKS / 2;
         for _ in 0..SPAM_BURST {
             let verb = bot.choose(plan, play::Kind::Move, 0.0, &mut self.chance);
             self.submit(&bot.sign(bot.next_sequence, expiry, &verb), Kind::Spam, due, &[], out);

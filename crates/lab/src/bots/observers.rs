@@ -68,7 +68,7 @@ impl Players for Observers {
             world,
             follow: Follow::Ticks,
             resume,
-            skip_from: u64::MAX,
+            skip_from: Tick::MAX,
         };
         self.out
             .orders

@@ -57,7 +57,7 @@ impl Plan {
 
     /// The newest tick whose boundary has passed.
     pub fn tick_at(&self, at_ms: u64) -> Tick {
-        at_ms.saturating_sub(self.founding.founded_at_ms) / self.tick_ms()
+        self.founding.tick_at_ms(at_ms)
     }
 
     pub fn phase_at(&self, at_ms: u64) -> Option<u32> {

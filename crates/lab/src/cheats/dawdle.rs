@@ -50,7 +50,7 @@ impl Cheater {
     }
 
     fn starves_of_lanes(&self) -> bool {
-        let is_burst = BURST_VIEWS.contains(&(self.memory.lock().view % BURST_VIEWS.end));
+        let is_burst = BURST_VIEWS.contains(&(self.memory.lock().view.0 % BURST_VIEWS.end));
         self.dawdles() && (is_burst || self.is_accomplice(self.line()[1]))
     }
 
@@ -80,7 +80,7 @@ impl Cheater {
                 self.did("held back a cut");
                 Message::Pulse.send(&*self.outbox, To::All);
                 let (hops, route) =
-                    (DAWDLE_HOPS[cut.closed as usize % 2], Route::Out(self.fed(to)));
+                    (DAWDLE_HOPS[cut.closed.0 as usize % 2], Route::Out(self.fed(to)));
                 self.postpone(Some(cut.closed), hops, route, channel, message.clone());
             }
             _ => return false,

@@ -1,13 +1,11 @@
 //! `flood`, and the answers that a cheat was slow with.
 
+use hollowmere_ordering::engine::View;
 use std::{sync::atomic::Ordering::Relaxed, time::Duration};
 
 use bytes::Bytes;
 use commonware_codec::Encode;
-use commonware_consensus::{
-    simplex::types::Nullify,
-    types::{Epoch, Round, View},
-};
+use commonware_consensus::simplex::types::Nullify;
 use commonware_runtime::Clock;
 use hollowmere_network::{Channel, To, Topic, time::UnixMs};
 use hollowmere_ordering::{
@@ -17,7 +15,7 @@ use hollowmere_ordering::{
     pacemaker::{Backing, Ticket},
 };
 use hollowmere_protocol::{
-    Action, CheckedAction, Domain, Hash, WitnessId, encode, keys::SecretKey,
+    Action, CheckedAction, Domain, Hash, Tick, WitnessId, encode, keys::SecretKey,
 };
 use hollowmere_state::catch_up;
 use hollowmere_witness::message::Message as Voice;
@@ -60,7 +58,7 @@ impl Cheater {
         let key =
             SecretKey::from_seed(&Domain::named("hollowmere/flood").hash_encoded(&self.me()).0);
         let verb = vec![0; verb_bytes].into();
-        let action = Action::sign(&self.founding, &key, number, number.into(), 0, verb);
+        let action = Action::sign(&self.founding, &key, number, number.into(), Tick(0), verb);
         action.check(&self.founding).expect("it was just signed")
     }
 
@@ -95,7 +93,7 @@ impl Cheater {
 
     /// Bids with false tickets for this term and the next, claims of batches that do not exist, and
     /// whatever else makes a peer think again about its leader.
-    fn noise_on_leaders(&self, round: u64, view: engine::View) -> Vec<Message> {
+    fn noise_on_leaders(&self, round: u64, view: View) -> Vec<Message> {
         let Some(cut) = self.memory.lock().newest_cut().cloned() else { return Vec::new() };
         let (term, junk) = (engine::first_of_term(view), Domain::named("hollowmere/flood"));
         let (lane, digest) =
@@ -115,7 +113,7 @@ impl Cheater {
             Message::Ping(round),
             Message::Pong { nonce: round, sync_ms: u16::MAX },
         ];
-        let (parent, ticket) = (view, Some(Ticket::sign(&self.founding, &self.key, 0)));
+        let (parent, ticket) = (view, Some(Ticket::sign(&self.founding, &self.key, View(0))));
         for view in [term, engine::next_term(view)] {
             let bid = Proposal { view, parent, ticket, cut: cut.clone(), leads_ms: Vec::new() };
             noise.push(Message::Proposal(bid));
@@ -158,7 +156,7 @@ impl Cheater {
         let mut add = |channel, bytes: Vec<u8>| noise.push((channel, bytes.into()));
 
         let view = self.memory.lock().view;
-        let round_of_view = Round::new(Epoch::zero(), View::new(view + round % 2));
+        let round_of_view = engine::round(view + round % 2);
         if let Some(vote) = Nullify::sign::<Digest>(&self.scheme, round_of_view) {
             let mut vote = Vote::Nullify(vote).encode().to_vec();
             *vote.iter_mut().nth_back(8).expect("it ends in a signature") ^= 1;

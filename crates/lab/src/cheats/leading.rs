@@ -51,7 +51,7 @@ impl Cheater {
                 if let Some(Vote::Notarize(vote)) = engine::decode_vote(message)
                     && self.does(Cheat::Usurp)
                 {
-                    self.undermine(vote.proposal.round.view().get(), Motion::of(&vote.proposal));
+                    self.undermine(vote.proposal.round.view().into(), Motion::of(&vote.proposal));
                 }
             }
             Channel::Quorums | Channel::Repair => {}

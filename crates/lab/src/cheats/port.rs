@@ -19,7 +19,7 @@ use super::Cheater;
 use crate::workload::Cheat;
 
 /// Long enough that stale ticks are noticed, and short enough that a fault of 9 s has every lie.
-const TICKS_PER_LIE: Tick = 3;
+const TICKS_PER_LIE: u64 = 3;
 
 pub struct Port {
     cheater: Arc<Cheater>,
@@ -64,7 +64,7 @@ impl Port {
         let tick = newest.certified.tick();
         let (parent, executed) = (recent.get(tick.checked_sub(1)?)?, newest.executed.as_deref()?);
         let mut things = rules_params(&self.founding().world).first_thing()..;
-        let forged = match (tick / TICKS_PER_LIE + u64::from(self.cheater.me())) % 4 {
+        let forged = match (tick.0 / TICKS_PER_LIE + u64::from(self.cheater.me())) % 4 {
             0 => {
                 self.cheater.did("forged receipts");
                 Executed { receipts: forge(&executed.receipts), ..executed.clone() }

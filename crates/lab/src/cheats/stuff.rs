@@ -65,8 +65,8 @@ impl Stuffer<'_> {
         let citizen = self.citizens.start + self.random.below(self.citizens.len() as u32);
         // Each stuffer has its own numbers, which rise with the ticks and stay within a key's window.
         let count = self.counts.entry(citizen).and_modify(|count| *count += 1).or_default();
-        let sequence = 64 * tick + (u64::from(self.cheater.me()) * 17 + *count) % 64;
-        let verb = self.verb(tick.saturating_sub(first_tick)).into();
+        let sequence = 64 * tick.0 + (u64::from(self.cheater.me()) * 17 + *count) % 64;
+        let verb = self.verb(tick.since(first_tick)).into();
         let derive = || SecretKey::of_founding_citizen(founding.world.seed, citizen);
         let key = self.keys.entry(citizen).or_insert_with(derive);
         CheckedAction::sign(founding, key, citizen, sequence, tick + 50, verb)
@@ -75,7 +75,7 @@ impl Stuffer<'_> {
     /// Three kinds take turns, each turn twice as long as the last. For their units, the longest speech
     /// rewrites the most pages, the longest walk takes the most processor time, and a verb
     /// that is none and just fills one unit adds the most to history.
-    fn verb(&mut self, age_ticks: Tick) -> Vec<u8> {
+    fn verb(&mut self, age_ticks: u64) -> Vec<u8> {
         let tiles = self.cheater.founding.world.areas_per_side * AREA_TILES;
         let mut below = |bound| self.random.below(bound);
         match (age_ticks / 8 + 1).ilog2() % 3 {

@@ -141,7 +141,7 @@ impl<'a> Audit<'a> {
     /// The newest tick that the records mention. The history must reach this far.
     pub fn newest_seen(&self) -> Tick {
         let shown = self.shown.keys().next_back().map(|&(tick, _)| tick);
-        shown.max(self.observed.keys().next_back().map(|&(tick, _)| tick)).unwrap_or(0)
+        shown.max(self.observed.keys().next_back().map(|&(tick, _)| tick)).unwrap_or(Tick(0))
     }
 
     pub fn handle_record(&mut self, Record { at_ms, citizen, witness, what }: Record) {
@@ -242,7 +242,7 @@ impl<'a> Audit<'a> {
         let now_ms = self.plan.start_ms + u64::from(self.next_second) * 1000;
         for session in self.sessions.values().filter(|session| !session.had_stalled(now_ms)) {
             if let Some(seen) = session.seen {
-                tally.newest_ticks.add(Some(seen));
+                tally.newest_ticks.add(Some(seen.0));
             }
         }
     }
@@ -272,7 +272,7 @@ impl<'a> Audit<'a> {
         let age_ms = at_ms.saturating_sub(self.plan.founding.boundary_ms(tick));
         self.verdict.watchers.entry(tick).or_default().add_coarsely(Some(age_ms));
         let sampled = |view: &View| {
-            tick.wrapping_add(view.centre.leaf().into()).is_multiple_of(self.view_stride)
+            tick.0.wrapping_add(view.centre.leaf().into()).is_multiple_of(self.view_stride)
         };
         match view {
             Some(view) if sampled(&view) => _ = self.verdict.views.insert((tick, view)),
@@ -373,7 +373,7 @@ impl<'a> Audit<'a> {
     pub fn handle_tick(&mut self, header: &Header, receipts: &Receipts) {
         let Verdict { hashes, findings, .. } = &mut self.verdict;
         let tick = header.tick;
-        if tick != hashes.len() as Tick {
+        if tick != Tick(hashes.len() as u64) {
             let case = format!("the history has tick {tick} after tick {}", hashes.len() - 1);
             return findings.add(Promise::Saved, case);
         }
@@ -443,7 +443,7 @@ impl<'a> Audit<'a> {
 
     fn judge_ticks(&mut self) {
         let Verdict { hashes, findings, .. } = &mut self.verdict;
-        let kept = |tick: Tick| hashes.get(tick as usize);
+        let kept = |tick: Tick| hashes.get(tick.0 as usize);
         for (&(tick, state), citizen) in &self.shown {
             let case = format!("citizen {citizen} was shown tick {tick} as {state:?}");
             match kept(tick) {
@@ -477,7 +477,7 @@ impl<'a> Audit<'a> {
             (Some(Fate::Applied(told)), applied) if Some(told) == applied => None,
             // A history that ends too early has been charged to `saved`.
             (Some(Fate::Applied(told)), None)
-                if told.tick as usize >= self.verdict.hashes.len() =>
+                if told.tick.0 as usize >= self.verdict.hashes.len() =>
             {
                 None
             }
@@ -510,7 +510,7 @@ impl<'a> Audit<'a> {
         tally.certified += 1;
         tally.changed_state += u64::from(applied.changed_state);
         if let Some(seen) = action.seen_when_sent {
-            tally.reply_ticks.add(Some(applied.tick.saturating_sub(seen)));
+            tally.reply_ticks.add(Some(applied.tick.since(seen)));
         }
         self.happenings(at_ms).receipts += 1;
         if let Some(phase) = self.plan.phase_at(at_ms) {

@@ -23,7 +23,7 @@ const ONSET_MS: u64 = 500;
 /// How long after a cheat was ended its last lies may still be under way.
 const LIES_LINGER_MS: u64 = 3_000;
 /// A witness that signs none of this many ticks in a row has stopped signing.
-const SILENT_TICKS: Tick = 5;
+const SILENT_TICKS: u64 = 5;
 
 pub struct Evidence<'a> {
     pub plan: &'a Plan,
@@ -78,7 +78,7 @@ pub fn judge(mut evidence: Evidence) -> Result<Report> {
         excuses,
         panics,
         stalled_after_blackout: evidence.inside.stalled_after_blackout,
-        ticks: verdict.hashes.len() as Tick - 1,
+        ticks: verdict.hashes.len() as u64 - 1,
         ticks_late: ticks.iter().filter(|point| point.late).count() as u64,
         last_state_hash: *verdict.hashes.last().context("a history begins with tick 0")?,
         signatures_audited: evidence.signed.len() - evidence.consents().count(),
@@ -123,7 +123,7 @@ impl Evidence<'_> {
         let Plan { founding, start_ms, .. } = self.plan;
         let to_the_letter = Health::to_the_letter(&self.plan.workload, self.faults);
         let mut points = Vec::new();
-        for tick in self.plan.tick_at(start_ms.saturating_sub(1)) + 1.. {
+        for tick in self.plan.tick_at(start_ms.saturating_sub(1)).next().through(Tick::MAX) {
             let boundary_ms = founding.boundary_ms(tick);
             let due_ms = boundary_ms + PROMISED_MS;
             if due_ms > until_ms {
@@ -154,8 +154,8 @@ impl Evidence<'_> {
                 players_p99_ms,
             });
         }
-        let ticks = self.verdict.hashes.len() as Tick - 1;
-        let timed = points.iter().filter(|point| point.tick <= ticks).count();
+        let ticks = self.verdict.hashes.len() as u64 - 1;
+        let timed = points.iter().filter(|point| point.tick <= Tick(ticks)).count();
         excuses.add(Excuse::TickNotTimed, ticks as usize - timed);
         points
     }
@@ -174,7 +174,7 @@ impl Evidence<'_> {
             Harm::Byzantine { how: Cheat::RushClock } => RUSH_MS as u64,
             _ => 0,
         };
-        for (&tick, &held_ms) in self.verdict.held_ms.range(1..) {
+        for (&tick, &held_ms) in self.verdict.held_ms.range(Tick(1)..) {
             let boundary_ms = founding.boundary_ms(tick);
             // For a quorum whose clocks are this far ahead.
             let is_early = |ahead_ms| held_ms + ahead_ms + tolerance_ms < boundary_ms;
@@ -243,8 +243,9 @@ impl Evidence<'_> {
         excuses.add(Excuse::ForgottenVote, excused.len());
         others.iter().for_each(|case| findings.add(Promise::OneHash, case.to_string()));
         let mut agreed: BTreeMap<Tick, _> =
-            (0..).zip(self.verdict.hashes.iter().copied()).collect();
-        for &Signed { at_ms, witness, number: tick, digest, .. } in self.attestations() {
+            Tick(0).through(Tick::MAX).zip(self.verdict.hashes.iter().copied()).collect();
+        for &Signed { at_ms, witness, number, digest, .. } in self.attestations() {
+            let tick = Tick(number);
             let cheats = |from_ms| {
                 self.cheats(witness, &[Cheat::WrongHash, Cheat::Mutate], from_ms..at_ms + 1)
             };
@@ -383,10 +384,11 @@ impl Evidence<'_> {
     /// use: no more than a tick after the certificate appeared. A laggard's do not count.
     fn signing(&self) -> BTreeMap<usize, Vec<(u64, Tick)>> {
         let mut signing = BTreeMap::<usize, Vec<_>>::new();
-        for &Signed { at_ms, witness, number: tick, digest, .. } in self.attestations() {
+        for &Signed { at_ms, witness, number, digest, .. } in self.attestations() {
+            let tick = Tick(number);
             let held_ms = self.verdict.held_ms.get(&tick);
             if held_ms.is_some_and(|held_ms| at_ms <= held_ms + self.plan.tick_ms())
-                && self.verdict.hashes.get(tick as usize) == Some(&digest)
+                && self.verdict.hashes.get(tick.0 as usize) == Some(&digest)
             {
                 signing.entry(witness).or_default().push((at_ms, tick));
             }
@@ -422,8 +424,8 @@ impl Evidence<'_> {
         }
         let seconds = |at_ms: u64| (at_ms - ended_ms) as f64 / 1000.0;
         let again = signed.iter().find(|&&(at_ms, _)| Some(at_ms) == again_ms);
-        let old_tick = before.last().map_or(0, |&(_, tick)| tick);
-        let ticks_gained = again.map(|(_, tick)| tick.saturating_sub(old_tick));
+        let old_tick = before.last().map_or(Tick(0), |&(_, tick)| tick);
+        let ticks_gained = again.map(|(_, tick)| tick.since(old_tick));
         let pace = ticks_gained.zip(again_ms).map(|(ticks, again_ms)| {
             round((ticks * self.plan.tick_ms()) as f64 / (again_ms - ended_ms).max(1) as f64)
         });

@@ -77,16 +77,16 @@ pub fn run(dir: &Path) -> Result<Report> {
     let replayed = archive.is_dir();
     ensure!(replayed || files.is_empty(), "{} is missing", archive.display());
     if replayed {
-        let mut reader = Archive::folder(&archive)?.read(&plan.founding, 1);
+        let mut reader = Archive::folder(&archive)?.read(&plan.founding, Tick(1));
         let history = std::iter::from_fn(|| block_on(reader.next()).transpose());
         let own = hear(&plan, read_records(&plan, &files)?, history.map(|it| Ok(Arc::new(it?))));
-        let last = own.hashes.len() as Tick - 1;
+        let last = own.hashes.len() as u64 - 1;
         if own.hashes.len() < verdict.hashes.len() {
             let case = format!("the archive ends with tick {last}, and bots fetched later ones");
             verdict.findings.add(Promise::Saved, case);
         }
         verdict.merge(own);
-        replay::replay_archive(&plan.founding, &archive, dir, last, &mut verdict)?;
+        replay::replay_archive(&plan.founding, &archive, dir, Tick(last), &mut verdict)?;
     }
 
     let usage = dir.join(run::USAGE);
@@ -109,7 +109,8 @@ pub fn judge_shard(plan: &Plan, files: &[PathBuf], addresses: &[String]) -> Resu
     let audits = read_records(plan, files)?;
     let urls: Vec<_> = addresses.iter().map(|address| format!("http://{address}")).collect();
     let mut source = Source::open(&plan.founding, &urls)?;
-    let ticks = 1..=audits.iter().map(Audit::newest_seen).fold(source.newest(), Tick::max);
+    let ticks =
+        Tick(1).through(audits.iter().map(Audit::newest_seen).fold(source.newest(), Tick::max));
     Ok(hear(plan, audits, ticks.map(|tick| source.get(tick))))
 }
 

@@ -39,7 +39,7 @@ impl Evidence<'_> {
                 held_ms > from_ms && held_ms > founding.boundary_ms(tick) + PROMISED_MS
             };
             let seconds = self.second_at(from_ms)..=self.second_at(founding.boundary_ms(shown));
-            if self.verdict.held_ms.range(1..=shown).any(halted) {
+            if self.verdict.held_ms.range(Tick(1)..=shown).any(halted) {
                 excuses.add(Excuse::SkipAfterAHalt, count as usize);
             } else if seconds.into_iter().any(|second| self.is_overloaded(second)) {
                 excuses.add(Excuse::SkipAfterAnOverload, count as usize);
@@ -90,11 +90,12 @@ impl Evidence<'_> {
         for (&at_s, tally) in &self.verdict.happenings {
             let end_ms = self.plan.start_ms + u64::from(at_s + 1) * 1000;
             let mut held = self.verdict.held_ms.iter().rev();
-            let world = held.find(|(_, held_ms)| **held_ms <= end_ms).map_or(0, |(&tick, _)| tick);
+            let world =
+                held.find(|(_, held_ms)| **held_ms <= end_ms).map_or(Tick(0), |(&tick, _)| tick);
             // The furthest behind have the lowest ticks.
             let behind = |per_mille| match tally.newest_ticks.count() {
                 0 => Some(0),
-                _ => tally.newest_ticks.per_mille(per_mille).map(|tick| world.saturating_sub(tick)),
+                _ => tally.newest_ticks.per_mille(per_mille).map(|tick| world.since(Tick(tick))),
             };
             points.push(PlayersPoint {
                 at_s,

@@ -19,7 +19,7 @@ pub struct Report {
     pub excuses: Excuses,
     pub panics: Vec<String>,
     pub stalled_after_blackout: bool,
-    pub ticks: Tick,
+    pub ticks: u64,
     pub ticks_late: u64,
     pub last_state_hash: Hash,
     pub signatures_audited: usize,

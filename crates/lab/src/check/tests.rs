@@ -14,7 +14,7 @@ use crate::{
     workload::{Cheat, Harm},
 };
 
-const TICKS: Tick = 40;
+const TICKS: u64 = 40;
 const WORKLOAD: &str = "name = 'planted'\nseed = 1
 world = { witnesses = 4, citizens = 10, entities = 100, state_mb = 0 }
 phase = [{ for_s = 24, measured = true, online = 1, actions_per_s = 1.66 }]";
@@ -49,7 +49,7 @@ impl Story {
         story.bot.push(record(0, What::LoggedOn { shares_checks: false }));
         for tick in 1..=TICKS {
             let verb = Verb::Say { text: tick.to_string() }.encode();
-            let action = Action::sign(&founding, &key, 3, tick, tick + 5, verb.into());
+            let action = Action::sign(&founding, &key, 3, tick, Tick(tick + 5), verb.into());
             let inputs = Inputs::new(vec![action.clone()]);
             let executed = executor.execute(&world, &header, &inputs).unwrap();
             (world, header) = (executed.world, executed.header);
@@ -67,12 +67,17 @@ impl Story {
                 verb: action.verb.clone(),
             };
             let view = Some(View::new(centre, [world.scene_hash(centre)]));
-            let saw =
-                What::Saw { tick, state: Tag::of(&digest), view, bytes: 750, in_crowd: false };
+            let saw = What::Saw {
+                tick: Tick(tick),
+                state: Tag::of(&digest),
+                view,
+                bytes: 750,
+                in_crowd: false,
+            };
             let outcome = executed.receipts.of(3)[0].outcome.clone();
             story.bot.push(record(at_ms - 500, What::Sent(sent)));
             story.bot.push(record(at_ms, saw));
-            story.bot.push(record(at_ms, What::Applied { action: id, tick, outcome }));
+            story.bot.push(record(at_ms, What::Applied { action: id, tick: Tick(tick), outcome }));
             story.observers.push(record(at_ms, What::Held(Box::new(certificate.clone()))));
             let kind = tap::Kind::Attestation;
             let attest =
@@ -310,7 +315,7 @@ fn exactly_once_breaks_on_a_fate_that_the_history_denies() {
         let What::Applied { action, tick, .. } = *what else { unreachable!() };
         *what = change(action, tick);
     };
-    breaks(&[ExactlyOnce], |it| told(it, |action, _| What::Rejected { action, tick: 10 }));
+    breaks(&[ExactlyOnce], |it| told(it, |action, _| What::Rejected { action, tick: Tick(10) }));
     breaks(&[ExactlyOnce], |it| {
         told(it, |action, tick| What::Applied { action, tick, outcome: [0, 1][..].into() });
     });
@@ -324,8 +329,8 @@ fn exactly_once_breaks_on_a_rejection_before_the_expiry_but_not_at_it() {
         story.bot.insert(2, record(9, What::Rejected { action: lost.action, tick }));
         story.bot.insert(2, record(1, What::Sent(lost)));
     };
-    breaks(&[ExactlyOnce], |story| lose(story, 9));
-    assert_eq!(breaks(&[], |story| lose(story, 10)).phases[0].never_certified, 1);
+    breaks(&[ExactlyOnce], |story| lose(story, Tick(9)));
+    assert_eq!(breaks(&[], |story| lose(story, Tick(10))).phases[0].never_certified, 1);
 }
 
 #[test]

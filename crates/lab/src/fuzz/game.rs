@@ -4,7 +4,7 @@ use super::{
     Script,
     honest::{HONEST, TICKS},
 };
-use hollowmere_protocol::{FoundingRecord, decode, encode};
+use hollowmere_protocol::{FoundingRecord, Tick, decode, encode};
 use hollowmere_rules::{
     self as rules, Outcome, Page, Params, Record, Sight, Verb,
     testing::{Deed, Mob},
@@ -69,13 +69,13 @@ pub fn ticks(mut script: Script) {
         header.tick += u64::from(*script.pick(&[0u8, 0, 0, 1, 7, 49, 99, 100]));
         let tick = header.tick + 1;
         let mut mob = Mob::new(&HONEST.params, script.number(), script.byte().into());
-        let mut deeds = mob.deeds(tick, script.below(16), |id| world.record(id));
+        let mut deeds = mob.deeds(tick.0, script.below(16), |id| world.record(id));
         for _ in 0..script.below(8) {
             let model = if script.byte() < 64 { &sent } else { &deeds };
             let deed = match model.get(script.below(model.len() + 1)) {
                 Some(deed) if script.byte() < 128 => decode(&script.spoil(&encode(deed))).ok(),
                 Some(deed) => Some(Deed { verb: script.spoil(&deed.verb), ..deed.clone() }),
-                None => Some(vote(&mut script, tick)),
+                None => Some(vote(&mut script, tick.0)),
             };
             deeds.extend(deed);
         }
@@ -85,23 +85,25 @@ pub fn ticks(mut script: Script) {
         let Ok(executed) = executor.execute(&world, &header, &inputs) else { break };
         let schedule =
             Schedule::from_record(world.record(amendment::SCHEDULE_ID), &HONEST.founding);
-        let rules = rules::Tick::new(&HONEST.params, schedule.version_at(tick), tick).unwrap();
+        let rules = rules::Tick::new(&HONEST.params, schedule.version_at(tick), tick.0).unwrap();
         assert!(replica::serial_agrees(&mut serial, rules, &inputs, &executed));
         replica::audit(&world, &executed).expect("goods are conserved");
         assert!(executed.receipts.iter().all(|(_, receipt)| applied.insert(receipt.action)));
         (world, header) = (executed.world, executed.header);
     }
     let contents = replica::contents(&world, &HONEST.params);
-    assert_eq!(replica::roots_from_nothing(&contents, header.tick), world.roots());
+    assert_eq!(replica::roots_from_nothing(&contents, header.tick.0), world.roots());
 }
 
 fn vote(script: &mut Script, tick: u64) -> Deed {
     let witness = script.below(4);
     let amendment = match script.below(4) as u32 {
         0 => Amendment::NONE,
-        version => {
-            Amendment { version, first_tick: script.number(), tick_work: script.number() as u32 }
-        }
+        version => Amendment {
+            version,
+            first_tick: Tick(script.number()),
+            tick_work: script.number() as u32,
+        },
     };
     Deed {
         citizen: amendment::voter_id(witness as u16),
@@ -137,7 +139,7 @@ pub fn founding(mut script: Script) {
     let Some(founding) = record.and_then(|record| record.check().ok()) else {
         return assert!(!is_honest);
     };
-    founding.tick_at(founding.boundary(script.number()));
+    founding.tick_at(founding.boundary(Tick(script.number())));
     founding.first_header().state_hash();
 
     let params: Params = rules_params(&founding.world);

@@ -9,7 +9,7 @@ use hollowmere_gateway::{Door, Limits, Next, Sender, Session};
 use hollowmere_network::time::Instant;
 use hollowmere_protocol::{
     Action, ActionBody, Area, Certificate, EntityProof, Fate, FateProof, PageProof, SceneDelta,
-    SceneProof, TickRecord,
+    SceneProof, Tick, TickRecord,
     api::{self, Follow, Hello, Reply, Request, Resume},
     decode, encode,
     keys::SecretKey,
@@ -41,12 +41,19 @@ pub fn gateway(mut script: Script) {
         let recent = HONEST.recent(tick);
         let request = if script.byte() < 96 {
             let centre = (script.byte() > 128).then(|| Area { x: script.byte(), y: script.byte() });
-            let resume = (script.byte() > 64).then(|| Resume { after: script.number(), centre });
+            let resume =
+                (script.byte() > 64).then(|| Resume { after: Tick(script.number()), centre });
             let (world, follow) = (founding.id(), *script.pick(&FOLLOWS));
             let skip_from = script.number();
-            Request::Hello(Hello { version: api::VERSION, world, follow, resume, skip_from })
+            Request::Hello(Hello {
+                version: api::VERSION,
+                world,
+                follow,
+                resume,
+                skip_from: Tick(skip_from),
+            })
         } else if script.byte() < 32 {
-            Request::Recall { from: script.number(), through: script.number() }
+            Request::Recall { from: Tick(script.number()), through: Tick(script.number()) }
         } else {
             let (citizen, signer) = (script.number() as u32, script.below(8) as u32);
             let model = script.pick(&HONEST.records[0].inputs);
@@ -56,7 +63,7 @@ pub fn gateway(mut script: Script) {
             };
             let (sequence, expiry) = (script.number(), script.number());
             let action =
-                Action::sign(founding, &key(signer), citizen, sequence, expiry, verb.into());
+                Action::sign(founding, &key(signer), citizen, sequence, Tick(expiry), verb.into());
             Request::Submit(action)
         };
         let now = Instant::from_ms(now);
@@ -70,7 +77,7 @@ pub fn gateway(mut script: Script) {
         });
         while let Next::Send(Reply::Update(update)) = session.poll(&recent) {
             let header = update.certificate.header;
-            assert_eq!(header, HONEST.ticks[header.tick as usize].certified.header);
+            assert_eq!(header, HONEST.ticks[header.tick.0 as usize].certified.header);
             if let Some(Follow::Citizen(citizen)) = session.follow() {
                 update.receipts.expect("a citizen has receipts").verify(citizen, &header).unwrap();
                 update.record.inspect(|record| record.verify(citizen, &header).unwrap());
@@ -90,7 +97,7 @@ pub fn client(mut script: Script) {
     let follow = *script.pick(&FOLLOWS);
     let mut config = Config::new(follow, Some(key(1)), vec![0, 1, 2]);
     config.certificates = Some(CERTIFICATES.clone());
-    let mut now = founding.boundary_ms(1);
+    let mut now = founding.boundary_ms(Tick(1));
     let mut client = Client::new(founding.clone(), config, Now::on_one_clock(now));
     let (mut sessions, mut shown) = (Vec::new(), Vec::new());
     for step in 0..4 * TICKS as usize {
@@ -135,7 +142,7 @@ pub fn client(mut script: Script) {
 }
 
 fn check_seen(seen: &Seen, follow: Follow) -> u64 {
-    let truth = &HONEST.ticks[seen.tick() as usize];
+    let truth = &HONEST.ticks[seen.tick().0 as usize];
     assert_eq!(seen.certified.header, truth.certified.header);
     for (area, scene) in seen.surroundings.iter().flat_map(|around| &around.scenes) {
         assert_eq!(scene, truth.world.scene(*area));
@@ -144,11 +151,11 @@ fn check_seen(seen: &Seen, follow: Follow) -> u64 {
         let receipts = truth.executed.as_ref().map_or(&[][..], |tick| tick.receipts.of(citizen));
         assert_eq!(seen.receipts, receipts);
         if let Some((tick, record)) = &seen.record {
-            let world = &HONEST.ticks[*tick as usize].world;
+            let world = &HONEST.ticks[tick.0 as usize].world;
             assert_eq!(record, world.record(citizen).unwrap_or_default());
         }
     }
-    seen.tick()
+    seen.tick().0
 }
 
 /// What is looked up over HTTP or read from a file. A proof that holds, proves the truth.
@@ -221,7 +228,7 @@ pub fn proofs(mut script: Script) {
             if let Some(certified) = spoilt.and_then(|it| it.verify(founding).ok()) {
                 assert_eq!(
                     certified.header,
-                    HONEST.ticks[certified.tick() as usize].certified.header
+                    HONEST.ticks[certified.tick().0 as usize].certified.header
                 );
             }
         }

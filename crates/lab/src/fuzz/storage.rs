@@ -8,7 +8,7 @@ use commonware_runtime::{Clock, Runner, Supervisor, deterministic};
 use futures::{FutureExt, TryStreamExt, executor::block_on};
 use hollowmere_history::{Archive, Config, History};
 use hollowmere_network::{Peers, time::Instant};
-use hollowmere_protocol::{Domain, TickRecord, decode, encode};
+use hollowmere_protocol::{Domain, Tick, TickRecord, decode, encode};
 use hollowmere_state::{
     Disk, MemoryDisk, Opened, Snapshot, Store, Threads, World,
     catch_up::Shelf,
@@ -55,7 +55,7 @@ fn download(store: Store, local: World, script: &mut Script) -> (Arc<Store>, Sna
 
 /// Each page reads as it was certified, or as damaged. Returns whether none is damaged.
 fn check_pages(snapshot: &Snapshot) -> bool {
-    let truth = &HONEST.ticks[snapshot.tick() as usize].world;
+    let truth = &HONEST.ticks[snapshot.tick().0 as usize].world;
     assert_eq!(snapshot.world().roots(), truth.roots());
     let ids = 0..HONEST.params.id_count();
     let pages = ids.flat_map(|id| (0..truth.page_hashes(id).len() as u32).map(move |n| (id, n)));
@@ -89,7 +89,7 @@ pub fn checkpoint(mut script: Script) {
         for tick in &HONEST.ticks[1..4] {
             // A page remembers where it was stored, and the honest world's must stay in memory.
             let mut replica = Replica::new(HONEST.committee.clone(), Setup::PLAIN);
-            let records = &HONEST.records[..tick.certified.tick() as usize];
+            let records = &HONEST.records[..tick.certified.tick().0 as usize];
             records.iter().for_each(|record| drop(replica.advance(&record.inputs)));
             store.checkpoint(&replica.world, &tick.certified).unwrap();
         }
@@ -136,7 +136,7 @@ pub fn checkpoint(mut script: Script) {
 }
 
 fn check_record(record: &TickRecord) {
-    let truth = &HONEST.records[record.tick() as usize - 1];
+    let truth = &HONEST.records[record.tick().0 as usize - 1];
     assert_eq!(record.certificate.header, truth.certificate.header);
     assert_eq!((&record.inputs, &record.outcomes), (&truth.inputs, &truth.outcomes));
 }
@@ -193,7 +193,7 @@ pub fn history(mut script: Script) {
     block_on(archive.store().put(&path, bytes.into())).unwrap();
 
     if script.byte() >= 192 {
-        let mut reader = archive.read(founding, script.number());
+        let mut reader = archive.read(founding, Tick(script.number()));
         while let Ok(Some(record)) = block_on(reader.next()) {
             check_record(&record);
         }
@@ -214,11 +214,11 @@ pub fn history(mut script: Script) {
                 Some(Script::resume(&script, |script| script.spoil(&answer)).into())
             }
         });
-        let mut fetch: hollowmere_history::Fetch = history.fetch(&peers, 1);
+        let mut fetch: hollowmere_history::Fetch = history.fetch(&peers, Tick(1));
         context.sleep(Duration::from_millis(400)).await;
         let fetched = std::iter::from_fn(|| fetch.next().now_or_never());
         let count = fetched.inspect(|record| check_record(record)).count();
         assert!(!is_honest || count > 0);
-        history.get(2).await.inspect(|record| check_record(record));
+        history.get(Tick(2)).await.inspect(|record| check_record(record));
     });
 }

@@ -202,8 +202,14 @@ impl Machine {
             &mut self.rng,
         );
         let gateway = Gateway::new(process.child("gateway"), source, costs);
-        self.running =
-            Some(Running { life, root, handle, gateway, shown: 0, inherited: self.drive.copy() });
+        self.running = Some(Running {
+            life,
+            root,
+            handle,
+            gateway,
+            shown: Tick(0),
+            inherited: self.drive.copy(),
+        });
     }
 
     fn kill(&mut self, stage: &Stage) {

@@ -280,7 +280,7 @@ async fn read_history(
     loop {
         let mut copies = Vec::new();
         for history in &histories {
-            copies.extend(history.get(records.len() as u64 + 1).await);
+            copies.extend(history.get(Tick(records.len() as u64 + 1)).await);
             if copies.len() > 1 {
                 break;
             }

@@ -3,6 +3,7 @@
 //! Terms are read from the votes that were sent. A term whose first view fails has no leader in
 //! anybody's status, but each vote for a proposal names who made it.
 
+use hollowmere_ordering::engine::View;
 use std::{
     collections::{BTreeMap, BTreeSet},
     ops::Range,
@@ -29,16 +30,16 @@ impl SpoiledTerms {
             final_views.insert(vote.number);
             // To make an old cut final again closes no tick.
             if final_cuts.insert(split(vote.digest.0.into()).0) {
-                fruitful.insert(term_of(vote.number));
+                fruitful.insert(term_of(View(vote.number)));
             }
         }
         let mut leaders = BTreeMap::new();
         for (vote, _) in quorums(signed, Kind::Notarize, quorum) {
-            leaders.insert(term_of(vote.number), proposer(vote));
+            leaders.insert(term_of(View(vote.number)), proposer(vote));
         }
         let mut ends_ms = BTreeMap::new();
         for (vote, at_ms) in quorums(signed, Kind::Nullify, quorum) {
-            ends_ms.entry(term_of(vote.number)).or_insert(at_ms);
+            ends_ms.entry(term_of(View(vote.number))).or_insert(at_ms);
         }
 
         let (mut excused, mut failed_in_a_row) = (Vec::new(), 0);
@@ -47,7 +48,7 @@ impl SpoiledTerms {
             // A bid that lost to another spoiled nothing, and nor did a proposal that became final.
             let in_vain = signed.iter().filter(|it| {
                 it.kind == Kind::Notarize
-                    && term_of(it.number) == term
+                    && term_of(View(it.number)) == term
                     && !cheats(log, it)
                     && !final_views.contains(&it.number)
                     && leaders.get(&term).is_none_or(|&leader| leader == proposer(it))
@@ -143,8 +144,9 @@ mod tests {
     fn story(harm: Harm, follower: usize, final_cuts: [Option<u8>; 5]) -> (Vec<Signed>, FaultLog) {
         let (mut signed, mut number) = (Vec::new(), 1);
         for (leader, final_cut) in (0..5).zip(final_cuts) {
-            let motion = Motion { parent: 0, cut: Hash([final_cut.unwrap_or(9); 32]), leader };
-            let digest = Hash(motion.in_view(number).payload.0);
+            let motion =
+                Motion { parent: View(0), cut: Hash([final_cut.unwrap_or(9); 32]), leader };
+            let digest = Hash(motion.in_view(View(number)).payload.0);
             let at_ms = 1_000 * u64::from(leader);
             let vote =
                 |witness, kind, ms| Signed { at_ms: at_ms + ms, witness, kind, number, digest };
@@ -153,7 +155,7 @@ mod tests {
                 (5..8).map(|id| vote(id, Kind::Finalize, 20)).filter(|_| final_cut.is_some()),
             );
             signed.extend((5..8).map(|id| vote(id, Kind::Nullify, 999)));
-            number = next_term(number);
+            number = next_term(View(number)).0;
         }
         let (witnesses, sides) = (Vec::from_iter(0..5), Vec::new());
         let fault = Injected { index: 0, harm, witnesses, sides, started_ms: 0, ended_ms: None };
@@ -171,7 +173,8 @@ mod tests {
         assert_eq!(seconds(&signed, &with_death), 3);
 
         let last = *signed.last().unwrap();
-        let honest = Motion { parent: 0, cut: Hash::EMPTY, leader: 6 }.in_view(last.number);
+        let honest =
+            Motion { parent: View(0), cut: Hash::EMPTY, leader: 6 }.in_view(View(last.number));
         let (kind, digest) = (Kind::Notarize, Hash(honest.payload.0));
         let won = (6..9).map(|witness| Signed { at_ms: 4_010, witness, kind, digest, ..last });
         assert_eq!(seconds(&Vec::from_iter(signed.into_iter().chain(won)), &log), 3);

@@ -12,7 +12,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail};
-use hollowmere_protocol::Founding;
+use hollowmere_protocol::{Founding, Tick};
 use parking_lot::Mutex;
 
 use super::{
@@ -113,7 +113,8 @@ impl Site {
     pub fn laggards(&self, founding: &Founding) -> Vec<usize> {
         let statuses = self.enquirer.ask(self.keepers.keys().copied(), LOOK_AFAR);
         let due = founding.tick_at(std::time::SystemTime::now());
-        let on_time = |status: &status::Status| status.ready && status.newest + 1 >= due.max(3);
+        let on_time =
+            |status: &status::Status| status.ready && status.newest + 1 >= due.max(Tick(3));
         self.keepers.keys().copied().filter(|id| !statuses.get(id).is_some_and(on_time)).collect()
     }
 

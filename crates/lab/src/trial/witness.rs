@@ -1,5 +1,6 @@
 //! The witness of a trial: the library code that ships, with the lab's wrappers around it.
 
+use hollowmere_protocol::Tick;
 use std::{
     fs::{self, File},
     io::{self, Write},
@@ -168,8 +169,8 @@ async fn record_stages(handle: Handle, mut file: File) -> Result<()> {
     loop {
         recent.changed().await?;
         for saved in &handle.recent().ticks {
-            if saved.certified.tick() > recorded {
-                recorded = saved.certified.tick();
+            if saved.certified.tick() > Tick(recorded) {
+                recorded = saved.certified.tick().0;
                 file.write_all(
                     (serde_json::to_string(&(recorded, saved.stages))? + "\n").as_bytes(),
                 )?;

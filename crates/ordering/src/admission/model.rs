@@ -8,12 +8,13 @@
 use super::{Admission, Seen, Standing};
 use crate::engine::View;
 use hollowmere_network::time::Instant;
+use hollowmere_protocol::Tick;
 use hollowmere_protocol::{Founding, testing::Committee};
 use stateright::{Checker, Model, Property};
 use std::{collections::BTreeSet, sync::Arc};
 
 /// Enough for the nonce's cut, the view that an earlier life can run ahead, and a vote beyond both.
-const VIEWS: View = 3;
+const VIEWS: u64 = 3;
 const NONCE: u64 = 7;
 
 /// The voters are two honest witnesses, and the third before and after it loses its log.
@@ -56,53 +57,53 @@ type Ballot = [Option<Vote>; 2];
 /// What the later life has seen when it is admitted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
 struct Admitted {
-    floor: View,
-    certified: View,
+    floor: u64,
+    certified: u64,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 struct State {
-    /// By voter and view. View 0 stays empty.
+    /// By voter and view. u64 0 stays empty.
     ballots: [[Ballot; VIEWS as usize + 1]; 4],
     /// Once the log is lost: the newest tick that was final by then, and so may have been attested.
-    lost_at: Option<View>,
-    floor: Option<View>,
+    lost_at: Option<u64>,
+    floor: Option<u64>,
     may_attest_again: bool,
 }
 
 #[derive(Clone, Debug, PartialEq)]
 enum Action {
-    Vote(usize, View, Vote),
+    Vote(usize, u64, Vote),
     LoseTheLog,
     Admit(Admitted),
 }
 
 impl State {
-    fn has(&self, voter: usize, view: View, vote: Vote) -> bool {
+    fn has(&self, voter: usize, view: u64, vote: Vote) -> bool {
         self.ballots[voter][view as usize].contains(&Some(vote))
     }
 
-    fn has_voted(&self, voter: usize, view: View) -> bool {
+    fn has_voted(&self, voter: usize, view: u64) -> bool {
         self.ballots[voter][view as usize] != [None; 2]
     }
 
-    fn has_quorum(&self, view: View, vote: Vote) -> bool {
+    fn has_quorum(&self, view: u64, vote: Vote) -> bool {
         let has = |voter| self.has(voter, view, vote);
         let keys = [has(0), has(1), has(EARLIER_LIFE) || has(LATER_LIFE)];
         keys.into_iter().filter(|&has| has).count() >= 2
     }
 
-    fn is_final(&self, view: View) -> bool {
+    fn is_final(&self, view: u64) -> bool {
         [Cut::Plain, Cut::WithNonce].iter().any(|&cut| self.has_quorum(view, Vote::Finalize(cut)))
     }
 
-    fn may_enter(&self, view: View) -> bool {
+    fn may_enter(&self, view: u64) -> bool {
         let ends = [Vote::Notarize(Cut::Plain), Vote::Notarize(Cut::WithNonce), Vote::Nullify];
         view == 1 || ends.iter().any(|&vote| self.has_quorum(view - 1, vote))
     }
 
     /// The engine's rules, for a voter that knows only its own life's votes.
-    fn may_vote(&self, voter: usize, view: View, vote: Vote) -> bool {
+    fn may_vote(&self, voter: usize, view: u64, vote: Vote) -> bool {
         let own = &self.ballots[voter];
         let [notarized, ended] = own[view as usize].map(|vote| vote.is_some());
         match vote {
@@ -145,13 +146,7 @@ impl Rejoining {
         admitted
     }
 
-    fn admits(
-        &self,
-        state: &State,
-        seen: Admitted,
-        shown: Option<View>,
-        answer_count: u16,
-    ) -> bool {
+    fn admits(&self, state: &State, seen: Admitted, shown: Option<u64>, answer_count: u16) -> bool {
         let (Admitted { floor, certified }, start) = (seen, Instant::from_ms(0));
         let seems_whole = shown.is_some() || self.rule == Rule::FoundsAgain && floor == 0;
         let mut admission = Admission::new(NONCE, &self.founding, seems_whole, start);
@@ -160,16 +155,21 @@ impl Rejoining {
         }
         for view in (1..=floor).filter(|&view| state.is_final(view)) {
             let has_nonce = state.has_quorum(view, Vote::Finalize(Cut::WithNonce));
-            admission.handle_cut(view, view, has_nonce.then_some(NONCE), start);
+            admission.handle_cut(View(view), Tick(view), has_nonce.then_some(NONCE), start);
         }
         if let Some(view) = shown {
-            admission.handle_forgotten_vote(view, start);
+            admission.handle_forgotten_vote(View(view), start);
         }
         for peer in 0..answer_count {
             admission.handle_answer(peer, true);
         }
-        let final_view = floor + View::from(self.rule == Rule::ForgetsTheViewAhead);
-        let seen = Seen { final_view, certified, is_ready: true, has_begun: true };
+        let final_view = floor + u64::from(self.rule == Rule::ForgetsTheViewAhead);
+        let seen = Seen {
+            final_view: View(final_view),
+            certified: Tick(certified),
+            is_ready: true,
+            has_begun: true,
+        };
         let mut waits = [0, 1_000, 60_000].map(Instant::from_ms).into_iter();
         waits.any(|now| admission.poll(seen, now) == Standing::Voting)
     }

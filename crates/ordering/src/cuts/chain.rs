@@ -117,10 +117,10 @@ mod tests {
         let founding = Committee::of(4).founding;
         let cut = |closed| Cut { closed, ..Cut::first(&founding) };
         let mut chain = Chain::new(&founding);
-        (20..24).for_each(|closed| chain.offer(1, cut(closed)));
+        (20..24).for_each(|closed| chain.offer(1, cut(Tick(closed))));
         for _ in 0..4 {
-            (1..=Chain::ANSWER_MAX as Tick).for_each(|closed| chain.offer(1, cut(closed)));
+            (1..=Chain::ANSWER_MAX as u64).for_each(|closed| chain.offer(1, cut(Tick(closed))));
         }
-        assert!((20..24).all(|closed| chain.get(&cut(closed).digest()).is_some()));
+        assert!((20..24).all(|closed| chain.get(&cut(Tick(closed)).digest()).is_some()));
     }
 }

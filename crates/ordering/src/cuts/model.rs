@@ -13,7 +13,7 @@ use crate::{
     testing::Scene,
 };
 use hollowmere_network::time::{Instant, Now};
-use hollowmere_protocol::{Founding, WitnessId};
+use hollowmere_protocol::{Founding, Tick, WitnessId};
 use stateright::{Model, Property};
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -287,8 +287,8 @@ impl Censorship {
             let proposer =
                 Proposer { founding, lanes, voters, is_bid: false, is_late: false, pace };
             for instant in [NOW, NOW + pace.settling(Batch::BYTES_MAX)] {
-                let now = Now { instant, ..Now::on_one_clock(founding.boundary_ms(1)) };
-                let proposed = proposer.propose(&Cut::first(founding), 0, now).unwrap();
+                let now = Now { instant, ..Now::on_one_clock(founding.boundary_ms(Tick(1))) };
+                let proposed = proposer.propose(&Cut::first(founding), Tick(0), now).unwrap();
                 heads.insert(proposed.cut.heads[usize::from(CHEAT)]);
             }
         }
@@ -314,7 +314,7 @@ impl Censorship {
                     at = batch.parent;
                 }
                 let (lanes, parent) = (self.lanes_with(voter.lane.clone()), Cut::first(founding));
-                let mut cut = Cut { parent: parent.digest(), closed: 1, ..parent.clone() };
+                let mut cut = Cut { parent: parent.digest(), closed: Tick(1), ..parent.clone() };
                 cut.heads[usize::from(CHEAT)] = head;
                 let Verdict::Vote(closed) = close(founding, &parent, &cut, &lanes, NOW) else {
                     panic!("the cut is valid")

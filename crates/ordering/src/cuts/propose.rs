@@ -49,7 +49,10 @@ impl Proposer<'_> {
         // Between what voters demand and what they allow, since their `saved` differs a little.
         let due = self.founding.tick_at_ms(now.wall.0);
         let closed = due.min(saved + TICKS_AHEAD_MAX * 3 / 4);
-        let tick_count = closed.checked_sub(parent.closed).filter(|&count| count > 0)?;
+        let tick_count = closed.since(parent.closed);
+        if tick_count == 0 {
+            return None;
+        }
         // Voters would wait with their votes: see `judge`.
         let is_empty = closed < due && saved < parent.closed;
         let lanes = self.lanes.iter().zip(&parent.heads).zip(parent.shares(self.founding));

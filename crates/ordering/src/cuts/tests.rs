@@ -10,8 +10,13 @@ fn at(ms: u64) -> Now {
 
 impl Scene {
     fn verdict(&self, cut: &Cut, ms: u64) -> &'static str {
-        match judge(&self.founding, (&Cut::first(&self.founding), cut), &self.lanes, (0, 0), at(ms))
-        {
+        match judge(
+            &self.founding,
+            (&Cut::first(&self.founding), cut),
+            &self.lanes,
+            (Tick(0), Tick(0)),
+            at(ms),
+        ) {
             Verdict::Vote(_) => "vote",
             Verdict::Wait(wanted) if wanted.is_empty() => "wait",
             Verdict::Wait(_) => "fetch",
@@ -26,7 +31,7 @@ impl Scene {
     }
 
     fn proposal(&self, ms: u64) -> Cut {
-        self.proposer().propose(&Cut::first(&self.founding), 0, at(ms)).unwrap().cut
+        self.proposer().propose(&Cut::first(&self.founding), Tick(0), at(ms)).unwrap().cut
     }
 
     fn closed(&self, cut: &Cut) -> Arc<ClosedCut> {
@@ -66,15 +71,15 @@ fn no_tick_gets_a_vote_before_its_boundary_or_far_ahead_of_certification() {
     assert_eq!([scene.verdict(&cut, 599), scene.verdict(&cut, 600)], ["wait", "vote"]);
     let a_day = 144_000 * 600;
     assert_eq!(scene.verdict(&scene.proposal(a_day), a_day), "vote");
-    assert_eq!(scene.verdict(&Cut { closed: TICKS_AHEAD_MAX + 1, ..cut }, a_day), "wait");
+    assert_eq!(scene.verdict(&Cut { closed: Tick(TICKS_AHEAD_MAX + 1), ..cut }, a_day), "wait");
 }
 
 #[test]
 fn a_tick_is_due_from_its_boundary_or_from_when_certification_allows_it() {
     let (founding, mut due) = (Scene::new().founding, Due::default());
-    due.record(0, 0, at(0).instant);
-    due.record(10, 60, at(90_000).instant);
-    let since = [3, 70, 80].map(|tick| due.since(&founding, tick, at(90_500)));
+    due.record(Tick(0), Tick(0), at(0).instant);
+    due.record(Tick(10), Tick(60), at(90_000).instant);
+    let since = [3, 70, 80].map(|tick| due.since(&founding, Tick(tick), at(90_500)));
     assert_eq!(since, [at(1_800).instant, at(90_000).instant, Instant::MAX]);
 }
 
@@ -131,7 +136,7 @@ fn a_lane_that_voters_had_to_fetch_needs_a_quorum_of_claims_and_so_does_a_bid() 
     let mut scene = Scene::new();
     let head = scene.hold(3, Head::default(), 1);
     let bidder = Proposer { is_bid: true, ..scene.proposer() };
-    let bid = bidder.propose(&Cut::first(&scene.founding), 0, at(600)).unwrap();
+    let bid = bidder.propose(&Cut::first(&scene.founding), Tick(0), at(600)).unwrap();
     assert_eq!(bid.cut.heads[3], Head::default());
 
     scene.lanes[3].owe(&head, (1..3).collect());
@@ -168,10 +173,11 @@ fn waiting_actions_fill_two_overdue_ticks_up_to_the_share_and_leave_the_others_e
     assert_eq!(scene.proposal(600).heads[0], heads[4]);
     let mut cut = scene.proposal(6_000);
     assert_eq!(cut.heads[0], heads[9]);
-    assert_eq!([1, 2, 3].map(|tick| scene.closed(&cut).inputs(tick).len()), [512, 488, 0]);
-    cut.closed = 1;
+    assert_eq!([1, 2, 3].map(|tick| scene.closed(&cut).inputs(Tick(tick)).len()), [512, 488, 0]);
+    cut.closed = Tick(1);
     assert_eq!(scene.verdict(&cut, 6_000), "a lane is over its share");
-    (cut.closed, cut.heads[0]) = (10, heads[10]);
+    cut.closed = Tick(10);
+    cut.heads[0] = heads[10];
     assert_eq!(scene.verdict(&cut, 6_000), "a lane is over its share");
 }
 
@@ -211,15 +217,16 @@ fn work_in_a_cut_that_leaves_ticks_overdue_waits_until_the_work_before_it_is_cer
     let mut scene = Scene::new();
     scene.hold_chain(0, 8, 128);
     let (first, a_day) = (scene.proposal(600), 144_000 * 600);
-    let one_by_one = scene.proposer().propose(&first, 0, at(1_200)).unwrap().cut;
+    let one_by_one = scene.proposer().propose(&first, Tick(0), at(1_200)).unwrap().cut;
     let votes = |cut: &Cut, saved| {
-        let verdict = judge(&scene.founding, (&first, cut), &scene.lanes, (saved, 999), at(a_day));
+        let verdict =
+            judge(&scene.founding, (&first, cut), &scene.lanes, (saved, Tick(999)), at(a_day));
         matches!(verdict, Verdict::Vote(_))
     };
-    assert_eq!([0, 1].map(|saved| votes(&one_by_one, saved)), [false, true]);
+    assert_eq!([0, 1].map(|saved| votes(&one_by_one, Tick(saved))), [false, true]);
     for (saved, has_work) in [(0, false), (1, true)] {
-        let honest = scene.proposer().propose(&first, saved, at(a_day)).unwrap().cut;
-        assert!(votes(&honest, saved));
+        let honest = scene.proposer().propose(&first, Tick(saved), at(a_day)).unwrap().cut;
+        assert!(votes(&honest, Tick(saved)));
         assert_eq!(honest.heads != first.heads, has_work);
     }
 }

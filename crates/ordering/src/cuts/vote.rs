@@ -101,7 +101,7 @@ pub fn omitted_lane(
     pace: Pace,
     proposed_at: Instant,
 ) -> Option<WitnessId> {
-    let tick_count = closed.ticks.end() + 1 - closed.ticks.start();
+    let tick_count = closed.ticks.end().next() - *closed.ticks.start();
     founding.witness_ids().find(|&id| {
         let (lane, named) = (&lanes[usize::from(id)], &closed.lanes[usize::from(id)]);
         lane.children(cut.heads[usize::from(id)]).any(|next| {

@@ -9,7 +9,7 @@ use commonware_consensus::simplex::types::{Finalize, Notarize, Nullification, Nu
 use commonware_runtime::{Clock, Runner, Supervisor, deterministic};
 use commonware_utils::{Faults, N3f1, iter::NonEmpty};
 use hollowmere_network::{Deliver, Inbox, Outbox, To};
-use hollowmere_protocol::testing::Committee;
+use hollowmere_protocol::{Tick, testing::Committee};
 use std::sync::Mutex;
 use tokio::sync::mpsc::UnboundedReceiver;
 
@@ -56,7 +56,7 @@ impl Bench {
 
     fn motion(&self) -> Motion {
         let first = Cut::first(&self.committee.founding);
-        Motion { parent: 0, cut: Cut { closed: 1, ..first }.digest(), leader: 3 }
+        Motion { parent: View(0), cut: Cut { closed: Tick(1), ..first }.digest(), leader: 3 }
     }
 
     fn hear(&self, peers: std::ops::Range<usize>, vote: impl Fn(&Scheme) -> Option<Vote>) {
@@ -113,14 +113,15 @@ fn for_every_size_a_running_engine_needs_exactly_a_quorum_of_real_signatures() {
         deterministic::Runner::default().start(|context| async move {
             let mut bench = Bench::open(context, witness_count).await;
             bench.start().await;
-            let proposal = bench.motion().in_view(1);
-            bench.links.propose(1, bench.motion());
+            let proposal = bench.motion().in_view(View(1));
+            bench.links.propose(View(1), bench.motion());
             let notarize = |it: &Scheme| Notarize::sign(it, proposal.clone()).map(Vote::Notarize);
             assert_eq!(bench.completes(notarize).await, ["notarized"]);
             let finalize = |it: &Scheme| Finalize::sign(it, proposal.clone()).map(Vote::Finalize);
             assert_eq!(bench.completes(finalize).await, ["final"]);
-            bench.links.give_up(2);
-            let nullify = |it: &Scheme| Nullify::sign::<Digest>(it, round(2)).map(Vote::Nullify);
+            bench.links.give_up(View(2));
+            let nullify =
+                |it: &Scheme| Nullify::sign::<Digest>(it, round(View(2))).map(Vote::Nullify);
             assert_eq!(bench.completes(nullify).await, ["nullified"]);
         });
     }
@@ -132,7 +133,7 @@ fn a_certificate_cannot_be_made_of_one_witnesss_further_seats_or_of_the_ghosts()
     let schemes: Vec<_> = keys.iter().map(|key| scheme(&founding, key)).collect();
     let mut votes = Vec::new();
     for scheme in &schemes[..2] {
-        let vote = Nullify::sign::<Digest>(scheme, round(1)).unwrap();
+        let vote = Nullify::sign::<Digest>(scheme, round(View(1))).unwrap();
         for seat in scheme.other_seats(vote.signer()).chain([vote.signer(), scheme.ghost()]) {
             let mut vote = vote.clone();
             vote.attestation.signer = seat;
@@ -155,14 +156,14 @@ fn the_engine_votes_only_when_the_ghost_speaks_and_no_peer_can_speak_for_the_gho
         });
         bench.context.sleep(Duration::from_mins(1)).await;
         assert_eq!((bench.settle().await, bench.sent.0.lock().unwrap().len()), (vec![], 0));
-        bench.links.give_up(1);
+        bench.links.give_up(View(1));
         bench.settle().await;
         assert!(matches!(bench.sent.0.lock().unwrap()[0], Vote::Nullify(_)));
     });
 }
 
 fn first_proposal() -> Proposal<Digest> {
-    Motion { parent: 0, cut: Hash([0; 32]), leader: 1 }.in_view(1)
+    Motion { parent: View(0), cut: Hash([0; 32]), leader: 1 }.in_view(View(1))
 }
 
 /// We read and write the engine's journal, whose format is not a public interface.
@@ -171,14 +172,14 @@ fn we_can_read_the_votes_that_the_engine_journals() {
     let ((), disk) = deterministic::Runner::default().start_and_recover(|context| async move {
         let mut bench = Bench::open(context, 4).await;
         bench.start().await;
-        let proposal = bench.motion().in_view(1);
-        bench.links.propose(1, bench.motion());
+        let proposal = bench.motion().in_view(View(1));
+        bench.links.propose(View(1), bench.motion());
         bench.completes(|it| Notarize::sign(it, proposal.clone()).map(Vote::Notarize)).await;
     });
     deterministic::Runner::from(disk).start(|context| async move {
         let engine = Bench::open(context, 4).await.engine;
-        assert_eq!(engine.remembered, [(1, false), (1, true)].into());
-        assert_eq!(engine.accepted, [1].into());
+        assert_eq!(engine.remembered, [(View(1), false), (View(1), true)].into());
+        assert_eq!(engine.accepted, [View(1)].into());
     });
 }
 
@@ -188,11 +189,11 @@ fn the_engine_contradicts_no_vote_that_we_wrote_into_its_journal() {
         let mut bench = Bench::open(context, 4).await;
         let own = &bench.schemes[0];
         let forgotten = Vote::Notarize(Notarize::sign(own, first_proposal()).unwrap()).encode();
-        let shown = bench.engine.check_forgotten(&forgotten, 0, &mut bench.context);
-        assert!(matches!(shown, Ok(Some(1))));
+        let shown = bench.engine.check_forgotten(&forgotten, View(0), &mut bench.context);
+        assert!(matches!(shown, Ok(Some(View(1)))));
         bench.engine.adopt_recalled(&bench.context, None).await.unwrap();
         bench.start().await;
-        bench.links.propose(1, bench.motion());
+        bench.links.propose(View(1), bench.motion());
         bench.settle().await;
         assert!(bench.sent.0.lock().unwrap().iter().all(|vote| vote.encode() == forgotten));
     });
@@ -205,13 +206,13 @@ fn a_peer_can_still_be_shown_its_votes_after_fifteen_terms_have_failed() {
         bench.start().await;
         let (peer, motion) = (&bench.schemes[1], bench.motion());
         let notarize = |view| Vote::Notarize(Notarize::sign(peer, motion.in_view(view)).unwrap());
-        let finalize = Vote::Finalize(Finalize::sign(peer, motion.in_view(1)).unwrap());
-        let (mut votes, mut view) = (vec![notarize(1), finalize], 2);
+        let finalize = Vote::Finalize(Finalize::sign(peer, motion.in_view(View(1))).unwrap());
+        let (mut votes, mut view) = (vec![notarize(View(1)), finalize], 2);
         for _ in 0..15 {
-            let nullify = Vote::Nullify(Nullify::sign::<Digest>(peer, round(view)).unwrap());
+            let nullify = Vote::Nullify(Nullify::sign::<Digest>(peer, round(View(view))).unwrap());
             // The engine repeats a vote to nullify until the view ends.
-            votes.extend([notarize(view), nullify.clone(), nullify]);
-            view = next_term(view);
+            votes.extend([notarize(View(view)), nullify.clone(), nullify]);
+            view = next_term(View(view)).0;
         }
         for vote in &votes {
             bench.inbox.deliver(1, Channel::Votes, vote.encode());

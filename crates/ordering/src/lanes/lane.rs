@@ -11,9 +11,9 @@ use std::{
 };
 
 /// A batch that no cut has named for this many ticks never will be, and would pin the log.
-const ORPHAN_TICKS: Tick = 512;
+const ORPHAN_TICKS: u64 = 512;
 /// The same for one that this witness has neither voted for nor claims.
-const STRAY_TICKS: Tick = 8;
+const STRAY_TICKS: u64 = 8;
 /// Even an empty batch costs something to check and to keep.
 const BATCH_WORK_MIN: usize = 16;
 /// The allowance counts in so many parts of a share, so that its rate stays when the share changes.
@@ -94,7 +94,7 @@ impl Lane {
             suspect_until: Instant::default(),
             probation_until: Instant::default(),
             final_head: Head::default(),
-            final_tick: 0,
+            final_tick: Tick(0),
             allowance: Budget::new(SHARE_PARTS, founding.tick_length(), burst),
             lags: Lags::default(),
         }
@@ -352,7 +352,7 @@ mod tests {
         let child = scene.hold(1, stray, 1);
         let lane = &mut scene.lanes[1];
         lane.vouch(&[lane.get(&child).unwrap().clone()]);
-        lane.handle_final(Head::default(), STRAY_TICKS + 1);
+        lane.handle_final(Head::default(), Tick(STRAY_TICKS + 1));
         assert_eq!([first, stray, child].map(|head| lane.knows(&head)), [true, false, true]);
     }
 

@@ -59,14 +59,14 @@ impl OwnLane {
             key,
             namespace: Batch::namespace(&founding),
             final_head: Head::default(),
-            final_tick: 0,
+            final_tick: Tick(0),
             share: founding.tick_work as usize / founding.witnesses.len(),
             is_held_up: false,
             final_cap: founding.tick_work,
             in_flight: VecDeque::new(),
             resumed_count: 0,
             unsealed: Vec::new(),
-            admitted: (0, 0),
+            admitted: (Tick(0), 0),
             peak: 0,
             founding,
         }
@@ -130,7 +130,7 @@ impl OwnLane {
         if !self.in_flight.is_empty() {
             return Vec::new();
         }
-        self.in_flight.extend(left.take(BATCHES_MAX - 1).map(|batch| (batch, 0)));
+        self.in_flight.extend(left.take(BATCHES_MAX - 1).map(|batch| (batch, Tick(0))));
         // Behind a backlog, which peers may have refused, its number would wait for many ticks.
         if self.batches().map(|batch| batch.work).sum::<usize>() > self.share {
             self.in_flight.clear();
@@ -195,7 +195,7 @@ mod tests {
     use crate::testing::Scene;
 
     const ANNOUNCING: Seal =
-        Seal { start: 7, announce: true, at: UnixMs(0), tick: 1, closing: true, cap: None };
+        Seal { start: 7, announce: true, at: UnixMs(0), tick: Tick(1), closing: true, cap: None };
 
     fn cut_at(scene: &Scene, head: Head) -> Cut {
         Cut { heads: vec![head; 4], ..Cut::first(&scene.founding) }

@@ -19,7 +19,7 @@ struct Doors {
     actions: Vec<Action>,
     rng: Xoshiro256PlusPlus,
     /// The leader names no batch until so many ticks after the one that it was meant for.
-    delay_ticks: Tick,
+    delay_ticks: u64,
     /// By lane, each with that tick.
     unnamed: Vec<VecDeque<(Arc<Batch>, Tick)>>,
 }
@@ -86,7 +86,7 @@ impl Doors {
             let mut work = 0;
             let fitting = unnamed.iter().take_while(|(batch, meant)| {
                 work += batch.work;
-                meant + self.delay_ticks <= tick && work <= lane.share()
+                *meant + self.delay_ticks <= tick && work <= lane.share()
             });
             let count = fitting.count();
             named.push(Vec::from_iter(unnamed.drain(..count).map(|(batch, _)| batch)));
@@ -159,14 +159,14 @@ fn what_a_cut_left_out_comes_off_the_door_s_room_and_a_halt_shuts_it_after_three
         lane.seal(scene.actions(room), Seal { tick, ..Seal::default() });
         room
     };
-    assert_eq!([1, 1, 2, 3, 4].map(&mut fill), [512, 0, 512, 512, 0]);
+    assert_eq!([1, 1, 2, 3, 4].map(Tick).map(&mut fill), [512, 0, 512, 512, 0]);
 
     let room_after = |named_count| {
         let mut lane = scene.own_lane(0);
-        let batches = lane.seal(scene.actions(612), Seal { tick: 1, ..Seal::default() });
+        let batches = lane.seal(scene.actions(612), Seal { tick: Tick(1), ..Seal::default() });
         let named = [batches[..named_count].to_vec(), Vec::new(), Vec::new(), Vec::new()];
-        lane.handle_final(&first.next(1, &named), 512);
-        lane.room(2)
+        lane.handle_final(&first.next(Tick(1), &named), 512);
+        lane.room(Tick(2))
     };
     assert_eq!([4, 3].map(room_after), [412, 512], "unless it had room for more");
 }
@@ -178,8 +178,8 @@ fn a_flooded_door_admits_no_more_than_half_of_its_link_can_carry_to_all_peers() 
     longest.body.verb = vec![0; Action::BYTES_PER_WORK - Action::HEAD_BYTES].into();
     lane.handle_final(&cut, 60_000);
     let mut seal = |_| {
-        let actions = vec![longest.clone(); lane.room(1)];
-        lane.seal(actions, Seal { tick: 1, ..Seal::default() })
+        let actions = vec![longest.clone(); lane.room(Tick(1))];
+        lane.seal(actions, Seal { tick: Tick(1), ..Seal::default() })
     };
     let byte_count: usize = (0..3).flat_map(&mut seal).map(|batch| batch.bytes.len()).sum();
     assert!((37_000_000..38_000_000).contains(&(63 * byte_count)), "{byte_count}");

@@ -68,6 +68,6 @@ mod tests {
         assert_eq!(next_seal(&founding, at(1_090), lead, now), (at(1_330), false));
         let ticks =
             [7_090, 7_200, 7_330, 7_690].map(|ms| tick_sealed_for(&founding, lead, UnixMs(ms)));
-        assert_eq!(ticks, [12, 12, 13, 13]);
+        assert_eq!(ticks, [12, 12, 13, 13].map(Tick));
     }
 }

@@ -70,11 +70,21 @@ impl Orderer {
     fn take(&mut self, step: Step, now: Now) {
         match step {
             Step::Choose(view, motion) => {
-                tracing::trace!(view, motion.leader, motion.parent, "choosing a proposal");
+                tracing::trace!(
+                    view = view.0,
+                    motion.leader,
+                    motion.parent = motion.parent.0,
+                    "choosing a proposal"
+                );
                 self.parts.links.propose(view, motion);
             }
             Step::GiveUp(view, reason) => {
-                tracing::debug!(view, leader = self.leader(), ?reason, "giving the term up");
+                tracing::debug!(
+                    view = view.0,
+                    leader = self.leader(),
+                    ?reason,
+                    "giving the term up"
+                );
                 // The bid leaves first, so that whoever counts the vote has the bid.
                 self.propose(now);
                 self.parts.links.give_up(view);

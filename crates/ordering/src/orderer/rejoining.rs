@@ -12,7 +12,7 @@ use hollowmere_network::{
     To,
     time::{Instant, Now},
 };
-use hollowmere_protocol::WitnessId;
+use hollowmere_protocol::{Tick, WitnessId};
 use rand::CryptoRng;
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -112,11 +112,11 @@ impl Orderer {
             certified: self.progress.saved,
             is_ready: self.progress.caught_up
                 && self.parts.engine.unexplained(final_view).next().is_none(),
-            has_begun: wall.0 >= self.parts.founding.boundary_ms(1),
+            has_begun: wall.0 >= self.parts.founding.boundary_ms(Tick(1)),
         };
         let standing = self.admission.poll(seen, now);
         if std::mem::replace(&mut self.standing, standing) != standing {
-            tracing::debug!(?standing, view = final_view);
+            tracing::debug!(?standing, view = final_view.0);
         }
     }
 

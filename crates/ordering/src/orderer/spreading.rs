@@ -12,7 +12,7 @@ use hollowmere_network::{
     Channel, To,
     time::{Instant, Now},
 };
-use hollowmere_protocol::{Tick, WitnessId};
+use hollowmere_protocol::WitnessId;
 use std::{sync::Arc, time::Duration};
 
 /// Until a leader has said better.
@@ -72,7 +72,7 @@ impl Orderer {
         if closing {
             self.reports.owe(Owed::Everything);
         }
-        let room = self.own.room(tick + Tick::from(closing));
+        let room = self.own.room(tick + u64::from(closing));
         self.parts.door.open_for(if self.progress.caught_up { room } else { 0 });
         lanes::next_seal(&founding, now.instant + gap, lead_ms, now).0
     }

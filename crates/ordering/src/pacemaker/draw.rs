@@ -25,7 +25,7 @@ use std::collections::BTreeMap;
 
 /// A term has lasted once it has so many views beyond its first. Otherwise cheats who are next to
 /// each other in line could hand the lead on without making any tick final.
-pub const TENURE_VIEWS: View = 3;
+pub const TENURE_VIEWS: u64 = 3;
 
 /// A witness's BLS signature of a term's first view. No other signature is valid, so it cannot be retried.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]
@@ -33,12 +33,12 @@ pub struct Ticket(BlsSignature);
 
 impl Ticket {
     pub fn sign(founding: &Founding, key: &WitnessKey, view: View) -> Self {
-        Self(key.sign_bls(&Self::namespace(founding), &view.to_le_bytes()))
+        Self(key.sign_bls(&Self::namespace(founding), &view.0.to_le_bytes()))
     }
 
     fn is_from(&self, witness: WitnessId, founding: &Founding, view: View) -> bool {
         let signers = Signers::new(founding, [witness]);
-        founding.verify_bls(&signers, &Self::namespace(founding), &view.to_le_bytes(), &self.0)
+        founding.verify_bls(&signers, &Self::namespace(founding), &view.0.to_le_bytes(), &self.0)
     }
 
     /// The lowest wins.
@@ -90,7 +90,7 @@ impl Succession<'_> {
     fn next_in_line(&self, (parent, led): (View, Motion)) -> Option<WitnessId> {
         let line = &self.founding.leaders;
         let place = line.iter().position(|&id| id == led.leader)?;
-        let has_lasted = parent == 0 || parent >= first_of_term(parent) + TENURE_VIEWS;
+        let has_lasted = parent == View(0) || parent >= first_of_term(parent) + TENURE_VIEWS;
         has_lasted.then(|| line[(place + 1) % line.len()])
     }
 
@@ -190,7 +190,7 @@ impl Draw {
         let most_have_bid = 2 * entries.bids.len() > entries.founding.witnesses.len();
         // Witnesses found a world at different times, so its first term is the first in line's alone.
         let is_time =
-            entries.view > 1 && most_have_bid && now >= entries.entered_at + pace.bidding();
+            entries.view > View(1) && most_have_bid && now >= entries.entered_at + pace.bidding();
         if ranked.first()?.0 != Rank::Heir && !is_time {
             return None;
         }

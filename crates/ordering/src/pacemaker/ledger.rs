@@ -18,8 +18,8 @@ impl Ledger {
     pub fn new(founding: &Founding) -> Self {
         // As if the last in line had led before the founding, so that the first is the heir.
         let leader = *founding.leaders.last().expect("there are witnesses");
-        let first = Motion { parent: 0, cut: Cut::first(founding).digest(), leader };
-        Self { notarized: [(0, first)].into(), nullified: BTreeSet::new() }
+        let first = Motion { parent: View(0), cut: Cut::first(founding).digest(), leader };
+        Self { notarized: [(View(0), first)].into(), nullified: BTreeSet::new() }
     }
 
     pub fn handle_notarized(&mut self, view: View, motion: Motion) {
@@ -81,12 +81,15 @@ mod tests {
     #[test]
     fn failed_terms_add_up_until_a_view_is_final() {
         let mut ledger = Ledger::new(&Committee::of(4).founding);
-        let view = (0..12).fold(1, |view, _| next_term(view));
-        assert_eq!([1, view].map(|view| ledger.failed_terms(view)), [0, 12]);
+        let view = (0..12).fold(1, |view, _| next_term(View(view)).0);
+        assert_eq!([1, view].map(|view| ledger.failed_terms(View(view))), [0, 12]);
         let (_, motion) = ledger.newest_final();
-        ledger.handle_notarized(view, motion);
-        assert_eq!(ledger.failed_terms(view + 1), 12);
-        ledger.handle_final(view, motion);
-        assert_eq!([view + 1, next_term(view)].map(|view| ledger.failed_terms(view)), [0, 0]);
+        ledger.handle_notarized(View(view), motion);
+        assert_eq!(ledger.failed_terms(View(view + 1)), 12);
+        ledger.handle_final(View(view), motion);
+        assert_eq!(
+            [view + 1, next_term(View(view)).0].map(|view| ledger.failed_terms(View(view))),
+            [0, 0]
+        );
     }
 }

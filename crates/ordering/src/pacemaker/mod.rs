@@ -163,7 +163,7 @@ impl Pacemaker {
             ledger: Ledger::new(&founding),
             founding,
             me,
-            view: 1,
+            view: View(1),
             entered_at: now,
             term: Term { began_at: now, ..Term::default() },
             offers: vec![VecDeque::new(); count],
@@ -184,7 +184,7 @@ impl Pacemaker {
     pub fn leader(&self) -> WitnessId {
         match (self.term.leader, self.ledger.newest_final()) {
             (Some((leader, _)), _) => leader,
-            (None, (0, _)) => self.founding.leaders[0],
+            (None, (View(0), _)) => self.founding.leaders[0],
             (None, (_, motion)) => motion.leader,
         }
     }
@@ -397,7 +397,7 @@ impl Pacemaker {
             None => facts.votes.supported(self.view).map(|motion| motion.leader),
         };
         // A voter may be one view ahead of its engine, so that one lost vote holds up no more.
-        for view in (self.view..next_term(self.view)).take(2) {
+        for view in self.view.until(next_term(self.view)).take(2) {
             if self.chosen.contains_key(&view) {
                 continue;
             }
@@ -476,7 +476,9 @@ impl Pacemaker {
 
         let Term { began_at, has_heir, is_resumed, .. } = self.term;
         let due = match self.ledger.parent(self.view - 1, self.view) {
-            Some(parent) if self.view == 1 || !self.is_drawing() => (facts.due_after)(parent.cut),
+            Some(parent) if self.view == View(1) || !self.is_drawing() => {
+                (facts.due_after)(parent.cut)
+            }
             // A draw must end even if no tick is due, unless the world has yet to begin.
             _ => Instant::default(),
         };

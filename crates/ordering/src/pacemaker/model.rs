@@ -307,7 +307,7 @@ impl Liveness {
             let Vote::Notarize(view, motion) = quorum else { continue };
             let bars = |at| own.contains(&Vote::Nullify(at));
             if !own.contains(&Vote::Finalize(view, motion))
-                && !(first_of_term(view)..=view).any(bars)
+                && !first_of_term(view).through(view).any(bars)
             {
                 return Some(Message::Vote(Vote::Finalize(view, motion)));
             }
@@ -569,9 +569,13 @@ impl Model for Liveness {
         let witnesses = std::array::from_fn(|_| {
             let mut pacemaker =
                 Pacemaker::new(self.founding.clone(), honest.next().unwrap(), Instant::default());
-            pacemaker.handle_final(view, Motion { parent: view - 1, cut: OLD, leader }, now);
+            pacemaker.handle_final(
+                View(view),
+                Motion { parent: View(view - 1), cut: OLD, leader },
+                now,
+            );
             if self.setup.past == Past::HeirsTerm {
-                pacemaker.handle_nullified(view + 1, now);
+                pacemaker.handle_nullified(View(view + 1), now);
             }
             let (votes, (ballots, quorums)) = (Votes::new(&self.founding), Default::default());
             Shared::new(Witness { pacemaker, votes, ballots, quorums, wake_at: now })
@@ -679,7 +683,7 @@ fn tell(Outcome(effect): &Outcome) -> Option<String> {
 /// from when the first witness began it, or the tick fell due, until the first saw it over.
 fn check(setups: impl IntoIterator<Item = Setup>) -> (Vec<&'static str>, u64) {
     let Committee { founding, keys } = Committee::of(4);
-    let tickets = (0..4).map(|view| Ticket::sign(&founding, &keys[0], view));
+    let tickets = (0..4).map(|view| Ticket::sign(&founding, &keys[0], View(view)));
     let mut tickets = Vec::from_iter(tickets.map(|ticket| (ticket.lot(), ticket)));
     tickets.sort_by_key(|(lot, _)| *lot);
     let (mut breaches, slowest_ms) = (BTreeSet::new(), Arc::<AtomicU64>::default());

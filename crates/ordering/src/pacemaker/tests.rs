@@ -4,7 +4,7 @@ use super::*;
 use crate::cuts::Cut;
 use hollowmere_protocol::testing::Committee;
 
-const TERM_2: View = 1_000_001;
+const TERM_2: View = View(1_000_001);
 
 struct Story {
     committee: Committee,
@@ -29,7 +29,7 @@ impl Story {
         let votes = Votes::new(&founding);
         let pacemaker = Pacemaker::new(founding, line[6], Instant::default());
         let mut story = Self { committee, line, pacemaker, votes, ms: 900 };
-        story.make_final(4, 1);
+        story.make_final(View(4), 1);
         story
     }
 
@@ -75,7 +75,8 @@ impl Story {
 
     fn bid(&mut self, bidder: WitnessId, ticket: Ticket) {
         let (ticket, boundary, arrived_at) = (Some(ticket), Instant::from_ms(1_200), self.now());
-        let offer = Offer { view: TERM_2, parent: 4, cut: cut(2), ticket, boundary, arrived_at };
+        let offer =
+            Offer { view: TERM_2, parent: View(4), cut: cut(2), ticket, boundary, arrived_at };
         self.pacemaker.handle_offer(bidder, offer);
     }
 
@@ -90,7 +91,7 @@ impl Story {
         for &bidder in bidders {
             self.bid(bidder, self.ticket(bidder));
         }
-        self.pacemaker.handle_nullified(5, self.now());
+        self.pacemaker.handle_nullified(View(5), self.now());
     }
 
     /// All but the leader, its heir and this witness, with the lowest lot first.
@@ -115,26 +116,29 @@ impl Story {
 #[test]
 fn a_silent_leader_is_given_up_one_resend_after_its_pulse_was_due() {
     let mut story = Story::new();
-    assert_eq!(story.next(false), (1_480, Step::GiveUp(5, Reason::Silent)));
-    assert_eq!(story.pacemaker.turn(), Some(Turn { view: TERM_2, parent: 4, parent_cut: cut(1) }));
+    assert_eq!(story.next(false), (1_480, Step::GiveUp(View(5), Reason::Silent)));
+    assert_eq!(
+        story.pacemaker.turn(),
+        Some(Turn { view: TERM_2, parent: View(4), parent_cut: cut(1) })
+    );
 }
 
 #[test]
 fn nothing_that_a_leader_sends_puts_off_a_ticks_deadlines() {
-    assert_eq!(Story::new().next(true), (1_700, Step::GiveUp(5, Reason::NoProposal)));
+    assert_eq!(Story::new().next(true), (1_700, Step::GiveUp(View(5), Reason::NoProposal)));
 
     let mut story = Story::new();
     story.ms = 1_690;
-    story.propose(5, 2);
-    assert!(matches!(story.next(true), (1_690, Step::Choose(5, _))));
-    assert_eq!(story.next(true), (1_900, Step::GiveUp(5, Reason::NotNotarized)));
+    story.propose(View(5), 2);
+    assert!(matches!(story.next(true), (1_690, Step::Choose(View(5), _))));
+    assert_eq!(story.next(true), (1_900, Step::GiveUp(View(5), Reason::NotNotarized)));
 
     let mut story = Story::new();
     story.ms = 1_890;
-    let motion = Motion { parent: 4, cut: cut(2), leader: story.line[0] };
-    story.pacemaker.handle_notarized(5, motion, story.now());
-    story.votes.handle_nullify(story.line[1], 5);
-    assert_eq!(story.next(true), (2_100, Step::GiveUp(6, Reason::NotFinal)));
+    let motion = Motion { parent: View(4), cut: cut(2), leader: story.line[0] };
+    story.pacemaker.handle_notarized(View(5), motion, story.now());
+    story.votes.handle_nullify(story.line[1], View(5));
+    assert_eq!(story.next(true), (2_100, Step::GiveUp(View(6), Reason::NotFinal)));
 }
 
 #[test]
@@ -144,9 +148,9 @@ fn a_leader_that_meets_every_deadline_at_the_last_moment_earns_a_complaint() {
         let due_after = |cut: Hash| Instant::from_ms(600 + 600 * u64::from(cut.0[0]));
         (1..100).find(|&tick| {
             story.ms = 600 * u64::from(tick) + took_ms;
-            story.make_final(3 + View::from(tick), tick);
+            story.make_final(View(3 + u64::from(tick)), tick);
             let facts = Facts { pace: Pace::default(), votes: &story.votes, due_after: &due_after };
-            story.pacemaker.poll(&facts, story.now()).0.contains(&Step::Complain(1))
+            story.pacemaker.poll(&facts, story.now()).0.contains(&Step::Complain(View(1)))
         })
     };
     assert_eq!([600, 650, 850].map(complains_at), [None, Some(22), Some(6)]);
@@ -155,26 +159,26 @@ fn a_leader_that_meets_every_deadline_at_the_last_moment_earns_a_complaint() {
 #[test]
 fn it_takes_more_complaints_than_there_may_be_cheats_and_old_ones_lapse() {
     let mut story = Story::new();
-    story.pacemaker.handle_complaint(story.line[1], 1, Instant::default());
+    story.pacemaker.handle_complaint(story.line[1], View(1), Instant::default());
     story.ms = 1_200;
     for place in 2..4 {
-        story.pacemaker.handle_complaint(story.line[place], 1, story.now());
+        story.pacemaker.handle_complaint(story.line[place], View(1), story.now());
     }
     let mut third = Story { pacemaker: story.pacemaker.clone(), ms: story.ms, ..Story::new() };
-    third.pacemaker.handle_complaint(third.line[4], 1, third.now());
-    assert_eq!(story.next(true).1, Step::GiveUp(5, Reason::NoProposal));
-    assert_eq!(third.next(true), (1_200, Step::GiveUp(5, Reason::Complaints)));
+    third.pacemaker.handle_complaint(third.line[4], View(1), third.now());
+    assert_eq!(story.next(true).1, Step::GiveUp(View(5), Reason::NoProposal));
+    assert_eq!(third.next(true), (1_200, Step::GiveUp(View(5), Reason::Complaints)));
 }
 
 #[test]
 fn a_voter_without_the_proposal_follows_more_votes_than_there_may_be_cheats() {
     let mut story = Story::new();
-    let motion = Motion { parent: 4, cut: cut(2), leader: story.line[0] };
+    let motion = Motion { parent: View(4), cut: cut(2), leader: story.line[0] };
     for place in 1..4 {
-        assert_eq!(story.votes.supported(5), None);
-        story.votes.handle_notarize(story.line[place], 5, motion);
+        assert_eq!(story.votes.supported(View(5)), None);
+        story.votes.handle_notarize(story.line[place], View(5), motion);
     }
-    assert_eq!(story.next(true), (900, Step::Choose(5, motion)));
+    assert_eq!(story.next(true), (900, Step::Choose(View(5), motion)));
 }
 
 #[test]
@@ -202,7 +206,7 @@ fn the_leader_that_was_just_replaced_ranks_last() {
 #[test]
 fn two_cheats_cannot_take_turns_while_nothing_becomes_final() {
     let mut story = Story::new();
-    let led = Motion { parent: 4, cut: cut(2), leader: story.line[1] };
+    let led = Motion { parent: View(4), cut: cut(2), leader: story.line[1] };
     story.pacemaker.handle_notarized(TERM_2, led, story.now());
     let (founding, ledger) = (&story.committee.founding, &story.pacemaker.ledger);
     let heir = |deputy| {
@@ -252,12 +256,18 @@ fn it_waits_for_a_better_bid_that_an_honest_witness_backs() {
 fn a_term_that_did_not_last_has_no_heir() {
     let mut story = Story::new();
     story.pacemaker = Pacemaker::new(story.committee.founding.clone(), story.line[6], story.now());
-    story.make_final(3, 1);
+    story.make_final(View(3), 1);
     let (ticket, arrived_at) = (Some(story.ticket(story.line[1])), story.now());
-    let bid =
-        Offer { view: TERM_2, parent: 3, cut: cut(1), ticket, boundary: arrived_at, arrived_at };
+    let bid = Offer {
+        view: TERM_2,
+        parent: View(3),
+        cut: cut(1),
+        ticket,
+        boundary: arrived_at,
+        arrived_at,
+    };
     story.pacemaker.handle_offer(story.line[1], bid);
-    story.pacemaker.handle_nullified(4, story.now());
+    story.pacemaker.handle_nullified(View(4), story.now());
     assert_eq!(story.next(false).1, Step::GiveUp(TERM_2, Reason::NoProposal));
 }
 

@@ -19,7 +19,7 @@ struct Voter {
 
 impl Voter {
     fn motion(&self, view: View) -> Option<Motion> {
-        let (voted_in, motion) = self.notarized[view as usize % 2]?;
+        let (voted_in, motion) = self.notarized[view.0 as usize % 2]?;
         (voted_in == view).then_some(motion)
     }
 }
@@ -32,7 +32,7 @@ impl Votes {
 
     /// Returns whether the pacemaker may have to act on this vote.
     pub fn handle_notarize(&mut self, from: WitnessId, view: View, motion: Motion) -> bool {
-        self.peers[usize::from(from)].notarized[view as usize % 2] = Some((view, motion));
+        self.peers[usize::from(from)].notarized[view.0 as usize % 2] = Some((view, motion));
         let alike = self.motions(view).filter(|other| *other == motion).count();
         alike == self.faults_max + 1 || alike < self.motions(view).count()
     }

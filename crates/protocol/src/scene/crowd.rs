@@ -21,7 +21,7 @@ const BYTES_PER_TICK: u32 = 150_000;
 const BURST_BYTES: u32 = 300_000;
 /// How long a thinning may outlast its cause. Widening costs whole scenes, and without this a
 /// few citizens who come and go could have them sent in every other tick.
-const HOLD_TICKS: Tick = 200;
+const HOLD_TICKS: u64 = 200;
 
 /// Of some citizens' entries.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]

@@ -10,7 +10,7 @@ mod tests;
 mod trie;
 
 use crate::{
-    Domain, EntityId, Hash, Header,
+    Domain, EntityId, Hash, Header, Tick,
     merkle::{BadProof, Proof},
 };
 use borsh::{BorshDeserializeBounded, BorshSerialize};
@@ -263,7 +263,7 @@ pub struct SceneProof {
 impl SceneProof {
     /// `proof` is that of the scene's leaf.
     pub fn new(scene: &Scene, viewer: EntityId, proof: Proof) -> Self {
-        let (filter, _) = CrowdMeter::default().choose(0, viewer, &[scene]);
+        let (filter, _) = CrowdMeter::default().choose(Tick(0), viewer, &[scene]);
         let (thinning, seen) = (filter.thinning(), scene.thinned(filter));
         let unseen = (thinning > 0).then(|| scene.unseen(filter));
         Self { thinning, scene: seen.expect("the scene is whole").whole(), unseen, proof }

@@ -1,5 +1,5 @@
 use super::*;
-use crate::{api::SceneUpdate, testing::plain_scene_hash};
+use crate::{Tick, api::SceneUpdate, testing::plain_scene_hash};
 use std::collections::BTreeMap;
 
 /// An entry of 50 bytes.
@@ -96,7 +96,7 @@ fn whatever_ids_a_crowd_has_a_viewer_is_shown_itself_and_no_more_than_the_bound(
     // The second crowd has picked the ids that are most like the viewer's.
     for crowd in [scene_of(0..215_000), scene_of((0..30_000).map(|at| at << 9 | 5))] {
         let scenes = [&few, &crowd, &Scene::default()];
-        let (filter, wider) = CrowdMeter::default().choose(0, 5, &scenes);
+        let (filter, wider) = CrowdMeter::default().choose(Tick(0), 5, &scenes);
         let seen = crowd.thinned(filter).unwrap();
         assert!((CROWD_MAX.count / 2..=CROWD_MAX.count).contains(&seen.citizen_count()));
         assert!([(5, 0), (7, 128)].iter().all(|it| seen.get(SightKey::new(it.0, it.1)).is_some()));
@@ -121,27 +121,27 @@ fn a_crowd_may_be_thinned_only_as_far_as_the_rule_says() {
     };
     let mut meter = CrowdMeter::default();
     assert_eq!(
-        [12_000, 12_001, 24_001, 24_002].map(|it| allowed(&meter, 1, it)),
+        [12_000, 12_001, 24_001, 24_002].map(|it| allowed(&meter, Tick(1), it)),
         [[0], [1], [1], [2]]
     );
 
-    meter.record(1, 2, CrowdSize { count: 1, bytes: 700_001 }, &[]);
-    assert_eq!(allowed(&meter, 200, 7_000), [0, 1, 2]);
-    assert_eq!(allowed(&meter, 200, 3_001), [0, 1]);
-    assert_eq!(allowed(&meter, 200, 3_000), [0]);
-    assert_eq!(allowed(&meter, 201, 7_000), [0]);
+    meter.record(Tick(1), 2, CrowdSize { count: 1, bytes: 700_001 }, &[]);
+    assert_eq!(allowed(&meter, Tick(200), 7_000), [0, 1, 2]);
+    assert_eq!(allowed(&meter, Tick(200), 3_001), [0, 1]);
+    assert_eq!(allowed(&meter, Tick(200), 3_000), [0]);
+    assert_eq!(allowed(&meter, Tick(201), 7_000), [0]);
 
     let bytes = |length| SceneDelta(vec![0; length].into());
     meter.record(
-        201,
+        Tick(201),
         0,
         CrowdSize::default(),
         &[SceneUpdate::Whole(bytes(2_000_000)), SceneUpdate::Delta(bytes(450_000))],
     );
-    meter.record(202, 0, CrowdSize::default(), &[SceneUpdate::Delta(bytes(150_000))]);
-    assert_eq!(allowed(&meter, 203, 7_000), [0]);
-    meter.record(203, 0, CrowdSize::default(), &[SceneUpdate::Delta(bytes(150_001))]);
-    assert_eq!(allowed(&meter, 204, 7_000), [0, 1]);
+    meter.record(Tick(202), 0, CrowdSize::default(), &[SceneUpdate::Delta(bytes(150_000))]);
+    assert_eq!(allowed(&meter, Tick(203), 7_000), [0]);
+    meter.record(Tick(203), 0, CrowdSize::default(), &[SceneUpdate::Delta(bytes(150_001))]);
+    assert_eq!(allowed(&meter, Tick(204), 7_000), [0, 1]);
 }
 
 #[test]

@@ -15,7 +15,7 @@ const PIN_IDLE_MAX: Duration = Duration::from_secs(15);
 /// Enough for 20 GB at 500 Mbit/s. A pin keeps old pages on disk, so it must end.
 const PIN_AGE_MAX: Duration = Duration::from_secs(360);
 /// These ticks start out pinned. After a long halt, ticks pass faster than a peer can ask for one.
-const LANDMARK_TICKS: Tick = 256;
+const LANDMARK_TICKS: u64 = 256;
 
 /// Certified worlds that peers may ask about.
 pub struct Shelf {

@@ -24,9 +24,9 @@ use std::{
 };
 
 /// Peers may be somewhat ahead. What lies further ahead they will send again, or certify without us.
-pub const WINDOW_TICKS: Tick = 2 * TICKS_AHEAD_MAX;
+pub const WINDOW_TICKS: u64 = 2 * TICKS_AHEAD_MAX;
 /// A cheat's second signature may come after the certificate.
-const EVIDENCE_TICKS: Tick = 4;
+const EVIDENCE_TICKS: u64 = 4;
 
 /// What is known of one tick.
 #[derive(Default)]

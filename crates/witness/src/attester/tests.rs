@@ -11,15 +11,15 @@ struct Story {
 /// Witness 0 of 64.
 fn story() -> Story {
     let committee = Committee::of(64);
-    let good = Header { tick: 1, ..committee.founding.first_header() };
-    let attester = Attester::new(committee.founding.clone(), 0, committee.keys[0].clone(), 0);
+    let good = Header { tick: Tick(1), ..committee.founding.first_header() };
+    let attester = Attester::new(committee.founding.clone(), 0, committee.keys[0].clone(), Tick(0));
     Story { committee, attester, good, bad: Header { entities: Hash([9; 32]), ..good } }
 }
 
 impl Story {
     fn execute_final(&mut self, header: Header) {
         self.attester.handle_executed(header);
-        self.attester.handle_final(1);
+        self.attester.handle_final(Tick(1));
     }
 
     fn previews(&mut self, from: std::ops::Range<WitnessId>, header: Header) {
@@ -30,7 +30,7 @@ impl Story {
         Attestation::sign(
             &self.committee.founding,
             &self.committee.keys[usize::from(from)],
-            1,
+            Tick(1),
             header.state_hash(),
         )
     }
@@ -53,7 +53,7 @@ fn nothing_is_signed_before_the_inputs_are_final_and_43_previews_match() {
     story.previews(1..43, story.good);
     assert_eq!(story.signs(), None, "not final");
     story.previews(42..43, story.bad);
-    story.attester.handle_final(1);
+    story.attester.handle_final(Tick(1));
     assert_eq!(story.signs(), None, "only 42");
     story.previews(42..43, story.good);
     assert_eq!(story.signs(), Some(story.good.state_hash()));
@@ -65,10 +65,10 @@ fn an_even_split_signs_nothing_and_resumes_once_a_fixed_build_runs() {
     story.execute_final(story.bad);
     story.previews(1..32, story.bad);
     story.previews(32..64, story.good);
-    assert_eq!((story.signs(), story.attester.comparison(1)), (None, Comparison::Disputed));
+    assert_eq!((story.signs(), story.attester.comparison(Tick(1))), (None, Comparison::Disputed));
     story.previews(1..32, story.good);
     assert_eq!(story.signs(), None, "it never signs a hash that it did not compute");
-    story.attester.handle_undone(1);
+    story.attester.handle_undone(Tick(1));
     story.execute_final(story.good);
     assert_eq!(story.signs(), Some(story.good.state_hash()));
 }

@@ -33,7 +33,7 @@ pub async fn records(
     out: mpsc::Sender<Fed>,
 ) {
     let mut fetch = None;
-    for number in from.. {
+    for number in from.through(Tick::MAX) {
         let local = if number <= history.newest() { history.inputs(number).await } else { None };
         let is_local = local.is_some();
         let tick = match local {

@@ -41,7 +41,7 @@ pub struct Keep {
 pub struct Keeper {
     pub store: Arc<Store>,
     pub leisure: Threads,
-    pub checkpoint_ticks: Tick,
+    pub checkpoint_ticks: u64,
     pub next_checkpoint: Tick,
     /// Bounded by the pipeline, which waits when `kept` falls far behind.
     pub work: mpsc::UnboundedReceiver<Keep>,

@@ -120,7 +120,7 @@ pub async fn live<E: Runtime>(
     if let (Role::Witness { key, outbox, inbox }, Some(me)) =
         (config.role.clone(), outlets.status.borrow().witness)
     {
-        let mut attester = Attester::new(founding.clone(), me, key.clone(), 0);
+        let mut attester = Attester::new(founding.clone(), me, key.clone(), Tick(0));
         promised.into_iter().for_each(|signed| attester.remember(signed));
         let voice = Voice::new(attester, founding.clone(), outbox.clone(), context.next_u64());
         let ordering = ordering::Config {
@@ -263,7 +263,7 @@ impl<E: Runtime> Life<E> {
         let has_consent = start.is_some() && *self.outlets.consent.lock() == start;
         self.outlets.status.send_modify(|status| {
             if status.phase != phase {
-                tracing::info!(tick, "now {phase:?}");
+                tracing::info!(tick = tick.0, "now {phase:?}");
                 if phase == Phase::Twin {
                     tracing::error!("another process uses this key: stop one of them");
                 }
@@ -317,7 +317,7 @@ impl<E: Runtime> Life<E> {
             self.write_report(name, move || serde_json::json!(conflict));
         }
         let certified = checked.and_then(Result::ok);
-        self.learn(certified.as_ref().map_or(0, |certified| certified.tick()));
+        self.learn(certified.as_ref().map_or(Tick(0), |certified| certified.tick()));
         Some(certified)
     }
 
@@ -337,7 +337,7 @@ impl<E: Runtime> Life<E> {
     }
 
     fn known(&self) -> Tick {
-        self.known.borrow().unwrap_or(0)
+        self.known.borrow().unwrap_or(Tick(0))
     }
 
     /// The newest certified tick that can be had now. A crash everywhere can leave a later one that
@@ -365,7 +365,7 @@ impl<E: Runtime> Life<E> {
         let tick = ours.header.tick;
         let name = format!("divergence-{tick}.json");
         tracing::error!(
-            tick,
+            tick = tick.0,
             file = name,
             "this witness had computed a wrong state, and is repaired"
         );

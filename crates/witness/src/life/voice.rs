@@ -143,7 +143,7 @@ impl Voice {
 
     /// The pipeline starts afresh from this tick.
     pub fn handle_new_base(&mut self, tick: Tick) {
-        self.attester.handle_undone(0);
+        self.attester.handle_undone(Tick(0));
         self.attester.handle_saved(tick);
         self.syncing.clear();
     }
@@ -173,7 +173,8 @@ impl Voice {
     pub fn poll_informed(&mut self, known: Tick, remembers: bool) -> Informed {
         let enough = |counts: fn(&Peer) -> bool, counts_itself: bool| {
             let reporting = self.peers.iter().filter(|peer| counts(peer));
-            let remembering = reporting.clone().filter(|peer| peer.saved > 0 || known == 0).count();
+            let remembering =
+                reporting.clone().filter(|peer| peer.saved > Tick(0) || known == Tick(0)).count();
             let everybody = reporting.count() + 1 == self.peers.len();
             remembering + usize::from(counts_itself) >= self.founding.quorum()
                 || everybody && remembering > self.founding.faults_max()
@@ -191,7 +192,7 @@ impl Voice {
         let live = self.peers.iter().filter(|peer| peer.is_live(now));
         let mut claims: Vec<_> = live.map(|peer| peer.saved).collect();
         claims.sort_unstable();
-        claims.into_iter().nth_back(self.founding.faults_max()).unwrap_or(0)
+        claims.into_iter().nth_back(self.founding.faults_max()).unwrap_or(Tick(0))
     }
 
     /// Whether enough peers have said what this key signed before this start.
@@ -257,12 +258,13 @@ mod tests {
     fn a_lost_log_does_not_serve_on_the_word_of_one_cheat_and_one_stale_witness() {
         let serves = |remembers, peer_count| {
             let Committee { founding, keys } = Committee::of(4);
-            let attester = Attester::new(founding.clone(), 0, keys[0].clone(), 0);
+            let attester = Attester::new(founding.clone(), 0, keys[0].clone(), Tick(0));
             let mut voice = Voice::new(attester, founding, Arc::new(Nobody), 1);
             for peer in &mut voice.peers[1..=peer_count] {
-                (peer.whole, peer.saved) = (true, 5);
+                peer.whole = true;
+                peer.saved = Tick(5);
             }
-            voice.poll_informed(5, remembers).to_serve
+            voice.poll_informed(Tick(5), remembers).to_serve
         };
         assert_eq!([serves(true, 2), serves(false, 2), serves(false, 3)], [true, false, true]);
     }

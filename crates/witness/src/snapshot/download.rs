@@ -121,7 +121,7 @@ fn step(
 fn log(download: &Download, started_at: Instant, now: Instant, message: &str) {
     let progress = download.progress(now);
     tracing::info!(
-        tick = progress.tick,
+        tick = progress.tick.map(|tick| tick.0),
         fetched_mb = progress.fetched_bytes / 1_000_000,
         left_mb = progress.left_bytes / 1_000_000,
         took_s = (now - started_at).as_secs(),

@@ -143,7 +143,7 @@ impl Download {
         let holds = |peer| match self.offers[&peer].ticks.as_deref().unwrap_or_default() {
             ticks if ticks.contains(&tick) => Holds::Claims,
             // One that was a tick or two behind when it answered has it by now.
-            [newest, ..] if *newest < tick && tick - newest <= 2 => Holds::Maybe,
+            [newest, ..] if *newest < tick && tick - *newest <= 2 => Holds::Maybe,
             _ => Holds::No,
         };
         let peer = self.fetcher.choose(holds, now)?;
@@ -319,11 +319,18 @@ mod tests {
 
     #[test]
     fn a_minority_can_lure_neither_to_an_old_tick_nor_to_an_invented_one() {
-        let offers: [&[Tick]; 5] = [&[7, 8, 9], &[7, 8], &[8, 9, 7], &[1, 99, 99, 99], &[1, 99]];
-        let choose = |preferred| choose(offers.into_iter(), Wanted { at_least: 0, preferred });
-        assert_eq!(choose(None), Some(8));
-        assert_eq!(choose(Some(7)), Some(7));
-        assert_eq!(choose(Some(1)), Some(8));
+        let offers: [&[Tick]; 5] = [
+            &[Tick(7), Tick(8), Tick(9)],
+            &[Tick(7), Tick(8)],
+            &[Tick(8), Tick(9), Tick(7)],
+            &[Tick(1), Tick(99), Tick(99), Tick(99)],
+            &[Tick(1), Tick(99)],
+        ];
+        let choose =
+            |preferred| choose(offers.into_iter(), Wanted { at_least: Tick(0), preferred });
+        assert_eq!(choose(None), Some(Tick(8)));
+        assert_eq!(choose(Some(Tick(7))), Some(Tick(7)));
+        assert_eq!(choose(Some(Tick(1))), Some(Tick(8)));
     }
 
     #[test]
@@ -343,15 +350,16 @@ mod tests {
 
         // A round trip takes 900 ms, so each peer is asked twice for its offer.
         let (first, second) = (download.poll_asks(at(0)), download.poll_asks(at(500)));
-        answer_all(download, first, Answer::Ticks(vec![5]), 900);
+        answer_all(download, first, Answer::Ticks(vec![Tick(5)]), 900);
         let tops = download.poll_asks(at(900));
-        assert!(tops.iter().all(|ask| matches!(ask.request, Request::Top { tick: 5 })));
-        answer_all(download, second, Answer::Ticks(vec![30]), 1_400);
+        assert!(tops.iter().all(|ask| matches!(ask.request, Request::Top { tick: Tick(5) })));
+        answer_all(download, second, Answer::Ticks(vec![Tick(30)]), 1_400);
         answer_all(download, tops, Answer::Gone, 1_800);
 
         let asks = download.poll_asks(at(1_800));
-        let goes_on =
-            |ask: &Ask| matches!(ask.request, Request::Ticks { .. } | Request::Top { tick: 30 });
+        let goes_on = |ask: &Ask| {
+            matches!(ask.request, Request::Ticks { .. } | Request::Top { tick: Tick(30) })
+        };
         assert!(!asks.is_empty() && asks.iter().all(goes_on), "{asks:?}");
     }
 }

@@ -4,6 +4,7 @@ mod cheats;
 
 use super::*;
 use commonware_runtime::{Runner, Supervisor, deterministic};
+use hollowmere_protocol::Tick;
 use hollowmere_state::{
     Disk, Execute, ExecuteError, MemoryDisk, Opened,
     catch_up::Answer,
@@ -121,7 +122,7 @@ impl Network {
         match conduct {
             Conduct::Dead => std::future::pending().await,
             Conduct::Far(ms) => self.context.sleep(Duration::from_millis(ms)).await,
-            Conduct::Lures if is_offer => answer = encode(&Answer::Ticks(vec![1 << 40])),
+            Conduct::Lures if is_offer => answer = encode(&Answer::Ticks(vec![Tick(1 << 40)])),
             Conduct::Foretells if is_offer => {
                 answer = encode(&Answer::Ticks(vec![self.town.lock().header.tick + 5]));
             }
@@ -192,10 +193,10 @@ fn flip_bits(disk: &MemoryDisk, prefix: &str, count: usize) {
 fn an_empty_disk_gets_tick_0_and_an_old_one_only_what_differs() {
     run(FAST, async |network| {
         let disk = Arc::default();
-        assert_eq!(network.catch_up(&disk, &HONEST).await.tick(), 0);
+        assert_eq!(network.catch_up(&disk, &HONEST).await.tick(), Tick(0));
         assert!(network.carried() < STATE_BYTES * 11 / 10);
         (0..20).for_each(|_| network.tick());
-        assert_eq!(network.catch_up(&disk, &HONEST).await.tick(), 20);
+        assert_eq!(network.catch_up(&disk, &HONEST).await.tick(), Tick(20));
         assert!(network.carried() < STATE_BYTES / 8);
     });
 }
@@ -246,7 +247,7 @@ fn a_snapshot_that_expires_half_way_costs_only_the_difference() {
         }
         *network.served.0.shelf.lock() = Shelf::default();
         (0..5).for_each(|_| network.tick());
-        assert_eq!(download.await.tick(), 6);
+        assert_eq!(download.await.tick(), Tick(6));
         assert!(network.carried() < STATE_BYTES * 13 / 10);
     });
 }
@@ -262,7 +263,9 @@ fn a_slow_download_ends_near_the_tip_of_a_moving_world() {
             }
         });
         let snapshot = network.catch_up(&Arc::default(), &HONEST).await;
-        assert!(snapshot.tick() > 30 && network.town.lock().header.tick < snapshot.tick() + 20);
+        assert!(
+            snapshot.tick() > Tick(30) && network.town.lock().header.tick < snapshot.tick() + 20
+        );
         assert!(network.carried() < STATE_BYTES * 14 / 10);
     });
 }
@@ -292,7 +295,7 @@ fn a_divergence_is_repaired_at_the_tick_where_it_happened() {
         (0..5).for_each(|_| network.tick());
         network.carried();
 
-        let wanted = Wanted { at_least: 1, preferred: Some(1) };
+        let wanted = Wanted { at_least: Tick(1), preferred: Some(Tick(1)) };
         let right = snapshots.download(&network.peers(&HONEST), wrong, wanted).await.unwrap();
         assert_eq!(right.world().roots(), opened.world().roots());
         assert!(network.carried() < 10_000);
@@ -341,8 +344,11 @@ fn junk_requests_get_short_answers_and_pin_little() {
                 fingerprints: vec![1; 2000],
             });
             for tick in 1..=tick {
-                let mut request =
-                    encode(&Request::Blocks { tick, salt: 255, blocks: blocks.to_vec() });
+                let mut request = encode(&Request::Blocks {
+                    tick: Tick(tick),
+                    salt: 255,
+                    blocks: blocks.to_vec(),
+                });
                 request[random.below(30) as usize] ^= (random.below(256) * random.below(2)) as u8;
                 if tick % 6 == 0 {
                     assert!(network.served.answer(request.into()).await.len() < 1 << 20);

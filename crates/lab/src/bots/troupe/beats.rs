@@ -1,5 +1,6 @@
 //! Who acts when: each beat of the schedule finds a bot, or waits in the backlog for one.
 
+use hollowmere_protocol::Tick;
 use std::cmp::Reverse;
 
 use hollowmere_rules::play;
@@ -60,7 +61,7 @@ impl Troupe {
         }
     }
 
-    fn attack(&mut self, kind: Kind, due: Due, tick: u64) {
+    fn attack(&mut self, kind: Kind, due: Due, tick: Tick) {
         let suits = |bot: &Bot| match kind {
             Kind::Spam => bot.role == Role::Spammer,
             // One more than an honest bot's two stays within the allowance.

@@ -75,7 +75,10 @@ impl<E: Runtime> Running<'_, E> {
         let Some(seat) = &mut self.life.seat else { return };
         let voice = &mut seat.voice;
         if voice.attester.comparison(next) == Comparison::Disputed && has_waited {
-            tracing::warn!(tick = next, "no state hash has a quorum of previews: executing again");
+            tracing::warn!(
+                tick = next.0,
+                "no state hash has a quorum of previews: executing again"
+            );
             self.executed_again_at = now.instant;
             voice.attester.handle_undone(next);
             let first = self.pipeline.undo_from(next).map(|run| run.executed);

@@ -14,7 +14,7 @@ use hollowmere_state::ExecuteError;
 use std::time::Duration;
 
 /// History and the keeper may lag this far before execution waits for them.
-const UNKEPT_TICKS_MAX: Tick = 256;
+const UNKEPT_TICKS_MAX: u64 = 256;
 
 impl<E: Runtime> Running<'_, E> {
     pub(super) fn execute(&mut self) {
@@ -142,7 +142,7 @@ impl<E: Runtime> Running<'_, E> {
 
     fn note_divergence(&mut self, tick: Tick) {
         if !std::mem::replace(&mut self.diverged, true) {
-            tracing::error!(tick, "this witness's hash differs from the quorum's");
+            tracing::error!(tick = tick.0, "this witness's hash differs from the quorum's");
             self.life.outlets.status.send_modify(|status| status.divergences += 1);
         }
     }

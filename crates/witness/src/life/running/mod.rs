@@ -113,7 +113,7 @@ pub async fn run<E: Runtime>(life: &mut Life<E>, snapshot: Snapshot) -> Result<S
     let mut running = Running {
         pipeline: Pipeline::new(world, certified),
         agenda,
-        first_shown: tick + Tick::from(life.history.newest() != tick),
+        first_shown: tick + u64::from(life.history.newest() != tick),
         life,
         recent: Recent { ticks: [Arc::new(first)].into(), current: false },
         events,
@@ -133,7 +133,7 @@ pub async fn run<E: Runtime>(life: &mut Life<E>, snapshot: Snapshot) -> Result<S
         stopped: None,
         serving: Chase::default(),
         voting: Chase::default(),
-        attested: 0,
+        attested: Tick(0),
     };
     running.show();
     let stranded = select! {

@@ -14,7 +14,7 @@ use std::{sync::Arc, time::Duration};
 use tokio::sync::mpsc;
 
 /// Further behind than this, fetching what differs is quicker than replaying.
-const REPLAY_TICKS_MAX: Tick = 400;
+const REPLAY_TICKS_MAX: u64 = 400;
 /// If neither the agenda nor history brings a certified tick, a snapshot will.
 const DOWNLOAD_AFTER: Duration = Duration::from_secs(8);
 
@@ -40,7 +40,7 @@ impl<E: Runtime> Running<'_, E> {
                 || self.life.seat.is_none() && waited > Duration::from_secs(1));
         if self.stopped.is_none() && (far_behind || waited > DOWNLOAD_AFTER && !self.executing) {
             // Its own tick will do, or it would wait for ever if the peers lost theirs meanwhile.
-            return Some(self.stranded(base + Tick::from(far_behind), None));
+            return Some(self.stranded(base + u64::from(far_behind), None));
         }
         let on_agenda =
             self.pipeline.executed_tick() > base || self.agenda.cut_of(base + 1).is_some();

@@ -1,7 +1,7 @@
 //! Downloads among 64 witnesses, of whom 21 tell no lie that can be caught.
 
 use super::*;
-use hollowmere_protocol::{entity_leaf, pages_hash};
+use hollowmere_protocol::{Tick, entity_leaf, pages_hash};
 use hollowmere_state::catch_up::{Change, LocalCopy, Work};
 
 impl Network {
@@ -96,12 +96,13 @@ fn one_true_entity_of_a_block_counts_as_a_useless_answer() {
         let ask = async |request| decode(&network.served.answer(encode(&request).into()).await);
         let store = network.open(&Arc::default()).0.0.store.clone();
         let mut copy = LocalCopy::new(store, World::default());
-        let Ok(Answer::Top { certificate, blocks }) = ask(Request::Top { tick: 0 }).await else {
+        let Ok(Answer::Top { certificate, blocks }) = ask(Request::Top { tick: Tick(0) }).await
+        else {
             panic!("no top")
         };
         assert!(copy.aim(blocks, &certificate.header.entities).is_ok());
         for is_dripped in [true, false] {
-            let request = copy.request(&Work::Blocks(vec![0]), 0);
+            let request = copy.request(&Work::Blocks(vec![0]), Tick(0));
             let Ok(Answer::Blocks(mut blocks)) = ask(request).await else { panic!("no blocks") };
             if is_dripped {
                 keep_one_entity(&mut blocks);
@@ -128,7 +129,7 @@ fn captured(ahead: u16) -> Option<Duration> {
             // A download of 20 GB outlasts 16 ticks. One of 24 MB does so only if they hurry.
             context.sleep(Duration::from_millis(700)).await;
             for tick in [5, 6, 7] {
-                world.served.answer(encode(&Request::Top { tick }).into()).await;
+                world.served.answer(encode(&Request::Top { tick: Tick(tick) }).into()).await;
             }
             (0..17).for_each(|_| world.tick());
         });
@@ -140,7 +141,7 @@ fn captured(ahead: u16) -> Option<Duration> {
                     let answer = net.clone().answer(far(peer.into()), request).await?;
                     if let Ok(Answer::Ticks(mut ticks)) = decode(&answer)
                         && peer >= 21 + ahead
-                        && ticks[0] == 20
+                        && ticks[0] == Tick(20)
                     {
                         ticks.remove(0);
                         return Some(encode(&Answer::Ticks(ticks)).into());
