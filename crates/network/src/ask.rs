@@ -3,11 +3,12 @@
 //! On [`Channel::Asks`] a message is `kind (u8) || number (u64) || body`, where the kind is a
 //! request's [`Topic`], or 0 for an answer, which repeats its request's number.
 
-use crate::{Budget, Channel, Inbox, MESSAGE_BYTES_MAX, Outbox, To, fetcher::PeerTable, time};
+use crate::{Channel, Inbox, MESSAGE_BYTES_MAX, Offence, Outbox, PeerTable, To};
 use bytes::{Buf, Bytes};
 use commonware_macros::select;
 use commonware_runtime::Clock;
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
+use hollowmere_host::{Budget, time};
 use hollowmere_protocol::WitnessId;
 use std::{
     collections::BTreeMap,
@@ -119,6 +120,7 @@ impl Asker {
         clock: &impl Clock,
         quorum: usize,
         inbox: &Inbox,
+        table: &PeerTable,
         answer: impl Fn(Topic, Bytes) -> F,
     ) {
         let mut accounts = BTreeMap::<WitnessId, Account>::new();
@@ -126,11 +128,12 @@ impl Asker {
         let share = QUORUM_BYTES_PER_S / (quorum as u64 - 1).max(1);
         let new_account = || Account { in_flight: 0, bytes: Budget::per_second(share, share) };
         let starts = Mutex::new(Budget::new(1, GAP, 1));
+        let is_refused = |peer| table.is_penalized(peer, Offence::FalseBatch, time::instant(clock));
         let in_turn = async |peer, debt, topic, request| {
             wait(clock, debt).await;
             let turn = pay(&mut starts.lock().expect("no holder panics"), 1, clock);
             wait(clock, turn).await;
-            if inbox.shuns(peer) { Bytes::new() } else { answer(topic, request).await }
+            if is_refused(peer) { Bytes::new() } else { answer(topic, request).await }
         };
         let mut answering = FuturesUnordered::new();
         loop {
@@ -152,7 +155,7 @@ impl Asker {
                     let Some((topic, number)) = take_head(&mut body) else { continue };
                     let account = accounts.entry(peer).or_insert_with(new_account);
                     match topic {
-                        Some(_) if account.in_flight == Peers::IN_FLIGHT_MAX || inbox.shuns(peer) => {}
+                        Some(_) if account.in_flight == Peers::IN_FLIGHT_MAX || is_refused(peer) => {}
                         Some(topic) => {
                             account.in_flight += 1;
                             let debt = pay(&mut account.bytes, LEAST_BYTES, clock);

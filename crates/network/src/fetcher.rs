@@ -13,12 +13,12 @@
 //!    another, with a backoff that ends at six seconds.
 //! 4. **The window of requests grows while answers are prompt**, and shrinks while they queue.
 
-use crate::{Peers, time::Instant};
+use crate::{Offence, PeerTable, Peers};
+use hollowmere_host::time::Instant;
 use hollowmere_protocol::{Tick, WitnessId};
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus, seq::IteratorRandom};
 use std::{
     collections::{BTreeMap, VecDeque},
-    sync::{Arc, Mutex, MutexGuard},
     time::Duration,
 };
 
@@ -36,68 +36,23 @@ const ROUND_TRIP: Duration = Duration::from_millis(200);
 const DELAYS_KEPT: usize = 31;
 /// Half of what a peer accepts, which leaves room for overdue requests.
 const ASKS_PER_PEER_MAX: usize = Peers::IN_FLIGHT_MAX / 2;
-/// A peer counts as alive for so long after it was heard.
-const ALIVE: Duration = Duration::from_secs(20);
-/// Long, since a lie can be as large as any answer. A liar is still asked when all others fail.
-const BLAMED: Duration = Duration::from_secs(600);
+/// Longer than for the table's own [`PeerTable::is_live`]: a follower hears a peer only when it polls
+/// all of them, and a download fills the link on which heartbeats come.
+const SILENCE_BEFORE_DEAD: Duration = Duration::from_secs(20);
 
-/// What a node knows of its peers, from their reports and from all its downloads.
-#[derive(Clone, Default)]
-pub struct PeerTable(Arc<Mutex<BTreeMap<WitnessId, Known>>>);
-
-#[derive(Clone, Copy, Default)]
-struct Known {
-    alive_until: Instant,
-    blamed_until: Instant,
-    /// By its own word, so it may only steer whom we ask.
-    tip: Tick,
+/// Whether a peer is alive and has not been caught with a false piece.
+fn is_trusted(table: &PeerTable, peer: WitnessId, now: Instant) -> bool {
+    table.silence(peer, now) < SILENCE_BEFORE_DEAD
+        && !table.is_penalized(peer, Offence::FalsePiece, now)
 }
 
-impl Known {
-    fn is_trusted(&self, now: Instant) -> bool {
-        (self.blamed_until..self.alive_until).contains(&now)
-    }
-}
-
-impl PeerTable {
-    pub fn handle_tip(&self, peer: WitnessId, tip: Tick, now: Instant) {
-        self.handle_alive(peer, now);
-        self.lock().entry(peer).or_default().tip = tip;
-    }
-
-    pub fn handle_alive(&self, peer: WitnessId, now: Instant) {
-        self.lock().entry(peer).or_default().alive_until = now + ALIVE;
-    }
-
-    pub fn blame(&self, peer: WitnessId, now: Instant) {
-        self.lock().entry(peer).or_default().blamed_until = now + BLAMED;
-    }
-
-    pub fn is_blamed(&self, peer: WitnessId, now: Instant) -> bool {
-        now < self.get(peer).blamed_until
-    }
-
-    /// The newest tick that this peer has claimed, or 0.
-    pub fn tip(&self, peer: WitnessId) -> Tick {
-        self.get(peer).tip
-    }
-
-    /// The newest tick that more than a third of the live peers claim.
-    pub fn common_tip(&self, now: Instant) -> Tick {
-        let table = self.lock();
-        let trusted = table.values().filter(|known| known.is_trusted(now));
-        let mut tips = Vec::from_iter(trusted.map(|known| known.tip));
-        tips.sort_unstable();
-        tips.iter().nth_back(tips.len() / 3).copied().unwrap_or(Tick(0))
-    }
-
-    fn get(&self, peer: WitnessId) -> Known {
-        self.lock().get(&peer).copied().unwrap_or_default()
-    }
-
-    fn lock(&self) -> MutexGuard<'_, BTreeMap<WitnessId, Known>> {
-        self.0.lock().expect("no holder panics")
-    }
+/// The newest tick that more than a third of the trusted peers claim to hold.
+pub fn common_tip(peers: &Peers, now: Instant) -> Tick {
+    let table = peers.table();
+    let trusted = peers.ids().iter().filter(|&&peer| is_trusted(table, peer, now));
+    let mut tips: Vec<_> = trusted.map(|&peer| table.tip(peer)).collect();
+    tips.sort_unstable();
+    tips.iter().nth_back(tips.len() / 3).copied().unwrap_or_default()
 }
 
 /// Whether a peer has what is wanted, as far as the caller can tell.
@@ -237,7 +192,7 @@ impl<W> Fetcher<W> {
             if holds == Holds::No || score.is_resting(now) || is_full && age > patience {
                 continue;
             }
-            let is_trusted = self.table.get(peer).is_trusted(now);
+            let is_trusted = is_trusted(&self.table, peer, now);
             trusted_count += usize::from(is_trusted);
             if is_trusted && holds == Holds::Claims && !is_full {
                 claimants.push(peer);
@@ -298,7 +253,7 @@ impl<W> Fetcher<W> {
 
     pub fn judge(&mut self, flight: &Flight<W>, verdict: Verdict, now: Instant) {
         if verdict == Verdict::False {
-            self.table.blame(flight.peer, now);
+            self.table.blame(flight.peer, Offence::FalsePiece, now);
         }
         let (score, took) = (self.scores.entry(flight.peer).or_default(), now - flight.sent_at);
         if took >= QUEUED {
@@ -313,7 +268,7 @@ impl<W> Fetcher<W> {
             Verdict::Useless | Verdict::False => return score.handle_failure(took, now),
         };
         *score = Score { delay: Some(delay), failed_at: None };
-        self.table.handle_alive(flight.peer, now);
+        self.table.handle_heard(flight.peer, now);
         (self.answered, self.silence) = (self.answered.max((flight.sent_at, took)), (now, 0));
         if verdict == Verdict::Useful {
             self.delays.truncate(DELAYS_KEPT - 1);

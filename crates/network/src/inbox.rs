@@ -1,11 +1,11 @@
 //! Messages that have arrived. Peers take turns and each has its own bound, so a flood costs only the flooder.
 
-use crate::{Channel, Deliver, MESSAGE_BYTES_MAX, time::Instant};
+use crate::{Channel, Deliver, MESSAGE_BYTES_MAX};
 use bytes::Bytes;
 use hollowmere_protocol::WitnessId;
 use std::{
-    collections::{BTreeMap, VecDeque},
-    sync::{Arc, Mutex, MutexGuard},
+    collections::VecDeque,
+    sync::{Arc, Mutex},
 };
 use tokio::sync::Notify;
 
@@ -14,7 +14,6 @@ const MESSAGES_PER_PEER_MAX: usize = 256;
 #[derive(Clone)]
 pub struct Inbox {
     channels: Arc<[(Mutex<Queue>, Notify); Channel::ALL.len()]>,
-    shunned_until: Arc<Mutex<BTreeMap<WitnessId, Instant>>>,
 }
 
 impl Inbox {
@@ -24,7 +23,7 @@ impl Inbox {
             let peers = vec![Waiting::default(); witness_count];
             (Mutex::new(Queue { peers, turns: VecDeque::new(), bytes_max }), Notify::new())
         });
-        Self { channels: Arc::new(channels), shunned_until: Arc::default() }
+        Self { channels: Arc::new(channels) }
     }
 
     /// Loses nothing if dropped while it waits. A channel has one reader at a time.
@@ -43,24 +42,6 @@ impl Inbox {
         while queue.lock().expect("no holder panics").turns.is_empty() {
             arrived.notified().await;
         }
-    }
-
-    /// The peer was caught cheating. Its requests go unanswered until it is forgiven.
-    pub fn shun(&self, peer: WitnessId, until: Instant) {
-        self.shunned().insert(peer, until);
-    }
-
-    pub fn shuns(&self, peer: WitnessId) -> bool {
-        self.shunned().contains_key(&peer)
-    }
-
-    /// The inbox has no clock, so whoever shuns also says whose time is over.
-    pub fn forgive(&self, is_over: impl Fn(Instant) -> bool) {
-        self.shunned().retain(|_, until| !is_over(*until));
-    }
-
-    fn shunned(&self) -> MutexGuard<'_, BTreeMap<WitnessId, Instant>> {
-        self.shunned_until.lock().expect("no holder panics")
     }
 
     pub fn try_recv(&self, channel: Channel) -> Option<(WitnessId, Bytes)> {

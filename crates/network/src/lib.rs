@@ -6,10 +6,12 @@
 mod ask;
 pub mod fetcher;
 mod inbox;
+mod peers;
 mod sockets;
 
 pub use ask::{Asker, Peers, Topic};
 pub use inbox::Inbox;
+pub use peers::{Offence, PeerTable, Pong};
 pub use sockets::{Address, AddressError, SILENCE_MAX, connect};
 // Until every crate names `hollowmere_host` itself.
 pub use hollowmere_host::{Budget, Host, Runtime, Tasks, time, watch};

@@ -3,7 +3,8 @@
 //! `docs/witness-protocol.md` derives each number. Every deadline has room for one resent packet.
 
 use crate::lanes::Batch;
-use hollowmere_network::time::Instant;
+use hollowmere_host::time::{Instant, UnixMs};
+use hollowmere_network::{PeerTable, Pong};
 use hollowmere_protocol::{Founding, WitnessId};
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -116,8 +117,7 @@ pub struct Distance {
     quorum: usize,
     /// Oldest first.
     pings: VecDeque<Ping>,
-    /// By peer.
-    last_round_trips: Vec<Duration>,
+    peers: PeerTable,
     pub pace: Pace,
 }
 
@@ -127,16 +127,16 @@ struct Ping {
     answers: BTreeMap<WitnessId, Duration>,
     /// To the nearest quorum among those.
     round_trip: Option<Duration>,
+    /// This ping or a later one has set the pace. Late answers still go to the table of peers.
+    is_spent: bool,
 }
 
 impl Distance {
     /// A ping a round, for as long as the longest round trip that counts.
     const PINGS_MAX: usize = 8;
 
-    pub fn new(founding: &Founding) -> Self {
-        let last_round_trips = vec![Duration::MAX; founding.witnesses.len()];
-        let (quorum, pace) = (founding.quorum(), Pace::default());
-        Self { quorum, pings: VecDeque::new(), last_round_trips, pace }
+    pub fn new(founding: &Founding, peers: PeerTable) -> Self {
+        Self { quorum: founding.quorum(), pings: VecDeque::new(), peers, pace: Pace::default() }
     }
 
     pub fn handle_ping(&mut self, nonce: u64, now: Instant) {
@@ -148,16 +148,25 @@ impl Distance {
             sent_at: now,
             answers: BTreeMap::new(),
             round_trip: None,
+            is_spent: false,
         });
     }
 
     /// Each vote waits for a sync, so a slow disk counts as distance.
-    pub fn handle_pong(&mut self, from: WitnessId, nonce: u64, sync: Duration, now: Instant) {
-        let Some(ping) = self.pings.iter_mut().find(|ping| ping.nonce == nonce) else { return };
-        let took = (now - ping.sent_at) + 2 * sync;
+    pub fn handle_pong(
+        &mut self,
+        from: WitnessId,
+        nonce: u64,
+        sync: Duration,
+        wall: UnixMs,
+        now: Instant,
+    ) {
+        let Some(ping) = self.pings.iter_mut().rfind(|ping| ping.nonce == nonce) else { return };
+        let pong = Pong { asked_at: ping.sent_at, heard_at: now, wall, sync };
+        let took = |pong: Pong| (pong.heard_at - pong.asked_at) + 2 * pong.sync;
         // The shorter of two, since one lost packet or one stall is no distance.
-        let before = std::mem::replace(&mut self.last_round_trips[usize::from(from)], took);
-        ping.answers.entry(from).or_insert(took.min(before));
+        let before = self.peers.handle_pong(from, pong).map_or(Duration::MAX, took);
+        ping.answers.entry(from).or_insert(took(pong).min(before));
         let mut round_trips: Vec<_> = ping.answers.values().copied().collect();
         round_trips.sort_unstable();
         ping.round_trip = round_trips.get(self.quorum - 2).copied();
@@ -165,12 +174,16 @@ impl Distance {
 
     /// A measurement counts once so much time has passed that no better answer can come.
     pub fn poll(&mut self, now: Instant) {
-        let is_over = |ping: &Ping| ping.round_trip.is_some_and(|it| now >= ping.sent_at + it);
-        if let Some(at) = self.pings.iter().rposition(is_over)
-            && let Some(Ping { round_trip: Some(round_trip), .. }) =
-                self.pings.drain(..=at).next_back()
-        {
-            self.pace = Pace { hop: (round_trip / 2).clamp(HOP_MIN, HOP_MAX) };
+        let mut is_superseded = false;
+        for ping in self.pings.iter_mut().rev().take_while(|ping| !ping.is_spent) {
+            if let Some(round_trip) = ping.round_trip
+                && now >= ping.sent_at + round_trip
+                && !is_superseded
+            {
+                self.pace = Pace { hop: (round_trip / 2).clamp(HOP_MIN, HOP_MAX) };
+                is_superseded = true;
+            }
+            ping.is_spent = is_superseded;
         }
     }
 
@@ -186,13 +199,13 @@ mod tests {
 
     #[test]
     fn the_hop_follows_the_nearest_quorum_but_neither_a_liar_nor_one_stall() {
-        let mut distance = Distance::new(&Committee::of(4).founding);
+        let mut distance = Distance::new(&Committee::of(4).founding, PeerTable::default());
         let mut hop_after = |round_trip_ms| {
             distance.handle_ping(7, Instant::default());
             // The liar answers first, and says that its disk is slow.
             for (peer, sync_s) in [(3, 9), (1, 0), (2, 0)] {
                 let now = Instant::from_ms(round_trip_ms);
-                distance.handle_pong(peer, 7, Duration::from_secs(sync_s), now);
+                distance.handle_pong(peer, 7, Duration::from_secs(sync_s), UnixMs(0), now);
                 distance.poll(now);
             }
             distance.pace.hop.as_millis()

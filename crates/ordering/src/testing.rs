@@ -1,7 +1,8 @@
 //! Hand-built lanes for the tests.
 
 use crate::lanes::{Batch, BatchBody, Demand, Head, Lane, OwnLane};
-use hollowmere_network::time::UnixMs;
+use hollowmere_host::time::UnixMs;
+use hollowmere_network::PeerTable;
 use hollowmere_protocol::{
     Action, Founding, FoundingRecord, Tick, WitnessId,
     keys::{SecretKey, WitnessKey},
@@ -13,6 +14,7 @@ pub struct Scene {
     pub founding: Arc<Founding>,
     pub keys: Vec<WitnessKey>,
     pub lanes: Vec<Lane>,
+    pub peers: PeerTable,
     sequence: Cell<u64>,
 }
 
@@ -32,7 +34,7 @@ impl Scene {
         let record = FoundingRecord { tick_work, ..FoundingRecord::clone(&founding) };
         let founding = Arc::new(record.check().unwrap());
         let lanes = founding.witness_ids().map(|_| Lane::new(&founding)).collect();
-        Self { founding, keys, lanes, sequence: Cell::new(0) }
+        Self { founding, keys, lanes, peers: PeerTable::default(), sequence: Cell::new(0) }
     }
 
     pub fn own_lane(&self, lane: WitnessId) -> OwnLane {

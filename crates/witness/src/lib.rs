@@ -99,10 +99,10 @@ pub fn start(mut context: impl Runtime, config: Config) -> Handle {
         Role::Witness { outbox, inbox, .. } => {
             let asker = Asker::new(outbox.clone(), context.next_u64() >> 1);
             let peers = asker.peers(founding.witness_ids().filter(|&id| Some(id) != me));
-            let (inbox, handle) = (inbox.clone(), handle.clone());
+            let (inbox, handle, table) = (inbox.clone(), handle.clone(), peers.table().clone());
             context.child("asks").spawn(|clock| async move {
                 let answer = |topic, request| handle.answer(topic, request);
-                asker.serve(&clock, handle.founding.quorum(), &inbox, answer).await;
+                asker.serve(&clock, handle.founding.quorum(), &inbox, &table, answer).await;
             });
             peers
         }

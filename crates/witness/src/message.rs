@@ -1,7 +1,6 @@
 //! What witnesses say on [`Channel::Attestations`](hollowmere_network::Channel::Attestations).
 
 use borsh::{BorshDeserializeBounded, BorshSerialize};
-use hollowmere_network::time::{Instant, UnixMs};
 use hollowmere_protocol::{Attestation, Certificate, Certified, Founding, Hash, Tick};
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserializeBounded)]
@@ -22,14 +21,6 @@ pub enum Message {
     Recalled {
         start: u64,
         attestations: Vec<Attestation>,
-    },
-    /// "What does your wall clock show?" The answer is only for the asker's operator.
-    AskTime {
-        at: Instant,
-    },
-    Time {
-        asked_at: Instant,
-        wall: UnixMs,
     },
 }
 

@@ -12,7 +12,7 @@ use bytes::Bytes;
 use commonware_runtime::{Clock, Spawner};
 use futures::future::{OptionFuture, abortable};
 use futures::stream::{self, FuturesUnordered, StreamExt};
-use hollowmere_network::{Peers, Tasks, Topic, fetcher::ASK_TIME_MAX};
+use hollowmere_network::{Offence, Peers, Tasks, Topic, fetcher::ASK_TIME_MAX};
 use hollowmere_protocol::{
     Certificate, Founding, Tick, TickRecord, WitnessId, decode, decode_first, encode,
 };
@@ -136,7 +136,9 @@ impl Driver {
             }
             if plan.poll_roll_call(now) {
                 let peers = self.peers.ids().iter();
-                let peers = peers.filter(|&&peer| !self.peers.table().is_blamed(peer, now));
+                let peers = peers.filter(|&&peer| {
+                    !self.peers.table().is_penalized(peer, Offence::FalsePiece, now)
+                });
                 calling
                     .extend(peers.map(|&peer| self.runtime.timeout(ASK_TIME_MAX, self.call(peer))));
             }
@@ -160,7 +162,7 @@ impl Driver {
         match outcome {
             Err(Outcome::Lacks { newest }) => self.peers.table().handle_tip(peer, newest, now),
             Err(Outcome::Silent) => {}
-            _ => self.peers.table().blame(peer, now),
+            _ => self.peers.table().blame(peer, Offence::FalsePiece, now),
         }
     }
 

@@ -8,7 +8,7 @@
 use crate::serve::ANSWER_TICKS_MAX;
 use hollowmere_network::{
     Peers,
-    fetcher::{AskId, Fetcher, Holds, PeerTable, Verdict},
+    fetcher::{AskId, Fetcher, Holds, Verdict, common_tip},
     time::Instant,
 };
 use hollowmere_protocol::{Tick, WitnessId};
@@ -50,7 +50,7 @@ pub(super) enum Outcome<T> {
 
 pub(super) struct Plan<T> {
     fetcher: Fetcher<Ask>,
-    table: PeerTable,
+    peers: Peers,
     /// The ticks that the reader has not taken.
     wanted: Range<Tick>,
     /// Answers by their first tick. They may overlap.
@@ -67,10 +67,10 @@ impl<T> Plan<T> {
     pub fn new(wanted: Range<Tick>, peers: &Peers, ahead_max: usize, now: Instant) -> Self {
         // Until an answer has shown how large ticks are. Requests can go side by side only for ticks
         // that are known to exist, and then each must get an answer of its own however large they are.
-        let ticks_per_ask = if wanted.start < peers.table().common_tip(now) { 1 } else { 64 };
+        let ticks_per_ask = if wanted.start < common_tip(peers, now) { 1 } else { 64 };
         Self {
             fetcher: Fetcher::new(peers, ahead_max, now),
-            table: peers.table().clone(),
+            peers: peers.clone(),
             wanted,
             ready: BTreeMap::new(),
             ahead_max,
@@ -112,10 +112,10 @@ impl<T> Plan<T> {
         let gap = self.first_gap()?;
         let (from, urgent) = (gap.start, gap.start == self.wanted.start);
         let ahead = self.ready.len() + self.fetcher.awaited().count();
-        if !urgent && (ahead >= self.ahead_max || from > self.table.common_tip(now)) {
+        if !urgent && (ahead >= self.ahead_max || from > common_tip(&self.peers, now)) {
             return None;
         }
-        let holds = |peer| match self.table.tip(peer) >= from {
+        let holds = |peer| match self.peers.table().tip(peer) >= from {
             true => Holds::Claims,
             false if urgent => Holds::Maybe,
             false => Holds::No,
@@ -157,9 +157,9 @@ impl<T> Plan<T> {
         let ask = flight.work;
         let verdict = match outcome {
             Outcome::Records { records, bytes, newest } => {
-                self.table.handle_tip(ask.peer, newest, now);
+                self.peers.table().handle_tip(ask.peer, newest, now);
                 let (count, end) = (records.len() as u64, ask.from + records.len() as u64);
-                let is_last = newest == end - 1 && self.table.common_tip(now) < end;
+                let is_last = newest == end - 1 && common_tip(&self.peers, now) < end;
                 let is_short = count < ask.count.into() && !is_last;
                 // An answer ends after a few of the peer's files. Where those are short, only many
                 // small requests side by side are quicker than one answer a round trip.
@@ -173,7 +173,7 @@ impl<T> Plan<T> {
                 if is_last { Verdict::Awaited } else { Verdict::Useful }
             }
             Outcome::Lacks { newest } => {
-                self.table.handle_tip(ask.peer, newest, now);
+                self.peers.table().handle_tip(ask.peer, newest, now);
                 Verdict::Useless
             }
             // Nothing proves it, so it must not be free.

@@ -12,7 +12,8 @@ use crate::{
     pace::Pace,
     testing::Scene,
 };
-use hollowmere_network::time::{Instant, Now};
+use hollowmere_host::time::{Instant, Now};
+use hollowmere_network::{Offence, PeerTable};
 use hollowmere_protocol::{Founding, Tick, WitnessId};
 use stateright::{Model, Property};
 use std::{
@@ -279,13 +280,14 @@ impl Censorship {
                 heads.insert(named.last().map_or(Head::default(), |batch| batch.head));
                 continue;
             }
+            let peers = &PeerTable::default();
             if is_on_probation {
-                lane.begin_probation(NOW);
+                peers.blame(CHEAT, Offence::WithheldBatch, NOW);
             }
             let (lanes, pace) = (&self.lanes_with(lane), Pace::default());
             let voters = founding.witness_ids().filter(|&id| id != LEADER).collect();
             let proposer =
-                Proposer { founding, lanes, voters, is_bid: false, is_late: false, pace };
+                Proposer { founding, lanes, peers, voters, is_bid: false, is_late: false, pace };
             for instant in [NOW, NOW + pace.settling(Batch::BYTES_MAX)] {
                 let now = Now { instant, ..Now::on_one_clock(founding.boundary_ms(Tick(1))) };
                 let proposed = proposer.propose(&Cut::first(founding), Tick(0), now).unwrap();

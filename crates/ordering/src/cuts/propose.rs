@@ -10,8 +10,9 @@ use crate::{
     pace::Pace,
     witness_set::WitnessSet,
 };
-use hollowmere_network::time::{Instant, Now};
-use hollowmere_protocol::{Founding, Tick};
+use hollowmere_host::time::{Instant, Now};
+use hollowmere_network::{Offence, PeerTable};
+use hollowmere_protocol::{Founding, Tick, WitnessId};
 use std::sync::Arc;
 
 /// What a leader may have to pass on for one cut: 200 ms of the link of 1 Gbit/s that it must have.
@@ -20,6 +21,7 @@ const PASS_ON_BYTES_MAX: usize = 25_000_000;
 pub struct Proposer<'a> {
     pub founding: &'a Founding,
     pub lanes: &'a [Lane],
+    pub peers: &'a PeerTable,
     /// The peers whose claims are up to date. The others are down, or too slow to be waited for.
     pub voters: WitnessSet,
     /// A bid has less time, and must not fail. So it names only what a quorum claims, and counts on
@@ -55,14 +57,15 @@ impl Proposer<'_> {
         }
         // Voters would wait with their votes: see `judge`.
         let is_empty = closed < due && saved < parent.closed;
-        let lanes = self.lanes.iter().zip(&parent.heads).zip(parent.shares(self.founding));
-        let branches = lanes.map(|((lane, &base), share)| {
+        let lanes =
+            self.founding.witness_ids().zip(&parent.heads).zip(parent.shares(self.founding));
+        let branches = lanes.map(|((owner, &base), share)| {
             let room = if is_empty {
                 Room::default()
             } else {
                 Room::new(self.founding, share, tick_count)
             };
-            self.branch(lane, base, room, now.instant)
+            self.branch(owner, base, room, now.instant)
         });
         let branches: Vec<_> = branches.collect();
 
@@ -90,8 +93,12 @@ impl Proposer<'_> {
     }
 
     /// The batches that may follow `base`. At a fork it takes the cheapest.
-    fn branch(&self, lane: &Lane, base: Head, room: Room, now: Instant) -> Vec<Candidate> {
-        let needs_quorum = self.is_bid || lane.is_on_probation(now);
+    fn branch(&self, owner: WitnessId, base: Head, room: Room, now: Instant) -> Vec<Candidate> {
+        let lane = &self.lanes[usize::from(owner)];
+        // On probation, a lane's batch is named only once a quorum claims it.
+        let is_on_probation = self.peers.is_penalized(owner, Offence::WithheldBatch, now)
+            || self.peers.is_penalized(owner, Offence::FalseBatch, now);
+        let needs_quorum = self.is_bid || is_on_probation;
         let (mut named, mut branch, mut at) = (Vec::new(), Vec::new(), base);
         loop {
             let price = |batch: &Arc<Batch>| {

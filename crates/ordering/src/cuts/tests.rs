@@ -27,7 +27,15 @@ impl Scene {
     fn proposer(&self) -> Proposer<'_> {
         let (founding, lanes) = (&self.founding, &self.lanes);
         let voters = founding.witness_ids().skip(1).collect();
-        Proposer { founding, lanes, voters, is_bid: false, is_late: false, pace: Pace::default() }
+        Proposer {
+            founding,
+            lanes,
+            peers: &self.peers,
+            voters,
+            is_bid: false,
+            is_late: false,
+            pace: Pace::default(),
+        }
     }
 
     fn proposal(&self, ms: u64) -> Cut {
@@ -140,10 +148,13 @@ fn a_lane_that_voters_had_to_fetch_needs_a_quorum_of_claims_and_so_does_a_bid() 
     assert_eq!(bid.cut.heads[3], Head::default());
 
     scene.lanes[3].owe(&head, (1..3).collect());
-    let passed_on = [1, 1, 3].map(|voter| scene.lanes[3].pass_on(&head, voter, at(0).instant));
+    let passed_on = [1, 1, 3].map(|voter| scene.lanes[3].pass_on(&head, voter));
     assert_eq!(passed_on, [true, false, false]);
-    assert_eq!(scene.proposal(600).heads[3], head, "one asker may be lying");
-    scene.lanes[3].pass_on(&head, 2, at(0).instant);
+    assert!(!scene.lanes[3].was_withheld(&head), "one asker may be lying");
+    assert_eq!(scene.proposal(600).heads[3], head);
+    scene.lanes[3].pass_on(&head, 2);
+    assert!(scene.lanes[3].was_withheld(&head));
+    scene.peers.blame(3, hollowmere_network::Offence::WithheldBatch, at(0).instant);
     assert_eq!(scene.proposal(600).heads[3], Head::default());
     scene.claim(3, head, 0..3, 600);
     assert_eq!(scene.proposal(600).heads[3], head);

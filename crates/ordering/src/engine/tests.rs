@@ -43,7 +43,9 @@ impl Bench {
         let (founding, journal) = (committee.founding.clone(), Journal::recover(log, &entries));
         let (engine, _) = Engine::open(&context, founding, &committee.keys[0], journal).await;
         let (sent, inbox) = (Arc::new(Sent::default()), Inbox::new(witness_count));
-        let (links, reports) = Links::new(&engine, 0, sent.clone(), inbox.clone());
+        let tasks = hollowmere_host::Tasks::new(context.child("links"));
+        let (links, reports) =
+            Links::new(&engine, 0, sent.clone(), inbox.clone(), <_>::default(), tasks);
         let signers = committee.keys.iter().take(committee.founding.quorum());
         let schemes = signers.map(|key| scheme(&committee.founding, key)).collect();
         Self { context, committee, schemes, engine, links, reports, inbox, sent }

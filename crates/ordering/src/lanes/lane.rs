@@ -7,7 +7,6 @@ use hollowmere_protocol::{Founding, Tick, WitnessId};
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
     sync::Arc,
-    time::Duration,
 };
 
 /// A batch that no cut has named for this many ticks never will be, and would pin the log.
@@ -18,9 +17,6 @@ const STRAY_TICKS: u64 = 8;
 const BATCH_WORK_MIN: usize = 16;
 /// The allowance counts in so many parts of a share, so that its rate stays when the share changes.
 const SHARE_PARTS: u64 = 1 << 20;
-/// How long an offence counts. A mended owner must get its lane back in time to rejoin through it, and
-/// on probation a fork that it left behind can keep every batch from a quorum.
-const PROBATION: Duration = Duration::from_secs(5);
 
 /// A batch whose signatures were checked, and which is in the log.
 #[derive(Clone)]
@@ -68,8 +64,6 @@ pub struct Lane {
     arrival_count: u64,
     bad: VecDeque<Head>,
     pub claims: Claims,
-    suspect_until: Instant,
-    probation_until: Instant,
     final_head: Head,
     final_tick: Tick,
     /// What may be checked without a cut that needs it.
@@ -91,8 +85,6 @@ impl Lane {
             arrival_count: 0,
             bad: VecDeque::new(),
             claims: Claims::new(founding),
-            suspect_until: Instant::default(),
-            probation_until: Instant::default(),
             final_head: Head::default(),
             final_tick: Tick(0),
             allowance: Budget::new(SHARE_PARTS, founding.tick_length(), burst),
@@ -114,11 +106,13 @@ impl Lane {
     }
 
     /// Whether to check an arriving batch. One that is not `needed` must fit the lane's bounds.
+    /// Of a `suspect` lane, whose owner has just sent a false batch, only a quarter of a share does.
     pub fn admit(
         &mut self,
         batch: &Arc<Batch>,
         from: WitnessId,
         needed: bool,
+        suspect: bool,
         now: Instant,
     ) -> bool {
         if self.knows(&batch.head) {
@@ -129,7 +123,7 @@ impl Lane {
             let (count, work) = backlog.fold((0, 0), |sum, work| (sum.0 + 1, sum.1 + work));
             let fits = count < 2 * BATCHES_MAX && work < 2 * BACKLOG_SHARES * self.share;
             let is_new = batch.head.height > self.final_head.height;
-            if !fits || !is_new || !self.allowance.try_spend(self.price(batch.work, now), now) {
+            if !fits || !is_new || !self.allowance.try_spend(self.price(batch.work, suspect), now) {
                 return false;
             }
         }
@@ -141,12 +135,12 @@ impl Lane {
 
     /// Whether a batch from the owner is worth even parsing.
     pub fn has_allowance(&self, now: Instant) -> bool {
-        self.allowance.left(now) >= self.price(0, now)
+        self.allowance.left(now) >= self.price(0, false)
     }
 
     /// Of a batch, in parts of a share. A tick's usual batches may all be nearly empty.
-    fn price(&self, work: usize, now: Instant) -> u64 {
-        let per_tick = self.share / if self.is_suspect(now) { 4 } else { 1 } + 4 * BATCH_WORK_MIN;
+    fn price(&self, work: usize, suspect: bool) -> u64 {
+        let per_tick = self.share / if suspect { 4 } else { 1 } + 4 * BATCH_WORK_MIN;
         work.max(BATCH_WORK_MIN) as u64 * SHARE_PARTS / per_tick as u64
     }
 
@@ -154,15 +148,9 @@ impl Lane {
         self.share = share.max(self.even_share);
     }
 
-    /// Its owner was caught cheating. For a while the lane is on probation, and only a quarter of its
-    /// share is checked unasked.
-    pub fn suspect(&mut self, now: Instant) {
-        self.suspect_until = now + PROBATION;
+    /// The owner was caught cheating, and loses what it had saved up.
+    pub fn drain_allowance(&mut self, now: Instant) {
         self.allowance.spend(self.allowance.left(now), now);
-    }
-
-    pub fn is_suspect(&self, now: Instant) -> bool {
-        now < self.suspect_until
     }
 
     pub fn hold(&mut self, batch: Arc<Batch>, segment: Segment) {
@@ -278,26 +266,18 @@ impl Lane {
         }
     }
 
-    /// Whether the voter is owed this batch, which it is once. If more ask than may cheat, the owner
-    /// has withheld it from an honest one.
-    pub fn pass_on(&mut self, head: &Head, voter: WitnessId, now: Instant) -> bool {
+    /// Whether the voter is owed this batch, which it is once.
+    pub fn pass_on(&mut self, head: &Head, voter: WitnessId) -> bool {
         let held = self.held.get_mut(head).filter(|_| head.height > self.final_head.height);
         let Some(held) = held.filter(|held| held.owed_to.contains(voter)) else { return false };
         held.owed_to.remove(voter);
         held.passed_on_count += 1;
-        if held.passed_on_count > self.faults_max {
-            self.begin_probation(now);
-        }
         true
     }
 
-    pub fn begin_probation(&mut self, now: Instant) {
-        self.probation_until = now + PROBATION;
-    }
-
-    /// On probation, a batch is proposed only once a quorum claims it.
-    pub fn is_on_probation(&self, now: Instant) -> bool {
-        now < self.probation_until || self.is_suspect(now)
+    /// If more voters ask for a batch than may cheat, its owner has withheld it from an honest one.
+    pub fn was_withheld(&self, head: &Head) -> bool {
+        self.held.get(head).is_some_and(|held| held.passed_on_count > self.faults_max)
     }
 
     /// Keeps what a vote is about to vouch for from being taken for an orphan.
@@ -354,19 +334,5 @@ mod tests {
         lane.vouch(&[lane.get(&child).unwrap().clone()]);
         lane.handle_final(Head::default(), Tick(STRAY_TICKS + 1));
         assert_eq!([first, stray, child].map(|head| lane.knows(&head)), [true, false, true]);
-    }
-
-    #[test]
-    fn penalties_end_in_time() {
-        let (mut scene, now) = (Scene::new(), Instant::from_ms(1_000));
-        let head = scene.hold(3, Head::default(), 1);
-        let lane = &mut scene.lanes[3];
-        lane.owe(&head, (1..3).collect());
-        for voter in 1..3 {
-            lane.pass_on(&head, voter, now);
-        }
-        assert!(lane.is_on_probation(now) && !lane.is_on_probation(now + PROBATION));
-        lane.suspect(now);
-        assert!(lane.is_suspect(now) && !lane.is_suspect(now + PROBATION));
     }
 }

@@ -109,7 +109,8 @@ impl Orderer {
         self.reports.to_fetch = self.parts.founding.witness_ids().collect();
         for ((id, lane), owner) in (0..).zip(&self.lanes).zip(&mut self.peers) {
             owner.round_report_count = 0;
-            for head in lane.claims.window(id, true, |it| owner.is_live(now) && !lane.knows(it)) {
+            let is_live = self.parts.peers.is_live(id, now);
+            for head in lane.claims.window(id, true, |it| is_live && !lane.knows(it)) {
                 self.wants.want(only(id, head), false, Some(id), now);
             }
         }

@@ -131,6 +131,7 @@ impl Orderer {
         let proposer = Proposer {
             founding: &self.parts.founding,
             lanes: &self.lanes,
+            peers: &self.parts.peers,
             voters: voters.map(|(id, _)| id).collect(),
             is_bid: turn.is_bid(),
             is_late: self.pacemaker.is_late(),

@@ -1,6 +1,6 @@
 //! The roll call, and all else that [`Admission`](crate::admission::Admission) is told.
 
-use super::{Orderer, SILENT};
+use super::Orderer;
 use crate::{
     Standing,
     admission::{Seen, TWIN_MEMORY},
@@ -9,7 +9,7 @@ use crate::{
 };
 use bytes::Bytes;
 use hollowmere_network::{
-    To,
+    PeerTable, To,
     time::{Instant, Now},
 };
 use hollowmere_protocol::{Tick, WitnessId};
@@ -98,7 +98,7 @@ impl Orderer {
     }
 
     pub(super) fn poll_standing(&mut self, Now { instant: now, wall }: Now) {
-        self.roll.forgetful.retain(|_, said_at| now < *said_at + SILENT);
+        self.roll.forgetful.retain(|_, said_at| now < *said_at + PeerTable::SILENCE_MAX);
         self.roll.twin_heard_at.take_if(|at| now >= *at + TWIN_MEMORY);
         if self.progress.consent == Some(self.admission.start()) {
             self.admission.handle_consent();

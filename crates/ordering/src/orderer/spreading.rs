@@ -9,11 +9,11 @@ use crate::{
 };
 use bytes::Bytes;
 use hollowmere_network::{
-    Channel, To,
+    Channel, Offence, To,
     time::{Instant, Now},
 };
 use hollowmere_protocol::WitnessId;
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 /// Until a leader has said better.
 pub const FIRST_LEAD_MS: i64 = 130;
@@ -21,8 +21,6 @@ pub const FIRST_LEAD_MS: i64 = 130;
 const LEADER_LEAD_MS: i64 = 25;
 /// The most that one request is read for. The asker repeats the rest.
 const WANTED_MAX: usize = 256;
-/// Short, since a witness that was mended may be needed for a quorum.
-const SHUNNED: Duration = Duration::from_secs(3);
 /// A shunned peer gets so many times less on request. With nothing it would fall behind at the first
 /// batch that it missed, and need a download once it is mended.
 const SHUNNED_PRICE: usize = 8;
@@ -46,7 +44,7 @@ impl Orderer {
         }
         self.sealed_at = now.instant;
         // Its way into a final cut takes four hops or more, which may as well pass while it catches up.
-        let heard = self.peers.iter().filter(|peer| peer.is_live(now.instant)).count();
+        let heard = self.parts.peers.live(now.instant).len();
         let announce = self.admission.is_announcing() && heard + 1 >= founding.quorum();
         if announce {
             let lane = &self.lanes[usize::from(self.parts.me)];
@@ -92,15 +90,16 @@ impl Orderer {
             self.shun(from, now);
             return None;
         };
-        if from != batch.lane && self.parts.inbox.shuns(from) {
+        if from != batch.lane && self.is_shunned(from, now) {
             return None;
         }
         let want = self.wants.take(Name::Batch(batch.lane, batch.head));
+        let suspect = self.is_shunned(batch.lane, now);
         let lane = &mut self.lanes[usize::from(batch.lane)];
         let needed = want.as_ref().is_some_and(|want| want.needed);
         let batch = Arc::new(batch);
-        let is_admitted =
-            (want.is_some() || from == batch.lane) && lane.admit(&batch, from, needed, now);
+        let is_admitted = (want.is_some() || from == batch.lane)
+            && lane.admit(&batch, from, needed, suspect, now);
         // Its ancestors are right behind it, and must be let in for the same reason.
         if let Some(Wanted::Batches { lane: id, above, .. }) = want.map(|want| want.wanted)
             && let Some(head) = lane.gap(batch.parent, above)
@@ -109,7 +108,7 @@ impl Orderer {
             let holder = (!needed).then_some(from);
             self.wants.want(Wanted::Batches { lane: id, head, above }, needed, holder, now);
         }
-        is_admitted.then(|| Arrival { batch, from, at: now, suspect: lane.is_suspect(now) })
+        is_admitted.then(|| Arrival { batch, from, at: now, suspect })
     }
 
     pub fn handle_checked(
@@ -145,8 +144,12 @@ impl Orderer {
 
     /// An honest witness sends only batches that it made or checked, and the link names the sender.
     fn shun(&mut self, peer: WitnessId, now: Instant) {
-        self.parts.inbox.shun(peer, now + SHUNNED);
-        self.lanes[usize::from(peer)].suspect(now);
+        self.parts.peers.blame(peer, Offence::FalseBatch, now);
+        self.lanes[usize::from(peer)].drain_allowance(now);
+    }
+
+    fn is_shunned(&self, peer: WitnessId, now: Instant) -> bool {
+        self.parts.peers.is_penalized(peer, Offence::FalseBatch, now)
     }
 
     fn hold(&mut self, batch: Arc<Batch>) {
@@ -171,7 +174,7 @@ impl Orderer {
     }
 
     pub(super) fn serve(&mut self, to: WitnessId, wanted: &[Wanted], now: Instant) {
-        let price = if self.parts.inbox.shuns(to) { SHUNNED_PRICE } else { 1 };
+        let price = if self.is_shunned(to, now) { SHUNNED_PRICE } else { 1 };
         for wanted in wanted.iter().take(WANTED_MAX) {
             match *wanted {
                 Wanted::Cut(digest) if self.serving.spend(to, 1, now) => {
@@ -191,9 +194,11 @@ impl Orderer {
                     for _ in 0..BATCHES_MAX {
                         let batch = lane.get(&head).filter(|_| head.height > above);
                         let Some(batch) = batch.cloned() else { break };
-                        if !lane.pass_on(&head, to, now)
-                            && !self.serving.spend(to, price * batch.bytes.len(), now)
-                        {
+                        if lane.pass_on(&head, to) {
+                            if lane.was_withheld(&head) {
+                                self.parts.peers.blame(batch.lane, Offence::WithheldBatch, now);
+                            }
+                        } else if !self.serving.spend(to, price * batch.bytes.len(), now) {
                             break;
                         }
                         self.parts.outbox.send(To::One(to), Channel::Batches, batch.bytes.clone());
@@ -207,7 +212,6 @@ impl Orderer {
     /// Renews each peer's budget for reports, and asks for what is still claimed and missing.
     pub(super) fn next_round(&mut self, now: Instant) {
         self.want_all_that_is_claimed(now);
-        self.parts.inbox.forgive(|until| until <= now);
         let samples = std::mem::take(&mut self.timings.samples);
         let median = |mut values: Vec<i64>| {
             values.sort_unstable();

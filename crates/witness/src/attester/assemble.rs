@@ -21,6 +21,12 @@ pub struct Assembled {
     pub(super) checked: Vec<(WitnessId, bool)>,
 }
 
+impl Assembled {
+    pub fn false_signers(&self) -> impl Iterator<Item = WitnessId> {
+        self.checked.iter().filter(|(_, is_valid)| !is_valid).map(|&(witness, _)| witness)
+    }
+}
+
 impl Assembly {
     pub fn run(self, founding: &Founding) -> Assembled {
         let mut checked = Vec::new();

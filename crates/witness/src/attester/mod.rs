@@ -63,14 +63,12 @@ pub struct Attester {
     saved: Tick,
     rounds: BTreeMap<Tick, Round>,
     signed: BTreeMap<Tick, Attestation>,
-    /// Those whose last share was bad. Theirs are checked alone, so that they cannot spoil each sum.
-    suspects: BTreeSet<WitnessId>,
 }
 
 impl Attester {
     pub fn new(founding: Arc<Founding>, me: WitnessId, key: WitnessKey, saved: Tick) -> Self {
-        let (rounds, signed, suspects) = Default::default();
-        Self { founding, me, key, saved, rounds, signed, suspects }
+        let (rounds, signed) = Default::default();
+        Self { founding, me, key, saved, rounds, signed }
     }
 
     /// Its own, from the disk.
@@ -187,7 +185,8 @@ impl Attester {
     }
 
     /// The oldest tick that has enough shares for a certificate, and is not being assembled.
-    pub fn poll_assembly(&mut self) -> Option<Assembly> {
+    /// The shares of a suspect, who has sent a false one lately, are checked one by one.
+    pub fn poll_assembly(&mut self, is_suspect: impl Fn(WitnessId) -> bool) -> Option<Assembly> {
         self.rounds.range_mut(self.saved + 1..).find_map(|(_, round)| {
             let header = round
                 .own
@@ -196,16 +195,13 @@ impl Attester {
                 round.shares.iter().filter(|(_, share)| share.state_hash == round.own_hash);
             let (suspect, trusted): (Vec<_>, Vec<_>) = matching
                 .map(|(&from, &share)| (from, share))
-                .partition(|(from, _)| self.suspects.contains(from));
+                .partition(|&(from, _)| is_suspect(from));
             round.assembling = trusted.len() + suspect.len() >= self.founding.quorum();
             round.assembling.then_some(Assembly { header, trusted, suspect })
         })
     }
 
     pub fn handle_assembled(&mut self, assembled: &Assembled) {
-        for &(witness, valid) in &assembled.checked {
-            _ = if valid { self.suspects.remove(&witness) } else { self.suspects.insert(witness) };
-        }
         if let Some(round) =
             self.rounds.get_mut(&assembled.tick).filter(|_| assembled.certified.is_none())
         {

@@ -6,6 +6,7 @@ struct Story {
     attester: Attester,
     good: Header,
     bad: Header,
+    suspects: Vec<WitnessId>,
 }
 
 /// Witness 0 of 64.
@@ -13,7 +14,13 @@ fn story() -> Story {
     let committee = Committee::of(64);
     let good = Header { tick: Tick(1), ..committee.founding.first_header() };
     let attester = Attester::new(committee.founding.clone(), 0, committee.keys[0].clone(), Tick(0));
-    Story { committee, attester, good, bad: Header { entities: Hash([9; 32]), ..good } }
+    Story {
+        committee,
+        attester,
+        good,
+        bad: Header { entities: Hash([9; 32]), ..good },
+        suspects: Vec::new(),
+    }
 }
 
 impl Story {
@@ -40,8 +47,12 @@ impl Story {
     }
 
     fn assemble(&mut self) -> Option<Assembled> {
-        let assembled = self.attester.poll_assembly()?.run(&self.committee.founding);
+        let assembled = self
+            .attester
+            .poll_assembly(|from| self.suspects.contains(&from))?
+            .run(&self.committee.founding);
         self.attester.handle_assembled(&assembled);
+        self.suspects.extend(assembled.false_signers());
         Some(assembled)
     }
 }

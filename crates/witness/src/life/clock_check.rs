@@ -5,67 +5,30 @@
 //! sides however slow the link is. We report the least error that most answers prove, and more of
 //! them than there can be liars. So neither liars nor delays can make a right clock seem wrong.
 
-use hollowmere_network::time::{Instant, Now, UnixMs};
-use hollowmere_protocol::WitnessId;
-use std::{collections::BTreeMap, time::Duration};
+use hollowmere_host::time::{Instant, Now, UnixMs};
+use hollowmere_network::Pong;
+use std::time::Duration;
 
-const ASK_EVERY: Duration = Duration::from_secs(2);
-/// A reading outlasts two lost answers.
-const READING_LIFE: Duration = Duration::from_secs(7);
+/// Ordering pings every 5 s, so a pong outlasts two lost ones.
+const PONG_LIFE: Duration = Duration::from_secs(15);
 
-#[derive(Default)]
-pub struct ClockCheck {
-    asked_at: Instant,
-    readings: BTreeMap<WitnessId, Reading>,
-}
-
-/// Holds nothing of our own wall clock, so a step of that shows in the very next estimate.
-struct Reading {
-    asked_at: Instant,
-    heard_at: Instant,
-    theirs: UnixMs,
-}
-
-impl ClockCheck {
-    /// Whether to ask all peers for the time now.
-    pub fn poll_ask(&mut self, now: Instant) -> bool {
-        let is_due = now >= self.asked_at + ASK_EVERY;
-        if is_due {
-            self.asked_at = now;
-            self.readings.retain(|_, reading| now < reading.asked_at + READING_LIFE);
-        }
-        is_due
-    }
-
-    pub fn handle_answer(
-        &mut self,
-        from: WitnessId,
-        asked_at: Instant,
-        theirs: UnixMs,
-        now: Instant,
-    ) {
-        if asked_at == self.asked_at {
-            self.readings.insert(from, Reading { asked_at, heard_at: now, theirs });
-        }
-    }
-
-    /// By how much our clock is at least ahead, or behind if negative. `None` while too few answer.
-    pub fn ahead_ms(&self, faults_max: usize, now: Now) -> Option<i64> {
-        let ahead_if_read_at = |at: Instant, theirs: UnixMs| {
-            let theirs_now = i128::from(theirs.0) + (now.instant - at).as_millis() as i128;
-            (i128::from(now.wall.0) - theirs_now).clamp(i64::MIN.into(), i64::MAX.into()) as i64
-        };
-        let bounds = self.readings.values().map(|reading| {
-            let Reading { asked_at, heard_at, theirs } = *reading;
-            (ahead_if_read_at(asked_at, theirs), ahead_if_read_at(heard_at, theirs))
-        });
-        let (mut least, mut most): (Vec<_>, Vec<_>) = bounds.unzip();
-        least.sort_unstable();
-        most.sort_unstable();
-        let ignored = faults_max.max(least.len() / 2);
-        let (least, most) = (*least.iter().nth_back(ignored)?, *most.get(ignored)?);
-        Some(if least > 0 { least } else { most.min(0) })
-    }
+/// By how much our clock is at least ahead, or behind if negative. `None` while too few answer.
+/// A pong holds nothing of our own wall clock, so a step of that shows in the very next estimate.
+pub fn ahead_ms(pongs: &[Pong], faults_max: usize, now: Now) -> Option<i64> {
+    let ahead_if_read_at = |at: Instant, theirs: UnixMs| {
+        let theirs_now = i128::from(theirs.0) + (now.instant - at).as_millis() as i128;
+        (i128::from(now.wall.0) - theirs_now).clamp(i64::MIN.into(), i64::MAX.into()) as i64
+    };
+    let fresh = pongs.iter().filter(|pong| now.instant < pong.asked_at + PONG_LIFE);
+    let bounds = fresh.map(|pong| {
+        (ahead_if_read_at(pong.asked_at, pong.wall), ahead_if_read_at(pong.heard_at, pong.wall))
+    });
+    let (mut least, mut most): (Vec<_>, Vec<_>) = bounds.unzip();
+    least.sort_unstable();
+    most.sort_unstable();
+    let ignored = faults_max.max(least.len() / 2);
+    let (least, most) = (*least.iter().nth_back(ignored)?, *most.get(ignored)?);
+    Some(if least > 0 { least } else { most.min(0) })
 }
 
 #[cfg(test)]
@@ -77,14 +40,12 @@ mod tests {
 
     /// Of 64 witnesses. Each peer read its clock in the middle of a round trip of 1 s.
     fn ahead_ms(own_ms: u64, peers: &[(usize, u64)]) -> Option<i64> {
-        let (mut check, asked_at) = (ClockCheck::default(), Instant::from_ms(10_000));
+        let asked_at = Instant::from_ms(10_000);
         let heard_at = asked_at + Duration::from_secs(1);
-        assert!(check.poll_ask(asked_at));
-        let clocks = peers.iter().flat_map(|&(count, ms)| std::iter::repeat_n(ms, count));
-        for (peer, ms) in (0..).zip(clocks) {
-            check.handle_answer(peer, asked_at, UnixMs(ms), heard_at);
-        }
-        check.ahead_ms(21, Now { instant: heard_at, wall: UnixMs(own_ms + 500) })
+        let clocks = peers.iter().flat_map(|&(count, ms)| std::iter::repeat_n(UnixMs(ms), count));
+        let pongs = clocks.map(|wall| Pong { asked_at, heard_at, wall, sync: Duration::ZERO });
+        let now = Now { instant: heard_at, wall: UnixMs(own_ms + 500) };
+        super::ahead_ms(&Vec::from_iter(pongs), 21, now)
     }
 
     #[test]

@@ -22,7 +22,7 @@ use commonware_macros::select;
 use commonware_runtime::Handle;
 use hollowmere_history::History;
 use hollowmere_network::{
-    Inbox, Peers, Runtime,
+    Inbox, Offence, Peers, Runtime,
     time::{self, Instant, Now},
     watch,
 };
@@ -122,12 +122,19 @@ pub async fn live<E: Runtime>(
     {
         let mut attester = Attester::new(founding.clone(), me, key.clone(), Tick(0));
         promised.into_iter().for_each(|signed| attester.remember(signed));
-        let voice = Voice::new(attester, founding.clone(), outbox.clone(), context.next_u64());
+        let voice = Voice::new(
+            attester,
+            founding.clone(),
+            outbox.clone(),
+            peers.table().clone(),
+            context.next_u64(),
+        );
         let ordering = ordering::Config {
             founding: founding.clone(),
             key,
             outbox,
             inbox: inbox.clone(),
+            peers: peers.table().clone(),
             door: outlets.door.clone(),
             threads: config.threads.count(),
             lost_attestations: promises.are_known_to_be_lost(),
@@ -287,11 +294,6 @@ impl<E: Runtime> Life<E> {
         let seat = self.seat.as_mut()?;
         let (from, message) = seat.inbox.try_recv(hollowmere_network::Channel::Attestations)?;
         let mut news = seat.voice.handle_message(from, &message, now);
-        if let Some(saved) = &news.certificate {
-            // A peer that is starting reports less than its history holds.
-            let table = self.peers.table();
-            table.handle_tip(from, saved.header.tick.max(table.tip(from)), now.instant);
-        }
         // One from the future, of a key that once cheated, would keep every later life from serving.
         let due = known.max(self.founding.tick_at_ms(now.wall.0));
         news.recalled.retain(|attestation| attestation.tick <= due);
@@ -303,10 +305,10 @@ impl<E: Runtime> Life<E> {
             .filter(|new| new.header.tick > known)
             .map(|new| new.verify(&self.founding));
         if let Some(Err(_)) = checked {
-            seat.voice.mute(from, now.instant);
+            self.peers.table().blame(from, Offence::FalseCertificate, now.instant);
         }
         if let Some(conflict) = news.conflict.filter(|conflict| conflict.holds(&self.founding)) {
-            seat.voice.convict(from);
+            self.peers.table().blame(from, Offence::Equivocation, now.instant);
             self.outlets.status.send_modify(|status| status.conflicts += 1);
             let name = format!("evidence-{from}-{}.json", conflict.first.tick);
             tracing::error!(
@@ -322,8 +324,8 @@ impl<E: Runtime> Life<E> {
     }
 
     fn publish_clock_error(&self, now: Now) {
-        let Some(seat) = &self.seat else { return };
-        let ahead_ms = seat.voice.clock_check.ahead_ms(self.founding.faults_max(), now);
+        let ahead_ms =
+            clock_check::ahead_ms(&self.peers.table().pongs(), self.founding.faults_max(), now);
         self.outlets.status.send_modify(|status| {
             let before = status.clock_error();
             status.clock_ahead_ms = ahead_ms;
@@ -343,8 +345,12 @@ impl<E: Runtime> Life<E> {
     /// The newest certified tick that can be had now. A crash everywhere can leave a later one that
     /// is known and that nobody holds: only voting makes that again, so nobody may wait for it.
     fn within_reach(&self, now: Instant) -> Tick {
-        let Some(seat) = &self.seat else { return self.known() };
-        seat.voice.saved_by_an_honest_peer(now).max(self.history.newest()).min(self.known())
+        if self.seat.is_none() {
+            return self.known();
+        }
+        let saved_by_an_honest_peer =
+            self.peers.table().saved_by_more_than(self.founding.faults_max(), now);
+        saved_by_an_honest_peer.max(self.history.newest()).min(self.known())
     }
 
     /// Wakes nobody, since `known` is only ever read. A follower's stays `None` until a peer answers.

@@ -1,13 +1,12 @@
 //! A witness's talk with its peers about results: previews, attestations, and how far each has come.
 
-use super::clock_check::ClockCheck;
 use crate::{
     PeerStatus,
     attester::{Attester, WINDOW_TICKS},
     message::{Message, Preview},
 };
 use hollowmere_network::{
-    Channel, Outbox, To,
+    Channel, Offence, Outbox, PeerTable, To,
     time::{Instant, Now},
 };
 use hollowmere_protocol::{
@@ -17,25 +16,15 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 /// Anything may be lost, so all that is unsettled is said again this often.
 const ROUND: Duration = Duration::from_millis(700);
-const SILENT: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Default)]
 struct Peer {
-    heard_at: Option<Instant>,
+    has_reported: bool,
     /// By its own word.
     saved: Tick,
     whole: bool,
     recalled: bool,
-    /// Its certificates are not checked until then, since one was false.
-    muted_until: Instant,
-    convicted: bool,
     status: PeerStatus,
-}
-
-impl Peer {
-    fn is_live(&self, now: Instant) -> bool {
-        self.heard_at.is_some_and(|at| now < at + SILENT)
-    }
 }
 
 /// What a message leaves for the caller to check or to record.
@@ -57,7 +46,7 @@ pub struct Informed {
 
 pub struct Voice {
     pub attester: Attester,
-    pub clock_check: ClockCheck,
+    table: PeerTable,
     founding: Arc<Founding>,
     outbox: Arc<dyn Outbox>,
     start: u64,
@@ -77,6 +66,7 @@ impl Voice {
         attester: Attester,
         founding: Arc<Founding>,
         outbox: Arc<dyn Outbox>,
+        table: PeerTable,
         start: u64,
     ) -> Self {
         let peers = vec![Peer::default(); founding.witnesses.len()];
@@ -84,7 +74,7 @@ impl Voice {
             Default::default();
         Self {
             attester,
-            clock_check: ClockCheck::default(),
+            table,
             founding,
             outbox,
             start,
@@ -105,8 +95,13 @@ impl Voice {
         match decode(bytes) {
             Ok(Message::Report { saved, whole, previews, attestations }) => {
                 peer.whole = whole;
-                (peer.heard_at, peer.saved) = (Some(now.instant), saved.header.tick);
-                let is_muted = now.instant < peer.muted_until;
+                peer.has_reported = true;
+                peer.saved = saved.header.tick;
+                self.table.handle_report(from, saved.header.tick, now.instant);
+                let is_muted =
+                    self.table.is_penalized(from, Offence::FalseCertificate, now.instant);
+                let is_convicted =
+                    self.table.is_penalized(from, Offence::Equivocation, now.instant);
                 news.certificate = (!is_muted).then_some(*saved);
                 for preview in previews.into_iter().take(WINDOW_TICKS as usize) {
                     peer.status.previewed = preview.tick;
@@ -115,7 +110,7 @@ impl Voice {
                 for attestation in attestations.into_iter().take(WINDOW_TICKS as usize) {
                     peer.status.attested = attestation.tick;
                     let conflict = self.attester.handle_attestation(from, attestation);
-                    news.conflict = news.conflict.or(conflict.filter(|_| !peer.convicted));
+                    news.conflict = news.conflict.or(conflict.filter(|_| !is_convicted));
                 }
             }
             Ok(Message::Recall { start }) => {
@@ -129,12 +124,6 @@ impl Voice {
             {
                 peer.recalled = true;
                 news.recalled = self.attester.handle_recalled(&attestations);
-            }
-            Ok(Message::AskTime { at }) => {
-                self.send(To::One(from), &Message::Time { asked_at: at, wall: now.wall });
-            }
-            Ok(Message::Time { asked_at, wall }) => {
-                self.clock_check.handle_answer(from, asked_at, wall, now.instant);
             }
             Ok(Message::Recalled { .. }) | Err(_) => {}
         }
@@ -159,15 +148,6 @@ impl Voice {
         self.attestations.push(attestation);
     }
 
-    pub fn mute(&mut self, peer: WitnessId, now: Instant) {
-        self.peers[usize::from(peer)].muted_until = now + SILENT;
-    }
-
-    /// One piece of evidence against a witness is enough.
-    pub fn convict(&mut self, peer: WitnessId) {
-        self.peers[usize::from(peer)].convicted = true;
-    }
-
     /// One whose disk is empty or old reports tick 0. That counts only at the founding, or if all have reported.
     /// If its own log is lost it cannot be one of the quorum for serving: the rest may be stale or lie.
     pub fn poll_informed(&mut self, known: Tick, remembers: bool) -> Informed {
@@ -181,18 +161,10 @@ impl Voice {
         };
         let Informed { to_vote, to_serve } = self.informed;
         self.informed = Informed {
-            to_vote: to_vote || enough(|peer| peer.heard_at.is_some(), true),
+            to_vote: to_vote || enough(|peer| peer.has_reported, true),
             to_serve: to_serve || enough(|peer| peer.whole, remembers),
         };
         self.informed
-    }
-
-    /// A tick that more live peers have reached than may lie about it.
-    pub fn saved_by_an_honest_peer(&self, now: Instant) -> Tick {
-        let live = self.peers.iter().filter(|peer| peer.is_live(now));
-        let mut claims: Vec<_> = live.map(|peer| peer.saved).collect();
-        claims.sort_unstable();
-        claims.into_iter().nth_back(self.founding.faults_max()).unwrap_or(Tick(0))
     }
 
     /// Whether enough peers have said what this key signed before this start.
@@ -226,15 +198,12 @@ impl Voice {
             self.recalled_at = now;
             self.send(To::All, &Message::Recall { start: self.start });
         }
-        if self.clock_check.poll_ask(now) {
-            self.send(To::All, &Message::AskTime { at: now });
-        }
     }
 
     pub fn peer_statuses(&self, now: Instant) -> Vec<PeerStatus> {
-        self.peers
-            .iter()
-            .map(|peer| PeerStatus { connected: peer.is_live(now), ..peer.status })
+        (0..)
+            .zip(&self.peers)
+            .map(|(id, peer)| PeerStatus { connected: self.table.is_live(id, now), ..peer.status })
             .collect()
     }
 
@@ -259,7 +228,7 @@ mod tests {
         let serves = |remembers, peer_count| {
             let Committee { founding, keys } = Committee::of(4);
             let attester = Attester::new(founding.clone(), 0, keys[0].clone(), Tick(0));
-            let mut voice = Voice::new(attester, founding, Arc::new(Nobody), 1);
+            let mut voice = Voice::new(attester, founding, Arc::new(Nobody), <_>::default(), 1);
             for peer in &mut voice.peers[1..=peer_count] {
                 peer.whole = true;
                 peer.saved = Tick(5);

@@ -5,8 +5,8 @@
 //! Work is always either in a queue or in a request that is not yet overdue.
 
 use hollowmere_network::{
-    Peers,
-    fetcher::{AskId, Fetcher, Holds, PeerTable, Verdict},
+    PeerTable, Peers,
+    fetcher::{AskId, Fetcher, Holds, Verdict},
     time::Instant,
 };
 use hollowmere_protocol::{Certified, Founding, Tick, WitnessId, decode};
@@ -209,7 +209,7 @@ impl Download {
             if let Some(Answer::Ticks(mut ticks)) = answer {
                 ticks.truncate(TICKS_MAX);
                 self.offers.entry(peer).or_default().ticks = Some(ticks);
-                self.table.handle_alive(peer, now);
+                self.table.handle_heard(peer, now);
             }
             return Ok(());
         };

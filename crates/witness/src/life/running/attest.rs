@@ -5,7 +5,10 @@ use crate::{
     attester::{Assembled, Comparison},
     life::{blocking, scribe::Write},
 };
-use hollowmere_network::{Runtime, time::Now};
+use hollowmere_network::{
+    Offence, Runtime,
+    time::{self, Now},
+};
 use hollowmere_ordering::Standing;
 use hollowmere_protocol::{Attestation, Certified};
 use std::time::Duration;
@@ -43,8 +46,10 @@ impl<E: Runtime> Running<'_, E> {
 
     fn assemble(&mut self) {
         let Some(seat) = &mut self.life.seat else { return };
+        let (table, now) = (self.life.peers.table(), time::instant(&self.life.context));
+        let is_suspect = |peer| table.is_penalized(peer, Offence::FalseAttestation, now);
         while self.assembly_count < self.life.config.threads.count()
-            && let Some(assembly) = seat.voice.attester.poll_assembly()
+            && let Some(assembly) = seat.voice.attester.poll_assembly(is_suspect)
         {
             let founding = self.life.founding.clone();
             self.assembly_count += 1;
@@ -108,6 +113,10 @@ impl<E: Runtime> Running<'_, E> {
 
     pub(super) fn handle_assembled(&mut self, assembled: Assembled) {
         self.assembly_count -= 1;
+        let now = time::instant(&self.life.context);
+        for peer in assembled.false_signers() {
+            self.life.peers.table().blame(peer, Offence::FalseAttestation, now);
+        }
         self.life.seat.iter_mut().for_each(|seat| seat.voice.attester.handle_assembled(&assembled));
         assembled
             .certified
