@@ -99,18 +99,18 @@ def boundary(founding, tick):
 
 # Certificates. signatures.py verifies them.
 
-class Header(namedtuple("Header", "world tick previous inputs receipts entities scenes")):
+class Header(namedtuple("Header", "world tick epoch previous inputs receipts entities scenes")):
     @staticmethod
     def read(r):
-        return Header(r.hash(), r.uint(8), r.hash(), r.hash(), r.hash(), r.hash(), r.hash())
+        return Header(r.hash(), r.uint(8), r.uint(8), r.hash(), r.hash(), r.hash(), r.hash(), r.hash())
 
     def state_hash(self):
-        return H("header", self.world + pack("<Q", self.tick) + b"".join(self[2:]))
+        return H("header", self.world + pack("<QQ", self.tick, self.epoch) + b"".join(self[3:]))
 
 
 def first_header(founding):
     roots = (bytes.fromhex(founding["first_state"][tree]) for tree in ("entities", "scenes"))
-    return Header(world_id(founding), 0, EMPTY, H("inputs", listed([])), EMPTY, *roots)
+    return Header(world_id(founding), 0, 0, EMPTY, H("inputs", listed([])), EMPTY, *roots)
 
 
 class Certificate(namedtuple("Certificate", "header signers signature")):
@@ -120,7 +120,7 @@ class Certificate(namedtuple("Certificate", "header signers signature")):
 
     @staticmethod
     def from_json(json):
-        header = {name: value if name == "tick" else bytes.fromhex(value) for name, value in json["header"].items()}
+        header = {name: value if name in ("tick", "epoch") else bytes.fromhex(value) for name, value in json["header"].items()}
         return Certificate(Header(**header), bytes.fromhex(json["signers"]), bytes.fromhex(json["signature"]))
 
 

@@ -58,6 +58,7 @@ def verify_certificate(founding, certificate, library=by_arkworks):
         return require(certificate == Certificate(first, bytes(mask_bytes), bytes(48)), "not the founding record's tick 0")
     signers = int.from_bytes(certificate.signers, "little")
     require(header.world == first.world, "another world's certificate")
+    require(header.epoch == 0, "an epoch whose committee is not known")
     require(len(certificate.signers) == mask_bytes and signers >> len(witnesses) == 0, "signers who are no witnesses")
     require(signers.bit_count() >= founding["quorum"], "too few signers")
     keys = tuple(bytes.fromhex(w["bls"]) for i, w in enumerate(witnesses) if signers >> i & 1)

@@ -140,6 +140,7 @@ export class ScriptedWorld {
     const header = {
       ...FOUNDING.firstHeader(),
       tick,
+      epoch: 0,
       previous: before ? stateHash(before) : toHex(EMPTY),
       receipts: trees[0].root,
       entities: trees[1].root,

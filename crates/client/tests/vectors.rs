@@ -7,6 +7,7 @@ use borsh::BorshSerialize;
 use bytes::Bytes;
 use hollowmere_client::{Follow, Now, Seen, UnixMs};
 use hollowmere_protocol::{
+    Epoch,
     api::{self, Reply, SceneUpdate, SurroundingsUpdate, Update},
     keys::SecretKey,
     merkle::Tree,
@@ -221,6 +222,9 @@ impl Story {
             ("another header", false, Certificate { header: other, ..by(1..4) }),
             ("another world", false, {
                 self.committee.certificate(Header { world: Hash::EMPTY, ..header }, 1..4)
+            }),
+            ("an epoch that is not known", false, {
+                self.committee.certificate(Header { epoch: Epoch(1), ..header }, 1..4)
             }),
             ("tick 0 with another state", false, {
                 Certificate { header: Header { scenes: Hash::EMPTY, ..first.header }, ..first }

@@ -87,7 +87,7 @@ pub fn connect<E: Spawner + Clock + WallClock + rand::CryptoRng + Network + Reso
     inbox: Arc<dyn Deliver>,
 ) -> Arc<dyn Outbox> {
     assert_eq!(addresses.len(), founding.witnesses.len());
-    let keys: Vec<PublicKey> = founding.commonware_keys().collect();
+    let keys: Vec<PublicKey> = founding.committees.newest().commonware_keys().collect();
     let directory = Map::from_iter_dedup(keys.iter().zip(addresses).map(|(key, address)| {
         // Keys are what admits a peer, so where it dials from does not matter.
         let address =
@@ -96,7 +96,7 @@ pub fn connect<E: Spawner + Clock + WallClock + rand::CryptoRng + Network + Reso
     }));
     let ids: Arc<BTreeMap<_, _>> =
         Arc::new(keys.iter().cloned().zip(founding.witness_ids()).collect());
-    let me = founding.witness_with(&key.ed25519().public()).unwrap_or(0);
+    let me = founding.committees.newest().witness_with(&key.ed25519().public()).unwrap_or(0);
     let (twins, mut to_relay) = Twins::new(founding, (me, key), context.next_u64(), inbox.clone());
     let start = |context: E, listen, peers| {
         let config = config(founding, key, listen, twins.clone());

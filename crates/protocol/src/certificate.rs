@@ -1,7 +1,7 @@
 //! A witness attests to a state hash; a quorum's attestations add up to a certificate.
 
 use crate::{
-    Founding, Hash, Header, Tick, WitnessId,
+    Epoch, Founding, Hash, Header, Tick, WitnessId,
     encoding::encode,
     keys::{BlsSignature, WitnessKey},
 };
@@ -34,14 +34,19 @@ impl Attestation {
     }
 
     pub fn is_from(&self, witness: WitnessId, founding: &Founding) -> bool {
-        founding.witness_ids().contains(&witness)
+        founding.committees.at(self.tick).witness_ids().contains(&witness)
             && self.is_sum_of(&Signers::new(founding, [witness]), founding)
     }
 
     /// Whether its signature is the sum of exactly these witnesses' attestations.
     pub fn is_sum_of(&self, signers: &Signers, founding: &Founding) -> bool {
         let message = encode(&(self.tick, self.state_hash));
-        founding.verify_bls(signers, &founding.attestations, &message, &self.signature)
+        founding.committees.at(self.tick).verify_bls(
+            signers,
+            &founding.attestations,
+            &message,
+            &self.signature,
+        )
     }
 }
 
@@ -89,10 +94,6 @@ impl Signers {
     pub fn count(&self) -> usize {
         self.0.iter().map(|byte| byte.count_ones() as usize).sum()
     }
-
-    pub(crate) fn fits(&self, founding: &Founding) -> bool {
-        self.0.len() == founding.witnesses.len().div_ceil(8)
-    }
 }
 
 #[derive(
@@ -117,11 +118,15 @@ impl Certificate {
         if self.header.world != founding.id() {
             return Err(CertificateError::OtherWorld { tick });
         }
+        let committee = founding.committees.at(tick);
+        if self.header.epoch != committee.epoch() {
+            return Err(CertificateError::UnknownEpoch { tick, epoch: self.header.epoch });
+        }
         if tick == Tick(0) && self == Self::of_founding(founding) {
             return Ok(Certified(self));
         }
         let signer_count = self.signers.count();
-        if signer_count < founding.quorum() {
+        if signer_count < committee.quorum() {
             return Err(CertificateError::TooFewSigners { tick, signer_count });
         }
         let sum =
@@ -133,7 +138,7 @@ impl Certificate {
     }
 }
 
-/// A certificate that was checked against the founding record.
+/// A certificate that was checked against the committee of its tick.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Certified(Certificate);
 
@@ -163,6 +168,8 @@ impl Deref for Certified {
 pub enum CertificateError {
     #[error("the certificate of tick {tick} is for another world")]
     OtherWorld { tick: Tick },
+    #[error("the certificate of tick {tick} names epoch {epoch}, whose committee is not known")]
+    UnknownEpoch { tick: Tick, epoch: Epoch },
     #[error("the certificate of tick {tick} has only {signer_count} signers")]
     TooFewSigners { tick: Tick, signer_count: usize },
     #[error("the certificate of tick {tick} is not signed by the witnesses that it names")]
@@ -191,5 +198,14 @@ mod tests {
         let mut altered = committee.certificate(header, 0..64);
         altered.header.entities = Hash([1; 32]);
         assert_eq!(altered.verify(founding), forged);
+    }
+
+    #[test]
+    fn the_founders_cannot_certify_for_another_epoch() {
+        let committee = Committee::of(4);
+        let (tick, epoch) = (Tick(7), Epoch(1));
+        let header = Header { tick, epoch, ..committee.founding.first_header() };
+        let verified = committee.certificate(header, 0..4).verify(&committee.founding);
+        assert_eq!(verified, Err(CertificateError::UnknownEpoch { tick, epoch }));
     }
 }

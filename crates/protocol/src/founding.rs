@@ -1,13 +1,13 @@
 //! The founding record: all that anyone needs to check a world. Its hash is the world id.
 
 use crate::{
-    Action, Domain, Hash, Header, Inputs, Signers, Tick, WitnessId,
-    keys::{BlsPublicKey, BlsSignature, Namespace, ProvenKey, PublicKey},
+    Action, Committee, Committees, Domain, Epoch, Hash, Header, Inputs, Tick, WitnessId,
+    committee::safe_quorum,
+    keys::{BlsPublicKey, BlsSignature, Namespace, PublicKey},
 };
 use borsh::BorshSerialize;
 use serde::{Deserialize, Serialize};
 use std::{
-    collections::BTreeSet,
     ops::{Deref, RangeInclusive},
     time::{Duration, SystemTime},
 };
@@ -142,10 +142,6 @@ impl FoundingRecord {
         if usize::from(self.quorum) != safe_quorum(count) {
             return Err(FoundingError::Quorum { named: self.quorum, safe: safe_quorum(count) });
         }
-        let leaders: BTreeSet<_> = self.leaders.iter().copied().collect();
-        if self.leaders.len() != count || !leaders.into_iter().eq(0..count as WitnessId) {
-            return Err(FoundingError::Leaders);
-        }
         for (field, value, most) in [
             ("tick_ms", self.tick_ms, 60_000),
             ("notice_ticks", self.notice_ticks, u32::MAX),
@@ -158,36 +154,24 @@ impl FoundingRecord {
         if self.batch_work_max() < Action::WORK_MAX || self.tick_work > Self::TICK_WORK_MAX {
             return Err(FoundingError::TickWork { least: 4 * Action::WORK_MAX * count });
         }
-        let mut seen = BTreeSet::new();
-        let mut bls_keys = Vec::new();
-        for card in &self.witnesses {
-            if !seen.insert(&card.ed25519.0[..]) || !seen.insert(&card.bls.0[..]) {
-                return Err(FoundingError::DuplicateKey(card.name.clone()));
-            }
-            let proven =
-                card.ed25519.for_commonware().and(ProvenKey::new(&card.bls, &card.possession));
-            bls_keys.push(proven.ok_or_else(|| FoundingError::RogueKey(card.name.clone()))?);
-        }
+        let founders = Committee::check(Epoch(0), self.witnesses.clone(), self.leaders.clone())?;
         let id = self.world_id();
         Ok(Founding {
             record: self,
             id,
-            bls_keys,
+            committees: Committees::new(founders),
             actions: Namespace::new("hollowmere/action", &id),
             attestations: Namespace::new("hollowmere/attestation", &id),
         })
     }
 }
 
-fn safe_quorum(witness_count: usize) -> usize {
-    witness_count - (witness_count - 1) / 3
-}
-
 /// A founding record whose keys and quorum were checked.
 pub struct Founding {
     record: FoundingRecord,
     id: Hash,
-    bls_keys: Vec<ProvenKey>,
+    /// Whose signatures count. The record's cards are only those of the first committee.
+    pub committees: Committees,
     pub(crate) actions: Namespace,
     pub(crate) attestations: Namespace,
 }
@@ -231,19 +215,6 @@ impl Founding {
         0..self.witnesses.len() as WitnessId
     }
 
-    pub fn witness_with(&self, key: &PublicKey) -> Option<WitnessId> {
-        self.witness_ids().find(|&witness| self.witnesses[usize::from(witness)].ed25519 == *key)
-    }
-
-    /// The witnesses' Ed25519 keys, as the transport and the ordering engine want them.
-    pub fn commonware_keys(
-        &self,
-    ) -> impl Iterator<Item = commonware_cryptography::ed25519::PublicKey> {
-        self.witnesses
-            .iter()
-            .map(|card| card.ed25519.for_commonware().expect("the keys were checked"))
-    }
-
     pub fn tick_length(&self) -> Duration {
         Duration::from_millis(self.tick_ms.into())
     }
@@ -271,25 +242,13 @@ impl Founding {
         Header {
             world: self.id,
             tick: Tick(0),
+            epoch: Epoch(0),
             previous: Hash::EMPTY,
             inputs: Inputs::default().root(),
             receipts: Hash::EMPTY,
             entities: self.first_state.entities,
             scenes: self.first_state.scenes,
         }
-    }
-
-    /// Whether `sum` is the sum of exactly these witnesses' signatures. Says nothing of how many they are.
-    pub fn verify_bls(
-        &self,
-        signers: &Signers,
-        namespace: &Namespace,
-        message: &[u8],
-        sum: &BlsSignature,
-    ) -> bool {
-        let keys: Option<Vec<_>> =
-            signers.iter().map(|witness| self.bls_keys.get(usize::from(witness))).collect();
-        signers.fits(self) && keys.is_some_and(|keys| sum.verify(&keys, namespace, message))
     }
 }
 

@@ -6,6 +6,7 @@
 mod action;
 pub mod api;
 mod certificate;
+mod committee;
 mod encoding;
 mod entity;
 mod fate;
@@ -22,6 +23,7 @@ pub mod time;
 
 pub use action::{Action, ActionBody, ActionError, ActionId, CheckedAction};
 pub use certificate::{Attestation, Certificate, CertificateError, Certified, Conflict, Signers};
+pub use committee::{Committee, Committees};
 pub use encoding::{DecodeError, decode, decode_first, encode};
 pub use entity::{ENTITY_DEPTH, EntityProof, PageProof, entity_leaf, page_hash, pages_hash};
 pub use fate::{Fate, FateError, FateProof};
@@ -37,5 +39,5 @@ pub use tick::{Header, Inputs, RecordError, TickRecord};
 
 /// An entity's place in the entities tree. A citizen is an entity.
 pub type EntityId = u32;
-/// A witness's place in the founding record.
+/// A witness's seat: its place in its committee.
 pub type WitnessId = u16;

@@ -1,8 +1,8 @@
 //! A tick: what went in, and the header whose hash the witnesses sign.
 
 use crate::{
-    Action, ActionBody, Certificate, CertificateError, Certified, Domain, ENTITY_DEPTH, Founding,
-    Hash, Receipt, Receipts, Tick,
+    Action, ActionBody, Certificate, CertificateError, Certified, Domain, ENTITY_DEPTH, Epoch,
+    Founding, Hash, Receipt, Receipts, Tick,
 };
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use bytes::Bytes;
@@ -23,6 +23,8 @@ use std::ops::Deref;
 pub struct Header {
     pub world: Hash,
     pub tick: Tick,
+    /// The committee that certifies this tick. A verifier that knows another one for it must refuse.
+    pub epoch: Epoch,
     /// The state hash of the tick before.
     pub previous: Hash,
     pub inputs: Hash,

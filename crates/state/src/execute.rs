@@ -176,6 +176,7 @@ impl Execute for Executor {
         let header = Header {
             world: self.founding.id(),
             tick,
+            epoch: parent_header.epoch,
             previous: parent_header.state_hash(),
             inputs: inputs_root,
             receipts: receipts.root(),

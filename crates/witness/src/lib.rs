@@ -74,9 +74,13 @@ pub enum Role {
 pub fn start(mut context: impl Runtime, config: Config) -> Handle {
     let founding = config.founding.clone();
     let me = match &config.role {
-        Role::Witness { key, .. } => {
-            Some(founding.witness_with(&key.ed25519().public()).expect("the key is a witness's"))
-        }
+        Role::Witness { key, .. } => Some(
+            founding
+                .committees
+                .newest()
+                .witness_with(&key.ed25519().public())
+                .expect("the key is a witness's"),
+        ),
         Role::Follower { .. } => None,
     };
     let outlets = life::Outlets {

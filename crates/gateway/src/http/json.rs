@@ -261,6 +261,7 @@ mod shape {
     pub struct Header {
         world: String,
         tick: u64,
+        epoch: u64,
         previous: String,
         inputs: String,
         receipts: String,

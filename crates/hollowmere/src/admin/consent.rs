@@ -33,7 +33,7 @@ impl Admin {
     ) -> (StatusCode, &'static str) {
         let (founding, status) = (self.handle.founding(), self.handle.status());
         let is_signed = status.witness.is_some_and(|id| {
-            let key = &founding.witnesses[usize::from(id)].ed25519;
+            let key = &founding.committees.newest().cards()[usize::from(id)].ed25519;
             key.verify(&namespace(founding), &start.to_le_bytes(), &signature)
         });
         if !is_signed {

@@ -57,30 +57,34 @@ impl Admin {
         // The status may be a tick older than these records.
         let tick = recent.newest().map_or(Tick(0), |newest| newest.certified.tick());
         let schedule = Schedule::from_record(record(SCHEDULE_ID), founding);
-        let witnesses = founding.witness_ids().zip(&founding.witnesses).map(|(id, card)| {
-            let peer = match status.witness == Some(id) {
-                true => PeerStatus {
-                    connected: true,
-                    previewed: status.executed,
-                    attested: status.attested,
-                },
-                false => status.peers.get(usize::from(id)).copied().unwrap_or_default(),
-            };
-            let certified = recent.ticks.iter().rfind(|tick| tick.certified.signers.contains(id));
-            let signed = certified.map_or(Tick(0), |tick| tick.certified.tick()).max(peer.attested);
-            let behind = |tick: Tick| (tick > Tick(0)).then(|| status.saved.since(tick));
-            let is_reachable = peer.connected || status.witness.is_none();
-            let choice = Vote::from_record(record(voter_id(id))).map(|vote| vote.amendment);
-            WitnessRow {
-                name: card.name.clone(),
-                connected: peer.connected,
-                signing: is_reachable && behind(signed).is_some_and(|ticks| ticks <= SLACK_TICKS),
-                lost_its_log: status.forgetful.contains(&id),
-                behind: behind(signed.max(peer.previewed)),
-                vote: choice.filter(|it| it.leaves_notice(tick + 1, founding)),
-                against: choice == Some(Amendment::NONE),
-            }
-        });
+        let witnesses =
+            founding.witness_ids().zip(founding.committees.newest().cards()).map(|(id, card)| {
+                let peer = match status.witness == Some(id) {
+                    true => PeerStatus {
+                        connected: true,
+                        previewed: status.executed,
+                        attested: status.attested,
+                    },
+                    false => status.peers.get(usize::from(id)).copied().unwrap_or_default(),
+                };
+                let certified =
+                    recent.ticks.iter().rfind(|tick| tick.certified.signers.contains(id));
+                let signed =
+                    certified.map_or(Tick(0), |tick| tick.certified.tick()).max(peer.attested);
+                let behind = |tick: Tick| (tick > Tick(0)).then(|| status.saved.since(tick));
+                let is_reachable = peer.connected || status.witness.is_none();
+                let choice = Vote::from_record(record(voter_id(id))).map(|vote| vote.amendment);
+                WitnessRow {
+                    name: card.name.clone(),
+                    connected: peer.connected,
+                    signing: is_reachable
+                        && behind(signed).is_some_and(|ticks| ticks <= SLACK_TICKS),
+                    lost_its_log: status.forgetful.contains(&id),
+                    behind: behind(signed.max(peer.previewed)),
+                    vote: choice.filter(|it| it.leaves_notice(tick + 1, founding)),
+                    against: choice == Some(Amendment::NONE),
+                }
+            });
         Report {
             world: founding.id(),
             name: founding.name.clone(),

@@ -49,7 +49,7 @@ pub async fn run(args: config::Args) -> anyhow::Result<()> {
     let offsets =
         join_all(others.iter().map(|(_, address)| clock_offset_ms(address, &founding))).await;
     let round_trips = join_all(others.iter().map(async |(id, address)| {
-        (founding.witnesses[*id].name.as_str(), round_trip_ms(address).await)
+        (founding.committees.newest().cards()[*id].name.as_str(), round_trip_ms(address).await)
     }));
     let findings = [
         ("peers", judge_peers(&round_trips.await, founding.quorum() - usize::from(own.is_some()))),

@@ -53,7 +53,7 @@ fn verify_files(founding: &Founding, paths: &[PathBuf]) -> anyhow::Result<()> {
             |it: &&Certified| it.tick() == certified.tick() && it.header != certified.header;
         if let Some(other) = ticks.iter().find(forks) {
             let both = other.signers.iter().filter(|&witness| certified.signers.contains(witness));
-            let names: Vec<_> = both.map(|witness| name(founding, witness)).collect();
+            let names: Vec<_> = both.map(|witness| name(founding, other.tick(), witness)).collect();
             bail!(
                 "the world forked at tick {}: {} signed both hashes",
                 other.tick(),
@@ -72,7 +72,7 @@ fn verify_file(founding: &Founding, path: &Path) -> anyhow::Result<Option<Certif
         let conflict: Conflict = serde_json::from_value(json).context("this is not evidence")?;
         ensure!(conflict.holds(founding), "these are not one witness's two hashes for one tick");
         let (first, second) = (conflict.first, conflict.second);
-        let name = name(founding, conflict.witness);
+        let name = name(founding, conflict.first.tick, conflict.witness);
         println!("The evidence holds: {name} signed two state hashes for tick {}.", first.tick);
         println!("  {}\n  {}", first.state_hash, second.state_hash);
         return Ok(None);
@@ -106,6 +106,6 @@ fn describe(founding: &Founding, certified: &Certified) {
     }
 }
 
-fn name(founding: &Founding, witness: WitnessId) -> String {
-    format!("{:?}", founding.witnesses[usize::from(witness)].name)
+fn name(founding: &Founding, tick: Tick, witness: WitnessId) -> String {
+    format!("{:?}", founding.committees.at(tick).cards()[usize::from(witness)].name)
 }

@@ -36,7 +36,9 @@ fn parse(text: &str, founding: &Founding) -> anyhow::Result<Vec<Address>> {
             [name, witness, url] => (name, witness, Some(url.trim_end_matches('/'))),
             _ => bail!("{line:?} is not `NAME HOST:PORT [URL]`"),
         };
-        let Some(id) = founding.witnesses.iter().position(|card| card.name == name) else {
+        let Some(id) =
+            founding.committees.newest().cards().iter().position(|card| card.name == name)
+        else {
             bail!("the founding record names no witness {name:?}");
         };
         ensure!(
@@ -50,7 +52,7 @@ fn parse(text: &str, founding: &Founding) -> anyhow::Result<Vec<Address>> {
         };
         ensure!(addresses[id].replace(address).is_none(), "{name} has two lines");
     }
-    let named = addresses.into_iter().zip(&founding.witnesses);
+    let named = addresses.into_iter().zip(founding.committees.newest().cards());
     named
         .map(|(address, card)| address.with_context(|| format!("{} has no line", card.name)))
         .collect()

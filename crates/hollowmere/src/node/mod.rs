@@ -54,7 +54,7 @@ impl Identity {
         let holds = |card: &hollowmere_protocol::Card| {
             card.ed25519 == key.ed25519().public() && *card == key.card(&card.name)
         };
-        let id = founding.witnesses.iter().position(holds).with_context(|| {
+        let id = founding.committees.newest().cards().iter().position(holds).with_context(|| {
             format!(
                 "the key in {} is on none of the cards of the world {:?}; use the key whose card \
                  you published and that world's record, or leave `key` out to be a follower",
@@ -161,7 +161,10 @@ impl Node {
             listener.with_context(|| cannot_listen(config.listen_admin, "listen_admin"))?;
         let admin = Admin::new(handle, gateway, config.clone());
 
-        let card = self.identity.as_ref().map(|own| &self.founding.witnesses[usize::from(own.id)]);
+        let card = self
+            .identity
+            .as_ref()
+            .map(|own| &self.founding.committees.newest().cards()[usize::from(own.id)]);
         let name = card.map_or("a follower", |card| &card.name);
         tracing::info!(name, world = %self.founding.id(), public = %public.address, admin = %config.listen_admin, "started");
         tokio::select! {

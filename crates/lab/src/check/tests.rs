@@ -108,6 +108,7 @@ impl Story {
         let (receipts, inputs) = (Receipts::new(actions.iter().map(receipt)), Inputs::new(actions));
         let header = Header {
             tick: before.tick + 1,
+            epoch: before.epoch,
             previous: before.state_hash(),
             inputs: inputs.root(),
             receipts: receipts.root(),

@@ -84,7 +84,7 @@ impl Twins {
             process,
             key: key.ed25519().clone(),
             namespace: Namespace::new("hollowmere/beacon", &founding.id()),
-            keys: founding.witnesses.iter().map(|card| card.ed25519).collect(),
+            keys: founding.committees.newest().cards().iter().map(|card| card.ed25519).collect(),
             inbox,
             relay,
             kept: Mutex::default(),

@@ -38,7 +38,12 @@ impl Ticket {
 
     fn is_from(&self, witness: WitnessId, founding: &Founding, view: View) -> bool {
         let signers = Signers::new(founding, [witness]);
-        founding.verify_bls(&signers, &Self::namespace(founding), &view.0.to_le_bytes(), &self.0)
+        founding.committees.newest().verify_bls(
+            &signers,
+            &Self::namespace(founding),
+            &view.0.to_le_bytes(),
+            &self.0,
+        )
     }
 
     /// The lowest wins.

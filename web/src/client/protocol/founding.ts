@@ -90,6 +90,7 @@ export class Founding {
     const certificate = decode(Certificate, bytes);
     const { header } = certificate;
     check(header.world === this.id, "the certificate is another world's");
+    check(header.epoch === 0, "the certificate names an epoch whose committee is not known");
 
     const bitmap = fromHex(certificate.signers);
     check(bitmap.length === Math.ceil(this.#keys.length / 8), "the list of signers has the wrong length");
@@ -115,6 +116,14 @@ export class Founding {
 
   firstHeader(): Header {
     const empty = toHex(EMPTY);
-    return { world: this.id, tick: 0, previous: empty, inputs: NO_INPUTS, receipts: empty, ...this.record.first_state };
+    return {
+      world: this.id,
+      tick: 0,
+      epoch: 0,
+      previous: empty,
+      inputs: NO_INPUTS,
+      receipts: empty,
+      ...this.record.first_state,
+    };
   }
 }

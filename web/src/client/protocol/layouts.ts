@@ -30,6 +30,7 @@ export type FoundingRecord = b.Of<typeof FoundingRecord>;
 export const Header = b.struct({
   world: Hash,
   tick: b.u64,
+  epoch: b.u64,
   previous: Hash,
   inputs: Hash,
   receipts: Hash,
