@@ -6,7 +6,6 @@ mod planted;
 use std::{
     env,
     os::unix::process::CommandExt,
-    path::Path,
     process::{Command, ExitCode},
     time::Instant,
 };
@@ -17,12 +16,13 @@ cargo xtask build         build the page and both programs
 cargo xtask test          run every check and test
 cargo xtask planted [BUG] plant bugs in a copy, and see which seed catches each";
 
+const ROOT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");
+
 type Result = std::result::Result<(), String>;
 
 fn main() -> ExitCode {
     let arguments: Vec<String> = env::args().skip(1).collect();
-    let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..");
-    env::set_current_dir(root).expect("the repository is where it was built");
+    env::set_current_dir(ROOT).expect("the repository is where it was built");
     let done = match arguments.split_first() {
         Some((chore, flags)) if chore == "dev" => dev(flags),
         Some((chore, [])) if chore == "build" => build(),

@@ -1,14 +1,7 @@
 //! Shows that the checks can fail. Every bug of [`BUGS`] goes into one copy of the source, each
 //! behind a switch, so that one build serves all and none comes near the build that ships.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    env, fs,
-    path::Path,
-    process::Command,
-    sync::Mutex,
-    thread,
-};
+use std::{collections::BTreeMap, env, fs, path::Path, process::Command, sync::Mutex, thread};
 
 use crate::{
     Result,
@@ -34,7 +27,9 @@ pub fn run(names: &[String]) -> Result {
         return Err(format!("no bug is called {name}"));
     }
     copy_with_bugs().map_err(|error| error.to_string())?;
-    crate::run(COPY, "cargo build --release --locked --target-dir target --bin hollowmere-lab")?;
+    // The libraries are shared with the usual build, and only the finished program lands in the copy.
+    let folders = "--config build.build-dir='..' --target-dir target";
+    crate::run(COPY, &format!("cargo build --release --offline {folders} --bin hollowmere-lab"))?;
 
     let is_wanted = |bug: &&Bug| names.is_empty() || names.iter().any(|name| name == bug.name);
     let bugs: Vec<_> = BUGS.iter().filter(is_wanted).collect();
@@ -60,20 +55,11 @@ fn copy_with_bugs() -> std::result::Result<(), Box<dyn std::error::Error>> {
     for path in String::from_utf8(listed.stdout)?.lines() {
         files.extend(fs::read(path).map(|bytes| (path.to_owned(), bytes)));
     }
-    let mut switched = BTreeSet::new();
-    for Bug { name, edits } in BUGS {
-        for (path, old, new) in *edits {
-            let bytes =
-                files.get_mut(&format!("crates/{path}")).ok_or(format!("{path} is gone"))?;
-            let text = String::from_utf8_lossy(bytes);
-            if text.matches(old).count() != 1 {
-                return Err(format!("{name} no longer fits: {path} must have `{old}` once").into());
-            }
-            let new = new.replace("BUG", &format!("planted({name:?})")).replace("OLD", old);
-            let switch = if switched.insert(path) { SWITCH } else { "" };
-            *bytes = (text.replace(old, &new) + switch).into();
-        }
-    }
+    files.extend(plant(Path::new("."))?.into_iter().map(|(path, text)| (path, text.into())));
+    // Under another version, Cargo keeps the planted crates apart from the true ones.
+    let manifest = fs::read_to_string("Cargo.toml")?;
+    let (before, after) = manifest.split_once("\nversion = \"").ok_or("the version has moved")?;
+    files.insert("Cargo.toml".into(), format!("{before}\nversion = \"999{after}").into());
     for (path, bytes) in files {
         let copy = Path::new(COPY).join(path);
         if fs::read(&copy).ok().as_ref() != Some(&bytes) {
@@ -82,6 +68,25 @@ fn copy_with_bugs() -> std::result::Result<(), Box<dyn std::error::Error>> {
         }
     }
     Ok(())
+}
+
+/// The files that the bugs change, by their paths from `root`, or every edit that no longer fits.
+fn plant(root: &Path) -> std::result::Result<BTreeMap<String, String>, String> {
+    let mut files = BTreeMap::new();
+    let mut misfits = Vec::new();
+    for Bug { name, edits } in BUGS {
+        for (path, old, new) in *edits {
+            let text = files.entry(format!("crates/{path}")).or_insert_with_key(|path| {
+                fs::read_to_string(root.join(path)).unwrap_or_default() + SWITCH
+            });
+            if text.matches(old).count() != 1 {
+                misfits.push(format!("{name} no longer fits: {path} must have `{old}` once"));
+            }
+            let new = new.replace("BUG", &format!("planted({name:?})")).replace("OLD", old);
+            *text = text.replace(old, &new);
+        }
+    }
+    if misfits.is_empty() { Ok(files) } else { Err(misfits.join("\n")) }
 }
 
 /// For each bug, the lowest seed that fails with it and passes without, and how it fails.
@@ -126,4 +131,16 @@ fn failures(bug: &str, first: u64, count: u64) -> Vec<(u64, String)> {
         Some((seed.parse().ok()?, panic.or(reasons.find(|it| !is_timing(it)))?.to_owned()))
     };
     String::from_utf8_lossy(&said).lines().filter_map(failure).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_planted_bug_still_fits_its_source() {
+        if let Err(misfits) = plant(Path::new(crate::ROOT)) {
+            panic!("move these along with their code, in crates/xtask/src/bugs.rs:\n{misfits}");
+        }
+    }
 }
