@@ -29,7 +29,7 @@ fetch two at a time, and a voter complained after 17 hops. Each claimer now has 
 
 **What it leaves out.** There is one lane, and no cut becomes final during a run. No batch is heavy, has a bad signature or waits to be checked, so the model says
 nothing about bandwidth, prices or a lane's bounds. The honest lose no message, and all send their routine reports in the same hop. A league needs more than four
-witnesses. The rules for when to report and when to fetch are the model's own copy of `orderer/claiming.rs`, and so is the rule of 7101467, less its guess about
+witnesses. The rules for when to report and when to fetch are the model's own copy of `lanes/reports.rs`, and so is the rule of 7101467, less its guess about
 tips that it could not follow. A fork with a third batch on top did not finish in 15 s, and was split into the first two rows.
 
 ## The pacemaker

@@ -147,6 +147,11 @@ impl Log {
         self.lock().keep_from = segment;
     }
 
+    /// The oldest segment that the next entry may go into.
+    pub fn segment(&self) -> Segment {
+        self.lock().segment
+    }
+
     /// How long the last write took.
     pub fn sync_time(&self) -> Duration {
         self.lock().sync_time

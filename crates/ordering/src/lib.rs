@@ -7,6 +7,7 @@
 mod actor;
 mod admission;
 pub mod cuts;
+mod effects;
 pub mod engine;
 #[cfg(test)]
 mod exploring;
@@ -15,6 +16,8 @@ pub mod message;
 mod orderer;
 mod pace;
 pub mod pacemaker;
+mod quorums;
+mod rejoin;
 mod serving;
 mod stand_by;
 #[cfg(test)]

@@ -3,7 +3,7 @@
 //! `docs/witness-protocol.md` derives each number. Every deadline has room for one resent packet.
 
 use crate::lanes::Batch;
-use hollowmere_host::time::{Instant, UnixMs};
+use hollowmere_host::time::{Instant, Now, UnixMs};
 use hollowmere_network::{PeerTable, Pong};
 use hollowmere_protocol::{Founding, WitnessId};
 use std::{
@@ -11,6 +11,8 @@ use std::{
     time::Duration,
 };
 
+/// Upkeep comes round this often: renewing budgets, fetching what is claimed, pruning.
+pub const ROUND: Duration = Duration::from_millis(600);
 /// Nearer witnesses get no tighter deadlines: TCP resends no sooner, and machines stall as long.
 const HOP_MIN: Duration = Duration::from_millis(100);
 /// A longer measurement is more likely a pause than a distance.
@@ -111,6 +113,24 @@ impl Pace {
     }
 }
 
+/// Counts rounds. Each begins a quarter of a round before a boundary, where upkeep costs no time.
+#[derive(Default)]
+pub struct Rounds {
+    last: u64,
+}
+
+impl Rounds {
+    /// Returns the number of a round that has just begun, and when the next will.
+    pub fn poll(&mut self, founding: &Founding, now: Now) -> (Option<u64>, Instant) {
+        const ROUND_MS: u64 = ROUND.as_millis() as u64;
+        let shifted_ms = now.wall.0 + ROUND_MS * 5 / 4 - founding.founded_at_ms % ROUND_MS;
+        let round = shifted_ms / ROUND_MS;
+        let is_new = std::mem::replace(&mut self.last, round) < round;
+        let next_ms = now.wall.0 + ROUND_MS - shifted_ms % ROUND_MS;
+        (is_new.then_some(round), now.instant_at(UnixMs(next_ms)))
+    }
+}
+
 /// Measures the hop as half the round trip to the nearest quorum, syncs included. Cheats can make
 /// that quorum seem further away only while it needs them.
 pub struct Distance {
@@ -119,6 +139,8 @@ pub struct Distance {
     pings: VecDeque<Ping>,
     peers: PeerTable,
     pub pace: Pace,
+    /// What this witness tells those who measure their distance to it.
+    pub own_sync_time: Duration,
 }
 
 struct Ping {
@@ -136,7 +158,13 @@ impl Distance {
     const PINGS_MAX: usize = 8;
 
     pub fn new(founding: &Founding, peers: PeerTable) -> Self {
-        Self { quorum: founding.quorum(), pings: VecDeque::new(), peers, pace: Pace::default() }
+        Self {
+            quorum: founding.quorum(),
+            pings: VecDeque::new(),
+            peers,
+            pace: Pace::default(),
+            own_sync_time: Duration::ZERO,
+        }
     }
 
     pub fn handle_ping(&mut self, nonce: u64, now: Instant) {

@@ -2,23 +2,87 @@
 //!
 //! Each peer has an equal share, so those who ask for everything keep nobody else waiting.
 
-use crate::lanes::Batch;
-use hollowmere_network::{Budget, time::Instant};
+use crate::{
+    cuts::Chain,
+    effects::Effects,
+    lanes::{BATCHES_MAX, Batch, Lane},
+    message::{Message, Wanted},
+};
+use hollowmere_host::{Budget, time::Instant};
+use hollowmere_network::{Offence, PeerTable, To};
 use hollowmere_protocol::{Founding, WitnessId};
 
 /// For all peers together. Among 64 that is 138 kB a tick for each.
 const BYTES_PER_S: u64 = 14_500_000;
+/// The most that one request is read for. The asker repeats the rest.
+const WANTED_MAX: usize = 256;
+/// A shunned peer gets so many times less on request. With nothing it would fall behind at the first
+/// batch that it missed, and need a download once it is mended.
+const SHUNNED_PRICE: usize = 8;
+/// What a cut takes for each lane: a head and a demand.
+const CUT_BYTES_PER_LANE: usize = 48;
 
 pub struct Serving {
     /// By peer.
     budgets: Vec<Budget>,
+    final_batch_asked_at: Instant,
 }
 
 impl Serving {
     pub fn new(witness_count: usize) -> Self {
         let share = BYTES_PER_S / (witness_count as u64 - 1);
         // The burst and one batch are all that can be queued ahead of a vote.
-        Self { budgets: vec![Budget::per_second(share, share / 5); witness_count] }
+        let budgets = vec![Budget::per_second(share, share / 5); witness_count];
+        Self { budgets, final_batch_asked_at: Instant::default() }
+    }
+
+    /// When a peer last had to ask for a batch of a final cut.
+    pub fn final_batch_asked_at(&self) -> Instant {
+        self.final_batch_asked_at
+    }
+
+    pub fn handle_want(
+        &mut self,
+        to: WitnessId,
+        wanted: &[Wanted],
+        (chain, lanes): (&Chain, &mut [Lane]),
+        peers: &PeerTable,
+        effects: &mut Effects,
+        now: Instant,
+    ) {
+        let is_shunned = peers.is_penalized(to, Offence::FalseBatch, now);
+        let price = if is_shunned { SHUNNED_PRICE } else { 1 };
+        for &wanted in wanted.iter().take(WANTED_MAX) {
+            match wanted {
+                Wanted::Cut(digest) if self.spend(to, 1, now) => {
+                    let cuts = chain.answer(&digest);
+                    let byte_count = cuts.len() * lanes.len() * CUT_BYTES_PER_LANE;
+                    if !cuts.is_empty() && self.spend(to, price * byte_count, now) {
+                        effects.send(To::One(to), &Message::Cuts(cuts));
+                    }
+                }
+                Wanted::Cut(_) => {}
+                Wanted::Batches { lane, mut head, above } => {
+                    let Some(lane) = lanes.get_mut(usize::from(lane)) else { continue };
+                    if lane.get(&head).is_some() && head.height <= lane.final_head().height {
+                        self.final_batch_asked_at = now;
+                    }
+                    for _ in 0..BATCHES_MAX {
+                        let batch = lane.get(&head).filter(|_| head.height > above);
+                        let Some(batch) = batch.cloned() else { break };
+                        if lane.pass_on(&head, to) {
+                            if lane.was_withheld(&head) {
+                                peers.blame(batch.lane, Offence::WithheldBatch, now);
+                            }
+                        } else if !self.spend(to, price * batch.bytes.len(), now) {
+                            break;
+                        }
+                        effects.send_batch(To::One(to), &batch);
+                        head = batch.parent;
+                    }
+                }
+            }
+        }
     }
 
     /// How much of each lane a leader may count on voters to fetch in a tick, and voters may demand

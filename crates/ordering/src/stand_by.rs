@@ -2,11 +2,10 @@
 //! needs everybody's answer, and would otherwise wait until that disk is mended.
 
 use crate::{
-    actor::LOG,
+    actor::{FINAL, LOG},
     engine::{Engine, Journal},
     log::Log,
     message::Message,
-    orderer::FINAL,
 };
 use bytes::Bytes;
 use commonware_runtime::Error;

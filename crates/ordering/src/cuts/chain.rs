@@ -1,7 +1,12 @@
-//! The cuts that this witness knows, and the walk back from the newest that gives the agenda.
+//! The cuts that this witness knows, by digest.
 
 use super::{ClosedCut, Cut};
-use crate::log::Segment;
+use crate::{
+    effects::{Effects, Entry},
+    message::Wanted,
+    wants::Wants,
+};
+use hollowmere_host::{time::Instant, wal::Segment};
 use hollowmere_protocol::{Founding, Hash, Tick, WitnessId};
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -56,20 +61,35 @@ impl Chain {
         }
     }
 
-    /// `log` is called if the cut is new.
-    pub fn keep(
-        &mut self,
+    /// The cut, or else a request for it.
+    pub fn get_or_want(
+        &self,
         digest: Hash,
-        cut: &Arc<Cut>,
-        is_final: bool,
-        log: impl FnOnce() -> Segment,
-    ) {
-        let new = || Kept { cut: cut.clone(), segment: log(), is_final, closed: None };
-        self.kept.entry(digest).or_insert_with(new).is_final |= is_final;
+        holder: Option<WitnessId>,
+        wants: &mut Wants,
+        now: Instant,
+    ) -> Option<Arc<Cut>> {
+        let cut = self.get(&digest);
+        if cut.is_none() {
+            wants.want(Wanted::Cut(digest), true, holder, now);
+        }
+        cut
     }
 
-    pub fn set_final(&mut self, digest: Hash) {
-        self.kept.entry(digest).and_modify(|kept| kept.is_final = true);
+    /// Logs the cut, unless it is in the log already.
+    pub fn keep(&mut self, digest: Hash, cut: &Arc<Cut>, is_final: bool, effects: &mut Effects) {
+        let kept = self.kept.entry(digest).or_insert_with(|| {
+            assert_eq!(cut.digest(), digest, "the next start must find it by this digest");
+            let segment = effects.append(Entry::Cut(cut.clone()));
+            Kept { cut: cut.clone(), segment, is_final, closed: None }
+        });
+        kept.is_final |= is_final;
+    }
+
+    pub fn recover(&mut self, cut: Arc<Cut>, segment: Segment, final_cuts: &[Hash]) {
+        let digest = cut.digest();
+        let is_final = final_cuts.contains(&digest);
+        self.kept.entry(digest).or_insert(Kept { cut, segment, is_final, closed: None });
     }
 
     /// Of those that closed no tick after `tick`.
@@ -84,7 +104,9 @@ impl Chain {
     }
 
     pub fn set_closed(&mut self, closed: Arc<ClosedCut>) {
-        self.kept.entry(closed.digest).and_modify(|kept| _ = kept.closed.get_or_insert(closed));
+        if let Some(kept) = self.kept.get_mut(&closed.digest) {
+            kept.closed.get_or_insert(closed);
+        }
     }
 
     /// A cut and its ancestors.

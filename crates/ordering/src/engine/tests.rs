@@ -75,7 +75,7 @@ impl Bench {
             self.context.sleep(Duration::from_secs(1)).await;
             while let Ok(report) = self.reports.try_recv() {
                 match report {
-                    Report::Verify(question) => question.reply.send(true).unwrap(),
+                    Report::Verify(_, reply) => reply.send(true).unwrap(),
                     Report::Notarized(..) => quorums.push("notarized"),
                     Report::Nullified(..) => quorums.push("nullified"),
                     Report::Final(_) => quorums.push("final"),

@@ -1,6 +1,6 @@
 //! What this witness holds of one lane, and what its peers say that they hold.
 
-use super::{BACKLOG_SHARES, BATCHES_MAX, Batch, Claim, Claims, Head, Lags};
+use super::{BACKLOG_SHARES, BATCHES_MAX, Batch, Claim, Claims, Head, Lags, shares::even_share};
 use crate::{log::Segment, witness_set::WitnessSet};
 use hollowmere_network::{Budget, time::Instant};
 use hollowmere_protocol::{Founding, Tick, WitnessId};
@@ -73,7 +73,7 @@ pub struct Lane {
 
 impl Lane {
     pub fn new(founding: &Founding) -> Self {
-        let even_share = founding.tick_work as usize / founding.witnesses.len();
+        let even_share = even_share(founding, founding.tick_work);
         let burst = (BACKLOG_SHARES as u64 + 1) * SHARE_PARTS;
         Self {
             share: even_share,
@@ -283,9 +283,9 @@ impl Lane {
     /// Keeps what a vote is about to vouch for from being taken for an orphan.
     pub fn vouch(&mut self, batches: &[Arc<Batch>]) {
         for batch in batches {
-            if let Some(held) = self.held.get_mut(&batch.head) {
-                (held.used_at, held.is_vouched) = (self.final_tick, true);
-            }
+            let held = self.held.get_mut(&batch.head).expect("a vote rests on logged batches");
+            held.used_at = self.final_tick;
+            held.is_vouched = true;
         }
     }
 

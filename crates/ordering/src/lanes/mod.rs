@@ -1,17 +1,21 @@
 //! Each witness's own hash chain of batches. No leader carries the load, and a lane that cheats
 //! harms only itself: just the branch that extends the last cut's head counts.
 
+mod all;
 mod batch;
 mod checker;
 mod claims;
 mod door;
 mod lane;
 mod own;
+mod reports;
+mod sealer;
 pub(crate) mod shares;
 #[cfg(test)]
 mod tests;
 mod timing;
 
+pub(crate) use all::Lanes;
 pub use batch::{Batch, BatchBody, Head};
 pub(crate) use checker::{Arrival, Checker};
 pub use claims::Claim;
@@ -19,6 +23,7 @@ pub(crate) use claims::Claims;
 pub use door::{Busy, Door};
 pub(crate) use lane::{Lane, Path};
 pub(crate) use own::{OwnLane, Seal};
+pub(crate) use sealer::{Sealer, Sealing};
 pub use shares::Demand;
 pub(crate) use timing::{Lags, next_seal, tick_sealed_for};
 

@@ -1,7 +1,7 @@
 //! This witness's own lane: the batches that it sealed and that no final cut holds yet, how much
 //! more its door may admit, and what it demands of the next cuts.
 
-use super::{BACKLOG_SHARES, BATCHES_MAX, Batch, BatchBody, Demand, Head};
+use super::{BACKLOG_SHARES, BATCHES_MAX, Batch, BatchBody, Demand, Head, shares::even_share};
 use crate::cuts::Cut;
 use hollowmere_network::time::UnixMs;
 use hollowmere_protocol::{
@@ -60,7 +60,7 @@ impl OwnLane {
             namespace: Batch::namespace(&founding),
             final_head: Head::default(),
             final_tick: Tick(0),
-            share: founding.tick_work as usize / founding.witnesses.len(),
+            share: even_share(&founding, founding.tick_work),
             is_held_up: false,
             final_cap: founding.tick_work,
             in_flight: VecDeque::new(),
@@ -104,8 +104,7 @@ impl OwnLane {
 
     /// Players wanted more than the share, and nobody knows how much. An even share is always granted.
     pub fn handle_full_door(&mut self, cap: u32) {
-        let even_share = cap as usize / self.founding.witnesses.len();
-        self.peak = self.peak.max(self.share * 5 / 4).max(even_share);
+        self.peak = self.peak.max(self.share * 5 / 4).max(even_share(&self.founding, cap));
     }
 
     /// Actions come at random, so a tick's work varies by about twice its square root. Four times
@@ -160,8 +159,13 @@ impl OwnLane {
             let (lane, actions) = (self.lane, self.unsealed.drain(..count).collect());
             let parent = self.batches().next_back().map_or(self.final_head, |batch| batch.head);
             let body = BatchBody { lane, parent, start, sealed_at, closing, demand, actions };
+            // One chain from the final head, so that this process never forks its own lane.
+            let height = self.final_head.height + self.in_flight.len() as u64;
+            assert_eq!(parent.height, height, "a batch follows all that are in flight");
             let batch = Arc::new(Batch::seal(&self.namespace, &self.key, body));
             assert!(batch.bytes.len() <= Batch::BYTES_MAX, "peers would take it for junk");
+            assert!(batch.work <= self.founding.batch_work_max(), "peers would take it for junk");
+            assert!(batch.joins <= self.founding.lane_joins_max(), "no cut would have room for it");
             self.in_flight.push_back((batch.clone(), tick));
             sealed.push(batch);
         }

@@ -35,6 +35,11 @@ pub fn cap(founding: &Founding, demands: &[Demand]) -> usize {
     (*median).clamp(*allowed.start(), *allowed.end()) as usize
 }
 
+/// What each lane is sure to get of this cap, if it demands so much.
+pub fn even_share(founding: &Founding, cap: u32) -> usize {
+    cap as usize / founding.witnesses.len()
+}
+
 /// By lane. Demands are met from the smallest up, and what nobody demands is spread evenly.
 pub fn shares(founding: &Founding, demands: &[Demand]) -> Vec<usize> {
     let least = founding.batch_work_max();

@@ -1,0 +1,188 @@
+//! From finalizations to the agenda: which ticks there are to execute, and with which batches.
+
+use super::{Agenda, Chain, ClosedCut, Cut, TICKS_AHEAD_MAX, Verdict, close};
+use crate::{
+    effects::{Effect, Effects, Entry},
+    engine::View,
+    lanes::Lanes,
+    wants::Wants,
+};
+use bytes::Bytes;
+use hollowmere_host::{time::Instant, wal::Segment};
+use hollowmere_protocol::{Founding, Hash, Tick};
+use std::sync::Arc;
+
+/// Batches are fetched for so many ticks beyond the oldest one that is still needed.
+const FETCHED_TICKS: u64 = 32;
+
+pub struct Finality {
+    founding: Arc<Founding>,
+    /// The newest finalization: its view, its cut and its encoding. That cut may not have arrived.
+    newest: Option<(View, Hash, Bytes)>,
+    /// The newest final cut that has arrived.
+    digest: Hash,
+    cut: Arc<Cut>,
+    /// Where the log says that this cut is final.
+    segment: Option<Segment>,
+    /// The newest cut that this witness voted for, which is worth executing before it is final.
+    voted: Option<Hash>,
+    /// Whether the agenda may have changed.
+    is_stale: bool,
+    /// Whether the agenda waits for a cut or a batch.
+    lacks_data: bool,
+    /// The last tick and the work of each cut on the agenda.
+    work: Vec<(Tick, usize)>,
+}
+
+impl Finality {
+    pub fn new(founding: Arc<Founding>) -> Self {
+        let first = Cut::first(&founding);
+        Self {
+            founding,
+            newest: None,
+            digest: first.digest(),
+            cut: Arc::new(first),
+            segment: None,
+            voted: None,
+            is_stale: true,
+            lacks_data: false,
+            work: Vec::new(),
+        }
+    }
+
+    pub fn view(&self) -> View {
+        self.newest.as_ref().map_or(View::default(), |(view, ..)| *view)
+    }
+
+    pub fn finalization(&self) -> Option<&Bytes> {
+        self.newest.as_ref().map(|(.., encoded)| encoded)
+    }
+
+    pub fn cut(&self) -> &Cut {
+        &self.cut
+    }
+
+    pub fn segment(&self) -> Option<Segment> {
+        self.segment
+    }
+
+    pub fn lacks_data(&self) -> bool {
+        self.lacks_data
+    }
+
+    /// The work on the agenda that is not certified yet.
+    pub fn work_after(&self, saved: Tick) -> usize {
+        self.work.iter().filter(|(closed, _)| *closed > saved).map(|(_, work)| work).sum()
+    }
+
+    pub fn handle_final(&mut self, view: View, cut: Hash, encoded: Bytes) {
+        assert!(view > self.view(), "finality never goes back");
+        self.newest = Some((view, cut, encoded));
+    }
+
+    pub fn handle_voted(&mut self, cut: Hash) {
+        self.voted = Some(cut);
+        self.is_stale = true;
+    }
+
+    /// What the agenda waits for may have come, or must be asked for again.
+    pub fn retry(&mut self) {
+        self.is_stale |= self.lacks_data;
+    }
+
+    /// The witness needs ticks that it had passed over for a download.
+    pub fn handle_rewind(&mut self) {
+        self.is_stale = true;
+    }
+
+    /// Returns a new final cut, once its body has arrived.
+    pub fn poll_cut(
+        &mut self,
+        chain: &mut Chain,
+        wants: &mut Wants,
+        effects: &mut Effects,
+        now: Instant,
+    ) -> Option<Arc<Cut>> {
+        let (_, digest, encoded) = self.newest.as_ref().filter(|new| new.1 != self.digest)?;
+        let cut = chain.get_or_want(*digest, None, wants, now)?;
+        // Honest witnesses vote only for cuts that extend their parents, so these two hold unless the
+        // world has forked. To stop is then better than to execute the other branch.
+        assert!(cut.closed > self.cut.closed, "a final cut closes a new tick");
+        for (new, old) in cut.heads.iter().zip(&self.cut.heads) {
+            assert!(new == old || new.height > old.height, "a final batch stays final");
+        }
+        chain.keep(*digest, &cut, true, effects);
+        self.segment = Some(effects.append(Entry::Final(encoded.clone())));
+        self.digest = *digest;
+        self.cut = cut.clone();
+        self.is_stale = true;
+        Some(cut)
+    }
+
+    /// Publishes the agenda if it may have changed. That takes a walk from the final cut back to the
+    /// tick `needed_after`, asking for what is missing on the way.
+    pub fn poll_agenda(
+        &mut self,
+        needed_after: Tick,
+        chain: &mut Chain,
+        lanes: &Lanes,
+        wants: &mut Wants,
+        effects: &mut Effects,
+        now: Instant,
+    ) {
+        if !std::mem::take(&mut self.is_stale) {
+            return;
+        }
+        self.lacks_data = false;
+        let final_tick = self.cut.closed;
+        // Further back, the batches are gone from the peers' memory, and history is the way.
+        let floor = needed_after.max(final_tick.saturating_sub(TICKS_AHEAD_MAX + FETCHED_TICKS));
+        let mut cuts = Vec::new();
+        let mut next = Some((self.digest, self.cut.clone()));
+        while let Some((digest, cut)) = next.take_if(|(_, cut)| cut.closed > floor) {
+            let Some(parent) = chain.get_or_want(cut.parent, None, wants, now) else {
+                // This witness may have signed ticks behind the gap, and no peer may be left to fill it.
+                self.lacks_data = true;
+                next = chain.newest_final(cut.closed - 1);
+                continue;
+            };
+            chain.keep(cut.parent, &parent, true, effects);
+            let close = || close(&self.founding, &parent, &cut, lanes, now);
+            match chain.closed(&digest).map_or_else(close, Verdict::Vote) {
+                Verdict::Vote(closed) => {
+                    chain.set_closed(closed.clone());
+                    cuts.push(closed);
+                }
+                Verdict::Wait(missing) => {
+                    self.lacks_data = true;
+                    if cut.closed <= needed_after + FETCHED_TICKS {
+                        lanes.want_named(missing, None, wants, now);
+                    }
+                }
+                // Every honest witness would have refused it, so a whole quorum cheats, or this build is wrong.
+                Verdict::Refuse(why) => panic!("a final cut is invalid: {why}"),
+            }
+            next = Some((cut.parent, parent));
+        }
+        cuts.reverse();
+        cuts.extend(self.voted_cuts(chain));
+        assert!(cuts.is_sorted_by(|one, next| one.ticks.end() < next.ticks.start()));
+        self.work = cuts.iter().map(|cut| (*cut.ticks.end(), cut.work())).collect();
+        effects.push(Effect::Agenda(Agenda { cuts, final_tick }));
+    }
+
+    /// The cuts up to the one that this witness last voted for, oldest first, if they extend the final cut.
+    fn voted_cuts(&self, chain: &Chain) -> Vec<Arc<ClosedCut>> {
+        let mut voted = Vec::new();
+        let mut at = self.voted;
+        while let Some(digest) = at
+            && let Some(closed) = chain.closed(&digest)
+            && *closed.ticks.start() > self.cut.closed
+        {
+            at = chain.get(&digest).map(|cut| cut.parent);
+            voted.push(closed);
+        }
+        voted.reverse();
+        if at == Some(self.digest) { voted } else { Vec::new() }
+    }
+}

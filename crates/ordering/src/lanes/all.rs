@@ -1,0 +1,255 @@
+//! All lanes together: which arriving batches are checked and held, and which are fetched because
+//! peers claim them.
+
+use super::{
+    Arrival, Batch, Claim, Head, Lane,
+    reports::{Owed, Reports},
+};
+use crate::{
+    effects::{Effect, Effects, Entry},
+    message::Wanted,
+    pace::Pace,
+    wants::{Name, Wants},
+    witness_set::WitnessSet,
+};
+use bytes::Bytes;
+use hollowmere_host::time::{Instant, Now};
+use hollowmere_network::{Offence, PeerTable};
+use hollowmere_protocol::{Founding, WitnessId};
+use std::{
+    ops::{Deref, DerefMut},
+    sync::Arc,
+};
+
+/// Dereferences to the lanes, by owner.
+pub struct Lanes {
+    founding: Arc<Founding>,
+    peers: PeerTable,
+    lanes: Vec<Lane>,
+    reports: Reports,
+    /// The lanes in which there may be more to fetch.
+    to_fetch: WitnessSet,
+    /// How many milliseconds each of this round's closing batches took to arrive, and to be checked.
+    timings: Vec<(i64, i64)>,
+    /// The medians of the last round's timings, for the operator.
+    pub spread_ms: Option<i64>,
+    pub check_ms: Option<i64>,
+}
+
+impl Lanes {
+    pub fn new(founding: Arc<Founding>, peers: PeerTable) -> Self {
+        Self {
+            lanes: founding.witness_ids().map(|_| Lane::new(&founding)).collect(),
+            reports: Reports::new(founding.witnesses.len()),
+            to_fetch: WitnessSet::default(),
+            timings: Vec::new(),
+            spread_ms: None,
+            check_ms: None,
+            founding,
+            peers,
+        }
+    }
+
+    /// Has the batch's signatures checked if they are worth it.
+    pub fn handle_batch(
+        &mut self,
+        from: WitnessId,
+        bytes: Bytes,
+        wants: &mut Wants,
+        effects: &mut Effects,
+        now: Instant,
+    ) {
+        if !self.lanes[usize::from(from)].has_allowance(now) && wants.is_empty() {
+            return;
+        }
+        let Some(batch) = Batch::parse(bytes, &self.founding).map(Arc::new) else {
+            return self.blame(from, now);
+        };
+        if from != batch.lane && self.peers.is_penalized(from, Offence::FalseBatch, now) {
+            return;
+        }
+        let want = wants.take(Name::Batch(batch.lane, batch.head));
+        let lane = &mut self.lanes[usize::from(batch.lane)];
+        let needed = want.as_ref().is_some_and(|want| want.needed);
+        let suspect = self.peers.is_penalized(batch.lane, Offence::FalseBatch, now);
+        let is_admitted = (want.is_some() || from == batch.lane)
+            && lane.admit(&batch, from, needed, suspect, now);
+        // The batch's ancestors are right behind it, and must be let in for the same reason.
+        if let Some(Wanted::Batches { lane: id, above, .. }) = want.map(|want| want.wanted)
+            && let Some(head) = lane.gap(batch.parent, above)
+        {
+            // If they do not come, the sender has served all that it may, so others are asked.
+            let holder = (!needed).then_some(from);
+            wants.want(Wanted::Batches { lane: id, head, above }, needed, holder, now);
+        }
+        if is_admitted {
+            effects.push(Effect::Check(Arrival { batch, from, at: now, suspect }));
+        }
+    }
+
+    pub fn handle_invalid(&mut self, arrival: Arrival, now: Instant) {
+        self.lanes[usize::from(arrival.batch.lane)].reject(arrival.batch.head);
+        self.blame(arrival.from, now);
+    }
+
+    /// An honest witness sends only batches that it made or checked, and the link names the sender.
+    fn blame(&mut self, peer: WitnessId, now: Instant) {
+        self.peers.blame(peer, Offence::FalseBatch, now);
+        self.lanes[usize::from(peer)].drain_allowance(now);
+    }
+
+    pub fn handle_valid(
+        &mut self,
+        Arrival { batch, at, .. }: Arrival,
+        wants: &mut Wants,
+        effects: &mut Effects,
+        now: Now,
+    ) {
+        let lane = &mut self.lanes[usize::from(batch.lane)];
+        if batch.closing {
+            lane.lags.record(batch.sealed_at, now.wall);
+            let lag_ms = now.wall.0.wrapping_sub(batch.sealed_at.0) as i64;
+            let check_ms = (now.instant - at).as_millis() as i64;
+            self.timings.push((lag_ms.wrapping_sub(check_ms), check_ms));
+        }
+        // After a loss the owner's next batch shows the gap, long before its next report would.
+        let above = lane.final_head().height;
+        if let Some(head) = lane.gap(batch.parent, above) {
+            let wanted = Wanted::Batches { lane: batch.lane, head, above };
+            wants.want(wanted, false, Some(batch.lane), now.instant);
+        }
+        // Others claimed this batch long ago, and their quorum may lack only this witness's claim.
+        if lane.claims.holders(&batch.head).all.count() > self.founding.faults_max() {
+            self.reports.owe(Owed::News);
+            self.to_fetch.insert(batch.lane);
+        }
+        self.hold(batch, effects);
+    }
+
+    /// For a batch that this witness has checked or sealed. From now on a vote may rest on it.
+    pub fn hold(&mut self, batch: Arc<Batch>, effects: &mut Effects) {
+        let lane = &mut self.lanes[usize::from(batch.lane)];
+        assert!(lane.get(&batch.head).is_none(), "a batch that is held is not logged again");
+        assert!(batch.bytes.len() <= Batch::BYTES_MAX, "the next start could not read it");
+        let segment = effects.append(Entry::Batch(batch.clone()));
+        lane.hold(batch, segment);
+    }
+
+    pub fn handle_claims(
+        &mut self,
+        from: WitnessId,
+        report: Vec<(WitnessId, Vec<Claim>)>,
+        now: Instant,
+    ) {
+        if !self.reports.admit(from, now) {
+            return;
+        }
+        for (id, claims) in report.into_iter().take(self.lanes.len()) {
+            let Some(lane) = self.lanes.get_mut(usize::from(id)) else { return };
+            if lane.claims.handle_report(from, claims, now) {
+                self.to_fetch.insert(id);
+            }
+        }
+    }
+
+    /// The leader timed the closing batch to reach it just before it proposes. So will a report.
+    pub fn handle_closing_seal(&mut self) {
+        self.reports.owe(Owed::Everything);
+    }
+
+    /// Renews each peer's budget for reports, and asks again for what is claimed and missing, since
+    /// a want lapses and since an owner's report may overtake its batch.
+    pub fn handle_round(&mut self, wants: &mut Wants, now: Instant) {
+        self.reports.handle_round();
+        self.to_fetch = self.founding.witness_ids().collect();
+        // The owner's word alone is enough to ask that owner, within the lane's bounds.
+        for owner in self.peers.live(now) {
+            let lane = &self.lanes[usize::from(owner)];
+            for head in lane.claims.window(owner, true, |head| !lane.knows(head)) {
+                wants.want(only(owner, head), false, Some(owner), now);
+            }
+        }
+        let (spread_ms, check_ms) = self.timings.drain(..).unzip();
+        self.spread_ms = median(spread_ms);
+        self.check_ms = median(check_ms);
+    }
+
+    /// Returns when to call again.
+    pub fn poll_report(&mut self, me: WitnessId, effects: &mut Effects, now: Instant) -> Instant {
+        self.reports.poll(me, &mut self.lanes, effects, now)
+    }
+
+    /// The peers whose claims are up to date. The others are down, or too slow to be waited for.
+    pub fn reporters(&self, pace: Pace, now: Instant) -> WitnessSet {
+        self.reports.up_to_date(pace.resend(), now)
+    }
+
+    /// Asks for the batches that an honest witness claims and this one lacks.
+    pub fn want_claimed(&mut self, wants: &mut Wants, now: Instant) {
+        let changed = std::mem::take(&mut self.to_fetch);
+        for id in self.founding.witness_ids().filter(|&id| changed.contains(id)) {
+            for head in self.lanes[usize::from(id)].to_fetch() {
+                wants.want(only(id, head), true, None, now);
+            }
+        }
+    }
+
+    /// Asks for those of a cut's missing batches that are not being checked already.
+    pub fn want_named(
+        &self,
+        missing: Vec<Wanted>,
+        holder: Option<WitnessId>,
+        wants: &mut Wants,
+        now: Instant,
+    ) {
+        for wanted in missing {
+            if let Wanted::Batches { lane, head, .. } = wanted
+                && !self.lanes[usize::from(lane)].knows(&head)
+            {
+                wants.want(wanted, true, holder, now);
+            }
+        }
+    }
+
+    /// Which live peers to ask for something.
+    pub fn likely_holders(
+        &self,
+        wanted: &Wanted,
+        leader: WitnessId,
+        now: Instant,
+    ) -> Vec<WitnessId> {
+        let mut live = self.peers.live(now);
+        if let Wanted::Batches { lane, head, .. } = wanted {
+            // Fewer claimers may all be cheats, and nobody claims a batch that is final.
+            let holders = self.lanes[usize::from(*lane)].claims.holders(head).all;
+            if holders.count() > self.founding.faults_max() {
+                // The leader's link is kept free for what it owes, for which it is asked by name.
+                live.retain(|&peer| holders.contains(peer) && peer != leader);
+            }
+        }
+        live
+    }
+}
+
+impl Deref for Lanes {
+    type Target = [Lane];
+
+    fn deref(&self) -> &[Lane] {
+        &self.lanes
+    }
+}
+
+impl DerefMut for Lanes {
+    fn deref_mut(&mut self) -> &mut [Lane] {
+        &mut self.lanes
+    }
+}
+
+fn only(lane: WitnessId, head: Head) -> Wanted {
+    Wanted::Batches { lane, head, above: head.height - 1 }
+}
+
+fn median(mut values: Vec<i64>) -> Option<i64> {
+    values.sort_unstable();
+    values.get(values.len() / 2).copied()
+}

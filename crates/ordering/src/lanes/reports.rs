@@ -1,0 +1,103 @@
+//! When this witness tells its peers which batches it holds, and whose reports it still reads.
+
+use super::Lane;
+use crate::{effects::Effects, message::Message, pace::ROUND, witness_set::WitnessSet};
+use hollowmere_host::time::Instant;
+use hollowmere_network::To;
+use hollowmere_protocol::WitnessId;
+use std::time::Duration;
+
+/// The least time between two of a witness's reports.
+const REPORT_GAP: Duration = Duration::from_millis(50);
+/// More reports than that gap allows in a round, even if some come late.
+const ROUND_REPORTS_MAX: u8 = 16;
+
+/// What the next report must hold.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Owed {
+    #[default]
+    Nothing,
+    /// The lanes that changed. This witness has fetched a batch, and the leader may be waiting for that.
+    News,
+    /// Sent once a tick, and once a round if ticks are longer, since any report may be lost.
+    Everything,
+}
+
+#[derive(Default)]
+pub struct Reports {
+    owed: Owed,
+    sent_at: Instant,
+    sent_everything_at: Instant,
+    /// By peer: when its last report came, and how many have come in this round.
+    received: Vec<(Instant, u8)>,
+}
+
+impl Reports {
+    pub fn new(witness_count: usize) -> Self {
+        Self { received: vec![Default::default(); witness_count], ..Self::default() }
+    }
+
+    pub fn owe(&mut self, owed: Owed) {
+        self.owed = self.owed.max(owed);
+    }
+
+    /// Returns whether to read a report that has just come from this peer.
+    pub fn admit(&mut self, from: WitnessId, now: Instant) -> bool {
+        let (received_at, count) = &mut self.received[usize::from(from)];
+        if *count == ROUND_REPORTS_MAX {
+            return false;
+        }
+        *count += 1;
+        *received_at = now;
+        true
+    }
+
+    pub fn handle_round(&mut self) {
+        for (_, count) in &mut self.received {
+            *count = 0;
+        }
+    }
+
+    /// The peers whose last report is no older than a round and the time to resend it.
+    pub fn up_to_date(&self, resend: Duration, now: Instant) -> WitnessSet {
+        let fresh = (0..).zip(&self.received).filter(|(_, (at, _))| now < *at + ROUND + resend);
+        fresh.map(|(peer, _)| peer).collect()
+    }
+
+    /// Sends a report if one is owed. Returns when to call again.
+    pub fn poll(
+        &mut self,
+        me: WitnessId,
+        lanes: &mut [Lane],
+        effects: &mut Effects,
+        now: Instant,
+    ) -> Instant {
+        let overdue_at = self.sent_everything_at + ROUND + REPORT_GAP;
+        if now >= overdue_at {
+            self.owe(Owed::Everything);
+        }
+        if self.owed == Owed::Nothing {
+            return overdue_at;
+        }
+        if now < self.sent_at + REPORT_GAP {
+            return self.sent_at + REPORT_GAP;
+        }
+        let is_everything = std::mem::take(&mut self.owed) == Owed::Everything;
+        let mut report = Vec::new();
+        for (id, lane) in (0..).zip(lanes) {
+            let claims = lane.own_claims();
+            let is_news = lane.claims.handle_report(me, claims.clone(), now);
+            if is_news || is_everything && !claims.is_empty() {
+                report.push((id, claims));
+            }
+        }
+        if is_everything {
+            self.sent_everything_at = now;
+        }
+        if is_everything || !report.is_empty() {
+            self.sent_at = now;
+            effects.send(To::All, &Message::Holds(report));
+        }
+        self.sent_everything_at + ROUND + REPORT_GAP
+    }
+}

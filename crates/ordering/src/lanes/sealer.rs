@@ -1,0 +1,103 @@
+//! Turns what waits at the door into this witness's own batches, three times a tick, and tells the
+//! door how much more it may admit.
+
+use super::{Door, Lanes, OwnLane, Seal, next_seal, tick_sealed_for};
+use crate::{cuts::Cut, effects::Effects};
+use hollowmere_host::time::{Instant, Now};
+use hollowmere_network::To;
+use hollowmere_protocol::{Founding, WitnessId, keys::SecretKey};
+use std::sync::Arc;
+
+/// How long before a boundary the closing batch leaves, until a leader has advised better.
+const FIRST_LEAD_MS: i64 = 130;
+/// The same for the leader: voters must have checked its last batch when its proposal arrives.
+const LEADER_LEAD_MS: i64 = 25;
+
+pub struct Sealer {
+    founding: Arc<Founding>,
+    me: WitnessId,
+    own: OwnLane,
+    door: Door,
+    lead_ms: i64,
+    sealed_at: Instant,
+}
+
+/// What the sealer must know of the rest of the witness.
+#[derive(Clone, Copy)]
+pub struct Sealing {
+    pub is_leader: bool,
+    /// Every batch carries it.
+    pub nonce: u64,
+    /// Whether a batch with the nonce must be in flight, even an empty one.
+    pub announce: bool,
+    /// The cap that this witness asks for. `None` while it is catching up, which also shuts the door.
+    pub cap: Option<u32>,
+}
+
+impl Sealer {
+    pub fn new(
+        founding: Arc<Founding>,
+        me: WitnessId,
+        key: SecretKey,
+        door: Door,
+        now: Instant,
+    ) -> Self {
+        let own = OwnLane::new(founding.clone(), me, key);
+        Self { founding, me, own, door, lead_ms: FIRST_LEAD_MS, sealed_at: now }
+    }
+
+    pub fn share(&self) -> usize {
+        self.own.share()
+    }
+
+    pub fn handle_advice(&mut self, lead_ms: i16) {
+        self.lead_ms = lead_ms.into();
+    }
+
+    /// Returns the nonce of the batch at the cut's head, if that batch was in flight.
+    pub fn handle_final(&mut self, cut: &Cut, share: usize) -> Option<u64> {
+        self.own.handle_final(cut, share).map(|batch| batch.start)
+    }
+
+    fn lead_ms(&self, is_leader: bool) -> i64 {
+        if is_leader { LEADER_LEAD_MS } else { self.lead_ms }
+    }
+
+    /// When to seal next, and whether that batch closes a tick.
+    pub fn next_seal(&self, is_leader: bool, now: Now) -> (Instant, bool) {
+        // Without this gap, a lead that has shrunk a little would bring the last seal round again.
+        let after = self.sealed_at + self.founding.tick_length() / 40;
+        next_seal(&self.founding, after, self.lead_ms(is_leader), now)
+    }
+
+    /// For when [`Self::next_seal`] has come.
+    pub fn seal(&mut self, sealing: Sealing, lanes: &mut Lanes, effects: &mut Effects, now: Now) {
+        let Sealing { is_leader, nonce, announce, cap } = sealing;
+        let (_, closing) = self.next_seal(is_leader, now);
+        self.sealed_at = now.instant;
+        if announce {
+            for batch in self.own.resume(lanes[usize::from(self.me)].branch().cloned()) {
+                effects.send_batch(To::All, &batch);
+            }
+            if closing && let Some(batch) = self.own.announcement(nonce) {
+                effects.send_batch(To::All, batch);
+            }
+        }
+        if let Some(cap) = cap
+            && self.door.is_full()
+        {
+            self.own.handle_full_door(cap);
+        }
+        let tick = tick_sealed_for(&self.founding, self.lead_ms(is_leader), now.wall);
+        let seal = Seal { start: nonce, announce, at: now.wall, tick, closing, cap };
+        for batch in self.own.seal(self.door.take(), seal) {
+            effects.send_batch(To::All, &batch);
+            lanes.hold(batch, effects);
+        }
+        if closing {
+            lanes.handle_closing_seal();
+        }
+        let room = self.own.room(if closing { tick + 1 } else { tick });
+        self.door.open_for(if cap.is_some() { room } else { 0 });
+    }
+}
