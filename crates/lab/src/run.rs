@@ -23,6 +23,8 @@ pub const CRASHES: &str = "crashes.json";
 pub const STAGES: &str = "stages.jsonl";
 /// A folder with a file for each machine, and in it a [`Load`] a line.
 pub const LOAD: &str = "load";
+/// A folder with the follower's log.
+pub const FOLLOWER: &str = "follower";
 pub const ARCHIVE: &str = "archive";
 /// The [`Inside`] of a simulated run.
 pub const INSIDE: &str = "inside.json";

@@ -132,8 +132,11 @@ pub fn run(args: &Args) -> Result<()> {
     let Args { dir, shard, shards, .. } = args;
     let plan = Arc::new(check::read_plan(dir, args.start_ms)?);
     ensure!(shard < shards, "shards are numbered from 0 to --shards less one");
-    let witnesses = plan.founding.witnesses.len();
-    ensure!(args.addresses.len() == witnesses, "give {witnesses} addresses, one for each witness");
+    let count = plan.founding.witnesses.len() + usize::from(plan.workload.follower.is_some());
+    ensure!(
+        args.addresses.len() == count,
+        "give {count} addresses: each witness's, then a follower's"
+    );
     let resolve = |address: &String| {
         let found = address.to_socket_addrs().ok().and_then(|mut all| all.next());
         found.with_context(|| format!("{address} is not a host:port"))

@@ -100,6 +100,11 @@ impl Plan {
         self.params.area(self.areas[self.areas.len() / 2] as u32)
     }
 
+    /// A follower's place among the gateways, which is after the witnesses.
+    pub fn follower_index(&self) -> usize {
+        self.founding.witnesses.len()
+    }
+
     /// The order in which one bot tries the witnesses.
     pub fn gateways(&self, gateway_skew: f64, rng: &mut impl Rng) -> Vec<usize> {
         let mut order = self.gateways.clone();

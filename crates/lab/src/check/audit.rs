@@ -500,8 +500,16 @@ impl<'a> Audit<'a> {
         let wait_ms = receipt.map(|(_, at_ms)| at_ms.saturating_sub(action.scheduled_ms));
         let second = self.second_at(action.scheduled_ms);
         self.verdict.seconds.entry(second).or_default().add_coarsely(wait_ms);
+        let follower = self.plan.workload.follower.map(|_| self.plan.follower_index());
         let tally = self.tally(action.phase);
         tally.wait_ms.add(wait_ms);
+        match follower {
+            Some(index) if index == usize::from(action.witness) => {
+                tally.follower_wait_ms.add(wait_ms)
+            }
+            Some(_) => tally.direct_wait_ms.add(wait_ms),
+            None => {}
+        }
         tally.wait_ms_by_witness.entry(action.witness).or_default().add_coarsely(wait_ms);
         if action.in_crowd {
             tally.crowd_wait_ms.add(wait_ms);

@@ -346,6 +346,11 @@ impl Evidence<'_> {
             worst_10_s_wait_p99_ms: self.worst_10_s(from_s.ceil() as u32..to_s as u32),
             worst_witness_wait_p99_ms: worst_p99(tally.wait_ms_by_witness.values().cloned()),
             crowd_wait_ms: (&tally.crowd_wait_ms).into(),
+            follower: self.plan.workload.follower.map(|_| FollowerReport {
+                actions: tally.follower_wait_ms.count(),
+                wait_ms: (&tally.follower_wait_ms).into(),
+                direct_wait_ms: (&tally.direct_wait_ms).into(),
+            }),
             reply_ticks: (&tally.reply_ticks).into(),
             login_ms: (&tally.login_ms).into(),
             tick_ms: (&ticks().map(|point| point.tick_ms).collect::<Histogram>()).into(),

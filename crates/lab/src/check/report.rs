@@ -79,12 +79,23 @@ pub struct PhaseReport {
     pub worst_10_s_wait_p99_ms: Option<u64>,
     pub worst_witness_wait_p99_ms: Option<u64>,
     pub crowd_wait_ms: Waits,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub follower: Option<FollowerReport>,
     pub reply_ticks: Waits,
     pub login_ms: Spread,
     pub tick_ms: Spread,
     pub player_kbit_s: Spread,
     pub crowd_kbit_s: Spread,
     pub witness: WitnessReport,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct FollowerReport {
+    /// The honest actions that were sent through the follower.
+    pub actions: u64,
+    pub wait_ms: Waits,
+    /// Of the bots that played on witnesses meanwhile.
+    pub direct_wait_ms: Waits,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -259,6 +270,14 @@ impl fmt::Display for Report {
                 figures([wait.p50, wait.p99, wait.p999]),
                 figures([tick.p50, tick.p99, tick.max]),
             )?;
+            if let Some(FollowerReport { actions, wait_ms, direct_wait_ms }) = phase.follower {
+                let [through, direct] =
+                    [wait_ms, direct_wait_ms].map(|wait| figures([wait.p50, wait.p99, wait.p999]));
+                writeln!(
+                    f,
+                    "  {actions} through the follower {through} ms, the others {direct} ms"
+                )?;
+            }
         }
         for comeback in &self.comebacks {
             writeln!(f, "{comeback}")?;

@@ -135,6 +135,9 @@ pub struct PhaseTally {
     pub receipts: u64,
     pub wait_ms: Histogram,
     pub crowd_wait_ms: Histogram,
+    /// With a follower: the waits of its bots, and of the witnesses' bots.
+    pub follower_wait_ms: Histogram,
+    pub direct_wait_ms: Histogram,
     pub wait_ms_by_witness: BTreeMap<WitnessId, Histogram>,
     /// From the newest tick that a bot had seen when it acted, to the tick of the receipt.
     pub reply_ticks: Histogram,
@@ -209,6 +212,8 @@ impl PhaseTally {
         self.receipts += other.receipts;
         self.wait_ms.merge(&other.wait_ms);
         self.crowd_wait_ms.merge(&other.crowd_wait_ms);
+        self.follower_wait_ms.merge(&other.follower_wait_ms);
+        self.direct_wait_ms.merge(&other.direct_wait_ms);
         merge(&mut self.wait_ms_by_witness, other.wait_ms_by_witness, |all, more| all.merge(&more));
         self.reply_ticks.merge(&other.reply_ticks);
         self.login_ms.merge(&other.login_ms);

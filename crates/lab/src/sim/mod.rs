@@ -86,6 +86,7 @@ pub fn run(args: &Args) -> Result<bool> {
         fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
     let workload: Workload =
         text.parse().with_context(|| format!("cannot use {}", path.display()))?;
+    anyhow::ensure!(workload.follower.is_none(), "only `trial` runs a [follower]");
     let played = play(&workload, workload.simulator)?;
     let report = keep(&text, &played, dir)?;
     println!("{report}\nfingerprint {:.16}", played.fingerprint);

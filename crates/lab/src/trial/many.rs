@@ -132,6 +132,7 @@ pub struct Gather {
 impl Prepare {
     pub fn run(&self) -> Result<()> {
         let (workload, began) = (Workload::read(&self.workload)?, Instant::now());
+        ensure!(workload.follower.is_none(), "only `trial` runs a [follower]");
         let folders = Folders::under(&self.work, &self.work);
         let _ = fs::remove_file(self.work.join(ROOTS));
         folders.wipe()?;

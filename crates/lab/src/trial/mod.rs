@@ -1,6 +1,7 @@
 //! Trials with real witness processes: all on this machine, or one on each of many.
 
 mod folders;
+mod follower;
 mod keeper;
 pub(crate) mod machine;
 pub mod many;
@@ -25,6 +26,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use folders::Folders;
+use follower::Follower;
 use hollowmere::{node::folder::files_in, replay::Source};
 use hollowmere_history::Archive;
 use hollowmere_protocol::{Founding, Roots};
@@ -71,6 +73,7 @@ pub fn run(args: &Args) -> Result<bool> {
     let commit = commit();
     let count = workload.world.witnesses;
     let copies = count + mementos(&workload).iter().map(|one| one.witnesses.len()).sum::<usize>();
+    let copies = copies + usize::from(workload.follower.is_some());
     let scratch = Scratch::new(&args.scratch, workload.world.state_mb * copies as u64 * 5 / 4)?;
     let ports = machine::claim_ports(count)?;
     let folders = |witness: usize| {
@@ -89,11 +92,20 @@ pub fn run(args: &Args) -> Result<bool> {
 
     tracing::info!("founding a world of {} MB for {count} witnesses", workload.world.state_mb);
     let roots = lay_first_state(&workload, &layout.witnesses)?;
+    let disk = scratch.path.join(run::FOLLOWER);
+    let prepare = |wanted| Follower::prepare(wanted, &disk, &layout.witnesses[&0]);
+    let mut follower = workload.follower.map(prepare).transpose()?;
     let founding = world::founding(&workload, roots, unix_ms() + 1_000)?;
     fs::write(args.out.join(run::FOUNDING), founding.to_json())?;
     usage::record_load(&args.out, "all")?;
     let mut site = Site::start(&workload, &founding, &layout)?;
     await_witnesses(&site, &workload, &founding)?;
+
+    let mut gateways = layout.gateways.clone();
+    if let Some(follower) = &mut follower {
+        follower.start(&layout)?;
+        gateways.push(follower.address.clone());
+    }
 
     // Bots log on before the first phase.
     let start_ms = unix_ms() + 3_000 + u64::from(workload.phases[0].online) / 10;
@@ -101,18 +113,18 @@ pub fn run(args: &Args) -> Result<bool> {
     let run = Run { place: "one-machine".into(), machines, commit, start_ms };
     run::write_json(&args.out.join(run::RUN), &run)?;
     let shards = workload.most_online().div_ceil(BOTS_PER_PROCESS).max(1);
-    let bots =
-        |shard| bots(&args.out, shard, shards, start_ms, &layout.gateways).spawn().map(Owned);
+    let bots = |shard| bots(&args.out, shard, shards, start_ms, &gateways).spawn().map(Owned);
     let mut bots = (0..shards).map(bots).collect::<Result<Vec<_>, _>>()?;
     tracing::info!("playing for {} s", workload.length_ms() / 1000);
     let deadline_ms = start_ms + workload.length_ms() + DRAIN_MS_MAX;
     site.conduct(start_ms, || {
         ensure!(unix_ms() < deadline_ms, "the bots did not stop after the drain");
+        follower.as_mut().map_or(Ok(()), Follower::check_alive)?;
         have_ended(&mut bots)
     })?;
 
     let founding = Arc::new(founding);
-    drop(site);
+    drop((site, follower));
     gather_history(&founding, &layout)?;
     drop(scratch);
     tracing::info!("checking");
@@ -132,7 +144,7 @@ pub fn conclude(dir: &Path) -> Result<bool> {
 /// Only what a run writes is removed, so that a mistyped `--out` costs nothing.
 pub(crate) fn begin_run(dir: &Path, workload: &[u8]) -> Result<()> {
     if dir.join(run::WORKLOAD).exists() {
-        for folder in [run::ARCHIVE, run::LOAD, "clients", "verdicts", "witnesses"] {
+        for folder in [run::ARCHIVE, run::LOAD, run::FOLLOWER, "clients", "verdicts", "witnesses"] {
             let _ = fs::remove_dir_all(dir.join(folder));
         }
         for file in [

@@ -16,6 +16,7 @@ pub struct Workload {
     pub seed: u64,
     pub world: World,
     pub network: Network,
+    pub follower: Option<Follower>,
     /// Each with the keys it left out filled in from the one before.
     pub phases: Vec<Phase>,
     pub faults: Vec<Fault>,
@@ -34,6 +35,16 @@ pub struct World {
     pub machine_cores: Option<u32>,
     /// Sets that cap outright.
     pub tick_work: Option<u32>,
+}
+
+/// The `[follower]` table, which only a trial on one machine can run.
+#[derive(Clone, Copy, Debug, PartialEq, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Follower {
+    /// The follower is pinned to so many cores, and everything else to the others.
+    pub cores: usize,
+    /// How many of the online bots play through the follower alone.
+    pub players: u32,
 }
 
 /// The links between witnesses, and with regions also those of bots.
@@ -146,6 +157,7 @@ struct File {
     world: World,
     #[serde(default)]
     network: Network,
+    follower: Option<Follower>,
     phase: Vec<toml::Table>,
     #[serde(default)]
     fault: Vec<toml::Table>,
@@ -267,10 +279,13 @@ impl FromStr for Workload {
     type Err = anyhow::Error;
 
     fn from_str(text: &str) -> Result<Self> {
-        let File { name, seed, world, network, phase, fault, simulator } = toml::from_str(text)?;
+        let File { name, seed, world, network, follower, phase, fault, simulator } =
+            toml::from_str(text)?;
         ensure!(world.witnesses > 0, "a world needs a witness");
         ensure!(world.citizens <= world.entities, "`entities` includes the `citizens`");
         network.check(world.witnesses)?;
+        ensure!(follower.is_none_or(|it| it.cores > 0), "a follower needs a core");
+        ensure!(follower.is_none() || network.regions.is_empty(), "a follower has no region");
         ensure!(!phase.is_empty(), "a workload needs a phase");
 
         let mut keys = toml::Table::new();
@@ -283,7 +298,7 @@ impl FromStr for Workload {
             Fault::parse(keys, world.witnesses).with_context(|| format!("in fault {number}"))
         });
         let faults = faults.collect::<Result<_>>()?;
-        Ok(Self { name, seed, world, network, phases, faults, simulator })
+        Ok(Self { name, seed, world, network, follower, phases, faults, simulator })
     }
 }
 

@@ -10,24 +10,27 @@ use crate::bots::{
     record::What,
 };
 
+/// Whether the seat is among `count` that are spread evenly over all `seats`.
+fn is_among(seat: usize, count: usize, seats: usize) -> bool {
+    (seat + 1) * count / seats > seat * count / seats
+}
+
 impl Troupe {
     /// Gives the bot in this seat its part in the present phase.
     pub(super) fn cast(&mut self, seat: usize) {
         let Some(number) = self.seats[seat] else { return };
         let (phase, seats) = (&self.settings, self.seats.len());
-        // Whether the seat is among `count` that are spread evenly over all.
-        let is_among =
-            |seat: usize, count: usize| (seat + 1) * count / seats > seat * count / seats;
         let slow_readers = (seats as f64 * phase.slow_reader_percent / 100.0).round() as usize;
         let has_spam = self.plan.workload.phases.iter().any(|phase| phase.hostile.spam > 0.0);
         let bot = self.bots[number as usize].as_mut().expect("a seated bot is online");
         bot.role = match () {
             () if has_spam && seat % 100 == 1 => Role::Spammer,
-            () if is_among(seats - 1 - seat, slow_readers) => Role::SlowReader,
+            () if is_among(seats - 1 - seat, slow_readers, seats) => Role::SlowReader,
             () => Role::Honest,
         };
         bot.is_stalled &= bot.role == Role::SlowReader;
-        bot.in_crowd = is_among(seat, self.share.of(phase.crowd.into(), phase.online) as usize);
+        bot.in_crowd =
+            is_among(seat, self.share.of(phase.crowd.into(), phase.online) as usize, seats);
         let mut chance = chance_for(self.plan.workload.seed, self.share, "home", number);
         bot.home = match bot.in_crowd {
             true => self.plan.crowd_area(),
@@ -40,7 +43,12 @@ impl Troupe {
         self.vacate(seat);
         let (plan, number) = (&self.plan, self.bots.len() as u32);
         let key = SecretKey::of_founding_citizen(plan.params.seed, citizen);
-        let gateways = plan.gateways(self.settings.gateway_skew, &mut self.chance);
+        let on_follower = plan.workload.follower.map_or(0, |follower| follower.players);
+        let on_follower = self.share.of(on_follower.into(), self.settings.online) as usize;
+        let gateways = match is_among(seat, on_follower, self.seats.len()) {
+            true => vec![plan.follower_index()],
+            false => plan.gateways(self.settings.gateway_skew, &mut self.chance),
+        };
         let shares_checks = !plan.seats_sharing_nothing(self.share).contains(&seat);
         self.out.record(citizen, gateways[0] as u16, What::LoggedOn { shares_checks });
         let config = Config {

@@ -1,0 +1,88 @@
+//! The follower of a trial: the shipped program without a key, on cores that nothing else uses.
+
+use std::{
+    fs::{self, File},
+    path::Path,
+    thread,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, Result, ensure};
+use hollowmere::node::folder::files_in;
+use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
+
+use super::{
+    folders::{self, Folders},
+    machine::{self, Owned, Ports},
+    site::Layout,
+    status::Enquirer,
+};
+use crate::{run, workload};
+
+const START_TIME_MAX: Duration = Duration::from_secs(120);
+
+pub struct Follower {
+    pub address: String,
+    folders: Folders,
+    cores: CpuSet,
+    process: Option<Owned>,
+    _ports: Ports,
+}
+
+impl Follower {
+    /// Copies the first state, and keeps the calling thread, and all that it starts from now on,
+    /// off the follower's cores.
+    pub fn prepare(wanted: workload::Follower, disk: &Path, first: &Folders) -> Result<Self> {
+        let folders = Folders::under(disk, disk);
+        folders::mirror(&files_in(&first.state), &files_in(&folders.state))?;
+        let mut others = sched_getaffinity(None)?;
+        ensure!(others.count() as usize > wanted.cores, "the follower would take every core");
+        let all = Vec::from_iter((0..CpuSet::MAX_CPU).filter(|&core| others.is_set(core)));
+        let mut cores = CpuSet::new();
+        for &core in all.iter().rev().take(wanted.cores) {
+            others.unset(core);
+            cores.set(core);
+        }
+        sched_setaffinity(None, &others)?;
+        let ports = machine::claim_ports(1)?.remove(0);
+        let address = format!("127.0.0.1:{}", ports.first);
+        Ok(Self { address, folders, cores, process: None, _ports: ports })
+    }
+
+    /// Returns once it serves players.
+    pub fn start(&mut self, layout: &Layout) -> Result<()> {
+        let records = layout.run.join(run::FOLLOWER);
+        fs::create_dir_all(&records)?;
+        let mut command = machine::this_program("shipped");
+        command.args(["witness", "--config=/dev/null", "--listen-admin=127.0.0.1:0"]);
+        command.args(["--trust-forwarded-for=true", "--listen-public", &self.address]);
+        command.args(layout.gateways.iter().map(|gateway| format!("--follow=http://{gateway}")));
+        command.arg("--founding").arg(layout.run.join(run::FOUNDING));
+        command.arg("--log-folder").arg(&self.folders.log);
+        command.arg("--state-folder").arg(&self.folders.state);
+        command.arg("--archive").arg(&self.folders.archive);
+        command.stderr(File::create(records.join("log"))?);
+
+        // A child inherits the cores of the thread that starts it.
+        let others = sched_getaffinity(None)?;
+        sched_setaffinity(None, &self.cores)?;
+        let process = command.spawn().map(Owned);
+        sched_setaffinity(None, &others)?;
+        self.process = Some(process.context("cannot start the follower")?);
+
+        let enquirer = Enquirer::new(std::slice::from_ref(&self.address))?;
+        let deadline = Instant::now() + START_TIME_MAX;
+        while !enquirer.ask([0], Duration::from_secs(1)).values().any(|status| status.ready) {
+            self.check_alive()?;
+            ensure!(Instant::now() < deadline, "the follower did not get up to the present tick");
+            thread::sleep(Duration::from_millis(250));
+        }
+        Ok(())
+    }
+
+    pub fn check_alive(&mut self) -> Result<()> {
+        let status = self.process.as_mut().context("the follower was not started")?.0.try_wait()?;
+        ensure!(status.is_none(), "the follower stopped by itself: see {}/log", run::FOLLOWER);
+        Ok(())
+    }
+}
