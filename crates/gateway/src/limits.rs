@@ -56,7 +56,8 @@ impl Default for Limits {
             signature_checks_per_s: 30_000,
             // 200 phones, some of which try twice.
             joins_per_site: 256,
-            player_mb_per_s: 100,
+            // Running streams are sure of half of this, and 18,000 at the peak take 131 MB a second.
+            player_mb_per_s: 300,
             // 200 phones in a crowd, at 2 Mbit/s each.
             player_mb_per_address_per_s: 50,
             follower_mb_per_s: 48,
