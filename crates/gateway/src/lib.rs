@@ -1,14 +1,18 @@
 //! A witness's public port. `docs/protocol.md` specifies what it says.
 //!
-//! It is given certified ticks only, so it cannot show anything else. [`Session`] and [`Door`] are its
+//! The gateway shows certified ticks only. It makes updates while their certificate is on its way, but
+//! holds them in a type that only that certificate opens (`frame::Sealed`). [`Session`] and [`Door`] are its
 //! logic, without I/O; [`Gateway`] serves them over WebSockets and HTTP, on threads of its own so that
 //! players cannot hold up a vote.
 //!
 //! Whatever players can use up has a bound in [`Limits`], and is shared out by one structure, [`Fair`]:
 //! the lane's room and signature checks in `door`, rates in `shaper`, connections and memory in `occupancy`.
 
+mod audience;
+mod clock;
 mod door;
 mod fair;
+mod frame;
 mod http;
 mod joins;
 mod limits;

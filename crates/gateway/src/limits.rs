@@ -6,7 +6,10 @@
 
 use hollowmere_network::Budget;
 use serde::{Deserialize, Serialize};
+use std::time::Duration;
 
+/// How long a peer may take over a request, a hello, or reading what it was sent.
+pub(crate) const PATIENCE: Duration = Duration::from_secs(10);
 /// What an HTTP request or a new stream costs, in messages.
 pub(crate) const REQUEST_MESSAGES: u64 = 10;
 pub(crate) const MB: u64 = 1_000_000;

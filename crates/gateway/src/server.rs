@@ -1,15 +1,17 @@
 //! The listening socket, and what all connections share.
 
 use crate::{
-    Door, Fair, Limits, Recent, Refusals, Sender, Source, TickReceipts, http,
-    limits::{MB, OLD_TICKS_PER_ADDRESS_PER_S, OLD_TICKS_PER_S},
+    Door, Fair, Limits, Recent, Refusals, Sender, Source, TickReceipts,
+    audience::{self, Audience},
+    clock::now,
+    http,
+    limits::{MB, OLD_TICKS_PER_ADDRESS_PER_S, OLD_TICKS_PER_S, PATIENCE},
     occupancy::{Occupancy, Visitor},
     shaper::Shaper,
     socket::UNSENT_BYTES_MAX,
-    stream::{self, Seats},
 };
 use axum::{Router, extract::Request};
-use hollowmere_network::{Budget, time::Instant, watch};
+use hollowmere_network::{Budget, watch};
 use hollowmere_protocol::{
     Action, Tick,
     api::{Goodbye, Reason},
@@ -23,7 +25,7 @@ use std::{
     io,
     net::SocketAddr,
     sync::{
-        Arc, LazyLock, OnceLock,
+        Arc, OnceLock,
         atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
     thread::{self, Thread},
@@ -35,8 +37,6 @@ use tokio::{
 };
 use tower::ServiceExt;
 
-/// How long a peer may take over a request, a hello, or reading what it was sent.
-pub(crate) const PATIENCE: Duration = Duration::from_secs(10);
 /// Up to this rate, whoever brings an action to an empty door checks it too, which takes a
 /// twentieth of a core and wakes no thread. Beyond it, the door's thread checks them in batches.
 const INLINE_CHECKS_PER_S: u64 = 1_000;
@@ -56,6 +56,9 @@ pub struct Counters {
     /// From being given the tick before the newest, until its last update was written.
     pub delivery_us: AtomicU64,
     pub updates: AtomicU64,
+    /// Updates that were made ahead of their certificate, and those of them that were then sent.
+    pub updates_prepared: AtomicU64,
+    pub updates_released: AtomicU64,
     pub bytes_sent: AtomicU64,
     pub admitted: AtomicU64,
     pub refused: Mutex<BTreeMap<Reason, u64>>,
@@ -82,7 +85,7 @@ pub struct Load {
 pub struct Gateway {
     pub(crate) source: Arc<dyn Source>,
     pub(crate) config: Config,
-    pub(crate) seats: Seats,
+    pub(crate) audience: Audience,
     pub(crate) messages: Shaper,
     pub(crate) player_bytes: Shaper,
     pub(crate) follower_bytes: Shaper,
@@ -106,16 +109,6 @@ pub struct Serving {
     runtime: Option<Runtime>,
 }
 
-/// The monotonic clock, as the runtime has it.
-pub(crate) fn now() -> Instant {
-    Instant::from_ms(now_us() / 1000)
-}
-
-pub(crate) fn now_us() -> u64 {
-    static START: LazyLock<std::time::Instant> = LazyLock::new(std::time::Instant::now);
-    tokio::time::Instant::now().into_std().saturating_duration_since(*START).as_micros() as u64
-}
-
 impl Gateway {
     pub fn new(source: Arc<dyn Source>, config: Config) -> Arc<Self> {
         let limits = config.limits;
@@ -123,7 +116,7 @@ impl Gateway {
             Shaper::new(u64::from(all) * unit, u64::from(address) * unit)
         };
         Arc::new(Self {
-            seats: Seats::default(),
+            audience: Audience::default(),
             messages: shaper(limits.messages_per_s, limits.messages_per_address_per_s, 1),
             player_bytes: shaper(limits.player_mb_per_s, limits.player_mb_per_address_per_s, MB),
             old_ticks: Shaper::new(OLD_TICKS_PER_S, OLD_TICKS_PER_ADDRESS_PER_S),
@@ -175,7 +168,7 @@ impl Gateway {
         let _entered = handle.enter();
         let listener = TcpListener::from_std(listener)?;
         handle.spawn(self.clone().accept(listener, http::router(self, routes)));
-        handle.spawn(stream::announce(self.clone()));
+        handle.spawn(audience::announce(self.clone()));
         let gateway = self.clone();
         handle.spawn(
             async move { futures::future::join_all(gateway.shapers().map(Shaper::run)).await },

@@ -1,10 +1,14 @@
 //! One player's connection, without I/O.
 //!
-//! A session queues nothing. It remembers a tick number and an area, and makes each update from the
+//! A session queues nothing, but remembers a tick number and an area, and makes each update from the
 //! witness's shared ticks when the socket can take it. So a slow reader holds one update at most.
 //! A reader that is far behind skips to the newest tick, and may then ask for its receipts in the ticks between.
 
-use crate::{Recent, SavedTick, TickReceipts, source::current};
+use crate::{
+    Recent, SavedTick, TickReceipts,
+    frame::{Body, Frame, Sealed},
+    source::current,
+};
 use hollowmere_protocol::{
     Action, Area, Certified, CrowdMeter, ENTITY_DEPTH, EntityId, Founding, Hash, Receipts, Tick,
     api::{
@@ -13,6 +17,7 @@ use hollowmere_protocol::{
     decode,
 };
 use hollowmere_rules::IDS_MAX;
+use hollowmere_state::{Executed, World};
 use std::sync::Arc;
 
 /// One recall searches no further than this.
@@ -25,12 +30,23 @@ pub struct Session {
     founding: Arc<Founding>,
     follow: Option<Follow>,
     next: Tick,
-    /// Of the surroundings that the player holds, as of the tick before `next`.
-    centre: Option<Area>,
-    meter: CrowdMeter,
+    view: View,
     skip_from: Tick,
     /// The first and the last tick that are still to be searched for the citizen's receipts.
     recall: Option<(Tick, Tick)>,
+}
+
+/// The surroundings that the player holds, as of the tick before the session's next one.
+#[derive(Clone, Copy, Default)]
+struct View {
+    centre: Option<Area>,
+    meter: CrowdMeter,
+}
+
+/// An update that was made ahead. Making it changed nothing, so it may simply be dropped.
+pub(crate) struct Prepared {
+    sealed: Sealed,
+    view: View,
 }
 
 #[allow(clippy::large_enum_variant, reason = "it is matched at once")]
@@ -48,8 +64,7 @@ impl Session {
             founding,
             follow: None,
             next: Tick(0),
-            centre: None,
-            meter: CrowdMeter::default(),
+            view: View::default(),
             skip_from: Tick(0),
             recall: None,
         }
@@ -116,7 +131,7 @@ impl Session {
         let newest = current(recent).ok_or(Goodbye::NotReady)?.certified.tick();
         self.follow = Some(hello.follow);
         self.next = hello.resume.map_or(newest, |resume| resume.after.saturating_add(1));
-        self.centre = hello.resume.and_then(|resume| resume.centre);
+        self.view.centre = hello.resume.and_then(|resume| resume.centre);
         self.skip_from = hello.skip_from;
         Ok(Status { newest })
     }
@@ -135,7 +150,7 @@ impl Session {
         let (follow, newest) = (self.follow?, current(recent)?.certified.tick());
         let skips = self.next <= newest && api::may_skip(self.next, self.skip_from, newest);
         let saved = recent.get(if skips { newest } else { self.next })?;
-        let held = self.centre.zip(saved.executed.as_deref()).filter(|_| !skips);
+        let held = self.view.centre.zip(saved.executed.as_deref()).filter(|_| !skips);
         let centre = match (follow, held) {
             (Follow::Ticks, _) => return None,
             (Follow::Area(area), _) => area,
@@ -145,8 +160,9 @@ impl Session {
             (Follow::Citizen(id), _) => saved.world.area_of(id)?,
         };
         let (side, held) = (self.founding.world.areas_per_side, held.map(|(centre, _)| centre));
-        let length =
-            || saved.world.new_scenes_length((centre, side), follow.viewer(), held, &self.meter);
+        let length = || {
+            saved.world.new_scenes_length((centre, side), follow.viewer(), held, &self.view.meter)
+        };
         (held != Some(centre)).then(length)
     }
 
@@ -159,7 +175,8 @@ impl Session {
             return self.poll_recall(recent, newest);
         }
         if api::may_skip(self.next, self.skip_from, newest) {
-            (self.next, self.centre) = (newest, None);
+            self.next = newest;
+            self.view.centre = None;
         }
         let Some(saved) = recent.get(self.next) else {
             return match self.next {
@@ -232,7 +249,7 @@ impl Session {
             return Reply::Goodbye(Goodbye::NotReady);
         }
         self.next += 1;
-        self.centre = None;
+        self.view.centre = None;
         Reply::Update(Update {
             certificate: past.certified.certificate().clone(),
             receipts: self.citizen().map(|citizen| past.receipts.prove(citizen)),
@@ -246,29 +263,74 @@ impl Session {
     }
 
     fn update(&mut self, saved: &SavedTick, receipts: &Receipts) -> Reply {
-        // A state that was loaded, not executed, has no deltas.
-        let held = self.centre.zip(saved.executed.as_deref());
+        let (body, view) = self.body(&saved.world, saved.executed.as_deref(), receipts);
+        self.view = view;
+        self.next += 1;
+        let Body { receipts, record, surroundings } = body;
+        let certificate = saved.certified.certificate().clone();
+        Reply::Update(Update { certificate, receipts, record, surroundings })
+    }
+
+    /// The next tick's update, and what the player will hold after it. `executed` is `None` for a
+    /// state that was loaded, which has no deltas.
+    fn body(
+        &self,
+        world: &World,
+        executed: Option<&Executed>,
+        receipts: &Receipts,
+    ) -> (Body, View) {
+        let mut view = self.view;
+        let held = view.centre.zip(executed);
         let receipts = self.citizen().map(|citizen| receipts.prove(citizen));
         let mut record = None;
         match self.follow {
             Some(Follow::Citizen(citizen)) => {
                 // A receipt always changes the record, since it uses a number.
                 if held.is_none_or(|(_, tick)| tick.changed.binary_search(&citizen).is_ok()) {
-                    record = Some(saved.world.prove_entity(citizen));
-                    self.centre = saved.world.area_of(citizen);
+                    record = Some(world.prove_entity(citizen));
+                    view.centre = world.area_of(citizen);
                 }
             }
-            Some(Follow::Area(area)) => self.centre = Some(area),
-            Some(Follow::Ticks) | None => self.centre = None,
+            Some(Follow::Area(area)) => view.centre = Some(area),
+            Some(Follow::Ticks) | None => view.centre = None,
         }
         let held = held.map(|(centre, tick)| (centre, &tick.deltas));
-        let (side, viewer) =
-            (self.founding.world.areas_per_side, self.follow.map_or(0, Follow::viewer));
-        let surroundings = self
+        let side = self.founding.world.areas_per_side;
+        let viewer = self.follow.map_or(0, Follow::viewer);
+        let surroundings = view
             .centre
-            .map(|centre| saved.world.surroundings((centre, side), viewer, held, &mut self.meter));
+            .map(|centre| world.surroundings((centre, side), viewer, held, &mut view.meter));
+        (Body { receipts, record, surroundings }, view)
+    }
+
+    /// Makes the next update ahead of its certificate, if it consists of proofs and of the tick's
+    /// own deltas. Such an update has a few kB to itself. Whole or thinned scenes would be copies,
+    /// which must be paid for first.
+    pub(crate) fn prepare(&self, executed: &Executed) -> Option<Prepared> {
+        let centre = self.view.centre?;
+        let has_moved = |citizen| {
+            executed.changed.binary_search(&citizen).is_ok()
+                && executed.world.area_of(citizen) != Some(centre)
+        };
+        if executed.header.tick != self.next
+            || self.view.meter.thinning() > 0
+            || self.citizen().is_some_and(has_moved)
+        {
+            return None;
+        }
+        let (body, view) = self.body(&executed.world, Some(executed), &executed.receipts);
+        (view.meter.thinning() == 0)
+            .then(|| Prepared { sealed: Sealed::new(executed.header, &body), view })
+    }
+
+    /// Stands in for [`Self::poll`], if the newest tick is the next one and is the one that was prepared.
+    pub(crate) fn release(&mut self, prepared: Prepared, recent: &Recent) -> Option<Frame> {
+        let certified = &current(recent)?.certified;
+        if certified.tick() != self.next || !prepared.sealed.is_opened_by(certified) {
+            return None;
+        }
+        self.view = prepared.view;
         self.next += 1;
-        let certificate = saved.certified.certificate().clone();
-        Reply::Update(Update { certificate, receipts, record, surroundings })
+        Some(prepared.sealed.open(certified))
     }
 }

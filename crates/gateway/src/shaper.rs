@@ -6,10 +6,10 @@
 //! Each rate is first split between running streams and all else. Anybody can ask for a crowd and
 //! hang up, at no cost, but to take from the streams' half it has to stay and read.
 
-use crate::{Fair, occupancy::Visitor, server::now};
+use crate::{Fair, clock::now, occupancy::Visitor};
 use hollowmere_network::{Budget, time::Instant};
 use parking_lot::Mutex;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeSet, HashMap};
 use tokio::{
     sync::{Notify, oneshot},
     time::timeout,
@@ -23,7 +23,7 @@ const REQUEST: u64 = 1;
 
 struct Schedule<T> {
     per_address_per_s: u64,
-    addresses: BTreeMap<u64, Line<T>>,
+    addresses: HashMap<u64, Line<T>>,
     /// The addresses at which pieces wait, by when they are out of debt.
     due: BTreeSet<(Instant, u64)>,
     all: Line<T>,
@@ -45,7 +45,7 @@ impl<T> Schedule<T> {
     fn new(per_s: u64, per_address_per_s: u64) -> Self {
         Self {
             per_address_per_s,
-            addresses: BTreeMap::new(),
+            addresses: HashMap::new(),
             due: BTreeSet::new(),
             all: Line::new(per_s),
         }

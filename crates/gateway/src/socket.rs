@@ -4,16 +4,16 @@
 //! it would copy each into a buffer that it never shrinks: the header that it makes and the reply's
 //! shared parts go straight to the kernel.
 
-use crate::{
-    occupancy::{Held, Visitor},
-    server::PATIENCE,
-};
+use crate::{frame::Frame, limits::PATIENCE, occupancy::Visitor};
 use bytes::Bytes;
 use futures::{FutureExt, SinkExt, StreamExt};
-use hollowmere_protocol::api::{self, Goodbye, Reply, SceneUpdate};
+use hollowmere_protocol::{
+    api::{self, Goodbye, Reply},
+    encode,
+};
 use socket2::SockRef;
 use std::{
-    io::{self, IoSlice, Write},
+    io::{self, IoSlice},
     time::Duration,
 };
 use tokio::{
@@ -47,8 +47,6 @@ const WIRE_BYTES_MAX: u64 = MESSAGE_BYTES_MAX as u64 + 1024;
 pub(crate) const UNSENT_BYTES_MAX: u32 = 32 << 10;
 /// What the kernel holds for a socket that takes no more: that, and the packet that it was filling.
 const STALLED_BYTES: u64 = UNSENT_BYTES_MAX as u64 + (64 << 10);
-/// A smaller part is quicker to copy than to share.
-const SHARED_BYTES_MIN: usize = 2 << 10;
 
 pub(crate) struct Socket {
     stream: WebSocketStream<Join<Take<OwnedReadHalf>, OwnedWriteHalf>>,
@@ -68,14 +66,6 @@ pub(crate) struct Received {
     /// `None` for a ping or a pong. Text counts as no bytes, which are malformed.
     pub payload: Option<Bytes>,
     pub wire_bytes: u64,
-}
-
-/// An encoded reply.
-pub(crate) struct Frame {
-    own: Vec<u8>,
-    shared: Vec<Bytes>,
-    /// Where in `own` each shared part belongs.
-    gaps: Vec<usize>,
 }
 
 impl Socket {
@@ -122,7 +112,8 @@ impl Socket {
     pub async fn send(&mut self, frame: &Frame, visitor: &Visitor) -> Result<(), Ended> {
         let header = header(OpCode::Data(Data::Binary), frame.len());
         let mut slices = frame.slices(&header);
-        let (mut slices, mut stalled) = (&mut slices[..], None);
+        let mut slices = &mut slices[..];
+        let mut stalled = None;
         self.is_torn = true;
         // The library may have written half of a pong.
         timeout(PATIENCE, self.stream.flush()).await.map_err(|_| Ended::TimedOut)??;
@@ -157,9 +148,9 @@ impl Socket {
     }
 
     async fn say(&mut self, goodbye: Goodbye) -> io::Result<()> {
-        let frame = Frame::new(&Reply::Goodbye(goodbye));
+        let frame = encode(&Reply::Goodbye(goodbye));
         let mut bytes = header(OpCode::Data(Data::Binary), frame.len());
-        bytes.extend(frame.own.into_iter().chain(header(OpCode::Control(Control::Close), 0)));
+        bytes.extend(frame.into_iter().chain(header(OpCode::Control(Control::Close), 0)));
         self.is_torn = true;
         let _ = self.stream.flush().await;
         let io = self.stream.get_mut();
@@ -173,7 +164,8 @@ impl Socket {
 }
 
 fn header(opcode: OpCode, length: usize) -> Vec<u8> {
-    let (header, mut bytes) = (FrameHeader { opcode, ..FrameHeader::default() }, Vec::new());
+    let header = FrameHeader { opcode, ..FrameHeader::default() };
+    let mut bytes = Vec::with_capacity(header.len(length as u64));
     header.format(length as u64, &mut bytes).expect("writing to memory cannot fail");
     bytes
 }
@@ -187,63 +179,5 @@ impl From<Error> for Ended {
             Error::Protocol(_) | Error::Utf8(_) => Self::With(Goodbye::Malformed),
             _ => Self::Closed,
         }
-    }
-}
-
-impl Frame {
-    pub fn new(reply: &Reply) -> Self {
-        let mut shared = Vec::new();
-        if let Reply::Update(update) = reply {
-            for scene in update.surroundings.iter().flat_map(|around| &around.scenes) {
-                let bytes = match scene {
-                    SceneUpdate::Delta(delta) => &delta.0,
-                    SceneUpdate::Whole(scene) => &scene.0,
-                };
-                if bytes.len() >= SHARED_BYTES_MIN {
-                    shared.push(bytes.clone());
-                }
-            }
-        }
-        let length = borsh::object_length(reply).expect("a reply can be encoded");
-        let own = Vec::with_capacity(length - shared.iter().map(Bytes::len).sum::<usize>());
-        let mut frame = Self { own, shared, gaps: Vec::new() };
-        borsh::to_writer(&mut frame, reply).expect("writing to memory cannot fail");
-        frame.shared.truncate(frame.gaps.len());
-        frame
-    }
-
-    pub fn len(&self) -> usize {
-        self.own.len() + self.shared.iter().map(Bytes::len).sum::<usize>()
-    }
-
-    /// Counts this frame's memory against the visitor.
-    pub fn hold(&self, visitor: &Visitor) -> Held {
-        visitor.hold(self.own.capacity() as u64, &self.shared)
-    }
-
-    fn slices<'a>(&'a self, header: &'a [u8]) -> Vec<IoSlice<'a>> {
-        let (mut slices, mut from) = (Vec::with_capacity(2 * self.gaps.len() + 2), 0);
-        slices.push(IoSlice::new(header));
-        for (&gap, part) in self.gaps.iter().zip(&self.shared) {
-            slices.extend([IoSlice::new(&self.own[from..gap]), IoSlice::new(part)]);
-            from = gap;
-        }
-        slices.push(IoSlice::new(&self.own[from..]));
-        slices
-    }
-}
-
-/// The encoder passes a shared part on as it lies in memory, which is how we know it.
-impl Write for Frame {
-    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        match self.shared.get(self.gaps.len()) {
-            Some(part) if std::ptr::eq(&part[..], bytes) => self.gaps.push(self.own.len()),
-            _ => self.own.extend_from_slice(bytes),
-        }
-        Ok(bytes.len())
-    }
-
-    fn flush(&mut self) -> io::Result<()> {
-        Ok(())
     }
 }

@@ -6,7 +6,7 @@ pub use hollowmere_history::TickReceipts;
 use hollowmere_network::{Topic, watch};
 use hollowmere_protocol::{CheckedAction, Founding, Tick, api::Reason};
 use hollowmere_witness::Handle;
-pub use hollowmere_witness::{Recent, SavedTick, Status};
+pub use hollowmere_witness::{Recent, SavedTick, Status, Upcoming};
 use std::sync::Arc;
 
 /// A [`Handle`], outside of tests and trials.
@@ -14,6 +14,11 @@ pub trait Source: Send + Sync + 'static {
     fn founding(&self) -> &Arc<Founding>;
 
     fn watch(&self) -> watch::Receiver<Arc<Recent>>;
+
+    /// A source that never names an upcoming tick is served just as well, only later.
+    fn watch_upcoming(&self) -> watch::Receiver<Option<Arc<Upcoming>>> {
+        watch::channel(None).1
+    }
 
     /// The units of work that [`Self::submit`] would take now.
     fn room(&self) -> usize;
@@ -36,6 +41,10 @@ impl Source for Handle {
 
     fn watch(&self) -> watch::Receiver<Arc<Recent>> {
         self.watch()
+    }
+
+    fn watch_upcoming(&self) -> watch::Receiver<Option<Arc<Upcoming>>> {
+        self.watch_upcoming()
     }
 
     fn room(&self) -> usize {

@@ -1,11 +1,13 @@
-//! Drives a [`Session`] for each WebSocket, and wakes them all when a tick is saved.
+//! Drives a [`Session`] for each WebSocket.
 
 use crate::{
     Gateway, Next, Reading, Recent, Refusals, Session, TickReceipts,
+    clock::now,
+    frame::Frame,
+    limits::PATIENCE,
     occupancy::Visitor,
-    server::{PATIENCE, now, now_us},
-    socket::{Ended, Frame, Received, Socket},
-    source::current,
+    session::Prepared,
+    socket::{Ended, Received, Socket},
 };
 use futures::{
     FutureExt,
@@ -14,33 +16,22 @@ use futures::{
 use hollowmere_network::Budget;
 use hollowmere_protocol::{
     ActionId, Tick,
-    api::{Follow, Goodbye, HEARTBEAT_MS, Reason, Refusal, Reply},
+    api::{Goodbye, Reason, Refusal, Reply},
 };
-use parking_lot::Mutex;
-use slab::Slab;
 use std::{
-    collections::BTreeMap,
     convert::Infallible,
     future::pending,
     pin::pin,
-    sync::{
-        Arc,
-        atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed},
-    },
+    sync::{Arc, atomic::Ordering::Relaxed},
     task::Poll,
     time::{Duration, UNIX_EPOCH},
 };
 use tokio::{
-    runtime::Handle,
     sync::{Notify, mpsc},
     task::yield_now,
-    time::{Instant, sleep, timeout_at},
+    time::sleep,
 };
 
-/// About a millisecond's work.
-const WAKE_AT_ONCE: usize = 32;
-/// The head start over idle citizens: more than 200 players of one address have receipts at one witness.
-const IDLE_TURNS: u32 = 64;
 /// A flood gets this many frames read before every other connection has had its turn.
 const FRAMES_AT_ONCE: u64 = 4;
 /// A longer message counts as several, since it may be made of empty fragments.
@@ -51,84 +42,17 @@ const CUT_OFF_MESSAGES: u64 = 100;
 /// So many bytes of whole scenes cost about as much to copy as the rest of an update costs to make.
 const UNPAID_BYTES_MAX: u64 = 8 << 10;
 
-/// Everyone who said hello. One task wakes them, so that none needs a timer, and so that it can pick the order.
-#[derive(Default)]
-pub struct Seats {
-    taken: Mutex<Slab<Seat>>,
-    woken_at_us: AtomicU64,
-    delivery_us: AtomicU64,
-}
-
-struct Seat {
-    follow: Follow,
-    network: u64,
-    bell: Arc<Notify>,
-}
-
-pub async fn announce(gateway: Arc<Gateway>) {
-    let mut watch = gateway.source.watch();
-    let heartbeat = Duration::from_millis(HEARTBEAT_MS);
-    let (mut announced, mut deadline) = (None, Instant::now() + heartbeat);
-    loop {
-        let changed = timeout_at(deadline, watch.changed()).await;
-        if matches!(changed, Ok(Err(_))) {
-            tokio::time::sleep_until(deadline).await;
-        }
-        let recent = watch.borrow_and_update().clone();
-        let newest = current(&recent).map(|newest| newest.certified.tick());
-        if newest.is_some_and(|tick| announced != Some(tick)) || Instant::now() >= deadline {
-            (announced, deadline) = (newest, Instant::now() + heartbeat);
-            gateway.wake(&recent);
-            for shaper in gateway.shapers() {
-                shaper.forget_idle();
-            }
-        }
-    }
-}
-
-impl Gateway {
-    /// Networks take turns, so that one network's thousands of streams delay only its own.
-    /// Those who wait for a receipt start before those who do not.
-    ///
-    /// They are woken a few at a time. A task that waits in the runtime's queue reads nothing, so waking all
-    /// at once would hold up the very actions that are in a hurry for the next boundary.
-    fn wake(&self, recent: &Recent) {
-        self.counters.delivery_us.store(self.seats.delivery_us.swap(0, Relaxed), Relaxed);
-        self.seats.woken_at_us.store(now_us(), Relaxed);
-        let executed = recent.newest().and_then(|newest| newest.executed.as_deref());
-        let (mut bells, mut counts) = (Vec::new(), BTreeMap::<_, u32>::new());
-        for (_, seat) in self.seats.taken.lock().iter() {
-            let is_idle = match (seat.follow, executed) {
-                (Follow::Citizen(id), Some(tick)) => tick.receipts.of(id).is_empty(),
-                _ => false,
-            };
-            let turn = counts.entry((is_idle, seat.network)).or_default();
-            *turn += 1;
-            bells.push((*turn + if is_idle { IDLE_TURNS } else { 0 }, seat.bell.clone()));
-        }
-        bells.sort_by_key(|&(rank, _)| rank);
-        let line = Arc::new((bells, AtomicUsize::new(0)));
-        for _ in 0..Handle::current().metrics().num_workers() {
-            let line = line.clone();
-            tokio::spawn(async move {
-                while let Some(few) = line.0.chunks(WAKE_AT_ONCE).nth(line.1.fetch_add(1, Relaxed))
-                {
-                    few.iter().for_each(|(_, bell)| bell.notify_one());
-                    // Comes back once this thread has served them, and has looked at its sockets.
-                    yield_now().await;
-                }
-            });
-        }
-    }
-}
-
 struct Stream {
     gateway: Arc<Gateway>,
     socket: Socket,
     session: Session,
     visitor: Visitor,
-    bell: Arc<Notify>,
-    seat: Option<usize>,
+    wake: Arc<Notify>,
+    /// `None` before the hello.
+    audience_key: Option<usize>,
+    /// The audience's last round in which this stream has sent something.
+    round: u64,
+    prepared: Option<Prepared>,
     reading: Reading<'static>,
     /// Whole scenes are paid for before they are made. Actions and heartbeats go on meanwhile.
     paying: Option<BoxFuture<'static, u64>>,
@@ -143,8 +67,10 @@ pub async fn serve(gateway: Arc<Gateway>, socket: Socket, visitor: Visitor) {
     let mut stream = Stream {
         session: Session::new(gateway.source.founding().clone()),
         visitor: visitor.clone(),
-        bell: Arc::default(),
-        seat: None,
+        wake: Arc::default(),
+        audience_key: None,
+        round: 0,
+        prepared: None,
         reading: Reading::default(),
         paying: None,
         prepaid_bytes: 0,
@@ -181,17 +107,18 @@ impl Stream {
 
     async fn run(&mut self) -> Result<Infallible, Ended> {
         loop {
-            let is_seated = self.seat.is_some();
+            let said_hello = self.audience_key.is_some();
             let impatience =
-                async || if is_seated { pending().await } else { Box::pin(sleep(PATIENCE)).await };
+                async || if said_hello { pending().await } else { Box::pin(sleep(PATIENCE)).await };
             tokio::select! {
                 biased;
-                () = self.bell.notified() => self.handle_bell().await?,
+                () = self.wake.notified() => self.handle_wake().await?,
                 Some((id, reason)) = self.refusals.1.recv() => self.refuse(id, reason).await?,
                 received = self.socket.recv() => self.handle_message(received?).await?,
                 (tick, past) = self.reading.done() => Box::pin(self.handle_past(tick, past)).await?,
                 Some(bytes) = OptionFuture::from(self.paying.as_mut()) => {
-                    (self.paying, self.prepaid_bytes) = (None, self.prepaid_bytes + bytes);
+                    self.paying = None;
+                    self.prepaid_bytes += bytes;
                     Box::pin(self.send_updates()).await?;
                 }
                 () = impatience() => return Err(Ended::With(Goodbye::BadHello)),
@@ -199,15 +126,40 @@ impl Stream {
         }
     }
 
-    async fn handle_bell(&mut self) -> Result<(), Ended> {
-        if !self.send_updates().await? {
+    /// The audience wakes a stream twice in a tick: to prepare its update, and to send it.
+    async fn handle_wake(&mut self) -> Result<(), Ended> {
+        let round = self.gateway.audience.round();
+        if std::mem::replace(&mut self.round, round) == round {
+            self.prepare();
+            return Ok(());
+        }
+        if !self.send_prepared().await? && !self.send_updates().await? {
             let heartbeat = self.session.heartbeat(&self.gateway.recent());
             self.send(heartbeat).await?;
         }
-        let seats = &self.gateway.seats;
-        let delay_us = now_us().saturating_sub(seats.woken_at_us.load(Relaxed));
-        seats.delivery_us.fetch_max(delay_us, Relaxed);
+        self.gateway.audience.note_delivery();
         Ok(())
+    }
+
+    fn prepare(&mut self) {
+        let Some(upcoming) = self.gateway.audience.upcoming() else { return };
+        self.prepared = self.session.prepare(&upcoming.executed);
+        self.gateway.counters.updates_prepared.fetch_add(self.prepared.is_some().into(), Relaxed);
+    }
+
+    /// Returns whether there was an update that could be sent.
+    async fn send_prepared(&mut self) -> Result<bool, Ended> {
+        let Some(prepared) = self.prepared.take() else { return Ok(false) };
+        let Some(frame) = self.session.release(prepared, &self.gateway.recent()) else {
+            return Ok(false);
+        };
+        self.gateway.counters.updates.fetch_add(1, Relaxed);
+        self.gateway.counters.updates_released.fetch_add(1, Relaxed);
+        self.write(frame, 0).await?;
+        if self.session.is_recalling() {
+            Box::pin(self.send_updates()).await?;
+        }
+        Ok(true)
     }
 
     /// Returns whether there were any. Never waits for history.
@@ -280,10 +232,11 @@ impl Stream {
 
     async fn handle_message(&mut self, message: Received) -> Result<(), Ended> {
         self.handle_frame(message).await?;
-        if let (None, Some(follow)) = (self.seat, self.session.follow()) {
-            let (network, bell) = (self.visitor.sender.origin.network(), self.bell.clone());
-            self.seat =
-                Some(self.gateway.seats.taken.lock().insert(Seat { follow, network, bell }));
+        if let (None, Some(follow)) = (self.audience_key, self.session.follow()) {
+            let network = self.visitor.sender.origin.network();
+            self.audience_key =
+                Some(self.gateway.audience.join(follow, network, self.wake.clone()));
+            self.round = self.gateway.audience.round();
             self.gateway.counters.players.fetch_add(1, Relaxed);
             Box::pin(self.send_updates()).await?;
         } else if self.session.is_recalling() {
@@ -327,25 +280,30 @@ impl Stream {
     }
 
     async fn send(&mut self, reply: Reply) -> Result<(), Ended> {
-        let Self { gateway, socket, visitor, .. } = self;
         let mut prepaid_bytes = 0;
         match reply {
             Reply::Goodbye(goodbye) => return Err(Ended::With(goodbye)),
-            Reply::Refusal(refusal) => gateway.count_refusal(refusal.reason),
+            Reply::Refusal(refusal) => self.gateway.count_refusal(refusal.reason),
             Reply::Update(_) => {
-                gateway.counters.updates.fetch_add(1, Relaxed);
+                self.gateway.counters.updates.fetch_add(1, Relaxed);
                 prepaid_bytes = std::mem::take(&mut self.prepaid_bytes);
             }
             _ => {}
         }
         let frame = Frame::new(&reply);
         drop(reply);
+        self.write(frame, prepaid_bytes).await
+    }
+
+    async fn write(&mut self, frame: Frame, prepaid_bytes: u64) -> Result<(), Ended> {
+        let Self { gateway, socket, visitor, .. } = self;
+        let length = frame.len() as u64;
         let mut sending = pin!(async {
             gateway
                 .player_bytes
-                .pay_for_stream(visitor, (frame.len() as u64).saturating_sub(prepaid_bytes))
+                .pay_for_stream(visitor, length.saturating_sub(prepaid_bytes))
                 .await;
-            gateway.counters.bytes_sent.fetch_add(frame.len() as u64, Relaxed);
+            gateway.counters.bytes_sent.fetch_add(length, Relaxed);
             socket.send(&frame, visitor).await
         });
         if let Poll::Ready(sent) = futures::poll!(&mut sending) {
@@ -358,8 +316,8 @@ impl Stream {
 
 impl Drop for Stream {
     fn drop(&mut self) {
-        if let Some(seat) = self.seat {
-            self.gateway.seats.taken.lock().remove(seat);
+        if let Some(key) = self.audience_key {
+            self.gateway.audience.leave(key);
             self.gateway.counters.players.fetch_sub(1, Relaxed);
         }
     }

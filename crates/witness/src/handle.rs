@@ -8,7 +8,7 @@ use bytes::Bytes;
 use hollowmere_history::{History, TickReceipts};
 use hollowmere_network::{Topic, watch};
 use hollowmere_ordering::{Busy, Door};
-use hollowmere_protocol::{Certified, CheckedAction, Founding, Tick};
+use hollowmere_protocol::{Certified, CheckedAction, Founding, Inputs, Tick};
 use hollowmere_state::{Executed, World};
 use parking_lot::Mutex;
 use std::{collections::VecDeque, sync::Arc};
@@ -20,6 +20,12 @@ pub struct SavedTick {
     /// `None` for a state that was loaded or downloaded; its receipts are in history, if anywhere.
     pub executed: Option<Arc<Executed>>,
     pub stages: Stages,
+}
+
+/// The tick after the newest certified one. It is executed, but has no certificate and may be undone.
+pub struct Upcoming {
+    pub inputs: Arc<Inputs>,
+    pub executed: Arc<Executed>,
 }
 
 /// The newest saved ticks: consecutive, and oldest first.
@@ -92,6 +98,7 @@ pub(crate) struct Stores {
 pub struct Handle {
     pub(crate) founding: Arc<Founding>,
     pub(crate) recent: watch::Receiver<Arc<Recent>>,
+    pub(crate) upcoming: watch::Receiver<Option<Arc<Upcoming>>>,
     pub(crate) status: watch::Receiver<Status>,
     pub(crate) stores: watch::Receiver<Option<Stores>>,
     pub(crate) door: Door,
@@ -110,6 +117,11 @@ impl Handle {
     /// Wakes on each change. A reader may miss many ticks at once, and finds those in history.
     pub fn watch(&self) -> watch::Receiver<Arc<Recent>> {
         self.recent.clone()
+    }
+
+    /// For preparing what to send. Nothing of it may be shown until a certificate names its header.
+    pub fn watch_upcoming(&self) -> watch::Receiver<Option<Arc<Upcoming>>> {
+        self.upcoming.clone()
     }
 
     pub fn status(&self) -> Status {

@@ -14,7 +14,7 @@ mod pipeline;
 pub mod snapshot;
 mod status;
 
-pub use handle::{Handle, Recent, SavedTick};
+pub use handle::{Handle, Recent, SavedTick, Upcoming};
 pub use hollowmere_ordering::Work;
 pub use hollowmere_ordering::{Busy, Door, found_log};
 pub use status::{PeerStatus, Phase, Stages, Status};
@@ -85,6 +85,7 @@ pub fn start(mut context: impl Runtime, config: Config) -> Handle {
     };
     let outlets = life::Outlets {
         recent: watch::Sender::default(),
+        upcoming: watch::Sender::default(),
         status: watch::Sender::new(Status { witness: me, ..Status::default() }),
         stores: watch::Sender::default(),
         door: Door::default(),
@@ -94,6 +95,7 @@ pub fn start(mut context: impl Runtime, config: Config) -> Handle {
     let handle = Handle {
         founding: founding.clone(),
         recent: outlets.recent.subscribe(),
+        upcoming: outlets.upcoming.subscribe(),
         status: outlets.status.subscribe(),
         stores: outlets.stores.subscribe(),
         door: outlets.door.clone(),

@@ -8,9 +8,9 @@ pub use followers::FORWARDED_ACTIONS_MAX;
 
 use crate::{
     Gateway,
-    limits::REQUEST_MESSAGES,
+    clock::now,
+    limits::{PATIENCE, REQUEST_MESSAGES},
     occupancy::{Held, Visitor},
-    server::{PATIENCE, now},
     shaper::Shaper,
     socket::{MESSAGE_BYTES_MAX, Socket},
     stream,

@@ -4,7 +4,7 @@
 pub mod port;
 pub mod town;
 
-use hollowmere_gateway::{Door, Recent, SavedTick, Sender, TickReceipts};
+use hollowmere_gateway::{Door, Recent, SavedTick, Sender, TickReceipts, Upcoming};
 use hollowmere_network::time::Instant;
 use hollowmere_protocol::{
     Action, Certified, CheckedAction, EntityId, Founding, Inputs, Tick, api::Reason,
@@ -42,10 +42,15 @@ impl Stage {
         Tick(self.ticks.len() as u64 - 1)
     }
 
-    pub fn advance(&mut self, actions: Vec<Action>) {
+    /// The next tick, which this neither certifies nor keeps.
+    pub fn execute(&self, actions: Vec<Action>) -> Upcoming {
         let (parent, inputs) = (self.ticks.last().unwrap(), Inputs::new(actions));
         let executed = self.executor.execute(&parent.world, &parent.certified.header, &inputs);
-        let executed = Arc::new(executed.unwrap());
+        Upcoming { inputs: Arc::new(inputs), executed: Arc::new(executed.unwrap()) }
+    }
+
+    pub fn advance(&mut self, actions: Vec<Action>) {
+        let executed = self.execute(actions).executed;
         let (certified, world) = (self.committee.certify(executed.header), executed.world.clone());
         self.ticks.push(Arc::new(SavedTick {
             certified,

@@ -4,7 +4,9 @@ use super::Stage;
 use bytes::Bytes;
 use futures::{SinkExt, StreamExt, future::BoxFuture};
 use hollowmere_client::Socket;
-use hollowmere_gateway::{Config, Gateway, Limits, Recent, Serving, Source, Status, TickReceipts};
+use hollowmere_gateway::{
+    Config, Gateway, Limits, Recent, Serving, Source, Status, TickReceipts, Upcoming,
+};
 use hollowmere_network::{Topic, watch};
 use hollowmere_protocol::{
     Action, CheckedAction, Founding, Tick,
@@ -19,6 +21,7 @@ pub struct Backstage {
     pub founding: Arc<Founding>,
     pub stage: Mutex<Stage>,
     pub recent: watch::Sender<Arc<Recent>>,
+    pub upcoming: watch::Sender<Option<Arc<Upcoming>>>,
     /// `None` for a lane that is full.
     pub lane: Mutex<Option<Vec<Action>>>,
     /// History answers nobody while a test holds this for writing.
@@ -32,6 +35,7 @@ impl Backstage {
         let backstage = Arc::new(Self {
             founding: stage.founding.clone(),
             recent: watch::Sender::new(stage.recent(stage.newest()).into()),
+            upcoming: watch::Sender::default(),
             stage: stage.into(),
             lane: Some(Vec::new()).into(),
             history_gate: tokio::sync::RwLock::default(),
@@ -68,6 +72,10 @@ impl Source for Backstage {
 
     fn watch(&self) -> watch::Receiver<Arc<Recent>> {
         self.recent.subscribe()
+    }
+
+    fn watch_upcoming(&self) -> watch::Receiver<Option<Arc<Upcoming>>> {
+        self.upcoming.subscribe()
     }
 
     fn room(&self) -> usize {

@@ -52,6 +52,7 @@ pub enum Error {
 #[derive(Clone)]
 pub struct Outlets {
     pub recent: watch::Sender<Arc<Recent>>,
+    pub upcoming: watch::Sender<Option<Arc<crate::Upcoming>>>,
     pub status: watch::Sender<Status>,
     pub stores: watch::Sender<Option<Stores>>,
     pub door: Door,

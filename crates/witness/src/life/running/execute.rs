@@ -11,7 +11,7 @@ use hollowmere_network::{
 };
 use hollowmere_protocol::Tick;
 use hollowmere_state::ExecuteError;
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 /// History and the keeper may lag this far before execution waits for them.
 const UNKEPT_TICKS_MAX: u64 = 256;
@@ -137,6 +137,14 @@ impl<E: Runtime> Running<'_, E> {
             let _ = self.write.send(Write::Certified { run, certified, is_in_history });
         }
         self.local = self.local.split_off(&(base + 1));
+        if let Some(run) = self.pipeline.run_mut(base + 1) {
+            self.life.outlets.upcoming.send_if_modified(|old| {
+                let is_new = old.as_ref().is_none_or(|old| old.executed.header != run.header());
+                let (inputs, executed) = (run.inputs.clone(), run.executed.clone());
+                *old = Some(Arc::new(crate::Upcoming { inputs, executed }));
+                is_new
+            });
+        }
         stranded
     }
 

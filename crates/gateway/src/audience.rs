@@ -1,0 +1,190 @@
+//! All streams that said hello, and the task that wakes them.
+//!
+//! One task wakes them all, so that none needs a timer, and so that it can pick the order. A *round*
+//! begins with each saved tick, or when a heartbeat is due, and every stream then sends something.
+//! Between rounds the streams are woken once more, to prepare their updates of the upcoming tick.
+
+use crate::{Gateway, Upcoming, clock::now_us, source::current};
+use hollowmere_host::watch;
+use hollowmere_protocol::api::{Follow, HEARTBEAT_MS};
+use hollowmere_state::Executed;
+use parking_lot::{Mutex, RwLock};
+use slab::Slab;
+use std::{
+    collections::HashMap,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, AtomicUsize, Ordering::SeqCst},
+    },
+    time::Duration,
+};
+use tokio::{
+    runtime::Handle,
+    sync::Notify,
+    task::{JoinSet, yield_now},
+    time::{Instant, sleep_until},
+};
+
+/// About a millisecond's work.
+const WAKE_AT_ONCE: usize = 32;
+/// The head start over idle citizens: more than 200 players of one address have receipts at one witness.
+const IDLE_TURNS: u32 = 64;
+
+#[derive(Default)]
+pub(crate) struct Audience {
+    members: Mutex<Members>,
+    upcoming: RwLock<Option<Arc<Upcoming>>>,
+    round: AtomicU64,
+    round_began_us: AtomicU64,
+    delivery_us: AtomicU64,
+}
+
+#[derive(Default)]
+struct Members {
+    all: Slab<Member>,
+    /// The order of the next round, if that was worked out ahead. Whoever joins since comes last.
+    next_order: Option<Vec<Arc<Notify>>>,
+}
+
+struct Member {
+    follow: Follow,
+    network: u64,
+    wake: Arc<Notify>,
+}
+
+impl Audience {
+    /// Returns the key to leave with.
+    pub fn join(&self, follow: Follow, network: u64, wake: Arc<Notify>) -> usize {
+        let mut members = self.members.lock();
+        if let Some(order) = &mut members.next_order {
+            order.push(wake.clone());
+        }
+        members.all.insert(Member { follow, network, wake })
+    }
+
+    pub fn leave(&self, key: usize) {
+        self.members.lock().all.remove(key);
+    }
+
+    pub fn round(&self) -> u64 {
+        self.round.load(SeqCst)
+    }
+
+    /// The tick to prepare, until the next round begins.
+    pub fn upcoming(&self) -> Option<Arc<Upcoming>> {
+        self.upcoming.read().clone()
+    }
+
+    /// A stream has written what this round asked of it.
+    pub fn note_delivery(&self) {
+        let delay_us = now_us().saturating_sub(self.round_began_us.load(SeqCst));
+        self.delivery_us.fetch_max(delay_us, SeqCst);
+    }
+
+    fn begin_round(&self, newest: Option<&Executed>, wakers: &mut JoinSet<()>) {
+        *self.upcoming.write() = None;
+        self.round_began_us.store(now_us(), SeqCst);
+        self.round.fetch_add(1, SeqCst);
+        let mut members = self.members.lock();
+        wake(members.next_order.take().unwrap_or_else(|| members.order(newest)), wakers);
+    }
+
+    fn begin_preparing(&self, upcoming: Arc<Upcoming>, wakers: &mut JoinSet<()>) {
+        let mut members = self.members.lock();
+        let order = members.order(Some(&upcoming.executed));
+        members.next_order = Some(order.clone());
+        *self.upcoming.write() = Some(upcoming);
+        wake(order, wakers);
+    }
+}
+
+impl Members {
+    /// Networks take turns, so that one network's thousands of streams delay only its own.
+    /// Those who wait for a receipt start before those who do not.
+    fn order(&self, tick: Option<&Executed>) -> Vec<Arc<Notify>> {
+        let mut turns = HashMap::<_, u32>::with_capacity(self.all.len());
+        let mut ranked = Vec::with_capacity(self.all.len());
+        for (_, member) in &self.all {
+            let is_idle = match (member.follow, tick) {
+                (Follow::Citizen(id), Some(tick)) => tick.receipts.of(id).is_empty(),
+                _ => false,
+            };
+            let turn = turns.entry((is_idle, member.network)).or_default();
+            *turn += 1;
+            ranked.push((*turn + if is_idle { IDLE_TURNS } else { 0 }, &member.wake));
+        }
+        ranked.sort_by_key(|&(rank, _)| rank);
+        ranked.into_iter().map(|(_, wake)| wake.clone()).collect()
+    }
+}
+
+/// Wakes a few at a time. A task that waits in the runtime's queue reads nothing, so waking all at
+/// once would hold up the very actions that are in a hurry for the next boundary.
+fn wake(order: Vec<Arc<Notify>>, wakers: &mut JoinSet<()>) {
+    let shared = Arc::new((order, AtomicUsize::new(0)));
+    for _ in 0..Handle::current().metrics().num_workers() {
+        let shared = shared.clone();
+        wakers.spawn(async move {
+            let (order, next) = &*shared;
+            while let Some(few) = order.chunks(WAKE_AT_ONCE).nth(next.fetch_add(1, SeqCst)) {
+                for wake in few {
+                    wake.notify_one();
+                }
+                // Comes back once this thread has served them, and has looked at its sockets.
+                yield_now().await;
+            }
+        });
+    }
+}
+
+pub(crate) async fn announce(gateway: Arc<Gateway>) {
+    let audience = &gateway.audience;
+    let mut recents = gateway.source.watch();
+    let mut upcomings = gateway.source.watch_upcoming();
+    let heartbeat = Duration::from_millis(HEARTBEAT_MS);
+    let mut deadline = Instant::now() + heartbeat;
+    let mut announced = None;
+    let mut prepared = None;
+    let mut sending = JoinSet::new();
+    let mut preparing = JoinSet::new();
+    loop {
+        tokio::select! {
+            () = changed(&mut recents) => {}
+            () = changed(&mut upcomings) => {}
+            () = sleep_until(deadline) => {}
+            Some(_) = sending.join_next() => {}
+        }
+        let recent = recents.borrow_and_update().clone();
+        let newest = current(&recent).map(|newest| newest.certified.tick());
+        if newest.is_some_and(|tick| announced != Some(tick)) || Instant::now() >= deadline {
+            announced = newest;
+            deadline = Instant::now() + heartbeat;
+            // Whoever has not prepared by now makes its update when its turn to send comes.
+            preparing = JoinSet::new();
+            gateway.counters.delivery_us.store(audience.delivery_us.swap(0, SeqCst), SeqCst);
+            let executed = recent.newest().and_then(|newest| newest.executed.as_deref());
+            audience.begin_round(executed, &mut sending);
+            for shaper in gateway.shapers() {
+                shaper.forget_idle();
+            }
+        }
+        // At most once between two rounds, however often the tick is executed anew, and never
+        // while players still wait for a tick that is certified.
+        if let Some(upcoming) = upcomings.borrow_and_update().clone()
+            && newest.is_some_and(|tick| tick + 1 == upcoming.executed.header.tick)
+            && prepared != Some(upcoming.executed.header)
+            && preparing.is_empty()
+            && sending.is_empty()
+        {
+            prepared = Some(upcoming.executed.header);
+            audience.begin_preparing(upcoming, &mut preparing);
+        }
+    }
+}
+
+/// A source that has ended changes no more, but its players still get heartbeats.
+async fn changed<T>(watch: &mut watch::Receiver<T>) {
+    if watch.changed().await.is_err() {
+        std::future::pending().await
+    }
+}
