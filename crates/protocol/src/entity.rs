@@ -28,6 +28,20 @@ pub fn entity_leaf(record: &[u8], pages: &Hash) -> Hash {
     Hash(Domain::ENTITY.hasher().update(&pages.0).update(record).finalize().into())
 }
 
+/// As [`entity_leaf`] of each record and its pages' hash, but quicker.
+pub fn entity_leaves(entities: &[(&[u8], Hash)]) -> Vec<Hash> {
+    let mut leaves = Domain::ENTITY.hash_each_written(entities, |(record, pages), bytes| {
+        bytes.extend_from_slice(&pages.0);
+        bytes.extend_from_slice(record);
+    });
+    for (leaf, (record, pages)) in leaves.iter_mut().zip(entities) {
+        if record.is_empty() && *pages == Hash::EMPTY {
+            *leaf = Hash::EMPTY;
+        }
+    }
+    leaves
+}
+
 /// An entity as it was after some tick, or that its id was vacant.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]
 pub struct EntityProof {

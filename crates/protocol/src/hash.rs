@@ -1,13 +1,13 @@
 //! BLAKE3, keyed by the kind of thing hashed, so that no bytes can pass for another kind.
 //!
 //! The library hashes several chunks at once, in the lanes of the processor's vectors, but only those of
-//! one long input. A tick has thousands of short ones, so two functions here fill the lanes themselves.
+//! one long input. A tick has thousands of short ones, so [`Domain::hash_each`] fills the lanes itself.
 
 use crate::encoding::hex_array;
 use blake3::{
-    CHUNK_LEN, IncrementCounter,
-    hazmat::{HasherExt, Mode, merge_subtrees_non_root, merge_subtrees_root},
-    platform::{Platform, words_from_le_bytes_32},
+    BLOCK_LEN, CHUNK_LEN, IncrementCounter,
+    hazmat::{Mode, merge_subtrees_non_root, merge_subtrees_root},
+    platform::{Platform, le_bytes_from_words_32, words_from_le_bytes_32},
 };
 use borsh::BorshSerialize;
 use std::io::{BufWriter, Write};
@@ -22,6 +22,35 @@ impl Hash {
 impl Default for Hash {
     fn default() -> Self {
         Self::EMPTY
+    }
+}
+
+// BLAKE3's flags: on a chunk's first block, on its last, on the last of a whole input, and on all.
+const START: u8 = 1;
+const END: u8 = 2;
+const ROOT: u8 = 8;
+const KEYED: u8 = 16;
+
+/// Enough to fill the lanes, and few enough to stay in the processor's cache.
+const WRITTEN_AT_ONCE: usize = 256;
+
+/// Up to 1 KiB of an input.
+struct Chunk<'a> {
+    bytes: &'a [u8],
+    number: u64,
+    /// Whether the input has no other chunk.
+    is_root: bool,
+}
+
+impl Chunk<'_> {
+    fn last_flags(&self) -> u8 {
+        if self.is_root { END | ROOT } else { END }
+    }
+
+    /// The flags of its last whole block, which are none if a short block follows.
+    fn end_flags(&self) -> u8 {
+        let is_whole = !self.bytes.is_empty() && self.bytes.len().is_multiple_of(BLOCK_LEN);
+        if is_whole { self.last_flags() } else { 0 }
     }
 }
 
@@ -53,72 +82,128 @@ impl Domain {
         Hash(*blake3::keyed_hash(&self.0, bytes).as_bytes())
     }
 
-    /// As [`Self::hash`] of each, but up to sixteen at once.
-    pub(crate) fn hash_nodes(&self, inputs: &[&[u8; 128]]) -> Vec<Hash> {
-        self.chunks(inputs, 0, true).into_iter().map(Hash).collect()
+    /// As [`Self::hash`] of each, but quicker, above all for inputs of about the same length.
+    pub fn hash_each(&self, inputs: &[&[u8]]) -> Vec<Hash> {
+        let (mut chunks, mut counts) = (Vec::with_capacity(inputs.len()), Vec::new());
+        for input in inputs {
+            let count = input.len().div_ceil(CHUNK_LEN).max(1);
+            chunks.extend((0..count).map(|number| {
+                let bytes = &input[number * CHUNK_LEN..input.len().min((number + 1) * CHUNK_LEN)];
+                Chunk { bytes, number: number as u64, is_root: count == 1 }
+            }));
+            counts.push(count);
+        }
+        let mut values = self.hash_chunks(&chunks);
+        let mut rest = &mut values[..];
+        let roots = counts
+            .into_iter()
+            .map(|count| self.merge(rest.split_off_mut(..count).expect("each chunk has a value")));
+        roots.collect()
     }
 
-    /// As [`Self::hash`] of each. An input of a few chunks cannot fill the lanes, but several can.
-    pub(crate) fn hash_each(&self, inputs: &[&[u8]]) -> Vec<Hash> {
-        const CHUNKS_MAX: usize = 8;
-        let is_medium =
-            |input: &[u8]| (2 * CHUNK_LEN..CHUNKS_MAX * CHUNK_LEN).contains(&input.len());
-        let medium = || inputs.iter().filter(|input| is_medium(input));
-        let mut by_number: [_; CHUNKS_MAX] = std::array::from_fn(|number| {
-            let whole = medium().filter_map(|input| input.as_chunks::<CHUNK_LEN>().0.get(number));
-            self.chunks(&whole.collect::<Vec<_>>(), number as u64, false).into_iter()
-        });
-        let hash = |input: &&[u8]| {
-            if !is_medium(input) {
-                return self.hash(input);
+    /// As [`Self::hash_each`] of the bytes that `write` appends for each item.
+    pub fn hash_each_written<T>(
+        &self,
+        items: impl IntoIterator<Item = T>,
+        mut write: impl FnMut(T, &mut Vec<u8>),
+    ) -> Vec<Hash> {
+        let (mut items, mut bytes, mut hashes) = (items.into_iter(), Vec::new(), Vec::new());
+        loop {
+            let ranges = items.by_ref().take(WRITTEN_AT_ONCE).map(|item| {
+                let start = bytes.len();
+                write(item, &mut bytes);
+                start..bytes.len()
+            });
+            let ranges: Vec<_> = ranges.collect();
+            if ranges.is_empty() {
+                return hashes;
             }
-            let (mut values, mut count) = ([[0; 32]; CHUNKS_MAX], input.len().div_ceil(CHUNK_LEN));
-            for (number, chunk) in input.chunks(CHUNK_LEN).enumerate() {
-                values[number] = if chunk.len() == CHUNK_LEN {
-                    by_number[number].next().expect("it was hashed above")
-                } else {
-                    let offset = (number * CHUNK_LEN) as u64;
-                    self.hasher().set_input_offset(offset).update(chunk).finalize_non_root()
+            hashes.extend(self.hash_each(&Vec::from_iter(ranges.into_iter().map(|at| &bytes[at]))));
+            bytes.clear();
+        }
+    }
+
+    /// As [`Self::hash_encoded`] of each, but quicker.
+    pub fn hash_each_encoded(&self, values: impl IntoIterator<Item: BorshSerialize>) -> Vec<Hash> {
+        self.hash_each_written(values, |value, bytes| {
+            value.serialize(bytes).expect("writing to memory cannot fail")
+        })
+    }
+
+    /// The chaining value of each chunk. Lanes take only whole blocks, and equally many in each, so
+    /// chunks go side by side with those of their shape, and a short last block is added alone.
+    fn hash_chunks(&self, chunks: &[Chunk]) -> Vec<[u8; 32]> {
+        let shape =
+            |chunk: &Chunk| (chunk.number, chunk.bytes.len() / BLOCK_LEN, chunk.end_flags());
+        let mut order: Vec<_> = chunks.iter().map(shape).zip(0..).collect();
+        order.sort_by_key(|&(shape, _)| shape);
+        let mut values = vec![self.0; chunks.len()];
+        for alike in order.chunk_by(|a, b| a.0 == b.0) {
+            let (number, block_count, end) = alike[0].0;
+            let inputs = alike.iter().map(|&(_, at): &(_, usize)| chunks[at].bytes);
+            macro_rules! in_lanes {
+                ($($count:literal)*) => {
+                    match block_count {
+                        $($count => self.hash_blocks::<{ $count * BLOCK_LEN }>(inputs, number, end),)*
+                        _ => continue,
+                    }
                 };
             }
-            // Pairing from the left gives BLAKE3's tree.
-            let mode = Mode::KeyedHash(&self.0);
-            while count > 2 {
-                for at in 0..count.div_ceil(2) {
-                    values[at] = match &values[2 * at..count] {
-                        [left, right, ..] => merge_subtrees_non_root(left, right, mode),
-                        odd => odd[0],
-                    };
-                }
-                count = count.div_ceil(2);
+            let hashed = in_lanes!(1 2 3 4 5 6 7 8 9 10 11 12 13 14 15 16);
+            for (&(_, at), value) in alike.iter().zip(hashed) {
+                values[at] = value;
             }
-            Hash(merge_subtrees_root(&values[0], &values[1], mode).into())
-        };
-        inputs.iter().map(hash).collect()
+        }
+        let platform = Platform::detect();
+        for (chunk, value) in chunks.iter().zip(&mut values).filter(|it| it.0.end_flags() == 0) {
+            let (blocks, tail) = chunk.bytes.as_chunks::<BLOCK_LEN>();
+            let (mut words, mut block) = (words_from_le_bytes_32(value), [0; BLOCK_LEN]);
+            block[..tail.len()].copy_from_slice(tail);
+            let flags = KEYED | if blocks.is_empty() { START } else { 0 } | chunk.last_flags();
+            platform.compress_in_place(&mut words, &block, tail.len() as u8, chunk.number, flags);
+            *value = le_bytes_from_words_32(&words);
+        }
+        values
     }
 
-    /// Of chunks that each have this number in their input. `N` is a multiple of 64.
-    fn chunks<const N: usize>(
+    /// As [`Self::hash`] of each, but up to sixteen at once.
+    pub(crate) fn hash_nodes(&self, inputs: &[[u8; 128]]) -> Vec<[u8; 32]> {
+        self.hash_blocks::<128>(inputs.iter().map(|input| &input[..]), 0, END | ROOT)
+    }
+
+    /// Of the first `N` bytes of chunks that each have this number in their input.
+    fn hash_blocks<'a, const N: usize>(
         &self,
-        chunks: &[&[u8; N]],
+        chunks: impl Iterator<Item = &'a [u8]>,
         number: u64,
-        is_root: bool,
+        end_flags: u8,
     ) -> Vec<[u8; 32]> {
-        // BLAKE3's flags: on every block, on the first, and on the last.
-        let (keyed, start, end) = (16, 1, if is_root { 2 | 8 } else { 2 });
-        let (key, mut values) = (words_from_le_bytes_32(&self.0), vec![[0; 32]; chunks.len()]);
-        let out = values.as_flattened_mut();
-        Platform::detect().hash_many(
-            chunks,
-            &key,
-            number,
-            IncrementCounter::No,
-            keyed,
-            start,
-            end,
-            out,
-        );
+        let blocks: Vec<&[u8; N]> =
+            chunks.map(|it| it.first_chunk().expect("it is so long")).collect();
+        let (key, mut values) = (words_from_le_bytes_32(&self.0), vec![[0; 32]; blocks.len()]);
+        let (same, out) = (IncrementCounter::No, values.as_flattened_mut());
+        Platform::detect().hash_many(&blocks, &key, number, same, KEYED, START, end_flags, out);
         values
+    }
+
+    /// The hash of an input whose chunks have these values. Pairing from the left gives BLAKE3's tree.
+    fn merge(&self, mut values: &mut [[u8; 32]]) -> Hash {
+        let mode = Mode::KeyedHash(&self.0);
+        loop {
+            match values {
+                [only] => return Hash(*only),
+                [left, right] => return Hash(merge_subtrees_root(left, right, mode).into()),
+                _ => {}
+            }
+            let count = values.len().div_ceil(2);
+            for at in 0..count {
+                values[at] = match &values[2 * at..] {
+                    [left, right, ..] => merge_subtrees_non_root(left, right, mode),
+                    odd => odd[0],
+                };
+            }
+            values = &mut values[..count];
+        }
     }
 
     pub fn hash_encoded(&self, value: &(impl BorshSerialize + ?Sized)) -> Hash {
@@ -150,7 +235,7 @@ mod tests {
         let mut bytes = vec![0; 20_000];
         Domain::PAGE.hasher().finalize_xof().fill(&mut bytes);
         let inputs: Vec<_> = (0..10_000).map(|at| &bytes[at..][..at * 37 % 10_000]).collect();
-        for batch in inputs.chunks(61).chain(inputs.chunks(3)) {
+        for batch in [3, 61, 10_000].into_iter().flat_map(|count| inputs.chunks(count)) {
             let alone: Vec<_> = batch.iter().map(|input| Domain::SCENE.hash(input)).collect();
             assert_eq!(Domain::SCENE.hash_each(batch), alone);
         }

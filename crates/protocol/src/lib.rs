@@ -25,7 +25,9 @@ pub use action::{Action, ActionBody, ActionError, ActionId, CheckedAction};
 pub use certificate::{Attestation, Certificate, CertificateError, Certified, Conflict, Signers};
 pub use committee::{Committee, Committees};
 pub use encoding::{DecodeError, decode, decode_first, encode};
-pub use entity::{ENTITY_DEPTH, EntityProof, PageProof, entity_leaf, page_hash, pages_hash};
+pub use entity::{
+    ENTITY_DEPTH, EntityProof, PageProof, entity_leaf, entity_leaves, page_hash, pages_hash,
+};
 pub use fate::{Fate, FateError, FateProof};
 pub use founding::{Card, Founding, FoundingError, FoundingRecord, Roots, WorldParams};
 pub use hash::{Domain, Hash};

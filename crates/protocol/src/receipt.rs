@@ -22,6 +22,16 @@ impl Receipt {
     pub fn new(action: &Action, outcome: Bytes) -> Self {
         Self { action: action.id(), key: action.key, sequence: action.sequence, outcome }
     }
+
+    /// As [`Self::new`] for each, but quicker, and with its citizen.
+    pub fn of_each(applied: Vec<(&Action, Bytes)>) -> Vec<(EntityId, Self)> {
+        let ids = Domain::ACTION.hash_each_encoded(applied.iter().map(|(action, _)| &action.body));
+        let receipts = applied.into_iter().zip(ids).map(|((action, outcome), id)| {
+            let (key, sequence) = (action.key, action.sequence);
+            (action.citizen, Self { action: id, key, sequence, outcome })
+        });
+        receipts.collect()
+    }
 }
 
 /// One tick's receipts.
@@ -38,10 +48,9 @@ impl Receipts {
     pub fn new(receipts: impl IntoIterator<Item = (EntityId, Receipt)>) -> Self {
         let (citizens, receipts): (Vec<_>, Vec<_>) = receipts.into_iter().unzip();
         let mut rest = &receipts[..];
-        let leaves = citizens.chunk_by(|a, b| a == b).map(|run| {
-            let own = rest.split_off(..run.len()).expect("one receipt for each entry");
-            (run[0], leaf(own))
-        });
+        let runs = citizens.chunk_by(|a, b| a == b);
+        let owned = runs.clone().map(|run| rest.split_off(..run.len()).expect("they are as many"));
+        let leaves = runs.map(|run| run[0]).zip(Domain::RECEIPTS.hash_each_encoded(owned));
         let tree = Tree::build(ENTITY_DEPTH, leaves.collect());
         Self { citizens, receipts, tree }
     }

@@ -133,10 +133,8 @@ impl TickRecord {
         if self.outcomes.len() != self.inputs.len() || !in_tree {
             return Err(RecordError::Outcomes(header.tick));
         }
-        let receipts = Receipts::new(
-            applied()
-                .map(|(action, outcome)| (action.citizen, Receipt::new(action, outcome.clone()))),
-        );
+        let applied = applied().map(|(action, outcome)| (action, outcome.clone()));
+        let receipts = Receipts::new(Receipt::of_each(applied.collect()));
         if receipts.root() != header.receipts {
             return Err(RecordError::Outcomes(header.tick));
         }

@@ -13,6 +13,9 @@ use hollowmere_protocol::{EntityId, Tick};
 use hollowmere_rules::Ledger;
 use std::sync::Arc;
 
+/// The usual mix writes about 80 pages to so many entities, and those are hashed together.
+const EDITS_AT_ONCE: usize = 8 * BATCH;
+
 pub(crate) struct Draft<'a> {
     parent: &'a World,
     edits: Vec<Edit<'a>>,
@@ -85,20 +88,24 @@ impl<'a> Draft<'a> {
             .map(|edit| (edit.id, edit))
             .collect();
         threads.sort(&mut edits, |edit| edit.0);
-        let batches = threads.map(edits.chunks_mut(BATCH).collect(), |edits| {
-            touch(edits.iter().map(|(_, edit)| edit.old.record.len()));
-            touch_bytes(edits.iter().flat_map(|(_, edit)| [&edit.old.record, edit.record()]));
-            touch(edits.iter().map(|(_, edit)| edit.old.pages.len()));
-            let (mut leaves, mut pages) = (Vec::with_capacity(edits.len()), Vec::new());
+        let batches = threads.map(edits.chunks_mut(EDITS_AT_ONCE).collect(), |edits| {
+            let written = edits.iter_mut().flat_map(|(_, edit)| &mut edit.pages);
+            let pages = Page::new_each(written.map(|(_, page)| std::mem::take(page)).collect());
+            let mut unplaced = pages.iter().cloned();
+            let mut changed = Vec::with_capacity(edits.len());
             let mut sights = Sights::between(self.parent.scenes.tick, tick);
-            for (id, edit) in edits {
-                if let Some(new) = edit.finish() {
-                    sights.compare(*id, &edit.old.record, &new.record);
-                    pages.extend(new.pages_since(edit.old).map(|(_, page)| Arc::downgrade(page)));
-                    leaves.push(new.into_leaf(*id));
+            for edits in edits.chunks_mut(BATCH) {
+                touch(edits.iter().map(|(_, edit)| edit.old.record.len()));
+                touch_bytes(edits.iter().flat_map(|(_, edit)| [&edit.old.record, edit.record()]));
+                touch(edits.iter().map(|(_, edit)| edit.old.pages.len()));
+                for (id, edit) in edits {
+                    if let Some(new) = edit.finish(&mut unplaced) {
+                        sights.compare(*id, &edit.old.record, &new.record);
+                        changed.push((*id, new));
+                    }
                 }
             }
-            (leaves, sights, pages)
+            (Entity::into_leaves(changed), sights, Vec::from_iter(pages.iter().map(Arc::downgrade)))
         });
         let (leaves, sights, pages): (Vec<_>, _, Vec<_>) = batches.into_iter().collect();
         let pages = NewPages(pages.into_iter().flatten().collect());
@@ -141,8 +148,8 @@ impl<'a> Edit<'a> {
         }
     }
 
-    /// `None` if it was only written back as it was.
-    fn finish(&mut self) -> Option<Entity> {
+    /// Takes its written pages from `hashed`. `None` if it was only written back as it was.
+    fn finish(&mut self, hashed: impl Iterator<Item = Arc<Page>>) -> Option<Entity> {
         let old = self.old;
         let record = self.record.take().map_or_else(|| old.record.clone(), Vec::into_boxed_slice);
         if self.pages.is_empty() {
@@ -150,11 +157,11 @@ impl<'a> Edit<'a> {
         }
         touch(old.pages.iter().map(|page| Arc::strong_count(page) ^ usize::from(page.hash.0[31])));
         let mut pages = old.pages.to_vec();
-        for (number, bytes) in self.pages.drain(..) {
+        for (&(number, _), new) in self.pages.iter().zip(hashed) {
             assert!(number as usize <= pages.len(), "the rules leave no gap between pages");
             match pages.get_mut(number as usize) {
-                Some(page) => *page = Page::new(bytes),
-                None => pages.push(Page::new(bytes)),
+                Some(page) => *page = new,
+                None => pages.push(new),
             }
         }
         let new = Entity { record, pages: Pages::new(pages) };

@@ -4,7 +4,7 @@ use crate::{
     page::Page,
     tree::{Leaf, Tree},
 };
-use hollowmere_protocol::{EntityId, Hash, entity_leaf, pages_hash};
+use hollowmere_protocol::{EntityId, Hash, entity_leaf, entity_leaves, pages_hash};
 use std::sync::Arc;
 
 pub(crate) type Entities = Tree<Entity>;
@@ -69,6 +69,18 @@ impl Entity {
 
     pub fn into_leaf(self, id: EntityId) -> Leaf<Self> {
         let hash = entity_leaf(&self.record, &self.pages.hash());
+        self.with_hash(id, hash)
+    }
+
+    /// As [`Self::into_leaf`] for each, but quicker.
+    pub fn into_leaves(entities: Vec<(EntityId, Self)>) -> Vec<Leaf<Self>> {
+        let parts = entities.iter().map(|(_, entity)| (&*entity.record, entity.pages.hash()));
+        let hashes = entity_leaves(&parts.collect::<Vec<_>>());
+        let hashed = entities.into_iter().zip(hashes);
+        hashed.map(|((id, entity), hash)| entity.with_hash(id, hash)).collect()
+    }
+
+    fn with_hash(self, id: EntityId, hash: Hash) -> Leaf<Self> {
         Leaf { index: id, hash, value: (hash != Hash::EMPTY).then(|| Arc::new(self)) }
     }
 }

@@ -4,7 +4,7 @@ use crate::{
     Damaged, NewPages, PageName, SceneDeltas, Threads, World,
     amendment::{self, SCHEDULE_ID, Schedule},
     draft::Draft,
-    page::Page,
+    page::{PAGES_AT_ONCE, Page},
     scenes,
     turns::Game,
 };
@@ -21,6 +21,7 @@ use std::{
 
 /// Pages that `prefetch` keeps in memory: several ticks' worth at peak, and at most 64 MB.
 const WARM_PAGES_MAX: usize = 16_384;
+const RECEIPTS_AT_ONCE: usize = 256;
 
 /// All that a tick gave. To undo the tick, drop it.
 #[derive(Clone, Debug)]
@@ -189,7 +190,7 @@ impl Execute for Executor {
 
     fn prefetch(&self, world: &World, actions: &[Action]) {
         let cold = world.expect_pages(&self.pages_wanted(actions).collect::<Vec<_>>());
-        for page in cold.into_iter().filter(|page| page.warm()) {
+        for page in cold.chunks(PAGES_AT_ONCE).flat_map(Page::warm_each) {
             let mut warm = self.warm.lock();
             warm.push_back(Arc::downgrade(page));
             if warm.len() > WARM_PAGES_MAX
@@ -217,11 +218,16 @@ fn next_world(
 }
 
 fn receipts(inputs: &Inputs, outcomes: Vec<Option<Vec<u8>>>, threads: &Threads) -> Receipts {
-    let applied =
-        inputs.iter().zip(outcomes).filter_map(|(action, outcome)| Some((action, outcome?)));
-    Receipts::new(threads.map(applied.collect(), |(action, outcome)| {
-        (action.citizen, Receipt::new(action, Bytes::from(outcome)))
-    }))
+    let batches = inputs.chunks(RECEIPTS_AT_ONCE).zip(outcomes.chunks(RECEIPTS_AT_ONCE));
+    let receipts = threads.map(batches.collect(), |(actions, outcomes)| {
+        // One buffer for all, since each allocation waits for memory, and so does freeing it.
+        let mut joined = Bytes::from(Vec::from_iter(outcomes.iter().flatten().flatten().copied()));
+        let applied = actions.iter().zip(outcomes).filter_map(|(action, outcome)| {
+            Some((action, joined.split_to(outcome.as_ref()?.len())))
+        });
+        Receipt::of_each(applied.collect())
+    });
+    Receipts::new(receipts.into_iter().flatten())
 }
 
 impl Executed {

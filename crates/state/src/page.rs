@@ -9,7 +9,7 @@ use crate::{
     space::{Space, slot_length},
 };
 use borsh::{BorshDeserializeBounded, BorshSerialize};
-use hollowmere_protocol::{EntityId, Hash, page_hash};
+use hollowmere_protocol::{Domain, EntityId, Hash, page_hash};
 use parking_lot::Mutex;
 use std::{
     io,
@@ -18,6 +18,8 @@ use std::{
 };
 
 pub(crate) const PAGE_FILE: &str = "pages";
+/// Pages that are hashed together: enough for those of like length to fill the lanes.
+pub(crate) const PAGES_AT_ONCE: usize = 128;
 
 /// One version of one page, as a peer can be asked for it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]
@@ -68,7 +70,16 @@ struct Copies {
 
 impl Page {
     pub fn new(bytes: Vec<u8>) -> Arc<Self> {
-        let hash = page_hash(&bytes);
+        Self::hashed(page_hash(&bytes), bytes)
+    }
+
+    /// As [`Self::new`] for each, but quicker.
+    pub fn new_each(pages: Vec<Vec<u8>>) -> Vec<Arc<Self>> {
+        let hashes = Domain::PAGE.hash_each(&Vec::from_iter(pages.iter().map(Vec::as_slice)));
+        hashes.into_iter().zip(pages).map(|(hash, bytes)| Self::hashed(hash, bytes)).collect()
+    }
+
+    fn hashed(hash: Hash, bytes: Vec<u8>) -> Arc<Self> {
         let copies = Copies { memory: Some(Arc::new(bytes)), disk: None };
         Arc::new(Self { hash, copies: Mutex::new(copies) })
     }
@@ -103,11 +114,15 @@ impl Page {
         if let Some(bytes) = &copies.memory {
             return Some(bytes.clone());
         }
-        let (file, location) = copies.disk.clone()?;
         drop(copies);
+        self.read_unchecked().filter(|bytes| page_hash(bytes) == self.hash).map(Arc::new)
+    }
+
+    fn read_unchecked(&self) -> Option<Vec<u8>> {
+        let (file, location) = self.copies.lock().disk.clone()?;
         let mut bytes = vec![0; location.length as usize];
         file.disk.read(PAGE_FILE, location.offset, &mut bytes).ok()?;
-        (page_hash(&bytes) == self.hash).then(|| Arc::new(bytes))
+        Some(bytes)
     }
 
     /// Lets the disk start on a read that will follow. Says whether one is needed.
@@ -120,12 +135,19 @@ impl Page {
         true
     }
 
-    /// Keeps it in memory until [`Self::cool`]. Says whether it had to be read.
-    pub fn warm(&self) -> bool {
-        if self.copies.lock().memory.is_some() {
-            return false;
+    /// Reads these pages into memory until [`Self::cool`]. Returns those that were sound.
+    pub fn warm_each<'a>(pages: &[&'a Arc<Self>]) -> Vec<&'a Arc<Self>> {
+        let read = pages.iter().filter_map(|&page| Some((page, page.read_unchecked()?)));
+        let read: Vec<_> = read.collect();
+        let hashes = Domain::PAGE.hash_each(&Vec::from_iter(read.iter().map(|it| &it.1[..])));
+        let mut sound = Vec::new();
+        for ((page, bytes), hash) in read.into_iter().zip(hashes) {
+            if hash == page.hash {
+                page.copies.lock().memory = Some(Arc::new(bytes));
+                sound.push(page);
+            }
         }
-        self.read().map(|bytes| self.copies.lock().memory = Some(bytes)).is_some()
+        sound
     }
 
     pub fn cool(&self) {

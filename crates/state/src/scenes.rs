@@ -22,7 +22,7 @@ const LOOK_BITS: u8 = 5;
 const LOOK_TICKS: u64 = 1 << LOOK_BITS;
 
 /// Enough for their new leaves to be hashed side by side.
-const SCENES_AT_ONCE: usize = 32;
+const SCENES_AT_ONCE: usize = 128;
 
 /// Less is quicker to copy than to look up.
 const SHARED_BYTES_MIN: usize = 16 << 10;
