@@ -37,8 +37,6 @@ const COPY: Duration = Duration::from_secs(1);
 const SWEEP: Duration = Duration::from_secs(3);
 /// In units of work. This bounds the queue's memory, and is more than a door can check in a tick.
 const WAITING_MAX: u64 = 32_768;
-/// Larger batches are hardly cheaper to check, and one forgery spoils a whole batch.
-const BATCH_MAX: u64 = 64;
 /// An honest client forges nothing, but one that is being written should get to read its refusals.
 const FORGERIES_MAX: u64 = 16;
 
@@ -96,6 +94,8 @@ struct Ticket {
 impl Door {
     /// How often to call [`Self::serve`] while actions wait.
     pub const RETRY: Duration = Duration::from_millis(5);
+    /// Larger batches are hardly cheaper to check, and one forgery spoils a whole batch.
+    pub const BATCH_MAX: u64 = 64;
 
     pub fn new(founding: Arc<Founding>, limits: &Limits) -> Self {
         let params = rules_params(&founding.world);
@@ -196,7 +196,7 @@ impl State {
     fn take_batch(&mut self, mut room: u64, now: Instant) -> (Vec<Action>, Vec<Ticket>) {
         self.sweep(now);
         let (mut actions, mut tickets) = (Vec::new(), Vec::new());
-        let count = self.checks.left(now).min(BATCH_MAX);
+        let count = self.checks.left(now).min(Door::BATCH_MAX);
         while (actions.len() as u64) < count
             && let Some(work) = self.waiting.next_cost().filter(|&work| work <= room)
         {

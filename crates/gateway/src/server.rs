@@ -232,7 +232,12 @@ impl Gateway {
     fn keep_door(&self) {
         while !self.is_closed.load(Relaxed) {
             let serving = self.inline_checks.lock();
-            while self.serve_door() {}
+            // The pause lets actions gather: a check costs 22 µs alone, and 6 µs among dozens.
+            while self.serve_door() {
+                if self.door.backlog() < Door::BATCH_MAX {
+                    thread::sleep(Door::RETRY);
+                }
+            }
             drop(serving);
             if self.door.backlog() == 0 {
                 thread::park()
