@@ -61,10 +61,10 @@ impl<E: Runtime> Checker<E> {
     pub fn poll(&mut self, hurry: bool, now: Instant) -> Option<Instant> {
         while self.running.len() < self.threads {
             let due = self.waiting.iter().map(Arrival::due).min()?;
-            let waiting: usize = self.waiting.iter().map(|one| one.batch.actions.len()).sum();
-            if !hurry && waiting < POOL_ACTIONS_MAX && now < due {
+            if !hurry && now < due {
                 return Some(due);
             }
+            let waiting: usize = self.waiting.iter().map(|one| one.batch.actions.len()).sum();
             let share = waiting.div_ceil(self.threads - self.running.len());
             let pool_size = share.clamp(POOL_ACTIONS_MIN, POOL_ACTIONS_MAX);
             let mut action_count = 0;
