@@ -11,8 +11,29 @@ pub struct Door(Arc<Mutex<Waiting>>);
 #[derive(Default)]
 struct Waiting {
     actions: Vec<Action>,
-    /// In units of work.
-    room: usize,
+    room: DoorRoom,
+}
+
+/// What a lane can still take.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct DoorRoom {
+    /// In units, by its share.
+    pub work: usize,
+    /// By its owner's link.
+    pub bytes: usize,
+}
+
+impl DoorRoom {
+    /// The work that fits, however long the actions are. Most are shorter, so more will fit afterwards.
+    pub fn sure_work(self) -> usize {
+        self.work.min(self.bytes / Action::BYTES_PER_WORK)
+    }
+
+    /// `None` if the action does not fit.
+    pub fn after(self, action: &Action) -> Option<Self> {
+        let bytes = self.bytes.checked_sub(Action::HEAD_BYTES + action.verb.len())?;
+        Some(Self { work: self.work.checked_sub(action.work())?, bytes })
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -22,27 +43,32 @@ pub struct Busy;
 impl Door {
     pub fn submit(&self, action: CheckedAction) -> Result<(), Busy> {
         let mut waiting = self.lock();
-        waiting.room = waiting.room.checked_sub(action.work()).ok_or(Busy)?;
+        waiting.room = waiting.room.after(&action).ok_or(Busy)?;
         waiting.actions.push(action.into_action());
         Ok(())
     }
 
+    /// In units of work.
     pub fn room(&self) -> usize {
-        self.lock().room
+        self.lock().room.sure_work()
     }
 
     pub fn is_full(&self) -> bool {
-        self.lock().room < Action::WORK_MAX
+        self.room() < Action::WORK_MAX
     }
 
     pub fn take(&self) -> Vec<Action> {
         std::mem::take(&mut self.lock().actions)
     }
 
-    /// Admits more until this much work has been waiting.
+    /// Admits more until this much work has been waiting, whatever its bytes.
     pub fn open_for(&self, work: usize) {
+        self.open_within(DoorRoom { work, bytes: usize::MAX });
+    }
+
+    pub(crate) fn open_within(&self, room: DoorRoom) {
         let mut waiting = self.lock();
-        waiting.room = work.saturating_sub(waiting.actions.iter().map(Action::work).sum());
+        waiting.room = waiting.actions.iter().try_fold(room, DoorRoom::after).unwrap_or_default();
     }
 
     fn lock(&self) -> MutexGuard<'_, Waiting> {

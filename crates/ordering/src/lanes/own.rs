@@ -1,7 +1,9 @@
 //! This witness's own lane: the batches that it sealed and that no final cut holds yet, how much
 //! more its door may admit, and what it demands of the next cuts.
 
-use super::{BACKLOG_SHARES, BATCHES_MAX, Batch, BatchBody, Demand, Head, shares::even_share};
+use super::{
+    BACKLOG_SHARES, BATCHES_MAX, Batch, BatchBody, Demand, Head, door::DoorRoom, shares::even_share,
+};
 use crate::cuts::Cut;
 use hollowmere_network::time::UnixMs;
 use hollowmere_protocol::{
@@ -76,17 +78,17 @@ impl OwnLane {
         self.share
     }
 
-    /// How much more work the door may admit for `tick`. What earlier cuts had no room for comes
+    /// How much more the door may admit for `tick`. What earlier cuts had no room for comes
     /// first in the share, so the door never makes a queue stand in the lane.
-    pub fn room(&self, tick: Tick) -> usize {
+    pub fn room(&self, tick: Tick) -> DoorRoom {
         let competing = self.waiting(|meant| self.overflowed(meant) || meant >= tick);
         let in_all = (BACKLOG_SHARES * self.share).saturating_sub(self.waiting(|_| true));
         let sent = self.in_flight.iter().filter(|(_, meant)| *meant >= tick);
         let sent_bytes: usize = sent.map(|(batch, _)| batch.bytes.len()).sum();
         let peer_count = self.founding.witnesses.len() - 1;
         let bytes_max = SENT_BYTES_PER_S_MAX * self.founding.tick_ms as usize / 1000 / peer_count;
-        let on_link = bytes_max.saturating_sub(sent_bytes) / Action::BYTES_PER_WORK;
-        self.share.saturating_sub(competing).min(in_all).min(on_link)
+        let work = self.share.saturating_sub(competing).min(in_all);
+        DoorRoom { work, bytes: bytes_max.saturating_sub(sent_bytes) }
     }
 
     /// Whether a batch in flight was left out for want of room. A leader may also name every batch

@@ -1,7 +1,7 @@
 //! Turns what waits at the door into this witness's own batches, three times a tick, and tells the
 //! door how much more it may admit.
 
-use super::{Door, Lanes, OwnLane, Seal, next_seal, tick_sealed_for};
+use super::{Door, Lanes, OwnLane, Seal, door::DoorRoom, next_seal, tick_sealed_for};
 use crate::{cuts::Cut, effects::Effects};
 use hollowmere_host::time::{Instant, Now};
 use hollowmere_network::To;
@@ -98,6 +98,6 @@ impl Sealer {
             lanes.handle_closing_seal();
         }
         let room = self.own.room(if closing { tick + 1 } else { tick });
-        self.door.open_for(if cap.is_some() { room } else { 0 });
+        self.door.open_within(if cap.is_some() { room } else { DoorRoom::default() });
     }
 }

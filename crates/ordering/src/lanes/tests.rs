@@ -73,11 +73,11 @@ impl Doors {
                     84..89 => 2,
                     _ => 5,
                 };
-                let Some(left) = room.checked_sub(price) else { break };
+                let Some(left) = room.after(&self.actions[price]) else { break };
                 room = left;
                 admitted.push(self.actions[price].clone());
             }
-            if room < Action::WORK_MAX {
+            if room.sure_work() < Action::WORK_MAX {
                 lane.handle_full_door(cap);
             }
             refused.push(if offered == ENDLESS { 0 } else { offered - admitted.len() });
@@ -155,7 +155,7 @@ fn what_a_cut_left_out_comes_off_the_door_s_room_and_a_halt_shuts_it_after_three
     let scene = Scene::new();
     let (mut lane, first) = (scene.own_lane(0), Cut::first(&scene.founding));
     let mut fill = |tick| {
-        let room = lane.room(tick);
+        let room = lane.room(tick).work;
         lane.seal(scene.actions(room), Seal { tick, ..Seal::default() });
         room
     };
@@ -166,7 +166,7 @@ fn what_a_cut_left_out_comes_off_the_door_s_room_and_a_halt_shuts_it_after_three
         let batches = lane.seal(scene.actions(612), Seal { tick: Tick(1), ..Seal::default() });
         let named = [batches[..named_count].to_vec(), Vec::new(), Vec::new(), Vec::new()];
         lane.handle_final(&first.next(Tick(1), &named), 512);
-        lane.room(Tick(2))
+        lane.room(Tick(2)).work
     };
     assert_eq!([4, 3].map(room_after), [412, 512], "unless it had room for more");
 }
@@ -178,7 +178,7 @@ fn a_flooded_door_admits_no_more_than_half_of_its_link_can_carry_to_all_peers() 
     longest.body.verb = vec![0; Action::BYTES_PER_WORK - Action::HEAD_BYTES].into();
     lane.handle_final(&cut, 60_000);
     let mut seal = |_| {
-        let actions = vec![longest.clone(); lane.room(Tick(1))];
+        let actions = vec![longest.clone(); lane.room(Tick(1)).sure_work()];
         lane.seal(actions, Seal { tick: Tick(1), ..Seal::default() })
     };
     let byte_count: usize = (0..3).flat_map(&mut seal).map(|batch| batch.bytes.len()).sum();
