@@ -37,6 +37,7 @@ named beside it, and [bench/](../bench/README.md) has the present ones. Where a 
 | [links](links.md) | How does a witness that starts, or has moved, get all its links at once? |
 | [clocks](clocks.md) | What may a wrong clock cost, and who tells the operator? |
 | [catch-up](catch-up.md) | How does it get 20 GB from peers who may lie? |
+| [peers](peers.md) | What does a witness remember of each peer, and what does a cheat suffer? |
 | [fetcher](fetcher.md) | Whom does it ask for ticks and state, so that cheats cost little time? |
 | [replay](replay.md) | How does a witness that slept gain on the world? |
 | [followers](followers.md) | How are more players served without more votes? |

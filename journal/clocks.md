@@ -52,7 +52,7 @@ handshakes, and the replayer lacks the secret to finish. `Duration::MAX` would h
 
 ## Telling the operator
 
-Every 2 s a witness asks all peers for the time. A peer read its clock between the question and the answer, which bounds the difference on
+Every answer to a [ping](peers.md) carries the time. A peer read its clock between the question and the answer, which bounds the difference on
 both sides. The witness reports the least error that is proved by most answers, and by more of them than there can be liars. Over 250 ms it
 says so in the log and in `status`, and `ClockWrong` fires. The protocol never reads the figure.
 

@@ -13,7 +13,7 @@ One table for each node says who is alive, how far each claims to be, and who ha
 | | Lives in | Why |
 | --- | --- | --- |
 | alive, newest tick, caught lying | the table, fed by reports, roll calls and answers | So a fetch never begins with the dead, and asks the one holder of a tick first. That replaced the fourth rule. |
-| a peer's delay and failures | each download | A peer that lacks a tick of last year must not look bad to the fetch of the newest. Distance is part of that delay, so the table has none. |
+| a peer's delay and failures | each download | A peer that lacks a tick of last year must not look bad to the fetch of the newest. Distance is part of that delay, so the fetcher reads none from [the table](peers.md). |
 | what to ask for | `history/src/fetch/plan.rs`, `witness/src/snapshot/rounds.rs` | Ticks come in order; a snapshot must first be chosen. `state` now only checks pieces, and knows no peer. |
 
 Two changes followed from ranking peers for snapshots. A peer that gets no work would let its pin lapse, so the request for offers is repeated every 2 s and names the snapshot to keep. Fresh offers also show that a snapshot is gone, which replaced

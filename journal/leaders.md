@@ -119,7 +119,7 @@ We did not rank empty bids last: an honest heir's bid is often empty, and a chea
   notarized and nullified escapes the last rank by bidding on the older parent. Both were found by reading. The first costs a term in about one such draw of 32, and the second still needs the best ticket.
 - A cheat whose ticket would make it deputy can show that ticket to only some, who then differ about the deputy. That costs a term. We found it by reading, and have neither modelled nor run it.
 - **A leader that starves voters can make a tick late before it is replaced.** Its certificate needs every one of the starved, so the unluckiest fetch sets the time. Asking five peers for a cut took one such leader behind 20 dead
-  from 2,029 ms to 1,478. Batches are still asked of one peer first.
+  from 2,029 ms to 1,478. Batches are still asked of one peer first, though [not of their owner](peers.md#a-test-that-failed-and-was-right-to).
 - A mended cheat that is shown a made-up vote *in a halt* can still be kept out, or keep its log from being pruned. No test covers the dropping of such votes by itself.
 - With full lanes, the first tick of such a leader took 2,175 ms with 5 cheats of 16 at fd88acf. Our runs of `dawdle` with 64 witnesses use small lanes, because full ones take over
   ten minutes for each simulated minute.

@@ -65,14 +65,14 @@ impl Archive {
 }
 
 /// One world's part of an archive.
-pub(crate) struct Shelf {
+pub(crate) struct WorldArchive {
     store: Arc<dyn ObjectStore>,
     world: Hash,
     /// The listings used last. Locked while listing, so that none misses a segment put meanwhile.
     chapters: Mutex<VecDeque<(u64, BTreeSet<Span>)>>,
 }
 
-impl Shelf {
+impl WorldArchive {
     pub fn new(archive: &Archive, world: Hash) -> Self {
         Self { store: archive.0.clone(), world, chapters: Mutex::default() }
     }
@@ -171,13 +171,13 @@ impl Shelf {
 }
 
 /// Cuts frames into segments: at a gap, at a chapter's end, and when one is full.
-pub(crate) struct Binder {
+pub(crate) struct SegmentBuilder {
     segment_bytes: usize,
     frames: Vec<Frame>,
     bytes: usize,
 }
 
-impl Binder {
+impl SegmentBuilder {
     pub fn new(segment_bytes: usize) -> Self {
         Self { segment_bytes, frames: Vec::new(), bytes: 0 }
     }
@@ -196,6 +196,8 @@ impl Binder {
     pub fn finish(&mut self) -> Option<(Span, Bytes)> {
         self.bytes = 0;
         let frames = std::mem::take(&mut self.frames);
-        (!frames.is_empty()).then(|| segment::seal(&frames))
+        let (span, bytes) = (!frames.is_empty()).then(|| segment::seal(&frames))?;
+        assert_eq!(span.last - span.first + 1, frames.len() as u64, "a segment has no gap");
+        Some((span, bytes))
     }
 }

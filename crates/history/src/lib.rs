@@ -15,7 +15,6 @@ mod mend;
 mod plain;
 mod prove;
 mod ranges;
-mod runtime;
 mod seal;
 mod segment;
 mod serve;
@@ -25,17 +24,21 @@ pub use fetch::{CertifiedInputs, Checked, Fetch, newest_of};
 pub use plain::{ReadError, Reader, Writer, read_log};
 pub use segment::Draft;
 
-use archive::Shelf;
+use archive::WorldArchive;
 use bytes::Bytes;
 use cache::Cache;
 use commonware_runtime::{Clock, Spawner, Storage};
-use hollowmere_network::{Peers, Tasks, watch};
+use hollowmere_host::{
+    Tasks,
+    files::{Folder, Partition},
+    watch,
+};
+use hollowmere_network::Peers;
 use hollowmere_protocol::{
     Certificate, Certified, Founding, Inputs, Receipts, Tick, TickRecord, decode,
 };
 use log::{Log, Stage, Write};
-use mend::Survey;
-use runtime::{Disk, Partition};
+use mend::Inventory;
 use segment::{Frame, Span};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
@@ -116,18 +119,18 @@ pub struct History {
 
 struct Shared {
     config: Config,
-    runtime: Tasks,
-    disk: Box<dyn Disk>,
-    shelf: Shelf,
+    tasks: Tasks,
+    disk: Box<dyn Folder>,
+    archive: WorldArchive,
     /// Random, to keep witnesses out of step.
     salt: u64,
     log: Mutex<Log>,
-    survey: Mutex<Survey>,
+    inventory: Mutex<Inventory>,
     newest: watch::Sender<Tick>,
     file_filled: Notify,
     /// Peers get a few turns at the disk; the witness itself never waits for one.
     serving: Semaphore,
-    wanted: Mutex<prove::Wanted>,
+    wanted: Mutex<prove::Requests>,
     large_records: Mutex<Cache<Bytes>>,
     receipts: Mutex<Cache<Arc<TickReceipts>>>,
 }
@@ -138,19 +141,19 @@ impl History {
         mut context: impl Spawner + Clock + Storage + rand::Rng,
         config: Config,
     ) -> Result<Self, DiskError> {
-        let disk: Box<dyn Disk> =
+        let disk: Box<dyn Folder> =
             Box::new(Partition { storage: context.child("disk"), name: config.partition.clone() });
         let log = Log::open(&*disk, &config.founding).await?;
         let number = log.next_number();
         let (file, _) = disk.open(number).await?;
         let shared = Arc::new(Shared {
             salt: context.next_u64(),
-            runtime: Tasks::new(context),
+            tasks: Tasks::new(context),
             disk,
-            shelf: Shelf::new(&config.archive, config.founding.id()),
+            archive: WorldArchive::new(&config.archive, config.founding.id()),
             newest: watch::Sender::new(log.newest()),
             log: Mutex::new(log),
-            survey: Mutex::default(),
+            inventory: Mutex::default(),
             file_filled: Notify::new(),
             serving: Semaphore::new(4),
             wanted: Mutex::default(),
@@ -160,15 +163,15 @@ impl History {
         });
         let (writes, receiver) = mpsc::unbounded_channel();
         let writer = log::Writer { shared: shared.clone(), writes: receiver };
-        shared.runtime.spawn("write", writer.run(number, file));
-        shared.runtime.spawn("seal", seal::run(shared.clone()));
+        shared.tasks.spawn("write", writer.run(number, file));
+        shared.tasks.spawn("seal", seal::run(shared.clone()));
         Ok(Self { shared, writes })
     }
 
-    /// Starts filling holes and scrubbing. Call it once.
+    /// Starts filling holes and scrubbing. Call this once.
     pub fn mend_from(&self, peers: &Peers) {
-        self.shared.runtime.spawn("mend", mend::mend(self.shared.clone(), peers.clone()));
-        self.shared.runtime.spawn("scrub", mend::scrub(self.shared.clone()));
+        self.shared.tasks.spawn("mend", mend::mend(self.shared.clone(), peers.clone()));
+        self.shared.tasks.spawn("scrub", mend::scrub(self.shared.clone()));
     }
 
     /// Queues a certified tick at once, and resolves when it is synced. Appends that are in flight
@@ -192,6 +195,8 @@ impl History {
         draft: Draft,
         certificate: Certificate,
     ) -> impl Future<Output = Result<(), DiskError>> + Send + use<> {
+        assert_eq!(certificate.header.world, self.shared.config.founding.id());
+        assert!(draft.0.len() <= segment::RECORD_BYTES_MAX, "no peer could fetch this tick");
         let (done, result) = oneshot::channel();
         let _ = self.writes.send(Write::Append { draft, certificate: certificate.into(), done });
         async { result.await.unwrap_or(Err(commonware_runtime::Error::Closed.into())) }
@@ -219,15 +224,15 @@ impl History {
         self.shared.prove(tick).await
     }
 
-    /// Answers a peer's request on the history topic. It may wait 2 s for the next tick.
+    /// Answers a peer's request on the history topic. The answer may wait 2 s for the next tick.
     pub async fn answer(&self, request: Bytes) -> Bytes {
         self.shared.answer(&request).await
     }
 
-    /// Every tick from `from` on, also those yet to be certified. It appends nothing.
+    /// Every tick from `from` on, also those yet to be certified. Nothing is appended.
     pub fn fetch<T: Checked>(&self, peers: &Peers, from: Tick) -> Fetch<T> {
-        let Shared { runtime, config, .. } = &*self.shared;
-        Fetch::spawn(runtime, &config.founding, peers, from..Tick::MAX, fetch::AHEAD_MAX)
+        let Shared { tasks, config, .. } = &*self.shared;
+        Fetch::spawn(tasks, &config.founding, peers, from..Tick::MAX, fetch::AHEAD_MAX)
     }
 
     pub fn status(&self) -> Status {
@@ -237,7 +242,7 @@ impl History {
 
 /// Where a frame was read.
 #[derive(Clone, Copy)]
-enum Source {
+enum Origin {
     Log,
     Archive(Span),
 }
@@ -247,8 +252,8 @@ impl Shared {
         self.log.lock().expect("no holder panics")
     }
 
-    fn survey(&self) -> MutexGuard<'_, Survey> {
-        self.survey.lock().expect("no holder panics")
+    fn inventory(&self) -> MutexGuard<'_, Inventory> {
+        self.inventory.lock().expect("no holder panics")
     }
 
     fn receipts(&self) -> MutexGuard<'_, Cache<Arc<TickReceipts>>> {
@@ -258,8 +263,8 @@ impl Shared {
     fn status(&self) -> Status {
         let missing_ticks = self.holes().map(|all| all.iter().map(|it| it.end - it.start).sum());
         let (damaged_segments, archive_error) = {
-            let survey = self.survey();
-            (survey.damaged.len(), survey.archive_error.clone())
+            let inventory = self.inventory();
+            (inventory.damaged.len(), inventory.archive_error.clone())
         };
         let log = self.log();
         let log_bytes = log.files.values().map(|file| file.bytes).sum();
@@ -281,15 +286,15 @@ impl Shared {
             let record = TickRecord::new((*certified).clone(), Inputs::default(), &receipts);
             return Some((record, TickReceipts { certified, receipts }));
         }
-        let (frames, source) = self.read_from_any(tick, 1, 0).await?;
+        let (frames, origin) = self.read_from_any(tick, 1, 0).await?;
         let verify = move || {
             let record: TickRecord = decode(&frames[0].record_bytes()).ok()?;
             let (certified, receipts) = record.verify(&founding).ok()?;
             Some((record, TickReceipts { certified, receipts }))
         };
-        let verified = self.runtime.compute(verify).await;
+        let verified = self.tasks.compute(verify).await;
         if verified.is_none() {
-            self.note_bad(tick, source);
+            self.note_bad(tick, origin);
         }
         verified
     }
@@ -305,45 +310,45 @@ impl Shared {
         from: Tick,
         count: u64,
         bytes_max: usize,
-    ) -> Option<(Vec<Frame>, Source)> {
-        let check = async |bytes: Bytes, source| {
+    ) -> Option<(Vec<Frame>, Origin)> {
+        let check = async |bytes: Bytes, origin| {
             let world = self.config.founding.id();
-            let frames = self.runtime.compute(move || segment::run(&bytes, from, &world)).await;
+            let frames = self.tasks.compute(move || segment::run(&bytes, from, &world)).await;
             if frames.is_empty() {
-                self.note_bad(from, source);
+                self.note_bad(from, origin);
             }
-            (!frames.is_empty()).then_some((frames, source))
+            (!frames.is_empty()).then_some((frames, origin))
         };
         let in_log = self.log().find(from, count, bytes_max);
         if let Some((file, place)) = in_log {
             let bytes = file.read(place.offset, place.length).await.unwrap_or_default();
-            if let Some(found) = check(bytes, Source::Log).await {
+            if let Some(found) = check(bytes, Origin::Log).await {
                 return Some(found);
             }
         }
         let from_archive = async {
-            for span in self.shelf.find(from).await.ok()? {
+            for span in self.archive.find(from).await.ok()? {
                 // If the archive is only out of reach, mending finds nothing to change.
-                let bytes = self.shelf.read_part(span, from, count, bytes_max).await;
-                if let Some(found) = check(bytes.unwrap_or_default(), Source::Archive(span)).await {
+                let bytes = self.archive.read_part(span, from, count, bytes_max).await;
+                if let Some(found) = check(bytes.unwrap_or_default(), Origin::Archive(span)).await {
                     return Some(found);
                 }
             }
             None
         };
-        self.runtime.timeout(ARCHIVE_TIME_MAX, from_archive).await?
+        self.tasks.timeout(ARCHIVE_TIME_MAX, from_archive).await?
     }
 
-    fn note_bad(&self, tick: Tick, source: Source) {
-        match source {
-            Source::Log => {
+    fn note_bad(&self, tick: Tick, origin: Origin) {
+        match origin {
+            Origin::Log => {
                 tracing::warn!(
                     tick = tick.0,
                     "a tick is damaged in the history log; peers have it"
                 );
                 self.log().places.remove(&tick);
             }
-            Source::Archive(span) => self.note_damage(span),
+            Origin::Archive(span) => self.note_damage(span),
         }
     }
 }

@@ -3,10 +3,10 @@
 //! A file is written by one run only. So a torn tail is never written over or cut off: it is
 //! damage like any other, which [`segment::scan`] steps over. A draft that never got its head is such a tail.
 
-use crate::runtime::{Disk, File};
 use crate::segment::{self, Draft, SEGMENT_BYTES_MAX};
 use crate::{DiskError, Shared};
 use commonware_runtime::Error;
+use hollowmere_host::files::{File, Folder};
 use hollowmere_protocol::{Certificate, Founding, Tick};
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -53,11 +53,9 @@ pub(crate) struct Place {
 }
 
 impl Log {
-    pub async fn open(disk: &dyn Disk, founding: &Founding) -> Result<Self, Error> {
+    pub async fn open(disk: &dyn Folder, founding: &Founding) -> Result<Self, Error> {
         let mut log = Self::default();
-        let mut numbers = disk.list().await?;
-        numbers.sort_unstable();
-        for number in numbers {
+        for number in disk.list().await? {
             match log.load(disk, number, founding).await {
                 Ok(()) => {}
                 // A reader from before the restart is about to let go.
@@ -73,7 +71,7 @@ impl Log {
 
     async fn load(
         &mut self,
-        disk: &dyn Disk,
+        disk: &dyn Folder,
         number: u64,
         founding: &Founding,
     ) -> Result<(), Error> {
@@ -149,7 +147,7 @@ impl Drop for Writer {
 }
 
 impl Writer {
-    /// Fills one file after another, until the disk fails. Then it fails every append.
+    /// Fills one file after another, until the disk fails. After that, every append fails.
     pub async fn run(mut self, mut number: u64, mut file: Arc<dyn File>) {
         let shared = self.shared.clone();
         let error = loop {
@@ -174,7 +172,7 @@ impl Writer {
         let is_full =
             |bytes, ticks| bytes >= shared.config.segment_bytes || ticks >= FILE_TICKS_MAX;
         let head_bytes = Draft::head_bytes(&shared.config.founding);
-        let mut tail = Tail { file: file.clone(), head_bytes, ahead: None };
+        let mut tail = Tail { file: file.clone(), head_bytes, length: 0, ahead: None };
         let (mut length, mut ticks, mut next) = (0, 0, None);
         while !is_full(length, ticks) {
             if next.is_none() {
@@ -195,7 +193,8 @@ impl Writer {
                 if tick > Tick(0) && !shared.log().places.contains_key(&tick) {
                     let (head, offset) = (draft.head(&certificate), length as u64);
                     let place = Place { file: number, offset, length: head.len() + draft.0.len() };
-                    (length, ticks) = (length + place.length, ticks + 1);
+                    length += place.length;
+                    ticks += 1;
                     places.push((tick, place));
                     frames.push((head, draft));
                 }
@@ -205,12 +204,15 @@ impl Writer {
             }
             let result = tail.append(start, &frames).await.map_err(DiskError::from);
             if result.is_ok() {
+                assert_eq!(tail.length, length, "the index says where the frames were written");
                 let mut log = shared.log();
                 log.files.insert(number, entry(length as u64, Stage::Open));
                 log.places.extend(places);
                 shared.newest.send_modify(|newest| *newest = log.newest().max(*newest));
             }
-            waiting.into_iter().for_each(|done| drop(done.send(result.clone())));
+            for done in waiting {
+                let _ = done.send(result.clone());
+            }
             result?;
         }
         shared.log().files.insert(number, entry(length as u64, Stage::Full));
@@ -223,17 +225,22 @@ impl Writer {
 struct Tail {
     file: Arc<dyn File>,
     head_bytes: usize,
+    /// The bytes of whole frames, all of them synced.
+    length: usize,
     ahead: Option<Draft>,
 }
 
 impl Tail {
     async fn write_ahead(&mut self, offset: usize, draft: Draft) -> Result<(), Error> {
+        assert_eq!(offset, self.length, "a draft covers no saved tick");
         self.write_over(offset, &[(vec![0; self.head_bytes], draft.clone())]).await?;
         self.ahead = Some(draft);
         Ok(())
     }
 
     async fn append(&mut self, offset: usize, frames: &[(Vec<u8>, Draft)]) -> Result<(), Error> {
+        assert_eq!(offset, self.length, "an append leaves no gap and covers no saved tick");
+        self.length += frames.iter().map(|(head, draft)| head.len() + draft.0.len()).sum::<usize>();
         match (frames, &self.ahead) {
             ([], _) => Ok(()),
             ([(head, draft)], Some(ahead))

@@ -1,12 +1,13 @@
 //! Slow work that lets history outlive every disk: find holes and damage, and fill them from peers.
 
 use crate::Shared;
-use crate::archive::{ArchiveError, Binder};
+use crate::archive::{ArchiveError, SegmentBuilder};
 use crate::fetch::Fetch;
 use crate::ranges::Ranges;
 use crate::segment::{self, Frame, Span};
 use futures::TryStreamExt;
-use hollowmere_network::{Budget, Peers};
+use hollowmere_host::Budget;
+use hollowmere_network::Peers;
 use hollowmere_protocol::Tick;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -24,7 +25,7 @@ const DAMAGED_MAX: usize = 1_024;
 
 /// What is known about the archive.
 #[derive(Default)]
-pub(crate) struct Survey {
+pub(crate) struct Inventory {
     /// Until the whole archive was listed, `archived` is too small to find holes by.
     pub listed: bool,
     pub archived: Ranges,
@@ -34,10 +35,10 @@ pub(crate) struct Survey {
 
 impl Shared {
     pub(crate) fn holes(&self) -> Option<Vec<Range<Tick>>> {
-        // The log first: a tick leaves it only after the survey has it.
+        // The log first: a tick leaves it only after the inventory has it.
         let newest = *self.newest.borrow();
         let in_log: Vec<Tick> = self.log().places.keys().copied().collect();
-        let mut held = Some(self.survey()).filter(|it| it.listed)?.archived.clone();
+        let mut held = Some(self.inventory()).filter(|it| it.listed)?.archived.clone();
         for run in in_log.chunk_by(|a, b| a.next() == *b) {
             held.insert(run[0]..run[run.len() - 1] + 1);
         }
@@ -45,8 +46,8 @@ impl Shared {
     }
 
     pub(crate) fn note_damage(&self, span: Span) {
-        let mut survey = self.survey();
-        if survey.damaged.len() < DAMAGED_MAX && survey.damaged.insert(span) {
+        let mut inventory = self.inventory();
+        if inventory.damaged.len() < DAMAGED_MAX && inventory.damaged.insert(span) {
             tracing::warn!(
                 first = span.first.0,
                 last = span.last.0,
@@ -61,11 +62,7 @@ impl Shared {
     }
 
     async fn pay(&self, budget: &mut Budget, bytes: usize) {
-        let now = self.runtime.now();
-        budget.spend(bytes as u64, now);
-        if !budget.debt(now).is_zero() {
-            self.runtime.sleep(budget.debt(now)).await;
-        }
+        self.tasks.wait(budget.charge(bytes as u64, self.tasks.now())).await;
     }
 }
 
@@ -74,28 +71,28 @@ pub(crate) async fn mend(shared: Arc<Shared>, peers: Peers) {
         if let Err(error) = mend_once(&shared, &peers).await {
             shared.note_archive(&Err(error));
         }
-        shared.runtime.sleep(PAUSE).await;
+        shared.tasks.sleep(PAUSE).await;
     }
 }
 
 async fn mend_once(shared: &Shared, peers: &Peers) -> Result<(), ArchiveError> {
-    if !shared.survey().listed {
-        shared.survey().archived = Ranges::default();
-        shared.shelf.forget_listings().await;
-        let mut spans = pin!(shared.shelf.list(None));
+    if !shared.inventory().listed {
+        shared.inventory().archived = Ranges::default();
+        shared.archive.forget_listings().await;
+        let mut spans = pin!(shared.archive.list(None));
         while let Some(span) = spans.try_next().await? {
-            shared.survey().archived.insert(span.ticks());
+            shared.inventory().archived.insert(span.ticks());
         }
-        shared.survey().listed = true;
+        shared.inventory().listed = true;
         shared.note_archive(&Ok(()));
     }
     mend_damaged(shared, peers).await?;
     for mut hole in shared.holes().unwrap_or_default().into_iter().rev() {
         tracing::info!(first = hole.start.0, last = hole.end.0 - 1, "filling history from peers");
         while !hole.is_empty() {
-            let mut rebinder = Rebinder::new(shared, shared.config.segment_bytes);
-            let reached = rebinder.fetch(peers, hole.clone()).await?;
-            rebinder.finish().await?;
+            let mut refill = Refill::new(shared, shared.config.segment_bytes);
+            let reached = refill.fetch(peers, hole.clone()).await?;
+            refill.finish().await?;
             // No peer has that tick now, but they may have the hole's later half.
             hole.start = reached + (hole.end - reached).div_ceil(2);
         }
@@ -104,66 +101,66 @@ async fn mend_once(shared: &Shared, peers: &Peers) -> Result<(), ArchiveError> {
 }
 
 async fn mend_damaged(shared: &Shared, peers: &Peers) -> Result<(), ArchiveError> {
-    let damaged = shared.survey().damaged.clone();
+    let damaged = shared.inventory().damaged.clone();
     for span in damaged {
-        let bytes = shared.shelf.read(span).await.unwrap_or_default();
+        let bytes = shared.archive.read(span).await.unwrap_or_default();
         let founding = shared.config.founding.clone();
         let salvage = move || {
             let frames = segment::scan(&bytes, span.frames_start(), &founding).into_iter();
             let good = frames.filter(|(_, frame)| frame.is_certified(&founding));
             good.map(|(_, frame)| (frame.tick, frame)).collect::<BTreeMap<_, _>>()
         };
-        let mut good = shared.runtime.compute(salvage).await;
+        let mut good = shared.tasks.compute(salvage).await;
         // With room to spare, so that it usually comes out as one segment under its old name.
-        let mut rebinder = Rebinder::new(shared, shared.config.segment_bytes.saturating_mul(2));
+        let mut refill = Refill::new(shared, shared.config.segment_bytes.saturating_mul(2));
         let (mut tick, mut whole) = (span.first, true);
         while tick <= span.last {
             if let Some(frame) = good.remove(&tick) {
-                rebinder.push(frame).await?;
+                refill.push(frame).await?;
                 tick += 1;
             } else {
                 let end = good.range(tick..=span.last).next().map_or(span.last + 1, |it| *it.0);
-                whole &= rebinder.fetch(peers, tick..end).await? == end;
+                whole &= refill.fetch(peers, tick..end).await? == end;
                 tick = end;
             }
         }
-        let written = rebinder.finish().await?;
+        let written = refill.finish().await?;
         if whole {
             if written != Some(span) {
-                shared.shelf.delete(span).await?;
+                shared.archive.delete(span).await?;
             }
-            shared.survey().damaged.remove(&span);
+            shared.inventory().damaged.remove(&span);
         }
     }
     Ok(())
 }
 
 /// Writes frames straight to the archive.
-struct Rebinder<'a> {
+struct Refill<'a> {
     shared: &'a Shared,
-    binder: Binder,
+    builder: SegmentBuilder,
 }
 
-impl<'a> Rebinder<'a> {
+impl<'a> Refill<'a> {
     fn new(shared: &'a Shared, segment_bytes: usize) -> Self {
-        Self { shared, binder: Binder::new(segment_bytes) }
+        Self { shared, builder: SegmentBuilder::new(segment_bytes) }
     }
 
     async fn push(&mut self, frame: Frame) -> Result<(), ArchiveError> {
-        let Some((span, bytes)) = self.binder.push(frame) else { return Ok(()) };
-        self.shared.archive(span, bytes).await
+        let Some((span, bytes)) = self.builder.push(frame) else { return Ok(()) };
+        self.shared.put_segment(span, bytes).await
     }
 
     /// Returns the first tick that no peer gave, or the end.
     async fn fetch(&mut self, peers: &Peers, ticks: Range<Tick>) -> Result<Tick, ArchiveError> {
-        let Shared { runtime, config, .. } = self.shared;
-        let mut fetch: Fetch = Fetch::spawn(runtime, &config.founding, peers, ticks.clone(), 2);
+        let Shared { tasks, config, .. } = self.shared;
+        let mut fetch: Fetch = Fetch::spawn(tasks, &config.founding, peers, ticks.clone(), 2);
         let mut budget = self.shared.mend_budget();
         for tick in ticks.start.until(ticks.end) {
-            let Some(record) = runtime.timeout(PATIENCE, fetch.next()).await else {
+            let Some(record) = tasks.timeout(PATIENCE, fetch.next()).await else {
                 return Ok(tick);
             };
-            let frame = runtime.compute(move || Frame::new(&record)).await;
+            let frame = tasks.compute(move || Frame::new(&record)).await;
             let cost = frame.bytes.len() + TICK_COST_BYTES;
             self.push(frame).await?;
             self.shared.pay(&mut budget, cost).await;
@@ -173,8 +170,8 @@ impl<'a> Rebinder<'a> {
 
     /// Names the last segment written.
     async fn finish(mut self) -> Result<Option<Span>, ArchiveError> {
-        let Some((span, bytes)) = self.binder.finish() else { return Ok(None) };
-        self.shared.archive(span, bytes).await?;
+        let Some((span, bytes)) = self.builder.finish() else { return Ok(None) };
+        self.shared.put_segment(span, bytes).await?;
         Ok(Some(span))
     }
 }
@@ -182,7 +179,7 @@ impl<'a> Rebinder<'a> {
 /// Reads every segment now and then, so that rot is found while peers still have the ticks.
 pub(crate) async fn scrub(shared: Arc<Shared>) {
     loop {
-        shared.runtime.sleep(shared.config.scrub_pause).await;
+        shared.tasks.sleep(shared.config.scrub_pause).await;
         if let Err(error) = scrub_once(&shared).await {
             shared.note_archive(&Err(error));
         }
@@ -191,17 +188,17 @@ pub(crate) async fn scrub(shared: Arc<Shared>) {
 
 async fn scrub_once(shared: &Shared) -> Result<(), ArchiveError> {
     // A segment that vanished shows only in a new listing.
-    shared.survey().listed = false;
-    let mut chapters = Vec::from_iter(shared.shelf.chapters().await?);
+    shared.inventory().listed = false;
+    let mut chapters = Vec::from_iter(shared.archive.chapters().await?);
     // A witness that often restarts must not always check the same first chapters.
     let start = shared.salt as usize % chapters.len().max(1);
     chapters.rotate_left(start);
     let (world, mut budget) = (shared.config.founding.id(), shared.mend_budget());
     for chapter in chapters {
-        for span in shared.shelf.list(Some(chapter)).try_collect::<BTreeSet<_>>().await? {
-            let bytes = shared.shelf.read(span).await.unwrap_or_default();
+        for span in shared.archive.list(Some(chapter)).try_collect::<BTreeSet<_>>().await? {
+            let bytes = shared.archive.read(span).await.unwrap_or_default();
             let length = bytes.len();
-            if !shared.runtime.compute(move || segment::is_intact(span, &bytes, &world)).await {
+            if !shared.tasks.compute(move || segment::is_intact(span, &bytes, &world)).await {
                 shared.note_damage(span);
             }
             shared.pay(&mut budget, length).await;

@@ -2,7 +2,7 @@
 //!
 //! With a folder, any executor will do, `futures::executor::block_on` included.
 
-use crate::archive::{Archive, ArchiveError, Binder, Shelf};
+use crate::archive::{Archive, ArchiveError, SegmentBuilder, WorldArchive};
 use crate::segment::{self, Frame, Span};
 use futures::TryStreamExt;
 use hollowmere_protocol::{Founding, RecordError, Tick, TickRecord, decode};
@@ -25,7 +25,7 @@ pub enum ReadError {
 
 /// Gives consecutive ticks, each checked against the founding record.
 pub struct Reader {
-    shelf: Shelf,
+    archive: WorldArchive,
     founding: Arc<Founding>,
     next: Tick,
     ready: VecDeque<TickRecord>,
@@ -33,9 +33,9 @@ pub struct Reader {
 
 impl Archive {
     pub fn read(&self, founding: &Arc<Founding>, from: Tick) -> Reader {
-        let shelf = Shelf::new(self, founding.id());
+        let archive = WorldArchive::new(self, founding.id());
         Reader {
-            shelf,
+            archive,
             founding: founding.clone(),
             next: from.max(Tick(1)),
             ready: VecDeque::new(),
@@ -43,15 +43,18 @@ impl Archive {
     }
 
     pub fn write(&self, founding: &Founding) -> Writer {
-        Writer { shelf: Shelf::new(self, founding.id()), binder: Binder::new(crate::SEGMENT_BYTES) }
+        Writer {
+            archive: WorldArchive::new(self, founding.id()),
+            builder: SegmentBuilder::new(crate::SEGMENT_BYTES),
+        }
     }
 }
 
 impl Reader {
     /// The last tick that a segment's name promises, or 0.
     pub async fn newest(&self) -> Result<Tick, ArchiveError> {
-        for chapter in self.shelf.chapters().await?.into_iter().rev() {
-            let spans: Vec<Span> = self.shelf.list(Some(chapter)).try_collect().await?;
+        for chapter in self.archive.chapters().await?.into_iter().rev() {
+            let spans: Vec<Span> = self.archive.list(Some(chapter)).try_collect().await?;
             if let Some(newest) = spans.iter().map(|span| span.last).max() {
                 return Ok(newest);
             }
@@ -71,19 +74,19 @@ impl Reader {
 
     async fn read_segment(&mut self) -> Result<(), ReadError> {
         let tick = self.next;
-        let mut spans = self.shelf.find(tick).await?;
+        let mut spans = self.archive.find(tick).await?;
         if spans.is_empty() {
             if self.newest().await? < tick {
                 return Ok(());
             }
             // A witness may have added to it since it was listed.
-            self.shelf.forget_listings().await;
-            spans = self.shelf.find(tick).await?;
+            self.archive.forget_listings().await;
+            spans = self.archive.find(tick).await?;
         }
         let mut error = ReadError::Missing(tick);
         for span in spans {
-            let path = self.shelf.path(span).to_string();
-            let bytes = self.shelf.read(span).await?;
+            let path = self.archive.path(span).to_string();
+            let bytes = self.archive.read(span).await?;
             let frames = segment::scan(&bytes, span.frames_start(), &self.founding).into_iter();
             let frames = frames.map(|(_, frame)| frame).skip_while(|frame| frame.tick != tick);
             let run =
@@ -109,7 +112,7 @@ impl Reader {
 }
 
 /// Copies the ticks in a witness's log files into an archive in memory, to be read like any other.
-/// It changes no file, so the witness may be running.
+/// No file is changed, so the witness may be running.
 pub async fn read_log(folder: &Path, founding: &Founding) -> Result<Archive, ArchiveError> {
     let failed = |error| ArchiveError::Folder(folder.display().to_string(), error);
     let archive = Archive::memory();
@@ -128,8 +131,8 @@ pub async fn read_log(folder: &Path, founding: &Founding) -> Result<Archive, Arc
 
 /// Writes what it is given, unchecked. Nothing is safe until [`Writer::finish`].
 pub struct Writer {
-    shelf: Shelf,
-    binder: Binder,
+    archive: WorldArchive,
+    builder: SegmentBuilder,
 }
 
 impl Writer {
@@ -138,12 +141,12 @@ impl Writer {
     }
 
     async fn push_frame(&mut self, frame: Frame) -> Result<(), ArchiveError> {
-        let Some((span, bytes)) = self.binder.push(frame) else { return Ok(()) };
-        self.shelf.put(span, bytes).await
+        let Some((span, bytes)) = self.builder.push(frame) else { return Ok(()) };
+        self.archive.put(span, bytes).await
     }
 
     pub async fn finish(mut self) -> Result<(), ArchiveError> {
-        let Some((span, bytes)) = self.binder.finish() else { return Ok(()) };
-        self.shelf.put(span, bytes).await
+        let Some((span, bytes)) = self.builder.finish() else { return Ok(()) };
+        self.archive.put(span, bytes).await
     }
 }

@@ -23,7 +23,7 @@ const RECEIPT_BYTES: usize = 256;
 const REST_PER_INPUT: Duration = Duration::from_micros(3);
 
 #[derive(Default)]
-pub(crate) struct Wanted {
+pub(crate) struct Requests {
     waiters: BTreeMap<Tick, Vec<oneshot::Sender<Arc<TickReceipts>>>>,
     /// The ticks that are being rebuilt.
     busy: Vec<Tick>,
@@ -33,7 +33,7 @@ pub(crate) struct Wanted {
     workers: usize,
 }
 
-impl Wanted {
+impl Requests {
     /// Claims the next tick that somebody still waits for. Without one, the worker has ended.
     fn claim(&mut self, newest: Tick) -> Option<Tick> {
         self.waiters.retain(|_, waiters| waiters.iter().any(|waiter| !waiter.is_closed()));
@@ -55,7 +55,7 @@ impl Wanted {
 }
 
 impl Shared {
-    fn wanted(&self) -> MutexGuard<'_, Wanted> {
+    fn wanted(&self) -> MutexGuard<'_, Requests> {
         self.wanted.lock().expect("no holder panics")
     }
 
@@ -69,7 +69,7 @@ impl Shared {
             wanted.waiters.entry(tick).or_default().push(sender);
             if wanted.workers < WORKERS_MAX {
                 wanted.workers += 1;
-                self.runtime.spawn("prove", self.clone().sweep());
+                self.tasks.spawn("prove", self.clone().sweep());
             }
         }
         built.await.ok()
@@ -93,7 +93,7 @@ impl Shared {
             for waiter in waiters {
                 let _ = waiter.send(receipts.clone());
             }
-            self.runtime.sleep(REST_PER_INPUT * input_count as u32).await;
+            self.tasks.sleep(REST_PER_INPUT * input_count as u32).await;
         }
     }
 }

@@ -14,7 +14,8 @@ impl Ranges {
             && other_end >= start
         {
             self.0.remove(&other_start);
-            (start, end) = (start.min(other_start), end.max(other_end));
+            start = start.min(other_start);
+            end = end.max(other_end);
         }
         self.0.insert(start, end);
     }

@@ -1,7 +1,7 @@
 //! Moves full log files to the archive. An archive that is down costs disk, and delays no tick.
 
 use crate::Shared;
-use crate::archive::{ArchiveError, Binder};
+use crate::archive::{ArchiveError, SegmentBuilder};
 use crate::log::{LogFile, Stage};
 use crate::segment::{self, Span};
 use bytes::Bytes;
@@ -17,14 +17,14 @@ pub(crate) async fn run(shared: Arc<Shared>) {
         let Some((number, file)) = oldest else {
             shared.file_filled.notified().await;
             // Every witness fills a file in the same tick. They must not all be busy in the next.
-            shared.runtime.sleep(Duration::from_millis(shared.salt % 2_000)).await;
+            shared.tasks.sleep(Duration::from_millis(shared.salt % 2_000)).await;
             continue;
         };
         let result = archive_file(&shared, number, file).await;
         shared.note_archive(&result);
         match result {
             Ok(()) => prune(&shared).await,
-            Err(_) => shared.runtime.sleep(RETRY).await,
+            Err(_) => shared.tasks.sleep(RETRY).await,
         }
     }
 }
@@ -42,16 +42,16 @@ async fn archive_file(shared: &Shared, number: u64, file: LogFile) -> Result<(),
         }
     };
     let founding = shared.config.founding.clone();
-    let bind = move || {
-        let mut binder = Binder::new(usize::MAX);
+    let build = move || {
+        let mut builder = SegmentBuilder::new(usize::MAX);
         let frames = segment::scan(&bytes, 0, &founding).into_iter();
-        let mut segments: Vec<_> = frames.filter_map(|(_, frame)| binder.push(frame)).collect();
-        segments.extend(binder.finish());
+        let mut segments: Vec<_> = frames.filter_map(|(_, frame)| builder.push(frame)).collect();
+        segments.extend(builder.finish());
         segments
     };
     let mut whole = BTreeSet::new();
-    for (span, bytes) in shared.runtime.compute(bind).await {
-        shared.archive(span, bytes).await?;
+    for (span, bytes) in shared.tasks.compute(build).await {
+        shared.put_segment(span, bytes).await?;
         whole.extend(span.first.through(span.last));
     }
     let mut log = shared.log();
@@ -77,16 +77,16 @@ async fn prune(shared: &Shared) {
 }
 
 impl Shared {
-    pub(crate) async fn archive(&self, span: Span, bytes: Bytes) -> Result<(), ArchiveError> {
-        self.shelf.put(span, bytes).await?;
-        self.survey().archived.insert(span.ticks());
+    pub(crate) async fn put_segment(&self, span: Span, bytes: Bytes) -> Result<(), ArchiveError> {
+        self.archive.put(span, bytes).await?;
+        self.inventory().archived.insert(span.ticks());
         Ok(())
     }
 
     /// Logs when the archive starts or stops failing, and is quiet in between.
     pub(crate) fn note_archive(&self, result: &Result<(), ArchiveError>) {
         let error = result.as_ref().err().map(ToString::to_string);
-        match (std::mem::replace(&mut self.survey().archive_error, error.clone()), error) {
+        match (std::mem::replace(&mut self.inventory().archive_error, error.clone()), error) {
             (None, Some(error)) => {
                 tracing::warn!(error, "the archive fails; history piles up on the log's disk");
             }

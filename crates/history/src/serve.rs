@@ -40,7 +40,7 @@ impl Shared {
             let mut newest = self.newest.subscribe();
             if request.wait && request.from <= newest.borrow().saturating_add(2) {
                 let arrived = async { newest.wait_for(|&it| it >= request.from).await };
-                self.runtime.timeout(WAIT_MAX, arrived).await;
+                self.tasks.timeout(WAIT_MAX, arrived).await;
             }
             if request.from <= *newest.borrow() {
                 answer = self.read_for(request).await;

@@ -44,6 +44,12 @@ impl Budget {
         self.full_at_ps = self.full_at_ps.max(ps(now)).saturating_add(self.price_of(amount));
     }
 
+    /// Spends `amount`, and returns the debt: how long the next piece of work must wait.
+    pub fn charge(&mut self, amount: u64, now: Instant) -> Duration {
+        self.spend(amount, now);
+        self.debt(now)
+    }
+
     pub fn left(&self, now: Instant) -> u64 {
         let left_ps = self.price_of(self.burst).saturating_sub(self.spent_ps(now));
         (left_ps / u128::from(self.price_ps)) as u64
@@ -102,7 +108,9 @@ mod tests {
     fn no_figure_overflows() {
         for amount in [0, u64::MAX] {
             let mut budget = Budget::new(amount, Duration::MAX, u64::MAX);
-            (0..3).for_each(|_| budget.spend(u64::MAX, Instant::MAX));
+            for _ in 0..3 {
+                budget.spend(u64::MAX, Instant::MAX);
+            }
             assert!(!budget.try_spend(1, Instant::MAX) && !budget.debt(at(0)).is_zero());
         }
     }

@@ -1,14 +1,15 @@
-//! What a node needs of its machine: two clocks, tasks, values to watch, rate limits and a
-//! write-ahead log. All of it runs on a [`Runtime`], so the simulator runs the code that ships.
+//! What a node needs of its machine: two clocks, tasks, values to watch, rate limits, files
+//! and a write-ahead log. All of it runs on a [`Runtime`], so the simulator runs the code that ships.
 
 mod budget;
+pub mod files;
 mod tasks;
 pub mod time;
 pub mod wal;
 pub mod watch;
 
 pub use budget::Budget;
-pub use tasks::{Host, Tasks};
+pub use tasks::{Tasks, or_never};
 
 use commonware_runtime::{Clock, Metrics, Spawner, Storage};
 use time::WallClock;

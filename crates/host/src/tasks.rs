@@ -10,7 +10,7 @@ use tokio::sync::oneshot;
 #[derive(Clone)]
 pub struct Tasks(Arc<dyn Host>);
 
-pub trait Host: Send + Sync {
+trait Host: Send + Sync {
     fn now(&self) -> Instant;
     fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()>;
     fn spawn(&self, label: &'static str, blocks: bool, task: BoxFuture<'static, ()>);
@@ -30,9 +30,32 @@ impl<C: Spawner + Clock> Host for C {
     }
 }
 
+struct Tokio {
+    started_at: std::time::Instant,
+}
+
+impl Host for Tokio {
+    fn now(&self) -> Instant {
+        Instant::default() + self.started_at.elapsed()
+    }
+
+    fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()> {
+        tokio::time::sleep(duration).boxed()
+    }
+
+    fn spawn(&self, _: &'static str, _: bool, task: BoxFuture<'static, ()>) {
+        tokio::spawn(task);
+    }
+}
+
 impl Tasks {
-    pub fn new(host: impl Host + 'static) -> Self {
-        Self(Arc::new(host))
+    pub fn new(context: impl Spawner + Clock) -> Self {
+        Self(Arc::new(context))
+    }
+
+    /// On the caller's Tokio runtime. For tools, which have no folder to start a [`crate::Runtime`] in.
+    pub fn on_tokio() -> Self {
+        Self(Arc::new(Tokio { started_at: std::time::Instant::now() }))
     }
 
     pub fn now(&self) -> Instant {
@@ -41,6 +64,13 @@ impl Tasks {
 
     pub fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()> {
         self.0.sleep(duration)
+    }
+
+    /// Like [`Self::sleep`], but does not even yield if there is nothing to wait for.
+    pub async fn wait(&self, duration: Duration) {
+        if !duration.is_zero() {
+            self.sleep(duration).await;
+        }
     }
 
     pub async fn timeout<T>(&self, limit: Duration, future: impl Future<Output = T>) -> Option<T> {
@@ -66,7 +96,14 @@ impl Tasks {
 
     /// The same, but it never resolves once the tasks were stopped.
     pub async fn compute<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
-        let Ok(value) = self.blocking(work).await else { return std::future::pending().await };
-        value
+        or_never(self.blocking(work).map(Result::ok)).await
+    }
+}
+
+/// For an arm of `select!` that may have nothing to wait for: `None` never resolves.
+pub async fn or_never<T>(future: impl Future<Output = Option<T>>) -> T {
+    match future.await {
+        Some(value) => value,
+        None => std::future::pending().await,
     }
 }

@@ -7,9 +7,13 @@
 //! After damage the reader searches bytes that a player may have chosen. So each checksum is masked
 //! with a *secret*, which may be 0 only for a log that holds no stranger's bytes.
 
-use crate::{Runtime, time};
+use crate::{
+    Runtime,
+    files::{self, File},
+    time,
+};
 use bytes::{Buf, Bytes};
-use commonware_runtime::{Blob, Error, Handle, ReadOptions, Storage, WriteOptions};
+use commonware_runtime::{Blob, Error, Handle, Storage, WriteOptions};
 use hollowmere_protocol::Domain;
 use std::{
     collections::VecDeque,
@@ -23,8 +27,8 @@ const CHECKSUM: Domain = Domain::named("hollowmere/log");
 const HEAD_BYTES: usize = 12;
 /// This much is written without being asked, which keeps the sync before a vote small.
 const UNWRITTEN_BYTES_MAX: usize = 96 << 10;
-/// After damage, the search for a foothold tries no longer entries, which keeps it linear.
-const FOOTHOLD_BYTES_MAX: usize = 4 << 10;
+/// After damage, the search for the next good entry tries none longer than this, which keeps it linear.
+const RESYNC_BYTES_MAX: usize = 4 << 10;
 
 pub type Segment = u64;
 
@@ -39,11 +43,18 @@ pub struct Log {
 struct Unwritten {
     segment: Segment,
     segment_length: usize,
-    chunks: Vec<(Segment, Vec<u8>)>,
+    chunks: Vec<Chunk>,
     waiters: Vec<Box<dyn FnOnce() + Send>>,
     keep_from: Segment,
     sync_time: Duration,
     has_unreadable_end: bool,
+}
+
+/// Entries that go to the disk in one write.
+struct Chunk {
+    segment: Segment,
+    offset: usize,
+    bytes: Vec<u8>,
 }
 
 pub struct Opened {
@@ -67,8 +78,8 @@ impl Log {
         let log = Self { shared, segment_bytes, secret };
         let writing = log.clone();
         let writer = context.spawn(move |context| async move {
-            let (doomed, to_remove) = mpsc::unbounded_channel();
-            let write = writing.write(&context, name, segment, segments.into(), doomed);
+            let (obsolete, to_remove) = mpsc::unbounded_channel();
+            let write = writing.write(&context, name, segment, segments.into(), obsolete);
             let Err(error) =
                 futures::future::try_join(write, remove(&context, name, to_remove)).await;
             error
@@ -100,7 +111,7 @@ impl Log {
         }
         let log = Self { shared: Arc::default(), segment_bytes: usize::MAX, secret };
         let segment = log.append(&[entry]);
-        let (_, chunk) = log.lock().chunks.remove(0);
+        let chunk = log.lock().chunks.remove(0).bytes;
         let (blob, length) = storage.open(name, &segment.to_be_bytes()).await?;
         if length > 0 { Ok(()) } else { blob.write_at(0, chunk, WriteOptions::SYNC).await }
     }
@@ -113,6 +124,8 @@ impl Log {
     /// Not durable until a later [`Self::after_sync`] has called back.
     pub fn append(&self, parts: &[&[u8]]) -> Segment {
         let length: usize = parts.iter().map(|part| part.len()).sum();
+        assert!(length > 0, "the search after damage would not find an empty entry");
+        let stored_length = u32::try_from(length).expect("an entry is no larger than a message");
         let mut unwritten = self.lock();
         if unwritten.segment_length >= self.segment_bytes {
             unwritten.segment += 1;
@@ -120,14 +133,18 @@ impl Log {
         }
         let (segment, offset) = (unwritten.segment, unwritten.segment_length);
         unwritten.segment_length += HEAD_BYTES + length;
-        if unwritten.chunks.last().is_none_or(|chunk| chunk.0 != segment) {
-            unwritten.chunks.push((segment, Vec::new()));
+        if unwritten.chunks.last().is_none_or(|chunk| chunk.segment != segment) {
+            unwritten.chunks.push(Chunk { segment, offset, bytes: Vec::new() });
         }
-        let chunk = &mut unwritten.chunks.last_mut().expect("just made").1;
+        let Chunk { offset: chunk_offset, bytes: chunk, .. } =
+            unwritten.chunks.last_mut().expect("just made");
         let start = chunk.len();
-        chunk.extend_from_slice(&(length as u32).to_le_bytes());
+        assert_eq!(*chunk_offset + start, offset, "an entry lies where its checksum says");
+        chunk.extend_from_slice(&stored_length.to_le_bytes());
         chunk.extend_from_slice(&[0; 8]);
-        parts.iter().for_each(|part| chunk.extend_from_slice(part));
+        for part in parts {
+            chunk.extend_from_slice(part);
+        }
         let checksum = checksum(segment, offset, &chunk[start + HEAD_BYTES..]) ^ self.secret;
         chunk[start + 4..start + HEAD_BYTES].copy_from_slice(&checksum.to_le_bytes());
         if chunk.len() >= UNWRITTEN_BYTES_MAX || unwritten.chunks.len() > 1 {
@@ -167,9 +184,10 @@ impl Log {
         name: &str,
         mut segment: Segment,
         mut older: VecDeque<Segment>,
-        doomed: mpsc::UnboundedSender<Segment>,
+        obsolete: mpsc::UnboundedSender<Segment>,
     ) -> Result<std::convert::Infallible, Error> {
-        let (mut blob, mut length) = context.open(name, &segment.to_be_bytes()).await?;
+        let mut blob = open_new(context, name, segment).await?;
+        let mut length = 0;
         loop {
             self.shared.1.notified().await;
             let (chunks, waiters, keep_from) = {
@@ -177,25 +195,43 @@ impl Log {
                 let chunks = std::mem::take(&mut unwritten.chunks);
                 (chunks, std::mem::take(&mut unwritten.waiters), unwritten.keep_from)
             };
-            for (chunk_segment, chunk) in chunks {
-                if chunk_segment != segment {
-                    older.push_back(std::mem::replace(&mut segment, chunk_segment));
-                    (blob, length) = context.open(name, &segment.to_be_bytes()).await?;
+            for chunk in chunks {
+                if chunk.segment != segment {
+                    assert_eq!(chunk.segment, segment + 1, "segments are written in order");
+                    older.push_back(segment);
+                    segment = chunk.segment;
+                    blob = open_new(context, name, segment).await?;
+                    length = 0;
                 }
-                let (offset, began_at) = (length, time::instant(context));
-                length += chunk.len() as u64;
-                blob.write_at(offset, chunk, WriteOptions::SYNC).await?;
+                assert_eq!(chunk.offset, length, "a write leaves no gap and covers nothing");
+                length += chunk.bytes.len();
+                let began_at = time::instant(context);
+                blob.write_at(chunk.offset as u64, chunk.bytes, WriteOptions::SYNC).await?;
                 self.lock().sync_time = time::instant(context) - began_at;
             }
-            waiters.into_iter().for_each(|then| then());
+            for then in waiters {
+                then();
+            }
             while let Some(old) = older.pop_front_if(|old| *old < keep_from) {
-                let _ = doomed.send(old);
+                let _ = obsolete.send(old);
             }
         }
     }
 }
 
-/// Beside the writer, since freeing a large file can take longer than a vote may wait.
+/// A checksum covers its entry's offset, so entries behind a stranger's bytes could never be read.
+async fn open_new<S: Storage>(storage: &S, name: &str, segment: Segment) -> Result<S::Blob, Error> {
+    match storage.open(name, &segment.to_be_bytes()).await? {
+        (blob, 0) => Ok(blob),
+        _ => Err(Error::BlobCorrupt(
+            name.into(),
+            segment.to_string(),
+            "is new, but not empty".into(),
+        )),
+    }
+}
+
+/// Runs beside the writer, since freeing a large file can take longer than a vote may wait.
 async fn remove(
     context: &impl Runtime,
     name: &str,
@@ -214,15 +250,7 @@ struct Read {
 }
 
 async fn read(context: &impl Storage, name: &str, secret: u64) -> Result<Read, Error> {
-    let names = match context.scan(name).await {
-        Err(Error::PartitionMissing(_)) => Vec::new(),
-        names => names?,
-    };
-    let mut segments: Vec<Segment> = names
-        .into_iter()
-        .filter_map(|name| Some(u64::from_be_bytes(name.try_into().ok()?)))
-        .collect();
-    segments.sort_unstable();
+    let segments = files::list(context, name).await?;
     let (mut entries, mut has_unreadable_end) = (Vec::new(), false);
     for &segment in &segments {
         let Some(bytes) = read_segment(context, name, segment).await? else {
@@ -243,10 +271,7 @@ async fn read_segment(
     segment: Segment,
 ) -> Result<Option<Bytes>, Error> {
     match context.open(name, &segment.to_be_bytes()).await {
-        Ok((blob, length)) => {
-            let bytes = blob.read_at(0, length as usize, ReadOptions::default()).await?;
-            Ok(Some(bytes.coalesce().freeze().into()))
-        }
+        Ok((blob, length)) => Ok(Some(blob.read(0, length as usize).await?)),
         Err(error) if is_damage(&error) => Ok(None),
         Err(error) => Err(error),
     }
@@ -266,7 +291,7 @@ fn is_damage(error: &Error) -> bool {
     )
 }
 
-/// It covers the entry's place, so that an entry counts nowhere else.
+/// The checksum covers the entry's place, so that an entry counts nowhere else.
 pub fn checksum(segment: Segment, offset: usize, body: &[u8]) -> u64 {
     let mut hasher = CHECKSUM.hasher();
     hasher.update(body).update(&segment.to_le_bytes()).update(&(offset as u64).to_le_bytes());
@@ -296,9 +321,9 @@ fn good_entries(segment: Segment, bytes: Bytes, secret: u64) -> Vec<Bytes> {
         } else if starts_entry(offset + HEAD_BYTES + length, usize::MAX) {
             offset += HEAD_BYTES + length;
         } else {
-            let foothold =
-                (offset + 1..bytes.len()).find(|&at| starts_entry(at, FOOTHOLD_BYTES_MAX));
-            offset = foothold.unwrap_or(bytes.len());
+            let next_good =
+                (offset + 1..bytes.len()).find(|&at| starts_entry(at, RESYNC_BYTES_MAX));
+            offset = next_good.unwrap_or(bytes.len());
         }
     }
     entries
@@ -328,7 +353,7 @@ mod tests {
         };
         ["one", "two"].iter().for_each(|entry| _ = log.append(&[entry.as_bytes()]));
         for bit in 0..32 {
-            let mut bytes = log.lock().chunks[0].1.clone();
+            let mut bytes = log.lock().chunks[0].bytes.clone();
             bytes[bit / 8] ^= 1 << (bit % 8);
             assert_eq!(good_entries(0, bytes.into(), SECRET), ["one", "two"]);
         }
@@ -340,7 +365,7 @@ mod tests {
         let entries = ["one", "two", "six", "ten"];
         entries.iter().for_each(|entry| _ = log.append(&[entry.as_bytes()]));
         for (at, byte) in (0..=4 * 15 - 8).flat_map(|at| [(at, 0x55), (at, 0xff)]) {
-            let mut bytes = log.lock().chunks[0].1.clone();
+            let mut bytes = log.lock().chunks[0].bytes.clone();
             bytes[at..at + 8].fill(byte);
             let untouched = (0..4).filter(|it| !(at / 15..=(at + 7) / 15).contains(it));
             assert_eq!(
@@ -357,7 +382,7 @@ mod tests {
             let checksum = checksum(0, 15 + HEAD_BYTES, b"lie").to_le_bytes();
             log.append(&[b"one"]);
             log.append(&[&3u32.to_le_bytes(), &checksum, b"lie", b"and the rest of a batch"]);
-            let mut bytes = log.lock().chunks[0].1.clone();
+            let mut bytes = log.lock().chunks[0].bytes.clone();
             bytes.pop();
             good_entries(0, bytes.into(), secret)
         };
@@ -374,6 +399,20 @@ mod tests {
             bytes.extend([&3u32.to_le_bytes()[..], &checksum, b"one"].concat());
             assert_eq!(good_entries(0, bytes.into(), SECRET), ["one"]);
         }
+    }
+
+    #[test]
+    fn a_segment_that_should_be_new_and_is_not_fails_the_log_and_confirms_nothing() {
+        deterministic::Runner::default().start(|context| async move {
+            let opened = Log::open(context.child("log"), "test", 1, SECRET).await.unwrap();
+            write(&opened.log, &["one"]).await;
+            let (blob, _) = context.open("test", &1u64.to_be_bytes()).await.unwrap();
+            blob.write_at(0, b"stray".to_vec(), WriteOptions::SYNC).await.unwrap();
+            drop(blob);
+            opened.log.append(&[b"two"]);
+            opened.log.after_sync(|| panic!("no start could read that entry"));
+            assert!(matches!(opened.writer.await, Ok(Error::BlobCorrupt(..))));
+        });
     }
 
     #[test]

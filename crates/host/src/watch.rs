@@ -1,5 +1,5 @@
-//! A value that many tasks can watch. It is used like `tokio::sync::watch`, which wakes its
-//! receivers in an order drawn from the operating system's randomness: no seed would repeat a run.
+//! A value that many tasks can watch, with the interface of `tokio::sync::watch`. That one wakes its
+//! receivers in an order drawn from the operating system's randomness, so no seed would repeat a run.
 
 use std::sync::{
     Arc, PoisonError, RwLock, RwLockReadGuard,

@@ -6,9 +6,8 @@
 use crate::{Channel, Inbox, MESSAGE_BYTES_MAX, Offence, Outbox, PeerTable, To};
 use bytes::{Buf, Bytes};
 use commonware_macros::select;
-use commonware_runtime::Clock;
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
-use hollowmere_host::{Budget, time};
+use hollowmere_host::{Budget, Tasks, or_never};
 use hollowmere_protocol::WitnessId;
 use std::{
     collections::BTreeMap,
@@ -64,12 +63,12 @@ impl Peers {
         &self.ids
     }
 
-    /// All clones share it.
+    /// All clones share the table.
     pub fn table(&self) -> &PeerTable {
         &self.table
     }
 
-    /// May never end: the caller sets a time limit, and drops it.
+    /// The answer may never come, so the caller sets a time limit.
     pub fn ask(
         &self,
         peer: WitnessId,
@@ -99,7 +98,7 @@ impl Asker {
         Arc::new(Self { outbox, next_number: first_number.into(), waiting: Mutex::default() })
     }
 
-    /// Its answers arrive only while [`Self::serve`] runs.
+    /// Answers arrive only while [`Self::serve`] runs.
     pub fn peers(self: &Arc<Self>, ids: impl IntoIterator<Item = WitnessId>) -> Peers {
         let asker = self.clone();
         Peers::new(ids, move |peer, topic, request| {
@@ -117,7 +116,7 @@ impl Asker {
     /// Runs for ever. Requests are answered side by side, each peer's at its own pace.
     pub async fn serve<F: Future<Output = Bytes>>(
         &self,
-        clock: &impl Clock,
+        tasks: &Tasks,
         quorum: usize,
         inbox: &Inbox,
         table: &PeerTable,
@@ -128,27 +127,21 @@ impl Asker {
         let share = QUORUM_BYTES_PER_S / (quorum as u64 - 1).max(1);
         let new_account = || Account { in_flight: 0, bytes: Budget::per_second(share, share) };
         let starts = Mutex::new(Budget::new(1, GAP, 1));
-        let is_refused = |peer| table.is_penalized(peer, Offence::FalseBatch, time::instant(clock));
+        let is_refused = |peer| table.is_penalized(peer, Offence::FalseBatch, tasks.now());
         let in_turn = async |peer, debt, topic, request| {
-            wait(clock, debt).await;
-            let turn = pay(&mut starts.lock().expect("no holder panics"), 1, clock);
-            wait(clock, turn).await;
+            tasks.wait(debt).await;
+            let turn = starts.lock().expect("no holder panics").charge(1, tasks.now());
+            tasks.wait(turn).await;
             if is_refused(peer) { Bytes::new() } else { answer(topic, request).await }
         };
         let mut answering = FuturesUnordered::new();
         loop {
-            let answered = async {
-                match answering.next().await {
-                    Some(answered) => answered,
-                    None => std::future::pending().await,
-                }
-            };
             select! {
-                answered = answered => {
+                answered = or_never(answering.next()) => {
                     let (peer, number, body): (_, _, Bytes) = answered;
                     let account = accounts.entry(peer).or_insert_with(new_account);
                     account.in_flight -= 1;
-                    pay(&mut account.bytes, (body.len() as u64).saturating_sub(LEAST_BYTES), clock);
+                    account.bytes.spend((body.len() as u64).saturating_sub(LEAST_BYTES), tasks.now());
                     self.send(peer, ANSWER, number, &body);
                 },
                 (peer, mut body) = inbox.recv(Channel::Asks) => {
@@ -158,7 +151,7 @@ impl Asker {
                         Some(_) if account.in_flight == Peers::IN_FLIGHT_MAX || is_refused(peer) => {}
                         Some(topic) => {
                             account.in_flight += 1;
-                            let debt = pay(&mut account.bytes, LEAST_BYTES, clock);
+                            let debt = account.bytes.charge(LEAST_BYTES, tasks.now());
                             let answer = in_turn(peer, debt, topic, body);
                             answering.push(answer.map(move |body| (peer, number, body)));
                         }
@@ -182,22 +175,9 @@ impl Asker {
     }
 }
 
-/// Without a topic it is an answer.
+/// A message without a topic is an answer.
 fn take_head(message: &mut Bytes) -> Option<(Option<Topic>, u64)> {
     let (kind, number) = (message.try_get_u8().ok()?, message.try_get_u64_le().ok()?);
     let topic = [Topic::History, Topic::Snapshot].into_iter().find(|&topic| topic as u8 == kind);
     Some((topic, number))
-}
-
-/// Returns how long it will be until all is paid for.
-fn pay(budget: &mut Budget, amount: u64, clock: &impl Clock) -> Duration {
-    let now = time::instant(clock);
-    budget.spend(amount, now);
-    budget.debt(now)
-}
-
-async fn wait(clock: &impl Clock, duration: Duration) {
-    if !duration.is_zero() {
-        clock.sleep(duration).await;
-    }
 }

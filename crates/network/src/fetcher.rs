@@ -31,7 +31,7 @@ const QUEUED: Duration = Duration::from_secs(3);
 /// Whatever slow cheats have taught us, another peer is asked after so long without an answer.
 const SILENCE_MAX: Duration = Duration::from_secs(6);
 const LOT_EVERY: Duration = Duration::from_secs(2);
-/// Of a far peer. A peer that fails rests for so long, which prevents a busy loop.
+/// The round trip to a far peer. A peer that fails rests for so long, which prevents a busy loop.
 const ROUND_TRIP: Duration = Duration::from_millis(200);
 const DELAYS_KEPT: usize = 31;
 /// Half of what a peer accepts, which leaves room for overdue requests.
@@ -81,7 +81,7 @@ pub struct AskId(u64);
 pub struct Flight<W> {
     pub peer: WitnessId,
     pub work: W,
-    /// Its work is for others now, though its answer is still welcome.
+    /// The work goes to other peers now, though an answer to this request is still welcome.
     pub is_overdue: bool,
     sent_at: Instant,
 }
@@ -114,12 +114,13 @@ pub struct Fetcher<W> {
     next_id: u64,
     window: usize,
     window_max: usize,
-    /// Of the latest useful answers.
+    /// The delays of the latest useful answers, newest first.
     delays: VecDeque<Duration>,
     /// When the newest request was sent that has had a useful answer, and how long that took.
     answered: (Instant, Duration),
-    /// Since the last useful answer or timeout, and the timeouts in a row.
-    silence: (Instant, u32),
+    /// The time of the last useful answer or timeout.
+    silent_since: Instant,
+    timeouts_in_a_row: u32,
     lots: Xoshiro256PlusPlus,
     lot_at: Instant,
 }
@@ -135,7 +136,8 @@ impl<W> Fetcher<W> {
             window_max,
             delays: VecDeque::new(),
             answered: (now, Duration::ZERO),
-            silence: (now, 0),
+            silent_since: now,
+            timeouts_in_a_row: 0,
             lots: Xoshiro256PlusPlus::seed_from_u64(now.as_ms()),
             lot_at: now + LOT_EVERY,
         }
@@ -181,7 +183,8 @@ impl<W> Fetcher<W> {
         for flight in self.flights.values() {
             let (_, count, awaited) =
                 owed.entry(flight.peer).or_insert((now - flight.sent_at, 0, 0));
-            (*count, *awaited) = (*count + 1, *awaited + usize::from(!flight.is_overdue));
+            *count += 1;
+            *awaited += usize::from(!flight.is_overdue);
         }
         let (patience, untried) = (self.patience(), self.untried_delay());
         let (mut offers, mut claimants, mut trusted_count) = (Vec::new(), Vec::new(), 0);
@@ -235,9 +238,11 @@ impl<W> Fetcher<W> {
             let patience = patience.min(3 * self.answered.1 + QUEUED);
             oldest.is_overdue = now - oldest.sent_at >= patience;
         } else {
-            let (since, count) = self.silence;
-            if now - since.max(oldest.sent_at) >= SILENCE_MAX.min(patience * (count + 1)) {
-                (oldest.is_overdue, self.silence) = (true, (now, count + 1));
+            let limit = SILENCE_MAX.min(patience * (self.timeouts_in_a_row + 1));
+            if now - self.silent_since.max(oldest.sent_at) >= limit {
+                oldest.is_overdue = true;
+                self.silent_since = now;
+                self.timeouts_in_a_row += 1;
             }
         }
         if oldest.is_overdue {
@@ -269,7 +274,9 @@ impl<W> Fetcher<W> {
         };
         *score = Score { delay: Some(delay), failed_at: None };
         self.table.handle_heard(flight.peer, now);
-        (self.answered, self.silence) = (self.answered.max((flight.sent_at, took)), (now, 0));
+        self.answered = self.answered.max((flight.sent_at, took));
+        self.silent_since = now;
+        self.timeouts_in_a_row = 0;
         if verdict == Verdict::Useful {
             self.delays.truncate(DELAYS_KEPT - 1);
             self.delays.push_front(took);

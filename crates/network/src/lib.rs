@@ -14,7 +14,7 @@ pub use inbox::Inbox;
 pub use peers::{Offence, PeerTable, Pong};
 pub use sockets::{Address, AddressError, SILENCE_MAX, connect};
 // Until every crate names `hollowmere_host` itself.
-pub use hollowmere_host::{Budget, Host, Runtime, Tasks, time, watch};
+pub use hollowmere_host::{Budget, Runtime, Tasks, time, watch};
 
 use bytes::Bytes;
 use hollowmere_protocol::WitnessId;

@@ -7,10 +7,7 @@
 
 mod twins;
 
-use crate::{
-    Channel, Deliver, MESSAGE_BYTES_MAX, Outbox, To,
-    time::{self, WallClock},
-};
+use crate::{Channel, Deliver, MESSAGE_BYTES_MAX, Outbox, To};
 use bytes::Bytes;
 use commonware_cryptography::{ChaCha20Poly1305, ed25519::PublicKey};
 use commonware_p2p::{
@@ -23,6 +20,7 @@ use commonware_stream::{
     sake::{self, Sake},
 };
 use commonware_utils::{Hostname, NZU32, NZUsize, ordered::Map};
+use hollowmere_host::time::{self, WallClock};
 use hollowmere_protocol::{
     Founding,
     keys::{Namespace, WitnessKey},
@@ -43,12 +41,12 @@ pub const SILENCE_MAX: Duration = Duration::from_secs(5);
 /// or split queues two up if they are frequent. So an empty message keeps a link alive instead.
 const PING_EVERY: Duration = Duration::from_hours(365 * 24);
 /// Carries nothing. The library tells who is linked only by whom a channel would send to.
-const ROLL_CHANNEL: u64 = Channel::ALL.len() as u64;
+const PROBE_CHANNEL: u64 = Channel::ALL.len() as u64;
 /// See [`twins`].
-const BEACON_CHANNEL: u64 = ROLL_CHANNEL + 1;
-const ROLL_EVERY: Duration = Duration::from_millis(50);
-/// A link that has served for so many rolls is not given up for a new one, which may lead to a twin.
-const SETTLED_AFTER_ROLLS: u32 = 30;
+const BEACON_CHANNEL: u64 = PROBE_CHANNEL + 1;
+const PROBE_EVERY: Duration = Duration::from_millis(50);
+/// A link that has served for so many probes is not given up for a new one, which may lead to a twin.
+const SETTLED_AFTER_PROBES: u32 = 30;
 
 /// Where a witness listens: `host:port`, by name or number.
 #[derive(Clone, Debug)]
@@ -117,7 +115,7 @@ pub fn connect<E: Spawner + Clock + WallClock + rand::CryptoRng + Network + Reso
             Mutex::new(sender)
         });
         let quota = Quota::per_second(NZU32!(400)).allow_burst(NZU32!(2));
-        let roll = Mutex::new(network.register(ROLL_CHANNEL, quota).0);
+        let probe = Mutex::new(network.register(PROBE_CHANNEL, quota).0);
         let (beacons, mut receiver) =
             network.register(BEACON_CHANNEL, Quota::per_second(NZU32!(10)));
         let (ids, twins, mut answers) = (ids.clone(), twins.clone(), beacons.clone());
@@ -130,7 +128,7 @@ pub fn connect<E: Spawner + Clock + WallClock + rand::CryptoRng + Network + Reso
             }
         });
         network.start();
-        (Side { senders, roll }, beacons)
+        (Side { senders, probe }, beacons)
     };
     // The library cannot do without listening, so the dialling side does it where nobody calls.
     let loopback = if listen.ip().is_loopback() { listen.ip() } else { Ipv4Addr::LOCALHOST.into() };
@@ -156,7 +154,7 @@ pub fn connect<E: Spawner + Clock + WallClock + rand::CryptoRng + Network + Reso
         });
     };
     repeat("alive", SILENCE_MAX / 2, Sockets::keep_alive);
-    repeat("roll", ROLL_EVERY, Sockets::choose_links);
+    repeat("probe", PROBE_EVERY, Sockets::choose_links);
     sockets
 }
 
@@ -206,7 +204,7 @@ fn config(
 /// The links that this witness dialled, or those that it answered.
 struct Side<S> {
     senders: [Mutex<S>; Channel::ALL.len()],
-    roll: Mutex<S>,
+    probe: Mutex<S>,
 }
 
 impl<S: Sender<PublicKey = PublicKey>> Side<S> {
@@ -216,8 +214,8 @@ impl<S: Sender<PublicKey = PublicKey>> Side<S> {
     }
 
     fn linked(&self) -> BTreeSet<PublicKey> {
-        let mut roll = self.roll.lock().expect("no holder panics");
-        roll.check(Recipients::All).iter().flat_map(CheckedSender::recipients).collect()
+        let mut probe = self.probe.lock().expect("no holder panics");
+        probe.check(Recipients::All).iter().flat_map(CheckedSender::recipients).collect()
     }
 }
 
@@ -231,17 +229,17 @@ enum Link {
 #[derive(Clone, Copy, Default)]
 struct Choice {
     link: Option<Link>,
-    age_rolls: u32,
+    age_probes: u32,
 }
 
 impl Choice {
     /// Both ends favour the same link, so that TCP's acknowledgements ride along with messages.
-    fn handle_roll(&mut self, favoured: Link, is_up: impl Fn(Link) -> bool) {
-        let settled = self.link.filter(|_| self.age_rolls >= SETTLED_AFTER_ROLLS);
+    fn handle_probe(&mut self, favoured: Link, is_up: impl Fn(Link) -> bool) {
+        let settled = self.link.filter(|_| self.age_probes >= SETTLED_AFTER_PROBES);
         let mut links = settled.into_iter().chain([favoured, Link::Dialled, Link::Answered]);
         let link = links.find(|&link| is_up(link));
-        let age_rolls = if link == self.link { self.age_rolls.saturating_add(1) } else { 0 };
-        *self = Self { link, age_rolls };
+        let age_probes = if link == self.link { self.age_probes.saturating_add(1) } else { 0 };
+        *self = Self { link, age_probes };
     }
 }
 
@@ -265,7 +263,7 @@ impl<S: Sender<PublicKey = PublicKey>> Sockets<S> {
         let mut choices = self.choices.lock().expect("no holder panics");
         for (peer, (key, choice)) in self.keys.iter().zip(choices.iter_mut()).enumerate() {
             let favoured = if self.me < peer { Link::Dialled } else { Link::Answered };
-            choice.handle_roll(favoured, |link| match link {
+            choice.handle_probe(favoured, |link| match link {
                 Link::Dialled => dialled.contains(key),
                 Link::Answered => answered.contains(key),
             });

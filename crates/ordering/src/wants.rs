@@ -89,6 +89,13 @@ impl Wants {
                 let count =
                     if matches!(want.wanted, Wanted::Cut(_)) { count.max(5) } else { count };
                 let turn = want.turn.get_or_insert_with(|| rng.next_u32() as usize);
+                // The owner has failed to deliver this batch once, so it does not get the single try.
+                if let Wanted::Batches { lane, .. } = want.wanted
+                    && count == 1
+                    && likely.get(*turn % likely.len().max(1)) == Some(&lane)
+                {
+                    *turn += 1;
+                }
                 peers.extend(likely.iter().cycle().skip(*turn % likely.len().max(1)).take(count));
                 *turn += count;
             }
@@ -121,6 +128,20 @@ mod tests {
             });
             assert_eq!(tries.each_ref().map(Vec::len), counts);
             assert_eq!(BTreeSet::from_iter(tries.concat()).len(), counts.iter().sum::<usize>());
+        }
+    }
+
+    #[test]
+    fn the_owner_of_a_missing_batch_is_asked_only_beside_others() {
+        for seed in 0..20 {
+            let (mut wants, rng) = (Wants::default(), &mut StdRng::seed_from_u64(seed));
+            let batch = Wanted::Batches { lane: 1, head: Head::default(), above: 0 };
+            wants.want(batch, true, None, Instant::default());
+            let tries = [0, 1].map(|count| {
+                let now = Instant::default() + GRACE + RETRY * count;
+                Vec::from_iter(wants.poll(now, RETRY, rng, |_| vec![1, 2]).into_keys())
+            });
+            assert_eq!(tries, [vec![2], vec![1, 2]]);
         }
     }
 

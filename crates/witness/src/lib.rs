@@ -106,9 +106,10 @@ pub fn start(mut context: impl Runtime, config: Config) -> Handle {
             let asker = Asker::new(outbox.clone(), context.next_u64() >> 1);
             let peers = asker.peers(founding.witness_ids().filter(|&id| Some(id) != me));
             let (inbox, handle, table) = (inbox.clone(), handle.clone(), peers.table().clone());
-            context.child("asks").spawn(|clock| async move {
+            context.child("asks").spawn(|context| async move {
+                let tasks = hollowmere_host::Tasks::new(context);
                 let answer = |topic, request| handle.answer(topic, request);
-                asker.serve(&clock, handle.founding.quorum(), &inbox, &table, answer).await;
+                asker.serve(&tasks, handle.founding.quorum(), &inbox, &table, answer).await;
             });
             peers
         }

@@ -26,11 +26,11 @@ pub const BUGS: &[Bug] = &[
         ("witness/src/life/promises.rs", "self.log.after_sync(then);", "if BUG { then(); self.log.after_sync(|| ()) } else { OLD }"),
     ] },
     Bug { name: "votes-are-never-synced", edits: &[
-        ("host/src/wal.rs", "blob.write_at(offset, chunk, WriteOptions::SYNC)",
-            "blob.write_at(offset, chunk, if BUG && name != \"promises\" { WriteOptions::default() } else { WriteOptions::SYNC })"),
+        ("host/src/wal.rs", "blob.write_at(chunk.offset as u64, chunk.bytes, WriteOptions::SYNC)",
+            "blob.write_at(chunk.offset as u64, chunk.bytes, if BUG && name != \"promises\" { WriteOptions::default() } else { WriteOptions::SYNC })"),
     ] },
     Bug { name: "history-is-never-synced", edits: &[
-        ("history/src/runtime.rs", "self.sync().await", "if BUG { Ok(()) } else { OLD }"),
+        ("host/src/files.rs", "self.sync().await", "if BUG { Ok(()) } else { OLD }"),
     ] },
     Bug { name: "shows-before-the-sync", edits: &[
         ("witness/src/life/scribe.rs", "try_join_all(appends).await?;", "if BUG && !saved.is_empty() { then(std::mem::take(&mut saved)); } OLD"),

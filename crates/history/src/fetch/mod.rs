@@ -5,14 +5,14 @@ mod plan;
 
 pub use check::{CertifiedInputs, Checked};
 
-use crate::runtime::Tokio;
 use crate::segment::RECORD_BYTES_MAX;
 use crate::serve::{ANSWER_BYTES_MAX, Answer, Request};
 use bytes::Bytes;
 use commonware_runtime::{Clock, Spawner};
 use futures::future::{OptionFuture, abortable};
 use futures::stream::{self, FuturesUnordered, StreamExt};
-use hollowmere_network::{Offence, Peers, Tasks, Topic, fetcher::ASK_TIME_MAX};
+use hollowmere_host::{Tasks, or_never};
+use hollowmere_network::{Offence, Peers, Topic, fetcher::ASK_TIME_MAX};
 use hollowmere_protocol::{
     Certificate, Founding, Tick, TickRecord, WitnessId, decode, decode_first, encode,
 };
@@ -35,7 +35,7 @@ pub struct Fetch<T = Arc<TickRecord>> {
 }
 
 impl Fetch {
-    /// For one who keeps no history. Others use [`crate::History::fetch`].
+    /// For callers that keep no history. Others use [`crate::History::fetch`].
     pub fn start(
         context: impl Spawner + Clock,
         founding: &Arc<Founding>,
@@ -47,25 +47,24 @@ impl Fetch {
 
     /// The same, on the Tokio runtime that calls it.
     pub fn on_tokio(founding: &Arc<Founding>, peers: &Peers, ticks: Range<Tick>) -> Self {
-        let tasks = Tasks::new(Tokio { started_at: std::time::Instant::now() });
-        Self::spawn(&tasks, founding, peers, ticks, AHEAD_MAX)
+        Self::spawn(&Tasks::on_tokio(), founding, peers, ticks, AHEAD_MAX)
     }
 }
 
 impl<T: Checked> Fetch<T> {
     pub(crate) fn spawn(
-        runtime: &Tasks,
+        tasks: &Tasks,
         founding: &Arc<Founding>,
         peers: &Peers,
         ticks: Range<Tick>,
         ahead_max: usize,
     ) -> Self {
         let ticks = ticks.start.max(Tick(1))..ticks.end;
-        let plan = Plan::new(ticks, peers, ahead_max, runtime.now());
+        let plan = Plan::new(ticks, peers, ahead_max, tasks.now());
         let (sender, batches) = mpsc::channel(1);
         let fetcher =
-            Driver { runtime: runtime.clone(), founding: founding.clone(), peers: peers.clone() };
-        runtime.spawn("fetch", fetcher.run(plan, sender));
+            Driver { tasks: tasks.clone(), founding: founding.clone(), peers: peers.clone() };
+        tasks.spawn("fetch", fetcher.run(plan, sender));
         Self { batches, batch: Vec::new().into_iter() }
     }
 
@@ -100,7 +99,7 @@ pub async fn newest_of(founding: &Founding, peers: &Peers, peer: WitnessId) -> O
 }
 
 struct Driver {
-    runtime: Tasks,
+    tasks: Tasks,
     founding: Arc<Founding>,
     peers: Peers,
 }
@@ -110,11 +109,11 @@ impl Driver {
         const LOOK_AGAIN: Duration = Duration::from_millis(100);
         let mut asking = FuturesUnordered::new();
         let mut aborts = BTreeMap::new();
-        let mut timer = self.runtime.sleep(LOOK_AGAIN);
-        let mut calling = FuturesUnordered::new();
+        let mut timer = self.tasks.sleep(LOOK_AGAIN);
+        let mut tip_polls = FuturesUnordered::new();
         let mut finished = None;
         while !batches.is_closed() {
-            let now = self.runtime.now();
+            let now = self.tasks.now();
             if let Some((id, outcome)) = finished.take() {
                 plan.handle_outcome(id, outcome, now);
             }
@@ -125,7 +124,7 @@ impl Driver {
                 permit.send(plan.take_ready());
             }
             while let Some((id, ask)) = plan.poll_ask(now) {
-                let outcome = self.runtime.timeout(ASK_TIME_MAX, self.ask(ask));
+                let outcome = self.tasks.timeout(ASK_TIME_MAX, self.ask(ask));
                 let (future, abort) =
                     abortable(async move { (id, outcome.await.unwrap_or(Outcome::Silent)) });
                 asking.push(future);
@@ -134,13 +133,14 @@ impl Driver {
             for (_, abort) in aborts.extract_if(.., |&id, _| !plan.is_in_flight(id)) {
                 abort.abort();
             }
-            if plan.poll_roll_call(now) {
+            if plan.poll_tips_due(now) {
                 let peers = self.peers.ids().iter();
                 let peers = peers.filter(|&&peer| {
                     !self.peers.table().is_penalized(peer, Offence::FalsePiece, now)
                 });
-                calling
-                    .extend(peers.map(|&peer| self.runtime.timeout(ASK_TIME_MAX, self.call(peer))));
+                tip_polls.extend(
+                    peers.map(|&peer| self.tasks.timeout(ASK_TIME_MAX, self.ask_tip(peer))),
+                );
             }
             let room = OptionFuture::from(plan.is_ready().then(|| batches.reserve()));
             commonware_macros::select! {
@@ -149,16 +149,16 @@ impl Driver {
                     Err(_) => return,
                 },
                 result = or_never(asking.next()) => finished = result.ok(),
-                _ = or_never(calling.next()) => {},
-                _ = &mut timer => timer = self.runtime.sleep(LOOK_AGAIN),
+                _ = or_never(tip_polls.next()) => {},
+                _ = &mut timer => timer = self.tasks.sleep(LOOK_AGAIN),
             }
         }
     }
 
     /// Nobody has this tick, so a true answer holds only the peer's newest.
-    async fn call(&self, peer: WitnessId) {
+    async fn ask_tip(&self, peer: WitnessId) {
         let ask = Ask { peer, from: Tick::MAX, count: 0, urgent: false };
-        let (outcome, now) = (self.exchange::<()>(ask, 0).await, self.runtime.now());
+        let (outcome, now) = (self.exchange::<()>(ask, 0).await, self.tasks.now());
         match outcome {
             Err(Outcome::Lacks { newest }) => self.peers.table().handle_tip(peer, newest, now),
             Err(Outcome::Silent) => {}
@@ -170,7 +170,7 @@ impl Driver {
         match self.download(ask).await {
             Ok(answer) => {
                 let founding = self.founding.clone();
-                self.runtime.compute(move || verify(&founding, ask.from, answer)).await
+                self.tasks.compute(move || verify(&founding, ask.from, answer)).await
             }
             Err(outcome) => outcome,
         }
@@ -218,11 +218,4 @@ fn verify<T: Checked>(founding: &Founding, from: Tick, answer: Answer) -> Outcom
     let Some(records) = records.collect() else { return Outcome::Lied };
     let bytes = answer.records.iter().map(Bytes::len).sum();
     Outcome::Records { records, bytes, newest: answer.newest }
-}
-
-async fn or_never<T>(future: impl Future<Output = Option<T>>) -> T {
-    match future.await {
-        Some(value) => value,
-        None => std::future::pending().await,
-    }
 }

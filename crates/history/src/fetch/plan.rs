@@ -3,13 +3,13 @@
 //! The next request is always for the first ticks that are neither here nor awaited.
 //!
 //! A cheat could hand out true ticks one by one and claim that there are no more yet. So all peers
-//! are asked now and then how far the world is. This roll call also shows who is dead.
+//! are asked now and then how far the world is. That poll also shows who is dead.
 
 use crate::serve::ANSWER_TICKS_MAX;
+use hollowmere_host::time::Instant;
 use hollowmere_network::{
     Peers,
     fetcher::{AskId, Fetcher, Holds, Verdict, common_tip},
-    time::Instant,
 };
 use hollowmere_protocol::{Tick, WitnessId};
 use std::collections::{BTreeMap, BTreeSet};
@@ -20,8 +20,8 @@ const ANSWER_BYTES: usize = 1 << 20;
 /// Bounds the memory for the tick that the reader waits for, which may be very large.
 const ASKS_PER_TICK_MAX: usize = 3;
 /// A fetch that is over by then troubles nobody else.
-const ROLL_CALL_FIRST: Duration = Duration::from_millis(500);
-const ROLL_CALL_EVERY: Duration = Duration::from_secs(10);
+const TIP_POLL_FIRST: Duration = Duration::from_millis(500);
+const TIP_POLL_EVERY: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Ask {
@@ -60,7 +60,7 @@ pub(super) struct Plan<T> {
     /// Ticks that are asked for only once they are urgent.
     large: BTreeSet<Tick>,
     ticks_per_ask: u64,
-    roll_call_at: Instant,
+    tip_poll_at: Instant,
 }
 
 impl<T> Plan<T> {
@@ -76,7 +76,7 @@ impl<T> Plan<T> {
             ahead_max,
             large: BTreeSet::new(),
             ticks_per_ask,
-            roll_call_at: now + ROLL_CALL_FIRST,
+            tip_poll_at: now + TIP_POLL_FIRST,
         }
     }
 
@@ -93,11 +93,11 @@ impl<T> Plan<T> {
         records
     }
 
-    /// Whether to call the roll now.
-    pub fn poll_roll_call(&mut self, now: Instant) -> bool {
-        let is_due = now >= self.roll_call_at;
+    /// Whether to ask all peers for their tips now.
+    pub fn poll_tips_due(&mut self, now: Instant) -> bool {
+        let is_due = now >= self.tip_poll_at;
         if is_due {
-            self.roll_call_at = now + ROLL_CALL_EVERY;
+            self.tip_poll_at = now + TIP_POLL_EVERY;
         }
         is_due
     }

@@ -165,7 +165,7 @@ fn the_scrub_mends_segments_that_nobody_reads_from_a_peer_with_damage_of_its_own
         seconds(&context, 5).await;
         let (archived, _) = read_all(&chain, &archive).await;
         let paths = segments(&archive).await;
-        edit(&archive, &paths[0], |bytes| bytes[5_000] ^= 1).await;
+        edit(&archive, &paths[0], |bytes| bytes[5_100] ^= 1).await;
         edit(&peer_archive, &paths[0], |bytes| bytes[15_000] ^= 1).await;
         edit(&archive, &paths[1], |bytes| bytes[9] ^= 128).await;
         edit(&archive, &paths[2], |bytes| bytes.truncate(9_000)).await;

@@ -364,7 +364,7 @@ fn time_to_find_the_holder(holder: u16, claimants: Vec<u16>) -> Duration {
         let (peers, start) = (network(&context, &history, kinds, 1_000).0, context.current());
         for peer in 0..63 {
             let tip = Tick(claimants.contains(&peer).into());
-            peers.table().handle_tip(peer, tip, hollowmere_network::time::instant(&context));
+            peers.table().handle_tip(peer, tip, hollowmere_host::time::instant(&context));
         }
         let mut fetch: Fetch = history.fetch(&peers, Tick(1));
         assert_eq!(fetch.next().await, chain.at(1));

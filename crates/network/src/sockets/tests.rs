@@ -330,10 +330,10 @@ fn a_message_comes_once_although_there_are_two_links() {
 #[test]
 fn the_spare_link_takes_over_from_one_that_breaks() {
     let mut choice = Choice::default();
-    (0..100).for_each(|_| choice.handle_roll(Link::Dialled, |_| true));
+    (0..100).for_each(|_| choice.handle_probe(Link::Dialled, |_| true));
     assert_eq!(choice.link, Some(Link::Dialled));
-    choice.handle_roll(Link::Dialled, |link| link == Link::Answered);
+    choice.handle_probe(Link::Dialled, |link| link == Link::Answered);
     assert_eq!(choice.link, Some(Link::Answered));
-    choice.handle_roll(Link::Dialled, |_| false);
+    choice.handle_probe(Link::Dialled, |_| false);
     assert_eq!(choice.link, None);
 }

@@ -7,15 +7,13 @@
 //! process, which repeats a recent one of its own, has proof that both are alive. No peer can forge
 //! that, and no process that ended before this one began can have signed it.
 
-use crate::{
-    Channel, Deliver,
-    time::{self, Instant},
-};
+use crate::{Channel, Deliver};
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use bytes::Bytes;
 use commonware_cryptography::ed25519::PublicKey;
 use commonware_runtime::{Clock, Sink, Stream};
 use commonware_stream::Upgrader;
+use hollowmere_host::time::{self, Instant};
 use hollowmere_protocol::{
     Founding, WitnessId, decode, encode,
     keys::{self, Namespace, SecretKey, Signature, WitnessKey},

@@ -160,7 +160,6 @@ impl Lanes {
     /// Renews each peer's budget for reports, and asks again for what is claimed and missing, since
     /// a want lapses and since an owner's report may overtake its batch.
     pub fn handle_round(&mut self, wants: &mut Wants, now: Instant) {
-        self.reports.handle_round();
         self.to_fetch = self.founding.witness_ids().collect();
         // The owner's word alone is enough to ask that owner, within the lane's bounds.
         for owner in self.peers.live(now) {

@@ -2,7 +2,7 @@
 
 use super::Lane;
 use crate::{effects::Effects, message::Message, pace::ROUND, witness_set::WitnessSet};
-use hollowmere_host::time::Instant;
+use hollowmere_host::{Budget, time::Instant};
 use hollowmere_network::To;
 use hollowmere_protocol::WitnessId;
 use std::time::Duration;
@@ -10,7 +10,7 @@ use std::time::Duration;
 /// The least time between two of a witness's reports.
 const REPORT_GAP: Duration = Duration::from_millis(50);
 /// More reports than that gap allows in a round, even if some come late.
-const ROUND_REPORTS_MAX: u8 = 16;
+const ROUND_REPORTS_MAX: u64 = 16;
 
 /// What the next report must hold.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -28,13 +28,14 @@ pub struct Reports {
     owed: Owed,
     sent_at: Instant,
     sent_everything_at: Instant,
-    /// By peer: when its last report came, and how many have come in this round.
-    received: Vec<(Instant, u8)>,
+    /// By peer: when its last report came, and how many more are read.
+    received: Vec<(Instant, Budget)>,
 }
 
 impl Reports {
     pub fn new(witness_count: usize) -> Self {
-        Self { received: vec![Default::default(); witness_count], ..Self::default() }
+        let budget = Budget::new(ROUND_REPORTS_MAX, ROUND, ROUND_REPORTS_MAX);
+        Self { received: vec![(Instant::default(), budget); witness_count], ..Self::default() }
     }
 
     pub fn owe(&mut self, owed: Owed) {
@@ -43,19 +44,12 @@ impl Reports {
 
     /// Returns whether to read a report that has just come from this peer.
     pub fn admit(&mut self, from: WitnessId, now: Instant) -> bool {
-        let (received_at, count) = &mut self.received[usize::from(from)];
-        if *count == ROUND_REPORTS_MAX {
-            return false;
+        let (received_at, budget) = &mut self.received[usize::from(from)];
+        let is_admitted = budget.try_spend(1, now);
+        if is_admitted {
+            *received_at = now;
         }
-        *count += 1;
-        *received_at = now;
-        true
-    }
-
-    pub fn handle_round(&mut self) {
-        for (_, count) in &mut self.received {
-            *count = 0;
-        }
+        is_admitted
     }
 
     /// The peers whose last report is no older than a round and the time to resend it.

@@ -103,9 +103,7 @@ impl Snapshots {
         // The permit goes with the work, so an asker that hangs up cannot start more of it.
         let permit = serving.clone().acquire_owned().await.expect("it is never closed");
         let owed = served.lock().debt(tasks.now());
-        if !owed.is_zero() {
-            tasks.sleep(owed).await;
-        }
+        tasks.wait(owed).await;
         let (started_at, shared) = (tasks.now(), self.0.clone());
         let answer = shelf.lock().prepare(request, started_at);
         let serve = move || {

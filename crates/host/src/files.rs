@@ -1,60 +1,46 @@
-//! The runtime's storage behind a trait object, so that [`crate::History`] has no type parameter.
+//! Numbered files in the runtime's storage, behind trait objects so that their holders need no
+//! type parameter.
 
 use bytes::Bytes;
-use commonware_runtime::{Error, ReadOptions, Storage, WriteOptions};
-use futures::future::{BoxFuture, FutureExt};
-use hollowmere_network::{Host, time::Instant};
+use commonware_runtime::{Blob, Error, ReadOptions, Storage, WriteOptions};
+use futures::future::BoxFuture;
 use std::sync::Arc;
-use std::time::Duration;
-
-/// For tools, which have no storage folder to start a Commonware runtime on.
-pub(crate) struct Tokio {
-    pub started_at: std::time::Instant,
-}
-
-impl Host for Tokio {
-    fn now(&self) -> Instant {
-        Instant::default() + self.started_at.elapsed()
-    }
-
-    fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()> {
-        tokio::time::sleep(duration).boxed()
-    }
-
-    fn spawn(&self, _: &'static str, _: bool, task: BoxFuture<'static, ()>) {
-        tokio::spawn(task);
-    }
-}
 
 type FileAndLength = (Arc<dyn File>, u64);
 
-/// Numbered files in the runtime's storage.
-pub(crate) trait Disk: Send + Sync {
+pub trait Folder: Send + Sync {
+    /// In rising order.
     fn list(&self) -> BoxFuture<'_, Result<Vec<u64>, Error>>;
+    /// Creates the file if there is none.
     fn open(&self, number: u64) -> BoxFuture<'_, Result<FileAndLength, Error>>;
     fn remove(&self, number: u64) -> BoxFuture<'_, Result<(), Error>>;
 }
 
-pub(crate) trait File: Send + Sync {
+pub trait File: Send + Sync {
     fn read(&self, offset: u64, length: usize) -> BoxFuture<'_, Result<Bytes, Error>>;
     fn write_and_sync(&self, offset: u64, bytes: Vec<u8>) -> BoxFuture<'_, Result<(), Error>>;
 }
 
-pub(crate) struct Partition<S> {
+/// A [`Folder`], by the runtime's name for one.
+pub struct Partition<S> {
     pub storage: S,
     pub name: String,
 }
 
-impl<S: Storage> Disk for Partition<S> {
+pub(crate) async fn list(storage: &impl Storage, partition: &str) -> Result<Vec<u64>, Error> {
+    let names = match storage.scan(partition).await {
+        Err(Error::PartitionMissing(_)) => Vec::new(),
+        names => names?,
+    };
+    let names = names.into_iter().filter_map(|name| name.try_into().ok());
+    let mut numbers: Vec<_> = names.map(u64::from_be_bytes).collect();
+    numbers.sort_unstable();
+    Ok(numbers)
+}
+
+impl<S: Storage> Folder for Partition<S> {
     fn list(&self) -> BoxFuture<'_, Result<Vec<u64>, Error>> {
-        Box::pin(async move {
-            let names = match self.storage.scan(&self.name).await {
-                Err(Error::PartitionMissing(_)) => Vec::new(),
-                names => names?,
-            };
-            let numbers = names.into_iter().filter_map(|name| name.try_into().ok());
-            Ok(numbers.map(u64::from_be_bytes).collect())
-        })
+        Box::pin(list(&self.storage, &self.name))
     }
 
     fn open(&self, number: u64) -> BoxFuture<'_, Result<FileAndLength, Error>> {
@@ -69,7 +55,7 @@ impl<S: Storage> Disk for Partition<S> {
     }
 }
 
-impl<B: commonware_runtime::Blob> File for B {
+impl<B: Blob> File for B {
     fn read(&self, offset: u64, length: usize) -> BoxFuture<'_, Result<Bytes, Error>> {
         Box::pin(async move {
             let buffers = self.read_at(offset, length, ReadOptions::default()).await?;

@@ -1,0 +1,66 @@
+# One table of peers
+
+**Decision.** Each node has [one table](../crates/network/src/peers.rs) that says when each peer was last heard, its last pong, how far it claims to be, and what it was caught doing.
+There are seven offences, in one list. Each has its own deadline, and no penalty touches another. The table has no clock and sends nothing.
+**Reason.** Penalties had been added one failing seed at a time, in six places, each with its own way to expire. Nobody could say what a cheat or a repaired witness would suffer without reading all six.
+[The specification](../docs/witness-protocol.md#timeouts-and-penalties) now repeats the list, and a test fails if a name or a duration differs.
+
+## What there was
+
+| At `654f982` | Kept in | Now |
+| --- | --- | --- |
+| alive for 1.8 s, 3 s and 20 s, by three different messages | the orderer, the witness, the fetcher | one time of last hearing. A download still waits for 20 s, since it fills the link that heartbeats come on |
+| `Ping`, and `AskTime` every 2 s | ordering; the witness | a `Pong` carries the wall clock, and `AskTime` is gone |
+| a mute by points, pardoned every 2.4 s and at each nullification | the engine's links | `FalseVote`, and a `Budget` for votes to nullify |
+| shunned for 3 s, ended by the orderer's chores; suspect for 5 s | the inbox; the lane | `FalseBatch`, 3 s |
+| probation | the lane | `WithheldBatch` |
+| a second mute; convicted | the witness | `FalseCertificate`; `Equivocation` |
+| suspect until one attestation is valid | the attester | `FalseAttestation`, 10 minutes |
+| blamed | the fetcher | `FalsePiece` |
+
+Putting them side by side showed two faults. Both were found by reading, and neither was run as an attack.
+
+- **Honest votes earned points towards a mute.** A witness that woke to 33 queued votes to nullify from one peer stopped reading all that peer's votes and certificates until the next pardon. A rate limit is no offence: now only the surplus votes to nullify are dropped.
+- **One valid attestation cleared a suspect.** A cheat could so spoil every other sum, at 45 ms each. It now spoils one in 10 minutes. The price is that a repaired witness's attestations cost about 1 ms each for that long, whenever they are needed.
+
+## Options
+
+These were argued, not built.
+
+| Option | Why not |
+| --- | --- |
+| One deadline or one score for each peer | The durations differ a thousandfold, for a reason: a penalty that can keep a repaired witness out of a quorum must be short. With one deadline, a lie in a download would mute votes for 10 minutes, or a cheap offence would end a dear one's penalty. |
+| One tip for each peer | A peer that starts reports tick 0 while its history holds much, and a peer that was wiped holds less than it ever said. Whom to ask needs the first, and whether to wait for a tick needs the second. So a row has both, and a report expires. |
+| A download's rests as an offence | An honest peer may lack an old tick or a snapshot. That is a measured delay, and it stays [in that download](fetcher.md#what-is-shared-and-what-is-not). |
+| Drop the links' keep-alive | The spare link of each pair carries nothing else, and would time out. |
+| The time of a peer's last `Holds` as its liveness | A leader needs to know whether those claims are fresh, which any other message would hide. It stays with the claims. |
+
+`WithheldBatch` is the one entry that an honest peer can earn, by a slow link. Its penalty only makes the lane wait for a quorum's claims, so it must never bring on another.
+
+## A test that failed, and was right to
+
+With the table, `a_leader_that_starves_a_few_voters_of_a_full_lane_makes_no_tick_late` had a tick of 2,065 ms. The table was not the cause: any change of timing
+draws the test's lots anew, and `654f982` fails the same story on 2 of 24 seeds. A starved voter fetches a full lane in several steps, and for each it first asks one peer at random. Nobody claims a final batch,
+so that peer could be the owner who had just withheld it, which cost 280 ms each time. The missing invariant: **a peer that has failed to deliver a batch does not get the only request for it.**
+
+| The slowest tick of each of 24 seeds, in simulated ms | Median | Worst | Late |
+| --- | --- | --- | --- |
+| `654f982` | 1,780 | 2,058 | 2 |
+| with the table | 1,779 | 2,065 | 2 |
+| the owner is left out of the list | 1,635 | 1,815 | 0 |
+| the first try asks two peers | 1,629 | 1,772 | 0 |
+| both | 1,628 | 1,637 | 0 |
+| the first try asks five | 1,637 | 1,723 | 0 |
+
+The last four were switches in one build. Asking two is quicker here, but doubles the copies, and with 64 witnesses [peers already serve too little](censorship.md#what-peers-can-serve).
+So only the single try passes the owner over. Later tries still ask it, since it may be the one honest holder. That does nothing against an owner's accomplices.
+
+## Is there one fetcher?
+
+Yes: ticks, snapshots and damaged pages all ask `Fetcher` whom to ask and when. What remains beside it says what to ask for, or carries requests. The witness still restarts a fetch once, when a tick
+comes within reach, since requests that were lost in a crash of all witnesses would otherwise wait out a backoff of up to 6 s.
+
+**Why a witness needs 10.3 s after a pause of 60 s.** We suspected waiting: for links, for a first report, for the first answers. One run of 7 real processes at `654f982`, with the same pause and round trips of 200 ms
+but only 200 actions a second, had all its links back 9 ms after the wake, and signed again after **0.9 s**. So waiting is under a tenth of the 10.3 s, and half of that is hops that no design avoids.
+The other 9.4 s are 117 ticks at 80 ms each, which is [what executing alone takes](replay.md). The allowance is still missed, and only quicker execution will meet it.
+The lab adds distance to messages and not to sockets, so on a real network handshakes and TCP's slow start would add to both figures.
