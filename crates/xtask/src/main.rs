@@ -1,7 +1,8 @@
-//! The repository's chores. No dependencies, so that it starts at once on a fresh machine.
+//! The repository's chores.
 
 mod bugs;
 mod planted;
+mod suite;
 
 use std::{
     env,
@@ -10,10 +11,13 @@ use std::{
     time::Instant,
 };
 
+use suite::Part;
+
 const USAGE: &str = "\
 cargo xtask dev [FLAGS]   build the page and the program, and run a small world
 cargo xtask build         build the page and both programs
-cargo xtask test          run every check and test
+cargo xtask test          run every check, and all tests but the long ones
+cargo xtask soak          run the long tests, the many seeds and the planted bugs
 cargo xtask planted [BUG] plant bugs in a copy, and see which seed catches each";
 
 const ROOT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");
@@ -27,6 +31,7 @@ fn main() -> ExitCode {
         Some((chore, flags)) if chore == "dev" => dev(flags),
         Some((chore, [])) if chore == "build" => build(),
         Some((chore, [])) if chore == "test" => test(),
+        Some((chore, [])) if chore == "soak" => soak(),
         Some((chore, names)) if chore == "planted" => planted::run(names),
         _ => Err(USAGE.into()),
     };
@@ -42,7 +47,13 @@ fn main() -> ExitCode {
 /// The page comes first, because the program carries a copy of it.
 fn build_page() -> Result {
     run("web", "npm ci --no-audit --no-fund")?;
-    run("web", "npm run build")
+    run("web", "npm run build -- --emptyOutDir --outDir ../target/page")?;
+    // Rewriting the same files would make Cargo build the program, the lab and their tests again.
+    if run(".", "diff --recursive --brief target/page web/dist").is_err() {
+        run(".", "rm -rf web/dist")?;
+        run(".", "cp -R target/page web/dist")?;
+    }
+    Ok(())
 }
 
 fn build() -> Result {
@@ -57,18 +68,25 @@ fn dev(flags: &[String]) -> Result {
     Err(format!("cannot run cargo: {}", Command::new("cargo").args(arguments).args(flags).exec()))
 }
 
-/// Goes on after a failure, so that one run shows all of them.
 fn test() -> Result {
-    build()?;
-    let checks = [
-        (".", "cargo fmt --all --check"),
-        (".", "cargo clippy --release --locked --workspace --all-targets -- -D warnings"),
-        (".", "cargo test --release --locked --workspace --no-fail-fast"),
-        ("web", "npm run check"),
-        ("web", "npm test"),
-    ];
-    let failures: Vec<_> =
-        checks.iter().filter_map(|(folder, line)| run(folder, line).err()).collect();
+    build_page()?;
+    all([
+        run(".", "cargo fmt --all --check"),
+        run(".", "cargo clippy --release --locked --workspace --all-targets -- -D warnings"),
+        run("web", "npm run check"),
+        suite::run(Part::Quick),
+        run(".", "cargo test --release --locked --workspace --doc"),
+    ])
+}
+
+fn soak() -> Result {
+    build_page()?;
+    all([suite::run(Part::Long), planted::run(&[])])
+}
+
+/// Each step has run whether or not an earlier one failed, so that one run shows all failures.
+fn all(steps: impl IntoIterator<Item = Result>) -> Result {
+    let failures: Vec<_> = steps.into_iter().filter_map(Result::err).collect();
     if failures.is_empty() { Ok(()) } else { Err(failures.join("\n")) }
 }
 
