@@ -245,7 +245,14 @@ mod tests {
             Log::open(context.child("log"), "lanes", 1 << 20, 1).await.unwrap();
         let (founding, journal) = (scene.founding.clone(), Journal::recover(log, &entries));
         journal.set_whole(is_whole);
-        let (engine, _) = Engine::open(context, founding.clone(), &scene.keys[3], journal).await;
+        let (engine, _) = Engine::open(
+            context,
+            founding.clone(),
+            founding.committees.newest().clone(),
+            &scene.keys[3],
+            journal,
+        )
+        .await;
         let (peers, tasks) = (PeerTable::default(), Tasks::new(context.child("links")));
         let (links, _) = Links::new(&engine, 3, Arc::new(Nowhere), Inbox::new(4), peers, tasks);
         Rejoin::new(founding, 3, Arc::new(Nowhere), links, engine, START, Instant::default())
@@ -275,10 +282,12 @@ mod tests {
         deterministic::Runner::default().start(|mut context| async move {
             let scene = Scene::new();
             let mut rejoin = start(&context, &scene, false).await;
-            let schemes =
-                Vec::from_iter(scene.keys.iter().map(|it| engine::scheme(&scene.founding, it)));
+            let schemes = Vec::from_iter(
+                scene.keys.iter().map(|it| engine::scheme(scene.founding.committees.newest(), it)),
+            );
             let cut = Cut::first(&scene.founding).digest();
-            let proposal = Motion { parent: View(0), cut, leader: 0 }.in_view(View(1));
+            let proposal = Motion { parent: View(0), cut, leader: 0 }
+                .in_view(hollowmere_protocol::Epoch(0), View(1));
             let forgotten = Vote::Finalize(Finalize::sign(&schemes[3], proposal.clone()).unwrap());
 
             // The world is halted, the operator consents and everybody answers, so nothing else is amiss.

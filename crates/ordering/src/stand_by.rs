@@ -42,7 +42,9 @@ async fn newest_final(
 ) -> Result<(bool, Option<Bytes>), Error> {
     let (log, entries) = Log::open_to_read(context, LOG, key.secret_number()).await?;
     let journal = Journal::recover(log, &entries);
-    let (mut engine, journaled) = Engine::open(context, founding.clone(), key, journal).await;
+    let committee = founding.committees.newest().clone();
+    let (mut engine, journaled) =
+        Engine::open(context, founding.clone(), committee, key, journal).await;
     let logged = entries.iter().rfind(|(_, entry)| entry.first() == Some(&FINAL));
     let view = engine.journaled;
     let newer =

@@ -34,14 +34,15 @@ impl Attestation {
     }
 
     pub fn is_from(&self, witness: WitnessId, founding: &Founding) -> bool {
-        founding.committees.at(self.tick).witness_ids().contains(&witness)
-            && self.is_sum_of(&Signers::new(founding, [witness]), founding)
+        let message = encode(&(self.tick, self.state_hash));
+        let committee = founding.committees.at(self.tick);
+        committee.verify_bls_of(witness, &founding.attestations, &message, &self.signature)
     }
 
     /// Whether its signature is the sum of exactly these witnesses' attestations.
     pub fn is_sum_of(&self, signers: &Signers, founding: &Founding) -> bool {
         let message = encode(&(self.tick, self.state_hash));
-        founding.committees.at(self.tick).verify_bls(
+        founding.committees.at(self.tick).verify_bls_sum(
             signers,
             &founding.attestations,
             &message,

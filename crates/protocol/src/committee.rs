@@ -3,7 +3,7 @@
 //! The number of seats, and so the quorum, is the same in every committee of a world.
 
 use crate::{
-    Card, Epoch, FoundingError, Signers, Tick, WitnessId,
+    Card, Epoch, FoundingError, Hash, Signers, Tick, WitnessId,
     keys::{BlsSignature, Namespace, ProvenKey, PublicKey},
 };
 use commonware_cryptography::ed25519;
@@ -11,6 +11,7 @@ use std::{collections::BTreeSet, ops::Range, sync::Arc};
 
 /// The witnesses of one epoch, whose keys were checked.
 pub struct Committee {
+    world: Hash,
     epoch: Epoch,
     cards: Vec<Card>,
     bls_keys: Vec<ProvenKey>,
@@ -19,6 +20,7 @@ pub struct Committee {
 
 impl Committee {
     pub(crate) fn check(
+        world: Hash,
         epoch: Epoch,
         cards: Vec<Card>,
         leaders: Vec<WitnessId>,
@@ -37,7 +39,7 @@ impl Committee {
                 card.ed25519.for_commonware().and(ProvenKey::new(&card.bls, &card.possession));
             bls_keys.push(proven.ok_or_else(|| FoundingError::RogueKey(card.name.clone()))?);
         }
-        Ok(Self { epoch, cards, bls_keys, leaders })
+        Ok(Self { world, epoch, cards, bls_keys, leaders })
     }
 
     pub fn epoch(&self) -> Epoch {
@@ -80,8 +82,25 @@ impl Committee {
         self.cards.iter().map(|card| card.ed25519.for_commonware().expect("the keys were checked"))
     }
 
+    /// Keeps what witnesses sign for this `purpose` apart from other purposes and other worlds.
+    pub fn namespace(&self, purpose: &str) -> Namespace {
+        Namespace::new(purpose, &self.world)
+    }
+
+    /// False also if there is no such witness.
+    pub fn verify_bls_of(
+        &self,
+        witness: WitnessId,
+        namespace: &Namespace,
+        message: &[u8],
+        signature: &BlsSignature,
+    ) -> bool {
+        let key = self.bls_keys.get(usize::from(witness));
+        key.is_some_and(|key| signature.verify(&[key], namespace, message))
+    }
+
     /// Whether `sum` is the sum of exactly these witnesses' signatures. Says nothing of how many they are.
-    pub fn verify_bls(
+    pub(crate) fn verify_bls_sum(
         &self,
         signers: &Signers,
         namespace: &Namespace,

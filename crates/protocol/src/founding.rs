@@ -154,8 +154,9 @@ impl FoundingRecord {
         if self.batch_work_max() < Action::WORK_MAX || self.tick_work > Self::TICK_WORK_MAX {
             return Err(FoundingError::TickWork { least: 4 * Action::WORK_MAX * count });
         }
-        let founders = Committee::check(Epoch(0), self.witnesses.clone(), self.leaders.clone())?;
         let id = self.world_id();
+        let founders =
+            Committee::check(id, Epoch(0), self.witnesses.clone(), self.leaders.clone())?;
         Ok(Founding {
             record: self,
             id,
@@ -189,13 +190,17 @@ impl Founding {
         self.id
     }
 
+    /// The same in every committee, as are the next two.
     pub fn quorum(&self) -> usize {
-        self.record.quorum.into()
+        self.committees.newest().quorum()
     }
 
-    /// How many witnesses may cheat without harm: 21 of 64.
     pub fn faults_max(&self) -> usize {
-        self.witnesses.len() - self.quorum()
+        self.committees.newest().faults_max()
+    }
+
+    pub fn witness_ids(&self) -> std::ops::Range<WitnessId> {
+        self.committees.newest().witness_ids()
     }
 
     /// The joins that one door lets in for each tick. Half of the doors can carry the world's
@@ -209,10 +214,6 @@ impl Founding {
     /// all lanes together could be used up by one cheat.
     pub fn lane_joins_max(&self) -> usize {
         2 * self.door_joins()
-    }
-
-    pub fn witness_ids(&self) -> std::ops::Range<WitnessId> {
-        0..self.witnesses.len() as WitnessId
     }
 
     pub fn tick_length(&self) -> Duration {

@@ -14,7 +14,7 @@ const VOTE: &str = "ordering/src/cuts/vote.rs";
 #[rustfmt::skip]
 pub const BUGS: &[Bug] = &[
     Bug { name: "quorum-one-too-small", edits: &[
-        ("protocol/src/founding.rs", "self.record.quorum.into()", "usize::from(self.record.quorum) - usize::from(BUG)"),
+        ("protocol/src/committee.rs", "safe_quorum(self.size())", "OLD - usize::from(BUG)"),
     ] },
     Bug { name: "signs-before-finality", edits: &[
         (ATTESTER, "if !round.is_final ||", "if !(round.is_final || BUG && round.own.is_some()) ||"),

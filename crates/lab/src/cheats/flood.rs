@@ -113,7 +113,8 @@ impl Cheater {
             Message::Ping(round),
             Message::Pong { nonce: round, sync_ms: u16::MAX, wall: UnixMs(u64::MAX) },
         ];
-        let (parent, ticket) = (view, Some(Ticket::sign(&self.founding, &self.key, View(0))));
+        let (parent, ticket) =
+            (view, Some(Ticket::sign(self.founding.committees.newest(), &self.key, View(0))));
         for view in [term, engine::next_term(view)] {
             let bid = Proposal { view, parent, ticket, cut: cut.clone(), leads_ms: Vec::new() };
             noise.push(Message::Proposal(bid));
@@ -156,7 +157,7 @@ impl Cheater {
         let mut add = |channel, bytes: Vec<u8>| noise.push((channel, bytes.into()));
 
         let view = self.memory.lock().view;
-        let round_of_view = engine::round(view + round % 2);
+        let round_of_view = engine::round(self.epoch(), view + round % 2);
         if let Some(vote) = Nullify::sign::<Digest>(&self.scheme, round_of_view) {
             let mut vote = Vote::Nullify(vote).encode().to_vec();
             *vote.iter_mut().nth_back(8).expect("it ends in a signature") ^= 1;

@@ -46,7 +46,7 @@ use hollowmere_ordering::{
     message::{Message, Proposal},
     pacemaker::Backing,
 };
-use hollowmere_protocol::{Founding, WitnessId, decode, keys::WitnessKey};
+use hollowmere_protocol::{Epoch, Founding, WitnessId, decode, keys::WitnessKey};
 use hollowmere_witness::{Config, Handle, Role};
 use parking_lot::Mutex;
 
@@ -85,6 +85,10 @@ pub struct Cheater {
 }
 
 impl Cheater {
+    fn epoch(&self) -> Epoch {
+        self.founding.committees.newest().epoch()
+    }
+
     /// Takes over the links in `config`. `None` for a follower, which has no key to cheat with.
     pub fn take_over(
         context: &impl Spawner,
@@ -93,7 +97,7 @@ impl Cheater {
     ) -> Option<Arc<Self>> {
         let Role::Witness { key, outbox, inbox } = &mut config.role else { return None };
         let cheater = Arc::new(Self {
-            scheme: engine::scheme(&config.founding, key),
+            scheme: engine::scheme(config.founding.committees.newest(), key),
             founding: config.founding.clone(),
             key: key.clone(),
             outbox: outbox.clone(),

@@ -125,7 +125,7 @@ fn first_excused_place(log: &FaultLog, leader: usize, span: Range<u64>) -> Optio
 #[cfg(test)]
 mod tests {
     use hollowmere_ordering::engine::{Motion, next_term};
-    use hollowmere_protocol::Hash;
+    use hollowmere_protocol::{Epoch, Hash};
 
     use super::*;
     use crate::schedule::Injected;
@@ -146,7 +146,7 @@ mod tests {
         for (leader, final_cut) in (0..5).zip(final_cuts) {
             let motion =
                 Motion { parent: View(0), cut: Hash([final_cut.unwrap_or(9); 32]), leader };
-            let digest = Hash(motion.in_view(View(number)).payload.0);
+            let digest = Hash(motion.in_view(Epoch(0), View(number)).payload.0);
             let at_ms = 1_000 * u64::from(leader);
             let vote =
                 |witness, kind, ms| Signed { at_ms: at_ms + ms, witness, kind, number, digest };
@@ -173,8 +173,8 @@ mod tests {
         assert_eq!(seconds(&signed, &with_death), 3);
 
         let last = *signed.last().unwrap();
-        let honest =
-            Motion { parent: View(0), cut: Hash::EMPTY, leader: 6 }.in_view(View(last.number));
+        let honest = Motion { parent: View(0), cut: Hash::EMPTY, leader: 6 }
+            .in_view(Epoch(0), View(last.number));
         let (kind, digest) = (Kind::Notarize, Hash(honest.payload.0));
         let won = (6..9).map(|witness| Signed { at_ms: 4_010, witness, kind, digest, ..last });
         assert_eq!(seconds(&Vec::from_iter(signed.into_iter().chain(won)), &log), 3);

@@ -41,13 +41,21 @@ impl Bench {
         let Opened { log, entries, .. } =
             Log::open(context.child("log"), "lanes", 1 << 20, 1).await.unwrap();
         let (founding, journal) = (committee.founding.clone(), Journal::recover(log, &entries));
-        let (engine, _) = Engine::open(&context, founding, &committee.keys[0], journal).await;
+        let (engine, _) = Engine::open(
+            &context,
+            founding.clone(),
+            founding.committees.newest().clone(),
+            &committee.keys[0],
+            journal,
+        )
+        .await;
         let (sent, inbox) = (Arc::new(Sent::default()), Inbox::new(witness_count));
         let tasks = hollowmere_host::Tasks::new(context.child("links"));
         let (links, reports) =
             Links::new(&engine, 0, sent.clone(), inbox.clone(), <_>::default(), tasks);
         let signers = committee.keys.iter().take(committee.founding.quorum());
-        let schemes = signers.map(|key| scheme(&committee.founding, key)).collect();
+        let schemes =
+            signers.map(|key| scheme(committee.founding.committees.newest(), key)).collect();
         Self { context, committee, schemes, engine, links, reports, inbox, sent }
     }
 
@@ -99,7 +107,7 @@ impl Bench {
 fn for_every_size_the_cheats_and_the_ghost_are_within_the_bound_and_a_quorum_is_the_foundings() {
     for witness_count in 4..=100 {
         let Committee { founding, keys } = Committee::of(witness_count);
-        let scheme = scheme(&founding, &keys[0]);
+        let scheme = scheme(founding.committees.newest(), &keys[0]);
         let seat_count = scheme.participants().len();
         let faulty_seat_count = 3 * founding.faults_max() + 1;
         assert!(faulty_seat_count <= N3f1::max_faults(seat_count) as usize, "{witness_count}");
@@ -115,15 +123,16 @@ fn for_every_size_a_running_engine_needs_exactly_a_quorum_of_real_signatures() {
         deterministic::Runner::default().start(|context| async move {
             let mut bench = Bench::open(context, witness_count).await;
             bench.start().await;
-            let proposal = bench.motion().in_view(View(1));
+            let proposal = bench.motion().in_view(Epoch(0), View(1));
             bench.links.propose(View(1), bench.motion());
             let notarize = |it: &Scheme| Notarize::sign(it, proposal.clone()).map(Vote::Notarize);
             assert_eq!(bench.completes(notarize).await, ["notarized"]);
             let finalize = |it: &Scheme| Finalize::sign(it, proposal.clone()).map(Vote::Finalize);
             assert_eq!(bench.completes(finalize).await, ["final"]);
             bench.links.give_up(View(2));
-            let nullify =
-                |it: &Scheme| Nullify::sign::<Digest>(it, round(View(2))).map(Vote::Nullify);
+            let nullify = |it: &Scheme| {
+                Nullify::sign::<Digest>(it, round(Epoch(0), View(2))).map(Vote::Nullify)
+            };
             assert_eq!(bench.completes(nullify).await, ["nullified"]);
         });
     }
@@ -132,10 +141,11 @@ fn for_every_size_a_running_engine_needs_exactly_a_quorum_of_real_signatures() {
 #[test]
 fn a_certificate_cannot_be_made_of_one_witnesss_further_seats_or_of_the_ghosts() {
     let Committee { founding, keys } = Committee::of(4);
-    let schemes: Vec<_> = keys.iter().map(|key| scheme(&founding, key)).collect();
+    let schemes: Vec<_> =
+        keys.iter().map(|key| scheme(founding.committees.newest(), key)).collect();
     let mut votes = Vec::new();
     for scheme in &schemes[..2] {
-        let vote = Nullify::sign::<Digest>(scheme, round(View(1))).unwrap();
+        let vote = Nullify::sign::<Digest>(scheme, round(Epoch(0), View(1))).unwrap();
         for seat in scheme.other_seats(vote.signer()).chain([vote.signer(), scheme.ghost()]) {
             let mut vote = vote.clone();
             vote.attestation.signer = seat;
@@ -165,7 +175,7 @@ fn the_engine_votes_only_when_the_ghost_speaks_and_no_peer_can_speak_for_the_gho
 }
 
 fn first_proposal() -> Proposal<Digest> {
-    Motion { parent: View(0), cut: Hash([0; 32]), leader: 1 }.in_view(View(1))
+    Motion { parent: View(0), cut: Hash([0; 32]), leader: 1 }.in_view(Epoch(0), View(1))
 }
 
 /// We read and write the engine's journal, whose format is not a public interface.
@@ -174,7 +184,7 @@ fn we_can_read_the_votes_that_the_engine_journals() {
     let ((), disk) = deterministic::Runner::default().start_and_recover(|context| async move {
         let mut bench = Bench::open(context, 4).await;
         bench.start().await;
-        let proposal = bench.motion().in_view(View(1));
+        let proposal = bench.motion().in_view(Epoch(0), View(1));
         bench.links.propose(View(1), bench.motion());
         bench.completes(|it| Notarize::sign(it, proposal.clone()).map(Vote::Notarize)).await;
     });
@@ -207,11 +217,14 @@ fn a_peer_can_still_be_shown_its_votes_after_fifteen_terms_have_failed() {
         let mut bench = Bench::open(context, 4).await;
         bench.start().await;
         let (peer, motion) = (&bench.schemes[1], bench.motion());
-        let notarize = |view| Vote::Notarize(Notarize::sign(peer, motion.in_view(view)).unwrap());
-        let finalize = Vote::Finalize(Finalize::sign(peer, motion.in_view(View(1))).unwrap());
+        let notarize =
+            |view| Vote::Notarize(Notarize::sign(peer, motion.in_view(Epoch(0), view)).unwrap());
+        let finalize =
+            Vote::Finalize(Finalize::sign(peer, motion.in_view(Epoch(0), View(1))).unwrap());
         let (mut votes, mut view) = (vec![notarize(View(1)), finalize], 2);
         for _ in 0..15 {
-            let nullify = Vote::Nullify(Nullify::sign::<Digest>(peer, round(View(view))).unwrap());
+            let nullify =
+                Vote::Nullify(Nullify::sign::<Digest>(peer, round(Epoch(0), View(view))).unwrap());
             // The engine repeats a vote to nullify until the view ends.
             votes.extend([notarize(View(view)), nullify.clone(), nullify]);
             view = next_term(View(view)).0;

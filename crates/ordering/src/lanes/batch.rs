@@ -5,7 +5,7 @@ use borsh::{BorshDeserializeBounded, BorshSerialize};
 use bytes::Bytes;
 use hollowmere_network::time::UnixMs;
 use hollowmere_protocol::{
-    Action, Domain, Founding, Hash, WitnessId, decode, encode,
+    Action, Committee, Domain, Founding, Hash, WitnessId, decode, encode,
     keys::{Namespace, SecretKey, Signature, Signed},
 };
 use std::ops::Deref;
@@ -118,8 +118,9 @@ impl Batch {
         &self,
         namespace: &'a Namespace,
         founding: &'a Founding,
+        committee: &Committee,
     ) -> Option<Vec<Signed<'a>>> {
-        let key = founding.witnesses[usize::from(self.lane)].ed25519;
+        let key = committee.cards()[usize::from(self.lane)].ed25519;
         let own =
             Signed { namespace, message: self.body_hash.0.into(), key, signature: self.signature };
         self.actions.iter().map(|action| action.signed(founding).ok()).chain([Some(own)]).collect()

@@ -4,7 +4,7 @@ use super::Batch;
 use commonware_runtime::Handle;
 use futures::{StreamExt, stream::FuturesOrdered};
 use hollowmere_network::{Runtime, time::Instant};
-use hollowmere_protocol::{Founding, WitnessId, keys};
+use hollowmere_protocol::{Committee, Founding, WitnessId, keys};
 use rand::CryptoRng;
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
@@ -36,6 +36,7 @@ impl Arrival {
 pub struct Checker<E> {
     context: E,
     founding: Arc<Founding>,
+    committee: Arc<Committee>,
     threads: usize,
     /// Bounded by each lane's allowance.
     waiting: VecDeque<Arrival>,
@@ -43,10 +44,16 @@ pub struct Checker<E> {
 }
 
 impl<E: Runtime> Checker<E> {
-    pub fn new(context: E, founding: Arc<Founding>, threads: usize) -> Self {
+    pub fn new(
+        context: E,
+        founding: Arc<Founding>,
+        committee: Arc<Committee>,
+        threads: usize,
+    ) -> Self {
         Self {
             context,
             founding,
+            committee,
             threads,
             waiting: VecDeque::new(),
             running: FuturesOrdered::new(),
@@ -74,10 +81,11 @@ impl<E: Runtime> Checker<E> {
                 fits
             });
             let pool: Vec<_> = self.waiting.drain(..fitting.count()).collect();
-            let founding = self.founding.clone();
+            let (founding, committee) = (self.founding.clone(), self.committee.clone());
             let job = self.context.child("check").shared(true);
-            self.running
-                .push_back(job.spawn(|mut rng| async move { check(pool, &founding, &mut rng) }));
+            self.running.push_back(
+                job.spawn(|mut rng| async move { check(pool, &founding, &committee, &mut rng) }),
+            );
         }
         None
     }
@@ -95,12 +103,15 @@ impl<E: Runtime> Checker<E> {
 fn check(
     pool: Vec<Arrival>,
     founding: &Founding,
+    committee: &Committee,
     rng: &mut impl CryptoRng,
 ) -> Vec<(Arrival, bool)> {
     let namespace = Batch::namespace(founding);
     let mut all_valid = |arrivals: &[&Arrival]| {
-        let signed: Option<Vec<_>> =
-            arrivals.iter().map(|one| one.batch.signatures(&namespace, founding)).collect();
+        let signed: Option<Vec<_>> = arrivals
+            .iter()
+            .map(|one| one.batch.signatures(&namespace, founding, committee))
+            .collect();
         signed.is_some_and(|signed| {
             keys::verify_all(&signed.into_iter().flatten().collect::<Vec<_>>(), rng)
         })

@@ -18,7 +18,7 @@ use crate::{
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use hollowmere_network::time::Instant;
 use hollowmere_protocol::{
-    Domain, Founding, Hash, Signers, WitnessId,
+    Committee, Domain, Hash, WitnessId,
     keys::{BlsSignature, Namespace, WitnessKey},
 };
 use std::collections::BTreeMap;
@@ -32,15 +32,14 @@ pub const TENURE_VIEWS: u64 = 3;
 pub struct Ticket(BlsSignature);
 
 impl Ticket {
-    pub fn sign(founding: &Founding, key: &WitnessKey, view: View) -> Self {
-        Self(key.sign_bls(&Self::namespace(founding), &view.0.to_le_bytes()))
+    pub fn sign(committee: &Committee, key: &WitnessKey, view: View) -> Self {
+        Self(key.sign_bls(&Self::namespace(committee), &view.0.to_le_bytes()))
     }
 
-    fn is_from(&self, witness: WitnessId, founding: &Founding, view: View) -> bool {
-        let signers = Signers::new(founding, [witness]);
-        founding.committees.newest().verify_bls(
-            &signers,
-            &Self::namespace(founding),
+    fn is_from(&self, witness: WitnessId, committee: &Committee, view: View) -> bool {
+        committee.verify_bls_of(
+            witness,
+            &Self::namespace(committee),
             &view.0.to_le_bytes(),
             &self.0,
         )
@@ -51,8 +50,8 @@ impl Ticket {
         Domain::named("hollowmere/lot").hash_encoded(self)
     }
 
-    fn namespace(founding: &Founding) -> Namespace {
-        Namespace::new("hollowmere/ticket", &founding.id())
+    fn namespace(committee: &Committee) -> Namespace {
+        committee.namespace("hollowmere/ticket")
     }
 }
 
@@ -75,7 +74,7 @@ enum Rank {
 /// Who may lead after whom.
 #[derive(Clone, Copy)]
 pub struct Succession<'a> {
-    pub founding: &'a Founding,
+    pub committee: &'a Committee,
     /// A term's first.
     pub view: View,
     pub deputy: Option<WitnessId>,
@@ -93,7 +92,7 @@ impl Succession<'_> {
     }
 
     fn next_in_line(&self, (parent, led): (View, Motion)) -> Option<WitnessId> {
-        let line = &self.founding.leaders;
+        let line = self.committee.leaders();
         let place = line.iter().position(|&id| id == led.leader)?;
         let has_lasted = parent == View(0) || parent >= first_of_term(parent) + TENURE_VIEWS;
         has_lasted.then(|| line[(place + 1) % line.len()])
@@ -117,7 +116,7 @@ impl Succession<'_> {
 /// The deputy for the term after the one that these tickets were for. They have had that whole term
 /// to arrive, so no wait is needed. A second hash of each is used, so that its winner has no advantage.
 pub fn deputy(
-    founding: &Founding,
+    committee: &Committee,
     view: View,
     mut tickets: Vec<(WitnessId, Ticket)>,
 ) -> Option<WitnessId> {
@@ -125,13 +124,13 @@ pub fn deputy(
         .sort_by_cached_key(|(_, ticket)| Domain::named("hollowmere/deputy").hash_encoded(ticket));
     let mut tickets = tickets.into_iter();
     tickets
-        .find(|(bidder, ticket)| ticket.is_from(*bidder, founding, view))
+        .find(|(bidder, ticket)| ticket.is_from(*bidder, committee, view))
         .map(|(bidder, _)| bidder)
 }
 
 /// What a draw is made from.
 pub struct Entries<'a> {
-    pub founding: &'a Founding,
+    pub committee: &'a Committee,
     pub view: View,
     pub succession: Succession<'a>,
     pub entered_at: Instant,
@@ -161,7 +160,7 @@ impl Entries<'_> {
 
     /// A slow witness must not bring its own bid in late, so its own backing does not count.
     fn backers(&self, backing: Backing) -> usize {
-        let all = self.founding.witness_ids().zip(self.backings);
+        let all = self.committee.witness_ids().zip(self.backings);
         all.filter(|&(backer, its)| *its == Some(backing) && backer != backing.bidder).count()
     }
 
@@ -172,7 +171,7 @@ impl Entries<'_> {
         backings.any(|&backing| {
             self.bids.iter().all(|(bidder, _)| *bidder != backing.bidder)
                 && self.succession.rank(backing, parent) < rank
-                && self.backers(backing) > self.founding.faults_max()
+                && self.backers(backing) > self.committee.faults_max()
         })
     }
 }
@@ -192,7 +191,7 @@ impl Draw {
             return None;
         }
         let ranked = entries.ranked(pace);
-        let most_have_bid = 2 * entries.bids.len() > entries.founding.witnesses.len();
+        let most_have_bid = 2 * entries.bids.len() > entries.committee.size();
         // Witnesses found a world at different times, so its first term is the first in line's alone.
         let is_time =
             entries.view > View(1) && most_have_bid && now >= entries.entered_at + pace.bidding();
@@ -233,7 +232,7 @@ impl Draw {
         entries: &Entries,
         &(rank, Backing { view, bidder, lot }, bid): &(Rank, Backing, &Offer),
     ) -> bool {
-        let check = || bid.ticket.filter(|it| it.is_from(bidder, entries.founding, view));
+        let check = || bid.ticket.filter(|it| it.is_from(bidder, entries.committee, view));
         rank == Rank::Heir
             || *self.checked.entry(bidder).or_insert_with(|| check().map(|_| lot)) == Some(lot)
     }

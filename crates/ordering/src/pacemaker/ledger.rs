@@ -15,9 +15,9 @@ pub struct Ledger {
 }
 
 impl Ledger {
-    pub fn new(founding: &Founding) -> Self {
+    pub fn new(founding: &Founding, committee: &hollowmere_protocol::Committee) -> Self {
         // As if the last in line had led before the founding, so that the first is the heir.
-        let leader = *founding.leaders.last().expect("there are witnesses");
+        let leader = *committee.leaders().last().expect("there are witnesses");
         let first = Motion { parent: View(0), cut: Cut::first(founding).digest(), leader };
         Self { notarized: [(View(0), first)].into(), nullified: BTreeSet::new() }
     }
@@ -80,7 +80,8 @@ mod tests {
 
     #[test]
     fn failed_terms_add_up_until_a_view_is_final() {
-        let mut ledger = Ledger::new(&Committee::of(4).founding);
+        let founding = Committee::of(4).founding;
+        let mut ledger = Ledger::new(&founding, founding.committees.newest());
         let view = (0..12).fold(1, |view, _| next_term(View(view)).0);
         assert_eq!([1, view].map(|view| ledger.failed_terms(View(view))), [0, 12]);
         let (_, motion) = ledger.newest_final();

@@ -30,7 +30,7 @@ use crate::{
 };
 use draw::{Draw, Entries, Succession};
 use hollowmere_network::time::Instant;
-use hollowmere_protocol::{Founding, Hash, WitnessId};
+use hollowmere_protocol::{Committee, Founding, Hash, WitnessId};
 use ledger::Ledger;
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -110,7 +110,7 @@ pub struct Facts<'a> {
 
 #[derive(Clone)]
 pub struct Pacemaker {
-    founding: Arc<Founding>,
+    committee: Arc<Committee>,
     me: WitnessId,
     ledger: Ledger,
     /// The engine's view.
@@ -157,11 +157,16 @@ impl Term {
 }
 
 impl Pacemaker {
-    pub fn new(founding: Arc<Founding>, me: WitnessId, now: Instant) -> Self {
-        let count = founding.witnesses.len();
+    pub fn new(
+        founding: &Founding,
+        committee: Arc<Committee>,
+        me: WitnessId,
+        now: Instant,
+    ) -> Self {
+        let count = committee.size();
         Self {
-            ledger: Ledger::new(&founding),
-            founding,
+            ledger: Ledger::new(founding, &committee),
+            committee,
             me,
             view: View(1),
             entered_at: now,
@@ -184,7 +189,7 @@ impl Pacemaker {
     pub fn leader(&self) -> WitnessId {
         match (self.term.leader, self.ledger.newest_final()) {
             (Some((leader, _)), _) => leader,
-            (None, (View(0), _)) => self.founding.leaders[0],
+            (None, (View(0), _)) => self.committee.leaders()[0],
             (None, (_, motion)) => motion.leader,
         }
     }
@@ -211,7 +216,7 @@ impl Pacemaker {
         self.enter(view + 1, now);
         self.note_heir(view, motion);
         if view >= first_of_term(self.view) && self.term.leader.is_none() {
-            assert!(self.founding.witness_ids().contains(&motion.leader), "a quorum voted for it");
+            assert!(self.committee.witness_ids().contains(&motion.leader), "a quorum voted for it");
             // The leader's first pulse is due at once.
             let spoke_at = if motion.leader == self.me { Instant::default() } else { now };
             self.term.leader = Some((motion.leader, spoke_at));
@@ -290,16 +295,16 @@ impl Pacemaker {
     /// From the bids for the term before that of `view`.
     fn draw_deputy(&self, view: View) -> Option<WitnessId> {
         let before = first_of_term(first_of_term(view) - 1);
-        let tickets = self.founding.witness_ids().zip(&self.offers).filter_map(|(id, offers)| {
+        let tickets = self.committee.witness_ids().zip(&self.offers).filter_map(|(id, offers)| {
             Some((id, offers.iter().find(|offer| offer.view == before)?.ticket?))
         });
-        draw::deputy(&self.founding, before, tickets.collect())
+        draw::deputy(&self.committee, before, tickets.collect())
     }
 
     fn succession(&self) -> Succession<'_> {
         let view = first_of_term(self.view);
         Succession {
-            founding: &self.founding,
+            committee: &self.committee,
             view,
             deputy: self.term.deputy,
             ledger: &self.ledger,
@@ -429,9 +434,9 @@ impl Pacemaker {
     }
 
     fn entries(&self) -> Entries<'_> {
-        let bidders = self.founding.witness_ids();
+        let bidders = self.committee.witness_ids();
         Entries {
-            founding: &self.founding,
+            committee: &self.committee,
             view: self.view,
             succession: self.succession(),
             entered_at: self.entered_at,
@@ -465,12 +470,12 @@ impl Pacemaker {
         if self.refused == Some(self.view) {
             return (now, Reason::Invalid);
         }
-        if complaints.count() > self.founding.faults_max() {
+        if complaints.count() > self.committee.faults_max() {
             return (now, Reason::Complaints);
         }
         let has_dissented = self.gave_up.is_some_and(|(view, ..)| open.contains(&view));
         let dissent = facts.votes.dissent(open, self.view, chosen) + usize::from(has_dissented);
-        if dissent > self.founding.faults_max() {
+        if dissent > self.committee.faults_max() {
             return (now, Reason::NoQuorumLeft);
         }
 

@@ -567,8 +567,12 @@ impl Model for Liveness {
         let view = if self.setup.past == Past::NoTenure { 2 } else { 4 };
         let mut honest = self.founding.witness_ids().filter(|&id| id != self.cheat);
         let witnesses = std::array::from_fn(|_| {
-            let mut pacemaker =
-                Pacemaker::new(self.founding.clone(), honest.next().unwrap(), Instant::default());
+            let mut pacemaker = Pacemaker::new(
+                &self.founding,
+                self.founding.committees.newest().clone(),
+                honest.next().unwrap(),
+                Instant::default(),
+            );
             pacemaker.handle_final(
                 View(view),
                 Motion { parent: View(view - 1), cut: OLD, leader },
@@ -577,7 +581,8 @@ impl Model for Liveness {
             if self.setup.past == Past::HeirsTerm {
                 pacemaker.handle_nullified(View(view + 1), now);
             }
-            let (votes, (ballots, quorums)) = (Votes::new(&self.founding), Default::default());
+            let (votes, (ballots, quorums)) =
+                (Votes::new(self.founding.committees.newest()), Default::default());
             Shared::new(Witness { pacemaker, votes, ballots, quorums, wake_at: now })
         });
         vec![State {
@@ -683,7 +688,8 @@ fn tell(Outcome(effect): &Outcome) -> Option<String> {
 /// from when the first witness began it, or the tick fell due, until the first saw it over.
 fn check(setups: impl IntoIterator<Item = Setup>) -> (Vec<&'static str>, u64) {
     let Committee { founding, keys } = Committee::of(4);
-    let tickets = (0..4).map(|view| Ticket::sign(&founding, &keys[0], View(view)));
+    let tickets =
+        (0..4).map(|view| Ticket::sign(founding.committees.newest(), &keys[0], View(view)));
     let mut tickets = Vec::from_iter(tickets.map(|ticket| (ticket.lot(), ticket)));
     tickets.sort_by_key(|(lot, _)| *lot);
     let (mut breaches, slowest_ms) = (BTreeSet::new(), Arc::<AtomicU64>::default());

@@ -26,8 +26,13 @@ impl Story {
         let committee = Committee::of(7);
         let founding = committee.founding.clone();
         let line = founding.leaders.clone();
-        let votes = Votes::new(&founding);
-        let pacemaker = Pacemaker::new(founding, line[6], Instant::default());
+        let votes = Votes::new(founding.committees.newest());
+        let pacemaker = Pacemaker::new(
+            &founding,
+            founding.committees.newest().clone(),
+            line[6],
+            Instant::default(),
+        );
         let mut story = Self { committee, line, pacemaker, votes, ms: 900 };
         story.make_final(View(4), 1);
         story
@@ -70,7 +75,11 @@ impl Story {
     }
 
     fn ticket(&self, bidder: WitnessId) -> Ticket {
-        Ticket::sign(&self.committee.founding, &self.committee.keys[usize::from(bidder)], TERM_2)
+        Ticket::sign(
+            self.committee.founding.committees.newest(),
+            &self.committee.keys[usize::from(bidder)],
+            TERM_2,
+        )
     }
 
     fn bid(&mut self, bidder: WitnessId, ticket: Ticket) {
@@ -211,7 +220,8 @@ fn two_cheats_cannot_take_turns_while_nothing_becomes_final() {
     let (founding, ledger) = (&story.committee.founding, &story.pacemaker.ledger);
     let heir = |deputy| {
         let (view, deputy) = (next_term(TERM_2), Some(deputy));
-        Succession { founding, view, deputy, ledger }.heir((TERM_2, led))
+        Succession { committee: founding.committees.newest(), view, deputy, ledger }
+            .heir((TERM_2, led))
     };
     assert_eq!([0, 1, 2].map(|at| heir(story.line[at])), [None, None, Some(story.line[2])]);
 }
@@ -255,7 +265,12 @@ fn it_waits_for_a_better_bid_that_an_honest_witness_backs() {
 #[test]
 fn a_term_that_did_not_last_has_no_heir() {
     let mut story = Story::new();
-    story.pacemaker = Pacemaker::new(story.committee.founding.clone(), story.line[6], story.now());
+    story.pacemaker = Pacemaker::new(
+        &story.committee.founding,
+        story.committee.founding.committees.newest().clone(),
+        story.line[6],
+        story.now(),
+    );
     story.make_final(View(3), 1);
     let (ticket, arrived_at) = (Some(story.ticket(story.line[1])), story.now());
     let bid = Offer {

@@ -1,7 +1,7 @@
 //! What each peer voted for lately. The link vouches for the sender, so no signature is checked.
 
 use crate::engine::{Motion, View};
-use hollowmere_protocol::{Founding, WitnessId};
+use hollowmere_protocol::{Committee, WitnessId};
 use std::ops::Range;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -25,9 +25,9 @@ impl Voter {
 }
 
 impl Votes {
-    pub fn new(founding: &Founding) -> Self {
-        let peers = vec![Voter::default(); founding.witnesses.len()];
-        Self { faults_max: founding.faults_max(), peers }
+    pub fn new(committee: &Committee) -> Self {
+        let peers = vec![Voter::default(); committee.size()];
+        Self { faults_max: committee.faults_max(), peers }
     }
 
     /// Returns whether the pacemaker may have to act on this vote.

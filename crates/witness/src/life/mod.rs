@@ -132,6 +132,7 @@ pub async fn live<E: Runtime>(
         );
         let ordering = ordering::Config {
             founding: founding.clone(),
+            committee: founding.committees.newest().clone(),
             key,
             outbox,
             inbox: inbox.clone(),
