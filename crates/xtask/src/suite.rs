@@ -14,7 +14,7 @@ use std::{
 
 use crate::Result;
 
-/// The tests that take over a minute, and so are left to `cargo xtask soak`.
+/// The tests that keep all cores busy for long, and so are left to `cargo xtask soak`.
 const LONG: &[&str] = &["two_hundred_seeds_keep_every_promise"];
 
 /// The test binaries that never wait for a real clock. They run at the lowest priority, so that they
