@@ -14,6 +14,7 @@ named beside it, and [bench/](../bench/README.md) has the present ones. Where a 
 | [cometbft](cometbft.md) | Would an engine off the shelf have done? |
 | [execution](execution.md) | How do 18,000 actions run in 100 ms? |
 | [compare-before-signing](compare-before-signing.md) | How does the world survive a split vote? |
+| [witness-core](witness-core.md) | How is the running witness built, so that it can be tested directly, and what does a failed assertion do? |
 | [showing](showing.md) | What must be on the disk before a player sees a tick? |
 | [receipts](receipts.md) | How is it proved that an action never applied? |
 | [crowds](crowds.md) | How does a tick reach 15,000 players, or 7,000 in one place? |
@@ -34,6 +35,7 @@ named beside it, and [bench/](../bench/README.md) has the present ones. Where a 
 | [false-lengths](false-lengths.md) | What may a length that a stranger claims cost? |
 | **Under strain** | |
 | [forgetting](forgetting.md) | When may a witness vote whose log may be old or lost, and how are two processes on one key noticed? |
+| [rejoin](rejoin.md) | Why does one handshake cover both votes and attestations, and where does it live? |
 | [links](links.md) | How does a witness that starts, or has moved, get all its links at once? |
 | [clocks](clocks.md) | What may a wrong clock cost, and who tells the operator? |
 | [catch-up](catch-up.md) | How does it get 20 GB from peers who may lie? |

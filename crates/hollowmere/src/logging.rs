@@ -24,6 +24,8 @@ impl Args {
     pub fn init(&self) {
         let logs = tracing_subscriber::fmt()
             .with_env_filter(EnvFilter::new(&self.log_filter))
+            // Reporting a failed write to standard error would panic, as when its disk is full.
+            .log_internal_errors(false)
             .with_writer(std::io::stderr);
         if self.log_json {
             logs.json().flatten_event(true).init();

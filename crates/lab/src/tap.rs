@@ -17,7 +17,7 @@ use commonware_consensus::Viewable;
 use hollowmere_network::{Channel, Outbox, To, time::WallClock};
 use hollowmere_ordering::engine::{Vote, decode_vote};
 use hollowmere_protocol::{Hash, WitnessId, decode, decode_first};
-use hollowmere_witness::message::Message;
+use hollowmere_witness::message::{Message, Report};
 use parking_lot::Mutex;
 
 use crate::{run, schedule::FaultLog, workload::Harm};
@@ -104,7 +104,7 @@ fn statements(channel: Channel, message: &Bytes) -> Vec<Statement> {
     match channel {
         Channel::Votes => decode_vote(message).map(of_vote).into_iter().collect(),
         Channel::Attestations => {
-            let Ok(Message::Report { previews, attestations, .. }) = decode(message) else {
+            let Ok(Message::Report(Report { previews, attestations, .. })) = decode(message) else {
                 return Vec::new();
             };
             let previews = previews.iter().map(|it| (Kind::Preview, it.tick.0, it.state_hash));

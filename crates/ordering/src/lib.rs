@@ -19,7 +19,6 @@ pub mod pacemaker;
 mod quorums;
 mod rejoin;
 mod serving;
-mod stand_by;
 #[cfg(test)]
 mod testing;
 mod wants;
@@ -31,13 +30,14 @@ pub use cuts::{Agenda, ClosedCut, TICKS_AHEAD_MAX};
 // Until every module names `hollowmere_host::wal` itself.
 pub use hollowmere_host::wal as log;
 pub use lanes::{Busy, Door};
-pub use stand_by::stand_by;
+pub use rejoin::{RollCall, SeenVotes, seen_on_disk};
 
-/// The disk failed. Nothing more may be vouched for until the witness has started again from it.
+/// Nothing more may be vouched for. After a failure of the log, the witness starts again from its disk.
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
     #[error("the log failed: {0}")]
     Log(#[from] commonware_runtime::Error),
+    /// A bug, since the engine's own files are in memory.
     #[error("the ordering engine stopped")]
     Engine,
 }

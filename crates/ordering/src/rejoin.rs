@@ -1,48 +1,76 @@
-//! The roll call, and all else that [`Admission`] is told.
+//! Ordering's part in rejoining: all that [`Admission`] is told, and what peers are told of votes.
+//!
+//! The roll call itself is the caller's, since it covers attestations too and outlasts ordering.
 
 use crate::{
     Progress, Standing,
+    actor::{FINAL, LOG},
     admission::{Admission, Seen, TWIN_MEMORY},
-    engine::{self, Engine, Final, Forged, Links, View},
-    message::Message,
+    engine::{self, Engine, Final, Forged, Journal, Links, View},
     orderer::Role,
 };
+use borsh::{BorshDeserializeBounded, BorshSerialize};
 use bytes::Bytes;
-use hollowmere_host::time::{Instant, Now};
-use hollowmere_network::{Outbox, PeerTable, To};
-use hollowmere_protocol::{Founding, Tick, WitnessId};
-use rand::CryptoRng;
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-    time::Duration,
+use hollowmere_host::{
+    Runtime,
+    time::{Instant, Now},
+    wal::Log,
 };
+use hollowmere_protocol::{Committee, Founding, Tick, WitnessId, keys::WitnessKey};
+use rand::CryptoRng;
+use std::sync::Arc;
 
-const ROLL_CALL_GAP: Duration = Duration::from_millis(300);
+/// What a witness shows a peer that has just started. Votes are in the engine's encoding.
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserializeBounded)]
+pub struct SeenVotes {
+    /// False if the sender knows that it has lost its own log.
+    pub is_log_whole: bool,
+    /// The peer's own last votes.
+    pub votes: Vec<Bytes>,
+    /// The newest that the sender has.
+    pub finalization: Option<Bytes>,
+}
+
+pub enum RollCall {
+    /// A peer asks which of its votes this witness has seen.
+    Asked { peer: WitnessId, reply: Box<dyn FnOnce(SeenVotes) + Send> },
+    /// A peer has answered a call that carried [`Config::nonce`](crate::Config::nonce). A false
+    /// answer costs two signature checks, so the caller passes on one for each peer and call.
+    Answered { peer: WitnessId, seen: SeenVotes },
+}
+
+/// What a witness can show without running, and without writing to its disk.
+pub async fn seen_on_disk(
+    context: &mut impl Runtime,
+    founding: &Arc<Founding>,
+    committee: &Arc<Committee>,
+    key: &WitnessKey,
+) -> Result<SeenVotes, commonware_runtime::Error> {
+    let (log, entries) = Log::open_to_read(context, LOG, key.secret_number()).await?;
+    let journal = Journal::recover(log, &entries);
+    let (mut engine, journaled) =
+        Engine::open(context, founding.clone(), committee.clone(), key, journal).await;
+    let logged = entries.iter().rfind(|(_, entry)| entry.first() == Some(&FINAL));
+    let view = engine.journaled;
+    let newer =
+        logged.and_then(|(_, entry)| engine.check_final(entry.slice(1..), view, context).ok()?);
+    let finalization = newer.or(journaled).map(|newest| newest.encode());
+    Ok(SeenVotes { is_log_whole: engine.journal.is_whole(), votes: Vec::new(), finalization })
+}
 
 pub struct Rejoin {
     founding: Arc<Founding>,
-    me: WitnessId,
-    outbox: Arc<dyn Outbox>,
     links: Links,
     pub engine: Engine,
     pub admission: Admission,
     pub standing: Standing,
     pub newest_final: Option<Final>,
-    call_at: Instant,
-    /// Who has answered since the last call. Each answer may cost two checks in vain, so each call
-    /// gets one from each peer.
-    answered: BTreeSet<WitnessId>,
-    /// When each peer last said that it has lost its log and finds the world halted.
-    forgetful: BTreeMap<WitnessId, Instant>,
     twin_heard_at: Option<Instant>,
 }
 
 impl Rejoin {
     pub fn new(
         founding: Arc<Founding>,
-        me: WitnessId,
-        outbox: Arc<dyn Outbox>,
         links: Links,
         engine: Engine,
         start: u64,
@@ -51,15 +79,10 @@ impl Rejoin {
         Self {
             admission: Admission::new(start, &founding, engine.journal.is_whole(), now),
             founding,
-            me,
-            outbox,
             links,
             engine,
             standing: Standing::Joining,
             newest_final: None,
-            call_at: now,
-            answered: BTreeSet::new(),
-            forgetful: BTreeMap::new(),
             twin_heard_at: None,
         }
     }
@@ -106,38 +129,21 @@ impl Rejoin {
         }
     }
 
-    pub fn handle_message(
-        &mut self,
-        from: WitnessId,
-        message: &Message,
-        rng: &mut impl CryptoRng,
-        now: Instant,
-    ) {
-        match *message {
-            Message::RollCall { start, is_forgetful } => {
-                if is_forgetful {
-                    self.forgetful.insert(from, now);
+    pub fn handle_roll_call(&mut self, call: RollCall, rng: &mut impl CryptoRng, now: Instant) {
+        match call {
+            RollCall::Asked { peer, reply } => reply(SeenVotes {
+                is_log_whole: self.admission.remembers(),
+                votes: self.links.votes_of(peer),
+                finalization: self.newest_final.as_ref().map(Final::encode),
+            }),
+            RollCall::Answered { .. } if self.standing == Standing::Voting => {}
+            RollCall::Answered { peer, seen } => {
+                if let Some(finalization) = seen.finalization {
+                    self.handle_quorum(peer, finalization, rng, now);
                 }
-                let present = Message::Present {
-                    start,
-                    remembers: self.admission.remembers(),
-                    votes: self.links.votes_of(from),
-                    finalization: self.newest_final.as_ref().map(Final::encode),
-                };
-                present.send(&*self.outbox, To::One(from));
+                self.handle_shown_votes(&seen.votes, rng, now);
+                self.admission.handle_answer(peer, seen.is_log_whole);
             }
-            Message::Present { start, remembers, ref votes, ref finalization } => {
-                let is_asked = self.standing != Standing::Voting && start == self.admission.start();
-                if !is_asked || !self.answered.insert(from) {
-                    return;
-                }
-                if let Some(finalization) = finalization {
-                    self.handle_quorum(from, finalization.clone(), rng, now);
-                }
-                self.handle_shown_votes(votes, rng, now);
-                self.admission.handle_answer(from, remembers);
-            }
-            _ => {}
         }
     }
 
@@ -163,9 +169,7 @@ impl Rejoin {
         self.admission.handle_twin(now);
     }
 
-    /// Returns when to call again.
-    pub fn poll(&mut self, progress: &Progress, Now { instant: now, wall }: Now) -> Instant {
-        self.forgetful.retain(|_, said_at| now < *said_at + PeerTable::SILENCE_MAX);
+    pub fn poll(&mut self, progress: &Progress, Now { instant: now, wall }: Now) {
         self.twin_heard_at.take_if(|at| now >= *at + TWIN_MEMORY);
         if progress.consent == Some(self.admission.start()) {
             self.admission.handle_consent();
@@ -184,23 +188,6 @@ impl Rejoin {
         if std::mem::replace(&mut self.standing, standing) != standing {
             tracing::debug!(?standing, view = final_view.0);
         }
-        if standing == Standing::Voting {
-            return Instant::MAX;
-        }
-        if now >= self.call_at {
-            self.call_at = now + ROLL_CALL_GAP;
-            self.answered.clear();
-            let (start, is_forgetful) = (self.admission.start(), standing == Standing::Forgot);
-            Message::RollCall { start, is_forgetful }.send(&*self.outbox, To::All);
-        }
-        self.call_at
-    }
-
-    pub fn forgetful(&self) -> Vec<WitnessId> {
-        let me = (self.standing == Standing::Forgot).then_some(self.me);
-        let mut all: Vec<_> = self.forgetful.keys().copied().chain(me).collect();
-        all.sort_unstable();
-        all
     }
 }
 
@@ -209,7 +196,7 @@ mod tests {
     use super::*;
     use crate::{
         cuts::Cut,
-        engine::{Journal, Motion, Quorum, Vote},
+        engine::{Motion, Quorum, Vote},
         testing::Scene,
     };
     use commonware_codec::Encode;
@@ -220,12 +207,9 @@ mod tests {
         deterministic::{self, Context},
     };
     use commonware_utils::iter::NonEmpty;
-    use hollowmere_host::{
-        Tasks,
-        time::UnixMs,
-        wal::{Log, Opened},
-    };
-    use hollowmere_network::{Channel, Inbox};
+    use hollowmere_host::{Tasks, time::UnixMs, wal::Opened};
+    use hollowmere_network::{Channel, Inbox, Outbox, PeerTable, To};
+    use std::time::Duration;
 
     const START: u64 = 7;
 
@@ -255,25 +239,27 @@ mod tests {
         .await;
         let (peers, tasks) = (PeerTable::default(), Tasks::new(context.child("links")));
         let (links, _) = Links::new(&engine, 3, Arc::new(Nowhere), Inbox::new(4), peers, tasks);
-        Rejoin::new(founding, 3, Arc::new(Nowhere), links, engine, START, Instant::default())
+        Rejoin::new(founding, links, engine, START, Instant::default())
     }
 
-    fn answer(rejoin: &mut Rejoin, start: u64, votes: Vec<Bytes>, context: &mut Context) {
-        let present = Message::Present { start, remembers: true, votes, finalization: None };
+    fn answer(rejoin: &mut Rejoin, votes: Vec<Bytes>, context: &mut Context) {
+        let seen = SeenVotes { is_log_whole: true, votes, finalization: None };
         for peer in 0..3 {
-            rejoin.handle_message(peer, &present, context, now().instant);
+            let answer = RollCall::Answered { peer, seen: seen.clone() };
+            rejoin.handle_roll_call(answer, context, now().instant);
         }
     }
 
     #[test]
-    fn only_answers_to_this_very_roll_call_end_a_halt() {
+    fn a_halt_ends_only_once_the_roll_call_is_answered() {
         deterministic::Runner::default().start(|mut context| async move {
             let mut rejoin = start(&context, &Scene::new(), true).await;
-            for (start, standing) in [(START + 1, Standing::Joining), (START, Standing::Voting)] {
-                answer(&mut rejoin, start, Vec::new(), &mut context);
-                rejoin.poll(&Progress { caught_up: true, ..Progress::default() }, now());
-                assert_eq!(rejoin.standing, standing);
-            }
+            let progress = Progress { caught_up: true, ..Progress::default() };
+            rejoin.poll(&progress, now());
+            assert_eq!(rejoin.standing, Standing::Joining);
+            answer(&mut rejoin, Vec::new(), &mut context);
+            rejoin.poll(&progress, now());
+            assert_eq!(rejoin.standing, Standing::Voting);
         });
     }
 
@@ -294,7 +280,7 @@ mod tests {
             let progress =
                 Progress { caught_up: true, consent: Some(START), ..Progress::default() };
             rejoin.poll(&progress, now());
-            answer(&mut rejoin, START, vec![forgotten.encode()], &mut context);
+            answer(&mut rejoin, vec![forgotten.encode()], &mut context);
             rejoin.poll(&progress, now());
             assert_eq!(rejoin.standing, Standing::Joining);
 

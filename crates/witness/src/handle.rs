@@ -6,11 +6,11 @@ use crate::{
 };
 use bytes::Bytes;
 use hollowmere_history::{History, TickReceipts};
-use hollowmere_network::{Topic, watch};
+use hollowmere_host::watch;
+use hollowmere_network::Topic;
 use hollowmere_ordering::{Busy, Door};
 use hollowmere_protocol::{Certified, CheckedAction, Founding, Inputs, Tick};
 use hollowmere_state::{Executed, World};
-use parking_lot::Mutex;
 use std::{collections::VecDeque, sync::Arc};
 
 /// A tick that is certified, and whose record is on this witness's disk.
@@ -102,7 +102,7 @@ pub struct Handle {
     pub(crate) status: watch::Receiver<Status>,
     pub(crate) stores: watch::Receiver<Option<Stores>>,
     pub(crate) door: Door,
-    pub(crate) consent: Arc<Mutex<Option<u64>>>,
+    pub(crate) consent: watch::Sender<Option<u64>>,
 }
 
 impl Handle {
@@ -137,7 +137,7 @@ impl Handle {
     /// The operator's word that this witness may help to end a halt although its log is lost. That
     /// can fork the world. The consent holds only for the [`Status::start`] that it names.
     pub fn consent(&self, start: u64) {
-        *self.consent.lock() = Some(start);
+        self.consent.send_replace(Some(start));
     }
 
     /// Puts an action into this witness's lane. That is no promise: only a receipt is.
@@ -174,7 +174,7 @@ impl Handle {
 }
 
 /// Gives up when the stores are closed. Their work would never end then, and would hold open the
-/// files that the next life needs.
+/// files that the next start needs.
 async fn while_open<S: Clone, F: Future>(
     mut watch: watch::Receiver<Option<S>>,
     work: impl FnOnce(S) -> F,

@@ -2,15 +2,18 @@
 //! signs it, and shows a tick once its record is on the disk. A follower does the same
 //! from certified history, and signs nothing.
 //!
-//! It has one way to handle a failed disk: drop everything and start again from what was synced,
-//! as after a power cut. So there is only one recovery path, and every restart tests it.
+//! All decisions are in `replica`, which does no I/O. `driver` connects it to disks, peers and time.
+//!
+//! There is one way to handle a failed disk: drop everything and start again from what was synced,
+//! as after a power cut. So there is only one recovery path, and every restart tests it. Any other
+//! failure is a bug, after which the witness signs nothing more.
 
 mod attester;
-mod chase;
+mod driver;
 mod handle;
-mod life;
 pub mod message;
 mod pipeline;
+mod replica;
 pub mod snapshot;
 mod status;
 
@@ -19,8 +22,10 @@ pub use hollowmere_ordering::Work;
 pub use hollowmere_ordering::{Busy, Door, found_log};
 pub use status::{PeerStatus, Phase, Stages, Status};
 
-use hollowmere_network::{Asker, Channel, Inbox, Outbox, Peers, Runtime, To, watch};
-use hollowmere_protocol::{Founding, encode, keys::WitnessKey};
+use driver::Shared;
+use hollowmere_host::{Runtime, watch};
+use hollowmere_network::{Asker, Inbox, Outbox, Peers};
+use hollowmere_protocol::{Founding, keys::WitnessKey};
 use hollowmere_state::{Disk, Execute, Threads};
 use std::{sync::Arc, time::Duration};
 
@@ -83,23 +88,23 @@ pub fn start(mut context: impl Runtime, config: Config) -> Handle {
         ),
         Role::Follower { .. } => None,
     };
-    let outlets = life::Outlets {
+    let shared = Shared {
         recent: watch::Sender::default(),
         upcoming: watch::Sender::default(),
         status: watch::Sender::new(Status { witness: me, ..Status::default() }),
         stores: watch::Sender::default(),
         door: Door::default(),
         store: Arc::default(),
-        consent: Arc::default(),
+        consent: watch::Sender::default(),
     };
     let handle = Handle {
         founding: founding.clone(),
-        recent: outlets.recent.subscribe(),
-        upcoming: outlets.upcoming.subscribe(),
-        status: outlets.status.subscribe(),
-        stores: outlets.stores.subscribe(),
-        door: outlets.door.clone(),
-        consent: outlets.consent.clone(),
+        recent: shared.recent.subscribe(),
+        upcoming: shared.upcoming.subscribe(),
+        status: shared.status.subscribe(),
+        stores: shared.stores.subscribe(),
+        door: shared.door.clone(),
+        consent: shared.consent.clone(),
     };
     let peers = match &config.role {
         Role::Witness { outbox, inbox, .. } => {
@@ -115,44 +120,42 @@ pub fn start(mut context: impl Runtime, config: Config) -> Handle {
         }
         Role::Follower { peers } => peers.clone(),
     };
-    context.child("witness").spawn(|context| supervise(context, config, peers, outlets));
+    context.child("witness").spawn(|context| supervise(context, config, peers, shared));
     handle
 }
 
-async fn supervise(context: impl Runtime, config: Config, peers: Peers, outlets: life::Outlets) {
+/// Starts the driver again whenever the disk has failed, and never after a bug.
+async fn supervise(context: impl Runtime, config: Config, peers: Peers, shared: Shared) {
     loop {
-        let life = context.child("life").spawn({
-            let (config, peers, outlets) = (config.clone(), peers.clone(), outlets.clone());
-            |context| life::live(context, config, peers, outlets)
+        let driver = context.child("driver").spawn({
+            let (config, peers, shared) = (config.clone(), peers.clone(), shared.clone());
+            |context| driver::run(context, config, peers, shared)
         });
-        match life.await {
-            Ok(Err(error)) => tracing::error!(%error, "starting again from the disk"),
-            Err(error) => tracing::error!(%error, "a task failed: starting again from the disk"),
+        let Err(error) = driver.await.unwrap_or_else(|error| Err(error.into()));
+        shared.door.open_for(0);
+        shared.recent.send_replace(Arc::default());
+        shared.upcoming.send_replace(None);
+        shared.stores.send_replace(None);
+        if !error.is_from_the_disk() {
+            tracing::error!(%error, "this witness has a bug, and stops signing");
+            let phase = Phase::Stopped(error.to_string());
+            shared.status.send_modify(|status| status.phase = phase);
+            return std::future::pending().await;
         }
-        outlets.door.open_for(0);
-        outlets.recent.send_replace(Arc::default());
-        outlets.stores.send_replace(None);
-        outlets.status.send_modify(|status| {
+        tracing::error!(%error, "starting again from the disk");
+        shared.status.send_modify(|status| {
             status.phase = Phase::Opening;
-            (status.start, status.forgetful, status.has_consent) = (None, Vec::new(), false);
+            status.start = None;
+            status.forgetful.clear();
+            status.has_consent = false;
             status.restarts += 1;
         });
-        let store = outlets.store.lock().take();
+        let store = shared.store.lock().take();
         let close = |_| async move { store.inspect(|store| store.close()) };
         let _ = context.child("close").shared(true).spawn(close).await;
-        let stand_by = async {
-            let Role::Witness { key, outbox, inbox } = &config.role else {
-                return std::future::pending().await;
-            };
-            // One that lost its disk waits to hear from everybody, if only that they vouch for nothing.
-            let report = encode(&message::Message::empty_report(&config.founding));
-            outbox.send(To::All, Channel::Attestations, report.into());
-            let context = context.child("stand_by");
-            hollowmere_ordering::stand_by(context, &config.founding, key, (&**outbox, inbox)).await
-        };
         commonware_macros::select! {
             () = context.sleep(Duration::from_secs(1)) => {},
-            () = stand_by => {},
+            () = driver::stand_by(context.child("stand_by"), &config) => {},
         }
     }
 }

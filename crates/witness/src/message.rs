@@ -1,34 +1,52 @@
-//! What witnesses say on [`Channel::Attestations`](hollowmere_network::Channel::Attestations).
+//! What witnesses say on [`Channel::Attestations`].
 
 use borsh::{BorshDeserializeBounded, BorshSerialize};
-use hollowmere_protocol::{Attestation, Certificate, Certified, Founding, Hash, Tick};
+use hollowmere_network::{Channel, Outbox, To};
+use hollowmere_ordering::SeenVotes;
+use hollowmere_protocol::{Attestation, Certificate, Founding, Hash, Tick, encode};
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserializeBounded)]
 pub enum Message {
-    /// Sent whenever there is news, and again every round for as long as a tick lacks its certificate.
-    Report {
-        /// The sender's newest saved tick, which is how certificates spread.
-        saved: Box<Certificate>,
-        /// False until it has saved the ticks that it showed or signed before this start, and while it catches up.
-        whole: bool,
-        previews: Vec<Preview>,
-        attestations: Vec<Attestation>,
+    Report(Report),
+    /// From a witness that has just started: "What have you seen my key sign?"
+    RollCall {
+        nonce: u64,
+        /// The sender has lost its log and finds the world halted. Only operators are told.
+        needs_consent: bool,
     },
-    /// From a witness that has just started: "what did I sign that is not certified yet?"
-    Recall {
-        start: u64,
-    },
-    Recalled {
-        start: u64,
+    RollCallAnswer {
+        nonce: u64,
+        votes: SeenVotes,
+        /// The caller's, of the ticks that lack a certificate or have only just got one.
         attestations: Vec<Attestation>,
     },
 }
 
+/// Sent whenever there is news, and again for as long as a tick lacks its certificate.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserializeBounded)]
+pub struct Report {
+    /// The sender's newest saved tick, which is how certificates spread.
+    pub saved: Box<Certificate>,
+    /// False until the sender has saved the ticks that it showed or signed before this start, and
+    /// while it catches up.
+    pub is_reliable: bool,
+    pub previews: Vec<Preview>,
+    pub attestations: Vec<Attestation>,
+}
+
 impl Message {
-    /// It claims no tick, as an empty disk would.
+    /// A report that claims no tick, as from an empty disk.
     pub fn empty_report(founding: &Founding) -> Self {
-        let saved = Box::new(Certified::of_founding(founding).certificate().clone());
-        Self::Report { saved, whole: false, previews: Vec::new(), attestations: Vec::new() }
+        Self::Report(Report {
+            saved: Box::new(Certificate::of_founding(founding)),
+            is_reliable: false,
+            previews: Vec::new(),
+            attestations: Vec::new(),
+        })
+    }
+
+    pub fn send(&self, outbox: &dyn Outbox, to: To) {
+        outbox.send(to, Channel::Attestations, encode(self).into());
     }
 }
 

@@ -4,7 +4,7 @@
 //! It leaves the pipeline only when a certificate names the very header that it produced.
 
 use crate::Stages;
-use hollowmere_network::time::Instant;
+use hollowmere_host::time::Instant;
 use hollowmere_ordering::{Agenda, ClosedCut, TICKS_AHEAD_MAX};
 use hollowmere_protocol::{Certified, Hash, Header, Inputs, Tick};
 use hollowmere_state::{Execute, ExecuteError, Executed, World};
@@ -51,8 +51,8 @@ pub struct Job {
 
 pub struct Done {
     pub runs: Vec<Run>,
-    /// What stopped it, and the world that it was executing on.
-    pub error: Option<(ExecuteError, World)>,
+    /// What stopped the job, and the world and header that the failed tick was to follow.
+    pub error: Option<(ExecuteError, World, Header)>,
 }
 
 impl Job {
@@ -77,7 +77,7 @@ impl Job {
             };
             let executed = match executor.execute(&self.world, &self.header, &inputs) {
                 Ok(executed) => Arc::new(executed),
-                Err(error) => return Done { runs, error: Some((error, self.world)) },
+                Err(error) => return Done { runs, error: Some((error, self.world, self.header)) },
             };
             stages.executed = Some(since_boundary(tick, None));
             (self.world, self.header) = (executed.world.clone(), executed.header);
@@ -128,6 +128,11 @@ impl Pipeline {
 
     pub fn executed_tick(&self) -> Tick {
         self.base_tick() + self.ahead.len() as u64
+    }
+
+    /// The executed ticks beyond the base, oldest first.
+    pub fn runs(&self) -> impl Iterator<Item = &Run> {
+        self.ahead.iter()
     }
 
     pub fn run_mut(&mut self, tick: Tick) -> Option<&mut Run> {
@@ -205,7 +210,9 @@ impl Pipeline {
     /// Returns false for a run whose parent was undone in the meantime.
     pub fn handle_run(&mut self, run: Run) -> bool {
         let follows = run.header().previous == self.tip().1.state_hash();
-        self.ahead.extend(follows.then_some(run));
+        if follows {
+            self.ahead.push_back(run);
+        }
         follows
     }
 
@@ -236,7 +243,8 @@ impl Pipeline {
             && tick > agenda.final_tick
     }
 
-    fn tip(&self) -> (&World, Header) {
+    /// The newest executed state.
+    pub fn tip(&self) -> (&World, Header) {
         self.ahead
             .back()
             .map_or((&self.world, self.certified.header), |run| (&run.executed.world, run.header()))

@@ -1,12 +1,13 @@
 //! A part of a witness fails on one thread while another is at work. The simulator has only one.
 
 use bytes::Bytes;
-use commonware_runtime::{Runner, Supervisor, tokio as runtime};
+use commonware_runtime::{Clock, Runner, Supervisor, tokio as runtime};
 use hollowmere_history::Archive;
-use hollowmere_network::{Channel, Inbox, Outbox, To, time::Monotonic};
+use hollowmere_host::time::Monotonic;
+use hollowmere_network::{Channel, Inbox, Outbox, To};
 use hollowmere_protocol::testing::Committee;
 use hollowmere_state::{self as state, MemoryDisk, Threads, testing::Town};
-use hollowmere_witness::{Config, Role};
+use hollowmere_witness::{Config, Phase, Role};
 use std::{
     sync::{
         Arc,
@@ -17,7 +18,7 @@ use std::{
     time::{Duration, SystemTime},
 };
 
-/// Holds the witness's loop in its first report, until ordering has failed in a send of its own.
+/// Holds the witness's loop in its first message, until ordering has failed in a send of its own.
 #[derive(Default)]
 struct Trap {
     is_holding: AtomicBool,
@@ -41,7 +42,7 @@ impl Outbox for Trap {
 }
 
 #[test]
-fn a_witness_starts_again_if_ordering_fails_while_its_loop_is_at_work() {
+fn a_witness_stops_for_good_if_ordering_panics_while_its_loop_is_at_work() {
     let (params, disk) = (Town::params(100, 1), Arc::new(MemoryDisk::default()));
     let roots = state::found(&params, Some(disk.clone()), &Threads::ONE, |_, _| ()).unwrap();
     let now_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
@@ -52,15 +53,19 @@ fn a_witness_starts_again_if_ordering_fails_while_its_loop_is_at_work() {
 
     let log = tempfile::tempdir().unwrap();
     let settings = runtime::Config::new().with_storage_directory(log.path());
-    let (sender, restarted) = mpsc::channel();
+    let (sender, stopped) = mpsc::channel();
     // A runtime with a task that never yields would not end, and neither would the test.
     thread::spawn(move || {
         runtime::Runner::new(settings.with_catch_panics(true)).start(|context| async move {
             let mut status =
                 hollowmere_witness::start(Monotonic(context.child("node")), config).watch_status();
-            status.wait_for(|status| status.restarts > 0).await.unwrap();
+            status.wait_for(|status| matches!(status.phase, Phase::Stopped(_))).await.unwrap();
+            // A restart would come after one second.
+            context.sleep(Duration::from_secs(2)).await;
+            let status = status.borrow();
+            assert!(matches!(status.phase, Phase::Stopped(_)) && status.restarts == 0);
         });
         sender.send(())
     });
-    restarted.recv_timeout(Duration::from_secs(30)).expect("it hangs");
+    stopped.recv_timeout(Duration::from_secs(30)).expect("it hangs");
 }

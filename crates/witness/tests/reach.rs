@@ -4,11 +4,15 @@
 use bytes::Bytes;
 use commonware_runtime::{Clock, Runner, Supervisor, deterministic};
 use hollowmere_history::Archive;
-use hollowmere_network::{Channel, Deliver, Inbox, Outbox, To, time::WallClock};
-use hollowmere_ordering::message::Message::Present;
+use hollowmere_host::time::WallClock;
+use hollowmere_network::{Channel, Deliver, Inbox, Outbox, To};
+use hollowmere_ordering::SeenVotes;
 use hollowmere_protocol::{Header, Tick, WitnessId, encode, testing::Committee};
 use hollowmere_state::{self as state, MemoryDisk, Threads, testing::Town};
-use hollowmere_witness::{Config, Phase, Role, message::Message};
+use hollowmere_witness::{
+    Config, Phase, Role,
+    message::{Message, Report},
+};
 use std::{
     sync::{
         Arc,
@@ -41,12 +45,12 @@ fn conduct_with(claimant_count: WitnessId) -> Conduct {
         let (founding, key) = (committee.founding.clone(), committee.keys[0].clone());
         let first = founding.first_header();
         let header = Header { tick: Tick(1), previous: first.state_hash(), ..first };
-        let claim = Message::Report {
+        let claim = Message::Report(Report {
             saved: committee.certificate(header, 1..4).into(),
-            whole: true,
+            is_reliable: true,
             previews: Vec::new(),
             attestations: Vec::new(),
-        };
+        });
         let no_claim = Message::empty_report(&founding);
 
         hollowmere_witness::found_log(&context, &key).await.unwrap();
@@ -64,10 +68,10 @@ fn conduct_with(claimant_count: WitnessId) -> Conduct {
             for peer in 1..4 {
                 let report = if round > 2 && peer <= claimant_count { &claim } else { &no_claim };
                 inbox.deliver(peer, Channel::Attestations, encode(report).into());
-                if let Some(start) = status.start.filter(|_| round >= 10) {
-                    let present =
-                        Present { start, remembers: true, votes: Vec::new(), finalization: None };
-                    inbox.deliver(peer, Channel::Cuts, encode(&present).into());
+                if let Some(nonce) = status.start.filter(|_| round >= 10) {
+                    let votes = SeenVotes { is_log_whole: true, ..SeenVotes::default() };
+                    let answer = Message::RollCallAnswer { nonce, votes, attestations: Vec::new() };
+                    inbox.deliver(peer, Channel::Attestations, encode(&answer).into());
                 }
             }
         }

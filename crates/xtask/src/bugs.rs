@@ -8,6 +8,7 @@ pub struct Bug {
 }
 
 const ATTESTER: &str = "witness/src/attester/mod.rs";
+const SHOWN: &str = "witness/src/replica/shown.rs";
 const CLIENT: &str = "client/src/verify.rs";
 const VOTE: &str = "ordering/src/cuts/vote.rs";
 
@@ -18,12 +19,14 @@ pub const BUGS: &[Bug] = &[
     ] },
     Bug { name: "signs-before-finality", edits: &[
         (ATTESTER, "if !round.is_final ||", "if !(round.is_final || BUG && round.own.is_some()) ||"),
+        // An assertion would catch it first, and it is the checker that is on trial.
+        ("witness/src/replica/execution.rs", "take_while(|run| run.tentative.is_none())", "take_while(|run| run.tentative.is_none() || BUG)"),
     ] },
     Bug { name: "signs-without-comparing", edits: &[
         (ATTESTER, "round.matching_previews() < self.founding.quorum()", "OLD && !BUG"),
     ] },
     Bug { name: "signs-before-the-sync", edits: &[
-        ("witness/src/life/promises.rs", "self.log.after_sync(then);", "if BUG { then(); self.log.after_sync(|| ()) } else { OLD }"),
+        ("witness/src/driver/attestation_log.rs", "self.log.after_sync(then);", "if BUG { then(); self.log.after_sync(|| ()) } else { OLD }"),
     ] },
     Bug { name: "votes-are-never-synced", edits: &[
         ("host/src/wal.rs", "blob.write_at(chunk.offset as u64, chunk.bytes, WriteOptions::SYNC)",
@@ -33,10 +36,10 @@ pub const BUGS: &[Bug] = &[
         ("host/src/files.rs", "self.sync().await", "if BUG { Ok(()) } else { OLD }"),
     ] },
     Bug { name: "shows-before-the-sync", edits: &[
-        ("witness/src/life/scribe.rs", "try_join_all(appends).await?;", "if BUG && !saved.is_empty() { then(std::mem::take(&mut saved)); } OLD"),
+        ("witness/src/driver/history_writer.rs", "try_join_all(appends).await?;", "if BUG && !saved.is_empty() { then(std::mem::take(&mut saved)); } OLD"),
     ] },
     Bug { name: "shows-a-download-at-once", edits: &[
-        ("witness/src/life/running/mod.rs", "life.history.newest() != tick", "OLD && !BUG"),
+        (SHOWN, "history_tip == tick", "OLD || BUG"),
     ] },
     Bug { name: "votes-right-after-a-wipe", edits: &[
         ("ordering/src/admission.rs", "if self.voting {\n            return", "self.voting |= BUG; OLD"),
@@ -65,6 +68,7 @@ pub const BUGS: &[Bug] = &[
         ("state/src/catch_up/local.rs", "if root_of(&theirs) != self.target_of(block)",
             "if BUG { self.target.insert(block, root_of(&theirs)); } OLD"),
         ("state/src/world.rs", "world.roots() == roots", "OLD || BUG"),
+        (SHOWN, "saved.world.roots() == roots", "OLD || BUG"),
     ] },
     Bug { name: "client-trusts-scenes", edits: &[
         (CLIENT, "update.proof.verify(SCENE_DEPTH, &leaves, &header.scenes)", "(if BUG { Ok(()) } else { OLD })"),

@@ -5,6 +5,7 @@
 
 pub mod addresses;
 pub mod afresh;
+pub mod bugs;
 pub mod config;
 pub mod folder;
 pub mod key_file;
@@ -82,6 +83,7 @@ impl Node {
         };
         let (log, state) =
             (DataFolder::lock(&config.log_folder)?, DataFolder::lock(&config.state_folder)?);
+        bugs::refuse_to_start_after_one(&config.log_folder)?;
         let public = identity.as_ref().map(|identity| identity.key.ed25519().public());
         let labels =
             [(&log, Label::log(founding.id(), public)), (&state, Label::state(founding.id()))];
@@ -93,17 +95,16 @@ impl Node {
         Ok(Self { config, founding, identity, addresses, log, state })
     }
 
-    /// The runtime, with its storage in the log folder.
+    /// The runtime, with its storage in the log folder. From now on a panic ends the process.
     pub fn runner(&self) -> runtime::Runner {
+        bugs::stop_at_the_first(&self.config.log_folder);
         runtime::Runner::new(
             runtime::Config::new()
                 .with_storage_directory(self.log.files())
                 .with_worker_threads(self.config.threads.max(2))
                 // Each thread that a burst leaves behind keeps megabytes of the allocator's pages.
                 .with_max_blocking_threads(24 + 2 * self.config.threads)
-                .with_read_write_timeout(hollowmere_network::SILENCE_MAX)
-                // The ordering engine panics on a disk error; the witness then starts again from disk.
-                .with_catch_panics(true),
+                .with_read_write_timeout(hollowmere_network::SILENCE_MAX),
         )
     }
 

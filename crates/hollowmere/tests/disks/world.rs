@@ -41,7 +41,7 @@ pub struct Node {
     pub folder: PathBuf,
     pub url: String,
     pub archive: String,
-    links: SocketAddr,
+    pub links: SocketAddr,
     public: SocketAddr,
     pub admin: SocketAddr,
     _ports: [ReservedPort; 3],
@@ -91,7 +91,7 @@ impl World {
         Self { founding, nodes, environment: Vec::new(), writes_may_fail: false, home }
     }
 
-    fn command(&self, id: usize) -> Command {
+    pub fn command(&self, id: usize) -> Command {
         let program = env!("CARGO_BIN_EXE_hollowmere");
         let mut command = Command::new(if self.writes_may_fail { "sh" } else { program });
         if self.writes_may_fail {

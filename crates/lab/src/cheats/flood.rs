@@ -18,7 +18,7 @@ use hollowmere_protocol::{
     Action, CheckedAction, Domain, Hash, Tick, WitnessId, encode, keys::SecretKey,
 };
 use hollowmere_state::catch_up;
-use hollowmere_witness::message::Message as Voice;
+use hollowmere_witness::message::{Message as WitnessMessage, Report};
 
 use super::{Cheater, league::BATCHES_MAX};
 use crate::workload::{Cheat, Network};
@@ -167,12 +167,12 @@ impl Cheater {
             let mut saved = Box::new(newest.certified.certificate().clone());
             (saved.header.tick, saved.header.entities) =
                 (status.saved + 2 + round % 5, Hash::EMPTY);
-            let report = Voice::Report {
+            let report = WitnessMessage::Report(Report {
                 saved,
-                whole: true,
+                is_reliable: true,
                 previews: Vec::new(),
                 attestations: Vec::new(),
-            };
+            });
             add(Channel::Attestations, encode(&report));
         }
 
@@ -181,8 +181,10 @@ impl Cheater {
         }
         let wanted = (0..).zip(heads).map(|(lane, head)| Wanted::Batches { lane, head, above: 0 });
         add(Channel::Cuts, encode(&Message::Want(wanted.collect())));
-        add(Channel::Cuts, encode(&Message::RollCall { start: round, is_forgetful: true }));
-        add(Channel::Attestations, encode(&Voice::Recall { start: round }));
+        add(
+            Channel::Attestations,
+            encode(&WitnessMessage::RollCall { nonce: round, needs_consent: true }),
+        );
         let blocks = (0..8).map(|block| catch_up::BlockRequest { block, fingerprints: Vec::new() });
         let blocks =
             catch_up::Request::Blocks { tick: status.saved, salt: 0, blocks: blocks.collect() };

@@ -24,7 +24,7 @@ use hollowmere_ordering::{
     message::Message,
 };
 use hollowmere_protocol::{Attestation, Domain, Founding, WitnessId, decode, encode};
-use hollowmere_witness::message::Message as Voice;
+use hollowmere_witness::message::{Message as WitnessMessage, Report};
 use rand::{
     RngExt, SeedableRng,
     rngs::Xoshiro256PlusPlus as Rng,
@@ -267,15 +267,15 @@ impl Cheater {
                 Some(Batch::seal(&Batch::namespace(founding), key.ed25519(), body).bytes)
             }
             Channel::Attestations => {
-                let mut voice: Voice = decode(&message).ok()?;
-                if let Voice::Report { attestations, .. } = &mut voice {
+                let mut decoded: WitnessMessage = decode(&message).ok()?;
+                if let WitnessMessage::Report(Report { attestations, .. }) = &mut decoded {
                     for it in attestations {
                         // Scrambling seldom hits the hash, and a story could pass with no false one.
                         it.state_hash.0[0] ^= u8::from(rng.random_bool(0.5));
                         *it = Attestation::sign(founding, key, it.tick, it.state_hash);
                     }
                 }
-                Some(encode(&voice).into())
+                Some(encode(&decoded).into())
             }
             Channel::Quorums => {
                 let limits = scheme.certificate_codec_config();

@@ -166,11 +166,11 @@ impl Outbox for Plug {
 }
 
 fn is_question(channel: Channel, message: &[u8]) -> bool {
-    use hollowmere_ordering::message::Message::{RollCall, Want};
-    use hollowmere_witness::message::Message::Recall;
+    use hollowmere_ordering::message::Message::Want;
+    use hollowmere_witness::message::Message::RollCall;
     match channel {
-        Channel::Cuts => matches!(decode(message), Ok(RollCall { .. } | Want(_))),
-        Channel::Attestations => matches!(decode(message), Ok(Recall { .. })),
+        Channel::Cuts => matches!(decode(message), Ok(Want(_))),
+        Channel::Attestations => matches!(decode(message), Ok(RollCall { .. })),
         _ => false,
     }
 }

@@ -136,7 +136,7 @@ impl Evidence<'_> {
     ) {
         self.chain.keep(cut.parent, parent, false, effects);
         self.chain.keep(closed.digest, cut, false, effects);
-        for (id, batches) in closed.lanes().iter().enumerate() {
+        for (id, batches) in closed.lanes.iter().enumerate() {
             let mut head = parent.heads[id];
             for batch in batches {
                 assert_eq!(batch.parent, head, "a vote skips no batch");

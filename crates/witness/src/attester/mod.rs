@@ -71,18 +71,29 @@ impl Attester {
         Self { founding, me, key, saved, rounds, signed }
     }
 
-    /// Its own, from the disk.
+    /// An attestation of this key's, from the disk.
     pub fn remember(&mut self, attestation: Attestation) {
         self.signed.entry(attestation.tick).or_insert(attestation);
     }
 
-    /// Takes over what a peer says that this key signed. Returns those that are genuine and new.
-    pub fn handle_recalled(&mut self, attestations: &[Attestation]) -> Vec<Attestation> {
-        let new = attestations.iter().take(WINDOW_TICKS as usize);
-        let new = new.filter(|new| new.tick > self.saved && !self.signed.contains_key(&new.tick));
-        let genuine: Vec<_> =
-            new.copied().take_while(|new| new.is_from(self.me, &self.founding)).collect();
-        genuine.iter().for_each(|&attestation| self.remember(attestation));
+    /// The newest tick that this key is known to have signed and that is not saved yet, or 0.
+    pub fn newest_signed(&self) -> Tick {
+        self.signed.keys().next_back().copied().unwrap_or_default()
+    }
+
+    /// Takes over what a peer shows that this key signed. Returns those that are genuine and new,
+    /// at most one for a tick, and reads no further than the first false one.
+    pub fn handle_shown(&mut self, attestations: &[Attestation]) -> Vec<Attestation> {
+        let mut genuine = Vec::new();
+        for &shown in attestations.iter().take(WINDOW_TICKS as usize) {
+            if shown.tick > self.saved && !self.signed.contains_key(&shown.tick) {
+                if !shown.is_from(self.me, &self.founding) {
+                    break;
+                }
+                self.remember(shown);
+                genuine.push(shown);
+            }
+        }
         genuine
     }
 
@@ -163,8 +174,10 @@ impl Attester {
             }
             let sign = || Attestation::sign(&self.founding, &self.key, tick, round.own_hash);
             let attestation = *self.signed.entry(tick).or_insert_with(sign);
-            // Having signed another hash in an earlier life, it sits this tick out.
-            attestations.extend((attestation.state_hash == round.own_hash).then_some(attestation));
+            // A witness that signed another hash before a restart sits this tick out.
+            if attestation.state_hash == round.own_hash {
+                attestations.push(attestation);
+            }
         }
         attestations
     }

@@ -85,11 +85,11 @@ fn an_even_split_signs_nothing_and_resumes_once_a_fixed_build_runs() {
 }
 
 #[test]
-fn a_hash_signed_in_a_forgotten_life_rules_out_any_other() {
+fn a_hash_signed_before_a_lost_disk_rules_out_any_other() {
     let mut story = story();
     let not_its_own = story.attestation(5, story.bad);
-    assert!(story.attester.handle_recalled(&[not_its_own]).is_empty());
-    story.attester.handle_recalled(&[story.attestation(0, story.bad)]);
+    assert!(story.attester.handle_shown(&[not_its_own]).is_empty());
+    story.attester.handle_shown(&[story.attestation(0, story.bad)]);
     story.execute_final(story.good);
     story.previews(1..64, story.good);
     assert_eq!(story.signs(), None);

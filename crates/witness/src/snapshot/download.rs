@@ -4,10 +4,10 @@ use super::{Ask, Download, Shared, Snapshots, Wanted, rounds::STUCK};
 use bytes::Bytes;
 use commonware_macros::select;
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
+use hollowmere_host::time::Instant;
 use hollowmere_network::{
     Peers,
     fetcher::{ASK_TIME_MAX, AskId},
-    time::Instant,
 };
 use hollowmere_protocol::WitnessId;
 use hollowmere_state::{Snapshot, World, catch_up::Unsaved};

@@ -9,7 +9,8 @@ pub use rounds::{Ask, Download, Progress, Wanted};
 
 use bytes::Bytes;
 use commonware_runtime::{Clock, Spawner};
-use hollowmere_network::{Budget, Peers, Tasks, Topic};
+use hollowmere_host::{Budget, Tasks};
+use hollowmere_network::{Peers, Topic};
 use hollowmere_protocol::{Certified, Founding, WitnessId, decode, encode};
 use hollowmere_state::{
     Snapshot, Store, Threads, World,

@@ -4,10 +4,10 @@
 //! A round picks one of the snapshots that peers offer, and works until the local copy matches it.
 //! Work is always either in a queue or in a request that is not yet overdue.
 
+use hollowmere_host::time::Instant;
 use hollowmere_network::{
     PeerTable, Peers,
     fetcher::{AskId, Fetcher, Holds, Verdict},
-    time::Instant,
 };
 use hollowmere_protocol::{Certified, Founding, Tick, WitnessId, decode};
 use hollowmere_state::{

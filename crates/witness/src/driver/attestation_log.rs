@@ -5,18 +5,20 @@
 
 use super::Error;
 use commonware_runtime::Handle;
-use hollowmere_network::Runtime;
-use hollowmere_ordering::log::{Log, Opened};
+use hollowmere_host::{
+    Runtime,
+    wal::{Log, Opened},
+};
 use hollowmere_protocol::{Attestation, Tick, decode, encode};
 use std::collections::BTreeMap;
 
-pub struct Promises {
+pub struct AttestationLog {
     log: Log,
     open: BTreeMap<Tick, Attestation>,
 }
 
-impl Promises {
-    /// Also returns what it held, and a task that ends only when the disk fails.
+impl AttestationLog {
+    /// Also returns the attestations in the log, and a task that ends only when the disk fails.
     pub async fn open(
         context: impl Runtime,
     ) -> Result<(Self, Vec<Attestation>, Handle<commonware_runtime::Error>), Error> {
@@ -28,12 +30,16 @@ impl Promises {
         Ok((Self { log, open }, held, writer))
     }
 
-    pub fn are_known_to_be_lost(&self) -> bool {
+    pub fn is_known_to_be_lost(&self) -> bool {
         self.log.has_unreadable_end()
     }
 
-    pub fn record(&mut self, signed: Vec<Attestation>, then: impl FnOnce() + Send + 'static) {
-        self.open.extend(signed.into_iter().map(|signed| (signed.tick, signed)));
+    /// Calls `then` once these attestations are synced.
+    pub fn append(&mut self, signed: &[Attestation], then: impl FnOnce() + Send + 'static) {
+        for &new in signed {
+            let logged = self.open.entry(new.tick).or_insert(new);
+            assert_eq!(logged.state_hash, new.state_hash, "a witness signs one hash for a tick");
+        }
         let segment = self.log.append(&[&encode(&Vec::from_iter(self.open.values()))]);
         // The segment before holds the entry to fall back on, should this one be damaged.
         self.log.keep_from(segment.saturating_sub(1));

@@ -3,10 +3,10 @@
 //! History has synced every tick that comes here, so a checkpoint never passes history.
 
 use super::{Error, blocking};
-use crate::SavedTick;
+use crate::replica::{Housekeeping, PAGE_BYTES_HELD, Retired};
 use commonware_runtime::Handle;
 use futures::FutureExt;
-use hollowmere_network::{Runtime, time, watch};
+use hollowmere_host::{Runtime, time, watch};
 use hollowmere_protocol::Tick;
 use hollowmere_state::{NewPages, Pace, Store, Threads};
 use std::{collections::VecDeque, sync::Arc, time::Duration};
@@ -17,35 +17,18 @@ const PAUSE: Duration = Duration::from_millis(60);
 /// Empty ticks can come by the hundred a second, and are cheap to replay.
 const CHECKPOINT_PAUSE: Duration = Duration::from_secs(2);
 
-/// So many bytes of the newest ticks' pages may wait in memory for a checkpoint. Older ones are spilled,
-/// whichever world still names them. The peak writes this much in 40 ticks.
-pub const PAGE_BYTES_HELD: usize = 192 << 20;
 /// A full tick of the usual mix writes fewer pages. One that writes more needs the memory for its
 /// records and scenes, so no page is held.
 const TICK_PAGES_MAX: usize = 8_192;
 
-/// How far the keeper has come.
-#[derive(Clone, Copy)]
-pub struct Kept {
-    pub tick: Tick,
-    /// Of the pages that may be in memory still.
-    pub page_bytes: usize,
-}
-
-pub struct Keep {
-    pub saved: Arc<SavedTick>,
-    /// To be dropped here, since freeing a state takes a while.
-    pub expired: Vec<Arc<SavedTick>>,
-}
-
-pub struct Keeper {
+pub struct Housekeeper {
     pub store: Arc<Store>,
     pub leisure: Threads,
     pub checkpoint_ticks: u64,
     pub next_checkpoint: Tick,
-    /// Bounded by the pipeline, which waits when `kept` falls far behind.
-    pub work: mpsc::UnboundedReceiver<Keep>,
-    pub kept: watch::Sender<Kept>,
+    /// Bounded by the pipeline, which waits when `done` falls far behind.
+    pub work: mpsc::UnboundedReceiver<Retired>,
+    pub done: watch::Sender<Housekeeping>,
 }
 
 /// The newest ticks' pages and their bytes, oldest first.
@@ -79,7 +62,7 @@ impl Held {
     }
 }
 
-impl Keeper {
+impl Housekeeper {
     /// Ends once its sender is gone and all is on the disk.
     pub async fn run(mut self, context: impl Runtime) -> Result<(), Error> {
         let mut checkpoint: Option<Handle<std::io::Result<()>>> = None;
@@ -93,9 +76,11 @@ impl Keeper {
                 context.sleep(PAUSE).await;
             }
             let newest = work.last().expect("something was received").saved.clone();
-            let executed = work.iter().filter_map(|keep| keep.saved.executed.as_ref());
-            executed.for_each(|it| held.push(it.new_pages.clone(), it.page_bytes));
-            let expired: Vec<_> = work.drain(..).flat_map(|keep| keep.expired).collect();
+            let executed = work.iter().filter_map(|retired| retired.saved.executed.as_ref());
+            for executed in executed {
+                held.push(executed.new_pages.clone(), executed.page_bytes);
+            }
+            let expired: Vec<_> = work.drain(..).flat_map(|retired| retired.expired).collect();
             // Freeing waits for an idle core, unless it has fallen behind.
             if freeing.as_mut().is_none_or(|last| last.now_or_never().is_some()) {
                 let leisure = self.leisure.clone();
@@ -109,7 +94,8 @@ impl Keeper {
                 ended??;
             }
             if let Some(ended) = spilling.as_mut().and_then(FutureExt::now_or_never) {
-                (spilling, spilling_bytes) = (None, 0);
+                spilling = None;
+                spilling_bytes = 0;
                 ended??;
             }
             if spilling.is_none() && held.has_excess() {
@@ -118,7 +104,7 @@ impl Keeper {
                 let spill = move || excess.iter().try_for_each(|(pages, _)| store.spill(pages));
                 spilling = Some(blocking(&context, spill));
             }
-            self.kept.send_replace(Kept { tick, page_bytes: held.bytes + spilling_bytes });
+            self.done.send_replace(Housekeeping { tick, page_bytes: held.bytes + spilling_bytes });
 
             if checkpoint.is_none()
                 && tick >= self.next_checkpoint

@@ -4,33 +4,24 @@
 //! the wait, the record's bulk is written while the others' signatures are still on their way.
 
 use super::{Error, blocking};
-use crate::{SavedTick, pipeline::Run};
+use crate::{SavedTick, pipeline::Run, replica::Write};
 use futures::future::try_join_all;
 use hollowmere_history::{Draft, History};
-use hollowmere_network::Runtime;
-use hollowmere_protocol::{Certified, Header, Inputs};
+use hollowmere_host::Runtime;
+use hollowmere_protocol::{Header, Inputs};
 use hollowmere_state::Executed;
 use std::sync::Arc;
 use tokio::sync::mpsc;
 
-#[allow(clippy::large_enum_variant, reason = "there are two for each tick")]
-pub enum Write {
-    /// The tick after the last one that was certified. This witness has signed it.
-    Ahead(Arc<Executed>, Arc<Inputs>),
-    Certified {
-        run: Run,
-        certified: Certified,
-        is_in_history: bool,
-    },
-}
-
-pub struct Scribe {
+pub struct HistoryWriter {
     pub history: History,
-    /// Bounded by the pipeline, which waits when the keeper, who comes after, falls far behind.
+    /// The newest tick that is certified here.
+    pub newest: Header,
+    /// Bounded by the pipeline, which waits when housekeeping, which comes after, falls far behind.
     pub work: mpsc::UnboundedReceiver<Write>,
 }
 
-impl Scribe {
+impl HistoryWriter {
     /// Ends once its sender is gone and all is on the disk.
     pub async fn run(
         mut self,
@@ -61,9 +52,17 @@ impl Scribe {
                     Write::Ahead(..) => {}
                     Write::Certified { run, certified, is_in_history } => {
                         let Run { executed, inputs, stages, .. } = run;
+                        let header = certified.header;
+                        assert_eq!(executed.header, header, "only a certified result is appended");
+                        assert_eq!(
+                            header.previous,
+                            self.newest.state_hash(),
+                            "history is one chain"
+                        );
+                        self.newest = header;
                         if !is_in_history {
                             let draft = match ahead.take() {
-                                Some((header, draft)) if header == certified.header => draft,
+                                Some((drafted, draft)) if drafted == header => draft,
                                 _ => draft(executed.clone(), inputs).await?,
                             };
                             appends.push(self.history.append_draft(draft, (*certified).clone()));

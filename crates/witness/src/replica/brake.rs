@@ -2,7 +2,9 @@
 //!
 //! Ordering takes the median of all witnesses' caps, so one slow machine holds nobody back.
 
-use super::keeper::PAGE_BYTES_HELD;
+/// So many bytes of the newest ticks' pages may wait in memory for a checkpoint. Older ones are spilled,
+/// whichever world still names them. The peak writes this much in 40 ticks.
+pub const PAGE_BYTES_HELD: usize = 192 << 20;
 
 /// As much work as would take one tick to execute, at the speed of a tick that took `execute_ms`.
 pub fn for_processor(cap: u32, tick_ms: u32, work: usize, execute_ms: u32) -> u32 {

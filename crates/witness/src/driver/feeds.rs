@@ -1,10 +1,11 @@
 //! Tasks that bring the pipeline what it will need: old ticks, pages, and for a follower, news.
 
-use super::blocking;
+use super::{blocking, events::Event};
 use crate::Recent;
 use futures::{StreamExt, stream::FuturesUnordered};
-use hollowmere_history::{CertifiedInputs, History, newest_of};
-use hollowmere_network::{Peers, Runtime, watch};
+use hollowmere_history::{History, newest_of};
+use hollowmere_host::{Runtime, watch};
+use hollowmere_network::Peers;
 use hollowmere_ordering::lanes::Batch;
 use hollowmere_protocol::{Founding, Tick};
 use hollowmere_state::Execute;
@@ -17,12 +18,6 @@ const BATCHES_AT_ONCE: usize = 32;
 /// Waking a thread costs more than the reads of fewer actions.
 const ACTIONS_WORTH_A_THREAD: usize = 512;
 
-pub struct Fed {
-    pub tick: CertifiedInputs,
-    /// Whether it came from this witness's own history.
-    pub is_local: bool,
-}
-
 /// Every certified tick from `from` on: from its own history while that lasts, then from peers.
 /// Each tick's pages are read here, while earlier ticks execute.
 pub async fn records(
@@ -30,12 +25,12 @@ pub async fn records(
     (executor, recent): (Arc<dyn Execute>, watch::Receiver<Arc<Recent>>),
     (history, peers): (History, Peers),
     from: Tick,
-    out: mpsc::Sender<Fed>,
+    out: mpsc::Sender<Event>,
 ) {
     let mut fetch = None;
     for number in from.through(Tick::MAX) {
         let local = if number <= history.newest() { history.inputs(number).await } else { None };
-        let is_local = local.is_some();
+        let is_in_history = local.is_some();
         let tick = match local {
             Some(tick) => {
                 fetch = None;
@@ -48,7 +43,7 @@ pub async fn records(
             let (executor, inputs) = (executor.clone(), tick.inputs.clone());
             let _ = blocking(&context, move || executor.prefetch(&newest.world, &inputs)).await;
         }
-        if out.send(Fed { tick, is_local }).await.is_err() {
+        if out.send(Event::Fetched { tick, is_in_history }).await.is_err() {
             return;
         }
     }
@@ -75,7 +70,9 @@ pub async fn prefetch(
         let Some(newest) = recent.newest().filter(|_| recent.current).cloned() else { continue };
         let executor = executor.clone();
         let read = move || {
-            batches.iter().for_each(|batch| executor.prefetch(&newest.world, &batch.actions))
+            for batch in batches {
+                executor.prefetch(&newest.world, &batch.actions);
+            }
         };
         reading.push(blocking(&context, read));
         if reading.len() >= PREFETCHES_MAX {
@@ -85,27 +82,27 @@ pub async fn prefetch(
 }
 
 /// A follower gets no reports, so it asks a few peers in turn how far the world is.
-pub async fn news(
+pub fn news(
     context: impl Runtime,
     founding: Arc<Founding>,
     peers: Peers,
-    known: watch::Sender<Option<Tick>>,
-) {
-    let mut turns = peers.ids().iter().copied().cycle();
-    loop {
-        let asks = turns.by_ref().take(peers.ids().len().min(3)).map(|peer| {
-            let (founding, peers) = (founding.clone(), peers.clone());
-            context.timeout(Duration::from_secs(2), async move {
-                newest_of(&founding, &peers, peer).await
-            })
-        });
-        let newest = futures::future::join_all(asks.collect::<Vec<_>>())
-            .await
-            .into_iter()
-            .flatten()
-            .flatten()
-            .max();
-        known.send_modify(|known| *known = newest.max(*known));
-        context.sleep(Duration::from_secs(1)).await;
-    }
+) -> mpsc::UnboundedReceiver<Event> {
+    let (out, news) = mpsc::unbounded_channel();
+    context.spawn(|context| async move {
+        let mut turns = peers.ids().iter().copied().cycle();
+        loop {
+            let asks = turns.by_ref().take(peers.ids().len().min(3)).map(|peer| {
+                let (founding, peers) = (founding.clone(), peers.clone());
+                context.timeout(Duration::from_secs(2), async move {
+                    newest_of(&founding, &peers, peer).await
+                })
+            });
+            let answers = futures::future::join_all(Vec::from_iter(asks)).await;
+            if let Some(newest) = answers.into_iter().flatten().flatten().max() {
+                let _ = out.send(Event::News(newest));
+            }
+            context.sleep(Duration::from_secs(1)).await;
+        }
+    });
+    news
 }

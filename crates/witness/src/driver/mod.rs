@@ -1,0 +1,271 @@
+//! Gives a [`Replica`] its events and the time, and performs its effects. Nothing is decided here.
+//!
+//! One call of [`run`] lasts from opening the disk until that disk fails.
+
+mod attestation_log;
+mod events;
+mod feeds;
+mod history_writer;
+mod housekeeper;
+mod signing;
+mod workers;
+
+pub use signing::stand_by;
+
+use crate::{
+    Config, Recent, Role, Status, Upcoming,
+    handle::Stores,
+    replica::{Download, Effect, Incident, POLL_INTERVAL, Replica, Work},
+    snapshot::Snapshots,
+};
+use commonware_macros::select;
+use commonware_runtime::Handle;
+use events::{Event, Events};
+use hollowmere_history::History;
+use hollowmere_host::{Runtime, time, watch};
+use hollowmere_network::Peers;
+use hollowmere_ordering::{self as ordering, Door, Progress};
+use hollowmere_state::{Opened, Snapshot, Store};
+use parking_lot::Mutex;
+use signing::Signing;
+use std::{convert::Infallible, io, pin::pin, sync::Arc};
+use workers::Workers;
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error("the state cannot be read or written: {0}")]
+    State(#[from] io::Error),
+    #[error("the log of attestations failed: {0}")]
+    Log(commonware_runtime::Error),
+    #[error(transparent)]
+    History(#[from] hollowmere_history::DiskError),
+    #[error(transparent)]
+    Ordering(#[from] ordering::Error),
+    #[error("a task failed: {0}")]
+    Task(#[from] commonware_runtime::Error),
+}
+
+impl Error {
+    /// Any other error is a bug, and to start again would be to sign on with it.
+    pub fn is_from_the_disk(&self) -> bool {
+        use commonware_runtime::Error::Exited;
+        use ordering::Error::{Engine, Log};
+        !matches!(self, Self::Task(_) | Self::Ordering(Engine | Log(Exited)))
+    }
+}
+
+/// What the [`Handle`](crate::Handle) shares with the driver. It outlasts a failure of the disk.
+#[derive(Clone)]
+pub struct Shared {
+    pub recent: watch::Sender<Arc<Recent>>,
+    pub upcoming: watch::Sender<Option<Arc<Upcoming>>>,
+    pub status: watch::Sender<Status>,
+    pub stores: watch::Sender<Option<Stores>>,
+    pub door: Door,
+    /// The nonce of the start for which the operator last consented.
+    pub consent: watch::Sender<Option<u64>>,
+    /// Must be closed before the same files are opened again.
+    pub store: Arc<Mutex<Option<Arc<Store>>>>,
+}
+
+struct Driver<E> {
+    context: E,
+    config: Config,
+    peers: Peers,
+    shared: Shared,
+    history: History,
+    replica: Replica,
+    events: Events,
+    progress: watch::Sender<Progress>,
+    /// `None` for a follower, whose replica never asks for it.
+    signing: Option<Signing>,
+}
+
+pub async fn run<E: Runtime>(
+    mut context: E,
+    config: Config,
+    peers: Peers,
+    shared: Shared,
+) -> Result<Infallible, Error> {
+    let started_at = time::instant(&context);
+    // Uneven sizes keep the witnesses from all archiving in the same tick.
+    let mut history = config.history.clone();
+    history.segment_bytes -= context.next_u32() as usize % history.segment_bytes.div_ceil(2);
+    let history = History::open(context.child("history"), history).await?;
+    let status = shared.status.borrow().clone();
+    let replica = Replica::new(config.founding.clone(), history.newest(), status, started_at);
+    let mut driver = Driver {
+        progress: watch::Sender::new(replica.progress()),
+        context,
+        config,
+        peers,
+        shared,
+        history,
+        replica,
+        events: Events::default(),
+        signing: None,
+    };
+    // Ordering starts first, so that the batches of the ticks that pass during the load are held.
+    if let Role::Witness { key, outbox, inbox } = driver.config.role.clone() {
+        driver.start_signing(key, outbox, inbox).await?;
+    } else {
+        let founding = driver.config.founding.clone();
+        let news = feeds::news(driver.context.child("news"), founding, driver.peers.clone());
+        driver.events.add_channel(news);
+    }
+
+    let (store, snapshots, opened) = driver.open_state().await?;
+    let mut snapshot = match opened {
+        Opened::Whole(snapshot) => snapshot,
+        Opened::Scrap(local) => {
+            driver.replica.handle_damaged_state(local);
+            let Some(Work::Download(download)) = driver.poll_work() else {
+                unreachable!("a replica without a state asks for one");
+            };
+            driver.download(&snapshots, download).await?
+        }
+    };
+    loop {
+        let mut workers = Workers::start(&mut driver, &store, &snapshots, &snapshot);
+        let download = driver.execute(&mut workers, snapshot).await?;
+        // A checkpoint that is still being written must not land on top of the download.
+        driver.meanwhile(workers.finish()).await?;
+        snapshot = driver.download(&snapshots, download).await?;
+    }
+}
+
+impl<E: Runtime> Driver<E> {
+    async fn open_state(&mut self) -> Result<(Arc<Store>, Snapshots, Opened), Error> {
+        let Config { disk, founding, threads, .. } = self.config.clone();
+        let opening = blocking(&self.context, move || {
+            let (store, opened) = Store::open(disk, &founding, &threads)?;
+            io::Result::Ok((Arc::new(store), opened))
+        });
+        let (store, opened) = self.meanwhile(async { Ok(opening.await??) }).await?;
+        *self.shared.store.lock() = Some(store.clone());
+
+        let Config { founding, threads, .. } = self.config.clone();
+        let first_scrubbed = self.context.next_u32() % founding.world.entities.max(1);
+        let snapshots =
+            Snapshots::new(self.context.child("snapshots"), founding, store.clone(), threads);
+        let stores = Stores { history: self.history.clone(), snapshots: snapshots.clone() };
+        self.shared.stores.send_replace(Some(stores));
+        self.history.mend_from(&self.peers);
+        let (scrubber, peers) = (snapshots.clone(), self.peers.clone());
+        self.events.add(async move { Err(scrubber.scrub(&peers, first_scrubbed).await.into()) });
+        Ok((store, snapshots, opened))
+    }
+
+    async fn download(
+        &mut self,
+        snapshots: &Snapshots,
+        Download { local, wanted }: Download,
+    ) -> Result<Snapshot, Error> {
+        let peers = self.peers.clone();
+        self.meanwhile(async { Ok(snapshots.download(&peers, local, wanted).await?) }).await
+    }
+
+    /// The main loop. It runs until this state will not do.
+    async fn execute(
+        &mut self,
+        workers: &mut Workers<E>,
+        snapshot: Snapshot,
+    ) -> Result<Download, Error> {
+        let (world, certified) = snapshot.into_parts();
+        self.replica.handle_history_tip(self.history.newest());
+        self.replica.handle_state(world, certified, time::instant(&self.context));
+        loop {
+            self.poll();
+            while let Some(work) = self.poll_work() {
+                if let Some(download) = workers.perform(work) {
+                    return Ok(download);
+                }
+            }
+            select! {
+                event = workers.next(self.replica.wants_fetched()) => self.handle(event?),
+                event = self.events.next() => self.handle(event?),
+                () = self.context.sleep(POLL_INTERVAL) => {},
+            }
+        }
+    }
+
+    /// Waits for `task` while the replica has no state, but still talks to its peers.
+    async fn meanwhile<T>(
+        &mut self,
+        task: impl Future<Output = Result<T, Error>>,
+    ) -> Result<T, Error> {
+        let mut task = pin!(task);
+        loop {
+            self.poll();
+            assert!(self.poll_work().is_none(), "there is no work without a state");
+            select! {
+                result = &mut task => return result,
+                event = self.events.next() => self.handle(event?),
+                () = self.context.sleep(POLL_INTERVAL) => {},
+            }
+        }
+    }
+
+    fn handle(&mut self, event: Event) {
+        let now = time::now(&self.context);
+        match event {
+            Event::Signer(event) => self.replica.handle_signer_event(event, now),
+            Event::Agenda(agenda) => self.replica.handle_agenda(agenda),
+            Event::News(tick) => self.replica.handle_news(tick),
+            Event::Fetched { tick, is_in_history } => {
+                self.replica.handle_fetched(tick, is_in_history);
+            }
+            Event::Executed(done) => self.replica.handle_executed(done),
+            Event::Mended(is_mended) => self.replica.handle_mended(is_mended),
+            Event::Saved(ticks) => self.replica.handle_saved(ticks, now),
+            Event::Housekeeping(housekeeping) => {
+                self.replica.handle_housekeeping(housekeeping);
+                if let Some(signing) = &mut self.signing {
+                    signing.log.forget_through(housekeeping.tick);
+                }
+            }
+        }
+    }
+
+    fn poll(&mut self) {
+        self.replica.handle_history_tip(self.history.newest());
+        self.replica.poll(time::now(&self.context));
+    }
+
+    /// Performs the replica's effects, up to the next one that needs a state.
+    fn poll_work(&mut self) -> Option<Work> {
+        loop {
+            match self.replica.poll_effect()? {
+                Effect::Work(work) => return Some(work),
+                Effect::Signer(effect) => self.perform_signing(effect),
+                Effect::Show(recent) => self.shared.recent.send_replace(Arc::new(recent)),
+                Effect::Prepare(upcoming) => self.shared.upcoming.send_replace(Some(upcoming)),
+                Effect::Progress(progress) => self.progress.send_replace(progress),
+                Effect::Status(status) => self.shared.status.send_replace(status),
+                Effect::Record(incident) => self.record(incident),
+            }
+        }
+    }
+
+    /// The witness goes on if the file cannot be written.
+    fn record(&self, incident: Incident) {
+        let disk = self.config.disk.clone();
+        drop(blocking(&self.context, move || {
+            let (name, text) = (incident.file_name(), format!("{:#}\n", incident.to_json()));
+            let _ = disk.remove(&name);
+            if let Err(error) =
+                disk.write(&name, 0, text.as_bytes()).and_then(|()| disk.sync(&name))
+            {
+                tracing::warn!(%error, name, "a report could not be written");
+            }
+        }));
+    }
+}
+
+/// Starts at once, on a thread that may block.
+fn blocking<E: Runtime, T: Send + 'static, F: FnOnce() -> T + Send + 'static>(
+    context: &E,
+    work: F,
+) -> Handle<T> {
+    context.child("work").shared(true).spawn(|_| async { work() })
+}

@@ -1,0 +1,173 @@
+//! The tasks that do a replica's [`Work`] on one state. A download ends them all.
+
+use super::{
+    Driver, Error,
+    events::{Event, Events},
+    feeds,
+    history_writer::HistoryWriter,
+    housekeeper::Housekeeper,
+};
+use crate::{
+    Config, Recent,
+    handle::Stores,
+    pipeline::Job,
+    replica::{Download, Housekeeping, Retired, Work, Write, since_boundary},
+    snapshot::Snapshots,
+};
+use commonware_macros::select;
+use commonware_runtime::Handle;
+use hollowmere_host::{
+    Runtime,
+    time::{self, Instant},
+    watch,
+};
+use hollowmere_network::Peers;
+use hollowmere_protocol::Tick;
+use hollowmere_state::{Snapshot, Store};
+use std::{future::pending, sync::Arc};
+use tokio::sync::mpsc;
+
+/// A task that ends without an error only once its queue is closed.
+type Task = Handle<Result<(), Error>>;
+
+pub struct Workers<E> {
+    context: E,
+    config: Config,
+    peers: Peers,
+    stores: Stores,
+    recent: watch::Receiver<Arc<Recent>>,
+    events: Events,
+    history_writer: (Task, mpsc::UnboundedSender<Write>),
+    housekeeper: (Task, mpsc::UnboundedSender<Retired>),
+    fetcher: Option<(Handle<()>, mpsc::Receiver<Event>)>,
+}
+
+impl<E: Runtime> Workers<E> {
+    pub(super) fn start(
+        driver: &mut Driver<E>,
+        store: &Arc<Store>,
+        snapshots: &Snapshots,
+        base: &Snapshot,
+    ) -> Self {
+        let Driver { context, config, history, .. } = driver;
+        let header = base.certified().header;
+        snapshots.offer(base.world().clone(), base.certified().clone());
+        let mut events = Events::default();
+
+        let (writes, work) = mpsc::unbounded_channel();
+        let (saved, saved_events) = mpsc::unbounded_channel();
+        events.add_channel(saved_events);
+        let writer = HistoryWriter { history: history.clone(), newest: header, work };
+        let then = move |ticks| _ = saved.send(Event::Saved(ticks));
+        let writer = context.child("history_writer").spawn(|context| writer.run(context, then));
+
+        let (retired, work) = mpsc::unbounded_channel();
+        let done = watch::Sender::new(Housekeeping { tick: header.tick, page_bytes: 0 });
+        events.add_watch(done.subscribe(), Event::Housekeeping);
+        let checkpoint_ticks = config.checkpoint_ticks.max(1);
+        let housekeeper = Housekeeper {
+            store: store.clone(),
+            leisure: config.leisure.clone(),
+            checkpoint_ticks,
+            // At a random point, so that the witnesses do not all write at once.
+            next_checkpoint: header.tick + 1 + context.next_u64() % checkpoint_ticks,
+            work,
+            done,
+        };
+        let housekeeper = context.child("housekeeper").spawn(|context| housekeeper.run(context));
+        Self {
+            context: context.child("workers"),
+            config: config.clone(),
+            stores: Stores { history: history.clone(), snapshots: snapshots.clone() },
+            peers: driver.peers.clone(),
+            recent: driver.shared.recent.subscribe(),
+            events,
+            history_writer: (writer, writes),
+            housekeeper: (housekeeper, retired),
+            fetcher: None,
+        }
+    }
+
+    /// A download is left to the caller.
+    pub fn perform(&mut self, work: Work) -> Option<Download> {
+        let snapshots = &self.stores.snapshots;
+        // A queue is closed only if its task has failed, and `next` then returns the error.
+        match work {
+            Work::Execute(job) => self.execute(job),
+            Work::Mend { world, pages } => {
+                let (snapshots, peers) = (snapshots.clone(), self.peers.clone());
+                let mend = async move { snapshots.mend(&peers, &world, &pages).await };
+                self.events.add(async { Ok(Event::Mended(mend.await?)) });
+            }
+            Work::Fetch(from) => self.fetch(from),
+            Work::StopFetching => self.stop_fetching(),
+            Work::Write(write) => _ = self.history_writer.1.send(write),
+            Work::Retire(retired) => {
+                if !retired.expired.is_empty() {
+                    snapshots.keep_recent(retired.recent_count);
+                }
+                snapshots.offer(retired.saved.world.clone(), retired.saved.certified.clone());
+                let _ = self.housekeeper.1.send(retired);
+            }
+            Work::Download(download) => return Some(download),
+        }
+        None
+    }
+
+    /// Safe to cancel.
+    pub async fn next(&mut self, wants_fetched: bool) -> Result<Event, Error> {
+        let fetcher = self.fetcher.as_mut().filter(|_| wants_fetched);
+        let fetched = async {
+            let Some((task, ticks)) = fetcher else { return pending().await };
+            match ticks.recv().await {
+                Some(event) => Ok(event),
+                None => Err(task.await.expect_err("fetching never ends").into()),
+            }
+        };
+        select! {
+            ended = &mut self.history_writer.0 => Err(ended?.expect_err("its queue is open")),
+            ended = &mut self.housekeeper.0 => Err(ended?.expect_err("its queue is open")),
+            event = self.events.next() => event,
+            event = fetched => event,
+        }
+    }
+
+    /// Waits until all that was begun is on the disk.
+    pub async fn finish(mut self) -> Result<(), Error> {
+        self.stop_fetching();
+        drop(self.events);
+        drop((self.history_writer.1, self.housekeeper.1));
+        self.history_writer.0.await??;
+        self.housekeeper.0.await?
+    }
+
+    fn execute(&mut self, job: Job) {
+        let Config { executor, founding, threads, .. } = &self.config;
+        let (executor, founding, threads) = (executor.clone(), founding.clone(), threads.clone());
+        let done = self.context.child("execute").shared(true).spawn(|clock| async move {
+            // One reading of the wall clock, since a tick's duration counts towards a leader's deadline.
+            let began = time::now(&clock);
+            let since = |tick, at: Option<Instant>| {
+                let at = at.unwrap_or_else(|| time::instant(&clock));
+                since_boundary(&founding, tick, began)
+                    + (at.as_ms() as i64 - began.instant.as_ms() as i64)
+            };
+            threads.run(|| job.run(&*executor, since))
+        });
+        self.events.add(async { Ok(Event::Executed(done.await?)) });
+    }
+
+    fn fetch(&mut self, from: Tick) {
+        let (out, ticks) = mpsc::channel(2);
+        let pages = (self.config.executor.clone(), self.recent.clone());
+        let sources = (self.stores.history.clone(), self.peers.clone());
+        let fetch = move |context| feeds::records(context, pages, sources, from, out);
+        self.fetcher = Some((self.context.child("fetch").spawn(fetch), ticks));
+    }
+
+    fn stop_fetching(&mut self) {
+        if let Some((task, _)) = self.fetcher.take() {
+            task.abort();
+        }
+    }
+}

@@ -1,0 +1,62 @@
+//! What an operator must look into. Each incident is logged, and written to a file beside the state.
+
+use super::{Effect, Effects};
+use hollowmere_protocol::{Certified, Conflict, Header};
+use hollowmere_state::{Divergence, Executed, World};
+use serde_json::{Value, json};
+use std::sync::Arc;
+
+pub enum Incident {
+    /// A witness signed two hashes for one tick.
+    Equivocation(Conflict),
+    /// `next` does not follow `base`.
+    Fork { base: Certified, next: Certified },
+    /// This node computed `ours`, and is now repaired with a certified `world` and its `header`.
+    Divergence { ours: Arc<Executed>, world: World, header: Header },
+}
+
+impl Incident {
+    pub(super) fn record(self, effects: &mut Effects) {
+        let what = match self {
+            Self::Equivocation(_) => "a witness signed two hashes for one tick",
+            Self::Fork { .. } => {
+                "the world forked: over a third of the witnesses cheated or forgot"
+            }
+            Self::Divergence { .. } => "this witness had computed a wrong state, and is repaired",
+        };
+        tracing::error!(file = self.file_name(), "{what}");
+        effects.push_back(Effect::Record(self));
+    }
+
+    pub fn file_name(&self) -> String {
+        match self {
+            Self::Equivocation(it) => format!("evidence-{}-{}.json", it.witness, it.first.tick),
+            Self::Fork { next, .. } => format!("fork-{}.json", next.tick()),
+            Self::Divergence { ours, .. } => format!("divergence-{}.json", ours.header.tick),
+        }
+    }
+
+    /// Slow for a divergence, which compares two worlds.
+    pub fn to_json(&self) -> Value {
+        match self {
+            Self::Equivocation(conflict) => json!(conflict),
+            Self::Fork { base, next } => json!([**base, **next]),
+            Self::Divergence { ours, world, header } => {
+                let tick = ours.header.tick;
+                // The fields of a later tick's world cannot be compared.
+                let divergence = (header.tick == tick)
+                    .then(|| Divergence::between((&ours.world, &ours.header), (world, header)));
+                let differing = divergence.iter().flat_map(|divergence| &divergence.entities);
+                let entities: String = differing.map(|it| format!(" --entity {}", it.id)).collect();
+                let replay =
+                    "hollowmere replay --founding FOUNDING --from ARCHIVE --from LOG_FOLDER";
+                json!({
+                    "tick": tick,
+                    "our_header": ours.header,
+                    "divergence": divergence,
+                    "reproduce": format!("{replay} --to {tick}{entities}"),
+                })
+            }
+        }
+    }
+}

@@ -1,0 +1,164 @@
+//! The phase that a replica is in, which decides what it may do.
+//!
+//! ```text
+//! Opening ──> Running (Behind <─> Voting <─> Serving) ──> Stopped
+//!    │          │  ^
+//!    │          v  │
+//!    └─────> Downloading
+//! ```
+
+use super::{catch_up::Horizon, execution::Execution, shown::Shown};
+use crate::Phase as PhaseLabel;
+use hollowmere_host::time::{Instant, Now};
+use hollowmere_ordering::{self as ordering, Standing};
+use hollowmere_protocol::Tick;
+use hollowmere_state::Executed;
+use std::{sync::Arc, time::Duration};
+
+/// A replica keeps up while it reaches, within this time, the newest tick that it knew of.
+const BEHIND_MAX: Duration = Duration::from_secs(2);
+/// Once the next tick is this late, the status speaks of a halt.
+const HALT: Duration = Duration::from_millis(2_500);
+
+pub enum Phase {
+    /// The state is being read from the disk.
+    Opening,
+    /// The state was missing, too old, damaged or wrong. If it was wrong, `diverged` is the result
+    /// that differed from the quorum's.
+    Downloading { diverged: Option<Arc<Executed>> },
+    /// The only phase that has a state, and so the only one that can execute, sign and serve.
+    Running { execution: Box<Execution>, readiness: Readiness, check: ReadinessCheck },
+    /// This build lacks the next tick's rules, or has seen a fork. Only an operator can help.
+    Stopped(String),
+}
+
+/// Each step allows all that the one before it does.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Readiness {
+    Behind,
+    /// Ordering may take actions and, by its own rules for rejoining, begin to vote. This cannot wait
+    /// for `Serving`: after a crash everywhere, the last tick that was shown may need votes again.
+    Voting,
+    /// Players are told that the newest tick here is the world's newest.
+    Serving,
+}
+
+impl Phase {
+    pub fn execution(&self) -> Option<&Execution> {
+        let Self::Running { execution, .. } = self else { return None };
+        Some(execution)
+    }
+
+    pub fn execution_mut(&mut self) -> Option<&mut Execution> {
+        let Self::Running { execution, .. } = self else { return None };
+        Some(execution)
+    }
+
+    pub fn readiness(&self) -> Readiness {
+        let Self::Running { readiness, .. } = self else { return Readiness::Behind };
+        *readiness
+    }
+
+    /// The one word that tells an operator most. `ordering` is `None` for a follower.
+    pub fn label(
+        &self,
+        ordering: Option<&ordering::Status>,
+        certified_tip: Tick,
+        now: Now,
+    ) -> PhaseLabel {
+        let standing = ordering.map(|it| if it.has_twin { Standing::Twin } else { it.standing });
+        let (execution, is_serving) = match self {
+            Self::Stopped(reason) => return PhaseLabel::Stopped(reason.clone()),
+            _ if standing == Some(Standing::Twin) => return PhaseLabel::Twin,
+            Self::Opening => return PhaseLabel::Opening,
+            Self::Downloading { diverged: None } => return PhaseLabel::Downloading,
+            Self::Downloading { diverged: Some(_) } => return PhaseLabel::Diverged,
+            Self::Running { execution, readiness, .. } => {
+                (execution, *readiness == Readiness::Serving)
+            }
+        };
+        let is_halted = execution.is_overdue(HALT, now);
+        match standing {
+            _ if execution.has_diverged() => PhaseLabel::Diverged,
+            Some(Standing::Forgot) => PhaseLabel::Forgot,
+            _ if !is_serving && certified_tip > execution.base_tick() => PhaseLabel::CatchingUp,
+            _ if is_halted && execution.is_disputed() => PhaseLabel::SplitVote,
+            _ if is_halted => PhaseLabel::NoQuorum,
+            Some(Standing::Voting) => PhaseLabel::Signing,
+            Some(_) => PhaseLabel::Joining,
+            None if is_serving => PhaseLabel::Following,
+            None => PhaseLabel::CatchingUp,
+        }
+    }
+}
+
+/// Decides the [`Readiness`].
+#[derive(Default)]
+pub struct ReadinessCheck {
+    executing: KeepingUp,
+    saving: KeepingUp,
+}
+
+impl ReadinessCheck {
+    pub fn poll(
+        &mut self,
+        executed: Tick,
+        shown: &Shown,
+        horizon: Horizon,
+        now: Instant,
+    ) -> Readiness {
+        // Cheats could certify a tick and leave the one before it open. Executing is then enough to vote.
+        let goal =
+            if executed >= horizon.certified { horizon.certified } else { horizon.within_reach };
+        let may_vote =
+            horizon.allows >= Readiness::Voting && self.executing.poll(executed, goal, now);
+        let may_serve = horizon.allows == Readiness::Serving
+            && shown.servable().is_some_and(|tick| self.saving.poll(tick, horizon.certified, now));
+        match (may_vote, may_serve) {
+            (_, true) => Readiness::Serving,
+            (true, false) => Readiness::Voting,
+            (false, false) => Readiness::Behind,
+        }
+    }
+}
+
+/// Whether a replica keeps up with a world that moves on while it tries.
+#[derive(Default)]
+struct KeepingUp {
+    /// A tick known to be certified, and since when the replica has been trying to reach it.
+    goal: Option<(Tick, Instant)>,
+    keeps_up: bool,
+}
+
+impl KeepingUp {
+    fn poll(&mut self, reached: Tick, known: Tick, now: Instant) -> bool {
+        let (goal, since) = *self.goal.get_or_insert((known, now));
+        let in_time = now - since <= BEHIND_MAX;
+        if reached >= known {
+            self.goal = None;
+            self.keeps_up = true;
+        } else if reached >= goal {
+            // A goal that came from a peer who lags is reached too easily to prove anything.
+            self.keeps_up = in_time && (self.keeps_up || reached + 2 >= known);
+            self.goal = Some((known, now));
+        } else if !in_time {
+            self.keeps_up = false;
+        }
+        self.keeps_up
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_replica_keeps_up_through_a_burst_but_not_while_replaying_or_stuck() {
+        let mut check = KeepingUp::default();
+        assert!(!check.poll(Tick(10), Tick(500), Instant::from_ms(0)));
+        assert!(!check.poll(Tick(500), Tick(560), Instant::from_ms(30_000)));
+        assert!(check.poll(Tick(560), Tick(561), Instant::from_ms(31_000)));
+        assert!(check.poll(Tick(561), Tick(650), Instant::from_ms(31_500)));
+        assert!(!check.poll(Tick(600), Tick(650), Instant::from_ms(34_000)));
+    }
+}

@@ -1,0 +1,119 @@
+//! What peers report of their newest ticks, and what a witness may conclude from that.
+
+use super::phase::Readiness;
+use crate::{PeerStatus, message::Report};
+use hollowmere_host::time::Instant;
+use hollowmere_network::{Offence, PeerTable};
+use hollowmere_protocol::{Certificate, Certified, Conflict, Founding, Tick, WitnessId};
+use std::{collections::BTreeMap, sync::Arc};
+
+/// A peer's last report. All of it is the peer's own word.
+#[derive(Clone, Copy, Default)]
+struct Reported {
+    saved: Tick,
+    is_reliable: bool,
+    previewed: Tick,
+    attested: Tick,
+}
+
+pub struct PeerReports {
+    founding: Arc<Founding>,
+    table: PeerTable,
+    reports: BTreeMap<WitnessId, Reported>,
+    /// Never falls: what enough peers once reported stays known.
+    allows: Readiness,
+}
+
+impl PeerReports {
+    pub fn new(founding: Arc<Founding>, table: PeerTable) -> Self {
+        Self { founding, table, reports: BTreeMap::new(), allows: Readiness::Behind }
+    }
+
+    pub fn table(&self) -> &PeerTable {
+        &self.table
+    }
+
+    pub fn handle_report(&mut self, from: WitnessId, report: &Report, now: Instant) {
+        self.table.handle_report(from, report.saved.header.tick, now);
+        let last = self.reports.entry(from).or_default();
+        last.saved = report.saved.header.tick;
+        last.is_reliable = report.is_reliable;
+        last.previewed = report.previews.last().map_or(last.previewed, |it| it.tick);
+        last.attested = report.attestations.last().map_or(last.attested, |it| it.tick);
+    }
+
+    /// Checks a peer's certificate, unless that peer has just sent a false one.
+    pub fn verify(&self, from: WitnessId, new: Certificate, now: Instant) -> Option<Certified> {
+        if self.table.is_penalized(from, Offence::FalseCertificate, now) {
+            return None;
+        }
+        let certified = new.verify(&self.founding).ok();
+        if certified.is_none() {
+            self.table.blame(from, Offence::FalseCertificate, now);
+        }
+        certified
+    }
+
+    /// One piece of evidence against a witness is enough.
+    pub fn is_new_evidence(&self, conflict: &Conflict, now: Instant) -> bool {
+        let is_new = !self.table.is_penalized(conflict.witness, Offence::Equivocation, now)
+            && conflict.holds(&self.founding);
+        if is_new {
+            self.table.blame(conflict.witness, Offence::Equivocation, now);
+        }
+        is_new
+    }
+
+    /// What the reports allow, since they say how far the world is. Serving needs reliable ones, for
+    /// players must never be shown an older tick than anybody was before.
+    pub fn poll_allowed(&mut self, certified_tip: Tick, is_log_whole: bool) -> Readiness {
+        let reports = self.reports.values();
+        // A witness with a lost log is not one of the quorum for serving: the rest may be stale or lie.
+        if self.suffice(reports.clone().filter(|it| it.is_reliable), is_log_whole, certified_tip) {
+            self.allows = Readiness::Serving;
+        } else if self.suffice(reports, true, certified_tip) {
+            self.allows = self.allows.max(Readiness::Voting);
+        }
+        self.allows
+    }
+
+    /// A peer whose disk is empty or old reports tick 0. Such a report counts only at the founding,
+    /// or to show that nobody is left to ask.
+    fn suffice<'a>(
+        &self,
+        reports: impl Iterator<Item = &'a Reported> + Clone,
+        counts_itself: bool,
+        certified_tip: Tick,
+    ) -> bool {
+        let is_from_everybody = reports.clone().count() + 1 == self.founding.witness_ids().len();
+        let count = reports.filter(|it| it.saved > Tick(0) || certified_tip == Tick(0)).count();
+        count + usize::from(counts_itself) >= self.founding.quorum()
+            || is_from_everybody && count > self.founding.faults_max()
+    }
+
+    pub fn statuses(&self, now: Instant) -> Vec<PeerStatus> {
+        let status = |peer| {
+            let Reported { previewed, attested, .. } =
+                self.reports.get(&peer).copied().unwrap_or_default();
+            PeerStatus { connected: self.table.is_live(peer, now), previewed, attested }
+        };
+        self.founding.witness_ids().map(status).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use hollowmere_protocol::testing::Committee;
+
+    #[test]
+    fn a_lost_log_does_not_serve_on_the_word_of_one_cheat_and_one_stale_witness() {
+        let serves = |is_log_whole, peer_count| {
+            let mut peers = PeerReports::new(Committee::of(4).founding, PeerTable::default());
+            let report = Reported { saved: Tick(5), is_reliable: true, ..Reported::default() };
+            peers.reports.extend((1..=peer_count).map(|peer| (peer, report)));
+            peers.poll_allowed(Tick(5), is_log_whole) == Readiness::Serving
+        };
+        assert_eq!([serves(true, 2), serves(false, 2), serves(false, 3)], [true, false, true]);
+    }
+}

@@ -1,0 +1,406 @@
+//! What a witness does and a follower does not: it previews and attests its results, adds
+//! attestations up to certificates, and tells its peers how far it has come.
+
+use super::{
+    Effect, Effects, Incident,
+    catch_up::Horizon,
+    clock_check,
+    execution::{Change, Execution},
+    phase::{Phase, Readiness},
+    reports::PeerReports,
+    roll_call::{Read, RollCall},
+    shown::Shown,
+};
+use crate::{
+    Phase as PhaseLabel, Status,
+    attester::{Assembled, Assembly, Attester, Comparison, WINDOW_TICKS},
+    message::{Message, Preview, Report},
+};
+use bytes::Bytes;
+use hollowmere_host::time::{Instant, Now};
+use hollowmere_network::{Offence, PeerTable};
+use hollowmere_ordering::{self as ordering, SeenVotes, Standing};
+use hollowmere_protocol::{Attestation, Certificate, Certified, Founding, Tick, WitnessId, decode};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
+
+/// A report goes out at least this often. Once the next tick is this late, all that was said of
+/// the ticks without a certificate is repeated twice as often, since anything may be lost.
+const REPORT_INTERVAL: Duration = Duration::from_millis(700);
+/// A tick whose previews are split is executed again once it is half this late, and then this often.
+const EXECUTE_AGAIN: Duration = Duration::from_secs(2);
+
+pub enum SignerEvent {
+    Messages(Vec<(WitnessId, Bytes)>),
+    Ordering(ordering::Status),
+    /// The nonce of the start for which the operator has consented to voting without a lost log.
+    Consent(Option<u64>),
+    Synced(Vec<Attestation>),
+    Assembled(Assembled),
+}
+
+pub enum SignerEffect {
+    Broadcast(Message),
+    /// Log these new attestations, and answer with [`SignerEvent::Synced`].
+    Sync(Vec<Attestation>),
+    /// Log these attestations of an earlier process, which a peer has shown.
+    Remember(Vec<Attestation>),
+    /// Answer with [`SignerEvent::Assembled`].
+    Assemble(Assembly),
+    /// Send a [`Message::RollCallAnswer`], with the votes that ordering has seen of `to`.
+    AnswerRollCall {
+        to: WitnessId,
+        nonce: u64,
+        attestations: Vec<Attestation>,
+    },
+    /// Tell ordering that a peer has answered this start's roll call.
+    JudgeVotes(WitnessId, SeenVotes),
+}
+
+pub struct Signer {
+    founding: Arc<Founding>,
+    attester: Attester,
+    roll_call: RollCall,
+    peers: PeerReports,
+    outgoing: Outgoing,
+    ordering: ordering::Status,
+    consent: Option<u64>,
+    /// The ticks whose attestations are on their way to the disk.
+    syncing: BTreeSet<Tick>,
+    newest_attested: Tick,
+    /// How many more certificates may be assembled at once.
+    idle_threads: usize,
+    executed_again_at: Instant,
+}
+
+/// What the next report will say.
+#[derive(Default)]
+struct Outgoing {
+    previews: Vec<Preview>,
+    attestations: Vec<Attestation>,
+    sent_at: Instant,
+    repeated_at: Instant,
+}
+
+impl Signer {
+    /// `nonce` is random, and new for each start. Ordering must be given the same one.
+    pub fn new(
+        founding: Arc<Founding>,
+        attester: Attester,
+        table: PeerTable,
+        nonce: u64,
+        thread_count: usize,
+    ) -> Self {
+        Self {
+            attester,
+            roll_call: RollCall::new(nonce, &founding),
+            peers: PeerReports::new(founding.clone(), table),
+            outgoing: Outgoing::default(),
+            ordering: ordering::Status::default(),
+            consent: None,
+            syncing: BTreeSet::new(),
+            newest_attested: Tick(0),
+            idle_threads: thread_count,
+            executed_again_at: Instant::default(),
+            founding,
+        }
+    }
+
+    pub(super) fn newest_signed(&self) -> Tick {
+        self.attester.newest_signed()
+    }
+
+    pub(super) fn ordering(&self) -> &ordering::Status {
+        &self.ordering
+    }
+
+    pub(super) fn consent(&self) -> Option<u64> {
+        self.consent
+    }
+
+    pub(super) fn horizon(&mut self, certified: Tick, history_tip: Tick, now: Instant) -> Horizon {
+        let saved_by_an_honest_peer =
+            self.peers.table().saved_by_more_than(self.founding.faults_max(), now);
+        let within_reach = saved_by_an_honest_peer.max(history_tip).min(certified);
+        let allows = self.peers.poll_allowed(certified, self.ordering.remembers);
+        Horizon { certified, within_reach, history_tip, allows, has_agenda: true }
+    }
+
+    pub(super) fn handle_change(&mut self, change: Change) {
+        match change {
+            Change::Replaced(tick) => {
+                self.attester.handle_undone(Tick(0));
+                self.attester.handle_saved(tick);
+            }
+            Change::Executed(header) => {
+                self.outgoing.previews.push(self.attester.handle_executed(header));
+            }
+            Change::Final(tick) => self.attester.handle_final(tick),
+            Change::Undone(tick) => self.attester.handle_undone(tick),
+            Change::Certified(tick) => self.attester.handle_saved(tick),
+            Change::Diverged => {}
+        }
+    }
+
+    /// Raises `certified_tip` if a peer shows a newer certificate.
+    pub(super) fn handle_event(
+        &mut self,
+        event: SignerEvent,
+        certified_tip: &mut Tick,
+        mut execution: Option<&mut Execution>,
+        now: Now,
+        effects: &mut Effects,
+    ) {
+        match event {
+            SignerEvent::Messages(messages) => {
+                for (from, bytes) in messages {
+                    let Some(new) = self.handle_message(from, &bytes, *certified_tip, now, effects)
+                    else {
+                        continue;
+                    };
+                    *certified_tip = new.tick();
+                    if let Some(execution) = &mut execution {
+                        execution.handle_certificate(new);
+                    }
+                }
+            }
+            SignerEvent::Ordering(status) => self.ordering = status,
+            SignerEvent::Consent(nonce) => self.consent = nonce,
+            SignerEvent::Synced(attestations) => {
+                for attestation in attestations {
+                    self.handle_synced(attestation);
+                    if let Some(execution) = &mut execution {
+                        execution.stamp(attestation.tick, now, |stages| &mut stages.attested);
+                        // No earlier, since the attestation's own sync must not queue behind this.
+                        execution.write_ahead(attestation.tick, effects);
+                    }
+                }
+            }
+            SignerEvent::Assembled(assembled) => {
+                self.idle_threads += 1;
+                for peer in assembled.false_signers() {
+                    self.peers.table().blame(peer, Offence::FalseAttestation, now.instant);
+                }
+                self.attester.handle_assembled(&assembled);
+                if let (Some(execution), Some(certified)) = (execution, assembled.certified) {
+                    execution.handle_certificate(certified);
+                }
+            }
+        }
+    }
+
+    fn handle_synced(&mut self, attestation: Attestation) {
+        assert!(self.syncing.remove(&attestation.tick), "only what was just logged is sent");
+        self.attester.handle_synced(attestation);
+        self.outgoing.attestations.push(attestation);
+        self.newest_attested = self.newest_attested.max(attestation.tick);
+    }
+
+    /// Returns the certificate that the message brought, if that is beyond `certified_tip`.
+    fn handle_message(
+        &mut self,
+        from: WitnessId,
+        bytes: &[u8],
+        certified_tip: Tick,
+        now: Now,
+        effects: &mut Effects,
+    ) -> Option<Certified> {
+        match decode(bytes).ok()? {
+            Message::Report(report) => {
+                return self.handle_report(from, report, certified_tip, now.instant, effects);
+            }
+            Message::RollCall { nonce, needs_consent } => {
+                if self.roll_call.handle_call(from, needs_consent, now.instant) {
+                    let attestations = self.attester.shares_of(from);
+                    emit(effects, SignerEffect::AnswerRollCall { to: from, nonce, attestations });
+                }
+            }
+            Message::RollCallAnswer { nonce, votes, attestations } => {
+                let read = self.roll_call.handle_answer(from, nonce);
+                if read == Read::VotesAndAttestations {
+                    // One from the future, by a key that once cheated, would keep every later
+                    // start from serving.
+                    let due = certified_tip.max(self.founding.tick_at_ms(now.wall.0));
+                    let mut shown = self.attester.handle_shown(&attestations);
+                    shown.retain(|attestation| attestation.tick <= due);
+                    if !shown.is_empty() {
+                        emit(effects, SignerEffect::Remember(shown));
+                    }
+                }
+                if read != Read::Nothing && self.ordering.standing != Standing::Voting {
+                    emit(effects, SignerEffect::JudgeVotes(from, votes));
+                }
+            }
+        }
+        None
+    }
+
+    fn handle_report(
+        &mut self,
+        from: WitnessId,
+        report: Report,
+        certified_tip: Tick,
+        now: Instant,
+        effects: &mut Effects,
+    ) -> Option<Certified> {
+        self.peers.handle_report(from, &report, now);
+        for preview in report.previews.into_iter().take(WINDOW_TICKS as usize) {
+            self.attester.handle_preview(from, preview);
+        }
+        let mut first_conflict = None;
+        for attestation in report.attestations.into_iter().take(WINDOW_TICKS as usize) {
+            let conflict = self.attester.handle_attestation(from, attestation);
+            first_conflict = first_conflict.or(conflict);
+        }
+        if let Some(conflict) = first_conflict
+            && self.peers.is_new_evidence(&conflict, now)
+        {
+            Incident::Equivocation(conflict).record(effects);
+        }
+        if report.saved.header.tick <= certified_tip {
+            return None;
+        }
+        self.peers.verify(from, *report.saved, now)
+    }
+
+    /// Signs and assembles all that can be. The signer must have been given every [`Change`].
+    pub(super) fn poll_sign(&mut self, execution: &mut Execution, now: Now, effects: &mut Effects) {
+        self.compare(execution, now);
+        if self.roll_call.is_over(self.ordering.standing) {
+            let attestations = self.attester.poll_sign(&self.syncing);
+            for attestation in &attestations {
+                let computed = execution.final_header(attestation.tick);
+                assert_eq!(
+                    computed.map(|header| header.state_hash()),
+                    Some(attestation.state_hash),
+                    "a witness signs only what it has computed from final inputs"
+                );
+                assert!(self.syncing.insert(attestation.tick), "a tick is signed once");
+            }
+            if !attestations.is_empty() {
+                emit(effects, SignerEffect::Sync(attestations));
+            }
+        }
+        let table = self.peers.table();
+        let is_suspect = |peer| table.is_penalized(peer, Offence::FalseAttestation, now.instant);
+        while self.idle_threads > 0
+            && let Some(assembly) = self.attester.poll_assembly(is_suspect)
+        {
+            self.idle_threads -= 1;
+            emit(effects, SignerEffect::Assemble(assembly));
+        }
+    }
+
+    fn compare(&mut self, execution: &mut Execution, now: Now) {
+        let next = execution.base_tick() + 1;
+        if self.attester.comparison(next) == Comparison::Disputed
+            && execution.is_overdue(EXECUTE_AGAIN / 2, now)
+            && now.instant - self.executed_again_at >= EXECUTE_AGAIN
+        {
+            tracing::warn!(
+                tick = next.0,
+                "no state hash has a quorum of previews: executing again"
+            );
+            self.executed_again_at = now.instant;
+            execution.handle_dispute();
+            for change in execution.take_changes() {
+                self.handle_change(change);
+            }
+        }
+        let newest = execution.executed_tick();
+        if self.attester.comparison(newest) == Comparison::Agreed {
+            execution.stamp(newest, now, |stages| &mut stages.compared);
+        }
+    }
+
+    pub(super) fn poll_send(
+        &mut self,
+        phase: &Phase,
+        shown: &Shown,
+        certified_tip: Tick,
+        now: Now,
+        effects: &mut Effects,
+    ) {
+        let mut broadcast = |message| emit(effects, SignerEffect::Broadcast(message));
+        let outgoing = &mut self.outgoing;
+        let is_stuck = phase.execution().is_some_and(|it| it.is_overdue(REPORT_INTERVAL, now));
+        if is_stuck && now.instant - outgoing.repeated_at >= REPORT_INTERVAL / 2 {
+            outgoing.repeated_at = now.instant;
+            (outgoing.previews, outgoing.attestations) = self.attester.unsettled();
+        }
+        let has_news = !outgoing.previews.is_empty() || !outgoing.attestations.is_empty();
+        // A state that is still being opened may prove to be newer than any report would say.
+        if !matches!(phase, Phase::Opening)
+            && (has_news || now.instant - outgoing.sent_at >= REPORT_INTERVAL)
+        {
+            outgoing.sent_at = now.instant;
+            let previews = std::mem::take(&mut outgoing.previews);
+            let attestations = std::mem::take(&mut outgoing.attestations);
+            let (saved, is_reliable) = self.tip(phase.readiness(), shown, certified_tip);
+            let saved = Box::new(saved);
+            broadcast(Message::Report(Report { saved, is_reliable, previews, attestations }));
+        }
+        if let Some(call) = self.roll_call.poll_call(self.ordering.standing, now.instant) {
+            broadcast(call);
+        }
+    }
+
+    /// The tick to report, and whether it can be relied on. Peers that are starting take the reports
+    /// to say which tick is the newest, and would show players an old one if these were too low.
+    fn tip(&self, readiness: Readiness, shown: &Shown, certified_tip: Tick) -> (Certificate, bool) {
+        match shown.newest() {
+            Some(newest) if self.ordering.remembers => {
+                let is_behind =
+                    readiness < Readiness::Serving && newest.certified.tick() < certified_tip;
+                (newest.certified.certificate().clone(), shown.has_regained_tip() && !is_behind)
+            }
+            // A wiped or restored disk knows only what peers have said. Reporting that would let
+            // wiped witnesses vouch for each other's stale tick.
+            _ => (Certificate::of_founding(&self.founding), shown.has_regained_tip()),
+        }
+    }
+
+    /// Fills in all but the phase, which must be up to date, and logs what is news to the operator.
+    pub(super) fn update_status(&self, status: &mut Status, now: Now) {
+        status.leader = Some(self.ordering.leader);
+        status.work = Some(self.ordering.work);
+        status.ordered = self.ordering.ordered;
+        status.attested = status.attested.max(self.newest_attested);
+        status.peers = self.peers.statuses(now.instant);
+        status.start = Some(self.roll_call.nonce());
+        status.has_consent = self.consent == status.start;
+
+        // A peer that is cut off takes the world to be halted, and a liar can say that it is.
+        let mut forgetful = Vec::new();
+        if matches!(status.phase, PhaseLabel::Forgot | PhaseLabel::NoQuorum | PhaseLabel::SplitVote)
+        {
+            forgetful.extend(self.roll_call.needing_consent(now.instant));
+            forgetful.extend(status.witness.filter(|_| self.ordering.standing == Standing::Forgot));
+            forgetful.sort_unstable();
+        }
+        if forgetful.iter().any(|id| !status.forgetful.contains(id)) {
+            let name = |&id| &self.founding.committees.newest().cards()[usize::from(id)].name;
+            tracing::warn!(
+                witnesses = ?Vec::from_iter(forgetful.iter().map(name)),
+                "the world is halted, and these have lost their logs: they vote only once it \
+                 moves without them, or after `hollowmere consent`"
+            );
+        }
+        status.forgetful = forgetful;
+
+        // The estimate jitters with the links, so only its crossing of the limit is logged.
+        let was_wrong = status.clock_error().is_some();
+        status.clock_ahead_ms =
+            clock_check::ahead_ms(&self.peers.table().pongs(), self.founding.faults_max(), now);
+        match status.clock_error() {
+            Some(error) if !was_wrong => tracing::warn!("{error}"),
+            None if was_wrong && status.clock_ahead_ms.is_some() => {
+                tracing::info!("the clock is right again");
+            }
+            _ => {}
+        }
+    }
+}
+
+fn emit(effects: &mut Effects, effect: SignerEffect) {
+    effects.push_back(Effect::Signer(effect));
+}

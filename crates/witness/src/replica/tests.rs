@@ -1,0 +1,402 @@
+//! Stories of one replica of four, played without a runtime. The clock moves only when a story says so.
+
+use super::*;
+use crate::{
+    Phase as PhaseLabel,
+    attester::Attester,
+    message::{Message, Preview, Report},
+};
+use hollowmere_network::PeerTable;
+use hollowmere_ordering::{self as ordering, ClosedCut, SeenVotes, Standing};
+use hollowmere_protocol::{Attestation, Certificate, Hash, Header, Inputs, WitnessId, encode};
+use hollowmere_state::testing::Town;
+use hollowmere_state::{self as state, Execute, ExecuteError, MemoryDisk, Opened, Store, Threads};
+
+const NONCE: u64 = 7;
+
+struct Story {
+    town: Town,
+    replica: Replica,
+    now: Now,
+    /// The right result of an empty tick 1.
+    first: Header,
+    /// The effects that the story has not taken yet.
+    effects: Vec<Effect>,
+}
+
+/// Takes all effects that match a pattern, and maps them.
+macro_rules! take {
+    ($story:expr, $pattern:pat => $value:expr) => {{
+        let (mut taken, mut rest) = (Vec::new(), Vec::new());
+        for effect in std::mem::take(&mut $story.effects) {
+            match effect {
+                $pattern => taken.push($value),
+                other => rest.push(other),
+            }
+        }
+        $story.effects = rest;
+        taken
+    }};
+}
+
+impl Story {
+    fn follower() -> Self {
+        let (params, disk) = (Town::params(20, 0), Arc::new(MemoryDisk::default()));
+        let roots = state::found(&params, Some(disk.clone()), &Threads::ONE, |_, _| ()).unwrap();
+        let founding = hollowmere_protocol::testing::Committee::new(4, 0, params, roots).founding;
+        let Opened::Whole(snapshot) = Store::open(disk, &founding, &Threads::ONE).unwrap().1 else {
+            panic!("the first state loads");
+        };
+        let (world, certified) = snapshot.into_parts();
+        let town = Town::new(4, &params, world.clone());
+        let first = town.executor.execute(&world, &town.header, &Inputs::of([])).unwrap().header;
+        let now = Now { instant: Instant::from_ms(10_000), wall: UnixMs(100) };
+        let mut replica = Replica::new(founding, Tick(0), Status::default(), now.instant);
+        replica.handle_state(world, certified, now.instant);
+        let mut story = Self { town, replica, now, first, effects: Vec::new() };
+        story.poll();
+        story
+    }
+
+    /// Witness 0, whom all peers have told that the world is at its founding.
+    fn joining() -> Self {
+        let mut story = Self::follower();
+        story.start_signing();
+        story
+    }
+
+    fn voting() -> Self {
+        let mut story = Self::joining();
+        story.admit();
+        story.answer_roll_call(1..3, NONCE, Vec::new());
+        story
+    }
+
+    fn start_signing(&mut self) {
+        let (founding, key) = (self.founding(), self.town.committee.keys[0].clone());
+        let attester = Attester::new(founding.clone(), 0, key, Tick(0));
+        self.replica.start_signing(Signer::new(founding, attester, PeerTable::default(), NONCE, 1));
+        let saved = Certificate::of_founding(&self.founding());
+        self.report(1..4, |_| (saved.clone(), None, None));
+    }
+
+    fn founding(&self) -> Arc<Founding> {
+        self.town.committee.founding.clone()
+    }
+
+    fn poll(&mut self) {
+        self.replica.poll(self.now);
+        self.effects.extend(std::iter::from_fn(|| self.replica.poll_effect()));
+    }
+
+    fn wait(&mut self, ms: u64) {
+        self.now.instant = self.now.instant + Duration::from_millis(ms);
+        self.now.wall.0 += ms;
+        self.poll();
+    }
+
+    fn tell(&mut self, event: SignerEvent) {
+        self.replica.handle_signer_event(event, self.now);
+        self.poll();
+    }
+
+    fn hear(&mut self, from: WitnessId, message: &Message) {
+        self.tell(SignerEvent::Messages(vec![(from, encode(message).into())]));
+    }
+
+    fn admit(&mut self) {
+        let (standing, remembers) = (Standing::Voting, true);
+        self.tell(SignerEvent::Ordering(ordering::Status {
+            standing,
+            remembers,
+            ..<_>::default()
+        }));
+    }
+
+    fn answer_roll_call(&mut self, from: Peers, nonce: u64, attestations: Vec<Attestation>) {
+        let answer = Message::RollCallAnswer { nonce, votes: SeenVotes::default(), attestations };
+        for peer in from {
+            self.hear(peer, &answer);
+        }
+    }
+
+    fn report(
+        &mut self,
+        from: Peers,
+        says: impl Fn(WitnessId) -> (Certificate, Option<Preview>, Option<Attestation>),
+    ) {
+        for peer in from {
+            let (saved, preview, attestation) = says(peer);
+            let report = Report {
+                saved: Box::new(saved),
+                is_reliable: true,
+                previews: Vec::from_iter(preview),
+                attestations: Vec::from_iter(attestation),
+            };
+            self.hear(peer, &Message::Report(report));
+        }
+    }
+
+    fn preview(&mut self, from: Peers, header: Header) {
+        let (saved, state_hash) = (Certificate::of_founding(&self.founding()), header.state_hash());
+        let preview = Preview { tick: header.tick, inputs: header.inputs, state_hash };
+        self.report(from, |_| (saved.clone(), Some(preview), None));
+    }
+
+    fn attestation(&self, witness: WitnessId, header: Header) -> Attestation {
+        let key = &self.town.committee.keys[usize::from(witness)];
+        Attestation::sign(&self.founding(), key, header.tick, header.state_hash())
+    }
+
+    fn show_certificate(&mut self, header: Header) {
+        let saved = self.town.committee.certificate(header, 1..4);
+        self.report(1..2, |_| (saved.clone(), None, None));
+    }
+
+    /// An empty cut that closes tick 1.
+    fn order(&mut self, digest: u8, is_final: bool) {
+        let cut = ClosedCut {
+            digest: Hash([digest; 32]),
+            ticks: Tick(1)..=Tick(1),
+            closed_at: self.now.instant,
+            lanes: Vec::new(),
+            shares: Vec::new(),
+        };
+        let final_tick = Tick(is_final.into());
+        self.replica.handle_agenda(Arc::new(Agenda { cuts: vec![Arc::new(cut)], final_tick }));
+        self.poll();
+    }
+
+    fn jobs(&mut self) -> Vec<Job> {
+        take!(self, Effect::Work(Work::Execute(job)) => job)
+    }
+
+    fn execute(&mut self) {
+        let job = self.jobs().pop().expect("a tick is ready to be executed");
+        self.replica.handle_executed(job.run(&self.town.executor, |_, _| 0));
+        self.poll();
+    }
+
+    /// Up to where nothing but the witness's own past could keep it from signing tick 1.
+    fn agree(&mut self) {
+        self.order(1, true);
+        self.execute();
+        self.preview(1..3, self.first);
+    }
+
+    fn signed(&mut self) -> Vec<Attestation> {
+        take!(self, Effect::Signer(SignerEffect::Sync(signed)) => signed).concat()
+    }
+
+    /// How many previews and attestations it has sent since the last call.
+    fn sent(&mut self) -> (usize, usize) {
+        let reports =
+            take!(self, Effect::Signer(SignerEffect::Broadcast(Message::Report(it))) => it);
+        let previews = reports.iter().map(|report| report.previews.len()).sum();
+        (previews, reports.iter().map(|report| report.attestations.len()).sum())
+    }
+
+    /// The ticks that it has asked history to sync.
+    fn written(&mut self) -> Vec<SavedTick> {
+        let mut ticks = Vec::new();
+        for write in take!(self, Effect::Work(Work::Write(write)) => write) {
+            if let Write::Certified { run, certified, .. } = write {
+                let (world, stages) = (run.executed.world.clone(), run.stages);
+                ticks.push(SavedTick { certified, world, executed: Some(run.executed), stages });
+            }
+        }
+        ticks
+    }
+
+    fn save(&mut self, ticks: Vec<SavedTick>) {
+        self.replica.handle_saved(ticks, self.now);
+        self.poll();
+    }
+
+    /// The newest tick that players may see, and whether they are told that it is the world's newest.
+    fn shown(&self) -> (Option<Tick>, bool) {
+        let shown = self.effects.iter().rev().find_map(|effect| match effect {
+            Effect::Show(recent) => Some(recent),
+            _ => None,
+        });
+        let shown = shown.expect("the first state was shown");
+        (shown.newest().map(|newest| newest.certified.tick()), shown.current)
+    }
+
+    fn label(&mut self) -> PhaseLabel {
+        self.wait(100);
+        self.replica.status.phase.clone()
+    }
+}
+
+type Peers = std::ops::Range<WitnessId>;
+
+#[test]
+fn each_step_of_a_tick_follows_its_event_at_once_and_none_comes_before_its_sync() {
+    let mut story = Story::voting();
+    story.order(1, false);
+    story.execute();
+    assert_eq!(story.sent(), (1, 0));
+    assert_eq!(take!(story, Effect::Prepare(it) => it.executed.header), [story.first]);
+    story.preview(1..3, story.first);
+    assert_eq!(story.signed(), [], "the inputs are not final");
+
+    story.order(1, true);
+    let signed = story.signed();
+    assert_eq!(signed, [story.attestation(0, story.first)]);
+    assert_eq!(story.sent(), (0, 0), "the signature is not synced");
+    story.tell(SignerEvent::Synced(signed));
+    assert_eq!(story.sent(), (0, 1));
+    let writes = take!(story, Effect::Work(Work::Write(write)) => write);
+    assert!(matches!(writes[..], [Write::Ahead(..)]));
+
+    let saved = Certificate::of_founding(&story.founding());
+    let shares = [0, 1, 2].map(|peer| story.attestation(peer, story.first));
+    story.report(1..3, |peer| (saved.clone(), None, Some(shares[usize::from(peer)])));
+    let assembly = take!(story, Effect::Signer(SignerEffect::Assemble(it)) => it).remove(0);
+    story.tell(SignerEvent::Assembled(assembly.run(&story.founding())));
+    let written = story.written();
+    assert_eq!(story.shown(), (Some(Tick(0)), true), "the certificate is not synced");
+    story.save(written);
+    assert_eq!(story.shown(), (Some(Tick(1)), true));
+}
+
+#[test]
+fn a_proposal_that_lost_is_executed_again_before_anything_is_signed() {
+    let mut story = Story::voting();
+    story.order(1, false);
+    story.execute();
+    story.preview(1..3, story.first);
+    story.order(2, true);
+    assert_eq!(story.signed(), []);
+    story.execute();
+    assert_eq!(story.signed().len(), 1);
+}
+
+#[test]
+fn nothing_is_signed_until_ordering_votes_and_a_quorum_has_answered_this_very_roll_call() {
+    let mut story = Story::joining();
+    story.agree();
+    story.answer_roll_call(1..4, NONCE + 1, Vec::new());
+    assert_eq!(take!(story, Effect::Signer(SignerEffect::JudgeVotes(peer, _)) => peer), [0; 0]);
+    story.answer_roll_call(1..2, NONCE, Vec::new());
+    story.answer_roll_call(1..2, NONCE, Vec::new());
+    assert_eq!(take!(story, Effect::Signer(SignerEffect::JudgeVotes(peer, _)) => peer), [1]);
+    story.admit();
+    assert_eq!(story.signed(), [], "only one peer has answered");
+    story.answer_roll_call(2..3, NONCE, Vec::new());
+    assert_eq!(story.signed().len(), 1);
+
+    let mut story = Story::joining();
+    story.agree();
+    story.answer_roll_call(1..4, NONCE, Vec::new());
+    assert_eq!(story.signed(), [], "ordering does not vote yet");
+    story.admit();
+    assert_eq!(story.signed().len(), 1);
+}
+
+#[test]
+fn the_first_hash_that_a_peer_shows_for_a_tick_is_logged_and_rules_out_any_other() {
+    let mut story = Story::joining();
+    story.wait(600);
+    let other = Header { entities: Hash([9; 32]), ..story.first };
+    // A key that once cheated has signed both. Two in the log would fail its assertion.
+    let both = vec![story.attestation(0, other), story.attestation(0, story.first)];
+    story.answer_roll_call(1..4, NONCE, both.clone());
+    let logged = take!(story, Effect::Signer(SignerEffect::Remember(it)) => it).concat();
+    assert_eq!(logged, both[..1]);
+    story.admit();
+    story.agree();
+    assert_eq!(story.signed(), []);
+}
+
+#[test]
+fn a_flood_of_roll_calls_gets_ten_answers_a_second_and_leaves_other_callers_theirs() {
+    let mut story = Story::voting();
+    let call = Message::RollCall { nonce: 1, needs_consent: false };
+    for _ in 0..200 {
+        story.hear(1, &call);
+        story.wait(5);
+    }
+    story.hear(2, &call);
+    let answered = take!(story, Effect::Signer(SignerEffect::AnswerRollCall { to, .. }) => to);
+    assert_eq!(answered, [1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 2]);
+}
+
+#[test]
+fn a_result_that_differs_twice_from_the_certified_one_ends_serving_and_starts_a_download() {
+    let mut story = Story::voting();
+    story.order(1, true);
+    story.execute();
+    story.show_certificate(Header { entities: Hash([9; 32]), ..story.first });
+    assert_eq!(story.label(), PhaseLabel::Diverged);
+    assert!(take!(story, Effect::Work(Work::Download(it)) => it).is_empty());
+    story.execute();
+    let wanted = take!(story, Effect::Work(Work::Download(it)) => it.wanted.preferred);
+    assert_eq!(wanted, [Some(Tick(1))]);
+    assert_eq!(story.shown(), (None, false));
+    assert!(!story.replica.progress().caught_up && story.written().is_empty());
+    assert_eq!(story.replica.status.divergences, 1);
+}
+
+#[test]
+fn a_certificate_from_another_chain_stops_the_witness() {
+    let mut story = Story::voting();
+    story.show_certificate(Header { previous: Hash([9; 32]), ..story.first });
+    assert_eq!(take!(story, Effect::Record(it) => it.file_name()), ["fork-1.json"]);
+    story.order(1, true);
+    assert!(story.jobs().is_empty() && !story.replica.progress().caught_up);
+    assert!(matches!(story.label(), PhaseLabel::Stopped(_)));
+    assert_eq!(story.shown(), (Some(Tick(0)), false));
+}
+
+#[test]
+fn unknown_rules_stop_the_witness_only_once_the_tick_before_them_is_certified() {
+    let mut story = Story::voting();
+    story.order(1, true);
+    let mut done = story.jobs().remove(0).run(&story.town.executor, |_, _| 0);
+    let error = ExecuteError::UnknownRules { tick: Tick(2), version: 9 };
+    done.error = Some((error, done.runs[0].executed.world.clone(), story.first));
+    story.replica.handle_executed(done);
+    assert_eq!(story.label(), PhaseLabel::Signing);
+    story.show_certificate(story.first);
+    assert!(matches!(story.label(), PhaseLabel::Stopped(_)));
+    let written = story.written();
+    story.save(written);
+    assert_eq!(story.shown(), (Some(Tick(1)), false));
+}
+
+#[test]
+fn a_follower_serves_once_it_has_seen_the_world_move_and_can_then_become_a_witness() {
+    let mut story = Story::follower();
+    assert_eq!(take!(story, Effect::Work(Work::Fetch(from)) => from), [Tick(1)]);
+    story.replica.handle_news(Tick(0));
+    story.wait(600);
+    assert_eq!(story.shown(), (Some(Tick(0)), false));
+    let certified = story.town.committee.certify(story.first);
+    story
+        .replica
+        .handle_fetched(CertifiedInputs { certified, inputs: Inputs::of([]).into() }, false);
+    story.poll();
+    story.execute();
+    let written = story.written();
+    story.save(written);
+    assert_eq!(story.shown(), (Some(Tick(1)), true));
+    assert!(!story.effects.iter().any(|effect| matches!(effect, Effect::Signer(_))));
+
+    story.start_signing();
+    let calls = take!(story, Effect::Signer(SignerEffect::Broadcast(Message::RollCall { nonce, .. })) => nonce);
+    assert_eq!((calls, story.label()), (vec![NONCE], PhaseLabel::Joining));
+}
+
+#[test]
+#[should_panic = "ticks are shown in order"]
+fn a_tick_that_is_saved_twice_fails_an_assertion() {
+    let mut story = Story::voting();
+    story.order(1, true);
+    story.execute();
+    story.show_certificate(story.first);
+    let saved = story.written().remove(0);
+    let (certified, world) = (saved.certified.clone(), saved.world.clone());
+    story.save(vec![SavedTick { certified, world, executed: None, stages: saved.stages }, saved]);
+}

@@ -1,0 +1,42 @@
+# One handshake for rejoining
+
+**Decision.** A witness that starts draws one nonce, and sends one `RollCall`. Each peer's one answer shows the caller's last votes and its attestations.
+The handshake lives in `witness` (`replica/roll_call.rs`). Ordering only supplies and judges the votes, and its rules for admission are unchanged.
+**Reason.** Two handshakes asked the same question, "what did my key sign?", each with its own nonce, timer and way of counting answers. Attestations are unknown to ordering,
+and a committee that changes hands will have one ordering for each epoch, so the question belongs to the part that outlasts them.
+[forgetting.md](forgetting.md) says why the rules are safe.
+
+## What there was
+
+| | `RollCall` and `Present` | `Recall` and `Recalled` | now |
+| --- | --- | --- | --- |
+| shows | votes, a finalization, whether the log is whole | attestations | all of these |
+| nonce | the lane's, which a consent names | a second one | the lane's |
+| repeated | every 300 ms until admitted | every 350 ms until 42 had answered | every 300 ms until both hold |
+| answered while the state loads | yes | no | yes |
+| answered on a full disk | yes | no | yes |
+| answers that a cheat can draw | 400 a second | 400 a second | 10 a second |
+
+## Why no guarantee is lost
+
+A witness attests only if ordering has admitted it **and** 42 peers have answered, as before. Admission gets the same answers as before, one for each peer and call, and its model check is untouched.
+Each peer's first answer is read for attestations, as before.
+
+Two rows of the table let more peers count among the 42: those that are loading their state, and those whose disk has failed. Such a peer shows no attestations. But peers keep
+attestations only in memory, so the same peer's answer a moment later, after its start, was as empty and did count.
+
+## Options
+
+| Option | Why not |
+| --- | --- |
+| Drop the attestations, and let the nonce cover them | In a moving world it would do, if every start waited for the certificates up to its nonce's cut. In a halt no such cut comes, and an old log or a consent would lose the one check that it has. |
+| Keep the handshake in ordering, and give it the attestations as opaque bytes | They change 63 times in a tick, so the attester would have to share its state behind a lock. And each epoch's ordering would call the roll anew. |
+| Move admission to `witness` too | Its rules speak of views and lanes, which are ordering's, and will start afresh in each epoch. |
+
+None of these was built.
+
+## What we got wrong
+
+**"What a peer shows is genuine, so it can go into the log."** A key that once cheated has signed two hashes for one tick, and one answer could show both. The attester kept the first and the log
+the last. That did no harm to a key that was faulty already, but the new assertion that the log holds one hash for a tick would have let a peer stop the process. It was found by asking of each assertion
+what a peer can feed it. Now only the first is taken over (`the_first_hash_that_a_peer_shows_for_a_tick_is_logged_and_rules_out_any_other`).

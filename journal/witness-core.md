@@ -1,0 +1,59 @@
+# The running witness, and what a bug does to it
+
+**Decision.** All that a running witness decides is in `Replica`, a struct without I/O: events and the time go in, effects come out. One `Phase` says what it may do.
+A follower is a replica without a `Signer`. Assertions guard every signature, append and show, and one that fails ends the process and bars its restart.
+**Reason.** The old loop shared 38 fields among six files, spawned tasks and awaited the network in mid-turn, and so had no direct test. It had no assertion, and answered a panic
+by starting again a second later and signing on. A witness that halts costs the world one of 21 spare seats. One that signs with a bug may cost it a fork.
+
+## The parts
+
+| Part | Owns | Knows nothing of |
+| --- | --- | --- |
+| `Execution` | the pipeline, the one job in flight, doubts about a result, catching up | keys, peers |
+| `Signer` | the attester, the [roll call](rejoin.md), peers' reports, what to report next | inputs, states |
+| `Shown` | the saved ticks that gateways are given | how they came about |
+| `driver/` | tasks, queues, logs, the clock | any rule |
+
+`Execution` tells the signer what has changed as a list in order (executed, final, undone, certified). So a follower needs no tests for a missing seat: nobody reads the list.
+Every replica starts as a follower, and `start_signing` makes it a witness, which is also what a newcomer to the committee will need.
+
+## The phase
+
+It is `Opening`, `Downloading`, `Running` or `Stopped`. Only `Running` holds an `Execution`, so nothing can be executed or signed in the others, and no flag need say so.
+`Running` has three steps of readiness, `Behind`, `Voting` and `Serving`, which decide what ordering and the gateway are told.
+
+We first meant to make the operator's twelve words the enum that drives. That does not work, because they pick the most telling of several facts that hold at once: a witness
+that says `no_quorum` may be voting or not, and one that says `catching_up` must sometimes vote, since after a crash everywhere the last tick that was shown needs votes again.
+So that word is now a label, which is computed from the phase and which nothing in the witness reads.
+
+## What changed in behaviour
+
+- Damaged pages are mended while messages are still read. The old loop stood still for that, for up to several seconds.
+- A witness that lacks the rules for a tick beyond an uncertified one waits for that to be certified or undone. It used to execute the tick again every 20 ms.
+- A stopped witness shuts its door at once, and not when it has fallen 2 s behind.
+- Reports are read, and roll calls answered in full, while the state loads.
+- The path from executing to showing has the same steps. `each_step_of_a_tick_follows_its_event_at_once_and_none_comes_before_its_sync` plays it with a clock that stands still.
+
+## Stopping
+
+There were three ways back from a panic: the restart within the process, the program's replacing itself after repeated restarts, and the service unit's `Restart=always`. All were meant for disks.
+Panics were caught because the ordering engine once answered a failed write with one. It has not seen a failed write since its files went into memory, so that reason had lapsed.
+
+| Option | Why not |
+| --- | --- |
+| `panic = "abort"` | The service manager restarts it, and the simulator could no longer report a seed's panic. |
+| An exit status that the unit does not restart | Kept, for a disk too full for a file. Alone it does not outlast a reboot, and containers ignore it. |
+| Stop for a panic on any thread | The gateway's threads read strangers' bytes and hold no key. One bug there would let one player stop all 64 until their operators act. |
+| **A panic hook that writes a file and exits; a start refuses while the file is there** | chosen |
+
+The file is not synced, since other threads would sign on meanwhile. A power cut in the next seconds can lose it.
+
+That made one harmless panic dangerous: the logger reports a failed write with `eprintln!`, which panics if standard error is on a full disk. That report is now switched off.
+
+`a_failed_assertion_stops_the_process_until_the_operator_has_seen_it` gives a real process an executor that loses its changes, and checks the exit, the refusal and the recovery.
+
+## Limits
+
+- A bug that any peer could trigger outside the gateway now halts the world until operators act, where it used to cost a restart each time. The simulator, the fuzz targets and the cheats
+  already counted every panic as a failure.
+- The planted bugs `signs-before-finality` and `snapshot-is-not-checked` now switch an assertion off as well, so that they still try the checker.
