@@ -90,11 +90,14 @@ impl Choice {
         known.find(|&(_, round_trip)| !is_nearer(least, round_trip)).map(|(gateway, _)| gateway)
     }
 
-    /// The first in turn that may be nearer than the own gateway, which is `round_trip` away.
+    /// The first in turn that is known to be nearer than the own gateway, which is `round_trip` away, or else may be.
     pub fn worth_probing(&self, own: Gateway, round_trip: Duration) -> Option<Gateway> {
-        let may_be_nearer =
-            |it: &Gateway| self.round_trips.get(it).is_none_or(|&its| is_nearer(its, round_trip));
-        self.others(Some(own)).find(may_be_nearer).filter(|_| self.probes < PROBES_MAX)
+        let is_known_nearer =
+            |it: &Gateway| self.round_trips.get(it).is_some_and(|&its| is_nearer(its, round_trip));
+        let is_unknown = |it: &Gateway| !self.round_trips.contains_key(it);
+        let mut others = self.others(Some(own));
+        let found = others.clone().find(is_known_nearer).or_else(|| others.find(is_unknown));
+        found.filter(|_| self.probes < PROBES_MAX)
     }
 
     fn others(&self, own: Option<Gateway>) -> impl Iterator<Item = Gateway> + Clone {

@@ -3,7 +3,7 @@
 use crate::{
     CertificateCache, Command, Gateway, Instant, Lie, LinkId, Now, Seen, Trouble, UnixMs,
     gaps::{Gaps, Number, first_free_sequence},
-    links::{Change, Links},
+    links::{Blame, Change, Links},
     pending::{Arrival, Pending},
     verify::verify_certificate,
 };
@@ -20,7 +20,7 @@ use std::{collections::VecDeque, ops::Range, sync::Arc, time::Duration};
 /// A tick that is not here this long after its boundary is worth asking another witness for.
 const OVERDUE: Duration = Duration::from_millis(1300);
 /// Each client waits up to this much longer, or one late tick would bring every player knocking at once.
-const OVERDUE_SPREAD_MS: u64 = 1000;
+const OVERDUE_SPREAD: Duration = Duration::from_secs(1);
 /// The world's own promise: with a quorum, no tick takes longer.
 const LATE: Duration = Duration::from_secs(2);
 /// How long an action is tried unless the caller says otherwise: 12 s with the usual tick. That outlasts a halt of
@@ -32,10 +32,8 @@ pub const LIFE_TICKS_MAX: u64 = Action::LIFE_TICKS - 4;
 const ALIVE_MAX: usize = 256;
 /// With those that only wait for the proof of their expiry, as in a long halt.
 const PENDING_MAX: usize = 4096;
-/// Each witness that was tried in vain lets the next one send this many more ticks before it may skip, up to the
-/// limit. So a run of bad witnesses costs the player no tick.
-const TICKS_PER_ATTEMPT: u64 = 3;
-const ATTEMPTS_MAX: u64 = 8;
+/// A new link sends this many more ticks before it may skip, so a run of bad witnesses costs the player no tick.
+const SPARE_TICKS: u64 = 24;
 /// A witness that has not found a gap's receipts in this time is treated like one that swallows actions.
 const RECALL_TIME_MAX: Duration = Duration::from_secs(10);
 
@@ -162,12 +160,10 @@ pub struct Client {
 
 impl Client {
     pub fn new(founding: Arc<Founding>, mut config: Config, now: Now) -> Self {
-        // Any quorum has this many honest witnesses. All other gateways may be cut off, or cheat.
-        let honest = 2 * usize::from(founding.quorum) - founding.witnesses.len();
-        let bad_max = founding.witnesses.len().max(config.gateways.len()) - honest;
-        let order = std::mem::take(&mut config.gateways);
-        let mut links = Links::new(order, config.finds_nearest, bad_max, config.seed);
-        let spread = Duration::from_millis(links.up_to(OVERDUE_SPREAD_MS));
+        // Fibonacci hashing spreads even consecutive seeds evenly from 0 to 1.
+        let luck = config.seed.wrapping_mul(0x9e37_79b9_7f4a_7c15) as f32 / u64::MAX as f32;
+        let links = Links::new(std::mem::take(&mut config.gateways), config.finds_nearest, luck);
+        let spread = OVERDUE_SPREAD.mul_f32(luck);
         config.every_tick |= config.after.is_some();
         let mut client = Self {
             pending: Pending::new(founding.tick_length()),
@@ -258,9 +254,9 @@ impl Client {
         let is_urgent = changes_keys(&verb);
         let action = Action::sign(&self.founding, key, citizen, sequence, expiry, verb);
         let give_up_at = now.instant + self.founding.tick_length() * life_ticks as u32;
-        let may_send = self.links.outlet().is_some() && has_begun(&action, seen.tick());
+        let may_send = self.links.own().is_some() && has_begun(&action, seen.tick());
         if self.pending.add(action.clone(), is_urgent, give_up_at, may_send, now.instant) {
-            self.submit([action.clone()]);
+            self.links.submit(submission(&action));
         }
         Ok(action)
     }
@@ -272,9 +268,7 @@ impl Client {
 
     /// Sends any bytes to the own witness, once, and keeps no track of them. False if there is none.
     pub fn send_untracked(&mut self, frame: Bytes) -> bool {
-        let Some(link) = self.links.outlet() else { return false };
-        self.links.send(link, frame);
-        true
+        self.links.submit(frame)
     }
 
     pub fn poll_command(&mut self) -> Option<Command> {
@@ -291,7 +285,7 @@ impl Client {
             Health::CatchingUp => self.seen_at + LATE,
             Health::Connecting | Health::Halted => Instant::MAX,
         };
-        health_at.min(self.links.poll_timeout(self.overdue_at()))
+        health_at.min(self.links.poll_timeout(self.overdue_at(), self.now.instant))
     }
 
     /// Harmless if it comes early.
@@ -314,7 +308,8 @@ impl Client {
 
     pub fn handle_connected(&mut self, link: LinkId, now: Now) {
         if self.links.is_probe(link) {
-            self.links.handle_probe_connected(now.instant);
+            let submissions = self.pending.in_flight(now.instant).map(submission);
+            self.links.handle_probe_connected(submissions, now.instant);
         } else {
             self.say_hello(link);
         }
@@ -324,9 +319,8 @@ impl Client {
         let centre = self.seen.as_ref().and_then(|seen| seen.centre());
         let resume = self.last_tick().map(|after| Resume { after, centre });
         let next = resume.map(|resume| resume.after.saturating_add(1));
-        let spare_ticks = TICKS_PER_ATTEMPT * self.links.attempts().min(ATTEMPTS_MAX);
-        let skip_from =
-            if self.config.every_tick { Tick::MAX } else { next.unwrap_or(Tick(0)) + spare_ticks };
+        let spared = next.map_or(Tick(0), |next| next.saturating_add(SPARE_TICKS));
+        let skip_from = if self.config.every_tick { Tick::MAX } else { spared };
         let Some(connected) = self.links.get(link) else { return };
         (connected.next, connected.skip_from) = (next, skip_from);
         let (world, follow) = (self.founding.id(), self.config.follow);
@@ -339,7 +333,7 @@ impl Client {
         if self.links.is_probe(link) {
             return self.links.close_probe();
         }
-        self.links.fail(link, Trouble::Closed, now.instant);
+        self.links.fail(link, Trouble::Closed);
         self.handle_timeout(now);
     }
 
@@ -347,6 +341,7 @@ impl Client {
         if self.links.is_probe(link) {
             match decode(frame) {
                 Ok(Reply::Pong(number)) => self.handle_pong(link, number, now),
+                Ok(Reply::Refusal(_)) => {}
                 _ => self.links.close_probe(),
             }
             return;
@@ -358,9 +353,9 @@ impl Client {
         let handled = match decode(frame) {
             Ok(Reply::Update(update)) => self.handle_update(link, update, frame.len(), now),
             Ok(Reply::Status(status)) => {
-                let is_near =
+                let is_level =
                     status.newest.saturating_add(1) >= self.last_tick().unwrap_or(Tick(0));
-                self.links.handle_status(link, is_near, now.instant);
+                self.links.handle_status(link, is_level, now.instant);
                 Ok(())
             }
             Ok(Reply::Refusal(refusal)) => {
@@ -368,7 +363,7 @@ impl Client {
                 Ok(())
             }
             Ok(Reply::Recalled(recalled)) => {
-                self.handle_recalled(link, recalled, now).map_err(Trouble::Lied)
+                self.handle_recalled(link, recalled).map_err(Trouble::Lied)
             }
             Ok(Reply::Pong(number)) => {
                 self.handle_pong(link, number, now);
@@ -378,7 +373,7 @@ impl Client {
             Err(_) => Err(Trouble::Lied(Lie::Malformed)),
         };
         if let Err(trouble) = handled {
-            self.links.fail(link, trouble, now.instant);
+            self.links.fail(link, trouble);
         }
         self.handle_timeout(now);
     }
@@ -390,10 +385,10 @@ impl Client {
     }
 
     fn handle_refusal(&mut self, link: LinkId, refusal: Refusal, now: Now) {
-        if let Some(action) = refusal.action.filter(|_| self.links.outlet() == Some(link)) {
+        if let Some(action) = refusal.action.filter(|_| self.links.is_own(link)) {
             self.pending.handle_refusal(action, refusal.reason, now.instant);
             if refusal.reason == Reason::JoinElsewhere {
-                self.links.set_swallowing(true);
+                self.links.set_blame(Some(Blame::Refusing));
             }
         }
         self.events.push_back(Event::Refused(refusal));
@@ -473,7 +468,7 @@ impl Client {
             self.unrecorded.clear();
         }
         self.events.push_back(Event::Tick(seen.clone()));
-        let has_applied = self.settle(tick, &seen.receipts, now);
+        let has_applied = self.settle(tick, &seen.receipts);
 
         let arrival = Arrival {
             now: now.instant,
@@ -484,13 +479,13 @@ impl Client {
         self.is_gaining = age + self.founding.tick_length() / 4 < self.age_least;
         self.age_least = if self.late_ticks == 0 { age } else { self.age_least.min(age) };
         self.late_ticks = if self.is_timely(now) { 0 } else { self.late_ticks.saturating_add(1) };
-        let is_blamed = self.pending.handle_tick(arrival, has_applied, self.links.attempts())
-            || self.recalling_since.is_some_and(|since| now.instant >= since + RECALL_TIME_MAX);
-        if is_blamed || (has_applied && !self.links.is_moving()) {
-            self.links.set_swallowing(is_blamed);
-        }
-        if is_blamed {
+        let is_stuck = self.recalling_since.is_some_and(|at| now.instant >= at + RECALL_TIME_MAX);
+        let blame = self.pending.handle_tick(arrival).or(is_stuck.then_some(Blame::Refusing));
+        if blame.is_some() {
+            self.links.set_blame(blame);
             self.links.handle_timeout(self.overdue_at(), now.instant);
+        } else if has_applied && !self.links.is_moving() {
+            self.links.set_blame(None);
         }
         if !self.links.is_moving() {
             self.send_held(now);
@@ -498,10 +493,10 @@ impl Client {
     }
 
     /// Returns whether one of this client's actions applied in `tick`.
-    fn settle(&mut self, tick: Tick, receipts: &[Receipt], now: Now) -> bool {
+    fn settle(&mut self, tick: Tick, receipts: &[Receipt]) -> bool {
         let last = self.last_tick().expect("a tick has come");
         let mut settled = |action, fate| self.events.push_back(Event::Settled { action, fate });
-        let has_applied = self.pending.settle(tick, receipts, now.instant, &mut settled);
+        let has_applied = self.pending.settle(tick, receipts, &mut settled);
         self.pending.expire(|action| action.expiry <= last && !self.gaps.may_hold(action), settled);
         has_applied
     }
@@ -521,7 +516,7 @@ impl Client {
         }
     }
 
-    fn handle_recalled(&mut self, id: LinkId, recalled: Recalled, now: Now) -> Result<(), Lie> {
+    fn handle_recalled(&mut self, id: LinkId, recalled: Recalled) -> Result<(), Lie> {
         let tick = recalled.certificate.header.tick;
         let asked = self
             .recall
@@ -536,7 +531,7 @@ impl Client {
         if self.gaps.handle_answer(from, tick, &receipts) {
             self.events.push_back(Event::Recalled { tick, receipts: receipts.clone() });
         }
-        self.settle(tick, &receipts, now);
+        self.settle(tick, &receipts);
         Ok(())
     }
 
@@ -549,26 +544,26 @@ impl Client {
                 Change::Joined(gateway) => {
                     self.recalling_since = None;
                     self.events.push_back(Event::Joined(gateway));
-                }
-                Change::Outlet => {
-                    let again = self.pending.handle_move(now.instant);
-                    self.submit(again);
+                    self.pending.handle_move(now.instant);
+                    for action in self.pending.in_flight(now.instant) {
+                        self.links.submit(submission(action));
+                    }
                     self.send_held(now);
+                }
+                Change::Carrying(link) => {
+                    for action in self.pending.in_flight(now.instant) {
+                        self.links.send(link, submission(action));
+                    }
                 }
             }
         }
     }
 
     fn send_held(&mut self, now: Now) {
-        let Some(last) = self.last_tick().filter(|_| self.links.outlet().is_some()) else { return };
+        let Some(last) = self.last_tick().filter(|_| self.links.own().is_some()) else { return };
         let is_sendable = |action: &Action| has_begun(action, last) && !self.gaps.may_hold(action);
-        let released = self.pending.release(now.instant, is_sendable);
-        self.submit(released);
-    }
-
-    fn submit(&mut self, actions: impl IntoIterator<Item = Action>) {
-        for action in actions {
-            self.send_untracked(encode(&Request::Submit(action)).into());
+        for action in self.pending.release(now.instant, is_sendable) {
+            self.links.submit(submission(&action));
         }
     }
 
@@ -605,6 +600,10 @@ impl Client {
     fn is_timely(&self, now: Now) -> bool {
         self.seen.as_ref().is_some_and(|seen| self.age(seen.tick(), now) < OVERDUE)
     }
+}
+
+fn submission(action: &Action) -> Bytes {
+    encode(&Request::Submit(action.clone())).into()
 }
 
 /// Whether a door that holds tick `last` would no longer call the action too early.

@@ -4,8 +4,11 @@
 //! `busy` refusal halves the credit that a tick brings, which then grows back slowly at first and soon fast, as in
 //! TCP's CUBIC. A new action may overdraw, and one that was held back may not: old actions get only what new ones
 //! leave. Nothing is sent after its life, so no backlog outlasts its cause by more than that.
+//!
+//! A tick is *bad* for the own witness if it refused an action since the last one, or an action is overdue. One bad
+//! tick is enough to blame a witness, unless there is a sign that the world is congested. See [`Standing`].
 
-use crate::Instant;
+use crate::{Instant, links::Blame};
 use hollowmere_protocol::{Action, ActionId, Fate, Receipt, Tick, api::Reason};
 use hollowmere_rules::{ALLOWANCE_BURST, ALLOWANCE_PER_TICK};
 use std::time::Duration;
@@ -18,18 +21,16 @@ const GROWTH: f32 = 0.02;
 const OVERDRAFT: f32 = 4.0;
 /// With the overdraft, as many as the allowance takes at once.
 const CREDIT_MAX: f32 = ALLOWANCE_BURST as f32 - OVERDRAFT;
-/// A gap between ticks that is this much longer than usual was a stall.
-const STALL: Duration = Duration::from_millis(1300);
-/// For this many ticks after a sign of congestion, a witness gets more time for each action.
-const CONGESTED_TICKS: u32 = 10;
-/// How many ticks more: after a stall, or if the witness has let actions through, but late or only some.
-const SLACK_TICKS_AFTER_STALL: u32 = 6;
+/// A gap between ticks that is this much longer than usual was a stall: the world has broken its promise of 2 s.
+const STALL: Duration = Duration::from_millis(1600);
+/// A stall, a refusal or a bad tick is forgotten after this many ticks.
+const MEMORY_TICKS: u32 = 10;
+/// For how many ticks without a receipt bad ones are borne from a witness that lets some actions through. Twice as
+/// many are borne from any while the world is congested: after a stall, or once `REFUSERS_MAX` in a row have refused.
 const SLACK_TICKS: u32 = 3;
-/// After this many witnesses in a row, a refusal says more about the world than about the witness.
-const ATTEMPTS_IN_HASTE: u64 = 3;
-/// A witness that lets some actions through is blamed after this many ticks with a refusal, unless the refusals stop for a while.
-/// Another witness may have room, or this one may be throttling the player on purpose.
-const THROTTLED_TICKS_MAX: u32 = 8;
+const REFUSERS_MAX: u32 = 2;
+/// So many bad ticks are borne from nobody. Another witness may have room, or this one may be throttling the player.
+const BAD_TICKS_MAX: u32 = 8;
 
 pub struct Pending {
     tick_length: Duration,
@@ -44,17 +45,30 @@ pub struct Pending {
     halved_at: Instant,
     /// A door has said `busy` since the last tick, so nothing is sent before the next.
     is_paused: bool,
-    is_refused: bool,
-    /// Ticks with a refusal at this witness: since its last receipt, and in all.
-    refused_ticks: u32,
-    throttled_ticks: u32,
     refused_at: Instant,
     /// An action has expired since the backlog was last empty. Not all can be sent in time, so the newest go
     /// first, and while doors refuse, none in the second half of its life: an overload then leaves little behind.
     is_shedding: bool,
-    congested_until: Instant,
     /// Until this, the doors are clearing a stall's backlog.
     stalled_until: Instant,
+    /// How many witnesses were left in the present run of refusals.
+    refusers: u32,
+    standing: Standing,
+}
+
+/// How the own witness has done in its present spell of bad ticks. Nothing that another witness did counts for it.
+#[derive(Default)]
+struct Standing {
+    /// Since the last tick.
+    has_refused: bool,
+    has_delivered: bool,
+    /// In the whole spell.
+    is_refusing: bool,
+    is_delivering: bool,
+    bad_ticks: u32,
+    bad_at: Instant,
+    /// The first bad tick since its last receipt.
+    failing_since: Option<Instant>,
 }
 
 struct Waiting {
@@ -65,10 +79,8 @@ struct Waiting {
     give_up_at: Instant,
     /// `None` while it is held back.
     sent_at: Option<Instant>,
-    /// A tick that should have held it did not.
-    is_late: bool,
-    /// A stall has excused it once. A censor could fake one after another.
-    was_stalled: bool,
+    /// Whether a witness that was left or blamed has had it. Its receipt may then be the work of any witness.
+    has_moved: bool,
 }
 
 /// When a tick came.
@@ -89,13 +101,11 @@ impl Pending {
             credited_at: Instant::default(),
             halved_at: Instant::default(),
             is_paused: false,
-            is_refused: false,
-            refused_ticks: 0,
-            throttled_ticks: 0,
             refused_at: Instant::default(),
             is_shedding: false,
-            congested_until: Instant::default(),
             stalled_until: Instant::default(),
+            refusers: 0,
+            standing: Standing::default(),
         }
     }
 
@@ -132,8 +142,7 @@ impl Pending {
                 half_life_at: now + (give_up_at - now) / 2,
                 give_up_at,
                 sent_at,
-                is_late: false,
-                was_stalled: false,
+                has_moved: false,
             },
         );
         is_sent
@@ -146,7 +155,7 @@ impl Pending {
         if self.is_shedding {
             let urgent = held.partition_point(|waiting| waiting.is_urgent);
             held[urgent..].reverse();
-            if now < self.refused_at + CONGESTED_TICKS * self.tick_length {
+            if now < self.refused_at + MEMORY_TICKS * self.tick_length {
                 held.retain(|waiting| waiting.is_urgent || now < waiting.half_life_at);
             }
         }
@@ -163,37 +172,41 @@ impl Pending {
         released
     }
 
-    /// Actions go to another witness now. Returns those that were on their way, which are paid for.
-    pub fn handle_move(&mut self, now: Instant) -> Vec<Action> {
+    /// Those that were sent, and are still worth sending. They are paid for.
+    pub fn in_flight(&self, now: Instant) -> impl Iterator<Item = &Action> {
+        let is_in_flight = move |it: &&Waiting| it.sent_at.is_some() && now < it.give_up_at;
+        self.waiting.iter().filter(is_in_flight).map(|waiting| &waiting.action)
+    }
+
+    /// The own witness is another now, and is about to be sent all that is in flight.
+    pub fn handle_move(&mut self, now: Instant) {
         // The refusals may have been that one witness's alone.
         self.rate = (self.rate * 2.0).min(RATE_MAX);
         self.credit = self.credit.max(self.rate);
-        (self.is_paused, self.is_refused) = (false, false);
-        (self.refused_ticks, self.throttled_ticks) = (0, 0);
-        let mut again = Vec::new();
-        for waiting in &mut self.waiting {
-            waiting.is_late = false;
-            if waiting.sent_at.take().is_some() && now < waiting.give_up_at {
-                waiting.sent_at = Some(now);
-                again.push(waiting.action.clone());
-            }
+        self.is_paused = false;
+        self.refusers += u32::from(std::mem::take(&mut self.standing).is_refusing);
+        for waiting in self.waiting.iter_mut().filter(|waiting| waiting.sent_at.is_some()) {
+            waiting.sent_at = Some(now);
+            waiting.has_moved = true;
         }
-        again
     }
 
     pub fn handle_refusal(&mut self, action: ActionId, reason: Reason, now: Instant) {
         let waiting = self.waiting.iter_mut().find(|waiting| waiting.id == action);
-        let Some(waiting) = waiting.filter(|_| reason != Reason::Duplicate) else { return };
+        // With these two, another copy is ahead of this one.
+        let is_copy = matches!(reason, Reason::Duplicate | Reason::NumberUsed);
+        let Some(waiting) = waiting.filter(|_| !is_copy) else { return };
         let Some(sent_at) = waiting.sent_at.take() else { return };
-        if now >= self.refused_at + CONGESTED_TICKS * self.tick_length {
-            (self.refused_ticks, self.throttled_ticks) = (0, 0);
-        }
-        (self.is_refused, self.refused_at) = (true, now);
+        self.standing.has_refused = true;
+        self.refused_at = now;
         if matches!(reason, Reason::Busy | Reason::OverAllowance) {
             if sent_at > self.halved_at {
-                (self.rate, self.halved_at) = ((self.rate / 2.0).max(RATE_MIN), now);
+                self.rate = (self.rate / 2.0).max(RATE_MIN);
+                self.halved_at = now;
             }
-            (self.credit, self.is_paused, self.quiet_ticks) = (self.credit.min(0.0), true, 0.0);
+            self.credit = self.credit.min(0.0);
+            self.is_paused = true;
+            self.quiet_ticks = 0.0;
         }
     }
 
@@ -202,23 +215,19 @@ impl Pending {
         &mut self,
         tick: Tick,
         receipts: &[Receipt],
-        now: Instant,
         mut settled: impl FnMut(Action, Fate),
     ) -> bool {
-        let (mut has_applied, window) = (false, CONGESTED_TICKS * self.tick_length);
+        let count = self.waiting.len();
         self.waiting.retain(|waiting| match Fate::in_tick(&waiting.action, tick, receipts) {
             // One tick proves no expiry after a gap.
             None | Some(Fate::Expired { .. }) => true,
             Some(fate) => {
-                has_applied = true;
-                if waiting.is_late || (self.throttled_ticks > 0 && now < self.refused_at + window) {
-                    self.congested_until = now + window;
-                }
+                self.standing.has_delivered |= !waiting.has_moved;
                 settled(waiting.action.clone(), fate);
                 false
             }
         });
-        has_applied
+        self.waiting.len() < count
     }
 
     /// `is_over` must be true only of an action whose life has passed, and is known to hold no receipt of its number.
@@ -234,45 +243,19 @@ impl Pending {
         }
     }
 
-    /// Adds credit, and holds the actions that this tick should have settled. Returns whether the witness
-    /// is to blame, since it swallows or refuses actions.
-    pub fn handle_tick(&mut self, arrival: Arrival, has_applied: bool, attempts: u64) -> bool {
+    /// Adds credit, and judges the own witness.
+    pub fn handle_tick(&mut self, arrival: Arrival) -> Option<Blame> {
         let now = arrival.now;
         if arrival.since_last > self.tick_length + STALL {
-            self.stalled_until = now + CONGESTED_TICKS * self.tick_length;
-            for waiting in &mut self.waiting {
-                if waiting.sent_at.is_some() && !std::mem::replace(&mut waiting.was_stalled, true) {
-                    waiting.sent_at = Some(now);
-                }
-            }
+            self.stalled_until = now + MEMORY_TICKS * self.tick_length;
         }
-        if has_applied {
-            self.refused_ticks = 0;
+        let is_rush = now < self.credited_at + self.tick_length / 2;
+        if !is_rush {
+            self.add_credit(now);
         }
-        let slack_ticks = if now < self.stalled_until {
-            SLACK_TICKS_AFTER_STALL
-        } else if has_applied || now < self.congested_until {
-            SLACK_TICKS
-        } else {
-            0
-        };
-        let mut is_blamed = false;
-        if now >= self.credited_at + self.tick_length / 2 {
-            if !std::mem::take(&mut self.is_paused) {
-                self.quiet_ticks += 1.0;
-                self.rate = (self.rate + GROWTH * self.quiet_ticks.powi(2)).min(RATE_MAX);
-            }
-            self.credit =
-                (self.credit + self.rate).min((CREDIT_MAX * self.rate / RATE_MAX).max(1.0));
-            self.credited_at = now;
-            if std::mem::take(&mut self.is_refused) {
-                self.refused_ticks += u32::from(!has_applied);
-                self.throttled_ticks += 1;
-                let borne =
-                    slack_ticks.max(if attempts < ATTEMPTS_IN_HASTE { 0 } else { SLACK_TICKS });
-                is_blamed =
-                    self.refused_ticks > borne || self.throttled_ticks >= THROTTLED_TICKS_MAX;
-            }
+        let memory = MEMORY_TICKS * self.tick_length;
+        if now >= self.refused_at + memory {
+            self.refusers = 0;
         }
 
         // The way from a player into a tick is shorter than the way from its boundary back to the player.
@@ -280,19 +263,47 @@ impl Pending {
         let way_back =
             arrival.since_boundary.clamp(Duration::from_millis(500), Duration::from_secs(5));
         let due = way_back * 9 / 5;
-        let slack = slack_ticks * self.tick_length;
-        for waiting in &mut self.waiting {
-            let Some(sent_at) = waiting.sent_at else { continue };
-            if now >= sent_at + due && !std::mem::replace(&mut waiting.is_late, true) && has_applied
-            {
-                self.congested_until = now + CONGESTED_TICKS * self.tick_length;
-            }
-            if now >= sent_at + due + slack {
-                waiting.sent_at = None;
-                is_blamed |= now < waiting.give_up_at;
-            }
+        let is_overdue = |waiting: &Waiting| {
+            now < waiting.give_up_at && waiting.sent_at.is_some_and(|sent_at| now >= sent_at + due)
+        };
+        let has_refused = std::mem::take(&mut self.standing.has_refused);
+        let has_delivered = std::mem::take(&mut self.standing.has_delivered);
+        let standing = &mut self.standing;
+        if now >= standing.bad_at + memory {
+            *standing = Standing::default();
+        } else if has_delivered {
+            standing.is_delivering = true;
+            standing.failing_since = None;
         }
-        is_blamed
+        if !has_refused && !self.waiting.iter().any(is_overdue) {
+            return None;
+        }
+        standing.is_refusing |= has_refused;
+        standing.is_delivering |= has_delivered;
+        standing.bad_ticks += u32::from(!is_rush);
+        standing.bad_at = now;
+        let is_congested = now < self.stalled_until || self.refusers >= REFUSERS_MAX;
+        let slack_ticks =
+            SLACK_TICKS * if is_congested { 2 } else { standing.is_delivering.into() };
+        let blame_at = *standing.failing_since.get_or_insert(now) + slack_ticks * self.tick_length;
+        if now < blame_at && standing.bad_ticks < BAD_TICKS_MAX {
+            return None;
+        }
+        // They are sent again even if the client cannot move.
+        for waiting in self.waiting.iter_mut().filter(|waiting| is_overdue(waiting)) {
+            waiting.sent_at = None;
+            waiting.has_moved = true;
+        }
+        Some(if standing.is_refusing { Blame::Refusing } else { Blame::Swallowing })
+    }
+
+    fn add_credit(&mut self, now: Instant) {
+        self.credited_at = now;
+        if !std::mem::take(&mut self.is_paused) {
+            self.quiet_ticks += 1.0;
+            self.rate = (self.rate + GROWTH * self.quiet_ticks.powi(2)).min(RATE_MAX);
+        }
+        self.credit = (self.credit + self.rate).min((CREDIT_MAX * self.rate / RATE_MAX).max(1.0));
     }
 }
 
