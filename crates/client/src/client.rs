@@ -308,8 +308,8 @@ impl Client {
 
     pub fn handle_connected(&mut self, link: LinkId, now: Now) {
         if self.links.is_probe(link) {
-            let submissions = self.pending.in_flight(now.instant).map(submission);
-            self.links.handle_probe_connected(submissions, now.instant);
+            let copies = || self.pending.copy(now.instant).iter().map(submission).collect();
+            self.links.handle_probe_connected(copies, now.instant);
         } else {
             self.say_hello(link);
         }
@@ -388,7 +388,7 @@ impl Client {
         if let Some(action) = refusal.action.filter(|_| self.links.is_own(link)) {
             self.pending.handle_refusal(action, refusal.reason, now.instant);
             if refusal.reason == Reason::JoinElsewhere {
-                self.links.set_blame(Some(Blame::Refusing));
+                self.links.set_blame(Some(Blame::Overloaded));
             }
         }
         self.events.push_back(Event::Refused(refusal));
@@ -480,14 +480,17 @@ impl Client {
         self.age_least = if self.late_ticks == 0 { age } else { self.age_least.min(age) };
         self.late_ticks = if self.is_timely(now) { 0 } else { self.late_ticks.saturating_add(1) };
         let is_stuck = self.recalling_since.is_some_and(|at| now.instant >= at + RECALL_TIME_MAX);
-        let blame = self.pending.handle_tick(arrival).or(is_stuck.then_some(Blame::Refusing));
+        let blame = self.pending.handle_tick(arrival).or(is_stuck.then_some(Blame::Overloaded));
+        if self.late_ticks == 0 && self.pending.is_calm(now.instant) {
+            self.links.handle_calm_tick();
+        }
         if blame.is_some() {
             self.links.set_blame(blame);
             self.links.handle_timeout(self.overdue_at(), now.instant);
-        } else if has_applied && !self.links.is_moving() {
+        } else if has_applied && !self.links.is_moving(now.instant) {
             self.links.set_blame(None);
         }
-        if !self.links.is_moving() {
+        if !self.links.is_moving(now.instant) {
             self.send_held(now);
         }
     }
@@ -544,15 +547,12 @@ impl Client {
                 Change::Joined(gateway) => {
                     self.recalling_since = None;
                     self.events.push_back(Event::Joined(gateway));
-                    self.pending.handle_move(now.instant);
-                    for action in self.pending.in_flight(now.instant) {
-                        self.links.submit(submission(action));
-                    }
+                    self.pending.handle_move();
                     self.send_held(now);
                 }
                 Change::Carrying(link) => {
-                    for action in self.pending.in_flight(now.instant) {
-                        self.links.send(link, submission(action));
+                    for action in self.pending.copy(now.instant) {
+                        self.links.send(link, submission(&action));
                     }
                 }
             }

@@ -90,9 +90,9 @@ struct Budget {
 impl Budget {
     /// If a third of 64 witnesses are bad, one client in 90,000 meets the own one and this many more in a row.
     const CAPACITY_MAX: u32 = 8;
-    /// The time that earns one connection. In a halt nothing else does.
+    /// The time that earns one connection. In a halt or an overload nothing else does.
     const PRICE: Duration = Duration::from_secs(12);
-    /// Ten ticks earn one as well.
+    /// Ten ticks in which all is well earn one as well.
     const TICKS_PER_CONNECTION: u32 = 10;
 
     /// A halt is no reason to ask the same few witnesses again and again.
@@ -104,6 +104,11 @@ impl Budget {
     /// From when `count` connections can be paid for.
     fn holds_at(&self, count: u32) -> Instant {
         self.full_at - Self::PRICE * (self.capacity - count)
+    }
+
+    /// Half of the budget is kept for changing witness.
+    fn has_spare_at(&self) -> Instant {
+        self.holds_at(self.capacity / 2)
     }
 
     fn spend(&mut self, now: Instant) {
@@ -231,8 +236,8 @@ pub struct Links {
 /// How a witness lets no action through.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Blame {
-    /// An overloaded honest witness does this too.
-    Refusing,
+    /// An honest witness can do the same: it refuses actions, or delivers them late.
+    Overloaded,
     Swallowing,
 }
 
@@ -279,9 +284,14 @@ impl Links {
         self.own().is_none_or(|own| now >= own.heard_at + SILENCE)
     }
 
+    /// A new tick was timely, and no action has been in trouble of late.
+    pub fn handle_calm_tick(&mut self) {
+        self.budget.handle_tick();
+    }
+
     /// Whether the actions that wait had better wait for the rival.
-    pub fn is_moving(&self) -> bool {
-        self.blame.is_some() && self.rival.is_some()
+    pub fn is_moving(&self, now: Instant) -> bool {
+        self.blame.is_some() && self.rival.as_ref().is_some_and(|rival| now < rival.verdict_at())
     }
 
     pub fn send(&mut self, link: LinkId, frame: impl Into<Bytes>) {
@@ -306,15 +316,12 @@ impl Links {
         self.probe.as_ref().is_some_and(|probe| probe.link.id == id)
     }
 
-    /// `submissions` are the actions that are on their way.
-    pub fn handle_probe_connected(
-        &mut self,
-        submissions: impl Iterator<Item = Bytes>,
-        now: Instant,
-    ) {
+    /// `copies` is called only for a probe that carries actions.
+    pub fn handle_probe_connected(&mut self, copies: impl FnOnce() -> Vec<Bytes>, now: Instant) {
         let Some(Probe { link, is_carrying }) = &mut self.probe else { return };
         if *is_carrying {
-            self.commands.extend(submissions.map(|frame| Command::Send { link: link.id, frame }));
+            self.commands
+                .extend(copies().into_iter().map(|frame| Command::Send { link: link.id, frame }));
         }
         self.commands.push_back(link.ping(now));
     }
@@ -388,7 +395,6 @@ impl Links {
         let Some(own) = &self.own else { return };
         if last > self.newest.0 {
             self.newest = (last, now);
-            self.budget.handle_tick();
         }
         let lag = last.saturating_add(1).since(own.next.unwrap_or_default());
         let is_at_ease = lag == 0 && is_timely && self.blame.is_none();
@@ -568,12 +574,11 @@ impl Links {
     }
 
     /// Where one witness swallows actions, a third of the others may too, and each would cost the player two more
-    /// ticks. So a probe takes the actions to one more at once, unless that would leave under half of the budget.
+    /// ticks. So a probe takes the actions to one more at once.
     fn leave_blamed(&mut self, now: Instant) {
-        let hedges = self.blame == Some(Blame::Swallowing)
-            && now >= self.budget.holds_at(self.budget.capacity / 2 + 1);
+        let hedges = self.blame == Some(Blame::Swallowing);
         self.move_on(Trouble::Swallowing);
-        if hedges {
+        if hedges && now >= self.budget.has_spare_at() {
             self.probe = Some(Probe { link: self.dial_next(now), is_carrying: true });
         }
     }

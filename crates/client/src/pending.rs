@@ -5,8 +5,8 @@
 //! TCP's CUBIC. A new action may overdraw, and one that was held back may not: old actions get only what new ones
 //! leave. Nothing is sent after its life, so no backlog outlasts its cause by more than that.
 //!
-//! A tick is *bad* for the own witness if it refused an action since the last one, or an action is overdue. One bad
-//! tick is enough to blame a witness, unless there is a sign that the world is congested. See [`Standing`].
+//! The own witness is blamed for the first action that it refuses or that misses its tick, unless it is letting others
+//! through or the whole world is congested. Then it gets a few ticks of slack.
 
 use crate::{Instant, links::Blame};
 use hollowmere_protocol::{Action, ActionId, Fate, Receipt, Tick, api::Reason};
@@ -23,14 +23,14 @@ const OVERDRAFT: f32 = 4.0;
 const CREDIT_MAX: f32 = ALLOWANCE_BURST as f32 - OVERDRAFT;
 /// A gap between ticks that is this much longer than usual was a stall: the world has broken its promise of 2 s.
 const STALL: Duration = Duration::from_millis(1600);
-/// A stall, a refusal or a bad tick is forgotten after this many ticks.
+/// A stall, a refusal or a late action is forgotten after this many ticks.
 const MEMORY_TICKS: u32 = 10;
-/// For how many ticks without a receipt bad ones are borne from a witness that lets some actions through. Twice as
-/// many are borne from any while the world is congested: after a stall, or once `REFUSERS_MAX` in a row have refused.
+/// For how long an overdue action, or refusals without a receipt, are borne for each of two signs of an honest overload:
+/// the witness lets some actions through, and `OVERLOADED_MAX` others were overloaded before it. A stall counts as both.
 const SLACK_TICKS: u32 = 3;
-const REFUSERS_MAX: u32 = 2;
-/// So many bad ticks are borne from nobody. Another witness may have room, or this one may be throttling the player.
-const BAD_TICKS_MAX: u32 = 8;
+const OVERLOADED_MAX: u32 = 2;
+/// So many ticks with a refusal are borne from nobody. The witness may be throttling the player on purpose.
+const REFUSED_TICKS_MAX: u32 = 8;
 
 pub struct Pending {
     tick_length: Duration,
@@ -51,24 +51,24 @@ pub struct Pending {
     is_shedding: bool,
     /// Until this, the doors are clearing a stall's backlog.
     stalled_until: Instant,
-    /// How many witnesses were left in the present run of refusals.
-    refusers: u32,
+    /// When the present spell of refusals and late actions ends, unless there are more.
+    troubled_until: Instant,
+    /// How many witnesses that refused actions, or delivered them late, were left in this spell.
+    overloaded_count: u32,
     standing: Standing,
 }
 
-/// How the own witness has done in its present spell of bad ticks. Nothing that another witness did counts for it.
+/// How the own witness has done in the present spell of trouble. Nothing that another witness did counts for it.
 #[derive(Default)]
 struct Standing {
     /// Since the last tick.
     has_refused: bool,
     has_delivered: bool,
     /// In the whole spell.
-    is_refusing: bool,
     is_delivering: bool,
-    bad_ticks: u32,
-    bad_at: Instant,
-    /// The first bad tick since its last receipt.
-    failing_since: Option<Instant>,
+    refused_ticks: u32,
+    /// The first tick with a refusal since its last receipt.
+    refusing_since: Option<Instant>,
 }
 
 struct Waiting {
@@ -79,8 +79,10 @@ struct Waiting {
     give_up_at: Instant,
     /// `None` while it is held back.
     sent_at: Option<Instant>,
-    /// Whether a witness that was left or blamed has had it. Its receipt may then be the work of any witness.
-    has_moved: bool,
+    /// Whether another witness has had it too. Its receipt may then be the work of any witness.
+    is_shared: bool,
+    /// When a tick that should have held it did not.
+    late_since: Option<Instant>,
 }
 
 /// When a tick came.
@@ -104,7 +106,8 @@ impl Pending {
             refused_at: Instant::default(),
             is_shedding: false,
             stalled_until: Instant::default(),
-            refusers: 0,
+            troubled_until: Instant::default(),
+            overloaded_count: 0,
             standing: Standing::default(),
         }
     }
@@ -142,7 +145,8 @@ impl Pending {
                 half_life_at: now + (give_up_at - now) / 2,
                 give_up_at,
                 sent_at,
-                has_moved: false,
+                is_shared: false,
+                late_since: None,
             },
         );
         is_sent
@@ -172,23 +176,36 @@ impl Pending {
         released
     }
 
-    /// Those that were sent, and are still worth sending. They are paid for.
-    pub fn in_flight(&self, now: Instant) -> impl Iterator<Item = &Action> {
-        let is_in_flight = move |it: &&Waiting| it.sent_at.is_some() && now < it.give_up_at;
-        self.waiting.iter().filter(is_in_flight).map(|waiting| &waiting.action)
+    /// Second copies of the actions that are on their way, as far as the credit goes.
+    pub fn copy(&mut self, now: Instant) -> Vec<Action> {
+        let mut copies = Vec::new();
+        for waiting in &mut self.waiting {
+            if waiting.sent_at.is_some() && now < waiting.give_up_at && self.credit >= 1.0 {
+                self.credit -= 1.0;
+                waiting.is_shared = true;
+                copies.push(waiting.action.clone());
+            }
+        }
+        copies
     }
 
-    /// The own witness is another now, and is about to be sent all that is in flight.
-    pub fn handle_move(&mut self, now: Instant) {
+    /// The own witness is another now, and has seen none of the actions.
+    pub fn handle_move(&mut self) {
         // The refusals may have been that one witness's alone.
         self.rate = (self.rate * 2.0).min(RATE_MAX);
         self.credit = self.credit.max(self.rate);
         self.is_paused = false;
-        self.refusers += u32::from(std::mem::take(&mut self.standing).is_refusing);
-        for waiting in self.waiting.iter_mut().filter(|waiting| waiting.sent_at.is_some()) {
-            waiting.sent_at = Some(now);
-            waiting.has_moved = true;
+        let left = std::mem::take(&mut self.standing);
+        self.overloaded_count += u32::from(left.is_delivering || left.refused_ticks > 0);
+        for waiting in &mut self.waiting {
+            waiting.is_shared |= waiting.sent_at.take().is_some();
+            waiting.late_since = None;
         }
+    }
+
+    /// Whether no action was refused or late in the last few ticks.
+    pub fn is_calm(&self, now: Instant) -> bool {
+        now >= self.troubled_until
     }
 
     pub fn handle_refusal(&mut self, action: ActionId, reason: Reason, now: Instant) {
@@ -197,6 +214,10 @@ impl Pending {
         let is_copy = matches!(reason, Reason::Duplicate | Reason::NumberUsed);
         let Some(waiting) = waiting.filter(|_| !is_copy) else { return };
         let Some(sent_at) = waiting.sent_at.take() else { return };
+        waiting.late_since = None;
+        if now >= self.refused_at + MEMORY_TICKS * self.tick_length {
+            self.standing.refused_ticks = 0;
+        }
         self.standing.has_refused = true;
         self.refused_at = now;
         if matches!(reason, Reason::Busy | Reason::OverAllowance) {
@@ -222,7 +243,7 @@ impl Pending {
             // One tick proves no expiry after a gap.
             None | Some(Fate::Expired { .. }) => true,
             Some(fate) => {
-                self.standing.has_delivered |= !waiting.has_moved;
+                self.standing.has_delivered |= !waiting.is_shared;
                 settled(waiting.action.clone(), fate);
                 false
             }
@@ -253,48 +274,54 @@ impl Pending {
         if !is_rush {
             self.add_credit(now);
         }
-        let memory = MEMORY_TICKS * self.tick_length;
-        if now >= self.refused_at + memory {
-            self.refusers = 0;
-        }
 
         // The way from a player into a tick is shorter than the way from its boundary back to the player.
         // The bounds are for a wall clock that is wrong.
         let way_back =
             arrival.since_boundary.clamp(Duration::from_millis(500), Duration::from_secs(5));
-        let due = way_back * 9 / 5;
-        let is_overdue = |waiting: &Waiting| {
-            now < waiting.give_up_at && waiting.sent_at.is_some_and(|sent_at| now >= sent_at + due)
-        };
-        let has_refused = std::mem::take(&mut self.standing.has_refused);
-        let has_delivered = std::mem::take(&mut self.standing.has_delivered);
+        let mut is_late = false;
+        for waiting in self.waiting.iter_mut().filter(|waiting| now < waiting.give_up_at) {
+            if waiting.sent_at.is_some_and(|sent_at| now >= sent_at + way_back * 9 / 5) {
+                waiting.late_since.get_or_insert(now);
+                is_late = true;
+            }
+        }
+
         let standing = &mut self.standing;
-        if now >= standing.bad_at + memory {
+        let has_refused = std::mem::take(&mut standing.has_refused);
+        let has_delivered = std::mem::take(&mut standing.has_delivered);
+        if now >= self.troubled_until {
             *standing = Standing::default();
-        } else if has_delivered {
-            standing.is_delivering = true;
-            standing.failing_since = None;
+            self.overloaded_count = 0;
         }
-        if !has_refused && !self.waiting.iter().any(is_overdue) {
-            return None;
+        if has_refused || is_late {
+            self.troubled_until = now + MEMORY_TICKS * self.tick_length;
         }
-        standing.is_refusing |= has_refused;
-        standing.is_delivering |= has_delivered;
-        standing.bad_ticks += u32::from(!is_rush);
-        standing.bad_at = now;
-        let is_congested = now < self.stalled_until || self.refusers >= REFUSERS_MAX;
-        let slack_ticks =
-            SLACK_TICKS * if is_congested { 2 } else { standing.is_delivering.into() };
-        let blame_at = *standing.failing_since.get_or_insert(now) + slack_ticks * self.tick_length;
-        if now < blame_at && standing.bad_ticks < BAD_TICKS_MAX {
-            return None;
+        if has_delivered {
+            standing.is_delivering = now < self.troubled_until;
+            standing.refusing_since = None;
         }
-        // They are sent again even if the client cannot move.
-        for waiting in self.waiting.iter_mut().filter(|waiting| is_overdue(waiting)) {
-            waiting.sent_at = None;
-            waiting.has_moved = true;
+        let signs =
+            u32::from(standing.is_delivering) + u32::from(self.overloaded_count >= OVERLOADED_MAX);
+        let slack_ticks = SLACK_TICKS * if now < self.stalled_until { 2 } else { signs };
+        let is_unbearable = |since: Instant| now >= since + slack_ticks * self.tick_length;
+
+        let mut is_blamed = false;
+        if has_refused {
+            standing.refused_ticks += u32::from(!is_rush);
+            is_blamed = is_unbearable(*standing.refusing_since.get_or_insert(now))
+                || standing.refused_ticks >= REFUSED_TICKS_MAX;
         }
-        Some(if standing.is_refusing { Blame::Refusing } else { Blame::Swallowing })
+        // An action that is given up on here is sent again, even if the client cannot move.
+        for waiting in &mut self.waiting {
+            if waiting.late_since.take_if(|since| is_unbearable(*since)).is_some() {
+                waiting.sent_at = None;
+                waiting.is_shared = true;
+                is_blamed |= now < waiting.give_up_at;
+            }
+        }
+        let is_swallowing = standing.refused_ticks == 0 && slack_ticks == 0;
+        is_blamed.then_some(if is_swallowing { Blame::Swallowing } else { Blame::Overloaded })
     }
 
     fn add_credit(&mut self, now: Instant) {

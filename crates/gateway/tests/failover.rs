@@ -369,3 +369,45 @@ fn a_cheat_earns_no_patience_by_delivering_just_as_a_rival_is_opened() {
         }
     }
 }
+
+#[test]
+fn two_censors_in_a_row_cost_an_action_no_more_than_one() {
+    let mut town = Town::new(13, 1, 1);
+    town.act_every_ms = 0;
+    town.run(3500);
+    town.moods[0] = Mood::Censor;
+    town.people[0].act(&say("hello"), town.now).unwrap();
+    while town.people[0].rival().is_none() {
+        town.run(10);
+    }
+    town.moods[town.people[0].rival().unwrap()] = Mood::Censor;
+    assert!(matches!(town.finish()[..], [..=2400]));
+}
+
+#[test]
+fn a_witness_is_not_blamed_for_an_action_that_a_rival_lost() {
+    let mut town = Town::new(4, 1, 1);
+    town.act_every_ms = 0;
+    town.run(3500);
+    town.moods.fill(Mood::Censor);
+    town.moods[0] = Mood::Paused;
+    town.halted_until = town.now + 2800;
+    town.run(1600);
+    assert!(town.people[0].rival().is_some());
+    town.people[0].act(&say("hello"), town.now).unwrap();
+    town.run(400);
+    town.moods[0] = Mood::Honest;
+    assert!(matches!(town.finish()[..], [..=1800]));
+    assert_eq!((town.connects, &town.people[0].troubles[..]), (2, &[][..]));
+}
+
+#[test]
+fn lasting_trouble_of_any_kind_costs_eight_connections_and_then_one_in_twelve_seconds() {
+    for mood in [Mood::Censor, Mood::Busy, Mood::Paused, Mood::CutOff(Tick(5)), Mood::Stale(3)] {
+        let mut town = Town::new(13, 1, 1);
+        town.run(3500);
+        town.moods.fill(mood);
+        town.run(60_000);
+        assert!(town.connects <= 1 + 8 + 60 / 12, "{} connections", town.connects);
+    }
+}

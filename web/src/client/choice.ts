@@ -49,10 +49,12 @@ export class Choice {
     return url;
   }
 
-  /** The first in turn that may be nearer than the own witness, which is `roundTripMs` away. */
+  /** The first in turn that is known to be nearer than the own witness, which is `roundTripMs` away, or else may be. */
   worthProbing(own: string, roundTripMs: number): string | undefined {
     if (this.#probes >= PROBES_MAX) return undefined;
-    return this.#others(own).find((url) => isNearer(this.roundTripsMs.get(url) ?? -Infinity, roundTripMs));
+    const others = this.#others(own);
+    const known = others.find((url) => isNearer(this.roundTripsMs.get(url) ?? Infinity, roundTripMs));
+    return known ?? others.find((url) => !this.roundTripsMs.has(url));
   }
 
   /** Makes it the last in the round. */

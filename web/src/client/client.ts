@@ -71,7 +71,7 @@ export interface ActOptions {
   lifeTicks?: number;
 }
 
-type ClientEvents = Omit<StreamEvents, "verified" | "recalled" | "outlet"> & {
+type ClientEvents = Omit<StreamEvents, "verified" | "recalled" | "carrying"> & {
   tick: Tick;
   /** We were far behind, and will not be shown these ticks. */
   skipped: Ticks;
@@ -113,18 +113,19 @@ export class Client extends Emitter<ClientEvents> {
     stream.on("health", (health) => this.emit("health", health));
     stream.on("left", (left) => this.emit("left", left));
     stream.on("recalled", (recalled) => this.#handleRecalled(recalled));
-    stream.on("outlet", () => {
-      for (const action of this.#pending.handleMove(performance.now())) stream.submit(action);
-      this.#sendHeld();
+    stream.on("carrying", (submit) => {
+      for (const action of this.#pending.copy(performance.now())) submit(action);
     });
     stream.on("connected", (connected) => {
+      this.#pending.handleMove();
+      this.#sendHeld();
       this.#recallingSince = null;
       this.#askAboutGaps();
       this.emit("connected", connected);
     });
     stream.on("refused", (refused) => {
       this.#pending.handleRefusal(refused.action, refused.reason, performance.now());
-      if (refused.reason === "join_elsewhere") stream.complain("it takes no more joins from here");
+      if (refused.reason === "join_elsewhere") stream.blame({ why: "it takes no more joins from here" });
       this.emit("refused", refused);
     });
   }
@@ -227,7 +228,7 @@ export class Client extends Emitter<ClientEvents> {
   }
 
   #maySend({ body }: Action): boolean {
-    return this.#stream.canSubmit && body.expiry - LIFE_TICKS <= this.tick!.tick + 1 && !this.#gaps.mayHold(body);
+    return this.url !== undefined && body.expiry - LIFE_TICKS <= this.tick!.tick + 1 && !this.#gaps.mayHold(body);
   }
 
   #sendHeld(): void {
@@ -275,13 +276,12 @@ export class Client extends Emitter<ClientEvents> {
     if (record) this.#unrecorded = [];
 
     const [now, hasApplied] = [performance.now(), this.#settle(tick.tick, receipts)];
-    if (
-      this.#pending.handleTick(now, now - this.#tickAt, Date.now() - tick.boundaryMs, hasApplied, this.#stream.attempts)
-    ) {
-      this.#stream.complain("actions sent to it got no receipt");
-    } else if (now - (this.#recallingSince ?? now) >= RECALL_MS_MAX) {
-      this.#stream.complain("it did not find our receipts");
-    } else if (hasApplied && !this.#stream.isMoving) this.#stream.complain(null);
+    const blame = this.#pending.handleTick(now, now - this.#tickAt, Date.now() - tick.boundaryMs);
+    if (this.#pending.isCalm(now)) this.#stream.handleCalmTick();
+    if (blame) this.#stream.blame(blame);
+    else if (now - (this.#recallingSince ?? now) >= RECALL_MS_MAX) {
+      this.#stream.blame({ why: "it did not find our receipts" });
+    } else if (hasApplied && !this.#stream.isMoving) this.#stream.blame(null);
     this.#tickAt = now;
     if (!this.#stream.isMoving) this.#sendHeld();
     if (gap) this.emit("skipped", gap);
@@ -317,7 +317,7 @@ export class Client extends Emitter<ClientEvents> {
       if (hasReceipt) resolve(readFate(action, tick, fate));
       else if (action.body.expiry > this.tick!.tick || this.#gaps.mayHold(action.body)) continue;
       else resolve(readFate(action, action.body.expiry, { type: "expired" }));
-      this.#pending.remove(id, !hasReceipt, performance.now());
+      this.#pending.remove(id, !hasReceipt);
       hasApplied ||= hasReceipt;
     }
     return hasApplied;

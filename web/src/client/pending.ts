@@ -3,9 +3,13 @@
 // Every copy that is sent spends one credit, and credit comes only with ticks, so a halt is sent little. A "busy"
 // refusal halves the credit that a tick brings, which then grows back. A new action may overdraw, and one that was held
 // back may not: old actions get only what new ones leave.
+//
+// The own witness is blamed for the first action that it refuses or that misses its tick, unless it is letting others
+// through or the whole world is congested. Then it gets a few ticks of slack.
 
 import type { Hex } from "./borsh.ts";
 import type { Action, Reason } from "./protocol/layouts.ts";
+import type { Blame } from "./stream.ts";
 
 /** Credit for each tick. The most is a citizen's allowance. */
 const RATE_MAX = 4;
@@ -14,17 +18,18 @@ const RATE_MIN = 1 / 4;
 const GROWTH = 0.02;
 /** Together these are the allowance's burst. */
 const [CREDIT_MAX, OVERDRAFT] = [12, 4];
-/** A gap between ticks that is this much longer than usual was a stall. */
-const STALL_MS = 1_300;
-/** For this many ticks after a sign of congestion, a witness gets more time for each action. */
-const CONGESTED_TICKS = 10;
-/** How many ticks more: after a stall, or if the witness has let actions through, but late or only some. */
-const SLACK_TICKS_AFTER_STALL = 6;
+/** A gap between ticks that is this much longer than usual was a stall: the world has broken its promise of 2 s. */
+const STALL_MS = 1_600;
+/** A stall, a refusal or a late action is forgotten after this many ticks. */
+const MEMORY_TICKS = 10;
+/**
+ * For how long an overdue action, or refusals without a receipt, are borne for each of two signs of an honest overload:
+ * the witness lets some actions through, and `OVERLOADED_MAX` others were overloaded before it. A stall counts as both.
+ */
 const SLACK_TICKS = 3;
-/** After this many witnesses in a row, a refusal says more about the world than about the witness. */
-const ATTEMPTS_IN_HASTE = 3;
-/** A witness that lets some actions through is blamed after this many ticks with a refusal, unless they stop. */
-const THROTTLED_TICKS_MAX = 8;
+const OVERLOADED_MAX = 2;
+/** So many ticks with a refusal are borne from nobody. The witness may be throttling the player on purpose. */
+const REFUSED_TICKS_MAX = 8;
 
 export interface Entry {
   readonly id: Hex;
@@ -38,10 +43,22 @@ interface Progress {
   readonly halfLifeAt: number;
   /** Null while it is held back. */
   sentAt: number | null;
-  /** A tick that should have held it did not. */
-  isLate: boolean;
-  /** A stall has excused it once. A censor could fake one after another. */
-  wasStalled: boolean;
+  /** Whether another witness has had it too. Its receipt may then be the work of either. */
+  isShared: boolean;
+  /** When a tick that should have held it did not. */
+  lateSince: number | null;
+}
+
+/** How the own witness has done in the present spell of trouble. Nothing that another witness did counts for it. */
+class Standing {
+  /** Since the last tick. */
+  hasRefused = false;
+  hasDelivered = false;
+  /** In the whole spell. */
+  isDelivering = false;
+  refusedTicks = 0;
+  /** The first tick with a refusal since its last receipt. */
+  refusingSince: number | null = null;
 }
 
 const isHeld = ({ sentAt, giveUpAt }: Entry & Progress, now: number) => sentAt === null && now < giveUpAt;
@@ -57,18 +74,19 @@ export class Pending<T extends Entry> {
   /** One full door refuses many actions, and only those sent after this halve the rate again. */
   #halvedAt = -Infinity;
   #isPaused = false;
-  #isRefused = false;
-  #refusedTicks = 0;
-  #throttledTicks = 0;
   #refusedAt = -Infinity;
   /**
    * An action has expired since the backlog was last empty. Not all can be sent in time, so the newest go first, and
    * while doors refuse, none in the second half of its life: an overload then leaves little behind.
    */
   #isShedding = false;
-  #congestedUntil = 0;
   /** Until this, the doors are clearing a stall's backlog. */
   #stalledUntil = 0;
+  /** When the present spell of refusals and late actions ends, unless there are more. */
+  #troubledUntil = 0;
+  /** How many witnesses that refused actions, or delivered them late, were left in this spell. */
+  #overloadedCount = 0;
+  #standing = new Standing();
 
   constructor(readonly tickMs: number) {}
 
@@ -85,15 +103,15 @@ export class Pending<T extends Entry> {
       ...entry,
       halfLifeAt: (now + entry.giveUpAt) / 2,
       sentAt: isSent ? now : null,
-      isLate: false,
-      wasStalled: false,
+      isShared: false,
+      lateSince: null,
     });
     return isSent;
   }
 
-  remove(id: Hex, isExpired: boolean, now: number): void {
+  remove(id: Hex, isExpired: boolean): void {
     if (isExpired) this.#isShedding = true;
-    else if (this.#waiting.get(id)!.isLate || (this.#throttledTicks > 0 && this.#wasRefused(now))) this.#congest(now);
+    else this.#standing.hasDelivered ||= !this.#waiting.get(id)!.isShared;
     this.#waiting.delete(id);
   }
 
@@ -101,7 +119,7 @@ export class Pending<T extends Entry> {
   release(now: number, isSendable: (action: Action) => boolean): Action[] {
     const held = [...this.#waiting.values()].filter((waiting) => isHeld(waiting, now));
     if (held.length === 0) this.#isShedding = false;
-    const isCulling = this.#isShedding && this.#wasRefused(now);
+    const isCulling = this.#isShedding && now < this.#refusedAt + MEMORY_TICKS * this.tickMs;
     const routine = held.filter(({ isUrgent, halfLifeAt }) => !isUrgent && !(isCulling && now >= halfLifeAt));
     const released = [];
     for (const waiting of [...held.filter((it) => it.isUrgent), ...(this.#isShedding ? routine.reverse() : routine)]) {
@@ -114,80 +132,107 @@ export class Pending<T extends Entry> {
     return released;
   }
 
-  /** Actions go to another witness now. Returns those that were on their way, which are paid for. */
-  handleMove(now: number): Action[] {
+  /** Second copies of the actions that are on their way, as far as the credit goes. */
+  copy(now: number): Action[] {
+    const copies = [];
+    for (const waiting of this.#waiting.values()) {
+      if (waiting.sentAt === null || now >= waiting.giveUpAt || this.#credit < 1) continue;
+      this.#credit--;
+      waiting.isShared = true;
+      copies.push(waiting.action);
+    }
+    return copies;
+  }
+
+  /** The own witness is another now, and has seen none of the actions. */
+  handleMove(): void {
     // The refusals may have been that one witness's alone.
     this.#rate = Math.min(RATE_MAX, 2 * this.#rate);
     this.#credit = Math.max(this.#credit, this.#rate);
-    [this.#isPaused, this.#isRefused, this.#refusedTicks, this.#throttledTicks] = [false, false, 0, 0];
-    return [...this.#waiting.values()].flatMap((waiting) => {
-      waiting.isLate = false;
-      waiting.sentAt = waiting.sentAt !== null && now < waiting.giveUpAt ? now : null;
-      return waiting.sentAt === null ? [] : [waiting.action];
-    });
+    this.#isPaused = false;
+    if (this.#standing.isDelivering || this.#standing.refusedTicks > 0) this.#overloadedCount++;
+    this.#standing = new Standing();
+    for (const waiting of this.#waiting.values()) {
+      waiting.isShared ||= waiting.sentAt !== null;
+      waiting.sentAt = waiting.lateSince = null;
+    }
+  }
+
+  /** Whether no action was refused or late in the last few ticks. */
+  isCalm(now: number): boolean {
+    return now >= this.#troubledUntil;
   }
 
   handleRefusal(id: Hex, reason: Reason, now: number): void {
     const waiting = this.#waiting.get(id);
-    if (!waiting || waiting.sentAt === null || reason === "duplicate") return;
+    // With these two, another copy is ahead of this one.
+    if (!waiting || waiting.sentAt === null || reason === "duplicate" || reason === "number_used") return;
     if (reason === "busy" || reason === "over_allowance") {
-      if (waiting.sentAt > this.#halvedAt) [this.#rate, this.#halvedAt] = [Math.max(RATE_MIN, this.#rate / 2), now];
-      [this.#credit, this.#isPaused, this.#quietTicks] = [Math.min(0, this.#credit), true, 0];
+      if (waiting.sentAt > this.#halvedAt) {
+        this.#rate = Math.max(RATE_MIN, this.#rate / 2);
+        this.#halvedAt = now;
+      }
+      this.#credit = Math.min(0, this.#credit);
+      this.#isPaused = true;
+      this.#quietTicks = 0;
     }
-    waiting.sentAt = null;
-    if (!this.#wasRefused(now)) this.#refusedTicks = this.#throttledTicks = 0;
-    [this.#isRefused, this.#refusedAt] = [true, now];
+    waiting.sentAt = waiting.lateSince = null;
+    if (now >= this.#refusedAt + MEMORY_TICKS * this.tickMs) this.#standing.refusedTicks = 0;
+    this.#standing.hasRefused = true;
+    this.#refusedAt = now;
   }
 
-  /** Adds credit, and holds the actions that this tick should have settled. Returns whether the witness is to blame. */
-  handleTick(
-    now: number,
-    sinceLastMs: number,
-    sinceBoundaryMs: number,
-    hasApplied: boolean,
-    attempts: number,
-  ): boolean {
-    if (sinceLastMs > this.tickMs + STALL_MS) {
-      this.#stalledUntil = now + CONGESTED_TICKS * this.tickMs;
-      for (const waiting of this.#waiting.values()) {
-        if (waiting.sentAt !== null && !waiting.wasStalled) [waiting.sentAt, waiting.wasStalled] = [now, true];
-      }
-    }
-    if (hasApplied) this.#refusedTicks = 0;
-    const isCongested = hasApplied || now < this.#congestedUntil;
-    const slackTicks = now < this.#stalledUntil ? SLACK_TICKS_AFTER_STALL : isCongested ? SLACK_TICKS : 0;
-    let isBlamed = false;
-    if (now >= this.#creditedAt + this.tickMs / 2) {
-      if (!this.#isPaused) this.#rate = Math.min(RATE_MAX, this.#rate + GROWTH * (++this.#quietTicks) ** 2);
-      this.#credit = Math.min(this.#credit + this.#rate, Math.max(1, (CREDIT_MAX * this.#rate) / RATE_MAX));
-      if (this.#isRefused) {
-        if (!hasApplied) this.#refusedTicks++;
-        const borne = Math.max(slackTicks, attempts < ATTEMPTS_IN_HASTE ? 0 : SLACK_TICKS);
-        isBlamed = ++this.#throttledTicks >= THROTTLED_TICKS_MAX || this.#refusedTicks > borne;
-      }
-      [this.#creditedAt, this.#isPaused, this.#isRefused] = [now, false, false];
-    }
+  /** Adds credit, and judges the own witness. */
+  handleTick(now: number, sinceLastMs: number, sinceBoundaryMs: number): Blame | null {
+    const memoryMs = MEMORY_TICKS * this.tickMs;
+    if (sinceLastMs > this.tickMs + STALL_MS) this.#stalledUntil = now + memoryMs;
+    const isRush = now < this.#creditedAt + this.tickMs / 2;
+    if (!isRush) this.#addCredit(now);
 
     // The way from a player into a tick is shorter than the way from its boundary back to the player. The bounds are
     // for a wall clock that is wrong.
     const dueMs = 1.8 * Math.min(5_000, Math.max(500, sinceBoundaryMs));
-    const slackMs = slackTicks * this.tickMs;
+    const late = [...this.#waiting.values()].filter(
+      ({ sentAt, giveUpAt }) => sentAt !== null && now >= sentAt + dueMs && now < giveUpAt,
+    );
+    for (const waiting of late) waiting.lateSince ??= now;
+
+    const { hasRefused, hasDelivered } = this.#standing;
+    if (this.isCalm(now)) {
+      this.#standing = new Standing();
+      this.#overloadedCount = 0;
+    }
+    const standing = this.#standing;
+    standing.hasRefused = standing.hasDelivered = false;
+    if (hasRefused || late.length > 0) this.#troubledUntil = now + memoryMs;
+    if (hasDelivered) {
+      standing.isDelivering = !this.isCalm(now);
+      standing.refusingSince = null;
+    }
+    const signs = Number(standing.isDelivering) + Number(this.#overloadedCount >= OVERLOADED_MAX);
+    const slackMs = SLACK_TICKS * this.tickMs * (now < this.#stalledUntil ? 2 : signs);
+
+    let isBlamed = false;
+    if (hasRefused) {
+      if (!isRush) standing.refusedTicks++;
+      standing.refusingSince ??= now;
+      isBlamed = now >= standing.refusingSince + slackMs || standing.refusedTicks >= REFUSED_TICKS_MAX;
+    }
+    // An action that is given up on here is sent again, even if we cannot move.
     for (const waiting of this.#waiting.values()) {
-      if (waiting.sentAt === null || now < waiting.sentAt + dueMs) continue;
-      if (!waiting.isLate && hasApplied) this.#congest(now);
-      waiting.isLate = true;
-      if (now < waiting.sentAt + dueMs + slackMs) continue;
-      waiting.sentAt = null;
+      if (waiting.lateSince === null || now < waiting.lateSince + slackMs) continue;
+      waiting.sentAt = waiting.lateSince = null;
+      waiting.isShared = true;
       isBlamed ||= now < waiting.giveUpAt;
     }
-    return isBlamed;
+    const isSwallowing = standing.refusedTicks === 0 && slackMs === 0;
+    return isBlamed ? { why: "actions sent to it got no receipt", isSwallowing } : null;
   }
 
-  #wasRefused(now: number): boolean {
-    return now < this.#refusedAt + CONGESTED_TICKS * this.tickMs;
-  }
-
-  #congest(now: number): void {
-    this.#congestedUntil = now + CONGESTED_TICKS * this.tickMs;
+  #addCredit(now: number): void {
+    this.#creditedAt = now;
+    if (!this.#isPaused) this.#rate = Math.min(RATE_MAX, this.#rate + GROWTH * (++this.#quietTicks) ** 2);
+    this.#isPaused = false;
+    this.#credit = Math.min(this.#credit + this.#rate, Math.max(1, (CREDIT_MAX * this.#rate) / RATE_MAX));
   }
 }

@@ -1,14 +1,18 @@
 // Keeps one verified stream of ticks going, whichever witnesses die, stall or lie (docs/protocol.md, section 11).
 //
 // From one connection, a failed witness and a stalled world look alike. So when we doubt our own link we keep it, open
-// a rival, and take each tick from whichever brings it first. We move only on evidence: the own link closed or lied,
-// stayed behind the rival, or let no action through.
+// a rival, and take each tick from whichever brings it first. A rival that brings nothing is replaced. We move when the
+// own link closes, lies, stays behind the rival or lets no action through. If the own link keeps up, that is a tie and
+// the rival is closed, but the third rival in a row wins unless it is behind.
 //
-// While all is well and the own witness is far, the second link is a probe: it says no hello, and times one ping.
-// A probe that is nearer becomes a rival, and takes over once it has also kept up with a tick.
+// Every connection that trouble causes is paid for from one budget, which bounds what players add to that trouble.
+//
+// The second link can also be a probe, which says no hello and so gets no ticks. A probe times one ping to a witness
+// that may be nearer, or carries swallowed actions to one more witness.
 
 import { randomBytes } from "@noble/hashes/utils.js";
 import { check, decode, encode, Lie, type Hex } from "./borsh.ts";
+import { Budget } from "./budget.ts";
 import { Choice, isNearer, NEAR_MS } from "./choice.ts";
 import { Emitter } from "./emitter.ts";
 import type { Ticks } from "./gaps.ts";
@@ -32,30 +36,22 @@ const SILENCE_MS = 1_300;
 /** A tick is overdue this long after its boundary, and for each player up to `SPREAD_MS` later. */
 const OVERDUE_MS = 1_300;
 const SPREAD_MS = 1_000;
-/** The own link loses once it has been behind the rival for this long without a break. A shorter lead is a race. */
-const LEAD_MS = 1_000;
-/** How long a rival has to answer, and then again to do better. */
+/** How long a rival has to answer, then again to bring a tick, and how long it must stay ahead to win. */
 const TRIAL_MS = 1_000;
+/** The first rival after a silence gets this long, so that one connection outlasts a short pause of the whole world. */
 const TRIAL_MS_MAX = 3_000;
-/** The backoff after each rival in a row. A third of the witnesses may be bad, so the first few follow at once. */
-const RESTS_MS = [0, 0, 0, 0, 0, 500, 1_000, 3_000, 6_500];
 /**
- * Lateness opens no rival for this long after a sign that one witness is not its cause: a rival was no quicker, more
- * witnesses were tried than can be bad, or we have just moved from a slow one. Rivals would only add to the load.
+ * After a tie on late ticks or a move from a slow witness, lateness opens no rival for this long. The world or the
+ * player's line is slow, and a second stream would make it slower.
  */
 const STAY_MS = 6_500;
-/** If a second rival is no quicker either, the world is slow. Then, for this long, ticks may be `TRIAL_MS_MAX` later. */
-const PATIENT_MS = 30_000;
-/**
- * A rival that was no quicker may have been the own witness's accomplice. So a link that such rivals have excused in
- * this many spells of lateness is left for the next rival that answers, until the last spell is `EXCUSES_KEPT_MS` old.
- */
-const EXCUSES_MAX = 2;
-const EXCUSES_KEPT_MS = 600_000;
-/** A rival that takes this long to answer was stalled too. */
-const SLOW_GREETING_MS = 500;
-const SETTLED_MS = 15_000;
-const FAILURES_WITHOUT_WAIT = 6;
+/** A tie may have been staged with an accomplice, so a link gets only this many, each within `TIES_KEPT_MS` of the last. */
+const TIES_MAX = 2;
+const TIES_KEPT_MS = 120_000;
+/** When no witness answers we try this often, whatever the budget. */
+const RETRY_MS = 2_000;
+/** A new link sends this many more ticks before it may skip, so a run of bad witnesses costs the player no tick. */
+const SPARE_TICKS = 24;
 /** A busy moment delays one answer, so the own link gets this many pings before it counts as far. */
 const PINGS_MIN = 2;
 const FAR = "another witness is nearer";
@@ -89,11 +85,11 @@ export interface StreamEvents {
   verified: Verified;
   /** The answer to `recall`: all of the citizen's receipts in `tick`. */
   recalled: { from: number; tick: number; receipts: Receipt[] };
-  /** Actions now go to a witness that has seen none of them. */
-  outlet: undefined;
+  /** A second witness is to get a copy of each action that is on its way. */
+  carrying: (action: Action) => void;
   refused: { action: Hex; reason: Reason };
   health: Health;
-  /** A witness has taken over the stream. */
+  /** A witness has taken over the stream, and has seen none of the actions. */
   connected: { url: string };
   left: { url: string; why: string };
 }
@@ -106,12 +102,13 @@ interface Link {
   hasAnswered: boolean;
   /** How long it took to answer its hello. */
   greetingMs: number;
-  /** It has been heard again since. */
+  /** Whether it has been heard again since. */
   isLively: boolean;
-  /** A rival has been no quicker since this link's last timely tick. */
-  isExcused: boolean;
-  /** How many such spells have ended, and when the last one did. */
-  excuses: { count: number; at: number };
+  /** How many ties it has had, and when they will be forgotten. */
+  ties: number;
+  tiesKeptUntil: number;
+  /** Whether this second link gets a copy of the actions. A probe that does is closed once it has read them. */
+  isCarrying: boolean;
   /** The tick that it must send next, once that is known. */
   next: number | null;
   skipFrom: bigint;
@@ -122,6 +119,35 @@ interface Link {
   /** The shortest so far. Infinite until a ping is answered. */
   roundTripMs: number;
 }
+
+interface Rival {
+  link: Link;
+  trialMs: number;
+  trialEndsAt: number;
+  /** Since when it has been ahead of the own link without a break. */
+  aheadSince: number | null;
+  /** Whether the own link has sent a tick during the trial. */
+  hasOwnKeptUp: boolean;
+}
+
+/** Why any rival that is not behind is better than the own link. */
+export interface Blame {
+  why: string;
+  /** Whether actions were lost without any sign of an overload. */
+  isSwallowing?: boolean;
+}
+
+const onTrial = (link: Link, trialMs: number): Rival => ({
+  link,
+  trialMs,
+  trialEndsAt: link.heardAt + trialMs,
+  aheadSince: null,
+  hasOwnKeptUp: false,
+});
+const verdictAt = ({ aheadSince, trialEndsAt }: Rival) => (aheadSince === null ? trialEndsAt : aheadSince + TRIAL_MS);
+/** Whether a rival is on trial for being near. No other rival has been pinged. */
+const isOnTrialAsNearer = ({ link }: Rival) => link.pings > 0;
+const submitTo = (link: Link, action: Action) => link.socket.send(encode(Request, { type: "submit", action }));
 
 export class Stream extends Emitter<StreamEvents> {
   health: Health = "connecting";
@@ -137,30 +163,20 @@ export class Stream extends Emitter<StreamEvents> {
    */
   #isGaining = false;
   readonly #spreadMs = Math.random() * SPREAD_MS;
+  /** Our share of the longest waits, so that players fall out of step. */
+  readonly #haste = 1 - Math.random() / 4;
 
   #own: Link | null = null;
-  #rival: Link | null = null;
+  #rival: Rival | null = null;
   /** Never beside a rival. */
   #probe: Link | null = null;
   readonly #choice: Choice;
-  /** The link that actions go to: the own one, or a rival that is clearly in better health. */
-  #outlet: Link | null = null;
-  /** Why any rival that is not behind is better than the own link. */
-  #complaint: string | null = null;
-  #behindSince: number | null = null;
-  /** The rival that last led the own link by two ticks, and when. Once may be a race after a halt. */
-  #outrun: { by: Link; at: number } | null = null;
-  #trialEndsAt = 0;
-  /** The own link has kept up with this rival: it sent a tick and was not outrun, or it broke a silence. */
-  #hasKeptUp = false;
+  #blame: Blame | null = null;
+  readonly #budget: Budget;
+  /** When trouble last opened a connection. */
+  #openedAt: number | null = null;
   #stayUntil = 0;
-  #patientUntil = 0;
-  /** Rivals in a row, and links that broke since the last timely tick. */
-  #tries = 0;
-  #failures = 0;
-  #triedAt = 0;
-  #restUntil = 0;
-  /** Rivals that had nothing newer, since the last tick. */
+  /** Links that were given up since the last tick. */
   #opinions = 0;
   /** Until the first tick: the newest that a witness has proved, and how many were passed over as old. */
   #floor = 0;
@@ -179,6 +195,7 @@ export class Stream extends Emitter<StreamEvents> {
     super();
     this.#verifier = new Verifier(founding, follow);
     this.#choice = new Choice(gateways);
+    this.#budget = new Budget(gateways);
     this.#steer();
   }
 
@@ -186,22 +203,20 @@ export class Stream extends Emitter<StreamEvents> {
     return this.#own?.hasAnswered ? this.#own.url : undefined;
   }
 
-  get canSubmit(): boolean {
-    return this.#outlet !== null;
-  }
-
   /** Whether the actions that wait had better wait for the rival. */
   get isMoving(): boolean {
-    return this.#complaint !== null && this.#rival !== null;
+    return this.#blame !== null && this.#rival !== null && performance.now() < verdictAt(this.#rival);
   }
 
-  /** How many witnesses were tried in vain of late. */
-  get attempts(): number {
-    return this.#tries + this.#failures;
-  }
-
+  /** The own link gets every action, even while a rival carries them too. Only so can it be blamed for any that is lost. */
   submit(action: Action): void {
-    this.#outlet?.socket.send(encode(Request, { type: "submit", action }));
+    if (this.#own?.hasAnswered) submitTo(this.#own, action);
+    if (this.#rival?.link.isCarrying) submitTo(this.#rival.link, action);
+  }
+
+  /** No action has been in trouble of late, and a new tick has come. */
+  handleCalmTick(): void {
+    if (this.#lateTicks === 0) this.#budget.handleTick();
   }
 
   /** Does nothing between connections, or while a question is open: ask again on `connected` and `recalled`. */
@@ -211,9 +226,9 @@ export class Stream extends Emitter<StreamEvents> {
     this.#own.socket.send(encode(Request, { type: "recall", ...ticks }));
   }
 
-  /** Moves to the next witness that answers, as soon as the backoff allows. Null takes that back. */
-  complain(why: string | null): void {
-    this.#complaint = this.gateways.all().length > 1 ? why : null;
+  /** Moves to the next witness that answers, as soon as the budget allows. Null takes that back. */
+  blame(blame: Blame | null): void {
+    this.#blame = this.gateways.all().length > 1 ? blame : null;
     this.#steer();
   }
 
@@ -221,9 +236,9 @@ export class Stream extends Emitter<StreamEvents> {
     this.#isClosed = true;
     clearInterval(this.#timer);
     this.#own?.socket.close();
-    this.#rival?.socket.close();
+    this.#own = null;
+    this.#closeRival();
     this.#closeProbe();
-    this.#own = this.#rival = this.#outlet = null;
   }
 
   /** Ends the stream for good, since its reader cannot understand what was certified. */
@@ -233,19 +248,32 @@ export class Stream extends Emitter<StreamEvents> {
   }
 
   #open(now: number): void {
-    const url = this.#choice.next(this.#own?.url);
-    if (url === undefined) return;
-    if (now >= this.#triedAt + SETTLED_MS) this.#tries = 0;
+    const own = this.#own?.hasAnswered ? this.#own : null;
+    // An overdue tick can open the rival just before the silence would.
+    const followsSilence = own && this.#openedAt! <= own.heardAt && this.#isSilent(now + SILENCE_MS / 4);
+    // A slow line needs longer for any witness.
+    const trialMs = followsSilence
+      ? TRIAL_MS_MAX
+      : Math.min(TRIAL_MS_MAX, Math.max(TRIAL_MS, 4 * (own?.greetingMs ?? 0)));
     this.#closeProbe();
-    const link = this.#dial(url, now);
-    if (this.#own) this.#rival = link;
-    else this.#own = link;
-    this.#startTrial();
+    this.#closeRival();
+    const link = this.#dialNext(now);
+    if (!this.#own) this.#own = link;
+    else if (link) this.#rival = onTrial(link, trialMs);
+  }
+
+  /** The login is free. */
+  #dialNext(now: number): Link | null {
+    const url = this.#choice.next(this.#own?.url);
+    if (url === undefined) return null;
+    if (this.#openedAt !== null) this.#budget.spend(now);
+    this.#openedAt = now;
+    return this.#dial(url, now);
   }
 
   #dial(url: string, now: number): Link {
     const socket = (this.options.connect ?? connectWebSocket)(url, {
-      opened: () => (link === this.#probe ? this.#ping(link) : this.#greet(link)),
+      opened: () => (link === this.#probe ? this.#startProbe(link) : this.#greet(link)),
       closed: () => this.#fail(link, "the connection closed"),
       frame: (frame) => {
         let next: () => void;
@@ -269,8 +297,9 @@ export class Stream extends Emitter<StreamEvents> {
       hasAnswered: false,
       greetingMs: 0,
       isLively: false,
-      isExcused: false,
-      excuses: { count: 0, at: now },
+      ties: 0,
+      tiesKeptUntil: now,
+      isCarrying: false,
       next: null,
       skipFrom: 0n,
       asked: null,
@@ -278,7 +307,6 @@ export class Stream extends Emitter<StreamEvents> {
       pings: 0,
       roundTripMs: Infinity,
     };
-    this.#hasKeptUp = false;
     return link;
   }
 
@@ -295,6 +323,11 @@ export class Stream extends Emitter<StreamEvents> {
     this.#probe = this.#dial(url, now);
   }
 
+  #startProbe(link: Link): void {
+    if (link.isCarrying) this.emit("carrying", (action) => submitTo(link, action));
+    this.#ping(link);
+  }
+
   #ping(link: Link): void {
     // A number that a witness could guess, it could answer ahead of time.
     const number = new DataView(randomBytes(8).buffer).getBigUint64(0);
@@ -307,19 +340,15 @@ export class Stream extends Emitter<StreamEvents> {
     if (link.ping?.number === number) link.roundTripMs = Math.min(link.roundTripMs, performance.now() - link.ping.at);
     if (link !== this.#probe) return;
     const ownMs = this.#own?.roundTripMs ?? 0;
-    if (ownMs <= NEAR_MS || !isNearer(link.roundTripMs, ownMs)) {
+    if (link.isCarrying || ownMs <= NEAR_MS || !isNearer(link.roundTripMs, ownMs)) {
       this.#choice.roundTripsMs.set(link.url, link.roundTripMs);
       return this.#closeProbe();
     }
     this.#choice.sendBack(link.url);
-    [this.#rival, this.#probe, link.heardAt] = [link, null, performance.now()];
-    this.#startTrial();
+    link.heardAt = performance.now();
+    this.#rival = onTrial(link, TRIAL_MS_MAX);
+    this.#probe = null;
     this.#greet(link);
-  }
-
-  /** Whether a rival is on trial for being near. No other rival has been pinged. */
-  #isRivalNearer(): boolean {
-    return this.#rival !== null && this.#rival.pings > 0;
   }
 
   #closeProbe(): void {
@@ -329,15 +358,13 @@ export class Stream extends Emitter<StreamEvents> {
 
   #greet(link: Link): void {
     link.next = this.#newest && this.#newest.tick + 1;
-    // Each witness that was tried in vain adds three ticks, so that a run of bad ones costs the player no tick.
-    const spareTicks = 3 * Math.min(8, this.attempts);
-    link.skipFrom = this.options.everyTick ? EVERY_TICK : BigInt((link.next ?? 0) + spareTicks);
+    link.skipFrom = this.options.everyTick ? EVERY_TICK : BigInt(link.next === null ? 0 : link.next + SPARE_TICKS);
     link.socket.send(encode(Request, this.#verifier.hello(link.skipFrom)));
   }
 
   /** Checks a reply and returns what to do about it, so that a listener's error is never taken for a lie. */
   #handleReply(link: Link, reply: Reply): () => void {
-    if (link === this.#probe && reply.type !== "pong") return () => this.#closeProbe();
+    if (link === this.#probe && reply.type !== "pong" && reply.type !== "refusal") return () => this.#closeProbe();
     switch (reply.type) {
       case "pong":
         return () => this.#handlePong(link, reply.number);
@@ -349,7 +376,7 @@ export class Stream extends Emitter<StreamEvents> {
         return () => this.#fail(link, `it said goodbye: ${reply.reason}`);
       case "refusal": {
         const { action, reason } = reply;
-        return () => action && link === this.#outlet && this.emit("refused", { action, reason });
+        return () => action && link === this.#own && this.emit("refused", { action, reason });
       }
       case "recalled": {
         const [{ asked }, { tick }] = [link, reply.certificate.header];
@@ -361,26 +388,28 @@ export class Stream extends Emitter<StreamEvents> {
     }
   }
 
+  /** If the rival was stalled as well, the whole world has paused, and its backlog should be streamed only once. */
   #handleWaking(): void {
-    this.#hasKeptUp = true;
-    const rival = this.#rival;
-    if (!rival || (rival.hasAnswered ? rival.greetingMs : performance.now() - rival.heardAt) < SLOW_GREETING_MS) return;
-    this.#endTrial();
+    const link = this.#rival?.link;
+    if (link && (link.hasAnswered ? link.greetingMs : performance.now() - link.heardAt) >= TRIAL_MS / 2)
+      this.#tie(true);
   }
 
   #handleStatus(link: Link, newest: number): void {
+    const now = performance.now();
     if (!link.hasAnswered) {
-      link.greetingMs = performance.now() - link.heardAt;
-      [link.hasAnswered, link.heardAt] = [true, performance.now()];
-      if (link === this.#own) this.#join();
-      else this.#startTrial();
+      link.greetingMs = now - link.heardAt;
+      link.hasAnswered = true;
+      link.heardAt = now;
+      if (link === this.#rival?.link) this.#rival.trialEndsAt = now + this.#rival.trialMs;
+      else this.emit("connected", { url: link.url });
     }
-    if (link !== this.#rival) return;
-    const isNear = newest + 1 >= (this.#newest?.tick ?? 0);
-    if (!this.url) this.#promote();
-    else if (isNear && this.#complaint) this.#promote(this.#complaint);
-    else if (isNear && this.#excuseCount() >= EXCUSES_MAX) this.#promote();
-    else if (isNear && this.#isSilent()) this.#setOutlet(link);
+    if (link !== this.#rival?.link) return;
+    const isLevel = newest + 1 >= (this.#newest?.tick ?? 0);
+    if (!this.url) this.#leaveSlow();
+    else if (isLevel && this.#blame) this.#leaveBlamed(this.#blame);
+    else if (isLevel && this.#tieCount() >= TIES_MAX) this.#leaveSlow();
+    else if (isLevel && this.#isSilent()) this.#startCarrying(link);
   }
 
   #handleUpdate(link: Link, update: Update): () => void {
@@ -415,8 +444,8 @@ export class Stream extends Emitter<StreamEvents> {
       [this.#newest, this.#tickAt] = [certified, performance.now()];
       this.#lateTicks = ageMs < OVERDUE_MS ? 0 : this.#lateTicks + 1;
       // The other link's hello no longer says what we hold.
-      if ((!last || isBare) && link === this.#rival) this.#promote();
-      else if (!last || isBare) this.#endTrial();
+      if ((!last || isBare) && link !== this.#own) this.#leaveSlow();
+      else if (!last || isBare) this.#closeRival();
       this.emit("verified", verified);
       this.#compare(link);
       this.#opinions = 0;
@@ -427,38 +456,23 @@ export class Stream extends Emitter<StreamEvents> {
   /** `link` has just sent a tick. */
   #compare(link: Link): void {
     if (!this.#own) return;
-    const isAbreast = link.next! > this.#newest!.tick && performance.now() <= this.#tickAt + NEAR_MS;
-    if (link === this.#rival && this.#isRivalNearer() && isAbreast) return this.#replaceOwn(this.#complaint ?? FAR);
-    const lag = this.#newest!.tick + 1 - (this.#own.next ?? 0);
-    if (link === this.#own && this.#outrun?.by !== this.#rival) this.#hasKeptUp = true;
-    if (lag <= 0) {
-      this.#behindSince = null;
-      if (Date.now() - this.#newest!.boundaryMs >= OVERDUE_MS) return;
-      this.#failures = 0;
-      const isAtEase = !this.#complaint && !this.#isRivalNearer();
-      // This earns no backoff, or a cheat would deliver whenever a rival is due, and be late in between.
-      if (isAtEase && this.#rival && this.#excuseCount() < EXCUSES_MAX) this.#closeRival();
-      if (isAtEase && !this.#rival) this.#search(this.#own);
-      if (this.#own.isExcused) this.#own.excuses = { count: this.#excuseCount() + 1, at: performance.now() };
-      this.#own.isExcused = false;
-    } else if (link === this.#rival) {
-      this.#behindSince ??= performance.now();
-      if (lag < 2) return;
-      this.#setOutlet(link);
-      const earlier = this.#outrun;
-      this.#outrun = { by: link, at: performance.now() };
-      if (earlier && earlier.by !== link && performance.now() < earlier.at + SETTLED_MS) this.#promote();
-    }
+    const [now, newest, rival] = [performance.now(), this.#newest!, this.#rival];
+    const lag = newest.tick + 1 - (this.#own.next ?? 0);
+    const isAtEase = lag <= 0 && Date.now() - newest.boundaryMs < OVERDUE_MS && !this.#blame;
+    if (!rival) return isAtEase ? this.#search(this.#own) : undefined;
+    rival.hasOwnKeptUp ||= link === this.#own;
+    rival.aheadSince = lag > 0 ? (rival.aheadSince ?? now) : null;
+    if (isOnTrialAsNearer(rival)) {
+      const isAbreast = link === rival.link && link.next! > newest.tick && now <= this.#tickAt + NEAR_MS;
+      if (isAbreast) this.#moveOn(this.#blame?.why ?? FAR);
+    } else if (lag >= 2) this.#startCarrying(rival.link);
+    else if (isAtEase && this.#tieCount() < TIES_MAX) this.#tie(false);
   }
 
   #fail(link: Link, why: string): void {
     if (link === this.#probe) return this.#closeProbe();
     this.#choice.roundTripsMs.set(link.url, Infinity);
-    // With a link that still answers, there is less hurry.
-    const doublingsMax = link !== this.#own && this.url ? 6 : 4;
-    const beyond = ++this.#failures - FAILURES_WITHOUT_WAIT;
-    this.#restFor(beyond < 0 ? 0 : 125 << Math.min(beyond, doublingsMax));
-    if (link === this.#own) this.#replaceOwn(why);
+    if (link === this.#own) this.#moveOn(why);
     else this.#closeRival();
     this.#steer();
   }
@@ -473,28 +487,36 @@ export class Stream extends Emitter<StreamEvents> {
     this.#reportHealth();
   }
 
-  /** Ends a rival's trial that is over, and opens a link if one is needed. */
+  /** Judges a rival whose trial is over, and opens a link if one is needed. */
   #steer(): void {
-    const now = performance.now();
-    if (this.#rival && now >= (this.#behindSince === null ? this.#trialEndsAt : this.#behindSince + LEAD_MS)) {
-      if (this.#behindSince !== null || (this.#rival.isLively && this.#isSilent())) this.#promote();
-      else this.#endTrial();
+    const [now, rival] = [performance.now(), this.#rival];
+    if (this.#isClosed || (rival && now < verdictAt(rival))) return;
+    if (rival) {
+      // A rival that fell silent after its answer is no better, and a move would lose the own link's place.
+      if (rival.aheadSince !== null || (rival.link.isLively && this.#isSilent())) return this.#leaveSlow();
+      if (isOnTrialAsNearer(rival) || (rival.hasOwnKeptUp && this.#blame)) this.#closeRival();
+      else if (rival.hasOwnKeptUp) this.#tie(true);
     }
-    const graceMs = now < this.#patientUntil ? TRIAL_MS_MAX : 0;
-    const isLate = now >= this.#stayUntil && (this.#isSilent(graceMs) || this.#isOverdue(graceMs));
-    const isDoubted = this.url === undefined ? this.#isSilent() : isLate || this.#complaint !== null;
-    if (isDoubted && !this.#rival && now >= this.#restUntil && !this.#isClosed) this.#open(now);
+    if (this.#wantsLink(now)) this.#open(now);
   }
 
-  #excuseCount(): number {
-    return this.#own && performance.now() < this.#own.excuses.at + EXCUSES_KEPT_MS ? this.#own.excuses.count : 0;
+  /** A rival that has brought nothing stays until the next can be paid for. In a halt it costs only heartbeats. */
+  #wantsLink(now: number): boolean {
+    const isPaid = this.#budget.holds(1, now);
+    if (!this.url) return this.#isSilent() && (isPaid || now >= this.#openedAt! + RETRY_MS * this.#haste);
+    const isLate = now >= this.#stayUntil && (this.#isSilent() || this.#isOverdue());
+    return isPaid && (isLate || this.#blame !== null);
   }
 
-  #isSilent(graceMs = 0): boolean {
-    return !this.#own || performance.now() - this.#own.heardAt >= SILENCE_MS + graceMs;
+  #tieCount(): number {
+    return this.#own && performance.now() < this.#own.tiesKeptUntil ? this.#own.ties : 0;
   }
 
-  #isOverdue(graceMs: number): boolean {
+  #isSilent(at = performance.now()): boolean {
+    return !this.#own || at - this.#own.heardAt >= SILENCE_MS;
+  }
+
+  #isOverdue(): boolean {
     const { tick_ms } = this.founding.record;
     const quietMs = performance.now() - this.#tickAt - tick_ms;
     const lateMs = this.#newest ? Date.now() - this.#newest.boundaryMs - tick_ms : 0;
@@ -502,77 +524,58 @@ export class Stream extends Emitter<StreamEvents> {
     const patienceMs = OVERDUE_MS + (this.#lateTicks >= 3 ? 0 : this.#spreadMs);
     // While ticks come faster than the world makes them, another witness would be no help.
     const isFed = quietMs + tick_ms < (this.#isGaining ? OVERDUE_MS : tick_ms / 2);
-    return !isFed && Math.max(quietMs, lateMs) > patienceMs + graceMs;
+    return !isFed && Math.max(quietMs, lateMs) > patienceMs;
   }
 
-  /** After a silence the first rival gets the longest, so that one connection outlasts a pause of the whole world. */
-  #startTrial(): void {
-    // An overdue tick can open the rival just before the silence would.
-    const followsSilence = this.#tries === 0 && this.#isSilent(-SILENCE_MS / 4);
-    const leastMs = followsSilence || this.#isRivalNearer() ? TRIAL_MS_MAX : TRIAL_MS;
-    this.#trialEndsAt = performance.now() + Math.min(TRIAL_MS_MAX, Math.max(leastMs, 4 * this.#own!.greetingMs));
+  #startCarrying(link: Link): void {
+    if (link.isCarrying) return;
+    link.isCarrying = true;
+    this.emit("carrying", (action) => submitTo(link, action));
   }
 
-  #promote(complaint?: string): void {
-    this.#rest(this.url !== undefined && !complaint);
-    this.#replaceOwn(complaint ?? (this.#isSilent() ? "it went silent" : "another witness has newer ticks"));
+  /** A tie on a timely tick earns no stay, or a cheat would deliver whenever a rival is due, and be late in between. */
+  #tie(isLate: boolean): void {
+    this.#closeRival();
+    this.#own!.ties = this.#tieCount() + 1;
+    this.#own!.tiesKeptUntil = performance.now() + TIES_KEPT_MS;
+    if (isLate) this.#stayUntil = performance.now() + STAY_MS * this.#haste;
   }
 
-  #replaceOwn(why: string): void {
+  #leaveSlow(): void {
+    if (this.url) this.#stayUntil = performance.now() + STAY_MS * this.#haste;
+    this.#moveOn(this.#isSilent() ? "it went silent" : "another witness has newer ticks");
+  }
+
+  /**
+   * Where one witness swallows actions, a third of the others may too, and each would cost the player two more ticks.
+   * So a probe takes the actions to one more at once.
+   */
+  #leaveBlamed({ why, isSwallowing }: Blame): void {
+    this.#moveOn(why);
+    const now = performance.now();
+    if (!isSwallowing || this.#isClosed || this.#rival || !this.#budget.hasSpare(now)) return;
+    this.#probe = this.#dialNext(now);
+    if (this.#probe) this.#probe.isCarrying = true;
+  }
+
+  /** Closes the own link. The rival takes its place, if there is one. */
+  #moveOn(why: string): void {
     const old = this.#own!;
     old.socket.close();
     if (why === FAR) this.#choice.roundTripsMs.set(old.url, old.roundTripMs);
     else if (old.hasAnswered) this.#choice.handleDeparture(old.url);
-    [this.#own, this.#rival, this.#complaint, this.#behindSince, this.#outrun] = [this.#rival, null, null, null, null];
-    if (this.#outlet === old) this.#outlet = null;
-    this.emit("left", { url: old.url, why });
-    if (this.url) this.#join();
-  }
-
-  #join(): void {
-    const own = this.#own!;
-    this.#setOutlet(own);
-    this.emit("connected", { url: own.url });
-  }
-
-  #endTrial(): void {
-    if (!this.#rival) return;
-    if (this.#isRivalNearer()) return this.#closeRival();
-    this.#closeRival();
-    this.#own!.isExcused = true;
-    if (this.#hasKeptUp && this.#tries > 0) this.#patientUntil = performance.now() + PATIENT_MS;
-    this.#rest(this.#hasKeptUp || this.#opinions >= this.#badMax());
-  }
-
-  /** What went to the rival is not sent again: it is probably in that witness's lane. */
-  #closeRival(): void {
-    this.#rival?.socket.close();
-    [this.#rival, this.#behindSince, this.#outlet] = [null, null, this.url ? this.#own : null];
+    this.#own = this.#rival?.link ?? null;
+    this.#rival = this.#blame = null;
     this.#opinions++;
+    this.emit("left", { url: old.url, why });
+    if (this.url) this.emit("connected", { url: this.url });
   }
 
-  #setOutlet(link: Link): void {
-    if (this.#outlet === link) return;
-    this.#outlet = link;
-    this.emit("outlet", undefined);
-  }
-
-  /** How many gateways may be cut off, or cheat, while the world goes on: all but the honest part of a quorum. */
-  #badMax(): number {
-    const { witnesses, quorum } = this.founding.record;
-    return Math.max(witnesses.length, this.gateways.all().length) - (2 * quorum - witnesses.length);
-  }
-
-  #rest(stays: boolean): void {
-    if (stays) this.#stayUntil = performance.now() + STAY_MS * (1 - Math.random() / 4);
-    this.#tries = Math.min(RESTS_MS.length - 1, this.#tries + 1);
-    this.#triedAt = performance.now();
-    this.#restFor(RESTS_MS[this.#tries]!);
-  }
-
-  /** Up to a quarter less, so that players fall out of step. */
-  #restFor(waitMs: number): void {
-    this.#restUntil = performance.now() + waitMs * (1 - Math.random() / 4);
+  #closeRival(): void {
+    if (!this.#rival) return;
+    this.#rival.link.socket.close();
+    this.#rival = null;
+    this.#opinions++;
   }
 
   #opinionsWanted(): number {
@@ -582,8 +585,7 @@ export class Stream extends Emitter<StreamEvents> {
   #reportHealth(): void {
     const quietMs = performance.now() - this.#tickAt - this.founding.record.tick_ms;
     const isAnswered = this.url !== undefined && !this.#isSilent();
-    const hasAskedAround =
-      this.#opinions + (isAnswered ? 0 : this.#failures) >= Math.min(this.#opinionsWanted(), this.#badMax());
+    const hasAskedAround = this.#opinions >= this.#opinionsWanted() || !this.#budget.holds(1, performance.now());
     let health = this.health;
     if (quietMs > HALT_MS && hasAskedAround && !isAnswered) health = "unreachable";
     else if (!this.#newest) health = "connecting";

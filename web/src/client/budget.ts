@@ -1,0 +1,38 @@
+// A token bucket of connections, which bounds what a player adds to any trouble (docs/protocol.md, section 11).
+
+import type { Gateways } from "./gateways.ts";
+
+/** If a third of 64 witnesses are bad, one client in 90,000 meets the own one and this many more in a row. */
+const CAPACITY_MAX = 8;
+/** The time that earns one connection. In a halt or an overload nothing else does. */
+const PRICE_MS = 12_000;
+/** Ten ticks in which all is well earn one as well. */
+const TICKS_PER_CONNECTION = 10;
+
+export class Budget {
+  #fullAt = -Infinity;
+
+  constructor(readonly gateways: Gateways) {}
+
+  /** A halt is no reason to ask the same few witnesses again and again. */
+  get #capacity(): number {
+    return Math.min(CAPACITY_MAX, Math.max(CAPACITY_MAX / 2, this.gateways.all().length));
+  }
+
+  holds(count: number, now: number): boolean {
+    return now >= this.#fullAt - PRICE_MS * (this.#capacity - count);
+  }
+
+  /** Half of the budget is kept for changing witness. */
+  hasSpare(now: number): boolean {
+    return this.holds(Math.floor(this.#capacity / 2), now);
+  }
+
+  spend(now: number): void {
+    this.#fullAt = Math.min(Math.max(this.#fullAt, now) + PRICE_MS, now + PRICE_MS * this.#capacity);
+  }
+
+  handleTick(): void {
+    this.#fullAt -= PRICE_MS / TICKS_PER_CONNECTION;
+  }
+}
