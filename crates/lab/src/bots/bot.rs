@@ -112,6 +112,10 @@ impl Bot {
         self.witness
     }
 
+    pub fn has_logged_on(&self) -> bool {
+        self.player.is_some()
+    }
+
     /// Whether it is logged in, and a citizen.
     pub fn is_ready(&self) -> bool {
         self.player.is_some() && !self.is_behind

@@ -13,7 +13,7 @@ use crate::bots::{
     record::Kind,
 };
 
-/// Actions wait this long into a phase for its bots to log on, with their clocks running.
+/// While bots are logging on, actions wait for them until this long into a phase, with their clocks running.
 const RAMP_PATIENCE_MS: u64 = 10_000;
 
 impl Troupe {
@@ -89,7 +89,7 @@ impl Troupe {
                 self.retry_ms = now_ms + 10;
                 // Beyond that the schedule asks for more than two a tick of all, and goes unsent.
                 let began_ms = self.plan.span(due.phase).map_or(0, |span| span.start);
-                if now_ms > began_ms + RAMP_PATIENCE_MS {
+                if now_ms > began_ms + RAMP_PATIENCE_MS || !self.is_logging_on() {
                     let stale = |due: &Due| due.at_ms + self.plan.tick_ms() < now_ms;
                     self.backlog.drain(..self.backlog.partition_point(stale));
                 }
@@ -98,6 +98,10 @@ impl Troupe {
             self.backlog.pop_front();
             self.act(number, due);
         }
+    }
+
+    fn is_logging_on(&self) -> bool {
+        !self.logins.is_empty() || self.bots.iter().flatten().any(|bot| !bot.has_logged_on())
     }
 
     pub(super) fn release(&mut self, number: u32, held_ms: u64, at_ms: u64) {
