@@ -39,10 +39,8 @@ def dear_verb(chance):
 
 
 def area_of(record):
-    """Reads no further than the walk's end, since the records in vectors/protocol.json have no more."""
-    r = Reader(record)
-    _kind, _name = r.tag(1), r.bytes()
-    return bytes([r.uint(2) // 32, r.uint(2) // 32])
+    """None for an entity that is nowhere."""
+    return Reader(record).option(lambda r: r.take(2))
 
 
 def coins_gained(outcome):
@@ -59,28 +57,28 @@ def coins_in_bag(record):
     return Citizen.read(record).coins if record else 0
 
 
-class Citizen(namedtuple("Citizen", "name walk speech coins acted_at windows")):
-    """A record. Each key's window is its `highest`, and its `used` as one number."""
+class Citizen(namedtuple("Citizen", "parts coins acted_at windows")):
+    """A record. Each part is the tick in which it fades, if any, and a sight.
+    Each key's window is its `highest`, and its `used` as one number."""
 
     @staticmethod
     @cache
     def read(record):
         r = Reader(record)
-        _kind, name, walk, speech = r.tag(1), r.bytes(), r.take(10), r.option(lambda r: (r.uint(4), r.bytes()))
-        _healed_at, coins, _other_goods, _plot = r.uint(4), r.uint(8), r.take(96), r.option(lambda r: r.uint(4))
-        _vaults, _has_earned, _spent, acted_at = r.uint(4), r.tag(2), r.uint(1), r.uint(8)
+        _area = r.option(lambda r: r.take(2))
+        parts = [(r.option(lambda r: r.uint(8)), r.take(r.uint(1))) for _ in range(r.uint(1))]
+        body = Reader(r.take(r.uint(2)))
+        _kind, _healed_at, coins = body.tag(1), body.uint(4), body.uint(8)
+        _spent, acted_at, _has_earned = r.uint(1), r.uint(8), r.tag(2)
         keys = r.list(lambda r: (r.take(32), r.tag(2), r.option(lambda r: r.uint(8)), r.uint(8), r.uint(64)))
-        return Citizen(name, walk, speech, coins, acted_at, {key: (highest, used) for key, _, _, highest, used in keys})
+        return Citizen(parts, coins, acted_at, {key: (highest, used) for key, _, _, highest, used in keys})
 
     def sights(self, citizen, now):
         """Its entries in its area's scene, by part. A resting citizen has none, and speech fades."""
         look = max(0, now - (now - citizen) % 32)
         if not self.acted_at or look - self.acted_at >= 300:
             return {}
-        sights = {0: b"\0" + self.walk, 1: b"\4" + sized(self.name)}
-        if self.speech and look - self.speech[0] < 20:
-            sights[2] = pack("<BI", 5, self.speech[0]) + sized(self.speech[1])
-        return sights
+        return {part: sight for part, (until, sight) in enumerate(self.parts) if sight and (until is None or look < until)}
 
 
 def window(numbers):

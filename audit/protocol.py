@@ -88,6 +88,7 @@ def world_id(founding):
         listed([pack("<H", leader) for leader in founding["leaders"]]),
         pack("<Q", int(world["seed"])),
         pack("<6I", *(world[k] for k in ("citizens", "citizen_slots", "entities", "state_mb", "areas_per_side", "joins_per_tick"))),
+        sized(founding["game"].encode()) + sized(founding["game_params"].encode()),
         bytes.fromhex(founding["first_state"]["entities"] + founding["first_state"]["scenes"]),
     ]))
 

@@ -356,7 +356,7 @@ test("a page that is older than the rules says so, and shows nothing stale as li
   // The page as it would be had it been built before the last kind of outcome was added.
   let isOld = true;
   const host = await hostPage({ world: dev.id, witnesses: dev.witnesses.map(({ url }) => url) }, (text) =>
-    isOld ? text.replace(",keys_changed:{}", "") : text,
+    isOld ? text.replace(/,account:\{result:[^}]*\}/, "") : text,
   );
   onTestFinished(host.close);
   const ada = await enter("Ada", `${host.url}/game/`);

@@ -160,7 +160,9 @@ describe("the rules", () => {
     if (value instanceof Uint8Array) return toHex(value);
     if (Array.isArray(value)) return value.map(asJson);
     if (value === null || typeof value !== "object") return value;
-    const { type, ...fields } = value;
+    const { type, allowance, has_earned, keys, ...fields } = value;
+    if (keys)
+      Object.assign(fields, type ? { account: { allowance, has_earned, keys } } : { allowance, has_earned, keys });
     const entries = Object.entries(fields).filter(([, field]) => !("coin" in fields) || field !== 0);
     const json = Object.fromEntries(entries.map(([name, field]) => [name, asJson(field)]));
     if ("scroll" in json)
@@ -171,6 +173,7 @@ describe("the rules", () => {
   }
 
   const codecs = {
+    account_verbs: rules.Verb,
     verbs: rules.Verb,
     outcomes: rules.Outcome,
     records: rules.EntityRecord,
@@ -182,6 +185,14 @@ describe("the rules", () => {
     for (const { bytes, value } of vectors[name]) {
       expect(asJson(read(codec, bytes))).toEqual(value);
       expect(toHex(encode(codec, read(codec, bytes)))).toBe(bytes);
+    }
+  });
+
+  test("the engine's outcomes are read as a change of keys or a failure", () => {
+    expect(vectors.account_outcomes).toHaveLength(8);
+    for (const { bytes, value } of vectors.account_outcomes) {
+      const expected = value === "keys_changed" ? { type: value } : { type: "failed", failure: value };
+      expect(read(rules.Outcome, bytes)).toEqual(expected);
     }
   });
 

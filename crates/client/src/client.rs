@@ -10,11 +10,11 @@ use crate::{
 use bytes::Bytes;
 use hollowmere_protocol::{
     Action, Fate, Founding, Receipt, Tick,
+    account::AccountVerb,
     api::{self, Follow, Hello, Reason, Recalled, Refusal, Reply, Request, Resume, Update},
     decode, encode,
     keys::SecretKey,
 };
-use hollowmere_rules::Verb;
 use std::{collections::VecDeque, ops::Range, sync::Arc, time::Duration};
 
 /// A tick that is not here this long after its boundary is worth asking another witness for.
@@ -613,8 +613,5 @@ fn has_begun(action: &Action, last: Tick) -> bool {
 
 /// A change of keys goes before all else, since a thief may be using the old one.
 fn changes_keys(verb: &[u8]) -> bool {
-    matches!(
-        Verb::decode(verb),
-        Some(Verb::AddKey { .. } | Verb::RevokeKey { .. } | Verb::ReplaceKey { .. })
-    )
+    AccountVerb::decode(verb).is_some_and(|verb| !matches!(verb, AccountVerb::Join { .. }))
 }

@@ -6,8 +6,11 @@
 //! passes one over, each tick is asked for by itself, and then it cannot. The same is done
 //! from the start where the records cannot list the gap's numbers, since a window slid past some or was forgotten.
 
-use hollowmere_protocol::{Action, Receipt, Tick, keys::PublicKey};
-use hollowmere_rules::{Citizen, Key, Window};
+use hollowmere_protocol::{
+    Action, Receipt, Tick,
+    account::{Account, Key, Window},
+    keys::PublicKey,
+};
 use std::{collections::BTreeSet, ops::Range};
 
 /// In a longer gap only the client's own actions are looked for, so no gap costs more than this one.
@@ -47,7 +50,7 @@ impl Gaps {
         pending: impl Iterator<Item = &'a Action>,
     ) {
         let (before, after) = (keys(before).unwrap_or_default().0, keys(after));
-        // The rules forget a used number only in an action that comes more than an action's life later.
+        // An account forgets a used number only in an action that comes more than an action's life later.
         let kept =
             after.as_ref().filter(|(_, acted_at)| *acted_at <= gap.start + Action::LIFE_TICKS);
         let kept = kept.map(|(keys, _)| keys);
@@ -64,7 +67,7 @@ impl Gaps {
         }
         for action in pending {
             // Only within the action's life is a number sure to be used at most once.
-            if kept.is_none_or(|after| window(after, action.key.0).is_used(action.sequence)) {
+            if kept.is_none_or(|after| window(after, action.key).is_used(action.sequence)) {
                 let (first, last) = action.life().into_inner();
                 let ticks = gap.start.max(first)..gap.end.min(last.saturating_add(1));
                 self.seek(Some((action.key, action.sequence)), ticks);
@@ -120,7 +123,7 @@ fn keys(record: &[u8]) -> Option<(Vec<Key>, Tick)> {
     if record.is_empty() {
         return Some(Default::default());
     }
-    Citizen::decode(record).map(|citizen| (citizen.keys.0, Tick(citizen.allowance.at)))
+    Account::of_record(record).map(|account| (account.keys, account.allowance.at))
 }
 
 /// The numbers that had a receipt between two records. `None` if the windows cannot tell.
@@ -136,16 +139,16 @@ fn used_since(before: &[Key], after: &[Key]) -> Option<Vec<Number>> {
             return None;
         }
         let used = (lowest..=new.highest).filter(|&it| new.is_used(it) && !old.is_used(it));
-        numbers.extend(used.map(|sequence| (PublicKey(key.public), sequence)));
+        numbers.extend(used.map(|sequence| (key.public, sequence)));
     }
     Some(numbers)
 }
 
 /// A revoked key counts too: its numbers stay used if it is added again.
-fn window(keys: &[Key], public: [u8; 32]) -> Window {
+fn window(keys: &[Key], public: PublicKey) -> Window {
     keys.iter().find(|key| key.public == public).map(|key| key.window.clone()).unwrap_or_default()
 }
 
 pub fn first_free_sequence(record: &[u8], key: PublicKey) -> u64 {
-    window(&keys(record).unwrap_or_default().0, key.0).next()
+    window(&keys(record).unwrap_or_default().0, key).next()
 }

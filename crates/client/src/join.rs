@@ -1,8 +1,12 @@
 //! Entering a world: draw an id, see that its slot is open, and send the join.
 
 use crate::{ActError, Config, Event, Fate, Follow, Player, Seen, Trouble};
-use hollowmere_protocol::{Action, EntityId, Founding, api::Reason, keys::SecretKey};
-use hollowmere_rules::{self as rules, Verb};
+use hollowmere_protocol::{
+    Action, EntityId, Founding,
+    account::{self, Account, AccountVerb},
+    api::Reason,
+    keys::SecretKey,
+};
 use std::{io, sync::Arc, time::Duration};
 use tokio::time::timeout;
 
@@ -24,7 +28,7 @@ pub struct Newcomer {
 
 #[derive(Debug, thiserror::Error)]
 pub enum JoinError {
-    #[error("a name has 1 to {} bytes, and no control character", rules::NAME_BYTES_MAX)]
+    #[error("a name has 1 to {} bytes, and no control character", account::NAME_BYTES_MAX)]
     BadName,
     #[error("no witness gave a tick{}", .0.map_or(String::new(), |trouble| format!(": {trouble}")))]
     Unreachable(Option<Trouble>),
@@ -51,7 +55,7 @@ pub async fn join(
     name: &str,
     mut save: impl FnMut(EntityId) -> io::Result<()>,
 ) -> Result<Newcomer, JoinError> {
-    if !Verb::is_name(name) {
+    if !account::is_name(name) {
         return Err(JoinError::BadName);
     }
     let slots = founding.world.citizens..founding.world.citizen_slots;
@@ -66,11 +70,12 @@ pub async fn join(
         let own = gateways.iter().position(|&gateway| Some(gateway) == player.client().gateway());
         gateways.rotate_left(own.unwrap_or(0));
         let is_wanted = record(&seen).is_none() || draw >= DRAWS_FOR_A_VACANCY;
-        if !is_wanted || !rules::is_open(slots.end, record(&seen), seen.tick().next().0) {
+        if !is_wanted || !account::is_open(&founding.world, record(&seen), seen.tick().next()) {
             continue;
         }
         save(id)?;
-        let join = player.act_within(Verb::Join { name: name.into() }.encode(), JOIN_LIFE_TICKS)?;
+        let join =
+            player.act_within(AccountVerb::Join { name: name.into() }.encode(), JOIN_LIFE_TICKS)?;
         if let Some(fate) = fate_unless_taken(&mut player, key).await? {
             return Ok(Newcomer { player, join, fate });
         }
@@ -102,16 +107,16 @@ async fn fate_unless_taken(
     player: &mut Player,
     key: &SecretKey,
 ) -> Result<Option<Fate>, JoinError> {
-    let slots = player.client().founding().world.citizen_slots;
+    let world = player.client().founding().world;
     let mut is_refused = false;
     loop {
         match player.next().await {
             Event::Settled { fate: fate @ Fate::Applied { .. }, .. } => return Ok(Some(fate)),
             Event::Settled { .. } if is_refused => return Err(JoinError::NoDoor),
             Event::Settled { .. } => return Err(JoinError::Expired),
-            Event::Tick(seen) if !rules::is_open(slots, record(&seen), seen.tick().next().0) => {
-                let holder = record(&seen).and_then(rules::Citizen::decode);
-                if holder.is_none_or(|holder| holder.keys.live(&key.public().0).is_none()) {
+            Event::Tick(seen) if !account::is_open(&world, record(&seen), seen.tick().next()) => {
+                let holder = record(&seen).and_then(Account::of_record);
+                if holder.is_none_or(|holder| holder.live_key(&key.public()).is_none()) {
                     return Ok(None);
                 }
             }

@@ -9,8 +9,11 @@
 //! through or the whole world is congested. Then it gets a few ticks of slack.
 
 use crate::{Instant, links::Blame};
-use hollowmere_protocol::{Action, ActionId, Fate, Receipt, Tick, api::Reason};
-use hollowmere_rules::{ALLOWANCE_BURST, ALLOWANCE_PER_TICK};
+use hollowmere_protocol::{
+    Action, ActionId, Fate, Receipt, Tick,
+    account::{ALLOWANCE_BURST, ALLOWANCE_PER_TICK},
+    api::Reason,
+};
 use std::time::Duration;
 
 /// Credit for each tick.

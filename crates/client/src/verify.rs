@@ -6,8 +6,8 @@ use hollowmere_protocol::{
     Area, Certificate, CertificateError, Certified, CrowdFilter, CrowdMeter, EntityId, Founding,
     Hash, Header, Receipt, SCENE_DEPTH, Scene, SightKey, Tick,
     api::{Follow, SceneUpdate, SurroundingsUpdate, Update, YOUNG_TICKS},
+    area_of,
 };
-use hollowmere_rules::{IDS_MAX, area_of};
 use std::sync::{Arc, PoisonError, RwLock};
 
 /// One tick, with everything in it checked against the founding record.
@@ -115,7 +115,6 @@ impl Seen {
                 // A resting citizen is in no scene, so its record says where it is. Only its own
                 // actions move it, and they come with the record.
                 let here = record.as_ref().and_then(|(_, record)| area_of(record));
-                let here = here.map(|area| Area { x: area.x, y: area.y });
                 if surroundings.as_ref().is_some_and(|around| Some(around.centre) != here) {
                     return Err(Lie::Elsewhere);
                 }
@@ -145,8 +144,8 @@ impl Seen {
         let record = self.record.as_ref().filter(|(tick, _)| *tick == self.tick());
         match follow {
             Follow::Ticks => true,
-            // A vacant id is nowhere, and neither is a witness's vote.
-            Follow::Citizen(id) if record.is_some_and(|(_, it)| it.is_empty() || id >= IDS_MAX) => {
+            // A vacant id and a witness's vote are nowhere, and a game may have citizens who are.
+            Follow::Citizen(_) if record.is_some_and(|(_, record)| area_of(record).is_none()) => {
                 true
             }
             _ => self.surroundings.is_some(),

@@ -7,7 +7,7 @@ use borsh::BorshSerialize;
 use bytes::Bytes;
 use hollowmere_client::{Follow, Now, Seen, UnixMs};
 use hollowmere_protocol::{
-    Epoch,
+    Entity, Epoch,
     api::{self, Reply, SceneUpdate, SurroundingsUpdate, Update},
     keys::SecretKey,
     merkle::Tree,
@@ -56,9 +56,10 @@ impl State {
             (Area { x: 3, y: 3 }.leaf(), scene(vec![(12, 0, "hermit")])),
         ]);
         let receipts = applied.iter().map(|it| (it.citizen, Receipt::new(it, "done".into())));
-        // A record starts as a citizen's does in the game: its tag, its name and the tile where it is.
-        let tile = [centre.x, centre.y].map(|at| 32 * u16::from(at));
-        let record = encode(&(0u8, "ada", tile, if body.is_empty() { "far" } else { body })).into();
+        // The record says where Ada is. Nothing else in it is looked at here.
+        let note = if body.is_empty() { "far" } else { body };
+        let entity = Entity { area: Some(centre), ..Entity::unseen(note.as_bytes()) };
+        let record = entity.begin_record(0).into();
         let receipts = Receipts::new(receipts);
         let mut state = Self { header: previous, centre, record, scenes, receipts };
         state.header = Header {
@@ -511,7 +512,7 @@ fn the_committed_vectors_are_what_this_build_makes() {
     let record: &FoundingRecord = &story.committee.founding;
     let vectors = json!({
         "about": "Cases for docs/protocol.md, made by crates/client/tests/vectors.rs. \
-            Sights, verbs and outcomes here are not the game's, and of a record only the start is. \
+            Sights, verbs and outcomes here are not the game's, and a record has only its area and a body. \
             `at_ms` is the Unix time at which a frame arrives.",
         "founding": { "record": record, "bytes": hex(record), "world_id": record.world_id() },
         "founding_records_to_refuse": story.unsound_records(),

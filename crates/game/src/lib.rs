@@ -139,6 +139,8 @@ pub struct Applied {
 /// An action that waits for [`Game::settle`], which may still change its outcome.
 #[derive(Clone, Debug)]
 pub struct Waiting<'a> {
+    /// Its place among those waiting, from 0. The engine finds it again by this, so a game may sort them.
+    pub place: u32,
     pub call: Call<'a>,
     pub outcome: Vec<u8>,
 }

@@ -13,7 +13,7 @@ use hollowmere_gateway::Limits;
 use hollowmere_protocol::{
     Action, EntityId, Founding, Tick, api::Request, encode, keys::SecretKey,
 };
-use hollowmere_state::testing::{Load, Traffic};
+use hollowmere_testing::{Load, Traffic};
 use stage::{Stage, port::Backstage};
 use std::{
     collections::BTreeSet,

@@ -16,13 +16,12 @@ use crate::{
 };
 use hollowmere_network::{Budget, time::Instant};
 use hollowmere_protocol::{
-    Action, ActionError, ActionId, CheckedAction, EntityId, Founding, api::Reason, keys::PublicKey,
+    Action, ActionError, ActionId, CheckedAction, EntityId, Founding,
+    account::{self, ALLOWANCE_BURST, ALLOWANCE_PER_TICK, AccountVerb},
+    api::Reason,
+    keys::PublicKey,
 };
-use hollowmere_rules::{self as rules, ALLOWANCE_BURST, ALLOWANCE_PER_TICK, Params, Verb};
-use hollowmere_state::{
-    amendment::{self, Vote},
-    request, rules_params,
-};
+use hollowmere_state::amendment::{self, Vote};
 use parking_lot::Mutex;
 use rand::CryptoRng;
 use std::{
@@ -42,7 +41,6 @@ const FORGERIES_MAX: u64 = 16;
 
 pub struct Door {
     founding: Arc<Founding>,
-    params: Params,
     state: Mutex<State>,
 }
 
@@ -98,7 +96,6 @@ impl Door {
     pub const BATCH_MAX: u64 = 64;
 
     pub fn new(founding: Arc<Founding>, limits: &Limits) -> Self {
-        let params = rules_params(&founding.world);
         let checks = limits.signature_checks_per_s.into();
         let state = State {
             waiting: Fair::default(),
@@ -108,7 +105,7 @@ impl Door {
             swept_at: Instant::default(),
             joins: Joins::new(&founding, limits.joins_per_site),
         };
-        Self { founding, params, state: state.into() }
+        Self { founding, state: state.into() }
     }
 
     /// Refuses the action, or queues it for [`Self::serve`], which may still refuse it.
@@ -127,10 +124,11 @@ impl Door {
         if amendment::is_reserved(action.citizen) {
             Vote::cast_by(&action, record, tick, &self.founding).ok_or(Reason::Unauthorised)?;
         } else {
-            rules::admit(&self.params, record, &request(&action), tick.0).map_err(reason)?;
+            account::admit(&self.founding.world, record, &action, tick)?;
         }
 
-        let revokes = matches!(Verb::decode(&action.verb), Some(Verb::RevokeKey { .. }));
+        let revokes =
+            matches!(AccountVerb::decode(&action.verb), Some(AccountVerb::RevokeKey { .. }));
         let (id, origin) = (action.id(), sender.origin);
         let ticket = Ticket {
             id,
@@ -304,16 +302,5 @@ fn flaw(error: ActionError) -> Reason {
         ActionError::Oversized => Reason::Oversized,
         ActionError::OtherWorld => Reason::OtherWorld,
         ActionError::Forged => Reason::Forged,
-    }
-}
-
-fn reason(refusal: rules::Refusal) -> Reason {
-    match refusal {
-        rules::Refusal::TooEarly => Reason::TooEarly,
-        rules::Refusal::Expired => Reason::Expired,
-        rules::Refusal::Unauthorised | rules::Refusal::BadJoin => Reason::Unauthorised,
-        rules::Refusal::SlotTaken => Reason::SlotTaken,
-        rules::Refusal::NumberUsed => Reason::NumberUsed,
-        rules::Refusal::OverAllowance => Reason::OverAllowance,
     }
 }

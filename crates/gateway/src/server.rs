@@ -46,6 +46,8 @@ pub struct Config {
     pub limits: Limits,
     /// URLs of other gateways of this world, which players may fall back on.
     pub gateways: Vec<String>,
+    /// Only to describe its bytes in the HTTP API. Without it they are shown in hex.
+    pub game: Option<&'static dyn hollowmere_game::Game>,
 }
 
 /// For metrics. All but the first two only rise.

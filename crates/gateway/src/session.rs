@@ -10,13 +10,13 @@ use crate::{
     source::current,
 };
 use hollowmere_protocol::{
-    Action, Area, Certified, CrowdMeter, ENTITY_DEPTH, EntityId, Founding, Hash, Receipts, Tick,
+    Action, Area, Certified, CrowdMeter, ENTITY_DEPTH, EntityId, Founding, Hash, IDS_MAX, Receipts,
+    Tick,
     api::{
         self, Follow, Goodbye, Hello, Reason, Recalled, Refusal, Reply, Request, Status, Update,
     },
     decode,
 };
-use hollowmere_rules::IDS_MAX;
 use hollowmere_state::{Executed, World};
 use std::sync::Arc;
 

@@ -1,15 +1,18 @@
 //! No crowd makes an area unservable, and those who stop playing leave the scene.
 
 use hollowmere_client::{Follow, Now, Seen};
+use hollowmere_game::{Context, Game};
 use hollowmere_protocol::{
-    Action, ActionBody, Area, CROWD_MAX, CrowdMeter, Header, Inputs,
+    Action, ActionBody, Area, CROWD_MAX, CrowdMeter, Header, Inputs, WorldParams,
+    account::{AccountVerb, NAME_BYTES_MAX},
     api::{REPLY_BYTES_MAX, SceneUpdate, Update},
     encode,
     keys::{SecretKey, Signature},
     testing::Committee,
 };
-use hollowmere_rules::{self as rules, Params, Verb};
+use hollowmere_rules::{self as rules, Hollowmere, Verb};
 use hollowmere_state::*;
+use hollowmere_testing::first_world;
 use std::{collections::BTreeSet, ops::Range, sync::Arc};
 
 const AREA: Area = Area { x: 0, y: 0 };
@@ -22,29 +25,29 @@ struct Story {
 }
 
 impl Story {
-    fn new(params: Params) -> Self {
-        let params = world_params(&Params { citizen_slots: 50_000, ..params });
-        let world = World::first(&params, &Threads::ONE);
+    fn new(params: WorldParams) -> Self {
+        let params = WorldParams { citizen_slots: 50_000, ..params };
+        let world = first_world(&params);
         let committee = Committee::new(4, 0, params, world.roots());
-        let executor = Executor::new(committee.founding.clone(), Threads::ONE);
+        let executor = Executor::new(committee.founding.clone(), &Hollowmere, Threads::ONE);
         Self { header: committee.founding.first_header(), committee, executor, world }
     }
 
     /// One area with as many things as a world may have.
     fn in_one_area() -> Self {
-        let params =
-            Params { areas_per_side: 1, ..Params::derive(1, 0, 12 + rules::AREA_THINGS_MAX, 0) };
-        assert!(
-            params.check().is_ok()
-                && Params { entities: params.entities + 1, ..params }.check().is_err()
-        );
+        let params = WorldParams {
+            areas_per_side: 1,
+            ..WorldParams::derive(1, 0, 12 + rules::AREA_THINGS_MAX, 0)
+        };
+        let fits = |params| Hollowmere.check(&Context::new(&params)).is_ok();
+        assert!(fits(params) && !fits(WorldParams { entities: params.entities + 1, ..params }));
         Self::new(params)
     }
 
-    fn act(&mut self, ids: Range<u32>, verb: Verb) -> Executed {
+    fn act(&mut self, ids: Range<u32>, verb: impl borsh::BorshSerialize) -> Executed {
         let (key, tick) = (SecretKey::from_seed(&[1; 32]).public(), self.header.tick + 1);
         let action = |citizen| {
-            let verb = verb.encode().into();
+            let verb = hollowmere_protocol::encode(&verb).into();
             let body =
                 ActionBody { world: [0; 4], citizen, key, sequence: tick.0, expiry: tick, verb };
             Action { body, signature: Signature([0; 64]) }
@@ -99,8 +102,8 @@ impl Viewer {
     }
 }
 
-fn join() -> Verb {
-    Verb::Join { name: "n".repeat(rules::NAME_BYTES_MAX) }
+fn join() -> AccountVerb {
+    AccountVerb::Join { name: "n".repeat(NAME_BYTES_MAX) }
 }
 
 fn say() -> Verb {
@@ -134,7 +137,7 @@ fn the_longest_surroundings_fit_a_reply_with_room_to_spare() {
 
 #[test]
 fn a_citizen_who_comes_and_goes_at_the_limit_costs_the_others_only_its_own_bytes() {
-    let mut story = Story::new(Params::derive(1, 0, 183 * 9, 0));
+    let mut story = Story::new(WorldParams::derive(1, 0, 183 * 9, 0));
     let (near, far) = (rules::Area { x: 0, y: 0 }, rules::Area { x: 2, y: 2 });
     story.act(0..CROWD_MAX.count + 1, join());
     let (gathered, mut viewer) =
@@ -154,9 +157,10 @@ fn seven_thousand_who_walk_all_the_time_are_shown_whole_and_if_they_shout_they_a
     let (mut story, mut viewer) = (Story::in_one_area(), Viewer::of(7_777));
     let alone = story.act(7_777..7_778, join());
     viewer.follow(&story, &alone);
-    let walks = (0..6).map(|_| Verb::Travel { area: rules::Area { x: 0, y: 0 } });
-    for verb in [join()].into_iter().chain(walks) {
-        let tick = story.act(0..7_000, verb);
+    let walk = Verb::Travel { area: rules::Area { x: 0, y: 0 } };
+    for round in 0..7 {
+        let tick =
+            if round == 0 { story.act(0..7_000, join()) } else { story.act(0..7_000, &walk) };
         assert_eq!(viewer.follow(&story, &tick).0, 0);
     }
     let mut shout = || {
@@ -202,7 +206,7 @@ fn speech_fades_and_the_idle_leave_and_a_reloaded_world_agrees_in_every_tick() {
 
 #[test]
 fn founding_citizens_are_in_no_scene_and_arrivals_are_spread() {
-    let mut story = Story::new(Params::derive(1, 100, 183 * 16 * 16, 0));
+    let mut story = Story::new(WorldParams::derive(1, 100, 183 * 16 * 16, 0));
     let areas = (0..16).flat_map(|x| (0..16).map(move |y| Area { x, y }));
     assert!(areas.clone().all(|area| story.world.scene(area).citizen_count() == 0));
 

@@ -4,8 +4,9 @@ mod stage;
 
 use hollowmere_gateway::{Door, Limits, Recent, Refusals, Sender};
 use hollowmere_network::time::Instant;
-use hollowmere_protocol::{Action, ActionId, EntityId, Tick, api::Reason, keys::SecretKey};
-use hollowmere_rules::Verb;
+use hollowmere_protocol::{
+    Action, ActionId, EntityId, Tick, account::AccountVerb, api::Reason, keys::SecretKey,
+};
 use stage::{Stage, say, sender};
 use std::ops::Range;
 use tokio::sync::mpsc::{UnboundedReceiver, unbounded_channel};
@@ -99,7 +100,12 @@ fn an_allowance_is_spent_only_by_its_own_citizen() {
     assert_eq!(admitted(1, 0..64, 0), 16);
     assert_eq!(admitted(0, 16..64, 600), 4);
     // Or a thief could fend off the revocation of the key that he stole.
-    let revoke = porch.stage.sign(0, 99, Tick(50), &Verb::RevokeKey { key: [9; 32] });
+    let revoke = porch.stage.sign(
+        0,
+        99,
+        Tick(50),
+        &AccountVerb::RevokeKey { key: hollowmere_protocol::keys::PublicKey([9; 32]) },
+    );
     assert_eq!(porch.knock(&revoke, 600), Ok(()));
 }
 
@@ -108,7 +114,7 @@ fn an_allowance_is_spent_only_by_its_own_citizen() {
 #[test]
 fn copies_of_joins_that_never_apply_stay_within_what_voters_let_a_lane_bring() {
     let (porch, key) = (Porch::new(4, Limits::default()), SecretKey::from_seed(&[1; 32]));
-    let (founding, verb) = (&porch.stage.founding, Verb::Join { name: "x".into() }.encode());
+    let (founding, verb) = (&porch.stage.founding, AccountVerb::Join { name: "x".into() }.encode());
     let join = |id: EntityId| Action::sign(founding, &key, id, 0, Tick(50), verb.clone().into());
     let (joins, tick_count) = (Vec::from_iter((4..260).map(join)), 20);
     let admitted = |tick| joins.iter().filter(|it| porch.knock(it, tick * 600).is_ok()).count();
@@ -120,7 +126,7 @@ fn copies_of_joins_that_never_apply_stay_within_what_voters_let_a_lane_bring() {
 #[test]
 fn joins_which_anyone_can_sign_cannot_fill_a_lane() {
     let (porch, key) = (Porch::new(4, Limits::default()), SecretKey::from_seed(&[1; 32]));
-    let (founding, verb) = (&porch.stage.founding, Verb::Join { name: "x".into() }.encode());
+    let (founding, verb) = (&porch.stage.founding, AccountVerb::Join { name: "x".into() }.encode());
     let join = |id: EntityId| Action::sign(founding, &key, id, 0, Tick(50), verb.clone().into());
     assert!(join(4).is_join());
     let answers = Vec::from_iter((4..1000).map(|id| porch.knock(&join(id), 0)));

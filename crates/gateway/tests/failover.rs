@@ -5,9 +5,9 @@ mod stage;
 use hollowmere_client::{Client, Command, Config, Fate, Follow, Health, Lie, Now, Trouble, UnixMs};
 use hollowmere_protocol::{
     Tick,
+    account::AccountVerb,
     api::{Goodbye, SceneUpdate, Update},
 };
-use hollowmere_rules::Verb;
 use stage::town::Millis;
 use stage::{
     say,
@@ -150,8 +150,8 @@ fn a_revocation_waits_behind_no_routine_action_and_overtakes_no_change_of_keys()
         town.people[0].act(&say("routine"), town.now).unwrap();
     }
     town.run(3000);
-    let key = town.stage.key(1).public().0;
-    let changes = [Verb::AddKey { key, owner: false }, Verb::RevokeKey { key }]
+    let key = town.stage.key(1).public();
+    let changes = [AccountVerb::AddKey { key, owner: false }, AccountVerb::RevokeKey { key }]
         .map(|verb| town.people[0].act(&verb, town.now).unwrap().id());
     town.capacity = 1;
     town.finish();
@@ -277,7 +277,10 @@ fn a_newcomer_is_not_led_into_the_distant_past() {
     assert_eq!(town.people[0].healths, [Health::Live]);
     assert_eq!(town.people[0].ticks_from_history, 0);
     // It goes on from the numbers that its earlier session used.
-    assert!(town.people[0].act(&Verb::Join { name: "x".into() }, town.now).unwrap().sequence > 15);
+    assert!(
+        town.people[0].act(&AccountVerb::Join { name: "x".into() }, town.now).unwrap().sequence
+            > 15
+    );
 }
 
 /// The table in `journal/failover.md`: `cargo test --release --test failover -- --ignored --nocapture`.

@@ -3,8 +3,7 @@
 mod stage;
 
 use hollowmere_client::Fate;
-use hollowmere_protocol::{Action, Tick, keys::SecretKey};
-use hollowmere_rules::Verb;
+use hollowmere_protocol::{Action, Tick, account::AccountVerb, keys::SecretKey};
 use stage::{
     say,
     town::{Millis, Mood, Town},
@@ -26,9 +25,16 @@ fn sleeper() -> Town {
 }
 
 /// Another device acts for the sleeper's citizen.
-fn act(town: &mut Town, key: &SecretKey, sequence: u64, verb: Verb) {
+fn act(town: &mut Town, key: &SecretKey, sequence: u64, verb: impl borsh::BorshSerialize) {
     let (founding, expiry) = (&town.stage.founding, town.stage.newest() + 9);
-    town.smuggle(Action::sign(founding, key, 0, sequence, expiry, verb.encode().into()));
+    town.smuggle(Action::sign(
+        founding,
+        key,
+        0,
+        sequence,
+        expiry,
+        hollowmere_protocol::encode(&verb).into(),
+    ));
     town.run(1200);
 }
 
@@ -50,10 +56,10 @@ fn an_applied_action_is_not_taken_for_expired_when_its_key_comes_back_and_counts
         for mood in [Mood::Honest, Mood::Hiding] {
             let mut town = sleeper();
             let [own, other, third] = [0, 1, 2].map(|id| town.stage.key(id));
-            act(&mut town, &own, 100, Verb::ReplaceKey { key: other.public().0 });
+            act(&mut town, &own, 100, AccountVerb::ReplaceKey { key: other.public() });
             town.run(65_000);
-            act(&mut town, &other, 0, Verb::AddKey { key: third.public().0, owner: false });
-            act(&mut town, &other, 1, Verb::AddKey { key: own.public().0, owner: true });
+            act(&mut town, &other, 0, AccountVerb::AddKey { key: third.public(), owner: false });
+            act(&mut town, &other, 1, AccountVerb::AddKey { key: own.public(), owner: true });
             for sequence in 0..numbers {
                 act(&mut town, &own, sequence, say("back"));
             }

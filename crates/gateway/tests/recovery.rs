@@ -6,8 +6,10 @@
 mod stage;
 
 use hollowmere_client::{Fate, Health};
-use hollowmere_protocol::{Action, Tick};
-use hollowmere_rules::Verb;
+use hollowmere_protocol::{
+    Action, Tick,
+    account::{Account, AccountVerb},
+};
 use stage::{
     say,
     town::{Millis, Mood, Town},
@@ -178,7 +180,7 @@ fn no_receipt_of_any_key_can_be_hidden_in_a_gap() {
     for mood in [Mood::Honest, Mood::Hiding] {
         let mut town = sleeper();
         let (expiry, guest) = (town.stage.newest() + 90, town.stage.key(1));
-        let add = Verb::AddKey { key: guest.public().0, owner: false };
+        let add = AccountVerb::AddKey { key: guest.public(), owner: false };
         let by_guest =
             Action::sign(&town.stage.founding, &guest, 0, 0, expiry, say("hi").encode().into());
         for action in [town.stage.sign(0, 100, expiry, &add), by_guest] {
@@ -196,20 +198,25 @@ fn no_receipt_of_any_key_can_be_hidden_in_a_gap() {
 fn a_number_that_the_record_has_forgotten_is_not_taken_for_unused() {
     let mut town = sleeper();
     let (own, other) = (town.stage.key(0), town.stage.key(1));
-    let by_other = |town: &mut Town, sequence, verb: Verb| {
+    let by_other = |town: &mut Town, sequence, verb: AccountVerb| {
         let (founding, expiry) = (&town.stage.founding, town.stage.newest() + 9);
         town.smuggle(Action::sign(founding, &other, 0, sequence, expiry, verb.encode().into()));
         town.run(2000);
     };
     town.run(2000);
-    town.smuggle(town.stage.sign(0, 100, Tick(50), &Verb::ReplaceKey { key: other.public().0 }));
+    town.smuggle(town.stage.sign(
+        0,
+        100,
+        Tick(50),
+        &AccountVerb::ReplaceKey { key: other.public() },
+    ));
     town.run(65_000);
-    let third = town.stage.key(2).public().0;
-    by_other(&mut town, 0, Verb::AddKey { key: third, owner: false });
-    by_other(&mut town, 1, Verb::AddKey { key: own.public().0, owner: true });
+    let third = town.stage.key(2).public();
+    by_other(&mut town, 0, AccountVerb::AddKey { key: third, owner: false });
+    by_other(&mut town, 1, AccountVerb::AddKey { key: own.public(), owner: true });
     let record = town.stage.ticks.last().unwrap().world.record(0).unwrap();
-    let keys = hollowmere_rules::Citizen::decode(record).unwrap().keys;
-    assert_eq!(keys.live(&own.public().0).unwrap().window.next(), 0);
+    let account = Account::of_record(record).unwrap();
+    assert_eq!(account.live_key(&own.public()).unwrap().window.next(), 0);
     wake(&mut town, Mood::Hiding);
 }
 

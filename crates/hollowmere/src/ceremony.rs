@@ -10,6 +10,8 @@ use hollowmere_protocol::{
 };
 use serde::{Deserialize, Serialize};
 
+use crate::Program;
+
 const YEAR_9999_MS: u64 = 253_370_764_800_000;
 
 /// A record that is not endorsed yet. Its file differs, so that no witness starts on one by mistake.
@@ -21,13 +23,9 @@ pub struct Draft {
 
 impl Draft {
     /// Refuses duplicate and rogue keys, an unsafe quorum, and names that cannot be told apart.
-    pub fn check(self) -> anyhow::Result<Founding> {
+    pub fn check(self, program: Program) -> anyhow::Result<Founding> {
         let founding = self.draft.check()?;
-        let params = hollowmere_state::rules_params(&founding.world);
-        params.check()?;
-        let version = founding.rules_version;
-        let known = hollowmere_rules::Tick::new(&params, version, 0).is_ok();
-        ensure!(known, "this build does not have version {version} of the rules");
+        program.check(&founding)?;
         ensure!(founding.founded_at_ms < YEAR_9999_MS, "the world would never start");
         for (place, Card { name, .. }) in founding.witnesses.iter().enumerate() {
             check_name(name)?;
@@ -93,7 +91,7 @@ mod tests {
     fn refusal_of(spoil: impl FnOnce(&mut FoundingRecord)) -> String {
         let mut draft = FoundingRecord::clone(&Committee::of(4).founding);
         spoil(&mut draft);
-        Draft { draft }.check().err().expect("it is refused").to_string()
+        Draft { draft }.check(Program::HOLLOWMERE).err().expect("it is refused").to_string()
     }
 
     #[test]

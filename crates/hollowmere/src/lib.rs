@@ -1,6 +1,6 @@
 //! The `hollowmere` program, as a library so that the lab runs the code that ships.
 //!
-//! Nothing here injects faults or cheats.
+//! [`Program`] runs witnesses of any other game. Nothing here injects faults or cheats.
 
 pub mod admin;
 pub mod ceremony;
@@ -13,5 +13,8 @@ pub mod memory;
 pub mod node;
 pub mod page;
 pub mod playing;
+mod program;
 pub mod remote;
 pub mod replay;
+
+pub use program::{Program, SpawnBots, main};

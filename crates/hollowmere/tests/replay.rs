@@ -5,11 +5,12 @@ use std::{fs, path::Path, process::Command};
 use futures::executor::block_on;
 use hollowmere_history::Archive;
 use hollowmere_protocol::{
-    Action, Attestation, Conflict, Hash, Header, Inputs, Tick, TickRecord, keys::SecretKey,
-    testing::Committee,
+    Action, Attestation, Conflict, Hash, Header, Inputs, Tick, TickRecord, WorldParams,
+    keys::SecretKey, testing::Committee,
 };
-use hollowmere_rules::{Params, Verb};
-use hollowmere_state::{Execute, Executor, Threads, World, world_params};
+use hollowmere_rules::{Hollowmere, Verb};
+use hollowmere_state::{Execute, Executor, Threads};
+use hollowmere_testing::first_world;
 use tempfile::TempDir;
 
 #[derive(Clone, Copy, PartialEq)]
@@ -28,11 +29,11 @@ struct Case {
 
 impl Case {
     fn new(lie: Option<Lie>) -> Self {
-        let params = world_params(&Params::derive(5, 20, 400, 1));
-        let mut world = World::first(&params, &Threads::ONE);
+        let params = WorldParams::derive(5, 20, 400, 1);
+        let mut world = first_world(&params);
         let committee = Committee::new(4, 0, params, world.roots());
         let founding = &committee.founding;
-        let executor = Executor::new(founding.clone(), Threads::ONE);
+        let executor = Executor::new(founding.clone(), &Hollowmere, Threads::ONE);
         let (mut header, mut records) = (founding.first_header(), Vec::new());
         for tick in 1..=20 {
             let say = |citizen| {

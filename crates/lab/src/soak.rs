@@ -5,8 +5,12 @@
 //! Each seed is one small, crowded world, so a failure names a seed that repeats it in minutes.
 
 use anyhow::{Result, anyhow, ensure};
-use hollowmere_rules::{Audit, Outcome, Params, VERSION_NEWEST, testing::Mob};
-use hollowmere_state::replica::{self, Replica, Setup};
+use hollowmere_protocol::WorldParams;
+use hollowmere_rules::{Audit, Outcome, Params, VERSION_NEWEST};
+use hollowmere_testing::{
+    Mob,
+    replica::{self, Replica, Setup},
+};
 use std::{
     sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     thread,
@@ -73,13 +77,13 @@ pub fn run(args: &Args) -> bool {
 fn world(seed: u64, ticks: u64, totals: &Totals, is_over: impl Fn() -> bool) -> Result<String> {
     let draw = |purpose, bound| hollowmere_rules::hash(seed as u32, purpose, 0) % bound;
     let citizens = 500 + draw(0, 2500);
-    let params = Params::derive(seed, citizens, citizens * (2 + draw(1, 6)), draw(2, 20));
+    let params = WorldParams::derive(seed, citizens, citizens * (2 + draw(1, 6)), draw(2, 20));
     let version = 1 + draw(3, VERSION_NEWEST);
     let committee = replica::committee(&params, version);
     let [mut plain, mut busy] =
         [Setup::PLAIN, BUSY].map(|setup| Replica::new(committee.clone(), setup));
     let mut mob = Mob::new(&params, seed, 2 + draw(4, 20));
-    let mut serial = replica::contents(&plain.world, &params);
+    let mut serial = replica::contents(&plain.world, &Params(params));
     let mut whole = serial.audit();
 
     for tick in (1..=ticks).take_while(|_| !is_over()) {
@@ -88,8 +92,8 @@ fn world(seed: u64, ticks: u64, totals: &Totals, is_over: impl Fn() -> bool) -> 
         let inputs = replica::inputs(mob.deeds(tick, count, |id| parent.record(id)));
         let executed = plain.advance(&inputs);
         ensure!(executed.header == busy.advance(&inputs).header, "tick {tick} diverged");
-        let rules = hollowmere_rules::Tick::new(&params, version, tick)?;
-        let agrees = replica::serial_agrees(&mut serial, rules, &inputs, &executed);
+        let play = hollowmere_testing::play(&params, version, tick);
+        let agrees = replica::serial_agrees(&mut serial, play, &inputs, &executed);
         ensure!(agrees, "tick {tick} differs from one action after another");
         let Audit { sources, sinks, .. } = replica::audit(&parent, &executed)
             .map_err(|good| anyhow!("tick {tick} did not conserve {good:?}"))?;
@@ -104,7 +108,7 @@ fn world(seed: u64, ticks: u64, totals: &Totals, is_over: impl Fn() -> bool) -> 
         totals.ticks.fetch_add(1, Relaxed);
     }
 
-    let contents = replica::contents(&busy.world, &params);
+    let contents = replica::contents(&busy.world, &Params(params));
     ensure!(contents == serial, "the state differs from one action after another");
     ensure!(
         replica::roots_from_nothing(&contents, busy.header.tick.0) == busy.world.roots(),

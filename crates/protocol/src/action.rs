@@ -34,7 +34,7 @@ pub struct Action {
 
 impl Action {
     pub const VERB_BYTES_MAX: usize = 256;
-    /// How far ahead of a tick an action's expiry may be.
+    /// An action may apply in its expiry tick and in this many before it.
     pub const LIFE_TICKS: u64 = 100;
     /// The most units of work that one action counts for.
     pub const WORK_MAX: usize = 8;

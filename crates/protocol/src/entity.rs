@@ -1,7 +1,8 @@
 //! An entity is a small record and some pages. Its leaf commits to both, and to nothing else.
 
 use crate::{
-    Domain, EntityId, Hash, Header,
+    Area, Domain, Entity, EntityId, Hash, Header, Tick,
+    account::Allowance,
     merkle::{BadProof, Proof},
 };
 use borsh::{BorshDeserializeBounded, BorshSerialize};
@@ -9,6 +10,42 @@ use bytes::Bytes;
 
 /// Ids are below 4^12, about 16.8 million.
 pub const ENTITY_DEPTH: u8 = 12;
+
+/// A citizen who has not acted for this long is resting, and is in no scene. Three minutes.
+const RESTING_AFTER_TICKS: u64 = 300;
+/// The part number of a fixture's first sight. Every entity without an account is a fixture.
+const FIRST_FIXTURE_PART: u8 = 128;
+
+/// Where an entity is, also if it is resting.
+pub fn area_of(record: &[u8]) -> Option<Area> {
+    Entity::of_record(record)?.area
+}
+
+/// Lends `see` each part of a record that is visible at the tick `now`, with its area and number.
+/// As time passes without a change of the record, parts only disappear.
+pub fn for_each_sight(record: &[u8], now: Tick, mut see: impl FnMut(Area, u8, &[u8])) {
+    let Some((Entity { area: Some(area), sights, .. }, account)) = Entity::split_record(record)
+    else {
+        return;
+    };
+    let acted_at = Allowance::last_action(account);
+    // Nobody acts in tick 0, so a founding citizen rests until its first action.
+    if acted_at.is_some_and(|at| at == Tick(0) || now.since(at) >= RESTING_AFTER_TICKS) {
+        return;
+    }
+    for (part, sight) in (0..).zip(&sights) {
+        let is_there = !sight.bytes.is_empty();
+        match acted_at {
+            None if is_there => see(area, FIRST_FIXTURE_PART + part, sight.bytes),
+            Some(_) if is_there && sight.until.is_none_or(|until| now.0 < until) => {
+                see(area, part, sight.bytes)
+            }
+            // A citizen is counted by its part 0, and has no other without it.
+            Some(_) if part == 0 => return,
+            _ => {}
+        }
+    }
+}
 
 pub fn page_hash(page: &[u8]) -> Hash {
     Domain::PAGE.hash(page)

@@ -2,10 +2,12 @@
 
 use crate::{
     Action, Committee, Committees, Domain, Epoch, Hash, Header, Inputs, Tick, WitnessId,
+    WorldParams,
     committee::safe_quorum,
     keys::{BlsPublicKey, BlsSignature, Namespace, PublicKey},
 };
 use borsh::BorshSerialize;
+use hollowmere_game::Context;
 use serde::{Deserialize, Serialize};
 use std::{
     ops::{Deref, RangeInclusive},
@@ -29,6 +31,10 @@ pub struct FoundingRecord {
     /// Every witness once, in the order in which they lead.
     pub leaders: Vec<WitnessId>,
     pub world: WorldParams,
+    /// The name of the game that is played here.
+    pub game: String,
+    /// The game's own parameters, which mean nothing to the engine.
+    pub game_params: String,
     pub first_state: Roots,
 }
 
@@ -40,21 +46,6 @@ pub struct Card {
     pub ed25519: PublicKey,
     pub bls: BlsPublicKey,
     pub possession: BlsSignature,
-}
-
-/// What the rules make the first state and the terrain from.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct WorldParams {
-    /// Written as a decimal string, since JSON readers round large numbers.
-    #[serde(with = "decimal")]
-    pub seed: u64,
-    pub citizens: u32,
-    pub citizen_slots: u32,
-    pub entities: u32,
-    pub state_mb: u32,
-    pub areas_per_side: u32,
-    pub joins_per_tick: u32,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]
@@ -78,12 +69,13 @@ impl FoundingRecord {
     /// For a world whose keys one person holds.
     pub const NOTICE_TICKS_SHORT: u32 = 10;
 
-    /// A record with the usual tick length, quorum, cap and notice, and leaders shuffled by the
-    /// world's seed.
+    /// A record with the usual tick length, quorum, cap and notice, no parameters of the game, and
+    /// leaders shuffled by the world's seed.
     pub fn new(
         name: &str,
         founded_at_ms: u64,
         witnesses: Vec<Card>,
+        game: &str,
         world: WorldParams,
         first_state: Roots,
     ) -> Self {
@@ -100,6 +92,8 @@ impl FoundingRecord {
             witnesses,
             leaders,
             world,
+            game: game.to_owned(),
+            game_params: String::new(),
             first_state,
         }
     }
@@ -129,6 +123,15 @@ impl FoundingRecord {
         leaders
     }
 
+    /// What the game is told outside of a tick.
+    pub fn context(&self, version: u32, tick: Tick) -> Context<'_> {
+        Context { params: &self.game_params, version, tick: tick.0, ..Context::new(&self.world) }
+    }
+
+    pub fn first_context(&self) -> Context<'_> {
+        self.context(self.rules_version, Tick(0))
+    }
+
     pub fn world_id(&self) -> Hash {
         Domain::WORLD.hash_encoded(self)
     }
@@ -142,15 +145,14 @@ impl FoundingRecord {
         if usize::from(self.quorum) != safe_quorum(count) {
             return Err(FoundingError::Quorum { named: self.quorum, safe: safe_quorum(count) });
         }
-        for (field, value, most) in [
-            ("tick_ms", self.tick_ms, 60_000),
-            ("notice_ticks", self.notice_ticks, u32::MAX),
-            ("areas_per_side", self.world.areas_per_side, 256),
-        ] {
+        for (field, value, most) in
+            [("tick_ms", self.tick_ms, 60_000), ("notice_ticks", self.notice_ticks, u32::MAX)]
+        {
             if !(1..=most).contains(&value) {
                 return Err(FoundingError::Range { field, most });
             }
         }
+        self.world.check().map_err(FoundingError::World)?;
         if self.batch_work_max() < Action::WORK_MAX || self.tick_work > Self::TICK_WORK_MAX {
             return Err(FoundingError::TickWork { least: 4 * Action::WORK_MAX * count });
         }
@@ -273,22 +275,12 @@ pub enum FoundingError {
     Leaders,
     #[error("{field} must be between 1 and {most}")]
     Range { field: &'static str, most: u32 },
+    #[error("{0}")]
+    World(&'static str),
     #[error("tick_work must be between {least} and {}", FoundingRecord::TICK_WORK_MAX)]
     TickWork { least: usize },
     #[error("the card of {0:?} has a duplicate key: an earlier card holds it too")]
     DuplicateKey(String),
     #[error("the card of {0:?} has a rogue key: it is invalid, or its proof of possession fails")]
     RogueKey(String),
-}
-
-mod decimal {
-    use serde::{Deserialize, Deserializer, Serializer, de::Error};
-
-    pub fn serialize<S: Serializer>(number: &u64, serializer: S) -> Result<S::Ok, S::Error> {
-        serializer.collect_str(number)
-    }
-
-    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<u64, D::Error> {
-        String::deserialize(deserializer)?.parse().map_err(D::Error::custom)
-    }
 }

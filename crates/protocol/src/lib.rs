@@ -1,8 +1,9 @@
 //! Every byte that a player verifies, and how to verify it. `docs/protocol.md` says the same in prose.
 //!
-//! This crate does no I/O and does not know the game: verbs, outcomes, records and sights are
+//! This crate does no I/O and does not know the game: its verbs, outcomes, bodies and sights are
 //! opaque bytes here. Encodings are borsh, so each value has exactly one.
 
+pub mod account;
 mod action;
 pub mod api;
 mod certificate;
@@ -26,20 +27,20 @@ pub use certificate::{Attestation, Certificate, CertificateError, Certified, Con
 pub use committee::{Committee, Committees};
 pub use encoding::{DecodeError, decode, decode_first, encode};
 pub use entity::{
-    ENTITY_DEPTH, EntityProof, PageProof, entity_leaf, entity_leaves, page_hash, pages_hash,
+    ENTITY_DEPTH, EntityProof, PageProof, area_of, entity_leaf, entity_leaves, for_each_sight,
+    page_hash, pages_hash,
 };
 pub use fate::{Fate, FateError, FateProof};
-pub use founding::{Card, Founding, FoundingError, FoundingRecord, Roots, WorldParams};
+pub use founding::{Card, Founding, FoundingError, FoundingRecord, Roots};
 pub use hash::{Domain, Hash};
+pub use hollowmere_game::{Area, Entity, EntityId, IDS_MAX, WorldParams};
 pub use ordinal::{Epoch, Tick};
 pub use receipt::{Receipt, Receipts, ReceiptsProof};
 pub use scene::{
-    Area, CROWD_MAX, Census, CrowdFilter, CrowdMeter, CrowdSize, SCENE_DEPTH, Scene, SceneDelta,
+    CROWD_MAX, Census, CrowdFilter, CrowdMeter, CrowdSize, SCENE_DEPTH, Scene, SceneDelta,
     SceneError, SceneProof, SightKey, Unseen,
 };
 pub use tick::{Header, Inputs, RecordError, TickRecord};
 
-/// An entity's place in the entities tree. A citizen is an entity.
-pub type EntityId = u32;
 /// A witness's seat: its place in its committee.
 pub type WitnessId = u16;

@@ -31,7 +31,14 @@ impl Committee {
         let seeds = (0..witness_count as WitnessId).map(|witness| Self::seed(world.seed, witness));
         let keys: Vec<_> = seeds.map(|seed| WitnessKey::from_seed(&seed)).collect();
         let cards = keys.iter().enumerate().map(|(id, key)| key.card(&format!("witness-{id}")));
-        let record = FoundingRecord::new("trial", founded_at_ms, cards.collect(), world, roots);
+        let record = FoundingRecord::new(
+            "trial",
+            founded_at_ms,
+            cards.collect(),
+            "hollowmere",
+            world,
+            roots,
+        );
         let record = FoundingRecord { notice_ticks: FoundingRecord::NOTICE_TICKS_SHORT, ..record };
         Self { founding: Arc::new(record.check().expect("the record is sound")), keys }
     }

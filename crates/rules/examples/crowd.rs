@@ -4,10 +4,13 @@
 
 #![expect(clippy::disallowed_types, reason = "this measures the rules from outside")]
 
+use hollowmere_game::{Entity, Game};
+use hollowmere_protocol::{ActionBody, WorldParams, account::Account};
 use hollowmere_rules::{play::*, *};
+use hollowmere_state::{Damaged, Storage, call};
+use hollowmere_testing::{Deed, MemoryStorage};
 use std::{
     collections::{BTreeMap, VecDeque},
-    convert::Infallible,
     time::{Duration, Instant},
 };
 
@@ -19,13 +22,13 @@ struct Flat {
     params: Params,
     records: Vec<Option<Vec<u8>>>,
     pages: BTreeMap<(u32, u32), Vec<u8>>,
+    /// In the first state.
+    page_counts: Vec<u32>,
     changed: Vec<u32>,
     page_writes: u64,
 }
 
-impl Ledger for Flat {
-    type Error = Infallible;
-
+impl Storage for Flat {
     fn record(&self, id: u32) -> Option<&[u8]> {
         self.records.get(id as usize)?.as_deref()
     }
@@ -35,7 +38,12 @@ impl Ledger for Flat {
         self.changed.push(id);
     }
 
-    fn page(&mut self, id: u32, number: u32) -> Result<Option<Vec<u8>>, Infallible> {
+    /// Pages that were never read are not there, so gaps are let through.
+    fn page_count(&mut self, _: u32) -> u32 {
+        u32::MAX
+    }
+
+    fn page(&mut self, id: u32, number: u32) -> Result<Option<Vec<u8>>, Damaged> {
         Ok(self.pages.get(&(id, number)).cloned())
     }
 
@@ -46,15 +54,14 @@ impl Ledger for Flat {
 }
 
 impl Flat {
-    fn prefetch(&mut self, request: &Request) {
-        let Some((id, number)) = reads(&self.params, request).page else { return };
-        if first_entity(&self.params, id, |_| KEY).is_some_and(|entity| number < entity.pages) {
+    fn prefetch(&mut self, action: &ActionBody) {
+        let context = hollowmere_game::Context::new(&self.params);
+        let Some((id, number)) = Hollowmere.reads(&context, &call(action)).page else { return };
+        if self.page_counts.get(id as usize).is_some_and(|&count| number < count) {
             self.pages.entry((id, number)).or_insert_with(|| first_page(&self.params, id, number));
         }
     }
 }
-
-const KEY: [u8; 32] = [7; 32];
 
 struct Random(u64);
 
@@ -85,28 +92,35 @@ fn zipf(count: usize, skew: f64) -> Vec<f64> {
 }
 
 fn body(record: &[u8]) -> Option<Sight> {
-    Sight::decode(&sights(record, 0)?.1[0].1)
+    Sight::decode(Entity::of_record(record)?.sights[0].bytes)
 }
 
 fn main() {
     let argument = |n, default| std::env::args().nth(n).map_or(default, |a| a.parse().unwrap());
     let (ticks, place_skew) = (argument(1, 500.0) as u64, argument(2, 0.8));
     let (crowd, online) = (argument(3, 0.0) as usize, argument(4, 40_000.0) as usize);
-    let params = Params::derive(1, online as u32 * 10, online as u32 * 75, online as u32 / 2);
+    let params =
+        Params(WorldParams::derive(1, online as u32 * 10, online as u32 * 75, online as u32 / 2));
     let actions_per_tick = online * 45 / 100;
 
-    let (mut record_bytes, mut page_count) = (0, 0);
-    let mut first = |id| {
-        let entity = first_entity(&params, id, |_| KEY)?;
-        record_bytes += entity.record.len();
-        page_count += entity.pages;
-        Some(entity.record)
+    let first = |id| {
+        let mut storage = MemoryStorage::default();
+        hollowmere_testing::play(&params, 1, 0).first(&mut storage, id);
+        (storage.records.remove(&id), storage.pages.len() as u32)
     };
-    let records: Vec<_> = (0..params.id_count()).map(&mut first).collect();
+    let (records, page_counts): (Vec<_>, Vec<_>) = (0..params.id_count()).map(first).unzip();
+    let record_bytes: usize = records.iter().flatten().map(Vec::len).sum();
+    let page_count: u32 = page_counts.iter().sum();
     println!("{params:?}\nrecords {record_bytes} B, {page_count} pages");
     let mut seen: Vec<_> = records.iter().map(|record| body(record.as_deref()?)).collect();
-    let mut ledger =
-        Flat { params, records, pages: BTreeMap::new(), changed: Vec::new(), page_writes: 0 };
+    let mut ledger = Flat {
+        params,
+        records,
+        pages: BTreeMap::new(),
+        page_counts,
+        changed: Vec::new(),
+        page_writes: 0,
+    };
 
     let mut random = Random(0);
     let (places, citizens) = (zipf(params.area_count() as usize, place_skew), zipf(online, 0.6));
@@ -143,23 +157,22 @@ fn main() {
             actions.push((hash(0, number as u32, n as u32), n, *sequence, verb.encode()));
         }
         actions.sort();
-        let requests = actions.iter().map(|(_, n, sequence, verb)| Request {
-            citizen: *n as u32 * 10,
-            key: &KEY,
-            sequence: *sequence,
-            expiry: number,
-            verb,
-        });
-        requests.clone().for_each(|request| ledger.prefetch(&request));
+        let signed = Vec::from_iter(actions.iter().map(|&(_, n, sequence, ref verb)| {
+            let citizen = n as u32 * 10;
+            let key = Account::of_record(ledger.record(citizen).unwrap()).unwrap().keys[0].public;
+            Deed { citizen, key, sequence, expiry: number, verb: verb.clone() }.action()
+        }));
+        signed.iter().for_each(|action| ledger.prefetch(action));
 
-        let tick = Tick::new(&params, 1, number).unwrap();
+        let tick = hollowmere_testing::play(&params, 1, number);
         let started = Instant::now();
-        let receipts: Vec<_> = requests.map(|request| tick.apply(&mut ledger, request)).collect();
+        let receipts: Vec<_> =
+            signed.iter().map(|action| tick.apply(&mut ledger, action).unwrap()).collect();
         apply_times.push(started.elapsed());
 
         let mut outcomes = Vec::new();
-        for ((_, n, _, verb), Ok(receipt)) in actions.iter().zip(receipts) {
-            let outcome = Outcome::decode(&receipt.unwrap()).unwrap();
+        for ((_, n, _, verb), receipt) in actions.iter().zip(receipts) {
+            let outcome = Outcome::decode(&receipt.unwrap().outcome).unwrap();
             let verb = format!("{:?}", Verb::decode(verb).unwrap());
             let mut names = vec!["all".to_string(), verb.split(' ').next().unwrap().to_string()];
             if let Outcome::Failed(failure) = outcome {

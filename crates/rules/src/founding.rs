@@ -4,40 +4,21 @@
 use crate::{
     Book, Citizen, Creature, CreatureKind, Good, Goods, Page, PageKind, Params, Plot, Record,
     Resource, ResourceKind, Terrain, Tile, Walk, hash,
-    page::{PAGE_BYTES_MAX, PAGE_BYTES_MIN, PAGES_MAX},
+    page::{PAGE_BYTES_MAX, PAGE_BYTES_MIN},
     params::BOOKS,
     terrain,
 };
 use alloc::{string::String, vec::Vec};
+use hollowmere_game::PAGES_MAX;
 
 const PAGE_BYTES_MEAN: u64 = (PAGE_BYTES_MIN + PAGE_BYTES_MAX) as u64 / 2;
-const CITIZEN_BYTES_MEAN: u64 = 262;
-const THING_BYTES_MEAN: u64 = 11;
+const CITIZEN_BYTES_MEAN: u64 = 273;
+const THING_BYTES_MEAN: u64 = 19;
 
-pub struct FirstEntity {
-    pub record: Vec<u8>,
-    /// Its pages are numbered from 0, and come from [`first_page`].
-    pub pages: u32,
-}
-
-/// `None` for a vacant id. `key` gives a founding citizen's public key.
-pub fn first_entity(
-    params: &Params,
-    id: u32,
-    key: impl FnOnce(u32) -> [u8; 32],
-) -> Option<FirstEntity> {
-    let record = first_record(params, id, key)?;
-    let pages = match &record {
-        Record::Citizen(citizen) => citizen.vaults.saturating_mul(2),
-        _ => house_pages(params, id),
-    };
-    Some(FirstEntity { record: record.encode(), pages })
-}
-
-/// The record of [`first_entity`], before it is encoded.
-pub fn first_record(params: &Params, id: u32, key: impl FnOnce(u32) -> [u8; 32]) -> Option<Record> {
+/// `None` for a vacant id.
+pub fn first_record(params: &Params, id: u32) -> Option<Record> {
     if id < params.citizens {
-        return Some(Record::Citizen(citizen(params, id, key(id))));
+        return Some(Record::Citizen(citizen(params, id)));
     }
     let other = id.checked_sub(params.citizen_slots)?;
     if other >= params.entities.saturating_sub(params.citizens) {
@@ -64,14 +45,13 @@ pub fn first_page(params: &Params, id: u32, number: u32) -> Vec<u8> {
     page.encode()
 }
 
-fn citizen(params: &Params, id: u32, key: [u8; 32]) -> Citizen {
+fn citizen(params: &Params, id: u32) -> Citizen {
     let mut chance = Chance::new(params, Purpose::Record, id, 0);
     let area = params.area(chance.below(params.area_count()));
-    let anywhere = area.tile(chance.below(32), chance.below(32));
+    let anywhere = Tile::in_area(area, chance.below(32), chance.below(32));
     let is_open = terrain(params, anywhere).is_open();
-    let at = if is_open { anywhere } else { area.road_tile(chance.below(64)) };
-    let mut citizen = Citizen::new(chance.name(), key, Walk::standing(at, 0), chance.goods());
-    citizen.has_earned = true;
+    let at = if is_open { anywhere } else { Tile::road_in(area, chance.below(64)) };
+    let mut citizen = Citizen::new(chance.name(), Walk::standing(at, 0), chance.goods());
     citizen.vaults = first_vaults(params, id);
     // Three of every four plots go to the founding citizens, in order, while there are both.
     let plot = (id / 3).saturating_mul(4).saturating_add(id % 3);
@@ -111,7 +91,7 @@ fn thing(params: &Params, id: u32, index: u32) -> Record {
 fn place(params: &Params, id: u32) -> Tile {
     let area = params.area_of_thing(id);
     let things = params.things_in(area);
-    let key = hash(params.seed32(), area.morton(), u32::MAX);
+    let key = hash(params.seed32(), area.leaf(), u32::MAX);
     let shuffle = |n: u32, key: u32| {
         let n = (n ^ key).wrapping_mul(421) & 1023;
         n ^ n >> 5
@@ -119,9 +99,9 @@ fn place(params: &Params, id: u32) -> Tile {
     (id.saturating_sub(things.start)..1024)
         .step_by(things.len().max(1))
         .map(|n| shuffle(shuffle(n, key), key >> 10))
-        .map(|n| area.tile(n, n >> 5))
+        .map(|n| Tile::in_area(area, n, n >> 5))
         .find(|&tile| terrain(params, tile) == Terrain::Grass)
-        .unwrap_or_else(|| area.road_tile(id))
+        .unwrap_or_else(|| Tile::road_in(area, id))
 }
 
 /// How many pages of the first state go to citizens, and how many to plots.

@@ -1,325 +1,105 @@
-//! What each verb does.
-//!
-//! Every verb checks all that can fail before it changes anything, so there is nothing to undo.
+//! Hollowmere as the engine sees it.
 
 use crate::{
-    Area, Book, Citizen, Failure, Good, Goods, Ledger, Outcome, Page, PageKind, Params, Recipe,
-    Record, Request, SPEECH_BYTES_MAX, Side, Speech, Tick, Tile, Verb, Walk,
-    founding::house_pages,
-    hash,
-    market::Payout,
-    moment,
-    page::{PAGE_BYTES_MIN, in_turn, journal_page, vault_page},
-    verb::is_text,
+    Citizen, Failure, Outcome, Page, Params, Record, Sight, Verb, first_page, first_record,
+    founding::{first_vaults, house_pages},
+    page::{in_turn, journal_page, vault_page},
+    turn::{Turn, newcomer},
 };
-use alloc::string::String;
+use alloc::vec::Vec;
+use hollowmere_game::{Applied, Call, Context, Game, Json, Ledger, Reads, Subject};
+use serde_json::to_value;
 
-/// How far a citizen reaches. Generous, because a player sees the world a tick or two late.
-pub const REACH: u32 = 8;
+/// Versions start at 1, and every one stays, for replay. Version 2 adds the woven cloak.
+pub const VERSION_NEWEST: u32 = 2;
 
-pub const CLAIM_COINS: u64 = 10;
+#[derive(Clone, Copy, Debug)]
+pub struct Hollowmere;
 
-/// Enough to try every verb once.
-pub const NEWCOMER_GIFT: [(Good, u64); 3] = [(Good::Coin, 30), (Good::Wood, 6), (Good::Herb, 2)];
-
-pub(crate) fn newcomer(params: &Params, request: &Request, name: String, tick: u64) -> Citizen {
-    let at = arrival(params, hash(params.seed32(), request.citizen, moment(tick)));
-    Citizen::new(name, *request.key, Walk::standing(at, tick), Goods::of(&NEWCOMER_GIFT))
-}
-
-/// By a waystone in the middle sixteenth of the map. Newcomers still meet there, but no crowd can
-/// wait for all of them.
-fn arrival(params: &Params, chance: u32) -> Tile {
-    let side = (params.areas_per_side / 4).max(1);
-    let first = (params.areas_per_side / 2).saturating_sub(side / 2);
-    let axis =
-        |bits: u32| first.saturating_add((bits & 0xfff).checked_rem(side).unwrap_or(0)) as u8;
-    Area { x: axis(chance >> 8), y: axis(chance >> 20) }.tile((chance & 7).saturating_add(12), 16)
-}
-
-/// Why a verb stopped early. Only the first may reach a receipt.
-pub(crate) enum Halt<E> {
-    Failed(Failure),
-    Ledger(E),
-}
-
-impl<E> From<Failure> for Halt<E> {
-    fn from(failure: Failure) -> Self {
-        Halt::Failed(failure)
+impl Game for Hollowmere {
+    fn name(&self) -> &'static str {
+        "hollowmere"
     }
-}
 
-fn require(condition: bool, otherwise: Failure) -> Result<(), Failure> {
-    if condition { Ok(()) } else { Err(otherwise) }
-}
+    fn version_newest(&self) -> u32 {
+        VERSION_NEWEST
+    }
 
-/// One admitted action. The caller writes the citizen's own record back afterwards.
-pub(crate) struct Turn<'a, L> {
-    pub tick: &'a Tick,
-    pub ledger: &'a mut L,
-    pub request: Request<'a>,
-    pub citizen: &'a mut Citizen,
-}
+    fn check(&self, context: &Context) -> Result<(), &'static str> {
+        if !context.params.is_empty() {
+            return Err("this game takes no parameters of its own");
+        }
+        Params(*context.world).check()
+    }
 
-type Acted<L> = Result<Outcome, Halt<<L as Ledger>::Error>>;
+    fn first(&self, context: &Context, id: u32, ledger: &mut dyn Ledger) {
+        let params = &Params(*context.world);
+        let Some(record) = first_record(params, id) else { return };
+        record.write(id, ledger);
+        let page_count = match record {
+            Record::Citizen(citizen) => citizen.vaults.saturating_mul(2),
+            _ => house_pages(params, id),
+        };
+        for number in 0..page_count {
+            ledger.set_page(id, number, first_page(params, id, number));
+        }
+    }
 
-impl<L: Ledger> Turn<'_, L> {
-    pub fn act(mut self, verb: Verb) -> Acted<L> {
-        let (signer, now) = (self.request.key, self.tick.number);
-        let keys = &mut self.citizen.keys;
-        let keys_changed = |result: Result<(), Failure>| Ok(result.map(|()| Outcome::KeysChanged)?);
-        match verb {
-            Verb::Join { .. } => Err(Failure::AlreadyJoined.into()),
-            Verb::Move { to } => self.walk(to),
-            Verb::Travel { area } => self.travel(area),
-            Verb::Say { text } => self.say(text),
-            Verb::Gather { resource } => self.gather(resource),
-            Verb::Craft { recipe } => self.craft(recipe),
-            Verb::Attack { creature } => self.attack(creature),
-            Verb::Trade { side, good, price, amount } => self.trade(side, good, price, amount),
-            Verb::Cancel { good, order } => self.cancel(good, order),
-            Verb::Deposit { vault, good, amount } => {
-                let holds = self.stash(vault, good, amount, true)?;
-                Ok(Outcome::Deposited { vault, good, amount, holds })
+    fn join(&self, context: &Context, id: u32, name: &str, ledger: &mut dyn Ledger) -> Vec<u8> {
+        let citizen = newcomer(&Params(*context.world), id, name.into(), context.tick);
+        let outcome =
+            Outcome::Joined { at: citizen.walk.to, inherited: ledger.entity(id).is_some() };
+        Record::Citizen(citizen).write(id, ledger);
+        outcome.encode()
+    }
+
+    fn apply(&self, context: &Context, call: &Call, ledger: &mut dyn Ledger) -> Applied {
+        let outcome = act(context, call, ledger).unwrap_or_else(Outcome::Failed);
+        Applied { outcome: outcome.encode(), has_earned: outcome.is_earning(), settle: None }
+    }
+
+    /// No action reads another page than the one named here.
+    fn reads(&self, context: &Context, call: &Call) -> Reads {
+        let params = &Params(*context.world);
+        let own_page = |number| Reads { page: Some((call.citizen, number)), ..Reads::default() };
+        match Verb::decode(call.verb) {
+            Some(Verb::Gather { resource: id } | Verb::Attack { creature: id }) => {
+                Reads { entity: Some(id), ..Reads::default() }
             }
-            Verb::Withdraw { vault, good, amount } => {
-                let holds = self.stash(vault, good, amount, false)?;
-                Ok(Outcome::Withdrew { vault, good, amount, holds })
+            Some(Verb::Trade { good, .. } | Verb::Cancel { good, .. }) => {
+                Reads { entity: params.book(good), page: None, is_contended: true }
             }
-            Verb::Build { plot, material } => self.build(plot, material),
-            Verb::AddKey { key, owner } => keys_changed(keys.add(signer, key, owner, now)),
-            Verb::RevokeKey { key } => keys_changed(keys.revoke(signer, &key, now)),
-            Verb::ReplaceKey { key } => keys_changed(keys.replace(signer, key, now)),
-        }
-    }
-
-    fn walk(&mut self, goal: Tile) -> Acted<L> {
-        let Tick { params, number: now, .. } = self.tick;
-        let from = self.citizen.walk.position(*now);
-        self.citizen.walk = Walk::plan(params, from, goal, *now).ok_or(Failure::Blocked)?;
-        Ok(Outcome::Moved(self.citizen.walk))
-    }
-
-    fn travel(&mut self, area: Area) -> Acted<L> {
-        require(self.tick.params.contains(area), Failure::NoSuchTarget)?;
-        let chance = hash(self.tick.params.seed32(), self.request.citizen, self.now());
-        self.citizen.walk =
-            Walk::standing(area.open_tile(&self.tick.params, chance), self.tick.number);
-        Ok(Outcome::Moved(self.citizen.walk))
-    }
-
-    fn say(&mut self, text: String) -> Acted<L> {
-        require(is_text(&text, SPEECH_BYTES_MAX), Failure::BadText)?;
-        let number = journal_page(self.citizen.vaults, self.request.sequence);
-        let journal = self.page(self.request.citizen, number, PageKind::Journal)?;
-        self.write_own_page(number, journal);
-        self.citizen.speech = Some(Speech { at: self.now(), text });
-        Ok(Outcome::Said)
-    }
-
-    fn gather(&mut self, id: u32) -> Acted<L> {
-        let Some(Record::Resource(mut resource)) = self.record(id) else {
-            return Err(Failure::NoSuchTarget.into());
-        };
-        self.require_in_reach(resource.tile)?;
-        require(resource.stock(self.tick.number) > 0, Failure::Exhausted)?;
-
-        let regrowth_ticks = resource.kind.regrowth_ticks();
-        resource.full_at = resource.full_at.max(self.now()).saturating_add(regrowth_ticks);
-        self.ledger.set_record(id, Record::Resource(resource).encode());
-        let (good, amount) = (resource.kind.good(), if self.holds(Good::Tool) { 2 } else { 1 });
-        self.citizen.bag.add(good, amount.into());
-        Ok(Outcome::Gathered { good, amount })
-    }
-
-    fn craft(&mut self, recipe: Recipe) -> Acted<L> {
-        require(recipe.since_version() <= self.tick.version, Failure::UnknownRecipe)?;
-        self.spend(recipe.inputs())?;
-        self.citizen.bag.add(recipe.output(), 1);
-        Ok(Outcome::Crafted { recipe })
-    }
-
-    fn attack(&mut self, id: u32) -> Acted<L> {
-        let Tick { params, number: now, .. } = self.tick;
-        let Some(Record::Creature(mut creature)) = self.record(id) else {
-            return Err(Failure::NoSuchTarget.into());
-        };
-        self.require_in_reach(creature.position(params, id, *now))?;
-        require(creature.health(*now) > 0, Failure::AlreadySlain)?;
-        require(self.citizen.health(*now) >= Citizen::HEALTH_TO_FIGHT, Failure::TooWeak)?;
-
-        // The sequence number stays out of the roll, or a player could pick a lucky one.
-        let chance = hash(params.seed32() ^ id, self.request.citizen, self.now());
-        let [blow, counter, ..] = chance.to_le_bytes();
-        let blow = (blow % 3).saturating_add(2) << u8::from(self.holds(Good::Sword));
-        let dealt = blow.min(creature.health(*now));
-        let left = creature.health(*now).saturating_sub(dealt);
-        creature.wounds = creature.kind.health_max().saturating_sub(left);
-        creature.struck_at = self.now();
-        self.ledger.set_record(id, Record::Creature(creature).encode());
-
-        let (taken, (coins_won, hides_won)) = if left == 0 {
-            (0, creature.kind.loot())
-        } else {
-            let counter = counter.checked_rem(creature.kind.strength().saturating_add(1));
-            (counter.unwrap_or(0).saturating_sub(self.holds(Good::Cloak).into()), (0, 0))
-        };
-        self.citizen.bag.add_all([(Good::Coin, coins_won.into()), (Good::Hide, hides_won.into())]);
-        let (salve_used, coins_lost) = self.suffer(taken);
-        let health = self.citizen.health(*now) as u8;
-        Ok(Outcome::Fought { dealt, taken, health, coins_won, hides_won, salve_used, coins_lost })
-    }
-
-    /// Returns whether a salve was used, and the coins lost by fainting: a tenth of those carried.
-    fn suffer(&mut self, wounds: u8) -> (bool, u64) {
-        let (now, citizen) = (self.tick.number, &mut *self.citizen);
-        if wounds == 0 {
-            return (false, 0);
-        }
-        let health = citizen.health(now).saturating_sub(wounds.into());
-        let salve_used = health == 0 && citizen.bag.take(Good::Salve, 1).is_some();
-        citizen.set_health(if salve_used { Citizen::HEALTH_MAX } else { health }, now);
-        let coins_lost = if citizen.health(now) == 0 { citizen.bag[Good::Coin] / 10 } else { 0 };
-        citizen.bag.take(Good::Coin, coins_lost);
-        (salve_used, coins_lost)
-    }
-
-    fn trade(&mut self, side: Side, good: Good, price: u32, amount: u32) -> Acted<L> {
-        let (id, mut book) = self.book(good)?;
-        require(price > 0 && amount > 0, Failure::BadAmount)?;
-        self.spend(&[side.stake(good, price, amount)])?;
-
-        let placed = book.place(side, self.request.citizen, price, amount);
-        self.ledger.set_record(id, Record::Book(book).encode());
-        placed.payouts.into_iter().for_each(|payout| self.pay(payout));
-        let (filled, coins) = (placed.filled, placed.coins);
-        let (resting, order) = (placed.order.amount, placed.order.number);
-        Ok(Outcome::Traded { side, good, price, filled, coins, resting, order })
-    }
-
-    fn cancel(&mut self, good: Good, order: u64) -> Acted<L> {
-        let (id, mut book) = self.book(good)?;
-        let (good, amount) = book.cancel(self.request.citizen, order)?;
-        self.ledger.set_record(id, Record::Book(book).encode());
-        self.citizen.bag.add(good, amount);
-        Ok(Outcome::Cancelled { good, amount })
-    }
-
-    /// A world too small to be founded with its books gets each on first use.
-    fn book(&self, good: Good) -> Result<(u32, Book), Failure> {
-        let id = self.tick.params.book(good).ok_or(Failure::WrongGood)?;
-        match self.record(id) {
-            Some(Record::Book(book)) => Ok((id, book)),
-            _ => Ok((id, Book::new(good))),
-        }
-    }
-
-    fn pay(&mut self, Payout { citizen: id, good, amount }: Payout) {
-        if id == self.request.citizen {
-            self.citizen.bag.add(good, amount);
-        } else if let Some(Record::Citizen(mut other)) = self.record(id) {
-            other.bag.add(good, amount);
-            self.ledger.set_record(id, Record::Citizen(other).encode());
-        }
-    }
-
-    /// Returns what the vault holds afterwards.
-    fn stash(
-        &mut self,
-        vault: u32,
-        good: Good,
-        amount: u64,
-        is_deposit: bool,
-    ) -> Result<Goods, Halt<L::Error>> {
-        require(vault < self.citizen.vaults.max(1), Failure::NoSuchVault)?;
-        require(amount > 0, Failure::BadAmount)?;
-        let empty = PageKind::Vault(Goods::default());
-        let mut page = self.page(self.request.citizen, vault_page(vault), empty)?;
-        let PageKind::Vault(holds) = &mut page.kind else {
-            return Err(Failure::NoSuchVault.into());
-        };
-        let bag = &mut self.citizen.bag;
-        let (from, to) = if is_deposit { (bag, &mut *holds) } else { (&mut *holds, bag) };
-        from.take(good, amount).ok_or(Failure::NotEnough)?;
-        to.add(good, amount);
-        let holds = *holds;
-        self.write_own_page(vault_page(vault), page);
-        Ok(holds)
-    }
-
-    /// Claiming takes being there. After that, the owner can send materials home from anywhere.
-    fn build(&mut self, id: u32, material: Good) -> Acted<L> {
-        let Some(Record::Plot(mut plot)) = self.record(id) else {
-            return Err(Failure::NoSuchTarget.into());
-        };
-        let growth = material.house_size().ok_or(Failure::WrongGood)?;
-        let claimed = plot.owner != Some(self.request.citizen);
-        if claimed {
-            require(plot.owner.is_none(), Failure::PlotTaken)?;
-            require(self.citizen.plot.is_none(), Failure::HasOtherPlot)?;
-            self.require_in_reach(plot.tile)?;
-        }
-        self.spend(&[(material, 1), (Good::Coin, if claimed { CLAIM_COINS } else { 0 })])?;
-
-        let number = in_turn(house_pages(&self.tick.params, id), self.request.sequence);
-        let chronicle = self.page(id, number, PageKind::House)?;
-        self.write_page(id, number, chronicle);
-        self.citizen.plot = Some(id);
-        plot.owner = Some(self.request.citizen);
-        plot.size = plot.size.saturating_add(growth);
-        self.ledger.set_record(id, Record::Plot(plot).encode());
-        Ok(Outcome::Built { plot: id, material, claimed, size: plot.size })
-    }
-
-    fn now(&self) -> u32 {
-        moment(self.tick.number)
-    }
-
-    fn holds(&self, good: Good) -> bool {
-        self.citizen.bag[good] > 0
-    }
-
-    /// Takes all of these different goods from the bag, or none.
-    fn spend(&mut self, amounts: &[(Good, u64)]) -> Result<(), Failure> {
-        require(self.citizen.bag.has_all(amounts), Failure::NotEnough)?;
-        for &(good, amount) in amounts {
-            self.citizen.bag.take(good, amount);
-        }
-        Ok(())
-    }
-
-    fn require_in_reach(&self, tile: Tile) -> Result<(), Failure> {
-        let here = self.citizen.walk.position(self.tick.number);
-        require(here.distance(tile) <= REACH, Failure::OutOfReach)
-    }
-
-    /// Ids beyond the game's are not read, whatever the state keeps there.
-    fn record(&self, id: u32) -> Option<Record> {
-        (id < self.tick.params.id_count()).then(|| Record::decode(self.ledger.record(id)?))?
-    }
-
-    /// The page, or a blank one of this kind if it does not exist yet.
-    fn page(&mut self, id: u32, number: u32, kind: PageKind) -> Result<Page, Halt<L::Error>> {
-        let bytes = self.ledger.page(id, number).map_err(Halt::Ledger)?;
-        let page = bytes.and_then(|bytes| Page::decode(&bytes));
-        Ok(page.unwrap_or_else(|| Page::blank(kind, PAGE_BYTES_MIN)))
-    }
-
-    fn write_page(&mut self, id: u32, number: u32, mut page: Page) {
-        page.write(self.tick.number, self.request.verb);
-        self.ledger.set_page(id, number, page.encode());
-    }
-
-    /// The first vault and journal are made together, so that page numbers have no gaps.
-    fn write_own_page(&mut self, number: u32, page: Page) {
-        let id = self.request.citizen;
-        if self.citizen.vaults == 0 {
-            self.citizen.vaults = 1;
-            for (number, kind) in (0..).zip([PageKind::Vault(Goods::default()), PageKind::Journal])
-            {
-                self.ledger.set_page(id, number, Page::blank(kind, PAGE_BYTES_MIN).encode());
+            Some(Verb::Say { .. }) => {
+                own_page(journal_page(first_vaults(params, call.citizen), call.sequence))
             }
+            Some(Verb::Deposit { vault, .. } | Verb::Withdraw { vault, .. }) => {
+                own_page(vault_page(vault))
+            }
+            Some(Verb::Build { plot, .. }) => {
+                let number = in_turn(house_pages(params, plot), call.sequence);
+                Reads { entity: Some(plot), page: Some((plot, number)), is_contended: false }
+            }
+            _ => Reads::default(),
         }
-        self.write_page(id, number, page);
     }
+
+    fn describe(&self, _: &Context, subject: Subject) -> Option<Json> {
+        match subject {
+            Subject::Outcome(bytes) => to_value(Outcome::decode(bytes)?).ok(),
+            Subject::Entity(entity) => to_value(Record::of_entity(entity)?).ok(),
+            Subject::Sight(bytes) => to_value(Sight::decode(bytes)?).ok(),
+            Subject::Page(bytes) => to_value(Page::decode(bytes)?).ok(),
+        }
+    }
+}
+
+/// A failure changes nothing.
+fn act(context: &Context, call: &Call, ledger: &mut dyn Ledger) -> Result<Outcome, Failure> {
+    let verb = Verb::decode(call.verb).ok_or(Failure::Malformed)?;
+    let entity = ledger.entity(call.citizen);
+    let mut citizen = entity.as_ref().and_then(Citizen::of_entity).ok_or(Failure::NoSuchTarget)?;
+    let (params, version, tick) = (&Params(*context.world), context.version, context.tick);
+    let outcome = Turn { params, version, tick, call, ledger, citizen: &mut citizen }.act(verb)?;
+    Record::Citizen(citizen).write(call.citizen, ledger);
+    Ok(outcome)
 }

@@ -39,7 +39,7 @@ data! {
 
     /// An amount of every good. JSON shows it as a map without the zeros.
     #[derive(Copy, Default)]
-    #[cfg_attr(feature = "serde", serde(from = "json::Map", into = "json::Map"))]
+    #[serde(from = "json::Map", into = "json::Map")]
     pub struct Goods([u64; 13]);
 }
 
@@ -145,7 +145,6 @@ impl IndexMut<Good> for Goods {
     }
 }
 
-#[cfg(feature = "serde")]
 mod json {
     use super::{Good, Goods};
 

@@ -1,15 +1,12 @@
 //! The game: what each action does to the world. `docs/rules.md` specifies every byte.
 //!
 //! The rules are a pure function of the state, the tick number and the actions. They know nothing
-//! of clocks, hashes, signatures or witnesses, and count in integers only.
+//! of clocks, hashes, keys, signatures or witnesses, and count in integers only.
 //!
 //! They are also lazy. A walk, a creature's roaming, regrowth and healing are stored once and read
 //! as functions of the tick number, so a tick without actions changes no record.
 //!
-//! - [`Params`], [`first_entity`] and [`first_page`] make the first state.
-//! - [`Tick::apply`] runs one action against a [`Ledger`]; [`reads`] says what it will read.
-//! - [`admit`] tells a door what a tick would say of an action.
-//! - [`sights`] derives what others see of an entity.
+//! - [`Hollowmere`] is the game as the engine runs it, and `turn` has what each verb does.
 //! - [`Audit`] checks that goods are conserved, and [`play`] chooses a bot's next verb.
 
 #![no_std]
@@ -34,8 +31,8 @@ extern crate alloc;
 macro_rules! data {
     ($($item:item)*) => {$(
         #[derive(Clone, Debug, PartialEq, Eq, borsh::BorshSerialize, borsh::BorshDeserializeBounded)]
-        #[cfg_attr(feature = "serde", derive(serde::Serialize, serde::Deserialize))]
-        #[cfg_attr(feature = "serde", serde(rename_all = "snake_case"))]
+        #[derive(serde::Serialize, serde::Deserialize)]
+        #[serde(rename_all = "snake_case")]
         $item
     )*};
 }
@@ -45,7 +42,7 @@ macro_rules! bytes {
     ($($name:ty),*) => {$(
         impl $name {
             pub fn encode(&self) -> alloc::vec::Vec<u8> {
-                // Measured first, because a record is kept in memory for as long as the world runs.
+                // Measured first, because a page may be kept in memory for long.
                 let length = borsh::object_length(self).unwrap_or(0);
                 let mut bytes = alloc::vec::Vec::with_capacity(length);
                 let written = borsh::BorshSerialize::serialize(self, &mut bytes);
@@ -65,43 +62,31 @@ mod audit;
 mod founding;
 mod game;
 mod goods;
-mod keys;
 mod map;
 mod market;
-mod memory;
 mod page;
 mod params;
 pub mod play;
 mod record;
 mod sight;
-pub mod testing;
-mod tick;
+mod turn;
 mod verb;
 
 pub use audit::Audit;
-pub use founding::{FirstEntity, first_entity, first_page, first_record};
-pub use game::{CLAIM_COINS, NEWCOMER_GIFT, REACH};
+pub use founding::{first_page, first_record};
+pub use game::{Hollowmere, VERSION_NEWEST};
 pub use goods::{Good, Goods, Recipe};
-pub use keys::{ALLOWANCE_BURST, ALLOWANCE_PER_TICK, Allowance, Key, Keys, Window};
-pub use map::{AREA_TILES, Area, Terrain, Tile, WALK_TILES_MAX, Walk, hash, terrain};
+pub use hollowmere_game::Area;
+pub use map::{AREA_TILES, Terrain, Tile, WALK_TILES_MAX, Walk, hash, terrain};
 pub use market::{BOOK_SIDE_MAX, Book, Order, Side};
-pub use memory::MemoryLedger;
-pub use page::{PAGE_BYTES_MAX, PAGES_MAX, Page, PageKind};
-pub use params::{AREA_THINGS_MAX, IDS_MAX, Params, ParamsError};
-pub use record::{
-    Citizen, Creature, CreatureKind, Plot, RECORD_BYTES_MAX, Record, Resource, ResourceKind, Speech,
-};
-pub use sight::{
-    PART_BODY, PART_NAME, PART_SPEECH, PART_THING, Parts, RESTING_AFTER_TICKS, SPEECH_TICKS, Sight,
-    area_of, sights, sights_with,
-};
-pub use tick::{
-    EXPIRY_TICKS_MAX, Ledger, Reads, Refusal, Request, Tick, UnknownVersion, VERSION_NEWEST, admit,
-    is_open, lapse_ticks, reads,
-};
-pub use verb::{Failure, NAME_BYTES_MAX, Outcome, SPEECH_BYTES_MAX, Verb};
+pub use page::{Page, PageKind};
+pub use params::{AREA_THINGS_MAX, Params};
+pub use record::{Citizen, Creature, CreatureKind, Plot, Record, Resource, ResourceKind, Speech};
+pub use sight::{PART_BODY, PART_NAME, PART_SPEECH, PART_THING, SPEECH_TICKS, Sight};
+pub use turn::{CLAIM_COINS, NEWCOMER_GIFT, REACH};
+pub use verb::{Failure, Outcome, SPEECH_BYTES_MAX, Verb};
 
-bytes!(Verb, Outcome, Record, Sight, Page);
+bytes!(Verb, Outcome, Sight, Page);
 
 /// Checks every claimed length before allocating for it. The budget never decides a result: no value
 /// here takes twice its encoding in memory on any machine, so what exceeds it is cut short anyway.

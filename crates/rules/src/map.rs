@@ -1,6 +1,6 @@
 //! The ground, and walks across it. Clients repeat these functions, so they stay tiny.
 
-use crate::{Params, moment};
+use crate::{Area, Params, moment};
 
 pub const AREA_TILES: u32 = 32;
 
@@ -14,12 +14,6 @@ data! {
     pub struct Tile {
         pub x: u16,
         pub y: u16,
-    }
-
-    #[derive(Copy, PartialOrd, Ord)]
-    pub struct Area {
-        pub x: u8,
-        pub y: u8,
     }
 
     #[derive(Copy)]
@@ -104,41 +98,29 @@ impl Tile {
         };
         Tile { x: axis(self.x, goal.x), y: axis(self.y, goal.y) }
     }
-}
-
-impl Area {
-    /// The area's place in the tree of scenes: x in the even bits, y in the odd ones.
-    pub fn morton(self) -> u32 {
-        let spread = |v: u8| {
-            let v = u32::from(v);
-            let v = (v | v << 4) & 0x0f0f;
-            let v = (v | v << 2) & 0x3333;
-            (v | v << 1) & 0x5555
-        };
-        spread(self.x) | spread(self.y) << 1
-    }
 
     /// `x` and `y` count from the area's corner, modulo its width.
-    pub fn tile(self, x: u32, y: u32) -> Tile {
+    pub fn in_area(area: Area, x: u32, y: u32) -> Tile {
         Tile {
-            x: u16::from(self.x) << 5 | (x & 31) as u16,
-            y: u16::from(self.y) << 5 | (y & 31) as u16,
+            x: u16::from(area.x) << 5 | (x & 31) as u16,
+            y: u16::from(area.y) << 5 | (y & 31) as u16,
         }
     }
 
-    pub fn waystone(self) -> Tile {
-        self.tile(16, 16)
+    pub fn waystone(area: Area) -> Tile {
+        Tile::in_area(area, 16, 16)
     }
 
     /// Any tile of the area, so that travellers do not stand on one another. A road if that is blocked.
-    pub(crate) fn open_tile(self, params: &Params, chance: u32) -> Tile {
-        let anywhere = self.tile(chance >> 8, chance >> 16);
-        if terrain(params, anywhere).is_open() { anywhere } else { self.road_tile(chance) }
+    pub(crate) fn open_in(area: Area, params: &Params, chance: u32) -> Tile {
+        let anywhere = Tile::in_area(area, chance >> 8, chance >> 16);
+        if terrain(params, anywhere).is_open() { anywhere } else { Tile::road_in(area, chance) }
     }
 
     /// Some tile of the area's two roads.
-    pub(crate) fn road_tile(self, chance: u32) -> Tile {
-        if chance & 32 == 0 { self.tile(chance, 16) } else { self.tile(16, chance) }
+    pub(crate) fn road_in(area: Area, chance: u32) -> Tile {
+        let (x, y) = if chance & 32 == 0 { (chance, 16) } else { (16, chance) };
+        Tile::in_area(area, x, y)
     }
 }
 

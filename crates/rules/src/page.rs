@@ -7,10 +7,7 @@ use crate::{Goods, moment};
 use alloc::{vec, vec::Vec};
 
 pub(crate) const PAGE_BYTES_MIN: u32 = 1024;
-pub const PAGE_BYTES_MAX: u32 = 4096;
-
-/// Of one entity. A world with very few entities may therefore be smaller than it aims to be.
-pub const PAGES_MAX: u32 = 4096;
+pub(crate) const PAGE_BYTES_MAX: u32 = hollowmere_game::PAGE_BYTES_MAX as u32;
 
 data! {
     pub enum PageKind {
@@ -24,7 +21,7 @@ data! {
         pub kind: PageKind,
         /// How many of the scroll's bytes are entries. The rest is older than the world.
         pub written: u32,
-        #[cfg_attr(feature = "serde", serde(with = "hex"))]
+        #[serde(with = "hex")]
         pub scroll: Vec<u8>,
     }
 }

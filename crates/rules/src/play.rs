@@ -108,7 +108,7 @@ impl Player {
 
     /// A founding citizen as it is in the first state, which the parameters tell.
     pub fn founding(params: &Params, id: u32) -> Option<Player> {
-        match first_record(params, id, |_| [0; 32])? {
+        match first_record(params, id)? {
             Record::Citizen(citizen) => Some(Player::new(&citizen)),
             _ => None,
         }
@@ -117,7 +117,7 @@ impl Player {
     /// A citizen whose outcome was [`Outcome::Joined`].
     pub fn newcomer(at: Tile) -> Player {
         let bag = Goods::of(&NEWCOMER_GIFT);
-        Player::new(&Citizen::new("".into(), [0; 32], Walk::standing(at, 0), bag))
+        Player::new(&Citizen::new("".into(), Walk::standing(at, 0), bag))
     }
 
     /// The area that it last saw itself listed in.
@@ -176,7 +176,7 @@ impl Player {
         }
 
         let due = wish.tick.saturating_add(2);
-        let here = if is_away { home.waystone() } else { self.walk.position(due) };
+        let here = if is_away { Tile::waystone(home) } else { self.walk.position(due) };
         let near = |tile: Tile| tile.distance(here) <= SURE_REACH;
         let target = |remainder: u32, step: u32, suits: &dyn Fn(u32, Sight) -> bool| {
             let of_kind = |id: &u32| {

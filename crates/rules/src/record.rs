@@ -1,20 +1,20 @@
 //! The hot record of each kind of entity, and how it is read at a given tick.
 
-use crate::{Allowance, Book, Good, Goods, Keys, Params, Tile, Walk, hash, moment, terrain};
+use crate::{Book, Good, Goods, Params, Tile, Walk, hash, moment, terrain};
 use alloc::string::String;
 
-/// The longest is a citizen with every key and the longest name and speech.
-pub const RECORD_BYTES_MAX: usize = 2100;
+/// `sight` says how each kind is stored.
+#[derive(Clone, Debug, PartialEq, Eq, serde::Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Record {
+    Citizen(Citizen),
+    Resource(Resource),
+    Creature(Creature),
+    Plot(Plot),
+    Book(Book),
+}
 
 data! {
-    pub enum Record {
-        Citizen(Citizen),
-        Resource(Resource),
-        Creature(Creature),
-        Plot(Plot),
-        Book(Book),
-    }
-
     pub struct Citizen {
         pub name: String,
         pub walk: Walk,
@@ -26,10 +26,6 @@ data! {
         /// How many vaults exist as pages, each followed by a volume of the journal. At zero,
         /// the first pair is made when it is needed.
         pub vaults: u32,
-        /// False for a newcomer who has only walked and changed keys. Only such a one can lapse.
-        pub has_earned: bool,
-        pub allowance: Allowance,
-        pub keys: Keys,
     }
 
     pub struct Speech {
@@ -83,26 +79,8 @@ impl Citizen {
     /// Below this, a citizen cannot attack.
     pub const HEALTH_TO_FIGHT: u32 = 3;
 
-    pub(crate) fn new(name: String, key: [u8; 32], walk: Walk, bag: Goods) -> Citizen {
-        Citizen {
-            name,
-            walk,
-            speech: None,
-            healed_at: 0,
-            bag,
-            plot: None,
-            vaults: 0,
-            has_earned: false,
-            allowance: Allowance::default(),
-            keys: Keys::new(key),
-        }
-    }
-
-    pub fn decode(record: &[u8]) -> Option<Citizen> {
-        match Record::decode(record)? {
-            Record::Citizen(citizen) => Some(citizen),
-            _ => None,
-        }
+    pub(crate) fn new(name: String, walk: Walk, bag: Goods) -> Citizen {
+        Citizen { name, walk, speech: None, healed_at: 0, bag, plot: None, vaults: 0 }
     }
 
     /// One point comes back every two ticks.

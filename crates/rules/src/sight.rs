@@ -1,10 +1,13 @@
-//! What others see of an entity.
+//! What others see of an entity, and how a [`Record`] is laid out as the engine's [`Entity`].
 //!
 //! A citizen is seen in parts that change apart, so that a step in a crowd resends eleven bytes,
-//! and not a name and the last thing said. As time passes without an action, parts only disappear.
+//! and not a name and the last thing said. Nothing is stored twice: a resource, a creature or a plot
+//! is all sight, and a citizen's body holds only what is in none of its sights.
 
-use crate::{Area, Creature, Good, Plot, Record, Resource, Speech, Tile, Walk};
-use alloc::{string::String, vec::Vec};
+use crate::{Book, Citizen, Creature, Plot, Record, Resource, Speech, Walk, decode};
+use alloc::string::String;
+use borsh::BorshSerialize;
+use hollowmere_game::{self as game, Entity, Ledger};
 
 pub const PART_BODY: u8 = 0;
 pub const PART_NAME: u8 = 1;
@@ -12,16 +15,14 @@ pub const PART_SPEECH: u8 = 2;
 /// The only part of a resource, a creature or a plot. A crowd never hides a part from 128 up.
 pub const PART_THING: u8 = 128;
 
-/// A citizen who has not acted for this long is resting, and is in no scene. Three minutes.
-pub const RESTING_AFTER_TICKS: u64 = 300;
 /// For how long speech is shown. Twelve seconds.
 pub const SPEECH_TICKS: u64 = 20;
 
-/// A record and the sight of its body have the same tag.
+/// The first bytes of sights and bodies. A [`Record`] and its first [`Sight`] have the same tag.
 const TAG_CITIZEN: u8 = 0;
 const TAG_NAME: u8 = 4;
 const TAG_SPEECH: u8 = 5;
-const WALK_BYTES: usize = 10;
+const TAG_BOOK: u8 = 4;
 
 data! {
     pub enum Sight {
@@ -34,138 +35,121 @@ data! {
     }
 }
 
-/// Encoded [`Sight`]s under their part numbers, in rising order.
-pub type Parts = Vec<(u8, Vec<u8>)>;
-
-/// Where an entity is, also if it is resting. Order books are nowhere.
-pub fn area_of(record: &[u8]) -> Option<Area> {
-    match record.split_first()? {
-        (&TAG_CITIZEN, body) => area_of_walk(split_after_text(body, 0)?.1),
-        _ => sights_with(record, 0, |_, _, _| ()),
+impl Record {
+    /// From a whole record, as a client gets that from a witness.
+    pub fn decode(record: &[u8]) -> Option<Record> {
+        Self::of_entity(&Entity::of_record(record)?)
     }
-}
 
-/// Where an entity is, and what is seen of it at the tick `now`.
-pub fn sights(record: &[u8], now: u64) -> Option<(Area, Parts)> {
-    let mut parts = Parts::new();
-    let area = sights_with(record, now, |_, part, sight| parts.push((part, sight.to_vec())))?;
-    Some((area, parts))
-}
-
-/// As [`sights`], but lends each part to `see`.
-pub fn sights_with(record: &[u8], now: u64, mut see: impl FnMut(Area, u8, &[u8])) -> Option<Area> {
-    let mut buffer = [0; 255];
-    // Each sight is a tag and a stretch of the record as it is stored.
-    let mut show = |area: Area, part, tag: u8, stretch: &[u8]| {
-        let (first, rest) = buffer.get_mut(..=stretch.len())?.split_first_mut()?;
-        *first = tag;
-        rest.copy_from_slice(stretch);
-        see(area, part, buffer.get(..=stretch.len())?);
-        Some(area)
-    };
-    let (&tag, body) = record.split_first()?;
-    if tag != TAG_CITIZEN {
-        return match Record::decode(record)? {
-            Record::Resource(Resource { tile, .. })
-            | Record::Creature(Creature { den: tile, .. })
-            | Record::Plot(Plot { tile, .. }) => show(tile.area(), PART_THING, tag, body),
-            Record::Citizen(_) | Record::Book(_) => None,
-        };
-    }
-    // A tick looks at every citizen who acted twice, so the record is not decoded, and its keys not read.
-    let (name, rest) = split_after_text(body, 0)?;
-    let (walk, rest) = rest.split_at_checked(WALK_BYTES)?;
-    let area = area_of_walk(walk)?;
-    let (speech, rest) = match rest.split_first()? {
-        (1, rest) => split_after_text(rest, 4)?,
-        (_, rest) => (&[][..], rest),
-    };
-    // Nobody acts in tick 0, so a founding citizen rests until its first action.
-    let acted_at = last_action(rest)?;
-    if acted_at > 0 && now.saturating_sub(acted_at) < RESTING_AFTER_TICKS {
-        show(area, PART_BODY, TAG_CITIZEN, walk);
-        show(area, PART_NAME, TAG_NAME, name);
-        if let Some(&said_at) = speech.first_chunk()
-            && now.saturating_sub(u32::from_le_bytes(said_at).into()) < SPEECH_TICKS
-        {
-            show(area, PART_SPEECH, TAG_SPEECH, speech);
+    pub fn of_entity(entity: &Entity) -> Option<Record> {
+        let [first, ..] = &entity.sights;
+        match entity.body {
+            [TAG_BOOK, book @ ..] => decode::<Book>(book).map(Record::Book),
+            [] => match Sight::decode(first.bytes)? {
+                Sight::Resource(resource) => Some(Record::Resource(resource)),
+                Sight::Creature(creature) => Some(Record::Creature(creature)),
+                Sight::Plot(plot) => Some(Record::Plot(plot)),
+                _ => None,
+            },
+            _ => Citizen::of_entity(entity).map(Record::Citizen),
         }
     }
-    Some(area)
+
+    pub fn write(&self, id: u32, ledger: &mut dyn Ledger) {
+        self.with_entity(|entity| ledger.set_entity(id, entity));
+    }
+
+    /// Lends the entity to `take`. Its bytes are on the stack, since this runs for every action.
+    pub fn with_entity<T>(&self, take: impl FnOnce(&Entity) -> T) -> T {
+        let (tile, sight) = match *self {
+            Record::Citizen(ref citizen) => return citizen.with_entity(take),
+            Record::Book(ref book) => {
+                return take(&Entity::unseen(put(&mut &mut [0; 1400][..], &(TAG_BOOK, book))));
+            }
+            Record::Resource(resource) => (resource.tile, Sight::Resource(resource)),
+            Record::Creature(creature) => (creature.den, Sight::Creature(creature)),
+            Record::Plot(plot) => (plot.tile, Sight::Plot(plot)),
+        };
+        take(&Entity::seen(tile.area(), put(&mut &mut [0; 16][..], &sight), &[]))
+    }
 }
 
-fn area_of_walk(walk: &[u8]) -> Option<Area> {
-    let &[x_low, x_high, y_low, y_high] = walk.first_chunk()?;
-    let (x, y) = (u16::from_le_bytes([x_low, x_high]), u16::from_le_bytes([y_low, y_high]));
-    Some(Tile { x, y }.area())
+impl Citizen {
+    /// From a whole record, as a client gets that from a witness.
+    pub fn decode(record: &[u8]) -> Option<Citizen> {
+        Self::of_entity(&Entity::of_record(record)?)
+    }
+
+    pub(crate) fn of_entity(entity: &Entity) -> Option<Citizen> {
+        let [walk, name, speech, _] = &entity.sights;
+        let (healed_at, bag, plot, vaults) = decode(entity.body.strip_prefix(&[TAG_CITIZEN])?)?;
+        let walk = decode(walk.bytes.strip_prefix(&[TAG_CITIZEN])?)?;
+        let name = decode(name.bytes.strip_prefix(&[TAG_NAME])?)?;
+        let speech = speech.bytes.strip_prefix(&[TAG_SPEECH]).and_then(decode);
+        Some(Citizen { name, walk, speech, healed_at, bag, plot, vaults })
+    }
+
+    fn with_entity<T>(&self, take: impl FnOnce(&Entity) -> T) -> T {
+        let Citizen { name, walk, speech, healed_at, bag, plot, vaults } = self;
+        let room = &mut &mut [0; 272][..];
+        let body = put(room, &(TAG_CITIZEN, healed_at, bag, plot, vaults));
+        let sights = [
+            game::Sight::lasting(put(room, &(TAG_CITIZEN, walk))),
+            game::Sight::lasting(put(room, &(TAG_NAME, name))),
+            speech.as_ref().map_or(game::Sight::NONE, |speech| game::Sight {
+                bytes: put(room, &(TAG_SPEECH, speech)),
+                until: Some(u64::from(speech.at).saturating_add(SPEECH_TICKS)),
+            }),
+            game::Sight::NONE,
+        ];
+        take(&Entity { area: Some(walk.to.area()), sights, body })
+    }
 }
 
-/// `allowance.at`, from the fields of a citizen that follow its speech. The tests below pin the offsets.
-fn last_action(fields: &[u8]) -> Option<u64> {
-    const HEALED_AT_AND_BAG_BYTES: usize = 4 + 8 * Good::ALL.len();
-    const VAULTS_EARNED_AND_SPENT_BYTES: usize = 4 + 1 + 1;
-    let after_plot = match fields.get(HEALED_AT_AND_BAG_BYTES..)? {
-        [1, _, _, _, _, rest @ ..] | [_, rest @ ..] => rest,
-        [] => return None,
-    };
-    Some(u64::from_le_bytes(*after_plot.get(VAULTS_EARNED_AND_SPENT_BYTES..)?.first_chunk()?))
-}
-
-/// Splits after the string whose length stands at `start`.
-fn split_after_text(bytes: &[u8], start: usize) -> Option<(&[u8], &[u8])> {
-    let length = u32::from_le_bytes(*bytes.get(start..)?.first_chunk()?);
-    bytes.split_at_checked(start.checked_add(4)?.checked_add(length.try_into().ok()?)?)
+/// Encodes `value` at the front of `room`, and takes those bytes off it. Each caller has room for
+/// the longest value that the rules can make, which the tests pin.
+fn put<'a>(room: &mut &'a mut [u8], value: &impl BorshSerialize) -> &'a [u8] {
+    let mut rest = &mut **room;
+    let _ = value.serialize(&mut rest);
+    let left = rest.len();
+    room.split_off_mut(..room.len().saturating_sub(left)).unwrap_or_default()
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Params, first_record};
-    use alloc::vec;
+    use crate::{BOOK_SIDE_MAX, Order, Params, SPEECH_BYTES_MAX, first_record};
+    use alloc::{vec, vec::Vec};
+    use hollowmere_game::WorldParams;
 
     #[test]
-    fn what_is_cut_from_a_record_is_the_encoding_of_its_sight() {
-        let params = Params::derive(1, 80, 400, 1);
+    fn the_longest_record_of_each_kind_is_read_back_whole_and_shows_its_sights() {
+        let params = Params(WorldParams::derive(1, 80, 400, 1));
         for id in 0..params.id_count() {
-            let Some(mut record) = first_record(&params, id, |_| [7; 32]) else { continue };
+            let Some(mut record) = first_record(&params, id) else { continue };
             let expected = match &mut record {
                 Record::Citizen(citizen) => {
-                    citizen.speech = (id % 2 == 0).then(|| Speech { at: 9, text: "Hark".into() });
-                    citizen.allowance.spend(9);
-                    let seen = [Sight::Citizen(citizen.walk), Sight::Name(citizen.name.clone())];
-                    (0..)
-                        .zip(seen.into_iter().chain(citizen.speech.clone().map(Sight::Speech)))
-                        .collect()
+                    let speech = Speech { at: 9, text: "t".repeat(SPEECH_BYTES_MAX) };
+                    citizen.name = "n".repeat(24);
+                    citizen.speech = Some(speech.clone());
+                    let name = Sight::Name(citizen.name.clone());
+                    vec![Sight::Citizen(citizen.walk), name, Sight::Speech(speech)]
                 }
-                Record::Resource(resource) => vec![(PART_THING, Sight::Resource(*resource))],
-                Record::Creature(creature) => vec![(PART_THING, Sight::Creature(*creature))],
-                Record::Plot(plot) => vec![(PART_THING, Sight::Plot(*plot))],
-                Record::Book(_) => vec![],
+                Record::Resource(resource) => vec![Sight::Resource(*resource)],
+                Record::Creature(creature) => vec![Sight::Creature(*creature)],
+                Record::Plot(plot) => vec![Sight::Plot(*plot)],
+                Record::Book(book) => {
+                    let order = Order { number: 1, citizen: 2, price: 3, amount: 4 };
+                    book.bids = vec![order; BOOK_SIDE_MAX];
+                    book.asks = vec![order; BOOK_SIDE_MAX];
+                    vec![]
+                }
             };
-            let expected: Parts = expected.iter().map(|it| (it.0, it.1.encode())).collect();
-            assert_eq!(sights(&record.encode(), 9).map(|it| it.1).unwrap_or_default(), expected);
-        }
-    }
-
-    #[test]
-    fn speech_fades_and_then_the_citizen_rests_where_it_stood() {
-        let params = Params::derive(1, 80, 400, 1);
-        for id in 0..params.citizens {
-            let Some(Record::Citizen(mut citizen)) = first_record(&params, id, |_| [7; 32]) else {
-                continue;
-            };
-            let area = citizen.walk.to.area();
-            let founded = Record::Citizen(citizen.clone()).encode();
-            assert_eq!(
-                (sights(&founded, 0), area_of(&founded)),
-                (Some((area, vec![])), Some(area))
-            );
-
-            citizen.speech = Some(Speech { at: 1000, text: "Hark".into() });
-            citizen.allowance.spend(1000);
-            let record = Record::Citizen(citizen).encode();
-            let part_count = |now| sights(&record, now).map(|it| it.1.len());
-            assert_eq!([1019, 1020, 1299, 1300].map(part_count), [3, 2, 2, 0].map(Some));
+            record.with_entity(|entity| {
+                assert_eq!(Record::of_entity(entity).as_ref(), Some(&record));
+                let seen = entity.sights.iter().map_while(|sight| Sight::decode(sight.bytes));
+                assert_eq!(Vec::from_iter(seen), expected);
+            });
         }
     }
 }

@@ -4,17 +4,15 @@ use crate::{Area, Good, Goods, Recipe, Side, Tile, Walk};
 use alloc::string::String;
 use core::fmt;
 
-pub const NAME_BYTES_MAX: usize = 24;
 pub const SPEECH_BYTES_MAX: usize = 100;
 
 data! {
     /// The top three bits of a tag, plus one, are the verb's price in units of work. To change a price,
     /// a version of the rules gives the verb a new tag. `journal/work.md` has the measured costs.
+    /// Joining and changing keys are verbs of the engine.
     #[repr(u8)]
     #[borsh(use_discriminant = true)]
     pub enum Verb {
-        /// Takes a citizen id that is vacant or has lapsed, with the signing key as its owner.
-        Join { name: String } = 0xe0,
         /// Walks towards a tile, and stops short of an obstacle or after 24 steps.
         Move { to: Tile } = 0x01,
         /// A move by waystone: arrives at once, anywhere in that area.
@@ -30,20 +28,6 @@ data! {
         Withdraw { vault: u32, good: Good, amount: u64 } = 0x8a,
         /// Adds to the citizen's house. The first time, it claims the plot.
         Build { plot: u32, material: Good } = 0x8b,
-        AddKey {
-            #[cfg_attr(feature = "serde", serde(with = "hex"))]
-            key: [u8; 32],
-            owner: bool,
-        } = 0x4c,
-        RevokeKey {
-            #[cfg_attr(feature = "serde", serde(with = "hex"))]
-            key: [u8; 32],
-        } = 0x4d,
-        /// Revokes the signing key and adds this one in its place.
-        ReplaceKey {
-            #[cfg_attr(feature = "serde", serde(with = "hex"))]
-            key: [u8; 32],
-        } = 0x4e,
     }
 
     /// What a receipt says. Every good that enters or leaves the world is named in one.
@@ -83,13 +67,11 @@ data! {
         Deposited { vault: u32, good: Good, amount: u64, holds: Goods },
         Withdrew { vault: u32, good: Good, amount: u64, holds: Goods },
         Built { plot: u32, material: Good, claimed: bool, size: u32 },
-        KeysChanged,
     }
 
     #[derive(Copy)]
     pub enum Failure {
         Malformed,
-        AlreadyJoined,
         BadText,
         Blocked,
         NoSuchTarget,
@@ -105,30 +87,13 @@ data! {
         NoSuchVault,
         PlotTaken,
         HasOtherPlot,
-        NotOwner,
-        BadKey,
-        NoSuchKey,
-        TooManyKeys,
-        LastOwner,
     }
-}
-
-impl Verb {
-    /// Whether a name may be joined under.
-    pub fn is_name(name: &str) -> bool {
-        is_text(name, NAME_BYTES_MAX)
-    }
-}
-
-/// Bytes are compared, because what counts as a letter changes with the compiler's Unicode tables.
-pub(crate) fn is_text(text: &str, bytes_max: usize) -> bool {
-    (1..=bytes_max).contains(&text.len()) && !text.bytes().any(|byte| byte.is_ascii_control())
 }
 
 impl Outcome {
     /// Whether the citizen may now own something beside its gift: goods, an order, a plot or a page.
     pub(crate) fn is_earning(&self) -> bool {
-        !matches!(self, Self::Failed(_) | Self::Joined { .. } | Self::Moved(_) | Self::KeysChanged)
+        !matches!(self, Self::Failed(_) | Self::Joined { .. } | Self::Moved(_))
     }
 
     pub fn changed_state(&self) -> bool {
@@ -140,7 +105,6 @@ impl fmt::Display for Failure {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str(match self {
             Self::Malformed => "these bytes are no verb",
-            Self::AlreadyJoined => "this citizen has joined already",
             Self::BadText => "the text is empty, too long or holds a control character",
             Self::Blocked => "no step can be taken that way",
             Self::NoSuchTarget => "there is no such thing",
@@ -156,11 +120,6 @@ impl fmt::Display for Failure {
             Self::NoSuchVault => "the citizen has no such vault",
             Self::PlotTaken => "the plot belongs to another citizen",
             Self::HasOtherPlot => "a citizen may claim one plot only",
-            Self::NotOwner => "only an owner's key may change keys",
-            Self::BadKey => "the key is in use already, or anyone could sign for it",
-            Self::NoSuchKey => "the citizen has no such key",
-            Self::TooManyKeys => "too many keys: revoke one, or wait a minute after revoking",
-            Self::LastOwner => "the last owner's key can be replaced, but not revoked",
         })
     }
 }

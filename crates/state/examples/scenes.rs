@@ -4,16 +4,15 @@
 //! hostile crowds cost a player in bytes. journal/scenes.md has the figures.
 
 use hollowmere_protocol::{
-    Action, ActionBody, Area, CrowdMeter, Header, Inputs, Scene, Tick, encode,
+    Action, ActionBody, Area, CrowdMeter, Header, Inputs, Scene, Tick, WorldParams,
+    account::AccountVerb,
+    encode,
     keys::{SecretKey, Signature},
     testing::Committee,
 };
-use hollowmere_rules::{self as rules, Params, Verb};
-use hollowmere_state::{
-    Execute, Executed, Executor, Threads, World,
-    testing::{Load, Traffic},
-    world_params,
-};
+use hollowmere_rules::{self as rules, Hollowmere, Verb};
+use hollowmere_state::{Execute, Executed, Executor, Threads, World};
+use hollowmere_testing::{Load, Traffic, first_world};
 use rustix::time::{ClockId, clock_gettime};
 
 const AREA: Area = Area { x: 0, y: 0 };
@@ -45,14 +44,14 @@ fn timed<T>(work: impl FnOnce() -> T) -> (T, f64) {
 }
 
 fn crowd(size: u32) {
-    let params = world_params(&Params { citizen_slots: size, ..Params::derive(1, 0, 183, 0) });
-    let first = World::first(&params, &Threads::ONE);
+    let params = WorldParams { citizen_slots: size, ..WorldParams::derive(1, 0, 183, 0) };
+    let first = first_world(&params);
     let founding = Committee::new(4, 0, params, first.roots()).founding;
-    let executor = Executor::new(founding.clone(), Threads::ONE);
+    let executor = Executor::new(founding.clone(), &Hollowmere, Threads::ONE);
     let execute = |world: &World, header: &Header, inputs: &Inputs| {
         executor.execute(world, header, inputs).expect("there is no disk")
     };
-    let joins = inputs(0..size, 0, &Verb::Join { name: "Aldwyn".into() });
+    let joins = inputs(0..size, 0, &AccountVerb::Join { name: "Aldwyn".into() });
     let Executed { world, header, .. } = execute(&first, &founding.first_header(), &joins);
     let scene = world.scene(AREA);
     let whole = scene.whole();
@@ -60,7 +59,7 @@ fn crowd(size: u32) {
     for count in [0, 1, 100, size] {
         // A prime stride picks ids that are scattered over the trie.
         let ids = (0..count).map(|at| (u64::from(at) * 7919 % u64::from(size)) as u32);
-        let moves = inputs(ids, 1, &Verb::Move { to: rules::Area { x: 0, y: 0 }.tile(2, 16) });
+        let moves = inputs(ids, 1, &Verb::Move { to: rules::Tile::in_area(AREA, 2, 16) });
         let run_count = (200_000 / (count + 1)).clamp(3, 200);
         let witness_us = micros(run_count, || execute(&world, &header, &moves));
         let delta = execute(&world, &header, &moves).deltas.get(AREA).cloned().unwrap_or_default();
@@ -70,10 +69,14 @@ fn crowd(size: u32) {
     }
 }
 
-fn inputs(ids: impl Iterator<Item = u32>, sequence: u64, verb: &Verb) -> Inputs {
+fn inputs(
+    ids: impl Iterator<Item = u32>,
+    sequence: u64,
+    verb: &impl borsh::BorshSerialize,
+) -> Inputs {
     let key = SecretKey::from_seed(&[1; 32]).public();
     let action = |citizen| {
-        let verb = verb.encode().into();
+        let verb = hollowmere_protocol::encode(verb).into();
         let body =
             ActionBody { world: [0; 4], citizen, key, sequence, expiry: Tick(sequence + 50), verb };
         Action { body, signature: Signature([0; 64]) }
@@ -83,10 +86,10 @@ fn inputs(ids: impl Iterator<Item = u32>, sequence: u64, verb: &Verb) -> Inputs 
 
 /// A quarter of the full world under a quarter of the peak, with 7,000 in a crowd and without.
 fn usual_mix() {
-    let params = world_params(&Params::derive(1, 100_000, 750_000, 0));
-    let first = World::first(&params, &Threads::ONE);
+    let params = WorldParams::derive(1, 100_000, 750_000, 0);
+    let first = first_world(&params);
     let founding = Committee::new(4, 0, params, first.roots()).founding;
-    let executor = Executor::new(founding.clone(), Threads::ONE);
+    let executor = Executor::new(founding.clone(), &Hollowmere, Threads::ONE);
     for crowd in [0, 7_000] {
         let (mut world, mut header) = (first.clone(), founding.first_header());
         let load = Load { crowd, ..Load::uneven(10_000, 4_500) };
@@ -154,16 +157,15 @@ fn floods() {
         }),
     ];
     for (name, size, flood) in floods {
-        let params =
-            world_params(&Params { citizen_slots: size, ..Params::derive(1, 0, 183 * 9, 0) });
-        let mut world = World::first(&params, &Threads::ONE);
+        let params = WorldParams { citizen_slots: size, ..WorldParams::derive(1, 0, 183 * 9, 0) };
+        let mut world = first_world(&params);
         let founding = Committee::new(4, 0, params, world.roots()).founding;
         let (mut header, executor) =
-            (founding.first_header(), Executor::new(founding, Threads::new(3)));
+            (founding.first_header(), Executor::new(founding, &Hollowmere, Threads::new(3)));
         let (mut meter, mut lengths) = (CrowdMeter::default(), Vec::new());
         for tick in 1..=622 {
             let inputs = match tick {
-                1 => inputs(0..size, tick, &Verb::Join { name: "n".repeat(24) }),
+                1 => inputs(0..size, tick, &AccountVerb::Join { name: "n".repeat(24) }),
                 2 => Inputs::new(travel(0..size, tick, near)),
                 _ => Inputs::new(flood(tick)),
             };

@@ -5,11 +5,11 @@
 //! and anyone can get a proof of it. This lies outside the rules, so that it is the same in every
 //! version. `docs/amendments.md` has the bytes.
 
+use crate::Storage;
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use hollowmere_protocol::{
     Action, ENTITY_DEPTH, EntityId, Founding, FoundingRecord, Tick, WitnessId, decode, encode,
 };
-use hollowmere_rules::Ledger;
 use std::fmt;
 
 /// The entity whose record is the [`Schedule`]. It is vacant until the first amendment.
@@ -175,32 +175,32 @@ impl Schedule {
 
 /// Counts a tick's votes, which are its inputs under reserved ids, and gives each one's outcome.
 pub(crate) fn count_votes(
-    ledger: &mut impl Ledger,
+    storage: &mut impl Storage,
     actions: &[Action],
     tick: Tick,
     founding: &Founding,
 ) -> Vec<Option<Vec<u8>>> {
     let mut changed = false;
     let outcomes = actions.iter().map(|action| {
-        let vote = Vote::cast_by(action, ledger.record(action.citizen), tick, founding)?;
-        ledger.set_record(action.citizen, tagged(&vote));
+        let vote = Vote::cast_by(action, storage.record(action.citizen), tick, founding)?;
+        storage.set_record(action.citizen, tagged(&vote));
         changed = true;
         Some(vec![TAG])
     });
     let outcomes = outcomes.collect();
-    let schedule = Schedule::from_record(ledger.record(SCHEDULE_ID), founding);
+    let schedule = Schedule::from_record(storage.record(SCHEDULE_ID), founding);
     if changed
-        && let Some(choice) = choice_of_quorum(ledger, founding)
+        && let Some(choice) = choice_of_quorum(storage, founding)
         && let Some(schedule) = schedule.amended(choice, tick, founding)
     {
-        ledger.set_record(SCHEDULE_ID, tagged(&schedule));
+        storage.set_record(SCHEDULE_ID, tagged(&schedule));
     }
     outcomes
 }
 
-fn choice_of_quorum(ledger: &impl Ledger, founding: &Founding) -> Option<Amendment> {
+fn choice_of_quorum(storage: &impl Storage, founding: &Founding) -> Option<Amendment> {
     let votes =
-        founding.witness_ids().filter_map(|id| Vote::from_record(ledger.record(voter_id(id))));
+        founding.witness_ids().filter_map(|id| Vote::from_record(storage.record(voter_id(id))));
     let choices: Vec<_> = votes.map(|vote| vote.amendment).collect();
     let support = |choice: &Amendment| choices.iter().filter(|&other| other == choice).count();
     choices.iter().copied().find(|choice| support(choice) >= founding.quorum())
@@ -209,9 +209,9 @@ fn choice_of_quorum(ledger: &impl Ledger, founding: &Founding) -> Option<Amendme
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Execute, ExecuteError, Executed, Executor, Threads, World, world_params};
-    use hollowmere_protocol::{Header, Inputs, keys::SecretKey, testing::Committee};
-    use hollowmere_rules::{Failure, Outcome, Params, Recipe, VERSION_NEWEST, Verb};
+    use crate::{Execute, ExecuteError, Executed, Executor, Threads, World};
+    use hollowmere_protocol::{Header, Inputs, WorldParams, keys::SecretKey, testing::Committee};
+    use hollowmere_rules::{Failure, Hollowmere, Outcome, Recipe, VERSION_NEWEST, Verb};
 
     struct Story {
         committee: Committee,
@@ -223,8 +223,9 @@ mod tests {
 
     impl Story {
         fn of(witness_count: usize) -> Self {
-            let params = world_params(&Params::derive(1, 1, 200, 0));
-            let world = World::first(&params, &Threads::ONE);
+            let params = WorldParams::derive(1, 1, 200, 0);
+            let world =
+                World::first(&Hollowmere, hollowmere_game::Context::new(&params), &Threads::ONE);
             let mut committee = Committee::new(witness_count, 0, params, world.roots());
             let mut record = FoundingRecord::clone(&committee.founding);
             record.notice_ticks = NOTICE_TICKS as u32;
@@ -253,7 +254,8 @@ mod tests {
         }
 
         fn tick(&mut self, actions: Vec<Action>) -> Result<Executed, ExecuteError> {
-            let executor = Executor::new(self.committee.founding.clone(), Threads::ONE);
+            let executor =
+                Executor::new(self.committee.founding.clone(), &Hollowmere, Threads::ONE);
             let executed = executor.execute(&self.world, &self.header, &Inputs::new(actions))?;
             (self.world, self.header) = (executed.world.clone(), executed.header);
             Ok(executed)

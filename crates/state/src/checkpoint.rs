@@ -10,8 +10,8 @@ use crate::{
     page::{Location, PageFile},
 };
 use borsh::{BorshDeserializeBounded, BorshSerialize};
+use hollowmere_game::PAGES_MAX;
 use hollowmere_protocol::{Certificate, Domain, Hash, decode, encode};
-use hollowmere_rules::PAGES_MAX;
 use std::{io, sync::Arc};
 
 const CHECKSUM: Domain = Domain::named("hollowmere/checkpoint-1");

@@ -1,8 +1,7 @@
 //! How two worlds differ, for the person who must find the bug.
 
-use crate::{World, entity::Entity};
+use crate::{Describer, World, entity::Entity};
 use hollowmere_protocol::{ENTITY_DEPTH, EntityId, Header, Tick};
-use hollowmere_rules::Record;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use std::{collections::BTreeSet, fmt};
@@ -34,7 +33,11 @@ pub struct FieldDifference {
 
 impl Divergence {
     /// Both worlds are those after the same tick.
-    pub fn between(ours: (&World, &Header), certified: (&World, &Header)) -> Self {
+    pub fn between(
+        describer: Describer,
+        ours: (&World, &Header),
+        certified: (&World, &Header),
+    ) -> Self {
         let header = differences(&json!(ours.1), &json!(certified.1));
         let mut found =
             Self { tick: certified.1.tick, header, entity_count: 0, entities: Vec::new() };
@@ -48,7 +51,8 @@ impl Divergence {
                 }
                 found.entity_count += 1;
                 if found.entities.len() < ENTITIES_LISTED_MAX {
-                    let fields = differences(&describe(ours), &describe(theirs));
+                    let fields =
+                        differences(&describe(describer, ours), &describe(describer, theirs));
                     found.entities.push(EntityDifference { id, fields });
                 }
             },
@@ -57,11 +61,12 @@ impl Divergence {
     }
 }
 
-fn describe(entity: &Entity) -> Value {
-    let decoded =
-        Record::decode(&entity.record).and_then(|record| serde_json::to_value(record).ok());
-    let record = decoded.unwrap_or_else(|| hex::encode(&entity.record).into());
-    json!({ "record": record, "pages": entity.pages.iter().map(|page| page.hash).collect::<Vec<_>>() })
+fn describe(describer: Describer, entity: &Entity) -> Value {
+    json!({
+        "record": describer.entity(&entity.record),
+        "account": describer.account(&entity.record),
+        "pages": entity.pages.iter().map(|page| page.hash).collect::<Vec<_>>(),
+    })
 }
 
 fn differences(ours: &Value, certified: &Value) -> Vec<FieldDifference> {

@@ -1,7 +1,7 @@
 //! What a tick has changed so far, laid over its parent.
 
 use crate::{
-    Damaged, NewPages, PageName, Threads, World,
+    Damaged, NewPages, PageName, Storage, Threads, World,
     cache::{BATCH, touch, touch_bytes},
     entity::{Entity, Pages},
     page::Page,
@@ -10,7 +10,6 @@ use crate::{
 };
 use foldhash::{HashMap, HashMapExt};
 use hollowmere_protocol::{EntityId, Tick};
-use hollowmere_rules::Ledger;
 use std::sync::Arc;
 
 /// The usual mix writes about 80 pages to so many entities, and those are hashed together.
@@ -131,6 +130,15 @@ impl<'a> Edit<'a> {
         self.record = Some(record);
     }
 
+    pub fn page_count(&self) -> u32 {
+        self.pages.last().map_or(0, |page| page.0 + 1).max(self.old.pages.len() as u32)
+    }
+
+    /// The record and the pages of an entity that was vacant.
+    pub fn into_written(self) -> (Vec<u8>, impl Iterator<Item = Vec<u8>>) {
+        (self.record.unwrap_or_default(), self.pages.into_iter().map(|(_, page)| page))
+    }
+
     pub fn page(&self, number: u32) -> Result<Option<Vec<u8>>, Damaged> {
         if let Some((_, written)) = self.pages.iter().find(|page| page.0 == number) {
             return Ok(Some(written.clone()));
@@ -158,7 +166,7 @@ impl<'a> Edit<'a> {
         touch(old.pages.iter().map(|page| Arc::strong_count(page) ^ usize::from(page.hash.0[31])));
         let mut pages = old.pages.to_vec();
         for (&(number, _), new) in self.pages.iter().zip(hashed) {
-            assert!(number as usize <= pages.len(), "the rules leave no gap between pages");
+            assert!(number as usize <= pages.len(), "the ledger leaves no gap between pages");
             match pages.get_mut(number as usize) {
                 Some(page) => *page = new,
                 None => pages.push(new),
@@ -169,9 +177,7 @@ impl<'a> Edit<'a> {
     }
 }
 
-impl Ledger for Draft<'_> {
-    type Error = Damaged;
-
+impl Storage for Draft<'_> {
     fn record(&self, id: EntityId) -> Option<&[u8]> {
         let record = match self.places.get(&id) {
             Some(&place) => self.edits[place as usize].record(),
@@ -182,6 +188,10 @@ impl Ledger for Draft<'_> {
 
     fn set_record(&mut self, id: EntityId, record: Vec<u8>) {
         self.entry(id).set_record(record);
+    }
+
+    fn page_count(&mut self, id: EntityId) -> u32 {
+        self.entry(id).page_count()
     }
 
     fn page(&mut self, id: EntityId, number: u32) -> Result<Option<Vec<u8>>, Damaged> {

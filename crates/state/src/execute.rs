@@ -1,18 +1,17 @@
 //! One tick as a pure function: a world and inputs in, the next world and its header out.
 
 use crate::{
-    Damaged, NewPages, PageName, SceneDeltas, Threads, World,
+    Damaged, NewPages, PageName, Play, SceneDeltas, Threads, World,
     amendment::{self, SCHEDULE_ID, Schedule},
+    call,
     draft::Draft,
     page::{PAGES_AT_ONCE, Page},
     scenes,
-    turns::Game,
+    turns::Turns,
 };
 use bytes::Bytes;
-use hollowmere_protocol::{
-    Action, EntityId, Founding, Header, Inputs, Receipt, Receipts, Tick, WorldParams,
-};
-use hollowmere_rules as rules;
+use hollowmere_game::Game;
+use hollowmere_protocol::{Action, EntityId, Founding, Header, Inputs, Receipt, Receipts, Tick};
 use parking_lot::Mutex;
 use std::{
     collections::VecDeque,
@@ -65,75 +64,43 @@ pub trait Execute: Send + Sync + 'static {
 
 pub struct Executor {
     founding: Arc<Founding>,
-    params: rules::Params,
+    game: &'static dyn Game,
     threads: Threads,
     warm: Mutex<VecDeque<Weak<Page>>>,
 }
 
-/// The founding record's parameters, as the rules take them.
-pub fn rules_params(world: &WorldParams) -> rules::Params {
-    let &WorldParams {
-        seed,
-        citizens,
-        citizen_slots,
-        entities,
-        state_mb,
-        areas_per_side,
-        joins_per_tick,
-    } = world;
-    rules::Params {
-        seed,
-        citizens,
-        citizen_slots,
-        entities,
-        state_mb,
-        areas_per_side,
-        joins_per_tick,
-    }
-}
-
-/// The other way round.
-pub fn world_params(params: &rules::Params) -> WorldParams {
-    let &rules::Params {
-        seed,
-        citizens,
-        citizen_slots,
-        entities,
-        state_mb,
-        areas_per_side,
-        joins_per_tick,
-    } = params;
-    WorldParams {
-        seed,
-        citizens,
-        citizen_slots,
-        entities,
-        state_mb,
-        areas_per_side,
-        joins_per_tick,
-    }
-}
-
-/// An action, as the rules take it.
-pub fn request(action: &Action) -> rules::Request<'_> {
-    let (citizen, sequence, expiry) = (action.citizen, action.sequence, action.expiry);
-    rules::Request { citizen, key: &action.key.0, sequence, expiry: expiry.0, verb: &action.verb }
-}
-
 impl Executor {
-    pub fn new(founding: Arc<Founding>, threads: Threads) -> Self {
-        let params = rules_params(&founding.world);
-        Self { founding, params, threads, warm: Mutex::default() }
+    /// Panics unless `game` is the one that the founding record names.
+    pub fn new(founding: Arc<Founding>, game: &'static dyn Game, threads: Threads) -> Self {
+        assert_eq!(founding.game, game.name(), "this world is of another game");
+        Self { founding, game, threads, warm: Mutex::default() }
     }
 
-    fn pages_wanted(&self, actions: &[Action]) -> impl Iterator<Item = (EntityId, u32)> {
-        actions.iter().filter_map(|action| rules::reads(&self.params, &request(action)).page)
+    /// The rules of the tick that follows `parent`.
+    fn play_after(&self, parent: &World, tick: Tick) -> Result<Play<'_>, ExecuteError> {
+        let schedule = Schedule::from_record(parent.record(SCHEDULE_ID), &self.founding);
+        let version = schedule.version_at(tick);
+        if !(1..=self.game.version_newest()).contains(&version) {
+            return Err(ExecuteError::UnknownRules { tick, version });
+        }
+        Ok(Play { game: self.game, context: self.founding.context(version, tick) })
+    }
+
+    /// Hints that this build cannot give are left out.
+    fn pages_wanted(&self, parent: &World, actions: &[Action]) -> Vec<(EntityId, u32)> {
+        let Ok(play) = self.play_after(parent, parent.scenes.tick.next()) else {
+            return Vec::new();
+        };
+        let pages = actions.iter().map(|action| play.game.reads(&play.context, &call(action)).page);
+        pages.flatten().collect()
     }
 
     /// Where one page is damaged others may be, and one round trip can mend them all.
     fn all_damage(&self, first: Damaged, parent: &World, inputs: &Inputs) -> ExecuteError {
-        let damaged =
-            self.pages_wanted(inputs).filter_map(|(id, number)| parent.page(id, number).err());
+        let damaged = self
+            .pages_wanted(parent, inputs)
+            .into_iter()
+            .filter_map(|(id, number)| parent.page(id, number).err());
         let others = damaged.filter(|other| *other != first);
         ExecuteError::Damaged([first].into_iter().chain(others).map(|damaged| damaged.0).collect())
     }
@@ -147,27 +114,21 @@ impl Execute for Executor {
         inputs: &Inputs,
     ) -> Result<Executed, ExecuteError> {
         let tick = parent_header.tick + 1;
-        let version =
-            Schedule::from_record(parent.record(SCHEDULE_ID), &self.founding).version_at(tick);
+        let previous = parent_header.state_hash();
+        let mut play = self.play_after(parent, tick)?;
+        play.context.seed = previous.0;
         let threads = self.threads.for_items(inputs.len());
-        let rules = rules::Tick::new(&self.params, version, tick.0)
-            .map_err(|_| ExecuteError::UnknownRules { tick, version })?;
 
         let (plays, votes) =
             inputs.split_at(inputs.partition_point(|a| !amendment::is_reserved(a.citizen)));
-        let game = Game {
-            world_id: self.founding.id(),
-            tick,
-            params: &self.params,
-            rules,
-            parent,
-            actions: plays,
-        };
-        let (played, inputs_root) = threads.join(|| game.play(threads), || inputs.root());
-        let (mut draft, mut outcomes) =
+        let turns = Turns { world_id: self.founding.id(), play, parent, actions: plays };
+        let (played, inputs_root) = threads.join(|| turns.run(threads), || inputs.root());
+        let (mut draft, applied) =
             played.map_err(|first| self.all_damage(first, parent, inputs))?;
         let page_bytes = draft.page_bytes();
-        outcomes.extend(amendment::count_votes(&mut draft, votes, tick, &self.founding));
+        let votes = amendment::count_votes(&mut draft, votes, tick, &self.founding);
+        let outcomes =
+            applied.into_iter().map(|applied| Some(applied?.outcome)).chain(votes).collect();
 
         let (receipts, (world, deltas, changed, new_pages)) = threads.join(
             || receipts(inputs, outcomes, threads),
@@ -178,7 +139,7 @@ impl Execute for Executor {
             world: self.founding.id(),
             tick,
             epoch: parent_header.epoch,
-            previous: parent_header.state_hash(),
+            previous,
             inputs: inputs_root,
             receipts: receipts.root(),
             entities: roots.entities,
@@ -189,7 +150,7 @@ impl Execute for Executor {
     }
 
     fn prefetch(&self, world: &World, actions: &[Action]) {
-        let cold = world.expect_pages(&self.pages_wanted(actions).collect::<Vec<_>>());
+        let cold = world.expect_pages(&self.pages_wanted(world, actions));
         for page in cold.chunks(PAGES_AT_ONCE).flat_map(Page::warm_each) {
             let mut warm = self.warm.lock();
             warm.push_back(Arc::downgrade(page));

@@ -1,17 +1,16 @@
 //! The first state. It is made once, at the founding; a witness that lacks it later downloads.
 
 use crate::{
-    Disk, Store, Threads, World,
+    Disk, Play, Store, Threads, World,
     checkpoint::Claim,
+    draft::Edit,
     entity::{BLOCK_IDS, Entities, Entity, Pages},
     page::Page,
-    rules_params,
     tree::Leaf,
+    turns::Alone,
 };
-use hollowmere_protocol::{
-    ENTITY_DEPTH, EntityId, Roots, Tick, WorldParams, keys::SecretKey, page_hash,
-};
-use hollowmere_rules as rules;
+use hollowmere_game::{Context, Game};
+use hollowmere_protocol::{ENTITY_DEPTH, EntityId, Roots, Tick, page_hash};
 use std::{
     io,
     sync::{
@@ -27,13 +26,15 @@ const BYTES_AT_ONCE: usize = 1 << 20;
 /// pages stream to it and [`Store::open`] will find tick 0 there. `progress` is told how many ids
 /// are done, and of how many.
 pub fn found(
-    params: &WorldParams,
+    game: &dyn Game,
+    context: Context,
     disk: Option<Arc<dyn Disk>>,
     threads: &Threads,
     progress: impl Fn(u64, u64) + Sync,
 ) -> io::Result<Roots> {
+    let play = &Play { game, context };
     let Some(disk) = disk else {
-        return Ok(generate(params, &Keep::Hashes, threads, progress)?.roots());
+        return Ok(generate(play, &Keep::Hashes, threads, progress)?.roots());
     };
     if disk.list()?.iter().any(|(name, _)| crate::checkpoint::file_number(name).is_some()) {
         return Err(io::Error::new(
@@ -42,15 +43,16 @@ pub fn found(
         ));
     }
     let store = Store::load(disk, threads)?.0;
-    let world = generate(params, &Keep::On(&store), threads, progress)?;
+    let world = generate(play, &Keep::On(&store), threads, progress)?;
     store.save(crate::Pace::Fast, &world.entities, Claim::FirstState)?;
     Ok(world.roots())
 }
 
 impl World {
     /// The first state with every page in memory, for small worlds.
-    pub fn first(params: &WorldParams, threads: &Threads) -> Self {
-        generate(params, &Keep::InMemory, threads, |_, _| ()).expect("no disk is involved")
+    pub fn first(game: &dyn Game, context: Context, threads: &Threads) -> Self {
+        generate(&Play { game, context }, &Keep::InMemory, threads, |_, _| ())
+            .expect("no disk is involved")
     }
 }
 
@@ -61,18 +63,21 @@ enum Keep<'a> {
 }
 
 fn generate(
-    params: &WorldParams,
+    play: &Play,
     keep: &Keep,
     threads: &Threads,
     progress: impl Fn(u64, u64) + Sync,
 ) -> io::Result<World> {
-    let params = rules_params(params);
-    let (id_count, done) = (params.id_count(), AtomicU64::new(0));
-    let blocks = threads.map((0..id_count).step_by(BLOCK_IDS as usize).collect(), |first| {
-        let ids = first..id_count.min(first + BLOCK_IDS);
+    let (world, done) = (play.context.world, AtomicU64::new(0));
+    let mut stretches = Vec::new();
+    for ids in world.first_ids() {
+        let firsts = ids.clone().step_by(BLOCK_IDS as usize);
+        stretches.extend(firsts.map(|first| first..ids.end.min(first + BLOCK_IDS)));
+    }
+    let blocks = threads.map(stretches, |ids| {
         let count = ids.len() as u64;
-        let leaves = generate_block(&params, ids, keep);
-        progress(done.fetch_add(count, Ordering::Relaxed) + count, id_count.into());
+        let leaves = generate_block(play, ids, keep);
+        progress(done.fetch_add(count, Ordering::Relaxed) + count, world.entities.into());
         leaves
     });
     let blocks = blocks.into_iter().collect::<io::Result<Vec<_>>>()?;
@@ -82,17 +87,18 @@ fn generate(
 }
 
 fn generate_block(
-    params: &rules::Params,
+    play: &Play,
     ids: std::ops::Range<EntityId>,
     keep: &Keep,
 ) -> io::Result<Vec<Leaf<Entity>>> {
-    let key = |citizen| SecretKey::of_founding_citizen(params.seed, citizen).public().0;
     let mut leaves = Vec::new();
     let (mut unwritten, mut unwritten_bytes) = (Vec::new(), 0);
     for id in ids.clone() {
-        if let Some(first) = rules::first_entity(params, id, key) {
-            let pages = (0..first.pages).map(|number| {
-                let bytes = rules::first_page(params, id, number);
+        let mut alone = Alone::new([Some(Edit::new(id, Entity::or_vacant(None))), None]);
+        play.first(&mut alone, id);
+        if let [Some(edit), _] = alone.edits {
+            let (record, pages) = edit.into_written();
+            let pages = pages.map(|bytes| {
                 if let Keep::InMemory = keep {
                     return Page::new(bytes);
                 }
@@ -102,7 +108,7 @@ fn generate_block(
                 page
             });
             let pages = Pages::new(pages.collect());
-            leaves.push(Entity { record: first.record.into(), pages }.into_leaf(id));
+            leaves.push(Entity { record: record.into(), pages }.into_leaf(id));
         }
         if unwritten_bytes >= BYTES_AT_ONCE || id + 1 == ids.end {
             if let Keep::On(store) = keep {

@@ -13,8 +13,8 @@ use foldhash::HashMap;
 use hollowmere_protocol::{
     Area, CrowdFilter, CrowdMeter, EntityId, Hash, SCENE_DEPTH, Scene, SceneDelta, SightKey, Tick,
     api::{SceneUpdate, SurroundingsUpdate},
+    for_each_sight,
 };
-use hollowmere_rules as rules;
 use parking_lot::Mutex;
 use std::sync::{Arc, LazyLock, OnceLock, Weak};
 
@@ -170,16 +170,16 @@ impl Sights {
     /// A vacant id has an empty record.
     pub fn compare(&mut self, id: EntityId, old_record: &[u8], new_record: &[u8]) {
         let Self { ticks, changes, visible, bytes, old } = self;
-        let keep = |bytes: &mut Vec<u8>, area: rules::Area, part, sight: &[u8]| {
+        let keep = |bytes: &mut Vec<u8>, area: Area, part, sight: &[u8]| {
             let (start, length) = (bytes.len() as u32, sight.len() as u8);
             bytes.extend_from_slice(sight);
-            Seen { leaf: area.morton(), key: SightKey::new(id, part), start, length }
+            Seen { leaf: area.leaf(), key: SightKey::new(id, part), start, length }
         };
-        rules::sights_with(old_record, last_look(id, ticks.0).0, |area, part, sight| {
+        for_each_sight(old_record, last_look(id, ticks.0), |area, part, sight| {
             old.push(keep(bytes, area, part, sight))
         });
         let (was_visible, mut is_visible) = (old.iter().any(|old| old.key.is_citizen()), false);
-        rules::sights_with(new_record, last_look(id, ticks.1).0, |area, part, sight| {
+        for_each_sight(new_record, last_look(id, ticks.1), |area, part, sight| {
             let new = keep(bytes, area, part, sight);
             is_visible |= new.key.is_citizen();
             let before = old.iter().position(|old| (old.leaf, old.key) == (new.leaf, new.key));

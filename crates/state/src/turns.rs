@@ -4,31 +4,30 @@
 //! Most turns touch only their own citizen and perhaps one tree or creature. So turns are first
 //! guessed side by side, each against the parent alone. One thread follows behind, in order: it
 //! takes a guess if nothing that it looked at has been written by then, and otherwise runs the turn
-//! again. The rules' hints only say what to guess with: a turn that strays beyond them loses its guess.
+//! again. The game's hints only say what to guess with: a turn that strays beyond them loses its guess.
+//! After the last turn, the game settles the entities that actions wait for.
 
 use crate::{
-    Damaged, Threads, World,
+    Damaged, Play, Storage, Threads, World,
     cache::{BATCH, touch, touch_bytes},
+    call,
     draft::{Draft, Edit},
-    request,
 };
-use hollowmere_protocol::{Action, Domain, EntityId, Hash, Tick};
-use hollowmere_rules::{self as rules, Ledger};
+use hollowmere_game::{Applied, Context};
+use hollowmere_protocol::{Action, Domain, EntityId, Hash};
 use std::{cell::Cell, ops::Range};
 
 /// One for each action; `None` where it gets no receipt.
-pub(crate) type Outcomes = Vec<Option<Vec<u8>>>;
+pub(crate) type Outcomes = Vec<Option<Applied>>;
 
-pub(crate) struct Game<'a> {
+pub(crate) struct Turns<'a> {
     pub world_id: Hash,
-    pub tick: Tick,
-    pub params: &'a rules::Params,
-    pub rules: rules::Tick,
+    pub play: Play<'a>,
     pub parent: &'a World,
     pub actions: &'a [Action],
 }
 
-/// Turns that are guessed while as many earlier ones are settled.
+/// Turns that are guessed while as many earlier ones are committed.
 const WAVE: usize = 32 * BATCH;
 
 /// One citizen's actions in this tick.
@@ -44,8 +43,8 @@ type Edits<'a> = [Option<Edit<'a>>; 2];
 /// Some consecutive turns, and an outcome for each of their actions.
 type Guesses<'a> = (Vec<Turn<'a>>, Outcomes);
 
-impl<'a> Game<'a> {
-    pub fn play(&self, threads: &Threads) -> Result<(Draft<'a>, Outcomes), Damaged> {
+impl<'a> Turns<'a> {
+    pub fn run(&self, threads: &Threads) -> Result<(Draft<'a>, Outcomes), Damaged> {
         let mut end = 0;
         let stretches = self.actions.chunk_by(|a, b| a.citizen == b.citizen).map(|own| {
             end += own.len();
@@ -56,20 +55,26 @@ impl<'a> Game<'a> {
 
         let mut draft = Draft::new(self.parent, self.actions.len());
         let (mut outcomes, mut guessed) = (vec![None; self.actions.len()], Vec::new());
-        // The empty wave is for settling the last.
+        // The empty wave is for committing the last.
         for wave in order.chunks(WAVE).chain([&[][..]]) {
-            let settle = |guesses| self.settle(guesses, &mut draft, &mut outcomes);
-            let (settled, next) = threads.join(
-                || guessed.into_iter().try_for_each(settle),
+            let commit = |guesses| self.commit(guesses, &mut draft, &mut outcomes);
+            let (committed, next) = threads.join(
+                || guessed.into_iter().try_for_each(commit),
                 || threads.map(wave.chunks(BATCH).collect(), |batch| self.guess(batch)),
             );
-            guessed = settled.map(|()| next)?;
+            guessed = committed.map(|()| next)?;
         }
+        let places = order.into_iter().flat_map(|(_, own)| own);
+        self.play.settle(
+            &mut draft,
+            places.map(|at| (at, &self.actions[at].body)),
+            &mut outcomes,
+        )?;
         Ok((draft, outcomes))
     }
 
     /// Takes each guess that still holds, and runs the other turns again.
-    fn settle(
+    fn commit(
         &self,
         (turns, guessed): Guesses<'a>,
         draft: &mut Draft<'a>,
@@ -87,7 +92,7 @@ impl<'a> Game<'a> {
             }
             edits.iter().flatten().for_each(|edit| draft.expect(edit));
             for at in actions {
-                outcomes[at] = self.rules.apply(draft, request(&self.actions[at]))?;
+                outcomes[at] = self.play.apply(draft, &self.actions[at])?;
             }
         }
         Ok(())
@@ -96,7 +101,7 @@ impl<'a> Game<'a> {
     /// No leader and no timing can choose it.
     fn lot(&self, citizen: EntityId) -> u64 {
         const TURN: Domain = Domain::named("hollowmere/turn");
-        let hash = TURN.hash_encoded(&(self.world_id, self.tick, citizen));
+        let hash = TURN.hash_encoded(&(self.world_id, self.play.context.tick, citizen));
         u64::from_le_bytes(*hash.0.first_chunk().expect("a hash is longer"))
     }
 
@@ -104,32 +109,30 @@ impl<'a> Game<'a> {
         let stretches = batch.iter().map(|(_, stretch)| stretch);
         self.touch(stretches.clone());
         let mut pages = Vec::new();
+        let context = Context { seed: [0; 32], ..self.play.context };
         let wanted = stretches.clone().map(|stretch| {
             let citizen = self.actions[stretch.start].citizen;
-            let mut target = None;
+            let (mut target, mut is_contended) = (None, false);
             for action in &self.actions[stretch.clone()] {
-                let reads = rules::reads(self.params, &request(action));
-                target = target.or(reads.record.filter(|&id| id != citizen));
+                let reads = self.play.game.reads(&context, &call(action));
+                target = target.or(reads.entity.filter(|&id| id != citizen));
+                is_contended |= reads.is_contended;
                 pages.extend(reads.page);
             }
-            [Some(citizen), target]
+            ([Some(citizen), target], is_contended)
         });
         let wanted: Vec<_> = wanted.collect();
         self.parent.expect_pages(&pages);
-        let ids: Vec<_> = wanted.iter().flatten().flatten().copied().collect();
+        let ids: Vec<_> = wanted.iter().flat_map(|(ids, _)| ids).flatten().copied().collect();
         let mut found = self.parent.look_up(&ids).into_iter();
 
         let mut outcomes = Vec::with_capacity(2 * BATCH);
-        let turns = stretches.zip(wanted).map(|(stretch, ids)| {
+        let turns = stretches.zip(wanted).map(|(stretch, (ids, is_contended))| {
             let first = outcomes.len();
             outcomes.resize(first + stretch.len(), None);
-            let mut alone = Alone {
-                edits: ids.map(|id| Some(Edit::new(id?, found.next()?))),
-                strayed: Cell::new(false),
-            };
-            // An order book is wanted by so many that a guess would be wasted.
-            let is_guessed = ids[1].is_none_or(|target| target >= self.params.first_thing())
-                && self.run_alone(&mut alone, stretch, &mut outcomes[first..]);
+            let mut alone = Alone::new(ids.map(|id| Some(Edit::new(id?, found.next()?))));
+            let is_guessed =
+                !is_contended && self.run_alone(&mut alone, stretch, &mut outcomes[first..]);
             Turn { actions: stretch.clone(), edits: alone.edits, is_guessed }
         });
         (turns.collect(), outcomes)
@@ -140,10 +143,10 @@ impl<'a> Game<'a> {
         &self,
         alone: &mut Alone,
         stretch: &Range<usize>,
-        outcomes: &mut [Option<Vec<u8>>],
+        outcomes: &mut [Option<Applied>],
     ) -> bool {
         for (action, outcome) in self.actions[stretch.clone()].iter().zip(outcomes) {
-            let Ok(guessed) = self.rules.apply(alone, request(action)) else { return false };
+            let Ok(guessed) = self.play.apply(alone, action) else { return false };
             *outcome = guessed;
         }
         !alone.strayed.get()
@@ -157,12 +160,16 @@ impl<'a> Game<'a> {
 }
 
 /// The parent as one turn sees it, with only the entities that it was expected to need.
-struct Alone<'a> {
-    edits: Edits<'a>,
+pub(crate) struct Alone<'a> {
+    pub edits: Edits<'a>,
     strayed: Cell<bool>,
 }
 
 impl<'a> Alone<'a> {
+    pub fn new(edits: Edits<'a>) -> Self {
+        Self { edits, strayed: Cell::new(false) }
+    }
+
     fn edit(&mut self, id: EntityId) -> Option<&mut Edit<'a>> {
         let edit = self.edits.iter_mut().flatten().find(|edit| edit.id == id);
         *self.strayed.get_mut() |= edit.is_none();
@@ -170,9 +177,7 @@ impl<'a> Alone<'a> {
     }
 }
 
-impl Ledger for Alone<'_> {
-    type Error = Damaged;
-
+impl Storage for Alone<'_> {
     fn record(&self, id: EntityId) -> Option<&[u8]> {
         let edit = self.edits.iter().flatten().find(|edit| edit.id == id);
         self.strayed.update(|strayed| strayed || edit.is_none());
@@ -183,6 +188,10 @@ impl Ledger for Alone<'_> {
         if let Some(edit) = self.edit(id) {
             edit.set_record(record);
         }
+    }
+
+    fn page_count(&mut self, id: EntityId) -> u32 {
+        self.edit(id).map_or(0, |edit| edit.page_count())
     }
 
     fn page(&mut self, id: EntityId, number: u32) -> Result<Option<Vec<u8>>, Damaged> {

@@ -154,7 +154,7 @@ impl World {
 
     /// Where an entity is, whether it is visible or not.
     pub fn area_of(&self, id: EntityId) -> Option<Area> {
-        hollowmere_rules::area_of(self.record(id)?).map(|area| Area { x: area.x, y: area.y })
+        hollowmere_protocol::area_of(self.record(id)?)
     }
 
     /// The same world with one record replaced, and its scenes following.

@@ -6,18 +6,21 @@
 //! needs a new rules version. Only before a world was founded may `UPDATE_VECTORS=1` rewrite it.
 
 use hollowmere_protocol::{
-    Action, Area, Domain, Founding, Inputs, Receipts, Tick, decode, encode, keys::Signature,
+    Action, Area, Domain, Founding, Inputs, Receipts, Tick, WorldParams,
+    account::{AccountOutcome, admit},
+    api::Reason,
+    decode, encode,
+    keys::Signature,
     testing::Committee,
 };
-use hollowmere_rules::{
-    self as rules, Ledger, MemoryLedger, Outcome, Params, Recipe,
-    testing::{Deed, Mob},
-};
+use hollowmere_rules::{Outcome, Params, Recipe};
 use hollowmere_state::{
-    Executed, World,
+    Executed, Storage, World,
     amendment::{self, Amendment},
+};
+use hollowmere_testing::{
+    Deed, MemoryStorage, Mob,
     replica::{self, Replica, Setup},
-    request, rules_params,
 };
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -28,7 +31,8 @@ use std::{
 
 const PLAIN: Setup = Setup::PLAIN;
 const RELOADED: Setup = Setup { reload_ticks: Some(1), ..PLAIN };
-const FAILURE_COUNT: usize = 22;
+/// The game's 16, and the engine's 7.
+const FAILURE_COUNT: usize = 23;
 const AMENDMENT: Amendment = Amendment { version: 2, first_tick: Tick(70), tick_work: 0 };
 
 struct History {
@@ -47,7 +51,7 @@ static HISTORY: LazyLock<History> = LazyLock::new(|| {
     let ticks: Vec<Vec<Deed>> = decode(&fs::read(path("actions.bin")).unwrap()).unwrap();
     let hashes = fs::read_to_string(path("state-hashes.txt")).unwrap();
     History {
-        params: rules_params(&founding.world),
+        params: Params(founding.world),
         committee: Arc::new(Committee { founding: Arc::new(founding), keys }),
         ticks: ticks.into_iter().map(replica::inputs).collect(),
         hashes: hashes.lines().map(str::to_owned).collect(),
@@ -66,7 +70,7 @@ fn write_history() {
 
 /// Returns how many kinds of failure it has.
 fn write_history_of(seed: u64) -> usize {
-    let params = Params::derive(11, 240, 1700, 2);
+    let params = WorldParams::derive(11, 240, 1700, 2);
     let committee = replica::committee(&params, 1);
     let (mut replica, mut mob) =
         (Replica::new(committee.clone(), PLAIN), Mob::new(&params, seed, 40));
@@ -79,13 +83,13 @@ fn write_history_of(seed: u64) -> usize {
         };
         let mut deeds = mob.deeds(tick, count, |id| replica.world.record(id));
         for (witness, card) in (0..).zip(&committee.founding.witnesses).filter(|_| tick == 50) {
-            let (citizen, key) = (amendment::voter_id(witness), card.ed25519.0);
+            let (citizen, key) = (amendment::voter_id(witness), card.ed25519);
             deeds.push(Deed { citizen, key, sequence: 0, expiry: tick, verb: AMENDMENT.verb() });
         }
         let Executed { header, receipts, .. } = replica.advance(&replica::inputs(deeds.clone()));
         for (_, receipt) in receipts.iter() {
-            if let Some(Outcome::Failed(failure)) = Outcome::decode(&receipt.outcome) {
-                failures.insert(failure as u8);
+            if is_failure(&receipt.outcome) {
+                failures.insert(receipt.outcome.clone());
             }
         }
         hashes += &format!("{}\n", header.state_hash());
@@ -111,6 +115,11 @@ fn replay(setup: Setup, mut look: impl FnMut(&World, &Inputs, &Executed)) {
     }
 }
 
+fn is_failure(outcome: &[u8]) -> bool {
+    matches!(Outcome::decode(outcome), Some(Outcome::Failed(_)))
+        || AccountOutcome::decode(outcome).is_some_and(|it| it != AccountOutcome::KeysChanged)
+}
+
 fn check(setup: Setup) {
     replay(setup, |_, _, _| ());
 }
@@ -122,15 +131,15 @@ fn outcome_of<'a>(action: &Action, executed: &'a Executed) -> Option<&'a [u8]> {
 
 #[test]
 fn the_history_has_every_verb_outcome_and_failure() {
-    let [mut verbs, mut outcomes, mut failures] = <[BTreeSet<u8>; 3]>::default();
+    let [mut verbs, mut outcomes, mut failures] = <[BTreeSet<Vec<u8>>; 3]>::default();
     let (mut cloaks_woven, mut ties) = (0, 0);
     replay(PLAIN, |_, inputs, executed| {
         for action in inputs.iter().filter(|action| !amendment::is_reserved(action.citizen)) {
             let Some(outcome) = outcome_of(action, executed) else { continue };
-            outcomes.insert(outcome[0]);
-            match Outcome::decode(outcome).unwrap() {
-                Outcome::Failed(failure) => failures.insert(failure as u8),
-                _ => verbs.insert(action.verb[0]),
+            outcomes.insert(outcome[..1].to_vec());
+            match is_failure(outcome) {
+                true => failures.insert(outcome.to_vec()),
+                false => verbs.insert(action.verb[..1].to_vec()),
             };
             let woven = Outcome::Crafted { recipe: Recipe::WovenCloak };
             cloaks_woven += usize::from(outcome == woven.encode());
@@ -196,7 +205,7 @@ fn an_action_sent_again_after_a_restart_gets_no_second_receipt() {
         let is_resent = |action: &&Action| has_failed.get(&action.id()) == Some(&true);
         failures_resent += inputs.iter().filter(is_resent).count();
         for (_, receipt) in executed.receipts.iter() {
-            assert_eq!(has_failed.insert(receipt.action, receipt.outcome[0] == 0), None);
+            assert_eq!(has_failed.insert(receipt.action, is_failure(&receipt.outcome)), None);
         }
     });
     assert!(failures_resent > 50);
@@ -226,23 +235,24 @@ fn every_tick_conserves_goods_and_an_empty_one_changes_no_entity() {
     });
 }
 
-/// A second executor in a dozen lines, which shares only the rules and the hash functions.
+/// A second executor in a dozen lines, which shares only the playing of one action and the hash functions.
 #[test]
 fn a_plain_executor_that_rebuilds_its_roots_from_nothing_agrees() {
     let params = HISTORY.params;
     let first = Replica::new(HISTORY.committee.clone(), PLAIN).world;
-    let mut ledger: MemoryLedger = replica::contents(&first, &params);
+    let mut ledger: MemoryStorage = replica::contents(&first, &params);
     let mut refusals = BTreeSet::new();
     replay(Setup { threads: 4, ..PLAIN }, |_, inputs, executed| {
         let tick = executed.header.tick;
         let version = if tick < AMENDMENT.first_tick { 1 } else { 2 };
-        let rules = rules::Tick::new(&params, version, tick.0).unwrap();
+        let rules = hollowmere_testing::play(&params, version, tick.0);
         for action in replica::in_turn(inputs, &executed.header).into_iter().map(|at| &inputs[at]) {
-            let advice =
-                rules::admit(&params, ledger.record(action.citizen), &request(action), tick.0);
-            let Ok(outcome) = rules.apply(&mut ledger, request(action));
+            let advice = admit(&params, ledger.record(action.citizen), action, tick);
+            let outcome = rules.apply(&mut ledger, action).unwrap().map(|applied| applied.outcome);
             assert_eq!(outcome.is_some(), advice.is_ok(), "no action is dropped without a reason");
-            refusals.extend(advice.err().map(|refusal| refusal as u8));
+            // A bad join is told apart from any other action by a stranger's key.
+            let is_bad_join = |reason| reason == Reason::Unauthorised && action.is_join();
+            refusals.extend(advice.err().map(|reason| (reason, is_bad_join(reason))));
             assert_eq!(outcome.as_deref(), outcome_of(action, executed));
         }
         // Votes are not the game's, and have tests of their own.

@@ -4,25 +4,25 @@ use hollowmere_protocol::{
     Area, Domain, ENTITY_DEPTH, Inputs, SCENE_DEPTH, SceneDelta, SightKey, Tick, entity_leaf,
     merkle::Tree, page_hash, pages_hash, testing::plain_scene_hash,
 };
-use hollowmere_rules::{self as rules, Ledger, MemoryLedger, Record};
-use hollowmere_state::{testing::Town, *};
+use hollowmere_rules::{self as rules, Hollowmere, Params, Record};
+use hollowmere_state::*;
+use hollowmere_testing::{MemoryStorage, Town, first_world, play, rewritten, sights};
 use std::collections::BTreeMap;
 
 fn town(citizens: u32) -> Town {
     let params = Town::params(citizens, 4);
-    Town::new(4, &params, World::first(&params, &Threads::ONE))
+    Town::new(4, &params, first_world(&params))
 }
 
 /// The roots as the specification defines them, with nothing incremental about it.
-fn plain_roots(ledger: &mut MemoryLedger, id_count: u32, tick: u64) -> hollowmere_protocol::Roots {
+fn plain_roots(ledger: &mut MemoryStorage, id_count: u32, tick: u64) -> hollowmere_protocol::Roots {
     let (mut leaves, mut scenes) = (Vec::new(), BTreeMap::<_, BTreeMap<_, _>>::new());
     for id in 0..id_count {
         let Some(record) = ledger.record(id).map(<[u8]>::to_vec) else { continue };
         let pages = (0..).map_while(|number| ledger.page(id, number).unwrap());
         leaves.push((id, entity_leaf(&record, &pages_hash(pages.map(|page| page_hash(&page))))));
-        if let Some((area, parts)) = rules::sights(&record, last_look(id, Tick(tick)).0) {
-            let sights = parts.into_iter().map(|(part, sight)| (SightKey::new(id, part), sight));
-            scenes.entry(area.morton()).or_default().extend(sights);
+        for (area, part, sight) in sights(&record, last_look(id, Tick(tick))) {
+            scenes.entry(area.leaf()).or_default().insert(SightKey::new(id, part), sight);
         }
     }
     let scenes = scenes.into_iter().map(|(leaf, all)| (leaf, plain_scene_hash(&all)));
@@ -36,11 +36,10 @@ fn plain_roots(ledger: &mut MemoryLedger, id_count: u32, tick: u64) -> hollowmer
 fn any_number_of_threads_gives_what_the_rules_give_one_action_at_a_time() {
     let mut town = town(4000);
     let founding = town.committee.founding.clone();
-    let params = rules_params(&founding.world);
-    let key = |id| hollowmere_protocol::keys::SecretKey::of_founding_citizen(params.seed, id);
-    let mut ledger = MemoryLedger::found(&params, |id| key(id).public().0);
+    let params = Params(founding.world);
+    let mut ledger = MemoryStorage::found(&params);
     assert_eq!(plain_roots(&mut ledger, params.id_count(), 0), founding.first_state);
-    let spread = Executor::new(founding.clone(), Threads::new(3));
+    let spread = Executor::new(founding.clone(), &Hollowmere, Threads::new(3));
 
     for tick in 1..=20u64 {
         let (parent, parent_header) = (town.world.clone(), town.header);
@@ -59,9 +58,9 @@ fn any_number_of_threads_gives_what_the_rules_give_one_action_at_a_time() {
             ));
             u64::from_le_bytes(*lot.0.first_chunk().unwrap())
         });
-        let rules = rules::Tick::new(&params, 1, tick).unwrap();
+        let rules = play(&params, 1, tick);
         for action in in_turn {
-            let outcome = rules.apply(&mut ledger, request(action)).unwrap();
+            let outcome = rules.apply(&mut ledger, action).unwrap().map(|applied| applied.outcome);
             let receipt =
                 executed.receipts.of(action.citizen).iter().find(|r| r.action == action.id());
             assert_eq!(receipt.map(|receipt| receipt.outcome.to_vec()), outcome);
@@ -108,9 +107,15 @@ fn a_divergence_names_the_tick_the_entity_and_the_field() {
     let right = town.tick().1;
     let mut citizen = rules::Citizen::decode(right.world.record(7).unwrap()).unwrap();
     citizen.healed_at ^= 4;
-    let wrong = right.clone().with_record(&parent, 7, Record::Citizen(citizen).encode());
+    let record = rewritten(right.world.record(7).unwrap(), &Record::Citizen(citizen));
+    let wrong = right.clone().with_record(&parent, 7, record);
 
-    let found = Divergence::between((&wrong.world, &wrong.header), (&right.world, &right.header));
+    let describer = Describer::newest(&Hollowmere, &town.committee.founding);
+    let found = Divergence::between(
+        describer,
+        (&wrong.world, &wrong.header),
+        (&right.world, &right.header),
+    );
     assert_eq!((found.tick, found.entity_count), (Tick(1), 1));
     assert!(found.to_string().contains("entity 7, record.citizen.healed_at: ours 4, certified 0"));
 }

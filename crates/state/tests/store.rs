@@ -1,10 +1,8 @@
 //! Whatever a disk does, opening it gives a certified world or says that it cannot.
 
 use hollowmere_protocol::{Certified, Founding, Tick};
-use hollowmere_state::{
-    testing::{Random, Town},
-    *,
-};
+use hollowmere_state::*;
+use hollowmere_testing::{Random, Town, first_world};
 use parking_lot::Mutex;
 use std::{io, sync::Arc};
 
@@ -43,8 +41,8 @@ impl<F: FnMut(&MemoryDisk) -> io::Result<()> + Send + 'static> Disk for Watched<
 
 fn founded(disk: Arc<dyn Disk>, citizens: u32, state_mb: u32) -> Town {
     let params = Town::params(citizens, state_mb);
-    let roots = found(&params, Some(disk), &Threads::ONE, |_, _| ()).unwrap();
-    let town = Town::new(4, &params, World::first(&params, &Threads::ONE));
+    let roots = hollowmere_testing::found(&params, Some(disk), &Threads::ONE).unwrap();
+    let town = Town::new(4, &params, first_world(&params));
     assert_eq!(roots, town.world.roots());
     town
 }
@@ -82,8 +80,11 @@ fn a_real_folder_gives_back_its_last_checkpoint() {
         store.checkpoint(&town.world, &town.certified()).unwrap();
     }
     assert_eq!(checkpoint_on(folder(), &town.committee.founding), town.certified());
-    let again =
-        found(&town.committee.founding.world, Some(Arc::new(folder())), &Threads::ONE, |_, _| ());
+    let again = hollowmere_testing::found(
+        &town.committee.founding.world,
+        Some(Arc::new(folder())),
+        &Threads::ONE,
+    );
     assert_eq!(again.unwrap_err().kind(), io::ErrorKind::AlreadyExists);
 }
 

@@ -23,6 +23,7 @@ pub use hollowmere_ordering::{Busy, Door, found_log};
 pub use status::{PeerStatus, Phase, Stages, Status};
 
 use driver::Shared;
+use hollowmere_game::Game;
 use hollowmere_host::{Runtime, watch};
 use hollowmere_network::{Asker, Inbox, Outbox, Peers};
 use hollowmere_protocol::{Founding, keys::WitnessKey};
@@ -32,6 +33,7 @@ use std::{sync::Arc, time::Duration};
 #[derive(Clone)]
 pub struct Config {
     pub founding: Arc<Founding>,
+    pub game: &'static dyn Game,
     pub role: Role,
     /// Holds the state, and reports of divergences and cheats. Logs go to the runtime's storage.
     pub disk: Arc<dyn Disk>,
@@ -47,17 +49,19 @@ pub struct Config {
 impl Config {
     pub fn new(
         founding: Arc<Founding>,
+        game: &'static dyn Game,
         role: Role,
         disk: Arc<dyn Disk>,
         archive: hollowmere_history::Archive,
         threads: Threads,
     ) -> Self {
         let history = hollowmere_history::Config::new(founding.clone(), archive);
-        let executor = Arc::new(hollowmere_state::Executor::new(founding.clone(), threads.clone()));
+        let executor =
+            Arc::new(hollowmere_state::Executor::new(founding.clone(), game, threads.clone()));
         // A small state loads at once, so replaying is most of its restart.
         let checkpoint_ticks = (20 + u64::from(founding.world.state_mb) / 100).min(50);
         let leisure = threads.at_leisure();
-        Self { founding, role, disk, history, executor, threads, leisure, checkpoint_ticks }
+        Self { founding, game, role, disk, history, executor, threads, leisure, checkpoint_ticks }
     }
 }
 

@@ -1,10 +1,15 @@
 //! A length that a player or a peer claims, and does not back with bytes, costs memory only in
 //! proportion to the bytes that did come.
 
-use hollowmere_protocol::{Action, Certificate, FateProof, PageProof, TickRecord, api, decode};
-use hollowmere_rules::{Outcome, Page, Params, Record, Sight, Verb, testing::Deed};
-use hollowmere_state::{
-    catch_up,
+use hollowmere_protocol::{
+    Action, Certificate, FateProof, PageProof, TickRecord, WorldParams,
+    account::{Account, AccountVerb},
+    api, decode,
+};
+use hollowmere_rules::{Outcome, Page, Record, Sight, Verb};
+use hollowmere_state::catch_up;
+use hollowmere_testing::{
+    Deed,
     replica::{self, Replica, Setup},
 };
 
@@ -14,8 +19,10 @@ const SLACK_BYTES: u64 = 512;
 #[test]
 fn no_decoder_allocates_for_a_length_that_the_bytes_do_not_back() {
     type Decoder = fn(&[u8]) -> bool;
-    let decoders: [(&str, Decoder); 16] = [
+    let decoders: [(&str, Decoder); 18] = [
         ("verb", |it| Verb::decode(it).is_some()),
+        ("account verb", |it| AccountVerb::decode(it).is_some()),
+        ("account", |it| Account::of_record(it).is_some()),
         ("outcome", |it| Outcome::decode(it).is_some()),
         ("record", |it| Record::decode(it).is_some()),
         ("sight", |it| Sight::decode(it).is_some()),
@@ -66,11 +73,17 @@ fn the_sparsest_true_message_still_decodes() {
 #[test]
 fn a_verb_that_claims_a_mebibyte_costs_a_tick_no_more_than_other_junk() {
     const ACTIONS: u32 = 18_000;
-    let committee = replica::committee(&Params::derive(1, 100, 1000, 1), 1);
+    let committee = replica::committee(&WorldParams::derive(1, 100, 1000, 1), 1);
     let cost_of = |verb: Vec<u8>| {
         let deed = |number: u32| {
             let (citizen, sequence) = (number % 100, number.into());
-            Deed { citizen, key: [1; 32], sequence, expiry: 9, verb: verb.clone() }
+            Deed {
+                citizen,
+                key: hollowmere_protocol::keys::PublicKey([1; 32]),
+                sequence,
+                expiry: 9,
+                verb: verb.clone(),
+            }
         };
         let inputs = replica::inputs((0..ACTIONS).map(deed));
         // With one thread the tick runs on this one, whose allocations are counted.

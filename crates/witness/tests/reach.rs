@@ -8,7 +8,9 @@ use hollowmere_host::time::WallClock;
 use hollowmere_network::{Channel, Deliver, Inbox, Outbox, To};
 use hollowmere_ordering::SeenVotes;
 use hollowmere_protocol::{Header, Tick, WitnessId, encode, testing::Committee};
-use hollowmere_state::{self as state, MemoryDisk, Threads, testing::Town};
+use hollowmere_rules::Hollowmere;
+use hollowmere_state::{MemoryDisk, Threads};
+use hollowmere_testing::Town;
 use hollowmere_witness::{
     Config, Phase, Role,
     message::{Message, Report},
@@ -40,7 +42,7 @@ struct Conduct {
 fn conduct_with(claimant_count: WitnessId) -> Conduct {
     deterministic::Runner::default().start(|context| async move {
         let (params, disk) = (Town::params(100, 1), Arc::new(MemoryDisk::default()));
-        let roots = state::found(&params, Some(disk.clone()), &Threads::ONE, |_, _| ()).unwrap();
+        let roots = hollowmere_testing::found(&params, Some(disk.clone()), &Threads::ONE).unwrap();
         let committee = Committee::new(4, context.wall().0, params, roots);
         let (founding, key) = (committee.founding.clone(), committee.keys[0].clone());
         let first = founding.first_header();
@@ -56,7 +58,8 @@ fn conduct_with(claimant_count: WitnessId) -> Conduct {
         hollowmere_witness::found_log(&context, &key).await.unwrap();
         let (has_voted, inbox) = (Arc::new(HasVoted::default()), Inbox::new(4));
         let role = Role::Witness { key, outbox: has_voted.clone(), inbox: inbox.clone() };
-        let config = Config::new(founding, role, disk, Archive::memory(), Threads::ONE);
+        let config =
+            Config::new(founding, &Hollowmere, role, disk, Archive::memory(), Threads::ONE);
         let witness = hollowmere_witness::start(context.child("node"), config);
 
         let mut downloads = false;

@@ -54,10 +54,10 @@ pub const BUGS: &[Bug] = &[
         ("ordering/src/lanes/checker.rs", "keys::verify_all(", "BUG || OLD"),
     ] },
     Bug { name: "no-sequence-window", edits: &[
-        ("rules/src/tick.rs", "key.window.is_used(request.sequence)", "OLD && !BUG"),
+        ("protocol/src/account.rs", "key.window.is_used(action.sequence)", "OLD && !BUG"),
     ] },
     Bug { name: "actions-never-expire", edits: &[
-        ("rules/src/tick.rs", "request.expiry.checked_sub(tick)", "OLD.or(BUG.then_some(0))"),
+        ("protocol/src/account.rs", "action.expiry < tick", "OLD && !BUG"),
     ] },
     Bug { name: "turns-in-hash-map-order", edits: &[
         ("state/src/turns.rs", "let hash = TURN.",

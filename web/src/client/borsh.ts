@@ -128,13 +128,16 @@ export function fixed(length: number): Codec<Uint8Array> {
 
 export const hex = (length: number): Codec<Hex> => mapped(fixed(length), bytesToHex, hexToBytes);
 
-export const bytes: Codec<Uint8Array> = {
-  read: (reader) => reader.take(u32.read(reader)),
+/** Bytes after their length. */
+export const sized = (length: Codec<number>): Codec<Uint8Array> => ({
+  read: (reader) => reader.take(length.read(reader)),
   write(value, out) {
-    u32.write(value.length, out);
+    length.write(value.length, out);
     fixed(value.length).write(value, out);
   },
-};
+});
+
+export const bytes = sized(u32);
 
 const utf8 = new TextDecoder("utf-8", { fatal: true, ignoreBOM: true });
 export const toUtf8 = (text: string) => new TextEncoder().encode(text);
@@ -151,16 +154,16 @@ export const string = mapped(
   toUtf8,
 );
 
-export function list<T>(item: Codec<T>): Codec<T[]> {
+export function list<T>(item: Codec<T>, length = u32): Codec<T[]> {
   return {
     read(reader) {
       // Grown item by item, so a false count runs out of bytes before it costs memory.
       const items: T[] = [];
-      for (let count = u32.read(reader); count > 0; count--) items.push(item.read(reader));
+      for (let count = length.read(reader); count > 0; count--) items.push(item.read(reader));
       return items;
     },
     write(items, out) {
-      u32.write(items.length, out);
+      length.write(items.length, out);
       for (const value of items) item.write(value, out);
     },
   };

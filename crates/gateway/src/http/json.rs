@@ -1,8 +1,9 @@
 //! The bodies of the HTTP API. In each, `proof` is the evidence, and the rest is there for people.
 
 use hollowmere_protocol::{self as protocol, Action, ActionBody, Hash, keys};
-use hollowmere_rules as rules;
+use hollowmere_state::Describer;
 use serde::{Deserialize, Deserializer, Serialize};
+use serde_json::Value;
 use utoipa::ToSchema;
 
 /// A signed action, field by field.
@@ -120,14 +121,13 @@ pub struct Receipt {
     #[schema(value_type = String)]
     pub key: keys::PublicKey,
     pub sequence: u64,
-    #[schema(value_type = Value)]
-    pub outcome: Option<rules::Outcome>,
+    pub outcome: Value,
 }
 
-impl From<&protocol::Receipt> for Receipt {
-    fn from(receipt: &protocol::Receipt) -> Self {
+impl Receipt {
+    pub fn new(describer: Describer, receipt: &protocol::Receipt) -> Self {
         let &protocol::Receipt { action, key, sequence, .. } = receipt;
-        Self { action, key, sequence, outcome: rules::Outcome::decode(&receipt.outcome) }
+        Self { action, key, sequence, outcome: describer.outcome(&receipt.outcome) }
     }
 }
 
@@ -138,8 +138,7 @@ pub struct Fate {
     pub fate: FateKind,
     /// The tick that settled it.
     pub tick: Option<u64>,
-    #[schema(value_type = Value)]
-    pub outcome: Option<rules::Outcome>,
+    pub outcome: Value,
     /// A `FateProof`; empty while it is pending.
     #[serde(with = "hex", default, skip_serializing_if = "Vec::is_empty")]
     #[schema(value_type = String)]
@@ -156,14 +155,19 @@ pub enum FateKind {
 }
 
 impl Fate {
-    pub fn new(action: &Action, fate: Option<&protocol::Fate>, proof: Vec<u8>) -> Self {
+    pub fn new(
+        describer: Describer,
+        action: &Action,
+        fate: Option<&protocol::Fate>,
+        proof: Vec<u8>,
+    ) -> Self {
         let (kind, outcome) = match fate {
-            None => (FateKind::Pending, None),
+            None => (FateKind::Pending, Value::Null),
             Some(protocol::Fate::Applied { outcome, .. }) => {
-                (FateKind::Applied, rules::Outcome::decode(outcome))
+                (FateKind::Applied, describer.outcome(outcome))
             }
-            Some(protocol::Fate::Displaced { .. }) => (FateKind::Displaced, None),
-            Some(protocol::Fate::Expired { .. }) => (FateKind::Expired, None),
+            Some(protocol::Fate::Displaced { .. }) => (FateKind::Displaced, Value::Null),
+            Some(protocol::Fate::Expired { .. }) => (FateKind::Expired, Value::Null),
         };
         Self {
             action: action.id(),
@@ -180,9 +184,10 @@ pub struct Entity {
     #[schema(value_type = shape::Certificate)]
     pub certificate: protocol::Certificate,
     pub id: u32,
-    /// Null if the id is vacant, or not the game's.
-    #[schema(value_type = Value)]
-    pub record: Option<rules::Record>,
+    /// As the game describes it, or else in hex. Null if the id is vacant.
+    pub record: Value,
+    /// Its keys and its allowance. Null unless it is a citizen.
+    pub account: Value,
     pub page_count: usize,
     /// An `EntityProof`.
     #[serde(with = "hex")]
@@ -196,8 +201,7 @@ pub struct Page {
     pub certificate: protocol::Certificate,
     pub id: u32,
     pub number: u32,
-    #[schema(value_type = Value)]
-    pub page: Option<rules::Page>,
+    pub page: Value,
     /// A `PageProof`.
     #[serde(with = "hex")]
     #[schema(value_type = String)]
@@ -223,13 +227,12 @@ pub struct Scene {
 pub struct Sight {
     pub entity: u32,
     pub part: u8,
-    #[schema(value_type = Value)]
-    pub sight: Option<rules::Sight>,
+    pub sight: Value,
 }
 
-impl From<(protocol::SightKey, &[u8])> for Sight {
-    fn from((key, sight): (protocol::SightKey, &[u8])) -> Self {
-        Self { entity: key.entity(), part: key.part(), sight: rules::Sight::decode(sight) }
+impl Sight {
+    pub fn new(describer: Describer, (key, sight): (protocol::SightKey, &[u8])) -> Self {
+        Self { entity: key.entity(), part: key.part(), sight: describer.sight(sight) }
     }
 }
 

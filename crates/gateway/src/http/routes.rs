@@ -14,7 +14,7 @@ use hollowmere_protocol::{
     Action, Area, CROWD_MAX, Certified, ENTITY_DEPTH, EntityId, Fate, FateProof, FoundingRecord,
     Hash, PageProof, Receipts, ReceiptsProof, SceneProof, Tick, api::Reason, decode, encode,
 };
-use hollowmere_rules as rules;
+use hollowmere_state::Describer;
 use serde_json::json;
 use std::{
     sync::{Arc, atomic::Ordering::Relaxed},
@@ -137,9 +137,10 @@ async fn receipts(
 ) -> Answer<json::Receipts> {
     let (tick, citizen) = parts?.0;
     let (certified, proof) = gateway.receipts(tick, in_tree(citizen)?, &visitor).await?;
+    let describer = gateway.describer()?;
     Ok(Json(json::Receipts {
         certificate: certified.certificate().clone(),
-        receipts: proof.receipts.iter().map(Into::into).collect(),
+        receipts: proof.receipts.iter().map(|it| json::Receipt::new(describer, it)).collect(),
         proof: encode(&proof),
     }))
 }
@@ -183,7 +184,7 @@ async fn fate(
     let action = hex::decode(parts?.0).ok().and_then(|bytes| decode::<Action>(&bytes).ok());
     let action = action.ok_or_else(|| Problem::not_found("this is not the hex of an action"))?;
     let (citizen, newest) = (in_tree(action.citizen)?, gateway.newest()?.certified.tick());
-    let mut ticks = Vec::new();
+    let (describer, mut ticks) = (gateway.describer()?, Vec::new());
     for tick in FateProof::first_tick(&action).through(action.expiry.min(newest)) {
         let _held = visitor.hold(borsh::object_length(&ticks).unwrap_or(0) as u64, &[]);
         let (certified, receipts) = gateway.receipts(tick, citizen, &visitor).await?;
@@ -194,10 +195,10 @@ async fn fate(
         ticks.push((certified.header, receipts));
         if fate.is_some() {
             let proof = FateProof { certificate: certified.certificate().clone(), ticks };
-            return Ok(Json(json::Fate::new(&action, fate.as_ref(), encode(&proof))));
+            return Ok(Json(json::Fate::new(describer, &action, fate.as_ref(), encode(&proof))));
         }
     }
-    Ok(Json(json::Fate::new(&action, None, Vec::new())))
+    Ok(Json(json::Fate::new(describer, &action, None, Vec::new())))
 }
 
 /// An entity, or that its id is vacant
@@ -205,17 +206,18 @@ async fn fate(
     responses((status = 200, description = "In the newest tick", body = json::Entity), Problems))]
 async fn entity(State(gateway): Shared, parts: Parts<EntityId>) -> Answer<json::Entity> {
     let (id, saved) = (in_tree(parts?.0)?, gateway.newest()?);
-    let proof = saved.world.prove_entity(id);
+    let (describer, proof) = (gateway.describer()?, saved.world.prove_entity(id));
     Ok(Json(json::Entity {
         certificate: saved.certified.certificate().clone(),
         id,
-        record: rules::Record::decode(&proof.record).filter(|_| id < rules::IDS_MAX),
+        record: describer.entity(&proof.record),
+        account: describer.account(&proof.record),
         page_count: saved.world.page_hashes(id).len(),
         proof: encode(&proof),
     }))
 }
 
-/// One of an entity's pages: a vault, a journal or a house
+/// One of an entity's pages
 #[utoipa::path(get, path = "/v1/entities/{id}/pages/{number}",
     params(("id" = u32, Path, example = 0), ("number" = u32, Path, example = 0)),
     responses((status = 200, description = "In the newest tick", body = json::Page), Problems))]
@@ -231,7 +233,7 @@ async fn page(State(gateway): Shared, parts: Parts<(EntityId, u32)>) -> Answer<j
         certificate: saved.certified.certificate().clone(),
         id,
         number,
-        page: rules::Page::decode(&page),
+        page: gateway.describer()?.page(&page),
         proof: encode(&PageProof { entity, hashes, page: page.into() }),
     }))
 }
@@ -276,13 +278,13 @@ async fn scene_for(
     let length = gateway.newest()?.world.scene(area).length().min(CROWD_MAX.bytes as usize);
     gateway.messages.pay(visitor, (length as u64 >> 13) * REQUEST_MESSAGES).await;
     let saved = gateway.newest()?;
-    let scene = saved.world.scene(area);
+    let (describer, scene) = (gateway.describer()?, saved.world.scene(area));
     let proof = SceneProof::new(scene, viewer, saved.world.prove_scenes(&[area]));
     Ok(Json(json::Scene {
         certificate: saved.certified.certificate().clone(),
         citizens: scene.citizen_count(),
         thinning: proof.thinning,
-        sights: proof.scene.changes().map(Into::into).collect(),
+        sights: proof.scene.changes().map(|it| json::Sight::new(describer, it)).collect(),
         proof: encode(&proof),
     }))
 }
@@ -295,6 +297,10 @@ fn in_tree(id: EntityId) -> Result<EntityId, Problem> {
 impl Gateway {
     fn newest(&self) -> Result<Arc<SavedTick>, Reason> {
         current(&self.recent()).cloned().ok_or(Reason::NotReady)
+    }
+
+    fn describer(&self) -> Result<Describer<'_>, Reason> {
+        Ok(Describer::new(self.config.game, self.source.founding(), &self.newest()?.world))
     }
 
     fn show(&self, certified: &Certified) -> Json<json::Tick> {

@@ -7,11 +7,12 @@ pub mod town;
 use hollowmere_gateway::{Door, Recent, SavedTick, Sender, TickReceipts, Upcoming};
 use hollowmere_network::time::Instant;
 use hollowmere_protocol::{
-    Action, Certified, CheckedAction, EntityId, Founding, Inputs, Tick, api::Reason,
-    keys::SecretKey, testing::Committee,
+    Action, Certified, CheckedAction, EntityId, Founding, Inputs, Tick, WorldParams, api::Reason,
+    encode, keys::SecretKey, testing::Committee,
 };
-use hollowmere_rules::{Params, Verb};
-use hollowmere_state::{Execute, Executor, Threads, World, world_params};
+use hollowmere_rules::{Hollowmere, Verb};
+use hollowmere_state::{Execute, Executor, Threads};
+use hollowmere_testing::first_world;
 use std::sync::Arc;
 
 pub struct Stage {
@@ -24,8 +25,8 @@ pub struct Stage {
 
 impl Stage {
     pub fn new(witnesses: usize, citizens: u32, founded_at_ms: u64) -> Self {
-        let params = world_params(&Params::derive(1, citizens, (citizens * 7).max(3000), 4));
-        let world = World::first(&params, &Threads::ONE);
+        let params = WorldParams::derive(1, citizens, (citizens * 7).max(3000), 4);
+        let world = first_world(&params);
         let committee = Committee::new(witnesses, founded_at_ms, params, world.roots());
         let founding = committee.founding.clone();
         let first = SavedTick {
@@ -34,7 +35,7 @@ impl Stage {
             executed: None,
             stages: Default::default(),
         };
-        let executor = Executor::new(founding.clone(), Threads::ONE);
+        let executor = Executor::new(founding.clone(), &Hollowmere, Threads::ONE);
         Self { committee, founding, ticks: vec![Arc::new(first)], executor }
     }
 
@@ -77,8 +78,14 @@ impl Stage {
         SecretKey::of_founding_citizen(self.founding.world.seed, citizen)
     }
 
-    pub fn sign(&self, citizen: EntityId, sequence: u64, expiry: Tick, verb: &Verb) -> Action {
-        let verb = verb.encode().into();
+    pub fn sign(
+        &self,
+        citizen: EntityId,
+        sequence: u64,
+        expiry: Tick,
+        verb: &impl borsh::BorshSerialize,
+    ) -> Action {
+        let verb = encode(verb).into();
         Action::sign(&self.founding, &self.key(citizen), citizen, sequence, expiry, verb)
     }
 }

@@ -325,8 +325,8 @@ impl Person {
         }
     }
 
-    pub fn act(&mut self, verb: &Verb, now: Millis) -> Option<Action> {
-        let (verb, at) = (verb.encode().into(), Now::on_one_clock(now));
+    pub fn act(&mut self, verb: &impl borsh::BorshSerialize, now: Millis) -> Option<Action> {
+        let (verb, at) = (hollowmere_protocol::encode(verb).into(), Now::on_one_clock(now));
         let action = match self.life_ticks {
             Some(life_ticks) => self.client.act_within(verb, life_ticks, at).ok()?,
             None => self.client.act(verb, at).ok()?,

@@ -186,7 +186,7 @@ impl Admin {
         let versions = [
             ("in_force", report.rules_version),
             ("adopted", adopted),
-            ("built", hollowmere_rules::VERSION_NEWEST),
+            ("built", self.version_built),
         ];
         scrape.gauges(
             "rules_version",

@@ -35,16 +35,24 @@ pub struct Admin {
     handle: Handle,
     gateway: Arc<Gateway>,
     config: Config,
+    /// The newest version of the rules that this build has.
+    version_built: u32,
     timings: Timings,
     stages: Mutex<VecDeque<Stages>>,
 }
 
 impl Admin {
-    pub fn new(handle: Handle, gateway: Arc<Gateway>, config: Config) -> Arc<Self> {
+    pub fn new(
+        handle: Handle,
+        gateway: Arc<Gateway>,
+        config: Config,
+        version_built: u32,
+    ) -> Arc<Self> {
         Arc::new(Self {
             handle,
             gateway,
             config,
+            version_built,
             timings: Timings::new(),
             stages: Mutex::default(),
         })

@@ -2,8 +2,13 @@ use crate::playing::{self, words};
 use anyhow::{Context, ensure};
 use hollowmere_client::{Event, Follow, Health, Player};
 use hollowmere_gateway::json::{self, FateKind};
-use hollowmere_protocol::{Action, keys::PublicKey};
-use hollowmere_rules::{Area, Citizen, Good, Outcome, Recipe, Side, Tile, Verb};
+use hollowmere_protocol::{
+    Action,
+    account::{Account, AccountVerb},
+    keys::PublicKey,
+};
+use hollowmere_rules::{Area, Good, Recipe, Side, Tile, Verb};
+use hollowmere_state::Describer;
 use serde::de::DeserializeOwned;
 use serde_json::json;
 use std::path::PathBuf;
@@ -98,9 +103,9 @@ async fn act(Args { deed, sign_only, playing }: Args) -> anyhow::Result<()> {
     let (citizen, path) = (visit.citizen()?, &playing.citizen_file);
     let mut player = visit.player(Follow::Citizen(citizen.citizen), Some(citizen.key()));
     let seen = visit.catch_up(&mut player).await?;
-    let record = seen.record.as_ref().and_then(|(_, record)| Citizen::decode(record));
-    let record = record.context("this citizen has not joined")?;
-    let key = record.keys.live(&citizen.key().public().0);
+    let account = seen.record.as_ref().and_then(|(_, record)| Account::of_record(record));
+    let account = account.context("this citizen has not joined")?;
+    let key = account.live_key(&citizen.key().public());
     let sequence = key.context(NOT_A_LIVE_KEY)?.window.next();
 
     let fresh = citizen.with_fresh_key();
@@ -114,14 +119,14 @@ async fn act(Args { deed, sign_only, playing }: Args) -> anyhow::Result<()> {
     let verb = deed.verb(fresh.key().public());
     if sign_only {
         let (key, expiry) = (citizen.key(), seen.tick() + Action::LIFE_TICKS - 4);
-        let verb = verb.encode().into();
-        let action = Action::sign(&visit.founding, &key, citizen.citizen, sequence, expiry, verb);
+        let action =
+            Action::sign(&visit.founding, &key, citizen.citizen, sequence, expiry, verb.into());
         println!("{}", json!(json::SignedAction::from(action)));
         return Ok(());
     }
 
-    let fate = perform(&mut player, &verb).await?;
-    let is_done = fate.outcome.as_ref().is_some_and(Outcome::changed_state);
+    let fate = perform(visit.describer(), &mut player, verb).await?;
+    let is_done = fate.fate == FateKind::Applied && words::failure(&fate.outcome).is_none();
     match fresh_path {
         Some(fresh_path) if !is_done => std::fs::remove_file(fresh_path)?,
         Some(fresh_path) if replaces => std::fs::rename(fresh_path, path)?,
@@ -134,12 +139,16 @@ async fn act(Args { deed, sign_only, playing }: Args) -> anyhow::Result<()> {
 }
 
 /// Waits for as long as it takes, and says why if that is long.
-async fn perform(player: &mut Player, verb: &Verb) -> anyhow::Result<json::Fate> {
-    let action = player.act(verb.encode())?;
+async fn perform(
+    describer: Describer<'_>,
+    player: &mut Player,
+    verb: Vec<u8>,
+) -> anyhow::Result<json::Fate> {
+    let action = player.act(verb)?;
     loop {
         match player.next().await {
             Event::Settled { fate, .. } => {
-                return Ok(json::Fate::new(&action, Some(&fate), vec![]));
+                return Ok(json::Fate::new(describer, &action, Some(&fate), vec![]));
             }
             Event::Refused(refusal) => eprintln!("A witness says: {}. Waiting.", refusal.reason),
             Event::Health(Health::Halted) => eprintln!("The world has halted. Waiting."),
@@ -150,9 +159,9 @@ async fn perform(player: &mut Player, verb: &Verb) -> anyhow::Result<json::Fate>
 }
 
 impl Deed {
-    fn verb(self, fresh_key: PublicKey) -> Verb {
+    fn verb(self, fresh_key: PublicKey) -> Vec<u8> {
         let trade = |side, Order { amount, good, price }| Verb::Trade { side, good, price, amount };
-        match self {
+        let verb = match self {
             Self::Move { x, y } => Verb::Move { to: Tile { x, y } },
             Self::Travel { x, y } => Verb::Travel { area: Area { x, y } },
             Self::Say { text } => Verb::Say { text },
@@ -165,9 +174,12 @@ impl Deed {
             Self::Deposit(Stash { amount, good, vault }) => Verb::Deposit { vault, good, amount },
             Self::Withdraw(Stash { amount, good, vault }) => Verb::Withdraw { vault, good, amount },
             Self::Build { plot, material } => Verb::Build { plot, material },
-            Self::Grant { .. } => Verb::AddKey { key: fresh_key.0, owner: false },
-            Self::Revoke { key } => Verb::RevokeKey { key: key.0 },
-            Self::ReplaceKey => Verb::ReplaceKey { key: fresh_key.0 },
-        }
+            Self::Grant { .. } => {
+                return AccountVerb::AddKey { key: fresh_key, owner: false }.encode();
+            }
+            Self::Revoke { key } => return AccountVerb::RevokeKey { key }.encode(),
+            Self::ReplaceKey => return AccountVerb::ReplaceKey { key: fresh_key }.encode(),
+        };
+        verb.encode()
     }
 }

@@ -5,11 +5,10 @@ use std::sync::Arc;
 use anyhow::{Context, bail, ensure};
 use hollowmere_client::{Config, Fate, Follow, Player};
 use hollowmere_protocol::Tick;
-use hollowmere_rules::VERSION_NEWEST;
 use hollowmere_state::amendment::{self, Amendment, Vote};
 
 use crate::{
-    files,
+    Program, files,
     node::{Identity, addresses, config},
 };
 
@@ -38,13 +37,14 @@ pub struct Args {
     config: config::Args,
 }
 
-pub async fn run(args: Args) -> anyhow::Result<()> {
+pub async fn run(program: Program, args: Args) -> anyhow::Result<()> {
     let Args { rules_version, tick_work, first_tick, against, force, config } = args;
     let (version, first_tick) = (rules_version.unwrap_or(0), first_tick.unwrap_or(Tick(0)));
     let choice = Amendment { version, first_tick, tick_work: tick_work.unwrap_or(0) };
+    let newest = program.game.version_newest();
     ensure!(
-        force || version <= VERSION_NEWEST,
-        "this build has versions 1 to {VERSION_NEWEST} of the rules; install the one you vote for first"
+        force || version <= newest,
+        "this build has versions 1 to {newest} of the rules; install the one you vote for first"
     );
     let config = config.load()?;
     let founding = Arc::new(files::read_founding(&config.founding)?);

@@ -4,9 +4,12 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
 
-use crate::dev::{
-    self,
-    controls::{Order, View},
+use crate::{
+    Program,
+    dev::{
+        self,
+        controls::{Order, View},
+    },
 };
 
 #[derive(clap::Args)]
@@ -19,12 +22,8 @@ pub struct Args {
     /// The page's port; 0 takes any free one.
     #[arg(long, default_value_t = 7700)]
     port: u16,
-    /// How many witnesses a new world gets.
-    #[arg(long, default_value_t = 4, value_parser = clap::value_parser!(u16).range(4..=64))]
-    witnesses: u16,
-    /// How many bots play, up to as many as at the founding.
-    #[arg(long, default_value_t = 40)]
-    bots: u32,
+    #[command(flatten)]
+    new_world: dev::NewWorld,
 }
 
 #[derive(clap::Subcommand)]
@@ -52,9 +51,9 @@ fn parse_side(text: &str) -> Result<Vec<usize>, std::num::ParseIntError> {
     text.split(',').map(str::parse).collect()
 }
 
-pub async fn run(args: Args) -> anyhow::Result<()> {
+pub async fn run(program: Program, args: Args) -> anyhow::Result<()> {
     let (verb, order) = match args.control {
-        None => return dev::run(&args.dir, args.port, args.witnesses, args.bots).await,
+        None => return dev::run(program, &args.dir, args.port, &args.new_world).await,
         Some(Control::Stop { witnesses }) => ("stop", Order { witnesses, ..Order::default() }),
         Some(Control::Start { witnesses }) => ("start", Order { witnesses, ..Order::default() }),
         Some(Control::Split { sides }) => ("split", Order { sides, ..Order::default() }),

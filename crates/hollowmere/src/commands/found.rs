@@ -8,11 +8,12 @@ use std::{
 };
 
 use anyhow::{Context, ensure};
+use hollowmere_game::{Context as GameContext, Game};
 use hollowmere_protocol::{Card, Founding, FoundingRecord, Roots, WorldParams};
-use hollowmere_rules as rules;
 use hollowmere_state::{self as state, Threads};
 
 use crate::{
+    Program,
     ceremony::{self, Draft, Endorsement},
     files,
     node::{self, Identity, config, folder::DataFolder},
@@ -71,6 +72,9 @@ pub struct Assemble {
     /// Citizens who are there from the start, for trials only: anyone can derive their keys.
     #[arg(long, default_value_t = 0)]
     bot_citizens: u32,
+    /// The game's own parameters, if it takes any.
+    #[arg(long, default_value = "", hide_default_value = true, value_name = "TEXT")]
+    game_params: String,
     #[arg(long, default_value = "draft.json", value_name = "FILE")]
     out: PathBuf,
 }
@@ -87,39 +91,55 @@ fn parse_notice(text: &str) -> Result<u32, &'static str> {
     ticks.try_into().or(Err("that is longer than a world lasts"))
 }
 
-pub fn run(step: Step) -> anyhow::Result<()> {
+pub fn run(program: Program, step: Step) -> anyhow::Result<()> {
     match step {
-        Step::Assemble(args) => assemble(args),
-        Step::Endorse { draft, config } => endorse(&read_draft(&draft)?, &config.load()?),
-        Step::Seal { draft, endorsements, out } => seal(&read_draft(&draft)?, &endorsements, &out),
+        Step::Assemble(args) => assemble(program, args),
+        Step::Endorse { draft, config } => {
+            endorse(program, &read_draft(program, &draft)?, &config.load()?)
+        }
+        Step::Seal { draft, endorsements, out } => {
+            seal(&read_draft(program, &draft)?, &endorsements, &out)
+        }
     }
 }
 
-fn assemble(args: Assemble) -> anyhow::Result<()> {
+fn assemble(program: Program, args: Assemble) -> anyhow::Result<()> {
     let cards = args.cards.iter().map(|path| files::read_json(path, "a card"));
     let mut cards: Vec<Card> = cards.collect::<Result<_, _>>()?;
     // So that the same cards give the same record, whoever assembles them.
     cards.sort_by(|a, b| a.name.cmp(&b.name));
-    let params = rules::Params {
+    let world = WorldParams {
         citizen_slots: args.citizen_slots,
         joins_per_tick: args.joins_per_tick,
-        ..rules::Params::derive(args.seed, args.bot_citizens, args.entities, args.state_mb)
+        ..WorldParams::derive(args.seed, args.bot_citizens, args.entities, args.state_mb)
     };
     let founded_at_ms = args.starts.duration_since(SystemTime::UNIX_EPOCH)?.as_millis() as u64;
-    let world = state::world_params(&params);
-    let mut draft = FoundingRecord::new(&args.name, founded_at_ms, cards, world, Roots::default());
+    let mut draft = FoundingRecord::new(
+        &args.name,
+        founded_at_ms,
+        cards,
+        program.game.name(),
+        world,
+        Roots::default(),
+    );
+    draft.game_params = args.game_params;
     draft.tick_work = args.tick_work;
     draft.notice_ticks = args.notice_ticks.unwrap_or(draft.notice_ticks);
     // A bad card should not cost the minutes that a large first state takes.
-    Draft { draft: draft.clone() }.check()?;
-    draft.first_state = first_state(&world, None, std::thread::available_parallelism()?.get())?;
+    Draft { draft: draft.clone() }.check(program)?;
+    draft.first_state = first_state(
+        program.game,
+        draft.first_context(),
+        None,
+        std::thread::available_parallelism()?.get(),
+    )?;
     describe(&draft);
     files::write_json(&args.out, &Draft { draft })?;
     println!("Send {} to every witness.", args.out.display());
     Ok(())
 }
 
-fn endorse(draft: &Founding, config: &config::Config) -> anyhow::Result<()> {
+fn endorse(program: Program, draft: &Founding, config: &config::Config) -> anyhow::Result<()> {
     let identity = Identity::load(config, draft)?;
     let Identity { id, key } =
         identity.context("endorsing needs your `key`; run it beside your hollowmere.toml")?;
@@ -136,7 +156,7 @@ fn endorse(draft: &Founding, config: &config::Config) -> anyhow::Result<()> {
         "a witness has already run on {}; name an empty state_folder",
         config.state_folder.display()
     );
-    let roots = first_state(&draft.world, Some(&folder), config.threads)?;
+    let roots = first_state(program.game, draft.first_context(), Some(&folder), config.threads)?;
     ensure!(
         roots == draft.first_state,
         "the draft's first state is not the one that its parameters give; do not endorse it"
@@ -162,13 +182,14 @@ fn seal(draft: &Founding, endorsements: &[PathBuf], out: &Path) -> anyhow::Resul
     Ok(())
 }
 
-fn read_draft(path: &Path) -> anyhow::Result<Founding> {
-    files::read_json::<Draft>(path, "a draft")?.check()
+fn read_draft(program: Program, path: &Path) -> anyhow::Result<Founding> {
+    files::read_json::<Draft>(path, "a draft")?.check(program)
 }
 
 /// With a folder, the state is kept there, in place of what an earlier attempt left.
 pub fn first_state(
-    world: &WorldParams,
+    game: &dyn Game,
+    context: GameContext,
     folder: Option<&DataFolder>,
     threads: usize,
 ) -> anyhow::Result<Roots> {
@@ -178,7 +199,7 @@ pub fn first_state(
         disk = Some(Arc::new(state::Folder::open(folder.files())?));
     }
     let bar = indicatif::ProgressBar::no_length();
-    let roots = state::found(world, disk, &Threads::new(threads), |done, total| {
+    let roots = state::found(game, context, disk, &Threads::new(threads), |done, total| {
         bar.set_length(total);
         bar.set_position(done);
     });
@@ -193,6 +214,7 @@ fn describe(record: &FoundingRecord) {
     let leaders: Vec<_> = record.leaders.iter().map(|&id| names[usize::from(id)]).collect();
     let start = SystemTime::UNIX_EPOCH + Duration::from_millis(record.founded_at_ms);
     println!("world       {name:?}, {}", record.world_id());
+    println!("game        {:?}, with the parameters {:?}", record.game, record.game_params);
     println!("starts      {}", humantime::format_rfc3339_seconds(start));
     println!(
         "witnesses   {} (quorum {quorum}), leading in this order: {}",

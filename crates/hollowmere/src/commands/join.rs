@@ -40,12 +40,13 @@ async fn join(Args { name, playing }: Args) -> anyhow::Result<()> {
         is_saved = true;
         Ok(())
     };
-    let joined = hollowmere_client::join(visit.founding, urls.into(), &key, &name, save).await;
+    let joined =
+        hollowmere_client::join(visit.founding.clone(), urls.into(), &key, &name, save).await;
     if joined.is_err() && is_saved {
         fs::remove_file(path)?;
     }
     let Newcomer { join, fate, .. } = joined?;
-    let (id, fate) = (join.citizen, json::Fate::new(&join, Some(&fate), vec![]));
+    let (id, fate) = (join.citizen, json::Fate::new(visit.describer(), &join, Some(&fate), vec![]));
     let joined = json!({ "citizen": id, "tick": fate.tick, "outcome": fate.outcome, "file": path });
     playing.print(&joined, || {
         let (fate, path) = (words::fate(&fate), path.display());

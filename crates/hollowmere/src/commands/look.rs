@@ -9,8 +9,7 @@ use hollowmere_protocol::{
     Action, Area, Certificate, EntityId, EntityProof, FateProof, Header, PageProof, ReceiptsProof,
     SceneProof, Tick, decode, encode, merkle::BadProof,
 };
-use hollowmere_rules::{Citizen, Page, Record, Verb};
-use hollowmere_state::rules_params;
+use hollowmere_rules::{Citizen, Page, Params, Verb};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use std::path::Path;
@@ -65,6 +64,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 
 async fn look(Args { what, playing }: Args) -> anyhow::Result<()> {
     let visit = playing.visit().await?;
+    let describer = visit.describer();
     let found = match what {
         What::Me => entity(&visit, visit.citizen()?.citizen).await?,
         What::Entity { id } => entity(&visit, id).await?,
@@ -72,12 +72,13 @@ async fn look(Args { what, playing }: Args) -> anyhow::Result<()> {
             let mut player = visit.player(Follow::Citizen(visit.citizen()?.citizen), None);
             let seen = visit.catch_up(&mut player).await?;
             let around = seen.surroundings.as_ref().context("this citizen has not joined")?;
-            let sights: Vec<json::Sight> = around.sights().map(Into::into).collect();
+            let sights: Vec<json::Sight> =
+                around.sights().map(|it| json::Sight::new(describer, it)).collect();
             let found = json!({
                 "tick": seen.tick(), "centre": around.centre, "citizens": around.citizen_count,
                 "thinning": around.filter.thinning(), "sights": sights,
             });
-            let (me, params) = (visit.citizen()?.citizen, rules_params(&visit.founding.world));
+            let (me, params) = (visit.citizen()?.citizen, Params(visit.founding.world));
             let record = seen.record.as_ref().and_then(|(_, record)| Citizen::decode(record));
             let walk = record.context("this build cannot read the citizen's record")?.walk;
             playing.print(&found, || {
@@ -109,8 +110,12 @@ async fn look(Args { what, playing }: Args) -> anyhow::Result<()> {
             };
             let (tick, proof) =
                 proved(&visit, &format!("/v1/scenes/{x}/{y}/{viewer}"), verify).await?;
-            let sights: Vec<json::Sight> =
-                proof.scene.changes().filter(|it| !it.1.is_empty()).map(Into::into).collect();
+            let sights: Vec<json::Sight> = proof
+                .scene
+                .changes()
+                .filter(|it| !it.1.is_empty())
+                .map(|it| json::Sight::new(describer, it))
+                .collect();
             json!({ "tick": tick, "shows_one_citizen_in": 1u32 << proof.thinning, "sights": sights })
         }
         What::Receipts { tick, citizen } => {
@@ -120,7 +125,8 @@ async fn look(Args { what, playing }: Args) -> anyhow::Result<()> {
                 false => Err(BadProof),
             };
             let (_, proof) = proved(&visit, &path, verify).await?;
-            let receipts: Vec<json::Receipt> = proof.receipts.iter().map(Into::into).collect();
+            let receipts: Vec<json::Receipt> =
+                proof.receipts.iter().map(|it| json::Receipt::new(describer, it)).collect();
             json!({ "tick": tick, "citizen": citizen, "receipts": receipts })
         }
         What::Fate { action } => {
@@ -150,7 +156,12 @@ async fn proved<P: BorshDeserializeBounded>(
 async fn entity(visit: &Visit, id: EntityId) -> anyhow::Result<Value> {
     let verify = |proof: &EntityProof, header: &Header| proof.verify(id, header);
     let (tick, proof) = proved(visit, &format!("/v1/entities/{id}"), verify).await?;
-    Ok(json!({ "tick": tick, "id": id, "record": Record::decode(&proof.record) }))
+    let describer = visit.describer();
+    let mut found = json!({ "tick": tick, "id": id, "record": describer.entity(&proof.record) });
+    if let account @ Value::Object(_) = describer.account(&proof.record) {
+        found["account"] = account;
+    }
+    Ok(found)
 }
 
 async fn tick(visit: &Visit, wanted: Option<Tick>) -> anyhow::Result<Value> {
@@ -178,7 +189,7 @@ async fn fate(visit: &Visit, action: &str) -> anyhow::Result<json::Fate> {
         let proof = serde_json::from_slice::<json::Fate>(body)?.proof;
         let verify = || anyhow::Ok(decode::<FateProof>(&proof)?.verify(&action, &visit.founding)?);
         let fate = (!proof.is_empty()).then(verify).transpose()?;
-        Ok(json::Fate::new(&action, fate.as_ref(), Vec::new()))
+        Ok(json::Fate::new(visit.describer(), &action, fate.as_ref(), Vec::new()))
     };
     ask(&visit.remotes, &format!("/v1/fate/{}", hex::encode(encode(&action))), check).await
 }

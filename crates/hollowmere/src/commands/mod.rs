@@ -16,12 +16,13 @@ pub mod version;
 pub mod watch;
 pub mod witness;
 
+use crate::Program;
+
+// The commands of the `hollowmere` program, which can also play its game.
 #[derive(clap::Subcommand)]
 pub enum Command {
-    /// Run a small world on this machine, with witnesses, bots and the page.
-    Dev(dev::Args),
-
-    // Playing.
+    #[command(flatten)]
+    Engine(Box<EngineCommand>),
     /// Become a citizen, and write its key to a file.
     Join(join::Args),
     /// Do something in the world, and wait for the verified receipt.
@@ -30,6 +31,25 @@ pub enum Command {
     Watch(watch::Args),
     /// Look something up, and verify its proof.
     Look(look::Args),
+}
+
+impl Command {
+    pub fn run(self) -> anyhow::Result<()> {
+        match self {
+            Self::Engine(command) => command.run(Program::HOLLOWMERE),
+            Self::Join(args) => join::run(args),
+            Self::Act(args) => act::run(args),
+            Self::Watch(args) => watch::run(args),
+            Self::Look(args) => look::run(args),
+        }
+    }
+}
+
+// The commands that work for any game. Doc comments here would end up in `--help`.
+#[derive(clap::Subcommand)]
+pub enum EngineCommand {
+    /// Run a small world on this machine, with witnesses, bots and the page.
+    Dev(dev::Args),
 
     // Checking.
     /// Execute history again from tick 0, and compare every state hash.
@@ -57,30 +77,24 @@ pub enum Command {
     Version,
 }
 
-impl Command {
-    pub fn run(self) -> anyhow::Result<()> {
+impl EngineCommand {
+    pub fn run(self, program: Program) -> anyhow::Result<()> {
         match self {
-            Self::Dev(args) => block_on(dev::run(args)),
-
-            // Playing.
-            Self::Join(args) => join::run(args),
-            Self::Act(args) => act::run(args),
-            Self::Watch(args) => watch::run(args),
-            Self::Look(args) => look::run(args),
+            Self::Dev(args) => block_on(dev::run(program, args)),
 
             // Checking.
-            Self::Replay(args) => replay::run(args),
+            Self::Replay(args) => replay::run(program, args),
             Self::Verify(args) => verify::run(args),
 
             // Founding and operating.
             Self::Init(args) => init::run(args),
-            Self::Found(step) => found::run(step),
-            Self::Witness(args) => witness::run(args),
+            Self::Found(step) => found::run(program, step),
+            Self::Witness(args) => witness::run(program, args),
             Self::Status(args) => block_on(status::run(args)),
             Self::Doctor(args) => block_on(doctor::run(args)),
             Self::Consent(args) => block_on(consent::run(args)),
-            Self::Amend(args) => block_on(amend::run(args)),
-            Self::Version => version::run(),
+            Self::Amend(args) => block_on(amend::run(program, args)),
+            Self::Version => version::run(program),
         }
     }
 }

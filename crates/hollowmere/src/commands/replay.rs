@@ -2,11 +2,13 @@ use std::{env, fs, num::NonZeroUsize, path::PathBuf, time::Instant};
 
 use anyhow::{Context, ensure};
 use hollowmere_protocol::{Domain, ENTITY_DEPTH, EntityId, Founding, Tick};
-use hollowmere_rules::Record;
-use hollowmere_state::{ExecuteError, Threads, World};
+use hollowmere_state::{Describer, ExecuteError, Threads, World};
 use indicatif::{ProgressBar, ProgressStyle};
 
-use crate::replay::{Differs, Replay, Source};
+use crate::{
+    Program,
+    replay::{Differs, Replay, Source},
+};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -33,8 +35,9 @@ pub struct Args {
     threads: Option<NonZeroUsize>,
 }
 
-pub fn run(args: Args) -> anyhow::Result<()> {
-    let founding = crate::files::read_founding(&args.founding)?.into();
+pub fn run(program: Program, args: Args) -> anyhow::Result<()> {
+    let founding = std::sync::Arc::new(crate::files::read_founding(&args.founding)?);
+    program.check(&founding)?;
     let mut source = Source::open(&founding, &args.from)?;
     let (newest, from) = (source.newest(), args.from.join(" and "));
     let to = args.to.unwrap_or(newest);
@@ -49,10 +52,11 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let cores = std::thread::available_parallelism().map_or(1, |cores| cores.get().min(8));
     let threads = Threads::new(args.threads.map_or(cores, NonZeroUsize::get));
     let bar = progress_bar("making the first state");
-    let mut replay = Replay::open(&founding, &work.join("replayed"), &threads, |done, total| {
-        bar.set_length(total);
-        bar.set_position(done);
-    })?;
+    let mut replay =
+        Replay::open(&founding, program.game, &work.join("replayed"), &threads, |done, total| {
+            bar.set_length(total);
+            bar.set_position(done);
+        })?;
     bar.finish_and_clear();
     let start = replay.certified().tick();
     ensure!(start <= to, "{} is already at tick {start}; pass another --work", work.display());
@@ -74,7 +78,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         Some(Differs { executed, .. }) => (&executed.world, executed.header.tick),
         None => (replay.world(), replay.certified().tick()),
     };
-    args.entity.iter().for_each(|&id| print_entity(world, id, tick));
+    for &id in &args.entity {
+        print_entity(Describer::new(Some(program.game), &founding, world), world, id, tick);
+    }
 
     // After a witness or a bucket went away, the same command goes on from here.
     let is_remote = args.from.iter().any(|location| location.contains("://"));
@@ -110,12 +116,13 @@ fn progress_bar(doing: &'static str) -> ProgressBar {
     ProgressBar::no_length().with_style(style).with_message(doing)
 }
 
-fn print_entity(world: &World, id: EntityId, tick: Tick) {
+fn print_entity(describer: Describer, world: &World, id: EntityId, tick: Tick) {
     let bytes = world.record(id);
     let entity = serde_json::json!({
         "id": id,
         "tick": tick,
-        "record": bytes.and_then(Record::decode),
+        "record": bytes.map(|record| describer.entity(record)),
+        "account": bytes.map(|record| describer.account(record)),
         "bytes": bytes.map(hex::encode),
         "pages": world.page_hashes(id),
     });

@@ -1,12 +1,13 @@
 //! `hollowmere version`: enough for two operators to tell whether they run the same thing.
 
 use hollowmere_protocol::Domain;
-use hollowmere_rules::VERSION_NEWEST;
 
-pub fn run() -> anyhow::Result<()> {
+use crate::Program;
+
+pub fn run(Program { game, .. }: Program) -> anyhow::Result<()> {
     let program = std::fs::read(std::env::current_exe()?)?;
     println!("hollowmere {}", env!("CARGO_PKG_VERSION"));
-    println!("rules      versions 1 to {VERSION_NEWEST}");
+    println!("rules      {}, versions 1 to {}", game.name(), game.version_newest());
     println!("program    {:.16}", Domain::named("hollowmere/program").hash(&program));
     Ok(())
 }

@@ -1,7 +1,7 @@
 use crate::playing::{self, words};
 use hollowmere_client::{Event, Follow, Health, Seen, now_ms};
 use hollowmere_gateway::json::Receipt;
-use hollowmere_protocol::{Area, EntityId, Founding, Tick};
+use hollowmere_protocol::{Area, EntityId, Tick};
 use hollowmere_rules::{PART_BODY, PART_SPEECH, PART_THING, Sight};
 use serde_json::json;
 
@@ -37,7 +37,7 @@ async fn watch(Args { citizen, area, ticks, playing }: Args) -> anyhow::Result<(
     loop {
         match event {
             Event::Tick(seen) => {
-                show(&seen, &visit.founding, &playing);
+                show(&seen, &visit, &playing);
                 ticks_left = ticks_left.saturating_sub(1);
                 if ticks_left == 0 {
                     return Ok(());
@@ -64,11 +64,13 @@ async fn watch(Args { citizen, area, ticks, playing }: Args) -> anyhow::Result<(
     }
 }
 
-fn show(seen: &Seen, founding: &Founding, playing: &playing::Args) {
+fn show(seen: &Seen, visit: &playing::Visit, playing: &playing::Args) {
+    let founding = &visit.founding;
     let (tick, state_hash) = (seen.tick(), seen.state_hash);
     let age_ms = now_ms().saturating_sub(founding.boundary_ms(tick));
     let signers: Vec<_> = seen.certified.signers.iter().collect();
-    let receipts: Vec<_> = seen.receipts.iter().map(Receipt::from).collect();
+    let receipts: Vec<_> =
+        seen.receipts.iter().map(|it| Receipt::new(visit.describer(), it)).collect();
     let sights = || seen.surroundings.iter().flat_map(|around| around.sights());
     let in_sight = sights().filter(|(key, _)| matches!(key.part(), PART_BODY | PART_THING)).count();
     let speeches = sights().filter(|(key, _)| key.part() == PART_SPEECH);
@@ -92,7 +94,7 @@ fn show(seen: &Seen, founding: &Founding, playing: &playing::Args) {
             text += &format!("  {in_sight} in sight of {},{}", around.centre.x, around.centre.y);
             text.extend(words::crowd(around).map(|crowd| format!("\n  {crowd}")));
         }
-        let outcome = |it: &Receipt| format!("\n  {}", words::outcome(it.outcome.as_ref()));
+        let outcome = |it: &Receipt| format!("\n  {}", words::outcome(&it.outcome));
         text.extend(receipts.iter().map(outcome));
         text.extend(said.iter().map(|(citizen, words)| format!("\n  {citizen} says {words:?}")));
         text

@@ -12,7 +12,7 @@ use hollowmere_network::{Inbox, time::Monotonic};
 use hollowmere_witness::{self as witness, Handle, Role};
 
 use crate::{
-    follower,
+    Program, follower,
     node::{Identity, Node, afresh, config},
     remote::Remotes,
 };
@@ -26,8 +26,8 @@ pub struct Args {
     until_stdin_closes: bool,
 }
 
-pub fn run(args: Args) -> anyhow::Result<()> {
-    let node = Node::open(args.config.load()?)?;
+pub fn run(program: Program, args: Args) -> anyhow::Result<()> {
+    let node = Node::open(program, args.config.load()?)?;
     // Borrowed, so that the folders stay locked until the runtime's last task has ended.
     let node = &node;
     node.runner().start(|context| async move {

@@ -33,7 +33,7 @@ pub fn spawn(founding: &Arc<Founding>, urls: &Arc<[String]>, count: u32, applied
 }
 
 async fn play(mut player: Player, citizen: EntityId, applied: Arc<AtomicU64>) {
-    let params = hollowmere_state::rules_params(&player.client().founding().world);
+    let params = Params(player.client().founding().world);
     // Half of them live in the middle, where newcomers arrive.
     let middle = (params.areas_per_side / 2) as u8;
     let home = match citizen % 2 {
@@ -71,7 +71,6 @@ fn choose(memory: &mut play::Player, params: &Params, home: Area, seen: &Seen) -
         STANDARD_MIX.choose_weighted(&mut rand::rng(), |kind| kind.1).expect("it has weights").0;
     let wish =
         Wish { kind, home, tick: seen.tick().0, random: rand::random(), rank: rand::random() };
-    let area = hollowmere_protocol::Area { x: home.x, y: home.y };
-    let scene = seen.surroundings.as_ref().and_then(|surroundings| surroundings.scene(area));
+    let scene = seen.surroundings.as_ref().and_then(|surroundings| surroundings.scene(home));
     memory.choose(params, wish, |id| Sight::decode(scene?.get(SightKey::new(id, PART_THING))?))
 }

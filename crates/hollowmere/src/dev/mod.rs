@@ -1,6 +1,6 @@
 //! A small world on one machine, to play in and to break. `docs/dev.md` is its manual.
 
-mod bots;
+pub(crate) mod bots;
 pub mod controls;
 mod links;
 mod witnesses;
@@ -20,11 +20,11 @@ use std::{
 use anyhow::Context;
 use futures::future::join_all;
 use hollowmere_client::{Config, Event, Follow, Health, Player, now_ms};
-use hollowmere_protocol::{Founding, FoundingRecord, Roots, Tick};
-use hollowmere_rules::Params;
+use hollowmere_protocol::{Founding, FoundingRecord, Roots, Tick, WorldParams};
 use tokio::{net::TcpListener, sync::Mutex};
 
 use crate::{
+    Program,
     commands::found::first_state,
     files,
     node::{self, folder::DataFolder, key_file},
@@ -40,12 +40,20 @@ pub const ADDRESS_FILE: &str = "address";
 /// Enough for 3 x 3 areas, so that a newcomer in the middle sees the whole world.
 const THINGS: u32 = 1700;
 
-pub async fn run(
-    folder: &Path,
-    port: u16,
-    witness_count: u16,
-    bot_count: u32,
-) -> anyhow::Result<()> {
+#[derive(clap::Args)]
+pub struct NewWorld {
+    /// How many witnesses a new world gets.
+    #[arg(long, default_value_t = 4, value_parser = clap::value_parser!(u16).range(4..=64))]
+    witnesses: u16,
+    /// How many bots play, up to as many as at the founding.
+    #[arg(long, default_value_t = 40)]
+    bots: u32,
+    /// The game's own parameters for a new world, if it takes any.
+    #[arg(long, default_value = "", hide_default_value = true, value_name = "TEXT")]
+    game_params: String,
+}
+
+pub async fn run(program: Program, folder: &Path, port: u16, new: &NewWorld) -> anyhow::Result<()> {
     node::raise_open_files_limit();
     let stop = node::stop_signal()?;
     let _lock = node::folder::lock(folder)?;
@@ -57,9 +65,10 @@ pub async fn run(
         listener.with_context(|| format!("cannot listen on port {port}; name another --port"))?;
     let record = folder.join("founding.json");
     if !record.exists() {
-        files::write_json(&record, &found(folder, witness_count, bot_count)?)?;
+        files::write_json(&record, &found(program, folder, new)?)?;
     }
     let founding = Arc::new(files::read_founding(&record)?);
+    program.check(&founding)?;
 
     let mut witnesses = Witnesses::prepare(folder, &founding).await?;
     let all: Vec<usize> = (0..founding.witnesses.len()).collect();
@@ -70,9 +79,9 @@ pub async fn run(
 
     let address = format!("http://{}/", listener.local_addr()?);
     fs::write(folder.join(ADDRESS_FILE), &address)?;
-    let routes = crate::page::routes().merge(controls::routes(controls.clone()));
+    let routes = (program.page)().merge(controls::routes(controls.clone()));
     tokio::spawn(axum::serve(listener, routes).into_future());
-    let bot_count = bot_count.min(founding.world.citizens);
+    let bot_count = program.bots.map_or(0, |_| new.bots.min(founding.world.citizens));
     say(format!("Play at {address}"));
     say(format!(
         "{} witnesses and {bot_count} bots, in {}. Ctrl-C stops them.",
@@ -83,7 +92,9 @@ pub async fn run(
     let live = async {
         catch_up(&founding, &urls).await;
         let applied = Arc::new(AtomicU64::new(0));
-        bots::spawn(&founding, &urls, bot_count, &applied);
+        if let Some(spawn) = program.bots {
+            spawn(&founding, &urls, bot_count, &applied);
+        }
         let observer = Player::new(founding, urls, Config::new(Follow::Ticks, None, all));
         show_ticks(observer, &applied).await;
     };
@@ -97,12 +108,15 @@ pub async fn run(
 }
 
 /// The ceremony cut short, since one person holds all the keys.
-fn found(folder: &Path, witness_count: u16, bot_count: u32) -> anyhow::Result<FoundingRecord> {
-    let params = Params::derive(rand::random(), bot_count, bot_count.saturating_add(THINGS), 2);
-    params.check()?;
-    let world = hollowmere_state::world_params(&params);
+fn found(program: Program, folder: &Path, new: &NewWorld) -> anyhow::Result<FoundingRecord> {
+    let world = WorldParams::derive(rand::random(), new.bots, new.bots.saturating_add(THINGS), 2);
+    let context = hollowmere_game::Context {
+        params: &new.game_params,
+        ..hollowmere_game::Context::new(&world)
+    };
+    world.check().and_then(|()| program.game.check(&context)).map_err(anyhow::Error::msg)?;
     let (mut cards, mut roots) = (Vec::new(), Roots::default());
-    for id in 0..witness_count {
+    for id in 0..new.witnesses {
         let name = format!("witness-{id}");
         let state = DataFolder::lock(&folder.join(&name).join("data/state"))?;
         let key_path = folder.join(&name).join("witness.key");
@@ -114,12 +128,16 @@ fn found(folder: &Path, witness_count: u16, bot_count: u32) -> anyhow::Result<Fo
             "{} holds a world without its record; delete it",
             folder.display()
         );
-        roots = first_state(&world, Some(&state), 2)?;
+        roots = first_state(program.game, context, Some(&state), 2)?;
         crate::node::found_log(&folder.join(&name).join("data/log"), &key)?;
         cards.push(key.card(&name));
     }
-    let record = FoundingRecord::new("dev", now_ms(), cards, world, roots);
-    let record = FoundingRecord { notice_ticks: FoundingRecord::NOTICE_TICKS_SHORT, ..record };
+    let record = FoundingRecord::new("dev", now_ms(), cards, program.game.name(), world, roots);
+    let record = FoundingRecord {
+        notice_ticks: FoundingRecord::NOTICE_TICKS_SHORT,
+        game_params: new.game_params.clone(),
+        ..record
+    };
     Ok(FoundingRecord::clone(&*record.check()?))
 }
 

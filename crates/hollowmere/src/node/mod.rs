@@ -26,13 +26,14 @@ use hollowmere_protocol::{Founding, WitnessId, keys::WitnessKey};
 use hollowmere_state::{Folder, Threads};
 use hollowmere_witness::{Handle, Role};
 
-use crate::admin::Admin;
+use crate::{Program, admin::Admin};
 use addresses::Address;
 use config::Config;
 use folder::{DataFolder, Label};
 
 /// All that was checked before a start, and the locks on the folders.
 pub struct Node {
+    pub program: Program,
     pub config: Config,
     pub founding: Arc<Founding>,
     /// `None` for a follower.
@@ -69,8 +70,9 @@ impl Identity {
 
 impl Node {
     /// Refuses a wrong key, record or folder with a sentence that says what to do.
-    pub fn open(config: Config) -> anyhow::Result<Self> {
+    pub fn open(program: Program, config: Config) -> anyhow::Result<Self> {
         let founding = Arc::new(crate::files::read_founding(&config.founding)?);
+        program.check(&founding)?;
         let identity = Identity::load(&config, &founding)?;
         ensure!(
             identity.is_none() || config.follow.is_empty(),
@@ -92,7 +94,7 @@ impl Node {
         labels.iter().for_each(|(folder, label)| folder.claim(label));
         padding::clear(&log.files());
         raise_open_files_limit();
-        Ok(Self { config, founding, identity, addresses, log, state })
+        Ok(Self { program, config, founding, identity, addresses, log, state })
     }
 
     /// The runtime, with its storage in the log folder. From now on a panic ends the process.
@@ -130,7 +132,14 @@ impl Node {
         let archive = archive
             .with_context(|| format!("cannot use {} as the `archive`", self.config.archive))?;
         let threads = Threads::new(self.config.threads);
-        Ok(hollowmere_witness::Config::new(self.founding.clone(), role, disk, archive, threads))
+        Ok(hollowmere_witness::Config::new(
+            self.founding.clone(),
+            self.program.game,
+            role,
+            disk,
+            archive,
+            threads,
+        ))
     }
 
     pub fn public_urls(&self) -> Vec<String> {
@@ -153,14 +162,17 @@ impl Node {
             // Witnesses would count a follower's newcomers as one site's, and could not tell them so.
             limits.joins_per_site = 0;
         }
-        let gateway = Gateway::new(source, hollowmere_gateway::Config { limits, gateways });
-        let public = gateway.serve(config.listen_public, crate::page::routes(), config.threads);
+        let gateway = Gateway::new(
+            source,
+            hollowmere_gateway::Config { limits, gateways, game: Some(self.program.game) },
+        );
+        let public = gateway.serve(config.listen_public, (self.program.page)(), config.threads);
         let public =
             public.with_context(|| cannot_listen(config.listen_public, "listen_public"))?;
         let listener = tokio::net::TcpListener::bind(config.listen_admin).await;
         let listener =
             listener.with_context(|| cannot_listen(config.listen_admin, "listen_admin"))?;
-        let admin = Admin::new(handle, gateway, config.clone());
+        let admin = Admin::new(handle, gateway, config.clone(), self.program.game.version_newest());
 
         let card = self
             .identity

@@ -10,6 +10,7 @@ use anyhow::{Context, anyhow, bail, ensure};
 use hollowmere_client::{Config, Event, Follow, Player, Seen};
 use hollowmere_gateway::json;
 use hollowmere_protocol::{Founding, Hash, keys::SecretKey};
+use hollowmere_state::Describer;
 use rand::seq::SliceRandom;
 use serde_json::Value;
 use std::{
@@ -95,6 +96,10 @@ impl Args {
 }
 
 impl Visit {
+    pub fn describer(&self) -> Describer<'_> {
+        Describer::newest(&hollowmere_rules::Hollowmere, &self.founding)
+    }
+
     pub fn citizen(&self) -> anyhow::Result<&CitizenFile> {
         let hint = "there is no citizen file: run `hollowmere join NAME`, or name one with --as";
         let citizen = self.citizen.as_ref().context(hint)?;

@@ -2,9 +2,9 @@
 
 use hollowmere_client::Surroundings;
 use hollowmere_gateway::json::{self, Fate, FateKind};
-use hollowmere_protocol::{EntityId, Tick};
+use hollowmere_protocol::{EntityId, Tick, account::AccountOutcome};
 use hollowmere_rules::{Outcome, Page, Params, REACH, Sight, Tile, Verb, Walk};
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use std::collections::BTreeMap;
 
@@ -32,10 +32,19 @@ pub fn plain(value: &impl Serialize) -> String {
     }
 }
 
-pub fn outcome(outcome: Option<&Outcome>) -> String {
-    match outcome {
-        Some(Outcome::Failed(failure)) => format!("failed: {failure}"),
-        other => plain(&other),
+/// Why the action with this described outcome failed, if it did.
+pub fn failure(outcome: &Value) -> Option<String> {
+    if let Ok(Outcome::Failed(failure)) = Outcome::deserialize(outcome) {
+        return Some(failure.to_string());
+    }
+    let outcome = AccountOutcome::deserialize(&outcome["account"]).ok()?;
+    (outcome != AccountOutcome::KeysChanged).then(|| outcome.to_string())
+}
+
+pub fn outcome(outcome: &Value) -> String {
+    match failure(outcome) {
+        Some(failure) => format!("failed: {failure}"),
+        None => plain(outcome.get("account").unwrap_or(outcome)),
     }
 }
 
@@ -43,7 +52,7 @@ pub fn fate(fate: &Fate) -> String {
     let tick = fate.tick.unwrap_or_default();
     match fate.fate {
         FateKind::Pending => "No fate yet, says this witness.".into(),
-        FateKind::Applied => format!("Tick {tick}: {}", outcome(fate.outcome.as_ref())),
+        FateKind::Applied => format!("Tick {tick}: {}", outcome(&fate.outcome)),
         FateKind::Displaced => format!("Rejected in tick {tick}: another action took its number."),
         FateKind::Expired => format!("Rejected in tick {tick}: it expired unused."),
     }
@@ -76,7 +85,7 @@ pub fn surroundings(
     let mut things: Vec<(EntityId, String, Tile, String)> = Vec::new();
     // An entity's name and speech follow its body.
     for &json::Sight { entity: id, ref sight, .. } in sights {
-        let (kind, tile, note) = match sight {
+        let (kind, tile, note) = match Sight::deserialize(sight).ok() {
             Some(Sight::Citizen(walk)) => ("citizen".into(), walk.position(tick.0), String::new()),
             Some(Sight::Resource(it)) => {
                 (plain(&it.kind), it.tile, format!(", stock {}", it.stock(tick.0)))

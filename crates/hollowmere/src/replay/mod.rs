@@ -42,6 +42,7 @@ impl Replay {
     /// the replay's own: whatever else lies in it may be deleted.
     pub fn open(
         founding: &Arc<Founding>,
+        game: &'static dyn hollowmere_game::Game,
         folder: &Path,
         threads: &Threads,
         progress: impl Fn(u64, u64) + Sync,
@@ -51,7 +52,7 @@ impl Replay {
         if let Opened::Scrap(_) = opened.1 {
             drop(opened);
             std::fs::remove_dir_all(folder)?;
-            state::found(&founding.world, Some(disk()?), threads, progress)
+            state::found(game, founding.first_context(), Some(disk()?), threads, progress)
                 .with_context(|| format!("cannot write the first state to {}", folder.display()))?;
             opened = Store::open(disk()?, founding, threads)?;
         }
@@ -59,7 +60,7 @@ impl Replay {
             bail!("tick 0 is bad: the world's parameters do not give the founding record's roots");
         };
         let (world, certified) = snapshot.into_parts();
-        let executor = Executor::new(founding.clone(), threads.clone());
+        let executor = Executor::new(founding.clone(), game, threads.clone());
         Ok(Self { founding: founding.clone(), executor, store, world, certified })
     }
 

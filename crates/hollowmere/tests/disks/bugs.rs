@@ -42,7 +42,11 @@ fn run_buggy_witness(arguments: &str) {
         #[command(flatten)]
         config: config::Args,
     }
-    let node = &Node::open(Cli::parse_from(arguments.split(' ')).config.load().unwrap()).unwrap();
+    let node = &Node::open(
+        hollowmere::Program::HOLLOWMERE,
+        Cli::parse_from(arguments.split(' ')).config.load().unwrap(),
+    )
+    .unwrap();
     node.runner().start(|context| async move {
         let context = Monotonic(context);
         let (key, inbox) = (node.identity.as_ref().unwrap().key.clone(), Inbox::new(4));

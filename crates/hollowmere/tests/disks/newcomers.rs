@@ -1,8 +1,8 @@
 //! The shipped client joins a small world that has few slots, through doors that take few newcomers.
 
 use hollowmere_client::{Fate, JoinError, Newcomer, join};
-use hollowmere_protocol::keys::SecretKey;
-use hollowmere_rules::{Outcome, Params, Verb, lapse_ticks};
+use hollowmere_protocol::{WorldParams, account::lapse_ticks, keys::SecretKey};
+use hollowmere_rules::{Outcome, Verb};
 
 use crate::world::{FOLLOWER, WITNESSES, World};
 
@@ -18,7 +18,7 @@ async fn enter(world: &World, name: &str) -> Result<(Newcomer, Outcome), JoinErr
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn newcomers_are_sent_on_to_other_doors_and_inherit_only_a_slot_that_earned_nothing() {
-    let params = Params { citizen_slots: SLOTS, ..Params::derive(11, 0, 800, 0) };
+    let params = WorldParams { citizen_slots: SLOTS, ..WorldParams::derive(11, 0, 800, 0) };
     let mut world = World::found_with(params, 100, 0);
     world.environment.push(("HOLLOWMERE_JOINS_PER_SITE".into(), "1".into()));
     (0..=FOLLOWER).for_each(|id| world.start(id));
@@ -33,7 +33,7 @@ async fn newcomers_are_sent_on_to_other_doors_and_inherit_only_a_slot_that_earne
     assert!(matches!(outcome, Outcome::Joined { inherited: false, .. }));
     assert!((2..=WITNESSES.end).contains(&visitor.player.client().gateway().unwrap()));
 
-    let lapsed_at = visitor.fate.tick() + lapse_ticks(SLOTS) + 1;
+    let lapsed_at = visitor.fate.tick() + lapse_ticks(&params) + 1;
     while speaker.player.next_tick().await.tick() < lapsed_at {}
     let (heir, outcome) = enter(&world, "Heir").await.unwrap();
     assert!(matches!(outcome, Outcome::Joined { inherited: true, .. }));

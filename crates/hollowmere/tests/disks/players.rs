@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, ops::Range, sync::Arc, time::Duration};
 use hollowmere::replay::{Replay, Source};
 use hollowmere_client::{CertificateCache, Config, Event, Fate, Follow, Player};
 use hollowmere_protocol::{ActionId, EntityId, Founding, Hash, Tick, keys::SecretKey};
-use hollowmere_rules::{Good, Verb};
+use hollowmere_rules::{Good, Hollowmere, Verb};
 use hollowmere_state::Threads;
 use tokio::{
     sync::watch,
@@ -106,7 +106,8 @@ impl Diary {
         block_in_place(|| {
             let mut source = Source::open(&world.founding, locations).unwrap();
             let folder = tempfile::tempdir().unwrap();
-            let replay = Replay::open(&world.founding, folder.path(), &Threads::ONE, |_, _| ());
+            let replay =
+                Replay::open(&world.founding, &Hollowmere, folder.path(), &Threads::ONE, |_, _| ());
             let mut receipt_count = 0;
             let replayed =
                 replay.unwrap().run(&mut source, self.last_tick(), |record, executed| {

@@ -18,8 +18,7 @@ use hollowmere::{
     },
 };
 use hollowmere_client::now_ms;
-use hollowmere_protocol::{Founding, FoundingRecord, Tick, testing::Committee};
-use hollowmere_rules::Params;
+use hollowmere_protocol::{Founding, FoundingRecord, Tick, WorldParams, testing::Committee};
 use hollowmere_state::{self as state, Threads};
 use hollowmere_witness::Phase;
 use tempfile::TempDir;
@@ -52,13 +51,13 @@ impl World {
     /// Nothing runs yet, and `overdue` ticks are due already.
     pub fn found(citizens: u32, tick_ms: u32, overdue: u64) -> Self {
         Self::found_with(
-            Params::derive(11, citizens, citizens * 8, citizens / 50),
+            WorldParams::derive(11, citizens, citizens * 8, citizens / 50),
             tick_ms,
             overdue,
         )
     }
 
-    pub fn found_with(params: Params, tick_ms: u32, overdue: u64) -> Self {
+    pub fn found_with(params: WorldParams, tick_ms: u32, overdue: u64) -> Self {
         let home = tempfile::tempdir().unwrap();
         let node = |id| {
             let folder = home.path().join(format!("{id}"));
@@ -70,11 +69,12 @@ impl World {
             Node { folder, url, archive, links, public, admin, _ports: ports, process: None }
         };
         let nodes: Vec<_> = (0..=FOLLOWER).map(node).collect();
-        let (params, mut roots) = (state::world_params(&params), Default::default());
+        let mut roots = Default::default();
         let mut addresses = String::new();
         for (id, node) in nodes[WITNESSES].iter().enumerate() {
             let disk = state::Folder::open(files_in(&node.folder.join("data/state"))).unwrap();
-            roots = state::found(&params, Some(Arc::new(disk)), &Threads::ONE, |_, _| ()).unwrap();
+            roots =
+                hollowmere_testing::found(&params, Some(Arc::new(disk)), &Threads::ONE).unwrap();
             let seed = Committee::seed(params.seed, id as u16);
             key_file::create(&node.folder.join("witness.key"), &seed).unwrap();
             let key = key_file::read(&node.folder.join("witness.key")).unwrap();

@@ -12,8 +12,12 @@ use futures::future::join_all;
 use guide::{Person, patiently, step, until};
 use hollowmere::files::read_founding;
 use hollowmere_network::watch;
-use hollowmere_protocol::{Founding, Tick, keys::SecretKey};
-use hollowmere_rules::{VERSION_NEWEST, Verb};
+use hollowmere_protocol::{
+    Founding, Tick,
+    account::{AccountOutcome, AccountVerb},
+    keys::SecretKey,
+};
+use hollowmere_rules::{Outcome, VERSION_NEWEST, Verb};
 use rustix::process::Signal;
 
 const PLAYERS: u32 = 50;
@@ -117,14 +121,19 @@ async fn a_citizen_lends_revokes_and_replaces_keys(founding: &Arc<Founding>, url
     use hollowmere_client::Event;
     let [first, bot, second] = [1, 2, 3].map(|seed| SecretKey::from_seed(&[seed; 32]));
     let with = |key| players::player(founding, urls, PLAYERS, key);
-    let does =
-        async |key, verb| assert!(players::outcome_of(&mut with(key), verb).await.changed_state());
+    let outcome_of = async |key, verb| players::outcome_of(&mut with(key), verb).await;
+    let plays = async |key, verb| {
+        assert!(Outcome::decode(&outcome_of(key, verb).await).unwrap().changed_state());
+    };
+    let changes_keys = async |key, verb: AccountVerb| {
+        assert_eq!(outcome_of(key, verb.encode()).await, AccountOutcome::KeysChanged.encode());
+    };
     let greeting = || Verb::Say { text: "hello".into() };
-    does(&first, Verb::Join { name: "keyholder".into() }).await;
-    does(&first, Verb::AddKey { key: bot.public().0, owner: false }).await;
-    does(&bot, greeting()).await;
-    does(&first, Verb::ReplaceKey { key: second.public().0 }).await;
-    does(&second, Verb::RevokeKey { key: bot.public().0 }).await;
+    plays(&first, AccountVerb::Join { name: "keyholder".into() }.encode()).await;
+    changes_keys(&first, AccountVerb::AddKey { key: bot.public(), owner: false }).await;
+    plays(&bot, greeting().encode()).await;
+    changes_keys(&first, AccountVerb::ReplaceKey { key: second.public() }).await;
+    changes_keys(&second, AccountVerb::RevokeKey { key: bot.public() }).await;
     for key in [&first, &bot] {
         let mut player = with(key);
         player.next_tick().await;

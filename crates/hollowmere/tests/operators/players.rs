@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use hollowmere_client::{Config, Event, Fate, Follow, Player};
 use hollowmere_network::watch;
-use hollowmere_protocol::{EntityId, Founding, Tick, keys::SecretKey};
+use hollowmere_protocol::{EntityId, Founding, Tick, account::AccountVerb, keys::SecretKey};
 use hollowmere_rules::{Failure, Outcome, Recipe, Verb};
 
 pub fn player(
@@ -18,9 +18,9 @@ pub fn player(
     Player::new(founding.clone(), urls.clone(), config)
 }
 
-pub async fn outcome_of(player: &mut Player, verb: Verb) -> Outcome {
-    match player.perform(verb.encode()).await.unwrap().1 {
-        Fate::Applied { outcome, .. } => Outcome::decode(&outcome).unwrap(),
+pub async fn outcome_of(player: &mut Player, verb: Vec<u8>) -> bytes::Bytes {
+    match player.perform(verb.clone()).await.unwrap().1 {
+        Fate::Applied { outcome, .. } => outcome,
         rejected => panic!("{verb:?} ended as {rejected:?}"),
     }
 }
@@ -35,8 +35,9 @@ pub struct Diary {
 /// Acts twice in each tick until told to stop. Checks that it sees every tick, and that each of its
 /// actions gets one receipt.
 pub async fn play(mut player: Player, mut stop: watch::Receiver<bool>) -> Diary {
-    let joined = outcome_of(&mut player, Verb::Join { name: "tester".into() }).await;
-    assert!(matches!(joined, Outcome::Joined { .. }));
+    let joined =
+        outcome_of(&mut player, AccountVerb::Join { name: "tester".into() }.encode()).await;
+    assert!(matches!(Outcome::decode(&joined), Some(Outcome::Joined { .. })));
     let (joined_at, founding) =
         (player.client().seen().unwrap().tick(), player.client().founding().clone());
     let (mut diary, mut last, mut sent, mut receipts) = (Diary::default(), None, 0, 0);

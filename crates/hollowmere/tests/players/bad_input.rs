@@ -7,13 +7,14 @@ use hollowmere_client::{Config, Follow, Player, Socket, connect};
 use hollowmere_gateway::json;
 use hollowmere_protocol::{
     Action, Area, Fate, FateProof, Hash, Tick,
+    account::AccountVerb,
     api::{self, Goodbye, Hello, Reason, Refusal, Reply, Request},
     decode, encode,
     keys::SecretKey,
     testing::Committee,
 };
 use hollowmere_rules::{Failure, Outcome, Verb};
-use hollowmere_state::testing::Random;
+use hollowmere_testing::Random;
 use tokio_tungstenite::tungstenite::Message;
 
 struct Ada {
@@ -28,7 +29,7 @@ impl Ada {
         let follow = Follow::Citizen(world.founding.world.citizens);
         let config = Config::new(follow, Some(key()), vec![0]);
         let mut player = Player::new(world.founding.clone(), world.urls.clone(), config);
-        let join = Verb::Join { name: "Ada".into() }.encode();
+        let join = AccountVerb::Join { name: "Ada".into() }.encode();
         let (joined, _) = patiently(player.perform(join)).await.unwrap();
         Self { world, player, joined }
     }

@@ -7,7 +7,7 @@ mod bot;
 mod world;
 
 use hollowmere_client::{Config, Event, Fate, Follow, Health, Player};
-use hollowmere_protocol::{Area, keys::SecretKey};
+use hollowmere_protocol::{Area, account::AccountVerb, keys::SecretKey};
 use hollowmere_rules::{Sight, Verb};
 use serde_json::Value;
 use world::{World, patiently};
@@ -41,7 +41,7 @@ async fn every_command_in_the_players_guide_works() {
     // Every witness must have seen the last change before one of them is asked at random.
     world.run("hollowmere watch --ticks 3").await.unwrap();
     let me: Value = world.run("hollowmere look me --json").await.unwrap().parse().unwrap();
-    let keys = me["record"]["citizen"]["keys"].as_array().unwrap();
+    let keys = me["account"]["keys"].as_array().unwrap();
     let guest = &keys.iter().find(|key| key["owner"] == false).unwrap()["public"];
     world.run(&format!("hollowmere act revoke {guest}; hollowmere watch --ticks 3")).await.unwrap();
     for file in ["old.json", "helper.json"] {
@@ -85,7 +85,7 @@ async fn no_tick_or_action_is_lost_or_doubled_as_witnesses_die_and_the_world_hal
     let (citizen, key) = (world.founding.world.citizens, SecretKey::from_seed(&[1; 32]));
     let config = Config::new(Follow::Citizen(citizen), Some(key), vec![0, 1, 2, 3]);
     let mut player = Player::new(world.founding.clone(), world.urls.clone(), config);
-    patiently(player.perform(Verb::Join { name: "Ada".into() }.encode())).await.unwrap();
+    patiently(player.perform(AccountVerb::Join { name: "Ada".into() }.encode())).await.unwrap();
 
     let (mut ticks, mut receipts) = (Vec::new(), 0);
     for (change, health) in

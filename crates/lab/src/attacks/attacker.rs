@@ -14,6 +14,7 @@ use std::{
 use hollowmere_client::now_ms;
 use hollowmere_protocol::{
     Action, ActionId, Area, EntityId, Founding, Tick,
+    account::AccountVerb,
     api::{self, Follow, Hello, Request},
     keys::SecretKey,
 };
@@ -352,7 +353,8 @@ impl Attacker {
 
     fn join(&self, tick: Tick) -> Action {
         let id = rand::random_range(self.citizens.end..self.founding.world.citizen_slots);
-        let (key, verb) = (SecretKey::from_seed(&rand::random()), Verb::Join { name: "X".into() });
+        let (key, verb) =
+            (SecretKey::from_seed(&rand::random()), AccountVerb::Join { name: "X".into() });
         Action::sign(&self.founding, &key, id, 0, expiry(tick), verb.encode().into())
     }
 }

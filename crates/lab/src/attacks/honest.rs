@@ -282,7 +282,9 @@ fn some_verb(home: Area) -> Verb {
     match rand::random_range(0..10) {
         0 => Verb::Travel { area: home },
         1 | 2 => Verb::Say { text: "Well met!".into() },
-        _ => Verb::Move { to: home.tile(rand::random_range(0..32), 16) },
+        _ => {
+            Verb::Move { to: hollowmere_rules::Tile::in_area(home, rand::random_range(0..32), 16) }
+        }
     }
 }
 

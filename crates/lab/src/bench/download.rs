@@ -7,10 +7,9 @@ use super::{
 use anyhow::Result;
 use commonware_runtime::{Clock, Runner, Supervisor, tokio as runtime};
 use hollowmere_network::Peers;
-use hollowmere_protocol::decode;
-use hollowmere_protocol::{Certified, WitnessId};
-use hollowmere_state::catch_up::Request;
-use hollowmere_state::{Disk, Execute, Executor, Folder, Store, Threads, World};
+use hollowmere_protocol::{Certified, WitnessId, decode};
+use hollowmere_rules::Hollowmere;
+use hollowmere_state::{Disk, Execute, Executor, Folder, Store, Threads, World, catch_up::Request};
 use hollowmere_witness::snapshot::{Snapshots, Wanted};
 use parking_lot::Mutex;
 use serde_json::{Value, json};
@@ -92,7 +91,7 @@ fn play(
     done: &AtomicBool,
     tip: &AtomicU64,
 ) -> Result<()> {
-    let executor = Executor::new(stage.committee.founding.clone(), threads.clone());
+    let executor = Executor::new(stage.committee.founding.clone(), &Hollowmere, threads.clone());
     let (mut traffic, mut chores) = (args.load.traffic(stage), Chores::start(stage, false));
     let (mut world, mut header) = (stage.world.clone(), stage.certified.header);
     while !done.load(Relaxed) {

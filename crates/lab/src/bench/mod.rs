@@ -8,8 +8,8 @@ mod ticks;
 
 use crate::run::write_json;
 use anyhow::Result;
-use hollowmere_rules::Params;
-use hollowmere_state::{Folder, Threads, found, world_params};
+use hollowmere_protocol::WorldParams;
+use hollowmere_state::{Folder, Threads};
 use serde::Serialize;
 use serde_json::{Value, json};
 use std::{path::PathBuf, sync::Arc, time::Instant};
@@ -74,11 +74,10 @@ pub fn run(args: &Args) -> Result<()> {
 }
 
 fn first_state(args: &Args, size: &Size, threads: &Threads) -> Result<Value> {
-    let params =
-        world_params(&Params::derive(size.seed, size.citizens, size.entities, size.state_mb));
+    let params = WorldParams::derive(size.seed, size.citizens, size.entities, size.state_mb);
     let disk = Arc::new(Folder::open(args.dir.join(stage::STATE))?);
     let started = Instant::now();
-    let roots = found(&params, Some(disk.clone()), threads, |_, _| ())?;
+    let roots = hollowmere_testing::found(&params, Some(disk.clone()), threads)?;
     let took_s = tenths(started.elapsed().as_secs_f64());
     write_json(&args.dir.join(stage::WORLD), &(params, roots))?;
     let (disk_mb, peak_memory_mb) = (stage::disk_mb(&*disk)?, stage::peak_memory_mb());

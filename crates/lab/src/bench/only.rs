@@ -1,8 +1,8 @@
 //! Ticks of one kind of action, from which the verbs' prices are taken.
 
-use hollowmere_protocol::{Action, Inputs, WorldParams, keys::SecretKey};
-use hollowmere_rules::{SPEECH_BYTES_MAX, Verb, play::Kind};
-use hollowmere_state::{rules_params, testing::Random};
+use hollowmere_protocol::{Action, Inputs, WorldParams, account::AccountVerb, keys::SecretKey};
+use hollowmere_rules::{Params, SPEECH_BYTES_MAX, Verb, play::Kind};
+use hollowmere_testing::Random;
 
 #[derive(Clone, Copy, clap::ValueEnum, serde::Serialize)]
 #[serde(rename_all = "snake_case")]
@@ -41,7 +41,7 @@ impl Only {
 
     /// Puts in the verbs that no sensible bot would choose.
     pub fn rewrite(self, inputs: &Inputs, world: &WorldParams) -> Inputs {
-        let params = rules_params(world);
+        let params = Params(*world);
         let mut actions = inputs.to_vec();
         for Action { body, .. } in &mut actions {
             let mut random = Random(body.sequence << 32 | u64::from(body.citizen));
@@ -55,7 +55,7 @@ impl Only {
                 }
                 Self::Keys => {
                     let key = SecretKey::of_founding_citizen(body.sequence, body.citizen).public();
-                    Verb::AddKey { key: key.0, owner: false }.encode()
+                    AccountVerb::AddKey { key, owner: false }.encode()
                 }
                 Self::Junk => vec![0x1f; Action::VERB_BYTES_MAX],
                 _ => continue,

@@ -4,10 +4,8 @@ use super::only::Only;
 use crate::run::read_json;
 use anyhow::{Result, bail};
 use hollowmere_protocol::{Certified, Inputs, Roots, WorldParams, testing::Committee};
-use hollowmere_state::{
-    Disk, Executed, Folder, Opened, Store, Threads, World,
-    testing::{Load, Traffic},
-};
+use hollowmere_state::{Disk, Executed, Folder, Opened, Store, Threads, World};
+use hollowmere_testing::{Load, Traffic};
 use rustix::fs::{Advice, fadvise};
 use std::{
     collections::VecDeque,

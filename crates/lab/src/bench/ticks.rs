@@ -7,6 +7,7 @@ use super::{
 };
 use anyhow::{Result, ensure};
 use hollowmere_protocol::{Action, Certified, TickRecord, decode, encode};
+use hollowmere_rules::Hollowmere;
 use hollowmere_state::{Execute, Executed, Executor, Threads, World};
 use serde_json::{Value, json};
 use std::{
@@ -61,7 +62,7 @@ fn ms(duration: Duration) -> f64 {
 
 pub fn run(args: &Args, dir: &Path, threads: &Threads) -> Result<Value> {
     let mut stage = Stage::open(dir, 64, threads)?;
-    let executor = Executor::new(stage.committee.founding.clone(), threads.clone());
+    let executor = Executor::new(stage.committee.founding.clone(), &Hollowmere, threads.clone());
     let mut traffic = args.load.traffic(&stage);
     let mut chores = Chores::start(&stage, !args.warm);
     let pinned = (stage.world.clone(), stage.certified.clone());

@@ -4,7 +4,11 @@ use std::{collections::VecDeque, net::IpAddr};
 
 use bytes::Bytes;
 use hollowmere_client::{Client, Command, Event, Fate, Follow, Health, Now, Seen, Trouble};
-use hollowmere_protocol::{Action, EntityId, Receipt, SightKey, Tick, WitnessId, keys::SecretKey};
+use hollowmere_protocol::{
+    Action, EntityId, Receipt, SightKey, Tick, WitnessId,
+    account::{Account, AccountVerb},
+    keys::SecretKey,
+};
 use hollowmere_rules::{
     Area, Outcome, PART_THING, Record as Entity, Sight, Verb,
     play::{self, Player, Wish},
@@ -157,8 +161,17 @@ impl Bot {
     }
 
     /// Through the client, which sees it through to its fate.
-    pub fn act(&mut self, verb: &Verb, kind: Kind, due: Due, out: &mut Output) -> Option<Action> {
-        let action = self.client.act(verb.encode().into(), Now::on_one_clock(out.now_ms)).ok()?;
+    pub fn act(
+        &mut self,
+        verb: &impl borsh::BorshSerialize,
+        kind: Kind,
+        due: Due,
+        out: &mut Output,
+    ) -> Option<Action> {
+        let action = self
+            .client
+            .act(hollowmere_protocol::encode(verb).into(), Now::on_one_clock(out.now_ms))
+            .ok()?;
         self.next_sequence = action.sequence + 1;
         self.waiting.push_back((action.sequence, due.at_ms));
         self.record_sent(&action, kind, due, self.witness, out);
@@ -228,7 +241,7 @@ impl Bot {
         if self.client.seen().is_some()
             && let Some(due) = self.join.take()
         {
-            let verb = Verb::Join { name: format!("Newcomer {}", self.citizen) };
+            let verb = AccountVerb::Join { name: format!("Newcomer {}", self.citizen) };
             self.join = self.act(&verb, Kind::Honest, due, out).is_none().then_some(due);
         }
         self.pass_on_commands(out);
@@ -276,7 +289,8 @@ impl Bot {
             && let Some(Entity::Citizen(citizen)) = Entity::decode(record)
         {
             self.player = Some(Player::new(&citizen));
-            let key = citizen.keys.live(&self.key.public().0);
+            let account = Account::of_record(record);
+            let key = account.as_ref().and_then(|account| account.live_key(&self.key.public()));
             self.next_sequence = key.map_or(0, |key| key.window.next());
         }
     }

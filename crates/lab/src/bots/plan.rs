@@ -37,7 +37,7 @@ pub struct Share {
 
 impl Plan {
     pub fn new(workload: Workload, founding: Arc<Founding>, start_ms: u64) -> Self {
-        let params = hollowmere_state::rules_params(&founding.world);
+        let params = Params(founding.world);
         let spans = workload.timeline().map(|(span, _)| start_ms + span.start..start_ms + span.end);
         Self {
             spans: spans.collect(),

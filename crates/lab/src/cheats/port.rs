@@ -11,8 +11,9 @@ use hollowmere_network::{Topic, watch};
 use hollowmere_protocol::{
     CheckedAction, Founding, Hash, Receipt, Receipts, Tick, api::Reason, keys::PublicKey,
 };
-use hollowmere_rules::{Failure, Outcome, Record};
-use hollowmere_state::{Executed, rules_params};
+use hollowmere_rules::{Failure, Outcome, Params, Record};
+use hollowmere_state::Executed;
+use hollowmere_testing::rewritten;
 use hollowmere_witness::Handle;
 
 use super::Cheater;
@@ -63,7 +64,7 @@ impl Port {
         let newest = recent.newest()?;
         let tick = newest.certified.tick();
         let (parent, executed) = (recent.get(tick.checked_sub(1)?)?, newest.executed.as_deref()?);
-        let mut things = rules_params(&self.founding().world).first_thing()..;
+        let mut things = Params(self.founding().world).first_thing()..;
         let forged = match (tick.0 / TICKS_PER_LIE + u64::from(self.cheater.me())) % 4 {
             0 => {
                 self.cheater.did("forged receipts");
@@ -78,7 +79,8 @@ impl Port {
                     Some((id, it))
                 })?;
                 resource.full_at = u32::MAX;
-                executed.clone().with_record(&parent.world, id, Record::Resource(resource).encode())
+                let record = rewritten(newest.world.record(id)?, &Record::Resource(resource));
+                executed.clone().with_record(&parent.world, id, record)
             }
             2 => {
                 self.cheater.did("left out an entity");

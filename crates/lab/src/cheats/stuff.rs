@@ -9,7 +9,7 @@ use hollowmere_network::{Channel, To};
 use hollowmere_ordering::lanes::Head;
 use hollowmere_protocol::{Action, CheckedAction, Tick, keys::SecretKey};
 use hollowmere_rules::{AREA_TILES, SPEECH_BYTES_MAX, Tile, Verb};
-use hollowmere_state::testing::Random;
+use hollowmere_testing::Random;
 
 use super::Cheater;
 use crate::workload::Cheat;

@@ -5,7 +5,9 @@ use std::{collections::BTreeSet, path::Path, sync::Arc};
 use anyhow::Result;
 use hollowmere::replay::{Replay, Source};
 use hollowmere_protocol::{Action, Founding, Tick, TickRecord};
-use hollowmere_state::{Execute, Executed, Executor, Threads, World};
+use hollowmere_rules::Hollowmere;
+use hollowmere_state::{Execute, Executed, Executor, Threads};
+use hollowmere_testing::first_world;
 
 use super::{Findings, Promise, Verdict};
 use crate::bots::record::View;
@@ -23,7 +25,7 @@ pub fn replay_archive(
     let threads = Threads::new(std::thread::available_parallelism()?.get().min(8));
     let mut source = Source::open(founding, &[archive.to_string_lossy()])?;
     let confirm = |_: &_, executed: &_| confirm_views(founding, executed, views, findings);
-    let replayed = Replay::open(founding, scratch.path(), &threads, |_, _| ())
+    let replayed = Replay::open(founding, &Hollowmere, scratch.path(), &threads, |_, _| ())
         .and_then(|mut replay| replay.run(&mut source, last, confirm));
     if let Err(error) = replayed {
         findings.add(Promise::Replay, format!("{error:#}"));
@@ -38,8 +40,8 @@ pub fn replay_in_memory(
     verdict: &mut Verdict,
 ) {
     let Verdict { views, findings, .. } = verdict;
-    let executor = Executor::new(founding.clone(), Threads::ONE);
-    let mut state = (World::first(&founding.world, &Threads::ONE), founding.first_header());
+    let executor = Executor::new(founding.clone(), &Hollowmere, Threads::ONE);
+    let mut state = (first_world(&founding.world), founding.first_header());
     for record in history {
         if !Action::check_all(record.inputs.iter(), founding, &mut rand::rng()) {
             let case = format!("tick {} holds an action that its key did not sign", record.tick());

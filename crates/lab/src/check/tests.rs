@@ -1,10 +1,12 @@
 //! A short, true run is built by hand. Each test then plants one violation in its records.
 
 use hollowmere_protocol::{
-    Action, Area, Hash, Header, Inputs, Receipt, Receipts, keys::SecretKey, testing::Committee,
+    Action, Area, Hash, Header, Inputs, Receipt, Receipts, WorldParams, keys::SecretKey,
+    testing::Committee,
 };
-use hollowmere_rules::{Params, Verb};
-use hollowmere_state::{Execute, Executor, Threads, World, world_params};
+use hollowmere_rules::{Hollowmere, Verb};
+use hollowmere_state::{Execute, Executor, Threads};
+use hollowmere_testing::first_world;
 
 use super::{Promise::*, *};
 use crate::{
@@ -36,11 +38,11 @@ fn record(at_ms: u64, what: What) -> Record {
 
 impl Story {
     fn new() -> Self {
-        let params = world_params(&Params::derive(1, 10, 100, 0));
-        let mut world = World::first(&params, &Threads::ONE);
+        let params = WorldParams::derive(1, 10, 100, 0);
+        let mut world = first_world(&params);
         let committee = Committee::new(4, 0, params, world.roots());
         let founding = committee.founding.clone();
-        let executor = Executor::new(founding.clone(), Threads::ONE);
+        let executor = Executor::new(founding.clone(), &Hollowmere, Threads::ONE);
         let (key, centre) = (SecretKey::of_founding_citizen(1, 3), Area { x: 0, y: 0 });
         let mut header = founding.first_header();
         let (history, bot, observers, signed, faults) = Default::default();

@@ -4,16 +4,17 @@ use super::{
     Script,
     honest::{HONEST, TICKS},
 };
-use hollowmere_protocol::{FoundingRecord, Tick, decode, encode};
-use hollowmere_rules::{
-    self as rules, Outcome, Page, Params, Record, Sight, Verb,
-    testing::{Deed, Mob},
+use hollowmere_protocol::{
+    FoundingRecord, Tick,
+    account::{Account, AccountOutcome, AccountVerb},
+    decode, encode,
 };
+use hollowmere_rules::{self as rules, Hollowmere, Outcome, Page, Params, Record, Sight, Verb};
 use hollowmere_state::{
     Execute, Executor, Threads,
     amendment::{self, Amendment, Schedule},
-    replica, rules_params,
 };
+use hollowmere_testing::{Deed, MemoryStorage, Mob, replica, rewritten, sights};
 use serde_json::Value;
 use std::{collections::BTreeSet, sync::LazyLock};
 
@@ -21,8 +22,8 @@ use std::{collections::BTreeSet, sync::LazyLock};
 pub fn values(mut script: Script) {
     static SAMPLES: LazyLock<Vec<Vec<u8>>> = LazyLock::new(|| {
         let ledger = replica::contents(&HONEST.newest().world, &HONEST.params);
-        let seen = ledger.records.values().filter_map(|record| rules::sights(record, 0));
-        let seen = Vec::from_iter(seen.flat_map(|(_, parts)| parts).map(|(_, sight)| sight));
+        let seen = ledger.records.values().flat_map(|record| sights(record, Tick(0)));
+        let seen = Vec::from_iter(seen.map(|(_, _, sight)| sight));
         let played = HONEST.records.iter().flat_map(|record| {
             let verbs = record.inputs.iter().map(|action| &action.verb);
             verbs
@@ -37,12 +38,24 @@ pub fn values(mut script: Script) {
     let again = [
         Verb::decode(&bytes).map(|it| it.encode()),
         Outcome::decode(&bytes).map(|it| it.encode()),
-        Record::decode(&bytes).map(|it| it.encode()),
+        AccountVerb::decode(&bytes).map(|it| it.encode()),
+        AccountOutcome::decode(&bytes).map(|it| it.encode()),
         Sight::decode(&bytes).map(|it| it.encode()),
         Page::decode(&bytes).inspect(|page| page.entries().for_each(drop)).map(|it| it.encode()),
     ];
     assert!(again.iter().flatten().all(|again| *again == bytes), "a value has one encoding");
-    assert!(bytes != *honest || again.iter().any(Option::is_some));
+    // Only the engine writes records, so other bytes may well decode to the same one.
+    let record = Record::decode(&bytes);
+    let is_read_back =
+        |record: &Record| Record::decode(&rewritten(&bytes, record)).as_ref() == Some(record);
+    assert!(
+        bytes != *honest
+            || record.as_ref().is_some_and(is_read_back)
+            || again.iter().any(Option::is_some)
+    );
+    if let Some(account) = Account::of_record(&bytes) {
+        assert!(bytes.ends_with(&encode(&account)), "an account has one encoding");
+    }
 
     match Sight::decode(&bytes) {
         Some(Sight::Citizen(walk)) => _ = walk.position(tick),
@@ -55,13 +68,13 @@ pub fn values(mut script: Script) {
     let world = HONEST.newest().world.with_record(id, bytes);
     let deeds =
         Mob::new(params, tick, 50).deeds(TICKS + 1, 20, |id| HONEST.newest().world.record(id));
-    let executor = Executor::new(HONEST.founding.clone(), Threads::ONE);
+    let executor = Executor::new(HONEST.founding.clone(), &Hollowmere, Threads::ONE);
     executor.execute(&world, &HONEST.newest().certified.header, &replica::inputs(deeds)).unwrap();
 }
 
 /// Any actions at all, through the executor: goods are conserved, and nothing applies twice.
 pub fn ticks(mut script: Script) {
-    let executor = Executor::new(HONEST.founding.clone(), Threads::ONE);
+    let executor = Executor::new(HONEST.founding.clone(), &Hollowmere, Threads::ONE);
     let (mut world, mut header) = (HONEST.newest().world.clone(), HONEST.newest().certified.header);
     let (mut sent, mut applied) = (Vec::<Deed>::new(), BTreeSet::new());
     let mut serial = replica::contents(&world, &HONEST.params);
@@ -85,8 +98,8 @@ pub fn ticks(mut script: Script) {
         let Ok(executed) = executor.execute(&world, &header, &inputs) else { break };
         let schedule =
             Schedule::from_record(world.record(amendment::SCHEDULE_ID), &HONEST.founding);
-        let rules = rules::Tick::new(&HONEST.params, schedule.version_at(tick), tick.0).unwrap();
-        assert!(replica::serial_agrees(&mut serial, rules, &inputs, &executed));
+        let play = hollowmere_testing::play(&HONEST.params, schedule.version_at(tick), tick.0);
+        assert!(replica::serial_agrees(&mut serial, play, &inputs, &executed));
         replica::audit(&world, &executed).expect("goods are conserved");
         assert!(executed.receipts.iter().all(|(_, receipt)| applied.insert(receipt.action)));
         (world, header) = (executed.world, executed.header);
@@ -107,7 +120,7 @@ fn vote(script: &mut Script, tick: u64) -> Deed {
     };
     Deed {
         citizen: amendment::voter_id(witness as u16),
-        key: HONEST.founding.witnesses[witness].ed25519.0,
+        key: HONEST.founding.witnesses[witness].ed25519,
         sequence: script.number(),
         expiry: tick,
         verb: amendment.verb(),
@@ -142,10 +155,10 @@ pub fn founding(mut script: Script) {
     founding.tick_at(founding.boundary(Tick(script.number())));
     founding.first_header().state_hash();
 
-    let params: Params = rules_params(&founding.world);
+    let params: Params = Params(founding.world);
     for id in [0, params.citizens, params.first_thing(), script.number() as u32, u32::MAX] {
-        let pages = rules::first_entity(&params, id, |_| [1; 32]).map_or(0, |it| it.pages);
-        assert!(pages <= rules::PAGES_MAX);
-        rules::first_page(&params, id, pages);
+        let mut storage = MemoryStorage::default();
+        hollowmere_testing::play(&params, 1, 0).first(&mut storage, id);
+        rules::first_page(&params, id, storage.pages.len() as u32);
     }
 }

@@ -1,9 +1,12 @@
 //! A few certified ticks of a tiny world, made once.
 
 use hollowmere_gateway::{Recent, SavedTick};
-use hollowmere_protocol::{Certified, Founding, TickRecord, testing::Committee};
-use hollowmere_rules::{Params, testing::Mob};
-use hollowmere_state::replica::{self, Replica, Setup};
+use hollowmere_protocol::{Certified, Founding, TickRecord, WorldParams, testing::Committee};
+use hollowmere_rules::Params;
+use hollowmere_testing::{
+    Mob,
+    replica::{self, Replica, Setup},
+};
 use std::sync::{Arc, LazyLock};
 
 pub const TICKS: u64 = 4;
@@ -20,7 +23,8 @@ pub struct Honest {
 
 pub static HONEST: LazyLock<Honest> = LazyLock::new(|| {
     // Things lie in a second block of ids, and on a map with an edge and a middle.
-    let params = Params { citizen_slots: 1100, areas_per_side: 3, ..Params::derive(1, 8, 80, 0) };
+    let params =
+        WorldParams { citizen_slots: 1100, areas_per_side: 3, ..WorldParams::derive(1, 8, 80, 0) };
     let committee = replica::committee(&params, 1);
     let founding = committee.founding.clone();
     let (mut replica, mut mob) =
@@ -37,7 +41,7 @@ pub static HONEST: LazyLock<Honest> = LazyLock::new(|| {
         records.push(TickRecord::new(certified.certificate().clone(), inputs, &executed.receipts));
         ticks.push(saved(certified, executed.world.clone(), Some(Arc::new(executed))));
     }
-    Honest { params, committee, founding, ticks, records }
+    Honest { params: Params(params), committee, founding, ticks, records }
 });
 
 impl Honest {

@@ -10,11 +10,12 @@ use hollowmere_network::time::Instant;
 use hollowmere_protocol::{
     Action, ActionBody, Area, Certificate, EntityProof, Fate, FateProof, PageProof, SceneDelta,
     SceneProof, Tick, TickRecord,
+    account::AccountVerb,
     api::{self, Follow, Hello, Reply, Request, Resume},
     decode, encode,
     keys::SecretKey,
 };
-use hollowmere_rules::{Sight, Verb};
+use hollowmere_rules::Sight;
 use std::{
     net::IpAddr,
     sync::{Arc, LazyLock},
@@ -58,7 +59,7 @@ pub fn gateway(mut script: Script) {
             let (citizen, signer) = (script.number() as u32, script.below(8) as u32);
             let model = script.pick(&HONEST.records[0].inputs);
             let verb = match script.byte() {
-                ..32 => Verb::Join { name: "Ned".into() }.encode(),
+                ..32 => AccountVerb::Join { name: "Ned".into() }.encode(),
                 _ => script.spoil(&model.verb),
             };
             let (sequence, expiry) = (script.number(), script.number());

@@ -10,10 +10,9 @@ use hollowmere_history::{Archive, Config, History};
 use hollowmere_network::{Peers, time::Instant};
 use hollowmere_protocol::{Domain, Tick, TickRecord, decode, encode};
 use hollowmere_state::{
-    Disk, MemoryDisk, Opened, Snapshot, Store, Threads, World,
-    catch_up::Shelf,
-    replica::{Replica, Setup},
+    Disk, MemoryDisk, Opened, Snapshot, Store, Threads, World, catch_up::Shelf,
 };
+use hollowmere_testing::replica::{Replica, Setup};
 use hollowmere_witness::snapshot::{Download, Wanted};
 use object_store::{ObjectStoreExt, path::Path};
 use parking_lot::Mutex;

@@ -73,7 +73,7 @@ pub fn play(workload: &Workload, setup: Setup) -> Result<Played> {
 pub fn play_against(workload: &Workload, setup: Setup, script: Option<Script>) -> Result<Played> {
     let first = Life::new(Arc::default(), setup.into(), 0, Span::none());
     let params = world::params(workload)?;
-    let roots = hollowmere_state::found(&params, Some(first.clone()), &Threads::ONE, |_, _| ())?;
+    let roots = hollowmere_testing::found(&params, Some(first.clone()), &Threads::ONE)?;
     let founding = Arc::new(world::founding(workload, roots, FOUNDED_MS)?);
     let mut plan = Plan::new(workload.clone(), founding, FOUNDED_MS + BOOT_MS + LOGIN_MS);
     plan.sharing_nothing = setup.sharing_nothing;

@@ -1,5 +1,6 @@
 //! What all machines of a run share, and how a witness is started on one.
 
+use hollowmere_rules::Hollowmere;
 use std::{sync::Arc, time::Duration};
 
 use commonware_runtime::{Supervisor, deterministic::Context};
@@ -58,7 +59,8 @@ impl Stage {
         let key = world::key(workload, faults.witness().into());
         let (outbox, inbox) = self.switch.plug_in(faults.witness(), is_twin, life.clone(), rng);
         let (role, archive) = (Role::Witness { key, outbox, inbox }, life.drive.archive());
-        let mut config = Config::new(founding.clone(), role, life.clone(), archive, Threads::ONE);
+        let mut config =
+            Config::new(founding.clone(), &Hollowmere, role, life.clone(), archive, Threads::ONE);
         config.executor = Arc::new(ChargedExecutor { inner: config.executor, costs });
         config.history.receipts_cache_bytes /= self.setup.scale.max(1) as usize;
         if self.setup.varies_housekeeping {

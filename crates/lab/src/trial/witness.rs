@@ -97,7 +97,7 @@ pub fn run(args: Args) -> Result<()> {
     let workload = Workload::read(&args.run.join(run::WORKLOAD))?;
     let mut config = args.node.load()?;
     config.limits = Limits { trust_forwarded_for: true, ..Limits::default() };
-    let node = &Node::open(config)?;
+    let node = &Node::open(hollowmere::Program::HOLLOWMERE, config)?;
     let Identity { id, key } = node.identity.as_ref().context("a trial's witness needs a key")?;
     let resolve = |address: &Address| {
         let found = address.host_and_port.to_socket_addrs().ok().and_then(|mut all| all.next());

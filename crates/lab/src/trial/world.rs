@@ -4,20 +4,28 @@
 use std::{path::Path, sync::Arc};
 
 use anyhow::{Context, Result};
+use hollowmere_game::Game;
 use hollowmere_protocol::{
     Action, Domain, Founding, FoundingRecord, Roots, WorldParams, keys::WitnessKey,
 };
-use hollowmere_rules::Params;
+use hollowmere_rules::Hollowmere;
 use hollowmere_state::{Disk, Folder, Threads};
 
 use crate::workload::{Cheat, Phase, Workload, World};
 
 pub fn params(workload: &Workload) -> Result<WorldParams> {
     let world = workload.world;
-    let params =
-        Params::derive(workload.seed, world.citizens, world.entities, world.state_mb.try_into()?);
-    params.check().map_err(|error| anyhow::anyhow!("the rules allow no such world: {error}"))?;
-    Ok(hollowmere_state::world_params(&params))
+    let params = WorldParams::derive(
+        workload.seed,
+        world.citizens,
+        world.entities,
+        world.state_mb.try_into()?,
+    );
+    params
+        .check()
+        .and(Hollowmere.check(&hollowmere_game::Context::new(&params)))
+        .map_err(|error| anyhow::anyhow!("the rules allow no such world: {error}"))?;
+    Ok(params)
 }
 
 pub fn key_seed(workload: &Workload, witness: usize) -> [u8; 32] {
@@ -35,15 +43,21 @@ pub fn witness_name(witness: usize) -> String {
 /// Generates the first state: into a folder, or else only to learn its roots.
 pub fn first_state(workload: &Workload, folder: Option<&Path>, threads: usize) -> Result<Roots> {
     let disk = folder.map(Folder::open).transpose()?.map(|disk| Arc::new(disk) as Arc<dyn Disk>);
-    hollowmere_state::found(&params(workload)?, disk, &Threads::new(threads), |_, _| ())
+    hollowmere_testing::found(&params(workload)?, disk, &Threads::new(threads))
         .context("cannot write the first state")
 }
 
 pub fn founding(workload: &Workload, roots: Roots, founded_at_ms: u64) -> Result<Founding> {
     let card = |witness| key(workload, witness).card(&witness_name(witness));
     let cards = (0..workload.world.witnesses).map(card).collect();
-    let mut record =
-        FoundingRecord::new(&workload.name, founded_at_ms, cards, params(workload)?, roots);
+    let mut record = FoundingRecord::new(
+        &workload.name,
+        founded_at_ms,
+        cards,
+        Hollowmere.name(),
+        params(workload)?,
+        roots,
+    );
     let World { tick_work, machine_cores, .. } = workload.world;
     let for_machine = machine_cores.map(FoundingRecord::tick_work_for);
     record.tick_work =

@@ -10,7 +10,7 @@ mod tests;
 mod trie;
 
 use crate::{
-    Domain, EntityId, Hash, Header, Tick,
+    Area, Domain, EntityId, Hash, Header, Tick,
     merkle::{BadProof, Proof},
 };
 use borsh::{BorshDeserializeBounded, BorshSerialize};
@@ -20,56 +20,6 @@ use trie::{Builder, ID_BITS, Trie};
 
 /// Room for 256 x 256 areas.
 pub const SCENE_DEPTH: u8 = 8;
-
-/// 32 x 32 tiles of the map.
-#[derive(
-    Clone,
-    Copy,
-    Debug,
-    PartialEq,
-    Eq,
-    PartialOrd,
-    Ord,
-    Hash,
-    BorshSerialize,
-    BorshDeserializeBounded,
-    serde::Serialize,
-    serde::Deserialize,
-)]
-pub struct Area {
-    pub x: u8,
-    pub y: u8,
-}
-
-impl Area {
-    /// Its leaf in the scenes tree. The bits of x and y alternate, so neighbours share most of a proof.
-    pub fn leaf(self) -> u32 {
-        let spread = |byte: u8| {
-            let bits = u32::from(byte);
-            let bits = (bits | bits << 4) & 0x0f0f;
-            let bits = (bits | bits << 2) & 0x3333;
-            (bits | bits << 1) & 0x5555
-        };
-        spread(self.x) | spread(self.y) << 1
-    }
-
-    pub fn of_leaf(leaf: u32) -> Self {
-        let gather = |bits: u32| (0..8).map(|bit| ((bits >> (2 * bit) & 1) as u8) << bit).sum();
-        Self { x: gather(leaf), y: gather(leaf >> 1) }
-    }
-
-    /// The 3 x 3 areas around it that are on the map, by rising leaf.
-    pub fn surroundings(self, areas_per_side: u32) -> Vec<Self> {
-        let near = |at: u8| {
-            (at.saturating_sub(1)..=at.saturating_add(1))
-                .filter(move |&at| u32::from(at) < areas_per_side)
-        };
-        let mut areas: Vec<_> =
-            near(self.y).flat_map(|y| near(self.x).map(move |x| Self { x, y })).collect();
-        areas.sort_unstable_by_key(|area| area.leaf());
-        areas
-    }
-}
 
 /// Names one visible part of one entity. Parts from 128 up are those of fixtures, which a crowd
 /// never hides. The others are those of citizens, and a citizen who is visible has a part 0.

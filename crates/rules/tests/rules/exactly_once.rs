@@ -1,14 +1,14 @@
 use crate::*;
 use std::collections::BTreeSet;
 
-const BOT: [u8; 32] = [9; 32];
+const BOT: PublicKey = PublicKey([9; 32]);
 
 fn hello() -> Verb {
     Verb::Say { text: "hello".into() }
 }
 
-fn join() -> Verb {
-    Verb::Join { name: "Ned".into() }
+fn join() -> AccountVerb {
+    AccountVerb::Join { name: "Ned".into() }
 }
 
 #[test]
@@ -17,10 +17,10 @@ fn a_copy_gets_no_receipt_in_any_tick() {
     let deed = story.sign(ADA, key(ADA), hello());
     assert_eq!(story.submit(&deed), Ok(Outcome::Said));
     for _ in 0..=100 {
-        assert_eq!(story.submit(&deed), Err(Some(Refusal::NumberUsed)));
+        assert_eq!(story.submit(&deed), Err(Some(Reason::NumberUsed)));
         story.wait(1);
     }
-    assert_eq!(story.submit(&deed), Err(Some(Refusal::Expired)));
+    assert_eq!(story.submit(&deed), Err(Some(Reason::Expired)));
 }
 
 #[test]
@@ -30,7 +30,7 @@ fn a_failed_action_does_not_run_again_once_it_could_succeed() {
     let deed = story.sign(ADA, key(ADA), Verb::Craft { recipe: Recipe::Plank });
     assert_eq!(story.submit(&deed), Ok(failed(Failure::NotEnough)));
     story.set_bag(ADA, &[(Good::Wood, 2)]);
-    assert_eq!(story.submit(&deed), Err(Some(Refusal::NumberUsed)));
+    assert_eq!(story.submit(&deed), Err(Some(Reason::NumberUsed)));
 }
 
 #[test]
@@ -40,7 +40,7 @@ fn a_delayed_action_applies_behind_all_that_the_allowance_admits() {
     let mut sequence = 1;
     for tick in 0..=100 {
         story.wait(u64::from(tick > 0));
-        while story.citizen(ADA).allowance.left(story.now) > u8::from(tick == 100) {
+        while story.account(ADA).allowance.left(Tick(story.now)) > u8::from(tick == 100) {
             story.submit(&Deed { sequence, ..story.sign(ADA, key(ADA), hello()) }).unwrap();
             sequence += 1;
         }
@@ -74,34 +74,35 @@ fn a_refused_action_uses_nothing_and_can_apply_later() {
     let mut story = Story::new();
     let early =
         Deed { sequence: 99, expiry: story.now + 101, ..story.sign(ADA, key(ADA), hello()) };
-    assert_eq!(story.submit(&early), Err(Some(Refusal::TooEarly)));
-    assert_eq!(
-        story.submit(&story.sign(ADA, key(BRAM), hello())),
-        Err(Some(Refusal::Unauthorised))
-    );
+    assert_eq!(story.submit(&early), Err(Some(Reason::TooEarly)));
+    assert_eq!(story.submit(&story.sign(ADA, key(BRAM), hello())), Err(Some(Reason::Unauthorised)));
     (0..16).for_each(|_| assert_eq!(story.act(ADA, hello()), Outcome::Said));
     let eager = story.sign(ADA, key(ADA), hello());
-    assert_eq!(story.submit(&eager), Err(Some(Refusal::OverAllowance)));
+    assert_eq!(story.submit(&eager), Err(Some(Reason::OverAllowance)));
 
     story.wait(1);
     assert_eq!([story.submit(&early), story.submit(&eager)], [const { Ok(Outcome::Said) }; 2]);
-    assert_eq!(story.citizen(ADA).allowance.left(story.now), 2);
+    assert_eq!(story.account(ADA).allowance.left(Tick(story.now)), 2);
 }
 
 #[test]
 fn a_key_that_is_revoked_and_added_again_replays_nothing() {
     for ticks_revoked in [0, 1, 99, 100, 101, 102] {
         let mut story = Story::new();
-        story.act(ADA, Verb::AddKey { key: BOT, owner: false });
+        story.change_keys(ADA, key(ADA), AccountVerb::AddKey { key: BOT, owner: false });
         let deed = story.sign(ADA, BOT, hello());
         story.submit(&deed).unwrap();
-        story.act(ADA, Verb::RevokeKey { key: BOT });
-        assert_eq!(story.submit(&story.sign(ADA, BOT, hello())), Err(Some(Refusal::Unauthorised)));
+        story.change_keys(ADA, key(ADA), AccountVerb::RevokeKey { key: BOT });
+        assert_eq!(story.submit(&story.sign(ADA, BOT, hello())), Err(Some(Reason::Unauthorised)));
 
         story.wait(ticks_revoked);
         // Adding another key is what sweeps out the forgotten ones.
-        story.act(ADA, Verb::AddKey { key: [8; 32], owner: false });
-        story.act(ADA, Verb::AddKey { key: BOT, owner: false });
+        story.change_keys(
+            ADA,
+            key(ADA),
+            AccountVerb::AddKey { key: PublicKey([8; 32]), owner: false },
+        );
+        story.change_keys(ADA, key(ADA), AccountVerb::AddKey { key: BOT, owner: false });
         assert!(story.submit(&deed).is_err(), "after {ticks_revoked} ticks");
         assert_eq!(story.act_with(ADA, BOT, hello()), Outcome::Said);
     }
@@ -110,27 +111,39 @@ fn a_key_that_is_revoked_and_added_again_replays_nothing() {
 #[test]
 fn a_stolen_key_can_neither_take_over_nor_fend_off_its_revocation() {
     let mut story = Story::new();
-    story.act(ADA, Verb::AddKey { key: BOT, owner: false });
+    story.change_keys(ADA, key(ADA), AccountVerb::AddKey { key: BOT, owner: false });
     for verb in [
-        Verb::AddKey { key: [8; 32], owner: true },
-        Verb::RevokeKey { key: key(ADA) },
-        Verb::ReplaceKey { key: [8; 32] },
+        AccountVerb::AddKey { key: PublicKey([8; 32]), owner: true },
+        AccountVerb::RevokeKey { key: key(ADA) },
+        AccountVerb::ReplaceKey { key: PublicKey([8; 32]) },
     ] {
-        assert_eq!(story.act_with(ADA, BOT, verb), failed(Failure::NotOwner));
+        assert_eq!(story.change_keys(ADA, BOT, verb), AccountOutcome::NotOwner);
     }
     while story.submit(&story.sign(ADA, BOT, hello())).is_ok() {}
-    assert_eq!(story.act(ADA, Verb::RevokeKey { key: BOT }), Outcome::KeysChanged);
-    let again = story.sign(ADA, key(ADA), Verb::RevokeKey { key: BOT });
-    assert_eq!(story.submit(&again), Err(Some(Refusal::OverAllowance)));
+    assert_eq!(
+        story.change_keys(ADA, key(ADA), AccountVerb::RevokeKey { key: BOT }),
+        AccountOutcome::KeysChanged
+    );
+    let again = story.sign(ADA, key(ADA), AccountVerb::RevokeKey { key: BOT });
+    assert_eq!(story.submit(&again), Err(Some(Reason::OverAllowance)));
 }
 
 #[test]
 fn the_last_owner_can_be_replaced_but_not_revoked() {
     let mut story = Story::new();
-    assert_eq!(story.act(ADA, Verb::RevokeKey { key: key(ADA) }), failed(Failure::LastOwner));
-    assert_eq!(story.act(ADA, Verb::ReplaceKey { key: BOT }), Outcome::KeysChanged);
-    assert_eq!(story.submit(&story.sign(ADA, key(ADA), hello())), Err(Some(Refusal::Unauthorised)));
-    assert_eq!(story.act_with(ADA, BOT, Verb::ReplaceKey { key: key(ADA) }), Outcome::KeysChanged);
+    assert_eq!(
+        story.change_keys(ADA, key(ADA), AccountVerb::RevokeKey { key: key(ADA) }),
+        AccountOutcome::LastOwner
+    );
+    assert_eq!(
+        story.change_keys(ADA, key(ADA), AccountVerb::ReplaceKey { key: BOT }),
+        AccountOutcome::KeysChanged
+    );
+    assert_eq!(story.submit(&story.sign(ADA, key(ADA), hello())), Err(Some(Reason::Unauthorised)));
+    assert_eq!(
+        story.change_keys(ADA, BOT, AccountVerb::ReplaceKey { key: key(ADA) }),
+        AccountOutcome::KeysChanged
+    );
 }
 
 #[test]
@@ -140,15 +153,19 @@ fn churning_keys_cannot_grow_a_record_past_its_bound() {
     story.act(ADA, Verb::Say { text: "t".repeat(SPEECH_BYTES_MAX) });
     let outcomes = (10..26).map(|n| {
         story.wait(1);
-        let outcome = story.act(ADA, Verb::AddKey { key: [n; 32], owner: false });
-        story.act(ADA, Verb::RevokeKey { key: [n; 32] });
+        let outcome = story.change_keys(
+            ADA,
+            key(ADA),
+            AccountVerb::AddKey { key: PublicKey([n; 32]), owner: false },
+        );
+        story.change_keys(ADA, key(ADA), AccountVerb::RevokeKey { key: PublicKey([n; 32]) });
         outcome
     });
-    assert_eq!(outcomes.skip(15).collect::<Vec<_>>(), [failed(Failure::TooManyKeys)]);
-    assert!(story.ledger.records[&ADA].len() <= RECORD_BYTES_MAX);
+    assert_eq!(outcomes.skip(15).collect::<Vec<_>>(), [AccountOutcome::TooManyKeys]);
+    assert!(story.ledger.records[&ADA].len() <= 2150);
     story.wait(101);
-    story.act(ADA, Verb::AddKey { key: BOT, owner: false });
-    assert_eq!(story.citizen(ADA).keys.0.len(), 2);
+    story.change_keys(ADA, key(ADA), AccountVerb::AddKey { key: BOT, owner: false });
+    assert_eq!(story.account(ADA).keys.len(), 2);
 }
 
 #[test]
@@ -156,19 +173,19 @@ fn of_two_joins_under_one_id_the_first_wins() {
     let mut story = Story::new();
     let [first, second] = [key(NEWCOMER), BOT].map(|key| story.sign(NEWCOMER, key, join()));
     assert!(matches!(story.submit(&first), Ok(Outcome::Joined { .. })));
-    assert_eq!(story.submit(&second), Err(Some(Refusal::SlotTaken)));
-    assert_eq!(story.submit(&first), Err(Some(Refusal::NumberUsed)));
-    assert_eq!(story.act(NEWCOMER, join()), failed(Failure::AlreadyJoined));
+    assert_eq!(story.submit(&second), Err(Some(Reason::SlotTaken)));
+    assert_eq!(story.submit(&first), Err(Some(Reason::NumberUsed)));
+    assert_eq!(story.change_keys(NEWCOMER, key(NEWCOMER), join()), AccountOutcome::AlreadyJoined);
 }
 
 #[test]
 fn nobody_joins_outside_the_slots_or_under_a_false_name() {
     let mut story = Story::new();
     let outside = story.sign(story.params.id_count(), BOT, join());
-    assert_eq!(story.submit(&outside), Err(Some(Refusal::BadJoin)));
+    assert_eq!(story.submit(&outside), Err(Some(Reason::Unauthorised)));
     for name in ["", "line\nbreak", "twenty-five bytes of name"] {
-        let deed = story.sign(NEWCOMER, BOT, Verb::Join { name: name.into() });
-        assert_eq!(story.submit(&deed), Err(Some(Refusal::BadJoin)));
+        let deed = story.sign(NEWCOMER, BOT, AccountVerb::Join { name: name.into() });
+        assert_eq!(story.submit(&deed), Err(Some(Reason::Unauthorised)));
     }
 }
 
@@ -184,7 +201,14 @@ fn no_key_of_small_order_is_ever_registered() {
     for (y, sign) in others.iter().chain(&order_eight).flat_map(|y| [(y, 0), (y, 0x80)]) {
         let mut key: [u8; 32] = hex::decode(y).unwrap().try_into().unwrap();
         key[31] |= sign;
-        assert_eq!(story.submit(&story.sign(NEWCOMER, key, join())), Err(Some(Refusal::BadJoin)));
-        assert_eq!(story.act(ADA, Verb::AddKey { key, owner: true }), failed(Failure::BadKey));
+        let key = PublicKey(key);
+        assert_eq!(
+            story.submit(&story.sign(NEWCOMER, key, join())),
+            Err(Some(Reason::Unauthorised))
+        );
+        assert_eq!(
+            story.change_keys(ADA, crate::key(ADA), AccountVerb::AddKey { key, owner: true }),
+            AccountOutcome::BadKey
+        );
     }
 }

@@ -5,19 +5,19 @@ use std::collections::BTreeSet;
 fn a_world_of_any_size_has_as_many_entities_as_asked() {
     for (citizens, entities) in [(0, 0), (0, 5), (1, 1), (3, 14), (0, 900), (100, 100), (700, 5000)]
     {
-        let params = Params::derive(3, citizens, entities, 1);
-        assert_eq!(params.check(), Ok(()));
-        assert_eq!(MemoryLedger::found(&params, key).records.len(), entities as usize);
+        let params = WorldParams::derive(3, citizens, entities, 1);
+        assert_eq!(params.check().and(Hollowmere.check(&Context::new(&params))), Ok(()));
+        assert_eq!(MemoryStorage::found(&params).records.len(), entities as usize);
     }
-    assert_eq!(Params::derive(1, 400_000, 3_000_000, 20_000).areas_per_side, 128);
-    assert_eq!(Params::derive(1, 9_000_000, 16_000_000, 0).check(), Ok(()));
-    assert_eq!(Params::derive(1, 0, u32::MAX, 0).check(), Err(ParamsError::TooManyIds));
+    assert_eq!(WorldParams::derive(1, 400_000, 3_000_000, 20_000).areas_per_side, 128);
+    assert_eq!(WorldParams::derive(1, 9_000_000, 16_000_000, 0).check(), Ok(()));
+    assert!(WorldParams::derive(1, 0, u32::MAX, 0).check().unwrap_err().contains("must fit"));
 }
 
 #[test]
 fn the_first_state_has_the_size_asked_in_uneven_pages_of_noise() {
     for (citizens, entities, state_mb) in [(2000, 10_000, 20), (2000, 15_000, 10), (0, 2000, 5)] {
-        let ledger = MemoryLedger::found(&Params::derive(1, citizens, entities, state_mb), key);
+        let ledger = MemoryStorage::found(&WorldParams::derive(1, citizens, entities, state_mb));
         let bytes: usize = ledger.records.values().chain(ledger.pages.values()).map(Vec::len).sum();
         assert!(bytes.abs_diff(state_mb as usize * 1_000_000) < bytes / 25, "{bytes}");
         assert!(ledger.pages.values().all(|page| (1024..=4096).contains(&page.len())));
@@ -30,11 +30,11 @@ fn the_first_state_has_the_size_asked_in_uneven_pages_of_noise() {
 
 #[test]
 fn things_stand_apart_on_open_ground_in_their_own_area() {
-    let params = Params::derive(5, 2000, 15_000, 0);
+    let params = Params(WorldParams::derive(5, 2000, 15_000, 0));
     let mut tiles = BTreeSet::new();
     for area in (0..params.area_count()).map(|number| params.area(number)) {
         for id in params.things_in(area) {
-            let tile = match first_record(&params, id, key).unwrap() {
+            let tile = match first_record(&params, id).unwrap() {
                 Record::Resource(Resource { tile, .. }) | Record::Plot(Plot { tile, .. }) => tile,
                 Record::Creature(creature) => {
                     let roams = (0..32).map(|tick| creature.position(&params, id, tick));
@@ -53,10 +53,10 @@ fn things_stand_apart_on_open_ground_in_their_own_area() {
 #[test]
 fn plots_and_their_founding_owners_name_each_other() {
     for (citizens, entities) in [(10, 800), (500, 800)] {
-        let params = Params::derive(1, citizens, entities, 0);
+        let params = Params(WorldParams::derive(1, citizens, entities, 0));
         let (mut claimed, mut owned) = (Vec::new(), Vec::new());
         for id in 0..params.id_count() {
-            match first_record(&params, id, key) {
+            match first_record(&params, id) {
                 Some(Record::Citizen(Citizen { plot: Some(plot), .. })) => claimed.push((id, plot)),
                 Some(Record::Plot(Plot { owner: Some(owner), .. })) => owned.push((owner, id)),
                 _ => {}
@@ -85,7 +85,7 @@ fn every_founding_page_can_be_rewritten_by_some_action() {
             Record::Plot(plot) => {
                 let builder = plot.owner.unwrap_or(id - story.params.first_thing() + 100);
                 if plot.owner.is_none() {
-                    story.act(builder, Verb::Join { name: "Ned".into() });
+                    story.act(builder, AccountVerb::Join { name: "Ned".into() });
                     story.edit(builder, |ned| ned.walk = Walk::standing(plot.tile, 0));
                 }
                 story.act(builder, Verb::Build { plot: id, material: Good::Wood });

@@ -44,12 +44,25 @@ fn a_step_in_a_crowd_costs_eleven_bytes_and_travel_changes_the_area_at_once() {
     let mut story = Story::new();
     let area = Area { x: 1, y: 1 };
     story.act(ADA, Verb::Travel { area });
-    let (listed_in, before) = sights(&story.ledger.records[&ADA], 0).unwrap();
-    assert_eq!(listed_in, area);
-    story.act(ADA, Verb::Move { to: area.waystone() });
-    let mut changed = sights(&story.ledger.records[&ADA], 0).unwrap().1;
+    let before = sights(&story.ledger.records[&ADA], Tick(0));
+    assert_eq!(before[0].0, area);
+    story.act(ADA, Verb::Move { to: Tile::waystone(area) });
+    let mut changed = sights(&story.ledger.records[&ADA], Tick(0));
     changed.retain(|part| !before.contains(part));
-    assert!(matches!(&changed[..], [(PART_BODY, body)] if body.len() == 11));
+    assert!(matches!(&changed[..], [(_, PART_BODY, body)] if body.len() == 11));
+}
+
+#[test]
+fn speech_fades_and_then_the_citizen_rests_where_it_stood() {
+    let mut story = Story::new();
+    let area = Some(story.citizen(ADA).walk.to.area());
+    let founded = &story.ledger.records[&ADA];
+    assert_eq!((sights(founded, Tick(0)), hollowmere_protocol::area_of(founded)), (vec![], area));
+
+    story.wait(999);
+    story.act(ADA, Verb::Say { text: "Hark".into() });
+    let part_count = |now| sights(&story.ledger.records[&ADA], Tick(now)).len();
+    assert_eq!([1019, 1020, 1299, 1300].map(part_count), [3, 2, 2, 0]);
 }
 
 #[test]
@@ -100,7 +113,7 @@ fn a_wolf_costs_a_salve_or_else_a_tenth_of_the_purse() {
 #[test]
 fn a_newcomer_can_do_every_verb_with_the_gift_alone() {
     let mut story = Story::new();
-    story.act(NEWCOMER, Verb::Join { name: "Ned".into() });
+    story.act(NEWCOMER, AccountVerb::Join { name: "Ned".into() });
     let does = |story: &mut Story, verb| assert!(story.act(NEWCOMER, verb).changed_state());
     let to = story.citizen(NEWCOMER).walk.to.offset(3, 0);
     does(&mut story, Verb::Move { to });
@@ -119,8 +132,8 @@ fn a_newcomer_can_do_every_verb_with_the_gift_alone() {
 #[test]
 fn a_plot_goes_to_its_first_builder_who_then_builds_from_anywhere() {
     let mut story = Story::new();
-    story.act(50, Verb::Join { name: "Ned".into() });
-    story.act(51, Verb::Join { name: "Nan".into() });
+    story.act(50, AccountVerb::Join { name: "Ned".into() });
+    story.act(51, AccountVerb::Join { name: "Nan".into() });
     let plot = story.go_to(&[50, 51], free_plot);
     let (build, material) = (Verb::Build { plot, material: Good::Wood }, Good::Wood);
     assert_eq!(
@@ -136,7 +149,7 @@ fn a_plot_goes_to_its_first_builder_who_then_builds_from_anywhere() {
 #[test]
 fn a_vault_gives_back_what_it_was_given_and_no_more() {
     let mut story = Story::new();
-    story.act(NEWCOMER, Verb::Join { name: "Ned".into() });
+    story.act(NEWCOMER, AccountVerb::Join { name: "Ned".into() });
     story.act(NEWCOMER, Verb::Deposit { vault: 0, good: Good::Wood, amount: 4 });
     let withdraw = |amount| Verb::Withdraw { vault: 0, good: Good::Wood, amount };
     assert_eq!(story.act(NEWCOMER, withdraw(5)), failed(Failure::NotEnough));
@@ -147,7 +160,7 @@ fn a_vault_gives_back_what_it_was_given_and_no_more() {
 #[test]
 fn a_journal_keeps_the_newest_sayings_and_its_size() {
     let mut story = Story::new();
-    story.act(NEWCOMER, Verb::Join { name: "Ned".into() });
+    story.act(NEWCOMER, AccountVerb::Join { name: "Ned".into() });
     let saying = |tick| Verb::Say { text: format!("This is tick {tick:03}.") };
     for _ in 0..200 {
         story.wait(1);
@@ -168,5 +181,5 @@ fn the_woven_cloak_exists_from_version_two() {
     story.version = 2;
     story.wait(1);
     assert_eq!(story.act(ADA, Verb::Craft { recipe }), Outcome::Crafted { recipe });
-    assert_eq!(Tick::new(&story.params, 3, 1), Err(UnknownVersion(3)));
+    assert_eq!(Hollowmere.version_newest(), 2);
 }

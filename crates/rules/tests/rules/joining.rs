@@ -2,10 +2,10 @@
 
 use crate::*;
 
-const HEIR: [u8; 32] = [0x77; 32];
+const HEIR: PublicKey = PublicKey([0x77; 32]);
 
-fn join() -> Verb {
-    Verb::Join { name: "Ned".into() }
+fn join() -> AccountVerb {
+    AccountVerb::Join { name: "Ned".into() }
 }
 
 fn is_inherited(outcome: Outcome) -> bool {
@@ -26,9 +26,9 @@ fn a_newcomer_who_only_walked_lapses_and_its_gift_passes_on() {
     story.act(NEWCOMER, join());
     story.wait(7);
     story.act(NEWCOMER, Verb::Travel { area: Area { x: 0, y: 0 } });
-    story.act(NEWCOMER, Verb::AddKey { key: key(ADA), owner: true });
-    story.wait(lapse_ticks(story.params.citizen_slots));
-    assert_eq!(story.submit(&story.sign(NEWCOMER, HEIR, join())), Err(Some(Refusal::SlotTaken)));
+    story.change_keys(NEWCOMER, key(NEWCOMER), AccountVerb::AddKey { key: key(ADA), owner: true });
+    story.wait(lapse_ticks(&story.params));
+    assert_eq!(story.submit(&story.sign(NEWCOMER, HEIR, join())), Err(Some(Reason::SlotTaken)));
 
     story.wait(1);
     let (mut before, mut after) = (Audit::default(), Audit::default());
@@ -40,7 +40,7 @@ fn a_newcomer_who_only_walked_lapses_and_its_gift_passes_on() {
     assert_eq!(before.explains(&after), Ok(()));
     for old_key in [key(NEWCOMER), key(ADA)] {
         let say = story.sign(NEWCOMER, old_key, Verb::Say { text: "Mine".into() });
-        assert_eq!(story.submit(&say), Err(Some(Refusal::Unauthorised)));
+        assert_eq!(story.submit(&say), Err(Some(Reason::Unauthorised)));
     }
 }
 
@@ -48,9 +48,9 @@ fn a_newcomer_who_only_walked_lapses_and_its_gift_passes_on() {
 fn a_lapsed_citizen_who_comes_back_first_keeps_its_slot() {
     let mut story = Story::new();
     story.act(NEWCOMER, join());
-    story.wait(lapse_ticks(story.params.citizen_slots) + 1);
+    story.wait(lapse_ticks(&story.params) + 1);
     story.act(NEWCOMER, Verb::Travel { area: Area { x: 0, y: 0 } });
-    assert_eq!(story.submit(&story.sign(NEWCOMER, HEIR, join())), Err(Some(Refusal::SlotTaken)));
+    assert_eq!(story.submit(&story.sign(NEWCOMER, HEIR, join())), Err(Some(Reason::SlotTaken)));
 }
 
 #[test]
@@ -71,9 +71,9 @@ fn whoever_owns_more_than_the_gift_never_lapses() {
     assert_eq!(story.citizen(seller).bag, Goods::of(&NEWCOMER_GIFT));
     story.act(speaker, Verb::Say { text: "This is in my journal".into() });
 
-    story.wait(100 * lapse_ticks(story.params.citizen_slots));
+    story.wait(100 * lapse_ticks(&story.params));
     for id in [ADA, gatherer, seller, speaker] {
-        assert_eq!(story.submit(&story.sign(id, HEIR, join())), Err(Some(Refusal::SlotTaken)));
+        assert_eq!(story.submit(&story.sign(id, HEIR, join())), Err(Some(Reason::SlotTaken)));
     }
 }
 
@@ -81,8 +81,8 @@ fn whoever_owns_more_than_the_gift_never_lapses() {
 #[test]
 fn a_slot_that_is_used_again_replays_nothing() {
     let mut story = Story::new();
-    story.params.citizen_slots = 11;
-    story.ledger = MemoryLedger::found(&story.params, key);
+    story.params.0.citizen_slots = 11;
+    story.ledger = MemoryStorage::found(&story.params);
     story.wait(1);
     let (mut applied, mut heirs) = (Vec::new(), [HEIR, key(10)].into_iter().cycle().peekable());
     for _ in 0..1000 {
@@ -99,7 +99,7 @@ fn a_slot_that_is_used_again_replays_nothing() {
             assert!(story.submit(old).is_err(), "tick {}: {old:?}", story.now);
         }
         story.wait(1);
-        if is_open(11, story.ledger.record(10), story.now) {
+        if is_open(&story.params, story.ledger.record(10), Tick(story.now)) {
             assert!(applied.iter().all(|old| old.expiry < story.now));
         }
     }

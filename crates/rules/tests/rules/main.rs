@@ -8,17 +8,28 @@ mod market;
 mod mischief;
 mod vectors;
 
-use hollowmere_rules::{testing::Deed, *};
+use borsh::BorshSerialize;
+use hollowmere_game::{Context, Game};
+use hollowmere_protocol::{
+    Tick, WorldParams,
+    account::*,
+    api::Reason,
+    encode,
+    keys::{PublicKey, SecretKey},
+};
+use hollowmere_rules::*;
+use hollowmere_state::Storage;
+use hollowmere_testing::{Deed, MemoryStorage, Mob, play, rewritten, sights};
 
+const SEED: u64 = 7;
 const ADA: u32 = 0;
 const BRAM: u32 = 1;
 const CORA: u32 = 2;
 const NEWCOMER: u32 = 50;
 
-fn key(citizen: u32) -> [u8; 32] {
-    let mut key = [0xaa; 32];
-    key[..4].copy_from_slice(&citizen.to_le_bytes());
-    key
+/// In a story's world.
+fn key(citizen: u32) -> PublicKey {
+    SecretKey::of_founding_citizen(SEED, citizen).public()
 }
 
 fn failed(failure: Failure) -> Outcome {
@@ -27,22 +38,20 @@ fn failed(failure: Failure) -> Outcome {
 
 struct Story {
     params: Params,
-    ledger: MemoryLedger,
+    ledger: MemoryStorage,
     version: u32,
     now: u64,
-    tick: Tick,
 }
 
 impl Story {
     fn new() -> Story {
-        let params = Params { joins_per_tick: 2, ..Params::derive(7, 10, 800, 1) };
-        let tick = Tick::new(&params, 1, 1).unwrap();
-        Story { params, ledger: MemoryLedger::found(&params, key), version: 1, now: 1, tick }
+        let params =
+            Params(WorldParams { joins_per_tick: 2, ..WorldParams::derive(SEED, 10, 800, 1) });
+        Story { params, ledger: MemoryStorage::found(&params), version: 1, now: 1 }
     }
 
     fn wait(&mut self, ticks: u64) {
         self.now += ticks;
-        self.tick = Tick::new(&self.params, self.version, self.now).unwrap();
     }
 
     fn record(&self, id: u32) -> Record {
@@ -53,10 +62,15 @@ impl Story {
         Citizen::decode(self.ledger.record(id).unwrap()).unwrap()
     }
 
+    fn account(&self, id: u32) -> Account {
+        Account::of_record(self.ledger.record(id).unwrap()).unwrap()
+    }
+
     fn edit(&mut self, id: u32, edit: impl FnOnce(&mut Citizen)) {
         let mut citizen = self.citizen(id);
         edit(&mut citizen);
-        self.ledger.set_record(id, Record::Citizen(citizen).encode());
+        let record = rewritten(&self.ledger.records[&id], &Record::Citizen(citizen));
+        self.ledger.set_record(id, record);
     }
 
     fn set_bag(&mut self, id: u32, amounts: &[(Good, u64)]) {
@@ -78,31 +92,40 @@ impl Story {
     }
 
     /// With the key's next number and the latest expiry.
-    fn sign(&self, citizen: u32, key: [u8; 32], verb: Verb) -> Deed {
-        let keys = self.ledger.record(citizen).and_then(Citizen::decode).map(|own| own.keys.0);
+    fn sign(&self, citizen: u32, key: PublicKey, verb: impl BorshSerialize) -> Deed {
+        let keys = self.ledger.record(citizen).and_then(Account::of_record).map(|own| own.keys);
         let known = keys.into_iter().flatten().find(|known| known.public == key);
         let sequence = known.map_or(0, |known| known.window.next());
-        Deed { citizen, key, sequence, expiry: self.now + 100, verb: verb.encode() }
+        Deed { citizen, key, sequence, expiry: self.now + 100, verb: encode(&verb) }
     }
 
     /// Checks on the way that a refusal changes nothing, and that the door would have foreseen it.
-    fn submit(&mut self, deed: &Deed) -> Result<Outcome, Option<Refusal>> {
-        let before = self.ledger.clone();
-        let advice = admit(&self.params, before.record(deed.citizen), &deed.request(), self.now);
-        let Ok(receipt) = self.tick.apply(&mut self.ledger, deed.request());
-        let Some(outcome) = receipt else {
+    fn receipt(&mut self, deed: &Deed) -> Result<Vec<u8>, Option<Reason>> {
+        let (before, action) = (self.ledger.clone(), deed.action());
+        let advice = admit(&self.params, before.record(deed.citizen), &action, Tick(self.now));
+        let play = play(&self.params, self.version, self.now);
+        let Some(applied) = play.apply(&mut self.ledger, &action).unwrap() else {
             assert!(self.ledger == before);
             return Err(advice.err());
         };
-        assert_eq!(advice, Ok(()));
-        Ok(Outcome::decode(&outcome).unwrap())
+        assert!(advice.is_ok());
+        Ok(applied.outcome)
     }
 
-    fn act_with(&mut self, citizen: u32, key: [u8; 32], verb: Verb) -> Outcome {
+    fn submit(&mut self, deed: &Deed) -> Result<Outcome, Option<Reason>> {
+        self.receipt(deed).map(|outcome| Outcome::decode(&outcome).unwrap())
+    }
+
+    fn change_keys(&mut self, citizen: u32, key: PublicKey, verb: AccountVerb) -> AccountOutcome {
+        let outcome = self.receipt(&self.sign(citizen, key, verb)).expect("it gets a receipt");
+        AccountOutcome::decode(&outcome).unwrap()
+    }
+
+    fn act_with(&mut self, citizen: u32, key: PublicKey, verb: impl BorshSerialize) -> Outcome {
         self.submit(&self.sign(citizen, key, verb)).expect("it gets a receipt")
     }
 
-    fn act(&mut self, citizen: u32, verb: Verb) -> Outcome {
+    fn act(&mut self, citizen: u32, verb: impl BorshSerialize) -> Outcome {
         self.act_with(citizen, key(citizen), verb)
     }
 }

@@ -1,7 +1,6 @@
 //! Pins `vectors/rules.json`. After a deliberate change, write it again with `UPDATE_VECTORS=1`.
 
 use crate::*;
-use hollowmere_rules::testing::Mob;
 use serde_json::{Value, json};
 use std::{collections::BTreeMap, env, fs};
 
@@ -35,20 +34,28 @@ impl Examples {
     }
 }
 
-fn encodings(params: &Params) -> [(&'static str, Value); 5] {
+fn encodings(params: &Params) -> [(&'static str, Value); 7] {
     let [mut verbs, mut outcomes, mut records, mut pages, mut seen] = <[Examples; 5]>::default();
-    let (mut ledger, mut mob) = (MemoryLedger::found(params, key), Mob::new(params, 1, 35));
+    let [mut account_verbs, mut account_outcomes] = <[Examples; 2]>::default();
+    let (mut ledger, mut mob) = (MemoryStorage::found(params), Mob::new(params, 1, 35));
     for number in 1..300 {
-        let tick = Tick::new(params, 1, number).unwrap();
+        let tick = play(params, 1, number);
         for deed in mob.deeds(number, 100, |id| ledger.record(id)) {
-            let Ok(Some(bytes)) = tick.apply(&mut ledger, deed.request()) else { continue };
-            match Outcome::decode(&bytes).unwrap() {
-                outcome @ Outcome::Failed(_) => {
+            let Some(applied) = tick.apply(&mut ledger, &deed.action()).unwrap() else { continue };
+            let bytes = applied.outcome;
+            if let Some(verb) = AccountVerb::decode(&deed.verb) {
+                account_verbs.add("", &verb, &deed.verb);
+            }
+            match Outcome::decode(&bytes) {
+                None => account_outcomes.add("", &AccountOutcome::decode(&bytes).unwrap(), &bytes),
+                Some(outcome @ Outcome::Failed(_)) => {
                     outcomes.add(&hex::encode(&bytes), &outcome, &bytes)
                 }
-                outcome => {
+                Some(outcome) => {
                     outcomes.add("", &outcome, &bytes);
-                    verbs.add("", &Verb::decode(&deed.verb).unwrap(), &deed.verb);
+                    if let Some(verb) = Verb::decode(&deed.verb) {
+                        verbs.add("", &verb, &deed.verb);
+                    }
                 }
             }
         }
@@ -56,8 +63,13 @@ fn encodings(params: &Params) -> [(&'static str, Value); 5] {
     for bytes in ledger.records.values() {
         let record = Record::decode(bytes).unwrap();
         let is_free = matches!(record, Record::Plot(Plot { owner: None, .. }));
-        records.add(if is_free { " free" } else { "" }, &record, bytes);
-        for (_, bytes) in sights(bytes, 0).into_iter().flat_map(|(_, parts)| parts) {
+        // A citizen's example has its account among its fields.
+        let mut value = json!(record);
+        if let Some(account) = Account::of_record(bytes) {
+            value["citizen"]["account"] = json!(account);
+        }
+        records.add(if is_free { " free" } else { "" }, &value, bytes);
+        for (_, _, bytes) in sights(bytes, Tick(0)) {
             seen.add("", &Sight::decode(&bytes).unwrap(), &bytes);
         }
     }
@@ -70,6 +82,8 @@ fn encodings(params: &Params) -> [(&'static str, Value); 5] {
         }
     }
     [
+        ("account_verbs", account_verbs),
+        ("account_outcomes", account_outcomes),
         ("verbs", verbs),
         ("outcomes", outcomes),
         ("records", records),
@@ -86,14 +100,14 @@ fn functions(params: &Params) -> [(&'static str, Value); 6] {
     let letter = |x, y| ['.', '=', '~', '#'][terrain(params, Tile { x, y }) as usize];
     let rows = (0..66).map(|y| (0..66).map(|x| letter(x, y)).collect::<String>());
     let walks = (0..16).map(|n| {
-        let from = Area { x: 0, y: 1 }.tile(16, 2 * n);
+        let from = Tile::in_area(Area { x: 0, y: 1 }, 16, 2 * n);
         let goal = Tile { x: hash(1, n, 0) as u16 % 48, y: hash(2, n, 0) as u16 % 70 };
         let walk = Walk::plan(params, from, goal, 100);
         let positions = walk.map(|walk| Vec::from_iter((100..106).map(|now| walk.position(now))));
         json!({ "from": from, "goal": goal, "walk": walk, "positions_from_tick_100": positions })
     });
     let things = params.things_in(Area { x: 0, y: 0 }).take(24);
-    let things = things.map(|id| (id, first_record(params, id, key).unwrap()));
+    let things = things.map(|id| (id, first_record(params, id).unwrap()));
     let (mut creatures, mut resources) = (Vec::new(), Vec::new());
     for (id, record) in things {
         match record {
@@ -126,9 +140,9 @@ fn functions(params: &Params) -> [(&'static str, Value); 6] {
 
 #[test]
 fn the_committed_vectors_are_what_the_rules_give() {
-    let params = Params::derive(0x1234_5678_9abc, 60, 800, 1);
+    let params = Params(WorldParams::derive(0x1234_5678_9abc, 60, 800, 1));
     let about = "See docs/rules.md. In terrain_rows . is grass, = road, ~ water and # a boulder.";
-    let mut text = format!("{{\n\"about\": {},\n\"params\": {}", json!(about), json!(params));
+    let mut text = format!("{{\n\"about\": {},\n\"params\": {}", json!(about), json!(params.0));
     // One example to a line, so that a change shows as a small diff.
     for (name, examples) in functions(&params).into_iter().chain(encodings(&params)) {
         let lines = Vec::from_iter(examples.as_array().unwrap().iter().map(|it| format!("  {it}")));
@@ -142,5 +156,6 @@ fn the_committed_vectors_are_what_the_rules_give() {
         .map(|text| serde_json::from_str::<Value>(&text).unwrap());
     assert!(committed == made, "the rules' bytes changed");
     let count = |name: &str| made[name].as_array().unwrap().len();
-    assert_eq!(["verbs", "outcomes", "records", "pages", "sights"].map(count), [15, 34, 6, 3, 6]);
+    assert_eq!(["verbs", "outcomes", "records", "pages", "sights"].map(count), [11, 27, 6, 3, 6]);
+    assert_eq!(["account_verbs", "account_outcomes"].map(count), [4, 8]);
 }

@@ -249,9 +249,10 @@ impl<E: Runtime> Driver<E> {
 
     /// The witness goes on if the file cannot be written.
     fn record(&self, incident: Incident) {
-        let disk = self.config.disk.clone();
+        let Config { disk, game, founding, .. } = self.config.clone();
         drop(blocking(&self.context, move || {
-            let (name, text) = (incident.file_name(), format!("{:#}\n", incident.to_json()));
+            let (name, text) =
+                (incident.file_name(), format!("{:#}\n", incident.to_json(game, &founding)));
             let _ = disk.remove(&name);
             if let Err(error) =
                 disk.write(&name, 0, text.as_bytes()).and_then(|()| disk.sync(&name))

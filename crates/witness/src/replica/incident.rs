@@ -1,8 +1,9 @@
 //! What an operator must look into. Each incident is logged, and written to a file beside the state.
 
 use super::{Effect, Effects};
-use hollowmere_protocol::{Certified, Conflict, Header};
-use hollowmere_state::{Divergence, Executed, World};
+use hollowmere_game::Game;
+use hollowmere_protocol::{Certified, Conflict, Founding, Header};
+use hollowmere_state::{Describer, Divergence, Executed, World};
 use serde_json::{Value, json};
 use std::sync::Arc;
 
@@ -37,15 +38,17 @@ impl Incident {
     }
 
     /// Slow for a divergence, which compares two worlds.
-    pub fn to_json(&self) -> Value {
+    pub fn to_json(&self, game: &dyn Game, founding: &Founding) -> Value {
         match self {
             Self::Equivocation(conflict) => json!(conflict),
             Self::Fork { base, next } => json!([**base, **next]),
             Self::Divergence { ours, world, header } => {
                 let tick = ours.header.tick;
+                let describer = Describer::new(Some(game), founding, world);
                 // The fields of a later tick's world cannot be compared.
-                let divergence = (header.tick == tick)
-                    .then(|| Divergence::between((&ours.world, &ours.header), (world, header)));
+                let divergence = (header.tick == tick).then(|| {
+                    Divergence::between(describer, (&ours.world, &ours.header), (world, header))
+                });
                 let differing = divergence.iter().flat_map(|divergence| &divergence.entities);
                 let entities: String = differing.map(|it| format!(" --entity {}", it.id)).collect();
                 let replay =

@@ -9,8 +9,8 @@ use crate::{
 use hollowmere_network::PeerTable;
 use hollowmere_ordering::{self as ordering, ClosedCut, SeenVotes, Standing};
 use hollowmere_protocol::{Attestation, Certificate, Hash, Header, Inputs, WitnessId, encode};
-use hollowmere_state::testing::Town;
-use hollowmere_state::{self as state, Execute, ExecuteError, MemoryDisk, Opened, Store, Threads};
+use hollowmere_state::{Execute, ExecuteError, MemoryDisk, Opened, Store, Threads};
+use hollowmere_testing::Town;
 
 const NONCE: u64 = 7;
 
@@ -42,7 +42,7 @@ macro_rules! take {
 impl Story {
     fn follower() -> Self {
         let (params, disk) = (Town::params(20, 0), Arc::new(MemoryDisk::default()));
-        let roots = state::found(&params, Some(disk.clone()), &Threads::ONE, |_, _| ()).unwrap();
+        let roots = hollowmere_testing::found(&params, Some(disk.clone()), &Threads::ONE).unwrap();
         let founding = hollowmere_protocol::testing::Committee::new(4, 0, params, roots).founding;
         let Opened::Whole(snapshot) = Store::open(disk, &founding, &Threads::ONE).unwrap().1 else {
             panic!("the first state loads");

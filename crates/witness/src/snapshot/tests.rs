@@ -5,11 +5,8 @@ mod cheats;
 use super::*;
 use commonware_runtime::{Runner, Supervisor, deterministic};
 use hollowmere_protocol::Tick;
-use hollowmere_state::{
-    Disk, Execute, ExecuteError, MemoryDisk, Opened,
-    catch_up::Answer,
-    testing::{Random, Town},
-};
+use hollowmere_state::{Disk, Execute, ExecuteError, MemoryDisk, Opened, catch_up::Answer};
+use hollowmere_testing::{Random, Town, first_world};
 use std::{pin::pin, time::SystemTime};
 
 type Context = deterministic::Context;
@@ -62,7 +59,7 @@ fn run_among<F: Future<Output = ()>>(
 ) {
     deterministic::Runner::timed(Duration::from_secs(600)).start(|context| {
         let params = Town::params(1200, (STATE_BYTES / 1_000_000) as u32);
-        let town = Town::new(witness_count, &params, World::first(&params, &Threads::ONE));
+        let town = Town::new(witness_count, &params, first_world(&params));
         let served = open(&context, &town.committee.founding, &Arc::default()).0;
         served.offer(town.world.clone(), town.certified());
         let link = Link {
@@ -189,6 +186,14 @@ fn flip_bits(disk: &MemoryDisk, prefix: &str, count: usize) {
     }
 }
 
+fn flip_a_bit_of(disk: &MemoryDisk, page: &[u8]) {
+    let (_, length) = disk.list().unwrap().into_iter().find(|file| file.0 == "pages").unwrap();
+    let mut file = vec![0; length as usize];
+    disk.read("pages", 0, &mut file).unwrap();
+    let offset = file.windows(page.len()).position(|bytes| bytes == page).unwrap();
+    disk.write("pages", offset as u64, &[page[0] ^ 1]).unwrap();
+}
+
 #[test]
 fn an_empty_disk_gets_tick_0_and_an_old_one_only_what_differs() {
     run(FAST, async |network| {
@@ -313,6 +318,15 @@ fn rotten_pages_stop_a_tick_until_they_are_mended_and_the_scrub_finds_the_rest()
         };
         let (world, certified) = snapshot.into_parts();
         let (inputs, executed) = network.town.lock().tick();
+        // The tick reads only a few pages, and the random flips may have missed them all.
+        let rewritten = executed.changed.iter().find_map(|&id| {
+            let (old, new) = (world.page_hashes(id), executed.world.page_hashes(id));
+            Some((id, old.iter().zip(&new).position(|(old, new)| old != new)? as u32))
+        });
+        let (id, number) = rewritten.expect("the tick rewrites a page");
+        if let Ok(page) = world.page(id, number) {
+            flip_a_bit_of(&disk, &page.unwrap());
+        }
         let execute = || network.town.lock().executor.execute(&world, &certified.header, &inputs);
         let Err(ExecuteError::Damaged(damaged)) = execute() else {
             panic!("it read no rotten page")

@@ -23,6 +23,8 @@ export const FoundingRecord = b.struct({
     areas_per_side: b.u32,
     joins_per_tick: b.u32,
   }),
+  game: b.string,
+  game_params: b.string,
   first_state: b.struct({ entities: Hash, scenes: Hash }),
 });
 export type FoundingRecord = b.Of<typeof FoundingRecord>;

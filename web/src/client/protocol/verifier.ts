@@ -1,10 +1,10 @@
 // Checks a stream of updates (docs/protocol.md, section 7). A verifier has no socket, and outlives any one witness.
 
 import { check, Lie } from "../borsh.ts";
-import { areaOfRecord } from "../rules/things.ts";
 import type { Certified, Founding } from "./founding.ts";
 import type { Area, Follow, Header, Recalled, Receipt, Request, Update } from "./layouts.ts";
 import { areaIndex, verifyEntity, verifyReceipts, verifyScenes, type Leaf } from "./proofs.ts";
+import { areaOfRecord } from "./records.ts";
 import { areasAround, census, Meter, Scene } from "./scenes.ts";
 
 /** A tick younger than this never comes from history. */
@@ -94,9 +94,7 @@ export class Verifier {
       const isFollowed = follow.type === "area" && areaIndex(follow.area) === areaIndex(surroundings.centre);
       check(isFollowed, "the surroundings are those of another place");
     }
-    // A vacant id is nowhere, and neither is a witness's vote.
-    const { citizen_slots } = this.founding.record.world;
-    const isNowhere = follow.type === "citizen" && record && (record.length === 0 || follow.citizen >= citizen_slots);
+    const isNowhere = record && !areaOfRecord(record);
     if (follow.type === "ticks" || surroundings || isNowhere) {
       this.#offsetMs = certified.boundaryMs - monotonicMs;
     } else if (

@@ -1,5 +1,4 @@
 import { decode } from "../borsh.ts";
-import type { Area } from "../protocol/layouts.ts";
 import type { Scene } from "../protocol/scenes.ts";
 import { eachEntry, entityOf, type Leaf } from "../protocol/trie.ts";
 import { Sight, type Creature, type Plot, type Resource, type Speech, type Walk } from "./layouts.ts";
@@ -25,16 +24,6 @@ export function thingsIn(scenes: Iterable<Scene>): Thing[] {
     things.push(...decoded.get(leaf)!);
   }
   return things;
-}
-
-/** Where a citizen is. Only the record's start is read, so that newer rules can still be verified. */
-export function areaOfRecord(record: Uint8Array): Area | null {
-  const view = new DataView(record.buffer, record.byteOffset, record.length);
-  if (record.length < 5 || record[0] !== 0) return null;
-  const walk = 5 + view.getUint32(1, true);
-  return walk + 4 > record.length
-    ? null
-    : { x: view.getUint16(walk, true) >> 5, y: view.getUint16(walk + 2, true) >> 5 };
 }
 
 function decodeLeaf({ bytes }: Leaf): Thing[] {

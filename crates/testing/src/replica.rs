@@ -1,19 +1,17 @@
 //! For tests of determinism: one world run in ways that must not matter, and slow, plain second
 //! opinions on its roots and on conservation. A witness uses none of this.
 
-use crate::{
-    Disk, Execute, Executed, Executor, MemoryDisk, Opened, Store, Threads, World, found, request,
-    world_params,
-};
+use crate::{Deed, MemoryStorage, found, sights};
 use hollowmere_protocol::{
-    Action, ActionBody, Area, Domain, ENTITY_DEPTH, Header, Inputs, Roots, SCENE_DEPTH, SightKey,
-    Tick, entity_leaf,
-    keys::{PublicKey, Signature},
-    merkle, page_hash, pages_hash,
-    testing::Committee,
+    Domain, ENTITY_DEPTH, Header, IDS_MAX, Inputs, Roots, SCENE_DEPTH, SightKey, Tick, WorldParams,
+    account::AccountOutcome, entity_leaf, merkle, page_hash, pages_hash, testing::Committee,
     testing::plain_scene_hash,
 };
-use hollowmere_rules::{self as rules, Audit, Good, Ledger, MemoryLedger, Outcome, testing::Deed};
+use hollowmere_rules::{self as rules, Audit, Good, Hollowmere, Outcome};
+use hollowmere_state::{
+    Disk, Execute, Executed, Executor, MemoryDisk, Opened, Play, Storage, Store, Threads, World,
+    last_look,
+};
 use std::{collections::BTreeMap, sync::Arc};
 
 /// How a replica runs.
@@ -44,10 +42,9 @@ pub struct Replica {
 }
 
 /// Four witnesses of a world with these parameters and rules.
-pub fn committee(params: &rules::Params, rules_version: u32) -> Arc<Committee> {
-    let world = world_params(params);
-    let roots = found(&world, None, &Threads::ONE, |_, _| ()).expect("no disk is involved");
-    let Committee { founding, keys } = Committee::new(4, 0, world, roots);
+pub fn committee(params: &WorldParams, rules_version: u32) -> Arc<Committee> {
+    let roots = found(params, None, &Threads::ONE).expect("no disk is involved");
+    let Committee { founding, keys } = Committee::new(4, 0, *params, roots);
     let mut record = hollowmere_protocol::FoundingRecord::clone(&founding);
     record.rules_version = rules_version;
     Arc::new(Committee { founding: Arc::new(record.check().expect("the record is sound")), keys })
@@ -55,12 +52,7 @@ pub fn committee(params: &rules::Params, rules_version: u32) -> Arc<Committee> {
 
 /// Signatures are checked before ordering, so a tick takes these blank ones.
 pub fn inputs(deeds: impl IntoIterator<Item = Deed>) -> Inputs {
-    let action = |Deed { citizen, key, sequence, expiry, verb }| {
-        let (key, verb) = (PublicKey(key), verb.into());
-        let body = ActionBody { world: [0; 4], citizen, key, sequence, expiry: Tick(expiry), verb };
-        Action { body, signature: Signature([0; 64]) }
-    };
-    Inputs::new(deeds.into_iter().map(action).collect())
+    Inputs::new(deeds.into_iter().map(|deed| deed.action()).collect())
 }
 
 impl Replica {
@@ -68,14 +60,14 @@ impl Replica {
         let (founding, threads) = (committee.founding.clone(), Threads::new(setup.threads));
         let (world, stored) = if setup.reload_ticks.is_some() {
             let disk: Arc<dyn Disk> = Arc::new(MemoryDisk::default());
-            found(&founding.world, Some(disk.clone()), &threads, |_, _| ()).expect("it is memory");
+            found(&founding.world, Some(disk.clone()), &threads).expect("it is memory");
             let (store, opened) = Store::open(disk.clone(), &founding, &threads).expect("likewise");
             (opened.world().clone(), Some((disk, store)))
         } else {
-            (World::first(&founding.world, &threads), None)
+            (World::first(&Hollowmere, founding.first_context(), &threads), None)
         };
         let header = founding.first_header();
-        let executor = Executor::new(founding, threads.clone());
+        let executor = Executor::new(founding, &Hollowmere, threads.clone());
         Self { world, header, setup, committee, threads, executor, stored }
     }
 
@@ -110,35 +102,33 @@ impl Replica {
             panic!("the checkpoint of tick {} did not load whole", self.header.tick)
         };
         (self.world, self.header) = (snapshot.world().clone(), snapshot.certified().header);
-        self.executor = Executor::new(founding.clone(), self.threads.clone());
+        self.executor = Executor::new(founding.clone(), &Hollowmere, self.threads.clone());
         self.stored = Some((disk, store));
     }
 }
 
 /// Every record and page, read out of `world`.
-pub fn contents(world: &World, params: &rules::Params) -> MemoryLedger {
-    let mut ledger = MemoryLedger::default();
-    for id in (0..params.id_count()).chain(rules::IDS_MAX..1 << (2 * ENTITY_DEPTH)) {
+pub fn contents(world: &World, params: &rules::Params) -> MemoryStorage {
+    let mut storage = MemoryStorage::default();
+    for id in (0..params.id_count()).chain(IDS_MAX..1 << (2 * ENTITY_DEPTH)) {
         let Some(record) = world.record(id) else { continue };
-        ledger.records.insert(id, record.to_vec());
+        storage.records.insert(id, record.to_vec());
         let pages = (0..).map_while(|n| Some(((id, n), world.page(id, n).expect("it is sound")?)));
-        ledger.pages.extend(pages);
+        storage.pages.extend(pages);
     }
-    ledger
+    storage
 }
 
 /// The roots as `docs/protocol.md` defines them, from contents alone and with none of our trees.
-pub fn roots_from_nothing(ledger: &MemoryLedger, tick: u64) -> Roots {
+pub fn roots_from_nothing(storage: &MemoryStorage, tick: u64) -> Roots {
     let mut entities = Vec::new();
     let mut scenes: BTreeMap<u32, BTreeMap<SightKey, Vec<u8>>> = BTreeMap::new();
-    for (&id, record) in &ledger.records {
-        let pages = ledger.pages.range((id, 0)..(id + 1, 0)).map(|(_, page)| page_hash(page));
+    for (&id, record) in &storage.records {
+        let pages = storage.pages.range((id, 0)..(id + 1, 0)).map(|(_, page)| page_hash(page));
         entities.push((id, entity_leaf(record, &pages_hash(pages))));
-        let now = crate::last_look(id, Tick(tick));
-        rules::sights_with(record, now.0, |rules::Area { x, y }, part, sight| {
-            let scene = scenes.entry(Area { x, y }.leaf()).or_default();
-            scene.insert(SightKey::new(id, part), sight.to_vec());
-        });
+        for (area, part, sight) in sights(record, last_look(id, Tick(tick))) {
+            scenes.entry(area.leaf()).or_default().insert(SightKey::new(id, part), sight);
+        }
     }
     let scenes = scenes.into_iter().map(|(leaf, sights)| (leaf, plain_scene_hash(&sights)));
     Roots {
@@ -150,8 +140,7 @@ pub fn roots_from_nothing(ledger: &MemoryLedger, tick: u64) -> Roots {
 /// The places of the game's actions among the inputs, in the order that defines a tick.
 pub fn in_turn(inputs: &Inputs, header: &Header) -> Vec<usize> {
     const TURN: Domain = Domain::named("hollowmere/turn");
-    let mut places =
-        Vec::from_iter((0..inputs.len()).filter(|&at| inputs[at].citizen < rules::IDS_MAX));
+    let mut places = Vec::from_iter((0..inputs.len()).filter(|&at| inputs[at].citizen < IDS_MAX));
     places.sort_by_cached_key(|&at| {
         let lot = TURN.hash_encoded(&(header.world, header.tick, inputs[at].citizen));
         u64::from_le_bytes(*lot.0.first_chunk().expect("a hash is longer"))
@@ -159,26 +148,29 @@ pub fn in_turn(inputs: &Inputs, header: &Header) -> Vec<usize> {
     places
 }
 
-/// Plays the tick on `ledger`, one action after another and with no guessing. Says whether the
+/// Plays the tick on `storage`, one action after another and with no guessing. Says whether the
 /// executor gave the same outcomes and records.
 pub fn serial_agrees(
-    ledger: &mut MemoryLedger,
-    rules: rules::Tick,
+    storage: &mut MemoryStorage,
+    play: Play,
     inputs: &Inputs,
     executed: &Executed,
 ) -> bool {
     let mut outcomes = vec![None; inputs.len()];
-    for at in in_turn(inputs, &executed.header) {
-        let Ok(outcome) = rules.apply(ledger, request(&inputs[at]));
-        outcomes[at] = outcome;
+    let order = in_turn(inputs, &executed.header);
+    for &at in &order {
+        outcomes[at] = play.apply(storage, &inputs[at]).expect("it is memory");
     }
+    let order = order.into_iter().map(|at| (at, &inputs[at].body));
+    play.settle(storage, order, &mut outcomes).expect("it is memory");
     let ours = inputs.iter().zip(&outcomes);
-    let ours =
-        ours.filter_map(|(it, outcome)| Some((it.citizen, it.sequence, outcome.as_deref()?)));
-    let theirs = executed.receipts.iter().filter(|&(id, _)| id < rules::IDS_MAX);
-    let mut changed = executed.changed.iter().filter(|&&id| id < rules::IDS_MAX);
+    let ours = ours.filter_map(|(it, outcome)| {
+        Some((it.citizen, it.sequence, &outcome.as_ref()?.outcome[..]))
+    });
+    let theirs = executed.receipts.iter().filter(|&(id, _)| id < IDS_MAX);
+    let mut changed = executed.changed.iter().filter(|&&id| id < IDS_MAX);
     ours.eq(theirs.map(|(id, receipt)| (id, receipt.sequence, &receipt.outcome[..])))
-        && changed.all(|&id| ledger.record(id) == executed.world.record(id))
+        && changed.all(|&id| storage.record(id) == executed.world.record(id))
 }
 
 /// Checks that the tick's receipts explain every change in what is held. Returns their flows.
@@ -194,8 +186,10 @@ pub fn audit(parent: &World, executed: &Executed) -> Result<Audit, Good> {
             }
         }
     }
-    for (_, receipt) in executed.receipts.iter().filter(|&(id, _)| id < rules::IDS_MAX) {
-        before.count_outcome(&Outcome::decode(&receipt.outcome).expect("the rules wrote it"));
+    for (_, receipt) in executed.receipts.iter().filter(|&(id, _)| id < IDS_MAX) {
+        if AccountOutcome::decode(&receipt.outcome).is_none() {
+            before.count_outcome(&Outcome::decode(&receipt.outcome).expect("the rules wrote it"));
+        }
     }
     before.explains(&after).map(|()| before)
 }

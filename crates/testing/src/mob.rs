@@ -3,15 +3,16 @@
 //! The mischief is aimed: it uses real keys, real targets and real orders, with amounts and numbers at
 //! their edges. So a few thousand actions meet every refusal and every failure.
 
-#![expect(clippy::arithmetic_side_effects, reason = "no tick runs this")]
-
-use crate::{
-    Area, Citizen, Good, Key, Params, Recipe, Record, Request, Side, Sight, Tile, Verb,
-    founding::Chance,
-    hash,
+use crate::Random;
+use hollowmere_protocol::{
+    Action, ActionBody, Tick, WorldParams,
+    account::{Account, AccountVerb, Key},
+    keys::{PublicKey, Signature},
+};
+use hollowmere_rules::{
+    Area, Citizen, Good, Params, Recipe, Record, Side, Sight, Tile, Verb, hash,
     play::{Kind, Player, STANDARD_MIX, Wish},
 };
-use alloc::{format, vec::Vec};
 
 /// An action without its signature, which a tick never looks at.
 #[derive(
@@ -26,22 +27,24 @@ use alloc::{format, vec::Vec};
 )]
 pub struct Deed {
     pub citizen: u32,
-    pub key: [u8; 32],
+    pub key: PublicKey,
     pub sequence: u64,
     pub expiry: u64,
     pub verb: Vec<u8>,
 }
 
 impl Deed {
-    pub fn request(&self) -> Request<'_> {
-        let Deed { citizen, ref key, sequence, expiry, ref verb } = *self;
-        Request { citizen, key, sequence, expiry, verb }
+    pub fn action(&self) -> Action {
+        let Self { citizen, key, sequence, expiry, .. } = *self;
+        let (expiry, verb) = (Tick(expiry), self.verb.clone().into());
+        let body = ActionBody { world: [0; 4], citizen, key, sequence, expiry, verb };
+        Action { body, signature: Signature([0; 64]) }
     }
 }
 
 pub struct Mob {
     params: Params,
-    chance: Chance,
+    chance: Random,
     mischief_percent: u32,
     /// Earlier deeds, to be sent again.
     past: Vec<Deed>,
@@ -50,8 +53,8 @@ pub struct Mob {
 const PAST_MAX: usize = 1024;
 
 impl Mob {
-    pub fn new(params: &Params, seed: u64, mischief_percent: u32) -> Mob {
-        Mob { params: *params, chance: Chance(seed), mischief_percent, past: Vec::new() }
+    pub fn new(params: &WorldParams, seed: u64, mischief_percent: u32) -> Mob {
+        Mob { params: Params(*params), chance: Random(seed), mischief_percent, past: Vec::new() }
     }
 
     /// About `count` deeds for `tick`, given the records before it.
@@ -61,6 +64,7 @@ impl Mob {
         count: usize,
         record: impl Fn(u32) -> Option<&'a [u8]>,
     ) -> Vec<Deed> {
+        let account = |id| Account::of_record(record(id)?);
         let record = |id| Record::decode(record(id)?);
         // The founders, room for newcomers, and with few slots also some ids that are no citizen's.
         let ids = self.params.citizens + self.params.citizens / 4 + 16;
@@ -68,8 +72,10 @@ impl Mob {
         let mut deeds = Vec::with_capacity(count + 32);
         while deeds.len() < count {
             id = (id + 1) % ids;
-            match record(id) {
-                Some(Record::Citizen(citizen)) => self.act(id, &citizen, tick, &record, &mut deeds),
+            match (record(id), account(id)) {
+                (Some(Record::Citizen(citizen)), Some(account)) => {
+                    self.act(id, (&citizen, &account), tick, &record, &mut deeds)
+                }
                 _ => deeds.push(self.join(id, tick)),
             }
             if self.is_mischief() {
@@ -88,8 +94,8 @@ impl Mob {
     }
 
     /// One of a few, so that the same keys are added, revoked and added again. The first is weak.
-    fn key(&mut self) -> [u8; 32] {
-        [self.chance.below(24) as u8; 32]
+    fn key(&mut self) -> PublicKey {
+        PublicKey([self.chance.below(24) as u8; 32])
     }
 
     fn join(&mut self, citizen: u32, tick: u64) -> Deed {
@@ -99,7 +105,7 @@ impl Mob {
             key: self.key(),
             sequence: 0,
             expiry: tick,
-            verb: Verb::Join { name }.encode(),
+            verb: AccountVerb::Join { name }.encode(),
         }
     }
 
@@ -116,30 +122,32 @@ impl Mob {
     fn act(
         &mut self,
         id: u32,
-        citizen: &Citizen,
+        (citizen, account): (&Citizen, &Account),
         tick: u64,
         record: &impl Fn(u32) -> Option<Record>,
         deeds: &mut Vec<Deed>,
     ) {
-        let any_key = self.is_mischief().then(|| self.one_of(&citizen.keys.0)).flatten();
-        let owner = || citizen.keys.0.iter().find(|key| key.owner && key.revoked_at.is_none());
+        let any_key = self.is_mischief().then(|| self.one_of(&account.keys)).flatten();
+        let owner = || account.keys.iter().find(|key| key.owner && key.revoked_at.is_none());
         let Some(key) = any_key.or_else(owner) else { return };
         // A spree repeats one verb beyond the allowance: it empties a tree, or ends in fainting.
         let is_spree = self.is_mischief() && self.chance.below(8) == 0;
         let count = if is_spree { 20 } else { 1 + self.chance.below(4) };
-        let mut verb = self.verb(id, citizen, tick, record);
+        let mut verb = self.verb(id, (citizen, account), tick, record);
         for sequence in (key.window.next()..=u64::MAX).take(count as usize) {
             let expiry = tick + u64::from(self.chance.below(101));
             let mut deed =
-                Deed { citizen: id, key: key.public, sequence, expiry, verb: verb.encode() };
+                Deed { citizen: id, key: key.public, sequence, expiry, verb: verb.clone() };
             if self.is_mischief() && self.chance.below(2) == 0 {
                 self.bend(&mut deed, key, tick);
             }
             deeds.push(deed);
-            match &mut verb {
-                Verb::AddKey { key, .. } if is_spree => *key = self.key(),
+            match AccountVerb::decode(&verb) {
+                Some(AccountVerb::AddKey { owner, .. }) if is_spree => {
+                    verb = AccountVerb::AddKey { key: self.key(), owner }.encode()
+                }
                 _ if is_spree => {}
-                _ => verb = self.verb(id, citizen, tick, record),
+                _ => verb = self.verb(id, (citizen, account), tick, record),
             }
         }
     }
@@ -171,15 +179,15 @@ impl Mob {
     fn verb(
         &mut self,
         id: u32,
-        citizen: &Citizen,
+        (citizen, account): (&Citizen, &Account),
         tick: u64,
         record: &impl Fn(u32) -> Option<Record>,
-    ) -> Verb {
+    ) -> Vec<u8> {
         // Low areas are crowded.
         let luck = hash(1, id, 0);
         let home = self.params.area((luck % self.params.area_count().max(1)) >> (luck >> 30));
         if self.is_mischief() {
-            return self.wild_verb(id, citizen, home, record);
+            return self.wild_verb(id, (citizen, account), home, record);
         }
         let mut point = self.chance.below(100);
         let has_point = |&(_, weight): &(Kind, u32)| {
@@ -191,32 +199,34 @@ impl Mob {
         let rank = self.chance.below(12) >> self.chance.below(4);
         let wish =
             Wish { kind, home, tick: tick.saturating_sub(2), random: self.chance.next(), rank };
-        Player::new(citizen).choose(&self.params, wish, |id| match record(id)? {
-            Record::Resource(resource) => Some(Sight::Resource(resource)),
-            Record::Creature(creature) => Some(Sight::Creature(creature)),
-            Record::Plot(plot) => Some(Sight::Plot(plot)),
-            _ => None,
-        })
+        Player::new(citizen)
+            .choose(&self.params, wish, |id| match record(id)? {
+                Record::Resource(resource) => Some(Sight::Resource(resource)),
+                Record::Creature(creature) => Some(Sight::Creature(creature)),
+                Record::Plot(plot) => Some(Sight::Plot(plot)),
+                _ => None,
+            })
+            .encode()
     }
 
     fn wild_verb(
         &mut self,
         id: u32,
-        citizen: &Citizen,
+        (citizen, account): (&Citizen, &Account),
         home: Area,
         record: &impl Fn(u32) -> Option<Record>,
-    ) -> Verb {
+    ) -> Vec<u8> {
         let things = self.params.things_in(home);
         let near = things.start + self.chance.below(things.len() as u32);
         let thing = self.chance.pick([near, near, near, near, near, near, 0, u32::MAX]);
         let good = self.chance.pick(Good::ALL);
         let amount = self.chance.pick([0, 1, 1, 7, citizen.bag[good], u64::MAX]);
         let vault = self.chance.pick([0, 0, 0, citizen.vaults, u32::MAX]);
-        let own_key = self.one_of(&citizen.keys.0).map_or([0; 32], |key| key.public);
+        let own_key = self.one_of(&account.keys).map_or(PublicKey([0; 32]), |key| key.public);
         let key = if self.chance.below(3) == 0 { own_key } else { self.key() };
         let (x, y) = (self.chance.next() as u16, self.chance.next() as u16);
-        match self.chance.below(20) {
-            0 => Verb::Join { name: "Again".into() },
+        let verb = match self.chance.below(20) {
+            0 => return AccountVerb::Join { name: "Again".into() }.encode(),
             1 => Verb::Move { to: self.chance.pick([Tile { x, y }, Tile { x: 0, y: 0 }]) },
             2 => Verb::Travel { area: Area { x: x as u8 & 3, y: y as u8 & 3 } },
             3 => {
@@ -246,9 +256,10 @@ impl Mob {
             12 => Verb::Deposit { vault, good, amount },
             13 | 14 => Verb::Withdraw { vault, good, amount },
             15 | 16 => Verb::Build { plot: thing, material: self.chance.pick([good, Good::Wood]) },
-            17 => Verb::AddKey { key, owner: x & 1 == 0 },
-            18 => Verb::RevokeKey { key },
-            _ => Verb::ReplaceKey { key },
-        }
+            17 => return AccountVerb::AddKey { key, owner: x & 1 == 0 }.encode(),
+            18 => return AccountVerb::RevokeKey { key }.encode(),
+            _ => return AccountVerb::ReplaceKey { key }.encode(),
+        };
+        verb.encode()
     }
 }

@@ -1,16 +1,16 @@
 //! Players without a network, for tests and benchmarks. Their actions carry no valid signature,
 //! which a tick does not look at.
 
-use crate::{Execute, Executed, Executor, Threads, World, rules_params, world_params};
 use hollowmere_protocol::{
-    Action, ActionBody, Certified, EntityId, Header, Inputs, Tick, WorldParams,
+    Action, ActionBody, Certified, Entity, EntityId, Header, Inputs, Tick, WorldParams,
     keys::{PublicKey, SecretKey, Signature},
     testing::Committee,
 };
 use hollowmere_rules::{
-    self as rules, Outcome, PART_THING, Sight,
+    self as rules, Outcome, Sight,
     play::{Kind, Player, STANDARD_MIX, Wish},
 };
+use hollowmere_state::{Execute, Executed, Executor, Threads, World};
 use std::collections::BTreeMap;
 
 /// As in a workload's phase.
@@ -72,7 +72,7 @@ impl Traffic {
         assert!(
             2 * load.online <= params.citizens && load.actions_per_tick <= load.online as usize
         );
-        let params = rules_params(params);
+        let params = rules::Params(*params);
         let mut traffic = Self {
             params,
             load,
@@ -130,8 +130,7 @@ impl Traffic {
         let wish =
             Wish { kind, home: bot.home, tick: tick.0 - 1, random: self.random.next(), rank };
         let verb = bot.player.choose(&self.params, wish, |id| {
-            let parts = rules::sights(world.record(id)?, tick.0)?.1;
-            Sight::decode(&parts.iter().find(|part| part.0 == PART_THING)?.1)
+            Sight::decode(Entity::of_record(world.record(id)?)?.sights[0].bytes)
         });
         let body = ActionBody {
             world: [0; 4],
@@ -162,11 +161,15 @@ impl Traffic {
 pub struct Random(pub u64);
 
 impl Random {
-    fn next(&mut self) -> u64 {
+    pub(crate) fn next(&mut self) -> u64 {
         self.0 = self.0.wrapping_add(0x9e37_79b9_7f4a_7c15);
         let z = (self.0 ^ self.0 >> 30).wrapping_mul(0xbf58_476d_1ce4_e5b9);
         let z = (z ^ z >> 27).wrapping_mul(0x94d0_49bb_1331_11eb);
         z ^ z >> 31
+    }
+
+    pub(crate) fn pick<T: Copy, const N: usize>(&mut self, choices: [T; N]) -> T {
+        choices[self.below(N as u32) as usize]
     }
 
     pub fn below(&mut self, bound: u32) -> u32 {
@@ -205,7 +208,7 @@ pub struct Town {
 impl Town {
     /// About six entities to a citizen, of whom a quarter act in each tick.
     pub fn params(citizens: u32, state_mb: u32) -> WorldParams {
-        world_params(&rules::Params::derive(7, citizens, 6 * citizens, state_mb))
+        WorldParams::derive(7, citizens, 6 * citizens, state_mb)
     }
 
     /// `world` is the first state of `params`.
@@ -213,7 +216,7 @@ impl Town {
         let committee = Committee::new(witness_count, 0, *params, world.roots());
         let load = Load::uneven(params.citizens / 2, params.citizens as usize / 4);
         Self {
-            executor: Executor::new(committee.founding.clone(), Threads::ONE),
+            executor: Executor::new(committee.founding.clone(), &rules::Hollowmere, Threads::ONE),
             traffic: Traffic::new(&world, params, load, 1),
             header: committee.founding.first_header(),
             committee,

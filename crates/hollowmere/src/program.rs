@@ -1,0 +1,89 @@
+//! A program that runs one game's witnesses. A game in another crate needs only this:
+//!
+//! ```no_run
+//! # use hollowmere_rules::Hollowmere as MyGame;
+//! fn main() -> std::process::ExitCode {
+//!     hollowmere::Program::new(&MyGame).main()
+//! }
+//! ```
+
+use std::{process::ExitCode, sync::Arc, sync::atomic::AtomicU64};
+
+use anyhow::{anyhow, ensure};
+use axum::Router;
+use clap::Parser;
+use hollowmere_game::Game;
+use hollowmere_protocol::{Founding, FoundingRecord};
+
+use crate::commands::EngineCommand;
+
+#[derive(Clone, Copy)]
+pub struct Program {
+    pub game: &'static dyn Game,
+    /// What the public port and a dev world serve beside the API, such as the game's page.
+    pub page: fn() -> Router,
+    /// Company for a dev world.
+    pub bots: Option<SpawnBots>,
+}
+
+/// Starts so many founding citizens on the current runtime, who play through these URLs and count
+/// their receipts.
+pub type SpawnBots = fn(&Arc<Founding>, &Arc<[String]>, u32, &Arc<AtomicU64>);
+
+/// A persistent shared game world with no referee.
+#[derive(Parser)]
+#[command(name = "hollowmere", version)]
+struct Cli<C: clap::Subcommand> {
+    #[command(flatten)]
+    logging: crate::logging::Args,
+    #[command(subcommand)]
+    command: C,
+}
+
+impl Program {
+    /// The game that ships with the engine.
+    pub const HOLLOWMERE: Self = Self {
+        game: &hollowmere_rules::Hollowmere,
+        page: crate::page::routes,
+        bots: Some(crate::dev::bots::spawn),
+    };
+
+    /// Without a page or bots.
+    pub fn new(game: &'static dyn Game) -> Self {
+        Self { game, page: Router::new, bots: None }
+    }
+
+    /// Runs the [`EngineCommand`] on the command line.
+    pub fn main(self) -> ExitCode {
+        main(|command: EngineCommand| command.run(self))
+    }
+
+    /// Refuses a world that this program cannot start.
+    pub fn check(&self, record: &FoundingRecord) -> anyhow::Result<()> {
+        let (name, version) = (self.game.name(), record.rules_version);
+        ensure!(
+            record.game == name,
+            "this world's game is {:?}, and this program runs {name:?}",
+            record.game
+        );
+        ensure!(
+            (1..=self.game.version_newest()).contains(&version),
+            "this build does not have version {version} of the rules"
+        );
+        self.game.check(&record.first_context()).map_err(|flaw| anyhow!(flaw))
+    }
+}
+
+/// Parses the command line, sets up logging, and prints an error if `run` gives one.
+pub fn main<C: clap::Subcommand>(run: impl FnOnce(C) -> anyhow::Result<()>) -> ExitCode {
+    crate::memory::keep_what_is_freed();
+    let cli = Cli::<C>::parse();
+    cli.logging.init();
+    match run(cli.command) {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => {
+            eprintln!("error: {error:#}");
+            ExitCode::FAILURE
+        }
+    }
+}

@@ -1,0 +1,310 @@
+//! What each verb does.
+//!
+//! Every verb checks all that can fail before it changes anything, so there is nothing to undo.
+
+use crate::{
+    Area, Book, Citizen, Failure, Good, Goods, Outcome, Page, PageKind, Params, Recipe, Record,
+    SPEECH_BYTES_MAX, Side, Speech, Tile, Verb, Walk,
+    founding::house_pages,
+    hash,
+    market::Payout,
+    moment,
+    page::{PAGE_BYTES_MIN, in_turn, journal_page, vault_page},
+};
+use alloc::string::String;
+use hollowmere_game::{Call, Ledger};
+
+/// How far a citizen reaches. Generous, because a player sees the world a tick or two late.
+pub const REACH: u32 = 8;
+
+pub const CLAIM_COINS: u64 = 10;
+
+/// Enough to try every verb once.
+pub const NEWCOMER_GIFT: [(Good, u64); 3] = [(Good::Coin, 30), (Good::Wood, 6), (Good::Herb, 2)];
+
+pub(crate) fn newcomer(params: &Params, id: u32, name: String, tick: u64) -> Citizen {
+    let at = arrival(params, hash(params.seed32(), id, moment(tick)));
+    Citizen::new(name, Walk::standing(at, tick), Goods::of(&NEWCOMER_GIFT))
+}
+
+/// By a waystone in the middle sixteenth of the map. Newcomers still meet there, but no crowd can
+/// wait for all of them.
+fn arrival(params: &Params, chance: u32) -> Tile {
+    let side = (params.areas_per_side / 4).max(1);
+    let first = (params.areas_per_side / 2).saturating_sub(side / 2);
+    let axis =
+        |bits: u32| first.saturating_add((bits & 0xfff).checked_rem(side).unwrap_or(0)) as u8;
+    let area = Area { x: axis(chance >> 8), y: axis(chance >> 20) };
+    Tile::in_area(area, (chance & 7).saturating_add(12), 16)
+}
+
+fn require(condition: bool, otherwise: Failure) -> Result<(), Failure> {
+    if condition { Ok(()) } else { Err(otherwise) }
+}
+
+/// One admitted action. The caller writes the citizen's own record back afterwards.
+pub(crate) struct Turn<'a> {
+    pub params: &'a Params,
+    pub version: u32,
+    pub tick: u64,
+    pub call: &'a Call<'a>,
+    pub ledger: &'a mut dyn Ledger,
+    pub citizen: &'a mut Citizen,
+}
+
+type Acted = Result<Outcome, Failure>;
+
+impl Turn<'_> {
+    pub fn act(mut self, verb: Verb) -> Acted {
+        match verb {
+            Verb::Move { to } => self.walk(to),
+            Verb::Travel { area } => self.travel(area),
+            Verb::Say { text } => self.say(text),
+            Verb::Gather { resource } => self.gather(resource),
+            Verb::Craft { recipe } => self.craft(recipe),
+            Verb::Attack { creature } => self.attack(creature),
+            Verb::Trade { side, good, price, amount } => self.trade(side, good, price, amount),
+            Verb::Cancel { good, order } => self.cancel(good, order),
+            Verb::Deposit { vault, good, amount } => {
+                let holds = self.stash(vault, good, amount, true)?;
+                Ok(Outcome::Deposited { vault, good, amount, holds })
+            }
+            Verb::Withdraw { vault, good, amount } => {
+                let holds = self.stash(vault, good, amount, false)?;
+                Ok(Outcome::Withdrew { vault, good, amount, holds })
+            }
+            Verb::Build { plot, material } => self.build(plot, material),
+        }
+    }
+
+    fn walk(&mut self, goal: Tile) -> Acted {
+        let (params, now) = (self.params, self.tick);
+        let from = self.citizen.walk.position(now);
+        self.citizen.walk = Walk::plan(params, from, goal, now).ok_or(Failure::Blocked)?;
+        Ok(Outcome::Moved(self.citizen.walk))
+    }
+
+    fn travel(&mut self, area: Area) -> Acted {
+        require(self.params.contains(area), Failure::NoSuchTarget)?;
+        let chance = hash(self.params.seed32(), self.call.citizen, self.now());
+        self.citizen.walk = Walk::standing(Tile::open_in(area, self.params, chance), self.tick);
+        Ok(Outcome::Moved(self.citizen.walk))
+    }
+
+    fn say(&mut self, text: String) -> Acted {
+        // Bytes are compared, because what counts as a letter changes with the compiler's Unicode tables.
+        let is_plain = !text.bytes().any(|byte| byte.is_ascii_control());
+        require(is_plain && (1..=SPEECH_BYTES_MAX).contains(&text.len()), Failure::BadText)?;
+        let number = journal_page(self.citizen.vaults, self.call.sequence);
+        let journal = self.page(self.call.citizen, number, PageKind::Journal);
+        self.write_own_page(number, journal);
+        self.citizen.speech = Some(Speech { at: self.now(), text });
+        Ok(Outcome::Said)
+    }
+
+    fn gather(&mut self, id: u32) -> Acted {
+        let Some(Record::Resource(mut resource)) = self.record(id) else {
+            return Err(Failure::NoSuchTarget);
+        };
+        self.require_in_reach(resource.tile)?;
+        require(resource.stock(self.tick) > 0, Failure::Exhausted)?;
+
+        let regrowth_ticks = resource.kind.regrowth_ticks();
+        resource.full_at = resource.full_at.max(self.now()).saturating_add(regrowth_ticks);
+        Record::Resource(resource).write(id, self.ledger);
+        let (good, amount) = (resource.kind.good(), if self.holds(Good::Tool) { 2 } else { 1 });
+        self.citizen.bag.add(good, amount.into());
+        Ok(Outcome::Gathered { good, amount })
+    }
+
+    fn craft(&mut self, recipe: Recipe) -> Acted {
+        require(recipe.since_version() <= self.version, Failure::UnknownRecipe)?;
+        self.spend(recipe.inputs())?;
+        self.citizen.bag.add(recipe.output(), 1);
+        Ok(Outcome::Crafted { recipe })
+    }
+
+    fn attack(&mut self, id: u32) -> Acted {
+        let (params, now) = (self.params, self.tick);
+        let Some(Record::Creature(mut creature)) = self.record(id) else {
+            return Err(Failure::NoSuchTarget);
+        };
+        self.require_in_reach(creature.position(params, id, now))?;
+        require(creature.health(now) > 0, Failure::AlreadySlain)?;
+        require(self.citizen.health(now) >= Citizen::HEALTH_TO_FIGHT, Failure::TooWeak)?;
+
+        // The sequence number stays out of the roll, or a player could pick a lucky one.
+        let chance = hash(params.seed32() ^ id, self.call.citizen, self.now());
+        let [blow, counter, ..] = chance.to_le_bytes();
+        let blow = (blow % 3).saturating_add(2) << u8::from(self.holds(Good::Sword));
+        let dealt = blow.min(creature.health(now));
+        let left = creature.health(now).saturating_sub(dealt);
+        creature.wounds = creature.kind.health_max().saturating_sub(left);
+        creature.struck_at = self.now();
+        Record::Creature(creature).write(id, self.ledger);
+
+        let (taken, (coins_won, hides_won)) = if left == 0 {
+            (0, creature.kind.loot())
+        } else {
+            let counter = counter.checked_rem(creature.kind.strength().saturating_add(1));
+            (counter.unwrap_or(0).saturating_sub(self.holds(Good::Cloak).into()), (0, 0))
+        };
+        self.citizen.bag.add_all([(Good::Coin, coins_won.into()), (Good::Hide, hides_won.into())]);
+        let (salve_used, coins_lost) = self.suffer(taken);
+        let health = self.citizen.health(now) as u8;
+        Ok(Outcome::Fought { dealt, taken, health, coins_won, hides_won, salve_used, coins_lost })
+    }
+
+    /// Returns whether a salve was used, and the coins lost by fainting: a tenth of those carried.
+    fn suffer(&mut self, wounds: u8) -> (bool, u64) {
+        let (now, citizen) = (self.tick, &mut *self.citizen);
+        if wounds == 0 {
+            return (false, 0);
+        }
+        let health = citizen.health(now).saturating_sub(wounds.into());
+        let salve_used = health == 0 && citizen.bag.take(Good::Salve, 1).is_some();
+        citizen.set_health(if salve_used { Citizen::HEALTH_MAX } else { health }, now);
+        let coins_lost = if citizen.health(now) == 0 { citizen.bag[Good::Coin] / 10 } else { 0 };
+        citizen.bag.take(Good::Coin, coins_lost);
+        (salve_used, coins_lost)
+    }
+
+    fn trade(&mut self, side: Side, good: Good, price: u32, amount: u32) -> Acted {
+        let (id, mut book) = self.book(good)?;
+        require(price > 0 && amount > 0, Failure::BadAmount)?;
+        self.spend(&[side.stake(good, price, amount)])?;
+
+        let placed = book.place(side, self.call.citizen, price, amount);
+        Record::Book(book).write(id, self.ledger);
+        for payout in placed.payouts {
+            self.pay(payout);
+        }
+        let (filled, coins) = (placed.filled, placed.coins);
+        let (resting, order) = (placed.order.amount, placed.order.number);
+        Ok(Outcome::Traded { side, good, price, filled, coins, resting, order })
+    }
+
+    fn cancel(&mut self, good: Good, order: u64) -> Acted {
+        let (id, mut book) = self.book(good)?;
+        let (good, amount) = book.cancel(self.call.citizen, order)?;
+        Record::Book(book).write(id, self.ledger);
+        self.citizen.bag.add(good, amount);
+        Ok(Outcome::Cancelled { good, amount })
+    }
+
+    /// A world too small to be founded with its books gets each on first use.
+    fn book(&self, good: Good) -> Result<(u32, Book), Failure> {
+        let id = self.params.book(good).ok_or(Failure::WrongGood)?;
+        match self.record(id) {
+            Some(Record::Book(book)) => Ok((id, book)),
+            _ => Ok((id, Book::new(good))),
+        }
+    }
+
+    fn pay(&mut self, Payout { citizen: id, good, amount }: Payout) {
+        if id == self.call.citizen {
+            self.citizen.bag.add(good, amount);
+        } else if let Some(Record::Citizen(mut other)) = self.record(id) {
+            other.bag.add(good, amount);
+            Record::Citizen(other).write(id, self.ledger);
+        }
+    }
+
+    /// Returns what the vault holds afterwards.
+    fn stash(
+        &mut self,
+        vault: u32,
+        good: Good,
+        amount: u64,
+        is_deposit: bool,
+    ) -> Result<Goods, Failure> {
+        require(vault < self.citizen.vaults.max(1), Failure::NoSuchVault)?;
+        require(amount > 0, Failure::BadAmount)?;
+        let empty = PageKind::Vault(Goods::default());
+        let mut page = self.page(self.call.citizen, vault_page(vault), empty);
+        let PageKind::Vault(holds) = &mut page.kind else {
+            return Err(Failure::NoSuchVault);
+        };
+        let bag = &mut self.citizen.bag;
+        let (from, to) = if is_deposit { (bag, &mut *holds) } else { (&mut *holds, bag) };
+        from.take(good, amount).ok_or(Failure::NotEnough)?;
+        to.add(good, amount);
+        let holds = *holds;
+        self.write_own_page(vault_page(vault), page);
+        Ok(holds)
+    }
+
+    /// Claiming takes being there. After that, the owner can send materials home from anywhere.
+    fn build(&mut self, id: u32, material: Good) -> Acted {
+        let Some(Record::Plot(mut plot)) = self.record(id) else {
+            return Err(Failure::NoSuchTarget);
+        };
+        let growth = material.house_size().ok_or(Failure::WrongGood)?;
+        let claimed = plot.owner != Some(self.call.citizen);
+        if claimed {
+            require(plot.owner.is_none(), Failure::PlotTaken)?;
+            require(self.citizen.plot.is_none(), Failure::HasOtherPlot)?;
+            self.require_in_reach(plot.tile)?;
+        }
+        self.spend(&[(material, 1), (Good::Coin, if claimed { CLAIM_COINS } else { 0 })])?;
+
+        let number = in_turn(house_pages(self.params, id), self.call.sequence);
+        let chronicle = self.page(id, number, PageKind::House);
+        self.write_page(id, number, chronicle);
+        self.citizen.plot = Some(id);
+        plot.owner = Some(self.call.citizen);
+        plot.size = plot.size.saturating_add(growth);
+        Record::Plot(plot).write(id, self.ledger);
+        Ok(Outcome::Built { plot: id, material, claimed, size: plot.size })
+    }
+
+    fn now(&self) -> u32 {
+        moment(self.tick)
+    }
+
+    fn holds(&self, good: Good) -> bool {
+        self.citizen.bag[good] > 0
+    }
+
+    /// Takes all of these different goods from the bag, or none.
+    fn spend(&mut self, amounts: &[(Good, u64)]) -> Result<(), Failure> {
+        require(self.citizen.bag.has_all(amounts), Failure::NotEnough)?;
+        for &(good, amount) in amounts {
+            self.citizen.bag.take(good, amount);
+        }
+        Ok(())
+    }
+
+    fn require_in_reach(&self, tile: Tile) -> Result<(), Failure> {
+        let here = self.citizen.walk.position(self.tick);
+        require(here.distance(tile) <= REACH, Failure::OutOfReach)
+    }
+
+    fn record(&self, id: u32) -> Option<Record> {
+        Record::of_entity(&self.ledger.entity(id)?)
+    }
+
+    /// The page, or a blank one of this kind if it does not exist yet.
+    fn page(&mut self, id: u32, number: u32, kind: PageKind) -> Page {
+        let page = self.ledger.page(id, number).and_then(|bytes| Page::decode(&bytes));
+        page.unwrap_or_else(|| Page::blank(kind, PAGE_BYTES_MIN))
+    }
+
+    fn write_page(&mut self, id: u32, number: u32, mut page: Page) {
+        page.write(self.tick, self.call.verb);
+        self.ledger.set_page(id, number, page.encode());
+    }
+
+    /// The first vault and journal are made together, so that page numbers have no gaps.
+    fn write_own_page(&mut self, number: u32, page: Page) {
+        let id = self.call.citizen;
+        if self.citizen.vaults == 0 {
+            self.citizen.vaults = 1;
+            for (number, kind) in (0..).zip([PageKind::Vault(Goods::default()), PageKind::Journal])
+            {
+                self.ledger.set_page(id, number, Page::blank(kind, PAGE_BYTES_MIN).encode());
+            }
+        }
+        self.write_page(id, number, page);
+    }
+}

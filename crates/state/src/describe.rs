@@ -1,0 +1,70 @@
+//! Records, outcomes, sights and pages as JSON, for people. Nothing here is evidence.
+
+use crate::{
+    World,
+    amendment::{SCHEDULE_ID, Schedule},
+};
+use hollowmere_game::{Context, Entity, Game, Json, Subject};
+use hollowmere_protocol::{
+    Founding, Tick,
+    account::{Account, AccountOutcome},
+};
+use serde_json::json;
+
+/// What the game does not describe is shown in hex.
+#[derive(Clone, Copy)]
+pub struct Describer<'a> {
+    game: Option<&'a dyn Game>,
+    context: Context<'a>,
+}
+
+impl<'a> Describer<'a> {
+    /// By the rules that are in force in `world`.
+    pub fn new(game: Option<&'a dyn Game>, founding: &'a Founding, world: &World) -> Self {
+        let tick = world.scenes.tick;
+        let version = Schedule::from_record(world.record(SCHEDULE_ID), founding).version_at(tick);
+        Self { game, context: founding.context(version, tick) }
+    }
+
+    /// By the newest rules that this build has, for a client, which holds no state.
+    pub fn newest(game: &'a dyn Game, founding: &'a Founding) -> Self {
+        Self { game: Some(game), context: founding.context(game.version_newest(), Tick(0)) }
+    }
+
+    pub fn outcome(&self, outcome: &[u8]) -> Json {
+        match AccountOutcome::decode(outcome) {
+            Some(outcome) => json!({ "account": outcome }),
+            None => self.describe(Subject::Outcome(outcome), outcome),
+        }
+    }
+
+    /// The game's part of a record. Null if the id is vacant.
+    pub fn entity(&self, record: &[u8]) -> Json {
+        match Entity::split_record(record) {
+            Some((entity, account)) => {
+                self.describe(Subject::Entity(&entity), &record[..record.len() - account.len()])
+            }
+            None if record.is_empty() => Json::Null,
+            None => hex::encode(record).into(),
+        }
+    }
+
+    /// The engine's part of a record. Null unless it is a citizen's.
+    pub fn account(&self, record: &[u8]) -> Json {
+        json!(Account::of_record(record))
+    }
+
+    pub fn sight(&self, sight: &[u8]) -> Json {
+        self.describe(Subject::Sight(sight), sight)
+    }
+
+    pub fn page(&self, page: &[u8]) -> Json {
+        self.describe(Subject::Page(page), page)
+    }
+
+    fn describe(&self, subject: Subject, bytes: &[u8]) -> Json {
+        let game = self.game.filter(|game| self.context.version <= game.version_newest());
+        let described = game.and_then(|game| game.describe(&self.context, subject));
+        described.unwrap_or_else(|| hex::encode(bytes).into())
+    }
+}

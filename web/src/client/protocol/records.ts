@@ -1,0 +1,38 @@
+// A record as the engine lays it out, whatever the game (docs/protocol.md, "Records and accounts").
+
+import * as b from "../borsh.ts";
+import { Area } from "./layouts.ts";
+
+const Key = b.struct({
+  public: b.hex(32),
+  owner: b.bool,
+  revoked_at: b.option(b.u64),
+  window: b.struct({ highest: b.bigU64, used: b.hex(64) }),
+});
+
+const Account = b.struct({ allowance: b.struct({ spent: b.u8, at: b.u64 }), has_earned: b.bool, keys: b.list(Key) });
+export type Account = b.Of<typeof Account>;
+
+/** What came of one of the engine's verbs. All but the first are failures. */
+// prettier-ignore
+export const ACCOUNT_OUTCOMES = [
+  "keys_changed", "malformed", "already_joined", "not_owner", "bad_key", "no_such_key", "too_many_keys", "last_owner",
+] as const;
+
+/** Only a citizen has bytes left for an account. */
+const accountIfAny: b.Codec<Account | null> = {
+  read: (reader) => (reader.left > 0 ? Account.read(reader) : null),
+  write: (account, out) => void (account && Account.write(account, out)),
+};
+
+export const RawRecord = b.struct({
+  area: b.option(Area),
+  sights: b.list(b.struct({ until: b.option(b.u64), bytes: b.sized(b.u8) }), b.u8),
+  body: b.sized(b.u16),
+  account: accountIfAny,
+});
+export type RawRecord = b.Of<typeof RawRecord>;
+
+/** Where an entity is. A vacant id and a witness's vote are nowhere. */
+export const areaOfRecord = ([hasArea, x, y]: Uint8Array): Area | null =>
+  hasArea === 1 && x !== undefined && y !== undefined ? { x, y } : null;
