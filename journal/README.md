@@ -31,6 +31,7 @@ named beside it, and [bench/](../bench/README.md) has the present ones. Where a 
 | [storage-layout](storage-layout.md) | How do 20 GB lie on a disk? |
 | [history](history.md) | How is every tick kept, though any disk may be lost? |
 | [founding](founding.md) | How do strangers start a world? |
+| [committee](committee.md) | Whose keys count for a tick, so that seats can change hands later? |
 | [amendments](amendments.md) | How do they change its rules? |
 | [false-lengths](false-lengths.md) | What may a length that a stranger claims cost? |
 | **Under strain** | |

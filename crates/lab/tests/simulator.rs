@@ -13,6 +13,7 @@ use hollowmere_lab::{
     sim::{self, Judged, Played, Setup},
     workload::Workload,
 };
+use hollowmere_protocol::Tick;
 use hollowmere_rules::Outcome;
 use rayon::prelude::*;
 
@@ -68,6 +69,25 @@ fn workloads_that_found_bugs_pass() {
     assert!(failed.is_empty(), "{failed:#?}");
 }
 
+#[test]
+fn twenty_seeds_keep_every_promise() {
+    lab(&["sim", "--seeds", "1..26", "--witnesses-max", "7"]);
+}
+
+/// Some paths differ only in a large committee: gossip, for one, reaches all of a small one at once.
+#[test]
+fn a_world_of_64_keeps_every_promise_while_its_leader_and_20_more_die() {
+    let (_, Judged { report, .. }) = story(
+        64,
+        "network = { round_trip_ms = 200 }
+        phase = [{ for_s = 10, online = 64, actions_per_s = 64 }]
+        fault = [{ at_s = 3, do = 'kill', who = { next_leaders = 21 }, for_s = 4 }]",
+    );
+    assert_eq!((report.ticks_late, report.phases[0].never_certified), (0, 0), "{report}");
+    assert_eq!(report.recoveries.len(), 21, "{report}");
+}
+
+/// Only `cargo xtask soak` runs this.
 #[test]
 fn two_hundred_seeds_keep_every_promise() {
     lab(&["sim", "--seeds", "1..240", "--witnesses-max", "7"]);
@@ -128,12 +148,9 @@ fn bots_do_all_that_a_phase_asks_for() {
             What::Sent(sent) if sent.kind == Kind::Honest => {
                 *per_tick.entry((record.citizen, tick)).or_insert(0) += 1;
             }
-            What::Saw {
-                tick: hollowmere_protocol::Tick(25),
-                view: Some(view),
-                in_crowd: true,
-                ..
-            } => crowd.push(view.centre),
+            What::Saw { tick: Tick(25), view: Some(view), in_crowd: true, .. } => {
+                crowd.push(view.centre)
+            }
             What::LoggedOn { .. } => first_witnesses[usize::from(record.witness)] += 1,
             _ => {}
         }
