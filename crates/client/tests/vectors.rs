@@ -11,9 +11,9 @@ use hollowmere_protocol::{
     api::{self, Reply, SceneUpdate, SurroundingsUpdate, Update},
     keys::SecretKey,
     merkle::Tree,
-    testing::Committee,
     *,
 };
+use hollowmere_testing::TestCommittee;
 use serde_json::{Value, json};
 use std::collections::BTreeMap;
 
@@ -128,7 +128,7 @@ impl State {
         }
     }
 
-    fn update(&self, committee: &Committee, before: Option<&Self>) -> Update {
+    fn update(&self, committee: &TestCommittee, before: Option<&Self>) -> Update {
         Update {
             certificate: committee.certificate(self.header, 1..4),
             receipts: Some(self.receipts.prove(ADA)),
@@ -139,7 +139,7 @@ impl State {
 }
 
 struct Story {
-    committee: Committee,
+    committee: TestCommittee,
     /// Applied in tick 2; displaced by that one; never applied, and expired with tick 3.
     actions: [Action; 3],
     /// Ticks 1 to 4: at rest, a step, at rest, into the next area. In tick 5 a crowd
@@ -152,17 +152,18 @@ impl Story {
         let world = WorldParams {
             seed: u64::MAX - 1,
             areas_per_side: SIDE,
-            ..Committee::of(4).founding.world
+            ..TestCommittee::of(4).founding.world
         };
         let roots = Roots { entities: Hash([1; 32]), scenes: Hash([2; 32]) };
-        let Committee { founding, keys } = Committee::new(4, 1_800_000_000_000, world, roots);
+        let TestCommittee { founding, keys } =
+            TestCommittee::new(4, 1_800_000_000_000, world, roots);
         // Defaults, which may be tuned.
         let record = FoundingRecord {
             tick_work: 2_048,
             notice_ticks: 1000,
             ..FoundingRecord::clone(&founding)
         };
-        let committee = Committee { founding: record.check().unwrap().into(), keys };
+        let committee = TestCommittee { founding: record.check().unwrap().into(), keys };
         let key = SecretKey::from_seed(&[7; 32]);
         let sign = |sequence, expiry, verb: &'static str| {
             Action::sign(&committee.founding, &key, ADA, sequence, expiry, verb.into())

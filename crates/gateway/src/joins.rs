@@ -104,7 +104,8 @@ fn place_of(origin: Origin) -> u64 {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use hollowmere_protocol::{Hash, WorldParams, testing::Committee};
+    use hollowmere_protocol::{Hash, WorldParams};
+    use hollowmere_testing::TestCommittee;
     use std::net::{IpAddr, Ipv4Addr};
 
     const TICK_MS: u64 = 600;
@@ -129,7 +130,7 @@ mod tests {
                 areas_per_side: 1,
                 joins_per_tick: 500,
             };
-            let founding = Committee::new(count as _, 0, world, Default::default()).founding;
+            let founding = TestCommittee::new(count as _, 0, world, Default::default()).founding;
             let doors = (0..count).map(|_| Joins::new(&founding, 256)).collect();
             Self { doors, tick: Tick(1), signed: 0 }
         }

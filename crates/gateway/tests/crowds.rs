@@ -8,17 +8,16 @@ use hollowmere_protocol::{
     api::{REPLY_BYTES_MAX, SceneUpdate, Update},
     encode,
     keys::{SecretKey, Signature},
-    testing::Committee,
 };
 use hollowmere_rules::{self as rules, Hollowmere, Verb};
 use hollowmere_state::*;
-use hollowmere_testing::first_world;
+use hollowmere_testing::{MemoryDisk, TestCommittee, first_world};
 use std::{collections::BTreeSet, ops::Range, sync::Arc};
 
 const AREA: Area = Area { x: 0, y: 0 };
 
 struct Story {
-    committee: Committee,
+    committee: TestCommittee,
     executor: Executor,
     world: World,
     header: Header,
@@ -28,7 +27,7 @@ impl Story {
     fn new(params: WorldParams) -> Self {
         let params = WorldParams { citizen_slots: 50_000, ..params };
         let world = first_world(&params);
-        let committee = Committee::new(4, 0, params, world.roots());
+        let committee = TestCommittee::new(4, 0, params, world.roots());
         let executor = Executor::new(committee.founding.clone(), &Hollowmere, Threads::ONE);
         Self { header: committee.founding.first_header(), committee, executor, world }
     }

@@ -5,17 +5,17 @@ use commonware_runtime::{Runner, Supervisor, tokio as runtime};
 use futures::{StreamExt, stream};
 use hollowmere_history::{Archive, Config, History};
 use hollowmere_protocol::keys::{PublicKey, Signature};
-use hollowmere_protocol::testing::Committee;
 use hollowmere_protocol::{
     Action, ActionBody, Header, Inputs, Receipt, Receipts, Tick, TickRecord,
 };
+use hollowmere_testing::TestCommittee;
 use rand::RngExt;
 use rayon::prelude::*;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-fn record(committee: &Committee, tick: Tick, action_count: u64) -> Arc<TickRecord> {
+fn record(committee: &TestCommittee, tick: Tick, action_count: u64) -> Arc<TickRecord> {
     let mut rng = rand::rng();
     let actions = (0..action_count).map(|sequence| {
         // 40,000 citizens online among 400,000, a few of them far busier than the rest.
@@ -42,7 +42,7 @@ fn main() {
     let arguments: Vec<String> = std::env::args().collect();
     let folder = PathBuf::from(&arguments[1]);
     let [ticks, actions, in_flight] = [2, 3, 4].map(|at| arguments[at].parse::<u64>().unwrap());
-    let committee = Committee::of(4);
+    let committee = TestCommittee::of(4);
     let records: Vec<_> =
         (1..=ticks).into_par_iter().map(|tick| record(&committee, Tick(tick), actions)).collect();
     let config = Config::new(committee.founding, Archive::folder(&folder.join("archive")).unwrap());

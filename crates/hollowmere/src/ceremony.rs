@@ -86,10 +86,10 @@ pub fn check_endorsements(founding: &Founding, endorsements: &[Endorsement]) -> 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use hollowmere_protocol::testing::Committee;
+    use hollowmere_testing::TestCommittee;
 
     fn refusal_of(spoil: impl FnOnce(&mut FoundingRecord)) -> String {
-        let mut draft = FoundingRecord::clone(&Committee::of(4).founding);
+        let mut draft = FoundingRecord::clone(&TestCommittee::of(4).founding);
         spoil(&mut draft);
         Draft { draft }.check(Program::HOLLOWMERE).err().expect("it is refused").to_string()
     }
@@ -109,7 +109,7 @@ mod tests {
 
     #[test]
     fn a_record_needs_every_witness_to_endorse_this_very_draft() {
-        let Committee { founding, keys } = Committee::of(4);
+        let TestCommittee { founding, keys } = TestCommittee::of(4);
         let sign =
             |founding, id: usize, key| Endorsement::sign(founding, &format!("witness-{id}"), key);
         let three: Vec<_> = (0..3).map(|id| sign(&founding, id, &keys[id])).collect();

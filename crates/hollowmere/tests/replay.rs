@@ -6,11 +6,11 @@ use futures::executor::block_on;
 use hollowmere_history::Archive;
 use hollowmere_protocol::{
     Action, Attestation, Conflict, Hash, Header, Inputs, Tick, TickRecord, WorldParams,
-    keys::SecretKey, testing::Committee,
+    keys::SecretKey,
 };
 use hollowmere_rules::{Hollowmere, Verb};
 use hollowmere_state::{Execute, Executor, Threads};
-use hollowmere_testing::first_world;
+use hollowmere_testing::{TestCommittee, first_world};
 use tempfile::TempDir;
 
 #[derive(Clone, Copy, PartialEq)]
@@ -23,7 +23,7 @@ enum Lie {
 
 struct Case {
     folder: TempDir,
-    committee: Committee,
+    committee: TestCommittee,
     records: Vec<TickRecord>,
 }
 
@@ -31,7 +31,7 @@ impl Case {
     fn new(lie: Option<Lie>) -> Self {
         let params = WorldParams::derive(5, 20, 400, 1);
         let mut world = first_world(&params);
-        let committee = Committee::new(4, 0, params, world.roots());
+        let committee = TestCommittee::new(4, 0, params, world.roots());
         let founding = &committee.founding;
         let executor = Executor::new(founding.clone(), &Hollowmere, Threads::ONE);
         let (mut header, mut records) = (founding.first_header(), Vec::new());
@@ -128,7 +128,7 @@ fn a_hole_or_a_flipped_bit_fails_a_replay_unless_another_source_has_the_tick() {
 fn nothing_to_replay_is_not_a_success() {
     let case = Case::new(None);
     case.expect("replay --from nowhere", false, "there is no folder nowhere");
-    case.write("other.json", Committee::of(4).founding.to_json());
+    case.write("other.json", TestCommittee::of(4).founding.to_json());
     case.expect("replay --founding other.json --from whole", false, "no tick of this world");
 }
 
@@ -158,7 +158,7 @@ fn verify_takes_a_certified_tick_and_nothing_else() {
 #[test]
 fn evidence_convicts_only_the_witness_that_signed_twice() {
     let case = Case::new(None);
-    let Committee { founding, keys } = &case.committee;
+    let TestCommittee { founding, keys } = &case.committee;
     let sign = |witness: usize, tick, byte| {
         Attestation::sign(founding, &keys[witness], tick, Hash([byte; 32]))
     };

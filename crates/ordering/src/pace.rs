@@ -223,11 +223,11 @@ impl Distance {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use hollowmere_protocol::testing::Committee;
+    use hollowmere_testing::TestCommittee;
 
     #[test]
     fn the_hop_follows_the_nearest_quorum_but_neither_a_liar_nor_one_stall() {
-        let mut distance = Distance::new(&Committee::of(4).founding, PeerTable::default());
+        let mut distance = Distance::new(&TestCommittee::of(4).founding, PeerTable::default());
         let mut hop_after = |round_trip_ms| {
             distance.handle_ping(7, Instant::default());
             // The liar answers first, and says that its disk is slow.

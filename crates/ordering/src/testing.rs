@@ -6,8 +6,8 @@ use hollowmere_network::PeerTable;
 use hollowmere_protocol::{
     Action, Founding, FoundingRecord, Tick, WitnessId,
     keys::{SecretKey, WitnessKey},
-    testing::Committee,
 };
+use hollowmere_testing::TestCommittee;
 use std::{cell::Cell, sync::Arc};
 
 pub struct Scene {
@@ -29,7 +29,7 @@ impl Scene {
     }
 
     pub fn with_share(witness_count: usize, even_share: u32) -> Self {
-        let Committee { founding, keys } = Committee::of(witness_count);
+        let TestCommittee { founding, keys } = TestCommittee::of(witness_count);
         let tick_work = even_share * witness_count as u32;
         let record = FoundingRecord { tick_work, ..FoundingRecord::clone(&founding) };
         let founding = Arc::new(record.check().unwrap());

@@ -191,21 +191,3 @@ pub enum ActionError {
     #[error("the signature is not valid")]
     Forged,
 }
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::testing::Committee;
-
-    #[test]
-    fn an_action_counts_for_its_tag_s_price_and_pays_for_all_its_bytes() {
-        let (founding, key) = (Committee::of(4).founding, SecretKey::from_seed(&[1; 32]));
-        let sign = |verb: Vec<u8>| Action::sign(&founding, &key, 0, 0, Tick(0), verb.into());
-        assert_eq!([0x00, 0x1f, 0x20, 0xff].map(|tag| sign(vec![tag]).work()), [1, 1, 2, 8]);
-        assert_eq!([0, 36, 37, 256].map(|length| sign(vec![0; length]).work()), [1, 1, 2, 3]);
-        for length in 0..=Action::VERB_BYTES_MAX {
-            let action = sign(vec![0; length]);
-            assert!(encode(&action).len() <= action.work() * Action::BYTES_PER_WORK);
-        }
-    }
-}

@@ -176,37 +176,3 @@ pub enum CertificateError {
     #[error("the certificate of tick {tick} is not signed by the witnesses that it names")]
     Forged { tick: Tick },
 }
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::testing::Committee;
-
-    #[test]
-    fn only_a_quorum_on_this_very_header_certifies() {
-        let committee = Committee::of(64);
-        let founding = &committee.founding;
-        let header = Header { tick: Tick(7), ..founding.first_header() };
-        assert!(committee.certificate(header, 21..64).verify(founding).is_ok());
-
-        let too_few = committee.certificate(header, 22..64);
-        let error = CertificateError::TooFewSigners { tick: Tick(7), signer_count: 42 };
-        assert_eq!(too_few.clone().verify(founding), Err(error));
-
-        let forged = Err(CertificateError::Forged { tick: Tick(7) });
-        let padded = Certificate { signers: Signers::new(founding, 21..64), ..too_few };
-        assert_eq!(padded.verify(founding), forged);
-        let mut altered = committee.certificate(header, 0..64);
-        altered.header.entities = Hash([1; 32]);
-        assert_eq!(altered.verify(founding), forged);
-    }
-
-    #[test]
-    fn the_founders_cannot_certify_for_another_epoch() {
-        let committee = Committee::of(4);
-        let (tick, epoch) = (Tick(7), Epoch(1));
-        let header = Header { tick, epoch, ..committee.founding.first_header() };
-        let verified = committee.certificate(header, 0..4).verify(&committee.founding);
-        assert_eq!(verified, Err(CertificateError::UnknownEpoch { tick, epoch }));
-    }
-}

@@ -18,7 +18,6 @@ pub mod merkle;
 mod ordinal;
 mod receipt;
 mod scene;
-pub mod testing;
 mod tick;
 pub mod time;
 

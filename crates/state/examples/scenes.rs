@@ -8,11 +8,10 @@ use hollowmere_protocol::{
     account::AccountVerb,
     encode,
     keys::{SecretKey, Signature},
-    testing::Committee,
 };
 use hollowmere_rules::{self as rules, Hollowmere, Verb};
 use hollowmere_state::{Execute, Executed, Executor, Threads, World};
-use hollowmere_testing::{Load, Traffic, first_world};
+use hollowmere_testing::{Load, TestCommittee, Traffic, first_world};
 use rustix::time::{ClockId, clock_gettime};
 
 const AREA: Area = Area { x: 0, y: 0 };
@@ -46,7 +45,7 @@ fn timed<T>(work: impl FnOnce() -> T) -> (T, f64) {
 fn crowd(size: u32) {
     let params = WorldParams { citizen_slots: size, ..WorldParams::derive(1, 0, 183, 0) };
     let first = first_world(&params);
-    let founding = Committee::new(4, 0, params, first.roots()).founding;
+    let founding = TestCommittee::new(4, 0, params, first.roots()).founding;
     let executor = Executor::new(founding.clone(), &Hollowmere, Threads::ONE);
     let execute = |world: &World, header: &Header, inputs: &Inputs| {
         executor.execute(world, header, inputs).expect("there is no disk")
@@ -88,7 +87,7 @@ fn inputs(
 fn usual_mix() {
     let params = WorldParams::derive(1, 100_000, 750_000, 0);
     let first = first_world(&params);
-    let founding = Committee::new(4, 0, params, first.roots()).founding;
+    let founding = TestCommittee::new(4, 0, params, first.roots()).founding;
     let executor = Executor::new(founding.clone(), &Hollowmere, Threads::ONE);
     for crowd in [0, 7_000] {
         let (mut world, mut header) = (first.clone(), founding.first_header());
@@ -159,7 +158,7 @@ fn floods() {
     for (name, size, flood) in floods {
         let params = WorldParams { citizen_slots: size, ..WorldParams::derive(1, 0, 183 * 9, 0) };
         let mut world = first_world(&params);
-        let founding = Committee::new(4, 0, params, world.roots()).founding;
+        let founding = TestCommittee::new(4, 0, params, world.roots()).founding;
         let (mut header, executor) =
             (founding.first_header(), Executor::new(founding, &Hollowmere, Threads::new(3)));
         let (mut meter, mut lengths) = (CrowdMeter::default(), Vec::new());

@@ -210,11 +210,12 @@ fn choice_of_quorum(storage: &impl Storage, founding: &Founding) -> Option<Amend
 mod tests {
     use super::*;
     use crate::{Execute, ExecuteError, Executed, Executor, Threads, World};
-    use hollowmere_protocol::{Header, Inputs, WorldParams, keys::SecretKey, testing::Committee};
+    use hollowmere_protocol::{Header, Inputs, WorldParams, keys::SecretKey};
     use hollowmere_rules::{Failure, Hollowmere, Outcome, Recipe, VERSION_NEWEST, Verb};
+    use hollowmere_testing::TestCommittee;
 
     struct Story {
-        committee: Committee,
+        committee: TestCommittee,
         world: World,
         header: Header,
     }
@@ -226,7 +227,7 @@ mod tests {
             let params = WorldParams::derive(1, 1, 200, 0);
             let world =
                 World::first(&Hollowmere, hollowmere_game::Context::new(&params), &Threads::ONE);
-            let mut committee = Committee::new(witness_count, 0, params, world.roots());
+            let mut committee = TestCommittee::new(witness_count, 0, params, world.roots());
             let mut record = FoundingRecord::clone(&committee.founding);
             record.notice_ticks = NOTICE_TICKS as u32;
             committee.founding = record.check().unwrap().into();

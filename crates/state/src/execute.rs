@@ -190,18 +190,3 @@ fn receipts(inputs: &Inputs, outcomes: Vec<Option<Vec<u8>>>, threads: &Threads) 
     });
     Receipts::new(receipts.into_iter().flatten())
 }
-
-impl Executed {
-    /// What the tick would have given, had it left `record` in entity `id`.
-    pub fn with_record(self, parent: &World, id: EntityId, record: Vec<u8>) -> Self {
-        let entities = self.world.with_record(id, record).entities;
-        let (world, deltas) = parent.with_entities(entities, self.header.tick, &Threads::ONE);
-        let roots = world.roots();
-        let header = Header { entities: roots.entities, scenes: roots.scenes, ..self.header };
-        let mut changed = self.changed;
-        if let Err(at) = changed.binary_search(&id) {
-            changed.insert(at, id);
-        }
-        Self { world, header, deltas, changed, ..self }
-    }
-}

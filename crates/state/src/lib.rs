@@ -28,7 +28,7 @@ mod turns;
 mod world;
 
 pub use describe::Describer;
-pub use disk::{Disk, Folder, MemoryDisk};
+pub use disk::{Disk, Folder};
 pub use divergence::{Divergence, EntityDifference, FieldDifference};
 pub use execute::{Execute, ExecuteError, Executed, Executor};
 pub use first::found;

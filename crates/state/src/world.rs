@@ -165,6 +165,11 @@ impl World {
         self.with_entities(entities, self.scenes.tick, &Threads::ONE).0
     }
 
+    /// How its scenes differ from those of an earlier world.
+    pub fn deltas_since(&self, earlier: &Self) -> SceneDeltas {
+        earlier.with_entities(self.entities.clone(), self.scenes.tick, &Threads::ONE).1
+    }
+
     /// The world that has these entities in `tick`. It costs as much as they differ from this one's,
     /// unless `tick` is an earlier one: what has faded since cannot be found without looking at all.
     pub(crate) fn with_entities(

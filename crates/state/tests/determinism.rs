@@ -11,7 +11,6 @@ use hollowmere_protocol::{
     api::Reason,
     decode, encode,
     keys::Signature,
-    testing::Committee,
 };
 use hollowmere_rules::{Outcome, Params, Recipe};
 use hollowmere_state::{
@@ -19,7 +18,7 @@ use hollowmere_state::{
     amendment::{self, Amendment},
 };
 use hollowmere_testing::{
-    Deed, MemoryStorage, Mob,
+    Deed, MemoryStorage, Mob, TestCommittee,
     replica::{self, Replica, Setup},
 };
 use std::{
@@ -36,7 +35,7 @@ const FAILURE_COUNT: usize = 23;
 const AMENDMENT: Amendment = Amendment { version: 2, first_tick: Tick(70), tick_work: 0 };
 
 struct History {
-    committee: Arc<Committee>,
+    committee: Arc<TestCommittee>,
     params: Params,
     ticks: Vec<Inputs>,
     hashes: Vec<String>,
@@ -47,12 +46,12 @@ static HISTORY: LazyLock<History> = LazyLock::new(|| {
         write_history();
     }
     let founding = Founding::from_json(&fs::read(path("founding.json")).unwrap()).unwrap();
-    let keys = Committee::new(4, 0, founding.world, founding.first_state).keys;
+    let keys = TestCommittee::new(4, 0, founding.world, founding.first_state).keys;
     let ticks: Vec<Vec<Deed>> = decode(&fs::read(path("actions.bin")).unwrap()).unwrap();
     let hashes = fs::read_to_string(path("state-hashes.txt")).unwrap();
     History {
         params: Params(founding.world),
-        committee: Arc::new(Committee { founding: Arc::new(founding), keys }),
+        committee: Arc::new(TestCommittee { founding: Arc::new(founding), keys }),
         ticks: ticks.into_iter().map(replica::inputs).collect(),
         hashes: hashes.lines().map(str::to_owned).collect(),
     }

@@ -2,11 +2,13 @@
 
 use hollowmere_protocol::{
     Area, Domain, ENTITY_DEPTH, Inputs, SCENE_DEPTH, SceneDelta, SightKey, Tick, entity_leaf,
-    merkle::Tree, page_hash, pages_hash, testing::plain_scene_hash,
+    merkle::Tree, page_hash, pages_hash,
 };
 use hollowmere_rules::{self as rules, Hollowmere, Params, Record};
 use hollowmere_state::*;
-use hollowmere_testing::{MemoryStorage, Town, first_world, play, rewritten, sights};
+use hollowmere_testing::{
+    MemoryStorage, Town, first_world, plain_scene_hash, play, rewritten, sights,
+};
 use std::collections::BTreeMap;
 
 fn town(citizens: u32) -> Town {
@@ -108,7 +110,7 @@ fn a_divergence_names_the_tick_the_entity_and_the_field() {
     let mut citizen = rules::Citizen::decode(right.world.record(7).unwrap()).unwrap();
     citizen.healed_at ^= 4;
     let record = rewritten(right.world.record(7).unwrap(), &Record::Citizen(citizen));
-    let wrong = right.clone().with_record(&parent, 7, record);
+    let wrong = hollowmere_testing::falsified(right.clone(), &parent, 7, record);
 
     let describer = Describer::newest(&Hollowmere, &town.committee.founding);
     let found = Divergence::between(

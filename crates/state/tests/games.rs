@@ -9,18 +9,17 @@ use hollowmere_protocol::{
     account::Account,
     area_of, encode,
     keys::{PublicKey, SecretKey},
-    testing::Committee,
 };
 use hollowmere_rules::{Hollowmere, Params};
 use hollowmere_state::{
     Describer, Execute, Executed, Executor, Threads, World,
     amendment::{self, Amendment, SCHEDULE_ID},
 };
-use hollowmere_testing::{Deed, Mob, replica};
+use hollowmere_testing::{Deed, Mob, TestCommittee, replica};
 use std::{collections::BTreeSet, sync::Arc};
 
 struct Story {
-    committee: Committee,
+    committee: TestCommittee,
     executor: Executor,
     world: World,
     header: Header,
@@ -31,7 +30,7 @@ impl Story {
         let (threads, context) =
             (Threads::new(threads), Context { params, ..Context::new(&world) });
         let first = World::first(game, context, &threads);
-        let mut committee = Committee::new(4, 0, world, first.roots());
+        let mut committee = TestCommittee::new(4, 0, world, first.roots());
         let mut record = FoundingRecord::clone(&committee.founding);
         record.game = game.name().into();
         record.game_params = params.into();

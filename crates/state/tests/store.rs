@@ -2,7 +2,7 @@
 
 use hollowmere_protocol::{Certified, Founding, Tick};
 use hollowmere_state::*;
-use hollowmere_testing::{Random, Town, first_world};
+use hollowmere_testing::{MemoryDisk, Random, Town, first_world};
 use parking_lot::Mutex;
 use std::{io, sync::Arc};
 

@@ -1,19 +1,25 @@
 //! Worlds and players without a network, for tests, benchmarks and the lab. They play the game that
 //! ships, which the engine's own crates may not know. No witness or client uses any of this.
 
+mod committee;
+mod disk;
 mod memory;
 mod mob;
+mod plain;
 pub mod replica;
 mod town;
 
+pub use committee::TestCommittee;
+pub use disk::MemoryDisk;
 pub use memory::MemoryStorage;
 pub use mob::{Deed, Mob};
+pub use plain::plain_scene_hash;
 pub use town::{Load, Random, Town, Traffic};
 
 use hollowmere_game::Context;
-use hollowmere_protocol::{Area, Roots, Tick, WorldParams, for_each_sight};
+use hollowmere_protocol::{Area, EntityId, Roots, Tick, WorldParams, for_each_sight};
 use hollowmere_rules::Hollowmere;
-use hollowmere_state::{Disk, Play, Threads, World};
+use hollowmere_state::{Disk, Executed, Play, Threads, World};
 use std::{io, sync::Arc};
 
 /// The first state, in memory.
@@ -46,4 +52,22 @@ pub fn sights(record: &[u8], now: Tick) -> Vec<(Area, u8, Vec<u8>)> {
 pub fn rewritten(record: &[u8], new: &hollowmere_rules::Record) -> Vec<u8> {
     let (_, account) = hollowmere_game::Entity::split_record(record).expect("it is a record");
     [&new.with_entity(|entity| entity.begin_record(0))[..], account].concat()
+}
+
+/// What the tick would have given, had it left `record` in entity `id`.
+pub fn falsified(
+    mut executed: Executed,
+    parent: &World,
+    id: EntityId,
+    record: Vec<u8>,
+) -> Executed {
+    executed.world = executed.world.with_record(id, record);
+    executed.deltas = executed.world.deltas_since(parent);
+    let roots = executed.world.roots();
+    executed.header.entities = roots.entities;
+    executed.header.scenes = roots.scenes;
+    if let Err(at) = executed.changed.binary_search(&id) {
+        executed.changed.insert(at, id);
+    }
+    executed
 }

@@ -1,16 +1,14 @@
 //! For tests of determinism: one world run in ways that must not matter, and slow, plain second
 //! opinions on its roots and on conservation. A witness uses none of this.
 
-use crate::{Deed, MemoryStorage, found, sights};
+use crate::{Deed, MemoryDisk, MemoryStorage, TestCommittee, found, plain_scene_hash, sights};
 use hollowmere_protocol::{
     Domain, ENTITY_DEPTH, Header, IDS_MAX, Inputs, Roots, SCENE_DEPTH, SightKey, Tick, WorldParams,
-    account::AccountOutcome, entity_leaf, merkle, page_hash, pages_hash, testing::Committee,
-    testing::plain_scene_hash,
+    account::AccountOutcome, entity_leaf, merkle, page_hash, pages_hash,
 };
 use hollowmere_rules::{self as rules, Audit, Good, Hollowmere, Outcome};
 use hollowmere_state::{
-    Disk, Execute, Executed, Executor, MemoryDisk, Opened, Play, Storage, Store, Threads, World,
-    last_look,
+    Disk, Execute, Executed, Executor, Opened, Play, Storage, Store, Threads, World, last_look,
 };
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -35,19 +33,22 @@ pub struct Replica {
     pub world: World,
     pub header: Header,
     setup: Setup,
-    committee: Arc<Committee>,
+    committee: Arc<TestCommittee>,
     threads: Threads,
     executor: Executor,
     stored: Option<(Arc<dyn Disk>, Store)>,
 }
 
 /// Four witnesses of a world with these parameters and rules.
-pub fn committee(params: &WorldParams, rules_version: u32) -> Arc<Committee> {
+pub fn committee(params: &WorldParams, rules_version: u32) -> Arc<TestCommittee> {
     let roots = found(params, None, &Threads::ONE).expect("no disk is involved");
-    let Committee { founding, keys } = Committee::new(4, 0, *params, roots);
+    let TestCommittee { founding, keys } = TestCommittee::new(4, 0, *params, roots);
     let mut record = hollowmere_protocol::FoundingRecord::clone(&founding);
     record.rules_version = rules_version;
-    Arc::new(Committee { founding: Arc::new(record.check().expect("the record is sound")), keys })
+    Arc::new(TestCommittee {
+        founding: Arc::new(record.check().expect("the record is sound")),
+        keys,
+    })
 }
 
 /// Signatures are checked before ordering, so a tick takes these blank ones.
@@ -56,7 +57,7 @@ pub fn inputs(deeds: impl IntoIterator<Item = Deed>) -> Inputs {
 }
 
 impl Replica {
-    pub fn new(committee: Arc<Committee>, setup: Setup) -> Self {
+    pub fn new(committee: Arc<TestCommittee>, setup: Setup) -> Self {
         let (founding, threads) = (committee.founding.clone(), Threads::new(setup.threads));
         let (world, stored) = if setup.reload_ticks.is_some() {
             let disk: Arc<dyn Disk> = Arc::new(MemoryDisk::default());

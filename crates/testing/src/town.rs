@@ -1,10 +1,10 @@
 //! Players without a network, for tests and benchmarks. Their actions carry no valid signature,
 //! which a tick does not look at.
 
+use crate::TestCommittee;
 use hollowmere_protocol::{
     Action, ActionBody, Certified, Entity, EntityId, Header, Inputs, Tick, WorldParams,
     keys::{PublicKey, SecretKey, Signature},
-    testing::Committee,
 };
 use hollowmere_rules::{
     self as rules, Outcome, Sight,
@@ -198,7 +198,7 @@ impl Zipf {
 
 /// A small world that is played and certified tick by tick.
 pub struct Town {
-    pub committee: Committee,
+    pub committee: TestCommittee,
     pub executor: Executor,
     pub traffic: Traffic,
     pub world: World,
@@ -213,7 +213,7 @@ impl Town {
 
     /// `world` is the first state of `params`.
     pub fn new(witness_count: usize, params: &WorldParams, world: World) -> Self {
-        let committee = Committee::new(witness_count, 0, *params, world.roots());
+        let committee = TestCommittee::new(witness_count, 0, *params, world.roots());
         let load = Load::uneven(params.citizens / 2, params.citizens as usize / 4);
         Self {
             executor: Executor::new(committee.founding.clone(), &rules::Hollowmere, Threads::ONE),

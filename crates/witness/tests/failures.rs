@@ -5,10 +5,9 @@ use commonware_runtime::{Clock, Runner, Supervisor, tokio as runtime};
 use hollowmere_history::Archive;
 use hollowmere_host::time::Monotonic;
 use hollowmere_network::{Channel, Inbox, Outbox, To};
-use hollowmere_protocol::testing::Committee;
 use hollowmere_rules::Hollowmere;
-use hollowmere_state::{MemoryDisk, Threads};
-use hollowmere_testing::Town;
+use hollowmere_state::Threads;
+use hollowmere_testing::{MemoryDisk, TestCommittee, Town};
 use hollowmere_witness::{Config, Phase, Role};
 use std::{
     sync::{
@@ -48,7 +47,7 @@ fn a_witness_stops_for_good_if_ordering_panics_while_its_loop_is_at_work() {
     let (params, disk) = (Town::params(100, 1), Arc::new(MemoryDisk::default()));
     let roots = hollowmere_testing::found(&params, Some(disk.clone()), &Threads::ONE).unwrap();
     let now_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
-    let Committee { founding, keys } = Committee::new(4, now_ms, params, roots);
+    let TestCommittee { founding, keys } = TestCommittee::new(4, now_ms, params, roots);
     let (key, outbox, inbox) = (keys[0].clone(), Arc::new(Trap::default()), Inbox::new(4));
     let role = Role::Witness { key, outbox, inbox };
     let config = Config::new(founding, &Hollowmere, role, disk, Archive::memory(), Threads::ONE);

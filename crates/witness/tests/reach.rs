@@ -7,10 +7,10 @@ use hollowmere_history::Archive;
 use hollowmere_host::time::WallClock;
 use hollowmere_network::{Channel, Deliver, Inbox, Outbox, To};
 use hollowmere_ordering::SeenVotes;
-use hollowmere_protocol::{Header, Tick, WitnessId, encode, testing::Committee};
+use hollowmere_protocol::{Header, Tick, WitnessId, encode};
 use hollowmere_rules::Hollowmere;
-use hollowmere_state::{MemoryDisk, Threads};
-use hollowmere_testing::Town;
+use hollowmere_state::Threads;
+use hollowmere_testing::{MemoryDisk, TestCommittee, Town};
 use hollowmere_witness::{
     Config, Phase, Role,
     message::{Message, Report},
@@ -43,7 +43,7 @@ fn conduct_with(claimant_count: WitnessId) -> Conduct {
     deterministic::Runner::default().start(|context| async move {
         let (params, disk) = (Town::params(100, 1), Arc::new(MemoryDisk::default()));
         let roots = hollowmere_testing::found(&params, Some(disk.clone()), &Threads::ONE).unwrap();
-        let committee = Committee::new(4, context.wall().0, params, roots);
+        let committee = TestCommittee::new(4, context.wall().0, params, roots);
         let (founding, key) = (committee.founding.clone(), committee.keys[0].clone());
         let first = founding.first_header();
         let header = Header { tick: Tick(1), previous: first.state_hash(), ..first };

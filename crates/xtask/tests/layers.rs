@@ -34,7 +34,8 @@ fn the_rules_depend_on_nothing_of_the_engine_but_the_trait() {
 #[test]
 fn the_program_does_not_depend_on_test_helpers() {
     let all = dependencies("hollowmere");
-    assert!(
-        all.contains(&"hollowmere-rules".into()) && !all.contains(&"hollowmere-testing".into())
-    );
+    assert!(all.contains(&"hollowmere-rules".into()), "{all:?}");
+    for helper in ["hollowmere-testing", "hollowmere-lab"] {
+        assert!(!all.contains(&helper.into()), "the program depends on {helper}");
+    }
 }

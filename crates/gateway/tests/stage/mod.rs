@@ -8,15 +8,15 @@ use hollowmere_gateway::{Door, Recent, SavedTick, Sender, TickReceipts, Upcoming
 use hollowmere_network::time::Instant;
 use hollowmere_protocol::{
     Action, Certified, CheckedAction, EntityId, Founding, Inputs, Tick, WorldParams, api::Reason,
-    encode, keys::SecretKey, testing::Committee,
+    encode, keys::SecretKey,
 };
 use hollowmere_rules::{Hollowmere, Verb};
 use hollowmere_state::{Execute, Executor, Threads};
-use hollowmere_testing::first_world;
+use hollowmere_testing::{TestCommittee, first_world};
 use std::sync::Arc;
 
 pub struct Stage {
-    pub committee: Committee,
+    pub committee: TestCommittee,
     pub founding: Arc<Founding>,
     /// By tick.
     pub ticks: Vec<Arc<SavedTick>>,
@@ -27,7 +27,7 @@ impl Stage {
     pub fn new(witnesses: usize, citizens: u32, founded_at_ms: u64) -> Self {
         let params = WorldParams::derive(1, citizens, (citizens * 7).max(3000), 4);
         let world = first_world(&params);
-        let committee = Committee::new(witnesses, founded_at_ms, params, world.roots());
+        let committee = TestCommittee::new(witnesses, founded_at_ms, params, world.roots());
         let founding = committee.founding.clone();
         let first = SavedTick {
             certified: Certified::of_founding(&founding),

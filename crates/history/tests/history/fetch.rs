@@ -292,7 +292,7 @@ fn uneven_ticks_come_in_order_and_one_too_large_for_a_message_in_pieces() {
 
 #[test]
 fn a_tick_of_full_lanes_and_the_longest_verbs_is_kept_and_fetched() {
-    let mut chain = Chain { committee: Committee::of(4), records: Vec::new() };
+    let mut chain = Chain { committee: TestCommittee::of(4), records: Vec::new() };
     chain.push(FoundingRecord::TICK_WORK_MAX, vec![0; Action::VERB_BYTES_MAX].into());
     simulate(|context| async move {
         let history = chain.open(&context, "holder", &Archive::memory()).await;

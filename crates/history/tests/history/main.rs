@@ -11,10 +11,10 @@ use futures::future::try_join_all;
 use hollowmere_history::{Archive, Config, History};
 use hollowmere_network::Peers;
 use hollowmere_protocol::keys::{PublicKey, Signature};
-use hollowmere_protocol::testing::Committee;
 use hollowmere_protocol::{
     Action, ActionBody, Header, Inputs, Receipt, Receipts, Tick, TickRecord,
 };
+use hollowmere_testing::TestCommittee;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
@@ -23,13 +23,13 @@ const NONE: [u64; 0] = [];
 
 /// Certified ticks of made-up actions. History does not care what they mean.
 struct Chain {
-    committee: Committee,
+    committee: TestCommittee,
     records: Vec<Arc<TickRecord>>,
 }
 
 impl Chain {
     fn new(ticks: u64, actions_in: impl Fn(u64) -> u32) -> Arc<Self> {
-        let mut chain = Self { committee: Committee::of(4), records: Vec::new() };
+        let mut chain = Self { committee: TestCommittee::of(4), records: Vec::new() };
         for tick in 1..=ticks {
             chain.push(actions_in(tick), Bytes::from_static(b"walk!"));
         }

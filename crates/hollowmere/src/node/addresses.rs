@@ -61,13 +61,13 @@ fn parse(text: &str, founding: &Founding) -> anyhow::Result<Vec<Address>> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use hollowmere_protocol::testing::Committee;
+    use hollowmere_testing::TestCommittee;
 
     const THREE: &str = "# any order\nwitness-2 [::1]:3\n\nwitness-0 a.example:1 https://a.example/\nwitness-1 10.0.0.1:2\n";
 
     #[test]
     fn every_witness_needs_exactly_one_sound_line() {
-        let founding = Committee::of(4).founding;
+        let founding = TestCommittee::of(4).founding;
         let with = |line: &str| parse(&format!("{THREE}{line}"), &founding);
         let addresses = with("witness-3 d:4").unwrap();
         assert_eq!(addresses[0].public_url.as_deref(), Some("https://a.example"));

@@ -18,8 +18,9 @@ use hollowmere::{
     },
 };
 use hollowmere_client::now_ms;
-use hollowmere_protocol::{Founding, FoundingRecord, Tick, WorldParams, testing::Committee};
+use hollowmere_protocol::{Founding, FoundingRecord, Tick, WorldParams};
 use hollowmere_state::{self as state, Threads};
+use hollowmere_testing::TestCommittee;
 use hollowmere_witness::Phase;
 use tempfile::TempDir;
 
@@ -75,13 +76,14 @@ impl World {
             let disk = state::Folder::open(files_in(&node.folder.join("data/state"))).unwrap();
             roots =
                 hollowmere_testing::found(&params, Some(Arc::new(disk)), &Threads::ONE).unwrap();
-            let seed = Committee::seed(params.seed, id as u16);
+            let seed = TestCommittee::seed(params.seed, id as u16);
             key_file::create(&node.folder.join("witness.key"), &seed).unwrap();
             let key = key_file::read(&node.folder.join("witness.key")).unwrap();
             hollowmere::node::found_log(&node.folder.join("data/log"), &key).unwrap();
             addresses += &format!("witness-{id} {} {}\n", node.links, node.url);
         }
-        let committee = Committee::new(4, now_ms() - overdue * u64::from(tick_ms), params, roots);
+        let committee =
+            TestCommittee::new(4, now_ms() - overdue * u64::from(tick_ms), params, roots);
         let record = FoundingRecord { tick_ms, ..(**committee.founding).clone() };
         let founding = Arc::new(record.check().unwrap());
         for node in &nodes {

@@ -11,10 +11,9 @@ use hollowmere_protocol::{
     api::{self, Goodbye, Hello, Reason, Refusal, Reply, Request},
     decode, encode,
     keys::SecretKey,
-    testing::Committee,
 };
 use hollowmere_rules::{Failure, Outcome, Verb};
-use hollowmere_testing::Random;
+use hollowmere_testing::{Random, TestCommittee};
 use tokio_tungstenite::tungstenite::Message;
 
 struct Ada {
@@ -108,7 +107,8 @@ async fn bad_actions_are_refused_by_name(ada: &Ada) {
     let (founding, id, expiry) = (&ada.world.founding, ada.joined.citizen, ada.tick() + 100);
     let mut forged = ada.sign(100, expiry, say());
     forged.body.sequence += 1;
-    let elsewhere = Action::sign(&Committee::of(4).founding, &key(), id, 100, expiry, say().into());
+    let elsewhere =
+        Action::sign(&TestCommittee::of(4).founding, &key(), id, 100, expiry, say().into());
     let as_another = |citizen| Action::sign(founding, &key(), citizen, 100, expiry, say().into());
     let mut socket = ada.open().await;
     for (action, reason, is_final, status) in [

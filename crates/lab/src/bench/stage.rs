@@ -3,9 +3,9 @@
 use super::only::Only;
 use crate::run::read_json;
 use anyhow::{Result, bail};
-use hollowmere_protocol::{Certified, Inputs, Roots, WorldParams, testing::Committee};
+use hollowmere_protocol::{Certified, Inputs, Roots, WorldParams};
 use hollowmere_state::{Disk, Executed, Folder, Opened, Store, Threads, World};
-use hollowmere_testing::{Load, Traffic};
+use hollowmere_testing::{Load, TestCommittee, Traffic};
 use rustix::fs::{Advice, fadvise};
 use std::{
     collections::VecDeque,
@@ -56,7 +56,7 @@ impl LoadArgs {
 }
 
 pub struct Stage {
-    pub committee: Committee,
+    pub committee: TestCommittee,
     pub folder: PathBuf,
     pub disk: Arc<Folder>,
     pub store: Arc<Store>,
@@ -70,7 +70,7 @@ impl Stage {
     /// Opening rebuilds both roots from the records, so it also checks all the ticks played before.
     pub fn open(dir: &Path, witness_count: usize, threads: &Threads) -> Result<Self> {
         let (params, roots): (WorldParams, Roots) = read_json(&dir.join(WORLD))?;
-        let committee = Committee::new(witness_count, 0, params, roots);
+        let committee = TestCommittee::new(witness_count, 0, params, roots);
         let folder = dir.join(STATE);
         empty_cache(&folder)?;
         let started = Instant::now();

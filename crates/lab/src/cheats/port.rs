@@ -80,11 +80,16 @@ impl Port {
                 })?;
                 resource.full_at = u32::MAX;
                 let record = rewritten(newest.world.record(id)?, &Record::Resource(resource));
-                executed.clone().with_record(&parent.world, id, record)
+                hollowmere_testing::falsified(executed.clone(), &parent.world, id, record)
             }
             2 => {
                 self.cheater.did("left out an entity");
-                executed.clone().with_record(&parent.world, things.next()?, Vec::new())
+                hollowmere_testing::falsified(
+                    executed.clone(),
+                    &parent.world,
+                    things.next()?,
+                    Vec::new(),
+                )
             }
             _ => {
                 self.cheater.did("stayed on a stale tick");

@@ -2,11 +2,10 @@
 
 use hollowmere_protocol::{
     Action, Area, Hash, Header, Inputs, Receipt, Receipts, WorldParams, keys::SecretKey,
-    testing::Committee,
 };
 use hollowmere_rules::{Hollowmere, Verb};
 use hollowmere_state::{Execute, Executor, Threads};
-use hollowmere_testing::first_world;
+use hollowmere_testing::{TestCommittee, first_world};
 
 use super::{Promise::*, *};
 use crate::{
@@ -23,7 +22,7 @@ phase = [{ for_s = 24, measured = true, online = 1, actions_per_s = 1.66 }]";
 
 /// Citizen 3 acts 100 ms before each boundary, and all of the tick is out 400 ms after it.
 struct Story {
-    committee: Committee,
+    committee: TestCommittee,
     history: Vec<TickRecord>,
     bot: Vec<Record>,
     observers: Vec<Record>,
@@ -40,7 +39,7 @@ impl Story {
     fn new() -> Self {
         let params = WorldParams::derive(1, 10, 100, 0);
         let mut world = first_world(&params);
-        let committee = Committee::new(4, 0, params, world.roots());
+        let committee = TestCommittee::new(4, 0, params, world.roots());
         let founding = committee.founding.clone();
         let executor = Executor::new(founding.clone(), &Hollowmere, Threads::ONE);
         let (key, centre) = (SecretKey::of_founding_citizen(1, 3), Area { x: 0, y: 0 });

@@ -56,7 +56,7 @@ impl Execute for FaultyExecutor {
         let wrong = ids.find_map(|id| Some((id, with_a_wrong_bit(executed.world.record(id)?)?)));
         let (id, record) = wrong.expect("some record has a number in it");
         tracing::info!(tick = executed.header.tick.0, entity = id, "injected a wrong bit");
-        Ok(executed.with_record(parent, id, record))
+        Ok(hollowmere_testing::falsified(executed, parent, id, record))
     }
 
     fn prefetch(&self, world: &World, actions: &[Action]) {

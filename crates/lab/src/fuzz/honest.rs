@@ -1,10 +1,10 @@
 //! A few certified ticks of a tiny world, made once.
 
 use hollowmere_gateway::{Recent, SavedTick};
-use hollowmere_protocol::{Certified, Founding, TickRecord, WorldParams, testing::Committee};
+use hollowmere_protocol::{Certified, Founding, TickRecord, WorldParams};
 use hollowmere_rules::Params;
 use hollowmere_testing::{
-    Mob,
+    Mob, TestCommittee,
     replica::{self, Replica, Setup},
 };
 use std::sync::{Arc, LazyLock};
@@ -13,7 +13,7 @@ pub const TICKS: u64 = 4;
 
 pub struct Honest {
     pub params: Params,
-    pub committee: Arc<Committee>,
+    pub committee: Arc<TestCommittee>,
     pub founding: Arc<Founding>,
     /// From tick 0.
     pub ticks: Vec<Arc<SavedTick>>,

@@ -9,9 +9,8 @@ use futures::{FutureExt, TryStreamExt, executor::block_on};
 use hollowmere_history::{Archive, Config, History};
 use hollowmere_network::{Peers, time::Instant};
 use hollowmere_protocol::{Domain, Tick, TickRecord, decode, encode};
-use hollowmere_state::{
-    Disk, MemoryDisk, Opened, Snapshot, Store, Threads, World, catch_up::Shelf,
-};
+use hollowmere_state::{Disk, Opened, Snapshot, Store, Threads, World, catch_up::Shelf};
+use hollowmere_testing::MemoryDisk;
 use hollowmere_testing::replica::{Replica, Setup};
 use hollowmere_witness::snapshot::{Download, Wanted};
 use object_store::{ObjectStoreExt, path::Path};

@@ -1,6 +1,7 @@
 use super::*;
 use commonware_runtime::{Listener, Runner, Sink, Stream, Supervisor, deterministic};
-use hollowmere_protocol::{WitnessId, testing::Committee};
+use hollowmere_protocol::WitnessId;
+use hollowmere_testing::TestCommittee;
 use std::{
     net::IpAddr,
     pin::pin,
@@ -38,7 +39,7 @@ async fn carry(clock: impl Clock, wire: Arc<Wire>, mut from: impl Stream, mut to
 
 /// Two witnesses, which reach each other only through the wire.
 async fn pair(context: &deterministic::Context, wire: &Arc<Wire>) -> Vec<Arc<dyn Outbox>> {
-    let Committee { founding, keys } = Committee::of(4);
+    let TestCommittee { founding, keys } = TestCommittee::of(4);
     let at = |port: u16| SocketAddr::from(([127, 0, 1, port as u8], port));
     let relays: Vec<_> = (2000..2004).map(|port| at(port).into()).collect();
     let mut outboxes = Vec::new();
@@ -92,7 +93,8 @@ fn an_idle_link_is_never_silent_for_long_and_delivers_nothing() {
 fn two_that_start_together_do_not_keep_refusing_each_other() {
     let link_ms = |seed: u64| {
         deterministic::Runner::seeded(seed).start(|context| async move {
-            let (Committee { founding, keys }, wire) = (Committee::of(4), Arc::<Wire>::default());
+            let (TestCommittee { founding, keys }, wire) =
+                (TestCommittee::of(4), Arc::<Wire>::default());
             let at = |id: usize| SocketAddr::from(([127, 0, 1, id as u8], 1000 + id as u16));
             let addresses: Vec<_> = (0..4).map(|id| at(id).into()).collect();
             let mut outboxes = Vec::new();
@@ -119,7 +121,8 @@ fn two_that_start_together_do_not_keep_refusing_each_other() {
 #[test]
 fn one_that_has_moved_dials_those_who_lack_its_address() {
     deterministic::Runner::default().start(|context| async move {
-        let (Committee { founding, keys }, wire) = (Committee::of(4), Arc::<Wire>::default());
+        let (TestCommittee { founding, keys }, wire) =
+            (TestCommittee::of(4), Arc::<Wire>::default());
         let at = |id: usize| SocketAddr::from(([127, 0, 1, id as u8], 1000 + id as u16));
         let addresses: Vec<_> = (0..4).map(|id| at(id).into()).collect();
         let moved =
@@ -138,7 +141,7 @@ fn one_that_has_moved_dials_those_who_lack_its_address() {
 fn the_last_witness_is_back_within_seconds_of_a_move() {
     let link_ms = |count: usize, seed: u64| {
         deterministic::Runner::seeded(seed).start(|context| async move {
-            let Committee { founding, keys } = Committee::of(count);
+            let TestCommittee { founding, keys } = TestCommittee::of(count);
             let at = |id: usize| SocketAddr::from(([127, 0, 1, id as u8], 1000 + id as u16));
             let addresses: Vec<_> = (0..count).map(|id| at(id).into()).collect();
             let wire = Arc::<Wire>::default();
@@ -164,7 +167,7 @@ fn the_last_witness_is_back_within_seconds_of_a_move() {
 
 #[test]
 fn no_likely_step_of_the_clock_brings_a_ping_forward() {
-    let Committee { founding, keys } = Committee::of(4);
+    let TestCommittee { founding, keys } = TestCommittee::of(4);
     let (twins, _) = Twins::new(&founding, (0, &keys[0]), 1, Arc::<Wire>::default());
     let config = config(&founding, &keys[0], SocketAddr::from(([127, 0, 0, 1], 0)), twins);
     assert!(config.ping_frequency / 2 > Duration::from_hours(31 * 24));
@@ -180,7 +183,7 @@ enum Nobody {
 /// Witnesses behind relays that take `hop` each way.
 struct Town {
     context: deterministic::Context,
-    committee: Committee,
+    committee: TestCommittee,
     relays: Vec<Address>,
     outboxes: BTreeMap<usize, Arc<dyn Outbox>>,
     heard: Arc<Mutex<BTreeSet<(usize, usize)>>>,
@@ -240,11 +243,11 @@ impl Town {
         }
         let relays = (0..count).map(|id| relay_to(id).into()).collect();
         let (outboxes, heard) = Default::default();
-        Self { context, committee: Committee::of(count), relays, outboxes, heard }
+        Self { context, committee: TestCommittee::of(count), relays, outboxes, heard }
     }
 
     fn start(&mut self, id: usize, listen: SocketAddr) {
-        let Committee { founding, keys } = &self.committee;
+        let TestCommittee { founding, keys } = &self.committee;
         let own = self.context.child("witness").with_attribute("id", id);
         let ear = Arc::new(Ear(id, self.heard.clone()));
         let outbox = connect(own, founding, &keys[id], listen, &self.relays, ear);
@@ -305,7 +308,7 @@ fn a_twin_at_the_old_address_does_not_draw_messages_away_from_one_that_has_moved
         town.start(3, ELSEWHERE);
         town.context.sleep(Duration::from_secs(3)).await;
 
-        let (Committee { founding, keys }, twin) = (&town.committee, Arc::<Wire>::default());
+        let (TestCommittee { founding, keys }, twin) = (&town.committee, Arc::<Wire>::default());
         let own = town.context.child("twin");
         let _twin = connect(own, founding, &keys[3], home(3), &town.relays, twin.clone());
         town.context.sleep(Duration::from_secs(3)).await;

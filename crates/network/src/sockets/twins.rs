@@ -221,11 +221,11 @@ impl<U: Upgrader<PublicKey = PublicKey>> Upgrader for WithBeacons<U> {
 mod tests {
     use super::*;
     use crate::Inbox;
-    use hollowmere_protocol::testing::Committee;
+    use hollowmere_testing::TestCommittee;
 
     #[test]
     fn only_a_signed_and_recent_answer_from_another_process_proves_a_twin() {
-        let (Committee { founding, keys }, inbox) = (Committee::of(4), Inbox::new(4));
+        let (TestCommittee { founding, keys }, inbox) = (TestCommittee::of(4), Inbox::new(4));
         let process =
             |key, number| Twins::new(&founding, (0, key), number, Arc::new(inbox.clone())).0;
         let (first, second, forger) =

@@ -8,8 +8,9 @@
 use super::{Admission, Seen, Standing};
 use crate::engine::View;
 use hollowmere_network::time::Instant;
+use hollowmere_protocol::Founding;
 use hollowmere_protocol::Tick;
-use hollowmere_protocol::{Founding, testing::Committee};
+use hollowmere_testing::TestCommittee;
 use stateright::{Checker, Model, Property};
 use std::{collections::BTreeSet, sync::Arc};
 
@@ -250,7 +251,7 @@ impl Model for Rejoining {
 
 /// The properties for which the checker found an example: a breach, but for [`REJOINS`].
 fn found_with(rule: Rule) -> BTreeSet<&'static str> {
-    let model = Rejoining { founding: Committee::of(4).founding, rule };
+    let model = Rejoining { founding: TestCommittee::of(4).founding, rule };
     let checker = model.checker().spawn_bfs().join();
     println!("{} states", checker.unique_state_count());
     let found = checker.discoveries().into_iter().map(|(name, path)| {

@@ -132,11 +132,11 @@ impl Chain {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use hollowmere_protocol::testing::Committee;
+    use hollowmere_testing::TestCommittee;
 
     #[test]
     fn an_answer_that_comes_again_and_again_pushes_out_no_proposal() {
-        let founding = Committee::of(4).founding;
+        let founding = TestCommittee::of(4).founding;
         let cut = |closed| Cut { closed, ..Cut::first(&founding) };
         let mut chain = Chain::new(&founding);
         (20..24).for_each(|closed| chain.offer(1, cut(Tick(closed))));

@@ -9,7 +9,8 @@ use commonware_consensus::simplex::types::{Finalize, Notarize, Nullification, Nu
 use commonware_runtime::{Clock, Runner, Supervisor, deterministic};
 use commonware_utils::{Faults, N3f1, iter::NonEmpty};
 use hollowmere_network::{Deliver, Inbox, Outbox, To};
-use hollowmere_protocol::{Tick, testing::Committee};
+use hollowmere_protocol::Tick;
+use hollowmere_testing::TestCommittee;
 use std::sync::Mutex;
 use tokio::sync::mpsc::UnboundedReceiver;
 
@@ -25,7 +26,7 @@ impl Outbox for Sent {
 /// Witness 0's engine, with the test for its pacemaker and for its peers.
 struct Bench {
     context: deterministic::Context,
-    committee: Committee,
+    committee: TestCommittee,
     /// Of a quorum.
     schemes: Vec<Scheme>,
     engine: Engine,
@@ -37,7 +38,7 @@ struct Bench {
 
 impl Bench {
     async fn open(context: deterministic::Context, witness_count: usize) -> Self {
-        let committee = Committee::of(witness_count);
+        let committee = TestCommittee::of(witness_count);
         let Opened { log, entries, .. } =
             Log::open(context.child("log"), "lanes", 1 << 20, 1).await.unwrap();
         let (founding, journal) = (committee.founding.clone(), Journal::recover(log, &entries));
@@ -106,7 +107,7 @@ impl Bench {
 #[test]
 fn for_every_size_the_cheats_and_the_ghost_are_within_the_bound_and_a_quorum_is_the_foundings() {
     for witness_count in 4..=100 {
-        let Committee { founding, keys } = Committee::of(witness_count);
+        let TestCommittee { founding, keys } = TestCommittee::of(witness_count);
         let scheme = scheme(founding.committees.newest(), &keys[0]);
         let seat_count = scheme.participants().len();
         let faulty_seat_count = 3 * founding.faults_max() + 1;
@@ -140,7 +141,7 @@ fn for_every_size_a_running_engine_needs_exactly_a_quorum_of_real_signatures() {
 
 #[test]
 fn a_certificate_cannot_be_made_of_one_witnesss_further_seats_or_of_the_ghosts() {
-    let Committee { founding, keys } = Committee::of(4);
+    let TestCommittee { founding, keys } = TestCommittee::of(4);
     let schemes: Vec<_> =
         keys.iter().map(|key| scheme(founding.committees.newest(), key)).collect();
     let mut votes = Vec::new();

@@ -132,7 +132,8 @@ impl Claims {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use hollowmere_protocol::{Hash, testing::Committee};
+    use hollowmere_protocol::Hash;
+    use hollowmere_testing::TestCommittee;
 
     fn claim(height: u64, name: u8) -> Claim {
         Claim { head: Head { height, digest: Hash([name; 32]) }, is_first_hand: true, size_kib: 1 }
@@ -140,7 +141,7 @@ mod tests {
 
     #[test]
     fn a_liar_gets_one_first_hand_claim_at_each_height_and_only_its_last_report_is_kept() {
-        let mut claims = Claims::new(&Committee::of(4).founding);
+        let mut claims = Claims::new(&TestCommittee::of(4).founding);
         for name in 0..100 {
             let rivals = (0..1_000).flat_map(|height| [claim(height, name), claim(height, 255)]);
             claims.handle_report(1, rivals.collect(), Instant::default());
@@ -150,7 +151,7 @@ mod tests {
 
     #[test]
     fn a_quorum_dates_from_its_last_claim_and_lapses_with_any() {
-        let mut claims = Claims::new(&Committee::of(4).founding);
+        let mut claims = Claims::new(&TestCommittee::of(4).founding);
         let mut report = |from, report: &[Claim], ms| {
             claims.handle_report(from, report.to_vec(), Instant::from_ms(ms));
             claims.holders(&claim(1, 7).head).first_hand_quorum_at.map(Instant::as_ms)

@@ -78,14 +78,14 @@ pub fn braked(cap: u32, uncertified_work: usize) -> u32 {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use hollowmere_protocol::testing::Committee;
+    use hollowmere_testing::TestCommittee;
     use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
 
     #[test]
     fn no_third_raises_or_lowers_the_cap_or_starves_a_lane() {
         let mut rng = Xoshiro256PlusPlus::seed_from_u64(1);
         for count in [4, 5, 6, 13, 64] {
-            let founding = Committee::of(count).founding;
+            let founding = TestCommittee::of(count).founding;
             let (usual, allowed) = (founding.tick_work, founding.tick_work_range());
             for _ in 0..2_000 {
                 let (low, faults_max) = (rng.random_range(allowed.clone()), founding.faults_max());

@@ -52,7 +52,7 @@ pub fn tick_sealed_for(founding: &Founding, lead_ms: i64, sealed_at: UnixMs) -> 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use hollowmere_protocol::testing::Committee;
+    use hollowmere_testing::TestCommittee;
 
     #[test]
     fn the_closing_batch_leaves_one_lag_before_the_boundary_despite_one_stall() {
@@ -61,7 +61,7 @@ mod tests {
             .into_iter()
             .for_each(|lag| lags.record(UnixMs(5_000), UnixMs(5_000 + lag)));
         let lead = lags.lead_ms().unwrap().into();
-        let founding = Committee::of(4).founding;
+        let founding = TestCommittee::of(4).founding;
         let at = Instant::from_ms;
         let now = Now { instant: at(1_000), wall: UnixMs(7_000) };
         assert_eq!(next_seal(&founding, at(1_000), lead, now), (at(1_090), true));

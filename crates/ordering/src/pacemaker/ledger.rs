@@ -76,11 +76,11 @@ impl Ledger {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use hollowmere_protocol::testing::Committee;
+    use hollowmere_testing::TestCommittee;
 
     #[test]
     fn failed_terms_add_up_until_a_view_is_final() {
-        let founding = Committee::of(4).founding;
+        let founding = TestCommittee::of(4).founding;
         let mut ledger = Ledger::new(&founding, founding.committees.newest());
         let view = (0..12).fold(1, |view, _| next_term(View(view)).0);
         assert_eq!([1, view].map(|view| ledger.failed_terms(View(view))), [0, 12]);

@@ -16,7 +16,8 @@ use crate::{
     pace::Pace,
 };
 use hollowmere_network::time::Instant;
-use hollowmere_protocol::{Founding, Hash, WitnessId, testing::Committee};
+use hollowmere_protocol::{Founding, Hash, WitnessId};
+use hollowmere_testing::TestCommittee;
 use stateright::{Model, Property};
 use std::{
     collections::BTreeSet,
@@ -687,7 +688,7 @@ fn tell(Outcome(effect): &Outcome) -> Option<String> {
 /// The breaches that the checker found, and the longest that the last term took, in ms. That counts
 /// from when the first witness began it, or the tick fell due, until the first saw it over.
 fn check(setups: impl IntoIterator<Item = Setup>) -> (Vec<&'static str>, u64) {
-    let Committee { founding, keys } = Committee::of(4);
+    let TestCommittee { founding, keys } = TestCommittee::of(4);
     let tickets =
         (0..4).map(|view| Ticket::sign(founding.committees.newest(), &keys[0], View(view)));
     let mut tickets = Vec::from_iter(tickets.map(|ticket| (ticket.lot(), ticket)));

@@ -2,12 +2,12 @@
 
 use super::*;
 use crate::cuts::Cut;
-use hollowmere_protocol::testing::Committee;
+use hollowmere_testing::TestCommittee;
 
 const TERM_2: View = View(1_000_001);
 
 struct Story {
-    committee: Committee,
+    committee: TestCommittee,
     /// The line of leaders.
     line: Vec<WitnessId>,
     pacemaker: Pacemaker,
@@ -23,7 +23,7 @@ fn cut(tick: u8) -> Hash {
 impl Story {
     /// The first in line leads, and has made tick 1 final in view 4, at 900 ms.
     fn new() -> Self {
-        let committee = Committee::of(7);
+        let committee = TestCommittee::of(7);
         let founding = committee.founding.clone();
         let line = founding.leaders.clone();
         let votes = Votes::new(founding.committees.newest());

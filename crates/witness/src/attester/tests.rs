@@ -1,8 +1,8 @@
 use super::*;
-use hollowmere_protocol::testing::Committee;
+use hollowmere_testing::TestCommittee;
 
 struct Story {
-    committee: Committee,
+    committee: TestCommittee,
     attester: Attester,
     good: Header,
     bad: Header,
@@ -11,7 +11,7 @@ struct Story {
 
 /// Witness 0 of 64.
 fn story() -> Story {
-    let committee = Committee::of(64);
+    let committee = TestCommittee::of(64);
     let good = Header { tick: Tick(1), ..committee.founding.first_header() };
     let attester = Attester::new(committee.founding.clone(), 0, committee.keys[0].clone(), Tick(0));
     Story {

@@ -104,12 +104,12 @@ impl PeerReports {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use hollowmere_protocol::testing::Committee;
+    use hollowmere_testing::TestCommittee;
 
     #[test]
     fn a_lost_log_does_not_serve_on_the_word_of_one_cheat_and_one_stale_witness() {
         let serves = |is_log_whole, peer_count| {
-            let mut peers = PeerReports::new(Committee::of(4).founding, PeerTable::default());
+            let mut peers = PeerReports::new(TestCommittee::of(4).founding, PeerTable::default());
             let report = Reported { saved: Tick(5), is_reliable: true, ..Reported::default() };
             peers.reports.extend((1..=peer_count).map(|peer| (peer, report)));
             peers.poll_allowed(Tick(5), is_log_whole) == Readiness::Serving

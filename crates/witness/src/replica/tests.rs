@@ -9,8 +9,8 @@ use crate::{
 use hollowmere_network::PeerTable;
 use hollowmere_ordering::{self as ordering, ClosedCut, SeenVotes, Standing};
 use hollowmere_protocol::{Attestation, Certificate, Hash, Header, Inputs, WitnessId, encode};
-use hollowmere_state::{Execute, ExecuteError, MemoryDisk, Opened, Store, Threads};
-use hollowmere_testing::Town;
+use hollowmere_state::{Execute, ExecuteError, Opened, Store, Threads};
+use hollowmere_testing::{MemoryDisk, Town};
 
 const NONCE: u64 = 7;
 
@@ -43,7 +43,7 @@ impl Story {
     fn follower() -> Self {
         let (params, disk) = (Town::params(20, 0), Arc::new(MemoryDisk::default()));
         let roots = hollowmere_testing::found(&params, Some(disk.clone()), &Threads::ONE).unwrap();
-        let founding = hollowmere_protocol::testing::Committee::new(4, 0, params, roots).founding;
+        let founding = hollowmere_testing::TestCommittee::new(4, 0, params, roots).founding;
         let Opened::Whole(snapshot) = Store::open(disk, &founding, &Threads::ONE).unwrap().1 else {
             panic!("the first state loads");
         };

@@ -314,8 +314,8 @@ fn choose<'a>(offers: impl Iterator<Item = &'a [Tick]>, wanted: Wanted) -> Optio
 #[cfg(test)]
 mod tests {
     use super::*;
-    use hollowmere_protocol::{encode, testing::Committee};
-    use hollowmere_state::MemoryDisk;
+    use hollowmere_protocol::encode;
+    use hollowmere_testing::{MemoryDisk, TestCommittee};
 
     #[test]
     fn a_minority_can_lure_neither_to_an_old_tick_nor_to_an_invented_one() {
@@ -335,7 +335,7 @@ mod tests {
 
     #[test]
     fn a_round_ends_at_once_when_second_offers_leave_its_snapshot_no_holder() {
-        let (founding, at) = (Committee::of(4).founding, Instant::from_ms);
+        let (founding, at) = (TestCommittee::of(4).founding, Instant::from_ms);
         let disk = Arc::new(MemoryDisk::default());
         let store = Arc::new(Store::open(disk, &founding, &Threads::ONE).unwrap().0);
         let (local, peers) =

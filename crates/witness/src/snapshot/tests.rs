@@ -5,8 +5,8 @@ mod cheats;
 use super::*;
 use commonware_runtime::{Runner, Supervisor, deterministic};
 use hollowmere_protocol::Tick;
-use hollowmere_state::{Disk, Execute, ExecuteError, MemoryDisk, Opened, catch_up::Answer};
-use hollowmere_testing::{Random, Town, first_world};
+use hollowmere_state::{Disk, Execute, ExecuteError, Opened, catch_up::Answer};
+use hollowmere_testing::{MemoryDisk, Random, Town, first_world};
 use std::{pin::pin, time::SystemTime};
 
 type Context = deterministic::Context;

@@ -1,18 +1,18 @@
 //! A committee whose keys anyone can derive, for tests and trials.
 
-use crate::{
-    Attestation, Certificate, Certified, Domain, Founding, FoundingRecord, Hash, Header, Roots,
-    SceneDelta, SightKey, Signers, WitnessId, WorldParams,
+use hollowmere_protocol::{
+    Attestation, Certificate, Certified, Domain, Founding, FoundingRecord, Header, Roots, Signers,
+    WitnessId, WorldParams,
     keys::{BlsSignature, WitnessKey},
 };
-use std::{collections::BTreeMap, sync::Arc};
+use std::sync::Arc;
 
-pub struct Committee {
+pub struct TestCommittee {
     pub founding: Arc<Founding>,
     pub keys: Vec<WitnessKey>,
 }
 
-impl Committee {
+impl TestCommittee {
     /// Witnesses of a world with nothing in it.
     pub fn of(witness_count: usize) -> Self {
         let world = WorldParams {
@@ -65,27 +65,4 @@ impl Committee {
         let certificate = self.certificate(header, 0..self.founding.quorum);
         certificate.verify(&self.founding).expect("a quorum signed")
     }
-}
-
-/// A scene's hash as `docs/protocol.md` defines it, with nothing incremental about it.
-pub fn plain_scene_hash(sights: &BTreeMap<SightKey, Vec<u8>>) -> Hash {
-    fn node(sights: Vec<(SightKey, &Vec<u8>)>, depth: u32) -> (Hash, [u32; 2]) {
-        let count = sights.iter().filter(|(key, _)| key.part() == 0).count() as u32;
-        let bytes = SceneDelta::new(sights.iter().copied()).0;
-        let size = [count, bytes.len() as u32];
-        if bytes.is_empty() {
-            return (Hash::EMPTY, size);
-        }
-        if bytes.len() <= 4096 || depth == 24 {
-            return (Domain::SIGHTS.hash(&bytes), size);
-        }
-        let (left, right) = sights.into_iter().partition(|(key, _)| key.entity() >> depth & 1 == 0);
-        (Domain::SPLIT.hash_encoded(&(node(left, depth + 1), node(right, depth + 1))), size)
-    }
-    if sights.is_empty() {
-        return Hash::EMPTY;
-    }
-    let all = sights.iter().map(|(&key, sight)| (key, sight));
-    let (citizens, fixtures) = all.partition(|(key, _)| key.part() < 128);
-    Domain::SCENE.hash_encoded(&(node(citizens, 0).0, node(fixtures, 0).0))
 }
