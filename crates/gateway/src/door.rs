@@ -14,7 +14,7 @@ use crate::{
     joins::{Join, Joins},
     source::current,
 };
-use hollowmere_network::{Budget, time::Instant};
+use hollowmere_host::{Budget, time::Instant};
 use hollowmere_protocol::{
     Action, ActionError, ActionId, CheckedAction, EntityId, Founding,
     account::{self, ALLOWANCE_BURST, ALLOWANCE_PER_TICK, AccountVerb},

@@ -10,7 +10,7 @@
 //! much of it as the site has used lately, up to one tick's worth, so coming first wins nothing.
 
 use crate::Origin;
-use hollowmere_network::{Budget, time::Instant};
+use hollowmere_host::{Budget, time::Instant};
 use hollowmere_protocol::{Action, ActionId, Founding, Tick, api::Reason};
 use std::{
     collections::{BTreeMap, BTreeSet},

@@ -4,7 +4,7 @@
 //! networks, then addresses, then connections, and that protects players from each other. So an
 //! address that is over a rate is slowed down and never refused: it may be 200 people's.
 
-use hollowmere_network::Budget;
+use hollowmere_host::Budget;
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 

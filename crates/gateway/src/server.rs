@@ -11,7 +11,7 @@ use crate::{
     socket::UNSENT_BYTES_MAX,
 };
 use axum::{Router, extract::Request};
-use hollowmere_network::{Budget, watch};
+use hollowmere_host::{Budget, watch};
 use hollowmere_protocol::{
     Action, Tick,
     api::{Goodbye, Reason},

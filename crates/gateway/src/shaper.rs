@@ -7,7 +7,7 @@
 //! hang up, at no cost, but to take from the streams' half it has to stay and read.
 
 use crate::{Fair, clock::now, occupancy::Visitor};
-use hollowmere_network::{Budget, time::Instant};
+use hollowmere_host::{Budget, time::Instant};
 use parking_lot::Mutex;
 use std::collections::{BTreeSet, HashMap};
 use tokio::{

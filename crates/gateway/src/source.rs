@@ -3,7 +3,8 @@
 use bytes::Bytes;
 use futures::future::BoxFuture;
 pub use hollowmere_history::TickReceipts;
-use hollowmere_network::{Topic, watch};
+use hollowmere_host::watch;
+use hollowmere_network::Topic;
 use hollowmere_protocol::{CheckedAction, Founding, Tick, api::Reason};
 use hollowmere_witness::Handle;
 pub use hollowmere_witness::{Recent, SavedTick, Status, Upcoming};

@@ -13,7 +13,7 @@ use futures::{
     FutureExt,
     future::{BoxFuture, OptionFuture},
 };
-use hollowmere_network::Budget;
+use hollowmere_host::Budget;
 use hollowmere_protocol::{
     ActionId, Tick,
     api::{Goodbye, Reason, Refusal, Reply},

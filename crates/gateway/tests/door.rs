@@ -3,7 +3,7 @@
 mod stage;
 
 use hollowmere_gateway::{Door, Limits, Recent, Refusals, Sender};
-use hollowmere_network::time::Instant;
+use hollowmere_host::time::Instant;
 use hollowmere_protocol::{
     Action, ActionId, EntityId, Tick, account::AccountVerb, api::Reason, keys::SecretKey,
 };

@@ -9,7 +9,7 @@ pub mod wal;
 pub mod watch;
 
 pub use budget::Budget;
-pub use tasks::{Tasks, or_never};
+pub use tasks::{Tasks, blocking, or_never};
 
 use commonware_runtime::{Clock, Metrics, Spawner, Storage};
 use time::WallClock;

@@ -1,7 +1,7 @@
 //! The runtime behind a trait object, so that those who hold it need no type parameter.
 
 use crate::time::{self, Instant};
-use commonware_runtime::{Clock, Spawner};
+use commonware_runtime::{Clock, Handle, Spawner};
 use futures::future::{BoxFuture, FutureExt};
 use std::{io, sync::Arc, time::Duration};
 use tokio::sync::oneshot;
@@ -98,6 +98,14 @@ impl Tasks {
     pub async fn compute<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
         or_never(self.blocking(work).map(Result::ok)).await
     }
+}
+
+/// Like [`Tasks::blocking`], for a caller that holds the runtime's context itself.
+pub fn blocking<E: Spawner, T: Send + 'static, F: FnOnce() -> T + Send + 'static>(
+    context: &E,
+    work: F,
+) -> Handle<T> {
+    context.child("work").shared(true).spawn(|_| async { work() })
 }
 
 /// For an arm of `select!` that may have nothing to wait for: `None` never resolves.

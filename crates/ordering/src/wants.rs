@@ -3,7 +3,7 @@
 //! Whoever needs one says so again and again while it does. A want that nobody repeats lapses.
 
 use crate::{lanes::Head, message::Wanted};
-use hollowmere_network::time::Instant;
+use hollowmere_host::time::Instant;
 use hollowmere_protocol::{Hash, WitnessId};
 use rand::Rng;
 use std::{

@@ -5,7 +5,7 @@ pub mod port;
 pub mod town;
 
 use hollowmere_gateway::{Door, Recent, SavedTick, Sender, TickReceipts, Upcoming};
-use hollowmere_network::time::Instant;
+use hollowmere_host::time::Instant;
 use hollowmere_protocol::{
     Action, Certified, CheckedAction, EntityId, Founding, Inputs, Tick, WorldParams, api::Reason,
     encode, keys::SecretKey,

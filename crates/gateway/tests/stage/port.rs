@@ -7,7 +7,8 @@ use hollowmere_client::Socket;
 use hollowmere_gateway::{
     Config, Gateway, Limits, Recent, Serving, Source, Status, TickReceipts, Upcoming,
 };
-use hollowmere_network::{Topic, watch};
+use hollowmere_host::watch;
+use hollowmere_network::Topic;
 use hollowmere_protocol::{
     Action, CheckedAction, Founding, Tick,
     api::{self, Follow, Hello, Reason, Reply, Request, Resume},

@@ -8,7 +8,8 @@ use futures::{
     FutureExt,
     future::{LocalBoxFuture, pending},
 };
-use hollowmere_network::{Inbox, time::Monotonic};
+use hollowmere_host::time::Monotonic;
+use hollowmere_network::Inbox;
 use hollowmere_witness::{self as witness, Handle, Role};
 
 use crate::{

@@ -11,7 +11,7 @@ use std::{
     process::Command,
 };
 
-use hollowmere_network::watch;
+use hollowmere_host::watch;
 use hollowmere_witness::{Phase, Status};
 
 use super::{Node, folder::files_under};

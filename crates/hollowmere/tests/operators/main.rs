@@ -11,7 +11,7 @@ use std::{fs, path::Path, sync::Arc};
 use futures::future::join_all;
 use guide::{Person, patiently, step, until};
 use hollowmere::files::read_founding;
-use hollowmere_network::watch;
+use hollowmere_host::watch;
 use hollowmere_protocol::{
     Founding, Tick,
     account::{AccountOutcome, AccountVerb},

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use hollowmere_client::{Config, Event, Fate, Follow, Player};
-use hollowmere_network::watch;
+use hollowmere_host::watch;
 use hollowmere_protocol::{EntityId, Founding, Tick, account::AccountVerb, keys::SecretKey};
 use hollowmere_rules::{Failure, Outcome, Recipe, Verb};
 

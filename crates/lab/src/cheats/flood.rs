@@ -7,7 +7,8 @@ use bytes::Bytes;
 use commonware_codec::Encode;
 use commonware_consensus::simplex::types::Nullify;
 use commonware_runtime::Clock;
-use hollowmere_network::{Channel, To, Topic, time::UnixMs};
+use hollowmere_host::time::UnixMs;
+use hollowmere_network::{Channel, To, Topic};
 use hollowmere_ordering::{
     engine::{self, Digest, Vote},
     lanes::{Batch, BatchBody, Claim, Demand, Head},

@@ -3,7 +3,8 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use commonware_runtime::Clock;
-use hollowmere_network::{Channel, To, time::UnixMs};
+use hollowmere_host::time::UnixMs;
+use hollowmere_network::{Channel, To};
 use hollowmere_ordering::{
     lanes::{Batch, BatchBody, Claim, Demand, Head},
     message::Message,

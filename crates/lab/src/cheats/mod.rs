@@ -39,7 +39,8 @@ use bytes::Bytes;
 use commonware_runtime::{Clock, Spawner};
 use futures::channel::mpsc;
 use hollowmere_gateway::Source;
-use hollowmere_network::{Channel, Deliver, Inbox, Outbox, time::WallClock};
+use hollowmere_host::time::WallClock;
+use hollowmere_network::{Channel, Deliver, Inbox, Outbox};
 use hollowmere_ordering::{
     engine::{self, Scheme},
     lanes::Batch,

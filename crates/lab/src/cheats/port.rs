@@ -7,7 +7,8 @@ use commonware_macros::select;
 use commonware_runtime::{Clock, Spawner};
 use futures::future::{BoxFuture, OptionFuture};
 use hollowmere_gateway::{Recent, SavedTick, Source, Status, TickReceipts};
-use hollowmere_network::{Topic, watch};
+use hollowmere_host::watch;
+use hollowmere_network::Topic;
 use hollowmere_protocol::{
     CheckedAction, Founding, Hash, Receipt, Receipts, Tick, api::Reason, keys::PublicKey,
 };

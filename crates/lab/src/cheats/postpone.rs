@@ -5,7 +5,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use commonware_runtime::Clock;
 use futures::{StreamExt, channel::mpsc};
-use hollowmere_network::{Channel, Deliver, To, time::WallClock};
+use hollowmere_host::time::WallClock;
+use hollowmere_network::{Channel, Deliver, To};
 use hollowmere_protocol::{Tick, WitnessId};
 
 use super::Cheater;

@@ -17,7 +17,7 @@ use commonware_runtime::{
     signal::Signal,
     telemetry::metrics::{Metric, Registered},
 };
-use hollowmere_network::time::{UnixMs, WallClock};
+use hollowmere_host::time::{UnixMs, WallClock};
 use rand::{TryCryptoRng, TryRng};
 
 use super::{Faults, unsynced::FileName};

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use hollowmere_network::time::WallClock;
+use hollowmere_host::time::WallClock;
 use hollowmere_protocol::Hash;
 use hollowmere_witness::{Handle, Phase};
 

@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use hollowmere_gateway::Source;
-use hollowmere_network::Runtime;
+use hollowmere_host::Runtime;
 use hollowmere_witness::{Config, Handle, Role};
 
 use super::{

@@ -4,7 +4,8 @@ use bytes::Bytes;
 use commonware_runtime::{
     Blob, Clock, ReadOptions, Runner, Storage, Supervisor, WriteOptions, deterministic, tokio,
 };
-use hollowmere_network::{Channel, Deliver, Outbox, To, time};
+use hollowmere_host::time;
+use hollowmere_network::{Channel, Deliver, Outbox, To};
 use hollowmere_state::{Disk, Folder};
 
 use super::*;

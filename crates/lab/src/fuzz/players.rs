@@ -6,7 +6,7 @@ use super::{
 };
 use hollowmere_client::{CertificateCache, Client, Command, Config, Event, Now, Seen};
 use hollowmere_gateway::{Door, Limits, Next, Sender, Session};
-use hollowmere_network::time::Instant;
+use hollowmere_host::time::Instant;
 use hollowmere_protocol::{
     Action, ActionBody, Area, Certificate, EntityProof, Fate, FateProof, PageProof, SceneDelta,
     SceneProof, Tick, TickRecord,

@@ -7,7 +7,8 @@ use super::{
 use commonware_runtime::{Clock, Runner, Supervisor, deterministic};
 use futures::{FutureExt, TryStreamExt, executor::block_on};
 use hollowmere_history::{Archive, Config, History};
-use hollowmere_network::{Peers, time::Instant};
+use hollowmere_host::time::Instant;
+use hollowmere_network::Peers;
 use hollowmere_protocol::{Domain, Tick, TickRecord, decode, encode};
 use hollowmere_state::{Disk, Opened, Snapshot, Store, Threads, World, catch_up::Shelf};
 use hollowmere_testing::MemoryDisk;

@@ -15,7 +15,7 @@ use bytes::Bytes;
 use commonware_macros::select;
 use commonware_runtime::{Clock, Spawner, Supervisor};
 use hollowmere_gateway::{Door, Limits, Next, Reading, Sender, Session, Source};
-use hollowmere_network::time::instant;
+use hollowmere_host::time::instant;
 use hollowmere_protocol::{
     api::{Goodbye, HEARTBEAT_MS, Refusal, Reply},
     encode,

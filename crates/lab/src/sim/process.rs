@@ -21,7 +21,7 @@ use commonware_runtime::{
     signal::Signal,
     telemetry::metrics::{Metric, Registered},
 };
-use hollowmere_network::time::{UnixMs, WallClock};
+use hollowmere_host::time::{UnixMs, WallClock};
 use hollowmere_state::Disk;
 use parking_lot::Mutex;
 use rand::{RngExt, SeedableRng, TryCryptoRng, TryRng, rngs::Xoshiro256PlusPlus};

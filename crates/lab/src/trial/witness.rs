@@ -15,7 +15,8 @@ use anyhow::{Context, Result, bail};
 use commonware_runtime::{Runner, Spawner, Supervisor};
 use hollowmere::node::{self, Identity, Node, addresses::Address, key_file};
 use hollowmere_gateway::Limits;
-use hollowmere_network::{Inbox, time::Monotonic};
+use hollowmere_host::time::Monotonic;
+use hollowmere_network::Inbox;
 
 use hollowmere_witness::{Handle, Role};
 use rustix::process::{Signal, getpid, kill_process};

@@ -7,7 +7,7 @@
 
 use super::{Admission, Seen, Standing};
 use crate::engine::View;
-use hollowmere_network::time::Instant;
+use hollowmere_host::time::Instant;
 use hollowmere_protocol::Founding;
 use hollowmere_protocol::Tick;
 use hollowmere_testing::TestCommittee;

@@ -10,7 +10,7 @@ use crate::{
     testing::Scene,
     wants::{Name, Wants},
 };
-use hollowmere_network::time::Instant;
+use hollowmere_host::time::Instant;
 use hollowmere_protocol::{Action, WitnessId};
 use rand::{SeedableRng, rngs::Xoshiro256PlusPlus, seq::SliceRandom};
 use std::{collections::VecDeque, sync::Arc};

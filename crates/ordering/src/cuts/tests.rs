@@ -1,6 +1,6 @@
 use super::*;
 use crate::{lanes::Claim, pace::Pace, testing::Scene};
-use hollowmere_network::time::{Now, UnixMs};
+use hollowmere_host::time::{Now, UnixMs};
 use hollowmere_protocol::WitnessId;
 
 /// Both clocks show the time since the founding.

@@ -9,7 +9,7 @@ use crate::{
     message::Wanted,
     pace::Pace,
 };
-use hollowmere_network::time::{Instant, Now, UnixMs};
+use hollowmere_host::time::{Instant, Now, UnixMs};
 use hollowmere_protocol::{Founding, Tick, WitnessId};
 use std::{collections::VecDeque, sync::Arc};
 

@@ -9,12 +9,12 @@
 //! which earlier ones are needed and which were synced, so a start can tell a lost vote from a write
 //! that a power cut tore. What it cannot tell from a power cut is the loss of the log's very end.
 
-use crate::log::{Log, Segment};
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use commonware_runtime::{
     Blob, BlobVersion, BufMut, Error, Handle, IoBufMut, IoBufs, IoBufsMut, ReadOptions, Storage,
     WriteOptions,
 };
+use hollowmere_host::wal::{Log, Segment};
 use hollowmere_protocol::{decode, encode};
 use std::{
     collections::BTreeMap,
@@ -294,8 +294,8 @@ impl Blob for File {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::log::Opened;
     use commonware_runtime::{Runner, Supervisor, deterministic};
+    use hollowmere_host::wal::Opened;
 
     type Entries = Vec<(Segment, bytes::Bytes)>;
 

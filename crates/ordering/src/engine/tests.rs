@@ -1,13 +1,11 @@
 //! What we assume of the library. If an upgrade fails one of these, read it again before going on.
 
 use super::*;
-use crate::{
-    cuts::Cut,
-    log::{Log, Opened},
-};
+use crate::cuts::Cut;
 use commonware_consensus::simplex::types::{Finalize, Notarize, Nullification, Nullify};
 use commonware_runtime::{Clock, Runner, Supervisor, deterministic};
 use commonware_utils::{Faults, N3f1, iter::NonEmpty};
+use hollowmere_host::wal::{Log, Opened};
 use hollowmere_network::{Deliver, Inbox, Outbox, To};
 use hollowmere_protocol::Tick;
 use hollowmere_testing::TestCommittee;

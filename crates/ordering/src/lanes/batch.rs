@@ -3,7 +3,7 @@
 use super::Demand;
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use bytes::Bytes;
-use hollowmere_network::time::UnixMs;
+use hollowmere_host::time::UnixMs;
 use hollowmere_protocol::{
     Action, Committee, Domain, Founding, Hash, WitnessId, decode, encode,
     keys::{Namespace, SecretKey, Signature, Signed},

@@ -3,7 +3,7 @@
 use super::Batch;
 use commonware_runtime::Handle;
 use futures::{StreamExt, stream::FuturesOrdered};
-use hollowmere_network::{Runtime, time::Instant};
+use hollowmere_host::{Runtime, time::Instant};
 use hollowmere_protocol::{Committee, Founding, WitnessId, keys};
 use rand::CryptoRng;
 use std::{collections::VecDeque, sync::Arc, time::Duration};

@@ -9,7 +9,7 @@
 use super::{BATCHES_MAX, Batch, Head};
 use crate::witness_set::WitnessSet;
 use borsh::{BorshDeserializeBounded, BorshSerialize};
-use hollowmere_network::time::Instant;
+use hollowmere_host::time::Instant;
 use hollowmere_protocol::{Founding, WitnessId};
 use std::collections::BTreeMap;
 

@@ -1,8 +1,8 @@
 //! What this witness holds of one lane, and what its peers say that they hold.
 
 use super::{BACKLOG_SHARES, BATCHES_MAX, Batch, Claim, Claims, Head, Lags, shares::even_share};
-use crate::{log::Segment, witness_set::WitnessSet};
-use hollowmere_network::{Budget, time::Instant};
+use crate::witness_set::WitnessSet;
+use hollowmere_host::{Budget, time::Instant, wal::Segment};
 use hollowmere_protocol::{Founding, Tick, WitnessId};
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},

@@ -5,7 +5,7 @@ use super::{
     BACKLOG_SHARES, BATCHES_MAX, Batch, BatchBody, Demand, Head, door::DoorRoom, shares::even_share,
 };
 use crate::cuts::Cut;
-use hollowmere_network::time::UnixMs;
+use hollowmere_host::time::UnixMs;
 use hollowmere_protocol::{
     Action, Founding, Tick, WitnessId,
     keys::{Namespace, SecretKey},

@@ -4,7 +4,7 @@
 //! The leader times each lane's closing batches, from the owner's clock at sealing to its own
 //! clock once checked, and tells the lane. So the advice covers distance, load and clock error alike.
 
-use hollowmere_network::time::{Instant, Now, UnixMs};
+use hollowmere_host::time::{Instant, Now, UnixMs};
 use hollowmere_protocol::{Founding, Tick};
 use std::{collections::VecDeque, time::Duration};
 

@@ -16,7 +16,7 @@ use crate::{
     pace::Pace,
 };
 use borsh::{BorshDeserializeBounded, BorshSerialize};
-use hollowmere_network::time::Instant;
+use hollowmere_host::time::Instant;
 use hollowmere_protocol::{
     Committee, Domain, Hash, WitnessId,
     keys::{BlsSignature, Namespace, WitnessKey},

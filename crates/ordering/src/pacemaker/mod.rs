@@ -29,7 +29,7 @@ use crate::{
     pace::Pace,
 };
 use draw::{Draw, Entries, Succession};
-use hollowmere_network::time::Instant;
+use hollowmere_host::time::Instant;
 use hollowmere_protocol::{Committee, Founding, Hash, WitnessId};
 use ledger::Ledger;
 use std::{

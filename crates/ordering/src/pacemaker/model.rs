@@ -15,7 +15,7 @@ use crate::{
     exploring::{Outcomes, Shared, combine, explore},
     pace::Pace,
 };
-use hollowmere_network::time::Instant;
+use hollowmere_host::time::Instant;
 use hollowmere_protocol::{Founding, Hash, WitnessId};
 use hollowmere_testing::TestCommittee;
 use stateright::{Model, Property};

@@ -19,10 +19,9 @@ use crate::{
     snapshot::Snapshots,
 };
 use commonware_macros::select;
-use commonware_runtime::Handle;
 use events::{Event, Events};
 use hollowmere_history::History;
-use hollowmere_host::{Runtime, time, watch};
+use hollowmere_host::{Runtime, blocking, time, watch};
 use hollowmere_network::Peers;
 use hollowmere_ordering::{self as ordering, Door, Progress};
 use hollowmere_state::{Opened, Snapshot, Store};
@@ -261,12 +260,4 @@ impl<E: Runtime> Driver<E> {
             }
         }));
     }
-}
-
-/// Starts at once, on a thread that may block.
-fn blocking<E: Runtime, T: Send + 'static, F: FnOnce() -> T + Send + 'static>(
-    context: &E,
-    work: F,
-) -> Handle<T> {
-    context.child("work").shared(true).spawn(|_| async { work() })
 }
