@@ -8,18 +8,18 @@ The rule is `crates/ordering/src/admission.rs`, and whether a log is whole is de
 
 ## Why the nonce is enough
 
-Say the cut that holds the nonce is final in view *v*. The earlier life ended before the nonce was drawn, so in which views can it have voted?
+Say the cut that holds the nonce is final in view *v*. The earlier process ended before the nonce was drawn, so in which views can it have voted?
 
 - To enter a view after *v* it needed a notarization of *v* or later, or a nullification in *v*'s term.
 - No nullification at or below *v* can exist in that term beside *v*'s finalization, and a later one needs honest voters who are beyond *v* already.
 - The only notarization of *v* is for a cut that did not exist yet.
-- The engine lets a voter notarize one view ahead, on the strength of its own vote. So under a leader that equivocated, the earlier life can have voted for another
+- The engine lets a voter notarize one view ahead, on the strength of its own vote. So under a leader that equivocated, the earlier process can have voted for another
   cut in *v*, and then in *v* + 1. A notarization of *v* + 1 would have taken 22 honest voters who did the same, and then the nonce's cut would lack its quorum in *v*.
 
 So it voted in no view after *v* + 1. The engine is started from a finalization of *v* + 1 or later, and never votes at or below its floor. This rests on two settings
 of the engine: one optimistic view, and no pipelined handoff. Each would add a view.
 
-The earlier life attested only ticks whose inputs were final, so none that closed after that cut. A witness with a lost log also waits until those are certified.
+The earlier process attested only ticks whose inputs were final, so none that closed after that cut. A witness with a lost log also waits until those are certified.
 Its floor is then synced into the journal, and only after that does the log count as whole again.
 
 Until then no engine runs at all. The witness checks finalizations itself, executes, and serves players. (The first plan was to run the engine as a verifier and
@@ -76,7 +76,7 @@ A report now counts for serving players only once its sender is back at the last
 ## The model check
 
 `admission/model.rs` runs the shipped `Admission` under Stateright: four witnesses, a cheat who signs everything and leads every view, one lost log, three views, and votes that arrive at any time
-or never. In 343,896 states the later life never votes in a view of the earlier one, never attests a tick that it may have, and nothing forks. With either of the first two mistakes put back
+or never. In 343,896 states the later process never votes in a view of the earlier one, never attests a tick that it may have, and nothing forks. With either of the first two mistakes put back
 it finds a fork in 8 steps, and with a floor of *v* it finds the second vote in *v* + 1. The four checks take 2 s together. Terms, the journal and a second loss are not in the model.
 
 ## Two processes on one key

@@ -72,7 +72,7 @@ pub struct Crash {
 /// What was seen inside the witnesses. Of a trial's, only their logs tell.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Inside {
-    /// A witness survives a panic by starting again from its disk, so no other record shows it.
+    /// A world outlives a witness that panics, so no other record need show it.
     /// A process that ended by itself is listed here too.
     pub panics: Vec<String>,
     /// Whether the world stood still after the last act, a loss of power everywhere at once.

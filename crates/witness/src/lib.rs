@@ -20,7 +20,7 @@ mod status;
 pub use handle::{Handle, Recent, SavedTick, Upcoming};
 pub use hollowmere_ordering::Work;
 pub use hollowmere_ordering::{Busy, Door, found_log};
-pub use status::{PeerStatus, Phase, Stages, Status};
+pub use status::{PeerStatus, PhaseLabel, Stages, Status};
 
 use driver::Shared;
 use hollowmere_game::Game;
@@ -142,13 +142,13 @@ async fn supervise(context: impl Runtime, config: Config, peers: Peers, shared: 
         shared.stores.send_replace(None);
         if !error.is_from_the_disk() {
             tracing::error!(%error, "this witness has a bug, and stops signing");
-            let phase = Phase::Stopped(error.to_string());
+            let phase = PhaseLabel::Stopped(error.to_string());
             shared.status.send_modify(|status| status.phase = phase);
             return std::future::pending().await;
         }
         tracing::error!(%error, "starting again from the disk");
         shared.status.send_modify(|status| {
-            status.phase = Phase::Opening;
+            status.phase = PhaseLabel::Opening;
             status.start = None;
             status.forgetful.clear();
             status.has_consent = false;

@@ -10,7 +10,7 @@ const CLOCK_ERROR_MS_MAX: u64 = 250;
 pub struct Status {
     /// `None` for a follower.
     pub witness: Option<WitnessId>,
-    pub phase: Phase,
+    pub phase: PhaseLabel,
     pub leader: Option<WitnessId>,
     pub ordered: Tick,
     pub executed: Tick,
@@ -51,16 +51,17 @@ impl Status {
     }
 }
 
+/// The one word that tells an operator most. Nothing in the witness depends on it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
-pub enum Phase {
+pub enum PhaseLabel {
     #[default]
     Opening,
     Downloading,
     CatchingUp,
     /// Caught up, and making sure that it forgot no vote.
     Joining,
-    /// Its log is lost and the world is halted: see [`Status::forgetful`].
+    /// The log is lost and the world is halted: see [`Status::forgetful`].
     Forgot,
     /// Another process uses its key.
     Twin,
@@ -70,7 +71,7 @@ pub enum Phase {
     /// A quorum is there, but no state hash has a quorum of previews.
     SplitVote,
     Diverged,
-    /// It cannot go on: this build lacks the next tick's rules, or it has seen a fork.
+    /// This build lacks the next tick's rules, has seen a fork, or has a bug.
     Stopped(String),
 }
 

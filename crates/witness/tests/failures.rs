@@ -8,7 +8,7 @@ use hollowmere_network::{Channel, Inbox, Outbox, To};
 use hollowmere_rules::Hollowmere;
 use hollowmere_state::Threads;
 use hollowmere_testing::{MemoryDisk, TestCommittee, Town};
-use hollowmere_witness::{Config, Phase, Role};
+use hollowmere_witness::{Config, PhaseLabel, Role};
 use std::{
     sync::{
         Arc,
@@ -60,11 +60,11 @@ fn a_witness_stops_for_good_if_ordering_panics_while_its_loop_is_at_work() {
         runtime::Runner::new(settings.with_catch_panics(true)).start(|context| async move {
             let mut status =
                 hollowmere_witness::start(Monotonic(context.child("node")), config).watch_status();
-            status.wait_for(|status| matches!(status.phase, Phase::Stopped(_))).await.unwrap();
+            status.wait_for(|status| matches!(status.phase, PhaseLabel::Stopped(_))).await.unwrap();
             // A restart would come after one second.
             context.sleep(Duration::from_secs(2)).await;
             let status = status.borrow();
-            assert!(matches!(status.phase, Phase::Stopped(_)) && status.restarts == 0);
+            assert!(matches!(status.phase, PhaseLabel::Stopped(_)) && status.restarts == 0);
         });
         sender.send(())
     });

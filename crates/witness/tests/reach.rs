@@ -12,7 +12,7 @@ use hollowmere_rules::Hollowmere;
 use hollowmere_state::Threads;
 use hollowmere_testing::{MemoryDisk, TestCommittee, Town};
 use hollowmere_witness::{
-    Config, Phase, Role,
+    Config, PhaseLabel, Role,
     message::{Message, Report},
 };
 use std::{
@@ -67,7 +67,7 @@ fn conduct_with(claimant_count: WitnessId) -> Conduct {
         for round in 1..=60 {
             context.sleep(Duration::from_millis(500)).await;
             let status = witness.status();
-            downloads |= status.phase == Phase::Downloading;
+            downloads |= status.phase == PhaseLabel::Downloading;
             for peer in 1..4 {
                 let report = if round > 2 && peer <= claimant_count { &claim } else { &no_claim };
                 inbox.deliver(peer, Channel::Attestations, encode(report).into());

@@ -19,7 +19,7 @@ use axum::{
     routing::{get, post},
 };
 use hollowmere_gateway::{Gateway, refuse_query};
-use hollowmere_witness::{Handle, Phase, Stages};
+use hollowmere_witness::{Handle, PhaseLabel, Stages};
 use serde_json::{Value, json};
 
 use crate::node::config::Config;
@@ -91,7 +91,7 @@ impl Admin {
         }
     }
 
-    fn verdict(&self, is_good: fn(&Phase) -> bool) -> (StatusCode, Json<Value>) {
+    fn verdict(&self, is_good: fn(&PhaseLabel) -> bool) -> (StatusCode, Json<Value>) {
         let status = self.handle.status();
         let (phase, meaning) = explain(&status.phase);
         let code =
@@ -101,11 +101,11 @@ impl Admin {
 }
 
 /// False only when waiting will not help, and a person must act.
-fn is_healthy(phase: &Phase) -> bool {
-    !matches!(phase, Phase::Twin | Phase::SplitVote | Phase::Stopped(_))
+fn is_healthy(phase: &PhaseLabel) -> bool {
+    !matches!(phase, PhaseLabel::Twin | PhaseLabel::SplitVote | PhaseLabel::Stopped(_))
 }
 
 /// Whether it does its whole job now. A rolling restart waits for this before it goes on.
-fn is_ready(phase: &Phase) -> bool {
-    matches!(phase, Phase::Signing | Phase::Following)
+fn is_ready(phase: &PhaseLabel) -> bool {
+    matches!(phase, PhaseLabel::Signing | PhaseLabel::Following)
 }

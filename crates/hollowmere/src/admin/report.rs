@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use hollowmere_client::now_ms;
 use hollowmere_protocol::{Hash, Tick};
 use hollowmere_state::amendment::{Amendment, SCHEDULE_ID, Schedule, Vote, voter_id};
-use hollowmere_witness::{PeerStatus, Phase, Stages, Status};
+use hollowmere_witness::{PeerStatus, PhaseLabel, Stages, Status};
 use serde::{Deserialize, Serialize};
 
 use super::Admin;
@@ -102,44 +102,46 @@ impl Admin {
     }
 }
 
-pub const PHASES: [Phase; 12] = [
-    Phase::Opening,
-    Phase::Downloading,
-    Phase::CatchingUp,
-    Phase::Joining,
-    Phase::Forgot,
-    Phase::Twin,
-    Phase::Signing,
-    Phase::Following,
-    Phase::NoQuorum,
-    Phase::SplitVote,
-    Phase::Diverged,
-    Phase::Stopped(String::new()),
+pub const PHASES: [PhaseLabel; 12] = [
+    PhaseLabel::Opening,
+    PhaseLabel::Downloading,
+    PhaseLabel::CatchingUp,
+    PhaseLabel::Joining,
+    PhaseLabel::Forgot,
+    PhaseLabel::Twin,
+    PhaseLabel::Signing,
+    PhaseLabel::Following,
+    PhaseLabel::NoQuorum,
+    PhaseLabel::SplitVote,
+    PhaseLabel::Diverged,
+    PhaseLabel::Stopped(String::new()),
 ];
 
 /// A phase's name, and what it means for the operator.
-pub fn explain(phase: &Phase) -> (&'static str, &str) {
+pub fn explain(phase: &PhaseLabel) -> (&'static str, &str) {
     match phase {
-        Phase::Opening => ("opening", "it is reading its disk"),
-        Phase::Downloading => ("downloading", "it is fetching a certified state from its peers"),
-        Phase::CatchingUp => ("catching_up", "it is replaying the ticks that it missed"),
-        Phase::Joining => ("joining", "it is making sure that it forgot no vote"),
-        Phase::Forgot => (
+        PhaseLabel::Opening => ("opening", "it is reading its disk"),
+        PhaseLabel::Downloading => {
+            ("downloading", "it is fetching a certified state from its peers")
+        }
+        PhaseLabel::CatchingUp => ("catching_up", "it is replaying the ticks that it missed"),
+        PhaseLabel::Joining => ("joining", "it is making sure that it forgot no vote"),
+        PhaseLabel::Forgot => (
             "forgot",
             "its log is lost, so it waits until the world moves without it, or for `hollowmere consent`",
         ),
-        Phase::Twin => ("twin", "another process uses its key; stop one of them"),
-        Phase::Signing => ("signing", "all is well"),
-        Phase::Following => ("following", "all is well"),
-        Phase::NoQuorum => {
+        PhaseLabel::Twin => ("twin", "another process uses its key; stop one of them"),
+        PhaseLabel::Signing => ("signing", "all is well"),
+        PhaseLabel::Following => ("following", "all is well"),
+        PhaseLabel::NoQuorum => {
             ("no_quorum", "too few witnesses reach each other and may vote, so the world is halted")
         }
-        Phase::SplitVote => {
+        PhaseLabel::SplitVote => {
             ("split_vote", "no state hash has a quorum, so builds differ; nothing is signed")
         }
-        Phase::Diverged => {
+        PhaseLabel::Diverged => {
             ("diverged", "its result was not the quorum's, and it is repairing its state")
         }
-        Phase::Stopped(why) => ("stopped", why),
+        PhaseLabel::Stopped(why) => ("stopped", why),
     }
 }

@@ -1,7 +1,7 @@
 //! `hollowmere consent`: lets the witness on this machine help to end a halt although its log is lost.
 
 use anyhow::{Context, ensure};
-use hollowmere_witness::Phase;
+use hollowmere_witness::PhaseLabel;
 
 use crate::{
     admin::{Consent, explain},
@@ -31,7 +31,7 @@ pub async fn run(Args { risk_a_fork, config }: Args) -> anyhow::Result<()> {
     let url = config::local_url(config.listen_admin);
     let report = super::status::fetch(&url).await?;
     let (phase, meaning) = explain(&report.status.phase);
-    let start = report.status.start.filter(|_| report.status.phase == Phase::Forgot);
+    let start = report.status.start.filter(|_| report.status.phase == PhaseLabel::Forgot);
     let start = start
         .with_context(|| format!("this witness needs no consent; it is {phase}: {meaning}"))?;
     ensure!(risk_a_fork, RISK);

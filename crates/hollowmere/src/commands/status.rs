@@ -3,7 +3,7 @@
 use std::fmt::Write;
 
 use anyhow::Context;
-use hollowmere_witness::Phase;
+use hollowmere_witness::PhaseLabel;
 use hollowmere_witness::Work;
 
 use crate::{
@@ -60,7 +60,7 @@ fn render(report: &Report) -> Result<String, std::fmt::Error> {
         writeln!(out, "halted   lost logs keep these from voting: {}", forgetful.join(", "))?;
         writeln!(out, "         bring the others back, or else see `hollowmere consent`")?;
     }
-    if status.has_consent && status.phase == Phase::Forgot {
+    if status.has_consent && status.phase == PhaseLabel::Forgot {
         writeln!(
             out,
             "consent  given; it needs everybody's answer, and over a third with their logs"

@@ -12,7 +12,7 @@ use std::{
 };
 
 use hollowmere_host::watch;
-use hollowmere_witness::{Phase, Status};
+use hollowmere_witness::{PhaseLabel, Status};
 
 use super::{Node, folder::files_under};
 
@@ -49,7 +49,7 @@ async fn until_stuck(
         let (has_failed, is_back) = {
             let status = status.borrow();
             let has_failed = std::mem::replace(&mut restarts, status.restarts) != status.restarts;
-            (has_failed, matches!(status.phase, Phase::Signing | Phase::Following))
+            (has_failed, matches!(status.phase, PhaseLabel::Signing | PhaseLabel::Following))
         };
         if has_failed {
             failures = if disks_work().await { failures + 1 } else { 0 };
@@ -89,10 +89,10 @@ mod tests {
             status.send_replace(Status { restarts, phase, ..Status::default() });
             stuck.as_mut().now_or_never().is_some()
         };
-        assert!((1..=5).all(|restarts| !is_stuck(restarts, Phase::Opening)));
+        assert!((1..=5).all(|restarts| !is_stuck(restarts, PhaseLabel::Opening)));
         disks_work.set(true);
-        assert!(!is_stuck(6, Phase::Opening) && !is_stuck(6, Phase::Signing));
-        assert!(!is_stuck(7, Phase::Opening) && !is_stuck(7, Phase::CatchingUp));
-        assert!(is_stuck(8, Phase::Opening));
+        assert!(!is_stuck(6, PhaseLabel::Opening) && !is_stuck(6, PhaseLabel::Signing));
+        assert!(!is_stuck(7, PhaseLabel::Opening) && !is_stuck(7, PhaseLabel::CatchingUp));
+        assert!(is_stuck(8, PhaseLabel::Opening));
     }
 }

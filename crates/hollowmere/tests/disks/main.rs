@@ -16,7 +16,7 @@ use std::{fs, path::Path};
 
 use hollowmere_client::{Config, Follow, Player};
 use hollowmere_protocol::Tick;
-use hollowmere_witness::Phase;
+use hollowmere_witness::PhaseLabel;
 use players::Players;
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use world::{FOLLOWER, WITNESSES, World, until};
@@ -76,8 +76,9 @@ async fn a_wiped_witness_shows_no_tick_that_its_log_lacks() {
     world.start(3);
     let is_waiting = async || {
         let status = world.nodes[3].report().await?.status;
-        (status.saved > Tick(0) && matches!(status.phase, Phase::Forgot | Phase::NoQuorum))
-            .then_some(())
+        (status.saved > Tick(0)
+            && matches!(status.phase, PhaseLabel::Forgot | PhaseLabel::NoQuorum))
+        .then_some(())
     };
     until("the download and the halt", is_waiting).await;
     if let Some(tick) = world.nodes[3].shown().await {

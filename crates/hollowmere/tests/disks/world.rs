@@ -21,7 +21,7 @@ use hollowmere_client::now_ms;
 use hollowmere_protocol::{Founding, FoundingRecord, Tick, WorldParams};
 use hollowmere_state::{self as state, Threads};
 use hollowmere_testing::TestCommittee;
-use hollowmere_witness::Phase;
+use hollowmere_witness::PhaseLabel;
 use tempfile::TempDir;
 
 pub const WITNESSES: std::ops::Range<usize> = 0..4;
@@ -153,8 +153,8 @@ impl World {
         until(&format!("node {id} to recover"), async || {
             let status = node.report().await?.status;
             let works = match status.phase {
-                Phase::Signing => status.attested > due,
-                Phase::Following => status.saved > due,
+                PhaseLabel::Signing => status.attested > due,
+                PhaseLabel::Following => status.saved > due,
                 _ => false,
             };
             (works && node.is_whole().await?).then_some(())

@@ -40,7 +40,6 @@ pub enum Excuse {
     SkipAfterAnOverload,
     SkipAfterItsOwnStall,
     ViewNotReplayed,
-    PanicOnAFullDisk,
     NotSyncedOnACorruptedDisk,
     TickOnOneDiskOnly,
     LateOnSlowLinks,

@@ -56,7 +56,7 @@ pub fn judge(mut evidence: Evidence) -> Result<Report> {
     evidence.judge_consents(&mut findings, &mut excuses);
     evidence.judge_lies(&mut findings, &mut excuses);
     evidence.judge_skips(&mut findings, &mut excuses);
-    let panics = evidence.judge_panics(&mut excuses);
+    let panics = evidence.inside.panics.clone();
     let recoveries = evidence.judge_recoveries(&health, until_ms, &mut excuses);
 
     let Evidence { plan, run, verdict, .. } = &evidence;
@@ -278,19 +278,6 @@ impl Evidence<'_> {
                 excuses.grant(Excuse::LieSeenAfterCheating);
             }
         }
-    }
-
-    /// The ordering engine answers a failed write with a panic, which is its way to ask for a
-    /// restart. Returns all others.
-    fn judge_panics(&self, excuses: &mut Excuses) -> Vec<String> {
-        let was_full = self.faults.faults.iter().any(|fault| fault.harm == Harm::DiskFull);
-        let is_excused = |panic: &String| {
-            was_full && panic.contains("commonware-consensus") && panic.contains("StorageFull")
-        };
-        let (excused, others): (Vec<_>, _) =
-            self.inside.panics.iter().cloned().partition(is_excused);
-        excuses.add(Excuse::PanicOnAFullDisk, excused.len());
-        others
     }
 
     fn judge_recoveries(

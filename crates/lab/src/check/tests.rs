@@ -499,20 +499,15 @@ fn a_recovery_is_timed_by_the_first_signature_that_was_still_of_use() {
 }
 
 #[test]
-fn a_panic_fails_a_run_unless_it_is_the_engines_on_a_full_disk() {
+fn a_panic_fails_a_run_even_on_a_full_disk() {
     const ENGINE: &str = "thread 'a' panicked at commonware-consensus-1/x.rs:1:\nStorageFull\n";
     const OURS: &str = "thread 'a' panicked at crates/history/x.rs:1:\nStorageFull\n";
-    for (log, harm, is_excused) in [
-        (ENGINE, Harm::DiskFull, true),
-        (ENGINE, Harm::Pause, false),
-        (OURS, Harm::DiskFull, false),
-    ] {
+    for (log, harm) in [(ENGINE, Harm::DiskFull), (ENGINE, Harm::Pause), (OURS, Harm::DiskFull)] {
         let report = breaks(&[], |story| {
             story.log = log;
             story.fault(harm, &[0], 1_000, 1_100);
         });
-        assert_eq!(report.passed(), is_excused);
-        assert_eq!(report.excuses.count(Excuse::PanicOnAFullDisk), u64::from(is_excused));
+        assert!(!report.passed());
     }
 }
 

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use hollowmere_host::time::WallClock;
 use hollowmere_protocol::Hash;
-use hollowmere_witness::{Handle, Phase};
+use hollowmere_witness::{Handle, PhaseLabel};
 
 use super::Faults;
 use crate::tap::{Kind, Signed};
@@ -25,7 +25,7 @@ pub async fn run(
     while status.changed().await.is_ok() {
         let (start, asks) = {
             let status = status.borrow();
-            (status.start, status.phase == Phase::Forgot)
+            (status.start, status.phase == PhaseLabel::Forgot)
         };
         let at_ms = clock.wall().0;
         since_ms =

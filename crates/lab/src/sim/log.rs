@@ -27,7 +27,7 @@ pub fn in_simulated_time() -> DefaultGuard {
     tracing::subscriber::set_default(log.with_writer(std::io::stderr).finish())
 }
 
-/// A witness survives a task's panic by starting again from its disk, so nothing else would tell.
+/// A world outlives a witness that panics, so nothing else might tell.
 /// Returns `None` if `run` itself panics.
 pub fn noting_panics<T>(run: impl FnOnce() -> T) -> (Option<T>, Vec<String>) {
     static HOOK: Once = Once::new();

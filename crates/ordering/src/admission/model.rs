@@ -14,7 +14,7 @@ use hollowmere_testing::TestCommittee;
 use stateright::{Checker, Model, Property};
 use std::{collections::BTreeSet, sync::Arc};
 
-/// Enough for the nonce's cut, the view that an earlier life can run ahead, and a vote beyond both.
+/// Enough for the nonce's cut, the view that an earlier process can run ahead, and a vote beyond both.
 const VIEWS: u64 = 3;
 const NONCE: u64 = 7;
 
@@ -23,9 +23,10 @@ const EARLIER_LIFE: usize = 2;
 const LATER_LIFE: usize = 3;
 
 const NO_FORK: &str = "no view has two outcomes";
-const NO_SECOND_VOTE: &str = "the later life votes in no view in which the earlier one did";
-const NO_SECOND_ATTESTATION: &str = "the later life attests no tick that the earlier one may have";
-const REJOINS: &str = "the later life votes";
+const NO_SECOND_VOTE: &str = "the later process votes in no view in which the earlier one did";
+const NO_SECOND_ATTESTATION: &str =
+    "the later process attests no tick that the earlier one may have";
+const REJOINS: &str = "the later process votes";
 
 #[derive(Clone, Copy, PartialEq)]
 enum Rule {
@@ -41,7 +42,7 @@ enum Rule {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 enum Cut {
     Plain,
-    /// Nobody can propose it before the later life has drawn the nonce.
+    /// Nobody can propose it before the later process has drawn the nonce.
     WithNonce,
 }
 
@@ -55,7 +56,7 @@ enum Vote {
 /// One voter's two votes in one view: to notarize, and then to finalize or to nullify.
 type Ballot = [Option<Vote>; 2];
 
-/// What the later life has seen when it is admitted.
+/// What the later process has seen when it is admitted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
 struct Admitted {
     floor: u64,
@@ -103,7 +104,7 @@ impl State {
         view == 1 || ends.iter().any(|&vote| self.has_quorum(view - 1, vote))
     }
 
-    /// The engine's rules, for a voter that knows only its own life's votes.
+    /// The engine's rules, for a voter that knows only its own process's votes.
     fn may_vote(&self, voter: usize, view: u64, vote: Vote) -> bool {
         let own = &self.ballots[voter];
         let [notarized, ended] = own[view as usize].map(|vote| vote.is_some());

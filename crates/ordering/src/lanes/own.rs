@@ -31,7 +31,7 @@ pub struct OwnLane {
     final_cap: u32,
     /// Each with the tick that it was meant for.
     in_flight: VecDeque<(Arc<Batch>, Tick)>,
-    /// How many of those, from the first, an earlier life sealed.
+    /// How many of those, from the first, an earlier process sealed.
     resumed_count: usize,
     unsealed: Vec<Action>,
     /// The tick of the last seal, and the work that was admitted for it.
@@ -125,7 +125,7 @@ impl OwnLane {
         self.batches().find(|batch| batch.start == start && batch.actions.is_empty())
     }
 
-    /// Goes on from what an earlier life `left` after the final head, if nothing is in flight yet,
+    /// Goes on from what an earlier process `left` after the final head, if nothing is in flight yet,
     /// and returns that. A fork beside those batches would lose to them, and cost a whole try.
     pub fn resume(&mut self, left: impl Iterator<Item = Arc<Batch>>) -> Vec<Arc<Batch>> {
         if !self.in_flight.is_empty() {

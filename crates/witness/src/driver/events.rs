@@ -1,33 +1,13 @@
 //! All that can wake the driver. The sources take turns, so a busy one starves no other.
 
 use super::Error;
-use crate::{
-    SavedTick,
-    pipeline::Done,
-    replica::{Housekeeping, SignerEvent},
-};
+use crate::replica::Event;
 use futures::{
     Stream, StreamExt,
     stream::{self, BoxStream, SelectAll},
 };
-use hollowmere_history::CertifiedInputs;
-use hollowmere_host::watch;
-use hollowmere_ordering::Agenda;
-use hollowmere_protocol::Tick;
-use std::{future::pending, sync::Arc};
+use hollowmere_host::{or_never, watch};
 use tokio::sync::mpsc;
-
-#[allow(clippy::large_enum_variant, reason = "each is taken apart at once")]
-pub enum Event {
-    Signer(SignerEvent),
-    Agenda(Arc<Agenda>),
-    News(Tick),
-    Fetched { tick: CertifiedInputs, is_in_history: bool },
-    Executed(Done),
-    Mended(bool),
-    Saved(Vec<SavedTick>),
-    Housekeeping(Housekeeping),
-}
 
 #[derive(Default)]
 pub struct Events(SelectAll<BoxStream<'static, Result<Event, Error>>>);
@@ -61,9 +41,6 @@ impl Events {
 
     /// Safe to cancel.
     pub async fn next(&mut self) -> Result<Event, Error> {
-        match self.0.next().await {
-            Some(event) => event,
-            None => pending().await,
-        }
+        or_never(self.0.next()).await
     }
 }

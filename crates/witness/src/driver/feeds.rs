@@ -1,7 +1,7 @@
 //! Tasks that bring the pipeline what it will need: old ticks, pages, and for a follower, news.
 
-use super::{blocking, events::Event};
-use crate::Recent;
+use super::blocking;
+use crate::{Recent, replica::Event};
 use futures::{StreamExt, stream::FuturesUnordered};
 use hollowmere_history::{History, newest_of};
 use hollowmere_host::{Runtime, watch};

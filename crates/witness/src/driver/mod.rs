@@ -15,11 +15,11 @@ pub use signing::stand_by;
 use crate::{
     Config, Recent, Role, Status, Upcoming,
     handle::Stores,
-    replica::{Download, Effect, Incident, POLL_INTERVAL, Replica, Work},
+    replica::{Download, Effect, Event, Incident, POLL_INTERVAL, Replica, Work},
     snapshot::Snapshots,
 };
 use commonware_macros::select;
-use events::{Event, Events};
+use events::Events;
 use hollowmere_history::History;
 use hollowmere_host::{Runtime, blocking, time, watch};
 use hollowmere_network::Peers;
@@ -206,24 +206,10 @@ impl<E: Runtime> Driver<E> {
     }
 
     fn handle(&mut self, event: Event) {
-        let now = time::now(&self.context);
-        match event {
-            Event::Signer(event) => self.replica.handle_signer_event(event, now),
-            Event::Agenda(agenda) => self.replica.handle_agenda(agenda),
-            Event::News(tick) => self.replica.handle_news(tick),
-            Event::Fetched { tick, is_in_history } => {
-                self.replica.handle_fetched(tick, is_in_history);
-            }
-            Event::Executed(done) => self.replica.handle_executed(done),
-            Event::Mended(is_mended) => self.replica.handle_mended(is_mended),
-            Event::Saved(ticks) => self.replica.handle_saved(ticks, now),
-            Event::Housekeeping(housekeeping) => {
-                self.replica.handle_housekeeping(housekeeping);
-                if let Some(signing) = &mut self.signing {
-                    signing.log.forget_through(housekeeping.tick);
-                }
-            }
+        if let (Event::Housekeeping(done), Some(signing)) = (&event, &mut self.signing) {
+            signing.log.forget_through(done.tick);
         }
+        self.replica.handle_event(event, time::now(&self.context));
     }
 
     fn poll(&mut self) {

@@ -1,12 +1,12 @@
 //! The I/O that a witness has and a follower lacks: ordering, links to the other witnesses, and the
 //! log of attestations.
 
-use super::{Driver, Error, attestation_log::AttestationLog, blocking, events::Event, feeds};
+use super::{Driver, Error, attestation_log::AttestationLog, blocking, feeds};
 use crate::{
     Config, Role,
     attester::Attester,
     message::Message,
-    replica::{Signer, SignerEffect, SignerEvent},
+    replica::{Event, Signer, SignerEffect, SignerEvent},
 };
 use futures::stream;
 use hollowmere_host::Runtime;

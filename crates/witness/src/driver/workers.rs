@@ -1,17 +1,13 @@
 //! The tasks that do a replica's [`Work`] on one state. A download ends them all.
 
 use super::{
-    Driver, Error,
-    events::{Event, Events},
-    feeds,
-    history_writer::HistoryWriter,
-    housekeeper::Housekeeper,
+    Driver, Error, events::Events, feeds, history_writer::HistoryWriter, housekeeper::Housekeeper,
 };
 use crate::{
     Config, Recent,
     handle::Stores,
     pipeline::Job,
-    replica::{Download, Housekeeping, Retired, Work, Write, since_boundary},
+    replica::{Download, Event, Housekeeping, Retired, Work, Write, since_boundary},
     snapshot::Snapshots,
 };
 use commonware_macros::select;

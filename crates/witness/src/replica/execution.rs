@@ -96,7 +96,7 @@ pub struct Execution {
     catch_up: CatchUp,
     /// Ticks that were fetched from this node's own history, and need not be written there again.
     in_history: BTreeSet<Tick>,
-    housekeeping: Housekeeping,
+    pub housekeeping: Housekeeping,
     base_moved_at: Instant,
     /// The tick that gateways were last given to prepare.
     prepared: Option<Header>,
@@ -148,10 +148,6 @@ impl Execution {
         now.instant >= self.base_moved_at.max(now.instant_at(boundary)) + by
     }
 
-    pub fn housekeeping(&self) -> Housekeeping {
-        self.housekeeping
-    }
-
     /// The world's cap on a tick's work, or less if this machine could not bear that.
     pub fn cap_wanted(&self, newest: Option<&SavedTick>) -> u32 {
         let (world, base) = self.pipeline.base();
@@ -177,10 +173,6 @@ impl Execution {
 
     pub fn handle_certificate(&mut self, certified: Certified) {
         self.pipeline.handle_certificate(certified);
-    }
-
-    pub fn handle_housekeeping(&mut self, housekeeping: Housekeeping) {
-        self.housekeeping = housekeeping;
     }
 
     pub fn handle_executed(&mut self, done: Done, effects: &mut Effects) {

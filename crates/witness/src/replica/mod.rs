@@ -1,6 +1,6 @@
 //! All that a running witness or follower decides, as a struct without I/O.
 //!
-//! The [driver](crate::driver) calls a `handle_*` method for each event, then [`Replica::poll`],
+//! The [driver](crate::driver) calls [`Replica::handle_event`], then [`Replica::poll`],
 //! and then performs what [`Replica::poll_effect`] returns. A tick takes this way:
 //!
 //! | Event | Part | Effect |
@@ -36,7 +36,7 @@ pub use incident::Incident;
 pub use signer::{Signer, SignerEffect, SignerEvent};
 
 use crate::{
-    Recent, SavedTick, Status, Upcoming,
+    PhaseLabel, Recent, SavedTick, Status, Upcoming,
     pipeline::{Done, Job},
     snapshot::Wanted,
 };
@@ -54,6 +54,24 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 /// The longest time between two calls of [`Replica::poll`], and between two statuses.
 pub const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
+pub enum Event {
+    Signer(SignerEvent),
+    Agenda(Arc<Agenda>),
+    /// A peer has shown a follower the certificate of this tick.
+    News(Tick),
+    /// A certified tick, from this node's own history or from a peer's.
+    Fetched {
+        tick: CertifiedInputs,
+        is_in_history: bool,
+    },
+    Executed(Done),
+    /// Whether peers had good copies of all the damaged pages.
+    Mended(bool),
+    /// History has synced these ticks with their certificates.
+    Saved(Vec<SavedTick>),
+    Housekeeping(Housekeeping),
+}
+
 pub enum Effect {
     Work(Work),
     Signer(SignerEffect),
@@ -70,19 +88,19 @@ pub enum Effect {
 /// Work on the state that [`Replica::handle_state`] was last given. [`Work::Download`] is the last
 /// of it: from then on no result of earlier work may be handed in.
 pub enum Work {
-    /// Answer with [`Replica::handle_executed`].
+    /// Answer with [`Event::Executed`].
     Execute(Job),
-    /// Fetch good copies of damaged pages, and answer with [`Replica::handle_mended`].
+    /// Fetch good copies of damaged pages, and answer with [`Event::Mended`].
     Mend {
         world: World,
         pages: Vec<PageName>,
     },
-    /// Give [`Replica::handle_fetched`] every certified tick from this one on.
+    /// Answer with an [`Event::Fetched`] for every certified tick from this one on.
     Fetch(Tick),
     StopFetching,
-    /// Answer with [`Replica::handle_saved`] once a certified tick is synced.
+    /// Answer with [`Event::Saved`] once a certified tick is synced.
     Write(Write),
-    /// Checkpoint and free at leisure, and answer with [`Replica::handle_housekeeping`].
+    /// Checkpoint and free at leisure, and answer with [`Event::Housekeeping`].
     Retire(Retired),
     /// Answer with [`Replica::handle_state`].
     Download(Download),
@@ -185,56 +203,49 @@ impl Replica {
         };
     }
 
-    pub fn handle_agenda(&mut self, agenda: Arc<Agenda>) {
-        self.agenda = agenda;
-    }
-
     pub fn handle_history_tip(&mut self, tick: Tick) {
         self.history_tip = tick;
     }
 
-    /// A peer has shown a follower the certificate of this tick.
-    pub fn handle_news(&mut self, tick: Tick) {
-        self.learn(tick);
-        if let Role::Follower { has_news, .. } = &mut self.role {
-            *has_news = true;
-        }
-    }
-
-    pub fn handle_signer_event(&mut self, event: SignerEvent, now: Now) {
-        let Role::Witness(signer) = &mut self.role else { return };
-        let execution = self.phase.execution_mut();
-        signer.handle_event(event, &mut self.certified_tip, execution, now, &mut self.effects);
-    }
-
-    /// Whether there is room for [`Self::handle_fetched`].
+    /// Whether there is room for an [`Event::Fetched`].
     pub fn wants_fetched(&self) -> bool {
         self.phase.execution().is_some_and(Execution::wants_fetched)
     }
 
-    pub fn handle_fetched(&mut self, tick: CertifiedInputs, is_in_history: bool) {
-        self.learn(tick.certified.tick());
-        if let Some(execution) = self.phase.execution_mut() {
-            execution.handle_fetched(tick, is_in_history);
+    pub fn handle_event(&mut self, event: Event, now: Now) {
+        let effects = &mut self.effects;
+        match (event, &mut self.role, self.phase.execution_mut()) {
+            (Event::Signer(event), Role::Witness(signer), execution) => {
+                signer.handle_event(event, &mut self.certified_tip, execution, now, effects);
+            }
+            (Event::News(tick), Role::Follower { has_news, .. }, _) => {
+                *has_news = true;
+                self.learn(tick);
+            }
+            (Event::Agenda(agenda), ..) => self.agenda = agenda,
+            (Event::Fetched { tick, is_in_history }, _, Some(execution)) => {
+                self.certified_tip = self.certified_tip.max(tick.certified.tick());
+                execution.handle_fetched(tick, is_in_history);
+            }
+            (Event::Executed(done), _, Some(execution)) => execution.handle_executed(done, effects),
+            (Event::Mended(is_mended), _, Some(execution)) => {
+                if let Err(exit) = execution.handle_mended(is_mended) {
+                    self.exit(exit);
+                }
+            }
+            (Event::Housekeeping(done), _, Some(execution)) => execution.housekeeping = done,
+            (Event::Saved(ticks), ..) => self.handle_saved(ticks, now),
+            // Work that was begun before the replica stopped, or before it became a witness.
+            (Event::Fetched { .. } | Event::Executed(_) | Event::Mended(_), _, None)
+            | (Event::Housekeeping(_), _, None)
+            | (Event::News(_), Role::Witness(_), _) => {}
+            (Event::Signer(_), Role::Follower { .. }, _) => {
+                unreachable!("a follower has no signer")
+            }
         }
     }
 
-    pub fn handle_executed(&mut self, done: Done) {
-        if let Some(execution) = self.phase.execution_mut() {
-            execution.handle_executed(done, &mut self.effects);
-        }
-    }
-
-    pub fn handle_mended(&mut self, is_mended: bool) {
-        if let Some(execution) = self.phase.execution_mut()
-            && let Err(exit) = execution.handle_mended(is_mended)
-        {
-            self.exit(exit);
-        }
-    }
-
-    /// History has synced these ticks with their certificates.
-    pub fn handle_saved(&mut self, mut ticks: Vec<SavedTick>, now: Now) {
+    fn handle_saved(&mut self, mut ticks: Vec<SavedTick>, now: Now) {
         for saved in &mut ticks {
             saved.stages.saved = Some(since_boundary(&self.founding, saved.certified.tick(), now));
             if let Role::Witness(signer) = &self.role {
@@ -243,12 +254,6 @@ impl Replica {
             }
         }
         self.shown.handle_saved(ticks, &mut self.effects);
-    }
-
-    pub fn handle_housekeeping(&mut self, housekeeping: Housekeeping) {
-        if let Some(execution) = self.phase.execution_mut() {
-            execution.handle_housekeeping(housekeeping);
-        }
     }
 
     /// Does all that the events and the time have made possible.
@@ -347,7 +352,7 @@ impl Replica {
                 progress.execute_ms = newest.and_then(|it| it.stages.execute_ms()).unwrap_or(0);
                 progress.needed_after = execution.base_tick().max(self.history_tip);
                 progress.keep_after =
-                    execution.housekeeping().tick.saturating_sub(self.shown.spare_ticks());
+                    execution.housekeeping.tick.saturating_sub(self.shown.spare_ticks());
             }
         }
         if progress != self.progress {
@@ -371,7 +376,7 @@ impl Replica {
         let label = self.phase.label(signer.map(|it| it.ordering()), self.certified_tip, now);
         if label != self.status.phase {
             tracing::info!(tick = self.status.saved.0, "now {label:?}");
-            if label == crate::Phase::Twin {
+            if label == PhaseLabel::Twin {
                 tracing::error!("another process uses this key: stop one of them");
             }
             self.status.phase = label;

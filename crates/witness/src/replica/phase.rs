@@ -8,7 +8,7 @@
 //! ```
 
 use super::{catch_up::Horizon, execution::Execution, shown::Shown};
-use crate::Phase as PhaseLabel;
+use crate::PhaseLabel;
 use hollowmere_host::time::{Instant, Now};
 use hollowmere_ordering::{self as ordering, Standing};
 use hollowmere_protocol::Tick;

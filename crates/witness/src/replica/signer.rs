@@ -12,7 +12,7 @@ use super::{
     shown::Shown,
 };
 use crate::{
-    Phase as PhaseLabel, Status,
+    PhaseLabel, Status,
     attester::{Assembled, Assembly, Attester, Comparison, WINDOW_TICKS},
     message::{Message, Preview, Report},
 };

@@ -2,7 +2,6 @@
 
 use super::*;
 use crate::{
-    Phase as PhaseLabel,
     attester::Attester,
     message::{Message, Preview, Report},
 };
@@ -96,7 +95,7 @@ impl Story {
     }
 
     fn tell(&mut self, event: SignerEvent) {
-        self.replica.handle_signer_event(event, self.now);
+        self.replica.handle_event(Event::Signer(event), self.now);
         self.poll();
     }
 
@@ -163,7 +162,10 @@ impl Story {
             shares: Vec::new(),
         };
         let final_tick = Tick(is_final.into());
-        self.replica.handle_agenda(Arc::new(Agenda { cuts: vec![Arc::new(cut)], final_tick }));
+        self.replica.handle_event(
+            Event::Agenda(Arc::new(Agenda { cuts: vec![Arc::new(cut)], final_tick })),
+            self.now,
+        );
         self.poll();
     }
 
@@ -173,7 +175,8 @@ impl Story {
 
     fn execute(&mut self) {
         let job = self.jobs().pop().expect("a tick is ready to be executed");
-        self.replica.handle_executed(job.run(&self.town.executor, |_, _| 0));
+        self.replica
+            .handle_event(Event::Executed(job.run(&self.town.executor, |_, _| 0)), self.now);
         self.poll();
     }
 
@@ -209,7 +212,7 @@ impl Story {
     }
 
     fn save(&mut self, ticks: Vec<SavedTick>) {
-        self.replica.handle_saved(ticks, self.now);
+        self.replica.handle_event(Event::Saved(ticks), self.now);
         self.poll();
     }
 
@@ -357,7 +360,7 @@ fn unknown_rules_stop_the_witness_only_once_the_tick_before_them_is_certified() 
     let mut done = story.jobs().remove(0).run(&story.town.executor, |_, _| 0);
     let error = ExecuteError::UnknownRules { tick: Tick(2), version: 9 };
     done.error = Some((error, done.runs[0].executed.world.clone(), story.first));
-    story.replica.handle_executed(done);
+    story.replica.handle_event(Event::Executed(done), story.now);
     assert_eq!(story.label(), PhaseLabel::Signing);
     story.show_certificate(story.first);
     assert!(matches!(story.label(), PhaseLabel::Stopped(_)));
@@ -370,13 +373,12 @@ fn unknown_rules_stop_the_witness_only_once_the_tick_before_them_is_certified() 
 fn a_follower_serves_once_it_has_seen_the_world_move_and_can_then_become_a_witness() {
     let mut story = Story::follower();
     assert_eq!(take!(story, Effect::Work(Work::Fetch(from)) => from), [Tick(1)]);
-    story.replica.handle_news(Tick(0));
+    story.replica.handle_event(Event::News(Tick(0)), story.now);
     story.wait(600);
     assert_eq!(story.shown(), (Some(Tick(0)), false));
     let certified = story.town.committee.certify(story.first);
-    story
-        .replica
-        .handle_fetched(CertifiedInputs { certified, inputs: Inputs::of([]).into() }, false);
+    let tick = CertifiedInputs { certified, inputs: Inputs::of([]).into() };
+    story.replica.handle_event(Event::Fetched { tick, is_in_history: false }, story.now);
     story.poll();
     story.execute();
     let written = story.written();
