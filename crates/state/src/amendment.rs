@@ -109,7 +109,8 @@ impl Vote {
         tick: Tick,
         founding: &Founding,
     ) -> Option<Self> {
-        let card = founding.witnesses.get(action.citizen.checked_sub(FIRST_VOTER_ID)? as usize)?;
+        let seat = action.citizen.checked_sub(FIRST_VOTER_ID)?;
+        let card = founding.committees.at(tick).cards().get(seat as usize)?;
         let is_cast = card.ed25519 == action.key
             && action.life().contains(&tick)
             && Self::from_record(record).is_none_or(|last| last.sequence < action.sequence);

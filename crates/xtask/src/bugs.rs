@@ -7,6 +7,14 @@ pub struct Bug {
     pub edits: &'static [(&'static str, &'static str, &'static str)],
 }
 
+/// Only a few kinds of seed can show these bugs. The flag of `hollowmere-lab sim` skips the others.
+pub const NARROW: &[(&str, &str)] = &[
+    ("timeouts-never-grow", "--round-trip-min=600"),
+    ("batches-are-not-checked", "--with=flood"),
+    ("client-trusts-scenes", "--with=lie_to_clients"),
+    ("client-trusts-receipts", "--with=lie_to_clients"),
+];
+
 const ATTESTER: &str = "witness/src/attester/mod.rs";
 const SHOWN: &str = "witness/src/replica/shown.rs";
 const CLIENT: &str = "client/src/verify.rs";

@@ -5,11 +5,13 @@ use std::{collections::BTreeMap, env, fs, path::Path, process::Command, sync::Mu
 
 use crate::{
     Result,
-    bugs::{BUGS, Bug},
+    bugs::{BUGS, Bug, NARROW},
 };
 
 const COPY: &str = "target/planted";
 const SEEDS_MAX: u64 = 1_000;
+/// For a bug of [`NARROW`], most of whose seeds are skipped.
+const NARROW_SEEDS_MAX: u64 = 10_000;
 const SEEDS_AT_ONCE: u64 = 4;
 /// A bug is not caught by a tick that it happened to make late.
 const ONLY_TIMING: [&str; 2] = ["TwoSeconds:", "Recovery:"];
@@ -38,7 +40,7 @@ pub fn run(names: &[String]) -> Result {
     for Bug { name, .. } in &bugs {
         match caught.get(name) {
             Some((seed, how)) => println!("| `{name}` | {seed} | {how:.150} |"),
-            None => println!("| `{name}` | none of {SEEDS_MAX} | |"),
+            None => println!("| `{name}` | none of {} | |", seeds_max(name)),
         }
     }
     let missed = bugs.len() - caught.len();
@@ -60,11 +62,28 @@ fn copy_with_bugs() -> std::result::Result<(), Box<dyn std::error::Error>> {
     let manifest = fs::read_to_string("Cargo.toml")?;
     let (before, after) = manifest.split_once("\nversion = \"").ok_or("the version has moved")?;
     files.insert("Cargo.toml".into(), format!("{before}\nversion = \"999{after}").into());
+    remove_all_but(&files, Path::new("crates"))?;
     for (path, bytes) in files {
         let copy = Path::new(COPY).join(path);
         if fs::read(&copy).ok().as_ref() != Some(&bytes) {
             fs::create_dir_all(copy.parent().expect("it is in the copy"))?;
             fs::write(copy, bytes)?;
+        }
+    }
+    Ok(())
+}
+
+/// A source that has moved would otherwise be in the copy twice.
+fn remove_all_but(files: &BTreeMap<String, Vec<u8>>, folder: &Path) -> std::io::Result<()> {
+    for entry in fs::read_dir(Path::new(COPY).join(folder)).into_iter().flatten() {
+        let entry = entry?;
+        let path = folder.join(entry.file_name());
+        if entry.file_type()?.is_dir() {
+            remove_all_but(files, &path)?;
+            // Fails unless the folder is now empty.
+            let _ = fs::remove_dir(entry.path());
+        } else if !files.contains_key(&*path.to_string_lossy()) {
+            fs::remove_file(entry.path())?;
         }
     }
     Ok(())
@@ -89,14 +108,24 @@ fn plant(root: &Path) -> std::result::Result<BTreeMap<String, String>, String> {
     if misfits.is_empty() { Ok(files) } else { Err(misfits.join("\n")) }
 }
 
+fn narrowing(bug: &str) -> Option<&'static str> {
+    NARROW.iter().find(|(name, _)| *name == bug).map(|(_, flag)| *flag)
+}
+
+fn seeds_max(bug: &str) -> u64 {
+    if narrowing(bug).is_some() { NARROW_SEEDS_MAX } else { SEEDS_MAX }
+}
+
 /// For each bug, the lowest seed that fails with it and passes without, and how it fails.
 fn hunt(bugs: &[&'static Bug]) -> BTreeMap<&'static str, (u64, String)> {
-    let firsts = (1..=SEEDS_MAX).step_by(SEEDS_AT_ONCE as usize);
+    let firsts = (1..=NARROW_SEEDS_MAX).step_by(SEEDS_AT_ONCE as usize);
     let jobs = Mutex::new(firsts.flat_map(|first| bugs.iter().map(move |bug| (bug.name, first))));
     let caught = Mutex::new(BTreeMap::<_, (u64, String)>::new());
     let work = || {
         while let Some((name, first)) = { jobs.lock().expect("no holder panics").next() } {
-            if caught.lock().expect("no holder panics").get(name).is_some_and(|it| it.0 < first) {
+            let is_caught =
+                caught.lock().expect("no holder panics").get(name).is_some_and(|it| it.0 < first);
+            if is_caught || first > seeds_max(name) {
                 continue;
             }
             let is_the_bugs = |(seed, _): &(u64, String)| failures("", *seed, 1).is_empty();
@@ -121,7 +150,7 @@ fn failures(bug: &str, first: u64, count: u64) -> Vec<(u64, String)> {
     let seeds = format!("--seeds={first}..{}", first + count);
     let mut sim = Command::new(lab);
     sim.env("PLANTED_BUG", bug).args(["sim", &seeds, "--threads=1", "--witnesses-max=10"]);
-    let said = sim.output().expect("it was just built").stdout;
+    let said = sim.args(narrowing(bug)).output().expect("it was just built").stdout;
     let failure = |line: &str| {
         let (seed, reasons) = line.strip_prefix("seed ")?.split_once(" FAILED: ")?;
         let is_timing = |reason: &&str| ONLY_TIMING.iter().any(|word| reason.starts_with(word));
@@ -142,5 +171,6 @@ mod tests {
         if let Err(misfits) = plant(Path::new(crate::ROOT)) {
             panic!("move these along with their code, in crates/xtask/src/bugs.rs:\n{misfits}");
         }
+        assert!(NARROW.iter().all(|(name, _)| BUGS.iter().any(|bug| bug.name == *name)));
     }
 }

@@ -63,6 +63,9 @@ pub struct Args {
     /// Leave out the seeds that draw a shorter round trip.
     #[arg(long, default_value_t = 0.0, value_name = "MS")]
     round_trip_min: f64,
+    /// Leave out the seeds whose workload lacks this word, such as the name of a fault or a cheat.
+    #[arg(long, value_name = "WORD")]
+    with: Option<String>,
     /// How many seeds to run side by side. By default, one for each core.
     #[arg(long)]
     threads: Option<usize>,

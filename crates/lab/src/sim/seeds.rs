@@ -214,10 +214,13 @@ pub fn run(seeds: Range<u64>, args: &Args) -> Result<bool> {
         ..Summary::default()
     };
     let is_wanted = |&seed: &u64| {
-        draw(seed).parse().is_ok_and(|it: Workload| {
-            it.world.witnesses <= args.witnesses_max
-                && it.network.round_trip_ms >= args.round_trip_min
-        })
+        let workload = draw(seed);
+        let has_word = args.with.as_ref().is_none_or(|word| workload.contains(word));
+        has_word
+            && workload.parse().is_ok_and(|it: Workload| {
+                it.world.witnesses <= args.witnesses_max
+                    && it.network.round_trip_ms >= args.round_trip_min
+            })
     };
     let (summary, seeds) = (Mutex::new(summary), Mutex::new(seeds.filter(is_wanted)));
     let work = || {
