@@ -49,6 +49,8 @@ impl Remotes {
             let path = match topic {
                 Topic::History => "history",
                 Topic::Snapshot => "snapshot",
+                Topic::Inputs => "inputs",
+                Topic::Certificate => "certificate",
             };
             async move { remotes.post(peer.into(), path, request).await }
         })

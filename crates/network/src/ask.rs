@@ -33,6 +33,9 @@ const LEAST_BYTES: u64 = QUORUM_BYTES_PER_S / 1000 * GAP.as_millis() as u64;
 pub enum Topic {
     History = 1,
     Snapshot = 2,
+    /// This and the next are for followers, and are not answered over witnesses' links.
+    Inputs = 3,
+    Certificate = 4,
 }
 
 type Ask = dyn Fn(WitnessId, Topic, Bytes) -> BoxFuture<'static, Option<Bytes>> + Send + Sync;

@@ -1,6 +1,7 @@
 //! All that the rest of the program sees of a running witness. It holds nothing uncertified.
 
 use crate::{
+    ahead,
     snapshot::Snapshots,
     status::{Stages, Status},
 };
@@ -165,11 +166,13 @@ impl Handle {
     pub async fn answer(&self, topic: Topic, request: Bytes) -> Bytes {
         let answer = |stores: Stores| async move {
             match topic {
-                Topic::History => stores.history.answer(request).await,
-                Topic::Snapshot => stores.snapshots.answer(request).await,
+                Topic::History => Some(stores.history.answer(request).await),
+                Topic::Snapshot => Some(stores.snapshots.answer(request).await),
+                Topic::Inputs => ahead::serve_inputs(self.watch_upcoming(), &request).await,
+                Topic::Certificate => ahead::serve_certificate(self.watch(), &request).await,
             }
         };
-        while_open(self.stores.clone(), answer).await.unwrap_or_default()
+        while_open(self.stores.clone(), answer).await.flatten().unwrap_or_default()
     }
 }
 

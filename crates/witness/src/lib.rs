@@ -8,6 +8,7 @@
 //! as after a power cut. So there is only one recovery path, and every restart tests it. Any other
 //! failure is a bug, after which the witness signs nothing more.
 
+mod ahead;
 mod attester;
 mod driver;
 mod handle;

@@ -107,6 +107,8 @@ pub struct Pipeline {
     ahead: VecDeque<Run>,
     certificates: BTreeMap<Tick, Certified>,
     records: BTreeMap<Tick, Arc<Inputs>>,
+    /// Counts only for the tick after the base, and only until that has a certificate.
+    guess: Option<(Tick, Arc<Inputs>)>,
     /// The first tick that was undone since the caller last asked.
     undone: Option<Tick>,
 }
@@ -114,7 +116,7 @@ pub struct Pipeline {
 impl Pipeline {
     pub fn new(world: World, certified: Certified) -> Self {
         let (ahead, certificates, records, undone) = Default::default();
-        Self { world, certified, ahead, certificates, records, undone }
+        Self { world, certified, ahead, certificates, records, guess: None, undone }
     }
 
     /// The newest state that is both executed and certified.
@@ -163,6 +165,12 @@ impl Pipeline {
         }
     }
 
+    pub fn handle_guess(&mut self, tick: Tick, inputs: Arc<Inputs>) {
+        if tick == self.base_tick() + 1 {
+            self.guess = Some((tick, inputs));
+        }
+    }
+
     /// Undoes what the agenda overrules, and returns the ticks that it makes final.
     pub fn handle_agenda(&mut self, agenda: &Agenda) -> Vec<Tick> {
         let mut finals = Vec::new();
@@ -199,7 +207,10 @@ impl Pipeline {
         }
         let ticks = self.executed_tick().next().through(self.base_tick() + TICKS_AHEAD_MAX);
         let source = |tick| {
-            let record = self.records.get(&tick).cloned().map(Source::Record);
+            let guess =
+                self.guess.as_ref().filter(|it| it.0 == tick && !self.has_certificate(tick));
+            let record = self.records.get(&tick).or(guess.map(|it| &it.1));
+            let record = record.cloned().map(Source::Record);
             record.or_else(|| agenda.cut_of(tick).cloned().map(Source::Cut))
         };
         let sources: Vec<_> = ticks.map_while(source).take(JOB_TICKS_MAX).collect();

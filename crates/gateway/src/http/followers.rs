@@ -11,11 +11,18 @@ use axum::{
 use bytes::Bytes;
 use hollowmere_network::Topic;
 use hollowmere_protocol::{Action, api::Reason, decode, encode};
-use std::sync::{Arc, atomic::Ordering::Relaxed};
+use std::{
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
+use tokio::time::timeout;
 
 pub const FORWARDED_ACTIONS_MAX: usize = 256;
 /// Requests in progress. A network may have as many as are still free, so 32 if it is alone.
 const ASKS_MAX: u64 = 64;
+
+/// How long a question about the next tick waits for that tick. History holds its own as long.
+const HOLD_MAX: Duration = Duration::from_secs(2);
 
 /// One request for history or a snapshot, until it is dropped.
 struct Ask<'a>(&'a Gateway, [u64; 3]);
@@ -29,11 +36,17 @@ pub(super) async fn answer(
     let topic = match topic.as_str() {
         "history" => Topic::History,
         "snapshot" => Topic::Snapshot,
+        "inputs" => Topic::Inputs,
+        "certificate" => Topic::Certificate,
         "actions" => return admit_all(&gateway, &visitor, request).await,
         _ => return Err(Problem::not_found("there is no such topic")),
     };
     let _ask = Ask::new(&gateway, &visitor)?;
-    let answer = gateway.source.answer(topic, request).await;
+    let answer = gateway.source.answer(topic, request);
+    let answer = match topic {
+        Topic::History | Topic::Snapshot => answer.await,
+        Topic::Inputs | Topic::Certificate => timeout(HOLD_MAX, answer).await.unwrap_or_default(),
+    };
     let answer = pay_for(answer, &visitor, &gateway.follower_bytes).await;
     Ok((Extension(Paid), answer).into_response())
 }

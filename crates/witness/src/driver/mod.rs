@@ -13,7 +13,7 @@ mod workers;
 pub use signing::stand_by;
 
 use crate::{
-    Config, Recent, Role, Status, Upcoming,
+    Config, Recent, Role, Status, Upcoming, ahead,
     handle::Stores,
     replica::{Download, Effect, Event, Incident, POLL_INTERVAL, Replica, Work},
     snapshot::Snapshots,
@@ -111,6 +111,13 @@ pub async fn run<E: Runtime>(
         let founding = driver.config.founding.clone();
         let news = feeds::news(driver.context.child("news"), founding, driver.peers.clone());
         driver.events.add_channel(news);
+        let (config, peers) = (driver.config.clone(), driver.peers.clone());
+        let recent = driver.shared.recent.subscribe();
+        let (sender, events) = tokio::sync::mpsc::unbounded_channel();
+        driver.events.add_channel(events);
+        let out = move |event| _ = sender.send(event);
+        let follow = |context| ahead::follow(context, config, peers, recent, out);
+        driver.context.child("ahead").spawn(follow);
     }
 
     let (store, snapshots, opened) = driver.open_state().await?;

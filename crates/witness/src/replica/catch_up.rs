@@ -66,7 +66,8 @@ impl CatchUp {
         if self.lag.poll_restart(base < horizon.within_reach, now) {
             self.stop_fetching(effects);
         }
-        let has_inputs = pipeline.executed_tick() > base || agenda.cut_of(base + 1).is_some();
+        let has_inputs = horizon.has_agenda
+            && (pipeline.executed_tick() > base || agenda.cut_of(base + 1).is_some());
         let missed_certificate =
             !pipeline.has_certificate(base + 1) && horizon.certified > base + 2;
         if !self.is_fetching && (!has_inputs || missed_certificate || self.lag.is_fetch_due(now)) {

@@ -171,6 +171,10 @@ impl Execution {
         self.pipeline.handle_record(tick.inputs, tick.certified);
     }
 
+    pub fn handle_guess(&mut self, tick: Tick, inputs: Arc<Inputs>) {
+        self.pipeline.handle_guess(tick, inputs);
+    }
+
     pub fn handle_certificate(&mut self, certified: Certified) {
         self.pipeline.handle_certificate(certified);
     }
@@ -263,6 +267,10 @@ impl Execution {
         if let Some(next) = self.pipeline.runs().next()
             && self.prepared.replace(next.header()) != Some(next.header())
         {
+            // A witness does this once it has signed, so that its attestation's sync comes first.
+            if !next.from_cut {
+                self.write_ahead(next.header().tick, effects);
+            }
             let upcoming =
                 Upcoming { inputs: next.inputs.clone(), executed: next.executed.clone() };
             effects.push_back(Effect::Prepare(Arc::new(upcoming)));

@@ -45,7 +45,7 @@ use execution::{Change, Execution, Exit};
 use hollowmere_history::CertifiedInputs;
 use hollowmere_host::time::{Instant, Now, UnixMs};
 use hollowmere_ordering::{Agenda, Progress};
-use hollowmere_protocol::{Certified, Founding, Tick};
+use hollowmere_protocol::{Certified, Founding, Inputs, Tick};
 use hollowmere_state::{PageName, World};
 use phase::{Phase, Readiness, ReadinessCheck};
 use shown::Shown;
@@ -59,6 +59,8 @@ pub enum Event {
     Agenda(Arc<Agenda>),
     /// A peer has shown a follower the certificate of this tick.
     News(Tick),
+    /// Inputs that nobody vouches for, but that a follower expects to be certified for this tick.
+    Guess(Tick, Arc<Inputs>),
     /// A certified tick, from this node's own history or from a peer's.
     Fetched {
         tick: CertifiedInputs,
@@ -221,6 +223,12 @@ impl Replica {
             (Event::News(tick), Role::Follower { has_news, .. }, _) => {
                 *has_news = true;
                 self.learn(tick);
+            }
+            (Event::Guess(tick, inputs), role, execution) => {
+                assert!(!matches!(role, Role::Witness(_)), "a witness executes no guess");
+                if let Some(execution) = execution {
+                    execution.handle_guess(tick, inputs);
+                }
             }
             (Event::Agenda(agenda), ..) => self.agenda = agenda,
             (Event::Fetched { tick, is_in_history }, _, Some(execution)) => {

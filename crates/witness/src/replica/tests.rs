@@ -402,3 +402,33 @@ fn a_tick_that_is_saved_twice_fails_an_assertion() {
     let (certified, world) = (saved.certified.clone(), saved.world.clone());
     story.save(vec![SavedTick { certified, world, executed: None, stages: saved.stages }, saved]);
 }
+
+#[test]
+fn a_follower_executes_a_guess_once_and_saves_only_what_a_certificate_names() {
+    for is_right in [true, false] {
+        let mut story = Story::follower();
+        let truth = Arc::new(Inputs::default());
+        let guess = if is_right { truth.clone() } else { Arc::new(story.town.tick().0) };
+        story.replica.handle_event(Event::Guess(Tick(2), guess.clone()), story.now);
+        story.poll();
+        assert!(story.jobs().is_empty(), "only the tick after the base is guessed at");
+        story.replica.handle_event(Event::Guess(Tick(1), guess), story.now);
+        story.poll();
+        story.execute();
+        assert!(story.jobs().is_empty() && story.written().is_empty());
+        assert_eq!(story.shown().0, Some(Tick(0)));
+
+        let certified = story.town.committee.certify(story.first);
+        let tick = CertifiedInputs { certified, inputs: truth };
+        story.replica.handle_event(Event::Fetched { tick, is_in_history: false }, story.now);
+        story.poll();
+        if !is_right {
+            assert!(story.written().is_empty());
+            story.execute();
+        }
+        let written = story.written();
+        assert_eq!(Vec::from_iter(written.iter().map(|it| it.certified.header)), [story.first]);
+        assert!(story.jobs().is_empty());
+        assert_eq!(story.replica.status.divergences, 0);
+    }
+}

@@ -1,0 +1,151 @@
+//! Lets a follower execute a tick while the witnesses still vote on it.
+//!
+//! The follower asks one source for the next tick's inputs, and for its certificate alone. The inputs
+//! are a guess, and are treated like a proposal: the result is shown only if a certificate names it.
+//! History is fetched all the while, so a source that lies or is silent needs no timeout and no
+//! penalty. The most that it can cost is one execution within the cap, and then another is asked.
+
+use crate::{Config, Recent, SavedTick, Upcoming, replica::Event};
+use bytes::Bytes;
+use commonware_macros::select;
+use hollowmere_history::CertifiedInputs;
+use hollowmere_host::{Runtime, blocking, watch};
+use hollowmere_network::{Peers, Topic};
+use hollowmere_protocol::{Action, Certificate, Founding, Inputs, Tick, WitnessId, decode, encode};
+use hollowmere_state::amendment::{SCHEDULE_ID, Schedule};
+use std::sync::Arc;
+
+/// More would seldom fit in one answer.
+const ACTIONS_MAX: usize = Peers::BODY_BYTES_MAX / Action::BYTES_PER_WORK;
+
+/// Waits until this node has executed the tick. The caller sets a time limit.
+pub async fn serve_inputs(
+    mut upcoming: watch::Receiver<Option<Arc<Upcoming>>>,
+    request: &[u8],
+) -> Option<Bytes> {
+    let tick: Tick = decode(request).ok()?;
+    loop {
+        let newest = upcoming.borrow_and_update().clone();
+        if let Some(newest) = newest.filter(|it| it.executed.header.tick >= tick) {
+            let is_wanted =
+                newest.executed.header.tick == tick && newest.inputs.len() <= ACTIONS_MAX;
+            return is_wanted.then(|| encode(&*newest.inputs).into());
+        }
+        upcoming.changed().await.ok()?;
+    }
+}
+
+/// Waits until this node has saved the tick. The caller sets a time limit.
+pub async fn serve_certificate(
+    mut recent: watch::Receiver<Arc<Recent>>,
+    request: &[u8],
+) -> Option<Bytes> {
+    let tick = decode(request).ok()?;
+    let recent = reach(&mut recent, tick).await?;
+    Some(encode(recent.get(tick)?.certified.certificate()).into())
+}
+
+/// Sends at most one guess and one certificate for each tick that the follower saves.
+pub async fn follow(
+    mut context: impl Runtime,
+    config: Config,
+    peers: Peers,
+    mut recent: watch::Receiver<Arc<Recent>>,
+    out: impl Fn(Event) + Sync,
+) -> Option<()> {
+    let first = context.next_u32() as usize % peers.ids().len().max(1);
+    let mut sources = peers.ids().iter().copied().cycle().skip(first);
+    let mut source = sources.next()?;
+    let mut next = Tick(0);
+    loop {
+        let shown = reach(&mut recent, next).await?;
+        let (base, is_current) = (shown.newest()?.clone(), shown.current);
+        drop(shown);
+        next = base.certified.tick() + 1;
+        if !is_current {
+            continue;
+        }
+        let was_first = select! {
+            asked = ask(&context, &config, (&peers, source), base, &out) => asked.is_some(),
+            _ = reach(&mut recent, next) => false,
+        };
+        if !was_first {
+            source = sources.next()?;
+        }
+    }
+}
+
+/// `None` unless the source gave the inputs that were then certified.
+async fn ask(
+    context: &impl Runtime,
+    Config { founding, executor, .. }: &Config,
+    (peers, source): (&Peers, WitnessId),
+    base: Arc<SavedTick>,
+    out: &impl Fn(Event),
+) -> Option<()> {
+    let tick = base.certified.tick() + 1;
+    let ask = |topic| peers.ask(source, topic, encode(&tick).into());
+    let guess = async {
+        let answer = ask(Topic::Inputs).await?;
+        let (founding, executor) = (founding.clone(), executor.clone());
+        let read = move || {
+            let schedule = Schedule::from_record(base.world.record(SCHEDULE_ID), &founding);
+            let inputs = check_guess(&answer, schedule.tick_work_at(tick), &founding)?;
+            executor.prefetch(&base.world, &inputs);
+            Some(Arc::new(inputs))
+        };
+        let inputs = blocking(context, read).await.ok()??;
+        out(Event::Guess(tick, inputs.clone()));
+        blocking(context, move || (inputs.root(), inputs)).await.ok()
+    };
+    let (guess, certificate) = futures::join!(guess, ask(Topic::Certificate));
+    let (root, inputs) = guess?;
+    let certificate: Bytes = certificate?;
+    let certified = decode::<Certificate>(&certificate).ok()?.verify(founding).ok()?;
+    (certified.tick() == tick && certified.header.inputs == root).then(|| {
+        out(Event::Fetched { tick: CertifiedInputs { certified, inputs }, is_in_history: false })
+    })
+}
+
+/// Passes only what the lanes could have brought, signatures aside, which execution never reads.
+fn check_guess(answer: &[u8], work_max: u32, founding: &Founding) -> Option<Inputs> {
+    let actions: Vec<Action> = decode(answer).ok()?;
+    let is_sound = actions.iter().all(|action| action.check_form(founding).is_ok())
+        && actions.iter().map(Action::work).sum::<usize>() <= work_max as usize;
+    is_sound.then(|| Inputs::new(actions))
+}
+
+/// Waits until `tick` or a later one is saved.
+async fn reach(recent: &mut watch::Receiver<Arc<Recent>>, tick: Tick) -> Option<Arc<Recent>> {
+    loop {
+        let shown = recent.borrow_and_update().clone();
+        if shown.newest().is_some_and(|newest| newest.certified.tick() >= tick) {
+            return Some(shown);
+        }
+        drop(shown);
+        recent.changed().await.ok()?;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use hollowmere_protocol::keys::SecretKey;
+    use hollowmere_testing::{Town, first_world};
+
+    #[test]
+    fn a_guess_is_put_in_order_and_is_refused_if_no_lanes_could_have_brought_it() {
+        let params = Town::params(200, 0);
+        let founding = Town::new(4, &params, first_world(&params)).committee.founding;
+        let check =
+            |actions: &[Action], work_max| check_guess(&encode(actions), work_max, &founding);
+        let key = SecretKey::of_founding_citizen(0, 0);
+        let sign = |citizen| Action::sign(&founding, &key, citizen, 1, Tick(9), "verb".into());
+        let mut actions = Vec::from([2, 1, 2].map(sign));
+        let work = 3 * actions[0].work() as u32;
+        assert_eq!(check(&actions, work).as_deref(), Some(&[1, 2].map(sign)[..]));
+        assert_eq!(check(&actions, work - 1), None);
+        actions[0].body.verb = vec![0; Action::VERB_BYTES_MAX + 1].into();
+        assert_eq!(check(&actions, 1 << 20), None);
+    }
+}
