@@ -2,9 +2,9 @@
 //!
 //! One task wakes them all, so that none needs a timer, and so that it can pick the order. A *round*
 //! begins with each saved tick, or when a heartbeat is due, and every stream then sends something.
-//! Between rounds the streams are woken once more, to prepare their updates of the upcoming tick.
+//! Between rounds those who wait for a receipt are woken once more, to prepare their updates of the upcoming tick.
 
-use crate::{Gateway, Upcoming, clock::now_us, source::current};
+use crate::{Gateway, broadcast::Broadcast, clock::now_us, source::current};
 use hollowmere_host::watch;
 use hollowmere_protocol::api::{Follow, HEARTBEAT_MS};
 use hollowmere_state::Executed;
@@ -33,7 +33,7 @@ const IDLE_TURNS: u32 = 64;
 #[derive(Default)]
 pub(crate) struct Audience {
     members: Mutex<Members>,
-    upcoming: RwLock<Option<Arc<Upcoming>>>,
+    broadcast: RwLock<Option<Arc<Broadcast>>>,
     round: AtomicU64,
     round_began_us: AtomicU64,
     delivery_us: AtomicU64,
@@ -70,9 +70,9 @@ impl Audience {
         self.round.load(SeqCst)
     }
 
-    /// The tick to prepare, until the next round begins.
-    pub fn upcoming(&self) -> Option<Arc<Upcoming>> {
-        self.upcoming.read().clone()
+    /// The tick that streams are being woken for, to send or to prepare.
+    pub fn broadcast(&self) -> Option<Arc<Broadcast>> {
+        self.broadcast.read().clone()
     }
 
     /// A stream has written what this round asked of it.
@@ -81,40 +81,54 @@ impl Audience {
         self.delivery_us.fetch_max(delay_us, SeqCst);
     }
 
-    fn begin_round(&self, newest: Option<&Executed>, wakers: &mut JoinSet<()>) {
-        *self.upcoming.write() = None;
+    fn begin_round(&self, newest: Option<Arc<Broadcast>>, wakers: &mut JoinSet<()>) {
+        let mut members = self.members.lock();
+        let order = members.next_order.take().unwrap_or_else(|| {
+            let ranked = members.rank(newest.as_ref().map(|it| &*it.executed));
+            ranked.into_iter().map(|(_, wake)| wake.clone()).collect()
+        });
+        *self.broadcast.write() = newest;
         self.round_began_us.store(now_us(), SeqCst);
         self.round.fetch_add(1, SeqCst);
-        let mut members = self.members.lock();
-        wake(members.next_order.take().unwrap_or_else(|| members.order(newest)), wakers);
+        wake(order, wakers);
     }
 
-    fn begin_preparing(&self, upcoming: Arc<Upcoming>, wakers: &mut JoinSet<()>) {
+    /// Idle citizens are left out. Nobody waits for their updates, which would cost a second waking.
+    fn begin_preparing(&self, upcoming: Arc<Broadcast>, wakers: &mut JoinSet<()>) {
         let mut members = self.members.lock();
-        let order = members.order(Some(&upcoming.executed));
-        members.next_order = Some(order.clone());
-        *self.upcoming.write() = Some(upcoming);
-        wake(order, wakers);
+        let ranked = members.rank(Some(&upcoming.executed));
+        let waiting = ranked.iter().filter(|(is_idle, _)| !is_idle);
+        let waiting = waiting.map(|&(_, wake)| wake.clone()).collect();
+        members.next_order = Some(ranked.into_iter().map(|(_, wake)| wake.clone()).collect());
+        *self.broadcast.write() = Some(upcoming);
+        wake(waiting, wakers);
     }
 }
 
 impl Members {
-    /// Networks take turns, so that one network's thousands of streams delay only its own.
-    /// Those who wait for a receipt start before those who do not.
-    fn order(&self, tick: Option<&Executed>) -> Vec<Arc<Notify>> {
-        let mut turns = HashMap::<_, u32>::with_capacity(self.all.len());
-        let mut ranked = Vec::with_capacity(self.all.len());
-        for (_, member) in &self.all {
+    /// All streams in the order of their turns, each with whether its citizen has no receipt.
+    ///
+    /// Networks take turns, so that one network's thousands of streams delay only its own. Those who
+    /// wait for a receipt start before those who do not. Within a turn, neighbours in the trees follow
+    /// each other, so that their proofs are in the processor's cache. Which come first changes with the tick.
+    fn rank(&self, tick: Option<&Executed>) -> Vec<(bool, &Arc<Notify>)> {
+        let salt = tick.map_or([0; 32], |tick| tick.header.previous.0);
+        let salt = u32::from_le_bytes([salt[0], salt[1], salt[2], salt[3]]);
+        let mut members = Vec::from_iter(self.all.iter().map(|(_, member)| member));
+        members.sort_by_cached_key(|member| member.follow.viewer() ^ salt);
+        let mut turns = HashMap::<_, u32>::with_capacity(members.len());
+        let mut ranked = Vec::with_capacity(members.len());
+        for member in members {
             let is_idle = match (member.follow, tick) {
                 (Follow::Citizen(id), Some(tick)) => tick.receipts.of(id).is_empty(),
                 _ => false,
             };
             let turn = turns.entry((is_idle, member.network)).or_default();
             *turn += 1;
-            ranked.push((*turn + if is_idle { IDLE_TURNS } else { 0 }, &member.wake));
+            ranked.push((*turn + if is_idle { IDLE_TURNS } else { 0 }, (is_idle, &member.wake)));
         }
         ranked.sort_by_key(|&(rank, _)| rank);
-        ranked.into_iter().map(|(_, wake)| wake.clone()).collect()
+        ranked.into_iter().map(|(_, member)| member).collect()
     }
 }
 
@@ -139,6 +153,11 @@ fn wake(order: Vec<Arc<Notify>>, wakers: &mut JoinSet<()>) {
 
 pub(crate) async fn announce(gateway: Arc<Gateway>) {
     let audience = &gateway.audience;
+    let areas_per_side = gateway.source.founding().world.areas_per_side;
+    let broadcast = |executed: &Arc<Executed>| match audience.broadcast() {
+        Some(begun) if Arc::ptr_eq(&begun.executed, executed) => begun,
+        _ => Arc::new(Broadcast::new(executed.clone(), areas_per_side)),
+    };
     let mut recents = gateway.source.watch();
     let mut upcomings = gateway.source.watch_upcoming();
     let heartbeat = Duration::from_millis(HEARTBEAT_MS);
@@ -162,8 +181,8 @@ pub(crate) async fn announce(gateway: Arc<Gateway>) {
             // Whoever has not prepared by now makes its update when its turn to send comes.
             preparing = JoinSet::new();
             gateway.counters.delivery_us.store(audience.delivery_us.swap(0, SeqCst), SeqCst);
-            let executed = recent.newest().and_then(|newest| newest.executed.as_deref());
-            audience.begin_round(executed, &mut sending);
+            let executed = recent.newest().and_then(|newest| newest.executed.as_ref());
+            audience.begin_round(executed.map(broadcast), &mut sending);
             for shaper in gateway.shapers() {
                 shaper.forget_idle();
             }
@@ -177,7 +196,7 @@ pub(crate) async fn announce(gateway: Arc<Gateway>) {
             && sending.is_empty()
         {
             prepared = Some(upcoming.executed.header);
-            audience.begin_preparing(upcoming, &mut preparing);
+            audience.begin_preparing(broadcast(&upcoming.executed), &mut preparing);
         }
     }
 }

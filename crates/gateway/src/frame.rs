@@ -1,49 +1,47 @@
 //! Encoded replies, and updates that wait for their certificate.
 
 use crate::occupancy::{Held, Visitor};
-use borsh::BorshSerialize;
 use bytes::Bytes;
 use hollowmere_protocol::{
     Certified, EntityProof, Header, ReceiptsProof,
-    api::{Reply, SceneUpdate, SurroundingsUpdate},
-    encode,
+    api::{Reply, SceneUpdate},
 };
 use std::io::{self, IoSlice, Write};
 
 /// A smaller scene is quicker to copy than to share.
-const SHARED_BYTES_MIN: usize = 512;
+const SHARED_BYTES_MIN: usize = 2 << 10;
+/// Enough for the tag and the certificate.
+const HEAD_BYTES: usize = 320;
 /// The first byte of an encoded [`Reply::Update`].
 const UPDATE_TAG: u8 = 1;
 
 /// An encoded reply, whose longer scenes stay in the buffers that all players share.
 pub(crate) struct Frame {
-    /// What was put before the rest when the frame was opened.
-    head: Vec<u8>,
     own: Vec<u8>,
     shared: Vec<Bytes>,
     /// Where in `own` each shared part belongs.
     gaps: Vec<usize>,
 }
 
-/// The fields of an update that follow its certificate, in their order.
-#[derive(BorshSerialize)]
-pub(crate) struct Body {
-    pub receipts: Option<ReceiptsProof>,
-    pub record: Option<EntityProof>,
-    pub surroundings: Option<SurroundingsUpdate>,
-}
-
 /// An update of a tick that is not certified yet. A socket takes only a [`Frame`], and the only way
 /// from here to one is [`Self::open`].
 pub(crate) struct Sealed {
     header: Header,
-    frame: Frame,
+    proofs: Vec<u8>,
+    surroundings: Bytes,
 }
 
 impl Sealed {
-    /// `body` must be made from the state and the receipts that `header` commits to.
-    pub fn new(header: Header, body: &Body) -> Self {
-        Self { header, frame: Frame::encode(body, body.surroundings.as_ref()) }
+    /// All must be of the tick that `header` commits to. `surroundings` is the update's last field, encoded.
+    pub fn new(
+        header: Header,
+        proofs: &(Option<ReceiptsProof>, Option<EntityProof>),
+        surroundings: Bytes,
+    ) -> Self {
+        let length = borsh::object_length(proofs).expect("a proof can be encoded");
+        let mut encoded = Vec::with_capacity(length);
+        borsh::to_writer(&mut encoded, proofs).expect("writing to memory cannot fail");
+        Self { header, proofs: encoded, surroundings }
     }
 
     pub fn is_opened_by(&self, certified: &Certified) -> bool {
@@ -52,47 +50,46 @@ impl Sealed {
 
     pub fn open(self, certified: &Certified) -> Frame {
         assert!(self.is_opened_by(certified), "nothing uncertified leaves");
-        Frame { head: encode(&(UPDATE_TAG, certified.certificate())), ..self.frame }
+        let mut own = Vec::with_capacity(HEAD_BYTES + self.proofs.len());
+        let head = (UPDATE_TAG, certified.certificate());
+        borsh::to_writer(&mut own, &head).expect("writing to memory cannot fail");
+        own.extend_from_slice(&self.proofs);
+        Frame { gaps: vec![own.len()], own, shared: vec![self.surroundings] }
     }
 }
 
 impl Frame {
     pub fn new(reply: &Reply) -> Self {
-        match reply {
-            Reply::Update(update) => Self::encode(reply, update.surroundings.as_ref()),
-            _ => Self::encode(reply, None),
-        }
-    }
-
-    fn encode(value: &impl BorshSerialize, surroundings: Option<&SurroundingsUpdate>) -> Self {
         let mut shared = Vec::new();
-        for scene in surroundings.iter().flat_map(|around| &around.scenes) {
-            let (SceneUpdate::Delta(scene) | SceneUpdate::Whole(scene)) = scene;
-            if scene.0.len() >= SHARED_BYTES_MIN {
-                shared.push(scene.0.clone());
+        if let Reply::Update(update) = reply {
+            for scene in update.surroundings.iter().flat_map(|around| &around.scenes) {
+                let (SceneUpdate::Delta(scene) | SceneUpdate::Whole(scene)) = scene;
+                if scene.0.len() >= SHARED_BYTES_MIN {
+                    shared.push(scene.0.clone());
+                }
             }
         }
-        let length = borsh::object_length(value).expect("a reply can be encoded");
+        let length = borsh::object_length(reply).expect("a reply can be encoded");
         let own = Vec::with_capacity(length - shared.iter().map(Bytes::len).sum::<usize>());
-        let mut frame = Self { head: Vec::new(), own, shared, gaps: Vec::new() };
-        borsh::to_writer(&mut frame, value).expect("writing to memory cannot fail");
+        let mut frame = Self { own, shared, gaps: Vec::new() };
+        borsh::to_writer(&mut frame, reply).expect("writing to memory cannot fail");
         frame.shared.truncate(frame.gaps.len());
         frame
     }
 
     pub fn len(&self) -> usize {
-        self.head.len() + self.own.len() + self.shared.iter().map(Bytes::len).sum::<usize>()
+        self.own.len() + self.shared.iter().map(Bytes::len).sum::<usize>()
     }
 
     /// Counts this frame's memory against the visitor.
     pub fn hold(&self, visitor: &Visitor) -> Held {
-        visitor.hold((self.head.capacity() + self.own.capacity()) as u64, &self.shared)
+        visitor.hold(self.own.capacity() as u64, &self.shared)
     }
 
     /// `header` is the WebSocket's.
     pub fn slices<'a>(&'a self, header: &'a [u8]) -> Vec<IoSlice<'a>> {
-        let mut slices = Vec::with_capacity(2 * self.gaps.len() + 3);
-        slices.extend([IoSlice::new(header), IoSlice::new(&self.head)]);
+        let mut slices = Vec::with_capacity(2 * self.gaps.len() + 2);
+        slices.push(IoSlice::new(header));
         let mut from = 0;
         for (&gap, part) in self.gaps.iter().zip(&self.shared) {
             slices.extend([IoSlice::new(&self.own[from..gap]), IoSlice::new(part)]);

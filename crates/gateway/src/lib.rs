@@ -9,6 +9,7 @@
 //! the lane's room and signature checks in `door`, rates in `shaper`, connections and memory in `occupancy`.
 
 mod audience;
+mod broadcast;
 mod clock;
 mod door;
 mod fair;

@@ -6,18 +6,19 @@
 
 use crate::{
     Recent, SavedTick, TickReceipts,
-    frame::{Body, Frame, Sealed},
+    broadcast::{Broadcast, SharedSurroundings},
+    frame::{Frame, Sealed},
     source::current,
 };
 use hollowmere_protocol::{
-    Action, Area, Certified, CrowdMeter, ENTITY_DEPTH, EntityId, Founding, Hash, IDS_MAX, Receipts,
-    Tick,
+    Action, Area, Certified, CrowdMeter, CrowdSize, ENTITY_DEPTH, EntityId, Founding, Hash,
+    IDS_MAX, Receipts, Tick,
     api::{
         self, Follow, Goodbye, Hello, Reason, Recalled, Refusal, Reply, Request, Status, Update,
     },
     decode,
 };
-use hollowmere_state::{Executed, World};
+use hollowmere_state::Executed;
 use std::sync::Arc;
 
 /// One recall searches no further than this.
@@ -30,23 +31,18 @@ pub struct Session {
     founding: Arc<Founding>,
     follow: Option<Follow>,
     next: Tick,
-    view: View,
+    /// Of the surroundings that the player holds, as of the tick before `next`.
+    centre: Option<Area>,
+    meter: CrowdMeter,
     skip_from: Tick,
     /// The first and the last tick that are still to be searched for the citizen's receipts.
     recall: Option<(Tick, Tick)>,
 }
 
-/// The surroundings that the player holds, as of the tick before the session's next one.
-#[derive(Clone, Copy, Default)]
-struct View {
-    centre: Option<Area>,
-    meter: CrowdMeter,
-}
-
 /// An update that was made ahead. Making it changed nothing, so it may simply be dropped.
 pub(crate) struct Prepared {
     sealed: Sealed,
-    view: View,
+    delta_bytes: usize,
 }
 
 #[allow(clippy::large_enum_variant, reason = "it is matched at once")]
@@ -64,7 +60,8 @@ impl Session {
             founding,
             follow: None,
             next: Tick(0),
-            view: View::default(),
+            centre: None,
+            meter: CrowdMeter::default(),
             skip_from: Tick(0),
             recall: None,
         }
@@ -131,7 +128,7 @@ impl Session {
         let newest = current(recent).ok_or(Goodbye::NotReady)?.certified.tick();
         self.follow = Some(hello.follow);
         self.next = hello.resume.map_or(newest, |resume| resume.after.saturating_add(1));
-        self.view.centre = hello.resume.and_then(|resume| resume.centre);
+        self.centre = hello.resume.and_then(|resume| resume.centre);
         self.skip_from = hello.skip_from;
         Ok(Status { newest })
     }
@@ -150,7 +147,7 @@ impl Session {
         let (follow, newest) = (self.follow?, current(recent)?.certified.tick());
         let skips = self.next <= newest && api::may_skip(self.next, self.skip_from, newest);
         let saved = recent.get(if skips { newest } else { self.next })?;
-        let held = self.view.centre.zip(saved.executed.as_deref()).filter(|_| !skips);
+        let held = self.centre.zip(saved.executed.as_deref()).filter(|_| !skips);
         let centre = match (follow, held) {
             (Follow::Ticks, _) => return None,
             (Follow::Area(area), _) => area,
@@ -160,9 +157,8 @@ impl Session {
             (Follow::Citizen(id), _) => saved.world.area_of(id)?,
         };
         let (side, held) = (self.founding.world.areas_per_side, held.map(|(centre, _)| centre));
-        let length = || {
-            saved.world.new_scenes_length((centre, side), follow.viewer(), held, &self.view.meter)
-        };
+        let length =
+            || saved.world.new_scenes_length((centre, side), follow.viewer(), held, &self.meter);
         (held != Some(centre)).then(length)
     }
 
@@ -176,7 +172,7 @@ impl Session {
         }
         if api::may_skip(self.next, self.skip_from, newest) {
             self.next = newest;
-            self.view.centre = None;
+            self.centre = None;
         }
         let Some(saved) = recent.get(self.next) else {
             return match self.next {
@@ -249,7 +245,7 @@ impl Session {
             return Reply::Goodbye(Goodbye::NotReady);
         }
         self.next += 1;
-        self.view.centre = None;
+        self.centre = None;
         Reply::Update(Update {
             certificate: past.certified.certificate().clone(),
             receipts: self.citizen().map(|citizen| past.receipts.prove(citizen)),
@@ -263,64 +259,49 @@ impl Session {
     }
 
     fn update(&mut self, saved: &SavedTick, receipts: &Receipts) -> Reply {
-        let (body, view) = self.body(&saved.world, saved.executed.as_deref(), receipts);
-        self.view = view;
-        self.next += 1;
-        let Body { receipts, record, surroundings } = body;
-        let certificate = saved.certified.certificate().clone();
-        Reply::Update(Update { certificate, receipts, record, surroundings })
-    }
-
-    /// The next tick's update, and what the player will hold after it. `executed` is `None` for a
-    /// state that was loaded, which has no deltas.
-    fn body(
-        &self,
-        world: &World,
-        executed: Option<&Executed>,
-        receipts: &Receipts,
-    ) -> (Body, View) {
-        let mut view = self.view;
-        let held = view.centre.zip(executed);
+        // A state that was loaded, not executed, has no deltas.
+        let held = self.centre.zip(saved.executed.as_deref());
         let receipts = self.citizen().map(|citizen| receipts.prove(citizen));
         let mut record = None;
         match self.follow {
             Some(Follow::Citizen(citizen)) => {
                 // A receipt always changes the record, since it uses a number.
                 if held.is_none_or(|(_, tick)| tick.changed.binary_search(&citizen).is_ok()) {
-                    record = Some(world.prove_entity(citizen));
-                    view.centre = world.area_of(citizen);
+                    record = Some(saved.world.prove_entity(citizen));
+                    self.centre = saved.world.area_of(citizen);
                 }
             }
-            Some(Follow::Area(area)) => view.centre = Some(area),
-            Some(Follow::Ticks) | None => view.centre = None,
+            Some(Follow::Area(area)) => self.centre = Some(area),
+            Some(Follow::Ticks) | None => self.centre = None,
         }
         let held = held.map(|(centre, tick)| (centre, &tick.deltas));
         let side = self.founding.world.areas_per_side;
         let viewer = self.follow.map_or(0, Follow::viewer);
-        let surroundings = view
+        let surroundings = self
             .centre
-            .map(|centre| world.surroundings((centre, side), viewer, held, &mut view.meter));
-        (Body { receipts, record, surroundings }, view)
+            .map(|centre| saved.world.surroundings((centre, side), viewer, held, &mut self.meter));
+        self.next += 1;
+        let certificate = saved.certified.certificate().clone();
+        Reply::Update(Update { certificate, receipts, record, surroundings })
     }
 
-    /// Makes the next update ahead of its certificate, if it consists of proofs and of the tick's
-    /// own deltas. Such an update has a few kB to itself. Whole or thinned scenes would be copies,
-    /// which must be paid for first.
-    pub(crate) fn prepare(&self, executed: &Executed) -> Option<Prepared> {
-        let centre = self.view.centre?;
-        let has_moved = |citizen| {
-            executed.changed.binary_search(&citizen).is_ok()
-                && executed.world.area_of(citizen) != Some(centre)
-        };
-        if executed.header.tick != self.next
-            || self.view.meter.thinning() > 0
-            || self.citizen().is_some_and(has_moved)
+    /// Makes the usual update, which needs no certificate yet: that of a player who stays in its area,
+    /// outside a thinned crowd. Only its proofs are its own. Any other update has copies of scenes,
+    /// which must be paid for first, and is left to [`Self::poll`].
+    pub(crate) fn prepare(&self, broadcast: &Broadcast) -> Option<Prepared> {
+        let Executed { header, world, receipts, changed, .. } = &*broadcast.executed;
+        let centre = self.centre?;
+        let changed = self.citizen().filter(|citizen| changed.binary_search(citizen).is_ok());
+        if header.tick != self.next
+            || !self.meter.is_calm(header.tick)
+            || changed.is_some_and(|citizen| world.area_of(citizen) != Some(centre))
         {
             return None;
         }
-        let (body, view) = self.body(&executed.world, Some(executed), &executed.receipts);
-        (view.meter.thinning() == 0)
-            .then(|| Prepared { sealed: Sealed::new(executed.header, &body), view })
+        let SharedSurroundings { encoded, delta_bytes } = broadcast.surroundings(centre)?;
+        let receipts = self.citizen().map(|citizen| receipts.prove(citizen));
+        let record = changed.map(|citizen| world.prove_entity(citizen));
+        Some(Prepared { sealed: Sealed::new(*header, &(receipts, record), encoded), delta_bytes })
     }
 
     /// Stands in for [`Self::poll`], if the newest tick is the next one and is the one that was prepared.
@@ -329,7 +310,7 @@ impl Session {
         if certified.tick() != self.next || !prepared.sealed.is_opened_by(certified) {
             return None;
         }
-        self.view = prepared.view;
+        self.meter.record_bytes(self.next, 0, CrowdSize::default(), prepared.delta_bytes);
         self.next += 1;
         Some(prepared.sealed.open(certified))
     }

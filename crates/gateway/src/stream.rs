@@ -126,14 +126,18 @@ impl Stream {
         }
     }
 
-    /// The audience wakes a stream twice in a tick: to prepare its update, and to send it.
+    /// The audience wakes a stream to send, and before that to prepare, if its player waits for a receipt.
     async fn handle_wake(&mut self) -> Result<(), Ended> {
         let round = self.gateway.audience.round();
         if std::mem::replace(&mut self.round, round) == round {
-            self.prepare();
+            self.prepared = self.prepare();
+            self.gateway
+                .counters
+                .updates_prepared
+                .fetch_add(self.prepared.is_some().into(), Relaxed);
             return Ok(());
         }
-        if !self.send_prepared().await? && !self.send_updates().await? {
+        if !self.send_usual_update().await? && !self.send_updates().await? {
             let heartbeat = self.session.heartbeat(&self.gateway.recent());
             self.send(heartbeat).await?;
         }
@@ -141,20 +145,20 @@ impl Stream {
         Ok(())
     }
 
-    fn prepare(&mut self) {
-        let Some(upcoming) = self.gateway.audience.upcoming() else { return };
-        self.prepared = self.session.prepare(&upcoming.executed);
-        self.gateway.counters.updates_prepared.fetch_add(self.prepared.is_some().into(), Relaxed);
+    fn prepare(&self) -> Option<Prepared> {
+        self.session.prepare(&*self.gateway.audience.broadcast()?)
     }
 
-    /// Returns whether there was an update that could be sent.
-    async fn send_prepared(&mut self) -> Result<bool, Ended> {
-        let Some(prepared) = self.prepared.take() else { return Ok(false) };
-        let Some(frame) = self.session.release(prepared, &self.gateway.recent()) else {
+    /// Returns whether the next update was the usual one, and is sent.
+    async fn send_usual_update(&mut self) -> Result<bool, Ended> {
+        let was_ready = self.prepared.is_some();
+        let prepared = self.prepared.take().or_else(|| self.prepare());
+        let Some(frame) = prepared.and_then(|it| self.session.release(it, &self.gateway.recent()))
+        else {
             return Ok(false);
         };
         self.gateway.counters.updates.fetch_add(1, Relaxed);
-        self.gateway.counters.updates_released.fetch_add(1, Relaxed);
+        self.gateway.counters.updates_released.fetch_add(was_ready.into(), Relaxed);
         self.write(frame, 0).await?;
         if self.session.is_recalling() {
             Box::pin(self.send_updates()).await?;

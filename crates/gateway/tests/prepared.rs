@@ -84,6 +84,7 @@ async fn a_prepared_update_waits_for_its_certificate_and_is_then_the_usual_one()
         scene.prepare(actions.clone()).await;
         scene.certify(actions).await;
     }
+    scene.certify(Vec::new()).await;
     assert_eq!(scene.released_count(), 3);
 }
 

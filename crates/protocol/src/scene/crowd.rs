@@ -67,6 +67,11 @@ impl CrowdMeter {
         self.thinning
     }
 
+    /// Whether this meter would choose in `tick` as a new one does, after an update that was not thinned.
+    pub fn is_calm(&self, tick: Tick) -> bool {
+        self.thinning == 0 && self.allowed_until.iter().all(|&until| until <= tick)
+    }
+
     /// Whether a crowd may be thinned to `thinning` in `tick`, if one bit less shows `wider`.
     pub fn allows(&self, tick: Tick, thinning: u8, wider: CrowdSize) -> bool {
         let mut deeper = self.allowed_until.iter().skip(thinning.into());
@@ -102,7 +107,11 @@ impl CrowdMeter {
             SceneUpdate::Delta(delta) => delta.0.len(),
             SceneUpdate::Whole(_) => 0,
         };
-        let bytes: usize = scenes.iter().map(delta_bytes).sum();
+        self.record_bytes(tick, thinning, wider, scenes.iter().map(delta_bytes).sum());
+    }
+
+    /// As [`Self::record`], given the length of the deltas.
+    pub fn record_bytes(&mut self, tick: Tick, thinning: u8, wider: CrowdSize, bytes: usize) {
         let debt_bytes = (self.debt_bytes + bytes as u32).saturating_sub(BYTES_PER_TICK);
         let until = tick.saturating_add(HOLD_TICKS);
         if debt_bytes > BURST_BYTES {
