@@ -102,6 +102,12 @@ mod tests {
         let rogue = refusal_of(|draft| draft.witnesses[2].bls = unowned);
         assert!(rogue.contains("\"witness-2\" has a rogue key"), "{rogue}");
         assert!(refusal_of(|draft| draft.quorum = 2).contains("a quorum of 2 is unsafe"));
+        let other = refusal_of(|draft| draft.game = "chess".into());
+        assert!(
+            other.contains("game is \"chess\", and this program runs \"hollowmere\""),
+            "{other}"
+        );
+        assert!(refusal_of(|draft| draft.game_params = "x".into()).contains("takes no parameters"));
         let twins = refusal_of(|draft| draft.witnesses[1].name = "witness-0".into());
         assert!(twins.contains("two cards are named \"witness-0\""), "{twins}");
         assert!(refusal_of(|draft| draft.witnesses[1].name = "../a".into()).contains("\"../a\""));

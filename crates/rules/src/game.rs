@@ -96,10 +96,8 @@ impl Game for Hollowmere {
 /// A failure changes nothing.
 fn act(context: &Context, call: &Call, ledger: &mut dyn Ledger) -> Result<Outcome, Failure> {
     let verb = Verb::decode(call.verb).ok_or(Failure::Malformed)?;
-    let entity = ledger.entity(call.citizen);
-    let mut citizen = entity.as_ref().and_then(Citizen::of_entity).ok_or(Failure::NoSuchTarget)?;
     let (params, version, tick) = (&Params(*context.world), context.version, context.tick);
-    let outcome = Turn { params, version, tick, call, ledger, citizen: &mut citizen }.act(verb)?;
-    Record::Citizen(citizen).write(call.citizen, ledger);
-    Ok(outcome)
+    Citizen::update(call.citizen, ledger, |citizen, ledger| {
+        Turn { params, version, tick, call, ledger, citizen }.act(verb)
+    })
 }

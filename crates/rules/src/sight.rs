@@ -4,9 +4,11 @@
 //! and not a name and the last thing said. Nothing is stored twice: a resource, a creature or a plot
 //! is all sight, and a citizen's body holds only what is in none of its sights.
 
-use crate::{Book, Citizen, Creature, Plot, Record, Resource, Speech, Walk, decode};
+use crate::{
+    Book, Citizen, Creature, Failure, Outcome, Plot, Record, Resource, Speech, Walk, decode,
+};
 use alloc::string::String;
-use borsh::BorshSerialize;
+use borsh::{BorshSerialize, io};
 use hollowmere_game::{self as game, Entity, Ledger};
 
 pub const PART_BODY: u8 = 0;
@@ -62,15 +64,15 @@ impl Record {
     /// Lends the entity to `take`. Its bytes are on the stack, since this runs for every action.
     pub fn with_entity<T>(&self, take: impl FnOnce(&Entity) -> T) -> T {
         let (tile, sight) = match *self {
-            Record::Citizen(ref citizen) => return citizen.with_entity(take),
+            Record::Citizen(ref citizen) => return citizen.with_entity(&Entity::default(), take),
             Record::Book(ref book) => {
-                return take(&Entity::unseen(put(&mut &mut [0; 1400][..], &(TAG_BOOK, book))));
+                return take(&Entity::unseen(Room(&mut [0; 1400]).put(&(TAG_BOOK, book))));
             }
             Record::Resource(resource) => (resource.tile, Sight::Resource(resource)),
             Record::Creature(creature) => (creature.den, Sight::Creature(creature)),
             Record::Plot(plot) => (plot.tile, Sight::Plot(plot)),
         };
-        take(&Entity::seen(tile.area(), put(&mut &mut [0; 16][..], &sight), &[]))
+        take(&Entity::seen(tile.area(), Room(&mut [0; 16]).put(&sight), &[]))
     }
 }
 
@@ -80,39 +82,94 @@ impl Citizen {
         Self::of_entity(&Entity::of_record(record)?)
     }
 
-    pub(crate) fn of_entity(entity: &Entity) -> Option<Citizen> {
-        let [walk, name, speech, _] = &entity.sights;
-        let (healed_at, bag, plot, vaults) = decode(entity.body.strip_prefix(&[TAG_CITIZEN])?)?;
-        let walk = decode(walk.bytes.strip_prefix(&[TAG_CITIZEN])?)?;
+    fn of_entity(entity: &Entity) -> Option<Citizen> {
+        let [_, name, speech, _] = &entity.sights;
         let name = decode(name.bytes.strip_prefix(&[TAG_NAME])?)?;
         let speech = speech.bytes.strip_prefix(&[TAG_SPEECH]).and_then(decode);
-        Some(Citizen { name, walk, speech, healed_at, bag, plot, vaults })
+        Some(Citizen { name, speech, ..Self::without_words(entity)? })
     }
 
-    fn with_entity<T>(&self, take: impl FnOnce(&Entity) -> T) -> T {
+    fn without_words(entity: &Entity) -> Option<Citizen> {
+        let [walk, ..] = &entity.sights;
+        let walk = decode(walk.bytes.strip_prefix(&[TAG_CITIZEN])?)?;
+        let (healed_at, bag, plot, vaults) = decode(entity.body.strip_prefix(&[TAG_CITIZEN])?)?;
+        Some(Citizen { name: String::new(), walk, speech: None, healed_at, bag, plot, vaults })
+    }
+
+    /// Lends a citizen to `act`, and writes it back unless that fails. No verb reads a name or what
+    /// was said, so those stay bytes, which saves each action two allocations: `act` sees neither.
+    pub(crate) fn update(
+        id: u32,
+        ledger: &mut dyn Ledger,
+        act: impl FnOnce(&mut Citizen, &mut dyn Ledger) -> Result<Outcome, Failure>,
+    ) -> Result<Outcome, Failure> {
+        let entity = ledger.entity(id).unwrap_or_default();
+        let mut citizen = Self::without_words(&entity).ok_or(Failure::NoSuchTarget)?;
+        let room = &mut Room(&mut [0; 144]);
+        let [_, name, speech, _] = entity.sights;
+        let name = game::Sight::lasting(room.copy(name.bytes));
+        let speech = game::Sight { bytes: room.copy(speech.bytes), until: speech.until };
+        let sights = [game::Sight::NONE, name, speech, game::Sight::NONE];
+        let outcome = act(&mut citizen, ledger)?;
+        let words = Entity { sights, ..Entity::default() };
+        citizen.with_entity(&words, |entity| ledger.set_entity(id, entity));
+        Ok(outcome)
+    }
+
+    /// Where this citizen has no name or no speech, it takes that of `words`.
+    fn with_entity<T>(&self, words: &Entity, take: impl FnOnce(&Entity) -> T) -> T {
         let Citizen { name, walk, speech, healed_at, bag, plot, vaults } = self;
-        let room = &mut &mut [0; 272][..];
-        let body = put(room, &(TAG_CITIZEN, healed_at, bag, plot, vaults));
-        let sights = [
-            game::Sight::lasting(put(room, &(TAG_CITIZEN, walk))),
-            game::Sight::lasting(put(room, &(TAG_NAME, name))),
-            speech.as_ref().map_or(game::Sight::NONE, |speech| game::Sight {
-                bytes: put(room, &(TAG_SPEECH, speech)),
-                until: Some(u64::from(speech.at).saturating_add(SPEECH_TICKS)),
-            }),
-            game::Sight::NONE,
-        ];
+        let room = &mut Room(&mut [0; 272]);
+        let body = room.put(&(TAG_CITIZEN, healed_at, bag, plot, vaults));
+        let mut sights = words.sights;
+        sights[0].bytes = room.put(&(TAG_CITIZEN, walk));
+        if !name.is_empty() {
+            sights[1].bytes = room.put(&(TAG_NAME, name));
+        }
+        if let Some(speech) = speech {
+            sights[2].bytes = room.put(&(TAG_SPEECH, speech));
+            sights[2].until = Some(u64::from(speech.at).saturating_add(SPEECH_TICKS));
+        }
         take(&Entity { area: Some(walk.to.area()), sights, body })
     }
 }
 
-/// Encodes `value` at the front of `room`, and takes those bytes off it. Each caller has room for
-/// the longest value that the rules can make, which the tests pin.
-fn put<'a>(room: &mut &'a mut [u8], value: &impl BorshSerialize) -> &'a [u8] {
-    let mut rest = &mut **room;
-    let _ = value.serialize(&mut rest);
-    let left = rest.len();
-    room.split_off_mut(..room.len().saturating_sub(left)).unwrap_or_default()
+/// What is left of a buffer on the stack. Each has room for the longest values that the rules can
+/// make, which the tests pin.
+struct Room<'a>(&'a mut [u8]);
+
+impl<'a> Room<'a> {
+    /// Encodes `value` at the front, and takes those bytes off.
+    fn put(&mut self, value: &impl BorshSerialize) -> &'a [u8] {
+        let mut rest = Room(self.0);
+        let _ = value.serialize(&mut rest);
+        let left = rest.0.len();
+        self.0.split_off_mut(..self.0.len().saturating_sub(left)).unwrap_or_default()
+    }
+
+    #[inline(always)]
+    fn copy(&mut self, bytes: &[u8]) -> &'a [u8] {
+        let Some(place) = self.0.split_off_mut(..bytes.len()) else { return &[] };
+        place.copy_from_slice(bytes);
+        place
+    }
+}
+
+/// A slice could be written to as it is, but that calls `memcpy` for every integer.
+impl io::Write for Room<'_> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        Ok(self.copy(bytes).len())
+    }
+
+    #[inline(always)]
+    fn write_all(&mut self, bytes: &[u8]) -> io::Result<()> {
+        self.copy(bytes);
+        Ok(())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
 }
 
 #[cfg(test)]
