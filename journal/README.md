@@ -27,6 +27,7 @@ named beside it, and [bench/](../bench/README.md) has the present ones. Where a 
 | [lazy-rules](lazy-rules.md) | How do 3 million things live without being touched? |
 | [exactly-once](exactly-once.md) | What must be remembered so that nothing applies twice? |
 | [joining](joining.md) | Who gets a slot, when keys are free? |
+| [game-interface](game-interface.md) | What is the engine's, and what may a game touch? |
 | [state-tree](state-tree.md) | How is one state undone, read and saved all at once? |
 | [storage-layout](storage-layout.md) | How do 20 GB lie on a disk? |
 | [history](history.md) | How is every tick kept, though any disk may be lost? |
