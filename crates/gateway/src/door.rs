@@ -36,8 +36,6 @@ const COPY: Duration = Duration::from_secs(1);
 const SWEEP: Duration = Duration::from_secs(3);
 /// In units of work. This bounds the queue's memory, and is more than a door can check in a tick.
 const WAITING_MAX: u64 = 32_768;
-/// So many actions may skip the fair queue. They delay the next one by four batches at most.
-const ARRIVALS_MAX: usize = 4 * Door::BATCH_MAX as usize;
 /// An honest client forges nothing, but one that is being written should get to read its refusals.
 const FORGERIES_MAX: u64 = 16;
 
@@ -47,11 +45,6 @@ pub struct Door {
 }
 
 struct State {
-    /// While there is room for all, fairness decides nothing, and actions wait here in the order
-    /// that they came. This and `waiting` never both hold actions.
-    arrivals: VecDeque<Knock>,
-    /// The units of work in `arrivals`.
-    arrived_work: u64,
     waiting: Fair<Box<Knock>>,
     /// When each action that was queued must have left, in that order.
     deadlines: VecDeque<(Instant, [u64; 4])>,
@@ -105,8 +98,6 @@ impl Door {
     pub fn new(founding: Arc<Founding>, limits: &Limits) -> Self {
         let checks = limits.signature_checks_per_s.into();
         let state = State {
-            arrivals: VecDeque::new(),
-            arrived_work: 0,
             waiting: Fair::default(),
             deadlines: VecDeque::new(),
             checks: Budget::per_second(checks, checks),
@@ -148,12 +139,15 @@ impl Door {
             sender: sender.clone(),
             refusals: refusals.clone(),
         };
+        let [network, address, connection] = sender.path();
+        let path = [network, address, connection, action.citizen.into()];
         let mut state = self.state.lock();
         state.may_enter(&ticket, now)?;
-        state.arrived_work += action.work() as u64;
-        state.arrivals.push_back(Knock { action, ticket });
-        if !state.waiting.is_empty() || state.arrivals.len() > ARRIVALS_MAX {
-            state.queue_fairly();
+        state.deadlines.push_back((ticket.deadline, path));
+        state.waiting.push(&path, action.work() as u64, Box::new(Knock { action, ticket }));
+        while state.waiting.weight(&[]) > WAITING_MAX {
+            let knock = state.waiting.pop_heaviest().expect("something has that weight");
+            knock.ticket.refuse(Reason::Busy);
         }
         Ok(())
     }
@@ -192,50 +186,23 @@ impl Door {
 
     /// The units of work that wait.
     pub fn backlog(&self) -> u64 {
-        let state = self.state.lock();
-        state.arrived_work + state.waiting.weight(&[])
+        self.state.lock().waiting.weight(&[])
     }
 }
 
 impl State {
-    fn queue_fairly(&mut self) {
-        self.arrived_work = 0;
-        for knock in self.arrivals.drain(..) {
-            let [network, address, connection] = knock.ticket.sender.path();
-            let path = [network, address, connection, knock.action.citizen.into()];
-            self.deadlines.push_back((knock.ticket.deadline, path));
-            self.waiting.push(&path, knock.action.work() as u64, Box::new(knock));
-        }
-        while self.waiting.weight(&[]) > WAITING_MAX {
-            let knock = self.waiting.pop_heaviest().expect("something has that weight");
-            knock.ticket.refuse(Reason::Busy);
-        }
-    }
-
-    /// The action whose turn it is, if it fits.
-    fn pop(&mut self, room: u64) -> Option<Knock> {
-        if let Some(knock) = self.arrivals.pop_front() {
-            self.arrived_work -= knock.action.work() as u64;
-            return Some(knock);
-        }
-        self.waiting.next_cost().filter(|&work| work <= room)?;
-        self.waiting.pop().map(|knock| *knock)
-    }
-
     fn take_batch(&mut self, mut room: u64, now: Instant) -> (Vec<Action>, Vec<Ticket>) {
-        if self.arrived_work > room || self.arrivals.len() as u64 > self.checks.left(now) {
-            self.queue_fairly();
-        }
         self.sweep(now);
         let (mut actions, mut tickets) = (Vec::new(), Vec::new());
         let count = self.checks.left(now).min(Door::BATCH_MAX);
         while (actions.len() as u64) < count
-            && let Some(Knock { action, ticket }) = self.pop(room)
+            && let Some(work) = self.waiting.next_cost().filter(|&work| work <= room)
         {
+            let Knock { action, ticket } = *self.waiting.pop().expect("it has a cost");
             // Its citizen's or its sender's earlier actions may have been decided since it came.
             match self.may_enter(&ticket, now) {
                 Ok(()) => {
-                    room -= action.work() as u64;
+                    room -= work;
                     actions.push(action);
                     tickets.push(ticket);
                 }
