@@ -38,7 +38,7 @@ pub struct Limits {
     /// Sent to players. Keep it and `follower_mb_per_s` below the uplink, which votes need.
     pub player_mb_per_s: u32,
     pub player_mb_per_address_per_s: u32,
-    /// History and snapshots, for followers and replays. Following the peak takes 4 MB a second.
+    /// History and snapshots, for followers and replays. Following the peak takes 8 MB a second.
     pub follower_mb_per_s: u32,
     pub follower_mb_per_address_per_s: u32,
     /// Take the last address in `X-Forwarded-For`. Only for a port that nobody but a proxy can reach.
