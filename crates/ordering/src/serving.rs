@@ -62,23 +62,33 @@ impl Serving {
                     }
                 }
                 Wanted::Cut(_) => {}
-                Wanted::Batches { lane, mut head, above } => {
-                    let Some(lane) = lanes.get_mut(usize::from(lane)) else { continue };
+                Wanted::Batches { lane: id, mut head, above } => {
+                    let Some(lane) = lanes.get_mut(usize::from(id)) else { continue };
                     if lane.get(&head).is_some() && head.height <= lane.final_head().height {
                         self.final_batch_asked_at = now;
                     }
-                    for _ in 0..BATCHES_MAX {
-                        let batch = lane.get(&head).filter(|_| head.height > above);
-                        let Some(batch) = batch.cloned() else { break };
-                        if lane.pass_on(&head, to) {
-                            if lane.was_withheld(&head) {
-                                peers.blame(batch.lane, Offence::WithheldBatch, now);
-                            }
-                        } else if !self.spend(to, price * batch.bytes.len(), now) {
+                    let (mut links, mut sent_count) = (Vec::new(), 0);
+                    while links.len() < BATCHES_MAX
+                        && head.height > above
+                        && let Some(batch) = lane.get(&head).cloned()
+                    {
+                        let is_owed = lane.pass_on(&head, to);
+                        if is_owed && lane.was_withheld(&head) {
+                            peers.blame(id, Offence::WithheldBatch, now);
+                        }
+                        if is_owed || self.spend(to, price * batch.bytes.len(), now) {
+                            effects.send_batch(To::One(to), &batch);
+                            sent_count += 1;
+                        } else if sent_count == 0 {
                             break;
                         }
-                        effects.send_batch(To::One(to), &batch);
+                        links.push(batch.link);
                         head = batch.parent;
+                    }
+                    // With their names, the asker can get the other batches from many peers at once.
+                    if sent_count < links.len() {
+                        self.budgets[usize::from(to)].spend(size_of_val(&links[..]) as u64, now);
+                        effects.send(To::One(to), &Message::Links(id, links));
                     }
                 }
             }

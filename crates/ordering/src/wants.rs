@@ -1,11 +1,20 @@
-//! Cuts and batches that this witness lacks, and whom to ask next.
+//! Cuts and batches that this witness lacks, and whom to ask for them.
 //!
-//! Whoever needs one says so again and again while it does. A want that nobody repeats lapses.
+//! A missing batch is first asked of one peer, which usually has it and brings no copies. If that
+//! fails, cheats may be at work, and half of those who say that they hold it may be liars. Then it
+//! joins the next *sweep*: all likely holders are asked for all that is missing, each starting at a
+//! different batch. A peer answers in order until its budget is spent. So a few small batches come
+//! from every honest holder at once, and of a large backlog each sends a different part.
+//!
+//! Whoever needs something says so again and again while it does. A want that nobody repeats lapses.
 
-use crate::{lanes::Head, message::Wanted};
+use crate::{lanes::Head, message::Wanted, witness_set::WitnessSet};
 use hollowmere_host::time::Instant;
 use hollowmere_protocol::{Hash, WitnessId};
-use rand::Rng;
+use rand::{
+    Rng,
+    seq::{IndexedRandom, SliceRandom},
+};
 use std::{
     collections::{BTreeMap, BTreeSet},
     time::Duration,
@@ -14,22 +23,47 @@ use std::{
 /// A missing batch is often just behind the message that names it.
 const GRACE: Duration = Duration::from_millis(15);
 const LAPSE: Duration = Duration::from_millis(1_500);
+/// A cut is small, and a bid, a vote or a certificate waits for it. If only the honest third of its
+/// quorum holds it, so many peers include one of those in all but one case of 25,000.
+const CUT_PEERS: usize = 25;
+/// A sweep asks each peer for at most so many batches, or for its part of them if that is more.
+/// Every lane of a third of the witnesses fits, and the copies of small batches stay few.
+const SWEEP_WANTS_MAX: usize = 32;
 
+#[derive(Clone, Copy)]
 pub struct Want {
     pub wanted: Wanted,
     /// Whether an honest witness holds or needs it. If not, it counts against its lane's bounds.
     pub needed: bool,
     /// Somebody who should have it.
     pub holder: Option<WitnessId>,
+    since: Instant,
     ask_at: Instant,
     lapse_at: Instant,
-    tries: u32,
-    /// Where the next try goes on in the list of those who may have it.
-    turn: Option<usize>,
+    is_asked: bool,
+    /// Whether the batch's ancestors have wants of their own.
+    is_split: bool,
+}
+
+impl Want {
+    fn is_needed_batch(&self) -> bool {
+        self.needed && matches!(self.wanted, Wanted::Batches { .. })
+    }
+
+    fn awaits_sweep(&self) -> bool {
+        self.is_needed_batch() && self.is_asked
+    }
 }
 
 #[derive(Default)]
-pub struct Wants(BTreeMap<Name, Want>);
+pub struct Wants {
+    wants: BTreeMap<Name, Want>,
+    /// No sweep begins before the answers to the last are due, or it would bring only copies.
+    sweep_at: Instant,
+    is_hurried: bool,
+    /// When each peer last sent a batch that was needed.
+    helped_at: BTreeMap<WitnessId, Instant>,
+}
 
 /// A batch's lane and height are part of its name. With the digest alone, a cheat could announce a
 /// forgery as its own, and then have it charged to another lane, or let in at any height.
@@ -46,33 +80,72 @@ impl Wants {
             Wanted::Batches { lane, head, .. } => Name::Batch(lane, head),
         };
         let ask_at = now + GRACE;
-        let new = Want { wanted, needed, holder, ask_at, lapse_at: now, tries: 0, turn: None };
-        let want = self.0.entry(name).or_insert(new);
+        // While sweeps go on, a single try would only take budget from the more urgent batches.
+        let is_asked = holder.is_none() && now < self.sweep_at;
+        let new = Want {
+            wanted,
+            needed,
+            holder,
+            since: now,
+            ask_at,
+            lapse_at: now,
+            is_asked,
+            is_split: false,
+        };
+        let want = self.wants.entry(name).or_insert(new);
         if needed {
             // Whoever was asked may withhold it or send too little, and a vote cannot wait for the retry.
             if !want.needed || holder.is_some() && holder != want.holder {
-                want.ask_at = want.ask_at.min(now + GRACE);
+                want.ask_at = want.ask_at.min(ask_at);
+                want.is_asked = false;
             }
-            (want.wanted, want.needed, want.holder) = (wanted, true, holder.or(want.holder));
+            if !want.is_split {
+                want.wanted = wanted;
+            }
+            want.needed = true;
+            want.holder = holder.or(want.holder);
         }
         want.lapse_at = now + LAPSE;
     }
 
-    pub fn take(&mut self, name: Name) -> Option<Want> {
-        self.0.remove(&name)
+    /// The peer has sent this. Returns the want for it, if there was one.
+    pub fn take(&mut self, name: Name, from: WitnessId, now: Instant) -> Option<Want> {
+        let want = self.wants.remove(&name)?;
+        if want.is_needed_batch() {
+            self.helped_at.insert(from, now);
+        }
+        Some(want)
+    }
+
+    /// Narrows a want for a chain to its head, and wants the rest from `next_missing` down, which
+    /// is given the height that the chain ends above.
+    pub fn split(&mut self, name: Name, next_missing: impl FnOnce(u64) -> Option<Head>) {
+        let Some(want) = self.wants.get_mut(&name).filter(|want| want.needed) else { return };
+        let Wanted::Batches { lane, head, above } = want.wanted else { return };
+        let Some(lower) = next_missing(above) else { return };
+        let rest = Want { wanted: Wanted::Batches { lane, head: lower, above }, ..*want };
+        want.wanted = Wanted::Batches { lane, head, above: head.height - 1 };
+        want.is_split = true;
+        self.wants.insert(Name::Batch(lane, lower), rest);
+    }
+
+    /// Makes the next poll a sweep for all batches that are needed by then.
+    pub fn hurry(&mut self) {
+        self.is_hurried = true;
     }
 
     pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.wants.is_empty()
     }
 
     pub fn next_ask(&self) -> Option<Instant> {
-        self.0.values().map(|want| want.ask_at).min()
+        let at = |want: &Want| {
+            want.ask_at.max(if want.awaits_sweep() { self.sweep_at } else { want.ask_at })
+        };
+        self.wants.values().map(at).min()
     }
 
-    /// Asks one peer, then five others, then twenty-five. Three tries thus reach an honest holder past
-    /// 21 cheats, and the usual single try brings no copies. A cut is small, and a bid or a vote waits
-    /// for it, so five are asked at once.
+    /// What to ask of each peer now, most wanted first.
     pub fn poll(
         &mut self,
         now: Instant,
@@ -80,32 +153,72 @@ impl Wants {
         rng: &mut impl Rng,
         likely_holders: impl Fn(&Wanted) -> Vec<WitnessId>,
     ) -> BTreeMap<WitnessId, Vec<Wanted>> {
-        self.0.retain(|_, want| now < want.lapse_at);
+        self.wants.retain(|_, want| now < want.lapse_at);
+        let is_hurried = std::mem::take(&mut self.is_hurried);
         let mut asks = BTreeMap::<_, Vec<_>>::new();
-        for want in self.0.values_mut().filter(|want| want.ask_at <= now) {
+        let mut swept = Vec::new();
+        for want in self.wants.values_mut() {
+            let is_due = now >= want.ask_at && (!want.awaits_sweep() || now >= self.sweep_at);
             let mut peers = BTreeSet::from_iter(want.holder);
-            if want.needed && (want.tries > 0 || want.holder.is_none()) {
-                let (likely, count) = (likely_holders(&want.wanted), 5usize.pow(want.tries % 3));
-                let count =
-                    if matches!(want.wanted, Wanted::Cut(_)) { count.max(5) } else { count };
-                let turn = want.turn.get_or_insert_with(|| rng.next_u32() as usize);
-                // The owner has failed to deliver this batch once, so it does not get the single try.
-                if let Wanted::Batches { lane, .. } = want.wanted
-                    && count == 1
-                    && likely.get(*turn % likely.len().max(1)) == Some(&lane)
-                {
-                    *turn += 1;
+            if is_hurried && want.is_needed_batch() || is_due && want.awaits_sweep() {
+                peers.extend(likely_holders(&want.wanted));
+                swept.push((want.since, want.wanted, WitnessSet::from_iter(peers)));
+            } else if is_due {
+                if want.needed && (want.is_asked || want.holder.is_none()) {
+                    let (mut likely, mut count) = (likely_holders(&want.wanted), CUT_PEERS);
+                    if let Wanted::Batches { lane, .. } = want.wanted {
+                        // The owner has failed to deliver this batch once, so it does not get the single try.
+                        likely.retain(|&peer| peer != lane);
+                        count = 1;
+                    }
+                    peers.extend(likely.sample(rng, count));
                 }
-                peers.extend(likely.iter().cycle().skip(*turn % likely.len().max(1)).take(count));
-                *turn += count;
+                for peer in peers {
+                    asks.entry(peer).or_default().push(want.wanted);
+                }
+            } else {
+                continue;
             }
-            for peer in peers {
-                asks.entry(peer).or_default().push(want.wanted);
-            }
-            want.tries += 1;
+            want.is_asked = true;
             want.ask_at = now + retry;
         }
+        if !swept.is_empty() {
+            self.sweep_at = now + retry;
+            // An honest peer that has sent a large batch has no budget for the next sweep.
+            let is_helper =
+                |peer| self.helped_at.get(&peer).is_some_and(|&at| now < at + 2 * retry);
+            Self::sweep(swept, is_helper, rng, &mut asks);
+        }
         asks
+    }
+
+    /// Deals the batches out like cards, the longest wanted first and to the helpers first. Each
+    /// peer is asked for its own hand, and then for its neighbours'.
+    fn sweep(
+        mut swept: Vec<(Instant, Wanted, WitnessSet)>,
+        is_helper: impl Fn(WitnessId) -> bool,
+        rng: &mut impl Rng,
+        asks: &mut BTreeMap<WitnessId, Vec<Wanted>>,
+    ) {
+        swept.sort_by_key(|&(since, wanted, _)| match wanted {
+            Wanted::Batches { head, .. } => (since, head.height),
+            Wanted::Cut(_) => (since, 0),
+        });
+        let holders = swept.iter().fold(WitnessSet::default(), |all, (.., some)| all | *some);
+        let mut peers = Vec::from_iter(holders.iter());
+        peers.shuffle(rng);
+        peers.sort_by_key(|&peer| !is_helper(peer));
+        let helper_count = peers.partition_point(|&peer| is_helper(peer));
+        for (place, &peer) in peers.iter().enumerate() {
+            // The helpers' hands cover everything, since all the others may be liars.
+            let hand_count =
+                swept.len().min(if place < helper_count { helper_count } else { peers.len() });
+            let hands = (place..place + hand_count).map(|hand| hand % hand_count);
+            let dealt = hands.flat_map(|hand| swept.iter().skip(hand).step_by(hand_count));
+            let held = dealt.filter(|(.., holders)| holders.contains(peer));
+            let count = SWEEP_WANTS_MAX.max(swept.len().div_ceil(hand_count));
+            asks.entry(peer).or_default().extend(held.take(count).map(|(_, wanted, _)| wanted));
+        }
     }
 }
 
@@ -116,18 +229,35 @@ mod tests {
 
     const RETRY: Duration = Duration::from_millis(280);
 
+    fn batch(lane: WitnessId) -> Wanted {
+        Wanted::Batches { lane, head: Head::default(), above: 0 }
+    }
+
     #[test]
-    fn three_tries_reach_more_holders_than_may_cheat() {
-        let batch = Wanted::Batches { lane: 1, head: Head::default(), above: 0 };
-        for (wanted, counts) in [(batch, [1, 5, 25]), (Wanted::Cut(Hash::EMPTY), [5, 5, 25])] {
+    fn a_batch_is_asked_of_one_holder_and_then_of_all_and_a_cut_of_more_than_may_cheat() {
+        for (wanted, counts) in [(batch(1), [1, 43, 43]), (Wanted::Cut(Hash::EMPTY), [25; 3])] {
             let (mut wants, rng) = (Wants::default(), &mut StdRng::seed_from_u64(1));
             wants.want(wanted, true, None, Instant::default());
             let tries = [0, 1, 2].map(|count| {
                 let now = Instant::default() + GRACE + RETRY * count;
-                Vec::from_iter(wants.poll(now, RETRY, rng, |_| (0..43).collect()).into_keys())
+                assert_eq!(wants.next_ask(), Some(now));
+                wants.poll(now, RETRY, rng, |_| (0..43).collect()).len()
             });
-            assert_eq!(tries.each_ref().map(Vec::len), counts);
-            assert_eq!(BTreeSet::from_iter(tries.concat()).len(), counts.iter().sum::<usize>());
+            assert_eq!(tries, counts);
+        }
+    }
+
+    #[test]
+    fn a_sweep_asks_everybody_for_everything_and_each_starts_elsewhere() {
+        let (mut wants, rng) = (Wants::default(), &mut StdRng::seed_from_u64(1));
+        for lane in 0..21 {
+            wants.want(batch(lane), true, Some(0), Instant::default());
+        }
+        wants.hurry();
+        let asks = wants.poll(Instant::default(), RETRY, rng, |_| (0..42).collect());
+        for wanted in (0..21).map(batch) {
+            assert_eq!(asks.values().filter(|asked| asked.contains(&wanted)).count(), 42);
+            assert_eq!(asks.values().filter(|asked| asked[0] == wanted).count(), 2);
         }
     }
 
@@ -149,9 +279,13 @@ mod tests {
     fn a_wanted_digest_lets_in_no_batch_of_another_lane_or_height() {
         let (mut wants, head) = (Wants::default(), Head { height: 5, digest: Hash([7; 32]) });
         wants.want(Wanted::Batches { lane: 1, head, above: 4 }, true, None, Instant::default());
-        assert!(wants.take(Name::Batch(2, head)).is_none());
-        assert!(wants.take(Name::Batch(1, Head { height: 1 << 40, ..head })).is_none());
-        assert!(wants.take(Name::Batch(1, head)).is_some());
+        assert!(wants.take(Name::Batch(2, head), 0, Instant::default()).is_none());
+        assert!(
+            wants
+                .take(Name::Batch(1, Head { height: 1 << 40, ..head }), 0, Instant::default())
+                .is_none()
+        );
+        assert!(wants.take(Name::Batch(1, head), 0, Instant::default()).is_some());
     }
 
     #[test]

@@ -1,7 +1,7 @@
 //! A set of witnesses that is cheap to copy and to count.
 
 use hollowmere_protocol::{FoundingRecord, WitnessId};
-use std::ops::Sub;
+use std::ops::{BitOr, Sub};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct WitnessSet([u64; FoundingRecord::WITNESSES_MAX / 64]);
@@ -19,8 +19,20 @@ impl WitnessSet {
         self.0[usize::from(witness / 64)] >> (witness % 64) & 1 == 1
     }
 
+    pub fn iter(self) -> impl Iterator<Item = WitnessId> {
+        (0..FoundingRecord::WITNESSES_MAX as WitnessId).filter(move |&id| self.contains(id))
+    }
+
     pub fn count(&self) -> usize {
         self.0.iter().map(|word| word.count_ones() as usize).sum()
+    }
+}
+
+impl BitOr for WitnessSet {
+    type Output = Self;
+
+    fn bitor(self, other: Self) -> Self {
+        Self(std::array::from_fn(|at| self.0[at] | other.0[at]))
     }
 }
 

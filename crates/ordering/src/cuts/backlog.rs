@@ -12,7 +12,7 @@ use crate::{
 };
 use hollowmere_host::time::Instant;
 use hollowmere_protocol::{Action, WitnessId};
-use rand::{SeedableRng, rngs::Xoshiro256PlusPlus, seq::SliceRandom};
+use rand::{SeedableRng, rngs::Xoshiro256PlusPlus};
 use std::{collections::VecDeque, sync::Arc};
 
 /// The longest chain that a lane may have waiting, of batches of about this size.
@@ -54,11 +54,12 @@ fn late_count(witness_count: usize, batch_bytes: usize) -> usize {
 
     let rng = &mut Xoshiro256PlusPlus::seed_from_u64(1);
     let mut servings = Vec::from_iter(claimers.iter().map(|_| Serving::new(witness_count)));
-    let (mut wants, mut answers) = (Wants::default(), VecDeque::<(Instant, Arc<Batch>)>::new());
+    let (mut wants, mut answers) =
+        (Wants::default(), VecDeque::<(Instant, WitnessId, Arc<Batch>)>::new());
     let mut late_count = chains.len() * BATCHES_MAX;
     for now in (0..25_000).step_by(10).map(Instant::from_ms) {
-        while let Some((_, batch)) = answers.pop_front_if(|(at, _)| *at <= now) {
-            if wants.take(Name::Batch(batch.lane, batch.head)).is_some() {
+        while let Some((_, peer, batch)) = answers.pop_front_if(|(at, ..)| *at <= now) {
+            if wants.take(Name::Batch(batch.lane, batch.head), peer, now).is_some() {
                 late_count -= usize::from(now <= needed_at(&batch));
                 scene.lanes[usize::from(batch.lane)].hold(batch, 0);
             }
@@ -68,13 +69,12 @@ fn late_count(witness_count: usize, batch_bytes: usize) -> usize {
                 wants.want(Wanted::Batches { lane, head, above: head.height - 1 }, true, None, now);
             }
         }
-        for (peer, mut wanted) in wants.poll(now, pace.resend(), rng, |_| claimers.clone()) {
-            wanted.shuffle(rng);
+        for (peer, wanted) in wants.poll(now, pace.resend(), rng, |_| claimers.clone()) {
             for wanted in wanted.into_iter().filter(|_| !cheats.contains(&peer)) {
                 let Wanted::Batches { lane, head, .. } = wanted else { continue };
                 if servings[usize::from(peer)].spend(me, size, now) {
                     let batch = &chains[usize::from(lane)][head.height as usize - 1];
-                    answers.push_back((now + pace.hops(2), batch.clone()));
+                    answers.push_back((now + pace.hops(2), peer, batch.clone()));
                 }
             }
         }
@@ -91,7 +91,6 @@ fn up_to_16_witnesses_fetch_what_voters_demand_in_time() {
 }
 
 #[test]
-#[ignore = "fails, since peers serve too little: see journal/censorship.md"]
 fn so_do_22_and_64() {
     let late_counts = |count| [10_000, 43_000, 60_000].map(|bytes| late_count(count, bytes));
     assert_eq!([22, 64].map(late_counts), [[0; 3]; 2]);

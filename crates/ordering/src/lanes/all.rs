@@ -2,7 +2,7 @@
 //! peers claim them.
 
 use super::{
-    Arrival, Batch, Claim, Head, Lane,
+    Arrival, BATCHES_MAX, Batch, Claim, Head, Lane, Link,
     reports::{Owed, Reports},
 };
 use crate::{
@@ -68,7 +68,7 @@ impl Lanes {
         if from != batch.lane && self.peers.is_penalized(from, Offence::FalseBatch, now) {
             return;
         }
-        let want = wants.take(Name::Batch(batch.lane, batch.head));
+        let want = wants.take(Name::Batch(batch.lane, batch.head), from, now);
         let lane = &mut self.lanes[usize::from(batch.lane)];
         let needed = want.as_ref().is_some_and(|want| want.needed);
         let suspect = self.peers.is_penalized(batch.lane, Offence::FalseBatch, now);
@@ -84,6 +84,15 @@ impl Lanes {
         }
         if is_admitted {
             effects.push(Effect::Check(Arrival { batch, from, at: now, suspect }));
+        }
+    }
+
+    /// Splits a want for a chain into one for each batch. A false link names no batch that is wanted.
+    pub fn handle_links(&self, id: WitnessId, links: &[Link], wants: &mut Wants) {
+        let Some(lane) = self.lanes.get(usize::from(id)) else { return };
+        for link in links.iter().take(BATCHES_MAX) {
+            let Some(head) = link.head() else { return };
+            wants.split(Name::Batch(id, head), |above| lane.gap(link.parent, above));
         }
     }
 

@@ -11,6 +11,7 @@ use hollowmere_protocol::{
 use std::ops::Deref;
 
 const BODY: Domain = Domain::named("hollowmere/batch/body");
+const SIGNED: Domain = Domain::named("hollowmere/batch/signed");
 const DIGEST: Domain = Domain::named("hollowmere/batch");
 
 /// Names a batch. The default is a lane's start, before its first batch.
@@ -32,6 +33,20 @@ pub struct Head {
     pub digest: Hash,
 }
 
+/// What a batch's name is computed from. It proves who the batch's parent is, without the batch.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserializeBounded)]
+pub struct Link {
+    pub parent: Head,
+    /// Covers the signature too, or a relay could spoil a good batch's name.
+    signed_hash: Hash,
+}
+
+impl Link {
+    pub fn head(&self) -> Option<Head> {
+        Some(Head { height: self.parent.height.checked_add(1)?, digest: DIGEST.hash_encoded(self) })
+    }
+}
+
 #[derive(Clone, Debug, BorshSerialize, BorshDeserializeBounded)]
 pub struct BatchBody {
     pub lane: WitnessId,
@@ -51,6 +66,7 @@ pub struct Batch {
     body: BatchBody,
     body_hash: Hash,
     signature: Signature,
+    pub link: Link,
     pub head: Head,
     pub bytes: Bytes,
     /// Of all its actions.
@@ -105,12 +121,12 @@ impl Batch {
     }
 
     fn new(body: BatchBody, body_hash: Hash, signature: Signature, bytes: Bytes) -> Option<Self> {
-        // The digest covers the signature, or a relay could spoil a good batch's name.
-        let digest = DIGEST.hash_encoded(&(body_hash, signature));
-        let head = Head { height: body.parent.height.checked_add(1)?, digest };
+        let link =
+            Link { parent: body.parent, signed_hash: SIGNED.hash_encoded(&(body_hash, signature)) };
+        let head = link.head()?;
         let work = body.actions.iter().map(Action::work).sum();
         let joins = body.actions.iter().filter(|action| action.is_join()).count();
-        Some(Self { body, body_hash, signature, head, bytes, work, joins })
+        Some(Self { body, body_hash, signature, link, head, bytes, work, joins })
     }
 
     /// Its own signature and those of its actions. `None` if an action is malformed.

@@ -16,7 +16,7 @@ mod tests;
 mod timing;
 
 pub(crate) use all::Lanes;
-pub use batch::{Batch, BatchBody, Head};
+pub use batch::{Batch, BatchBody, Head, Link};
 pub(crate) use checker::{Arrival, Checker};
 pub use claims::Claim;
 pub(crate) use claims::Claims;
