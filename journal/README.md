@@ -11,6 +11,8 @@ named beside it, and [bench/](../bench/README.md) has the present ones. Where a 
 | [ordering-engine](ordering-engine.md) | Whose consensus, and what had to be built around it? |
 | [leaders](leaders.md) | Who leads, so that failed leaders do not add up? |
 | [censorship](censorship.md) | When may a voter blame a leader for what its cut leaves out? |
+| [starving](starving.md) | How does a witness get what cheats keep from it, when half of those who claim it lie? |
+| [orderer](orderer.md) | How is ordering tested without a runtime, a log or an engine? |
 | [cometbft](cometbft.md) | Would an engine off the shelf have done? |
 | [execution](execution.md) | How do 18,000 actions run in 100 ms? |
 | [compare-before-signing](compare-before-signing.md) | How does the world survive a split vote? |

@@ -49,6 +49,8 @@ Ten simulated minutes with 64 witnesses, at [a0fd5f1](../bench/results/leaders/2
 
 ## What peers can serve
 
+[Sweeps](starving.md) have since removed most of the waste that this section measures, and the ignored test passes.
+
 At c5d16ff the old limit of 4.2 MB came back, and the free bytes were halved to match: each peer serves 138 kB a tick, and the argument needs 125 kB. **That arithmetic left out the waste.** A fetcher asks one peer, then 5, then 25, and every copy is charged,
 while half of those who claim the batch may be liars. `cuts/backlog.rs` runs the shipped fetching and serving against 21 lanes that each gave 32 batches of 60 kB to a bare quorum.
 

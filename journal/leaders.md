@@ -98,7 +98,7 @@ None gave a wrong answer. 3000400 and 3001646 were the made-up view above, and 3
 - **3101369.** A cheat signed a vote that its log lacks, lost power, and was shown that vote. To its new start the log looked old, so it rightly stayed out of a halt, and its side of a split had no quorum without it.
   The judge was wrong to call it healthy. Such a start now counts as one on a damaged log. The seed is frozen as `mended-cheat-restarts-in-a-split`.
 
-At de30169, 3200950 and 3202510 each have a late tick, of 2,033 and 2,304 ms, under a third who dawdle. In 3200238 the players waited up to 3,760 ms for 3 s. They are not traced.
+At de30169, 3200950 and 3202510 each have a late tick, of 2,033 and 2,304 ms, under a third who dawdle. In 3200238 the players waited up to 3,760 ms for 3 s. The first two are [traced and frozen](starving.md).
 
 [The failovers were run again](../bench/results/leaders/2027-01-02-de30169.csv) there. Dead or mute leaders in a row took at most 1,117 ms. Of 200 failovers with 21 down, none had a late tick at 0.1% loss, and 24 at 1%.
 With 21 spoilers **at 0.1% loss, 69 of 200 had one**, against 19 without loss: two spoilers in a row take 1,950 ms, so one resent packet makes them late.
@@ -119,7 +119,7 @@ We did not rank empty bids last: an honest heir's bid is often empty, and a chea
   notarized and nullified escapes the last rank by bidding on the older parent. Both were found by reading. The first costs a term in about one such draw of 32, and the second still needs the best ticket.
 - A cheat whose ticket would make it deputy can show that ticket to only some, who then differ about the deputy. That costs a term. We found it by reading, and have neither modelled nor run it.
 - **A leader that starves voters can make a tick late before it is replaced.** Its certificate needs every one of the starved, so the unluckiest fetch sets the time. Asking five peers for a cut took one such leader behind 20 dead
-  from 2,029 ms to 1,478. Batches are still asked of one peer first, though [not of their owner](peers.md#a-test-that-failed-and-was-right-to).
+  from 2,029 ms to 1,478. Batches are still asked of one peer first, though [not of their owner](peers.md#a-test-that-failed-and-was-right-to). [starving.md](starving.md) goes on from there.
 - A mended cheat that is shown a made-up vote *in a halt* can still be kept out, or keep its log from being pruned. No test covers the dropping of such votes by itself.
 - With full lanes, the first tick of such a leader took 2,175 ms with 5 cheats of 16 at fd88acf. Our runs of `dawdle` with 64 witnesses use small lanes, because full ones take over
   ten minutes for each simulated minute.

@@ -61,7 +61,17 @@ fn a_workload_gives_the_same_run_in_another_process() {
 /// Each of these once failed as a seed: `journal/simulator-bugs.md` tells how.
 #[test]
 fn workloads_that_found_bugs_pass() {
-    let paths = Vec::from_iter(fs::read_dir(REGRESSIONS).unwrap().map(|it| it.unwrap().path()));
+    all_pass(REGRESSIONS);
+}
+
+/// Only `cargo xtask soak` runs this.
+#[test]
+fn long_workloads_that_found_bugs_pass() {
+    all_pass(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/long-regressions"));
+}
+
+fn all_pass(folder: &str) {
+    let paths = Vec::from_iter(fs::read_dir(folder).unwrap().map(|it| it.unwrap().path()));
     assert!(!paths.is_empty());
     let judge = |path| (path, sim::judge(&play_file(path)).unwrap().failures);
     let mut failed: Vec<_> = paths.par_iter().map(PathBuf::as_path).map(judge).collect();

@@ -97,10 +97,10 @@ impl Serving {
 
     /// How much of each lane a leader may count on voters to fetch in a tick, and voters may demand
     /// of a leader. As many honest peers hold a batch as lanes may cheat, so each lane has one
-    /// peer's share. Copies and requests to liars waste up to two thirds of that.
+    /// peer's share. Two thirds of that are left for copies and for requests to liars.
     ///
     /// A fetcher's window is two batches, and no lane could move with less than one. From about
-    /// 22 witnesses on, one is more than peers are sure to serve: see `journal/censorship.md`.
+    /// 22 witnesses on, one leaves less than that to waste, and with 64 only 5%: see `journal/starving.md`.
     pub fn assured_bytes(founding: &Founding) -> usize {
         let share = BYTES_PER_S / (founding.witnesses.len() as u64 - 1);
         let per_tick = share * u64::from(founding.tick_ms) / 1000;

@@ -15,7 +15,8 @@ use std::{
 use crate::Result;
 
 /// The tests that keep all cores busy for long, and so are left to `cargo xtask soak`.
-const LONG: &[&str] = &["two_hundred_seeds_keep_every_promise"];
+const LONG: &[&str] =
+    &["two_hundred_seeds_keep_every_promise", "long_workloads_that_found_bugs_pass"];
 
 /// The test binaries that never wait for a real clock. They run at the lowest priority, so that they
 /// cannot starve the real witnesses of other tests.

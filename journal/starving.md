@@ -1,0 +1,57 @@
+# Fetching what cheats withhold
+
+**Decision.** After one quiet try, a witness *sweeps*: it asks every likely holder for everything that it lacks, each starting at a different batch. A batch's name is a hash over its parent's name,
+so a peer can prove the names in a chain without sending it, and the chain then comes from many peers at once. What peers serve is unchanged.
+**Reason.** A fetch must use every honest holder's budget, in one round trip, whoever lies. Asking one peer, then 5, then 25 did neither: it lost whole tries to liars, and then spent the honest budgets on copies.
+**What it does not solve:** a cheating leader can still name more bytes than those budgets add up to.
+
+## The problem
+
+Two seeds of 3,000 had a late tick under `dawdle`. Its leader gives its cut and its accomplices' batches to a bare quorum. The accomplices attest nothing, so the certificate waits for the slowest of the honest third that was starved.
+
+| Seed, at 654f982 | What the trace showed | What was missing |
+| --- | --- | --- |
+| 3200950: 64 witnesses, 2,033 ms | Tick 8 was final at 0.95 s. Of the 21 starved, 8 had executed it at 1.14 s, 5 more at 1.53 s, 7 at 1.82 s and the last at 1.96 s: a step for each try. A third of the peers hold the cut, so five of them all lack it in one try of eight. | Among 21 fetchers, somebody is always unlucky. A fetch that a certificate waits for must not rest on luck. |
+| 3202510: 18 witnesses, 2,304 ms | Each cheat's lane was a long chain. Only its head has a known name, so it came from one peer at a time. | All honest holders must be able to send different parts. |
+
+Both are frozen, as `starved-voters-need-three-tries-for-a-batch` (shortened, and among the long ones) and `starved-voters-fetch-a-chain-from-one-peer`. Seed 3002500, which once recovered too slowly on links of 862 ms, passes at 654f982.
+
+`cuts/backlog.rs` had shown the same waste from the other side: [voters demanded more than an honest leader could fetch](censorship.md#what-peers-can-serve), and its test for 22 and 64 witnesses was ignored.
+
+## Results
+
+Batches of 672 that come too late for an honest leader, in that model with 64 witnesses. Each cell spans three or four runs, and the first row is from [censorship.md](censorship.md).
+
+| | Batches of 60 kB | of 130 kB |
+| --- | --- | --- |
+| One peer, then 5, then 25 | 264 to 280 | not run |
+| Sweeps. Those who delivered since the last one get the oldest wants | 2 to 7 | not run |
+| And no single tries while sweeps go on | 0 | 67 to 97 |
+| The same, but no peer is preferred | 0 to 4 | 29 to 47 |
+| **Those who delivered in the last two sweeps are preferred** | 0 | 0 to 2 |
+| The same, if liars answer every third sweep in order to be preferred | 0 to 1 | 0 |
+
+Preferring the last sweep's helpers was worse than preferring nobody: a peer that has just sent 130 kB has no budget for the next sweep. These runs were made before the helpers' hands came to cover all wants.
+
+The slowest tick in ms, over eight worlds each, when a third dawdle for 7 s, are next to each other in the line of leaders, and fill their lanes all the time. The cap is about 49,500 units.
+
+| Witnesses, round trip | One, 5, 25 | Sweeps | Sweeps and links |
+| --- | --- | --- | --- |
+| 7, 200 ms | 2,163 to 3,100 | 1,977 to 3,212 | 1,882 to 2,320 |
+| 18, 200 ms | 2,021 to 4,223 | 1,929 to 4,630 | 2,172 to 3,259 |
+| 18, 300 ms | 3,082 to 5,041 | 2,930 to 4,751 | 2,647 to 4,088 |
+
+The world's id changed before the last column, and with it the tickets. **A wrong guess:** we took both seeds for bad luck with small batches, so we built the sweeps first. Against long chains they gained nothing, since all holders
+began with the same batch, and 3202510 still took 2,043 ms. With links its slowest judged tick takes 1,962 ms, which is little to spare.
+
+## What remains
+
+**A cheating leader can still make ticks late**, as that table shows, and no way of asking can prevent it. The starved third has 22 honest holders, and each serves 230 kB a second: 5 MB a second in all, or 3 MB a tick.
+A valid cut may hold 16 MB. There are two ways out, and each has a price that we did not pay.
+
+| Way | Price |
+| --- | --- |
+| Voters refuse a cut whose heaviest third of the lanes exceeds 3 MB. | By arithmetic, 90,000 actions a second with the workloads' skew put 3.8 MB there. The rule cannot be kept for batches that voters lack: to a voter that holds one, 21 starved peers look just like 21 liars who say that they lack it. |
+| Peers serve more, perhaps only while a certificate is overdue. | 21 greedy peers could then draw more than the 4.2 MB a tick that the flood test allows. |
+
+A sweep also costs more than five requests did. One batch that stays missing for 2.8 hops can come from every holder, within their budgets. That was not measured on a busy machine.
