@@ -59,7 +59,7 @@ The shipped crates have 40 fewer lines of code. That is 644 lines of test helper
 
 ## Wrong guesses
 
-- **The calls through `dyn` would be the cost.** They do not show. The game now encodes into a buffer on the stack, and borsh writes to a slice with
+- **The calls through `dyn` would be the cost.** The profile put it elsewhere. The game now encodes into a buffer on the stack, and borsh writes to a slice with
   one call of `memcpy` for each integer. A writer of our own, and carrying the name and speech over as bytes, removed 1,940 instructions from each action.
 - **`settle` could hand outcomes back by position.** The first thing that an auction does is sort its bids, which would have given each citizen
   another's outcome. Each waiting action now carries its place.
