@@ -104,6 +104,22 @@ At de30169, 3200950 and 3202510 each have a late tick, of 2,033 and 2,304 ms, un
 With 21 spoilers **at 0.1% loss, 69 of 200 had one**, against 19 without loss: two spoilers in a row take 1,950 ms, so one resent packet makes them late.
 Three equivocators in a row can also take over 2 s at 240 ms, which no excuse covers. Their test passes only because its seed draws an honest third leader.
 
+### Three equivocators in a row
+
+The test allows three equivocators of ten 1,950 ms at 240 ms a round trip, which is 15.6 hops. We ran its story with other seeds, at each of its three moments.
+
+| | Runs | Over 1,950 ms | Over 2 s | The slowest, ms |
+| --- | --- | --- | --- | --- |
+| at 1a054ba | 270 | 6 | 6 | 2,773 |
+| with [a cut asked of 25 peers at once](starving.md), and other tickets | 222 | 6 | 4 | 2,294 |
+
+The worst run that we traced at first had one real flaw: honest bidders had to fetch the equivocator's notarized cut, their bids came late, and an honest term failed. The two that we traced afterwards had no failed honest term.
+In both, all three cheats led in turn, the third by the luck of its ticket.
+
+**No rule of this kind can hold that limit for every draw.** Until a cheat has led, it looks like any other witness, so whatever picks the next leader can pick each of the three. A term cannot fail in under three hops: the proposal,
+the votes that show the split, and the votes to nullify. With four for the honest term that is 13, and leaves 2.6 for all draws and fetches, where one draw takes 2.6 and one fetch 2. Cheats who wait for their deadlines take twice as long.
+The test is unchanged, so a change of the world's id fails it in about one case of 15.
+
 ### Clocks that are behind
 
 The [audit](audit.md) saw two witnesses whose clocks were an hour behind take four terms in a row, and a tick take 2.18 s. They won with bids that closed no tick. The missing invariant was that a witness bids only if it could lead.

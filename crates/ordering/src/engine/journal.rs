@@ -70,7 +70,7 @@ struct State {
     segment: Segment,
 }
 
-/// It holds one partition, whatever its name.
+/// The engine's storage. There is only one partition, whatever the engine calls it.
 #[derive(Clone)]
 pub struct Journal {
     log: Log,
@@ -214,7 +214,9 @@ impl Storage for Journal {
             Some(name) => vec![name.into()],
             None => self.scan(partition).await?,
         };
-        names.iter().for_each(|name| self.change(name, Change::Remove));
+        for name in &names {
+            self.change(name, Change::Remove);
+        }
         Ok(())
     }
 

@@ -129,7 +129,7 @@ impl Batch {
         Some(Self { body, body_hash, signature, link, head, bytes, work, joins })
     }
 
-    /// Its own signature and those of its actions. `None` if an action is malformed.
+    /// The batch's own signature and those of its actions. `None` if an action is malformed.
     pub(crate) fn signatures<'a>(
         &self,
         namespace: &'a Namespace,

@@ -23,7 +23,7 @@ pub struct Arrival {
     pub batch: Arc<Batch>,
     pub from: WitnessId,
     pub at: Instant,
-    /// Its lane had a bad batch lately. It is checked alone, so that it cannot spoil a pool.
+    /// The lane had a bad batch lately, so this one is checked alone, and cannot spoil a pool.
     pub suspect: bool,
 }
 

@@ -27,7 +27,7 @@ pub struct Held {
     used_at: Tick,
     /// Whether a vote may rest on it.
     is_vouched: bool,
-    /// Its place among the lane's arrivals.
+    /// The batch's place among the lane's arrivals.
     arrival: u64,
     /// The voters who lacked it when this witness proposed it, and have not asked for it yet.
     owed_to: WitnessSet,
@@ -262,7 +262,8 @@ impl Lane {
     /// This witness proposes a batch that these voters may lack.
     pub fn owe(&mut self, head: &Head, voters: WitnessSet) {
         if let Some(held) = self.held.get_mut(head) {
-            (held.owed_to, held.passed_on_count) = (voters, 0);
+            held.owed_to = voters;
+            held.passed_on_count = 0;
         }
     }
 
@@ -291,7 +292,8 @@ impl Lane {
 
     /// Drops the branches that can no longer count.
     pub fn handle_final(&mut self, head: Head, tick: Tick) {
-        (self.final_head, self.final_tick) = (head, tick);
+        self.final_head = head;
+        self.final_tick = tick;
         self.claims.handle_final(head);
         let (mut forked, mut unused, claims) = (BTreeSet::new(), Vec::new(), self.own_claims());
         for held in self.above(head.height) {

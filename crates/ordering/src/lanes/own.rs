@@ -143,7 +143,8 @@ impl OwnLane {
     pub fn seal(&mut self, actions: Vec<Action>, seal: Seal) -> Vec<Arc<Batch>> {
         let Seal { start, announce, at: sealed_at, tick, closing, cap } = seal;
         if self.admitted.0 != tick {
-            (self.admitted, self.peak) = ((tick, 0), self.peak * 7 / 8);
+            self.admitted = (tick, 0);
+            self.peak = self.peak * 7 / 8;
         }
         self.admitted.1 += actions.iter().map(Action::work).sum::<usize>();
         self.peak = self.peak.max(self.admitted.1);
@@ -180,7 +181,9 @@ impl OwnLane {
             (cut.heads[usize::from(self.lane)], cut.demands[usize::from(self.lane)]);
         let with_next = self.batches().take_while(|batch| batch.parent.height <= head.height);
         self.is_held_up = with_next.map(|batch| batch.work).sum::<usize>() <= self.share;
-        (self.final_tick, self.share, self.final_cap) = (cut.closed, share, demand.cap);
+        self.final_tick = cut.closed;
+        self.final_cap = demand.cap;
+        self.share = share;
         if std::mem::replace(&mut self.final_head, head) == head {
             return None;
         }

@@ -67,7 +67,7 @@ pub struct Backing {
 enum Rank {
     Heir,
     Drawn(Hash),
-    /// It led in the last final view or since, or failed as the last leader's heir.
+    /// The bidder led in the last final view or since, or failed as the last leader's heir.
     Replaced(Hash),
 }
 
@@ -199,7 +199,8 @@ impl Draw {
             return None;
         }
         let (_, backing, _) = ranked.into_iter().find(|entry| self.is_true(entries, entry))?;
-        (self.backed_at, self.backed) = (Some(now), Some(backing));
+        self.backed = Some(backing);
+        self.backed_at = Some(now);
         Some(backing)
     }
 

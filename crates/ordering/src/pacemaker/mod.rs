@@ -204,7 +204,8 @@ impl Pacemaker {
 
     /// The engine starts. No deadline counts from before this.
     pub fn handle_start(&mut self, now: Instant) {
-        (self.entered_at, self.term.began_at) = (now, now);
+        self.entered_at = now;
+        self.term.began_at = now;
         self.term.is_resumed = !self.is_drawing();
         if let Some((leader, _)) = self.term.leader {
             self.handle_pulse(leader, now);
@@ -288,7 +289,8 @@ impl Pacemaker {
             let deputy = self.draw_deputy(view);
             self.term = Term { began_at: now, deputy, ..Term::default() };
         }
-        (self.view, self.entered_at) = (view, now);
+        self.view = view;
+        self.entered_at = now;
         self.chosen = self.chosen.split_off(&view);
     }
 
