@@ -45,7 +45,7 @@ pub struct Door {
 }
 
 struct State {
-    waiting: Fair<Box<Knock>>,
+    waiting: Fair<Box<Unchecked>>,
     /// When each action that was queued must have left, in that order.
     deadlines: VecDeque<(Instant, [u64; 4])>,
     checks: Budget,
@@ -75,7 +75,7 @@ pub struct Sender {
 pub type Refusals = UnboundedSender<(ActionId, Reason)>;
 
 /// An action whose signature is not checked yet.
-struct Knock {
+struct Unchecked {
     action: Action,
     ticket: Ticket,
 }
@@ -144,10 +144,10 @@ impl Door {
         let mut state = self.state.lock();
         state.may_enter(&ticket, now)?;
         state.deadlines.push_back((ticket.deadline, path));
-        state.waiting.push(&path, action.work() as u64, Box::new(Knock { action, ticket }));
+        state.waiting.push(&path, action.work() as u64, Box::new(Unchecked { action, ticket }));
         while state.waiting.weight(&[]) > WAITING_MAX {
-            let knock = state.waiting.pop_heaviest().expect("something has that weight");
-            knock.ticket.refuse(Reason::Busy);
+            let unchecked = state.waiting.pop_heaviest().expect("something has that weight");
+            unchecked.ticket.refuse(Reason::Busy);
         }
         Ok(())
     }
@@ -198,7 +198,7 @@ impl State {
         while (actions.len() as u64) < count
             && let Some(work) = self.waiting.next_cost().filter(|&work| work <= room)
         {
-            let Knock { action, ticket } = *self.waiting.pop().expect("it has a cost");
+            let Unchecked { action, ticket } = *self.waiting.pop().expect("it has a cost");
             // Its citizen's or its sender's earlier actions may have been decided since it came.
             match self.may_enter(&ticket, now) {
                 Ok(()) => {
@@ -249,8 +249,10 @@ impl State {
 
     fn sweep(&mut self, now: Instant) {
         while let Some((_, path)) = self.deadlines.pop_front_if(|(deadline, _)| *deadline <= now) {
-            if let Some(knock) = self.waiting.pop_if(&path, |knock| knock.ticket.deadline <= now) {
-                knock.ticket.refuse(Reason::Busy);
+            if let Some(unchecked) =
+                self.waiting.pop_if(&path, |unchecked| unchecked.ticket.deadline <= now)
+            {
+                unchecked.ticket.refuse(Reason::Busy);
             }
         }
         if now >= self.swept_at + SWEEP {

@@ -344,7 +344,7 @@ fn listen(address: SocketAddr) -> io::Result<std::net::TcpListener> {
         socket.set_tcp_user_timeout(Some(PATIENCE))?;
     }
     socket.bind(&address.into())?;
-    // When a witness dies, its players all knock at once.
+    // When a witness dies, its players all connect at once.
     socket.listen(16_384)?;
     Ok(socket.into())
 }
