@@ -83,13 +83,19 @@ impl<T: Checked> Fetch<T> {
 }
 
 /// The newest tick that this peer can show a certificate for. The caller sets a time limit.
-pub async fn newest_of(founding: &Founding, peers: &Peers, peer: WitnessId) -> Option<Tick> {
+/// Up to `known` the peer is taken at its word, since the proof is a whole record.
+pub async fn newest_of(
+    founding: &Founding,
+    peers: &Peers,
+    peer: WitnessId,
+    known: Tick,
+) -> Option<Tick> {
     let ask = async |from| {
         let request = encode(&Request { from, count: 1, piece: 0, wait: false });
         decode::<Answer>(&peers.ask(peer, Topic::History, request.into()).await?).ok()
     };
     match ask(Tick::MAX).await?.newest {
-        Tick(0) => Some(Tick(0)),
+        claimed if claimed <= known => Some(claimed),
         claimed => {
             let record = ask(claimed).await?.records.pop()?;
             let certificate: Certificate = decode_first(&mut &record[..]).ok()?;

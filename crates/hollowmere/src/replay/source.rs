@@ -54,7 +54,7 @@ impl Source {
             }
             if !urls.is_empty() {
                 let peers = peers.insert(Remotes::new(&urls)?.peers());
-                let ask = |&peer| timeout(STATUS_TIME_MAX, newest_of(founding, peers, peer));
+                let ask = |&peer| timeout(STATUS_TIME_MAX, newest_of(founding, peers, peer, Tick(0)));
                 let answers = join_all(peers.ids().iter().map(ask)).await;
                 let shown = answers.into_iter().filter_map(|answer| answer.ok()?).max();
                 ensure!(

@@ -38,7 +38,8 @@ pub async fn records(
             }
             None => fetch.get_or_insert_with(|| history.fetch(&peers, number)).next().await,
         };
-        let newest = recent.borrow().newest().cloned();
+        // A follower has usually executed the tick by now.
+        let newest = recent.borrow().newest().filter(|it| it.certified.tick() < number).cloned();
         if let Some(newest) = newest.filter(|_| tick.inputs.len() >= ACTIONS_WORTH_A_THREAD) {
             let (executor, inputs) = (executor.clone(), tick.inputs.clone());
             let _ = blocking(&context, move || executor.prefetch(&newest.world, &inputs)).await;
@@ -85,7 +86,7 @@ pub async fn prefetch(
 pub fn news(
     context: impl Runtime,
     founding: Arc<Founding>,
-    peers: Peers,
+    (history, peers): (History, Peers),
 ) -> mpsc::UnboundedReceiver<Event> {
     let (out, news) = mpsc::unbounded_channel();
     context.spawn(|context| async move {
@@ -93,8 +94,9 @@ pub fn news(
         loop {
             let asks = turns.by_ref().take(peers.ids().len().min(3)).map(|peer| {
                 let (founding, peers) = (founding.clone(), peers.clone());
+                let known = history.newest();
                 context.timeout(Duration::from_secs(2), async move {
-                    newest_of(&founding, &peers, peer).await
+                    newest_of(&founding, &peers, peer, known).await
                 })
             });
             let answers = futures::future::join_all(Vec::from_iter(asks)).await;

@@ -109,7 +109,8 @@ pub async fn run<E: Runtime>(
         driver.start_signing(key, outbox, inbox).await?;
     } else {
         let founding = driver.config.founding.clone();
-        let news = feeds::news(driver.context.child("news"), founding, driver.peers.clone());
+        let sources = (driver.history.clone(), driver.peers.clone());
+        let news = feeds::news(driver.context.child("news"), founding, sources);
         driver.events.add_channel(news);
         let (config, peers) = (driver.config.clone(), driver.peers.clone());
         let recent = driver.shared.recent.subscribe();
