@@ -44,6 +44,9 @@ The slowest tick in ms, over eight worlds each, when a third dawdle for 7 s, are
 The world's id changed before the last column, and with it the tickets. **A wrong guess:** we took both seeds for bad luck with small batches, so we built the sweeps first. Against long chains they gained nothing, since all holders
 began with the same batch, and 3202510 still took 2,043 ms. With links its slowest judged tick takes 1,962 ms, which is little to spare.
 
+With sweeps and links (59fd1e0, built just before its last rebase), the 974 fresh seeds from 3300000 to 3300999 that have at most 24 witnesses passed. In 80 failovers of 22 witnesses, with 7 killed and 1% of packets lost,
+no tick was late before or after. The slowest took 1,620 ms at 654f982 and 1,827 ms now, and the mean of each run's slowest was 1,127 and 1,133 ms.
+
 ## What remains
 
 **A cheating leader can still make ticks late**, as that table shows, and no way of asking can prevent it. The starved third has 22 honest holders, and each serves 230 kB a second: 5 MB a second in all, or 3 MB a tick.
