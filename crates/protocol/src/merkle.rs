@@ -104,50 +104,66 @@ pub struct BadProof;
 /// A tree built once from its leaves.
 #[derive(Clone, Debug)]
 pub struct Tree {
-    /// The nodes that are not vacant, by level. Indexes stand apart, so that a search stays in the cache.
-    levels: Vec<(Vec<u32>, Vec<Hash>)>,
+    levels: Vec<Level>,
+}
+
+/// The nodes of one level that are not vacant.
+#[derive(Clone, Debug, Default)]
+struct Level {
+    indexes: Vec<u32>,
+    hashes: Vec<Hash>,
+    /// Where each node's children begin in the level below, and then where the last one's end.
+    starts: Vec<u32>,
 }
 
 impl Tree {
     pub fn build(depth: u8, leaves: Vec<(u32, Hash)>) -> Self {
         assert!(leaves.is_sorted_by(|a, b| a.0 < b.0), "leaves rise strictly");
         assert!(leaves.last().is_none_or(|last| u64::from(last.0) >> (2 * depth) == 0));
-        let mut levels: Vec<(Vec<u32>, Vec<Hash>)> = vec![leaves.into_iter().unzip()];
+        let (indexes, hashes) = leaves.into_iter().unzip();
+        let mut levels = vec![Level { indexes, hashes, starts: Vec::new() }];
         for level in 0..usize::from(depth) {
-            let (indexes, hashes) = &levels[level];
-            let (mut above, mut families) = (Vec::new(), Vec::new());
-            for (&index, &hash) in indexes.iter().zip(hashes) {
-                if above.last() != Some(&(index / 4)) {
-                    above.push(index / 4);
+            let Level { indexes, hashes, .. } = &levels[level];
+            let (mut above, mut families) = (Level::default(), Vec::new());
+            for (at, (&index, &hash)) in (0..).zip(indexes.iter().zip(hashes)) {
+                if above.indexes.last() != Some(&(index / 4)) {
+                    above.indexes.push(index / 4);
+                    above.starts.push(at);
                     families.push([Hash::EMPTY; 4]);
                 }
-                families[above.len() - 1][index as usize % 4] = hash;
+                families[above.indexes.len() - 1][index as usize % 4] = hash;
             }
-            levels.push((above, families.chunks(64).flat_map(parents).collect()));
+            above.starts.push(indexes.len() as u32);
+            above.hashes = families.chunks(64).flat_map(parents).collect();
+            levels.push(above);
         }
         Self { levels }
     }
 
     pub fn root(&self) -> Hash {
-        self.family(self.depth(), 0)[0]
+        self.levels[self.levels.len() - 1].hashes.first().copied().unwrap_or_default()
     }
 
+    /// Goes down from the root first, so that the proof of one leaf searches four nodes of each level.
     pub fn prove(&self, leaves: &[u32]) -> Proof {
-        Proof::build(self.depth(), leaves, |level, parent| self.family(level, parent))
-    }
-
-    fn depth(&self) -> u8 {
-        self.levels.len() as u8 - 1
-    }
-
-    fn family(&self, level: u8, parent: u32) -> [Hash; 4] {
-        let (indexes, hashes) = &self.levels[usize::from(level)];
-        let first = indexes.partition_point(|index| index / 4 < parent);
-        let mut family = [Hash::EMPTY; 4];
-        for at in (first..indexes.len()).take_while(|&at| indexes[at] / 4 == parent) {
-            family[indexes[at] as usize % 4] = hashes[at];
+        let depth = self.levels.len() - 1;
+        let [first, last] = [leaves.first(), leaves.last()].map(|it| it.map_or(0, |&leaf| leaf));
+        let mut windows = vec![0..self.levels[depth].indexes.len(); depth + 1];
+        for level in (1..=depth).rev() {
+            let (Level { indexes, starts, .. }, window) = (&self.levels[level], &windows[level]);
+            let (indexes, starts) = (&indexes[window.clone()], &starts[window.start..]);
+            let from = indexes.partition_point(|&index| index < first >> (2 * level));
+            let until = indexes.partition_point(|&index| index <= last >> (2 * level));
+            windows[level - 1] = starts[from] as usize..starts[until] as usize;
         }
-        family
+        Proof::build(depth as u8, leaves, |level, parent| {
+            let (nodes, window) = (&self.levels[usize::from(level)], &windows[usize::from(level)]);
+            let mut family = [Hash::EMPTY; 4];
+            for at in window.clone().filter(|&at| nodes.indexes[at] / 4 == parent) {
+                family[nodes.indexes[at] as usize % 4] = nodes.hashes[at];
+            }
+            family
+        })
     }
 }
 
