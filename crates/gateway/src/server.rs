@@ -40,6 +40,9 @@ use tower::ServiceExt;
 /// Up to this rate, whoever brings an action to an empty door checks it too, which takes a
 /// twentieth of a core and wakes no thread. Beyond it, the door's thread checks them in batches.
 const INLINE_CHECKS_PER_S: u64 = 1_000;
+/// Behind execution, or in an overload the refusals would starve the ticks. But not far behind, or
+/// players would take a busy witness for a dead one.
+const NICENESS: i32 = 4;
 
 #[derive(Clone, Debug, Default)]
 pub struct Config {
@@ -149,20 +152,17 @@ impl Gateway {
     ) -> io::Result<Serving> {
         let listener = listen(address)?;
         let address = listener.local_addr()?;
-        // Behind execution, or in an overload the refusals would starve the ticks. But a witness
-        // with one thread probably shares its machine, and would yield to everybody's execution.
-        let niceness = if threads > 1 { 12 } else { 4 };
         let runtime = tokio::runtime::Builder::new_multi_thread()
             .worker_threads(threads.max(1))
             .max_blocking_threads(4)
             .thread_name("gateway")
-            .on_thread_start(move || hollowmere_host::yield_to_voting(niceness))
+            .on_thread_start(move || hollowmere_host::yield_to_voting(NICENESS))
             .enable_all()
             .build()?;
         let serving = Serving { gateway: self.clone(), address, runtime: Some(runtime) };
         let gateway = self.clone();
         let door = thread::Builder::new().name("door".into()).spawn(move || {
-            hollowmere_host::yield_to_voting(niceness);
+            hollowmere_host::yield_to_voting(NICENESS);
             gateway.keep_door();
         })?;
         self.door_thread.set(door.thread().clone()).expect("a gateway is served once");

@@ -12,7 +12,9 @@ impl Threads {
     pub const ONE: Self = Self(None);
 
     pub fn new(count: usize) -> Self {
-        Self::start("state", count, 8)
+        // Threads that wait for each other must not yield: one that is preempted idles them all.
+        // A witness with one thread probably shares its machine, and lets everybody's votes go first.
+        Self::start("state", count, if count > 1 { 0 } else { 8 })
     }
 
     /// Others, which run only when a core has nothing else to do. [`Self::ONE`] has none.
@@ -32,7 +34,7 @@ impl Threads {
         self.0.as_ref().map_or(1, |pool| pool.current_num_threads())
     }
 
-    /// Runs all of `work` on these threads, which yield to voting, and waits for it.
+    /// Runs all of `work` on these threads, and waits for it.
     pub fn run<T: Send>(&self, work: impl FnOnce() -> T + Send) -> T {
         match &self.0 {
             Some(pool) => pool.install(work),

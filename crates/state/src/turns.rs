@@ -27,8 +27,10 @@ pub(crate) struct Turns<'a> {
     pub actions: &'a [Action],
 }
 
-/// Turns that are guessed while as many earlier ones are committed.
-const WAVE: usize = 32 * BATCH;
+/// A wave of turns is guessed while the one before it is committed. Waves are few, since each ends
+/// with all threads waiting for the slowest.
+const WAVES_MAX: usize = 4;
+const WAVE_TURNS_MIN: usize = 32 * BATCH;
 
 /// One citizen's actions in this tick.
 struct Turn<'a> {
@@ -55,8 +57,9 @@ impl<'a> Turns<'a> {
 
         let mut draft = Draft::new(self.parent, self.actions.len());
         let (mut outcomes, mut guessed) = (vec![None; self.actions.len()], Vec::new());
+        let wave_length = order.len().div_ceil(WAVES_MAX).max(WAVE_TURNS_MIN);
         // The empty wave is for committing the last.
-        for wave in order.chunks(WAVE).chain([&[][..]]) {
+        for wave in order.chunks(wave_length).chain([&[][..]]) {
             let commit = |guesses| self.commit(guesses, &mut draft, &mut outcomes);
             let (committed, next) = threads.join(
                 || guessed.into_iter().try_for_each(commit),

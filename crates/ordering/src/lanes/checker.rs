@@ -16,6 +16,9 @@ const POOL_ACTIONS_MIN: usize = 256;
 /// How long a batch may wait for others to share its check, while no vote waits for it. That also
 /// moves the checks out of the way of a tick's execution, and of its delivery to the players.
 const GATHER: Duration = Duration::from_millis(135);
+/// The wait while there is a full pool for every thread. Such a tick takes longer to execute, and its
+/// checks would take every core. They run when the tick has been certified, and the cores are idle.
+const GATHER_BUSY: Duration = Duration::from_millis(335);
 /// Closing batches come just before the boundary, and are needed one hop after it.
 const GATHER_CLOSING: Duration = Duration::from_millis(25);
 
@@ -28,8 +31,8 @@ pub struct Arrival {
 }
 
 impl Arrival {
-    fn due(&self) -> Instant {
-        self.at + if self.batch.closing { GATHER_CLOSING } else { GATHER }
+    fn due(&self, gather: Duration) -> Instant {
+        self.at + if self.batch.closing { GATHER_CLOSING } else { gather }
     }
 }
 
@@ -67,11 +70,13 @@ impl<E: Runtime> Checker<E> {
     /// Starts the checks that are due, and says when the next will be.
     pub fn poll(&mut self, hurry: bool, now: Instant) -> Option<Instant> {
         while self.running.len() < self.threads {
-            let due = self.waiting.iter().map(Arrival::due).min()?;
+            let waiting: usize = self.waiting.iter().map(|one| one.batch.actions.len()).sum();
+            let is_busy = waiting >= self.threads * POOL_ACTIONS_MAX;
+            let gather = if is_busy { GATHER_BUSY } else { GATHER };
+            let due = self.waiting.iter().map(|arrival| arrival.due(gather)).min()?;
             if !hurry && now < due {
                 return Some(due);
             }
-            let waiting: usize = self.waiting.iter().map(|one| one.batch.actions.len()).sum();
             let share = waiting.div_ceil(self.threads - self.running.len());
             let pool_size = share.clamp(POOL_ACTIONS_MIN, POOL_ACTIONS_MAX);
             let mut action_count = 0;
