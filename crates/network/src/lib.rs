@@ -4,6 +4,7 @@
 //! [`Deliver`] are the whole seam: [`connect`] joins them to real sockets, and the lab to its own.
 
 mod ask;
+pub mod envelope;
 pub mod fetcher;
 mod inbox;
 mod peers;

@@ -42,14 +42,12 @@ pub enum RollCall {
 /// What a witness can show without running, and without writing to its disk.
 pub async fn seen_on_disk(
     context: &mut impl Runtime,
-    founding: &Arc<Founding>,
     committee: &Arc<Committee>,
     key: &WitnessKey,
 ) -> Result<SeenVotes, commonware_runtime::Error> {
     let (log, entries) = Log::open_to_read(context, LOG, key.secret_number()).await?;
     let journal = Journal::recover(log, &entries);
-    let (mut engine, journaled) =
-        Engine::open(context, founding.clone(), committee.clone(), key, journal).await;
+    let (mut engine, journaled) = Engine::open(context, committee.clone(), key, journal).await;
     let logged = entries.iter().rfind(|(_, entry)| entry.first() == Some(&FINAL));
     let view = engine.journaled;
     let newer =
@@ -229,14 +227,9 @@ mod tests {
             Log::open(context.child("log"), "lanes", 1 << 20, 1).await.unwrap();
         let (founding, journal) = (scene.founding.clone(), Journal::recover(log, &entries));
         journal.set_whole(is_whole);
-        let (engine, _) = Engine::open(
-            context,
-            founding.clone(),
-            founding.committees.newest().clone(),
-            &scene.keys[3],
-            journal,
-        )
-        .await;
+        let (engine, _) =
+            Engine::open(context, founding.committees.newest().clone(), &scene.keys[3], journal)
+                .await;
         let (peers, tasks) = (PeerTable::default(), Tasks::new(context.child("links")));
         let (links, _) = Links::new(&engine, 3, Arc::new(Nowhere), Inbox::new(4), peers, tasks);
         Rejoin::new(founding, links, engine, START, Instant::default())
@@ -271,7 +264,7 @@ mod tests {
             let schemes = Vec::from_iter(
                 scene.keys.iter().map(|it| engine::scheme(scene.founding.committees.newest(), it)),
             );
-            let cut = Cut::first(&scene.founding).digest();
+            let cut = Cut::first(scene.founding.committees.founders()).digest();
             let proposal = Motion { parent: View(0), cut, leader: 0 }
                 .in_view(hollowmere_protocol::Epoch(0), View(1));
             let forgotten = Vote::Finalize(Finalize::sign(&schemes[3], proposal.clone()).unwrap());

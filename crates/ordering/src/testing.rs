@@ -38,7 +38,12 @@ impl Scene {
     }
 
     pub fn own_lane(&self, lane: WitnessId) -> OwnLane {
-        OwnLane::new(self.founding.clone(), lane, self.keys[usize::from(lane)].ed25519().clone())
+        OwnLane::new(
+            self.founding.clone(),
+            self.founding.committees.founders(),
+            lane,
+            self.keys[usize::from(lane)].ed25519().clone(),
+        )
     }
 
     /// Of one unit each.
@@ -63,7 +68,7 @@ impl Scene {
             actions,
         };
         Arc::new(Batch::seal(
-            &Batch::namespace(&self.founding),
+            &Batch::namespace(self.founding.committees.founders()),
             self.keys[usize::from(lane)].ed25519(),
             body,
         ))

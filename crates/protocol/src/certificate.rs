@@ -1,7 +1,7 @@
 //! A witness attests to a state hash; a quorum's attestations add up to a certificate.
 
 use crate::{
-    Epoch, Founding, Hash, Header, Tick, WitnessId,
+    Committee, Epoch, Founding, Hash, Header, Tick, WitnessId,
     encoding::encode,
     keys::{BlsSignature, WitnessKey},
 };
@@ -123,19 +123,34 @@ impl Certificate {
         if self.header.epoch != committee.epoch() {
             return Err(CertificateError::UnknownEpoch { tick, epoch: self.header.epoch });
         }
-        if tick == Tick(0) && self == Self::of_founding(founding) {
-            return Ok(Certified(self));
+        if tick > Tick(0) || self != Self::of_founding(founding) {
+            self.check_signers(founding, committee)?;
         }
-        let signer_count = self.signers.count();
+        Ok(Certified(self))
+    }
+
+    /// Whether a quorum of this committee signed it, whichever committee its tick belongs to.
+    pub fn check_signers(
+        &self,
+        founding: &Founding,
+        committee: &Committee,
+    ) -> Result<(), CertificateError> {
+        let (tick, signer_count) = (self.header.tick, self.signers.count());
         if signer_count < committee.quorum() {
             return Err(CertificateError::TooFewSigners { tick, signer_count });
         }
-        let sum =
-            Attestation { tick, state_hash: self.header.state_hash(), signature: self.signature };
-        if tick == Tick(0) || !sum.is_sum_of(&self.signers, founding) {
+        let (namespace, message) = (&founding.attestations, (tick, self.header.state_hash()));
+        if tick == Tick(0)
+            || !committee.verify_bls_sum(
+                &self.signers,
+                namespace,
+                &encode(&message),
+                &self.signature,
+            )
+        {
             return Err(CertificateError::Forged { tick });
         }
-        Ok(Certified(self))
+        Ok(())
     }
 }
 

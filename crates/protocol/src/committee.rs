@@ -3,28 +3,38 @@
 //! The number of seats, and so the quorum, is the same in every committee of a world.
 
 use crate::{
-    Card, Epoch, FoundingError, Hash, Signers, Tick, WitnessId,
+    Card, Domain, Epoch, FoundingError, FoundingRecord, Handover, HandoverError, Hash, SeatChange,
+    Signers, Tick, WitnessId,
     keys::{BlsSignature, Namespace, ProvenKey, PublicKey},
 };
 use commonware_cryptography::ed25519;
-use std::{collections::BTreeSet, ops::Range, sync::Arc};
+use std::{
+    collections::BTreeSet,
+    ops::Range,
+    sync::{Arc, OnceLock},
+};
 
 /// The witnesses of one epoch, whose keys were checked.
 pub struct Committee {
-    world: Hash,
+    id: Hash,
     epoch: Epoch,
+    tick_work: u32,
     cards: Vec<Card>,
     bls_keys: Vec<ProvenKey>,
     leaders: Vec<WitnessId>,
+    /// `None` for the founders.
+    origin: Option<(SeatChange, Handover)>,
+    next: OnceLock<Arc<Committee>>,
+}
+
+fn proven_key(card: &Card) -> Result<ProvenKey, FoundingError> {
+    let proven = card.ed25519.for_commonware().and(ProvenKey::new(&card.bls, &card.possession));
+    proven.ok_or_else(|| FoundingError::RogueKey(card.name.clone()))
 }
 
 impl Committee {
-    pub(crate) fn check(
-        world: Hash,
-        epoch: Epoch,
-        cards: Vec<Card>,
-        leaders: Vec<WitnessId>,
-    ) -> Result<Self, FoundingError> {
+    pub(crate) fn of_founders(world: Hash, record: &FoundingRecord) -> Result<Self, FoundingError> {
+        let (cards, leaders) = (record.witnesses.clone(), record.leaders.clone());
         let named: BTreeSet<_> = leaders.iter().copied().collect();
         if leaders.len() != cards.len() || !named.into_iter().eq(0..cards.len() as WitnessId) {
             return Err(FoundingError::Leaders);
@@ -35,15 +45,89 @@ impl Committee {
             if !seen.insert(&card.ed25519.0[..]) || !seen.insert(&card.bls.0[..]) {
                 return Err(FoundingError::DuplicateKey(card.name.clone()));
             }
-            let proven =
-                card.ed25519.for_commonware().and(ProvenKey::new(&card.bls, &card.possession));
-            bls_keys.push(proven.ok_or_else(|| FoundingError::RogueKey(card.name.clone()))?);
+            bls_keys.push(proven_key(card)?);
         }
-        Ok(Self { world, epoch, cards, bls_keys, leaders })
+        Ok(Self {
+            id: world,
+            epoch: Epoch(0),
+            tick_work: record.tick_work,
+            cards,
+            bls_keys,
+            leaders,
+            origin: None,
+            next: OnceLock::new(),
+        })
+    }
+
+    /// A copy that does not know what comes after it.
+    fn without_next(&self) -> Self {
+        Self {
+            cards: self.cards.clone(),
+            bls_keys: self.bls_keys.clone(),
+            leaders: self.leaders.clone(),
+            origin: self.origin.clone(),
+            next: OnceLock::new(),
+            ..*self
+        }
+    }
+
+    /// For a hand-over that this committee has certified. Returns whether it is news.
+    pub(crate) fn extend(
+        &self,
+        change: SeatChange,
+        handover: Handover,
+    ) -> Result<bool, HandoverError> {
+        let (mut next, seat) = (self.without_next(), usize::from(change.seat));
+        let is_twice = self.cards.iter().any(|card| card.ed25519 == change.card.ed25519);
+        if seat >= self.size() || is_twice {
+            return Err(HandoverError::Invalid);
+        }
+        next.bls_keys[seat] = proven_key(&change.card).map_err(|_| HandoverError::Invalid)?;
+        next.cards[seat] = change.card.clone();
+        next.id = Domain::named("hollowmere/committee").hash_encoded(&(self.id, &change));
+        next.epoch = change.epoch;
+        next.tick_work = change.tick_work;
+        next.origin = Some((change.clone(), handover));
+        let is_news = self.next.set(Arc::new(next)).is_ok();
+        let is_same = self.next().and_then(|next| next.change()) == Some(&change);
+        if is_same { Ok(is_news) } else { Err(HandoverError::TwoChains(change.epoch)) }
+    }
+
+    /// The world id for the founders. For a later committee, a hash of all that led to it.
+    pub fn id(&self) -> Hash {
+        self.id
     }
 
     pub fn epoch(&self) -> Epoch {
         self.epoch
+    }
+
+    /// The first tick that it orders and certifies.
+    pub fn first_tick(&self) -> Tick {
+        self.change().map_or(Tick(1), |change| change.first_tick)
+    }
+
+    /// [`Tick::MAX`] until the next committee is known.
+    pub fn last_tick(&self) -> Tick {
+        self.next().map_or(Tick::MAX, |next| next.first_tick() - 1)
+    }
+
+    pub fn next(&self) -> Option<&Arc<Self>> {
+        self.next.get()
+    }
+
+    /// How it differs from the committee before. `None` for the founders, as is the next.
+    pub fn change(&self) -> Option<&SeatChange> {
+        self.origin.as_ref().map(|(change, _)| change)
+    }
+
+    pub fn handover(&self) -> Option<&Handover> {
+        self.origin.as_ref().map(|(_, handover)| handover)
+    }
+
+    /// The cap on the work of its first cut.
+    pub fn tick_work(&self) -> u32 {
+        self.tick_work
     }
 
     /// A witness's id is its place in this list.
@@ -82,9 +166,9 @@ impl Committee {
         self.cards.iter().map(|card| card.ed25519.for_commonware().expect("the keys were checked"))
     }
 
-    /// Keeps what witnesses sign for this `purpose` apart from other purposes and other worlds.
+    /// Keeps what witnesses sign for this `purpose` apart from other purposes, epochs and worlds.
     pub fn namespace(&self, purpose: &str) -> Namespace {
-        Namespace::new(purpose, &self.world)
+        Namespace::new(purpose, &self.id)
     }
 
     /// False also if there is no such witness.
@@ -118,8 +202,7 @@ pub(crate) fn safe_quorum(witness_count: usize) -> usize {
     witness_count - (witness_count - 1) / 3
 }
 
-/// The committees of a world, as far as they are known. No seat can change hands yet, so the
-/// founding committee has every tick.
+/// The committees of a world, as far as one party has [learned](crate::Founding::learn) them.
 pub struct Committees {
     founders: Arc<Committee>,
 }
@@ -129,13 +212,57 @@ impl Committees {
         Self { founders: Arc::new(founders) }
     }
 
-    /// The committee that orders and certifies this tick.
-    pub fn at(&self, _tick: Tick) -> &Arc<Committee> {
+    pub(crate) fn fresh(&self) -> Self {
+        Self::new(self.founders.without_next())
+    }
+
+    pub fn founders(&self) -> &Arc<Committee> {
         &self.founders
     }
 
-    /// For what belongs to no tick, such as links between witnesses and their names in a report.
+    /// Oldest first.
+    pub fn iter(&self) -> impl Iterator<Item = &Arc<Committee>> + Clone {
+        std::iter::successors(Some(&self.founders), |committee| committee.next())
+    }
+
+    pub fn of(&self, epoch: Epoch) -> Option<&Arc<Committee>> {
+        self.iter().find(|committee| committee.epoch == epoch)
+    }
+
+    /// The committee that orders and certifies this tick, unless a hand-over is still to be learned.
+    pub fn at(&self, tick: Tick) -> &Arc<Committee> {
+        let mut committee = &self.founders;
+        while let Some(next) = committee.next().filter(|next| next.first_tick() <= tick) {
+            committee = next;
+        }
+        committee
+    }
+
+    /// Its first tick may be still to come.
     pub fn newest(&self) -> &Arc<Committee> {
         self.at(Tick::MAX)
+    }
+
+    /// What a party that knows this epoch lacks, oldest first.
+    pub fn handovers_after(&self, epoch: Epoch) -> Vec<Handover> {
+        let later = self.iter().filter(|committee| committee.epoch > epoch);
+        later.filter_map(|committee| committee.handover().cloned()).collect()
+    }
+
+    /// Whether the committee of `tick` may give this seat to this card. A key never comes back, so
+    /// it has one seat, and one unbroken run of epochs.
+    pub fn check_change(&self, tick: Tick, change: &SeatChange) -> Result<(), FoundingError> {
+        let (now, new) = (self.at(tick), &change.card);
+        let so_far = self.iter().take_while(|committee| committee.epoch <= now.epoch);
+        let newcomers = so_far.filter_map(|committee| Some(&committee.change()?.card));
+        let mut earlier = self.founders.cards.iter().chain(newcomers);
+        if earlier.any(|card| card.ed25519 == new.ed25519 || card.bls == new.bls) {
+            return Err(FoundingError::DuplicateKey(new.name.clone()));
+        }
+        let mut others = now.witness_ids().zip(&now.cards).filter(|(id, _)| *id != change.seat);
+        if !now.witness_ids().contains(&change.seat) || others.any(|(_, it)| it.name == new.name) {
+            return Err(FoundingError::Seat(new.name.clone()));
+        }
+        proven_key(new).map(drop)
     }
 }

@@ -6,7 +6,7 @@ use crate::{
     committee::safe_quorum,
     keys::{BlsPublicKey, BlsSignature, Namespace, PublicKey},
 };
-use borsh::BorshSerialize;
+use borsh::{BorshDeserializeBounded, BorshSerialize};
 use hollowmere_game::Context;
 use serde::{Deserialize, Serialize};
 use std::{
@@ -39,13 +39,22 @@ pub struct FoundingRecord {
 }
 
 /// What an operator publishes to become a witness.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]
+#[derive(
+    Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded, Serialize, Deserialize,
+)]
 #[serde(deny_unknown_fields)]
 pub struct Card {
     pub name: String,
     pub ed25519: PublicKey,
     pub bls: BlsPublicKey,
     pub possession: BlsSignature,
+}
+
+impl Card {
+    /// What a nomination names.
+    pub fn hash(&self) -> Hash {
+        Domain::named("hollowmere/card").hash_encoded(self)
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]
@@ -157,8 +166,7 @@ impl FoundingRecord {
             return Err(FoundingError::TickWork { least: 4 * Action::WORK_MAX * count });
         }
         let id = self.world_id();
-        let founders =
-            Committee::check(id, Epoch(0), self.witnesses.clone(), self.leaders.clone())?;
+        let founders = Committee::of_founders(id, &self)?;
         Ok(Founding {
             record: self,
             id,
@@ -184,6 +192,17 @@ impl Founding {
         serde_json::from_slice::<FoundingRecord>(json)?.check()
     }
 
+    /// A copy that has [learned](Self::learn) nothing, for another party in the same process.
+    pub fn fresh(&self) -> Self {
+        Self {
+            record: self.record.clone(),
+            id: self.id,
+            committees: self.committees.fresh(),
+            actions: self.actions.clone(),
+            attestations: self.attestations.clone(),
+        }
+    }
+
     pub fn to_json(&self) -> String {
         serde_json::to_string_pretty(&self.record).expect("a record is plain data")
     }
@@ -194,15 +213,15 @@ impl Founding {
 
     /// The same in every committee, as are the next two.
     pub fn quorum(&self) -> usize {
-        self.committees.newest().quorum()
+        self.committees.founders().quorum()
     }
 
     pub fn faults_max(&self) -> usize {
-        self.committees.newest().faults_max()
+        self.committees.founders().faults_max()
     }
 
     pub fn witness_ids(&self) -> std::ops::Range<WitnessId> {
-        self.committees.newest().witness_ids()
+        self.committees.founders().witness_ids()
     }
 
     /// The joins that one door lets in for each tick. Half of the doors can carry the world's
@@ -283,4 +302,6 @@ pub enum FoundingError {
     DuplicateKey(String),
     #[error("the card of {0:?} has a rogue key: it is invalid, or its proof of possession fails")]
     RogueKey(String),
+    #[error("the card of {0:?} is for a seat that does not exist, or has another seat's name")]
+    Seat(String),
 }

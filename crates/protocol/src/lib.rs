@@ -12,6 +12,7 @@ mod encoding;
 mod entity;
 mod fate;
 mod founding;
+mod handover;
 mod hash;
 pub mod keys;
 pub mod merkle;
@@ -31,6 +32,7 @@ pub use entity::{
 };
 pub use fate::{Fate, FateError, FateProof};
 pub use founding::{Card, Founding, FoundingError, FoundingRecord, Roots};
+pub use handover::{HANDOVER_ID, Handover, HandoverError, SeatChange};
 pub use hash::{Domain, Hash};
 pub use hollowmere_game::{Area, Entity, EntityId, IDS_MAX, WorldParams};
 pub use ordinal::{Epoch, Tick};

@@ -151,7 +151,11 @@ impl Cheater {
             actions,
         };
         if is_first || round.is_multiple_of(6) {
-            let batch = Batch::seal(&Batch::namespace(&self.founding), self.key.ed25519(), body);
+            let batch = Batch::seal(
+                &Batch::namespace(self.founding.committees.founders()),
+                self.key.ed25519(),
+                body,
+            );
             // Ahead of the junk, after which peers would not even look at it.
             noise.insert(0, (Channel::Batches, batch.bytes));
         }

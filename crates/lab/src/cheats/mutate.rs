@@ -264,7 +264,14 @@ impl Cheater {
             }
             Channel::Batches => {
                 let body = BatchBody::clone(&*Batch::parse(message, founding)?);
-                Some(Batch::seal(&Batch::namespace(founding), key.ed25519(), body).bytes)
+                Some(
+                    Batch::seal(
+                        &Batch::namespace(founding.committees.founders()),
+                        key.ed25519(),
+                        body,
+                    )
+                    .bytes,
+                )
             }
             Channel::Attestations => {
                 let mut decoded: WitnessMessage = decode(&message).ok()?;

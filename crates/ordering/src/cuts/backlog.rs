@@ -20,7 +20,8 @@ fn backlog(scene: &Scene, lane: WitnessId, batch_bytes: usize) -> Vec<Arc<Batch>
     let mut action = scene.actions(1).remove(0);
     action.body.verb = vec![0; Action::BYTES_PER_WORK - Action::HEAD_BYTES].into();
     let actions = vec![action; batch_bytes / Action::BYTES_PER_WORK];
-    let (namespace, key) = (Batch::namespace(&scene.founding), &scene.keys[usize::from(lane)]);
+    let (namespace, key) =
+        (Batch::namespace(scene.founding.committees.founders()), &scene.keys[usize::from(lane)]);
     let mut chain = Vec::<Arc<Batch>>::new();
     for _ in 0..BATCHES_MAX {
         let empty = scene.batch(lane, chain.last().map_or(Head::default(), |it| it.head), 0);

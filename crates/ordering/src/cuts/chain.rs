@@ -7,7 +7,7 @@ use crate::{
     wants::Wants,
 };
 use hollowmere_host::{time::Instant, wal::Segment};
-use hollowmere_protocol::{Founding, Hash, Tick, WitnessId};
+use hollowmere_protocol::{Committee, Hash, Tick, WitnessId};
 use std::{
     collections::{BTreeMap, VecDeque},
     sync::Arc,
@@ -32,9 +32,9 @@ impl Chain {
     /// The most cuts in one answer.
     pub const ANSWER_MAX: usize = 16;
 
-    pub fn new(founding: &Founding) -> Self {
-        let first = Cut::first(founding);
-        let offered = vec![VecDeque::new(); founding.witnesses.len()];
+    pub fn new(committee: &Committee) -> Self {
+        let first = Cut::first(committee);
+        let offered = vec![VecDeque::new(); committee.size()];
         Self { kept: BTreeMap::new(), offered, first: (first.digest(), Arc::new(first)) }
     }
 
@@ -137,8 +137,8 @@ mod tests {
     #[test]
     fn an_answer_that_comes_again_and_again_pushes_out_no_proposal() {
         let founding = TestCommittee::of(4).founding;
-        let cut = |closed| Cut { closed, ..Cut::first(&founding) };
-        let mut chain = Chain::new(&founding);
+        let cut = |closed| Cut { closed, ..Cut::first(founding.committees.founders()) };
+        let mut chain = Chain::new(founding.committees.founders());
         (20..24).for_each(|closed| chain.offer(1, cut(Tick(closed))));
         for _ in 0..4 {
             (1..=Chain::ANSWER_MAX as u64).for_each(|closed| chain.offer(1, cut(Tick(closed))));

@@ -9,7 +9,7 @@ use crate::{
 };
 use bytes::Bytes;
 use hollowmere_host::{time::Instant, wal::Segment};
-use hollowmere_protocol::{Founding, Hash, Tick};
+use hollowmere_protocol::{Committee, Founding, Hash, Tick};
 use std::sync::Arc;
 
 /// Batches are fetched for so many ticks beyond the oldest one that is still needed.
@@ -35,8 +35,8 @@ pub struct Finality {
 }
 
 impl Finality {
-    pub fn new(founding: Arc<Founding>) -> Self {
-        let first = Cut::first(&founding);
+    pub fn new(founding: Arc<Founding>, committee: &Committee) -> Self {
+        let first = Cut::first(committee);
         Self {
             founding,
             newest: None,

@@ -290,7 +290,9 @@ impl Censorship {
                 Proposer { founding, lanes, peers, voters, is_bid: false, is_late: false, pace };
             for instant in [NOW, NOW + pace.settling(Batch::BYTES_MAX)] {
                 let now = Now { instant, ..Now::on_one_clock(founding.boundary_ms(Tick(1))) };
-                let proposed = proposer.propose(&Cut::first(founding), Tick(0), now).unwrap();
+                let proposed = proposer
+                    .propose(&Cut::first(founding.committees.founders()), Tick(0), now)
+                    .unwrap();
                 heads.insert(proposed.cut.heads[usize::from(CHEAT)]);
             }
         }
@@ -315,7 +317,10 @@ impl Censorship {
                     voter.hold(batch);
                     at = batch.parent;
                 }
-                let (lanes, parent) = (self.lanes_with(voter.lane.clone()), Cut::first(founding));
+                let (lanes, parent) = (
+                    self.lanes_with(voter.lane.clone()),
+                    Cut::first(founding.committees.founders()),
+                );
                 let mut cut = Cut { parent: parent.digest(), closed: Tick(1), ..parent.clone() };
                 cut.heads[usize::from(CHEAT)] = head;
                 let Verdict::Vote(closed) = close(founding, &parent, &cut, &lanes, NOW) else {

@@ -12,7 +12,7 @@ impl Scene {
     fn verdict(&self, cut: &Cut, ms: u64) -> &'static str {
         match judge(
             &self.founding,
-            (&Cut::first(&self.founding), cut),
+            (&Cut::first(self.founding.committees.founders()), cut),
             &self.lanes,
             (Tick(0), Tick(0)),
             at(ms),
@@ -39,11 +39,14 @@ impl Scene {
     }
 
     fn proposal(&self, ms: u64) -> Cut {
-        self.proposer().propose(&Cut::first(&self.founding), Tick(0), at(ms)).unwrap().cut
+        self.proposer()
+            .propose(&Cut::first(self.founding.committees.founders()), Tick(0), at(ms))
+            .unwrap()
+            .cut
     }
 
     fn closed(&self, cut: &Cut) -> Arc<ClosedCut> {
-        let parent = Cut::first(&self.founding);
+        let parent = Cut::first(self.founding.committees.founders());
         match close(&self.founding, &parent, cut, &self.lanes, Instant::default()) {
             Verdict::Vote(closed) => closed,
             _ => panic!("the cut is valid"),
@@ -144,7 +147,9 @@ fn a_lane_that_voters_had_to_fetch_needs_a_quorum_of_claims_and_so_does_a_bid() 
     let mut scene = Scene::new();
     let head = scene.hold(3, Head::default(), 1);
     let bidder = Proposer { is_bid: true, ..scene.proposer() };
-    let bid = bidder.propose(&Cut::first(&scene.founding), Tick(0), at(600)).unwrap();
+    let bid = bidder
+        .propose(&Cut::first(scene.founding.committees.founders()), Tick(0), at(600))
+        .unwrap();
     assert_eq!(bid.cut.heads[3], Head::default());
 
     scene.lanes[3].owe(&head, (1..3).collect());

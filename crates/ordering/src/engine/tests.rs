@@ -42,7 +42,6 @@ impl Bench {
         let (founding, journal) = (committee.founding.clone(), Journal::recover(log, &entries));
         let (engine, _) = Engine::open(
             &context,
-            founding.clone(),
             founding.committees.newest().clone(),
             &committee.keys[0],
             journal,
@@ -64,7 +63,7 @@ impl Bench {
     }
 
     fn motion(&self) -> Motion {
-        let first = Cut::first(&self.committee.founding);
+        let first = Cut::first(self.committee.founding.committees.founders());
         Motion { parent: View(0), cut: Cut { closed: Tick(1), ..first }.digest(), leader: 3 }
     }
 

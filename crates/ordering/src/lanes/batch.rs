@@ -94,8 +94,8 @@ impl Batch {
         fitting.count()
     }
 
-    pub fn namespace(founding: &Founding) -> Namespace {
-        Namespace::new("hollowmere/batch", &founding.id())
+    pub fn namespace(committee: &Committee) -> Namespace {
+        committee.namespace("hollowmere/batch")
     }
 
     pub fn seal(namespace: &Namespace, key: &SecretKey, body: BatchBody) -> Self {

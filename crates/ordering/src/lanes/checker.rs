@@ -111,7 +111,7 @@ fn check(
     committee: &Committee,
     rng: &mut impl CryptoRng,
 ) -> Vec<(Arrival, bool)> {
-    let namespace = Batch::namespace(founding);
+    let namespace = Batch::namespace(committee);
     let mut all_valid = |arrivals: &[&Arrival]| {
         let signed: Option<Vec<_>> = arrivals
             .iter()

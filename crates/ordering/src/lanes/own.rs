@@ -7,7 +7,7 @@ use super::{
 use crate::cuts::Cut;
 use hollowmere_host::time::UnixMs;
 use hollowmere_protocol::{
-    Action, Founding, Tick, WitnessId,
+    Action, Committee, Founding, Tick, WitnessId,
     keys::{Namespace, SecretKey},
 };
 use std::{collections::VecDeque, sync::Arc};
@@ -55,16 +55,21 @@ pub struct Seal {
 }
 
 impl OwnLane {
-    pub fn new(founding: Arc<Founding>, lane: WitnessId, key: SecretKey) -> Self {
+    pub fn new(
+        founding: Arc<Founding>,
+        committee: &Committee,
+        lane: WitnessId,
+        key: SecretKey,
+    ) -> Self {
         Self {
             lane,
             key,
-            namespace: Batch::namespace(&founding),
+            namespace: Batch::namespace(committee),
             final_head: Head::default(),
-            final_tick: Tick(0),
-            share: even_share(&founding, founding.tick_work),
+            final_tick: committee.first_tick() - 1,
+            share: even_share(&founding, committee.tick_work()),
             is_held_up: false,
-            final_cap: founding.tick_work,
+            final_cap: committee.tick_work(),
             in_flight: VecDeque::new(),
             resumed_count: 0,
             unsealed: Vec::new(),
@@ -207,7 +212,7 @@ mod tests {
         Seal { start: 7, announce: true, at: UnixMs(0), tick: Tick(1), closing: true, cap: None };
 
     fn cut_at(scene: &Scene, head: Head) -> Cut {
-        Cut { heads: vec![head; 4], ..Cut::first(&scene.founding) }
+        Cut { heads: vec![head; 4], ..Cut::first(scene.founding.committees.founders()) }
     }
 
     #[test]

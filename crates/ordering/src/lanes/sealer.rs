@@ -5,7 +5,7 @@ use super::{Door, Lanes, OwnLane, Seal, door::DoorRoom, next_seal, tick_sealed_f
 use crate::{cuts::Cut, effects::Effects};
 use hollowmere_host::time::{Instant, Now};
 use hollowmere_network::To;
-use hollowmere_protocol::{Founding, WitnessId, keys::SecretKey};
+use hollowmere_protocol::{Committee, Founding, WitnessId, keys::SecretKey};
 use std::sync::Arc;
 
 /// How long before a boundary the closing batch leaves, until a leader has advised better.
@@ -37,12 +37,13 @@ pub struct Sealing {
 impl Sealer {
     pub fn new(
         founding: Arc<Founding>,
+        committee: Arc<Committee>,
         me: WitnessId,
         key: SecretKey,
         door: Door,
         now: Instant,
     ) -> Self {
-        let own = OwnLane::new(founding.clone(), me, key);
+        let own = OwnLane::new(founding.clone(), &committee, me, key);
         Self { founding, me, own, door, lead_ms: FIRST_LEAD_MS, sealed_at: now }
     }
 

@@ -36,7 +36,7 @@ impl Doors {
         Self {
             actions: (0..=8).map(priced).collect(),
             lanes: scene.founding.witness_ids().map(|id| scene.own_lane(id)).collect(),
-            cut: Cut::first(&scene.founding),
+            cut: Cut::first(scene.founding.committees.founders()),
             rng: Xoshiro256PlusPlus::seed_from_u64(1),
             delay_ticks: 0,
             unnamed: vec![VecDeque::new(); count],
@@ -153,7 +153,7 @@ fn an_idle_lane_has_an_even_share_one_tick_after_players_come_whatever_the_other
 #[test]
 fn what_a_cut_left_out_comes_off_the_door_s_room_and_a_halt_shuts_it_after_three_shares() {
     let scene = Scene::new();
-    let (mut lane, first) = (scene.own_lane(0), Cut::first(&scene.founding));
+    let (mut lane, first) = (scene.own_lane(0), Cut::first(scene.founding.committees.founders()));
     let mut fill = |tick| {
         let room = lane.room(tick).work;
         lane.seal(scene.actions(room), Seal { tick, ..Seal::default() });

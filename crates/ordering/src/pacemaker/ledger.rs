@@ -4,7 +4,7 @@ use crate::{
     cuts::Cut,
     engine::{Motion, View, first_of_term, next_term, term_of},
 };
-use hollowmere_protocol::{Founding, WitnessId};
+use hollowmere_protocol::{Committee, WitnessId};
 use std::collections::{BTreeMap, BTreeSet};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -15,10 +15,10 @@ pub struct Ledger {
 }
 
 impl Ledger {
-    pub fn new(founding: &Founding, committee: &hollowmere_protocol::Committee) -> Self {
+    pub fn new(committee: &Committee) -> Self {
         // As if the last in line had led before the founding, so that the first is the heir.
         let leader = *committee.leaders().last().expect("there are witnesses");
-        let first = Motion { parent: View(0), cut: Cut::first(founding).digest(), leader };
+        let first = Motion { parent: View(0), cut: Cut::first(committee).digest(), leader };
         Self { notarized: [(View(0), first)].into(), nullified: BTreeSet::new() }
     }
 
@@ -81,7 +81,7 @@ mod tests {
     #[test]
     fn failed_terms_add_up_until_a_view_is_final() {
         let founding = TestCommittee::of(4).founding;
-        let mut ledger = Ledger::new(&founding, founding.committees.newest());
+        let mut ledger = Ledger::new(founding.committees.newest());
         let view = (0..12).fold(1, |view, _| next_term(View(view)).0);
         assert_eq!([1, view].map(|view| ledger.failed_terms(View(view))), [0, 12]);
         let (_, motion) = ledger.newest_final();

@@ -30,7 +30,7 @@ use crate::{
 };
 use draw::{Draw, Entries, Succession};
 use hollowmere_host::time::Instant;
-use hollowmere_protocol::{Committee, Founding, Hash, WitnessId};
+use hollowmere_protocol::{Committee, Hash, WitnessId};
 use ledger::Ledger;
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -157,15 +157,10 @@ impl Term {
 }
 
 impl Pacemaker {
-    pub fn new(
-        founding: &Founding,
-        committee: Arc<Committee>,
-        me: WitnessId,
-        now: Instant,
-    ) -> Self {
+    pub fn new(committee: Arc<Committee>, me: WitnessId, now: Instant) -> Self {
         let count = committee.size();
         Self {
-            ledger: Ledger::new(founding, &committee),
+            ledger: Ledger::new(&committee),
             committee,
             me,
             view: View(1),

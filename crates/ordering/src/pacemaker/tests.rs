@@ -27,12 +27,8 @@ impl Story {
         let founding = committee.founding.clone();
         let line = founding.leaders.clone();
         let votes = Votes::new(founding.committees.newest());
-        let pacemaker = Pacemaker::new(
-            &founding,
-            founding.committees.newest().clone(),
-            line[6],
-            Instant::default(),
-        );
+        let pacemaker =
+            Pacemaker::new(founding.committees.newest().clone(), line[6], Instant::default());
         let mut story = Self { committee, line, pacemaker, votes, ms: 900 };
         story.make_final(View(4), 1);
         story
@@ -49,7 +45,7 @@ impl Story {
 
     /// The first thing that it does, and when, while the leader pulses or not.
     fn next(&mut self, has_pulses: bool) -> (u64, Step) {
-        let first = Cut::first(&self.committee.founding).digest();
+        let first = Cut::first(self.committee.founding.committees.founders()).digest();
         let due_after = |cut: Hash| {
             Instant::from_ms(600 + if cut == first { 0 } else { 600 * u64::from(cut.0[0]) })
         };
@@ -266,7 +262,6 @@ fn it_waits_for_a_better_bid_that_an_honest_witness_backs() {
 fn a_term_that_did_not_last_has_no_heir() {
     let mut story = Story::new();
     story.pacemaker = Pacemaker::new(
-        &story.committee.founding,
         story.committee.founding.committees.newest().clone(),
         story.line[6],
         story.now(),

@@ -131,10 +131,8 @@ pub async fn stand_by(mut context: impl Runtime, config: &Config) {
         let (from, message) = inbox.recv(Channel::Attestations).await;
         let Ok(Message::RollCall { nonce, .. }) = decode(&message) else { continue };
         if on_disk.is_none() {
-            on_disk = Some(
-                ordering::seen_on_disk(&mut context, founding, founding.committees.newest(), key)
-                    .await,
-            );
+            on_disk =
+                Some(ordering::seen_on_disk(&mut context, founding.committees.newest(), key).await);
         }
         if let Some(Ok(votes)) = &on_disk {
             let (votes, attestations) = (votes.clone(), Vec::new());

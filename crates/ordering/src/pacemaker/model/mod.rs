@@ -571,7 +571,6 @@ impl Model for Liveness {
         let mut honest = self.founding.witness_ids().filter(|&id| id != self.cheat);
         let witnesses = std::array::from_fn(|_| {
             let mut pacemaker = Pacemaker::new(
-                &self.founding,
                 self.founding.committees.newest().clone(),
                 honest.next().unwrap(),
                 Instant::default(),

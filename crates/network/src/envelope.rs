@@ -1,0 +1,35 @@
+//! Which epoch a message between witnesses belongs to. A seat means a key only within one epoch.
+//!
+//! A message of a later epoch begins with a mark and the epoch's number. One of the founders' epoch
+//! has no such prefix, and no honest one begins with the mark: each has a tag or a signature there.
+
+use crate::{Channel, Outbox, To};
+use bytes::Bytes;
+use hollowmere_protocol::Epoch;
+use std::sync::Arc;
+
+const MARK: [u8; 8] = [0xff; 8];
+pub const BYTES_MAX: usize = MARK.len() + size_of::<Epoch>();
+
+pub fn wrap(epoch: Epoch, message: Bytes) -> Bytes {
+    if epoch == Epoch(0) {
+        return message;
+    }
+    [&MARK[..], &epoch.0.to_le_bytes(), &message].concat().into()
+}
+
+pub fn open(message: Bytes) -> (Epoch, Bytes) {
+    match message.strip_prefix(&MARK).and_then(|rest| rest.first_chunk()) {
+        Some(&number) => (Epoch(u64::from_le_bytes(number)), message.slice(BYTES_MAX..)),
+        None => (Epoch(0), message),
+    }
+}
+
+/// Sends all that it is given to the witnesses of one epoch.
+pub struct InEpoch(pub Epoch, pub Arc<dyn Outbox>);
+
+impl Outbox for InEpoch {
+    fn send(&self, to: To, channel: Channel, message: Bytes) {
+        self.1.send(to, channel, wrap(self.0, message));
+    }
+}
