@@ -236,10 +236,7 @@ fn gather_history(founding: &Arc<Founding>, layout: &Layout) -> Result<()> {
     Ok(())
 }
 
-/// Of the source that this program was built from, if that is still there.
+/// The commit that this program was built from: see `build.rs`.
 pub(crate) fn commit() -> String {
-    let mut git = Command::new("git");
-    git.args(["-C", env!("CARGO_MANIFEST_DIR"), "describe", "--always", "--dirty", "--exclude=*"]);
-    let said = git.output().ok().filter(|output| output.status.success());
-    said.map_or("unknown".into(), |output| String::from_utf8_lossy(&output.stdout).trim().into())
+    env!("HOLLOWMERE_LAB_COMMIT").into()
 }
