@@ -14,8 +14,6 @@ pub use ask::{Asker, Peers, Topic};
 pub use inbox::Inbox;
 pub use peers::{Offence, PeerTable, Pong};
 pub use sockets::{Address, AddressError, SILENCE_MAX, connect};
-// Until every crate names `hollowmere_host` itself.
-pub use hollowmere_host::{Budget, Runtime, Tasks, time, watch};
 
 use bytes::Bytes;
 use hollowmere_protocol::WitnessId;

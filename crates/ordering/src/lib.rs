@@ -27,8 +27,6 @@ mod witness_set;
 pub use actor::{Config, Ordering, Progress, Status, Work, found_log, start};
 pub use admission::Standing;
 pub use cuts::{Agenda, ClosedCut, TICKS_AHEAD_MAX};
-// Until every module names `hollowmere_host::wal` itself.
-pub use hollowmere_host::wal as log;
 pub use lanes::{Busy, Door};
 pub use rejoin::{RollCall, SeenVotes, seen_on_disk};
 
