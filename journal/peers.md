@@ -41,19 +41,26 @@ These were argued, not built.
 
 With the table, `a_leader_that_starves_a_few_voters_of_a_full_lane_makes_no_tick_late` had a tick of 2,065 ms. The table was not the cause: any change of timing
 draws the test's lots anew, and `654f982` fails the same story on 2 of 24 seeds. A starved voter fetches a full lane in several steps, and for each it first asks one peer at random. Nobody claims a final batch,
-so that peer could be the owner who had just withheld it, which cost 280 ms each time. The missing invariant: **a peer that has failed to deliver a batch does not get the only request for it.**
+so that peer could be the owner who had just withheld it, or another starved voter, which cost 280 ms each time.
 
-| The slowest tick of each of 24 seeds, in simulated ms | Median | Worst | Late |
-| --- | --- | --- | --- |
-| `654f982` | 1,780 | 2,058 | 2 |
-| with the table | 1,779 | 2,065 | 2 |
-| the owner is left out of the list | 1,635 | 1,815 | 0 |
-| the first try asks two peers | 1,629 | 1,772 | 0 |
-| both | 1,628 | 1,637 | 0 |
-| the first try asks five | 1,637 | 1,723 | 0 |
+Our first fix passed the owner over (`35b0d14`), since 24 seeds then had no late tick. **That was too few seeds:** of 72, two were late. The missing invariant is wider: **a fetch that a certificate waits for must not rest on one guessed peer.**
 
-The last four were switches in one build. Asking two is quicker here, but doubles the copies, and with 64 witnesses [peers already serve too little](censorship.md#what-peers-can-serve).
-So only the single try passes the owner over. Later tries still ask it, since it may be the one honest holder. That does nothing against an owner's accomplices.
+| The slowest tick of each seed, in simulated ms | Seeds | Median | Worst | Late |
+| --- | --- | --- | --- | --- |
+| `654f982` | 72 | 1,780 | 2,063 | 5 |
+| the single try passes the owner over | 72 | 1,766 | 2,281 | 2 |
+| a batch that nobody claims is asked of two peers | 72 | 1,627 | 1,784 | 0 |
+| both | 72 | 1,627 | 1,782 | 0 |
+| every batch is asked of two | 24 | 1,629 | 1,772 | 0 |
+| every batch is asked of five | 24 | 1,637 | 1,723 | 0 |
+| **[sweeps](starving.md)** (`59fd1e0`), which pass the owner over too | 72 | 1,647 | 1,855 | 0 |
+
+The four rows before the last were trial builds. Asking two makes a miss rarer, but is no bound: with a third of the peers cheating, one first try in nine still fails. Sweeps do as well here and reach every holder, so they were kept.
+
+## The host
+
+Time, tasks, `watch`, `Budget`, numbered files and the write-ahead log now live in [`host`](../crates/host/src/lib.rs). Asserting that each entry lies where its checksum says showed a hole: the log would append to a "new" segment
+that already held bytes, and confirm entries that no start could read. Only a stray file could cause that. It is now a disk error, and has a test.
 
 ## Is there one fetcher?
 
