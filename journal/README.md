@@ -23,6 +23,7 @@ named beside it, and [bench/](../bench/README.md) has the present ones. Where a 
 | [scenes](scenes.md) | How does a scene cost only what changed in it, and what is shown of 215,000 in one place? |
 | [failover](failover.md) | When should a client leave its witness? |
 | [recovery](recovery.md) | How are players back as soon as the world is? |
+| [control-loop](control-loop.md) | What bounds the connections and copies that players add to any trouble? |
 | [nearest](nearest.md) | How does it find a near one, when the near ones may be cheats? |
 | [browser](browser.md) | Can a page check every tick while it draws a crowd? |
 | **The world** | |

@@ -1,6 +1,6 @@
 # Changing witness
 
-The rules for moving that this entry arrives at were replaced: see [recovery.md](recovery.md). Keeping the link and asking a rival stayed.
+The rules for moving that this entry arrives at were replaced: see [recovery.md](recovery.md) and [control-loop.md](control-loop.md). Keeping the link and asking a rival stayed.
 
 **Problem.** A client can check everything but silence. When no tick comes, its witness may be dead, paused, cut off or holding ticks back,
 and it should leave within a second or two. Or the whole world is slow, and then 40,000 clients that all leave make it slower.
