@@ -23,6 +23,8 @@ Putting them side by side showed two faults. Both were found by reading, and nei
 - **Honest votes earned points towards a mute.** A witness that woke to 33 queued votes to nullify from one peer stopped reading all that peer's votes and certificates until the next pardon. A rate limit is no offence: now only the surplus votes to nullify are dropped.
 - **One valid attestation cleared a suspect.** A cheat could so spoil every other sum, at 45 ms each. It now spoils one in 10 minutes. The price is that a repaired witness's attestations cost about 1 ms each for that long, whenever they are needed.
 
+**The code did not shrink.** A review had guessed that it would by 100 lines. Comments, assertions and tests aside, the table's commit added 33, and [the host](#the-host) with its small changes 27. Each old penalty was only a field and a comparison.
+
 ## Options
 
 These were argued, not built.
