@@ -27,7 +27,7 @@ use alloc::vec::Vec;
 pub type EntityId = u32;
 
 /// The ids from here to 2^24 are the engine's, and no game can read or write them.
-pub const IDS_MAX: EntityId = (1 << 24) - 512;
+pub const IDS_MAX: EntityId = (1 << 24) - 1024;
 /// A longer outcome is cut off.
 pub const OUTCOME_BYTES_MAX: usize = 256;
 pub const PAGE_BYTES_MAX: usize = 4096;

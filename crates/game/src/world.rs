@@ -51,7 +51,7 @@ impl WorldParams {
         } else if self.citizens > self.citizen_slots {
             Err("citizen_slots must be at least citizens")
         } else if self.first_ids()[1].end > IDS_MAX {
-            Err("entities and vacant citizen slots must fit 16,776,704 ids")
+            Err("entities and vacant citizen slots must fit 16,776,192 ids")
         } else if !(1..=256).contains(&self.areas_per_side) {
             Err("areas_per_side must be from 1 to 256")
         } else {

@@ -21,7 +21,10 @@ use hollowmere_protocol::{
     api::Reason,
     keys::PublicKey,
 };
-use hollowmere_state::amendment::{self, Vote};
+use hollowmere_state::{
+    amendment::{self, Vote},
+    succession,
+};
 use parking_lot::Mutex;
 use rand::CryptoRng;
 use std::{
@@ -122,7 +125,10 @@ impl Door {
         let record = newest.world.record(action.citizen);
         let tick = newest.certified.tick() + 1;
         if amendment::is_reserved(action.citizen) {
-            Vote::cast_by(&action, record, tick, &self.founding).ok_or(Reason::Unauthorised)?;
+            let is_vote = Vote::cast_by(&action, record, tick, &self.founding).is_some();
+            if !is_vote && !succession::admits(&action, &newest.world, tick, &self.founding) {
+                return Err(Reason::Unauthorised);
+            }
         } else {
             account::admit(&self.founding.world, record, &action, tick)?;
         }

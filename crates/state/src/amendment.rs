@@ -8,7 +8,8 @@
 use crate::Storage;
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use hollowmere_protocol::{
-    Action, ENTITY_DEPTH, EntityId, Founding, FoundingRecord, Tick, WitnessId, decode, encode,
+    Action, ENTITY_DEPTH, EntityId, Founding, FoundingRecord, IDS_MAX, Tick, WitnessId, decode,
+    encode,
 };
 use std::fmt;
 
@@ -17,7 +18,7 @@ pub const SCHEDULE_ID: EntityId = (1 << (2 * ENTITY_DEPTH)) - 1;
 const FIRST_VOTER_ID: EntityId = SCHEDULE_ID - FoundingRecord::WITNESSES_MAX as EntityId;
 
 /// Starts every verb, outcome and record here, and none of the game's.
-const TAG: u8 = 0xff;
+pub(crate) const TAG: u8 = 0xff;
 
 /// In a vote, 0 for the version or the cap keeps the one in force.
 #[derive(
@@ -59,16 +60,16 @@ pub fn voter_id(witness: WitnessId) -> EntityId {
     FIRST_VOTER_ID + EntityId::from(witness)
 }
 
-/// Whether actions under this id are for this module and not for the game.
+/// Whether actions under this id are for the engine and not for the game.
 pub fn is_reserved(citizen: EntityId) -> bool {
-    citizen >= FIRST_VOTER_ID
+    citizen >= IDS_MAX
 }
 
-fn tagged(value: &impl BorshSerialize) -> Vec<u8> {
+pub(crate) fn tagged(value: &impl BorshSerialize) -> Vec<u8> {
     encode(&(TAG, value))
 }
 
-fn untagged<T: BorshDeserializeBounded>(bytes: &[u8]) -> Option<T> {
+pub(crate) fn untagged<T: BorshDeserializeBounded>(bytes: &[u8]) -> Option<T> {
     decode(bytes.strip_prefix(&[TAG])?).ok()
 }
 
@@ -174,7 +175,7 @@ impl Schedule {
     }
 }
 
-/// Counts a tick's votes, which are its inputs under reserved ids, and gives each one's outcome.
+/// Counts a tick's votes, which are its inputs under the highest reserved ids, and gives each one's outcome.
 pub(crate) fn count_votes(
     storage: &mut impl Storage,
     actions: &[Action],

@@ -6,12 +6,14 @@ use crate::{
     call,
     draft::Draft,
     page::{PAGES_AT_ONCE, Page},
-    scenes,
+    scenes, succession,
     turns::Turns,
 };
 use bytes::Bytes;
 use hollowmere_game::Game;
-use hollowmere_protocol::{Action, EntityId, Founding, Header, Inputs, Receipt, Receipts, Tick};
+use hollowmere_protocol::{
+    Action, EntityId, Founding, HANDOVER_ID, Header, Inputs, Receipt, Receipts, Tick,
+};
 use parking_lot::Mutex;
 use std::{
     collections::VecDeque,
@@ -126,9 +128,17 @@ impl Execute for Executor {
         let (mut draft, applied) =
             played.map_err(|first| self.all_damage(first, parent, inputs))?;
         let page_bytes = draft.page_bytes();
+        let epoch = succession::begin_tick(&mut draft, parent_header);
+        assert_eq!(
+            self.founding.committees.at(tick).epoch(),
+            epoch,
+            "whoever executes tick {tick} has learned the hand-overs in its certified states"
+        );
+        let (seats, votes) = votes.split_at(votes.partition_point(|a| a.citizen <= HANDOVER_ID));
+        let seats = succession::count(&mut draft, seats, tick, &self.founding);
         let votes = amendment::count_votes(&mut draft, votes, tick, &self.founding);
-        let outcomes =
-            applied.into_iter().map(|applied| Some(applied?.outcome)).chain(votes).collect();
+        let played = applied.into_iter().map(|applied| Some(applied?.outcome));
+        let outcomes = played.chain(seats).chain(votes).collect();
 
         let (receipts, (world, deltas, changed, new_pages)) = threads.join(
             || receipts(inputs, outcomes, threads),
@@ -138,7 +148,7 @@ impl Execute for Executor {
         let header = Header {
             world: self.founding.id(),
             tick,
-            epoch: parent_header.epoch,
+            epoch,
             previous,
             inputs: inputs_root,
             receipts: receipts.root(),

@@ -22,6 +22,7 @@ mod play;
 mod scenes;
 mod space;
 mod store;
+pub mod succession;
 mod threads;
 mod tree;
 mod turns;
