@@ -67,6 +67,12 @@ At 84ff5be, on one machine of 32 cores that is slower than the one of the earlie
 The doors said "busy" 28,540 and 20,713 times, against 1,785 in the earlier report. Nearly all moves were for silence, 1 to 3 s after the witnesses woke, so a gateway with that backlog seems to take seconds to reach all its players. That was not traced.
 In the simulator with gateways a fifth dearer than usual, the new loop is back after 2.4 s and the old after 4.6 s. With two fifths neither keeps up, even before the pause.
 
+The long waits after the pause are the backlog at a full door, with either loop. Simulated with 2,400 players and 1,800 actions a second, where the pause cost 3.9 s, doors said "busy" 3,378 times before and 3,209 times now,
+and the wait's p99 in the 7 s from the pause was 8,810 and 8,472 ms. But 7 actions expired, where none did before: the slowest 0.1% wait over 11 s of their 12 with both.
+
+In a smaller trial, the players with several connections that were looked at had all logged in during or just after the pause. Their first tick closed the rival without a stay and was itself old, so they opened another.
+That now counts as a tie, which was not timed. One who logs in just after a stall cannot know of it, and still leaves a door that refuses.
+
 `box-cheats` overloaded that machine in its `flood`: 33 and 32 late ticks, of up to 5.3 s, and bots that left frames unread for 2 s. The wait's p99 was 11,748 and 13,255 ms, and 2,540 and 2,270 actions never applied.
 Under `withhold` and `censor` the worst second's p99 was 6.0 to 6.2 s in one run, and 5.6 to 8.2 s in the other.
 

@@ -440,7 +440,11 @@ impl Links {
 
     /// Closes the other link, whose hello no longer says what the client holds.
     pub fn keep_only(&mut self, id: LinkId, now: Instant) {
-        if self.is_own(id) { self.close_rival() } else { self.leave_slow(now) }
+        if !self.is_own(id) {
+            self.leave_slow(now);
+        } else if self.rival.is_some() {
+            self.tie(true, now);
+        }
     }
 
     pub fn fail(&mut self, id: LinkId, trouble: Trouble) {

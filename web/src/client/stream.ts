@@ -445,7 +445,7 @@ export class Stream extends Emitter<StreamEvents> {
       this.#lateTicks = ageMs < OVERDUE_MS ? 0 : this.#lateTicks + 1;
       // The other link's hello no longer says what we hold.
       if ((!last || isBare) && link !== this.#own) this.#leaveSlow();
-      else if (!last || isBare) this.#closeRival();
+      else if ((!last || isBare) && this.#rival) this.#tie(true);
       this.emit("verified", verified);
       this.#compare(link);
       this.#opinions = 0;
