@@ -151,6 +151,7 @@ impl Rejoin {
             match self.engine.check_forgotten(vote, settled, rng) {
                 Ok(None) => {}
                 Ok(Some(view)) => {
+                    tracing::warn!(view = view.0, "a peer has shown a vote that the log lacks");
                     self.engine.journal.set_whole(false);
                     self.admission.handle_forgotten_vote(view, now);
                 }
