@@ -35,8 +35,25 @@ attestations only in memory, so the same peer's answer a moment later, after its
 
 None of these was built.
 
+## What it costs
+
+Seven simulated witnesses, 200 ms apart, 20 seeds each. The builds are 654f982 and 0b253f3, so other changes lie between them too. Figures are medians, and no run was 0.01 s slower.
+
+| Seconds until signing again | before | after |
+| --- | --- | --- |
+| one witness killed | 2.61 | 2.61 |
+| one wiped | 3.01 | 3.01 |
+| all killed, the last of them | 2.97 | 2.96 |
+
 ## What we got wrong
 
 **"What a peer shows is genuine, so it can go into the log."** A key that once cheated has signed two hashes for one tick, and one answer could show both. The attester kept the first and the log
 the last. That did no harm to a key that was faulty already, but the new assertion that the log holds one hash for a tick would have let a peer stop the process. It was found by asking of each assertion
 what a peer can feed it. Now only the first is taken over (`the_first_hash_that_a_peer_shows_for_a_tick_is_logged_and_rules_out_any_other`).
+
+**"No vote left before its sync."** Seed 2811272 halted for good, at 654f982 too. A witness was killed while it wrote a vote to nullify. Its next start read that entry, and the engine sent the vote. Then a power cut took the
+entry back, the journal took the gap for a torn end, and a peer showed the vote: a lost log, beside two dead witnesses. Unshown, it would have been a forgotten vote. The missing invariant is that **the journal never drops a complete copy of itself**: each start writes one, and
+it was on the disk, behind the gap. It is now kept. The real runtime syncs the file system when it starts, so we do not believe that a real witness could have met this. The simulator's disk is harsher.
+We first had the log sync its last segment at every start. That cured the seed too, but repeats what the runtime does. It also shifted the simulator's draws, and
+`starved-voters-fetch-a-chain-from-one-peer.toml` then had a tick of 2,008 ms, so that weakness in fetching is not quite gone: without the sync, at f8b0776, 1 of 30 other seeds of that workload has a late tick too. The halt is kept as a workload
+(`power-cut-takes-back-a-vote-that-a-restart-had-read.toml`).

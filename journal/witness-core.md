@@ -34,6 +34,13 @@ So that word is now a label, which is computed from the phase and which nothing 
 - Reports are read, and roll calls answered in full, while the state loads.
 - The path from executing to showing has the same steps. `each_step_of_a_tick_follows_its_event_at_once_and_none_comes_before_its_sync` plays it with a clock that stands still.
 
+## What it costs
+
+**Lines.** The crate grew, from about 3,000 lines of code to about 3,700, and ordering lost 85. Events and effects must be named and dispatched, where the old loop called the disk directly, and parts that
+own their fields must pass what they share.
+
+**Time.** The median tick of seven simulated witnesses, 200 ms apart, took 416 ms before and after (20 seeds, 654f982 and 0b253f3). It was not timed on real machines by itself.
+
 ## Stopping
 
 There were three ways back from a panic: the restart within the process, the program's replacing itself after repeated restarts, and the service unit's `Restart=always`. All were meant for disks.

@@ -151,11 +151,15 @@ impl State {
                 entries.insert(entry.number, (entry, *segment));
             }
         }
-        let Some(&(Entry { synced, is_whole, .. }, _)) = entries.values().next_back() else {
-            return Self::default();
-        };
+        let Some((last, _)) = entries.values().next_back() else { return Self::default() };
+        let Entry { number, needed_from, synced, is_whole, .. } = *last;
         // No vote left before its sync, so all that follows a gap in the unsynced end can go.
         let mut next = entries.keys().next().map_or(synced, |&oldest| oldest.max(synced));
+        // A start copies all files, and the engine may then repeat a vote without a further entry.
+        // So a complete copy counts, whatever became of the entries that it was made from.
+        if (needed_from..number).all(|needed| entries.contains_key(&needed)) {
+            next = next.max(needed_from.min(number));
+        }
         while next < u64::MAX && entries.contains_key(&next) {
             next += 1;
         }
@@ -379,6 +383,15 @@ mod tests {
         for torn in ["one", "two"] {
             assert_eq!(read(&without(torn, entries.clone())), (true, "onetwo".into()));
         }
+    }
+
+    #[test]
+    fn a_vote_that_a_start_has_copied_outlasts_the_entry_that_it_came_from() {
+        let voted = live(founded(), vec![vec![("a", write(0, "one"))]]);
+        let mut entries = live(voted, vec![vec![]]);
+        // The first start was killed before that entry's sync, and the power failed after the second.
+        entries.remove(entries.iter().position(|(_, entry)| entry.ends_with(b"one")).unwrap());
+        assert_eq!(read(&entries), (true, "one".into()));
     }
 
     #[test]
