@@ -138,6 +138,12 @@ fn three_times_the_peak_fits_thirteen_uneven_lanes() {
 }
 
 #[test]
+fn three_times_the_peak_fits_the_shares_and_links_of_64_uneven_lanes() {
+    let refused = Doors::new(64).play(3 * PEAK_ACTIONS, (64, 0.5), false);
+    assert!(refused[10..].iter().sum::<usize>() < 20 * 3 * PEAK_ACTIONS / 1_000, "{refused:?}");
+}
+
+#[test]
 fn an_idle_lane_has_an_even_share_one_tick_after_players_come_whatever_the_others_take() {
     let (mut doors, mut offers) = (Doors::new(64), vec![ENDLESS; 64]);
     offers[0] = 0;
