@@ -135,16 +135,19 @@ impl Domain {
     fn hash_chunks(&self, chunks: &[Chunk]) -> Vec<[u8; 32]> {
         let shape =
             |chunk: &Chunk| (chunk.number, chunk.bytes.len() / BLOCK_LEN, chunk.end_flags());
-        let mut order: Vec<_> = chunks.iter().map(shape).zip(0..).collect();
+        let mut order: Vec<_> = chunks.iter().map(shape).zip(0usize..).collect();
         order.sort_by_key(|&(shape, _)| shape);
         let mut values = vec![self.0; chunks.len()];
         for alike in order.chunk_by(|a, b| a.0 == b.0) {
             let (number, block_count, end) = alike[0].0;
-            let inputs = alike.iter().map(|&(_, at): &(_, usize)| chunks[at].bytes);
+            let mut joined = Vec::with_capacity(alike.len() * block_count * BLOCK_LEN);
+            for &(_, at) in alike {
+                joined.extend_from_slice(&chunks[at].bytes[..block_count * BLOCK_LEN]);
+            }
             macro_rules! in_lanes {
                 ($($count:literal)*) => {
                     match block_count {
-                        $($count => self.hash_blocks::<{ $count * BLOCK_LEN }>(inputs, number, end),)*
+                        $($count => self.hash_blocks::<{ $count * BLOCK_LEN }>(&joined, number, end),)*
                         _ => continue,
                     }
                 };
@@ -166,20 +169,21 @@ impl Domain {
         values
     }
 
-    /// As [`Self::hash`] of each, but up to sixteen at once.
-    pub(crate) fn hash_nodes(&self, inputs: &[[u8; 128]]) -> Vec<[u8; 32]> {
-        self.hash_blocks::<128>(inputs.iter().map(|input| &input[..]), 0, END | ROOT)
+    /// As [`Self::hash`] of each 128 bytes, but up to sixteen at once.
+    pub(crate) fn hash_nodes(&self, inputs: &[u8]) -> Vec<[u8; 32]> {
+        self.hash_blocks::<128>(inputs, 0, END | ROOT)
     }
 
-    /// Of the first `N` bytes of chunks that each have this number in their input.
-    fn hash_blocks<'a, const N: usize>(
+    /// Of the first `N` bytes of chunks that each have this number in their input. Those bytes must be
+    /// `joined` end to end, as the library's own inputs are: its assembly reads up to 48 bytes past
+    /// any but the last, which in a buffer of its own might be past the end of mapped memory.
+    fn hash_blocks<const N: usize>(
         &self,
-        chunks: impl Iterator<Item = &'a [u8]>,
+        joined: &[u8],
         number: u64,
         end_flags: u8,
     ) -> Vec<[u8; 32]> {
-        let blocks: Vec<&[u8; N]> =
-            chunks.map(|it| it.first_chunk().expect("it is so long")).collect();
+        let blocks: Vec<&[u8; N]> = joined.as_chunks().0.iter().collect();
         let (key, mut values) = (words_from_le_bytes_32(&self.0), vec![[0; 32]; blocks.len()]);
         let (same, out) = (IncrementCounter::No, values.as_flattened_mut());
         Platform::detect().hash_many(&blocks, &key, number, same, KEYED, START, end_flags, out);

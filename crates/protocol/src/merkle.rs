@@ -16,9 +16,9 @@ pub fn parent(children: &[Hash; 4]) -> Hash {
 /// As [`parent`] of each, but quicker.
 pub fn parents(families: &[[Hash; 4]]) -> Vec<Hash> {
     let bytes: Vec<_> = families.iter().map(|family| family.map(|child| child.0)).collect();
-    let inputs = bytes.as_flattened().as_flattened().as_chunks().0;
+    let inputs = bytes.as_flattened().as_flattened();
     let or_empty = |(hash, input)| if input == &[0; 128] { Hash::EMPTY } else { Hash(hash) };
-    Domain::NODE.hash_nodes(inputs).into_iter().zip(inputs).map(or_empty).collect()
+    Domain::NODE.hash_nodes(inputs).into_iter().zip(inputs.as_chunks().0).map(or_empty).collect()
 }
 
 /// The siblings needed to get from some leaves to the root: level by level, left to right.
