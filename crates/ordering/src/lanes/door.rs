@@ -58,13 +58,7 @@ impl Door {
     }
 
     pub fn take(&self) -> Vec<Action> {
-        self.take_at_least(0)
-    }
-
-    /// All that waits, or nothing if there are fewer actions.
-    pub(crate) fn take_at_least(&self, count: usize) -> Vec<Action> {
-        let actions = &mut self.lock().actions;
-        if actions.len() >= count { std::mem::take(actions) } else { Vec::new() }
+        std::mem::take(&mut self.lock().actions)
     }
 
     /// Admits more until this much work has been waiting, whatever its bytes.

@@ -12,8 +12,6 @@ use std::sync::Arc;
 const FIRST_LEAD_MS: i64 = 130;
 /// The same for the leader: voters must have checked its last batch when its proposal arrives.
 const LEADER_LEAD_MS: i64 = 25;
-/// A batch costs each peer about as much as 20 actions do. Fewer than these wait for the second seal.
-const FIRST_BATCH_ACTIONS_MIN: usize = 64;
 
 pub struct Sealer {
     founding: Arc<Founding>,
@@ -93,9 +91,7 @@ impl Sealer {
         }
         let tick = tick_sealed_for(&self.founding, self.lead_ms(is_leader), now.wall);
         let seal = Seal { start: nonce, announce, at: now.wall, tick, closing, cap };
-        let is_first = !closing && !self.next_seal(is_leader, now).1;
-        let actions = self.door.take_at_least(if is_first { FIRST_BATCH_ACTIONS_MIN } else { 0 });
-        for batch in self.own.seal(actions, seal) {
+        for batch in self.own.seal(self.door.take(), seal) {
             effects.send_batch(To::All, &batch);
             lanes.hold(batch, effects);
         }
