@@ -212,3 +212,16 @@ tests:
         exp_alerts:
           - exp_labels: { instance: a, job: hollowmere, severity: page }
             exp_annotations: { summary: "This machine's clock disagrees with the other witnesses'." }
+
+  - interval: 5m
+    input_series:
+      - { series: 'hollowmere_is_witness{instance="a",job="hollowmere"}', values: 1x320 }
+      - { series: 'hollowmere_witness_signing{witness="ada",instance="a",job="hollowmere"}', values: 0x100 1 0x219 }
+      - { series: 'hollowmere_witness_signing{witness="bram",instance="a",job="hollowmere"}', values: 1x12 0x308 }
+    alert_rule_test:
+      - { alertname: HollowmereSeatDead, eval_time: 24h }
+      - alertname: HollowmereSeatDead
+        eval_time: 26h
+        exp_alerts:
+          - exp_labels: { instance: a, job: hollowmere, severity: warn, witness: bram }
+            exp_annotations: { summary: "bram has not signed for a day: give its seat to a new card." }

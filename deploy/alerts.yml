@@ -60,6 +60,16 @@ groups:
         labels: { severity: warn }
         annotations: { summary: "Two thirds of the spare witnesses are gone." }
 
+      # From Prometheus's own record, so that a restart of this witness does not begin the day anew.
+      - alert: HollowmereSeatDead
+        expr: >-
+          max_over_time(hollowmere_witness_signing[1d]) == 0
+          and hollowmere_witness_signing offset 1d == 0
+          and hollowmere_witness_signing == 0
+          and on (instance, job) hollowmere_is_witness == 1
+        labels: { severity: warn }
+        annotations: { summary: "{{ $labels.witness }} has not signed for a day: give its seat to a new card." }
+
       - alert: HollowmereTicksLate
         expr: 1 - rate(hollowmere_tick_seconds_bucket{le="2.0"}[5m]) / ignoring (le) rate(hollowmere_tick_seconds_count[5m]) > 0.01
         for: 5m

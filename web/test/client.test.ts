@@ -5,7 +5,7 @@ import type { Client, Fate, Health } from "../src/client/index.ts";
 import { Choice } from "../src/client/choice.ts";
 import { Gateways } from "../src/client/gateways.ts";
 import { actionId } from "../src/client/protocol/hashes.ts";
-import { FOUNDING, KEY, ScriptedWorld } from "./scripted.ts";
+import { FOUNDING, handover, KEY, ScriptedWorld } from "./scripted.ts";
 
 const START = 1_000;
 const HELLO = { type: "say", text: "hello" } as const;
@@ -352,4 +352,29 @@ test("a search ends after 16 probes, and each departure allows a new one after t
     while (!choice.handleTimelyTick()) ticks++;
     expect([probes, ticks]).toEqual([16, restTicks]);
   }
+});
+
+test("a witness that hides a hand-over is left at its first tick, and the newcomer's address is learned", async () => {
+  const handovers = [handover(START + 4, "http://newcomer")];
+  for (const witness of script.witnesses.slice(1)) witness.handovers = handovers;
+  await play();
+  await pass(3);
+  expect([client.url, client.founding.committees.length]).toEqual(["http://w0", 1]);
+  script.epoch = 1;
+  await pass(3);
+  expect(ticks).toEqual([0, 1, 2, 3, 4, 5, 6].map((count) => START + count));
+  expect(script.world.gateways.all()).toEqual(["http://w1", "http://w2", "http://w3", "http://newcomer"]);
+});
+
+test.each([
+  ["a rival hand-over", START + 100],
+  ["a hand-over that had retired the signers of ticks already shown", null],
+])("after %s the client stops and says so", async (_, firstTick) => {
+  script.witnesses[0]!.handovers = firstTick ? [handover(firstTick, "http://newcomer")] : [];
+  await play();
+  await pass(2);
+  script.witnesses[0]!.handovers = [handover(firstTick ?? START + 1, "http://impostor")];
+  await pass(10);
+  expect([ticks.at(-1), healths.at(-1), script.links.size]).toEqual([START + 2, "two_chains", 0]);
+  await expect(client.act(HELLO)).rejects.toThrow("two different chains");
 });

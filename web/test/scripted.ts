@@ -16,7 +16,15 @@ import {
   sceneHash,
   stateHash,
 } from "../src/client/protocol/hashes.ts";
-import { Reply, Request, type ActionBody, type Update } from "../src/client/protocol/layouts.ts";
+import {
+  Reply,
+  Request,
+  SeatChange,
+  type ActionBody,
+  type Handover,
+  type Update,
+} from "../src/client/protocol/layouts.ts";
+import { rootOf } from "../src/client/protocol/proofs.ts";
 import { maySkip } from "../src/client/protocol/verifier.ts";
 import type { Connect, SocketHandlers } from "../src/client/socket.ts";
 
@@ -78,6 +86,18 @@ function lone(leaf: Uint8Array, depth: number) {
   return { root: toHex(leaf), proof: { present: new Uint8Array(Math.ceil((3 * depth) / 8)), hashes: [] } };
 }
 
+/** Gives seat 3, which never signs, a new name and address. */
+export function handover(first_tick: number, url: string): Handover {
+  const card = { ...witnesses[3]!, name: "newcomer", ed25519: toHex(secretOf(9)) };
+  const change = { epoch: 1, first_tick, seat: 3, card, tick_work: 96_000, address: "", url };
+  const record = concatBytes(Uint8Array.of(0xff), encode(SeatChange, change));
+  const { proof } = lone(EMPTY, 12);
+  const entities = rootOf(proof, 12, [[2 ** 24 - 258, entityHash(record, EMPTY)]])!;
+  const header = { ...FOUNDING.firstHeader(), tick: 1, entities };
+  const signature = bls.sign(bls.hash(attestation(header), SIGNATURE_TAG), QUORUM.secret).toHex();
+  return { certificate: { header, signers: QUORUM.signers, signature }, entity: { record, pages: EMPTY, proof } };
+}
+
 export interface Witness {
   url: string;
   is: "honest" | "dead" | "silent" | "censoring" | "bare" | "busy" | "hiding";
@@ -87,6 +107,8 @@ export interface Witness {
   pongMs: number;
   /** It also answers at once, with a number that it guessed. */
   guesses?: boolean;
+  /** It sends these after each status. */
+  handovers?: Handover[];
 }
 
 interface Link {
@@ -104,12 +126,14 @@ export class ScriptedWorld {
     pongMs: 10,
   }));
   readonly world = new World(
-    FOUNDING,
+    new Founding(FOUNDING.record),
     this.witnesses.map(({ url }) => url),
   );
   readonly links = new Set<Link>();
   /** What the next tick will hold. */
   waiting: ActionBody[] = [];
+  /** What the next header will name. */
+  epoch = 0;
   knocks = 0;
   connects = 0;
   recalls = 0;
@@ -142,7 +166,7 @@ export class ScriptedWorld {
     const header = {
       ...FOUNDING.firstHeader(),
       tick,
-      epoch: 0,
+      epoch: this.epoch,
       previous: before ? stateHash(before) : toHex(EMPTY),
       receipts: trees[0].root,
       entities: trees[1].root,
@@ -181,6 +205,7 @@ export class ScriptedWorld {
         if (request.type === "submit") return this.#knock(link, request.action.body);
         if (request.type === "recall") return this.#recall(link, request);
         if (request.type === "ping") return this.#pong(link, request.number);
+        if (request.type === "knows") return;
         link.next = request.resume ? request.resume.after + 1 : Math.min(this.newest, link.witness.stuckAt);
         link.skipFrom = request.skip_from;
         setTimeout(() => this.#serve(link), 10);
@@ -219,6 +244,7 @@ export class ScriptedWorld {
     const send = (reply: Reply) => this.links.has(link) && handlers.frame(encode(Reply, reply));
     const newest = Math.min(this.newest, witness.stuckAt);
     send({ type: "status", newest });
+    for (const handover of witness.handovers ?? []) send({ type: "handover", handover });
     if (maySkip(link.next, link.skipFrom!, newest)) link.next = newest;
     while (link.next <= newest) {
       const update = this.#updates.get(link.next++)!;

@@ -5,7 +5,7 @@ import { describe, expect, test } from "vitest";
 import { decode, encode, fromHex, Lie, toHex, type Codec } from "../src/client/borsh.ts";
 import * as rules from "../src/client/index.ts";
 import { isValid, Key, verifyFate } from "../src/client/protocol/actions.ts";
-import { Founding } from "../src/client/protocol/founding.ts";
+import { Founding, TwoChains } from "../src/client/protocol/founding.ts";
 import { actionId } from "../src/client/protocol/hashes.ts";
 import * as layouts from "../src/client/protocol/layouts.ts";
 import { areaIndex, verifyEntity, verifyPage } from "../src/client/protocol/proofs.ts";
@@ -66,6 +66,24 @@ describe("the protocol", () => {
   test.each<any>(vectors.certificates)("certificate: $name", ({ bytes, json, state_hash, valid }) => {
     expect(read(layouts.Certificate, bytes)).toEqual(json);
     expect(passes(() => expect(founding.verify(json).stateHash).toBe(state_hash))).toBe(valid);
+  });
+
+  test("hand-overs lead to the committees of later ticks, until a second chain is shown", () => {
+    const { handovers, certificates, knows, reply } = vectors.succession;
+    const learner = new Founding(vectors.founding.record);
+    for (const { name, bytes, verdict, committee_id } of handovers.slice(0, -1)) {
+      let isNews = false;
+      const isValid = passes(() => (isNews = learner.learn(read(layouts.Handover, bytes))));
+      const expected = [name, verdict === "new" || verdict === "known", verdict === "new", committee_id];
+      expect([name, isValid, isNews, learner.committees.at(-1)!.id]).toEqual(expected);
+    }
+    const verify = (bytes: string) => learner.verify(read(layouts.Certificate, bytes));
+    for (const { name, bytes, valid } of certificates)
+      expect([name, passes(() => verify(bytes))]).toEqual([name, valid]);
+    expect(read(layouts.Request, knows)).toEqual({ type: "knows", committee: learner.committees.at(-1)!.id });
+    expect(read(layouts.Reply, reply).type).toBe("handover");
+    expect(() => learner.learn(read(layouts.Handover, handovers.at(-1).bytes))).toThrow(TwoChains);
+    expect(() => verify(certificates[0].bytes)).toThrow(TwoChains);
   });
 
   test.each<any>(vectors.fates)("fate: $name", ({ action, proof, fate }) => {

@@ -60,6 +60,16 @@ impl Choice {
         }
     }
 
+    /// A newcomer owes nothing to whoever had this place before it.
+    pub fn add(&mut self, gateway: Gateway) {
+        if !self.order.contains(&gateway) {
+            self.order.push(gateway);
+        }
+        self.liars.retain(|&liar| liar != gateway);
+        self.left.remove(&gateway);
+        self.round_trips.remove(&gateway);
+    }
+
     pub fn count(&self) -> usize {
         self.order.len()
     }

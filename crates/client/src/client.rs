@@ -9,7 +9,7 @@ use crate::{
 };
 use bytes::Bytes;
 use hollowmere_protocol::{
-    Action, Fate, Founding, Receipt, Tick,
+    Action, Epoch, Fate, Founding, Handover, HandoverError, Receipt, Tick,
     account::AccountVerb,
     api::{self, Follow, Hello, Reason, Recalled, Refusal, Reply, Request, Resume, Update},
     decode, encode,
@@ -109,6 +109,9 @@ pub enum Health {
     Live,
     /// Witnesses answer, and have no new tick.
     Halted,
+    /// The client was shown two certified lines of committees, and cannot tell which is the world's. It has
+    /// stopped for good: no more ticks come, and no more fates.
+    TwoChains,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -121,6 +124,11 @@ pub enum ActError {
     Oversized,
     #[error("too many actions are still waiting for their fate")]
     TooManyWaiting,
+    #[error(
+        "witnesses show two different chains of hand-overs: the world has forked, or the keys of \
+         an old committee have leaked"
+    )]
+    TwoChains,
 }
 
 /// To drive it: feed it with the `handle_*` calls and [`Self::act`]. After each, drain
@@ -234,6 +242,9 @@ impl Client {
         let (Follow::Citizen(citizen), Some(key)) = (self.config.follow, &self.config.key) else {
             return Err(ActError::NoKey);
         };
+        if self.health == Health::TwoChains {
+            return Err(ActError::TwoChains);
+        }
         let seen = self.seen.as_ref().ok_or(ActError::NotReady)?;
         let (_, record) = seen.record.as_ref().ok_or(ActError::NotReady)?;
         if verb.len() > Action::VERB_BYTES_MAX {
@@ -266,6 +277,11 @@ impl Client {
         self.next_sequence = self.next_sequence.max(sequence);
     }
 
+    /// One more gateway to try, or a new witness in a known gateway's place.
+    pub fn add_gateway(&mut self, gateway: Gateway) {
+        self.links.add_gateway(gateway);
+    }
+
     /// Sends any bytes to the own witness, once, and keeps no track of them. False if there is none.
     pub fn send_untracked(&mut self, frame: Bytes) -> bool {
         self.links.submit(frame)
@@ -284,12 +300,16 @@ impl Client {
             Health::Live => self.next_boundary() + LATE,
             Health::CatchingUp => self.seen_at + LATE,
             Health::Connecting | Health::Halted => Instant::MAX,
+            Health::TwoChains => return Instant::MAX,
         };
         health_at.min(self.links.poll_timeout(self.overdue_at(), self.now.instant))
     }
 
     /// Harmless if it comes early.
     pub fn handle_timeout(&mut self, now: Now) {
+        if self.health == Health::TwoChains {
+            return;
+        }
         self.now = now;
         self.links.handle_timeout(self.overdue_at(), now.instant);
         self.follow_changes(now);
@@ -325,6 +345,10 @@ impl Client {
         (connected.next, connected.skip_from) = (next, skip_from);
         let (world, follow) = (self.founding.id(), self.config.follow);
         let hello = Hello { version: api::VERSION, world, follow, resume, skip_from };
+        let committee = self.founding.committees.newest();
+        if committee.epoch() > Epoch(0) {
+            self.links.send(link, encode(&Request::Knows(committee.id())));
+        }
         self.links.send(link, encode(&Request::Hello(hello)));
     }
 
@@ -369,6 +393,7 @@ impl Client {
                 self.handle_pong(link, number, now);
                 Ok(())
             }
+            Ok(Reply::Handover(handover)) => self.handle_handover(handover).map_err(Trouble::Lied),
             Ok(Reply::Goodbye(goodbye)) => Err(Trouble::Goodbye(goodbye)),
             Err(_) => Err(Trouble::Lied(Lie::Malformed)),
         };
@@ -376,6 +401,23 @@ impl Client {
             self.links.fail(link, trouble);
         }
         self.handle_timeout(now);
+    }
+
+    fn handle_handover(&mut self, handover: Handover) -> Result<(), Lie> {
+        let is_second_chain = match self.founding.learn(handover) {
+            // A tick that was shown may turn out to be certified by a committee that had retired.
+            Ok(_) => self.seen.as_ref().is_some_and(|seen| {
+                seen.certified.header.epoch != self.founding.committees.at(seen.tick()).epoch()
+            }),
+            Err(HandoverError::TwoChains(_)) => true,
+            Err(error) => return Err(error.into()),
+        };
+        if is_second_chain {
+            self.links.close_all();
+            self.health = Health::TwoChains;
+            self.events.push_back(Event::Health(self.health));
+        }
+        Ok(())
     }
 
     fn handle_pong(&mut self, link: LinkId, number: u64, now: Now) {

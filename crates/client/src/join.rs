@@ -1,6 +1,6 @@
 //! Entering a world: draw an id, see that its slot is open, and send the join.
 
-use crate::{ActError, Config, Event, Fate, Follow, Player, Seen, Trouble};
+use crate::{ActError, Config, Event, Fate, Follow, Health, Player, Seen, Trouble};
 use hollowmere_protocol::{
     Action, EntityId, Founding,
     account::{self, Account, AccountVerb},
@@ -92,13 +92,14 @@ async fn first_tick(player: &mut Player) -> Result<Arc<Seen>, JoinError> {
     let first = async {
         loop {
             match player.next().await {
-                Event::Tick(seen) if seen.record.is_some() => return seen,
+                Event::Tick(seen) if seen.record.is_some() => return Ok(seen),
+                Event::Health(Health::TwoChains) => return Err(ActError::TwoChains.into()),
                 Event::Left { trouble, .. } => last_trouble = Some(trouble),
                 _ => {}
             }
         }
     };
-    timeout(FIRST_TICK_PATIENCE, first).await.map_err(|_| JoinError::Unreachable(last_trouble))
+    timeout(FIRST_TICK_PATIENCE, first).await.map_err(|_| JoinError::Unreachable(last_trouble))?
 }
 
 /// `None` once a tick proves that the slot went to another key. A door's word for that is not
@@ -120,6 +121,7 @@ async fn fate_unless_taken(
                     return Ok(None);
                 }
             }
+            Event::Health(Health::TwoChains) => return Err(ActError::TwoChains.into()),
             Event::Refused(refusal) => is_refused |= refusal.reason == Reason::JoinElsewhere,
             _ => {}
         }

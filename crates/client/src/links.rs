@@ -266,6 +266,17 @@ impl Links {
         self.choice.count()
     }
 
+    pub fn add_gateway(&mut self, gateway: Gateway) {
+        self.choice.add(gateway);
+    }
+
+    /// The caller must open no link afterwards.
+    pub fn close_all(&mut self) {
+        self.close_probe();
+        self.close_rival();
+        self.commands.extend(self.own.take().map(|own| Command::Close { link: own.id }));
+    }
+
     pub fn get(&mut self, id: LinkId) -> Option<&mut Link> {
         let rival = self.rival.as_mut().map(|rival| &mut rival.link);
         self.own.iter_mut().chain(rival).find(|link| link.id == id)

@@ -1,9 +1,11 @@
 //! Drives a [`Client`] over WebSockets, inside the caller's own task.
 
-use crate::{ActError, Client, Command, Config, Event, Instant, LinkId, Now, Seen, UnixMs};
+use crate::{
+    ActError, Client, Command, Config, Event, Gateway, Health, Instant, LinkId, Now, Seen, UnixMs,
+};
 use bytes::Bytes;
 use futures::{FutureExt, SinkExt, StreamExt, future::BoxFuture};
-use hollowmere_protocol::{Action, Fate, Founding, api};
+use hollowmere_protocol::{Action, Epoch, Fate, Founding, WitnessId, api};
 use std::{
     collections::VecDeque,
     future::poll_fn,
@@ -54,6 +56,10 @@ pub fn now_ms() -> u64 {
 pub struct Player {
     client: Client,
     addresses: Arc<[String]>,
+    /// The URLs that hand-overs have named, one for each seat. Their gateways follow those of `addresses`.
+    newcomers: Vec<(WitnessId, String)>,
+    /// The newest epoch whose newcomer is among them.
+    epoch: Epoch,
     wires: Vec<(LinkId, Wire)>,
     timer: Pin<Box<Sleep>>,
     /// Events that came while [`Self::perform`] waited.
@@ -66,12 +72,14 @@ enum Wire {
 }
 
 impl Player {
-    /// `config.gateways` are places in `addresses`.
+    /// `config.gateways` are places in `addresses`. Witnesses who were given a seat later are found by themselves.
     pub fn new(founding: Arc<Founding>, addresses: Arc<[String]>, config: Config) -> Self {
         assert!(config.gateways.iter().all(|&gateway| gateway < addresses.len()));
         Self {
             client: Client::new(founding, config, now()),
             addresses,
+            newcomers: Vec::new(),
+            epoch: Epoch(0),
             wires: Vec::new(),
             timer: Box::pin(tokio::time::sleep(Duration::ZERO)),
             backlog: VecDeque::new(),
@@ -80,6 +88,35 @@ impl Player {
 
     pub fn client(&self) -> &Client {
         &self.client
+    }
+
+    /// Of a gateway that an event names.
+    pub fn address(&self, gateway: Gateway) -> &str {
+        match gateway.checked_sub(self.addresses.len()) {
+            Some(newcomer) => &self.newcomers[newcomer].1,
+            None => &self.addresses[gateway],
+        }
+    }
+
+    fn find_newcomers(&mut self) {
+        let newest = self.client.founding().committees.newest().epoch();
+        if newest == self.epoch {
+            return;
+        }
+        let (founding, known) = (self.client.founding().clone(), self.epoch);
+        self.epoch = newest;
+        for change in founding.committees.newcomers().filter(|change| change.epoch > known) {
+            if change.url.is_empty() || self.addresses.contains(&change.url) {
+                continue;
+            }
+            let place = self.newcomers.iter().position(|(seat, _)| *seat == change.seat);
+            let place = place.unwrap_or_else(|| {
+                self.newcomers.push((change.seat, String::new()));
+                self.newcomers.len() - 1
+            });
+            self.newcomers[place].1.clone_from(&change.url);
+            self.client.add_gateway(self.addresses.len() + place);
+        }
     }
 
     /// Safe to cancel, so it can stand in a `select!`.
@@ -145,6 +182,7 @@ impl Player {
                 Event::Settled { action, fate } if Some(&action) == own.as_ref() => {
                     return Ok((action, fate));
                 }
+                Event::Health(Health::TwoChains) => return Err(ActError::TwoChains),
                 event => self.backlog.push_back(event),
             }
             if self.backlog.len() > 1024 {
@@ -185,11 +223,12 @@ impl Player {
     }
 
     fn run_commands(&mut self, context: &mut Context) {
+        self.find_newcomers();
         while let Some(command) = self.client.poll_command() {
             match command {
                 Command::Connect { link, gateway } => {
-                    let addresses = self.addresses.clone();
-                    let connecting = async move { connect(&addresses[gateway]).await };
+                    let address = self.address(gateway).to_owned();
+                    let connecting = async move { connect(&address).await };
                     self.wires.push((link, Wire::Connecting(connecting.boxed())));
                 }
                 Command::Close { link } => self.wires.retain(|wire| wire.0 != link),

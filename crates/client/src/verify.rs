@@ -4,7 +4,7 @@ use crate::{Instant, Now};
 use bytes::Bytes;
 use hollowmere_protocol::{
     Area, Certificate, CertificateError, Certified, CrowdFilter, CrowdMeter, EntityId, Founding,
-    Hash, Header, Receipt, SCENE_DEPTH, Scene, SightKey, Tick,
+    HandoverError, Hash, Header, Receipt, SCENE_DEPTH, Scene, SightKey, Tick,
     api::{Follow, SceneUpdate, SurroundingsUpdate, Update, YOUNG_TICKS},
     area_of,
 };
@@ -50,6 +50,8 @@ pub enum Lie {
     OutOfOrder { sent: Tick, due: Tick },
     #[error(transparent)]
     Certificate(#[from] CertificateError),
+    #[error(transparent)]
+    Handover(#[from] HandoverError),
     /// More than a third of the witnesses would have to cheat for this.
     #[error("its certified tick {0} does not follow from the tick before")]
     Fork(Tick),
@@ -236,7 +238,9 @@ impl CertificateCache {
         let header = certificate.header;
         let slot = &self.0[header.tick.0 as usize % self.0.len()];
         let known = slot.read().unwrap_or_else(PoisonError::into_inner).clone();
-        if let Some(known) = known.filter(|k| k.header == header && header.world == founding.id()) {
+        let is_ours = header.world == founding.id()
+            && header.epoch == founding.committees.at(header.tick).epoch();
+        if let Some(known) = known.filter(|known| is_ours && known.header == header) {
             return Ok(known);
         }
         // No lock is held meanwhile, or forged certificates would hold up every thread.

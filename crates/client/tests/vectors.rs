@@ -9,7 +9,7 @@ use hollowmere_client::{Follow, Now, Seen, UnixMs};
 use hollowmere_protocol::{
     Entity, Epoch,
     api::{self, Reply, SceneUpdate, SurroundingsUpdate, Update},
-    keys::SecretKey,
+    keys::{SecretKey, WitnessKey},
     merkle::Tree,
     *,
 };
@@ -238,6 +238,102 @@ impl Story {
                 "state_hash": it.header.state_hash(), "json": it })
         };
         cases.map(case).into()
+    }
+
+    /// Three ways from the founders: to epoch 2, to a rival epoch 1, and some that lead nowhere.
+    fn succession(&self) -> Value {
+        let founding = &self.committee.founding;
+        let newcomer = |number: u8| WitnessKey::from_seed(&[number; 32]);
+        let change = |epoch, first_tick, seat, number| SeatChange {
+            epoch: Epoch(epoch),
+            first_tick: Tick(first_tick),
+            seat,
+            card: newcomer(number).card(&format!("newcomer-{number}")),
+            tick_work: 2_048,
+            address: format!("newcomer-{number}.example:7600"),
+            url: format!("https://newcomer-{number}.example"),
+        };
+        let founders = &self.committee;
+        let mut keys = [founders.keys.clone(), founders.keys.clone()];
+        keys[0][3] = newcomer(1);
+        keys[1][2..].clone_from_slice(&[newcomer(2), newcomer(1)]);
+        let [firsts, seconds] = keys.map(|keys| TestCommittee { founding: founding.clone(), keys });
+        let header =
+            |tick, epoch| Header { tick: Tick(tick), epoch: Epoch(epoch), ..self.states[0].header };
+        let handover = |by: &TestCommittee, header: Header, change: &SeatChange| {
+            let record = change.record();
+            let leaf = entity_leaf(&record, &Hash::EMPTY);
+            let tree = Tree::build(ENTITY_DEPTH, vec![(HANDOVER_ID, leaf)]);
+            let proof = tree.prove(&[HANDOVER_ID]);
+            Handover {
+                certificate: by.certificate(Header { entities: tree.root(), ..header }, 1..4),
+                entity: EntityProof { record: record.into(), pages: Hash::EMPTY, proof },
+            }
+        };
+        let (first, second) = (change(1, 210, 3, 1), change(2, 500, 2, 2));
+        let by_founders = |change: &SeatChange| handover(founders, header(10, 0), change);
+        let rogue = Card { bls: second.card.bls, ..first.card.clone() };
+        let seated = founding.witnesses[0].clone();
+        let swapped =
+            Handover { entity: by_founders(&change(1, 210, 3, 9)).entity, ..by_founders(&first) };
+        let steps = [
+            ("one is left out", "gap", handover(&firsts, header(300, 1), &second)),
+            ("another record than was certified", "invalid", swapped),
+            ("signed by the newcomer", "invalid", handover(&firsts, header(10, 0), &first)),
+            ("an epoch is skipped", "invalid", by_founders(&second)),
+            ("certified in its first tick", "invalid", handover(founders, header(210, 0), &first)),
+            ("no such seat", "invalid", by_founders(&change(1, 210, 4, 1))),
+            ("a rogue key", "invalid", by_founders(&SeatChange { card: rogue, ..first.clone() })),
+            (
+                "a key that has a seat",
+                "invalid",
+                by_founders(&SeatChange { card: seated, ..first.clone() }),
+            ),
+            ("the first", "new", by_founders(&first)),
+            ("the first by a later tick", "known", handover(founders, header(209, 0), &first)),
+            ("signed by the retired key", "invalid", handover(founders, header(300, 1), &second)),
+            (
+                "certified before its committee began",
+                "invalid",
+                handover(&firsts, header(209, 1), &second),
+            ),
+            ("the second", "new", handover(&firsts, header(300, 1), &second)),
+            ("a rival of the first", "two_chains", by_founders(&change(1, 210, 3, 9))),
+        ];
+        let learner = founding.fresh();
+        let steps = steps.map(|(name, verdict, handover)| {
+            let found = match learner.learn(handover.clone()) {
+                Ok(true) => "new",
+                Ok(false) => "known",
+                Err(HandoverError::Gap(_)) => "gap",
+                Err(HandoverError::Invalid) => "invalid",
+                Err(HandoverError::TwoChains(_)) => "two_chains",
+            };
+            assert_eq!(found, verdict, "{name}");
+            json!({ "name": name, "verdict": verdict, "bytes": hex(&handover),
+                "committee_id": learner.committees.newest().id() })
+        });
+        let certificates = [
+            ("the founders' last tick", true, founders.certificate(header(209, 0), 1..4)),
+            ("the founders, one tick too many", false, founders.certificate(header(210, 0), 0..3)),
+            ("the retired key", false, founders.certificate(header(210, 1), 1..4)),
+            ("the newcomer's first tick", true, firsts.certificate(header(210, 1), 1..4)),
+            ("the newcomer, a tick early", false, firsts.certificate(header(209, 1), 1..4)),
+            ("both newcomers", true, seconds.certificate(header(500, 2), 1..4)),
+            ("an epoch that is not known", false, seconds.certificate(header(900, 3), 1..4)),
+        ];
+        let certificates = certificates.map(|(name, valid, certificate)| {
+            assert_eq!(certificate.clone().verify(&learner).is_ok(), valid, "{name}");
+            json!({ "name": name, "valid": valid, "bytes": hex(&certificate) })
+        });
+        let newest = learner.committees.newest();
+        json!({
+            "about": "Learn the hand-overs in this order. The certificates are checked after the second.",
+            "handovers": steps,
+            "certificates": certificates,
+            "knows": hex(&api::Request::Knows(newest.id())),
+            "reply": hex(&Reply::Handover(newest.handover().unwrap().clone())),
+        })
     }
 
     fn fates(&self) -> Vec<Value> {
@@ -519,6 +615,7 @@ fn the_committed_vectors_are_what_this_build_makes() {
         "founding_records_to_refuse": story.unsound_records(),
         "actions": story.actions(),
         "certificates": story.certificates(),
+        "succession": story.succession(),
         "fates": story.fates(),
         "lookups": story.lookups(),
         "stream": story.stream(),

@@ -11,8 +11,8 @@ use crate::{
     source::current,
 };
 use hollowmere_protocol::{
-    Action, Area, Certified, CrowdMeter, CrowdSize, ENTITY_DEPTH, EntityId, Founding, Hash,
-    IDS_MAX, Receipts, Tick,
+    Action, Area, Certified, Committee, CrowdMeter, CrowdSize, ENTITY_DEPTH, EntityId, Founding,
+    Hash, IDS_MAX, Receipts, Tick,
     api::{
         self, Follow, Goodbye, Hello, Reason, Recalled, Refusal, Reply, Request, Status, Update,
     },
@@ -29,6 +29,8 @@ const RECALL_TICKS_MAX: u64 = 128;
 /// [`api::HEARTBEAT_MS`] pass without an update. Close the connection after a goodbye.
 pub struct Session {
     founding: Arc<Founding>,
+    /// The newest that the player knows.
+    committee: Arc<Committee>,
     follow: Option<Follow>,
     next: Tick,
     /// Of the surroundings that the player holds, as of the tick before `next`.
@@ -57,6 +59,7 @@ pub enum Next {
 impl Session {
     pub fn new(founding: Arc<Founding>) -> Self {
         Self {
+            committee: founding.committees.founders().clone(),
             founding,
             follow: None,
             next: Tick(0),
@@ -102,7 +105,15 @@ impl Session {
                 None
             }
             Ok(Request::Ping(number)) => Some(Reply::Pong(number)),
-            Ok(Request::Recall { .. }) | Err(_) => refuse(None, Reason::Malformed),
+            Ok(Request::Knows(id)) if self.follow.is_none() => {
+                let committees = &self.founding.committees;
+                let known = committees.iter().find(|committee| committee.id() == id);
+                self.committee = known.unwrap_or(committees.founders()).clone();
+                None
+            }
+            Ok(Request::Recall { .. } | Request::Knows(_)) | Err(_) => {
+                refuse(None, Reason::Malformed)
+            }
         }
     }
 
@@ -166,6 +177,12 @@ impl Session {
         let Some(newest) = current(recent).filter(|_| self.follow.is_some()) else {
             return Next::Idle;
         };
+        // A witness learns a hand-over before it shows any tick that needs it.
+        if let Some(next) = self.committee.next().cloned() {
+            let handover = next.handover().expect("only the founders have none").clone();
+            self.committee = next;
+            return Next::Send(Reply::Handover(handover));
+        }
         let newest = newest.certified.tick();
         if self.next > newest {
             return self.poll_recall(recent, newest);
@@ -307,7 +324,10 @@ impl Session {
     /// Stands in for [`Self::poll`], if the newest tick is the next one and is the one that was prepared.
     pub(crate) fn release(&mut self, prepared: Prepared, recent: &Recent) -> Option<Frame> {
         let certified = &current(recent)?.certified;
-        if certified.tick() != self.next || !prepared.sealed.is_opened_by(certified) {
+        if certified.tick() != self.next
+            || self.committee.next().is_some()
+            || !prepared.sealed.is_opened_by(certified)
+        {
             return None;
         }
         self.meter.record_bytes(self.next, 0, CrowdSize::default(), prepared.delta_bytes);

@@ -3,7 +3,7 @@
 use crate::segment::{self, CHAPTER_TICKS, Frame, SEGMENT_BYTES_MAX, Span};
 use bytes::Bytes;
 use futures::{Stream, TryStreamExt, future};
-use hollowmere_protocol::{Hash, Tick};
+use hollowmere_protocol::{Epoch, Founding, Handover, HandoverError, Hash, Tick, decode, encode};
 use object_store::{
     ObjectStore, ObjectStoreExt, aws::AmazonS3Builder, local::LocalFileSystem, memory::InMemory,
     path::Path, prefix::PrefixStore,
@@ -28,6 +28,8 @@ pub enum ArchiveError {
     Location(String),
     #[error("{0} was not read back as it was written")]
     ReadBack(String),
+    #[error(transparent)]
+    Chain(#[from] HandoverError),
 }
 
 impl Archive {
@@ -57,6 +59,21 @@ impl Archive {
 
     pub fn new(store: impl ObjectStore) -> Self {
         Self(Arc::new(store))
+    }
+
+    /// Learns the hand-overs that it holds, up to the first that is missing or damaged.
+    pub async fn read_chain(&self, founding: &Founding) -> Result<(), ArchiveError> {
+        let archive = WorldArchive::new(self, founding.id());
+        for epoch in Epoch(1).through(Epoch::MAX) {
+            let bytes = archive.read_object(&archive.handover_path(epoch)).await?;
+            match decode(&bytes).map(|handover| founding.learn(handover)) {
+                Ok(Err(error @ HandoverError::TwoChains(_))) => return Err(error.into()),
+                // Another source may have given what this one lacks.
+                _ if founding.committees.of(epoch).is_some() => {}
+                _ => break,
+            }
+        }
+        Ok(())
     }
 
     pub fn store(&self) -> &Arc<dyn ObjectStore> {
@@ -115,7 +132,11 @@ impl WorldArchive {
 
     /// Empty if it is gone, or too large to be a segment: both are damage.
     pub async fn read(&self, span: Span) -> Result<Bytes, ArchiveError> {
-        match self.store.get(&self.path(span)).await {
+        self.read_object(&self.path(span)).await
+    }
+
+    async fn read_object(&self, path: &Path) -> Result<Bytes, ArchiveError> {
+        match self.store.get(path).await {
             Ok(object) if object.meta.size <= SEGMENT_BYTES_MAX => Ok(object.bytes().await?),
             Ok(_) | Err(object_store::Error::NotFound { .. }) => Ok(Bytes::new()),
             Err(error) => Err(error.into()),
@@ -146,13 +167,28 @@ impl WorldArchive {
     }
 
     /// Succeeds only once the very same bytes were read back.
-    pub async fn put(&self, span: Span, bytes: Bytes) -> Result<(), ArchiveError> {
-        if !self.read(span).await.is_ok_and(|old| old == bytes) {
-            self.store.put(&self.path(span), bytes.clone().into()).await?;
-            if self.read(span).await? != bytes {
-                return Err(ArchiveError::ReadBack(self.path(span).into()));
+    async fn put_object(&self, path: Path, bytes: Bytes) -> Result<(), ArchiveError> {
+        if !self.read_object(&path).await.is_ok_and(|old| old == bytes) {
+            self.store.put(&path, bytes.clone().into()).await?;
+            if self.read_object(&path).await? != bytes {
+                return Err(ArchiveError::ReadBack(path.into()));
             }
         }
+        Ok(())
+    }
+
+    /// Each has an object of its own, so that a witness that knows few of them destroys none.
+    fn handover_path(&self, epoch: Epoch) -> Path {
+        format!("handovers/{:08}.{:.8}.handover", epoch.0, self.world).into()
+    }
+
+    pub async fn put_handover(&self, handover: &Handover) -> Result<(), ArchiveError> {
+        let path = self.handover_path(handover.certificate.header.epoch.next());
+        self.put_object(path, encode(handover).into()).await
+    }
+
+    pub async fn put(&self, span: Span, bytes: Bytes) -> Result<(), ArchiveError> {
+        self.put_object(self.path(span), bytes).await?;
         let mut chapters = self.chapters.lock().await;
         if let Some((_, spans)) = chapters.iter_mut().find(|(it, _)| *it == span.chapter()) {
             spans.insert(span);

@@ -8,7 +8,7 @@ use crate::segment::{self, Frame, Span};
 use futures::TryStreamExt;
 use hollowmere_host::Budget;
 use hollowmere_network::Peers;
-use hollowmere_protocol::Tick;
+use hollowmere_protocol::{Epoch, Tick};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::pin::pin;
@@ -29,6 +29,8 @@ pub(crate) struct Inventory {
     /// Until the whole archive was listed, `archived` is too small to find holes by.
     pub listed: bool,
     pub archived: Ranges,
+    /// The hand-overs up to this one were read back since the last listing.
+    pub archived_epoch: Epoch,
     pub damaged: BTreeSet<Span>,
     pub archive_error: Option<String>,
 }
@@ -78,6 +80,7 @@ pub(crate) async fn mend(shared: Arc<Shared>, peers: Peers) {
 async fn mend_once(shared: &Shared, peers: &Peers) -> Result<(), ArchiveError> {
     if !shared.inventory().listed {
         shared.inventory().archived = Ranges::default();
+        shared.inventory().archived_epoch = Epoch(0);
         shared.archive.forget_listings().await;
         let mut spans = pin!(shared.archive.list(None));
         while let Some(span) = spans.try_next().await? {
@@ -86,6 +89,8 @@ async fn mend_once(shared: &Shared, peers: &Peers) -> Result<(), ArchiveError> {
         shared.inventory().listed = true;
         shared.note_archive(&Ok(()));
     }
+    // An archive that fails here is listed again, which also notices when it is back.
+    shared.put_chain().await.inspect_err(|_| shared.inventory().listed = false)?;
     mend_damaged(shared, peers).await?;
     for mut hole in shared.holes().unwrap_or_default().into_iter().rev() {
         tracing::info!(first = hole.start.0, last = hole.end.0 - 1, "filling history from peers");

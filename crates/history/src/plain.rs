@@ -5,7 +5,7 @@
 use crate::archive::{Archive, ArchiveError, SegmentBuilder, WorldArchive};
 use crate::segment::{self, Frame, Span};
 use futures::TryStreamExt;
-use hollowmere_protocol::{Founding, RecordError, Tick, TickRecord, decode};
+use hollowmere_protocol::{Epoch, Founding, Handover, RecordError, Tick, TickRecord, decode};
 use rayon::prelude::*;
 use std::collections::VecDeque;
 use std::path::Path;
@@ -46,6 +46,7 @@ impl Archive {
         Writer {
             archive: WorldArchive::new(self, founding.id()),
             builder: SegmentBuilder::new(crate::SEGMENT_BYTES),
+            chain: founding.committees.handovers_after(Epoch(0)),
         }
     }
 }
@@ -133,6 +134,8 @@ pub async fn read_log(folder: &Path, founding: &Founding) -> Result<Archive, Arc
 pub struct Writer {
     archive: WorldArchive,
     builder: SegmentBuilder,
+    /// As far as it was known when the writer was made.
+    chain: Vec<Handover>,
 }
 
 impl Writer {
@@ -146,6 +149,9 @@ impl Writer {
     }
 
     pub async fn finish(mut self) -> Result<(), ArchiveError> {
+        for handover in &self.chain {
+            self.archive.put_handover(handover).await?;
+        }
         let Some((span, bytes)) = self.builder.finish() else { return Ok(()) };
         self.archive.put(span, bytes).await
     }

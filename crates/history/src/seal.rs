@@ -78,8 +78,19 @@ async fn prune(shared: &Shared) {
 
 impl Shared {
     pub(crate) async fn put_segment(&self, span: Span, bytes: Bytes) -> Result<(), ArchiveError> {
+        self.put_chain().await?;
         self.archive.put(span, bytes).await?;
         self.inventory().archived.insert(span.ticks());
+        Ok(())
+    }
+
+    /// Comes before each segment, so that an archive holds no tick that it cannot prove.
+    pub(crate) async fn put_chain(&self) -> Result<(), ArchiveError> {
+        let archived = self.inventory().archived_epoch;
+        for handover in self.config.founding.committees.handovers_after(archived) {
+            self.archive.put_handover(&handover).await?;
+            self.inventory().archived_epoch = handover.certificate.header.epoch.next();
+        }
         Ok(())
     }
 

@@ -4,6 +4,7 @@
 
 pub mod admin;
 pub mod ceremony;
+pub mod chain;
 pub mod commands;
 pub mod dev;
 pub mod files;

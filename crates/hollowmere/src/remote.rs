@@ -1,21 +1,31 @@
 //! Witnesses and followers, reached over their public ports. Nothing that they say is trusted.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{Arc, Mutex},
+    time::Duration,
+};
 
 use anyhow::{Context, ensure};
 use bytes::Bytes;
 use hollowmere_network::{Peers, Topic};
-use hollowmere_protocol::WitnessId;
+use hollowmere_protocol::{Founding, WitnessId};
+use rand::seq::IteratorRandom;
 use reqwest::{RequestBuilder, StatusCode};
 
 #[derive(Clone)]
 pub struct Remotes {
     client: reqwest::Client,
     urls: Arc<[String]>,
+    /// Where each remote is asked now, which after [`Self::replace`] may be a newcomer's URL.
+    places: Arc<Mutex<Vec<String>>>,
 }
 
 pub fn is_url(location: &str) -> bool {
     location.starts_with("http://") || location.starts_with("https://")
+}
+
+pub fn is_sound_url(url: &str) -> bool {
+    is_url(url) && reqwest::Url::parse(url).is_ok()
 }
 
 impl Remotes {
@@ -23,18 +33,38 @@ impl Remotes {
         let urls: Arc<[String]> =
             urls.into_iter().map(|url| url.as_ref().trim_end_matches('/').to_owned()).collect();
         for url in urls.iter() {
-            let sound = is_url(url) && reqwest::Url::parse(url).is_ok();
-            ensure!(sound, "{url:?} is not a URL like http://HOST:PORT");
+            ensure!(is_sound_url(url), "{url:?} is not a URL like http://HOST:PORT");
         }
-        let mut client = reqwest::Client::builder()
-            .connect_timeout(Duration::from_secs(3))
-            // Or a peer could aim our requests at any address that we can reach.
-            .redirect(reqwest::redirect::Policy::none());
-        if !urls.iter().any(|url| url.starts_with("https://")) {
+        let builder = || {
+            reqwest::Client::builder()
+                .connect_timeout(Duration::from_secs(3))
+                // Or a peer could aim our requests at any address that we can reach.
+                .redirect(reqwest::redirect::Policy::none())
+        };
+        let client = match builder().build() {
             // A machine with no root certificates can still speak plain HTTP.
-            client = client.tls_certs_only([]);
+            Err(_) if !urls.iter().any(|url| url.starts_with("https://")) => {
+                builder().tls_certs_only([]).build()
+            }
+            built => built,
+        };
+        let places = Arc::new(Mutex::new(urls.to_vec()));
+        Ok(Self { client: client.context("cannot set up HTTP")?, urls, places })
+    }
+
+    /// For a remote that does not answer, perhaps because it has left for good. From now on it is
+    /// asked at a URL drawn from its own and the newcomers', unless another remote is asked there.
+    pub fn replace(&self, remote: usize, founding: &Founding) {
+        let mut places = self.places.lock().expect("no holder panics");
+        let newcomers = founding.committees.newcomers().map(|change| &change.url);
+        let urls = newcomers.filter(|url| is_sound_url(url)).chain([&self.urls[remote]]);
+        if let Some(url) = urls.filter(|url| !places.contains(url)).choose(&mut rand::rng()) {
+            places[remote] = url.clone();
         }
-        Ok(Self { client: client.build().context("cannot set up HTTP")?, urls })
+    }
+
+    fn url_of(&self, remote: usize, path: &str) -> String {
+        format!("{}{path}", self.places.lock().expect("no holder panics")[remote])
     }
 
     pub fn urls(&self) -> &[String] {
@@ -58,13 +88,13 @@ impl Remotes {
 
     /// `None` for any failure, and for an answer longer than any honest one.
     pub async fn post(&self, remote: usize, path: &str, body: Bytes) -> Option<Bytes> {
-        let request = self.client.post(format!("{}/v1/peer/{path}", self.urls[remote])).body(body);
+        let request = self.client.post(self.url_of(remote, &format!("/v1/peer/{path}"))).body(body);
         let (status, answer) = exchange(request).await.ok()?;
         status.is_success().then_some(answer)
     }
 
     pub async fn get(&self, remote: usize, path: &str) -> anyhow::Result<(StatusCode, Bytes)> {
-        exchange(self.client.get(format!("{}{path}", self.urls[remote]))).await
+        exchange(self.client.get(self.url_of(remote, path))).await
     }
 }
 

@@ -1,10 +1,10 @@
 //! What a player and a gateway say to each other over a WebSocket: one binary frame for each message.
 //!
-//! Only an [`Update`] and a [`Recalled`] prove anything. A status, a refusal and a goodbye are one witness's advice.
+//! Only an [`Update`], a [`Recalled`] and a [`Handover`] prove anything. A status, a refusal and a goodbye are one witness's advice.
 
 use crate::{
-    Action, ActionId, Area, Certificate, EntityId, EntityProof, Hash, ReceiptsProof, SceneDelta,
-    Tick, Unseen, merkle::Proof,
+    Action, ActionId, Area, Certificate, EntityId, EntityProof, Handover, Hash, ReceiptsProof,
+    SceneDelta, Tick, Unseen, merkle::Proof,
 };
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use serde::{Deserialize, Serialize};
@@ -40,6 +40,9 @@ pub enum Request {
     /// Asks for the same number back at once, with or without a hello. A number that cannot be guessed cannot be
     /// answered ahead of time.
     Ping(u64),
+    /// Before the hello: the [id](crate::Committee::id) of the newest committee that the player knows, unless
+    /// that is the founders'. A gateway that does not know it sends its whole chain, which shows a second one.
+    Knows(Hash),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]
@@ -90,6 +93,8 @@ pub enum Reply {
     Goodbye(Goodbye),
     Recalled(Recalled),
     Pong(u64),
+    /// The next that the player lacks. It comes before any tick of its epoch.
+    Handover(Handover),
 }
 
 /// The answer to a recall: a tick of its range, before which the witness saw no receipt of the citizen.

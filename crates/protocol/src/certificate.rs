@@ -184,7 +184,9 @@ impl Deref for Certified {
 pub enum CertificateError {
     #[error("the certificate of tick {tick} is for another world")]
     OtherWorld { tick: Tick },
-    #[error("the certificate of tick {tick} names epoch {epoch}, whose committee is not known")]
+    #[error(
+        "the certificate of tick {tick} names epoch {epoch}, which no known hand-over gives that tick"
+    )]
     UnknownEpoch { tick: Tick, epoch: Epoch },
     #[error("the certificate of tick {tick} has only {signer_count} signers")]
     TooFewSigners { tick: Tick, signer_count: usize },

@@ -249,6 +249,13 @@ impl Committees {
         later.filter_map(|committee| committee.handover().cloned()).collect()
     }
 
+    /// For each seat that has changed hands, its newest change, which says where its holder lives.
+    pub fn newcomers(&self) -> impl Iterator<Item = &SeatChange> {
+        let newest = self.newest();
+        let changes = self.iter().filter_map(|committee| committee.change());
+        changes.filter(|change| newest.cards[usize::from(change.seat)] == change.card)
+    }
+
     /// Whether the committee of `tick` may give this seat to this card. A key never comes back, so
     /// it has one seat, and one unbroken run of epochs.
     pub fn check_change(&self, tick: Tick, change: &SeatChange) -> Result<(), FoundingError> {

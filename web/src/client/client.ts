@@ -6,7 +6,7 @@ import { Gaps, type Numbered, type Ticks } from "./gaps.ts";
 import type { Gateways } from "./gateways.ts";
 import { Pending, type Entry } from "./pending.ts";
 import { fateIn, LIFE_TICKS, VERB_BYTES_MAX, type Fate as RawFate, type Key } from "./protocol/actions.ts";
-import type { Certified, Founding } from "./protocol/founding.ts";
+import { TwoChains, type Certified, type Founding } from "./protocol/founding.ts";
 import { actionId } from "./protocol/hashes.ts";
 import { Action, type Follow, type Receipt } from "./protocol/layouts.ts";
 import type { Verified } from "./protocol/verifier.ts";
@@ -110,7 +110,10 @@ export class Client extends Emitter<ClientEvents> {
     const stream = new Stream(founding, gateways, follow, options);
     this.#stream = stream;
     stream.on("verified", (verified) => this.#handleVerified(verified));
-    stream.on("health", (health) => this.emit("health", health));
+    stream.on("health", (health) => {
+      this.emit("health", health);
+      if (health === "two_chains") this.#end(new TwoChains());
+    });
     stream.on("left", (left) => this.emit("left", left));
     stream.on("recalled", (recalled) => this.#handleRecalled(recalled));
     stream.on("carrying", (submit) => {
@@ -161,7 +164,7 @@ export class Client extends Emitter<ClientEvents> {
 
   /**
    * Signs the verb and sends it, again and to other witnesses if need be, until a certified tick settles it. While the
-   * world is halted, it waits. It rejects only for a mistake in the call, or when the client is closed or outdated.
+   * world is halted, it waits. It rejects only for a mistake in the call, or when the client has ended.
    */
   async act(verb: Verb, { lifeTicks }: ActOptions = {}): Promise<Fate> {
     const { key, citizen } = this;
@@ -324,7 +327,7 @@ export class Client extends Emitter<ClientEvents> {
   }
 
   #endAsOutdated(tick: number): void {
-    this.#stream.closeAsOutdated();
+    this.#stream.closeAs("outdated");
     this.#end(new Error(`This client is outdated: it cannot read tick ${tick}.`));
   }
 }

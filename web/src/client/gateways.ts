@@ -28,6 +28,14 @@ export class Gateways extends Emitter<{ lie: { url: string; lie: string } }> {
     }
   }
 
+  /** The address of a seat's new holder, in place of the last one's. A quorum has named it, so there is always room. */
+  replace(old: string | undefined, url: string): void {
+    const place = this.#urls.indexOf(old ?? "");
+    if (place >= 0 && this.#urls.length > 1) this.#urls.splice(place, 1);
+    if (this.#urls.length >= GATEWAYS_MAX) this.#urls.splice(GATEWAYS_MAX / 2, 1);
+    this.add([url]);
+  }
+
   /** All that were not caught lying. */
   all(): string[] {
     return this.#urls.filter((url) => !this.#liars.has(url));

@@ -3,8 +3,8 @@
 export { Lie, type Hex } from "./borsh.ts";
 export { Client, type ActOptions, type ClientOptions, type Fate, type Tick } from "./client.ts";
 export { Key } from "./protocol/actions.ts";
-export { Founding, type Certified } from "./protocol/founding.ts";
-export type { Area, Certificate, FoundingRecord, Header } from "./protocol/layouts.ts";
+export { Founding, TwoChains, type Certified, type Committee } from "./protocol/founding.ts";
+export type { Area, Card, Certificate, FoundingRecord, Header, SeatChange } from "./protocol/layouts.ts";
 export * from "./rules/land.ts";
 export * from "./rules/layouts.ts";
 export * from "./rules/tables.ts";

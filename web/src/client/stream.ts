@@ -17,7 +17,7 @@ import { Choice, isNearer, NEAR_MS } from "./choice.ts";
 import { Emitter } from "./emitter.ts";
 import type { Ticks } from "./gaps.ts";
 import type { Gateways } from "./gateways.ts";
-import type { Certified, Founding } from "./protocol/founding.ts";
+import { TwoChains, type Certified, type Founding } from "./protocol/founding.ts";
 import {
   Reply,
   Request,
@@ -71,7 +71,9 @@ export type Health =
   /** No honest witness answers. */
   | "unreachable"
   /** A certified tick held bytes that this client cannot read, so the rules are newer than it. No tick will follow. */
-  | "outdated";
+  | "outdated"
+  /** Two different lines of committees are certified, and nobody can tell which is the world's. No tick will follow. */
+  | "two_chains";
 
 export interface StreamOptions {
   connect?: Connect;
@@ -241,10 +243,10 @@ export class Stream extends Emitter<StreamEvents> {
     this.#closeProbe();
   }
 
-  /** Ends the stream for good, since its reader cannot understand what was certified. */
-  closeAsOutdated(): void {
+  /** Ends the stream for good, and says why. */
+  closeAs(health: "outdated" | "two_chains"): void {
     this.close();
-    this.emit("health", (this.health = "outdated"));
+    this.emit("health", (this.health = health));
   }
 
   #open(now: number): void {
@@ -280,6 +282,7 @@ export class Stream extends Emitter<StreamEvents> {
         try {
           next = this.#handleReply(link, decode(Reply, frame));
         } catch (error) {
+          if (error instanceof TwoChains) return this.closeAs("two_chains");
           if (!(error instanceof Lie)) throw error;
           if (error instanceof Withheld) return this.#fail(link, error.message);
           this.gateways.drop(url, error.message);
@@ -359,6 +362,8 @@ export class Stream extends Emitter<StreamEvents> {
   #greet(link: Link): void {
     link.next = this.#newest && this.#newest.tick + 1;
     link.skipFrom = this.options.everyTick ? EVERY_TICK : BigInt(link.next === null ? 0 : link.next + SPARE_TICKS);
+    const { id, epoch } = this.founding.committees.at(-1)!;
+    if (epoch > 0) link.socket.send(encode(Request, { type: "knows", committee: id }));
     link.socket.send(encode(Request, this.#verifier.hello(link.skipFrom)));
   }
 
@@ -372,6 +377,9 @@ export class Stream extends Emitter<StreamEvents> {
         return () => this.#handleStatus(link, reply.newest);
       case "update":
         return this.#handleUpdate(link, reply);
+      case "handover":
+        this.founding.learn(reply.handover);
+        return () => {};
       case "goodbye":
         return () => this.#fail(link, `it said goodbye: ${reply.reason}`);
       case "refusal": {

@@ -4,7 +4,7 @@ import { check, decode, fromHex, Lie, type Codec, type Hex } from "./borsh.ts";
 import { Client, readFate, type ClientOptions, type Fate, type Tick } from "./client.ts";
 import { Gateways, shuffled } from "./gateways.ts";
 import { isValid, Key, verifyFate } from "./protocol/actions.ts";
-import { Founding, type Certified } from "./protocol/founding.ts";
+import { Founding, TwoChains, UnknownEpoch, type Certified, type Committee } from "./protocol/founding.ts";
 import * as layouts from "./protocol/layouts.ts";
 import { verifyEntity, verifyPage, verifyReceipts } from "./protocol/proofs.ts";
 import { verifyScene } from "./protocol/scenes.ts";
@@ -14,6 +14,8 @@ import { thingsIn, type Thing } from "./rules/things.ts";
 
 const TIMEOUT_MS = 5_000;
 const LOOKUP_TRIES = 8;
+/** So many of the addresses that the caller gave are asked for their hand-overs, so that a second chain shows. */
+const CHAINS_COMPARED = 3;
 const DRAWS_MAX = 64;
 /** The first draws pass lapsed citizens over, so that those are replaced only when slots are short. */
 const DRAWS_FOR_A_VACANCY = 4;
@@ -59,6 +61,14 @@ export class World {
     urls: string[],
   ) {
     this.gateways = new Gateways(urls);
+    const newcomers = new Map<number, string>();
+    const find = ({ change }: Committee) => {
+      if (!change) return;
+      this.gateways.replace(newcomers.get(change.seat), change.url);
+      newcomers.set(change.seat, change.url);
+    };
+    founding.committees.forEach(find);
+    founding.on("handover", ({ committee }) => find(committee));
   }
 
   /**
@@ -73,6 +83,9 @@ export class World {
         const { record, gateways } = await discover(url);
         const world = new World(new Founding(record, id), []);
         world.gateways.add([...gateways, ...urls.filter((other) => other !== url)]);
+        // A failure here is no matter, and after two chains the founding record verifies nothing more.
+        for (const other of urls.filter((other) => other !== url).slice(0, CHAINS_COMPARED))
+          world.#learnFrom(other).catch(() => {});
         return world;
       } catch (error) {
         troubles.push(`${url}: ${(error as Error).message}`);
@@ -81,6 +94,15 @@ export class World {
     throw new Error(
       `No witness gave the founding record (${troubles.slice(0, 3).join("; ") || "no http address was given"}).`,
     );
+  }
+
+  /** Takes hand-overs in hex, oldest first, such as those that an earlier run saved from the founding's `handover` events. */
+  learn(handovers: Hex[]): void {
+    for (const handover of handovers) this.founding.learn(decode(layouts.Handover, fromHex(handover)));
+  }
+
+  async #learnFrom(url: string): Promise<void> {
+    this.learn((await getJson(`${url}/v1/handovers`)).map(({ proof }: { proof: Hex }) => proof));
   }
 
   /** Follows the 3 x 3 areas around one, or without an area only the certificates. */
@@ -202,10 +224,19 @@ export class World {
     let trouble = "every witness was dropped";
     for (const url of [...urls.slice(first), ...urls.slice(0, first)].slice(0, LOOKUP_TRIES)) {
       try {
-        const value = verify(await getJson(`${url}/v1/${path}`));
+        const answer = await getJson(`${url}/v1/${path}`);
+        let value: T;
+        try {
+          value = verify(answer);
+        } catch (error) {
+          if (!(error instanceof UnknownEpoch)) throw error;
+          await this.#learnFrom(url);
+          value = verify(answer);
+        }
         this.#lookupUrl = url;
         return value;
       } catch (error) {
+        if (error instanceof TwoChains) throw error;
         if (error instanceof Lie) this.gateways.drop(url, error.message);
         trouble = (error as Error).message;
       }

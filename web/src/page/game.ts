@@ -4,6 +4,8 @@
 import { Emitter } from "../client/emitter.ts";
 import { Land, liveKey } from "../client/index.ts";
 import type {
+  Card,
+  Committee,
   Certified,
   Citizen,
   Fate,
@@ -38,6 +40,8 @@ export interface Deed {
 
 /** What this browser keeps for one world. */
 interface Saved {
+  /** In hex, oldest first. */
+  handovers: Hex[];
   citizen?: number;
   secret?: Hex;
   /** A key that a `replace_key` may have put in the place of `secret`. */
@@ -72,6 +76,7 @@ export class Game extends Emitter<{ change: undefined; tick: Tick; outcome: Outc
   deeds: Deed[] = [];
   panel: Panel | null = null;
   trouble: string | null = null;
+  readonly #handovers: { handover: Hex; committee: Committee }[] = [];
   #deedCount = 0;
   #vacantTicks = 0;
 
@@ -92,13 +97,33 @@ export class Game extends Emitter<{ change: undefined; tick: Tick; outcome: Outc
     }
     game.land = new Land(game.record.world);
     game.saved = game.#load();
+    // The page never goes back to an earlier committee. If the saved chain is a second one, the stream says so.
+    await game.checker.call("learn", game.saved.handovers).catch(() => {});
+    game.#saveHandovers();
     await game.#resume();
     return game;
   }
 
+  /** The witnesses of a tick, or of the newest. */
+  cardsAt(tick = this.tick?.tick ?? 0): Card[] {
+    const committee = this.#handovers.findLast(({ committee }) => committee.change!.first_tick <= tick)?.committee;
+    return committee?.cards ?? this.record.witnesses;
+  }
+
+  /** A saved chain is only ever made longer. */
+  #saveHandovers(): void {
+    const [saved, handovers] = [this.#load().handovers, this.#handovers.map(({ handover }) => handover)];
+    if (handovers.length > saved.length) this.#save({ handovers: [...saved, ...handovers.slice(saved.length)] });
+  }
+
+  /** No more ticks will come. */
+  get hasEnded(): boolean {
+    return this.health === "outdated" || this.health === "two_chains";
+  }
+
   /** Null on an outdated page too, since the record that it holds is no longer the citizen's. */
   get me(): Citizen | null {
-    return this.phase === "playing" && this.health !== "outdated" ? this.tick!.me : null;
+    return this.phase === "playing" && !this.hasEnded ? this.tick!.me : null;
   }
 
   get now(): number {
@@ -206,7 +231,12 @@ export class Game extends Emitter<{ change: undefined; tick: Tick; outcome: Outc
   }
 
   #load(): Saved {
-    return { lessons: [], former: [], ...JSON.parse(localStorage.getItem(`hollowmere:${this.id}`) ?? "{}") };
+    return {
+      lessons: [],
+      former: [],
+      handovers: [],
+      ...JSON.parse(localStorage.getItem(`hollowmere:${this.id}`) ?? "{}"),
+    };
   }
 
   /** Merged with what is stored, so that a second tab never writes an old key over a new one. */
@@ -220,7 +250,10 @@ export class Game extends Emitter<{ change: undefined; tick: Tick; outcome: Outc
     else if (news.type === "health") this.health = news.health;
     else if (news.type === "connected") this.url = news.url;
     else if (news.type === "lie") this.lies.push(news);
-    else this.#save({ citizen: news.citizen, secret: this.saved.secret });
+    else if (news.type === "handover") {
+      this.#handovers.push(news);
+      if (this.saved) this.#saveHandovers();
+    } else this.#save({ citizen: news.citizen, secret: this.saved.secret });
     if (this.health === "halted") this.learn("halted");
     this.changed();
   }

@@ -1,13 +1,26 @@
 // All talking to witnesses and all checking happen here, off the thread that draws. The page is only ever handed what
 // has been verified.
 
-import { Key, World, type Area, type Client, type Health, type Hex, type Tick, type Verb } from "../client/index.ts";
+import { encode, toHex } from "../client/borsh.ts";
+import { Handover } from "../client/protocol/layouts.ts";
+import {
+  Key,
+  World,
+  type Committee,
+  type Area,
+  type Client,
+  type Health,
+  type Hex,
+  type Tick,
+  type Verb,
+} from "../client/index.ts";
 
 export type News =
   | { type: "tick"; tick: Tick }
   | { type: "health"; health: Health }
   | { type: "connected"; url: string }
   | { type: "lie"; url: string; lie: string }
+  | { type: "handover"; handover: Hex; committee: Committee }
   | { type: "drawn"; citizen: number };
 
 export type Calls = typeof calls;
@@ -42,8 +55,12 @@ const calls = {
   async open(addresses: string[], id?: Hex) {
     world = await World.open(addresses, id);
     world.gateways.on("lie", (lie) => tell({ type: "lie", ...lie }));
+    world.founding.on("handover", ({ handover, committee }) =>
+      tell({ type: "handover", handover: toHex(encode(Handover, handover)), committee }),
+    );
     return { id: world.founding.id, record: world.founding.record, gateways: world.gateways.all() };
   },
+  learn: async (handovers: Hex[]) => world.learn(handovers),
   watch: async (area: Area) => follow(world.watch(area)),
   play: async (citizen: number, secret: Hex) => follow(world.play(citizen, { key: new Key(secret) })),
   async join(name: string, secret: Hex) {

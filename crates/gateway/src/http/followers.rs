@@ -39,6 +39,11 @@ pub(super) async fn answer(
         "inputs" => Topic::Inputs,
         "certificate" => Topic::Certificate,
         "actions" => return admit_all(&gateway, &visitor, request).await,
+        "handovers" => {
+            let after = decode(&request).map_err(|_| Reason::Malformed)?;
+            let committees = &gateway.source.founding().committees;
+            return Ok(encode(&committees.handovers_after(after)).into_response());
+        }
         _ => return Err(Problem::not_found("there is no such topic")),
     };
     let _ask = Ask::new(&gateway, &visitor)?;

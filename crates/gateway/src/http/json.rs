@@ -70,6 +70,40 @@ pub struct Admitted {
     pub fate: String,
 }
 
+/// One change of a seat.
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct Handover {
+    pub epoch: u64,
+    pub first_tick: u64,
+    pub seat: u16,
+    /// The newcomer's.
+    pub name: String,
+    /// Where players reach the newcomer. Empty if it serves none.
+    pub url: String,
+    /// The encoded `Handover`.
+    #[serde(with = "hex")]
+    #[schema(value_type = String)]
+    pub proof: Vec<u8>,
+}
+
+impl Handover {
+    /// Oldest first.
+    pub fn chain(committees: &protocol::Committees) -> Vec<Self> {
+        let shown = committees.iter().filter_map(|committee| {
+            let change = committee.change()?;
+            Some(Self {
+                epoch: change.epoch.0,
+                first_tick: change.first_tick.0,
+                seat: change.seat,
+                name: change.card.name.clone(),
+                url: change.url.clone(),
+                proof: protocol::encode(committee.handover()?),
+            })
+        });
+        shown.collect()
+    }
+}
+
 /// What this witness says about itself. None of it is evidence.
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
 pub struct Status {

@@ -32,7 +32,8 @@ type Answer<T> = Result<Json<T>, Problem>;
     info(
         title = "Hollowmere",
         description = "A witness's public port. It serves certified ticks only, with proofs that \
-            need nothing but the founding record. Bytes are hex. The proofs, and the WebSocket at \
+            need only the founding record and /v1/handovers. Bytes are hex. \
+            The proofs, and the WebSocket at \
             /v1/stream, are specified in docs/protocol.md."
     ),
     components(schemas(json::Error))
@@ -59,6 +60,7 @@ enum Problems {
 pub fn described() -> OpenApiRouter<Arc<Gateway>> {
     OpenApiRouter::with_openapi(Description::openapi())
         .routes(routes!(founding))
+        .routes(routes!(handovers))
         .routes(routes!(status))
         .routes(routes!(newest_tick))
         .routes(routes!(tick))
@@ -80,6 +82,15 @@ async fn founding(State(gateway): Shared) -> Json<FoundingRecord> {
     Json(FoundingRecord::clone(gateway.source.founding()))
 }
 
+/// The chain of hand-overs
+///
+/// Oldest first. It leads from the founding record to the committee of any tick.
+#[utoipa::path(get, path = "/v1/handovers",
+    responses((status = 200, description = "Maybe none", body = Vec<json::Handover>), Problems))]
+async fn handovers(State(gateway): Shared) -> Json<Vec<json::Handover>> {
+    Json(json::Handover::chain(&gateway.source.founding().committees))
+}
+
 /// How this witness is doing
 #[utoipa::path(get, path = "/v1/status",
     responses((status = 200, description = "Its own word", body = json::Status), Problems))]
@@ -88,6 +99,12 @@ async fn status(State(gateway): Shared) -> Json<json::Status> {
     let status = gateway.source.status();
     let newest = recent.newest().map(|newest| newest.certified.tick());
     let age = |tick| SystemTime::now().duration_since(founding.boundary(tick)).unwrap_or_default();
+    let mut gateways = gateway.config.gateways.clone();
+    for change in founding.committees.newcomers() {
+        if !change.url.is_empty() && !gateways.contains(&change.url) {
+            gateways.push(change.url.clone());
+        }
+    }
     Json(json::Status {
         world: founding.id(),
         witness: status.witness,
@@ -98,7 +115,7 @@ async fn status(State(gateway): Shared) -> Json<json::Status> {
         age_ms: newest.map(|tick| age(tick).as_millis() as u64),
         players: gateway.counters.players.load(Relaxed),
         busy: gateway.load().is_busy,
-        gateways: gateway.config.gateways.clone(),
+        gateways,
     })
 }
 

@@ -39,6 +39,7 @@ pub enum Mood {
     Liar(fn(&mut Update)),
     /// It answers a recall with the last tick asked for, whatever came before it.
     Hiding,
+    HidingHandovers,
     /// It answers a hello, and then needs this long for the first update.
     SlowToStart(Millis),
     /// Its history never answers.
@@ -116,7 +117,7 @@ impl Town {
             gateways.sort_by_key(|at| (*at != citizen as usize % witnesses, luck(at)));
             let config = Config::new(Follow::Citizen(citizen), Some(stage.key(citizen)), gateways);
             let config = change(Config { certificates: certificates.clone(), ..config });
-            Person::new(Client::new(stage.founding.clone(), config, Now::on_one_clock(0)))
+            Person::new(Client::new(stage.founding.fresh().into(), config, Now::on_one_clock(0)))
         };
         Self {
             people: (0..people).map(person).collect(),
@@ -283,6 +284,7 @@ impl Town {
         while !matches!(replies.last(), Some(Reply::Goodbye(_))) {
             replies.push(match session.poll(recent) {
                 Next::Idle => break,
+                Next::Send(Reply::Handover(_)) if matches!(mood, Mood::HidingHandovers) => continue,
                 Next::Send(reply) => reply,
                 Next::Past(_) if matches!(mood, Mood::Forgetful) => break,
                 Next::Past(tick) => {

@@ -171,6 +171,12 @@ impl Admin {
         scrape.gauges("witness_connected", "Whether it is heard from", "witness", connected);
         let signing = rows.iter().map(|row| (&*row.name, row.signing.into()));
         scrape.gauges("witness_signing", "Whether it signed a recent tick", "witness", signing);
+        let silent = rows.iter().map(|row| (&*row.name, row.silent_s));
+        let help = "For how long it has not signed, since this process started";
+        scrape.gauges("witness_silent_seconds", help, "witness", silent);
+        let help = "How many more witnesses the world can lose without a halt";
+        scrape.add("spare_seats", help, ConstGauge::new(report.spare_seats()));
+        scrape.gauge("epoch", "How many seats have changed hands", report.epoch.0);
         let forgetful = rows.iter().map(|row| (&*row.name, row.lost_its_log.into()));
         let help = "Whether it has lost its log and waits for consent, in a halt";
         scrape.gauges("witness_awaits_consent", help, "witness", forgetful);

@@ -5,9 +5,9 @@ mod consent;
 mod metrics;
 mod report;
 
-use hollowmere_protocol::Tick;
+use hollowmere_protocol::{Tick, keys::PublicKey};
 use std::{
-    collections::VecDeque,
+    collections::{BTreeMap, VecDeque},
     sync::{Arc, Mutex},
 };
 
@@ -39,6 +39,8 @@ pub struct Admin {
     version_built: u32,
     timings: Timings,
     stages: Mutex<VecDeque<Stages>>,
+    /// For how many ticks each witness has not signed.
+    silences: Mutex<BTreeMap<PublicKey, u64>>,
 }
 
 impl Admin {
@@ -55,6 +57,7 @@ impl Admin {
             version_built,
             timings: Timings::new(),
             stages: Mutex::default(),
+            silences: Mutex::default(),
         })
     }
 
@@ -72,11 +75,18 @@ impl Admin {
             .with_state(self.clone())
     }
 
-    /// Records the stages of each tick that this witness saves. Runs as long as the witness does.
+    /// Records the stages and the signers of each tick that this witness saves. Runs as long as the witness does.
     pub async fn time_ticks(&self) {
         let (mut watch, mut last) = (self.handle.watch(), Tick(0));
         while watch.changed().await.is_ok() {
             let recent = watch.borrow_and_update().clone();
+            if let Some(newest) = recent.newest().map(|newest| newest.certified.tick())
+                && recent.current
+                && newest > last
+            {
+                // Nobody was watched during a catch-up.
+                self.count_silences(newest, (newest - last).min(recent.ticks.len() as u64));
+            }
             let mut kept = self.stages.lock().expect("no holder panics");
             // The ticks of a catch-up say nothing about how fast the world is.
             for tick in

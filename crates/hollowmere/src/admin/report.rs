@@ -3,8 +3,11 @@
 use std::sync::atomic::Ordering::Relaxed;
 
 use hollowmere_client::now_ms;
-use hollowmere_protocol::{Hash, Tick};
-use hollowmere_state::amendment::{Amendment, SCHEDULE_ID, Schedule, Vote, voter_id};
+use hollowmere_protocol::{Epoch, Hash, Tick, WitnessId};
+use hollowmere_state::{
+    amendment::{Amendment, SCHEDULE_ID, Schedule, Vote, voter_id},
+    succession::{Ballot, nominator_id},
+};
 use hollowmere_witness::{PeerStatus, PhaseLabel, Stages, Status};
 use serde::{Deserialize, Serialize};
 
@@ -25,9 +28,29 @@ pub struct Report {
     pub tick_work: u32,
     /// An amendment that is adopted and not yet in force.
     pub coming: Option<Amendment>,
+    pub epoch: Epoch,
+    /// A hand-over that is accepted and not yet in force.
+    pub successor: Option<Successor>,
+    /// The committee of the newest tick.
     pub witnesses: Vec<WitnessRow>,
     /// Of the newest ticks.
     pub stages: Vec<Stages>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Successor {
+    pub seat: WitnessId,
+    pub name: String,
+    pub first_tick: Tick,
+}
+
+/// A witness's nomination for the next hand-over.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Nominee {
+    pub seat: WitnessId,
+    pub card: Hash,
+    pub address: String,
+    pub url: String,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -44,12 +67,32 @@ pub struct WitnessRow {
     pub vote: Option<Amendment>,
     /// Whether it votes to keep the rules in force.
     pub against: bool,
+    pub nominee: Option<Nominee>,
+    /// For how long it has not signed, counting only the ticks that this process has watched.
+    pub silent_s: u64,
+}
+
+impl Report {
+    /// How many more of the signing witnesses the world can lose without a halt. Negative in one.
+    pub fn spare_seats(&self) -> i64 {
+        self.witnesses.iter().filter(|row| row.signing).count() as i64 - self.quorum as i64
+    }
 }
 
 /// A witness this few ticks behind is merely slower than the quorum.
 const SLACK_TICKS: u64 = 3;
 
 impl Admin {
+    /// Adds `tick_count` ticks, of which `tick` is the last, to the silence of those who do not sign.
+    pub(super) fn count_silences(&self, tick: Tick, tick_count: u64) {
+        let (report, founding) = (self.report(), self.handle.founding());
+        let mut silences = self.silences.lock().expect("no holder panics");
+        for (card, row) in founding.committees.at(tick).cards().iter().zip(report.witnesses) {
+            let silence = silences.entry(card.ed25519).or_default();
+            *silence = if row.signing { 0 } else { *silence + tick_count };
+        }
+    }
+
     pub(super) fn report(&self) -> Report {
         let (founding, status, recent) =
             (self.handle.founding(), self.handle.status(), self.handle.recent());
@@ -57,34 +100,44 @@ impl Admin {
         // The status may be a tick older than these records.
         let tick = recent.newest().map_or(Tick(0), |newest| newest.certified.tick());
         let schedule = Schedule::from_record(record(SCHEDULE_ID), founding);
-        let witnesses =
-            founding.witness_ids().zip(founding.committees.newest().cards()).map(|(id, card)| {
-                let peer = match status.witness == Some(id) {
-                    true => PeerStatus {
-                        connected: true,
-                        previewed: status.executed,
-                        attested: status.attested,
-                    },
-                    false => status.peers.get(usize::from(id)).copied().unwrap_or_default(),
-                };
-                let certified =
-                    recent.ticks.iter().rfind(|tick| tick.certified.signers.contains(id));
-                let signed =
-                    certified.map_or(Tick(0), |tick| tick.certified.tick()).max(peer.attested);
-                let behind = |tick: Tick| (tick > Tick(0)).then(|| status.saved.since(tick));
-                let is_reachable = peer.connected || status.witness.is_none();
-                let choice = Vote::from_record(record(voter_id(id))).map(|vote| vote.amendment);
-                WitnessRow {
-                    name: card.name.clone(),
-                    connected: peer.connected,
-                    signing: is_reachable
-                        && behind(signed).is_some_and(|ticks| ticks <= SLACK_TICKS),
-                    lost_its_log: status.forgetful.contains(&id),
-                    behind: behind(signed.max(peer.previewed)),
-                    vote: choice.filter(|it| it.leaves_notice(tick + 1, founding)),
-                    against: choice == Some(Amendment::NONE),
-                }
-            });
+        let committee = founding.committees.at(tick);
+        let next_epoch = founding.committees.newest().epoch().next();
+        let silences = self.silences.lock().expect("no holder panics").clone();
+        let witnesses = founding.witness_ids().zip(committee.cards()).map(|(id, card)| {
+            let peer = match status.witness == Some(id) {
+                true => PeerStatus {
+                    connected: true,
+                    previewed: status.executed,
+                    attested: status.attested,
+                },
+                false => status.peers.get(usize::from(id)).copied().unwrap_or_default(),
+            };
+            let certified = recent.ticks.iter().rfind(|tick| tick.certified.signers.contains(id));
+            let signed = certified.map_or(Tick(0), |tick| tick.certified.tick()).max(peer.attested);
+            let behind = |tick: Tick| (tick > Tick(0)).then(|| status.saved.since(tick));
+            let is_reachable = peer.connected || status.witness.is_none();
+            let choice = Vote::from_record(record(voter_id(id))).map(|vote| vote.amendment);
+            let nomination = Ballot::from_record(record(nominator_id(id)))
+                .map(|ballot| ballot.nomination)
+                .filter(|nomination| nomination.epoch == next_epoch);
+            let silent_ticks = silences.get(&card.ed25519).copied().unwrap_or(0);
+            WitnessRow {
+                name: card.name.clone(),
+                connected: peer.connected,
+                signing: is_reachable && behind(signed).is_some_and(|ticks| ticks <= SLACK_TICKS),
+                lost_its_log: status.forgetful.contains(&id),
+                behind: behind(signed.max(peer.previewed)),
+                vote: choice.filter(|it| it.leaves_notice(tick + 1, founding)),
+                against: choice == Some(Amendment::NONE),
+                nominee: nomination.map(|it| Nominee {
+                    seat: it.seat,
+                    card: it.card,
+                    address: it.address,
+                    url: it.url,
+                }),
+                silent_s: silent_ticks * u64::from(founding.tick_ms) / 1000,
+            }
+        });
         Report {
             world: founding.id(),
             name: founding.name.clone(),
@@ -95,6 +148,12 @@ impl Admin {
             rules_version: schedule.version_at(tick),
             tick_work: schedule.tick_work_at(tick),
             coming: schedule.coming(tick),
+            epoch: committee.epoch(),
+            successor: committee.next().and_then(|next| next.change()).map(|change| Successor {
+                seat: change.seat,
+                name: change.card.name.clone(),
+                first_tick: change.first_tick,
+            }),
             witnesses: witnesses.collect(),
             stages: self.stages.lock().expect("no holder panics").iter().copied().collect(),
             status,

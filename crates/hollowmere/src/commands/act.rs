@@ -151,6 +151,9 @@ async fn perform(
                 return Ok(json::Fate::new(describer, &action, Some(&fate), vec![]));
             }
             Event::Refused(refusal) => eprintln!("A witness says: {}. Waiting.", refusal.reason),
+            Event::Health(Health::TwoChains) => {
+                anyhow::bail!(hollowmere_client::ActError::TwoChains)
+            }
             Event::Health(Health::Halted) => eprintln!("The world has halted. Waiting."),
             Event::Health(Health::Connecting) => eprintln!("No witness answers. Waiting."),
             _ => {}

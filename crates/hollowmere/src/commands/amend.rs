@@ -2,15 +2,12 @@
 
 use std::sync::Arc;
 
-use anyhow::{Context, bail, ensure};
-use hollowmere_client::{Config, Fate, Follow, Player};
+use anyhow::ensure;
 use hollowmere_protocol::Tick;
 use hollowmere_state::amendment::{self, Amendment, Vote};
 
-use crate::{
-    Program, files,
-    node::{Identity, addresses, config},
-};
+use super::voter::Voter;
+use crate::{Program, files, node::config};
 
 #[derive(clap::Args)]
 #[command(group = clap::ArgGroup::new("change").multiple(true).requires("first_tick"))]
@@ -55,32 +52,15 @@ pub async fn run(program: Program, args: Args) -> anyhow::Result<()> {
         range.start(),
         range.end()
     );
-    let Identity { id, key } =
-        Identity::load(&config, &founding)?.context("voting needs your `key`")?;
-    let others =
-        addresses::read(&config.addresses, &founding)?.into_iter().filter_map(|one| one.public_url);
-    let urls: Arc<[String]> =
-        [config::local_url(config.listen_public)].into_iter().chain(others).collect();
-    let follow = Follow::Citizen(amendment::voter_id(id));
-    let client = Config::new(follow, Some(key.ed25519().clone()), (0..urls.len()).collect());
-    let mut player = Player::new(founding.clone(), urls, client);
-
-    eprintln!("Waiting for a certified tick, then for the vote's receipt.");
-    let (now, last) = loop {
-        let seen = player.next_tick().await;
-        if let Some((_, record)) = &seen.record {
-            break (seen.tick(), Vote::from_record(Some(record)));
-        }
-    };
+    let voter = Voter::connect(&config, &founding, amendment::voter_id).await?;
+    let (now, last) = (voter.now, Vote::from_record(Some(&voter.record)));
     let notice_ticks = founding.notice_ticks;
     ensure!(
         against || choice.leaves_notice(now + 1, &founding),
         "tick {first_tick} is too soon: the world is at tick {now}, and an amendment needs \
          {notice_ticks} ticks of notice after the deciding vote"
     );
-    player.skip_to_sequence(last.map_or(0, |last| last.sequence.saturating_add(1)));
-    let (_, fate) = player.perform(choice.verb()).await?;
-    let Fate::Applied { tick, .. } = fate else { bail!("the vote was not counted; cast it again") };
+    let tick = voter.cast(last.map(|last| last.sequence), choice.verb()).await?;
     let quorum = founding.quorum();
     if against {
         println!(

@@ -150,7 +150,7 @@ async fn proved<P: BorshDeserializeBounded>(
         verify(&proof, &certified.header)?;
         Ok((certified.tick(), proof))
     };
-    ask(&visit.remotes, path, check).await
+    ask(&visit.remotes, Some(&visit.founding), path, check).await
 }
 
 async fn entity(visit: &Visit, id: EntityId) -> anyhow::Result<Value> {
@@ -175,7 +175,7 @@ async fn tick(visit: &Visit, wanted: Option<Tick>) -> anyhow::Result<Value> {
             boundary_ms: visit.founding.boundary_ms(certified.tick()),
         }))
     };
-    ask(&visit.remotes, &path, check).await
+    ask(&visit.remotes, Some(&visit.founding), &path, check).await
 }
 
 async fn fate(visit: &Visit, action: &str) -> anyhow::Result<json::Fate> {
@@ -191,7 +191,13 @@ async fn fate(visit: &Visit, action: &str) -> anyhow::Result<json::Fate> {
         let fate = (!proof.is_empty()).then(verify).transpose()?;
         Ok(json::Fate::new(visit.describer(), &action, fate.as_ref(), Vec::new()))
     };
-    ask(&visit.remotes, &format!("/v1/fate/{}", hex::encode(encode(&action))), check).await
+    ask(
+        &visit.remotes,
+        Some(&visit.founding),
+        &format!("/v1/fate/{}", hex::encode(encode(&action))),
+        check,
+    )
+    .await
 }
 
 /// A field to a line, and a line to each item of a list.

@@ -9,10 +9,12 @@ pub mod found;
 pub mod init;
 pub mod join;
 pub mod look;
+pub mod nominate;
 pub mod replay;
 pub mod status;
 pub mod verify;
 pub mod version;
+mod voter;
 pub mod watch;
 pub mod witness;
 
@@ -73,6 +75,8 @@ pub enum EngineCommand {
     Consent(consent::Args),
     /// Vote for a new version of the rules.
     Amend(amend::Args),
+    /// Vote to give a seat to a new operator or a new key.
+    Nominate(nominate::Args),
     /// Print this build's version.
     Version,
 }
@@ -94,6 +98,7 @@ impl EngineCommand {
             Self::Doctor(args) => block_on(doctor::run(args)),
             Self::Consent(args) => block_on(consent::run(args)),
             Self::Amend(args) => block_on(amend::run(program, args)),
+            Self::Nominate(args) => block_on(nominate::run(args)),
             Self::Version => version::run(program),
         }
     }

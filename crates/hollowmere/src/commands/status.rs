@@ -3,6 +3,7 @@
 use std::fmt::Write;
 
 use anyhow::Context;
+use hollowmere_protocol::WitnessId;
 use hollowmere_witness::PhaseLabel;
 use hollowmere_witness::Work;
 
@@ -21,6 +22,8 @@ pub struct Args {
 
 /// 64 witnesses then take 16 lines.
 const COLUMNS: usize = 4;
+/// Longer than a restart takes.
+const DEAD_S: u64 = 60;
 
 pub async fn run(args: Args) -> anyhow::Result<()> {
     let report = fetch(&config::local_url(args.config.load()?.listen_admin)).await?;
@@ -104,10 +107,13 @@ fn render(report: &Report) -> Result<String, std::fmt::Error> {
         )?;
     }
 
+    writeln!(out)?;
+    render_seats(report, &mut out)?;
+
     let signing = witnesses.iter().filter(|row| row.signing).count();
     writeln!(
         out,
-        "\nsigning  {signing} of {}, and a tick needs {quorum}; * leads\n",
+        "signing  {signing} of {}, and a tick needs {quorum}; * leads\n",
         witnesses.len()
     )?;
     let width = witnesses.iter().map(|row| row.name.len()).max().unwrap_or(0);
@@ -123,6 +129,45 @@ fn render(report: &Report) -> Result<String, std::fmt::Error> {
         writeln!(out, "{}", line.join(" ").trim_end())?;
     }
     Ok(out)
+}
+
+fn render_seats(report: &Report, out: &mut String) -> std::fmt::Result {
+    let Report { witnesses, quorum, epoch, .. } = report;
+    let name = |seat: WitnessId| match witnesses.get(usize::from(seat)) {
+        Some(row) => row.name.escape_debug().to_string(),
+        None => format!("number {seat}"),
+    };
+    write!(out, "seats    epoch {epoch}")?;
+    // A follower sees only the first signers of each tick.
+    let has_links = report.status.witness.is_some();
+    match report.spare_seats() {
+        _ if !has_links => writeln!(out)?,
+        ..0 => writeln!(out, "; too few sign")?,
+        0 => writeln!(out, "; THE NEXT LOSS HALTS THE WORLD")?,
+        spare => writeln!(out, "; the world can lose {spare} more")?,
+    }
+    for (seat, row) in (0..).zip(witnesses).filter(|(_, row)| has_links && row.silent_s >= DEAD_S) {
+        let (hours, minutes) = (row.silent_s / 3600, row.silent_s / 60 % 60);
+        writeln!(out, "dead     {} has not signed for {hours} h {minutes} min", name(seat))?;
+    }
+    if let Some(successor) = &report.successor {
+        let (old, new) = (name(successor.seat), successor.name.escape_debug());
+        writeln!(out, "accepted {new} has the seat of {old} from tick {}", successor.first_tick)?;
+    }
+    let mut nominees: Vec<_> = witnesses.iter().filter_map(|row| row.nominee.as_ref()).collect();
+    nominees.sort_unstable();
+    for same in nominees.chunk_by(|a, b| a == b) {
+        let (count, nominee) = (same.len(), same[0]);
+        let place = format!("{} {}", nominee.address, nominee.url);
+        writeln!(
+            out,
+            "nominee  {count} of {quorum} votes give the seat of {} to the card {:.16} at {}",
+            name(nominee.seat),
+            nominee.card,
+            place.trim_end().escape_debug()
+        )?;
+    }
+    Ok(())
 }
 
 /// A follower has no links to witnesses, and sees only who is in the certificates.

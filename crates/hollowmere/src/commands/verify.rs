@@ -1,13 +1,11 @@
-use std::{
-    path::{Path, PathBuf},
-    sync::Arc,
-};
+use std::{path::PathBuf, sync::Arc};
 
 use anyhow::{Context, bail, ensure};
-use hollowmere_protocol::{Certificate, Certified, Conflict, Founding, Tick, WitnessId};
+use hollowmere_gateway::json;
+use hollowmere_protocol::{Certificate, Certified, Conflict, Epoch, Founding, Tick, WitnessId};
 use serde_json::Value;
 
-use crate::{files, replay::Source};
+use crate::{chain, files, replay::Source};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -17,19 +15,24 @@ pub struct Args {
     /// Ticks as GET /v1/ticks/TICK gives them, or evidence that a witness signed twice. Checked offline.
     #[arg(value_name = "FILE", required_unless_present = "from", conflicts_with = "from")]
     files: Vec<PathBuf>,
+    /// The chain as GET /v1/handovers gives it. A tick needs it once a seat has changed hands, unless
+    /// --save wrote the tick's file.
+    #[arg(long, value_name = "FILE")]
+    handovers: Vec<PathBuf>,
     /// Get the tick from a witness's URL, an archive folder or s3://BUCKET/PREFIX.
     #[arg(long, value_name = "FOLDER_OR_URL")]
     from: Option<String>,
     /// Which tick to get [default: the newest there].
     #[arg(long, requires = "from")]
     tick: Option<Tick>,
-    /// Write the tick's certificate to this file, to be checked offline.
+    /// Write the tick's certificate and the hand-overs to this file, to be checked offline.
     #[arg(long, value_name = "FILE", requires = "from")]
     save: Option<PathBuf>,
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     let founding = Arc::new(files::read_founding(&args.founding)?);
+    args.handovers.iter().try_for_each(|path| chain::read(path, &founding))?;
     let Some(from) = args.from else { return verify_files(&founding, &args.files) };
     let mut source = Source::open(&founding, &[&from])?;
     let newest = source.newest();
@@ -41,13 +44,28 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     };
     describe(&founding, &certified);
     println!("  Its inputs and outcomes are the certified ones.");
-    args.save.map_or(Ok(()), |path| files::write_json(&path, certified.certificate()))
+    let Some(path) = args.save else { return Ok(()) };
+    let mut saved = serde_json::to_value(certified.certificate())?;
+    if founding.committees.newest().epoch() > Epoch(0) {
+        saved["handovers"] = serde_json::to_value(json::Handover::chain(&founding.committees))?;
+    }
+    files::write_json(&path, &saved)
 }
 
 fn verify_files(founding: &Founding, paths: &[PathBuf]) -> anyhow::Result<()> {
-    let mut ticks: Vec<Certified> = Vec::new();
+    // All chains come first, so that no file is judged by a committee that another shows to have retired.
+    let mut contents = Vec::new();
     for path in paths {
-        let found = verify_file(founding, path).with_context(|| path.display().to_string())?;
+        let json: Value = files::read_json(path, "JSON")?;
+        if let Some(chain) = json.get("handovers") {
+            let chain: Vec<_> = serde_json::from_value(chain.clone())?;
+            chain::learn_json(founding, &chain).with_context(|| path.display().to_string())?;
+        }
+        contents.push(json);
+    }
+    let mut ticks: Vec<Certified> = Vec::new();
+    for (path, json) in paths.iter().zip(contents) {
+        let found = verify_file(founding, json).with_context(|| path.display().to_string())?;
         let Some(certified) = found else { continue };
         let forks =
             |it: &&Certified| it.tick() == certified.tick() && it.header != certified.header;
@@ -66,8 +84,7 @@ fn verify_files(founding: &Founding, paths: &[PathBuf]) -> anyhow::Result<()> {
 }
 
 /// `None` for evidence.
-fn verify_file(founding: &Founding, path: &Path) -> anyhow::Result<Option<Certified>> {
-    let json: Value = files::read_json(path, "JSON")?;
+fn verify_file(founding: &Founding, json: Value) -> anyhow::Result<Option<Certified>> {
     if json.get("second").is_some() {
         let conflict: Conflict = serde_json::from_value(json).context("this is not evidence")?;
         ensure!(conflict.holds(founding), "these are not one witness's two hashes for one tick");
@@ -80,6 +97,11 @@ fn verify_file(founding: &Founding, path: &Path) -> anyhow::Result<Option<Certif
     let certificate = json.get("certificate").unwrap_or(&json).clone();
     let certificate: Certificate =
         serde_json::from_value(certificate).context("this is neither a tick nor evidence")?;
+    let epoch = certificate.header.epoch;
+    ensure!(
+        founding.committees.of(epoch).is_some(),
+        "this tick is of epoch {epoch}; get the chain from /v1/handovers, and pass --handovers"
+    );
     let certified = certificate.verify(founding)?;
     // Whoever reads the file would take these for verified too.
     let state_hash = Value::from(certified.header.state_hash().to_string());
@@ -103,6 +125,10 @@ fn describe(founding: &Founding, certified: &Certified) {
             founding.witnesses.len(),
             founding.quorum()
         ),
+    }
+    if certified.header.epoch > Epoch(0) {
+        let count = certified.header.epoch;
+        println!("  {count} hand-overs lead from the founding record to their committee.");
     }
 }
 

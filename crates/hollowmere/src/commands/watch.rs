@@ -50,13 +50,14 @@ async fn watch(Args { citizen, area, ticks, playing }: Args) -> anyhow::Result<(
                     Health::CatchingUp => "Catching up.",
                     Health::Live => "Caught up.",
                     Health::Halted => "The world has halted: no witness has a newer tick.",
+                    Health::TwoChains => anyhow::bail!(hollowmere_client::ActError::TwoChains),
                 }
             ),
             Event::Skipped(ticks) => {
                 eprintln!("Far behind: skipped ticks {} to {}.", ticks.start, ticks.end - 1);
             }
             Event::Left { gateway, trouble } => {
-                eprintln!("Left {}: {trouble}.", visit.remotes.urls()[gateway]);
+                eprintln!("Left {}: {trouble}.", player.address(gateway));
             }
             _ => {}
         }

@@ -71,7 +71,7 @@ fn start_follower(
     let config = node.witness_config(Role::Follower { peers: remotes.peers() })?;
     let handle = witness::start(context.child("node"), config);
     let door = handle.door().clone();
-    let forwarding = follower::forward(remotes, move || {
+    let forwarding = follower::forward(remotes, node.founding.clone(), move || {
         let actions = door.take();
         door.open_for(8192);
         actions

@@ -5,11 +5,14 @@ pub mod words;
 
 pub use citizen_file::CitizenFile;
 
-use crate::{files, remote::Remotes};
+use crate::{
+    chain, files,
+    remote::{Remotes, is_sound_url},
+};
 use anyhow::{Context, anyhow, bail, ensure};
-use hollowmere_client::{Config, Event, Follow, Player, Seen};
+use hollowmere_client::{ActError, Config, Event, Follow, Health, Player, Seen};
 use hollowmere_gateway::json;
-use hollowmere_protocol::{Founding, Hash, keys::SecretKey};
+use hollowmere_protocol::{Epoch, Founding, Hash, keys::SecretKey};
 use hollowmere_state::Describer;
 use rand::seq::SliceRandom;
 use serde_json::Value;
@@ -50,6 +53,21 @@ pub struct Visit {
     pub founding: Arc<Founding>,
     pub remotes: Remotes,
     citizen: Option<CitizenFile>,
+    /// Where the hand-overs are kept beside the citizen file, and the epoch that they reached.
+    chain_file: (PathBuf, Epoch),
+}
+
+impl Drop for Visit {
+    /// A citizen never goes back to an earlier committee, and finds the world when the founders are gone.
+    fn drop(&mut self) {
+        let (path, saved) = &self.chain_file;
+        if self.citizen.is_some()
+            && self.founding.committees.newest().epoch() > *saved
+            && let Err(error) = chain::write(path, &self.founding)
+        {
+            eprintln!("The hand-overs are not saved: {error:#}");
+        }
+    }
 }
 
 impl Args {
@@ -62,7 +80,7 @@ impl Args {
             urls = saved.gateways.clone();
             urls.shuffle(&mut rand::rng());
         }
-        let remotes = Remotes::new(urls)?;
+        let mut remotes = Remotes::new(urls)?;
         let is_wanted = |founding: Founding| match self.world {
             Some(id) if id != founding.id() => {
                 bail!("that is the world {}, not {id}", founding.id())
@@ -74,7 +92,7 @@ impl Args {
             (None, Some(citizen)) => is_wanted(citizen.founding.clone().check()?)?,
             (None, None) => {
                 let read = |body: &[u8]| is_wanted(Founding::from_json(body)?);
-                let founding = ask(&remotes, "/v1/founding", read).await?;
+                let founding = ask(&remotes, None, "/v1/founding", read).await?;
                 if self.world.is_none() {
                     let id = founding.id();
                     eprintln!("Taking the witness's word for the world. To pin it: --world {id}");
@@ -82,7 +100,20 @@ impl Args {
                 founding
             }
         };
-        Ok(Visit { founding: founding.into(), remotes, citizen })
+        let chain_path = path.with_extension(format!("{:.8}.handovers.json", founding.id()));
+        if chain_path.exists() {
+            chain::read(&chain_path, &founding)?;
+        }
+        if self.at.is_empty() {
+            // Newcomers are tried first, since those in the citizen file may all be gone.
+            let newcomers = founding.committees.newcomers().map(|change| &change.url);
+            let is_new = |url: &&String| !remotes.urls().contains(url) && is_sound_url(url);
+            let mut urls: Vec<_> = newcomers.filter(is_new).collect();
+            urls.shuffle(&mut rand::rng());
+            remotes = Remotes::new(urls.into_iter().chain(remotes.urls()))?;
+        }
+        let chain_file = (chain_path, founding.committees.newest().epoch());
+        Ok(Visit { founding: founding.into(), remotes, citizen, chain_file })
     }
 
     pub fn print(&self, value: &Value, sentence: impl FnOnce() -> String) {
@@ -136,45 +167,56 @@ impl Visit {
         let first = async {
             loop {
                 match player.next().await {
-                    Event::Tick(seen) if seen.is_complete(player.client().follow()) => return seen,
+                    Event::Tick(seen) if seen.is_complete(player.client().follow()) => {
+                        return Ok(seen);
+                    }
+                    Event::Health(Health::TwoChains) => bail!(ActError::TwoChains),
                     Event::Left { gateway, trouble: why } => {
-                        trouble = format!("{}: {why}", self.remotes.urls()[gateway]);
+                        trouble = format!("{}: {why}", player.address(gateway));
                     }
                     _ => {}
                 }
             }
         };
-        timeout(PATIENCE, first).await.map_err(|_| anyhow!("no witness gave a tick; {trouble}"))
+        timeout(PATIENCE, first).await.map_err(|_| anyhow!("no witness gave a tick; {trouble}"))?
     }
 
     /// The URLs given, and those that the first to answer recommends.
     pub async fn gateways(&self) -> Vec<String> {
         let read = |body: &[u8]| Ok(serde_json::from_slice::<json::Status>(body)?.gateways);
-        let others = ask(&self.remotes, "/v1/status", read).await.unwrap_or_default();
+        let others = ask(&self.remotes, None, "/v1/status", read).await.unwrap_or_default();
         let mut urls = self.remotes.urls().to_vec();
-        urls.extend(others.into_iter().take(256).filter(|url| Remotes::new([url]).is_ok()));
+        urls.extend(others.into_iter().take(256).filter(|url| is_sound_url(url)));
         urls.sort();
         urls.dedup();
         urls
     }
 }
 
-/// Asks one witness after another, until `check` accepts an answer.
+/// Asks one witness after another, until `check` accepts an answer. `founding` first learns the
+/// hand-overs of the one who answered.
 pub async fn ask<T>(
     remotes: &Remotes,
+    founding: Option<&Founding>,
     path: &str,
     check: impl Fn(&[u8]) -> anyhow::Result<T>,
 ) -> anyhow::Result<T> {
     let mut failures = Vec::new();
     for (remote, url) in remotes.urls().iter().enumerate() {
         let body = timeout(PATIENCE, remotes.get(remote, path)).await;
-        let answer = body.context("it did not answer").flatten().and_then(|(status, body)| {
+        let body = body.context("it did not answer").flatten().and_then(|(status, body)| {
             if status.is_success() {
-                return check(&body).context("its answer is refused");
+                return Ok(body);
             }
             let error = serde_json::from_slice::<json::Error>(&body).context(status)?;
             bail!("{}", error.message.escape_debug())
         });
+        if let Some(founding) = founding
+            && body.is_ok()
+        {
+            chain::fetch_from(remotes, remote, founding).await?;
+        }
+        let answer = body.and_then(|body| check(&body).context("its answer is refused"));
         match answer {
             Ok(answer) => return Ok(answer),
             Err(error) => failures.push(format!("{url}: {error:#}")),

@@ -14,8 +14,12 @@ use std::{
 };
 
 use anyhow::{Context, anyhow, bail, ensure};
-use hollowmere_protocol::{Action, Certificate, Certified, Founding, Tick, TickRecord};
-use hollowmere_state::{self as state, Execute, Executed, Executor, Opened, Store, Threads, World};
+use hollowmere_protocol::{
+    Action, Certificate, Certified, Founding, HANDOVER_ID, HandoverError, Tick, TickRecord,
+};
+use hollowmere_state::{
+    self as state, Execute, Executed, Executor, Opened, Store, Threads, World, succession,
+};
 use rayon::prelude::*;
 
 /// About 50 ticks at peak.
@@ -60,6 +64,9 @@ impl Replay {
             bail!("tick 0 is bad: the world's parameters do not give the founding record's roots");
         };
         let (world, certified) = snapshot.into_parts();
+        if let Some(handover) = succession::handover(&world, &certified) {
+            founding.learn(handover)?;
+        }
         let executor = Executor::new(founding.clone(), game, threads.clone());
         Ok(Self { founding: founding.clone(), executor, store, world, certified })
     }
@@ -104,11 +111,24 @@ impl Replay {
             for read in records {
                 let record = read?;
                 let tick = record.tick();
+                // The executor asserts this, and only a forged chain can make it false.
+                let change = founding.committees.at(tick).change();
+                if let Some(change) = change.filter(|change| change.first_tick == tick) {
+                    let is_stated = succession::newest_change(world).as_ref() == Some(change);
+                    ensure!(is_stated, HandoverError::TwoChains(change.epoch));
+                }
                 let executed = executor
                     .execute(world, &last.header, &record.inputs)
                     .with_context(|| format!("cannot execute tick {tick}"))?;
                 if executed.header != record.certificate.header {
                     return Err(anyhow!(Differs { record, executed }));
+                }
+                // The source's chain may be short, and it must not be another than the state's.
+                if executed.changed.binary_search(&HANDOVER_ID).is_ok()
+                    && let Some(handover) =
+                        succession::handover(&executed.world, &certify(&record.certificate))
+                {
+                    founding.learn(handover)?;
                 }
                 each(&record, &executed);
                 (*world, last) = (executed.world, record.certificate.clone());

@@ -14,6 +14,7 @@ use hollowmere_protocol::{Founding, Tick, TickRecord};
 use tokio::{runtime::Runtime, time::timeout};
 
 use crate::{
+    chain,
     node::folder::files_in,
     remote::{Remotes, is_url},
 };
@@ -40,6 +41,7 @@ enum Cursor {
 impl Source {
     /// Each location is an archive (a folder or `s3://bucket/prefix`), a witness's log folder, or
     /// the URL of a witness or a follower. One that has a tick makes up for those that do not.
+    /// `founding` learns the hand-overs that any of them holds.
     pub fn open(founding: &Arc<Founding>, locations: &[impl AsRef<str>]) -> anyhow::Result<Self> {
         let runtime = tokio::runtime::Builder::new_multi_thread().enable_all().build()?;
         let (urls, places): (Vec<_>, Vec<_>) =
@@ -48,12 +50,16 @@ impl Source {
         runtime.block_on(async {
             for place in places {
                 let archive = open_archive(founding, place).await?;
+                let chain = archive.read_chain(founding).await;
+                chain.with_context(|| format!("cannot read the hand-overs in {place}"))?;
                 let last = archive.read(founding, Tick(1)).newest().await;
                 newest = newest.max(last.with_context(|| format!("cannot list {place}"))?);
                 archives.push(archive);
             }
             if !urls.is_empty() {
-                let peers = peers.insert(Remotes::new(&urls)?.peers());
+                let remotes = Remotes::new(&urls)?;
+                chain::fetch(&remotes, founding).await?;
+                let peers = peers.insert(remotes.peers());
                 let ask = |&peer| timeout(STATUS_TIME_MAX, newest_of(founding, peers, peer, Tick(0)));
                 let answers = join_all(peers.ids().iter().map(ask)).await;
                 let shown = answers.into_iter().filter_map(|answer| answer.ok()?).max();

@@ -1,16 +1,43 @@
-// The founding record and the certificates that it vouches for (docs/protocol.md, sections 3 and 4).
+// The founding record and the committees and certificates that it vouches for (docs/protocol.md, sections 3 and 4).
 
 import { bls12_381 } from "@noble/curves/bls12-381.js";
 import { concatBytes } from "@noble/hashes/utils.js";
-import { check, decode, encode, fromHex, toHex, toUtf8, u64, type Hex } from "../borsh.ts";
-import { EMPTY, NO_INPUTS, stateHash, worldId } from "./hashes.ts";
-import { Certificate, FoundingRecord, type Header } from "./layouts.ts";
+import { check, decode, encode, fromHex, Lie, toHex, toUtf8, u64, type Hex } from "../borsh.ts";
+import { Emitter } from "../emitter.ts";
+import { committeeId, EMPTY, NO_INPUTS, stateHash, worldId } from "./hashes.ts";
+import { Certificate, FoundingRecord, SeatChange, type Card, type Handover, type Header } from "./layouts.ts";
+import { verifyEntity } from "./proofs.ts";
 
 export const SIGNATURE_TAG = "BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
 export const POSSESSION_TAG = "BLS_POP_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
 const REMEMBERED_MAX = 64;
+const HANDOVER_ID = 2 ** 24 - 258;
 
 type PublicKey = typeof bls12_381.G2.Point.BASE;
+
+/** The witnesses of one epoch. */
+export interface Committee {
+  readonly id: Hex;
+  readonly epoch: number;
+  /** By seat. */
+  readonly cards: Card[];
+  /** Null for the founders. */
+  readonly change: SeatChange | null;
+}
+
+type Keyed = Committee & { readonly keys: PublicKey[] };
+
+/** A certificate names a later epoch than any that is known. That is a lie only if the hand-overs were sent. */
+export class UnknownEpoch extends Lie {}
+
+/** Nobody can tell which of the two is the world's, so nothing is verified any more. */
+export class TwoChains extends Error {
+  constructor() {
+    super(
+      "Witnesses show two different chains of hand-overs: the world has forked, or an old committee's keys have leaked.",
+    );
+  }
+}
 
 /** A tick whose certificate was checked here. Only `Founding.verify` makes one. */
 export interface Certified {
@@ -39,7 +66,7 @@ function signs(key: PublicKey, signature: Hex, message: Uint8Array, tag: string)
   }
 }
 
-function provedKey({ name, bls, possession }: FoundingRecord["witnesses"][number]): PublicKey {
+function provedKey({ name, bls, possession }: Card): PublicKey {
   let key: PublicKey | undefined;
   try {
     key = bls12_381.G2.Point.fromHex(bls);
@@ -51,16 +78,21 @@ function provedKey({ name, bls, possession }: FoundingRecord["witnesses"][number
   return key;
 }
 
-/** A checked founding record: the one thing that a client trusts. */
-export class Founding {
+/** A checked founding record, which is the one thing that a client trusts, and the hand-overs that lead on from it. */
+export class Founding extends Emitter<{ handover: { handover: Handover; committee: Committee } }> {
   readonly record: FoundingRecord;
   readonly id: Hex;
-  readonly #keys: PublicKey[];
+  /** By epoch. None is ever taken back. */
+  readonly #committees: Keyed[];
+  /** The newest tick that was verified. */
+  #verified = 0;
+  #hasTwoChains = false;
   /** The stream and the lookups often bring the same certificate, and a pairing costs more than all the rest. */
   readonly #remembered = new Set<Hex>();
 
   /** Takes the record's JSON, and throws unless it is sound and, if `pinned` is given, has that world id. */
   constructor(json: unknown, pinned?: Hex) {
+    super();
     // Through its bytes and back, so that we hold exactly what the id covers.
     const record = (this.record = decode(FoundingRecord, encode(FoundingRecord, json as FoundingRecord)));
     this.id = worldId(record);
@@ -78,7 +110,47 @@ export class Founding {
     check(within(record.tick_work, 2 ** 20) && record.tick_work >= 32 * count, "the cap on work is out of range");
     check(record.notice_ticks >= 1, "amendments would need no notice");
     check(within(record.world.areas_per_side, 256), "the map's size is out of range");
-    this.#keys = record.witnesses.map(provedKey);
+    const cards = record.witnesses;
+    this.#committees = [{ id: this.id, epoch: 0, cards, change: null, keys: cards.map(provedKey) }];
+  }
+
+  /** Oldest first. The newest may not have begun yet. */
+  get committees(): readonly Committee[] {
+    return this.#committees;
+  }
+
+  /** Adds the committee that a hand-over names, and returns whether that is news. Throws a `Lie` or `TwoChains`. */
+  learn(handover: Handover): boolean {
+    const { header } = handover.certificate;
+    const record = verifyEntity(header, HANDOVER_ID, handover.entity);
+    check(record[0] === 0xff, "the hand-over changes no seat");
+    const change = decode(SeatChange, record.subarray(1));
+    const before = this.#committees[header.epoch];
+    check(before, "a hand-over was left out");
+    const id = committeeId(before.id, change);
+    const known = this.#committees[change.epoch];
+    if (known?.id === id) return false;
+
+    check(change.epoch === before.epoch + 1, "the hand-over skips an epoch");
+    check(
+      (before.change?.first_tick ?? 1) <= header.tick && header.tick < change.first_tick,
+      "the hand-over is not from its committee's time",
+    );
+    this.#checkSigners(handover.certificate, before);
+    const { seat, card } = change;
+    check(seat < before.cards.length, "the hand-over names no seat");
+    check(
+      before.cards.every(({ ed25519 }) => ed25519 !== card.ed25519),
+      "a key appears twice",
+    );
+    const keys = before.keys.with(seat, provedKey(card));
+    // A tick that was verified may turn out to be certified by a committee that had retired.
+    if (known || this.#verified >= change.first_tick) this.#hasTwoChains = true;
+    if (this.#hasTwoChains) throw new TwoChains();
+    const committee = { id, epoch: change.epoch, cards: before.cards.with(seat, card), change };
+    this.#committees.push({ ...committee, keys });
+    this.emit("handover", { handover, committee });
+    return true;
   }
 
   boundaryMs(tick: number): number {
@@ -86,32 +158,49 @@ export class Founding {
   }
 
   verify(unchecked: Certificate): Certified {
-    const bytes = encode(Certificate, unchecked);
-    const certificate = decode(Certificate, bytes);
+    if (this.#hasTwoChains) throw new TwoChains();
+    const certificate = decode(Certificate, encode(Certificate, unchecked));
     const { header } = certificate;
+    const { tick } = header;
     check(header.world === this.id, "the certificate is another world's");
-    check(header.epoch === 0, "the certificate names an epoch whose committee is not known");
+    if (header.epoch >= this.#committees.length) throw new UnknownEpoch("the certificate's committee is not known");
+    const committee = this.#committees.findLast(({ change }) => (change?.first_tick ?? 0) <= tick)!;
+    check(header.epoch === committee.epoch, "the certificate is by another committee than its tick's");
 
-    const bitmap = fromHex(certificate.signers);
-    check(bitmap.length === Math.ceil(this.#keys.length / 8), "the list of signers has the wrong length");
+    let signers: number[] = [];
+    if (tick === 0) {
+      const isBlank = this.#signersOf(certificate).length === 0 && /^0+$/.test(certificate.signature);
+      check(isBlank && stateHash(header) === stateHash(this.firstHeader()), "tick 0 is not the founding record's");
+    } else signers = this.#checkSigners(certificate, committee);
+    this.#verified = Math.max(this.#verified, tick);
+    return { tick, stateHash: stateHash(header), signers, boundaryMs: this.boundaryMs(tick), certificate };
+  }
+
+  #signersOf(certificate: Certificate): number[] {
+    const [bitmap, count] = [fromHex(certificate.signers), this.record.witnesses.length];
+    check(bitmap.length === Math.ceil(count / 8), "the list of signers has the wrong length");
     const signers = [...Array(8 * bitmap.length).keys()].filter((id) => (bitmap[id >> 3]! >> (id & 7)) & 1);
     check(
-      signers.every((id) => id < this.#keys.length),
+      signers.every((id) => id < count),
       "a signer is no witness",
     );
+    return signers;
+  }
 
-    if (header.tick === 0) {
-      const isBlank = signers.length === 0 && /^0+$/.test(certificate.signature);
-      check(isBlank && stateHash(header) === stateHash(this.firstHeader()), "tick 0 is not the founding record's");
-    } else if (!this.#remembered.has(toHex(bytes))) {
-      check(signers.length >= this.record.quorum, "the certificate has too few signers");
-      const key = signers.map((id) => this.#keys[id]!).reduce((sum, next) => sum.add(next));
-      check(signs(key, certificate.signature, attestation(header), SIGNATURE_TAG), "the certificate is forged");
-      if (this.#remembered.size >= REMEMBERED_MAX) this.#remembered.clear();
-      this.#remembered.add(toHex(bytes));
-    }
-    const { tick } = header;
-    return { tick, stateHash: stateHash(header), signers, boundaryMs: this.boundaryMs(tick), certificate };
+  /** `committee` is the one that the header names. Returns the signers. */
+  #checkSigners(certificate: Certificate, committee: Keyed): number[] {
+    const [signers, bytes] = [this.#signersOf(certificate), toHex(encode(Certificate, certificate))];
+    if (this.#remembered.has(bytes)) return signers;
+    check(certificate.header.world === this.id, "the certificate is another world's");
+    check(signers.length >= this.record.quorum, "the certificate has too few signers");
+    const key = signers.map((id) => committee.keys[id]!).reduce((sum, next) => sum.add(next));
+    check(
+      signs(key, certificate.signature, attestation(certificate.header), SIGNATURE_TAG),
+      "the certificate is forged",
+    );
+    if (this.#remembered.size >= REMEMBERED_MAX) this.#remembered.clear();
+    this.#remembered.add(bytes);
+    return signers;
   }
 
   firstHeader(): Header {

@@ -4,6 +4,9 @@ import * as b from "../borsh.ts";
 
 const Hash = b.hex(32);
 
+export const Card = b.struct({ name: b.string, ed25519: b.hex(32), bls: b.hex(96), possession: b.hex(48) });
+export type Card = b.Of<typeof Card>;
+
 export const FoundingRecord = b.struct({
   name: b.string,
   founded_at_ms: b.u64,
@@ -12,7 +15,7 @@ export const FoundingRecord = b.struct({
   quorum: b.u16,
   tick_work: b.u32,
   notice_ticks: b.u32,
-  witnesses: b.list(b.struct({ name: b.string, ed25519: b.hex(32), bls: b.hex(96), possession: b.hex(48) })),
+  witnesses: b.list(Card),
   leaders: b.list(b.u16),
   world: b.struct({
     seed: b.mapped(b.bigU64, String, BigInt),
@@ -60,6 +63,20 @@ export type ReceiptsProof = b.Of<typeof ReceiptsProof>;
 
 export const EntityProof = b.struct({ record: b.bytes, pages: b.fixed(32), proof: Proof });
 export type EntityProof = b.Of<typeof EntityProof>;
+
+export const SeatChange = b.struct({
+  epoch: b.u64,
+  first_tick: b.u64,
+  seat: b.u16,
+  card: Card,
+  tick_work: b.u32,
+  address: b.string,
+  url: b.string,
+});
+export type SeatChange = b.Of<typeof SeatChange>;
+
+export const Handover = b.struct({ certificate: Certificate, entity: EntityProof });
+export type Handover = b.Of<typeof Handover>;
 
 export const PageProof = b.struct({ entity: EntityProof, hashes: b.list(b.fixed(32)), page: b.bytes });
 export type PageProof = b.Of<typeof PageProof>;
@@ -109,6 +126,7 @@ export const Request = b.union({
   submit: { action: Action },
   recall: { from: b.u64, through: b.u64 },
   ping: { number: b.bigU64 },
+  knows: { committee: Hash },
 });
 export type Request = b.Of<typeof Request>;
 
@@ -159,6 +177,7 @@ export const Reply = b.union({
   goodbye: { reason: Goodbye },
   recalled: { certificate: Certificate, receipts: ReceiptsProof },
   pong: { number: b.bigU64 },
+  handover: { handover: Handover },
 });
 export type Reply = b.Of<typeof Reply>;
 export type Update = Extract<Reply, { type: "update" }>;

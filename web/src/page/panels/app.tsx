@@ -48,9 +48,7 @@ export function App({ game }: Props) {
         {game.me && <Chat game={game} />}
         {game.me && <Deeds game={game} />}
         {game.me && <Dock game={game} />}
-        {(game.phase === "welcome" || game.phase === "joining") && game.health !== "outdated" && (
-          <Welcome game={game} />
-        )}
+        {(game.phase === "welcome" || game.phase === "joining") && !game.hasEnded && <Welcome game={game} />}
         {panel && (
           <section class="card panel" aria-label={panel.label} key={game.panel}>
             <header>

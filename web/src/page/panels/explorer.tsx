@@ -117,7 +117,8 @@ function Result({ game, query }: Props & { query: Query }) {
   const file = `tick-${certified.tick}.json`;
   const facts = {
     "State hash": certified.stateHash,
-    "Signed by": certified.signers.map((id) => game.record.witnesses[id]!.name).join(", ") || "the founding record",
+    "Signed by":
+      certified.signers.map((id) => game.cardsAt(certified.tick)[id]!.name).join(", ") || "the founding record",
     ...(proved
       ? {}
       : {

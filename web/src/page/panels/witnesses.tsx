@@ -14,10 +14,11 @@ const HEALTH: Record<Health, string> = {
   halted: "No quorum",
   unreachable: "Offline",
   outdated: "Outdated",
+  two_chains: "Two chains",
 };
 
 export function Seals({ game, certified }: Props & { certified: Certified | null }) {
-  const { witnesses } = game.record;
+  const witnesses = game.cardsAt(certified?.tick);
   const rows = witnesses.length > 32 ? 4 : witnesses.length > 10 ? 2 : 1;
   return (
     <span class="seals" style={{ "--rows": rows }}>
@@ -100,6 +101,13 @@ export function Alerts({ game }: Props) {
           </button>
         </p>
       )}
+      {game.health === "two_chains" && (
+        <p class="alert">
+          <b>Witnesses disagree on who the witnesses are.</b> Two different chains of hand-overs are certified, so the
+          world has forked, or the keys of former witnesses have leaked. This page cannot tell which chain is true, and
+          has stopped. Ask the world's operators.
+        </p>
+      )}
       {game.health === "catching_up" && (
         <p class="alert mild">
           <b>Catching up.</b> These ticks are certified, but old. If this lasts, check this device's clock.
@@ -116,7 +124,7 @@ export function Alerts({ game }: Props) {
           <b>This key was revoked.</b> You can watch, but not act. Import another under Keys.
         </p>
       )}
-      {game.trouble && game.health !== "outdated" && (
+      {game.trouble && !game.hasEnded && (
         <p class="alert mild">
           {game.trouble}
           {dismiss(() => (game.trouble = null))}
@@ -127,7 +135,8 @@ export function Alerts({ game }: Props) {
 }
 
 export function Witnesses({ game }: Props) {
-  const { quorum, witnesses, name } = game.record;
+  const { quorum, name } = game.record;
+  const witnesses = game.cardsAt();
   const { dev, pinned } = game.source;
   const [isBusy, setBusy] = useState(false);
   const control = (...args: Parameters<typeof controlDev>) =>

@@ -1,0 +1,60 @@
+//! Gets the chain of hand-overs from witnesses or from a file. Neither is trusted.
+
+use std::{path::Path, time::Duration};
+
+use anyhow::Context;
+use futures::{StreamExt, stream::FuturesUnordered};
+use hollowmere_gateway::json;
+use hollowmere_protocol::{Epoch, Founding, Handover, HandoverError, decode, encode};
+use tokio::time::timeout;
+
+use crate::{files, remote::Remotes};
+
+const PATIENCE: Duration = Duration::from_secs(3);
+
+/// Asks all of them at once for their whole chains. The longest counts, and the only error is that
+/// two differ.
+pub async fn fetch(remotes: &Remotes, founding: &Founding) -> Result<(), HandoverError> {
+    let asks = (0..remotes.urls().len()).map(|remote| fetch_from(remotes, remote, founding));
+    let mut asks: FuturesUnordered<_> = asks.collect();
+    while let Some(learned) = asks.next().await {
+        learned?;
+    }
+    Ok(())
+}
+
+pub async fn fetch_from(
+    remotes: &Remotes,
+    remote: usize,
+    founding: &Founding,
+) -> Result<(), HandoverError> {
+    let answer = timeout(PATIENCE, remotes.post(remote, "handovers", encode(&Epoch(0)).into()));
+    let chain = answer.await.ok().flatten().and_then(|answer| decode(&answer).ok());
+    match learn(founding, chain.unwrap_or_default()) {
+        Err(error @ HandoverError::TwoChains(_)) => Err(error),
+        _ => Ok(()),
+    }
+}
+
+fn learn(founding: &Founding, chain: Vec<Handover>) -> Result<(), HandoverError> {
+    chain.into_iter().try_for_each(|handover| founding.learn(handover).map(drop))
+}
+
+/// Takes what `GET /v1/handovers` gives.
+pub fn learn_json(founding: &Founding, chain: &[json::Handover]) -> anyhow::Result<()> {
+    let chain: Result<_, _> = chain.iter().map(|shown| decode(&shown.proof)).collect();
+    Ok(learn(founding, chain.map_err(|_| HandoverError::Invalid)?)?)
+}
+
+pub fn read(path: &Path, founding: &Founding) -> anyhow::Result<()> {
+    let chain: Vec<_> = files::read_json(path, "a chain of hand-overs")?;
+    learn_json(founding, &chain).with_context(|| path.display().to_string())
+}
+
+/// Whoever reads the file meanwhile sees the old chain or the new.
+pub fn write(path: &Path, founding: &Founding) -> anyhow::Result<()> {
+    let draft = path.with_extension(format!("{}.new", std::process::id()));
+    files::write_json(&draft, &json::Handover::chain(&founding.committees))?;
+    std::fs::File::open(&draft)?.sync_all()?;
+    std::fs::rename(draft, path).with_context(|| format!("cannot write {}", path.display()))
+}

@@ -1,0 +1,90 @@
+//! `hollowmere nominate`: votes to give a seat to a new card. See [`hollowmere_state::succession`].
+
+use std::{path::PathBuf, sync::Arc};
+
+use anyhow::{Context, ensure};
+use hollowmere_protocol::{Card, Founding, SeatChange, Tick, WitnessId};
+use hollowmere_state::succession::{self, Ballot, Nomination};
+
+use super::voter::Voter;
+use crate::{ceremony, files, node::config, remote::Remotes};
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    choice: Option<Choice>,
+    /// Take your nomination back. That calls a hand-over off until the newcomer has accepted.
+    #[arg(long, conflicts_with = "Choice", required_unless_present = "seat")]
+    withdraw: bool,
+    #[command(flatten)]
+    config: config::Args,
+}
+
+/// Only nominations that agree in all of these add up.
+#[derive(clap::Args)]
+struct Choice {
+    /// The name of the witness who holds the seat now.
+    #[arg(long, value_name = "NAME", required = false, requires_all = ["card", "address"])]
+    seat: String,
+    /// The newcomer's card, which its `hollowmere init` made.
+    #[arg(long, value_name = "FILE", required = false, requires = "seat")]
+    card: PathBuf,
+    /// Where witnesses reach the newcomer.
+    #[arg(long, value_name = "HOST:PORT", required = false, requires = "seat")]
+    address: String,
+    /// Where players reach the newcomer.
+    #[arg(long, requires = "seat")]
+    url: Option<String>,
+}
+
+pub async fn run(Args { choice, config, .. }: Args) -> anyhow::Result<()> {
+    let config = config.load()?;
+    let founding = Arc::new(files::read_founding(&config.founding)?);
+    let voter = Voter::connect(&config, &founding, succession::nominator_id).await?;
+    let last = Ballot::from_record(Some(&voter.record)).map(|ballot| ballot.sequence);
+    let Some(choice) = choice else {
+        let tick = voter.cast(last, Nomination::NONE.verb()).await?;
+        println!("Counted in tick {tick}: you nominate nobody.");
+        return Ok(());
+    };
+    let card: Card = files::read_json(&choice.card, "a card")?;
+    let nomination = choice.nomination(&card, &founding)?;
+    let tick = voter.cast(last, nomination.verb()).await?;
+    println!(
+        "Counted in tick {tick}: the seat of {} goes to {}, whose card has the hash {:.16}. It takes \
+         {} such votes, and then the newcomer accepts; `hollowmere status` shows them.",
+        choice.seat,
+        card.name,
+        nomination.card,
+        founding.quorum()
+    );
+    Ok(())
+}
+
+impl Choice {
+    /// Refuses what the world would never accept.
+    fn nomination(&self, card: &Card, founding: &Founding) -> anyhow::Result<Nomination> {
+        ceremony::check_name(&card.name)?;
+        self.address.parse::<hollowmere_network::Address>()?;
+        let url = Remotes::new(&self.url)?.urls().concat();
+        let committee = founding.committees.newest();
+        let seat = committee.cards().iter().position(|holder| holder.name == self.seat);
+        let seat = seat.with_context(|| format!("no seat is held by {:?}", self.seat))?;
+        let change = SeatChange {
+            epoch: committee.epoch().next(),
+            first_tick: Tick::MAX,
+            seat: seat as WitnessId,
+            card: card.clone(),
+            tick_work: founding.tick_work,
+            address: self.address.clone(),
+            url,
+        };
+        founding.committees.check_change(Tick::MAX, &change)?;
+        let SeatChange { epoch, seat, address, url, .. } = change;
+        ensure!(
+            address.len() + url.len() <= 200,
+            "the address and the URL may have 200 bytes together"
+        );
+        Ok(Nomination { epoch, seat, card: card.hash(), address, url })
+    }
+}
