@@ -1,7 +1,7 @@
 # Planted bugs
 
 Ten thousand passing seeds mean little unless a seed can fail. `cargo xtask planted [BUG…]` plants eighteen bugs, one at a time, and
-runs the simulator's seeds from 1 upwards until one fails. **All are caught**, by seed 169 at the latest. For a while [two were not](#a-second-hunt).
+runs the simulator's seeds from 1 upwards until one fails. **All are caught**, and CI [checks that on every run](test-suite.md#planted-bugs-in-ci). For a while [two were not](#a-second-hunt).
 
 ## How
 

@@ -38,6 +38,9 @@ const SIMULATED: &[&str] = &[
     "state/lib",
 ];
 
+/// Only ends a test that hangs, so that the run ends and names it.
+const HUNG_AFTER: &str = "20m";
+
 /// With fewer cores, a browser needs the machine to itself.
 const CORES_FOR_BROWSERS: usize = 8;
 
@@ -62,7 +65,9 @@ pub fn run(part: Part) -> Result {
         jobs.splice(..0, last.drain(..));
     }
     let count = jobs.len() + last.len();
+    let started = Instant::now();
     let failed = [run_jobs(jobs, cores), run_jobs(last, 1)].concat();
+    eprintln!("({} s)", started.elapsed().as_secs());
     println!("\ntests: {} passed, {} failed", count - failed.len(), failed.len());
     if failed.is_empty() { Ok(()) } else { Err(format!("failed:\n  {}", failed.join("\n  "))) }
 }
@@ -139,7 +144,8 @@ fn rust_tests(part: Part) -> std::result::Result<Vec<Job>, String> {
                 continue;
             }
             let is_simulated = SIMULATED.contains(&binary.as_str());
-            let mut command = Command::new("nice");
+            let mut command = Command::new("timeout");
+            command.args(["--foreground", "--verbose", HUNG_AFTER, "nice"]);
             command.args(["-n", if is_simulated { "19" } else { "0" }]).arg(&program);
             command.args(["--exact", &test]).current_dir(&package);
             command.env("CARGO_MANIFEST_DIR", &package);
