@@ -17,6 +17,7 @@ named beside it, and [bench/](../bench/README.md) has the present ones. Where a 
 | [execution](execution.md) | How do 18,000 actions run in 100 ms? |
 | [compare-before-signing](compare-before-signing.md) | How does the world survive a split vote? |
 | [witness-core](witness-core.md) | How is the running witness built, so that it can be tested directly, and what does a failed assertion do? |
+| [delivery](delivery.md) | What is left to do for a player when the certificate comes? |
 | [showing](showing.md) | What must be on the disk before a player sees a tick? |
 | [receipts](receipts.md) | How is it proved that an action never applied? |
 | [crowds](crowds.md) | How does a tick reach 15,000 players, or 7,000 in one place? |

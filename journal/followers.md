@@ -1,5 +1,10 @@
 # Followers
 
+**Decision.** A follower fetches certified history as a witness that is behind does. Beside that it asks one source for the next tick's proposed inputs, executes them at once, and shows the result
+when a certificate names it. It hands its players' actions to all its sources in turn.
+**Reason.** Executing after the certificate put the whole execution into every wait. As a shortcut beside history, the guess needs no trust, no timeout and no penalty.
+One follower of 4 cores now serves 18,000 players at the peak, and [adds 20 ms](#at-the-peak) to their wait.
+
 Players, history and curiosity must be able to grow without adding votes, and without strangers on the witnesses' own links.
 A follower is the witness's program with no key. What differs is only how it reaches peers, and where its players' actions go.
 
@@ -18,7 +23,7 @@ On real processes over loopback (a dev world with 40 bots, 100 ticks, one run on
 | its follower | 111 ms | 231 ms | 279 ms |
 | that follower's follower | 180 ms | 319 ms | 371 ms |
 
-Of the 70 ms for each step, 60 are deliberate: a witness writes history only after its own players have had the processor. Followers were not measured at peak load.
+Of the 70 ms for each step, 60 are deliberate: a witness writes history only after its own players have had the processor. That was before the shortcut below.
 
 ## What a stranger may take
 
@@ -29,17 +34,46 @@ Many addresses together can still crowd followers out; they cannot crowd out vot
 
 ## Actions
 
-A follower's door checks an action as a witness's does, and passes what it admits on in batches, every 25 ms. The witness checks it all again.
+A follower's door checks an action as a witness's does, and passes what it admits on in batches, then every 25 ms and now every 5. The witness checks it all again.
 
 - **A player's stream** to a witness is limited to 200 frames a second, so a follower would need dozens, or an exemption and therefore trust.
 - **Staying with one witness** is cheapest, but one that swallows actions would get all of them, resent copies included.
 - **Another witness for each batch** means, with 64 of them, that a connection has always gone idle, so each batch pays a handshake.
-- **Chosen:** another witness each second, with an empty batch sent ahead to open the connection and to skip the dead. A player's copy, three ticks later,
+- **Chosen at first, and [since replaced](#at-the-peak):** another witness each second, with an empty batch sent ahead to open the connection and to skip the dead. A player's copy, three ticks later,
   goes to somebody else.
 
 These were reasoned, not measured against each other. A witness's refusal is not passed back to the player: the follower's own door has given the same advice,
 and only the stream settles a fate. `tests/disks` starts a follower from the founding record alone, lets 24 players act only through it while two witnesses and the follower itself
 are killed in turn, and then replays its disk from tick 0 against every hash and receipt that they were shown.
+
+## At the peak
+
+[`box-follower`](../bench/workloads/box-follower.toml) runs the shipped program on 4 cores of its own, with 18,000 of the 40,000 bots and 13,400 of the 30,000 actions a second. The others play on 4 witnesses, 5,500 on each.
+The follower has no distance, and `connections` is 19,000, since a player who reconnects has two for a moment. One run each, on 32 AMD cores without IFMA. [delivery](delivery.md) has the gateway's part, and two more runs.
+
+| ms | Executed, p50 after the boundary | Saved | Its players' wait, p50 / p99 | The others' |
+| --- | --- | --- | --- | --- |
+| History alone (69f29ac) | 610 | 627 | not kept; players skipped ticks | not kept |
+| With the shortcut, before surroundings were shared | 287 | 471 | 2,478 / never | 1,067 / 2,556 |
+| **3226ee9** | **251** | **458** | **997 / 1,286** | **978 / 1,266** |
+
+The first two ran on a host that often stalled. In the last, the follower used 3.0 cores and 2.0 GB, nothing was refused, and no player reconnected.
+
+**The shortcut.** A witness has executed a proposal about 250 ms before the certificate, and gives its inputs to whoever asks. The follower checks only that lanes could have brought them: their form, and the cap.
+It executes them, writes the record ahead and prepares its players' updates. The certificate comes by a second held request, and only its sync is left. If history brings the tick first, or other inputs were certified, the next source is asked.
+
+| Not built | Why not |
+| --- | --- |
+| Only final inputs | They come 110 ms before the certificate, which is too little to fetch, execute and prepare. |
+| The shortcut in place of history, with history as a fallback | It would halve the bytes. But it needs a timeout, and a source that stalls would cost that timeout. As it is, a follower takes 8 MB a second at the peak instead of 4. |
+| Inputs signed by the source | A cheat signs anything, and a follower that is a source has no key. |
+
+A tick of over 26,000 actions does not fit in one answer, and goes by history alone. So above about 1.4 times the peak a follower is as late as before.
+
+**Actions.** One witness a second cannot work among 64: a full follower brings 8,000 actions a tick, several times a lane's even share, and shares follow demand only ticks later. This was found by reading, and was not run with 64.
+Each batch now goes to the next source that is up. An empty batch to every source every 2 s keeps the connections open, which answers the objection above.
+
+**A waste that was found on the way.** To learn how far the world is, a follower downloaded the newest record from three sources every second, 2 MB each, even when it had that tick. It now asks for proof only of a tick that it lacks.
 
 ## A follower that believed a stale source
 

@@ -16,7 +16,7 @@ and never refuses a neighbour for what somebody else did.
 | --- | --- | --- |
 | Connections | 18,000, and 128 that are closing | A newcomer displaces the newest of the network that holds the most, unless that is itself. |
 | Memory | 256 MB, and about 24 kB a connection | Whatever waits for a reader is counted, with 96 KiB for the kernel once the socket is full. A shared scene counts once. |
-| Bytes | 100 MB a second; 50 for an address | Paid before they are written, and whole scenes before they are made. |
+| Bytes | 100 MB a second, [since raised to 300](delivery.md#the-budget-of-bytes); 50 for an address | Paid before they are written, and whole scenes before they are made. |
 | Messages | 60,000 a second; 10,000 for an address | A message may take 9 KiB from the wire, fragments' headers included, and counts once for each 256 bytes. Being cut off costs 100. |
 | Checks | 30,000 a second | [fair-door](fair-door.md) |
 

@@ -35,6 +35,12 @@ Not built:
 - **Witnesses that state their place or load, or name their neighbours.** That would save probes, but every such word is a way to draw players.
 - **Timing the hello** needs no new message. But a witness can send its status before the hello has come, and one sample at a login measures the queue of logins as much as the distance.
 
+## On real processes
+
+`box-atlas`, on 32 AMD cores without IFMA. At 3226ee9 the wait's p99 was 1,208 and 1,198 ms in two runs, and 1,395 and 1,392 ms without Europe, with no late tick.
+An earlier run, between ef22b43 and that commit, had **1,626** and 1,544 ms. Its slowest tick with Europe took 893 ms, where the later runs' took 407 and 383, and one such tick is over 1% of the phase's actions.
+That host kept the machine waiting for a core for 105 s in all, against 29 s and 1 s. We did not trace the tick, so the host is only the likely cause.
+
 ## What a cheat can do
 
 A ping carries 64 random bits, so no answer can be early. But a relay beside the players can answer it, and signing the answer would not help, since a cheat can put its key in the relay. So the design assumes that all 21 cheats are near everybody.
