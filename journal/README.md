@@ -55,6 +55,7 @@ named beside it, and [bench/](../bench/README.md) has the present ones. Where a 
 | [overload](overload.md) | What happens when players ask for more than it can do? |
 | [work](work.md) | How much may one tick hold, and who gets to fill it? |
 | [memory](memory.md) | What do full ticks leave in memory, and what bounds it? |
+| [capacity](capacity.md) | What kept four cores from three times the peak? |
 | [half-a-core](half-a-core.md) | How do 64 witnesses fit on one machine? |
 | [full-size](full-size.md) | What holds on 64 machines, and what gives way first? |
 | **How we know** | |
