@@ -79,7 +79,8 @@ We built two designs against it. One is the hashing above. The other let a lane 
 With it, three equivocating leaders in a row made a simulated tick take 2,027 ms, where it had taken 1,684 ms. We did not find out why, and took it out again.
 
 **The aim of 0.7 times the processor time of 7101467 is missed.** We ran `box-peak` with 8 witnesses on each of 8 machines of 8 cores, once for each version, in turn ([reports](../bench/results/box-peak-spread), which count each witness as a machine).
-A witness used 0.275 cores at 7101467 and 0.281 cores at f90a53f, on average over the measured phase. The waits' p99 were 1,307 and 1,324 ms. A try on one busy machine collapsed at 7101467 and was given up.
+A witness used 0.275 cores at 7101467 and 0.281 cores at f90a53f, on average over the measured phase. The waits' p99 were 1,307 and 1,324 ms.
+With the skipped seal (296c3fb, a draft of c62a9dd) it was 0.268 cores and 1,283 ms. A try on one busy machine collapsed at 7101467 and was given up.
 
 ## Wrong guesses
 
