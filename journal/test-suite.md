@@ -12,10 +12,10 @@ No test was dropped or shortened. Two were added: twenty seeds, and a simulated 
 | Run of `cargo xtask test`, on 32 cores shared with other work | Load average | Result |
 | --- | --- | --- |
 | with 95 s of building, on top of `0cad8d5` | 34 to 55 | 600 tests in 102 s, and 221 s in all |
-| the same build again | 40 at its start | one test hung |
+| the same build again | 40 at its start | one test hung, and `claims_that_differ_from_peer_to_peer…` in the lab died of a SIGSEGV |
 | at `f8dc08b` | 50 to 100 | one test hung; the simulated ones took about twice as long |
 
-The longest test is the browser's, at 102 to 134 s, so more cores would not help. We have not timed it on a quiet machine, nor run it on 2 cores since.
+The longest test is the browser's, at up to 134 s, so more cores would not help. We have not timed it on a quiet machine, nor run it on 2 cores since.
 
 - **Real witnesses must not starve.** At most half of the cores take tests on a real clock, and the simulated binaries run at niceness 19. A binary that
   nobody has listed counts as real, which is the safe mistake. On 2 cores two tests run at once, as under Cargo, and the page's tests run last and alone.
