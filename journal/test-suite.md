@@ -12,7 +12,7 @@ No test was dropped or shortened. Two were added: twenty seeds, and a simulated 
 | Run of `cargo xtask test`, on 32 cores shared with other work | Load average | Result |
 | --- | --- | --- |
 | with 95 s of building, on top of `0cad8d5` | 34 to 55 | 600 tests in 102 s, and 221 s in all |
-| the same build again | 40 at its start | one test hung, and `claims_that_differ_from_peer_to_peer…` in the lab died of a SIGSEGV |
+| the same build again | 40 at its start | one test hung, and `claims_that_differ_from_peer_to_peer…` in the lab died of a SIGSEGV in batched hashing, which `bb07a02` fixes |
 | at `f8dc08b` | 50 to 100 | one test hung; the simulated ones took about twice as long |
 
 The longest test is the browser's, at up to 134 s, so more cores would not help. We have not timed it on a quiet machine, nor run it on 2 cores since.
