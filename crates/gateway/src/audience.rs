@@ -178,8 +178,10 @@ pub(crate) async fn announce(gateway: Arc<Gateway>) {
         if newest.is_some_and(|tick| announced != Some(tick)) || Instant::now() >= deadline {
             announced = newest;
             deadline = Instant::now() + heartbeat;
-            // Whoever has not prepared by now makes its update when its turn to send comes.
+            // Whoever has not prepared by now makes its update when its turn to send comes. A heartbeat
+            // uses up what was prepared, so every round is followed by preparing anew.
             preparing = JoinSet::new();
+            prepared = None;
             gateway.counters.delivery_us.store(audience.delivery_us.swap(0, SeqCst), SeqCst);
             let executed = recent.newest().and_then(|newest| newest.executed.as_ref());
             audience.begin_round(executed.map(broadcast), &mut sending);
