@@ -80,3 +80,13 @@ Each batch now goes to the next source that is up. An empty batch to every sourc
 The audit restarted a follower on an old disk beside one witness that was as old. The witness rightly said that it was not ready, but answered
 requests for history, and the follower took its newest tick for the world's. A follower has no quorum of reports to go by. It now serves players only once
 it has reached a tick whose boundary is later than its own start. So one that starts during a halt serves history, but no players, until the world moves.
+
+## Seven networks could shut every follower out
+
+A gateway holds 64 requests of followers at once, and a network could have as many as were still free. That leaves room for a second network, but seven take 32, 16, 8, 4, 2, 1 and 1.
+A question about a tick that never comes is held for 2 s and is answered with nothing, so 32 small requests a second kept every follower from a witness, and 2,000 from all of them. At `654f982` a question for history's next tick did the same.
+The missing invariant is the one that connections have: **whoever stays within an equal share gets in**. Now the network that has the most loses its newest request
+(`networks_that_hold_all_requests_in_progress_have_to_make_room_for_another`). That is a price and no cure: a follower holds three requests at one source, so about 21 networks squeeze it, and 64 shut it out.
+
+Tried by reading, without success: to get a prepared update out without its certificate (only `Sealed::open` makes a frame of it, against the very header), to have a guess written to history or
+built on (the record's certificate undoes it before the next job), and to make a follower execute more than one guess for a tick.

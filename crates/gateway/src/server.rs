@@ -34,6 +34,7 @@ use std::{
 use tokio::{
     net::{TcpListener, TcpStream},
     runtime::Runtime,
+    sync::oneshot,
 };
 use tower::ServiceExt;
 
@@ -96,7 +97,7 @@ pub struct Gateway {
     pub(crate) follower_bytes: Shaper,
     old_ticks: Shaper,
     /// Followers' requests in progress. Each answer may take megabytes.
-    pub(crate) asks: Mutex<Fair<()>>,
+    pub(crate) asks: Mutex<Fair<oneshot::Sender<()>>>,
     pub counters: Counters,
     occupancy: Arc<Occupancy>,
     recent: watch::Receiver<Arc<Recent>>,

@@ -220,18 +220,37 @@ async fn a_stream_catches_up_though_its_address_is_over_its_rate() {
     }
 }
 
+/// The status of a follower's request.
+async fn ask(serving: &Serving, address: &str, topic: &str) -> String {
+    let mut socket = TcpStream::connect(serving.address).await.unwrap();
+    let head = format!("host: x\r\nx-forwarded-for: {address}\r\ncontent-length: 0");
+    let request = format!("POST /v1/peer/{topic} HTTP/1.1\r\n{head}\r\n\r\n");
+    socket.write_all(request.as_bytes()).await.unwrap();
+    let mut status = [0; 12];
+    socket.read_exact(&mut status).await.unwrap();
+    String::from_utf8_lossy(&status[9..]).into_owned()
+}
+
+#[tokio::test]
+async fn networks_that_hold_all_requests_in_progress_have_to_make_room_for_another() {
+    let (backstage, serving) = Backstage::serve(Stage::new(4, 4, 0), behind_a_proxy(), 1);
+    let shut = backstage.history_gate.write().await;
+    let addresses = Vec::from_iter((0..8).map(|network| format!("198.51.{network}.1")));
+    let all = addresses.iter().flat_map(|address| [address; 40]);
+    let mut greedy = FuturesUnordered::from_iter(all.map(|it| ask(&serving, it, "history")));
+    for _ in 64..8 * 40 {
+        assert_eq!(greedy.next().await.unwrap(), "429");
+    }
+    assert_eq!(ask(&serving, "192.0.2.1", "snapshot").await, "200");
+    assert_eq!(greedy.next().await.unwrap(), "429");
+    drop(shut);
+    assert_eq!(greedy.collect::<Vec<_>>().await, ["200"; 63]);
+}
+
 #[tokio::test]
 async fn a_greedy_follower_gets_its_share_of_the_requests_in_progress_and_leaves_the_rest() {
     let (backstage, serving) = Backstage::serve(Stage::new(4, 4, 0), behind_a_proxy(), 1);
-    let ask = async |address: &str, topic: &str| {
-        let mut socket = TcpStream::connect(serving.address).await.unwrap();
-        let head = format!("host: x\r\nx-forwarded-for: {address}\r\ncontent-length: 0");
-        let request = format!("POST /v1/peer/{topic} HTTP/1.1\r\n{head}\r\n\r\n");
-        socket.write_all(request.as_bytes()).await.unwrap();
-        let mut status = [0; 12];
-        socket.read_exact(&mut status).await.unwrap();
-        String::from_utf8_lossy(&status[9..]).into_owned()
-    };
+    let ask = |address, topic| ask(&serving, address, topic);
     let shut = backstage.history_gate.write().await;
     let mut greedy = FuturesUnordered::from_iter((0..100).map(|_| ask("198.51.100.1", "history")));
     for _ in 32..100 {

@@ -15,17 +15,23 @@ use std::{
     sync::{Arc, atomic::Ordering::Relaxed},
     time::Duration,
 };
-use tokio::time::timeout;
+use tokio::{sync::oneshot, time::timeout};
 
 pub const FORWARDED_ACTIONS_MAX: usize = 256;
-/// Requests in progress. A network may have as many as are still free, so 32 if it is alone.
+/// Requests in progress, of which one network may have half. Beyond this, the network that has the
+/// most loses its newest, so whoever stays within an equal share always gets in.
 const ASKS_MAX: u64 = 64;
 
 /// How long a question about the next tick waits for that tick. History holds its own as long.
 const HOLD_MAX: Duration = Duration::from_secs(2);
 
-/// One request for history or a snapshot, until it is dropped.
-struct Ask<'a>(&'a Gateway, [u64; 3]);
+/// One request in progress, until it is dropped.
+struct Ask<'a> {
+    gateway: &'a Gateway,
+    path: [u64; 3],
+    /// Is closed when the request loses its place.
+    place: oneshot::Receiver<()>,
+}
 
 pub(super) async fn answer(
     State(gateway): State<Arc<Gateway>>,
@@ -46,14 +52,26 @@ pub(super) async fn answer(
         }
         _ => return Err(Problem::not_found("there is no such topic")),
     };
-    let _ask = Ask::new(&gateway, &visitor)?;
-    let answer = gateway.source.answer(topic, request);
-    let answer = match topic {
-        Topic::History | Topic::Snapshot => answer.await,
-        Topic::Inputs | Topic::Certificate => timeout(HOLD_MAX, answer).await.unwrap_or_default(),
+    let answer = async {
+        let answer = gateway.source.answer(topic, request);
+        let answer = match topic {
+            Topic::Inputs | Topic::Certificate => {
+                timeout(HOLD_MAX, answer).await.unwrap_or_default()
+            }
+            _ => answer.await,
+        };
+        pay_for(answer, &visitor, &gateway.follower_bytes).await
     };
-    let answer = pay_for(answer, &visitor, &gateway.follower_bytes).await;
-    Ok((Extension(Paid), answer).into_response())
+    let mut ask = Ask::new(&gateway, &visitor);
+    tokio::select! {
+        biased;
+        _ = &mut ask.place => {
+            gateway.counters.turned_away.fetch_add(1, Relaxed);
+            let message = "this network has its share of the requests in progress";
+            Err(Problem::new(StatusCode::TOO_MANY_REQUESTS, "too_many_requests", message))
+        }
+        answer = answer => Ok((Extension(Paid), answer).into_response()),
+    }
 }
 
 /// A follower is trusted no more than a player: each action goes through the door.
@@ -71,20 +89,21 @@ async fn admit_all(
 }
 
 impl<'a> Ask<'a> {
-    fn new(gateway: &'a Gateway, visitor: &Visitor) -> Result<Self, Problem> {
+    fn new(gateway: &'a Gateway, visitor: &Visitor) -> Self {
         let (mut asks, path) = (gateway.asks.lock(), visitor.sender.path());
-        if asks.weight(&path[..1]) >= ASKS_MAX - asks.weight(&[]) {
-            gateway.counters.turned_away.fetch_add(1, Relaxed);
-            let message = "this network has its share of the requests in progress";
-            return Err(Problem::new(StatusCode::TOO_MANY_REQUESTS, "too_many_requests", message));
+        let (holder, place) = oneshot::channel();
+        if asks.weight(&path[..1]) < ASKS_MAX / 2 {
+            asks.push(&path, 1, holder);
         }
-        asks.push(&path, 1, ());
-        Ok(Self(gateway, path))
+        if asks.weight(&[]) > ASKS_MAX {
+            asks.pop_heaviest();
+        }
+        Self { gateway, path, place }
     }
 }
 
 impl Drop for Ask<'_> {
     fn drop(&mut self) {
-        self.0.asks.lock().remove(&self.1);
+        self.gateway.asks.lock().remove(&self.path);
     }
 }
