@@ -59,6 +59,22 @@ Our first fix passed the owner over (`35b0d14`), since 24 seeds then had no late
 
 The four rows before the last were trial builds. Asking two makes a miss rarer, but is no bound: with a third of the peers cheating, one first try in nine still fails. Sweeps do as well here and reach every holder, so they were kept.
 
+## What an attacker found
+
+**False evidence was free.** A peer that sends two hashes for a tick has both signatures checked, once for each tick, and was blamed only if both were good. But 256 ticks ahead are open at any time.
+One cheat's 256 reports took 421 ms of processor time on the task that every tick goes through. So 21 cheats could keep that task busy for about 9 s at every witness at once, and save up for the next time in 150 s.
+`654f982` had the same hole. The missing invariant is that **no check of a peer's signature fails for free**. Such a pair now counts as `FalseCertificate`, so a cheat gets one in 3 s
+(`after_false_evidence_no_more_of_that_peers_is_checked_for_a_while`). A cheat can hide a true pair behind a false one, as it always could.
+
+These were tried by reading, and failed.
+
+| Attack | Why it fails |
+| --- | --- |
+| Get an honest peer blamed for a vote or a batch | Only the link's sender is blamed, and an honest one passes on only what it has checked. |
+| Spend the four tolerated false votes again and again | They come back at one in 600 ms. |
+| Crowd out an honest vote to nullify | Each peer has its own budget. |
+| Send a false share again after each failed sum | It works, but off that task, and one sum runs for a tick at a time. An honest share waits for at most one such sum. |
+
 ## The host
 
 Time, tasks, `watch`, `Budget`, numbered files and the write-ahead log now live in [`host`](../crates/host/src/lib.rs). Asserting that each entry lies where its checksum says showed a hole: the log would append to a "new" segment

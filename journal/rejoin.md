@@ -51,6 +51,11 @@ Seven simulated witnesses, 200 ms apart, 20 seeds each. The builds are 654f982 a
 the last. That did no harm to a key that was faulty already, but the new assertion that the log holds one hash for a tick would have let a peer stop the process. It was found by asking of each assertion
 what a peer can feed it. Now only the first is taken over (`the_first_hash_that_a_peer_shows_for_a_tick_is_logged_and_rules_out_any_other`).
 
+**"A genuine attestation is worth its check."** A witness that has just started has no state yet, so every tick is open to it. A cheat could answer its roll call with 256 attestations that the key had really signed, long ago,
+and another cheat with 256 others. One such answer took 211 ms of processor time on the task that every tick goes through, so 21 cheats could add about 4.4 s to every start, and all of it went into the log. `654f982` had the same check.
+The missing invariant is that **a check is spent only on a tick that this witness might yet sign**. The lists now wait until the roll call is over, which is before the first signature and after catching up
+(`old_attestations_that_a_peer_shows_to_a_witness_that_is_behind_are_never_checked`).
+
 **"No vote left before its sync."** Seed 2811272 halted for good, at 654f982 too. A witness was killed while it wrote a vote to nullify. Its next start read that entry, and the engine sent the vote. Then a power cut took the
 entry back, the journal took the gap for a torn end, and a peer showed the vote: a lost log, beside two dead witnesses. Unshown, it would have been a forgotten vote. The missing invariant is that **the journal never drops a complete copy of itself**: each start writes one, and
 it was on the disk, behind the gap. It is now kept. The real runtime syncs the file system when it starts, so we do not believe that a real witness could have met this. The simulator's disk is harsher.

@@ -27,7 +27,8 @@ pub enum Offence {
     /// More voters than may cheat had to ask the leader for a batch of its lane. A slow link can
     /// cause that, so the penalty is only a precaution: its lane is on probation at that leader.
     WithheldBatch,
-    /// A false certificate of a tick. Penalty: the certificates in its reports go unread.
+    /// A false certificate of a tick, or two hashes for a tick of which it has not signed both.
+    /// Penalty: no certificate and no such pair in its reports is checked.
     FalseCertificate,
     /// An attestation with a false signature. Penalty: its attestations are checked one by one.
     FalseAttestation,

@@ -37,7 +37,7 @@ struct Round {
     previews: BTreeMap<WitnessId, (Option<Hash>, Hash)>,
     /// The first from each witness, unchecked. Its own is here only once it is on the disk.
     shares: BTreeMap<WitnessId, Attestation>,
-    /// Witnesses whose share was bad, or who sent a second one. Each gets one check per tick.
+    /// Witnesses who sent a second hash. Each gets one check per tick.
     doubted: BTreeSet<WitnessId>,
     assembling: bool,
 }

@@ -42,26 +42,37 @@ impl PeerReports {
         last.attested = report.attestations.last().map_or(last.attested, |it| it.tick);
     }
 
-    /// Checks a peer's certificate, unless that peer has just sent a false one.
     pub fn verify(&self, from: WitnessId, new: Certificate, now: Instant) -> Option<Certified> {
-        if self.table.is_penalized(from, Offence::FalseCertificate, now) {
-            return None;
-        }
-        let certified = new.verify(&self.founding).ok();
-        if certified.is_none() {
-            self.table.blame(from, Offence::FalseCertificate, now);
-        }
-        certified
+        self.check(from, now, || new.verify(&self.founding).ok())
     }
 
     /// One piece of evidence against a witness is enough.
     pub fn is_new_evidence(&self, conflict: &Conflict, now: Instant) -> bool {
-        let is_new = !self.table.is_penalized(conflict.witness, Offence::Equivocation, now)
-            && conflict.holds(&self.founding);
+        let from = conflict.witness;
+        let is_new = !self.table.is_penalized(from, Offence::Equivocation, now)
+            && self.check(from, now, || conflict.holds(&self.founding).then_some(())).is_some();
         if is_new {
-            self.table.blame(conflict.witness, Offence::Equivocation, now);
+            self.table.blame(from, Offence::Equivocation, now);
         }
         is_new
+    }
+
+    /// Checks signatures in a peer's report, unless that peer has just sent false ones. A check
+    /// holds up every tick for a millisecond or two, so none may fail for free.
+    fn check<T>(
+        &self,
+        from: WitnessId,
+        now: Instant,
+        check: impl FnOnce() -> Option<T>,
+    ) -> Option<T> {
+        if self.table.is_penalized(from, Offence::FalseCertificate, now) {
+            return None;
+        }
+        let checked = check();
+        if checked.is_none() {
+            self.table.blame(from, Offence::FalseCertificate, now);
+        }
+        checked
     }
 
     /// What the reports allow, since they say how far the world is. Serving needs reliable ones, for

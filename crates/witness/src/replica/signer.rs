@@ -60,6 +60,8 @@ pub struct Signer {
     founding: Arc<Founding>,
     attester: Attester,
     roll_call: RollCall,
+    /// The attestations in each peer's first answer, until the roll call is over.
+    shown_unchecked: Vec<Vec<Attestation>>,
     peers: PeerReports,
     outgoing: Outgoing,
     ordering: ordering::Status,
@@ -93,6 +95,7 @@ impl Signer {
         Self {
             attester,
             roll_call: RollCall::new(nonce, &founding),
+            shown_unchecked: Vec::new(),
             peers: PeerReports::new(founding.clone(), table),
             outgoing: Outgoing::default(),
             ordering: ordering::Status::default(),
@@ -214,17 +217,11 @@ impl Signer {
                     emit(effects, SignerEffect::AnswerRollCall { to: from, nonce, attestations });
                 }
             }
-            Message::RollCallAnswer { nonce, votes, attestations } => {
+            Message::RollCallAnswer { nonce, votes, mut attestations } => {
                 let read = self.roll_call.handle_answer(from, nonce);
                 if read == Read::VotesAndAttestations {
-                    // One from the future, by a key that once cheated, would keep every later
-                    // start from serving.
-                    let due = certified_tip.max(self.founding.tick_at_ms(now.wall.0));
-                    let mut shown = self.attester.handle_shown(&attestations);
-                    shown.retain(|attestation| attestation.tick <= due);
-                    if !shown.is_empty() {
-                        emit(effects, SignerEffect::Remember(shown));
-                    }
+                    attestations.truncate(WINDOW_TICKS as usize);
+                    self.shown_unchecked.push(attestations);
                 }
                 if read != Read::Nothing && self.ordering.standing != Standing::Voting {
                     emit(effects, SignerEffect::JudgeVotes(from, votes));
@@ -266,6 +263,7 @@ impl Signer {
     pub(super) fn poll_sign(&mut self, execution: &mut Execution, now: Now, effects: &mut Effects) {
         self.compare(execution, now);
         if self.roll_call.is_over(self.ordering.standing) {
+            self.take_over_shown(execution.executed_tick(), now, effects);
             let attestations = self.attester.poll_sign(&self.syncing);
             for attestation in &attestations {
                 let computed = execution.final_header(attestation.tick);
@@ -287,6 +285,20 @@ impl Signer {
         {
             self.idle_threads -= 1;
             emit(effects, SignerEffect::Assemble(assembly));
+        }
+    }
+
+    /// This waits until the witness has caught up, so that only the ticks still open are checked.
+    /// Any peer may hold genuine attestations of thousands of older ones, and each costs a pairing.
+    fn take_over_shown(&mut self, executed: Tick, now: Now, effects: &mut Effects) {
+        // One from the future, by a key that once cheated, would keep every later start from serving.
+        let due = executed.max(self.founding.tick_at_ms(now.wall.0));
+        for attestations in std::mem::take(&mut self.shown_unchecked) {
+            let mut shown = self.attester.handle_shown(&attestations);
+            shown.retain(|attestation| attestation.tick <= due);
+            if !shown.is_empty() {
+                emit(effects, SignerEffect::Remember(shown));
+            }
         }
     }
 

@@ -5,7 +5,7 @@ use crate::{
     attester::Attester,
     message::{Message, Preview, Report},
 };
-use hollowmere_network::PeerTable;
+use hollowmere_network::{Offence, PeerTable};
 use hollowmere_ordering::{self as ordering, ClosedCut, SeenVotes, Standing};
 use hollowmere_protocol::{Attestation, Certificate, Hash, Header, Inputs, WitnessId, encode};
 use hollowmere_state::{Execute, ExecuteError, Opened, Store, Threads};
@@ -306,11 +306,46 @@ fn the_first_hash_that_a_peer_shows_for_a_tick_is_logged_and_rules_out_any_other
     // A key that once cheated has signed both. Two in the log would fail its assertion.
     let both = vec![story.attestation(0, other), story.attestation(0, story.first)];
     story.answer_roll_call(1..4, NONCE, both.clone());
+    story.agree();
+    story.admit();
     let logged = take!(story, Effect::Signer(SignerEffect::Remember(it)) => it).concat();
     assert_eq!(logged, both[..1]);
-    story.admit();
-    story.agree();
     assert_eq!(story.signed(), []);
+}
+
+/// Each check is a pairing, on the task that every tick goes through.
+#[test]
+fn old_attestations_that_a_peer_shows_to_a_witness_that_is_behind_are_never_checked() {
+    let mut story = Story::joining();
+    story.wait(600);
+    story.answer_roll_call(1..4, NONCE, vec![story.attestation(0, story.first)]);
+    story.order(1, true);
+    story.execute();
+    story.show_certificate(story.first);
+    story.admit();
+    assert!(take!(story, Effect::Signer(SignerEffect::Remember(it)) => it).is_empty());
+}
+
+#[test]
+fn after_false_evidence_no_more_of_that_peers_is_checked_for_a_while() {
+    let mut story = Story::voting();
+    let saved = Certificate::of_founding(&story.founding());
+    let equivocate = |story: &mut Story, tick, is_genuine: bool| {
+        let header = Header { tick: Tick(tick), ..story.first };
+        let mut second = story.attestation(1, Header { entities: Hash([9; 32]), ..header });
+        let first = story.attestation(1, header);
+        if !is_genuine {
+            second.signature = first.signature;
+        }
+        for attestation in [first, second] {
+            story.report(1..2, |_| (saved.clone(), None, Some(attestation)));
+        }
+        take!(story, Effect::Record(it) => it.file_name())
+    };
+    assert!(equivocate(&mut story, 1, false).is_empty());
+    assert!(equivocate(&mut story, 2, true).is_empty(), "only a check could tell that it is true");
+    story.wait(Offence::FalseCertificate.duration().as_millis() as u64);
+    assert_eq!(equivocate(&mut story, 3, true), ["evidence-1-3.json"]);
 }
 
 #[test]
