@@ -342,7 +342,8 @@ impl Client {
         let spared = next.map_or(Tick(0), |next| next.saturating_add(SPARE_TICKS));
         let skip_from = if self.config.every_tick { Tick::MAX } else { spared };
         let Some(connected) = self.links.get(link) else { return };
-        (connected.next, connected.skip_from) = (next, skip_from);
+        connected.next = next;
+        connected.skip_from = skip_from;
         let (world, follow) = (self.founding.id(), self.config.follow);
         let hello = Hello { version: api::VERSION, world, follow, resume, skip_from };
         let committee = self.founding.committees.newest();

@@ -107,7 +107,8 @@ impl Gaps {
                 sought.next = tick + 1;
             }
             if sought.next >= sought.ticks.end && !sought.is_thorough {
-                (sought.next, sought.is_thorough) = (sought.ticks.start, true);
+                sought.next = sought.ticks.start;
+                sought.is_thorough = true;
             }
             sought.next < sought.ticks.end
         });

@@ -220,7 +220,7 @@ pub fn verify_certificate(
 
 /// Lets the clients of one process share the costly part of a tick, its BLS check.
 ///
-/// It goes by header: witnesses add up different signers, and any one valid sum will do.
+/// The cache goes by header: witnesses add up different signers, and any one valid sum will do.
 pub struct CertificateCache([RwLock<Option<Arc<Certified>>>; 128]);
 
 impl Default for CertificateCache {

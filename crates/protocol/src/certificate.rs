@@ -38,17 +38,6 @@ impl Attestation {
         let committee = founding.committees.at(self.tick);
         committee.verify_bls_of(witness, &founding.attestations, &message, &self.signature)
     }
-
-    /// Whether its signature is the sum of exactly these witnesses' attestations.
-    pub fn is_sum_of(&self, signers: &Signers, founding: &Founding) -> bool {
-        let message = encode(&(self.tick, self.state_hash));
-        founding.committees.at(self.tick).verify_bls_sum(
-            signers,
-            &founding.attestations,
-            &message,
-            &self.signature,
-        )
-    }
 }
 
 /// Proof that a witness signed two state hashes for one tick. `hollowmere verify` takes it as JSON.

@@ -10,7 +10,7 @@ use bytes::Bytes;
 /// Final: no later copy of the action can change it.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]
 pub enum Fate {
-    /// It has a receipt. The outcome may well be a failure in the game.
+    /// The action has a receipt. The outcome may well be a failure in the game.
     Applied { tick: Tick, outcome: Bytes },
     /// Rejected: another action used its key's sequence number.
     Displaced { tick: Tick, by: ActionId },

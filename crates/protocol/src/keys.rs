@@ -1,7 +1,7 @@
 //! The only module that names the signature libraries.
 //!
 //! Ed25519 follows ZIP-215, so single checks, batch checks and browsers agree on every signature.
-//! It signs `length of namespace (one byte) || namespace || message`. BLS is BLS12-381 with
+//! A key signs `length of namespace (one byte) || namespace || message`. BLS is BLS12-381 with
 //! signatures in G1 and proofs of possession.
 
 mod without_ifma;

@@ -53,7 +53,9 @@ impl Proof {
                     sibling_count += 1;
                 }
             }
-            known.iter_mut().for_each(|index| *index /= 4);
+            for index in known.iter_mut() {
+                *index /= 4;
+            }
             known.dedup();
         }
         proof

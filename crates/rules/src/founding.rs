@@ -40,8 +40,12 @@ pub fn first_page(params: &Params, id: u32, number: u32) -> Vec<u8> {
     let bytes = PAGE_BYTES_MIN.saturating_add(chance.below(PAGE_BYTES_MAX - PAGE_BYTES_MIN + 1));
     let mut page = Page::blank(kind, bytes);
     let (words, rest) = page.scroll.as_chunks_mut();
-    words.iter_mut().for_each(|word| *word = chance.next().to_le_bytes());
-    rest.iter_mut().for_each(|byte| *byte = chance.next() as u8);
+    for word in words.iter_mut() {
+        *word = chance.next().to_le_bytes();
+    }
+    for byte in rest.iter_mut() {
+        *byte = chance.next() as u8;
+    }
     page.encode()
 }
 

@@ -119,7 +119,9 @@ impl Goods {
     }
 
     pub fn add_all(&mut self, amounts: impl IntoIterator<Item = (Good, u64)>) {
-        amounts.into_iter().for_each(|(good, amount)| self.add(good, amount));
+        for (good, amount) in amounts {
+            self.add(good, amount);
+        }
     }
 
     /// Takes all of `amount`, or nothing.

@@ -41,7 +41,9 @@ impl Page {
         let entry = [&moment(tick).to_le_bytes()[..], &[verb.len() as u8], verb].concat();
         if entry.len() <= length {
             self.scroll.rotate_right(entry.len());
-            self.scroll.iter_mut().zip(&entry).for_each(|(old, new)| *old = *new);
+            for (old, new) in self.scroll.iter_mut().zip(&entry) {
+                *old = *new;
+            }
             self.written = self.written.saturating_add(entry.len() as u32).min(length as u32);
         }
     }

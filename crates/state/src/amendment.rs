@@ -260,7 +260,8 @@ mod tests {
             let executor =
                 Executor::new(self.committee.founding.clone(), &Hollowmere, Threads::ONE);
             let executed = executor.execute(&self.world, &self.header, &Inputs::new(actions))?;
-            (self.world, self.header) = (executed.world.clone(), executed.header);
+            self.world = executed.world.clone();
+            self.header = executed.header;
             Ok(executed)
         }
 

@@ -50,7 +50,8 @@ pub(crate) fn load(file: &Arc<PageFile>, threads: &Threads) -> io::Result<Loaded
     for (&number, &length) in &files {
         let Some(index) = checkpoint::read_index(disk, number, length) else {
             tracing::warn!(file = checkpoint::file_name(number), "a checkpoint's index is damaged");
-            (claim, lost_a_file) = (Claim::Unfinished, true);
+            claim = Claim::Unfinished;
+            lost_a_file = true;
             continue;
         };
         claim = index.claim;

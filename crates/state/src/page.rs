@@ -182,7 +182,9 @@ impl PageFile {
     pub fn place(self: &Arc<Self>, pages: &[(&Page, &[u8])]) -> io::Result<()> {
         let released = std::mem::take(&mut *self.released.lock());
         let mut space = self.space.lock();
-        released.into_iter().for_each(|location| space.release(location.slot()));
+        for location in released {
+            space.release(location.slot());
+        }
         let slots = pages.iter().map(|&(page, bytes)| {
             let offset = space.take(slot_length(bytes.len()));
             (Location { offset, length: bytes.len() as u32 }, page, bytes)
@@ -200,7 +202,9 @@ impl PageFile {
                 buffer.resize((location.slot().end - start) as usize, 0);
             }
             self.disk.write(PAGE_FILE, start, &buffer)?;
-            run.iter().for_each(|&(location, page, _)| page.settle(self, location));
+            for &(location, page, _) in run.iter() {
+                page.settle(self, location);
+            }
         }
         Ok(())
     }

@@ -19,7 +19,7 @@ pub(crate) struct Tree<T> {
 
 type Link<T> = Option<Arc<T>>;
 
-/// It holds its children's hashes, so that hashing it reads no other memory.
+/// A node holds its children's hashes, so that hashing it reads no other memory.
 #[repr(C)]
 struct Node<T> {
     children: Children<T>,

@@ -88,12 +88,18 @@ impl<'a> Turns<'a> {
         touch_bytes(unguessed.flat_map(|turn| turn.edits.iter().flatten()).map(Edit::record));
         let mut guessed = guessed.into_iter();
         for Turn { actions, edits, is_guessed } in turns {
-            actions.clone().zip(&mut guessed).for_each(|(at, outcome)| outcomes[at] = outcome);
+            for (at, outcome) in actions.clone().zip(&mut guessed) {
+                outcomes[at] = outcome;
+            }
             if is_guessed && edits.iter().flatten().all(|edit| !draft.has_written(edit.id)) {
-                edits.into_iter().flatten().for_each(|edit| draft.take(edit));
+                for edit in edits.into_iter().flatten() {
+                    draft.take(edit);
+                }
                 continue;
             }
-            edits.iter().flatten().for_each(|edit| draft.expect(edit));
+            for edit in edits.iter().flatten() {
+                draft.expect(edit);
+            }
             for at in actions {
                 outcomes[at] = self.play.apply(draft, &self.actions[at])?;
             }

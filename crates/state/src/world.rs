@@ -187,7 +187,9 @@ impl World {
         });
         let sights = threads.map(changes.chunks(BLOCK_IDS as usize).collect(), |changes| {
             let mut sights = Sights::between(self.scenes.tick, tick);
-            changes.iter().for_each(|&(id, old, new)| sights.compare(id, old, new));
+            for &(id, old, new) in changes.iter() {
+                sights.compare(id, old, new);
+            }
             sights
         });
         let changed: Vec<_> = changes.iter().map(|change| change.0).collect();

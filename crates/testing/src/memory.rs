@@ -24,8 +24,12 @@ impl MemoryStorage {
     /// Counts all that is held.
     pub fn audit(&self) -> Audit {
         let mut audit = Audit::default();
-        self.records.values().for_each(|record| audit.count_record(record));
-        self.pages.values().for_each(|page| audit.count_page(page));
+        for record in self.records.values() {
+            audit.count_record(record);
+        }
+        for page in self.pages.values() {
+            audit.count_page(page);
+        }
         audit
     }
 }

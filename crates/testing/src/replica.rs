@@ -86,7 +86,8 @@ impl Replica {
             drop(execute(&Inputs::new(inputs.iter().step_by(2).cloned().collect())));
         }
         let executed = execute(inputs);
-        (self.world, self.header) = (executed.world.clone(), executed.header);
+        self.world = executed.world.clone();
+        self.header = executed.header;
         executed
     }
 
@@ -102,7 +103,8 @@ impl Replica {
         else {
             panic!("the checkpoint of tick {} did not load whole", self.header.tick)
         };
-        (self.world, self.header) = (snapshot.world().clone(), snapshot.certified().header);
+        self.world = snapshot.world().clone();
+        self.header = snapshot.certified().header;
         self.executor = Executor::new(founding.clone(), &Hollowmere, self.threads.clone());
         self.stored = Some((disk, store));
     }

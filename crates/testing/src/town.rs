@@ -229,7 +229,8 @@ impl Town {
         let executed = self.executor.execute(&self.world, &self.header, &inputs);
         let executed = executed.expect("the town's disk is sound");
         self.traffic.handle_executed(&executed);
-        (self.world, self.header) = (executed.world.clone(), executed.header);
+        self.world = executed.world.clone();
+        self.header = executed.header;
         (inputs, executed)
     }
 

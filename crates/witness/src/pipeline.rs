@@ -1,7 +1,7 @@
 //! The ticks between the newest certified state and the newest proposal.
 //!
 //! A tick is executed as soon as some inputs for it are known, and undone if others become final.
-//! It leaves the pipeline only when a certificate names the very header that it produced.
+//! The tick leaves the pipeline only when a certificate names the very header that it produced.
 
 use crate::Stages;
 use hollowmere_host::time::Instant;
@@ -80,7 +80,8 @@ impl Job {
                 Err(error) => return Done { runs, error: Some((error, self.world, self.header)) },
             };
             stages.executed = Some(since_boundary(tick, None));
-            (self.world, self.header) = (executed.world.clone(), executed.header);
+            self.world = executed.world.clone();
+            self.header = executed.header;
             action_count += inputs.len();
             let from_cut = tentative.is_some();
             runs.push(Run { executed, inputs, tentative, from_cut, stages });
@@ -242,7 +243,8 @@ impl Pipeline {
         let run = self.ahead.pop_front().expect("it is the front");
         self.certificates.remove(&tick);
         self.records.remove(&tick);
-        (self.world, self.certified) = (run.executed.world.clone(), certified.clone());
+        self.world = run.executed.world.clone();
+        self.certified = certified.clone();
         Some(Settled::Certified(run, certified))
     }
 

@@ -164,7 +164,7 @@ async fn receipts(
 
 /// Submit a signed action
 ///
-/// It is always safe to send the same action again, to any witness.
+/// Sending the same action again, to any witness, is always safe.
 #[utoipa::path(post, path = "/v1/actions", request_body = json::SignedAction, responses(
     (status = 202, description = "Admitted", body = json::Admitted),
     (status = 403, description = "`forged` or `unauthorised`", body = json::Error),

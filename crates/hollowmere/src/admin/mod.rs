@@ -1,5 +1,5 @@
 //! The operator's port: `/metrics`, `/health`, `/ready`, and `/status` for `hollowmere status`.
-//! It changes nothing but for a signed [`Consent`], and is never part of the public port.
+//! This port changes nothing but for a signed [`Consent`], and is never part of the public port.
 
 mod consent;
 mod metrics;

@@ -35,7 +35,7 @@ const LOG_ROOM_MB: u64 = 2000;
 #[derive(Debug, PartialEq)]
 enum Finding {
     Good(String),
-    /// It will run, but not as well as it should, or this could not be told.
+    /// The witness will run, but not as well as it should, or this could not be told.
     Doubt(String),
     Bad(String),
 }

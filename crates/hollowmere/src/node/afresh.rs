@@ -31,7 +31,9 @@ pub async fn when_stuck(node: &Node, status: watch::Receiver<Status>) -> io::Err
         return pending().await;
     }
     tracing::warn!("the disks take writes again: starting the program afresh");
-    files_under(&node.log.files()).iter().for_each(|file| drop(forget_cached(file)));
+    for file in files_under(&node.log.files()).iter() {
+        let _ = forget_cached(file);
+    }
     let mut arguments = env::args_os();
     let name = PathBuf::from(arguments.next().unwrap_or_default());
     // An upgrade may have replaced the file that is running.

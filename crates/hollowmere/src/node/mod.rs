@@ -92,7 +92,9 @@ impl Node {
             [(&log, Label::log(founding.id(), public)), (&state, Label::state(founding.id()))];
         // Check both before labelling either, or a refused start would mislabel the empty one.
         labels.iter().try_for_each(|(folder, label)| folder.check(label))?;
-        labels.iter().for_each(|(folder, label)| folder.claim(label));
+        for (folder, label) in labels.iter() {
+            folder.claim(label);
+        }
         padding::clear(&log.files());
         raise_open_files_limit();
         Ok(Self { program, config, founding, identity, addresses, log, state })

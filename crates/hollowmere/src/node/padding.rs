@@ -12,7 +12,9 @@ const HEADER_BYTES: usize = 4096;
 
 /// For every file under `path`, before the runtime starts. One that cannot be mended counts as lost.
 pub fn clear(path: &Path) {
-    files_under(path).iter().for_each(|file| drop(clear_in_file(file)));
+    for file in files_under(path).iter() {
+        let _ = clear_in_file(file);
+    }
 }
 
 fn clear_in_file(path: &Path) -> io::Result<()> {

@@ -131,7 +131,8 @@ impl Replay {
                     founding.learn(handover)?;
                 }
                 each(&record, &executed);
-                (*world, last) = (executed.world, record.certificate.clone());
+                *world = executed.world;
+                last = record.certificate.clone();
                 unsaved_inputs += record.inputs.len();
                 if unsaved_inputs >= CHECKPOINT_INPUTS || tick.is_multiple_of(CHECKPOINT_TICKS) {
                     unsaved_inputs = 0;

@@ -120,7 +120,8 @@ impl CrowdMeter {
         if wider.is_too_large() {
             self.allowed_until[usize::from(thinning)] = until;
         }
-        (self.thinning, self.debt_bytes) = (thinning, debt_bytes.min(BURST_BYTES));
+        self.thinning = thinning;
+        self.debt_bytes = debt_bytes.min(BURST_BYTES);
     }
 }
 

@@ -65,7 +65,8 @@ impl Trie {
             && let Node::Split(children) = &trie.node
         {
             pass(&children[1 - key.side(depth)]);
-            (trie, depth) = (&children[key.side(depth)], depth + 1);
+            trie = &children[key.side(depth)];
+            depth += 1;
         }
         (trie, depth)
     }

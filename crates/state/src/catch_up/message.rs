@@ -50,7 +50,7 @@ pub enum Answer {
     Blocks(Vec<Vec<(u16, Change)>>),
     /// `None` for a page that it cannot read either.
     Pages(Vec<Option<Bytes>>),
-    /// It does not hold that snapshot.
+    /// The peer does not hold that snapshot.
     Gone,
 }
 
@@ -58,7 +58,7 @@ pub enum Answer {
 pub enum Change {
     /// A vacant id has an empty record and no pages.
     Entity { record: Box<[u8]>, pages: Vec<Hash> },
-    /// It did not fit. Its leaf lets the asker check the others, and ask again.
+    /// The entity did not fit. Its leaf lets the asker check the others, and ask again.
     LeftOut(Hash),
 }
 

@@ -118,7 +118,8 @@ impl Attester {
 
     pub fn handle_undone(&mut self, from: Tick) {
         for (_, round) in self.rounds.range_mut(from..) {
-            (round.own, round.is_final) = (None, false);
+            round.own = None;
+            round.is_final = false;
         }
     }
 
@@ -131,7 +132,7 @@ impl Attester {
     /// Returns a pair that is worth checking as evidence.
     pub fn handle_attestation(&mut self, from: WitnessId, second: Attestation) -> Option<Conflict> {
         let round = self.round(second.tick)?;
-        // It stands in for a preview that was lost.
+        // An attestation stands in for a preview that was lost.
         if round.previews.get(&from).is_none_or(|(_, hash)| *hash != second.state_hash) {
             round.previews.insert(from, (None, second.state_hash));
         }

@@ -34,7 +34,7 @@ impl Drop for Running<'_> {
 
 impl Snapshots {
     /// Brings `local`, which may be empty, old or wrong, to a certified tick, and checkpoints it.
-    /// It keeps trying for as long as it takes, and fails only if the disk does.
+    /// The download goes on for as long as it takes, and fails only if the disk does.
     pub async fn download(
         &self,
         peers: &Peers,

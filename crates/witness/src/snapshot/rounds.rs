@@ -170,7 +170,8 @@ impl Download {
         let Some(tick) = self.round.tick else {
             let enough = (self.founding.quorum() - 1).min(self.offers.len());
             if offer_count >= enough || now - self.round.started_at >= OFFERS_WAIT {
-                (self.round.tick, self.round.progressed_at) = (best(), now);
+                self.round.tick = best();
+                self.round.progressed_at = now;
             }
             return;
         };
@@ -188,7 +189,9 @@ impl Download {
 
     fn start_round(&mut self, now: Instant) {
         self.change_round(None, now);
-        self.offers.values_mut().for_each(|offer| *offer = Offer::default());
+        for offer in self.offers.values_mut() {
+            *offer = Offer::default();
+        }
     }
 
     fn change_round(&mut self, tick: Option<Tick>, now: Instant) {
