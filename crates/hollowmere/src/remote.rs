@@ -79,6 +79,7 @@ impl Remotes {
             let path = match topic {
                 Topic::History => "history",
                 Topic::Snapshot => "snapshot",
+                Topic::Handovers => "handovers",
                 Topic::Inputs => "inputs",
                 Topic::Certificate => "certificate",
             };

@@ -67,7 +67,7 @@ pub struct Opened {
 impl Log {
     pub async fn open(
         context: impl Runtime,
-        name: &'static str,
+        name: &str,
         segment_bytes: usize,
         secret: u64,
     ) -> Result<Opened, Error> {
@@ -76,12 +76,12 @@ impl Log {
         let unwritten = Unwritten { segment, has_unreadable_end, ..Default::default() };
         let shared = Arc::new((Mutex::new(unwritten), Notify::new()));
         let log = Self { shared, segment_bytes, secret };
-        let writing = log.clone();
+        let (writing, name) = (log.clone(), name.to_owned());
         let writer = context.spawn(move |context| async move {
             let (obsolete, to_remove) = mpsc::unbounded_channel();
-            let write = writing.write(&context, name, segment, segments.into(), obsolete);
+            let write = writing.write(&context, &name, segment, segments.into(), obsolete);
             let Err(error) =
-                futures::future::try_join(write, remove(&context, name, to_remove)).await;
+                futures::future::try_join(write, remove(&context, &name, to_remove)).await;
             error
         });
         Ok(Opened { log, entries, writer })
@@ -114,6 +114,20 @@ impl Log {
         let chunk = log.lock().chunks.remove(0).bytes;
         let (blob, length) = storage.open(name, &segment.to_be_bytes()).await?;
         if length > 0 { Ok(()) } else { blob.write_at(0, chunk, WriteOptions::SYNC).await }
+    }
+
+    pub async fn exists(storage: &impl Storage, name: &str) -> Result<bool, Error> {
+        Ok(!files::list(storage, name).await?.is_empty())
+    }
+
+    /// For a log that is not open. Oldest segment first, so that what a crash leaves of it can never
+    /// pass for an older state of the log.
+    pub async fn delete(storage: &impl Storage, name: &str) -> Result<(), Error> {
+        let segments = files::list(storage, name).await?;
+        for segment in &segments {
+            storage.remove(name, Some(&segment.to_be_bytes())).await?;
+        }
+        if segments.is_empty() { Ok(()) } else { storage.remove(name, None).await }
     }
 
     /// Whether a whole segment after the last good entry was damaged, which no power cut does.

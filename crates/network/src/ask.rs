@@ -1,15 +1,16 @@
 //! Request and answer, for what a witness fetches in bulk. Nothing in an answer is trusted.
 //!
 //! On [`Channel::Asks`] a message is `kind (u8) || number (u64) || body`, where the kind is a
-//! request's [`Topic`], or 0 for an answer, which repeats its request's number.
+//! request's [`Topic`], or 0 for an answer, which repeats its request's number and epoch.
 
-use crate::{Channel, Inbox, MESSAGE_BYTES_MAX, Offence, Outbox, PeerTable, To};
+use crate::{Channel, Inbox, MESSAGE_BYTES_MAX, Offence, Outbox, PeerTable, To, envelope};
 use bytes::{Buf, Bytes};
 use commonware_macros::select;
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use hollowmere_host::{Budget, Tasks, or_never};
-use hollowmere_protocol::WitnessId;
+use hollowmere_protocol::{Committees, Epoch, WitnessId};
 use std::{
+    cmp,
     collections::BTreeMap,
     sync::{
         Arc, Mutex,
@@ -36,6 +37,8 @@ pub enum Topic {
     /// This and the next are for followers, and are not answered over witnesses' links.
     Inputs = 3,
     Certificate = 4,
+    /// The hand-overs after an epoch.
+    Handovers = 5,
 }
 
 type Ask = dyn Fn(WitnessId, Topic, Bytes) -> BoxFuture<'static, Option<Bytes>> + Send + Sync;
@@ -93,27 +96,67 @@ pub struct Asker {
     outbox: Arc<dyn Outbox>,
     next_number: AtomicU64,
     waiting: Mutex<BTreeMap<(WitnessId, u64), oneshot::Sender<Bytes>>>,
+    seats: Mutex<Seats>,
+    table: PeerTable,
+}
+
+#[derive(Default)]
+struct Seats {
+    /// The oldest that is not over. It asks that epoch's witnesses.
+    epoch: Epoch,
+    /// Each hand-over's seat and epoch, oldest first.
+    changes: Vec<(WitnessId, Epoch)>,
+}
+
+impl Seats {
+    /// Since which epoch the key that has this seat in `epoch` has had it.
+    fn held_since(&self, seat: WitnessId, epoch: Epoch) -> Epoch {
+        let change = self.changes.iter().rfind(|&&(of, since)| of == seat && since <= epoch);
+        change.map_or(Epoch(0), |&(_, since)| since)
+    }
 }
 
 impl Asker {
     /// `first_number` should be random, so that answers meant for an earlier run match nothing.
     pub fn new(outbox: Arc<dyn Outbox>, first_number: u64) -> Arc<Self> {
-        Arc::new(Self { outbox, next_number: first_number.into(), waiting: Mutex::default() })
+        Arc::new(Self {
+            outbox,
+            next_number: first_number.into(),
+            waiting: Mutex::default(),
+            seats: Mutex::default(),
+            table: PeerTable::default(),
+        })
+    }
+
+    /// The epochs before this one are over. Whoever still has a seat is answered in any of them,
+    /// since that is how a witness that was away learns of the hand-overs.
+    pub fn handle_epoch(&self, committees: &Committees, epoch: Epoch) {
+        let changes = committees.iter().filter_map(|it| it.change());
+        let changes = changes.map(|change| (change.seat, change.epoch)).collect();
+        *self.seats.lock().expect("no holder panics") = Seats { epoch, changes };
+    }
+
+    /// Whether this asker had its seat before the present holder, is that holder, or comes after it.
+    fn turn_of(&self, peer: WitnessId, epoch: Epoch) -> cmp::Ordering {
+        let seats = self.seats.lock().expect("no holder panics");
+        seats.held_since(peer, epoch).cmp(&seats.held_since(peer, seats.epoch))
     }
 
     /// Answers arrive only while [`Self::serve`] runs.
     pub fn peers(self: &Arc<Self>, ids: impl IntoIterator<Item = WitnessId>) -> Peers {
         let asker = self.clone();
-        Peers::new(ids, move |peer, topic, request| {
+        let peers = Peers::new(ids, move |peer, topic, request| {
             let number = asker.next_number.fetch_add(1, Ordering::Relaxed);
             let (sender, answer) = oneshot::channel();
             let mut waiting = asker.waiting.lock().expect("no holder panics");
             waiting.retain(|_, sender| !sender.is_closed());
             waiting.insert((peer, number), sender);
             drop(waiting);
-            asker.send(peer, topic as u8, number, &request);
+            let epoch = asker.seats.lock().expect("no holder panics").epoch;
+            asker.send((epoch, peer), topic as u8, number, &request);
             answer.map(Result::ok)
-        })
+        });
+        Peers { table: self.table.clone(), ..peers }
     }
 
     /// Runs for ever. Requests are answered side by side, each peer's at its own pace.
@@ -122,41 +165,47 @@ impl Asker {
         tasks: &Tasks,
         quorum: usize,
         inbox: &Inbox,
-        table: &PeerTable,
         answer: impl Fn(Topic, Bytes) -> F,
     ) {
-        let mut accounts = BTreeMap::<WitnessId, Account>::new();
+        // By seat, and whether it is the newcomer, whom the leaver must not be able to starve.
+        let mut accounts = BTreeMap::<(WitnessId, bool), Account>::new();
         // A second's worth may be taken at once, so a short fetch is not slowed at all.
         let share = QUORUM_BYTES_PER_S / (quorum as u64 - 1).max(1);
         let new_account = || Account { in_flight: 0, bytes: Budget::per_second(share, share) };
         let starts = Mutex::new(Budget::new(1, GAP, 1));
-        let is_refused = |peer| table.is_penalized(peer, Offence::FalseBatch, tasks.now());
-        let in_turn = async |peer, debt, topic, request| {
+        let is_refused = |(peer, is_newcomer): (WitnessId, bool)| {
+            !is_newcomer && self.table.is_penalized(peer, Offence::FalseBatch, tasks.now())
+        };
+        let in_turn = async |asker, debt, topic, request| {
             tasks.wait(debt).await;
             let turn = starts.lock().expect("no holder panics").charge(1, tasks.now());
             tasks.wait(turn).await;
-            if is_refused(peer) { Bytes::new() } else { answer(topic, request).await }
+            if is_refused(asker) { Bytes::new() } else { answer(topic, request).await }
         };
         let mut answering = FuturesUnordered::new();
         loop {
             select! {
                 answered = or_never(answering.next()) => {
-                    let (peer, number, body): (_, _, Bytes) = answered;
-                    let account = accounts.entry(peer).or_insert_with(new_account);
+                    let (epoch, asker, number, body): (_, (WitnessId, bool), _, Bytes) = answered;
+                    let account = accounts.entry(asker).or_insert_with(new_account);
                     account.in_flight -= 1;
                     account.bytes.spend((body.len() as u64).saturating_sub(LEAST_BYTES), tasks.now());
-                    self.send(peer, ANSWER, number, &body);
+                    self.send((epoch, asker.0), ANSWER, number, &body);
                 },
-                (peer, mut body) = inbox.recv(Channel::Asks) => {
+                (peer, message) = inbox.recv(Channel::Asks) => {
+                    let (epoch, mut body) = envelope::open(message);
                     let Some((topic, number)) = take_head(&mut body) else { continue };
-                    let account = accounts.entry(peer).or_insert_with(new_account);
+                    let turn = self.turn_of(peer, epoch);
+                    let asker = (peer, turn.is_gt());
+                    let account = accounts.entry(asker).or_insert_with(new_account);
                     match topic {
-                        Some(_) if account.in_flight == Peers::IN_FLIGHT_MAX || is_refused(peer) => {}
+                        Some(_) if turn.is_lt() => {}
+                        Some(_) if account.in_flight == Peers::IN_FLIGHT_MAX || is_refused(asker) => {}
                         Some(topic) => {
                             account.in_flight += 1;
                             let debt = account.bytes.charge(LEAST_BYTES, tasks.now());
-                            let answer = in_turn(peer, debt, topic, body);
-                            answering.push(answer.map(move |body| (peer, number, body)));
+                            let answer = in_turn(asker, debt, topic, body);
+                            answering.push(answer.map(move |body| (epoch, asker, number, body)));
                         }
                         None => self.handle_answer(peer, number, body),
                     }
@@ -172,15 +221,17 @@ impl Asker {
         }
     }
 
-    fn send(&self, peer: WitnessId, kind: u8, number: u64, body: &[u8]) {
+    fn send(&self, (epoch, peer): (Epoch, WitnessId), kind: u8, number: u64, body: &[u8]) {
         let message = [&[kind][..], &number.to_le_bytes(), body].concat();
-        self.outbox.send(To::One(peer), Channel::Asks, message.into());
+        self.outbox.send(To::One(peer), Channel::Asks, envelope::wrap(epoch, message.into()));
     }
 }
 
 /// A message without a topic is an answer.
 fn take_head(message: &mut Bytes) -> Option<(Option<Topic>, u64)> {
     let (kind, number) = (message.try_get_u8().ok()?, message.try_get_u64_le().ok()?);
-    let topic = [Topic::History, Topic::Snapshot].into_iter().find(|&topic| topic as u8 == kind);
+    let topic = [Topic::History, Topic::Snapshot, Topic::Handovers]
+        .into_iter()
+        .find(|&topic| topic as u8 == kind);
     Some((topic, number))
 }

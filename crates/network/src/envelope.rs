@@ -19,10 +19,18 @@ pub fn wrap(epoch: Epoch, message: Bytes) -> Bytes {
 }
 
 pub fn open(message: Bytes) -> (Epoch, Bytes) {
-    match message.strip_prefix(&MARK).and_then(|rest| rest.first_chunk()) {
-        Some(&number) => (Epoch(u64::from_le_bytes(number)), message.slice(BYTES_MAX..)),
+    match number(&message) {
+        Some(number) => (Epoch(number), message.slice(BYTES_MAX..)),
         None => (Epoch(0), message),
     }
+}
+
+pub fn epoch_of(message: &[u8]) -> Epoch {
+    Epoch(number(message).unwrap_or(0))
+}
+
+fn number(message: &[u8]) -> Option<u64> {
+    Some(u64::from_le_bytes(*message.strip_prefix(&MARK)?.first_chunk()?))
 }
 
 /// Sends all that it is given to the witnesses of one epoch.

@@ -1,10 +1,10 @@
 //! Messages that have arrived. Peers take turns and each has its own bound, so a flood costs only the flooder.
 
-use crate::{Channel, Deliver, MESSAGE_BYTES_MAX};
+use crate::{Channel, Deliver, MESSAGE_BYTES_MAX, envelope};
 use bytes::Bytes;
-use hollowmere_protocol::WitnessId;
+use hollowmere_protocol::{Epoch, WitnessId};
 use std::{
-    collections::VecDeque,
+    collections::{BTreeMap, VecDeque},
     sync::{Arc, Mutex},
 };
 use tokio::sync::Notify;
@@ -14,7 +14,13 @@ const MESSAGES_PER_PEER_MAX: usize = 256;
 #[derive(Clone)]
 pub struct Inbox {
     channels: Arc<[(Mutex<Queue>, Notify); Channel::ALL.len()]>,
+    witness_count: usize,
+    /// `None` until it is told to [sort](Self::sort).
+    epochs: Arc<Mutex<Option<OpenEpochs>>>,
 }
+
+/// Each with its own inbox. The founders' messages have no envelope, and need none.
+type OpenEpochs = BTreeMap<Epoch, Option<Inbox>>;
 
 impl Inbox {
     pub fn new(witness_count: usize) -> Self {
@@ -23,7 +29,29 @@ impl Inbox {
             let peers = vec![Waiting::default(); witness_count];
             (Mutex::new(Queue { peers, turns: VecDeque::new(), bytes_max }), Notify::new())
         });
-        Self { channels: Arc::new(channels) }
+        Self { channels: Arc::new(channels), witness_count, epochs: Arc::default() }
+    }
+
+    /// From now on the messages of these epochs wait in [`Self::of_epoch`], out of their envelopes,
+    /// and those of any other are dropped. Only [`Channel::Asks`] stays here as it came.
+    pub fn sort(&self, epochs: impl IntoIterator<Item = Epoch>) {
+        let mut open = self.epochs.lock().expect("no holder panics");
+        let mut before = open.take().unwrap_or_default();
+        let new = |epoch| (epoch > Epoch(0)).then(|| Self::new(self.witness_count));
+        let inbox = |epoch| (epoch, before.remove(&epoch).unwrap_or_else(|| new(epoch)));
+        *open = Some(epochs.into_iter().map(inbox).collect());
+    }
+
+    pub fn of_epoch(&self, epoch: Epoch) -> Self {
+        let open = self.epochs.lock().expect("no holder panics");
+        let inbox = open.as_ref().and_then(|open| open.get(&epoch)).expect("the epoch is sorted");
+        inbox.as_ref().unwrap_or(self).clone()
+    }
+
+    fn push(&self, from: WitnessId, channel: Channel, message: Bytes) {
+        let (queue, arrived) = &self.channels[channel as usize];
+        queue.lock().expect("no holder panics").push(from, message);
+        arrived.notify_one();
     }
 
     /// Loses nothing if dropped while it waits. A channel has one reader at a time.
@@ -51,9 +79,16 @@ impl Inbox {
 
 impl Deliver for Inbox {
     fn deliver(&self, from: WitnessId, channel: Channel, message: Bytes) {
-        let (queue, arrived) = &self.channels[channel as usize];
-        queue.lock().expect("no holder panics").push(from, message);
-        arrived.notify_one();
+        let open = self.epochs.lock().expect("no holder panics");
+        let Some(open) = open.as_ref().filter(|_| channel != Channel::Asks) else {
+            return self.push(from, channel, message);
+        };
+        // A twin matters to every epoch.
+        let is_for_all = message.is_empty();
+        let (epoch, message) = envelope::open(message);
+        for (_, inbox) in open.iter().filter(|(open, _)| is_for_all || **open == epoch) {
+            inbox.as_ref().unwrap_or(self).push(from, channel, message.clone());
+        }
     }
 }
 

@@ -86,13 +86,27 @@ struct Peer {
     forgotten_at: [Instant; Offence::COUNT],
 }
 
-/// One table for each node. All clones share it.
+type Rows = BTreeMap<WitnessId, Peer>;
+
+/// One table for each node and epoch, so that no newcomer answers for its seat's last holder. All
+/// clones share it.
 #[derive(Clone, Default)]
-pub struct PeerTable(Arc<Mutex<BTreeMap<WitnessId, Peer>>>);
+pub struct PeerTable(Arc<Mutex<Arc<Mutex<Rows>>>>);
 
 impl PeerTable {
     /// A witness speaks to all in every tick, so this much silence is three messages lost in a row.
     pub const SILENCE_MAX: Duration = Duration::from_millis(1_800);
+
+    /// A table with the same rows, which keeps them when this one is [redirected](Self::redirect).
+    pub fn pinned(&self) -> Self {
+        Self(Arc::new(Mutex::new(lock(&self.0).clone())))
+    }
+
+    /// From now on this table and its clones have the rows of `other`. For work that outlasts an epoch.
+    pub fn redirect(&self, other: &Self) {
+        let rows = lock(&other.0).clone();
+        *lock(&self.0) = rows;
+    }
 
     pub fn handle_heard(&self, peer: WitnessId, now: Instant) {
         self.update(peer, |peer| peer.heard_at = peer.heard_at.max(Some(now)));
@@ -109,7 +123,7 @@ impl PeerTable {
 
     /// The live peers, in order.
     pub fn live(&self, now: Instant) -> Vec<WitnessId> {
-        let mut peers: Vec<_> = self.lock().keys().copied().collect();
+        let mut peers: Vec<_> = self.with_rows(|rows| rows.keys().copied().collect());
         peers.retain(|&peer| self.is_live(peer, now));
         peers
     }
@@ -121,7 +135,7 @@ impl PeerTable {
 
     /// The last pong of each peer that has sent one.
     pub fn pongs(&self) -> Vec<Pong> {
-        self.lock().values().filter_map(|peer| peer.pong).collect()
+        self.with_rows(|rows| rows.values().filter_map(|peer| peer.pong).collect())
     }
 
     /// The peer says that it has executed and saved this tick.
@@ -137,9 +151,10 @@ impl PeerTable {
     /// The newest tick that more than `count` peers have just reported. Old reports do not count,
     /// since a peer may have lost its disk since.
     pub fn saved_by_more_than(&self, count: usize, now: Instant) -> Tick {
-        let table = self.lock();
-        let reports = table.values().filter_map(|peer| peer.report);
-        let fresh = reports.filter(|&(_, reported_at)| now - reported_at < Self::SILENCE_MAX);
+        let reports: Vec<_> =
+            self.with_rows(|rows| rows.values().filter_map(|peer| peer.report).collect());
+        let fresh =
+            reports.into_iter().filter(|&(_, reported_at)| now - reported_at < Self::SILENCE_MAX);
         let mut ticks: Vec<_> = fresh.map(|(saved, _)| saved).collect();
         ticks.sort_unstable();
         ticks.into_iter().nth_back(count).unwrap_or_default()
@@ -171,16 +186,20 @@ impl PeerTable {
     }
 
     fn get(&self, peer: WitnessId) -> Peer {
-        self.lock().get(&peer).copied().unwrap_or_default()
+        self.with_rows(|rows| rows.get(&peer).copied().unwrap_or_default())
     }
 
     fn update<T>(&self, peer: WitnessId, change: impl FnOnce(&mut Peer) -> T) -> T {
-        change(self.lock().entry(peer).or_default())
+        self.with_rows(|rows| change(rows.entry(peer).or_default()))
     }
 
-    fn lock(&self) -> MutexGuard<'_, BTreeMap<WitnessId, Peer>> {
-        self.0.lock().expect("no holder panics")
+    fn with_rows<T>(&self, work: impl FnOnce(&mut Rows) -> T) -> T {
+        work(&mut lock(&lock(&self.0)))
     }
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect("no holder panics")
 }
 
 #[cfg(test)]

@@ -1,13 +1,14 @@
-//! Real links: Commonware's authenticated, encrypted p2p. Only founding keys get past the handshake.
+//! Real links: Commonware's authenticated, encrypted p2p. Only witnesses' keys get past the handshake.
 //!
 //! The library refuses a peer's call while it is dialling that peer itself, and for a while after.
 //! That shuts out one who has moved, and two who dial each other. So a witness runs it twice: one
 //! side only dials, the other only answers, and no call is refused for crossing another. A pair that
 //! gets two links talks on one, and keeps the other as a spare.
 
+mod roster;
 mod twins;
 
-use crate::{Channel, Deliver, MESSAGE_BYTES_MAX, Outbox, To};
+use crate::{Channel, Deliver, MESSAGE_BYTES_MAX, Outbox, To, envelope};
 use bytes::Bytes;
 use commonware_cryptography::{ChaCha20Poly1305, ed25519::PublicKey};
 use commonware_p2p::{
@@ -22,14 +23,15 @@ use commonware_stream::{
 use commonware_utils::{Hostname, NZU32, NZUsize, ordered::Map};
 use hollowmere_host::time::{self, WallClock};
 use hollowmere_protocol::{
-    Founding,
+    Founding, WitnessId,
     keys::{Namespace, WitnessKey},
 };
+use roster::Roster;
 use std::{
     collections::{BTreeMap, BTreeSet},
     net::{Ipv4Addr, SocketAddr},
     str::FromStr,
-    sync::{Arc, Mutex},
+    sync::{Arc, Mutex, MutexGuard, OnceLock},
     time::Duration,
 };
 use twins::{Twins, WithBeacons};
@@ -75,40 +77,84 @@ impl FromStr for Address {
 #[error("{0:?} is not an address: write host:port")]
 pub struct AddressError(String);
 
-/// Keeps a link to every witness. `addresses` has one entry for each, in the founding record's order.
+/// Keeps a link to every witness, as `founding` learns of them. `addresses` are by their cards' names.
+/// A newcomer's links open once its key is on a card.
 pub fn connect<E: Spawner + Clock + WallClock + rand::CryptoRng + Network + Resolver + Metrics>(
-    mut context: E,
-    founding: &Founding,
+    context: E,
+    founding: &Arc<Founding>,
     key: &WitnessKey,
     listen: SocketAddr,
-    addresses: &[Address],
+    addresses: BTreeMap<String, Address>,
     inbox: Arc<dyn Deliver>,
 ) -> Arc<dyn Outbox> {
-    assert_eq!(addresses.len(), founding.witnesses.len());
-    let keys: Vec<PublicKey> = founding.committees.newest().commonware_keys().collect();
-    let directory = Map::from_iter_dedup(keys.iter().zip(addresses).map(|(key, address)| {
-        // Keys are what admits a peer, so where it dials from does not matter.
-        let address =
-            commonware_p2p::Address::Asymmetric { ingress: address.0.clone(), egress: listen };
-        (key.clone(), address)
-    }));
-    let ids: Arc<BTreeMap<_, _>> =
-        Arc::new(keys.iter().cloned().zip(founding.witness_ids()).collect());
-    let me = founding.committees.newest().witness_with(&key.ed25519().public()).unwrap_or(0);
+    let (founding, key, public) = (founding.clone(), key.clone(), key.ed25519().public());
+    let number = move |founding: &Founding| {
+        (0..)
+            .zip(founding.committees.cards())
+            .find(|(_, card)| card.ed25519 == public)
+            .map(|it| it.0)
+    };
+    if let Some(me) = number(&founding) {
+        return open(context, &founding, (me, &key), listen, addresses, inbox);
+    }
+    let later = Arc::new(Later::default());
+    let opened = later.clone();
+    context.spawn(move |context| async move {
+        loop {
+            if let Some(me) = number(&founding) {
+                let context = context.child("links");
+                let _ =
+                    opened.0.set(open(context, &founding, (me, &key), listen, addresses, inbox));
+                // The links' tasks end with this one.
+                return std::future::pending::<()>().await;
+            }
+            context.sleep(PROBE_EVERY).await;
+        }
+    });
+    later
+}
+
+/// Drops what is sent before the links open.
+#[derive(Default)]
+struct Later(OnceLock<Arc<dyn Outbox>>);
+
+impl Outbox for Later {
+    fn send(&self, to: To, channel: Channel, message: Bytes) {
+        if let Some(outbox) = self.0.get() {
+            outbox.send(to, channel, message);
+        }
+    }
+}
+
+/// `me` is the number of this witness's card.
+fn open<E: Spawner + Clock + WallClock + rand::CryptoRng + Network + Resolver + Metrics>(
+    mut context: E,
+    founding: &Arc<Founding>,
+    (me, key): (WitnessId, &WitnessKey),
+    listen: SocketAddr,
+    addresses: BTreeMap<String, Address>,
+    inbox: Arc<dyn Deliver>,
+) -> Arc<dyn Outbox> {
+    let roster = Arc::new(Mutex::new(Roster::new(founding, &addresses)));
     let (twins, mut to_relay) = Twins::new(founding, (me, key), context.next_u64(), inbox.clone());
-    let start = |context: E, listen, peers| {
+    let start = |context: E, listen, link| {
         let config = config(founding, key, listen, twins.clone());
         let (mut network, mut oracle) = lookup::Network::new(context.child("p2p"), config);
-        oracle.track(0, peers);
+        let mut track = move |roster: &Roster| {
+            oracle.track(roster.newest.0, tracked(roster, link, listen));
+        };
+        track(&lock(&roster));
         let senders = Channel::ALL.map(|channel| {
             // A peer beyond its quota is read more slowly, which pushes a flood back to its sender.
             let quota = Quota::per_second(NZU32!(400)).allow_burst(NZU32!(256));
             let (sender, mut receiver) = network.register(channel as u64, quota);
-            let (ids, inbox) = (ids.clone(), inbox.clone());
+            let (roster, inbox) = (roster.clone(), inbox.clone());
             context.child("receive").spawn(move |_| async move {
                 while let Ok((from, message)) = receiver.recv().await {
-                    if !message.is_empty() {
-                        inbox.deliver(ids[&from], channel, message.into());
+                    let message = Bytes::from(message);
+                    let seat = lock(&roster).seat_of(&from, envelope::epoch_of(&message));
+                    if let Some(seat) = seat.filter(|_| !message.is_empty()) {
+                        inbox.deliver(seat, channel, message);
                     }
                 }
             });
@@ -118,33 +164,38 @@ pub fn connect<E: Spawner + Clock + WallClock + rand::CryptoRng + Network + Reso
         let probe = Mutex::new(network.register(PROBE_CHANNEL, quota).0);
         let (beacons, mut receiver) =
             network.register(BEACON_CHANNEL, Quota::per_second(NZU32!(10)));
-        let (ids, twins, mut answers) = (ids.clone(), twins.clone(), beacons.clone());
+        let (roster, twins, mut answers) = (roster.clone(), twins.clone(), beacons.clone());
         context.child("beacons").spawn(move |clock| async move {
             while let Ok((from, beacon)) = receiver.recv().await {
                 let now = time::instant(&clock);
-                if let Some(answer) = twins.handle_linked(ids[&from], beacon.as_ref(), now) {
+                let number = lock(&roster).peers.get(&from).map(|peer| peer.number);
+                if let Some(number) = number
+                    && let Some(answer) = twins.handle_linked(number, beacon.as_ref(), now)
+                {
                     answers.send(Recipients::One(from), answer, false);
                 }
             }
         });
         network.start();
-        (Side { senders, probe }, beacons)
+        (Side { senders, probe, track: Mutex::new(Box::new(track)) }, beacons)
     };
     // The library cannot do without listening, so the dialling side does it where nobody calls.
     let loopback = if listen.ip().is_loopback() { listen.ip() } else { Ipv4Addr::LOCALHOST.into() };
-    let dials_all = AddressableTrackedPeers::new(directory.clone(), Map::default());
-    let (dialling, _) = start(context.child("dialling"), SocketAddr::new(loopback, 0), dials_all);
-    let dials_none = AddressableTrackedPeers::new(Map::default(), directory);
-    let (answering, mut beacons) = start(context.child("answering"), listen, dials_none);
-    let recipients = keys.clone();
+    let nowhere = SocketAddr::new(loopback, 0);
+    let (dialling, _) = start(context.child("dialling"), nowhere, Link::Dialled);
+    let (answering, mut beacons) = start(context.child("answering"), listen, Link::Answered);
+    let recipients = roster.clone();
     context.child("relay").spawn(move |_| async move {
-        while let Some((witness, beacon)) = to_relay.recv().await {
-            beacons.send(Recipients::One(recipients[usize::from(witness)].clone()), beacon, false);
+        while let Some((number, beacon)) = to_relay.recv().await {
+            let key = lock(&recipients).key_of(number);
+            if let Some(key) = key {
+                beacons.send(Recipients::One(key), beacon, false);
+            }
         }
     });
 
-    let choices = Mutex::new(vec![Choice::default(); keys.len()]);
-    let sockets = Arc::new(Sockets { me: me.into(), keys, dialling, answering, choices });
+    let founding = founding.clone();
+    let sockets = Arc::new(Sockets { founding, addresses, me, roster, dialling, answering });
     let repeat = |name, period, chore: fn(&Sockets<_>)| {
         let sockets = Arc::downgrade(&sockets);
         context.child(name).spawn(move |clock| async move {
@@ -156,6 +207,25 @@ pub fn connect<E: Spawner + Clock + WallClock + rand::CryptoRng + Network + Reso
     repeat("alive", SILENCE_MAX / 2, Sockets::keep_alive);
     repeat("probe", PROBE_EVERY, Sockets::choose_links);
     sockets
+}
+
+/// The dialling side calls all whose addresses it has, and the answering side nobody.
+fn tracked(roster: &Roster, link: Link, listen: SocketAddr) -> AddressableTrackedPeers<PublicKey> {
+    let (mut dialled, mut answered) = (Vec::new(), Vec::new());
+    for (key, peer) in &roster.peers {
+        let ingress = peer.address.clone().unwrap_or(listen.into()).0;
+        // Keys are what admits a peer, so where it dials from does not matter.
+        let entry = (key.clone(), commonware_p2p::Address::Asymmetric { ingress, egress: listen });
+        match link {
+            Link::Dialled => dialled.extend(peer.address.is_some().then_some(entry)),
+            Link::Answered => answered.push(entry),
+        }
+    }
+    AddressableTrackedPeers::new(Map::from_iter_dedup(dialled), Map::from_iter_dedup(answered))
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect("no holder panics")
 }
 
 type Handshake = Cups<Sake<commonware_cryptography::ed25519::PrivateKey>, ChaCha20Poly1305>;
@@ -180,8 +250,8 @@ fn config(
         WithBeacons { inner: Cups::new(sake, cups::Version::V1), twins },
         Namespace::new("hollowmere/link", &founding.id()).as_bytes(),
         listen,
-        NZUsize!(founding.witnesses.len()),
-        MESSAGE_BYTES_MAX as u32,
+        NZUsize!(founding.witnesses.len() + 2),
+        (MESSAGE_BYTES_MAX + envelope::BYTES_MAX) as u32,
         NZUsize!(1024),
     );
     lookup::Config {
@@ -205,7 +275,11 @@ fn config(
 struct Side<S> {
     senders: [Mutex<S>; Channel::ALL.len()],
     probe: Mutex<S>,
+    track: Mutex<Box<Track>>,
 }
+
+/// Tells the library whom to link to.
+type Track = dyn FnMut(&Roster) + Send;
 
 impl<S: Sender<PublicKey = PublicKey>> Side<S> {
     fn send(&self, recipients: Recipients<PublicKey>, channel: Channel, message: Bytes) {
@@ -244,11 +318,13 @@ impl Choice {
 }
 
 struct Sockets<S> {
-    me: usize,
-    keys: Vec<PublicKey>,
+    founding: Arc<Founding>,
+    addresses: BTreeMap<String, Address>,
+    /// The number of this witness's card.
+    me: WitnessId,
+    roster: Arc<Mutex<Roster>>,
     dialling: Side<S>,
     answering: Side<S>,
-    choices: Mutex<Vec<Choice>>,
 }
 
 impl<S: Sender<PublicKey = PublicKey>> Sockets<S> {
@@ -258,12 +334,27 @@ impl<S: Sender<PublicKey = PublicKey>> Sockets<S> {
         }
     }
 
+    fn follow_committees(&self) {
+        if lock(&self.roster).newest == self.founding.committees.newest().epoch() {
+            return;
+        }
+        let mut new = Roster::new(&self.founding, &self.addresses);
+        for side in [&self.dialling, &self.answering] {
+            lock(&side.track)(&new);
+        }
+        let mut roster = lock(&self.roster);
+        for (key, peer) in &mut new.peers {
+            peer.choice = roster.peers.get(key).map_or(peer.choice, |known| known.choice);
+        }
+        *roster = new;
+    }
+
     fn choose_links(&self) {
+        self.follow_committees();
         let (dialled, answered) = (self.dialling.linked(), self.answering.linked());
-        let mut choices = self.choices.lock().expect("no holder panics");
-        for (peer, (key, choice)) in self.keys.iter().zip(choices.iter_mut()).enumerate() {
-            let favoured = if self.me < peer { Link::Dialled } else { Link::Answered };
-            choice.handle_probe(favoured, |link| match link {
+        for (key, peer) in &mut lock(&self.roster).peers {
+            let favoured = if self.me < peer.number { Link::Dialled } else { Link::Answered };
+            peer.choice.handle_probe(favoured, |link| match link {
                 Link::Dialled => dialled.contains(key),
                 Link::Answered => answered.contains(key),
             });
@@ -273,16 +364,17 @@ impl<S: Sender<PublicKey = PublicKey>> Sockets<S> {
 
 impl<S: Sender<PublicKey = PublicKey>> Outbox for Sockets<S> {
     fn send(&self, to: To, channel: Channel, message: Bytes) {
-        let peers = match to {
-            To::All => 0..self.keys.len(),
-            To::One(peer) => peer.into()..usize::from(peer) + 1,
-        };
+        let epoch = envelope::epoch_of(&message);
         let [dialled, answered] = {
-            let choices = self.choices.lock().expect("no holder panics");
+            let roster = lock(&self.roster);
+            let peers = roster.peers.iter().filter(|(_, peer)| {
+                let is_meant = to == To::All || to == To::One(peer.seat);
+                is_meant && peer.number != self.me && peer.epochs.contains(&epoch)
+            });
             [Link::Dialled, Link::Answered].map(|link| {
-                let is_on =
-                    |&peer: &usize| peer != self.me && choices[peer].link.unwrap_or(link) == link;
-                peers.clone().filter(is_on).map(|peer| self.keys[peer].clone()).collect::<Vec<_>>()
+                let on_link =
+                    peers.clone().filter(|(_, it)| it.choice.link.unwrap_or(link) == link);
+                Vec::from_iter(on_link.map(|(key, _)| key.clone()))
             })
         };
         for (side, keys) in [(&self.dialling, dialled), (&self.answering, answered)] {

@@ -9,6 +9,7 @@ mod admission;
 pub mod cuts;
 mod effects;
 pub mod engine;
+mod epochs;
 #[cfg(test)]
 mod exploring;
 pub mod lanes;
@@ -24,9 +25,10 @@ mod testing;
 mod wants;
 mod witness_set;
 
-pub use actor::{Config, Ordering, Progress, Status, Work, found_log, start};
+pub use actor::{Config, Ordering, Progress, Status, Work, start};
 pub use admission::Standing;
 pub use cuts::{Agenda, ClosedCut, TICKS_AHEAD_MAX};
+pub use epochs::{found_log, is_whole_before};
 pub use lanes::{Busy, Door};
 pub use rejoin::{RollCall, SeenVotes, seen_on_disk};
 

@@ -4,9 +4,10 @@
 
 use crate::{
     Progress, Standing,
-    actor::{FINAL, LOG},
+    actor::FINAL,
     admission::{Admission, Seen, TWIN_MEMORY},
     engine::{self, Engine, Final, Forged, Journal, Links, View},
+    epochs::log_name,
     orderer::Role,
 };
 use borsh::{BorshDeserializeBounded, BorshSerialize};
@@ -45,7 +46,8 @@ pub async fn seen_on_disk(
     committee: &Arc<Committee>,
     key: &WitnessKey,
 ) -> Result<SeenVotes, commonware_runtime::Error> {
-    let (log, entries) = Log::open_to_read(context, LOG, key.secret_number()).await?;
+    let (log, entries) =
+        Log::open_to_read(context, &log_name(committee.epoch()), key.secret_number()).await?;
     let journal = Journal::recover(log, &entries);
     let (mut engine, journaled) = Engine::open(context, committee.clone(), key, journal).await;
     let logged = entries.iter().rfind(|(_, entry)| entry.first() == Some(&FINAL));
@@ -63,7 +65,10 @@ pub struct Rejoin {
     pub admission: Admission,
     pub standing: Standing,
     pub newest_final: Option<Final>,
+    /// Whether all ticks of earlier epochs are known to be final. No vote is cast before.
+    pub is_due: bool,
     twin_heard_at: Option<Instant>,
+    previous_log: Option<bool>,
 }
 
 impl Rejoin {
@@ -81,7 +86,9 @@ impl Rejoin {
             engine,
             standing: Standing::Joining,
             newest_final: None,
+            is_due: false,
             twin_heard_at: None,
+            previous_log: None,
         }
     }
 
@@ -89,7 +96,7 @@ impl Rejoin {
         Role {
             is_voting: self.standing == Standing::Voting,
             nonce: self.admission.nonce(),
-            is_announcing: self.admission.is_announcing(),
+            is_announcing: self.is_due && self.admission.is_announcing(),
         }
     }
 
@@ -162,6 +169,16 @@ impl Rejoin {
         }
     }
 
+    /// `revised` is [`Admission::revised`] of the epoch before.
+    pub fn handle_previous_log(&mut self, revised: Option<bool>) {
+        if std::mem::replace(&mut self.previous_log, revised) != revised
+            && let Some(is_whole) = revised
+            && self.admission.handle_previous_log(is_whole)
+        {
+            self.engine.journal.set_whole(is_whole);
+        }
+    }
+
     /// The links deliver a message from this witness itself when another process has its key.
     pub fn handle_twin(&mut self, now: Instant) {
         self.twin_heard_at = Some(now);
@@ -180,7 +197,9 @@ impl Rejoin {
         let seen = Seen {
             final_view,
             certified: progress.saved,
-            is_ready: progress.caught_up && self.engine.unexplained(final_view).next().is_none(),
+            is_ready: self.is_due
+                && progress.caught_up
+                && self.engine.unexplained(final_view).next().is_none(),
             has_begun: wall.0 >= self.founding.boundary_ms(Tick(1)),
         };
         let standing = self.admission.poll(seen, now);
@@ -233,7 +252,7 @@ mod tests {
                 .await;
         let (peers, tasks) = (PeerTable::default(), Tasks::new(context.child("links")));
         let (links, _) = Links::new(&engine, 3, Arc::new(Nowhere), Inbox::new(4), peers, tasks);
-        Rejoin::new(founding, links, engine, START, Instant::default())
+        Rejoin { is_due: true, ..Rejoin::new(founding, links, engine, START, Instant::default()) }
     }
 
     fn answer(rejoin: &mut Rejoin, votes: Vec<Bytes>, context: &mut Context) {

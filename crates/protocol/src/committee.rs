@@ -112,6 +112,10 @@ impl Committee {
         self.next().map_or(Tick::MAX, |next| next.first_tick() - 1)
     }
 
+    pub fn has_tick(&self, tick: Tick) -> bool {
+        (self.first_tick()..=self.last_tick()).contains(&tick)
+    }
+
     pub fn next(&self) -> Option<&Arc<Self>> {
         self.next.get()
     }
@@ -256,19 +260,27 @@ impl Committees {
         changes.filter(|change| newest.cards[usize::from(change.seat)] == change.card)
     }
 
-    /// Whether the committee of `tick` may give this seat to this card. A key never comes back, so
-    /// it has one seat, and one unbroken run of epochs.
+    /// The one seat that this key has, had or is about to take.
+    pub fn seat_of(&self, key: &PublicKey) -> Option<WitnessId> {
+        self.iter().find_map(|committee| committee.witness_with(key))
+    }
+
+    /// The founders' cards, and then each newcomer's. So epoch `e`'s newcomer is card `size + e - 1`.
+    pub fn cards(&self) -> impl Iterator<Item = &Card> {
+        self.founders.cards.iter().chain(self.iter().filter_map(|it| Some(&it.change()?.card)))
+    }
+
+    /// Whether the committee of `tick` may give this seat to this card. No key comes back, so each
+    /// has one seat and one unbroken run of epochs. No name does, so each names one card.
     pub fn check_change(&self, tick: Tick, change: &SeatChange) -> Result<(), FoundingError> {
         let (now, new) = (self.at(tick), &change.card);
-        let so_far = self.iter().take_while(|committee| committee.epoch <= now.epoch);
-        let newcomers = so_far.filter_map(|committee| Some(&committee.change()?.card));
-        let mut earlier = self.founders.cards.iter().chain(newcomers);
-        if earlier.any(|card| card.ed25519 == new.ed25519 || card.bls == new.bls) {
-            return Err(FoundingError::DuplicateKey(new.name.clone()));
-        }
-        let mut others = now.witness_ids().zip(&now.cards).filter(|(id, _)| *id != change.seat);
-        if !now.witness_ids().contains(&change.seat) || others.any(|(_, it)| it.name == new.name) {
-            return Err(FoundingError::Seat(new.name.clone()));
+        for card in self.cards().take(now.size() + now.epoch.0 as usize) {
+            if card.ed25519 == new.ed25519 || card.bls == new.bls {
+                return Err(FoundingError::DuplicateKey(new.name.clone()));
+            }
+            if card.name == new.name || !now.witness_ids().contains(&change.seat) {
+                return Err(FoundingError::Seat(new.name.clone()));
+            }
         }
         proven_key(new).map(drop)
     }

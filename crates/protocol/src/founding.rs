@@ -302,6 +302,6 @@ pub enum FoundingError {
     DuplicateKey(String),
     #[error("the card of {0:?} has a rogue key: it is invalid, or its proof of possession fails")]
     RogueKey(String),
-    #[error("the card of {0:?} is for a seat that does not exist, or has another seat's name")]
+    #[error("the card of {0:?} is for a seat that does not exist, or has an earlier card's name")]
     Seat(String),
 }

@@ -10,7 +10,7 @@ use hollowmere_history::{History, TickReceipts};
 use hollowmere_host::watch;
 use hollowmere_network::Topic;
 use hollowmere_ordering::{Busy, Door};
-use hollowmere_protocol::{Certified, CheckedAction, Founding, Inputs, Tick};
+use hollowmere_protocol::{Certified, CheckedAction, Founding, Inputs, Tick, keys::PublicKey};
 use hollowmere_state::{Executed, World};
 use std::{collections::VecDeque, sync::Arc};
 
@@ -98,6 +98,7 @@ pub(crate) struct Stores {
 #[derive(Clone)]
 pub struct Handle {
     pub(crate) founding: Arc<Founding>,
+    pub(crate) key: Option<PublicKey>,
     pub(crate) recent: watch::Receiver<Arc<Recent>>,
     pub(crate) upcoming: watch::Receiver<Option<Arc<Upcoming>>>,
     pub(crate) status: watch::Receiver<Status>,
@@ -109,6 +110,11 @@ pub struct Handle {
 impl Handle {
     pub fn founding(&self) -> &Arc<Founding> {
         &self.founding
+    }
+
+    /// `None` for a follower.
+    pub fn key(&self) -> Option<PublicKey> {
+        self.key
     }
 
     pub fn recent(&self) -> Arc<Recent> {
@@ -164,10 +170,14 @@ impl Handle {
 
     /// Answers a peer's or a follower's request.
     pub async fn answer(&self, topic: Topic, request: Bytes) -> Bytes {
+        if topic == Topic::Handovers {
+            return crate::chain::answer(&self.founding, &request);
+        }
         let answer = |stores: Stores| async move {
             match topic {
                 Topic::History => Some(stores.history.answer(request).await),
                 Topic::Snapshot => Some(stores.snapshots.answer(request).await),
+                Topic::Handovers => None,
                 Topic::Inputs => ahead::serve_inputs(self.watch_upcoming(), &request).await,
                 Topic::Certificate => ahead::serve_certificate(self.watch(), &request).await,
             }

@@ -10,9 +10,12 @@
 
 mod ahead;
 mod attester;
+pub mod chain;
 mod driver;
+mod epochs;
 mod handle;
 pub mod message;
+mod newcomer;
 mod pipeline;
 mod replica;
 pub mod snapshot;
@@ -21,13 +24,14 @@ mod status;
 pub use handle::{Handle, Recent, SavedTick, Upcoming};
 pub use hollowmere_ordering::Work;
 pub use hollowmere_ordering::{Busy, Door, found_log};
+pub use newcomer::Newcomer;
 pub use status::{PeerStatus, PhaseLabel, Stages, Status};
 
-use driver::Shared;
+use driver::{Error, Shared};
 use hollowmere_game::Game;
 use hollowmere_host::{Runtime, watch};
 use hollowmere_network::{Asker, Inbox, Outbox, Peers};
-use hollowmere_protocol::{Founding, keys::WitnessKey};
+use hollowmere_protocol::{Epoch, Founding, keys::WitnessKey};
 use hollowmere_state::{Disk, Execute, Threads};
 use std::{sync::Arc, time::Duration};
 
@@ -36,6 +40,10 @@ pub struct Config {
     pub founding: Arc<Founding>,
     pub game: &'static dyn Game,
     pub role: Role,
+    /// For a witness whose key may be on no card yet.
+    pub newcomer: Option<Newcomer>,
+    /// Public ports that a witness also asks for hand-overs, since all peers that it knows may have left.
+    pub public_ports: Option<Peers>,
     /// Holds the state, and reports of divergences and cheats. Logs go to the runtime's storage.
     pub disk: Arc<dyn Disk>,
     pub history: hollowmere_history::Config,
@@ -62,37 +70,40 @@ impl Config {
         // A small state loads at once, so replaying is most of its restart.
         let checkpoint_ticks = (20 + u64::from(founding.world.state_mb) / 100).min(50);
         let leisure = threads.at_leisure();
-        Self { founding, game, role, disk, history, executor, threads, leisure, checkpoint_ticks }
+        Self {
+            founding,
+            game,
+            role,
+            newcomer: None,
+            public_ports: None,
+            disk,
+            history,
+            executor,
+            threads,
+            leisure,
+            checkpoint_ticks,
+        }
     }
 }
 
 #[derive(Clone)]
 #[allow(clippy::large_enum_variant, reason = "there is one for each process")]
 pub enum Role {
-    /// `key` must be in the founding record.
-    Witness {
-        key: WitnessKey,
-        outbox: Arc<dyn Outbox>,
-        inbox: Inbox,
-    },
-    Follower {
-        peers: Peers,
-    },
+    Witness { key: WitnessKey, outbox: Arc<dyn Outbox>, inbox: Inbox },
+    Follower { peers: Peers },
 }
 
 /// Runs until the task that owns `context` ends.
 pub fn start(mut context: impl Runtime, config: Config) -> Handle {
     let founding = config.founding.clone();
-    let me = match &config.role {
-        Role::Witness { key, .. } => Some(
-            founding
-                .committees
-                .newest()
-                .witness_with(&key.ed25519().public())
-                .expect("the key is a witness's"),
-        ),
+    let key = match &config.role {
+        Role::Witness { key, inbox, .. } => {
+            inbox.sort([Epoch(0)]);
+            Some(key.ed25519().public())
+        }
         Role::Follower { .. } => None,
     };
+    let me = key.and_then(|key| founding.committees.seat_of(&key));
     let shared = Shared {
         recent: watch::Sender::default(),
         upcoming: watch::Sender::default(),
@@ -104,6 +115,7 @@ pub fn start(mut context: impl Runtime, config: Config) -> Handle {
     };
     let handle = Handle {
         founding: founding.clone(),
+        key,
         recent: shared.recent.subscribe(),
         upcoming: shared.upcoming.subscribe(),
         status: shared.status.subscribe(),
@@ -111,36 +123,50 @@ pub fn start(mut context: impl Runtime, config: Config) -> Handle {
         door: shared.door.clone(),
         consent: shared.consent.clone(),
     };
-    let peers = match &config.role {
+    let asker = match &config.role {
         Role::Witness { outbox, inbox, .. } => {
             let asker = Asker::new(outbox.clone(), context.next_u64() >> 1);
-            let peers = asker.peers(founding.witness_ids().filter(|&id| Some(id) != me));
-            let (inbox, handle, table) = (inbox.clone(), handle.clone(), peers.table().clone());
+            let (server, inbox, handle) = (asker.clone(), inbox.clone(), handle.clone());
             context.child("asks").spawn(|context| async move {
                 let tasks = hollowmere_host::Tasks::new(context);
                 let answer = |topic, request| handle.answer(topic, request);
-                asker.serve(&tasks, handle.founding.quorum(), &inbox, &table, answer).await;
+                server.serve(&tasks, handle.founding.quorum(), &inbox, answer).await;
             });
-            peers
+            Some(asker)
         }
-        Role::Follower { peers } => peers.clone(),
+        Role::Follower { .. } => None,
     };
-    context.child("witness").spawn(|context| supervise(context, config, peers, shared));
+    context.child("witness").spawn(|context| supervise(context, config, asker, shared));
     handle
 }
 
 /// Starts the driver again whenever the disk has failed, and never after a bug.
-async fn supervise(context: impl Runtime, config: Config, peers: Peers, shared: Shared) {
+async fn supervise(
+    context: impl Runtime,
+    config: Config,
+    asker: Option<Arc<Asker>>,
+    shared: Shared,
+) {
     loop {
         let driver = context.child("driver").spawn({
-            let (config, peers, shared) = (config.clone(), peers.clone(), shared.clone());
-            |context| driver::run(context, config, peers, shared)
+            let (config, asker, shared) = (config.clone(), asker.clone(), shared.clone());
+            |context| driver::run(context, config, asker, shared)
         });
         let Err(error) = driver.await.unwrap_or_else(|error| Err(error.into()));
         shared.door.open_for(0);
         shared.recent.send_replace(Arc::default());
         shared.upcoming.send_replace(None);
         shared.stores.send_replace(None);
+        if let Error::Retired = error {
+            tracing::info!("this seat has changed hands: stop this witness, and erase its key");
+            shared.status.send_modify(|status| status.phase = PhaseLabel::Retired);
+            return std::future::pending().await;
+        }
+        if let Error::Seated = error {
+            tracing::info!("this witness has been given its seat");
+            close_store(&context, &shared).await;
+            continue;
+        }
         if !error.is_from_the_disk() {
             tracing::error!(%error, "this witness has a bug, and stops signing");
             let phase = PhaseLabel::Stopped(error.to_string());
@@ -155,12 +181,16 @@ async fn supervise(context: impl Runtime, config: Config, peers: Peers, shared: 
             status.has_consent = false;
             status.restarts += 1;
         });
-        let store = shared.store.lock().take();
-        let close = |_| async move { store.inspect(|store| store.close()) };
-        let _ = context.child("close").shared(true).spawn(close).await;
+        close_store(&context, &shared).await;
         commonware_macros::select! {
             () = context.sleep(Duration::from_secs(1)) => {},
             () = driver::stand_by(context.child("stand_by"), &config) => {},
         }
     }
+}
+
+async fn close_store(context: &impl Runtime, shared: &Shared) {
+    let store = shared.store.lock().take();
+    let close = |_| async move { store.inspect(|store| store.close()) };
+    let _ = context.child("close").shared(true).spawn(close).await;
 }

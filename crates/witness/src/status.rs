@@ -8,7 +8,7 @@ const CLOCK_ERROR_MS_MAX: u64 = 250;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Status {
-    /// `None` for a follower.
+    /// `None` for a follower, and for a newcomer until its hand-over is certified.
     pub witness: Option<WitnessId>,
     pub phase: PhaseLabel,
     pub leader: Option<WitnessId>,
@@ -71,6 +71,8 @@ pub enum PhaseLabel {
     /// A quorum is there, but no state hash has a quorum of previews.
     SplitVote,
     Diverged,
+    /// Its seat has changed hands, and the new committee has certified a tick. Its key may be erased.
+    Retired,
     /// This build lacks the next tick's rules, has seen a fork, or has a bug.
     Stopped(String),
 }

@@ -32,10 +32,10 @@ impl Admin {
         Consent { start, signature }: Consent,
     ) -> (StatusCode, &'static str) {
         let (founding, status) = (self.handle.founding(), self.handle.status());
-        let is_signed = status.witness.is_some_and(|id| {
-            let key = &founding.committees.newest().cards()[usize::from(id)].ed25519;
-            key.verify(&namespace(founding), &start.to_le_bytes(), &signature)
-        });
+        // Around a hand-over the seat has two keys, and the newest card need not be this witness's.
+        let key = self.handle.key();
+        let is_signed = key
+            .is_some_and(|key| key.verify(&namespace(founding), &start.to_le_bytes(), &signature));
         if !is_signed {
             return (StatusCode::FORBIDDEN, "the consent is not signed with this witness's key");
         }

@@ -161,7 +161,7 @@ impl Admin {
     }
 }
 
-pub const PHASES: [PhaseLabel; 12] = [
+pub const PHASES: [PhaseLabel; 13] = [
     PhaseLabel::Opening,
     PhaseLabel::Downloading,
     PhaseLabel::CatchingUp,
@@ -173,6 +173,7 @@ pub const PHASES: [PhaseLabel; 12] = [
     PhaseLabel::NoQuorum,
     PhaseLabel::SplitVote,
     PhaseLabel::Diverged,
+    PhaseLabel::Retired,
     PhaseLabel::Stopped(String::new()),
 ];
 
@@ -200,6 +201,9 @@ pub fn explain(phase: &PhaseLabel) -> (&'static str, &str) {
         }
         PhaseLabel::Diverged => {
             ("diverged", "its result was not the quorum's, and it is repairing its state")
+        }
+        PhaseLabel::Retired => {
+            ("retired", "its seat has changed hands; stop it, and erase its key")
         }
         PhaseLabel::Stopped(why) => ("stopped", why),
     }

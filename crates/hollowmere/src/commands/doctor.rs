@@ -43,8 +43,8 @@ enum Finding {
 pub async fn run(args: config::Args) -> anyhow::Result<()> {
     let config = args.load()?;
     let founding = files::read_founding(&config.founding)?;
-    let addresses = addresses::read(&config.addresses, &founding)?;
     let own = Identity::load(&config, &founding)?.map(|identity| usize::from(identity.id));
+    let addresses = addresses::read(&config.addresses, &founding)?;
     let others: Vec<_> = addresses.iter().enumerate().filter(|(id, _)| Some(*id) != own).collect();
     let offsets =
         join_all(others.iter().map(|(_, address)| clock_offset_ms(address, &founding))).await;

@@ -2,7 +2,7 @@
 
 use std::{io, sync::Arc};
 
-use anyhow::{Context as _, ensure};
+use anyhow::Context as _;
 use commonware_runtime::{Runner, Supervisor, tokio::Context};
 use futures::{
     FutureExt,
@@ -10,12 +10,12 @@ use futures::{
 };
 use hollowmere_host::time::Monotonic;
 use hollowmere_network::Inbox;
+use hollowmere_protocol::keys::WitnessKey;
 use hollowmere_witness::{self as witness, Handle, Role};
 
 use crate::{
     Program, follower,
-    node::{Identity, Node, afresh, config},
-    remote::Remotes,
+    node::{Node, afresh, config},
 };
 
 #[derive(clap::Args)]
@@ -33,8 +33,8 @@ pub fn run(program: Program, args: Args) -> anyhow::Result<()> {
     let node = &node;
     node.runner().start(|context| async move {
         let context = Monotonic(context);
-        let (handle, forwarding) = match &node.identity {
-            Some(identity) => (start_witness(&context, node, identity)?, pending().boxed_local()),
+        let (handle, forwarding) = match &node.key {
+            Some(key) => (start_witness(&context, node, key)?, pending().boxed_local()),
             None => start_follower(&context, node)?,
         };
         tokio::select! {
@@ -51,9 +51,9 @@ pub fn run(program: Program, args: Args) -> anyhow::Result<()> {
 fn start_witness(
     context: &Monotonic<Context>,
     node: &Node,
-    identity: &Identity,
+    key: &WitnessKey,
 ) -> anyhow::Result<Handle> {
-    let (key, inbox) = (identity.key.clone(), Inbox::new(node.founding.witnesses.len()));
+    let (key, inbox) = (key.clone(), Inbox::new(node.founding.witnesses.len()));
     let outbox = node.connect(context, &key, Arc::new(inbox.clone()))?;
     let config = node.witness_config(Role::Witness { key, outbox, inbox })?;
     Ok(witness::start(context.child("node"), config))
@@ -64,10 +64,7 @@ fn start_follower(
     context: &Monotonic<Context>,
     node: &Node,
 ) -> anyhow::Result<(Handle, LocalBoxFuture<'static, ()>)> {
-    let urls =
-        if node.config.follow.is_empty() { node.public_urls() } else { node.config.follow.clone() };
-    ensure!(!urls.is_empty(), "a follower needs URLs in the address list, or `follow`");
-    let remotes = Remotes::new(urls)?;
+    let remotes = node.sources()?;
     let config = node.witness_config(Role::Follower { peers: remotes.peers() })?;
     let handle = witness::start(context.child("node"), config);
     let door = handle.door().clone();

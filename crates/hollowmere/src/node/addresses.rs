@@ -1,10 +1,13 @@
 //! The address list. It is not part of the founding record, so an operator can move house, and it
-//! needs no trust: a link proves the key at its other end.
+//! needs no trust: a link proves the key at its other end. A newcomer needs a line only once it has
+//! moved from where its hand-over says.
 
-use std::{fs, path::Path};
+use std::{collections::BTreeMap, fs, net::SocketAddr, path::Path};
 
 use anyhow::{Context, bail, ensure};
 use hollowmere_protocol::Founding;
+
+use crate::remote::is_url;
 
 #[derive(Clone, Debug)]
 pub struct Address {
@@ -16,19 +19,53 @@ pub struct Address {
     pub public_url: Option<String>,
 }
 
-/// One for each witness, in the founding record's order.
+/// The lines of a list, by name.
+pub type Listed = BTreeMap<String, Address>;
+
+/// One for each seat of the newest committee that is known.
 pub fn read(path: &Path, founding: &Founding) -> anyhow::Result<Vec<Address>> {
+    of_seats(&read_lines(path)?, founding)
+        .with_context(|| format!("in the address list {}", path.display()))
+}
+
+pub fn read_lines(path: &Path) -> anyhow::Result<Listed> {
     let text = fs::read_to_string(path).with_context(|| {
         format!(
             "cannot read the address list {}; it has a line of `NAME HOST:PORT [URL]` for each witness",
             path.display()
         )
     })?;
-    parse(&text, founding).with_context(|| format!("in the address list {}", path.display()))
+    parse(&text).with_context(|| format!("in the address list {}", path.display()))
 }
 
-fn parse(text: &str, founding: &Founding) -> anyhow::Result<Vec<Address>> {
-    let mut addresses = vec![None; founding.witnesses.len()];
+fn of_seats(listed: &Listed, founding: &Founding) -> anyhow::Result<Vec<Address>> {
+    let committees = &founding.committees;
+    let address = |name: &String| {
+        let mut changes = committees.iter().filter_map(|committee| committee.change());
+        match (listed.get(name), changes.find(|change| change.card.name == *name)) {
+            (Some(address), _) => Ok(address.clone()),
+            (None, Some(change)) => Ok(Address {
+                // A quorum's misspelling must not keep a witness from starting. The newcomer can call.
+                witness: change.address.parse().unwrap_or(SocketAddr::from(([0; 4], 0)).into()),
+                host_and_port: change.address.clone(),
+                public_url: Some(change.url.clone()).filter(|url| is_url(url)),
+            }),
+            // Any other line may be for a hand-over that is still to be learned.
+            (None, None) => {
+                match listed.keys().find(|it| committees.cards().all(|card| card.name != **it)) {
+                    Some(other) => bail!(
+                        "{name} has no line, and the founding record names no witness {other:?}"
+                    ),
+                    None => bail!("{name} has no line"),
+                }
+            }
+        }
+    };
+    committees.newest().cards().iter().map(|card| address(&card.name)).collect()
+}
+
+fn parse(text: &str) -> anyhow::Result<Listed> {
+    let mut addresses = Listed::new();
     for line in text.lines().map(str::trim).filter(|line| !line.starts_with('#')) {
         let (name, witness, url) = match line.split_whitespace().collect::<Vec<_>>()[..] {
             [] => continue,
@@ -36,26 +73,15 @@ fn parse(text: &str, founding: &Founding) -> anyhow::Result<Vec<Address>> {
             [name, witness, url] => (name, witness, Some(url.trim_end_matches('/'))),
             _ => bail!("{line:?} is not `NAME HOST:PORT [URL]`"),
         };
-        let Some(id) =
-            founding.committees.newest().cards().iter().position(|card| card.name == name)
-        else {
-            bail!("the founding record names no witness {name:?}");
-        };
-        ensure!(
-            url.is_none_or(|url| url.starts_with("http://") || url.starts_with("https://")),
-            "{name}'s URL must start with http:// or https://"
-        );
+        ensure!(url.is_none_or(is_url), "{name}'s URL must start with http:// or https://");
         let address = Address {
             witness: witness.parse()?,
             host_and_port: witness.into(),
             public_url: url.map(Into::into),
         };
-        ensure!(addresses[id].replace(address).is_none(), "{name} has two lines");
+        ensure!(addresses.insert(name.into(), address).is_none(), "{name} has two lines");
     }
-    let named = addresses.into_iter().zip(founding.committees.newest().cards());
-    named
-        .map(|(address, card)| address.with_context(|| format!("{} has no line", card.name)))
-        .collect()
+    Ok(addresses)
 }
 
 #[cfg(test)]
@@ -68,7 +94,7 @@ mod tests {
     #[test]
     fn every_witness_needs_exactly_one_sound_line() {
         let founding = TestCommittee::of(4).founding;
-        let with = |line: &str| parse(&format!("{THREE}{line}"), &founding);
+        let with = |line: &str| of_seats(&parse(&format!("{THREE}{line}"))?, &founding);
         let addresses = with("witness-3 d:4").unwrap();
         assert_eq!(addresses[0].public_url.as_deref(), Some("https://a.example"));
         for (line, refusal) in [

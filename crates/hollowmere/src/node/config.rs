@@ -36,10 +36,13 @@ pub struct Settings {
     /// This witness's secret key. Without one it is a follower.
     #[arg(long, env = "HOLLOWMERE_KEY", value_name = "FILE")]
     pub key: Option<PathBuf>,
+    /// The name on a newcomer's card. With it, a key that has no seat yet follows and accepts one.
+    #[arg(long, env = "HOLLOWMERE_NAME", value_name = "NAME")]
+    pub name: Option<String>,
     /// Where the witnesses are: a line of `NAME HOST:PORT [URL]` for each.
     #[arg(long, env = "HOLLOWMERE_ADDRESSES", value_name = "FILE")]
     pub addresses: Option<PathBuf>,
-    /// A public URL that a follower follows [default: all in the address list].
+    /// A public URL that a follower or a newcomer follows [default: all in the address list].
     #[arg(long, env = "HOLLOWMERE_FOLLOW", value_name = "URL", value_delimiter = ',')]
     pub follow: Option<Vec<String>>,
     /// The folder for what must be synced before a vote: lanes, votes and recent history.
@@ -108,6 +111,7 @@ pub struct Settings {
 pub struct Config {
     pub founding: PathBuf,
     pub key: Option<PathBuf>,
+    pub name: Option<String>,
     pub addresses: PathBuf,
     pub follow: Vec<String>,
     pub log_folder: PathBuf,
@@ -170,6 +174,7 @@ impl Config {
             ),
             founding: path(flags.founding, file.founding, "founding.json"),
             key: flags.key.or(file.key.map(|key| home.join(key))),
+            name: flags.name.or(file.name),
             addresses: path(flags.addresses, file.addresses, "addresses.txt"),
             follow: flags.follow.or(file.follow).unwrap_or_default(),
             log_folder: path(flags.log_folder, file.log_folder, "data/log"),

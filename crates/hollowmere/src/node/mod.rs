@@ -15,19 +15,21 @@ use std::{
     net::{SocketAddr, TcpListener},
     path::Path,
     sync::Arc,
+    time::Duration,
 };
 
 use anyhow::{Context as _, ensure};
+use bytes::Bytes;
 use commonware_runtime::{Clock, Metrics, Network, Resolver, Runner, Spawner, tokio as runtime};
 use hollowmere_gateway::{Gateway, Source};
 use hollowmere_history::Archive;
 use hollowmere_host::time::WallClock;
 use hollowmere_network::{Deliver, Outbox};
-use hollowmere_protocol::{Founding, WitnessId, keys::WitnessKey};
+use hollowmere_protocol::{Founding, WitnessId, encode, keys::WitnessKey};
 use hollowmere_state::{Folder, Threads};
-use hollowmere_witness::{Handle, Role};
+use hollowmere_witness::{Handle, Newcomer, Role};
 
-use crate::{Program, admin::Admin};
+use crate::{Program, admin::Admin, remote::Remotes};
 use addresses::Address;
 use config::Config;
 use folder::{DataFolder, Label};
@@ -38,9 +40,12 @@ pub struct Node {
     pub config: Config,
     pub founding: Arc<Founding>,
     /// `None` for a follower.
+    pub key: Option<WitnessKey>,
+    /// `None` for a follower, and for a newcomer that does not know of its seat yet.
     pub identity: Option<Identity>,
     /// Empty for a follower that is told whom to follow and has no list.
     pub addresses: Vec<Address>,
+    listed: addresses::Listed,
     pub log: DataFolder,
     pub state: DataFolder,
 }
@@ -51,22 +56,38 @@ pub struct Identity {
 }
 
 impl Identity {
+    /// Also teaches `founding` the hand-overs in the state folder.
     pub fn load(config: &Config, founding: &Founding) -> anyhow::Result<Option<Self>> {
+        learn_chain(config, founding)?;
         let Some(path) = &config.key else { return Ok(None) };
-        let key = key_file::read(path)?;
-        let holds = |card: &hollowmere_protocol::Card| {
-            card.ed25519 == key.ed25519().public() && *card == key.card(&card.name)
-        };
-        let id = founding.committees.newest().cards().iter().position(holds).with_context(|| {
+        let identity = Self::of(key_file::read(path)?, founding).with_context(|| {
             format!(
                 "the key in {} is on none of the cards of the world {:?}; use the key whose card \
-                 you published and that world's record, or leave `key` out to be a follower",
+                 you published and that world's record, set `name` to wait for a seat, or leave \
+                 `key` out to be a follower",
                 path.display(),
                 founding.name
             )
         })?;
-        Ok(Some(Self { id: id as WitnessId, key }))
+        Ok(Some(identity))
     }
+
+    fn of(key: WitnessKey, founding: &Founding) -> Option<Self> {
+        let public = key.ed25519().public();
+        let card = founding.committees.cards().find(|card| card.ed25519 == public)?;
+        let id = founding.committees.seat_of(&public)?;
+        (*card == key.card(&card.name)).then_some(Self { id, key })
+    }
+}
+
+/// Reads the hand-overs that this node has saved. It needs no lock, since the file is only replaced.
+pub fn learn_chain(config: &Config, founding: &Founding) -> anyhow::Result<()> {
+    let files = folder::files_in(&config.state_folder);
+    if files.is_dir() {
+        hollowmere_witness::chain::load(&Folder::open(&files)?, founding)
+            .with_context(|| format!("cannot read the hand-overs in {}", files.display()))?;
+    }
+    Ok(())
 }
 
 impl Node {
@@ -74,20 +95,25 @@ impl Node {
     pub fn open(program: Program, config: Config) -> anyhow::Result<Self> {
         let founding = Arc::new(crate::files::read_founding(&config.founding)?);
         program.check(&founding)?;
-        let identity = Identity::load(&config, &founding)?;
-        ensure!(
-            identity.is_none() || config.follow.is_empty(),
-            "`follow` is for followers; leave out either it or `key`"
-        );
-        let addresses = if config.follow.is_empty() || config.addresses.exists() {
-            addresses::read(&config.addresses, &founding)?
+        learn_chain(&config, &founding)?;
+        let key = config.key.as_deref().map(key_file::read).transpose()?;
+        let identity = match (&key, &config.name) {
+            (Some(key), Some(_)) => Identity::of(key.clone(), &founding),
+            _ => Identity::load(&config, &founding)?,
+        };
+        let has_list = key.is_some() || config.follow.is_empty() || config.addresses.exists();
+        let (addresses, listed) = if has_list {
+            (
+                addresses::read(&config.addresses, &founding)?,
+                addresses::read_lines(&config.addresses)?,
+            )
         } else {
-            Vec::new()
+            Default::default()
         };
         let (log, state) =
             (DataFolder::lock(&config.log_folder)?, DataFolder::lock(&config.state_folder)?);
         bugs::refuse_to_start_after_one(&config.log_folder)?;
-        let public = identity.as_ref().map(|identity| identity.key.ed25519().public());
+        let public = key.as_ref().map(|key| key.ed25519().public());
         let labels =
             [(&log, Label::log(founding.id(), public)), (&state, Label::state(founding.id()))];
         // Check both before labelling either, or a refused start would mislabel the empty one.
@@ -97,7 +123,7 @@ impl Node {
         }
         padding::clear(&log.files());
         raise_open_files_limit();
-        Ok(Self { program, config, founding, identity, addresses, log, state })
+        Ok(Self { program, config, founding, key, identity, addresses, listed, log, state })
     }
 
     /// The runtime, with its storage in the log folder. From now on a panic ends the process.
@@ -123,9 +149,10 @@ impl Node {
         let listen = self.config.listen_witnesses;
         // The links listen in a task of their own, where a taken port would be only a line in the log.
         TcpListener::bind(listen).with_context(|| cannot_listen(listen, "listen_witnesses"))?;
-        let addresses: Vec<_> = self.addresses.iter().map(|one| one.witness.clone()).collect();
+        let addresses =
+            self.listed.iter().map(|(name, at)| (name.clone(), at.witness.clone())).collect();
         let context = context.child("network");
-        Ok(hollowmere_network::connect(context, &self.founding, key, listen, &addresses, inbox))
+        Ok(hollowmere_network::connect(context, &self.founding, key, listen, addresses, inbox))
     }
 
     /// For [`hollowmere_witness::start`], with the real disk, archive and executor.
@@ -135,14 +162,45 @@ impl Node {
         let archive = archive
             .with_context(|| format!("cannot use {} as the `archive`", self.config.archive))?;
         let threads = Threads::new(self.config.threads);
-        Ok(hollowmere_witness::Config::new(
+        let is_witness = matches!(role, Role::Witness { .. });
+        let mut config = hollowmere_witness::Config::new(
             self.founding.clone(),
             self.program.game,
             role,
             disk,
             archive,
             threads,
-        ))
+        );
+        match (&self.config.name, &self.identity) {
+            (Some(name), None) if is_witness => config.newcomer = Some(self.newcomer(name)?),
+            // A witness can do without, unless all the peers that it knows have left.
+            _ if is_witness => config.public_ports = self.sources().ok().map(|it| it.peers()),
+            _ => {}
+        }
+        Ok(config)
+    }
+
+    /// Whom a follower or a newcomer follows.
+    pub(crate) fn sources(&self) -> anyhow::Result<Remotes> {
+        let follow = &self.config.follow;
+        let urls = if follow.is_empty() { self.public_urls() } else { follow.clone() };
+        ensure!(!urls.is_empty(), "a follower needs URLs in the address list, or `follow`");
+        Remotes::new(urls)
+    }
+
+    fn newcomer(&self, name: &str) -> anyhow::Result<Newcomer> {
+        let remotes = self.sources()?;
+        let peers = remotes.peers();
+        // To all, since any of them may be down, and copies drop out in execution.
+        let submit = move |action| {
+            let body = Bytes::from(encode(&vec![action]));
+            for remote in 0..remotes.urls().len() {
+                let (remotes, body) = (remotes.clone(), body.clone());
+                let post = async move { remotes.post(remote, "actions", body).await };
+                tokio::spawn(tokio::time::timeout(Duration::from_secs(5), post));
+            }
+        };
+        Ok(Newcomer { name: name.into(), peers, submit: Arc::new(submit) })
     }
 
     pub fn public_urls(&self) -> Vec<String> {
@@ -177,11 +235,10 @@ impl Node {
             listener.with_context(|| cannot_listen(config.listen_admin, "listen_admin"))?;
         let admin = Admin::new(handle, gateway, config.clone(), self.program.game.version_newest());
 
-        let card = self
-            .identity
-            .as_ref()
-            .map(|own| &self.founding.committees.newest().cards()[usize::from(own.id)]);
-        let name = card.map_or("a follower", |card| &card.name);
+        let own = self.key.as_ref().map(|key| key.ed25519().public());
+        let card = self.founding.committees.cards().find(|card| Some(card.ed25519) == own);
+        let name = card.map(|card| &card.name).or(config.name.as_ref());
+        let name = name.map_or("a follower", String::as_str);
         tracing::info!(name, world = %self.founding.id(), public = %public.address, admin = %config.listen_admin, "started");
         tokio::select! {
             served = axum::serve(listener, admin.routes()).into_future() => served?,

@@ -9,6 +9,7 @@ mod clocks;
 mod newcomers;
 mod players;
 mod s3;
+mod seats;
 mod skipping;
 mod world;
 

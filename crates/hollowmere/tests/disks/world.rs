@@ -60,16 +60,7 @@ impl World {
 
     pub fn found_with(params: WorldParams, tick_ms: u32, overdue: u64) -> Self {
         let home = tempfile::tempdir().unwrap();
-        let node = |id| {
-            let folder = home.path().join(format!("{id}"));
-            fs::create_dir(&folder).unwrap();
-            let ports = [(); 3].map(|()| ReservedPort::new().unwrap());
-            let [links, public, admin] = ports.each_ref().map(|port| port.address);
-            let (url, archive) = (format!("http://{public}"), folder.join("data/archive"));
-            let archive = archive.display().to_string();
-            Node { folder, url, archive, links, public, admin, _ports: ports, process: None }
-        };
-        let nodes: Vec<_> = (0..=FOLLOWER).map(node).collect();
+        let nodes: Vec<_> = (0..=FOLLOWER).map(|id| Node::new(&home, id)).collect();
         let mut roots = Default::default();
         let mut addresses = String::new();
         for (id, node) in nodes[WITNESSES].iter().enumerate() {
@@ -91,6 +82,21 @@ impl World {
             fs::write(node.folder.join("addresses.txt"), &addresses).unwrap();
         }
         Self { founding, nodes, environment: Vec::new(), writes_may_fail: false, home }
+    }
+
+    /// One more node, with a new key and the founders' addresses. It follows the node `source`.
+    pub fn add_newcomer(&mut self, source: usize) -> usize {
+        let id = self.nodes.len();
+        let node = Node::new(&self.home, id);
+        let key = key_file::create(&node.folder.join("witness.key"), &[id as u8; 32]).unwrap();
+        hollowmere::node::found_log(&node.folder.join("data/log"), &key).unwrap();
+        for file in ["founding.json", "addresses.txt"] {
+            fs::copy(self.nodes[FOLLOWER].folder.join(file), node.folder.join(file)).unwrap();
+        }
+        let settings = format!("name = 'witness-{id}'\nfollow = ['{}']", self.nodes[source].url);
+        fs::write(node.folder.join("hollowmere.toml"), settings).unwrap();
+        self.nodes.push(node);
+        id
     }
 
     pub fn command(&self, id: usize) -> Command {
@@ -171,6 +177,16 @@ impl World {
 }
 
 impl Node {
+    fn new(home: &TempDir, id: usize) -> Self {
+        let folder = home.path().join(format!("{id}"));
+        fs::create_dir(&folder).unwrap();
+        let ports = [(); 3].map(|()| ReservedPort::new().unwrap());
+        let [links, public, admin] = ports.each_ref().map(|port| port.address);
+        let (url, archive) = (format!("http://{public}"), folder.join("data/archive"));
+        let archive = archive.display().to_string();
+        Node { folder, url, archive, links, public, admin, _ports: ports, process: None }
+    }
+
     async fn admin(&self, path: &str) -> Option<reqwest::Response> {
         let client = reqwest::Client::builder().tls_certs_only([]).build().unwrap();
         client.get(format!("http://{}{path}", self.admin)).send().await.ok()

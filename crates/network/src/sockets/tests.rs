@@ -45,7 +45,7 @@ async fn pair(context: &deterministic::Context, wire: &Arc<Wire>) -> Vec<Arc<dyn
     let mut outboxes = Vec::new();
     for (id, key) in (0..2).zip(&keys) {
         let own = context.child("witness").with_attribute("id", id);
-        outboxes.push(connect(own, &founding, key, at(1000 + id), &relays, wire.clone()));
+        outboxes.push(connect(own, &founding, key, at(1000 + id), named(&relays), wire.clone()));
         let (mut listener, wire) = (context.bind(at(2000 + id)).await.unwrap(), wire.clone());
         context.child("relay").spawn(move |context| async move {
             while let Ok((_, back, from)) = listener.accept().await {
@@ -102,7 +102,7 @@ fn two_that_start_together_do_not_keep_refusing_each_other() {
                 context.sleep(Duration::from_millis(seed * 7 % 500)).await;
                 let (own, inbox) =
                     (context.child("witness").with_attribute("id", id), wire.clone());
-                outboxes.push(connect(own, &founding, &keys[id], at(id), &addresses, inbox));
+                outboxes.push(connect(own, &founding, &keys[id], at(id), named(&addresses), inbox));
             }
             let mut waited_ms = 0;
             while wire.delivered.load(Relaxed) == 0 {
@@ -125,11 +125,23 @@ fn one_that_has_moved_dials_those_who_lack_its_address() {
             (TestCommittee::of(4), Arc::<Wire>::default());
         let at = |id: usize| SocketAddr::from(([127, 0, 1, id as u8], 1000 + id as u16));
         let addresses: Vec<_> = (0..4).map(|id| at(id).into()).collect();
-        let moved =
-            connect(context.child("moved"), &founding, &keys[3], at(9), &addresses, wire.clone());
+        let moved = connect(
+            context.child("moved"),
+            &founding,
+            &keys[3],
+            at(9),
+            named(&addresses),
+            wire.clone(),
+        );
         context.sleep(Duration::from_secs(2)).await;
-        let _first =
-            connect(context.child("first"), &founding, &keys[0], at(0), &addresses, wire.clone());
+        let _first = connect(
+            context.child("first"),
+            &founding,
+            &keys[0],
+            at(0),
+            named(&addresses),
+            wire.clone(),
+        );
         context.sleep(Duration::from_secs(60)).await;
         moved.send(To::All, Channel::Votes, "vote".into());
         context.sleep(Duration::from_millis(100)).await;
@@ -147,7 +159,7 @@ fn the_last_witness_is_back_within_seconds_of_a_move() {
             let wire = Arc::<Wire>::default();
             let start = |id: usize, listen| {
                 let own = context.child("witness").with_attribute("id", id);
-                connect(own, &founding, &keys[id], listen, &addresses, wire.clone())
+                connect(own, &founding, &keys[id], listen, named(&addresses), wire.clone())
             };
             let _others: Vec<_> = (0..count - 1).map(|id| start(id, at(id))).collect();
             context.sleep(Duration::from_millis(3_000 + seed * 37)).await;
@@ -250,7 +262,7 @@ impl Town {
         let TestCommittee { founding, keys } = &self.committee;
         let own = self.context.child("witness").with_attribute("id", id);
         let ear = Arc::new(Ear(id, self.heard.clone()));
-        let outbox = connect(own, founding, &keys[id], listen, &self.relays, ear);
+        let outbox = connect(own, founding, &keys[id], listen, named(&self.relays), ear);
         self.outboxes.insert(id, outbox);
     }
 
@@ -310,7 +322,7 @@ fn a_twin_at_the_old_address_does_not_draw_messages_away_from_one_that_has_moved
 
         let (TestCommittee { founding, keys }, twin) = (&town.committee, Arc::<Wire>::default());
         let own = town.context.child("twin");
-        let _twin = connect(own, founding, &keys[3], home(3), &town.relays, twin.clone());
+        let _twin = connect(own, founding, &keys[3], home(3), named(&town.relays), twin.clone());
         town.context.sleep(Duration::from_secs(3)).await;
         assert_eq!(town.wait_ms(3).await, 50);
         assert_eq!(twin.delivered.load(Relaxed), 0);
@@ -339,4 +351,9 @@ fn the_spare_link_takes_over_from_one_that_breaks() {
     assert_eq!(choice.link, Some(Link::Answered));
     choice.handle_probe(Link::Dialled, |_| false);
     assert_eq!(choice.link, None);
+}
+
+/// The founders' addresses, by the names that tests give them.
+fn named(addresses: &[Address]) -> BTreeMap<String, Address> {
+    addresses.iter().enumerate().map(|(id, at)| (format!("witness-{id}"), at.clone())).collect()
 }

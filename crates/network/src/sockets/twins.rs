@@ -7,6 +7,7 @@
 //! process, which repeats a recent one of its own, has proof that both are alive. No peer can forge
 //! that, and no process that ended before this one began can have signed it.
 
+use super::lock;
 use crate::{Channel, Deliver};
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use bytes::Bytes;
@@ -16,12 +17,12 @@ use commonware_stream::Upgrader;
 use hollowmere_host::time::{self, Instant};
 use hollowmere_protocol::{
     Founding, WitnessId, decode, encode,
-    keys::{self, Namespace, SecretKey, Signature, WitnessKey},
+    keys::{Namespace, SecretKey, Signature, WitnessKey},
 };
 use rand::CryptoRng;
 use std::{
     collections::BTreeMap,
-    sync::{Arc, Mutex, MutexGuard},
+    sync::{Arc, Mutex},
     time::Duration,
 };
 use tokio::sync::mpsc;
@@ -47,12 +48,13 @@ struct Beacon {
     signature: Signature,
 }
 
+/// Here a witness is the number of its [card](hollowmere_protocol::Committees::cards), and not its seat.
 pub struct Twins {
     me: WitnessId,
     process: u64,
     key: SecretKey,
     namespace: Namespace,
-    keys: Vec<keys::PublicKey>,
+    founding: Arc<Founding>,
     inbox: Arc<dyn Deliver>,
     /// Callers' beacons, for the links to their keys.
     relay: mpsc::Sender<(WitnessId, Bytes)>,
@@ -71,7 +73,7 @@ struct Callee {
 impl Twins {
     /// Also returns the beacons that are to be sent on, and to whom.
     pub fn new(
-        founding: &Founding,
+        founding: &Arc<Founding>,
         (me, key): (WitnessId, &WitnessKey),
         process: u64,
         inbox: Arc<dyn Deliver>,
@@ -82,7 +84,7 @@ impl Twins {
             process,
             key: key.ed25519().clone(),
             namespace: Namespace::new("hollowmere/beacon", &founding.id()),
-            keys: founding.committees.newest().cards().iter().map(|card| card.ed25519).collect(),
+            founding: founding.clone(),
             inbox,
             relay,
             kept: Mutex::default(),
@@ -107,7 +109,9 @@ impl Twins {
         }
         let Stamp { process, at_ms } = beacon.answers;
         if process == self.process && now < Instant::from_ms(at_ms) + ANSWER_AGE_MAX {
-            self.inbox.deliver(self.me, Channel::Cuts, Bytes::new());
+            let public = self.key.public();
+            let seat = self.founding.committees.seat_of(&public)?;
+            self.inbox.deliver(seat, Channel::Cuts, Bytes::new());
         }
         Some(beacon.own)
     }
@@ -120,8 +124,8 @@ impl Twins {
 
     fn check(&self, bytes: &[u8]) -> Option<Beacon> {
         let beacon: Beacon = decode(bytes).ok()?;
-        let (key, signed) =
-            (self.keys.get(usize::from(beacon.witness))?, (beacon.own, beacon.answers));
+        let key = self.founding.committees.cards().nth(beacon.witness.into())?.ed25519;
+        let signed = (beacon.own, beacon.answers);
         key.verify(&self.namespace, &encode(&signed), &beacon.signature).then_some(beacon)
     }
 
@@ -153,10 +157,6 @@ impl Twins {
         });
         sink.send(kept.unwrap_or(Bytes::from_static(&BLANK))).await.ok()
     }
-}
-
-fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
-    mutex.lock().expect("no holder panics")
 }
 
 /// A handshake with the beacons ahead of it. If the connection fails in those, the handshake says so.

@@ -286,8 +286,16 @@ impl Censorship {
             }
             let (lanes, pace) = (&self.lanes_with(lane), Pace::default());
             let voters = founding.witness_ids().filter(|&id| id != LEADER).collect();
-            let proposer =
-                Proposer { founding, lanes, peers, voters, is_bid: false, is_late: false, pace };
+            let proposer = Proposer {
+                founding,
+                last_tick: Tick::MAX,
+                lanes,
+                peers,
+                voters,
+                is_bid: false,
+                is_late: false,
+                pace,
+            };
             for instant in [NOW, NOW + pace.settling(Batch::BYTES_MAX)] {
                 let now = Now { instant, ..Now::on_one_clock(founding.boundary_ms(Tick(1))) };
                 let proposed = proposer

@@ -20,6 +20,8 @@ const PASS_ON_BYTES_MAX: usize = 25_000_000;
 
 pub struct Proposer<'a> {
     pub founding: &'a Founding,
+    /// The committee's.
+    pub last_tick: Tick,
     pub lanes: &'a [Lane],
     pub peers: &'a PeerTable,
     /// The peers whose claims are up to date. The others are down, or too slow to be waited for.
@@ -50,7 +52,7 @@ impl Proposer<'_> {
     pub fn propose(&self, parent: &Cut, saved: Tick, now: Now) -> Option<Proposed> {
         // Between what voters demand and what they allow, since their `saved` differs a little.
         let due = self.founding.tick_at_ms(now.wall.0);
-        let closed = due.min(saved + TICKS_AHEAD_MAX * 3 / 4);
+        let closed = due.min(saved + TICKS_AHEAD_MAX * 3 / 4).min(self.last_tick);
         let tick_count = closed.since(parent.closed);
         if tick_count == 0 {
             return None;

@@ -12,6 +12,7 @@ impl Scene {
     fn verdict(&self, cut: &Cut, ms: u64) -> &'static str {
         match judge(
             &self.founding,
+            self.founding.committees.founders(),
             (&Cut::first(self.founding.committees.founders()), cut),
             &self.lanes,
             (Tick(0), Tick(0)),
@@ -29,6 +30,7 @@ impl Scene {
         let voters = founding.witness_ids().skip(1).collect();
         Proposer {
             founding,
+            last_tick: Tick::MAX,
             lanes,
             peers: &self.peers,
             voters,
@@ -235,8 +237,14 @@ fn work_in_a_cut_that_leaves_ticks_overdue_waits_until_the_work_before_it_is_cer
     let (first, a_day) = (scene.proposal(600), 144_000 * 600);
     let one_by_one = scene.proposer().propose(&first, Tick(0), at(1_200)).unwrap().cut;
     let votes = |cut: &Cut, saved| {
-        let verdict =
-            judge(&scene.founding, (&first, cut), &scene.lanes, (saved, Tick(999)), at(a_day));
+        let verdict = judge(
+            &scene.founding,
+            scene.founding.committees.founders(),
+            (&first, cut),
+            &scene.lanes,
+            (saved, Tick(999)),
+            at(a_day),
+        );
         matches!(verdict, Verdict::Vote(_))
     };
     assert_eq!([0, 1].map(|saved| votes(&one_by_one, Tick(saved))), [false, true]);

@@ -10,7 +10,7 @@ use crate::{
     pace::Pace,
 };
 use hollowmere_host::time::{Instant, Now, UnixMs};
-use hollowmere_protocol::{Founding, Tick, WitnessId};
+use hollowmere_protocol::{Committee, Founding, Tick, WitnessId};
 use std::{collections::VecDeque, sync::Arc};
 
 pub enum Verdict {
@@ -69,11 +69,15 @@ pub fn close(
 
 /// A vote means "I hold these batches, checked and synced, and their ticks are due".
 ///
+/// No vote goes beyond the committee's last tick. The hand-over is certified more than
+/// [`TICKS_AHEAD_MAX`] before that, so a voter that does not know of it finds such a cut too early.
+///
 /// Each cut may carry work, so a leader who closed overdue ticks one by one could pile it up as fast
 /// as views pass. So if the cut stops short of the `overdue` tick, its work waits until all earlier
 /// work is certified. An honest leader puts no such work into a cut.
 pub fn judge(
     founding: &Founding,
+    committee: &Committee,
     (parent, cut): (&Cut, &Cut),
     lanes: &[Lane],
     (saved, overdue): (Tick, Tick),
@@ -81,6 +85,9 @@ pub fn judge(
 ) -> Verdict {
     if cut.parent != parent.digest() {
         return Verdict::Refuse("it names another parent");
+    }
+    if cut.closed > committee.last_tick() {
+        return Verdict::Refuse("it closes a tick of the next committee");
     }
     let is_early = cut.closed > founding.tick_at_ms(now.wall.0).min(saved + TICKS_AHEAD_MAX);
     let is_hasty = cut.closed < overdue && saved < parent.closed;

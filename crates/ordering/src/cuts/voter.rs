@@ -9,7 +9,7 @@ use crate::{
     wants::Wants,
 };
 use hollowmere_host::time::{Instant, Now};
-use hollowmere_protocol::{Founding, Hash, Tick, WitnessId};
+use hollowmere_protocol::{Committee, Founding, Hash, Tick, WitnessId};
 use std::sync::Arc;
 
 /// The engine's open questions, and when it asked them.
@@ -19,6 +19,7 @@ pub struct Voter(Vec<(Question, Instant)>);
 /// What an answer is made from.
 pub struct Evidence<'a> {
     pub founding: &'a Founding,
+    pub committee: &'a Committee,
     pub me: WitnessId,
     pub chain: &'a mut Chain,
     pub lanes: &'a mut Lanes,
@@ -87,7 +88,7 @@ impl Evidence<'_> {
         now: Now,
     ) -> Option<Ballot> {
         let Question { view, leader, .. } = question;
-        let Self { founding, saved, pace, .. } = *self;
+        let Self { founding, committee, saved, pace, .. } = *self;
         let holder = (leader != self.me).then_some(leader);
         let parent = self.chain.get_or_want(question.parent, holder, wants, now.instant)?;
         // A witness that lacks the cut is following other voters, to whom the leader did send it.
@@ -99,7 +100,7 @@ impl Evidence<'_> {
         // A term's first cut is never held back, so no difference of clocks can stop the world.
         let overdue_ms = now.wall.0.saturating_sub(pace.proposal().as_millis() as u64);
         let overdue = if is_bid { Tick::default() } else { founding.tick_at_ms(overdue_ms) };
-        match judge(founding, (&parent, &cut), self.lanes, (saved, overdue), now) {
+        match judge(founding, committee, (&parent, &cut), self.lanes, (saved, overdue), now) {
             Verdict::Vote(closed) => {
                 // To propose early must not be a way around the rule against censorship.
                 let proposed_at = asked_at.max(cut.boundary(founding, now));

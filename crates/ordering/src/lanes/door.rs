@@ -61,6 +61,11 @@ impl Door {
         std::mem::take(&mut self.lock().actions)
     }
 
+    /// For actions that were admitted once, and whose lane ended without them.
+    pub(crate) fn put_back(&self, actions: Vec<Action>) {
+        self.lock().actions.splice(..0, actions);
+    }
+
     /// Admits more until this much work has been waiting, whatever its bytes.
     pub fn open_for(&self, work: usize) {
         self.open_within(DoorRoom { work, bytes: usize::MAX });

@@ -201,6 +201,12 @@ impl OwnLane {
         self.unsealed.splice(..0, lost.flat_map(|(batch, _)| batch.actions.clone()));
         None
     }
+
+    /// The actions that no final cut holds, for when the epoch has no more cuts.
+    pub fn abandon(&mut self) -> Vec<Action> {
+        let sealed = self.in_flight.drain(..).skip(std::mem::take(&mut self.resumed_count));
+        sealed.flat_map(|(batch, _)| batch.actions.clone()).chain(self.unsealed.drain(..)).collect()
+    }
 }
 
 #[cfg(test)]

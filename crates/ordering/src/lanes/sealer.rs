@@ -1,5 +1,7 @@
 //! Turns what waits at the door into this witness's own batches, three times a tick, and tells the
 //! door how much more it may admit.
+//!
+//! Around a hand-over two epochs' sealers share the door. Each serves it for its own ticks.
 
 use super::{Door, Lanes, OwnLane, Seal, door::DoorRoom, next_seal, tick_sealed_for};
 use crate::{cuts::Cut, effects::Effects};
@@ -15,11 +17,14 @@ const LEADER_LEAD_MS: i64 = 25;
 
 pub struct Sealer {
     founding: Arc<Founding>,
+    committee: Arc<Committee>,
     me: WitnessId,
     own: OwnLane,
     door: Door,
     lead_ms: i64,
     sealed_at: Instant,
+    /// Whether the epoch's last tick is final.
+    has_ended: bool,
 }
 
 /// What the sealer must know of the rest of the witness.
@@ -44,7 +49,16 @@ impl Sealer {
         now: Instant,
     ) -> Self {
         let own = OwnLane::new(founding.clone(), &committee, me, key);
-        Self { founding, me, own, door, lead_ms: FIRST_LEAD_MS, sealed_at: now }
+        Self {
+            founding,
+            committee,
+            me,
+            own,
+            door,
+            lead_ms: FIRST_LEAD_MS,
+            sealed_at: now,
+            has_ended: false,
+        }
     }
 
     pub fn share(&self) -> usize {
@@ -57,7 +71,12 @@ impl Sealer {
 
     /// Returns the nonce of the batch at the cut's head, if that batch was in flight.
     pub fn handle_final(&mut self, cut: &Cut, share: usize) -> Option<u64> {
-        self.own.handle_final(cut, share).map(|batch| batch.start)
+        let nonce = self.own.handle_final(cut, share).map(|batch| batch.start);
+        self.has_ended = cut.closed >= self.committee.last_tick();
+        if self.has_ended {
+            self.door.put_back(self.own.abandon());
+        }
+        nonce
     }
 
     fn lead_ms(&self, is_leader: bool) -> i64 {
@@ -84,21 +103,31 @@ impl Sealer {
                 effects.send_batch(To::All, batch);
             }
         }
+        let tick = tick_sealed_for(&self.founding, self.lead_ms(is_leader), now.wall);
+        let serves_door =
+            !self.has_ended && self.founding.committees.at(tick).epoch() == self.committee.epoch();
+        let cap = cap.filter(|_| serves_door);
         if let Some(cap) = cap
             && self.door.is_full()
         {
             self.own.handle_full_door(cap);
         }
-        let tick = tick_sealed_for(&self.founding, self.lead_ms(is_leader), now.wall);
+        let actions = if serves_door { self.door.take() } else { Vec::new() };
         let seal = Seal { start: nonce, announce, at: now.wall, tick, closing, cap };
-        for batch in self.own.seal(self.door.take(), seal) {
+        for batch in self.own.seal(actions, seal) {
             effects.send_batch(To::All, &batch);
             lanes.hold(batch, effects);
         }
         if closing {
             lanes.handle_closing_seal();
         }
-        let room = self.own.room(if closing { tick + 1 } else { tick });
-        self.door.open_within(if cap.is_some() { room } else { DoorRoom::default() });
+        let next = if closing { tick + 1 } else { tick };
+        let change = self.committee.next().and_then(|next| next.change());
+        if change.is_some_and(|it| it.seat == self.me && next >= it.first_tick) {
+            self.door.open_within(DoorRoom::default());
+        } else if serves_door {
+            let room = if cap.is_some() { self.own.room(next) } else { DoorRoom::default() };
+            self.door.open_within(room);
+        }
     }
 }

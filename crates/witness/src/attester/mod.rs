@@ -16,7 +16,7 @@ pub use assemble::{Assembled, Assembly};
 use crate::message::Preview;
 use hollowmere_ordering::TICKS_AHEAD_MAX;
 use hollowmere_protocol::{
-    Attestation, Conflict, Founding, Hash, Header, Tick, WitnessId, keys::WitnessKey,
+    Attestation, Committee, Conflict, Founding, Hash, Header, Tick, WitnessId, keys::WitnessKey,
 };
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -56,8 +56,10 @@ pub enum Comparison {
     Disputed,
 }
 
+/// For the ticks of one committee.
 pub struct Attester {
     founding: Arc<Founding>,
+    committee: Arc<Committee>,
     me: WitnessId,
     key: WitnessKey,
     saved: Tick,
@@ -66,9 +68,19 @@ pub struct Attester {
 }
 
 impl Attester {
-    pub fn new(founding: Arc<Founding>, me: WitnessId, key: WitnessKey, saved: Tick) -> Self {
+    pub fn new(
+        founding: Arc<Founding>,
+        committee: Arc<Committee>,
+        key: WitnessKey,
+        saved: Tick,
+    ) -> Self {
+        let me = committee.witness_with(&key.ed25519().public()).expect("the key is a witness's");
         let (rounds, signed) = Default::default();
-        Self { founding, me, key, saved, rounds, signed }
+        Self { founding, committee, me, key, saved, rounds, signed }
+    }
+
+    pub fn committee(&self) -> &Arc<Committee> {
+        &self.committee
     }
 
     /// An attestation of this key's, from the disk.
@@ -86,7 +98,8 @@ impl Attester {
     pub fn handle_shown(&mut self, attestations: &[Attestation]) -> Vec<Attestation> {
         let mut genuine = Vec::new();
         for &shown in attestations.iter().take(WINDOW_TICKS as usize) {
-            if shown.tick > self.saved && !self.signed.contains_key(&shown.tick) {
+            let is_open = shown.tick > self.saved && self.committee.has_tick(shown.tick);
+            if is_open && !self.signed.contains_key(&shown.tick) {
                 if !shown.is_from(self.me, &self.founding) {
                     break;
                 }
@@ -173,6 +186,7 @@ impl Attester {
             if !round.is_final || round.matching_previews() < self.founding.quorum() {
                 break;
             }
+            assert!(self.committee.has_tick(tick), "a key signs only its committee's ticks");
             let sign = || Attestation::sign(&self.founding, &self.key, tick, round.own_hash);
             let attestation = *self.signed.entry(tick).or_insert_with(sign);
             // A witness that signed another hash before a restart sits this tick out.
@@ -232,7 +246,8 @@ impl Attester {
 
     fn round(&mut self, tick: Tick) -> Option<&mut Round> {
         let window = self.saved.saturating_sub(EVIDENCE_TICKS)..=self.saved + WINDOW_TICKS;
-        window.contains(&tick).then(|| self.rounds.entry(tick).or_default())
+        (window.contains(&tick) && self.committee.has_tick(tick))
+            .then(|| self.rounds.entry(tick).or_default())
     }
 }
 

@@ -13,7 +13,12 @@ struct Story {
 fn story() -> Story {
     let committee = TestCommittee::of(64);
     let good = Header { tick: Tick(1), ..committee.founding.first_header() };
-    let attester = Attester::new(committee.founding.clone(), 0, committee.keys[0].clone(), Tick(0));
+    let attester = Attester::new(
+        committee.founding.clone(),
+        committee.founding.committees.founders().clone(),
+        committee.keys[0].clone(),
+        Tick(0),
+    );
     Story {
         committee,
         attester,

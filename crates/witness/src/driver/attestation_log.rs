@@ -18,16 +18,21 @@ pub struct AttestationLog {
 }
 
 impl AttestationLog {
-    /// Also returns the attestations in the log, and a task that ends only when the disk fails.
+    /// Also returns a task that ends only when the disk fails.
     pub async fn open(
         context: impl Runtime,
-    ) -> Result<(Self, Vec<Attestation>, Handle<commonware_runtime::Error>), Error> {
+    ) -> Result<(Self, Handle<commonware_runtime::Error>), Error> {
         let Opened { log, entries, writer } =
             Log::open(context, "promises", 256 << 10, 0).await.map_err(Error::Log)?;
         let last = entries.iter().rev().find_map(|(_, entry)| decode(entry).ok());
         let held: Vec<Attestation> = last.unwrap_or_default();
         let open = held.iter().map(|&signed| (signed.tick, signed)).collect();
-        Ok((Self { log, open }, held, writer))
+        Ok((Self { log, open }, writer))
+    }
+
+    /// The attestations of the ticks that history may lack.
+    pub fn attestations(&self) -> impl Iterator<Item = &Attestation> {
+        self.open.values()
     }
 
     pub fn is_known_to_be_lost(&self) -> bool {

@@ -4,7 +4,7 @@ use super::Error;
 use crate::replica::Event;
 use futures::{
     Stream, StreamExt,
-    stream::{self, BoxStream, SelectAll},
+    stream::{self, AbortHandle, BoxStream, SelectAll},
 };
 use hollowmere_host::{or_never, watch};
 use tokio::sync::mpsc;
@@ -26,8 +26,11 @@ impl Events {
     }
 
     /// One event for the value as it is, and one whenever it has changed.
-    pub fn add_watch<T>(&mut self, watch: watch::Receiver<T>, event: fn(T) -> Event)
-    where
+    pub fn add_watch<T>(
+        &mut self,
+        watch: watch::Receiver<T>,
+        event: impl Fn(T) -> Event + Copy + Send + 'static,
+    ) where
         T: Clone + Send + Sync + 'static,
     {
         self.add_stream(stream::unfold((watch, true), move |(mut watch, is_first)| async move {
@@ -37,6 +40,13 @@ impl Events {
             let value = watch.borrow_and_update().clone();
             Some((event(value), (watch, false)))
         }));
+    }
+
+    /// The handle drops all of the group's sources.
+    pub fn add_group(&mut self, group: Self) -> AbortHandle {
+        let (events, handle) = stream::abortable(group.0);
+        self.0.push(events.boxed());
+        handle
     }
 
     /// Safe to cancel.

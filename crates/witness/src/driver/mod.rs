@@ -13,7 +13,8 @@ mod workers;
 pub use signing::stand_by;
 
 use crate::{
-    Config, Recent, Role, Status, Upcoming, ahead,
+    Config, Recent, Role, Status, Upcoming, ahead, chain,
+    epochs::Tenure,
     handle::Stores,
     replica::{Download, Effect, Event, Incident, POLL_INTERVAL, Replica, Work},
     snapshot::Snapshots,
@@ -22,8 +23,9 @@ use commonware_macros::select;
 use events::Events;
 use hollowmere_history::History;
 use hollowmere_host::{Runtime, blocking, time, watch};
-use hollowmere_network::Peers;
+use hollowmere_network::{Asker, Peers};
 use hollowmere_ordering::{self as ordering, Door, Progress};
+use hollowmere_protocol::{Epoch, Tick};
 use hollowmere_state::{Opened, Snapshot, Store};
 use parking_lot::Mutex;
 use signing::Signing;
@@ -42,6 +44,11 @@ pub enum Error {
     Ordering(#[from] ordering::Error),
     #[error("a task failed: {0}")]
     Task(#[from] commonware_runtime::Error),
+    /// Neither of these two is a failure, but each ends a run.
+    #[error("this newcomer's key is on a card now")]
+    Seated,
+    #[error("this key's seat has changed hands")]
+    Retired,
 }
 
 impl Error {
@@ -76,6 +83,9 @@ struct Driver<E> {
     replica: Replica,
     events: Events,
     progress: watch::Sender<Progress>,
+    certified_tip: watch::Sender<Tick>,
+    /// The last epoch of the chain on the disk.
+    saved_epoch: Epoch,
     /// `None` for a follower, whose replica never asks for it.
     signing: Option<Signing>,
 }
@@ -83,18 +93,34 @@ struct Driver<E> {
 pub async fn run<E: Runtime>(
     mut context: E,
     config: Config,
-    peers: Peers,
+    asker: Option<Arc<Asker>>,
     shared: Shared,
 ) -> Result<Infallible, Error> {
     let started_at = time::instant(&context);
+    // The state and history on the disk can be verified only with the chain.
+    let Config { disk, founding, .. } = config.clone();
+    let saved_epoch = blocking(&context, move || chain::load(&*disk, &founding)).await??;
+    let seat = match &config.role {
+        Role::Witness { key, .. } => config.founding.committees.seat_of(&key.ed25519().public()),
+        Role::Follower { .. } => None,
+    };
+    let peers = match (&config.role, &config.newcomer) {
+        (Role::Follower { peers }, _) => peers.clone(),
+        (_, Some(newcomer)) if seat.is_none() => newcomer.peers.clone(),
+        _ => {
+            let others = config.founding.witness_ids().filter(|&id| Some(id) != seat);
+            asker.as_ref().expect("a witness has links").peers(others)
+        }
+    };
     // Uneven sizes keep the witnesses from all archiving in the same tick.
     let mut history = config.history.clone();
     history.segment_bytes -= context.next_u32() as usize % history.segment_bytes.div_ceil(2);
     let history = History::open(context.child("history"), history).await?;
-    let status = shared.status.borrow().clone();
+    let status = Status { witness: seat, ..shared.status.borrow().clone() };
     let replica = Replica::new(config.founding.clone(), history.newest(), status, started_at);
     let mut driver = Driver {
         progress: watch::Sender::new(replica.progress()),
+        certified_tip: watch::Sender::new(replica.certified_tip()),
         context,
         config,
         peers,
@@ -102,11 +128,14 @@ pub async fn run<E: Runtime>(
         history,
         replica,
         events: Events::default(),
+        saved_epoch,
         signing: None,
     };
     // Ordering starts first, so that the batches of the ticks that pass during the load are held.
-    if let Role::Witness { key, outbox, inbox } = driver.config.role.clone() {
-        driver.start_signing(key, outbox, inbox).await?;
+    if let (Role::Witness { key, outbox, inbox }, Some(asker), Some(_)) =
+        (driver.config.role.clone(), asker, seat)
+    {
+        driver.start_signing(key, outbox, inbox, asker).await?;
     } else {
         let founding = driver.config.founding.clone();
         let sources = (driver.history.clone(), driver.peers.clone());
@@ -119,6 +148,21 @@ pub async fn run<E: Runtime>(
         let out = move |event| _ = sender.send(event);
         let follow = |context| ahead::follow(context, config, peers, recent, out);
         driver.context.child("ahead").spawn(follow);
+    }
+
+    let Config { founding, role, newcomer, public_ports, .. } = driver.config.clone();
+    for peers in [driver.peers.clone()].into_iter().chain(public_ports) {
+        let (founding, tip) = (founding.clone(), driver.certified_tip.subscribe());
+        driver.context.child("chain").spawn(|context| chain::fetch(context, founding, peers, tip));
+    }
+    if let (Role::Witness { key, .. }, Some(newcomer), None) = (role, newcomer, seat) {
+        let recent = driver.shared.recent.subscribe();
+        let accept = |context| newcomer.accept(context, founding, key, recent);
+        let accepting = driver.context.child("accept").spawn(accept);
+        driver.events.add(async {
+            accepting.await??;
+            std::future::pending().await
+        });
     }
 
     let (store, snapshots, opened) = driver.open_state().await?;
@@ -188,6 +232,7 @@ impl<E: Runtime> Driver<E> {
                     return Ok(download);
                 }
             }
+            self.follow_chain().await?;
             select! {
                 event = workers.next(self.replica.wants_fetched()) => self.handle(event?),
                 event = self.events.next() => self.handle(event?),
@@ -205,10 +250,33 @@ impl<E: Runtime> Driver<E> {
         loop {
             self.poll();
             assert!(self.poll_work().is_none(), "there is no work without a state");
+            self.follow_chain().await?;
             select! {
                 result = &mut task => return result,
                 event = self.events.next() => self.handle(event?),
                 () = self.context.sleep(POLL_INTERVAL) => {},
+            }
+        }
+    }
+
+    /// Acts on the hand-overs that have been learned, and on the end of an epoch.
+    async fn follow_chain(&mut self) -> Result<(), Error> {
+        if self.config.founding.committees.newest().epoch() > self.saved_epoch {
+            // Waited for, so that no tick that needs the chain gets to the disk before it.
+            let Config { disk, founding, .. } = self.config.clone();
+            self.saved_epoch =
+                blocking(&self.context, move || chain::save(&*disk, &founding)).await??;
+        }
+        let certified = self.replica.certified_tip();
+        self.certified_tip.send_replace(certified);
+        let Role::Witness { key, .. } = &self.config.role else { return Ok(()) };
+        match Tenure::of(&key.ed25519().public(), &self.config.founding, certified) {
+            Tenure::Awaited => Ok(()),
+            Tenure::Retired => Err(Error::Retired),
+            Tenure::Seated(_) if self.signing.is_none() => Err(Error::Seated),
+            Tenure::Seated(committees) => {
+                self.take_part_in(&committees);
+                Ok(())
             }
         }
     }
@@ -230,7 +298,7 @@ impl<E: Runtime> Driver<E> {
         loop {
             match self.replica.poll_effect()? {
                 Effect::Work(work) => return Some(work),
-                Effect::Signer(effect) => self.perform_signing(effect),
+                Effect::Signer(epoch, effect) => self.perform_signing(epoch, effect),
                 Effect::Show(recent) => self.shared.recent.send_replace(Arc::new(recent)),
                 Effect::Prepare(upcoming) => self.shared.upcoming.send_replace(Some(upcoming)),
                 Effect::Progress(progress) => self.progress.send_replace(progress),

@@ -1,19 +1,23 @@
 //! The I/O that a witness has and a follower lacks: ordering, links to the other witnesses, and the
 //! log of attestations.
 
-use super::{Driver, Error, attestation_log::AttestationLog, blocking, feeds};
+use super::{Driver, Error, attestation_log::AttestationLog, blocking, events::Events, feeds};
 use crate::{
     Config, Role,
     attester::Attester,
+    epochs::Tenure,
     message::Message,
     replica::{Event, Signer, SignerEffect, SignerEvent},
 };
-use futures::stream;
-use hollowmere_host::Runtime;
-use hollowmere_network::{Channel, Inbox, Outbox, To};
+use futures::{
+    future::join_all,
+    stream::{self, AbortHandle},
+};
+use hollowmere_host::{Runtime, watch};
+use hollowmere_network::{Asker, Channel, Inbox, Outbox, PeerTable, To, envelope::InEpoch};
 use hollowmere_ordering::{self as ordering, RollCall};
-use hollowmere_protocol::{Tick, decode, keys::WitnessKey};
-use std::{future::pending, sync::Arc};
+use hollowmere_protocol::{Committee, Epoch, Tick, decode, keys::WitnessKey};
+use std::{collections::BTreeMap, future::pending, sync::Arc};
 use tokio::sync::{mpsc, oneshot};
 
 /// So many messages are handled before any other event gets its turn.
@@ -21,44 +25,113 @@ const MESSAGES_AT_ONCE: usize = 64;
 
 pub struct Signing {
     pub log: AttestationLog,
+    key: WitnessKey,
+    nonce: u64,
     outbox: Arc<dyn Outbox>,
+    inbox: Inbox,
+    asker: Arc<Asker>,
+    epochs: BTreeMap<Epoch, OpenEpoch>,
+}
+
+/// Each epoch has its own ordering, links and table of peers.
+struct OpenEpoch {
+    outbox: Arc<dyn Outbox>,
+    table: PeerTable,
     /// If it is full, the roll call is repeated.
     roll_call: mpsc::Sender<RollCall>,
+    status: watch::Receiver<ordering::Status>,
+    /// Ends its events, and ordering with them.
+    events: AbortHandle,
+}
+
+/// Ends a task when it is dropped.
+struct Owned<T: Send + 'static>(commonware_runtime::Handle<T>);
+
+impl<T: Send + 'static> Owned<T> {
+    async fn ended(&mut self) -> Result<T, commonware_runtime::Error> {
+        (&mut self.0).await
+    }
+}
+
+impl<T: Send + 'static> Drop for Owned<T> {
+    fn drop(&mut self) {
+        self.0.abort();
+    }
 }
 
 impl<E: Runtime> Driver<E> {
-    /// Starts ordering, and makes the replica a witness.
+    /// Makes the replica a witness.
     pub(super) async fn start_signing(
         &mut self,
         key: WitnessKey,
         outbox: Arc<dyn Outbox>,
         inbox: Inbox,
+        asker: Arc<Asker>,
     ) -> Result<(), Error> {
+        let (log, log_writer) = AttestationLog::open(self.context.child("attestations")).await?;
+        self.events.add(async { Err(Error::Log(log_writer.await?)) });
+        let nonce = self.context.next_u64();
+        let epochs = BTreeMap::new();
+        self.signing = Some(Signing { log, key, nonce, outbox, inbox, asker, epochs });
+        self.follow_chain().await
+    }
+
+    /// Starts these epochs if they are new, and ends all others.
+    pub(super) fn take_part_in(&mut self, committees: &[Arc<Committee>]) {
+        let signing = self.signing.as_mut().expect("it is a witness");
+        let wanted = committees.iter().map(|committee| committee.epoch());
+        if wanted.clone().eq(signing.epochs.keys().copied()) {
+            return;
+        }
+        let oldest = committees[0].epoch();
+        signing.inbox.sort(wanted);
+        signing.asker.handle_epoch(&self.config.founding.committees, oldest);
+        // A start after a disk's failure keeps what is known of the peers.
+        let is_first = signing.epochs.is_empty();
+        let mut table = is_first.then(|| self.peers.table().pinned());
+        let kept = signing.epochs.split_off(&oldest);
+        for (epoch, ended) in std::mem::replace(&mut signing.epochs, kept) {
+            ended.events.abort();
+            self.replica.stop_signing(epoch);
+        }
+        for committee in committees {
+            self.start_epoch(committee, table.take().unwrap_or_default(), is_first);
+        }
+        let signing = self.signing.as_ref().expect("it is a witness");
+        self.peers.table().redirect(&signing.epochs[&oldest].table);
+    }
+
+    /// `is_first` if the epoch is open from the start of this run.
+    fn start_epoch(&mut self, committee: &Arc<Committee>, table: PeerTable, is_first: bool) {
         let Config { founding, executor, threads, .. } = self.config.clone();
-        let committee = founding.committees.newest().clone();
-        let me = committee.witness_with(&key.ed25519().public()).expect("the key is a witness's");
-        let (log, logged, log_writer) =
-            AttestationLog::open(self.context.child("attestations")).await?;
-        let mut attester = Attester::new(founding.clone(), me, key.clone(), Tick(0));
-        for attestation in logged {
+        let Signing { log, key, nonce, outbox, inbox, epochs, .. } =
+            self.signing.as_mut().expect("it is a witness");
+        let epoch = committee.epoch();
+        if epochs.contains_key(&epoch) {
+            return;
+        }
+        let mut attester = Attester::new(founding.clone(), committee.clone(), key.clone(), Tick(0));
+        for &attestation in log.attestations() {
             attester.remember(attestation);
         }
-        let nonce = self.context.next_u64();
-        let table = self.peers.table().clone();
-        let signer = Signer::new(founding.clone(), attester, table.clone(), nonce, threads.count());
+        let signer =
+            Signer::new(founding.clone(), attester, table.clone(), *nonce, threads.count());
         self.replica.start_signing(signer);
 
+        let outbox: Arc<dyn Outbox> = Arc::new(InEpoch(epoch, outbox.clone()));
+        let inbox = inbox.of_epoch(epoch);
         let config = ordering::Config {
             founding,
-            committee,
-            key,
-            nonce,
+            committee: committee.clone(),
+            previous: epochs.values().next_back().map(|previous| previous.status.clone()),
+            key: key.clone(),
+            nonce: *nonce,
             outbox: outbox.clone(),
             inbox: inbox.clone(),
-            peers: table,
+            peers: table.clone(),
             door: self.shared.door.clone(),
             threads: threads.count(),
-            lost_attestations: log.is_known_to_be_lost(),
+            lost_attestations: is_first && log.is_known_to_be_lost(),
             progress: self.progress.subscribe(),
         };
         let ordering = ordering::start(self.context.child("ordering"), config);
@@ -66,42 +139,50 @@ impl<E: Runtime> Driver<E> {
         let prefetch = |context| feeds::prefetch(context, executor, recent, ordering.held);
         self.context.child("prefetch").spawn(prefetch);
 
-        let events = &mut self.events;
-        events.add(async { Err(Error::Log(log_writer.await?)) });
-        events.add(async { Err(ordering.task.await?.into()) });
-        events.add_watch(ordering.agenda, Event::Agenda);
-        events.add_watch(ordering.status, |status| Event::Signer(SignerEvent::Ordering(status)));
+        let mut events = Events::default();
+        let mut task = Owned(ordering.task);
+        events.add(async move { Err(task.ended().await?.into()) });
+        let signer_event = move |event| Event::Signer(epoch, event);
+        events.add_watch(ordering.agenda, move |agenda| Event::Agenda(epoch, agenda));
+        let status = ordering.status;
+        events.add_watch(status.clone(), move |status| signer_event(SignerEvent::Ordering(status)));
         let consent = self.shared.consent.subscribe();
-        events.add_watch(consent, |nonce| Event::Signer(SignerEvent::Consent(nonce)));
-        events.add_stream(stream::unfold(inbox, async |inbox| {
+        events.add_watch(consent, move |nonce| signer_event(SignerEvent::Consent(nonce)));
+        events.add_stream(stream::unfold(inbox, move |inbox| async move {
             inbox.ready(Channel::Attestations).await;
             let waiting = std::iter::from_fn(|| inbox.try_recv(Channel::Attestations));
             let messages = waiting.take(MESSAGES_AT_ONCE).collect();
-            Some((Event::Signer(SignerEvent::Messages(messages)), inbox))
+            Some((signer_event(SignerEvent::Messages(messages)), inbox))
         }));
-        self.signing = Some(Signing { log, outbox, roll_call: ordering.roll_call });
-        Ok(())
+        let events = self.events.add_group(events);
+        epochs.insert(
+            epoch,
+            OpenEpoch { outbox, table, roll_call: ordering.roll_call, status, events },
+        );
     }
 
-    pub(super) fn perform_signing(&mut self, effect: SignerEffect) {
-        let Signing { log, outbox, roll_call } =
+    pub(super) fn perform_signing(&mut self, epoch: Epoch, effect: SignerEffect) {
+        let Signing { log, epochs, .. } =
             self.signing.as_mut().expect("only `start_signing` gives the replica a signer");
+        let OpenEpoch { outbox, roll_call, .. } = &epochs[&epoch];
         match effect {
             SignerEffect::Broadcast(message) => message.send(&**outbox, To::All),
             SignerEffect::Sync(attestations) => {
                 let (sender, synced) = oneshot::channel();
                 log.append(&attestations, move || _ = sender.send(()));
-                self.events.add(async {
+                self.events.add(async move {
                     // If the log has failed, its writer reports why.
                     let Ok(()) = synced.await else { return pending().await };
-                    Ok(Event::Signer(SignerEvent::Synced(attestations)))
+                    Ok(Event::Signer(epoch, SignerEvent::Synced(attestations)))
                 });
             }
             SignerEffect::Remember(attestations) => log.append(&attestations, || ()),
             SignerEffect::Assemble(assembly) => {
                 let founding = self.config.founding.clone();
                 let sum = blocking(&self.context, move || assembly.run(&founding));
-                self.events.add(async { Ok(Event::Signer(SignerEvent::Assembled(sum.await?))) });
+                self.events.add(async move {
+                    Ok(Event::Signer(epoch, SignerEvent::Assembled(sum.await?)))
+                });
             }
             SignerEffect::AnswerRollCall { to, nonce, attestations } => {
                 let outbox = outbox.clone();
@@ -122,21 +203,45 @@ impl<E: Runtime> Driver<E> {
 ///
 /// In a halted world a witness that lost its log waits to hear from everybody, if only that they
 /// vouch for nothing. So one whose disk is full still says what its next start would say first.
-pub async fn stand_by(mut context: impl Runtime, config: &Config) {
-    let Role::Witness { key, outbox, inbox } = &config.role else { return pending().await };
-    let founding = &config.founding;
-    Message::empty_report(founding).send(&**outbox, To::All);
+pub async fn stand_by(context: impl Runtime, config: &Config) {
+    if let Role::Witness { key, outbox, inbox } = &config.role
+        && let Tenure::Seated(open) = Tenure::of(&key.ed25519().public(), &config.founding, Tick(0))
+    {
+        inbox.sort(open.iter().map(|committee| committee.epoch()));
+        let answer = |committee: &Arc<Committee>| {
+            let epoch = committee.epoch();
+            let outbox = InEpoch(epoch, outbox.clone());
+            Message::empty_report(&config.founding).send(&outbox, To::All);
+            answer_from_disk(
+                context.child("epoch"),
+                committee.clone(),
+                key,
+                outbox,
+                inbox.of_epoch(epoch),
+            )
+        };
+        join_all(open.iter().map(answer)).await;
+    }
+    pending().await
+}
+
+async fn answer_from_disk(
+    mut context: impl Runtime,
+    committee: Arc<Committee>,
+    key: &WitnessKey,
+    outbox: InEpoch,
+    inbox: Inbox,
+) {
     let mut on_disk = None;
     loop {
         let (from, message) = inbox.recv(Channel::Attestations).await;
         let Ok(Message::RollCall { nonce, .. }) = decode(&message) else { continue };
         if on_disk.is_none() {
-            on_disk =
-                Some(ordering::seen_on_disk(&mut context, founding.committees.newest(), key).await);
+            on_disk = Some(ordering::seen_on_disk(&mut context, &committee, key).await);
         }
         if let Some(Ok(votes)) = &on_disk {
             let (votes, attestations) = (votes.clone(), Vec::new());
-            Message::RollCallAnswer { nonce, votes, attestations }.send(&**outbox, To::One(from));
+            Message::RollCallAnswer { nonce, votes, attestations }.send(&outbox, To::One(from));
         }
     }
 }

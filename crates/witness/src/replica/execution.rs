@@ -16,7 +16,9 @@ use crate::{
 use hollowmere_history::CertifiedInputs;
 use hollowmere_host::time::{Instant, Now, UnixMs};
 use hollowmere_ordering::Agenda;
-use hollowmere_protocol::{Certified, Founding, Header, Inputs, Tick};
+use hollowmere_protocol::{
+    Certified, Founding, HANDOVER_ID, Handover, Header, Inputs, SeatChange, Tick,
+};
 use hollowmere_state::{
     ExecuteError, Executed, World,
     amendment::{SCHEDULE_ID, Schedule},
@@ -276,6 +278,27 @@ impl Execution {
             effects.push_back(Effect::Prepare(Arc::new(upcoming)));
         }
         Ok(())
+    }
+
+    /// Whoever holds a certified state knows the hand-over in it. The base moves by less than a
+    /// hand-over's notice at a time, so it cannot skip one.
+    pub fn learn_handover(&self) -> Result<(), Exit> {
+        let (world, base) = self.pipeline.base();
+        let Some(change) = world.record(HANDOVER_ID).and_then(SeatChange::of_record) else {
+            return Ok(());
+        };
+        if self.founding.committees.of(change.epoch).and_then(|it| it.change()) == Some(&change) {
+            return Ok(());
+        }
+        tracing::info!(
+            seat = change.seat,
+            to = change.card.name,
+            first_tick = change.first_tick.0,
+            "a seat will change hands"
+        );
+        let (certificate, entity) = (base.certificate().clone(), world.prove_entity(HANDOVER_ID));
+        let learned = self.founding.learn(Handover { certificate, entity });
+        learned.map(drop).map_err(|error| Exit::Stop(error.to_string()))
     }
 
     /// Fetches the certified ticks that the agenda does not bring.

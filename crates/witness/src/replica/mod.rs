@@ -13,7 +13,8 @@
 //! | it is certified | [`Execution`] | append it to history |
 //! | history has synced it | [`Shown`] | show it to players |
 //!
-//! A follower has no [`Signer`], and fetches ticks that are certified already.
+//! A follower has no [`Signer`], and fetches ticks that are certified already. Around a hand-over a
+//! witness has two, one for each epoch.
 
 #![allow(clippy::large_enum_variant, clippy::result_large_err, reason = "a tick has few events")]
 
@@ -45,18 +46,22 @@ use execution::{Change, Execution, Exit};
 use hollowmere_history::CertifiedInputs;
 use hollowmere_host::time::{Instant, Now, UnixMs};
 use hollowmere_ordering::{Agenda, Progress};
-use hollowmere_protocol::{Certified, Founding, Inputs, Tick};
+use hollowmere_protocol::{Certified, Epoch, Founding, Inputs, Tick};
 use hollowmere_state::{PageName, World};
 use phase::{Phase, Readiness, ReadinessCheck};
 use shown::Shown;
-use std::{collections::VecDeque, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+    time::Duration,
+};
 
 /// The longest time between two calls of [`Replica::poll`], and between two statuses.
 pub const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 pub enum Event {
-    Signer(SignerEvent),
-    Agenda(Arc<Agenda>),
+    Signer(Epoch, SignerEvent),
+    Agenda(Epoch, Arc<Agenda>),
     /// A peer has shown a follower the certificate of this tick.
     News(Tick),
     /// Inputs that nobody vouches for, but that a follower expects to be certified for this tick.
@@ -76,7 +81,7 @@ pub enum Event {
 
 pub enum Effect {
     Work(Work),
-    Signer(SignerEffect),
+    Signer(Epoch, SignerEffect),
     /// Players may see these ticks.
     Show(Recent),
     Prepare(Arc<Upcoming>),
@@ -124,16 +129,19 @@ pub struct Download {
 
 type Effects = VecDeque<Effect>;
 
-enum Role {
-    Follower { started_at: Instant, has_news: bool },
-    Witness(Box<Signer>),
-}
-
 pub struct Replica {
     founding: Arc<Founding>,
     phase: Phase,
-    role: Role,
+    /// Oldest first. A follower has none.
+    signers: Vec<Signer>,
+    /// What the signers' reports have allowed. It never falls.
+    allows: Readiness,
+    started_at: Instant,
+    /// Whether a peer has told this follower how far the world is.
+    has_news: bool,
     shown: Shown,
+    agendas: BTreeMap<Epoch, Arc<Agenda>>,
+    /// All of those, joined.
     agenda: Arc<Agenda>,
     /// The newest tick that is known to be certified.
     certified_tip: Tick,
@@ -151,7 +159,11 @@ impl Replica {
         Self {
             founding,
             phase: Phase::Opening,
-            role: Role::Follower { started_at: now, has_news: false },
+            signers: Vec::new(),
+            allows: Readiness::Behind,
+            started_at: now,
+            has_news: false,
+            agendas: BTreeMap::new(),
             shown: Shown::new(history_tip),
             agenda: Arc::default(),
             certified_tip: history_tip,
@@ -163,15 +175,41 @@ impl Replica {
         }
     }
 
-    /// Makes this follower a witness.
+    /// Makes this replica a witness in one more epoch.
     pub fn start_signing(&mut self, mut signer: Signer) {
-        assert!(matches!(self.role, Role::Follower { .. }), "a replica has one key at a time");
+        assert!(self.signers.iter().all(|it| it.epoch() < signer.epoch()), "epochs begin in order");
         // Another witness alone may have shown a tick that this key helped to certify.
         self.shown.require(signer.newest_signed());
         if let Some(execution) = self.phase.execution() {
             signer.handle_change(Change::Replaced(execution.base_tick()));
         }
-        self.role = Role::Witness(Box::new(signer));
+        self.signers.push(signer);
+    }
+
+    pub fn stop_signing(&mut self, epoch: Epoch) {
+        self.signers.retain(|signer| signer.epoch() != epoch);
+        self.agendas.remove(&epoch);
+        self.join_agendas();
+    }
+
+    fn join_agendas(&mut self) {
+        let mut agendas = self.agendas.iter();
+        self.agenda = agendas.next().map(|(_, agenda)| agenda.clone()).unwrap_or_default();
+        for (&epoch, next) in agendas {
+            let committee = self.founding.committees.of(epoch).expect("it has a signer");
+            self.agenda = Arc::new(self.agenda.followed_by(next, committee.first_tick()));
+        }
+    }
+
+    /// The signer that matters most now: that of the next tick to be certified, if there is one.
+    fn signer(&self) -> Option<&Signer> {
+        let has_begun = |it: &&Signer| it.committee().first_tick() <= self.certified_tip.next();
+        self.signers.iter().rfind(has_begun).or(self.signers.first())
+    }
+
+    /// The newest tick that is known to be certified.
+    pub fn certified_tip(&self) -> Tick {
+        self.certified_tip
     }
 
     pub fn progress(&self) -> Progress {
@@ -216,47 +254,50 @@ impl Replica {
 
     pub fn handle_event(&mut self, event: Event, now: Now) {
         let effects = &mut self.effects;
-        match (event, &mut self.role, self.phase.execution_mut()) {
-            (Event::Signer(event), Role::Witness(signer), execution) => {
-                signer.handle_event(event, &mut self.certified_tip, execution, now, effects);
+        match (event, self.phase.execution_mut()) {
+            (Event::Signer(epoch, event), execution) => {
+                // Work that was begun before an epoch ended finds no signer.
+                if let Some(signer) = self.signers.iter_mut().find(|it| it.epoch() == epoch) {
+                    signer.handle_event(event, &mut self.certified_tip, execution, now, effects);
+                }
             }
-            (Event::News(tick), Role::Follower { has_news, .. }, _) => {
-                *has_news = true;
+            (Event::News(tick), _) if self.signers.is_empty() => {
+                self.has_news = true;
                 self.learn(tick);
             }
-            (Event::Guess(tick, inputs), role, execution) => {
-                assert!(!matches!(role, Role::Witness(_)), "a witness executes no guess");
+            (Event::Guess(tick, inputs), execution) => {
+                assert!(self.signers.is_empty(), "a witness executes no guess");
                 if let Some(execution) = execution {
                     execution.handle_guess(tick, inputs);
                 }
             }
-            (Event::Agenda(agenda), ..) => self.agenda = agenda,
-            (Event::Fetched { tick, is_in_history }, _, Some(execution)) => {
+            (Event::Agenda(epoch, agenda), _) => {
+                self.agendas.insert(epoch, agenda);
+                self.join_agendas();
+            }
+            (Event::Fetched { tick, is_in_history }, Some(execution)) => {
                 self.certified_tip = self.certified_tip.max(tick.certified.tick());
                 execution.handle_fetched(tick, is_in_history);
             }
-            (Event::Executed(done), _, Some(execution)) => execution.handle_executed(done, effects),
-            (Event::Mended(is_mended), _, Some(execution)) => {
+            (Event::Executed(done), Some(execution)) => execution.handle_executed(done, effects),
+            (Event::Mended(is_mended), Some(execution)) => {
                 if let Err(exit) = execution.handle_mended(is_mended) {
                     self.exit(exit);
                 }
             }
-            (Event::Housekeeping(done), _, Some(execution)) => execution.housekeeping = done,
-            (Event::Saved(ticks), ..) => self.handle_saved(ticks, now),
+            (Event::Housekeeping(done), Some(execution)) => execution.housekeeping = done,
+            (Event::Saved(ticks), _) => self.handle_saved(ticks, now),
             // Work that was begun before the replica stopped, or before it became a witness.
-            (Event::Fetched { .. } | Event::Executed(_) | Event::Mended(_), _, None)
-            | (Event::Housekeeping(_), _, None)
-            | (Event::News(_), Role::Witness(_), _) => {}
-            (Event::Signer(_), Role::Follower { .. }, _) => {
-                unreachable!("a follower has no signer")
-            }
+            (Event::Fetched { .. } | Event::Executed(_) | Event::Mended(_), None)
+            | (Event::Housekeeping(_), None)
+            | (Event::News(_), _) => {}
         }
     }
 
     fn handle_saved(&mut self, mut ticks: Vec<SavedTick>, now: Now) {
         for saved in &mut ticks {
             saved.stages.saved = Some(since_boundary(&self.founding, saved.certified.tick(), now));
-            if let Role::Witness(signer) = &self.role {
+            if let Some(signer) = self.signer() {
                 saved.stages.spread_ms = signer.ordering().spread_ms;
                 saved.stages.check_ms = signer.ordering().check_ms;
             }
@@ -270,7 +311,7 @@ impl Replica {
             self.exit(exit);
         }
         self.shown.set_current(self.phase.readiness() == Readiness::Serving, &mut self.effects);
-        if let Role::Witness(signer) = &mut self.role {
+        for signer in &mut self.signers {
             signer.poll_send(&self.phase, &self.shown, self.certified_tip, now, &mut self.effects);
         }
         self.poll_progress();
@@ -296,24 +337,30 @@ impl Replica {
         self.certified_tip = self.certified_tip.max(execution.base_tick());
         for change in execution.take_changes() {
             self.status.divergences += u32::from(change == Change::Diverged);
-            if let Role::Witness(signer) = &mut self.role {
+            for signer in &mut self.signers {
                 signer.handle_change(change);
             }
         }
         settled?;
+        // Before the progress is told, since ordering may then come within reach of the hand-over.
+        execution.learn_handover()?;
 
-        let horizon = match &mut self.role {
-            Role::Witness(signer) => {
-                signer.poll_sign(execution, now, &mut self.effects);
-                signer.horizon(self.certified_tip, self.history_tip, now.instant)
-            }
-            Role::Follower { started_at, has_news } => {
-                // A follower's sources may be as stale as its own disk, so it must see the world move.
-                let boundary = UnixMs(self.founding.boundary_ms(self.certified_tip));
-                let has_moved = *has_news && now.instant_at(boundary) > *started_at;
-                Horizon::of_follower(self.certified_tip, self.history_tip, has_moved)
-            }
-        };
+        // A follower's sources may be as stale as its own disk, so it must see the world move.
+        let (certified, history_tip) = (self.certified_tip, self.history_tip);
+        let boundary = UnixMs(self.founding.boundary_ms(certified));
+        let has_moved = self.has_news && now.instant_at(boundary) > self.started_at;
+        let mut horizon = Horizon::of_follower(certified, history_tip, has_moved);
+        let mut within_reach = Tick(0);
+        for signer in &mut self.signers {
+            signer.poll_sign(execution, &self.shown, now, &mut self.effects);
+            horizon = signer.horizon(certified, history_tip, now.instant);
+            // A quorum of an epoch that has ended may not know how far the next has come.
+            let has_ended = signer.committee().last_tick() <= certified;
+            let most = if has_ended { Readiness::Voting } else { Readiness::Serving };
+            self.allows = self.allows.max(horizon.allows.min(most));
+            within_reach = within_reach.max(horizon.within_reach);
+            horizon = Horizon { allows: self.allows, within_reach, ..horizon };
+        }
         execution.catch_up(&self.agenda, horizon, *readiness, now.instant, &mut self.effects)?;
         execution.execute(&self.agenda, &mut self.effects)?;
         *readiness = check.poll(execution.executed_tick(), &self.shown, horizon, now.instant);
@@ -342,8 +389,9 @@ impl Replica {
 
     fn poll_progress(&mut self) {
         let mut progress = self.progress;
+        progress.epoch = self.founding.committees.at(self.certified_tip.next()).epoch();
         progress.caught_up = self.phase.readiness() >= Readiness::Voting;
-        if let Role::Witness(signer) = &self.role {
+        if let Some(signer) = self.signer() {
             progress.consent = signer.consent();
         }
         match &self.phase {
@@ -377,11 +425,8 @@ impl Replica {
         if let Some(newest) = self.shown.newest() {
             self.status.saved = newest.certified.tick();
         }
-        let signer = match &self.role {
-            Role::Witness(signer) => Some(signer),
-            Role::Follower { .. } => None,
-        };
-        let label = self.phase.label(signer.map(|it| it.ordering()), self.certified_tip, now);
+        let ordering = self.signer().map(|signer| signer.ordering());
+        let label = self.phase.label(ordering, self.certified_tip, now);
         if label != self.status.phase {
             tracing::info!(tick = self.status.saved.0, "now {label:?}");
             if label == PhaseLabel::Twin {
@@ -389,9 +434,11 @@ impl Replica {
             }
             self.status.phase = label;
         }
-        if let Some(signer) = signer {
-            signer.update_status(&mut self.status, now);
+        let mut status = std::mem::take(&mut self.status);
+        if let Some(signer) = self.signer() {
+            signer.update_status(&mut status, now);
         }
+        self.status = status;
     }
 }
 

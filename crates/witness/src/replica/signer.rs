@@ -20,7 +20,9 @@ use bytes::Bytes;
 use hollowmere_host::time::{Instant, Now};
 use hollowmere_network::{Offence, PeerTable};
 use hollowmere_ordering::{self as ordering, SeenVotes, Standing};
-use hollowmere_protocol::{Attestation, Certificate, Certified, Founding, Tick, WitnessId, decode};
+use hollowmere_protocol::{
+    Attestation, Certificate, Certified, Committee, Epoch, Founding, Tick, WitnessId, decode,
+};
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 /// A report goes out at least this often. Once the next tick is this late, all that was said of
@@ -56,6 +58,7 @@ pub enum SignerEffect {
     JudgeVotes(WitnessId, SeenVotes),
 }
 
+/// For one epoch.
 pub struct Signer {
     founding: Arc<Founding>,
     attester: Attester,
@@ -79,6 +82,8 @@ pub struct Signer {
 struct Outgoing {
     previews: Vec<Preview>,
     attestations: Vec<Attestation>,
+    /// The newest tick that was saved when the last one left.
+    saved: Tick,
     sent_at: Instant,
     repeated_at: Instant,
 }
@@ -108,6 +113,14 @@ impl Signer {
         }
     }
 
+    pub(super) fn committee(&self) -> &Arc<Committee> {
+        self.attester.committee()
+    }
+
+    pub(super) fn epoch(&self) -> Epoch {
+        self.committee().epoch()
+    }
+
     pub(super) fn newest_signed(&self) -> Tick {
         self.attester.newest_signed()
     }
@@ -134,6 +147,7 @@ impl Signer {
                 self.attester.handle_undone(Tick(0));
                 self.attester.handle_saved(tick);
             }
+            Change::Executed(header) if !self.committee().has_tick(header.tick) => {}
             Change::Executed(header) => {
                 self.outgoing.previews.push(self.attester.handle_executed(header));
             }
@@ -214,7 +228,11 @@ impl Signer {
             Message::RollCall { nonce, needs_consent } => {
                 if self.roll_call.handle_call(from, needs_consent, now.instant) {
                     let attestations = self.attester.shares_of(from);
-                    emit(effects, SignerEffect::AnswerRollCall { to: from, nonce, attestations });
+                    emit(
+                        effects,
+                        self.epoch(),
+                        SignerEffect::AnswerRollCall { to: from, nonce, attestations },
+                    );
                 }
             }
             Message::RollCallAnswer { nonce, votes, mut attestations } => {
@@ -224,7 +242,7 @@ impl Signer {
                     self.shown_unchecked.push(attestations);
                 }
                 if read != Read::Nothing && self.ordering.standing != Standing::Voting {
-                    emit(effects, SignerEffect::JudgeVotes(from, votes));
+                    emit(effects, self.epoch(), SignerEffect::JudgeVotes(from, votes));
                 }
             }
         }
@@ -239,6 +257,10 @@ impl Signer {
         now: Instant,
         effects: &mut Effects,
     ) -> Option<Certified> {
+        // It cannot be checked, so it must not count as word that the world is no further.
+        if report.saved.header.epoch > self.founding.committees.newest().epoch() {
+            return None;
+        }
         self.peers.handle_report(from, &report, now);
         for preview in report.previews.into_iter().take(WINDOW_TICKS as usize) {
             self.attester.handle_preview(from, preview);
@@ -260,9 +282,19 @@ impl Signer {
     }
 
     /// Signs and assembles all that can be. The signer must have been given every [`Change`].
-    pub(super) fn poll_sign(&mut self, execution: &mut Execution, now: Now, effects: &mut Effects) {
+    pub(super) fn poll_sign(
+        &mut self,
+        execution: &mut Execution,
+        shown: &Shown,
+        now: Now,
+        effects: &mut Effects,
+    ) {
         self.compare(execution, now);
-        if self.roll_call.is_over(self.ordering.standing) {
+        // So a certificate of this epoch proves that honest witnesses have saved all of the last,
+        // and its leaver may go.
+        let first_tick = self.committee().first_tick();
+        let is_due = shown.newest().is_some_and(|it| it.certified.tick().next() >= first_tick);
+        if is_due && self.roll_call.is_over(self.ordering.standing) {
             self.take_over_shown(execution.executed_tick(), now, effects);
             let attestations = self.attester.poll_sign(&self.syncing);
             for attestation in &attestations {
@@ -275,7 +307,7 @@ impl Signer {
                 assert!(self.syncing.insert(attestation.tick), "a tick is signed once");
             }
             if !attestations.is_empty() {
-                emit(effects, SignerEffect::Sync(attestations));
+                emit(effects, self.epoch(), SignerEffect::Sync(attestations));
             }
         }
         let table = self.peers.table();
@@ -284,7 +316,7 @@ impl Signer {
             && let Some(assembly) = self.attester.poll_assembly(is_suspect)
         {
             self.idle_threads -= 1;
-            emit(effects, SignerEffect::Assemble(assembly));
+            emit(effects, self.epoch(), SignerEffect::Assemble(assembly));
         }
     }
 
@@ -297,7 +329,7 @@ impl Signer {
             let mut shown = self.attester.handle_shown(&attestations);
             shown.retain(|attestation| attestation.tick <= due);
             if !shown.is_empty() {
-                emit(effects, SignerEffect::Remember(shown));
+                emit(effects, self.epoch(), SignerEffect::Remember(shown));
             }
         }
     }
@@ -332,19 +364,27 @@ impl Signer {
         now: Now,
         effects: &mut Effects,
     ) {
-        let mut broadcast = |message| emit(effects, SignerEffect::Broadcast(message));
+        let epoch = self.epoch();
+        let saved = shown.newest().map_or(Tick(0), |newest| newest.certified.tick());
+        // Outside its own ticks an epoch has no previews for a certificate to ride along with, and
+        // the newcomer and the leaver are waiting for those.
+        let is_outside = saved > Tick(0) && !self.committee().has_tick(saved);
+        let mut broadcast = |message| emit(effects, epoch, SignerEffect::Broadcast(message));
         let outgoing = &mut self.outgoing;
         let is_stuck = phase.execution().is_some_and(|it| it.is_overdue(REPORT_INTERVAL, now));
         if is_stuck && now.instant - outgoing.repeated_at >= REPORT_INTERVAL / 2 {
             outgoing.repeated_at = now.instant;
             (outgoing.previews, outgoing.attestations) = self.attester.unsettled();
         }
-        let has_news = !outgoing.previews.is_empty() || !outgoing.attestations.is_empty();
+        let has_news = !outgoing.previews.is_empty()
+            || !outgoing.attestations.is_empty()
+            || is_outside && saved > outgoing.saved;
         // A state that is still being opened may prove to be newer than any report would say.
         if !matches!(phase, Phase::Opening)
             && (has_news || now.instant - outgoing.sent_at >= REPORT_INTERVAL)
         {
             outgoing.sent_at = now.instant;
+            outgoing.saved = saved;
             let previews = std::mem::take(&mut outgoing.previews);
             let attestations = std::mem::take(&mut outgoing.attestations);
             let (saved, is_reliable) = self.tip(phase.readiness(), shown, certified_tip);
@@ -390,7 +430,7 @@ impl Signer {
             forgetful.sort_unstable();
         }
         if forgetful.iter().any(|id| !status.forgetful.contains(id)) {
-            let name = |&id| &self.founding.committees.newest().cards()[usize::from(id)].name;
+            let name = |&id| &self.committee().cards()[usize::from(id)].name;
             tracing::warn!(
                 witnesses = ?Vec::from_iter(forgetful.iter().map(name)),
                 "the world is halted, and these have lost their logs: they vote only once it \
@@ -413,6 +453,6 @@ impl Signer {
     }
 }
 
-fn emit(effects: &mut Effects, effect: SignerEffect) {
-    effects.push_back(Effect::Signer(effect));
+fn emit(effects: &mut Effects, epoch: Epoch, effect: SignerEffect) {
+    effects.push_back(Effect::Signer(epoch, effect));
 }

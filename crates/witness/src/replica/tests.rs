@@ -73,7 +73,8 @@ impl Story {
 
     fn start_signing(&mut self) {
         let (founding, key) = (self.founding(), self.town.committee.keys[0].clone());
-        let attester = Attester::new(founding.clone(), 0, key, Tick(0));
+        let attester =
+            Attester::new(founding.clone(), founding.committees.founders().clone(), key, Tick(0));
         self.replica.start_signing(Signer::new(founding, attester, PeerTable::default(), NONCE, 1));
         let saved = Certificate::of_founding(&self.founding());
         self.report(1..4, |_| (saved.clone(), None, None));
@@ -95,7 +96,7 @@ impl Story {
     }
 
     fn tell(&mut self, event: SignerEvent) {
-        self.replica.handle_event(Event::Signer(event), self.now);
+        self.replica.handle_event(Event::Signer(Epoch(0), event), self.now);
         self.poll();
     }
 
@@ -163,7 +164,7 @@ impl Story {
         };
         let final_tick = Tick(is_final.into());
         self.replica.handle_event(
-            Event::Agenda(Arc::new(Agenda { cuts: vec![Arc::new(cut)], final_tick })),
+            Event::Agenda(Epoch(0), Arc::new(Agenda { cuts: vec![Arc::new(cut)], final_tick })),
             self.now,
         );
         self.poll();
@@ -188,13 +189,12 @@ impl Story {
     }
 
     fn signed(&mut self) -> Vec<Attestation> {
-        take!(self, Effect::Signer(SignerEffect::Sync(signed)) => signed).concat()
+        take!(self, Effect::Signer(Epoch(0), SignerEffect::Sync(signed)) => signed).concat()
     }
 
     /// How many previews and attestations it has sent since the last call.
     fn sent(&mut self) -> (usize, usize) {
-        let reports =
-            take!(self, Effect::Signer(SignerEffect::Broadcast(Message::Report(it))) => it);
+        let reports = take!(self, Effect::Signer(Epoch(0), SignerEffect::Broadcast(Message::Report(it))) => it);
         let previews = reports.iter().map(|report| report.previews.len()).sum();
         (previews, reports.iter().map(|report| report.attestations.len()).sum())
     }
@@ -256,7 +256,8 @@ fn each_step_of_a_tick_follows_its_event_at_once_and_none_comes_before_its_sync(
     let saved = Certificate::of_founding(&story.founding());
     let shares = [0, 1, 2].map(|peer| story.attestation(peer, story.first));
     story.report(1..3, |peer| (saved.clone(), None, Some(shares[usize::from(peer)])));
-    let assembly = take!(story, Effect::Signer(SignerEffect::Assemble(it)) => it).remove(0);
+    let assembly =
+        take!(story, Effect::Signer(Epoch(0), SignerEffect::Assemble(it)) => it).remove(0);
     story.tell(SignerEvent::Assembled(assembly.run(&story.founding())));
     let written = story.written();
     assert_eq!(story.shown(), (Some(Tick(0)), true), "the certificate is not synced");
@@ -281,10 +282,16 @@ fn nothing_is_signed_until_ordering_votes_and_a_quorum_has_answered_this_very_ro
     let mut story = Story::joining();
     story.agree();
     story.answer_roll_call(1..4, NONCE + 1, Vec::new());
-    assert_eq!(take!(story, Effect::Signer(SignerEffect::JudgeVotes(peer, _)) => peer), [0; 0]);
+    assert_eq!(
+        take!(story, Effect::Signer(Epoch(0), SignerEffect::JudgeVotes(peer, _)) => peer),
+        [0; 0]
+    );
     story.answer_roll_call(1..2, NONCE, Vec::new());
     story.answer_roll_call(1..2, NONCE, Vec::new());
-    assert_eq!(take!(story, Effect::Signer(SignerEffect::JudgeVotes(peer, _)) => peer), [1]);
+    assert_eq!(
+        take!(story, Effect::Signer(Epoch(0), SignerEffect::JudgeVotes(peer, _)) => peer),
+        [1]
+    );
     story.admit();
     assert_eq!(story.signed(), [], "only one peer has answered");
     story.answer_roll_call(2..3, NONCE, Vec::new());
@@ -308,7 +315,7 @@ fn the_first_hash_that_a_peer_shows_for_a_tick_is_logged_and_rules_out_any_other
     story.answer_roll_call(1..4, NONCE, both.clone());
     story.agree();
     story.admit();
-    let logged = take!(story, Effect::Signer(SignerEffect::Remember(it)) => it).concat();
+    let logged = take!(story, Effect::Signer(Epoch(0), SignerEffect::Remember(it)) => it).concat();
     assert_eq!(logged, both[..1]);
     assert_eq!(story.signed(), []);
 }
@@ -323,7 +330,7 @@ fn old_attestations_that_a_peer_shows_to_a_witness_that_is_behind_are_never_chec
     story.execute();
     story.show_certificate(story.first);
     story.admit();
-    assert!(take!(story, Effect::Signer(SignerEffect::Remember(it)) => it).is_empty());
+    assert!(take!(story, Effect::Signer(Epoch(0), SignerEffect::Remember(it)) => it).is_empty());
 }
 
 #[test]
@@ -357,7 +364,8 @@ fn a_flood_of_roll_calls_gets_ten_answers_a_second_and_leaves_other_callers_thei
         story.wait(5);
     }
     story.hear(2, &call);
-    let answered = take!(story, Effect::Signer(SignerEffect::AnswerRollCall { to, .. }) => to);
+    let answered =
+        take!(story, Effect::Signer(Epoch(0), SignerEffect::AnswerRollCall { to, .. }) => to);
     assert_eq!(answered, [1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 2]);
 }
 
@@ -419,10 +427,10 @@ fn a_follower_serves_once_it_has_seen_the_world_move_and_can_then_become_a_witne
     let written = story.written();
     story.save(written);
     assert_eq!(story.shown(), (Some(Tick(1)), true));
-    assert!(!story.effects.iter().any(|effect| matches!(effect, Effect::Signer(_))));
+    assert!(!story.effects.iter().any(|effect| matches!(effect, Effect::Signer(Epoch(0), _))));
 
     story.start_signing();
-    let calls = take!(story, Effect::Signer(SignerEffect::Broadcast(Message::RollCall { nonce, .. })) => nonce);
+    let calls = take!(story, Effect::Signer(Epoch(0), SignerEffect::Broadcast(Message::RollCall { nonce, .. })) => nonce);
     assert_eq!((calls, story.label()), (vec![NONCE], PhaseLabel::Joining));
 }
 

@@ -1,0 +1,104 @@
+//! Seats change hands between real processes.
+
+use crate::world::{World, until};
+use hollowmere::node::key_file;
+use hollowmere_protocol::{Action, Epoch, Tick, WitnessId, encode, keys::WitnessKey};
+use hollowmere_state::succession::{Nomination, nominator_id};
+use hollowmere_witness::PhaseLabel;
+
+/// So that a hand-over's notice takes 16 s.
+const TICK_MS: u32 = 80;
+
+fn key(world: &World, node: usize) -> WitnessKey {
+    key_file::read(&world.nodes[node].folder.join("witness.key")).unwrap()
+}
+
+/// The `voters`, each a seat and its node, nominate the newcomer until it has been given the seat.
+/// Returns its first tick.
+async fn nominate(
+    world: &World,
+    voters: [(WitnessId, usize); 3],
+    (epoch, seat): (u64, WitnessId),
+    newcomer: usize,
+) -> Tick {
+    let nomination = Nomination {
+        epoch: Epoch(epoch),
+        seat,
+        card: key(world, newcomer).card(&format!("witness-{newcomer}")).hash(),
+        address: world.nodes[newcomer].links.to_string(),
+        url: world.nodes[newcomer].url.clone(),
+    };
+    let client = reqwest::Client::builder().tls_certs_only([]).build().unwrap();
+    let door = &world.nodes[voters[0].1];
+    until("the hand-over", async || {
+        let expiry = door.shown().await? + 50;
+        let votes = voters.map(|(seat, node)| {
+            let (key, verb) = (key(world, node), nomination.verb().into());
+            Action::sign(&world.founding, key.ed25519(), nominator_id(seat), epoch, expiry, verb)
+        });
+        let post = async |topic, body| {
+            let url = format!("{}/v1/peer/{topic}", door.url);
+            client.post(url).body(body).send().await.ok()?.bytes().await.ok()
+        };
+        post("actions", encode(&votes.to_vec())).await;
+        let chain = post("handovers", encode(&Epoch(epoch - 1))).await?;
+        let handover = hollowmere_protocol::decode::<Vec<_>>(&chain).ok()?.pop()?;
+        world.founding.learn(handover).unwrap();
+        Some(world.founding.committees.newest().first_tick())
+    })
+    .await
+}
+
+async fn reaches(world: &World, node: usize, phase: PhaseLabel) {
+    let has = async || (world.nodes[node].report().await?.status.phase == phase).then_some(());
+    until(&format!("node {node} to be {phase:?}"), has).await;
+}
+
+async fn attests(world: &World, node: usize, tick: Tick) {
+    let has = async || (world.nodes[node].report().await?.status.attested >= tick).then_some(());
+    until(&format!("node {node} to attest tick {tick}"), has).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_living_seat_changes_hands_while_a_third_is_down_and_the_absent_one_learns_of_it() {
+    let mut world = World::found(100, TICK_MS, 0);
+    world.start_all().await;
+    world.kill(3);
+    let newcomer = world.add_newcomer(0);
+    world.start(newcomer);
+    let first_tick = nominate(&world, [(0, 0), (1, 1), (2, 2)], (1, 2), newcomer).await;
+    reaches(&world, 2, PhaseLabel::Retired).await;
+    assert_eq!(world.nodes[2].report().await.unwrap().status.attested, first_tick - 1);
+    world.wipe(2);
+    attests(&world, newcomer, first_tick + 50).await;
+
+    // The world halts, and only a witness whose log is from before the hand-over can end that.
+    world.kill(1);
+    reaches(&world, 0, PhaseLabel::NoQuorum).await;
+    world.start(3);
+    world.recovers(3).await;
+    assert!(!world.nodes[0].files("log/files/lanes-1").is_empty());
+    assert!(world.nodes[0].files("log/files/lanes").is_empty(), "the old epoch's log is deleted");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_dead_seat_is_replaced_across_a_loss_of_power_and_wiped_witnesses_learn_the_chain() {
+    let mut world = World::found(100, TICK_MS, 0);
+    world.start_all().await;
+    world.wipe(3);
+    let newcomer = world.add_newcomer(0);
+    world.start(newcomer);
+    let first_tick = nominate(&world, [(0, 0), (1, 1), (2, 2)], (1, 3), newcomer).await;
+    attests(&world, 0, first_tick - 2).await;
+    let living = [0, 1, 2, newcomer];
+    living.into_iter().for_each(|node| world.kill(node));
+    living.into_iter().for_each(|node| world.start(node));
+    for node in living {
+        world.recovers(node).await;
+    }
+    for node in [1, newcomer] {
+        world.wipe(node);
+        world.start(node);
+        world.recovers(node).await;
+    }
+}

@@ -1,0 +1,57 @@
+//! Whom the links lead to: the keys of the two newest committees, and whose seat each has when.
+
+use super::{Address, Choice};
+use commonware_cryptography::ed25519::PublicKey;
+use hollowmere_protocol::{Epoch, Founding, WitnessId};
+use std::{collections::BTreeMap, ops::RangeInclusive};
+
+pub struct Peer {
+    /// Its place among [all cards](hollowmere_protocol::Committees::cards).
+    pub number: WitnessId,
+    pub seat: WitnessId,
+    /// The known epochs in which it has that seat.
+    pub epochs: RangeInclusive<Epoch>,
+    /// Without one it is not dialled, but it may still call.
+    pub address: Option<Address>,
+    pub choice: Choice,
+}
+
+#[derive(Default)]
+pub struct Roster {
+    pub newest: Epoch,
+    pub peers: BTreeMap<PublicKey, Peer>,
+}
+
+impl Roster {
+    /// A `listed` address, by a card's name, comes before the one in its hand-over.
+    pub fn new(founding: &Founding, listed: &BTreeMap<String, Address>) -> Self {
+        let newest = founding.committees.newest().epoch();
+        let changes = founding.committees.iter().filter_map(|committee| committee.change());
+        let changes = Vec::from_iter(changes.take(newest.0 as usize));
+        let founders = founding.witness_ids().zip(&founding.witnesses);
+        let founders = founders.map(|(seat, card)| (Epoch(0), seat, card, None));
+        let newcomers = changes.iter().map(|it| (it.epoch, it.seat, &it.card, Some(&it.address)));
+        let mut peers = BTreeMap::new();
+        for (number, (first, seat, card, voted)) in (0..).zip(founders.chain(newcomers)) {
+            let heir = changes.iter().find(|change| change.seat == seat && change.epoch > first);
+            let last = heir.map_or(newest, |change| change.epoch - 1);
+            if last.next() < newest {
+                continue;
+            }
+            let address = listed.get(&card.name).cloned().or_else(|| voted?.parse().ok());
+            let key = card.ed25519.for_commonware().expect("the keys were checked");
+            let choice = Choice::default();
+            peers.insert(key, Peer { number, seat, epochs: first..=last, address, choice });
+        }
+        Self { newest, peers }
+    }
+
+    /// The sender's seat, if it has one in that epoch.
+    pub fn seat_of(&self, key: &PublicKey, epoch: Epoch) -> Option<WitnessId> {
+        self.peers.get(key).filter(|peer| peer.epochs.contains(&epoch)).map(|peer| peer.seat)
+    }
+
+    pub fn key_of(&self, number: WitnessId) -> Option<PublicKey> {
+        self.peers.iter().find(|(_, peer)| peer.number == number).map(|(key, _)| key.clone())
+    }
+}

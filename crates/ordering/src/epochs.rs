@@ -1,0 +1,80 @@
+//! What one epoch's ordering takes over from the epoch before: whether its log is whole, and when
+//! it may begin. Nothing else, since its lanes and its first cut follow from the hand-over alone.
+//!
+//! Each epoch has its own log. A new one is whole if the witness's newest earlier log is whole,
+//! because a key that had voted in this epoch would have a log of it. As ever, the roll call may
+//! still show the disk to be old.
+
+use crate::{Error, Status, engine::Journal};
+use commonware_runtime::Storage;
+use hollowmere_host::{Runtime, wal::Log, watch};
+use hollowmere_protocol::{Epoch, keys::WitnessKey};
+
+pub fn log_name(epoch: Epoch) -> String {
+    if epoch == Epoch(0) { "lanes".into() } else { format!("lanes-{epoch}") }
+}
+
+/// Begins the log of a key that has never voted in this world. Every other log that is whole descends
+/// from this one, so a start that finds none knows that it was lost. To call this for a key that has
+/// voted risks a fork.
+pub async fn found_log(storage: &impl Storage, key: &WitnessKey) -> Result<(), Error> {
+    begin_whole_log(storage, Epoch(0), key).await
+}
+
+async fn begin_whole_log(
+    storage: &impl Storage,
+    epoch: Epoch,
+    key: &WitnessKey,
+) -> Result<(), Error> {
+    let (name, entry) = (log_name(epoch), Journal::first_entry());
+    Ok(Log::create(storage, &name, key.secret_number(), &entry).await?)
+}
+
+/// Whether the newest log of an epoch before this one is whole. None of them may be open.
+pub async fn is_whole_before(
+    context: &impl Runtime,
+    epoch: Epoch,
+    key: &WitnessKey,
+) -> Result<bool, Error> {
+    for earlier in (0..epoch.0).rev() {
+        let name = log_name(Epoch(earlier));
+        if Log::exists(context, &name).await? {
+            let (log, entries) = Log::open_to_read(context, &name, key.secret_number()).await?;
+            return Ok(Journal::recover(log, &entries).is_whole());
+        }
+    }
+    Ok(false)
+}
+
+/// Makes this epoch's log if it has none and may have a whole one. `previous` is the status of the
+/// epoch before, if that is running.
+pub async fn inherit_log(
+    context: &impl Runtime,
+    epoch: Epoch,
+    key: &WitnessKey,
+    previous: Option<&mut watch::Receiver<Status>>,
+) -> Result<(), Error> {
+    if epoch == Epoch(0) || Log::exists(context, &log_name(epoch)).await? {
+        return Ok(());
+    }
+    let mut is_whole = None;
+    if let Some(previous) = previous {
+        let _ = previous.wait_for(|status| status.has_read_log).await;
+        let status = previous.borrow();
+        is_whole = status.has_read_log.then_some(status.remembers);
+    }
+    let is_whole = match is_whole {
+        Some(is_whole) => is_whole,
+        None => is_whole_before(context, epoch, key).await?,
+    };
+    if is_whole { begin_whole_log(context, epoch, key).await } else { Ok(()) }
+}
+
+/// For when this epoch's log is on the disk. Oldest first, so that no log outlives a later one and
+/// vouches for it.
+pub async fn delete_logs_before(storage: &impl Storage, epoch: Epoch) -> Result<(), Error> {
+    for earlier in 0..epoch.0 {
+        Log::delete(storage, &log_name(Epoch(earlier))).await?;
+    }
+    Ok(())
+}

@@ -1,0 +1,42 @@
+//! Which epochs a witness takes part in. Around a hand-over there are two, side by side.
+
+use hollowmere_protocol::{Committee, Founding, Tick, keys::PublicKey};
+use std::sync::Arc;
+
+/// Those who stay go on reporting in an epoch for so long after it, so that the leaver hears that
+/// it may go. Nothing else depends on this.
+const FAREWELL_TICKS: u64 = 32;
+
+/// What a key is to the world, as far as is known.
+pub enum Tenure {
+    /// It is on no card yet.
+    Awaited,
+    /// The committees that it is in and that are not over, oldest first.
+    Seated(Vec<Arc<Committee>>),
+    /// A later committee has certified a tick. Each signer of that had saved this key's last tick,
+    /// so nothing more is needed from it.
+    Retired,
+}
+
+impl Tenure {
+    /// `certified` is the newest tick that is known to be certified.
+    pub fn of(key: &PublicKey, founding: &Founding, certified: Tick) -> Self {
+        // A hand-over proves that a tick of the epoch before it is certified.
+        let newest = founding.committees.newest().epoch();
+        let recent = founding.committees.iter().filter(|it| it.epoch().next() >= newest);
+        let is_open = |committee: &&Arc<Committee>| {
+            let stays = committee.next().is_some_and(|next| next.witness_with(key).is_some());
+            let farewell = if stays { FAREWELL_TICKS } else { 0 };
+            committee.witness_with(key).is_some()
+                && certified <= committee.last_tick().saturating_add(farewell)
+        };
+        let open = Vec::from_iter(recent.filter(is_open).cloned());
+        if !open.is_empty() {
+            Self::Seated(open)
+        } else if founding.committees.cards().any(|card| card.ed25519 == *key) {
+            Self::Retired
+        } else {
+            Self::Awaited
+        }
+    }
+}

@@ -1,0 +1,57 @@
+//! A newcomer's one deed before it has a seat: to accept it, once it would be able to vote.
+
+use crate::Recent;
+use hollowmere_host::{Runtime, watch};
+use hollowmere_network::Peers;
+use hollowmere_protocol::{Action, Epoch, Founding, HANDOVER_ID, keys::WitnessKey};
+use hollowmere_state::succession::{self, Acceptance};
+use std::sync::Arc;
+
+/// An acceptance that has had no effect is sent anew after so many ticks.
+const AGAIN_TICKS: u64 = 8;
+
+/// Until its key is on a card, a witness is a follower. It accepts the seat for which a quorum has
+/// nominated it once it has caught up, and then starts again as a witness.
+#[derive(Clone)]
+pub struct Newcomer {
+    /// The name on its card.
+    pub name: String,
+    /// Whom it follows.
+    pub peers: Peers,
+    /// Hands an action to some witness. It may be lost.
+    pub submit: Arc<dyn Fn(Action) + Send + Sync>,
+}
+
+impl Newcomer {
+    pub(crate) async fn accept(
+        self,
+        context: impl Runtime,
+        founding: Arc<Founding>,
+        key: WitnessKey,
+        mut recent: watch::Receiver<Arc<Recent>>,
+    ) -> Result<(), hollowmere_ordering::Error> {
+        // With a lost log it could vote only once the world had moved without it, and beside a third
+        // that is down the world never would.
+        if !hollowmere_ordering::is_whole_before(&context, Epoch(1), &key).await? {
+            tracing::error!("this key's log is missing, so it accepts no seat: make a new key");
+            return Ok(());
+        }
+        let card = key.card(&self.name);
+        let mut again_at = None;
+        while recent.changed().await.is_ok() {
+            let recent = recent.borrow_and_update().clone();
+            if let Some(newest) = recent.newest().filter(|_| recent.current)
+                && again_at <= Some(newest.certified.tick())
+                && let Some(elected) = succession::elected(&newest.world, &founding)
+                && elected.card == card.hash()
+            {
+                tracing::info!(seat = elected.seat, "accepting a seat");
+                again_at = Some(newest.certified.tick() + AGAIN_TICKS);
+                let expiry = newest.certified.tick() + Action::LIFE_TICKS / 2;
+                let verb = Acceptance::new(&elected, &card).verb().into();
+                (self.submit)(Action::sign(&founding, key.ed25519(), HANDOVER_ID, 0, expiry, verb));
+            }
+        }
+        Ok(())
+    }
+}
