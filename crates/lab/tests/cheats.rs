@@ -172,10 +172,16 @@ fn a_lying_witness_fools_no_client() {
 
 #[test]
 fn a_download_gets_past_false_short_and_slow_pieces() {
-    let cheat = "{ at_s = 1, do = 'byzantine', how = 'bad_snapshot', who = { ids = [0] } }";
-    let wipe = "{ at_s = 4, do = 'wipe', who = { ids = [1] }, for_s = 2 }";
-    Story::play(&format!("{cheat}, {wipe}"), false)
-        .shows(&["spoilt an answer", "downloaded a snapshot"]);
+    // So small a download asks only three of its six peers, by lot. One of these four is among them.
+    let is_spoilt = [0, 2, 4, 6].map(|id| {
+        let cheat =
+            format!("{{ at_s = 1, do = 'byzantine', how = 'bad_snapshot', who.ids = [{id}] }}");
+        let wipe = "{ at_s = 4, do = 'wipe', who = { ids = [1] }, for_s = 2 }";
+        let story = Story::play(&format!("{cheat}, {wipe}"), false);
+        story.shows(&["downloaded a snapshot"]);
+        story.log.contains("spoilt an answer")
+    });
+    assert!(is_spoilt.contains(&true));
 }
 
 #[test]
