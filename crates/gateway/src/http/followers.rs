@@ -52,7 +52,6 @@ pub(super) async fn answer(
         }
         _ => return Err(Problem::not_found("there is no such topic")),
     };
-<<<<<<< HEAD
     let answer = async {
         let answer = gateway.source.answer(topic, request);
         let answer = match topic {
@@ -62,13 +61,6 @@ pub(super) async fn answer(
             _ => answer.await,
         };
         pay_for(answer, &visitor, &gateway.follower_bytes).await
-=======
-    let _ask = Ask::new(&gateway, &visitor)?;
-    let answer = gateway.source.answer(topic, request);
-    let answer = match topic {
-        Topic::History | Topic::Snapshot | Topic::Handovers => answer.await,
-        Topic::Inputs | Topic::Certificate => timeout(HOLD_MAX, answer).await.unwrap_or_default(),
->>>>>>> 7760e19 (Seats change hands on running witnesses)
     };
     let mut ask = Ask::new(&gateway, &visitor);
     tokio::select! {
