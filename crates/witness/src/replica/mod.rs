@@ -56,6 +56,10 @@ use std::{
     time::Duration,
 };
 
+/// A leaver sends its players away so many ticks before its last, while its door is still open.
+/// They would otherwise wait at a shut door until the next committee had certified a tick.
+const LEAVING_TICKS: u64 = 3;
+
 /// The longest time between two calls of [`Replica::poll`], and between two statuses.
 pub const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -310,7 +314,10 @@ impl Replica {
         if let Err(exit) = self.advance(now) {
             self.exit(exit);
         }
-        self.shown.set_current(self.phase.readiness() == Readiness::Serving, &mut self.effects);
+        let last_tick = self.signers.last().map_or(Tick::MAX, |it| it.committee().last_tick());
+        let is_leaving = self.certified_tip + LEAVING_TICKS >= last_tick;
+        let is_serving = self.phase.readiness() == Readiness::Serving && !is_leaving;
+        self.shown.set_current(is_serving, &mut self.effects);
         for signer in &mut self.signers {
             signer.poll_send(&self.phase, &self.shown, self.certified_tip, now, &mut self.effects);
         }
