@@ -7,7 +7,7 @@ use super::{Door, Lanes, OwnLane, Seal, door::DoorRoom, next_seal, tick_sealed_f
 use crate::{cuts::Cut, effects::Effects};
 use hollowmere_host::time::{Instant, Now};
 use hollowmere_network::To;
-use hollowmere_protocol::{Committee, Founding, WitnessId, keys::SecretKey};
+use hollowmere_protocol::{Committee, Founding, Tick, WitnessId, keys::SecretKey};
 use std::sync::Arc;
 
 /// How long before a boundary the closing batch leaves, until a leader has advised better.
@@ -23,8 +23,8 @@ pub struct Sealer {
     door: Door,
     lead_ms: i64,
     sealed_at: Instant,
-    /// Whether the epoch's last tick is final.
-    has_ended: bool,
+    /// The tick after the epoch's newest final cut, or 0 until it has one.
+    after_final: Tick,
 }
 
 /// What the sealer must know of the rest of the witness.
@@ -57,7 +57,7 @@ impl Sealer {
             door,
             lead_ms: FIRST_LEAD_MS,
             sealed_at: now,
-            has_ended: false,
+            after_final: Tick(0),
         }
     }
 
@@ -72,8 +72,10 @@ impl Sealer {
     /// Returns the nonce of the batch at the cut's head, if that batch was in flight.
     pub fn handle_final(&mut self, cut: &Cut, share: usize) -> Option<u64> {
         let nonce = self.own.handle_final(cut, share).map(|batch| batch.start);
-        self.has_ended = cut.closed >= self.committee.last_tick();
-        if self.has_ended {
+        if cut.closed >= self.committee.first_tick() {
+            self.after_final = cut.closed.next();
+        }
+        if cut.closed >= self.committee.last_tick() {
             self.door.put_back(self.own.abandon());
         }
         nonce
@@ -104,8 +106,11 @@ impl Sealer {
             }
         }
         let tick = tick_sealed_for(&self.founding, self.lead_ms(is_leader), now.wall);
-        let serves_door =
-            !self.has_ended && self.founding.committees.at(tick).epoch() == self.committee.epoch();
+        // One of the two sealers must serve the door at every moment. A leader's advice can be
+        // seconds off, and a clock too, so neither may decide which.
+        let lead_ms = self.lead_ms(is_leader).clamp(0, FIRST_LEAD_MS);
+        let door_tick = tick_sealed_for(&self.founding, lead_ms, now.wall).max(self.after_final);
+        let serves_door = self.founding.committees.at(door_tick).epoch() == self.committee.epoch();
         let cap = cap.filter(|_| serves_door);
         if let Some(cap) = cap
             && self.door.is_full()
@@ -123,7 +128,9 @@ impl Sealer {
         }
         let next = if closing { tick + 1 } else { tick };
         let change = self.committee.next().and_then(|next| next.change());
-        if change.is_some_and(|it| it.seat == self.me && next >= it.first_tick) {
+        if change
+            .is_some_and(|it| it.seat == self.me && door_tick + u64::from(closing) >= it.first_tick)
+        {
             self.door.open_within(DoorRoom::default());
         } else if serves_door {
             let room = if cap.is_some() { self.own.room(next) } else { DoorRoom::default() };
