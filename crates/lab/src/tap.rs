@@ -15,13 +15,13 @@ use borsh::{BorshDeserializeBounded, BorshSerialize};
 use bytes::Bytes;
 use commonware_consensus::Viewable;
 use hollowmere_host::time::WallClock;
-use hollowmere_network::{Channel, Outbox, To};
+use hollowmere_network::{Channel, Outbox, To, envelope};
 use hollowmere_ordering::engine::{Vote, decode_vote};
-use hollowmere_protocol::{Hash, WitnessId, decode, decode_first};
+use hollowmere_protocol::{Epoch, Hash, decode, decode_first};
 use hollowmere_witness::message::{Message, Report};
 use parking_lot::Mutex;
 
-use crate::{run, schedule::FaultLog, workload::Harm};
+use crate::{faults::Faults, run, schedule::FaultLog, workload::Harm};
 
 /// In each witness's folder of a run.
 pub const FILE: &str = "signed.bin";
@@ -44,7 +44,12 @@ pub enum Kind {
 #[derive(Clone, Copy, Debug, PartialEq, BorshSerialize, BorshDeserializeBounded)]
 pub struct Signed {
     pub at_ms: u64,
+    /// The seat.
     pub witness: usize,
+    /// Whose key signed. A founder's machine has the number of its seat.
+    pub machine: usize,
+    /// A vote's epoch, and otherwise 0.
+    pub epoch: Epoch,
     pub kind: Kind,
     /// A vote's view, the start that a consent names, or else the tick.
     pub number: u64,
@@ -60,9 +65,9 @@ pub struct Contradiction(pub Signed, pub Signed);
 pub struct Tap<C> {
     clock: C,
     inner: Arc<dyn Outbox>,
-    witness: WitnessId,
+    faults: Faults,
     report: Box<dyn Fn(Signed) + Send + Sync>,
-    recent: Mutex<VecDeque<Statement>>,
+    recent: Mutex<VecDeque<(Epoch, Statement)>>,
 }
 
 type Statement = (Kind, u64, Hash);
@@ -74,22 +79,25 @@ impl<C: WallClock + Send + Sync + 'static> Tap<C> {
     pub fn new(
         clock: C,
         inner: Arc<dyn Outbox>,
-        witness: WitnessId,
+        faults: Faults,
         report: Box<dyn Fn(Signed) + Send + Sync>,
     ) -> Self {
-        Self { clock, inner, witness, report, recent: Mutex::default() }
+        Self { clock, inner, faults, report, recent: Mutex::default() }
     }
 }
 
 impl<C: WallClock + Send + Sync + 'static> Outbox for Tap<C> {
     fn send(&self, to: To, channel: Channel, message: Bytes) {
-        for statement @ (kind, number, digest) in statements(channel, &message) {
+        let (epoch, contents) = envelope::open(message.clone());
+        let epoch = if channel == Channel::Votes { epoch } else { Epoch(0) };
+        for statement @ (kind, number, digest) in statements(channel, &contents) {
             let mut recent = self.recent.lock();
-            if !recent.contains(&statement) {
+            if !recent.contains(&(epoch, statement)) {
                 recent.truncate(Self::RECENT_MAX);
-                recent.push_front(statement);
-                let (at_ms, witness) = (self.clock.wall().0, self.witness.into());
-                (self.report)(Signed { at_ms, witness, kind, number, digest });
+                recent.push_front((epoch, statement));
+                let (at_ms, witness) = (self.clock.wall().0, self.faults.witness().into());
+                let machine = self.faults.machine();
+                (self.report)(Signed { at_ms, witness, machine, epoch, kind, number, digest });
             }
         }
         self.inner.send(to, channel, message);
@@ -154,7 +162,9 @@ pub fn contradictions_beyond(
         .filter_map(|&second| {
             // To finalize a view and to nullify it exclude each other, so they share a slot.
             let slot = if second.kind == Kind::Nullify { Kind::Finalize } else { second.kind };
-            let first = *firsts.entry((second.witness, slot, second.number)).or_insert(second);
+            let first = *firsts
+                .entry((second.machine, second.epoch, slot, second.number))
+                .or_insert(second);
             ((first.kind, first.digest) != (second.kind, second.digest))
                 .then_some(Contradiction(first, second))
         })
@@ -183,6 +193,8 @@ mod tests {
         let signed = |(kind, byte)| Signed {
             at_ms: 5,
             witness: 1,
+            machine: 1,
+            epoch: Epoch(0),
             kind,
             number: 7,
             digest: Hash([byte; 32]),

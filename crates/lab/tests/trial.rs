@@ -214,3 +214,22 @@ fn on_many_machines(fault: &str, from_outside: bool) -> Report {
     assert!(report.signatures_audited > 0);
     report
 }
+
+/// Only `cargo xtask soak` runs this, since the notice alone takes two minutes.
+#[test]
+fn operators_hand_a_living_seat_over_while_a_third_is_down() {
+    let home = home_with(&format!(
+        "{SMALL}phase = [{{ for_s = 170, {LOAD} }}]
+        fault = [
+          {{ at_s = 1, do = 'kill', who = {{ ids = [0] }} }},
+          {{ at_s = 3, do = 'hand_over', who = {{ ids = [2] }} }},
+        ]"
+    ));
+    trial(home.path()).finish();
+    let out = home.path().join("out");
+    let first_tick = kept_its_promises(&out).successions[0].first_tick.unwrap();
+    let signed = tap::read(&out).unwrap();
+    let by_newcomer = signed.iter().filter(|it| it.machine == 4 && it.kind == Kind::Attestation);
+    assert_eq!(by_newcomer.map(|it| it.number).min(), Some(first_tick.0));
+    assert!(run::witness_folder(&out, 2).join(run::RETIRED).exists());
+}

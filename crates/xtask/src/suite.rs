@@ -15,8 +15,14 @@ use std::{
 use crate::Result;
 
 /// The tests that keep all cores busy for long, and so are left to `cargo xtask soak`.
-const LONG: &[&str] =
-    &["two_hundred_seeds_keep_every_promise", "long_workloads_that_found_bugs_pass"];
+const LONG: &[&str] = &[
+    "two_hundred_seeds_keep_every_promise",
+    "long_workloads_that_found_bugs_pass",
+    "every_fault_at_every_stage_of_a_succession_keeps_every_promise",
+    "a_third_cheating_through_every_stage_of_a_succession_breaks_no_promise",
+    "a_world_outlives_all_its_founders",
+    "operators_hand_a_living_seat_over_while_a_third_is_down",
+];
 
 /// The test binaries that never wait for a real clock. They run at the lowest priority, so that they
 /// cannot starve the real witnesses of other tests.
@@ -31,6 +37,7 @@ const SIMULATED: &[&str] = &[
     "lab/lib",
     "lab/lost_disks",
     "lab/simulator",
+    "lab/succession",
     "lab/work",
     "ordering/lib",
     "protocol/lib",

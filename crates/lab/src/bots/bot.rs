@@ -5,7 +5,7 @@ use std::{collections::VecDeque, net::IpAddr};
 use bytes::Bytes;
 use hollowmere_client::{Client, Command, Event, Fate, Follow, Health, Now, Seen, Trouble};
 use hollowmere_protocol::{
-    Action, EntityId, Receipt, SightKey, Tick, WitnessId,
+    Action, EntityId, Epoch, Receipt, SightKey, Tick, WitnessId,
     account::{Account, AccountVerb},
     keys::SecretKey,
 };
@@ -16,7 +16,7 @@ use hollowmere_rules::{
 use rand::{RngExt, rngs::Xoshiro256PlusPlus as Chance};
 
 use super::{
-    Link, Order, Output, Plan,
+    Link, Order, Output, Plan, newcomer_url,
     plan::rank,
     record::{Kind, Sent, Tag, View, What},
 };
@@ -24,6 +24,9 @@ use super::{
 pub const ACTIONS_PER_TICK_MAX: usize = 2;
 /// About as many targets of one kind as an area holds.
 const TARGETS: usize = 48;
+
+/// The client knows a seat's newcomer as the gateway of this number plus the seat's.
+const FIRST_NEWCOMER: usize = 1 << 16;
 
 /// One place in the schedule.
 #[derive(Clone, Copy, Debug)]
@@ -69,6 +72,8 @@ pub struct Bot {
     is_behind: bool,
     witness: WitnessId,
     links: Vec<Link>,
+    /// The newest epoch whose newcomer the client was told of.
+    epoch: Epoch,
 }
 
 /// What a troupe needs to know of a bot's news.
@@ -109,6 +114,7 @@ impl Bot {
             is_behind: false,
             witness: 0,
             links: Vec::new(),
+            epoch: Epoch(0),
         }
     }
 
@@ -218,7 +224,7 @@ impl Bot {
                     What::Refused { reason: format!("{:?}", refusal.reason) }
                 }
                 Event::Joined(gateway) => {
-                    self.witness = gateway as WitnessId;
+                    self.witness = (gateway % FIRST_NEWCOMER) as WitnessId;
                     What::Chose
                 }
                 Event::Left { gateway, trouble } => {
@@ -226,7 +232,7 @@ impl Bot {
                         Trouble::Lied(lie) => What::Caught { lie: lie.to_string() },
                         trouble => What::Left { trouble: format!("{trouble:?}") },
                     };
-                    out.record(self.citizen, gateway as WitnessId, what);
+                    out.record(self.citizen, (gateway % FIRST_NEWCOMER) as WitnessId, what);
                     continue;
                 }
                 Event::Recalled { tick, receipts } => {
@@ -244,6 +250,7 @@ impl Bot {
             let verb = AccountVerb::Join { name: format!("Newcomer {}", self.citizen) };
             self.join = self.act(&verb, Kind::Honest, due, out).is_none().then_some(due);
         }
+        self.find_newcomers();
         self.pass_on_commands(out);
         if self.role == Role::SlowReader && self.is_ready() && self.is_idle() {
             (self.is_stalled, self.is_behind) = (true, true);
@@ -252,14 +259,30 @@ impl Bot {
         news
     }
 
+    /// As [`hollowmere_client::Player`] does it: the leaver's address stays among those to try.
+    fn find_newcomers(&mut self) {
+        while let Some(next) = self.client.founding().committees.of(self.epoch.next()) {
+            let seat = next.change().expect("only the founders have none").seat;
+            self.epoch = next.epoch();
+            self.client.add_gateway(FIRST_NEWCOMER + usize::from(seat));
+        }
+    }
+
     fn pass_on_commands(&mut self, out: &mut Output) {
         let own = |link: hollowmere_client::LinkId| Link { owner: self.number, number: link.0 };
         while let Some(command) = self.client.poll_command() {
             let order = match command {
                 Command::Connect { link, gateway } => {
                     self.links.push(own(link));
-                    out.record(self.citizen, gateway as WitnessId, What::Dialled);
-                    Order::Connect { link: own(link), witness: gateway, address: self.address }
+                    out.record(
+                        self.citizen,
+                        (gateway % FIRST_NEWCOMER) as WitnessId,
+                        What::Dialled,
+                    );
+                    let witness = gateway % FIRST_NEWCOMER;
+                    let url = newcomer_url(self.client.founding(), witness, u64::MAX);
+                    let url = url.filter(|_| gateway >= FIRST_NEWCOMER);
+                    Order::Connect { link: own(link), witness, url, address: self.address }
                 }
                 Command::Send { link, frame } => Order::Send { link: own(link), frame },
                 Command::Close { link } => {

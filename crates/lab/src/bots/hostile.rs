@@ -3,8 +3,10 @@
 //! They have connections of their own, so that a gateway that punishes a sender harms no honest
 //! bot. There are enough of them that a limit for each connection turns little away for free.
 
+use std::sync::Arc;
+
 use hollowmere_protocol::{
-    Action, Tick, WitnessId,
+    Action, Founding, Tick, WitnessId,
     api::{self, Follow, Hello, Reply, Request},
     decode, encode,
 };
@@ -14,6 +16,7 @@ use rand::{RngExt, rngs::Xoshiro256PlusPlus as Chance, seq::IndexedRandom};
 use super::{
     Link, Order, Output, Plan, address,
     bot::{self, Bot, Due},
+    newcomer_url,
     plan::Share,
     record::{Kind, What},
 };
@@ -30,6 +33,7 @@ const REPLAYS_KEPT: usize = 4096;
 pub struct Attacker {
     /// The one at place `i` goes to witness `i % witnesses`.
     pipes: Vec<Pipe>,
+    founding: Arc<Founding>,
     witnesses: usize,
     share: Share,
     hello: Hello,
@@ -79,6 +83,7 @@ impl Attacker {
         let world = plan.founding.id();
         Self {
             pipes: numbers.map(|number| Pipe { number, state: State::Closed }).collect(),
+            founding: plan.founding.clone(),
             witnesses,
             share,
             hello: Hello {
@@ -108,8 +113,9 @@ impl Attacker {
             if pipe.state == State::Closed {
                 *pipe = Pipe { number: pipe.number + count, state: State::Dialling };
                 let (link, witness) = (pipe.link(), at % self.witnesses);
+                let url = newcomer_url(&self.founding, witness, out.now_ms);
                 let address = address::of_attacker(self.share, pipe.number);
-                out.orders.push_back(Order::Connect { link, witness, address });
+                out.orders.push_back(Order::Connect { link, witness, url, address });
             }
         }
     }

@@ -28,7 +28,7 @@ use anyhow::{Context, Result, anyhow, ensure};
 use bytes::Bytes;
 pub use distance::Distant;
 use hollowmere_client::CertificateCache;
-use hollowmere_protocol::{EntityId, WitnessId};
+use hollowmere_protocol::{EntityId, Founding, WitnessId};
 pub use observers::Observers;
 pub use plan::{Plan, Share};
 use record::{Record, What, Writer};
@@ -52,7 +52,10 @@ pub enum Order {
     /// To be answered with `handle_opened` or `handle_closed`.
     Connect {
         link: Link,
+        /// The seat.
         witness: usize,
+        /// A newcomer's, from its hand-over. Without one, the seat's founder is meant.
+        url: Option<String>,
         /// Where the gateway is to believe that the connection comes from.
         address: IpAddr,
     },
@@ -63,6 +66,13 @@ pub enum Order {
     Close {
         link: Link,
     },
+}
+
+/// The URL of whoever has the seat at this time, unless that is its founder.
+fn newcomer_url(founding: &Founding, seat: usize, at_ms: u64) -> Option<String> {
+    let changes = founding.committees.iter().filter_map(|committee| committee.change());
+    let begun = changes.filter(|change| founding.boundary_ms(change.first_tick) <= at_ms);
+    Some(begun.filter(|change| usize::from(change.seat) == seat).last()?.url.clone())
 }
 
 /// For the driver to empty.

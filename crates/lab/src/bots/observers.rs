@@ -3,12 +3,12 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use hollowmere_protocol::{
-    Tick, WitnessId,
+    Founding, Tick, WitnessId,
     api::{self, Follow, Goodbye, Hello, Reply, Request, Resume},
     decode, encode,
 };
 
-use super::{Link, Order, Output, Plan, Players, address, record::What};
+use super::{Link, Order, Output, Plan, Players, address, newcomer_url, record::What};
 
 const REDIAL_MS: u64 = 100;
 /// A machine that lost its power closes no connection.
@@ -18,6 +18,8 @@ const LINGER_MS: u64 = 2_100;
 
 pub struct Observers {
     plan: Arc<Plan>,
+    /// With the hand-overs that the observers themselves were shown.
+    founding: Founding,
     posts: Vec<Post>,
     /// A valid certificate is held for each tick of the run up to this one, and for `held_beyond`.
     held_through: Tick,
@@ -41,6 +43,7 @@ impl Observers {
             |owner| Post { link: Link { owner, number: 0 }, is_up: false, redial_ms: 0, after };
         Self {
             posts: plan.founding.witness_ids().map(u32::from).map(post).collect(),
+            founding: plan.founding.fresh(),
             plan,
             held_through: after,
             held_beyond: BTreeSet::new(),
@@ -83,6 +86,11 @@ impl Players for Observers {
         let certificate = match decode(frame) {
             Ok(Reply::Update(update)) => update.certificate,
             Ok(Reply::Goodbye(Goodbye::NoHistory)) => return post.after = held_through,
+            Ok(Reply::Handover(handover)) => {
+                let _ = self.founding.learn(handover.clone());
+                let held = What::HeldHandover(Box::new(handover));
+                return self.out.record(0, link.owner as WitnessId, held);
+            }
             _ => return,
         };
         let tick = certificate.header.tick;
@@ -90,7 +98,7 @@ impl Players for Observers {
         // The checker verifies for itself. This is only so that no liar can make the observers skip a tick.
         if tick > held_through
             && !self.held_beyond.contains(&tick)
-            && certificate.clone().verify(&self.plan.founding).is_ok()
+            && certificate.clone().verify(&self.founding).is_ok()
         {
             self.held_beyond.insert(tick);
             while self.held_beyond.remove(&(self.held_through + 1)) {
@@ -114,7 +122,8 @@ impl Players for Observers {
             post.link.number += 1;
             (post.is_up, post.redial_ms) = (true, now_ms + SILENCE_MS);
             let (witness, address) = (post.link.owner as usize, address::of_observers());
-            self.out.orders.push_back(Order::Connect { link: post.link, witness, address });
+            let url = newcomer_url(&self.founding, witness, now_ms);
+            self.out.orders.push_back(Order::Connect { link: post.link, witness, url, address });
         }
     }
 

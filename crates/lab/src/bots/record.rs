@@ -9,7 +9,7 @@ use std::{
 use anyhow::{Context, Result};
 use borsh::{BorshDeserializeBounded, BorshSerialize, Budget};
 use bytes::Bytes;
-use hollowmere_protocol::{Area, Certificate, EntityId, Hash, Tick, WitnessId};
+use hollowmere_protocol::{Area, Certificate, EntityId, Handover, Hash, Tick, WitnessId};
 
 /// The first 8 bytes of a hash. Nobody grinds collisions against a lab, and records must be small.
 #[derive(
@@ -85,6 +85,8 @@ pub enum What {
     Dialled,
     /// The client made this witness its own.
     Chose,
+    /// An observer got this, checked or not.
+    HeldHandover(Box<Handover>),
 }
 
 /// A bot's surroundings.

@@ -8,7 +8,7 @@ use std::{
     cmp::Reverse,
     collections::{BinaryHeap, HashMap},
     io::{self, ErrorKind},
-    net::{IpAddr, Ipv4Addr, SocketAddr},
+    net::{IpAddr, Ipv4Addr, SocketAddr, ToSocketAddrs},
     time::Duration,
 };
 
@@ -138,8 +138,11 @@ impl<P: Players> Driver<'_, P> {
     fn obey(&mut self) -> Result<()> {
         while let Some(order) = self.players.output().orders.pop_front() {
             match order {
-                Order::Connect { link, witness, address } => {
-                    self.connect(link, self.addresses[witness], address)?
+                Order::Connect { link, witness, url, address } => {
+                    let named = url.and_then(|url| {
+                        url.strip_prefix("http://")?.to_socket_addrs().ok()?.next()
+                    });
+                    self.connect(link, named.unwrap_or(self.addresses[witness]), address)?
                 }
                 Order::Close { link } => drop(self.wires.remove(&link)),
                 Order::Send { link, frame } => {

@@ -114,8 +114,7 @@ impl Cheater {
             Message::Ping(round),
             Message::Pong { nonce: round, sync_ms: u16::MAX, wall: UnixMs(u64::MAX) },
         ];
-        let (parent, ticket) =
-            (view, Some(Ticket::sign(self.founding.committees.newest(), &self.key, View(0))));
+        let (parent, ticket) = (view, Some(Ticket::sign(&self.committee, &self.key, View(0))));
         for view in [term, engine::next_term(view)] {
             let bid = Proposal { view, parent, ticket, cut: cut.clone(), leads_ms: Vec::new() };
             noise.push(Message::Proposal(bid));
@@ -151,11 +150,7 @@ impl Cheater {
             actions,
         };
         if is_first || round.is_multiple_of(6) {
-            let batch = Batch::seal(
-                &Batch::namespace(self.founding.committees.founders()),
-                self.key.ed25519(),
-                body,
-            );
+            let batch = Batch::seal(&Batch::namespace(&self.committee), self.key.ed25519(), body);
             // Ahead of the junk, after which peers would not even look at it.
             noise.insert(0, (Channel::Batches, batch.bytes));
         }
@@ -163,7 +158,7 @@ impl Cheater {
 
         let view = self.memory.lock().view;
         let round_of_view = engine::round(self.epoch(), view + round % 2);
-        if let Some(vote) = Nullify::sign::<Digest>(&self.scheme, round_of_view) {
+        if let Some(vote) = Nullify::sign::<Digest>(self.scheme(), round_of_view) {
             let mut vote = Vote::Nullify(vote).encode().to_vec();
             *vote.iter_mut().nth_back(8).expect("it ends in a signature") ^= 1;
             add(Channel::Votes, vote);

@@ -98,7 +98,7 @@ impl Cheater {
             return self.line()[1] == self.me();
         }
         let tickets = tickets.range(..(bid.view, 0)).map(|(&(_, id), &ticket)| (id, ticket));
-        deputy(self.founding.committees.newest(), before, tickets.collect()) == Some(self.me())
+        deputy(&self.committee, before, tickets.collect()) == Some(self.me())
     }
 
     /// Its bid closes no tick. An heir gives it to a few only, who vote for it at once while the others
@@ -152,7 +152,8 @@ impl Cheater {
     fn undermine(&self, view: View, motion: Motion) {
         if !self.is_accomplice(motion.leader) && view > first_of_term(view) {
             self.did("voted early against a leader");
-            let vote = Nullify::sign::<Digest>(&self.scheme, engine::round(self.epoch(), view + 1));
+            let vote =
+                Nullify::sign::<Digest>(self.scheme(), engine::round(self.epoch(), view + 1));
             let vote = Vote::Nullify(vote.expect("it is a witness"));
             self.outbox.send(To::All, Channel::Votes, vote.encode());
             Message::Complaint { term: first_of_term(view) }.send(&*self.outbox, To::All);
@@ -161,7 +162,7 @@ impl Cheater {
 
     fn vote_for(&self, &Proposal { view, parent, ref cut, .. }: &Proposal) -> Bytes {
         let motion = Motion { parent, cut: cut.digest(), leader: self.me() };
-        let vote = Notarize::sign(&self.scheme, motion.in_view(self.epoch(), view));
+        let vote = Notarize::sign(self.scheme(), motion.in_view(self.epoch(), view));
         Vote::Notarize(vote.expect("it is a witness")).encode()
     }
 }

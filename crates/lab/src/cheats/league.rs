@@ -105,8 +105,7 @@ impl Cheater {
         actions: &[Action],
     ) -> Vec<Batch> {
         let Some(model) = self.memory.lock().own_batch.clone() else { return Vec::new() };
-        let (namespace, mut chain) =
-            (Batch::namespace(self.founding.committees.founders()), Vec::<Batch>::new());
+        let (namespace, mut chain) = (Batch::namespace(&self.committee), Vec::<Batch>::new());
         for _ in 0..count {
             let body = BatchBody {
                 parent: chain.last().map_or(base, |batch| batch.head),

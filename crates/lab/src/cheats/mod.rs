@@ -18,6 +18,7 @@
 //! | `mutate` | [`mutate`] |
 
 mod dawdle;
+mod epochs;
 mod flood;
 mod frame;
 mod hoard;
@@ -36,19 +37,19 @@ use std::{
 };
 
 use bytes::Bytes;
-use commonware_runtime::{Clock, Spawner};
+use commonware_runtime::Clock;
+pub use epochs::Cheaters;
 use futures::channel::mpsc;
-use hollowmere_gateway::Source;
 use hollowmere_host::time::WallClock;
-use hollowmere_network::{Channel, Deliver, Inbox, Outbox};
+use hollowmere_network::{Channel, Inbox, Outbox};
 use hollowmere_ordering::{
     engine::{self, Scheme},
     lanes::Batch,
     message::{Message, Proposal},
     pacemaker::Backing,
 };
-use hollowmere_protocol::{Epoch, Founding, WitnessId, decode, keys::WitnessKey};
-use hollowmere_witness::{Config, Handle, Role};
+use hollowmere_protocol::{Committee, Epoch, Founding, WitnessId, decode, keys::WitnessKey};
+use hollowmere_witness::Handle;
 use parking_lot::Mutex;
 
 use crate::{
@@ -65,15 +66,17 @@ pub fn are_in(workload: &Workload) -> bool {
     workload.faults.iter().any(|fault| matches!(fault.harm, Harm::Byzantine { .. }))
 }
 
+/// One witness's cheating in one epoch.
 pub struct Cheater {
     founding: Arc<Founding>,
+    committee: Arc<Committee>,
     faults: Faults,
     key: WitnessKey,
-    scheme: Scheme,
+    scheme: OnceLock<Scheme>,
     outbox: Arc<dyn Outbox>,
     /// What its honest self reads.
     inbox: Inbox,
-    handle: OnceLock<Handle>,
+    handle: Arc<OnceLock<Handle>>,
     memory: Mutex<mouth::Memory>,
     claims: Mutex<league::Claims>,
     best_bid: Mutex<leading::BestBid>,
@@ -87,70 +90,26 @@ pub struct Cheater {
 
 impl Cheater {
     fn epoch(&self) -> Epoch {
-        self.founding.committees.newest().epoch()
+        self.committee.epoch()
     }
 
-    /// Takes over the links in `config`. `None` for a follower, which has no key to cheat with.
-    pub fn take_over(
-        context: &impl Spawner,
-        config: &mut Config,
-        faults: Faults,
-    ) -> Option<Arc<Self>> {
-        let Role::Witness { key, outbox, inbox } = &mut config.role else { return None };
-        let cheater = Arc::new(Self {
-            scheme: engine::scheme(config.founding.committees.newest(), key),
-            founding: config.founding.clone(),
-            key: key.clone(),
-            outbox: outbox.clone(),
-            inbox: Inbox::new(config.founding.witnesses.len()),
-            handle: OnceLock::new(),
-            memory: Mutex::default(),
-            claims: Mutex::default(),
-            best_bid: Mutex::default(),
-            postponed: OnceLock::new(),
-            mutator: Mutex::new(mutate::Mutator::new(&config.founding, faults.witness())),
-            submitted_count: AtomicUsize::new(0),
-            deeds: Mutex::default(),
-            faults,
-        });
-        *outbox = cheater.clone();
-        let arrived = std::mem::replace(inbox, cheater.inbox.clone());
-        for channel in Channel::ALL {
-            let (cheater, arrived) = (cheater.clone(), arrived.clone());
-            context.child("ear").spawn(move |_| async move {
-                loop {
-                    let (from, message) = arrived.recv(channel).await;
-                    if cheater.hears(from, channel, &message) {
-                        cheater.inbox.deliver(from, channel, message);
-                    }
-                }
-            });
-        }
-        Some(cheater)
+    /// Only for an epoch in which its key has a seat.
+    fn scheme(&self) -> &Scheme {
+        self.scheme.get_or_init(|| engine::scheme(&self.committee, &self.key))
     }
 
-    /// Call once the witness runs. Returns what its gateway is to serve.
-    pub fn start(
-        self: Arc<Self>,
-        context: impl Spawner + Clock + WallClock,
-        handle: Handle,
-        network: Network,
-        stuffers_citizens: Range<u32>,
-    ) -> Arc<dyn Source> {
-        self.handle.get_or_init(|| handle.clone());
-        let (cheater, (sender, postponed)) = (self.clone(), mpsc::unbounded());
+    /// All that it does without a message to prompt it.
+    async fn run(&self, clock: &(impl Clock + WallClock), network: Network, citizens: Range<u32>) {
+        let (sender, postponed) = mpsc::unbounded();
         self.postponed.get_or_init(|| sender);
-        context.child("unprompted").spawn(move |clock| async move {
-            futures::join!(
-                flood::run(&clock, &cheater, network.clone()),
-                stuff::run(&clock, &cheater, stuffers_citizens),
-                league::run(&clock, &cheater),
-                dawdle::run(&clock, &cheater),
-                postpone::run(&clock, &cheater, network, postponed),
-                mutate::run(&clock, &cheater),
-            )
-        });
-        port::Port::start(&context, self, handle)
+        futures::join!(
+            flood::run(clock, self, network.clone()),
+            stuff::run(clock, self, citizens),
+            league::run(clock, self),
+            dawdle::run(clock, self),
+            postpone::run(clock, self, network, postponed),
+            mutate::run(clock, self),
+        );
     }
 
     fn me(&self) -> WitnessId {

@@ -248,7 +248,7 @@ impl Cheater {
 
     /// `None` if it does not decode. Requests and answers go as they are.
     fn sign_again(&self, channel: Channel, message: Bytes, rng: &mut Rng) -> Option<Bytes> {
-        let Self { founding, key, scheme, .. } = self;
+        let (Self { founding, key, .. }, scheme) = (self, self.scheme());
         match channel {
             Channel::Votes => {
                 let vote = match engine::decode_vote(&message)? {
@@ -264,14 +264,7 @@ impl Cheater {
             }
             Channel::Batches => {
                 let body = BatchBody::clone(&*Batch::parse(message, founding)?);
-                Some(
-                    Batch::seal(
-                        &Batch::namespace(founding.committees.founders()),
-                        key.ed25519(),
-                        body,
-                    )
-                    .bytes,
-                )
+                Some(Batch::seal(&Batch::namespace(&self.committee), key.ed25519(), body).bytes)
             }
             Channel::Attestations => {
                 let mut decoded: WitnessMessage = decode(&message).ok()?;

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use commonware_runtime::Clock;
 use futures::{StreamExt, channel::mpsc};
 use hollowmere_host::time::WallClock;
-use hollowmere_network::{Channel, Deliver, To};
+use hollowmere_network::{Channel, Deliver, To, envelope};
 use hollowmere_protocol::{Tick, WitnessId};
 
 use super::Cheater;
@@ -49,7 +49,9 @@ pub async fn run(
         clock.sleep(Duration::from_millis(due_ms.saturating_sub(now_ms))).await;
         match route {
             Route::Out(peers) => cheater.send_to(&peers, channel, &message),
-            Route::In(from) => cheater.inbox.deliver(from, channel, message),
+            Route::In(from) => {
+                cheater.inbox.deliver(from, channel, envelope::wrap(cheater.epoch(), message))
+            }
         }
     };
     postponed.for_each_concurrent(None, release).await;

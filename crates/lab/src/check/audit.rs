@@ -11,7 +11,9 @@ use std::{
 use hollowmere_protocol::{Certificate, EntityId, Hash, Header, Receipts, Tick, WitnessId};
 use hollowmere_rules::Outcome;
 
-use super::{Excuse, PhaseTally, Promise, Verdict, players::AFTERMATH_MS, verdict::SecondTally};
+use super::{
+    Excuse, PhaseTally, Promise, Verdict, players::AFTERMATH_MS, succession, verdict::SecondTally,
+};
 use crate::bots::{
     Plan,
     record::{Kind, Record, Sent, Tag, View, What},
@@ -193,6 +195,17 @@ impl<'a> Audit<'a> {
                 self.lied(witness, stalled_at_ms.unwrap_or(at_ms), at_ms, lie);
             }
             What::Held(certificate) => self.held(witness, at_ms, *certificate),
+            What::HeldHandover(handover) if self.verdict.handovers.contains(&handover) => {}
+            What::HeldHandover(handover) => {
+                match succession::learn(
+                    &self.plan.founding,
+                    *handover.clone(),
+                    &mut self.verdict.findings,
+                ) {
+                    Ok(()) => self.verdict.handovers.push(*handover),
+                    Err(error) => self.lied(witness, at_ms, at_ms, error.to_string()),
+                }
+            }
             What::Left { trouble } => {
                 self.sessions.entry(citizen).and_modify(|it| it.stalled_at_ms = None);
                 *self.verdict.troubles.entry(trouble).or_default() += 1;
@@ -360,12 +373,16 @@ impl<'a> Audit<'a> {
         if self.observed.contains_key(&key) {
             return;
         }
-        match certificate.verify(&self.plan.founding) {
+        match certificate.clone().verify(&self.plan.founding) {
             Ok(_) => {
                 self.observed.insert(key, witness);
                 self.verdict.held_ms.entry(tick).or_insert(at_ms);
             }
-            Err(error) => self.lied(witness, at_ms, at_ms, error.to_string()),
+            Err(error) => match succession::by_another_committee(&certificate, &self.plan.founding)
+            {
+                Some(case) => self.verdict.findings.add(Promise::OneHash, case),
+                None => self.lied(witness, at_ms, at_ms, error.to_string()),
+            },
         }
     }
 
@@ -379,6 +396,11 @@ impl<'a> Audit<'a> {
         }
         if Some(&header.previous) != hashes.last() {
             let case = format!("tick {tick} follows another tick {} than the history's", tick - 1);
+            findings.add(Promise::OneHash, case);
+        }
+        let epoch = self.plan.founding.committees.at(tick).epoch();
+        if header.epoch != epoch {
+            let case = format!("tick {tick} is of epoch {epoch}, and names epoch {}", header.epoch);
             findings.add(Promise::OneHash, case);
         }
         hashes.push(header.state_hash());

@@ -49,15 +49,20 @@ pub fn judge(mut evidence: Evidence) -> Result<Report> {
     let mut findings = std::mem::take(&mut evidence.verdict.findings);
     let mut excuses = std::mem::take(&mut evidence.verdict.excuses);
     excuses.merge(&evidence.inside.excuses);
+    for handover in std::mem::take(&mut evidence.verdict.handovers) {
+        super::succession::learn(&evidence.plan.founding, handover, &mut findings)?;
+    }
     let health = Health::new(&evidence.plan.workload, evidence.faults);
     let ticks = evidence.time_ticks(&health, until_ms, &mut findings, &mut excuses);
     evidence.judge_early_certificates(&health, &mut findings, &mut excuses);
     let votes_forgotten_unnoticed = evidence.judge_signatures(&mut findings, &mut excuses);
+    evidence.judge_keys(&mut findings);
     evidence.judge_consents(&mut findings, &mut excuses);
     evidence.judge_lies(&mut findings, &mut excuses);
     evidence.judge_skips(&mut findings, &mut excuses);
     let panics = evidence.inside.panics.clone();
     let recoveries = evidence.judge_recoveries(&health, until_ms, &mut excuses);
+    let successions = evidence.judge_successions(&health, until_ms, &mut excuses);
 
     let Evidence { plan, run, verdict, .. } = &evidence;
     let phases = plan.workload.timeline().zip(0..);
@@ -93,6 +98,7 @@ pub fn judge(mut evidence: Evidence) -> Result<Report> {
         comebacks: evidence.comebacks(&ticks),
         phases: phases.map(|((span, phase), at)| evidence.phase(at, span, phase, &ticks)).collect(),
         recoveries,
+        successions,
         series: Series {
             seconds: verdict.seconds.iter().map(second_point).collect(),
             players: evidence.players(),
@@ -220,7 +226,7 @@ impl Evidence<'_> {
     }
 
     /// Whether it was told to cheat in one of these ways, at some time in `span`.
-    fn cheats(&self, witness: usize, ways: &[Cheat], span: Range<u64>) -> bool {
+    pub(super) fn cheats(&self, witness: usize, ways: &[Cheat], span: Range<u64>) -> bool {
         self.faults_on(witness).any(|fault| {
             matches!(fault.harm, Harm::Byzantine { how } if ways.contains(&how))
                 && fault.started_ms < span.end

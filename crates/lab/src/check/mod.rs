@@ -12,6 +12,7 @@ mod join;
 mod players;
 mod replay;
 mod report;
+mod succession;
 #[cfg(test)]
 mod tests;
 mod verdict;

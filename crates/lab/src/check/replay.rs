@@ -9,7 +9,7 @@ use hollowmere_rules::Hollowmere;
 use hollowmere_state::{Execute, Executed, Executor, Threads};
 use hollowmere_testing::first_world;
 
-use super::{Findings, Promise, Verdict};
+use super::{Findings, Promise, Verdict, succession};
 use crate::bots::record::View;
 
 /// As `hollowmere replay` does it, up to tick `last`. The state goes to a folder in `scratch`.
@@ -40,6 +40,8 @@ pub fn replay_in_memory(
     verdict: &mut Verdict,
 ) {
     let Verdict { views, findings, .. } = verdict;
+    // The replay finds each committee in the state that it computes, and takes nobody's word.
+    let (known, founding) = (founding, &Arc::new(founding.fresh()));
     let executor = Executor::new(founding.clone(), &Hollowmere, Threads::ONE);
     let mut state = (first_world(&founding.world), founding.first_header());
     for record in history {
@@ -52,6 +54,18 @@ pub fn replay_in_memory(
             let case = format!("executing tick {} does not give the certified hash", record.tick());
             return findings.add(Promise::Replay, case);
         };
+        let certified = match record.certificate.clone().verify(founding) {
+            Ok(certified) => certified,
+            Err(error) => return findings.add(Promise::Saved, error.to_string()),
+        };
+        if let Some(handover) = hollowmere_state::succession::handover(&executed.world, &certified)
+        {
+            for chain in [founding, known] {
+                if let Err(error) = succession::learn(chain, handover.clone(), findings) {
+                    return findings.add(Promise::Replay, error.to_string());
+                }
+            }
+        }
         confirm_views(founding, &executed, views, findings);
         state = (executed.world, executed.header);
     }

@@ -42,7 +42,23 @@ pub struct Report {
     pub comebacks: Vec<Comeback>,
     pub phases: Vec<PhaseReport>,
     pub recoveries: Vec<RecoveryReport>,
+    #[serde(default)]
+    pub successions: Vec<SuccessionReport>,
     pub series: Series,
+}
+
+/// A seat that was to change hands. Times count from the fault.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SuccessionReport {
+    pub witness: usize,
+    pub fault: String,
+    /// The newcomer's, as the certified hand-over names it.
+    pub first_tick: Option<Tick>,
+    /// That tick's boundary.
+    pub begins_s: Option<f64>,
+    /// 150 s, or more if other faults were in the way.
+    pub due_s: Option<f64>,
+    pub overdue: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -210,7 +226,8 @@ impl Report {
     /// Whether every promise that was judged was kept, every witness was back within its allowance,
     /// and none panicked.
     pub fn passed(&self) -> bool {
-        let is_overdue = self.recoveries.iter().any(|row| row.overdue);
+        let is_overdue = self.recoveries.iter().any(|row| row.overdue)
+            || self.successions.iter().any(|row| row.overdue);
         self.findings.0.is_empty()
             && !is_overdue
             && self.panics.is_empty()
@@ -278,6 +295,11 @@ impl fmt::Display for Report {
                     "  {actions} through the follower {through} ms, the others {direct} ms"
                 )?;
             }
+        }
+        for SuccessionReport { witness, fault, begins_s, due_s, overdue, .. } in &self.successions {
+            let [begins, due] = [begins_s, due_s].map(|s| or_never(s.map(|s| format!("{s} s"))));
+            let verdict = if *overdue { ": OVERDUE" } else { "" };
+            writeln!(f, "after {fault}, seat {witness} begins anew {begins} (due {due}){verdict}")?;
         }
         for comeback in &self.comebacks {
             writeln!(f, "{comeback}")?;

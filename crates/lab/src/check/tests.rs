@@ -1,7 +1,7 @@
 //! A short, true run is built by hand. Each test then plants one violation in its records.
 
 use hollowmere_protocol::{
-    Action, Area, Hash, Header, Inputs, Receipt, Receipts, WorldParams, keys::SecretKey,
+    Action, Area, Epoch, Hash, Header, Inputs, Receipt, Receipts, WorldParams, keys::SecretKey,
 };
 use hollowmere_rules::{Hollowmere, Verb};
 use hollowmere_state::{Execute, Executor, Threads};
@@ -81,8 +81,15 @@ impl Story {
             story.bot.push(record(at_ms, What::Applied { action: id, tick: Tick(tick), outcome }));
             story.observers.push(record(at_ms, What::Held(Box::new(certificate.clone()))));
             let kind = tap::Kind::Attestation;
-            let attest =
-                |witness| Signed { at_ms: at_ms - 100, witness, kind, number: tick, digest };
+            let attest = |witness| Signed {
+                at_ms: at_ms - 100,
+                witness,
+                machine: witness,
+                epoch: header.epoch,
+                kind,
+                number: tick,
+                digest,
+            };
             story.signed.extend((0..4).map(attest));
             story.history.push(TickRecord::new(certificate, inputs, &executed.receipts));
         }
@@ -213,8 +220,15 @@ fn one_hash_breaks_on_a_forgotten_vote_unless_nobody_could_have_noticed() {
     let forgets = |promises, change: fn(&mut Story)| {
         breaks(promises, |story| {
             let (witness, kind) = (3, tap::Kind::Notarize);
-            let vote =
-                |at_ms, byte| Signed { at_ms, witness, kind, number: 99, digest: Hash([byte; 32]) };
+            let vote = |at_ms, byte| Signed {
+                at_ms,
+                witness,
+                machine: witness,
+                epoch: Epoch(0),
+                kind,
+                number: 99,
+                digest: Hash([byte; 32]),
+            };
             story.signed.splice(..0, [vote(3_000, 1), vote(3_900, 2)]);
             story.fault(Harm::Rollback { age_ms: 600 }, &[3], 3_500, 3_600);
             story.fault(Harm::Kill, &[0, 1, 2], 3_500, 3_600);
@@ -241,7 +255,15 @@ fn one_hash_breaks_on_a_forgotten_vote_unless_nobody_could_have_noticed() {
     fn consent(story: &mut Story, witness: usize, at_ms: u64) {
         story.faults.faults[0].harm = Harm::Wipe;
         let (kind, digest) = (tap::Kind::Consent, Hash::EMPTY);
-        story.signed.push(Signed { at_ms, witness, kind, number: 7, digest });
+        story.signed.push(Signed {
+            at_ms,
+            witness,
+            machine: witness,
+            epoch: Epoch(0),
+            kind,
+            number: 7,
+            digest,
+        });
     }
     let report = forgets(&[], |story| consent(story, 3, 3_800));
     assert_eq!((report.votes_forgotten_unnoticed, report.consents), (1, 1));
@@ -544,7 +566,15 @@ fn a_sound_disk_may_need_a_consent_only_if_its_key_signed_votes_past_its_log() {
         breaks(broken, |story| {
             story.fault(Harm::Byzantine { how }, &[3], 1_000, 2_000);
             let (kind, digest) = (tap::Kind::Consent, Hash::EMPTY);
-            story.signed.push(Signed { at_ms: 3_000, witness: 3, kind, number: 7, digest });
+            story.signed.push(Signed {
+                at_ms: 3_000,
+                witness: 3,
+                machine: 3,
+                epoch: Epoch(0),
+                kind,
+                number: 7,
+                digest,
+            });
         })
     };
     needs_consent(&[Saved], Cheat::Withhold);

@@ -8,7 +8,7 @@ use std::{
 
 use anyhow::{Context, Result};
 use borsh::{BorshDeserializeBounded, BorshSerialize};
-use hollowmere_protocol::{EntityId, Hash, Tick, WitnessId, decode, encode};
+use hollowmere_protocol::{EntityId, Handover, Hash, Tick, WitnessId, decode, encode};
 use serde::{Deserialize, Serialize};
 
 use super::{Excuses, Histogram};
@@ -80,6 +80,8 @@ pub struct Verdict {
     pub excuses: Excuses,
     /// The state hashes of the history that the records were held against, from tick 0.
     pub hashes: Vec<Hash>,
+    /// Those that observers were shown, oldest first.
+    pub handovers: Vec<Handover>,
     /// When an observer first held each tick's certificate.
     pub held_ms: BTreeMap<Tick, u64>,
     /// How long after its boundary each bot had verified each tick.
@@ -164,6 +166,7 @@ impl Verdict {
             *first_ms = at_ms.min(*first_ms);
         }
         merge(&mut self.watchers, other.watchers, |all, more| all.merge(&more));
+        self.handovers.extend(other.handovers);
         self.views.extend(other.views);
         self.lies.extend(other.lies);
         merge(&mut self.refusals, other.refusals, |all, more| *all += more);

@@ -41,6 +41,7 @@ pub struct Faults(Arc<Shared>);
 
 struct Shared {
     witness: WitnessId,
+    machine: usize,
     witness_count: usize,
     addresses: Vec<SocketAddr>,
     conditions: RwLock<Arc<Conditions>>,
@@ -50,10 +51,16 @@ struct Shared {
 
 impl Faults {
     /// `addresses` says where each witness listens for the others. It is empty without sockets.
-    pub fn new(workload: &Workload, witness: WitnessId, addresses: Vec<SocketAddr>) -> Self {
+    pub fn new(
+        workload: &Workload,
+        witness: WitnessId,
+        machine: usize,
+        addresses: Vec<SocketAddr>,
+    ) -> Self {
         let power_may_fail = workload.faults.iter().any(|fault| fault.harm == Harm::PowerLoss);
         Self(Arc::new(Shared {
             witness,
+            machine,
             witness_count: workload.world.witnesses,
             addresses,
             conditions: RwLock::default(),
@@ -63,6 +70,10 @@ impl Faults {
 
     pub fn witness(&self) -> WitnessId {
         self.0.witness
+    }
+
+    pub fn machine(&self) -> usize {
+        self.0.machine
     }
 
     pub fn witness_count(&self) -> usize {

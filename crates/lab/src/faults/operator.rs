@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use hollowmere_host::time::WallClock;
-use hollowmere_protocol::Hash;
+use hollowmere_protocol::{Epoch, Hash};
 use hollowmere_witness::{Handle, PhaseLabel};
 
 use super::Faults;
@@ -35,8 +35,16 @@ pub async fn run(
             && (blindly || since_ms.is_some_and(|since_ms| at_ms >= since_ms + PATIENCE_MS))
         {
             consented = start;
-            let witness = faults.witness().into();
-            record(Signed { at_ms, witness, kind: Kind::Consent, number, digest: Hash::EMPTY });
+            let (witness, machine, epoch) = (faults.witness().into(), faults.machine(), Epoch(0));
+            record(Signed {
+                at_ms,
+                witness,
+                machine,
+                epoch,
+                kind: Kind::Consent,
+                number,
+                digest: Hash::EMPTY,
+            });
             tracing::info!("the operator consents");
             handle.consent(number);
         }

@@ -10,7 +10,7 @@ use super::{
     Faults, FaultyContext, FaultyDisk, FaultyExecutor, FaultyOutbox, faulty_archive, operator,
 };
 use crate::{
-    cheats::Cheater,
+    cheats::Cheaters,
     tap::{Signed, Tap},
     workload::Network,
 };
@@ -23,6 +23,7 @@ pub struct Rig {
     /// See [`FaultyDisk::new`].
     pub wait: fn(Duration),
     pub may_cheat: bool,
+    pub has_successions: bool,
     pub stuffers_citizens: std::ops::Range<u32>,
     /// See [`operator::run`].
     pub consents_blindly: bool,
@@ -39,8 +40,16 @@ impl Rig {
         context: impl Runtime,
         mut config: Config,
     ) -> std::io::Result<(Handle, Arc<dyn Source>)> {
-        let Self { faults, network, tap, wait, may_cheat, stuffers_citizens, consents_blindly } =
-            self;
+        let Self {
+            faults,
+            network,
+            tap,
+            wait,
+            may_cheat,
+            has_successions,
+            stuffers_citizens,
+            consents_blindly,
+        } = self;
         let tap: Arc<dyn Fn(Signed) + Send + Sync> = tap.into();
         let (operating, record) = (context.child("operator"), tap.clone());
         let tap = Box::new(move |signed| tap(signed));
@@ -48,7 +57,7 @@ impl Rig {
             let links =
                 FaultyOutbox::new(context.child("out"), outbox.clone(), &network, faults.clone());
             *outbox =
-                Arc::new(Tap::new(context.child("tap"), Arc::new(links), faults.witness(), tap));
+                Arc::new(Tap::new(context.child("tap"), Arc::new(links), faults.clone(), tap));
         }
         config.disk = Arc::new(FaultyDisk::new(config.disk, faults.clone(), wait)?);
         let archive = &mut config.history.archive;
@@ -56,13 +65,16 @@ impl Rig {
         config.executor =
             Arc::new(FaultyExecutor::new(config.executor, config.founding.clone(), faults.clone()));
         let cheating = context.child("cheat");
-        let cheater = may_cheat.then(|| Cheater::take_over(&cheating, &mut config, faults.clone()));
+        let cheater =
+            may_cheat.then(|| Cheaters::take_over(&cheating, &mut config, faults.clone()));
         let handle = hollowmere_witness::start(FaultyContext::new(context, faults.clone()), config);
         let watched = handle.clone();
         operating
             .spawn(move |clock| operator::run(clock, watched, faults, consents_blindly, record));
         let source = match cheater.flatten() {
-            Some(cheater) => cheater.start(cheating, handle.clone(), network, stuffers_citizens),
+            Some(cheater) => {
+                cheater.start(cheating, handle.clone(), network, stuffers_citizens, has_successions)
+            }
             None => Arc::new(handle.clone()),
         };
         Ok((handle, source))

@@ -15,7 +15,7 @@ fn faults() -> Faults {
     let workload = "name = 'test'\nseed = 1\nphase = [{ for_s = 1 }]\n\
         world = { witnesses = 4, citizens = 10, entities = 50, state_mb = 1 }\n\
         fault = [{ at_s = 0, do = 'power_loss', who = { all = true } }]";
-    Faults::new(&workload.parse().unwrap(), 0, Vec::new())
+    Faults::new(&workload.parse().unwrap(), 0, 0, Vec::new())
 }
 
 fn simulate<F: Future<Output = ()>>(story: impl FnOnce(deterministic::Context) -> F) {

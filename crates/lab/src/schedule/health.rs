@@ -7,13 +7,15 @@
 
 use std::ops::Range;
 
-use super::{FaultLog, Injected, may_consent};
+use super::{FaultLog, Injected, NOT_INJECTED, Succession, may_consent};
 use crate::workload::{Cheat, Harm, Workload};
 
 const BASE_ALLOWANCE_MS: u64 = 10_000;
 const NEVER: u64 = u64::MAX;
-/// The index of a fault that stands for a start on a damaged log.
-const NOT_INJECTED: usize = usize::MAX;
+/// From a `replace` or a `hand_over` until the newcomer's first tick.
+pub const SEAT_BEGINS_MS_MAX: u64 = 150_000;
+/// What the notice of 200 ticks leaves of that, to vote, to catch up and to accept.
+const ACCEPTANCE_MS_MAX: u64 = 30_000;
 
 /// A witness that a fault hit and that should be back.
 #[derive(Clone, Debug, PartialEq)]
@@ -48,7 +50,7 @@ impl Health {
     }
 
     fn with(workload: &Workload, log: &FaultLog, waits_for_lost_logs: bool) -> Self {
-        let world = workload.world;
+        let (world, log) = (workload.world, &log.of_seats());
         let mut health = Self {
             witnesses: world.witnesses,
             quorum: world.quorum(),
@@ -115,6 +117,7 @@ impl Health {
             // A megabyte takes 8 ms at 1 Gbit/s, and 1.75 times that is allowed.
             Harm::Wipe
             | Harm::Rollback { .. }
+            | Harm::Replace { .. }
             | Harm::CorruptDisk { .. }
             | Harm::Diverge { .. } => 2 * BASE_ALLOWANCE_MS + self.state_mb * 14,
             _ => BASE_ALLOWANCE_MS,
@@ -179,6 +182,32 @@ impl Health {
             .iter()
             .filter(move |(fault, over_ms)| fault.started_ms < span.end && span.start < *over_ms)
             .map(|(fault, _)| fault)
+            .filter(|fault| !matches!(fault.harm, Harm::HandOver { .. }))
+    }
+
+    /// When a newcomer's seat must have begun, if ever. The 150 s count from the fault, unless other
+    /// faults are in the way: then from when the seat before has changed, and the newcomer has 30 s
+    /// in one piece beside a healthy quorum.
+    pub fn seat_due_ms(&self, succession: Succession, turn_ms: u64) -> Option<u64> {
+        let Succession { fault: own, seat, .. } = succession;
+        let is_clear = |&from_ms: &u64| {
+            let to_ms = from_ms + ACCEPTANCE_MS_MAX;
+            let (splits, others): (Vec<_>, Vec<_>) =
+                self.felt(from_ms..to_ms).partition(|fault| !fault.sides.is_empty());
+            let hits_newcomer = |fault: &&Injected| {
+                *fault != own && fault.hits(seat) && fault.started_ms >= own.started_ms
+            };
+            let mut group = self.connected(from_ms, to_ms);
+            let has_quorum = group.len() >= self.quorum;
+            group.push(seat);
+            has_quorum
+                && !others.iter().any(hits_newcomer)
+                && largest_group(group.clone(), &splits) == group
+        };
+        let first_ms = own.started_ms.max(turn_ms);
+        let ends = self.faults.iter().map(|(_, over_ms)| *over_ms);
+        let starts = ends.chain([first_ms]).filter(|at_ms| (first_ms..NEVER).contains(at_ms));
+        Some(starts.filter(is_clear).min()? + SEAT_BEGINS_MS_MAX)
     }
 
     /// The largest group of witnesses that were healthy and all reached each other, from `from_ms`
@@ -276,7 +305,7 @@ impl Health {
 }
 
 fn forgets(fault: &Injected) -> bool {
-    matches!(fault.harm, Harm::Wipe | Harm::Rollback { .. })
+    matches!(fault.harm, Harm::Wipe | Harm::Rollback { .. } | Harm::Replace { .. })
 }
 
 /// The most of `group` that share a side, or the bridge, in each of the partitions.

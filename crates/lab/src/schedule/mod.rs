@@ -6,6 +6,7 @@
 //! folded from all faults in force, so faults may overlap in any way.
 
 mod health;
+mod succession;
 #[cfg(test)]
 mod tests;
 
@@ -15,10 +16,14 @@ use std::{
     ops::Range,
 };
 
-pub use health::{Health, Recovery};
+pub use health::{Health, Recovery, SEAT_BEGINS_MS_MAX};
 use serde::{Deserialize, Serialize};
+pub use succession::Succession;
 
 use crate::workload::{Cheat, Fault, Harm, Who, Workload};
+
+/// The index of a fault that stands for a start on a damaged log, or for part of another fault.
+const NOT_INJECTED: usize = usize::MAX;
 
 /// What was done to whom and when. Times are Unix milliseconds on the tester's clock.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -99,6 +104,12 @@ impl Schedule {
         let drain_ms = workload.length_ms();
         let mut due = Vec::new();
         for (index, fault) in workload.faults.iter().enumerate() {
+            if fault.harm.newcomer().is_some() {
+                // Each seat has a step of its own, and nothing undoes it.
+                let seat_count = fault.who.count(workload.world.witnesses);
+                due.extend(std::iter::repeat_n((start_ms + fault.at_ms, true, index), seat_count));
+                continue;
+            }
             let mut end_ms = fault.for_ms.map(|for_ms| fault.at_ms + for_ms.max(1));
             if matches!(fault.harm, Harm::Partition { .. }) {
                 if fault.at_ms >= drain_ms {
@@ -140,8 +151,14 @@ impl Schedule {
             injected.ended_ms = Some(now_ms);
             return Some(Step::Ended(injected.clone()));
         }
-        let Fault { harm, who, for_ms, .. } = self.faults[index].clone();
+        let Fault { mut harm, who, for_ms, .. } = self.faults[index].clone();
         let mut witnesses = self.choose(index, &who, observed);
+        if let Harm::Replace { newcomer } | Harm::HandOver { newcomer } = &mut harm {
+            *newcomer = self.witnesses + self.log.successions().count();
+            let done = || self.log.successions().filter(|it| it.fault.index == index);
+            witnesses.retain(|&seat| done().all(|it| it.seat != seat));
+            witnesses.truncate(1);
+        }
         let mut sides = Vec::new();
         if let Harm::Partition { sizes, .. } = &harm {
             let drawn = shuffled(self.seed, &format!("sides of fault {index}"), self.witnesses);
@@ -158,7 +175,8 @@ impl Schedule {
 
     fn choose(&self, index: usize, who: &Who, observed: &Observed) -> Vec<usize> {
         let drawn = shuffled(self.seed, &format!("fault {index}"), self.witnesses);
-        let unharmed = drawn.into_iter().filter(|&id| !self.log.in_force().any(|f| f.hits(id)));
+        let log = self.log.of_seats();
+        let unharmed = drawn.into_iter().filter(|&id| !log.in_force().any(|f| f.hits(id)));
         let leaders = observed.leaders.iter().copied();
         match *who {
             Who::All => sorted(0..self.witnesses),
@@ -177,10 +195,11 @@ impl Schedule {
         }
     }
 
-    pub fn conditions(&self, witness: usize) -> Conditions {
-        let mut now = Conditions::default();
-        for fault in self.log.faults.iter().filter(|fault| fault.hits(witness)) {
+    pub fn conditions(&self, machine: usize) -> Conditions {
+        let (mut now, witness) = (Conditions::default(), self.log.seat_of(machine));
+        for fault in self.log.faults_of(machine) {
             match fault.harm {
+                Harm::Replace { .. } => now.down = true,
                 Harm::Diverge { bad_build: false } => {
                     now.diverge_once_at_ms = Some(fault.started_ms);
                 }
@@ -202,7 +221,7 @@ impl Schedule {
                 Harm::SlowDisk { delay_ms } => now.sync_delay_ms += delay_ms,
                 Harm::DiskFull => now.disk_full = true,
                 Harm::ClockSkew { offset_ms } => now.clock_offset_ms += offset_ms,
-                Harm::CorruptDisk { .. } => {}
+                Harm::CorruptDisk { .. } | Harm::HandOver { .. } => {}
                 Harm::Diverge { bad_build: true } => {
                     // As planned, since machines that each do it at their own moment must agree.
                     let planned_ms = self.start_ms + self.faults[fault.index].at_ms;
@@ -217,7 +236,7 @@ impl Schedule {
             let cheats = self.log.in_force().filter(|f| matches!(f.harm, Harm::Byzantine { .. }));
             now.accomplices = cheats.flat_map(|fault| fault.witnesses.iter().copied()).collect();
         }
-        now.withholds_consent = !may_consent(&self.log.faults, self.witnesses, u64::MAX);
+        now.withholds_consent = !may_consent(&self.log.of_seats().faults, self.witnesses, u64::MAX);
         now
     }
 
@@ -274,7 +293,7 @@ impl FaultLog {
     /// at all if none of the `outages` began within its span. All others count exactly as written.
     pub fn as_suffered(&self, outages: &[Range<u64>]) -> Self {
         let suffered = |fault: &Injected| {
-            if !fault.harm.kills() || fault.ended_ms.is_none() {
+            if !fault.harm.kills() || fault.harm.newcomer().is_some() || fault.ended_ms.is_none() {
                 return Some(fault.clone());
             }
             let outage = outages.iter().find(|outage| fault.in_force_at(outage.start))?;
@@ -292,7 +311,8 @@ impl FaultLog {
             from_outside |= log.from_outside;
             for own in log.faults.into_iter().filter(|fault| fault.hits(witness)) {
                 let blank = Injected { witnesses: Vec::new(), ..own.clone() };
-                let own_time = (log.from_outside && own.harm.kills()).then_some(witness);
+                let is_own = log.from_outside && own.harm.kills() || own.harm.newcomer().is_some();
+                let own_time = is_own.then_some(witness);
                 let all = faults.entry((own.index, own_time)).or_insert(blank);
                 all.witnesses = sorted(all.witnesses.iter().copied().chain([witness]));
                 all.started_ms = all.started_ms.min(own.started_ms);

@@ -212,3 +212,30 @@ fn a_rollback_keeps_everybodys_disk_only_if_its_victim_cannot_be_foreseen() {
     );
     assert_eq!(mementos(&workload(&rollback("leader = true")))[0].witnesses.len(), 7);
 }
+
+#[test]
+fn a_newcomer_inherits_no_fault_and_its_seat_has_a_wiped_witnesss_allowance() {
+    let workload = workload(
+        "{ at_s = 1, do = 'kill', who = { ids = [2] } },
+        { at_s = 5, do = 'replace', who = { ids = [2] } },
+        { at_s = 5, do = 'hand_over', who = { ids = [3, 4] } },
+        { at_s = 9, do = 'slow', delay_ms = 7, who = { ids = [4] }, for_s = 1 }",
+    );
+    let mut schedule = run(&workload, 9);
+    let seats = Vec::from_iter(schedule.log.successions().map(|it| (it.seat, it.newcomer)));
+    assert_eq!((seats, workload.machine_count()), (vec![(2, 7), (3, 8), (4, 9)], 10));
+    assert!(schedule.conditions(2).down && schedule.conditions(7).runs());
+    assert_eq!([4, 8, 9].map(|machine| schedule.conditions(machine).send_delay_ms), [7, 0, 7]);
+
+    schedule.step(10_000, &Observed::default()).unwrap();
+    schedule.log.faults[1].ended_ms = Some(130_000);
+    let health = Health::new(&workload, schedule.log());
+    assert_eq!(health.connected(163_999, 163_999), [0, 1, 3, 4, 5, 6]);
+    assert_eq!(health.connected(164_000, 164_000).len(), 7);
+    let due_ms =
+        |place, turn_ms| health.seat_due_ms(schedule.log.successions().nth(place)?, turn_ms);
+    assert_eq!(
+        [due_ms(0, 0), due_ms(1, 130_000), due_ms(2, 0)],
+        [155_000, 280_000, 170_000].map(Some)
+    );
+}

@@ -26,7 +26,7 @@ use tokio::sync::{
     mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel},
 };
 
-use super::{costs::Costs, now_ms, process::Process};
+use super::{costs::Costs, now_ms, process::Process, succession::machine_at};
 use crate::bots::{Link, Order, Players, record::Record};
 
 /// A reader this far behind is cut off.
@@ -260,12 +260,14 @@ impl<P: Players> Seats<P> {
     fn obey<'a>(&mut self, gateway: impl Fn(usize) -> Option<&'a Gateway>) {
         while let Some(order) = self.players.output().orders.pop_front() {
             match order {
-                Order::Connect { link, witness, address } => {
+                Order::Connect { link, witness, url, address } => {
                     let ((sender, frames), unread) = (unbounded_channel(), Arc::default());
                     self.wires.insert(link, (sender, Arc::clone(&unread)));
                     let socket =
                         Socket { link, address, frames, events: self.events.0.clone(), unread };
-                    if let Some(gateway) = gateway(witness) {
+                    if let Some(gateway) =
+                        url.map_or(Some(witness), |url| machine_at(&url)).and_then(&gateway)
+                    {
                         gateway.accept(socket);
                     }
                 }

@@ -4,6 +4,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use commonware_runtime::{Handle, Spawner, Supervisor, deterministic::Context};
 use hollowmere_protocol::{Header, Tick, WitnessId};
+use hollowmere_witness::PhaseLabel;
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
 
 use super::{
@@ -13,6 +14,7 @@ use super::{
     now_ms,
     process::{Life, Process},
     stage::Stage,
+    succession::Operator,
 };
 use crate::{
     check::Excuse,
@@ -54,7 +56,7 @@ struct Running {
 }
 
 impl Machine {
-    pub fn new(stage: &Stage, witness: WitnessId, drive: Drive) -> Self {
+    pub fn new(stage: &Stage, witness: WitnessId, machine: usize, drive: Drive) -> Self {
         // The drive keeps track of what is not synced, so the wrappers need not.
         let mut workload = stage.plan.workload.clone();
         workload.faults.clear();
@@ -62,20 +64,20 @@ impl Machine {
             witness,
             is_twin: false,
             drive: Arc::new(drive),
-            faults: Faults::new(&workload, witness, Vec::new()),
+            faults: Faults::new(&workload, witness, machine, Vec::new()),
             running: None,
             dies_at_ms: None,
             is_losing_power: false,
             may_miscalculate: false,
             earlier: BTreeMap::new(),
             lives: 0,
-            rng: Xoshiro256PlusPlus::seed_from_u64(workload.seed << 8 ^ u64::from(witness)),
+            rng: Xoshiro256PlusPlus::seed_from_u64(workload.seed << 8 ^ machine as u64),
         }
     }
 
     /// A second machine with the same key, started from a copy of this one's drive.
     pub fn twin(&self, stage: &Stage) -> Self {
-        let copy = Self::new(stage, self.witness, self.drive.copy());
+        let copy = Self::new(stage, self.witness, self.faults.machine(), self.drive.copy());
         Self { is_twin: true, ..copy }
     }
 
@@ -85,6 +87,19 @@ impl Machine {
 
     pub fn conditions(&self) -> Arc<Conditions> {
         self.faults.conditions()
+    }
+
+    pub fn seat(&self) -> usize {
+        self.witness.into()
+    }
+
+    /// Whether the guide lets its operator erase the key.
+    pub fn has_retired(&self) -> bool {
+        self.running.as_ref().is_some_and(|it| it.handle.status().phase == PhaseLabel::Retired)
+    }
+
+    pub fn operator<'a>(&'a self, stage: &'a Stage) -> Option<Operator<'a>> {
+        Some(Operator { plan: &stage.plan, faults: &self.faults, source: self.gateway()?.source() })
     }
 
     pub fn remember(&mut self, fault: usize) {
@@ -115,7 +130,8 @@ impl Machine {
     }
 
     pub fn impose(&mut self, stage: &Stage, mut conditions: Conditions) {
-        conditions.cheats.retain(|&cheat| cheat != Cheat::Equivocate || !stage.setup.has_twins);
+        let has_twin = stage.setup.has_twins && self.faults.machine() == self.seat();
+        conditions.cheats.retain(|&cheat| cheat != Cheat::Equivocate || !has_twin);
         let before = self.faults.conditions();
         let has_new_build =
             before.bad_build_since_ms.is_some() && conditions.bad_build_since_ms.is_none();
@@ -127,7 +143,7 @@ impl Machine {
         let woke = (before.paused && !conditions.paused).then(|| 0..self.faults.witness_count());
         let healed = before.severed_from.difference(&conditions.severed_from).copied();
         for peer in healed.chain(woke.into_iter().flatten()) {
-            stage.switch.reconnect(self.witness.into(), peer, &mut self.rng);
+            stage.switch.reconnect(self.faults.machine(), peer, &mut self.rng);
         }
         self.may_miscalculate |=
             conditions.bad_build_since_ms.or(conditions.diverge_once_at_ms).is_some();
@@ -181,10 +197,13 @@ impl Machine {
         self.lives += 1;
         // The last life's tasks are dropped only later, and must not hold the new one's files open.
         self.drive = Arc::new(self.drive.remount());
-        let span =
-            tracing::info_span!("witness", id = self.witness, twin = self.is_twin.then_some(true));
+        let span = tracing::info_span!(
+            "witness",
+            id = self.faults.machine(),
+            twin = self.is_twin.then_some(true)
+        );
         let life = Life::new(self.drive.clone(), stage.setup.into(), self.rng.random(), span);
-        let context = context.child("witness").with_attribute("id", self.witness);
+        let context = context.child("witness").with_attribute("id", self.faults.machine());
         let (sender, receiver) = std::sync::mpsc::channel();
         let root = context.with_attribute("life", self.lives).spawn(move |context| {
             let _ = sender.send(context.child("process"));
@@ -216,7 +235,7 @@ impl Machine {
         if let Some(Running { life, root, .. }) = self.running.take() {
             life.end();
             root.abort();
-            stage.switch.unplug(self.witness, self.is_twin);
+            stage.switch.unplug(self.faults.machine(), self.is_twin);
         }
         self.dies_at_ms = None;
         if std::mem::take(&mut self.is_losing_power) {

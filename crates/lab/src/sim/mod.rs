@@ -15,6 +15,7 @@ mod script;
 mod seeds;
 mod spoiled;
 mod stage;
+mod succession;
 mod switch;
 
 use std::{
@@ -109,9 +110,9 @@ fn keep(workload: &str, played: &Played, dir: &Path) -> Result<check::Report> {
     run::write_json(&dir.join(run::RUN), &Run { commit: trial::commit(), ..facts(played) })?;
     run::write_json(&dir.join(run::FAULTS), &played.faults)?;
     run::write_json(&dir.join(run::INSIDE), &played.inside)?;
-    for witness in 0..founding.witnesses.len() {
-        let own = played.signed.iter().filter(|signed| signed.witness == witness);
-        let folder = run::witness_folder(dir, witness);
+    for machine in 0..played.plan.workload.machine_count() {
+        let own = played.signed.iter().filter(|signed| signed.machine == machine);
+        let folder = run::witness_folder(dir, machine);
         fs::create_dir_all(&folder)?;
         fs::write(
             folder.join(tap::FILE),

@@ -10,7 +10,7 @@ use anyhow::{Context, Result};
 use commonware_macros::select;
 use commonware_runtime::{Clock, Runner, Supervisor, deterministic};
 use hollowmere_history::History;
-use hollowmere_protocol::{Founding, Tick, TickRecord, WitnessId};
+use hollowmere_protocol::{Epoch, Founding, FoundingRecord, Tick, TickRecord, WitnessId};
 use hollowmere_state::Threads;
 use tracing::Span;
 
@@ -30,7 +30,7 @@ use crate::{
     bots::{Distant, Observers, Plan, Players, Share, Troupe, record::Record},
     check::Excuse,
     run::Inside,
-    schedule::{Conditions, FaultLog, Memento, Observed, Schedule, Step, mementos},
+    schedule::{Conditions, FaultLog, Injected, Memento, Observed, Schedule, Step, mementos},
     tap::Signed,
     trial::world,
     workload::{Cheat, Harm, Setup, Who, Workload},
@@ -44,6 +44,8 @@ const LOGIN_MS: u64 = 2_500;
 const HOP: Duration = Duration::from_micros(200);
 /// How often machines are tended and the leader is noted.
 const LOOK_MS: u64 = 50;
+/// How often an operator casts a vote again that has not been counted.
+const VOTING_MS: u64 = 2_000;
 /// Long enough for the timeouts to grow again on the slowest links.
 const BLACKOUT_MS: u64 = 60_000;
 
@@ -74,7 +76,12 @@ pub fn play_against(workload: &Workload, setup: Setup, script: Option<Script>) -
     let first = Life::new(Arc::default(), setup.into(), 0, Span::none());
     let params = world::params(workload)?;
     let roots = hollowmere_testing::found(&params, Some(first.clone()), &Threads::ONE)?;
-    let founding = Arc::new(world::founding(workload, roots, FOUNDED_MS)?);
+    let mut founding = world::founding(workload, roots, FOUNDED_MS)?;
+    if setup.amends_at_s.is_some() {
+        let notice_ticks = FoundingRecord::NOTICE_TICKS_SHORT;
+        founding = FoundingRecord { notice_ticks, ..FoundingRecord::clone(&founding) }.check()?;
+    }
+    let founding = Arc::new(founding);
     let mut plan = Plan::new(workload.clone(), founding, FOUNDED_MS + BOOT_MS + LOGIN_MS);
     plan.sharing_nothing = setup.sharing_nothing;
 
@@ -85,7 +92,7 @@ pub fn play_against(workload: &Workload, setup: Setup, script: Option<Script>) -
         let machine = |witness: WitnessId| {
             let mut drive = first.drive.copy();
             drive.found_log(&world::key(workload, witness.into()));
-            Machine::new(&stage, witness, drive)
+            (witness.into(), Machine::new(&stage, witness, witness.into(), drive))
         };
         let machines = stage.plan.founding.witness_ids().map(machine).collect();
         Director::new(context, stage, machines).run().await
@@ -99,7 +106,12 @@ pub fn play_against(workload: &Workload, setup: Setup, script: Option<Script>) -
 struct Director {
     context: deterministic::Context,
     stage: Stage,
-    machines: Vec<Machine>,
+    /// Those that are gone for good are no longer here.
+    machines: BTreeMap<usize, Machine>,
+    /// Every hand-over that some machine has learned.
+    chain: Founding,
+    /// When the operators next look at their votes.
+    voting_ms: u64,
     twins: BTreeMap<usize, Machine>,
     schedule: Schedule,
     /// When to copy whose drives, and for which rollback.
@@ -108,7 +120,11 @@ struct Director {
 }
 
 impl Director {
-    fn new(context: deterministic::Context, stage: Stage, machines: Vec<Machine>) -> Self {
+    fn new(
+        context: deterministic::Context,
+        stage: Stage,
+        machines: BTreeMap<usize, Machine>,
+    ) -> Self {
         let Plan { workload, start_ms, .. } = &*stage.plan;
         let (schedule, mementos) = (Schedule::new(workload, *start_ms), mementos(workload).into());
         // A copy that starts later is seldom let in to vote, so twins that are named are born together.
@@ -117,8 +133,19 @@ impl Director {
             _ => None,
         });
         let named = named.flatten().filter(|_| stage.setup.has_twins);
-        let twins = named.map(|&id| (id, machines[id].twin(&stage))).collect();
-        Self { context, stage, machines, twins, schedule, mementos, leaders: Vec::new() }
+        let twins = named.map(|&id| (id, machines[&id].twin(&stage))).collect();
+        let chain = stage.plan.founding.fresh();
+        Self {
+            context,
+            stage,
+            machines,
+            chain,
+            voting_ms: 0,
+            twins,
+            schedule,
+            mementos,
+            leaders: Vec::new(),
+        }
     }
 
     async fn run(mut self) -> Played {
@@ -140,7 +167,7 @@ impl Director {
                 self.look(now);
                 look_ms = self.schedule.next_ms().unwrap_or(u64::MAX).min(now + LOOK_MS);
             }
-            let gateway = |witness: usize| self.machines[witness].gateway();
+            let gateway = |machine: usize| self.machines.get(&machine)?.gateway();
             bots.step(now, gateway);
             observers.step(now, gateway);
             let wake_ms =
@@ -160,9 +187,10 @@ impl Director {
         let seen = observers.players.held_through();
         let (bots, observers) = (bots.finish(now), observers.finish(now));
         let has_survived = !self.stage.setup.ends_in_blackout || self.black_out(seen).await;
-        let Self { context, stage, machines, schedule, leaders, .. } = self;
-        let drives = machines.into_iter().map(|machine| machine.into_drive(&stage)).collect();
-        let history = read_history(&context, &stage, &plan.founding, drives).await;
+        self.gather_chain();
+        let Self { context, stage, machines, chain, schedule, leaders, .. } = self;
+        let drives = machines.into_values().map(|machine| machine.into_drive(&stage)).collect();
+        let history = read_history(&context, &stage, &Arc::new(chain), drives).await;
         let excuses = stage.excuses.lock().clone();
         Played {
             bots,
@@ -182,8 +210,8 @@ impl Director {
     /// All lose power and restart, free of faults, and must get well beyond the tick `seen`.
     async fn black_out(&mut self, seen: Tick) -> bool {
         tracing::info!("the power fails everywhere");
-        self.machines.iter_mut().for_each(|machine| machine.cut_power(&self.stage));
-        for machine in &mut self.machines {
+        self.machines.values_mut().for_each(|machine| machine.cut_power(&self.stage));
+        for machine in self.machines.values_mut() {
             machine.impose(&self.stage, Conditions::default());
             machine.tend(&self.context, &self.stage);
         }
@@ -193,7 +221,7 @@ impl Director {
             let saved = |machine: &Machine| {
                 Some(machine.gateway()?.source().watch().borrow().newest()?.certified.tick())
             };
-            if self.machines.iter().filter_map(saved).any(|saved| saved > seen + 2) {
+            if self.machines.values().filter_map(saved).any(|saved| saved > seen + 2) {
                 self.context.sleep(Duration::from_millis(4 * LOOK_MS)).await;
                 return true;
             }
@@ -204,25 +232,104 @@ impl Director {
     fn look(&mut self, now_ms: u64) {
         let start_ms = self.stage.plan.start_ms;
         while let Some(memento) = self.mementos.pop_front_if(|it| start_ms + it.at_ms <= now_ms) {
-            memento.witnesses.iter().for_each(|&id| self.machines[id].remember(memento.index));
+            for machine in
+                self.machines.values_mut().filter(|it| memento.witnesses.contains(&it.seat()))
+            {
+                machine.remember(memento.index);
+            }
         }
         let observed = self.observe(now_ms);
         while let Some(step) = self.schedule.step(now_ms, &observed) {
             tracing::info!("{step:?}");
-            for (witness, machine) in self.machines.iter_mut().enumerate() {
-                if let Step::Started(fault) = &step
-                    && fault.hits(witness)
-                {
-                    machine.suffer(&self.stage, fault);
-                }
-                machine.impose(&self.stage, self.schedule.conditions(witness));
-            }
-            if self.stage.setup.has_twins {
-                self.part_twins();
+            let started = if let Step::Started(fault) = &step { Some(fault) } else { None };
+            self.impose(started);
+            if let Some(fault) = started {
+                self.bring_newcomer(fault);
             }
         }
-        let machines = self.machines.iter_mut().chain(self.twins.values_mut());
+        self.gather_chain();
+        if self.schedule.handle_chain(&self.chain, now_ms) {
+            self.impose(None);
+        }
+        self.remove_leavers();
+        let machines = self.machines.values_mut().chain(self.twins.values_mut());
         machines.for_each(|machine| machine.tend(&self.context, &self.stage));
+        if now_ms >= self.voting_ms {
+            self.voting_ms = now_ms + VOTING_MS;
+            self.vote(now_ms);
+        }
+    }
+
+    fn impose(&mut self, started: Option<&Injected>) {
+        for (&number, machine) in &mut self.machines {
+            if let Some(fault) = started
+                && fault.hits(machine.seat())
+                && !self.schedule.spares_disk(fault, number, &self.chain)
+            {
+                machine.suffer(&self.stage, fault);
+            }
+            machine.impose(&self.stage, self.schedule.conditions(number));
+        }
+        if self.stage.setup.has_twins {
+            self.part_twins();
+        }
+    }
+
+    /// A machine with a new key, the log that is begun with it, and nothing else.
+    fn bring_newcomer(&mut self, fault: &Injected) {
+        let (Some(newcomer), Some(&seat)) = (fault.harm.newcomer(), fault.witnesses.first()) else {
+            return;
+        };
+        if self.stage.setup.newcomers_stay_away {
+            return;
+        }
+        let mut drive = Drive::default();
+        drive.found_log(&world::key(&self.stage.plan.workload, newcomer));
+        self.stage.switch.add_newcomer(&self.stage.plan.workload, seat, newcomer);
+        let mut machine = Machine::new(&self.stage, seat as WitnessId, newcomer, drive);
+        machine.impose(&self.stage, self.schedule.conditions(newcomer));
+        self.machines.insert(newcomer, machine);
+    }
+
+    fn gather_chain(&mut self) {
+        for gateway in self.machines.values().filter_map(Machine::gateway) {
+            let committees = &gateway.source().founding().committees;
+            let newest = committees.newest();
+            if self.chain.committees.of(newest.epoch()).is_none_or(|it| it.id() != newest.id()) {
+                for handover in committees.handovers_after(Epoch(0)) {
+                    self.chain.learn(handover).expect("all witnesses know one chain");
+                }
+            }
+        }
+    }
+
+    /// Destroys the machines that were replaced, and those that the guide lets leave.
+    fn remove_leavers(&mut self) {
+        let log = self.schedule.log();
+        if log.successions().next().is_none() {
+            return;
+        }
+        let is_gone =
+            |&number: &usize, it: &mut Machine| log.is_replaced(number) || it.has_retired();
+        for (number, mut machine) in self.machines.extract_if(.., is_gone) {
+            tracing::info!(number, "a machine is destroyed");
+            machine.cut_power(&self.stage);
+            if let Some(mut twin) = self.twins.remove(&number) {
+                twin.cut_power(&self.stage);
+            }
+        }
+    }
+
+    fn vote(&self, now_ms: u64) {
+        let nominee = self.schedule.nominee(&self.chain);
+        for operator in self.machines.values().filter_map(|machine| machine.operator(&self.stage)) {
+            if let Some(nominee) = nominee {
+                operator.nominate(nominee);
+            }
+            if let Some(at_s) = self.stage.setup.amends_at_s {
+                operator.amend(at_s, now_ms);
+            }
+        }
     }
 
     /// Twins stand on the far side of a partition, or else serve every other peer.
@@ -230,9 +337,10 @@ impl Director {
         let is_doubled =
             |&id: &usize| self.schedule.conditions(id).cheats.contains(&Cheat::Equivocate);
         let (doubled, honest): (BTreeSet<_>, BTreeSet<_>) =
-            (0..self.machines.len()).partition(is_doubled);
+            self.stage.plan.founding.witness_ids().map(usize::from).partition(is_doubled);
         for &id in &doubled {
-            let twin = self.twins.entry(id).or_insert_with(|| self.machines[id].twin(&self.stage));
+            let Some(machine) = self.machines.get(&id) else { continue };
+            let twin = self.twins.entry(id).or_insert_with(|| machine.twin(&self.stage));
             twin.impose(&self.stage, self.schedule.conditions(id));
         }
         let cut_off = honest.first().map(|&first| self.schedule.conditions(first).cut_off_from);
@@ -246,7 +354,7 @@ impl Director {
     fn observe(&mut self, now_ms: u64) -> Observed {
         let line = &self.stage.plan.founding.leaders;
         let mut followers = vec![0; line.len()];
-        let awake = self.machines.iter().filter(|machine| !machine.conditions().paused);
+        let awake = self.machines.values().filter(|machine| !machine.conditions().paused);
         for leader in awake.filter_map(|machine| machine.gateway()?.source().status().leader) {
             followers[usize::from(leader)] += 1;
         }
@@ -255,10 +363,13 @@ impl Director {
         let leader = followed.max_by_key(|&id| followers[usize::from(id)]).or(before);
         self.leaders.extend(leader.filter(|_| leader != before).map(|leader| (now_ms, leader)));
         let place = line.iter().position(|&id| Some(id) == leader).unwrap_or(0);
-        let connections = |machine: &Machine| machine.gateway().map_or(0, Gateway::connections);
+        let mut players = vec![0; line.len()];
+        for machine in self.machines.values() {
+            players[machine.seat()] += machine.gateway().map_or(0, Gateway::connections);
+        }
         Observed {
             leaders: line[place..].iter().chain(&line[..place]).map(|&id| id.into()).collect(),
-            players: self.machines.iter().map(connections).collect(),
+            players,
         }
     }
 }

@@ -5,6 +5,7 @@ use std::ops::Range;
 /// One process: a witness, or the twin of one that equivocates.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct End {
+    /// A founder's seat, or the number of a newcomer's machine.
     pub witness: usize,
     pub is_twin: bool,
 }

@@ -74,6 +74,8 @@ pub fn judge(played: &Played) -> Result<Judged> {
     failures.extend(report.panics.first().map(|panic| format!("Panic: {panic}")));
     let overdue = report.recoveries.iter().find(|row| row.overdue);
     failures.extend(overdue.map(|row| format!("Recovery: {row:?}")));
+    let overdue = report.successions.iter().find(|row| row.overdue);
+    failures.extend(overdue.map(|row| format!("Succession: {row:?}")));
     if !has_slow_links {
         let cases = not_back(played, &report);
         let count = cases.len();

@@ -24,6 +24,15 @@ pub struct SpoiledTerms(Vec<u64>);
 
 impl SpoiledTerms {
     pub fn new(signed: &[Signed], log: &FaultLog, quorum: usize) -> Self {
+        let epochs: BTreeSet<_> = signed.iter().map(|it| it.epoch).collect();
+        let ends_ms = epochs.into_iter().flat_map(|epoch| {
+            let votes = Vec::from_iter(signed.iter().copied().filter(|it| it.epoch == epoch));
+            Self::in_one_epoch(&votes, log, quorum)
+        });
+        Self(ends_ms.collect())
+    }
+
+    fn in_one_epoch(signed: &[Signed], log: &FaultLog, quorum: usize) -> Vec<u64> {
         let (mut final_cuts, mut fruitful) = (BTreeSet::new(), BTreeSet::new());
         let mut final_views = BTreeSet::new();
         for (vote, _) in quorums(signed, Kind::Finalize, quorum) {
@@ -59,7 +68,7 @@ impl SpoiledTerms {
                 excused.push(end_ms);
             }
         }
-        Self(excused)
+        excused
     }
 
     /// How much longer a tick may take that waited throughout `span`.
@@ -148,8 +157,15 @@ mod tests {
                 Motion { parent: View(0), cut: Hash([final_cut.unwrap_or(9); 32]), leader };
             let digest = Hash(motion.in_view(Epoch(0), View(number)).payload.0);
             let at_ms = 1_000 * u64::from(leader);
-            let vote =
-                |witness, kind, ms| Signed { at_ms: at_ms + ms, witness, kind, number, digest };
+            let vote = |witness, kind, ms| Signed {
+                at_ms: at_ms + ms,
+                witness,
+                machine: witness,
+                epoch: Epoch(0),
+                kind,
+                number,
+                digest,
+            };
             signed.push(vote(follower, Kind::Notarize, 10));
             signed.extend(
                 (5..8).map(|id| vote(id, Kind::Finalize, 20)).filter(|_| final_cut.is_some()),
@@ -176,7 +192,14 @@ mod tests {
         let honest = Motion { parent: View(0), cut: Hash::EMPTY, leader: 6 }
             .in_view(Epoch(0), View(last.number));
         let (kind, digest) = (Kind::Notarize, Hash(honest.payload.0));
-        let won = (6..9).map(|witness| Signed { at_ms: 4_010, witness, kind, digest, ..last });
+        let won = (6..9).map(|witness| Signed {
+            at_ms: 4_010,
+            witness,
+            machine: witness,
+            kind,
+            digest,
+            ..last
+        });
         assert_eq!(seconds(&Vec::from_iter(signed.into_iter().chain(won)), &log), 3);
     }
 

@@ -14,6 +14,7 @@ use super::{
     costs::{ChargedExecutor, Costs},
     process::{Life, Process},
     script::Script,
+    succession::{PublicPort, PublicPorts},
     switch::Switch,
 };
 use crate::{
@@ -31,6 +32,7 @@ pub struct Stage {
     pub setup: Setup,
     pub switch: Arc<Switch>,
     pub excuses: Arc<Mutex<Excuses>>,
+    ports: Arc<PublicPorts>,
     signed: Arc<Mutex<Vec<Signed>>>,
 }
 
@@ -42,6 +44,7 @@ impl Stage {
             plan,
             setup,
             excuses: Arc::default(),
+            ports: Arc::default(),
             signed: Arc::default(),
         }
     }
@@ -56,11 +59,20 @@ impl Stage {
         rng: &mut impl Rng,
     ) -> (Handle, Arc<dyn Source>) {
         let Plan { workload, founding, .. } = &*self.plan;
-        let key = world::key(workload, faults.witness().into());
-        let (outbox, inbox) = self.switch.plug_in(faults.witness(), is_twin, life.clone(), rng);
+        // A process knows only the hand-overs that its disk and its peers tell it.
+        let founding = Arc::new(founding.fresh());
+        let key = world::key(workload, faults.machine());
+        let (outbox, inbox) =
+            self.switch.plug_in(faults, is_twin, life.clone(), founding.clone(), rng);
         let (role, archive) = (Role::Witness { key, outbox, inbox }, life.drive.archive());
         let mut config =
             Config::new(founding.clone(), &Hollowmere, role, life.clone(), archive, Threads::ONE);
+        if faults.machine() >= faults.witness_count() {
+            let peers = self.ports.peers(process, workload, faults);
+            config.newcomer = Some(self.ports.newcomer(peers, faults));
+        } else if workload.has_successions() {
+            config.public_ports = Some(self.ports.peers(process, workload, faults));
+        }
         config.executor = Arc::new(ChargedExecutor { inner: config.executor, costs });
         config.history.receipts_cache_bytes /= self.setup.scale.max(1) as usize;
         if self.setup.varies_housekeeping {
@@ -70,7 +82,7 @@ impl Stage {
             config.history.scrub_pause = Duration::from_secs(rng.random_range(5..60));
         }
         let (signed, sender) = (self.signed.clone(), life.clone());
-        let (switch, witness) = (self.switch.clone(), faults.witness());
+        let (switch, witness) = (self.switch.clone(), faults.machine());
         let excuses = self.excuses.clone();
         let own_faults = faults.clone();
         let tap = Box::new(move |entry: Signed| {
@@ -101,10 +113,20 @@ impl Stage {
             tap,
             wait: |_| (),
             may_cheat: cheats::are_in(workload),
+            has_successions: workload.has_successions(),
             stuffers_citizens: workload.stuffers_citizens(),
             consents_blindly: self.switch.script.as_ref().is_some_and(|it| it.consents_blindly),
         };
-        rig.start(process.child("node"), config).expect("a drive can be listed")
+        let (handle, source) =
+            rig.start(process.child("node"), config).expect("a drive can be listed");
+        if !is_twin && workload.has_successions() {
+            self.ports.open(PublicPort {
+                source: source.clone(),
+                faults: faults.clone(),
+                life: life.clone(),
+            });
+        }
+        (handle, source)
     }
 
     pub fn take_signed(&self) -> Vec<Signed> {

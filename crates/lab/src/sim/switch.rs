@@ -2,15 +2,15 @@
 //! wrappers as in a trial; this adds only who is listening, and the time it takes to reconnect.
 
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeMap, BTreeSet},
     sync::Arc,
     time::{Duration, SystemTime},
 };
 
 use bytes::Bytes;
 use commonware_runtime::{Clock, Supervisor, deterministic::Context};
-use hollowmere_network::{Channel, Deliver, Inbox, Outbox, To};
-use hollowmere_protocol::{WitnessId, decode};
+use hollowmere_network::{Channel, Deliver, Inbox, Outbox, To, envelope};
+use hollowmere_protocol::{Epoch, Founding, WitnessId, decode};
 use parking_lot::Mutex;
 use rand::{Rng, RngExt};
 
@@ -20,19 +20,25 @@ use super::{
     process::Life,
     script::{End, Script},
 };
-use crate::{faults::Arrivals, workload::Workload};
+use crate::{
+    faults::{Arrivals, Faults},
+    trial::world,
+    workload::Workload,
+};
 
 /// The design's bound on reconnecting.
 const RECONNECT_MAX: Duration = Duration::from_secs(1);
 
 pub struct Switch {
     clock: Context,
-    /// One for each witness, and then one for each twin if there may be any.
-    ports: Vec<(Arrivals<Context>, Arc<Listener>)>,
+    /// By machine, and whether it is that machine's twin.
+    ports: Mutex<BTreeMap<(usize, bool), Port>>,
+    /// The machine of each name that a card may have.
+    names: BTreeMap<String, usize>,
     witness_count: usize,
     twins: Mutex<Twins>,
     pub script: Option<Script>,
-    /// By sender and receiver: until when all is lost, for want of a connection.
+    /// By sending and receiving machine: until when all is lost, for want of a connection.
     down_until: Mutex<Vec<Vec<SystemTime>>>,
 }
 
@@ -45,15 +51,25 @@ pub struct Twins {
     pub far_side: BTreeSet<usize>,
 }
 
+/// Where a machine, or its twin, is reached.
+struct Port {
+    seat: usize,
+    arrivals: Arrivals<Context>,
+    listener: Arc<Listener>,
+}
+
+/// The inbox of the process that runs there, and what that process knows of the committees.
 #[derive(Default)]
-struct Listener(Mutex<Option<Inbox>>);
+struct Listener(Mutex<Option<(Inbox, Arc<Founding>)>>);
 
 /// One process's way into the switch.
 struct Plug {
     switch: Arc<Switch>,
     from: WitnessId,
+    machine: usize,
     is_twin: bool,
     life: Arc<Life>,
+    founding: Arc<Founding>,
 }
 
 impl Switch {
@@ -63,61 +79,90 @@ impl Switch {
         has_twins: bool,
         script: Option<Script>,
     ) -> Arc<Self> {
-        let count = workload.world.witnesses;
-        let port = |witness: usize| {
-            let (listener, seed) =
-                (Arc::<Listener>::default(), workload.seed << 8 ^ witness as u64);
-            let context = context.child("port");
-            let (network, witness) = (&workload.network, witness % count);
-            (Arrivals::new(context, listener.clone(), network, witness, count, seed), listener)
+        let (count, machine_count) = (workload.world.witnesses, workload.machine_count());
+        let port = |place: usize| {
+            let seat = place % count;
+            ((seat, place >= count), Port::new(context, workload, seat, place))
         };
-        let down_until = Mutex::new(vec![vec![SystemTime::UNIX_EPOCH; count]; count]);
-        let ports = (0..count << usize::from(has_twins)).map(port).collect();
+        let down_until =
+            Mutex::new(vec![vec![SystemTime::UNIX_EPOCH; machine_count]; machine_count]);
+        let ports = Mutex::new((0..count << usize::from(has_twins)).map(port).collect());
         Arc::new(Self {
             clock: context.child("switch"),
             ports,
             witness_count: count,
+            names: (0..machine_count)
+                .map(|machine| (world::witness_name(machine), machine))
+                .collect(),
             twins: Mutex::default(),
             script,
             down_until,
         })
     }
 
+    /// A newcomer has no twin.
+    pub fn add_newcomer(&self, workload: &Workload, seat: usize, machine: usize) {
+        let port = Port::new(&self.clock, workload, seat, machine + self.witness_count);
+        self.ports.lock().insert((machine, false), port);
+    }
+
     pub fn set_twins(&self, twins: Twins) {
         *self.twins.lock() = twins;
     }
 
-    pub fn is_doubled(&self, witness: WitnessId) -> bool {
-        self.twins.lock().doubled.contains(&witness.into())
-    }
-
-    fn port(&self, witness: usize, is_twin: bool) -> &(Arrivals<Context>, Arc<Listener>) {
-        &self.ports[witness + usize::from(is_twin) * self.witness_count]
+    pub fn is_doubled(&self, machine: usize) -> bool {
+        self.twins.lock().doubled.contains(&machine)
     }
 
     pub fn plug_in(
         self: &Arc<Self>,
-        witness: WitnessId,
+        faults: &Faults,
         is_twin: bool,
         life: Arc<Life>,
+        founding: Arc<Founding>,
         rng: &mut impl Rng,
     ) -> (Arc<dyn Outbox>, Inbox) {
-        let inbox = Inbox::new(self.witness_count);
-        *self.port(witness.into(), is_twin).1.0.lock() = Some(inbox.clone());
-        (0..self.witness_count)
-            .filter(|_| !is_twin)
-            .for_each(|peer| self.reconnect(witness.into(), peer, rng));
-        (Arc::new(Plug { switch: self.clone(), from: witness, is_twin, life }), inbox)
+        let (inbox, from, machine) =
+            (Inbox::new(self.witness_count), faults.witness(), faults.machine());
+        *self.ports.lock()[&(machine, is_twin)].listener.0.lock() =
+            Some((inbox.clone(), founding.clone()));
+        for seat in (0..self.witness_count).filter(|_| !is_twin) {
+            self.reconnect(machine, seat, rng);
+        }
+        (Arc::new(Plug { switch: self.clone(), from, machine, is_twin, life, founding }), inbox)
     }
 
-    pub fn unplug(&self, witness: WitnessId, is_twin: bool) {
-        self.port(witness.into(), is_twin).1.0.lock().take();
+    pub fn unplug(&self, machine: usize, is_twin: bool) {
+        self.ports.lock()[&(machine, is_twin)].listener.0.lock().take();
     }
 
-    pub fn reconnect(&self, one: usize, other: usize, rng: &mut impl Rng) {
+    pub fn reconnect(&self, machine: usize, seat: usize, rng: &mut impl Rng) {
         let until = self.clock.current() + RECONNECT_MAX.mul_f64(rng.random());
         let down_until = &mut *self.down_until.lock();
-        (down_until[one][other], down_until[other][one]) = (until, until);
+        for (&(other, _), _) in self.ports.lock().iter().filter(|(_, port)| port.seat == seat) {
+            down_until[machine][other] = until;
+            down_until[other][machine] = until;
+        }
+    }
+
+    /// The machine that has the seat in this epoch, if one who knows so much keeps a link to it.
+    /// Real links lead to the keys of the two newest committees.
+    fn holder(&self, founding: &Founding, epoch: Epoch, seat: usize) -> Option<usize> {
+        let name_in = |epoch| Some(&founding.committees.of(epoch)?.cards().get(seat)?.name);
+        let oldest_linked = Epoch(founding.committees.newest().epoch().0.saturating_sub(1));
+        let name =
+            name_in(epoch).filter(|&name| Some(name) == name_in(epoch.max(oldest_linked)))?;
+        Some(self.names[name])
+    }
+}
+
+impl Port {
+    fn new(context: &Context, workload: &Workload, seat: usize, number: usize) -> Self {
+        let (listener, seed) = (Arc::<Listener>::default(), workload.seed << 8 ^ number as u64);
+        let (network, count) = (&workload.network, workload.world.witnesses);
+        let arrivals =
+            Arrivals::new(context.child("port"), listener.clone(), network, seat, count, seed);
+        Self { seat, arrivals, listener }
     }
 }
 
@@ -126,40 +171,56 @@ impl Outbox for Plug {
         if self.life.is_dead() {
             return;
         }
-        let Switch { clock, ports, witness_count, twins, script, down_until } = &*self.switch;
+        let Switch { clock, ports, witness_count, twins, script, down_until, .. } = &*self.switch;
         let (now, from, down_until) = (clock.current(), usize::from(self.from), down_until.lock());
-        let peers = match to {
+        let (epoch, contents) = envelope::open(message.clone());
+        let seats = match to {
             To::All => 0..*witness_count,
             To::One(peer) => peer.into()..(usize::from(peer) + 1).min(*witness_count),
         };
-        let peers = peers.filter(|&peer| peer != from && down_until[from][peer] <= now);
-        let copy_count = ports.len() / witness_count;
+        let peers = seats.filter(|&seat| seat != from).filter_map(|seat| {
+            let machine = self.switch.holder(&self.founding, epoch, seat)?;
+            (down_until[self.machine][machine] <= now).then_some((seat, machine))
+        });
+        let deliver = |machine, is_twin| {
+            let ports = ports.lock();
+            let Some(Port { arrivals, listener, .. }) = ports.get(&(machine, is_twin)) else {
+                return;
+            };
+            // If nobody listens yet, a process that starts meanwhile takes the founders' messages.
+            let sender = match &*listener.0.lock() {
+                Some((_, founding)) => self.switch.holder(founding, epoch, from),
+                None => (epoch == Epoch(0)).then_some(from),
+            };
+            if sender == Some(self.machine) {
+                arrivals.deliver(self.from, channel, message.clone());
+            }
+        };
         let age_ms = now_ms(clock) - FOUNDED_MS;
         if let Some(script) = script.as_ref().filter(|script| script.span_ms.contains(&age_ms)) {
-            let sender = End { witness: from, is_twin: self.is_twin };
-            for witness in peers {
-                for &is_twin in &[false, true][..copy_count] {
+            let sender = End { witness: self.machine, is_twin: self.is_twin };
+            for (_, witness) in peers {
+                for is_twin in [false, true] {
                     if (script.is_up)(sender, End { witness, is_twin }, age_ms) {
-                        let port = &self.switch.port(witness, is_twin).0;
-                        port.deliver(self.from, channel, message.clone());
+                        deliver(witness, is_twin);
                     }
                 }
             }
             return;
         }
         let Twins { doubled, far_side } = &*twins.lock();
-        if self.is_twin && !doubled.contains(&from) && !is_question(channel, &message) {
+        if self.is_twin && !doubled.contains(&from) && !is_question(channel, &contents) {
             return;
         }
         let is_far = self.is_twin || far_side.contains(&from);
-        for peer in peers {
-            let is_doubled = doubled.contains(&peer);
-            if !is_doubled && doubled.contains(&from) && far_side.contains(&peer) != is_far {
+        for (seat, machine) in peers {
+            let is_doubled = doubled.contains(&machine);
+            if !is_doubled && doubled.contains(&self.machine) && far_side.contains(&seat) != is_far
+            {
                 continue;
             }
-            let copies = if is_doubled { &[is_far][..] } else { &[false, true][..copy_count] };
-            for &is_twin in copies {
-                self.switch.port(peer, is_twin).0.deliver(self.from, channel, message.clone());
+            for is_twin in [false, true].into_iter().filter(|&it| !is_doubled || it == is_far) {
+                deliver(machine, is_twin);
             }
         }
     }
@@ -177,7 +238,7 @@ fn is_question(channel: Channel, message: &[u8]) -> bool {
 
 impl Deliver for Listener {
     fn deliver(&self, from: WitnessId, channel: Channel, message: Bytes) {
-        if let Some(inbox) = &*self.0.lock() {
+        if let Some((inbox, _)) = &*self.0.lock() {
             inbox.deliver(from, channel, message);
         }
     }

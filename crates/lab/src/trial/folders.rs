@@ -40,6 +40,20 @@ impl Folders {
         Self { state, log, archive }
     }
 
+    /// For a newcomer who gets this witness's seat, on the same disks.
+    pub fn of_newcomer(&self, machine: usize) -> Self {
+        let name = format!("newcomer-{machine}");
+        Self::under(&self.state.with_file_name(&name), &self.log.with_file_name(&name))
+    }
+
+    pub fn key(&self) -> PathBuf {
+        self.state.with_file_name("key")
+    }
+
+    pub fn addresses(&self) -> PathBuf {
+        self.state.with_file_name("addresses.txt")
+    }
+
     /// Where a witness that loses power leaves what it had not synced.
     pub fn unsynced(&self) -> PathBuf {
         self.state.with_file_name("unsynced")

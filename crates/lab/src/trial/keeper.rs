@@ -22,7 +22,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{folders::Folders, machine::Owned};
 use crate::{
-    run::{Crash, unix_ms},
+    run::{self, Crash, unix_ms},
     schedule::{Conditions, Injected},
     workload::Harm,
 };
@@ -54,6 +54,8 @@ pub struct Keeper {
     pid: Arc<AtomicU32>,
     child: Option<Owned>,
     conditions: Conditions,
+    /// Whether its key and its disk were destroyed.
+    is_gone: bool,
     start_after: Instant,
     /// Copies of the disk whose first pass is running.
     copying: Vec<(usize, JoinHandle<std::io::Result<()>>)>,
@@ -80,6 +82,7 @@ impl Keeper {
             pid,
             child,
             conditions,
+            is_gone: false,
             start_after,
             copying,
             crashes,
@@ -90,7 +93,11 @@ impl Keeper {
     pub fn run(mut self, orders: &mpsc::Receiver<Order>) -> Result<()> {
         loop {
             self.notice_crash()?;
-            if self.child.is_none() && !self.conditions.down && Instant::now() >= self.start_after {
+            if self.log.path.with_file_name(run::RETIRED).exists() {
+                self.destroy()?;
+            }
+            let is_wanted = !self.conditions.down && !self.is_gone;
+            if self.child.is_none() && is_wanted && Instant::now() >= self.start_after {
                 self.start()?;
             }
             self.finish_copies(|_, first_pass| first_pass.is_finished())?;
@@ -109,9 +116,10 @@ impl Keeper {
     fn suffer(&mut self, fault: Option<Injected>, conditions: Conditions) -> Result<()> {
         let new_build =
             self.conditions.bad_build_since_ms.is_some() && conditions.bad_build_since_ms.is_none();
-        if let Some(fault) = fault {
+        if let Some(fault) = fault.filter(|_| !self.is_gone) {
             match fault.harm {
                 Harm::PowerLoss => self.cut_power()?,
+                Harm::Replace { .. } => self.destroy()?,
                 Harm::Wipe => {
                     self.kill();
                     self.folders.wipe()?;
@@ -164,6 +172,16 @@ impl Keeper {
     fn kill(&mut self) {
         self.child = None;
         self.pid.store(0, Ordering::Relaxed);
+    }
+
+    fn destroy(&mut self) -> Result<()> {
+        if !std::mem::replace(&mut self.is_gone, true) {
+            self.kill();
+            self.folders.wipe()?;
+            fs::remove_file(self.folders.key())?;
+            tracing::info!("the key and the disk of witness {} are destroyed", self.witness);
+        }
+        Ok(())
     }
 
     /// Only the process knows what it has not synced, so it says so and kills itself.

@@ -227,7 +227,12 @@ impl Host {
             hollowmere::node::found_log(&folders.log, &world::key(&workload, self.witness))?;
             rustix::fs::syncfs(fs::File::open(&common.work)?)?;
         }
+        // A newcomer shares its leaver's host, on ports above those of every founder.
+        let ports = common.addresses.iter().map(|address| Ok(super::witness::split(address)?.1));
+        let highest = ports.collect::<Result<Vec<_>>>()?.into_iter().max().unwrap_or(0);
+        let newcomer_count = workload.machine_count() - workload.world.witnesses;
         let layout = Layout {
+            newcomers_ports: (highest..u16::MAX).step_by(2).skip(1).take(newcomer_count).collect(),
             run: common.records(),
             gateways: common.addresses.clone(),
             witnesses: [(self.witness, folders)].into(),

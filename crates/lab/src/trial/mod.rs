@@ -9,6 +9,7 @@ pub mod meet;
 mod outages;
 mod site;
 mod status;
+mod succession;
 mod traffic;
 pub(crate) mod usage;
 pub mod witness;
@@ -73,9 +74,11 @@ pub fn run(args: &Args) -> Result<bool> {
     let commit = commit();
     let count = workload.world.witnesses;
     let copies = count + mementos(&workload).iter().map(|one| one.witnesses.len()).sum::<usize>();
-    let copies = copies + usize::from(workload.follower.is_some());
+    let copies =
+        copies + usize::from(workload.follower.is_some()) + workload.machine_count() - count;
     let scratch = Scratch::new(&args.scratch, workload.world.state_mb * copies as u64 * 5 / 4)?;
     let ports = machine::claim_ports(count)?;
+    let spare_ports = machine::claim_ports(workload.machine_count() - count)?;
     let folders = |witness: usize| {
         let disk = scratch.path.join(witness.to_string());
         (witness, Folders::under(&disk, &disk))
@@ -83,6 +86,7 @@ pub fn run(args: &Args) -> Result<bool> {
     let layout = Layout {
         run: args.out.clone(),
         gateways: ports.iter().map(|ports| format!("127.0.0.1:{}", ports.first)).collect(),
+        newcomers_ports: spare_ports.iter().map(|ports| ports.first).collect(),
         witnesses: (0..count).map(folders).collect(),
         threads: args.threads.unwrap_or((machine::cores() / count).clamp(1, 8)),
         real_network: false,
@@ -219,7 +223,13 @@ fn have_ended(bots: &mut [Owned]) -> Result<bool> {
 }
 
 fn open_disks(founding: &Arc<Founding>, layout: &Layout) -> Result<Source> {
-    let folders = layout.witnesses.values().flat_map(|folders| [&folders.archive, &folders.log]);
+    let first_newcomer = layout.gateways.len();
+    let newcomers = first_newcomer..first_newcomer + layout.newcomers_ports.len();
+    let mut disks = Vec::from_iter(layout.witnesses.values().cloned());
+    for founder in layout.witnesses.values() {
+        disks.extend(newcomers.clone().map(|machine| founder.of_newcomer(machine)));
+    }
+    let folders = disks.iter().flat_map(|folders| [&folders.archive, &folders.log]);
     let holds_something = |folder: &&PathBuf| !folders::files(folder).is_empty();
     let places: Vec<_> =
         folders.filter(holds_something).map(|folder| folder.to_string_lossy()).collect();

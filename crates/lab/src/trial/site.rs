@@ -20,12 +20,14 @@ use super::{
     keeper::{Keeper, Log, Order},
     outages,
     status::{self, Enquirer},
+    succession::Nominations,
     usage::{self, Meter, Watched},
-    witness,
+    witness::{self, Place},
+    world,
 };
 use crate::{
     run::{self, Crash, Usage, unix_ms},
-    schedule::{Conditions, Memento, Observed, Schedule, Step, mementos},
+    schedule::{Conditions, Injected, Memento, Observed, Schedule, Step, mementos},
     workload::{Who, Workload},
 };
 
@@ -33,12 +35,17 @@ use crate::{
 const LOOK_NEARBY: Duration = Duration::from_millis(200);
 const LOOK_AFAR: Duration = Duration::from_millis(1_000);
 const POLL_MS: u64 = 100;
+/// How often operators look at a seat that is to change hands.
+const TEND_MS: u64 = 500;
 
+#[derive(Clone)]
 pub struct Layout {
     /// The run's folder. It holds the workload and the founding record already.
     pub run: PathBuf,
     /// Where each witness of the world serves players. It listens for the others one port higher.
     pub gateways: Vec<String>,
+    /// Where each newcomer serves players, on the host of its seat's founder.
+    pub newcomers_ports: Vec<u16>,
     /// The witnesses of this machine.
     pub witnesses: BTreeMap<usize, Folders>,
     pub threads: usize,
@@ -49,7 +56,25 @@ pub struct Layout {
     pub log_bytes_max: u64,
 }
 
+impl Layout {
+    pub fn folders_of(&self, Place { seat, machine }: Place) -> Folders {
+        let founders = &self.witnesses[&seat];
+        if machine == seat { founders.clone() } else { founders.of_newcomer(machine) }
+    }
+
+    pub fn gateway_of(&self, Place { seat, machine }: Place) -> Result<String> {
+        let (host, port) = witness::split(&self.gateways[seat])?;
+        let newcomer = machine.checked_sub(self.gateways.len());
+        Ok(format!("{host}:{}", newcomer.map_or(port, |newcomer| self.newcomers_ports[newcomer])))
+    }
+}
+
 pub struct Site {
+    layout: Layout,
+    /// With the hand-overs that witnesses have served.
+    chain: Founding,
+    nominations: Nominations,
+    meter: mpsc::Sender<Watched>,
     workload: Workload,
     line_of_leaders: Vec<usize>,
     run: PathBuf,
@@ -65,7 +90,12 @@ impl Site {
     pub fn start(workload: &Workload, founding: &Founding, layout: &Layout) -> Result<Self> {
         let ports = layout.gateways.iter().map(|address| Ok(witness::split(address)?.1));
         let ports = ports.collect::<Result<Vec<_>>>()?;
+        let (meter, to_watch) = mpsc::channel();
         let mut site = Self {
+            layout: layout.clone(),
+            chain: founding.fresh(),
+            nominations: Nominations::default(),
+            meter,
             workload: workload.clone(),
             line_of_leaders: founding.leaders.iter().map(|&id| id.into()).collect(),
             run: layout.run.clone(),
@@ -77,27 +107,11 @@ impl Site {
                 run::read_json(&layout.run.join(run::USAGE)).unwrap_or_default(),
             )),
         };
-        let mut watched = Vec::new();
-        for (&witness, folders) in &layout.witnesses {
-            let records = run::witness_folder(&layout.run, witness);
-            fs::create_dir_all(&records)?;
-            let command = witness::command(workload, layout, witness)?;
-            let log = Log { path: records.join("log"), bytes_max: layout.log_bytes_max };
-            let pid = Arc::<AtomicU32>::default();
-            let keeper = Keeper::new(
-                witness,
-                command,
-                folders.clone(),
-                log,
-                pid.clone(),
-                site.crashes.clone(),
-            );
-            let (orders, received) = mpsc::channel();
-            site.keepers.insert(witness, (orders, thread::spawn(move || keeper.run(&received))));
-            let ports = [ports[witness], ports[witness] + 1];
-            watched.push(Watched { witness, pid, folders: folders.clone(), ports });
+        for &seat in layout.witnesses.keys() {
+            site.keep(Place { seat, machine: seat }, Conditions::default())?;
         }
-        let mut meter = Meter::new(watched, ports.iter().map(|port| port + 1).collect());
+        let all_ports = ports.iter().chain(&layout.newcomers_ports);
+        let mut meter = Meter::new(to_watch, all_ports.map(|port| port + 1).collect());
         let samples = Arc::downgrade(&site.usage);
         thread::spawn(move || {
             while let Some(samples) = samples.upgrade() {
@@ -107,6 +121,62 @@ impl Site {
             }
         });
         Ok(site)
+    }
+
+    fn keep(&mut self, place: Place, conditions: Conditions) -> Result<()> {
+        let records = run::witness_folder(&self.run, place.machine);
+        fs::create_dir_all(&records)?;
+        let command = witness::command(&self.workload, &self.layout, place)?;
+        let log = Log { path: records.join("log"), bytes_max: self.layout.log_bytes_max };
+        let (folders, pid) = (self.layout.folders_of(place), Arc::<AtomicU32>::default());
+        let port = witness::split(&self.layout.gateway_of(place)?)?.1;
+        let watched = Watched {
+            witness: place.machine,
+            pid: pid.clone(),
+            folders: folders.clone(),
+            ports: [port, port + 1],
+        };
+        self.meter.send(watched).ok().context("the meter has stopped")?;
+        let keeper = Keeper::new(place.machine, command, folders, log, pid, self.crashes.clone());
+        let (orders, received) = mpsc::channel();
+        orders.send(Order::Suffer(None, conditions)).ok().context("the channel is new")?;
+        self.keepers.insert(place.machine, (orders, thread::spawn(move || keeper.run(&received))));
+        Ok(())
+    }
+
+    /// A new key, the log that `hollowmere init` begins with it, and otherwise an empty disk.
+    fn bring_newcomer(&mut self, place: Place, conditions: Conditions) -> Result<()> {
+        let (folders, key) =
+            (self.layout.folders_of(place), world::key(&self.workload, place.machine));
+        folders.wipe()?;
+        fs::create_dir_all(&folders.state)?;
+        hollowmere::node::found_log(&folders.log, &key)?;
+        self.keep(place, conditions)
+    }
+
+    /// Nominates the next newcomer, and notes when its seat begins.
+    fn tend_successions(&mut self, schedule: &mut Schedule) -> Result<()> {
+        let pending = |schedule: &Schedule| {
+            schedule.log().successions().any(|it| it.fault.ended_ms.is_none())
+        };
+        if !pending(schedule) {
+            return Ok(());
+        }
+        if schedule.nominee(&self.chain).is_some() {
+            let any = rand::random_range(0..self.workload.world.witnesses);
+            self.enquirer.follow_chain(&self.chain, any, LOOK_NEARBY);
+        }
+        if schedule.handle_chain(&self.chain, unix_ms()) {
+            for succession in schedule.log().successions().filter(|it| it.fault.ended_ms.is_some())
+            {
+                let place = Place { seat: succession.seat, machine: succession.newcomer };
+                self.enquirer.handle_newcomer(place.seat, self.layout.gateway_of(place)?);
+            }
+            self.impose(schedule, None);
+            tracing::info!("a newcomer's seat begins");
+        }
+        let voters = self.keepers.keys().copied();
+        self.nominations.cast(&self.workload, &self.layout, (schedule, &self.chain), voters)
     }
 
     /// The witnesses of this machine that do not yet serve the tick that is due, or nearly.
@@ -131,6 +201,7 @@ impl Site {
         let mut schedule = Schedule::new(&self.workload, start_ms);
         let mut mementos = mementos(&self.workload);
         let (mut observed, mut saved_ms) = (None, 0);
+        let mut tended_ms = 0;
         while !is_over()? {
             self.notice_failures()?;
             // A copy's first pass takes about a second a gigabyte, and should end on time.
@@ -138,9 +209,11 @@ impl Site {
             for Memento { index, witnesses, .. } in
                 mementos.extract_if(.., |one| start_ms + one.at_ms <= copied_ms)
             {
-                witnesses
-                    .into_iter()
-                    .for_each(|witness| self.order(witness, Order::Remember(index)));
+                for &machine in self.keepers.keys() {
+                    if witnesses.contains(&schedule.log().seat_of(machine)) {
+                        self.order(machine, Order::Remember(index));
+                    }
+                }
             }
             let due_ms = schedule.next_ms().unwrap_or(u64::MAX);
             let look = self.whom_to_ask(&schedule);
@@ -151,9 +224,13 @@ impl Site {
                 }
                 Some(_) => nap_until(wake_ms),
                 None if unix_ms() >= due_ms => {
-                    self.step(&mut schedule, &observed.take().unwrap_or_default())
+                    self.step(&mut schedule, &observed.take().unwrap_or_default())?
                 }
                 None => nap_until(due_ms),
+            }
+            if unix_ms() >= tended_ms + TEND_MS && unix_ms() + TEND_MS < wake_ms {
+                self.tend_successions(&mut schedule)?;
+                tended_ms = unix_ms();
             }
             if unix_ms() >= saved_ms + 5_000 && unix_ms() + 2_000 < due_ms {
                 self.save(&schedule)?;
@@ -165,8 +242,8 @@ impl Site {
 
     /// The leader is asked of this machine's witnesses, unless none of them can know.
     fn whom_to_ask(&self, schedule: &Schedule) -> Option<(Vec<usize>, Duration)> {
-        let runs = |witness: &usize| schedule.conditions(*witness).runs();
-        let nearby: Vec<_> = self.keepers.keys().copied().filter(runs).collect();
+        let runs = |seat: &usize| schedule.conditions(schedule.log().holder_of(*seat)).runs();
+        let nearby: Vec<_> = self.layout.witnesses.keys().copied().filter(runs).collect();
         match schedule.next_who()? {
             Who::Leader(_) | Who::NextLeaders(_) if !nearby.is_empty() => {
                 Some((nearby, LOOK_NEARBY))
@@ -193,22 +270,33 @@ impl Site {
         Observed { leaders, players: players.collect() }
     }
 
-    fn step(&self, schedule: &mut Schedule, observed: &Observed) {
-        let planned_ms = schedule.next_ms().filter(|_| self.outages.is_some());
-        let Some(step) = schedule.step(planned_ms.unwrap_or_else(unix_ms), observed) else {
-            return;
-        };
-        let (Step::Started(fault) | Step::Ended(fault)) = &step;
-        for &witness in self.keepers.keys() {
-            let hit =
-                (matches!(step, Step::Started(_)) && fault.hits(witness)).then(|| fault.clone());
-            self.order(witness, Order::Suffer(hit, schedule.conditions(witness)));
+    fn impose(&self, schedule: &Schedule, started: Option<&Injected>) {
+        for &machine in self.keepers.keys() {
+            let hit = started.filter(|fault| {
+                fault.hits(schedule.log().seat_of(machine))
+                    && !schedule.spares_disk(fault, machine, &self.chain)
+            });
+            self.order(machine, Order::Suffer(hit.cloned(), schedule.conditions(machine)));
             if self.outages.is_some() {
                 // The faults come from outside, but the operator is still the lab.
-                let Conditions { withholds_consent, .. } = schedule.conditions(witness);
+                let Conditions { withholds_consent, .. } = schedule.conditions(machine);
                 let conditions = Conditions { withholds_consent, ..Conditions::default() };
-                let _ = self.keepers[&witness].0.send(Order::Suffer(None, conditions));
+                let _ = self.keepers[&machine].0.send(Order::Suffer(None, conditions));
             }
+        }
+    }
+
+    fn step(&mut self, schedule: &mut Schedule, observed: &Observed) -> Result<()> {
+        let planned_ms = schedule.next_ms().filter(|_| self.outages.is_some());
+        let Some(step) = schedule.step(planned_ms.unwrap_or_else(unix_ms), observed) else {
+            return Ok(());
+        };
+        let (Step::Started(fault) | Step::Ended(fault)) = &step;
+        self.impose(schedule, matches!(step, Step::Started(_)).then_some(fault));
+        if let (Some(machine), Some(&seat)) = (fault.harm.newcomer(), fault.witnesses.first())
+            && self.layout.witnesses.contains_key(&seat)
+        {
+            self.bring_newcomer(Place { seat, machine }, schedule.conditions(machine))?;
         }
         match &step {
             Step::Started(_) if fault.sides.is_empty() => {
@@ -217,6 +305,7 @@ impl Site {
             Step::Started(_) => tracing::info!("partition into {:?}", fault.sides),
             Step::Ended(_) => tracing::info!("{} is undone", fault.harm.name()),
         }
+        Ok(())
     }
 
     fn order(&self, witness: usize, order: Order) {

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use anyhow::{Result, bail};
 use futures::future::join_all;
-use hollowmere_protocol::{FoundingRecord, Tick};
+use hollowmere_protocol::{Founding, FoundingRecord, Tick, decode};
 use serde::Deserialize;
 
 use crate::run::unix_ms;
@@ -44,6 +44,23 @@ impl Enquirer {
             std::thread::sleep(Duration::from_millis(200));
         }
         bail!("no witness served its founding record before the start")
+    }
+
+    pub fn handle_newcomer(&mut self, seat: usize, gateway: String) {
+        self.gateways[seat] = gateway;
+    }
+
+    /// Teaches `chain` the hand-overs that this witness serves in time.
+    pub fn follow_chain(&self, chain: &Founding, witness: usize, limit: Duration) {
+        let (gateway, known) = (&self.gateways[witness], chain.committees.newest().epoch());
+        let url = format!("http://{gateway}/v1/handovers?after={known}");
+        let ask =
+            async { self.client.get(url).timeout(limit).send().await.ok()?.bytes().await.ok() };
+        let handovers = self.runtime.block_on(ask).and_then(|body| decode::<Vec<_>>(&body).ok());
+        for handover in handovers.unwrap_or_default() {
+            // Lies are the checker's to find.
+            let _ = chain.learn(handover);
+        }
     }
 
     /// The answers that come in time, by witness.

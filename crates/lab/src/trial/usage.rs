@@ -8,6 +8,7 @@ use std::{
     sync::{
         Arc,
         atomic::{AtomicU32, Ordering},
+        mpsc,
     },
     thread,
     time::{Duration, Instant},
@@ -29,6 +30,8 @@ pub struct Watched {
 
 pub struct Meter {
     watched: Vec<Watched>,
+    /// Each witness comes here as its machine is set up.
+    started: mpsc::Receiver<Watched>,
     /// Where any witness of the world listens for the others.
     link_ports: HashSet<u16>,
     last_at: Instant,
@@ -38,14 +41,15 @@ pub struct Meter {
 }
 
 impl Meter {
-    pub fn new(watched: Vec<Watched>, link_ports: HashSet<u16>) -> Self {
-        let (cpu_s_by_pid, sockets) = Default::default();
-        Self { watched, link_ports, last_at: Instant::now(), cpu_s_by_pid, sockets }
+    pub fn new(started: mpsc::Receiver<Watched>, link_ports: HashSet<u16>) -> Self {
+        let (watched, cpu_s_by_pid, sockets) = Default::default();
+        Self { watched, started, link_ports, last_at: Instant::now(), cpu_s_by_pid, sockets }
     }
 
     pub fn sample(&mut self) -> Vec<Usage> {
         let seconds = std::mem::replace(&mut self.last_at, Instant::now()).elapsed().as_secs_f64();
         let at_ms = unix_ms();
+        self.watched.extend(self.started.try_iter());
         let pids: Vec<_> = self.watched.iter().map(|one| one.pid.load(Ordering::Relaxed)).collect();
         let processes: Vec<_> =
             pids.iter().map(|&pid| cpu_s_and_rss(pid).unwrap_or_default()).collect();

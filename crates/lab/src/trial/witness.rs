@@ -13,12 +13,12 @@ use std::{
 
 use anyhow::{Context, Result, bail};
 use commonware_runtime::{Runner, Spawner, Supervisor};
-use hollowmere::node::{self, Identity, Node, addresses::Address, key_file};
+use hollowmere::node::{self, Node, addresses::Address, key_file};
 use hollowmere_gateway::Limits;
-use hollowmere_host::time::Monotonic;
+use hollowmere_host::{time::Monotonic, watch};
 use hollowmere_network::Inbox;
 
-use hollowmere_witness::{Handle, Role};
+use hollowmere_witness::{Handle, PhaseLabel, Role, Status};
 use rustix::process::{Signal, getpid, kill_process};
 
 use super::{keeper::Notice, machine, site::Layout, world};
@@ -43,6 +43,8 @@ pub struct Args {
     #[arg(long)]
     real_network: bool,
     #[command(flatten)]
+    place: Place,
+    #[command(flatten)]
     node: node::config::Args,
 }
 
@@ -54,44 +56,62 @@ pub(super) fn split(address: &str) -> Result<(&str, u16)> {
         .with_context(|| format!("{address} is not a host:port"))
 }
 
-/// Writes the key and the address list, which no fault touches, beside the witness's state.
-pub(super) fn command(workload: &Workload, layout: &Layout, witness: usize) -> Result<Command> {
-    let folders = &layout.witnesses[&witness];
-    let [key, addresses] = ["key", "addresses.txt"].map(|name| folders.state.with_file_name(name));
-    let _ = fs::remove_file(&key);
-    key_file::create(&key, &world::key_seed(workload, witness))?;
+/// Which machine, in which seat.
+#[derive(Clone, Copy, clap::Args)]
+pub struct Place {
+    #[arg(long)]
+    pub seat: usize,
+    /// A founder's has the number of its seat.
+    #[arg(long)]
+    pub machine: usize,
+}
+
+/// Writes the key and the founders' addresses, which no fault touches, beside the witness's state.
+pub(super) fn command(workload: &Workload, layout: &Layout, place: Place) -> Result<Command> {
+    let (folders, Place { seat, machine }) = (layout.folders_of(place), place);
+    let _ = fs::remove_file(folders.key());
+    key_file::create(&folders.key(), &world::key_seed(workload, machine))?;
     let line = |(witness, gateway): (usize, &String)| {
         let (host, port) = split(gateway)?;
         Ok(format!("{} {host}:{} http://{gateway}\n", world::witness_name(witness), port + 1))
     };
-    fs::write(
-        &addresses,
-        layout.gateways.iter().enumerate().map(line).collect::<Result<String>>()?,
-    )?;
+    let lines = layout.gateways.iter().enumerate().map(line).collect::<Result<String>>()?;
+    fs::write(folders.addresses(), lines)?;
 
-    let (host, port) = split(&layout.gateways[witness])?;
-    let ip = if host == "127.0.0.1" { host } else { "0.0.0.0" };
     let mut command = machine::this_program("witness");
+    command.arg("--run").arg(&layout.run).arg("--unsynced").arg(folders.unsynced());
+    command.args([format!("--seat={seat}"), format!("--machine={machine}")]);
+    command.args(layout.real_network.then_some("--real-network"));
+    add_settings(&mut command, layout, place)?;
+    Ok(command)
+}
+
+/// What an operator has in `hollowmere.toml`.
+pub(super) fn add_settings(command: &mut Command, layout: &Layout, place: Place) -> Result<()> {
+    let (folders, gateway) = (layout.folders_of(place), layout.gateway_of(place)?);
+    let (host, port) = split(&gateway)?;
+    let ip = if host == "127.0.0.1" { host } else { "0.0.0.0" };
     for (flag, path) in [
-        ("--run", &layout.run),
-        ("--unsynced", &folders.unsynced()),
         ("--founding", &layout.run.join(run::FOUNDING)),
-        ("--key", &key),
-        ("--addresses", &addresses),
+        ("--key", &folders.key()),
+        ("--addresses", &folders.addresses()),
         ("--log-folder", &folders.log),
         ("--state-folder", &folders.state),
         ("--archive", &folders.archive),
     ] {
         command.arg(flag).arg(path);
     }
-    command.args(layout.real_network.then_some("--real-network")).args([
+    if place.machine != place.seat {
+        command.args(["--name", &world::witness_name(place.machine)]);
+    }
+    command.args([
         "--config=/dev/null".into(),
         format!("--listen-public={ip}:{port}"),
         format!("--listen-witnesses={ip}:{}", port + 1),
         "--listen-admin=127.0.0.1:0".into(),
         format!("--threads={}", layout.threads),
     ]);
-    Ok(command)
+    Ok(())
 }
 
 pub fn run(args: Args) -> Result<()> {
@@ -99,13 +119,18 @@ pub fn run(args: Args) -> Result<()> {
     let mut config = args.node.load()?;
     config.limits = Limits { trust_forwarded_for: true, ..Limits::default() };
     let node = &Node::open(hollowmere::Program::HOLLOWMERE, config)?;
-    let Identity { id, key } = node.identity.as_ref().context("a trial's witness needs a key")?;
+    let key = node.key.as_ref().context("a trial's witness needs a key")?;
+    let Place { seat, machine } = args.place;
     let resolve = |address: &Address| {
         let found = address.host_and_port.to_socket_addrs().ok().and_then(|mut all| all.next());
         found.with_context(|| format!("cannot resolve {}", address.host_and_port))
     };
-    let faults =
-        Faults::new(&workload, *id, node.addresses.iter().map(resolve).collect::<Result<_>>()?);
+    let faults = Faults::new(
+        &workload,
+        seat.try_into()?,
+        machine,
+        node.addresses.iter().map(resolve).collect::<Result<_>>()?,
+    );
     // What is in force comes first, before anything touches a disk or a link.
     obey(&faults, &args.unsynced)?;
     let obedient = faults.clone();
@@ -115,7 +140,7 @@ pub fn run(args: Args) -> Result<()> {
         }
     });
 
-    let records = run::witness_folder(&args.run, (*id).into());
+    let records = run::witness_folder(&args.run, machine);
     let append = |name| File::options().create(true).append(true).open(records.join(name));
     let (signed, stages) = (append(tap::FILE)?, append(run::STAGES)?);
     let tap = Box::new(move |entry: Signed| {
@@ -130,13 +155,13 @@ pub fn run(args: Args) -> Result<()> {
 
     node.runner().start(|context| async move {
         let context = Monotonic(context);
-        let (count, seed) = (faults.witness_count(), workload.seed ^ u64::from(*id) << 32);
+        let (count, seed) = (faults.witness_count(), workload.seed ^ (machine as u64) << 32);
         let inbox = Inbox::new(count);
         let arrivals = Arrivals::new(
             context.child("in"),
             Arc::new(inbox.clone()),
             &network,
-            (*id).into(),
+            seat,
             count,
             seed,
         );
@@ -149,12 +174,17 @@ pub fn run(args: Args) -> Result<()> {
             tap,
             wait: thread::sleep,
             may_cheat: cheats::are_in(&workload),
+            has_successions: workload.has_successions(),
             stuffers_citizens: workload.stuffers_citizens(),
             consents_blindly: false,
         };
         let (handle, source) = rig.start(context.child("node"), config)?;
         let watched = handle.clone();
         context.child("stages").spawn(|_| record_stages(watched, stages));
+        let status = handle.watch_status();
+        context
+            .child("retirement")
+            .spawn(move |_| note_retirement(status, records.join(run::RETIRED)));
         node.serve(handle, source).await
     })
 }
@@ -163,6 +193,14 @@ pub fn run(args: Args) -> Result<()> {
 fn give_up(error: &anyhow::Error) {
     tracing::error!("the trial has lost its hold on this witness: {error:#}");
     std::process::exit(2);
+}
+
+/// Tells the keeper what `hollowmere status` would tell an operator: that the key may be erased.
+async fn note_retirement(mut status: watch::Receiver<Status>, path: PathBuf) -> Result<()> {
+    while status.borrow_and_update().phase != PhaseLabel::Retired {
+        status.changed().await?;
+    }
+    Ok(fs::write(path, "")?)
 }
 
 async fn record_stages(handle: Handle, mut file: File) -> Result<()> {

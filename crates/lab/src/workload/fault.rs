@@ -26,6 +26,13 @@ pub enum Harm {
     Rollback {
         age_ms: u64,
     },
+    /// `newcomer` is the number of the machine that comes. A schedule gives it out.
+    Replace {
+        newcomer: usize,
+    },
+    HandOver {
+        newcomer: usize,
+    },
     /// If `one_way`, only what a side sends to the sides after it is lost.
     Partition {
         sizes: Vec<usize>,
@@ -95,6 +102,17 @@ pub enum Who {
     All,
 }
 
+impl Who {
+    /// How many it names at most.
+    pub fn count(&self, witnesses: usize) -> usize {
+        match *self {
+            Self::Count(it) | Self::Leader(it) | Self::NextLeaders(it) | Self::Busiest(it) => it,
+            Self::Ids(ref ids) => ids.len(),
+            Self::All => witnesses,
+        }
+    }
+}
+
 impl Harm {
     /// The word for it in a workload file.
     pub fn name(&self) -> &'static str {
@@ -104,6 +122,8 @@ impl Harm {
             Self::Pause => "pause",
             Self::Wipe => "wipe",
             Self::Rollback { .. } => "rollback",
+            Self::Replace { .. } => "replace",
+            Self::HandOver { .. } => "hand_over",
             Self::Partition { .. } => "partition",
             Self::Slow { .. } => "slow",
             Self::SlowDisk { .. } => "slow_disk",
@@ -121,7 +141,21 @@ impl Harm {
 
     /// Whether the witness's process is gone while this is in force.
     pub fn kills(&self) -> bool {
-        matches!(self, Self::Kill | Self::PowerLoss | Self::Wipe | Self::Rollback { .. })
+        matches!(
+            self,
+            Self::Kill
+                | Self::PowerLoss
+                | Self::Wipe
+                | Self::Rollback { .. }
+                | Self::Replace { .. }
+        )
+    }
+
+    pub fn newcomer(&self) -> Option<usize> {
+        match *self {
+            Self::Replace { newcomer } | Self::HandOver { newcomer } => Some(newcomer),
+            _ => None,
+        }
     }
 }
 
@@ -136,6 +170,8 @@ impl Fault {
             "pause" => Harm::Pause,
             "wipe" => Harm::Wipe,
             "rollback" => Harm::Rollback { age_ms: keys.seconds("age_s")? },
+            "replace" => Harm::Replace { newcomer: 0 },
+            "hand_over" => Harm::HandOver { newcomer: 0 },
             "partition" => Harm::Partition {
                 sizes: keys.take("sides")?,
                 one_way: keys.optional("one_way")?.unwrap_or(false),

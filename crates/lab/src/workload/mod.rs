@@ -130,6 +130,10 @@ pub struct Setup {
     pub sharing_nothing: u32,
     /// How many real players and actions each one stands for, in what it costs a witness.
     pub scale: u32,
+    /// Whether newcomers are nominated and never started.
+    pub newcomers_stay_away: bool,
+    /// When the operators vote to double the cap on a tick's work, with the least notice.
+    pub amends_at_s: Option<f64>,
 }
 
 impl Default for Setup {
@@ -144,6 +148,8 @@ impl Default for Setup {
             has_twins: false,
             sharing_nothing: 100,
             scale: 1,
+            newcomers_stay_away: false,
+            amends_at_s: None,
         }
     }
 }

@@ -1,5 +1,7 @@
 //! Who is online: logging on and off, and each seat's part in the phase.
 
+use std::sync::Arc;
+
 use hollowmere_client::{Client, Config, Follow, Now};
 use hollowmere_protocol::{EntityId, keys::SecretKey};
 
@@ -57,7 +59,9 @@ impl Troupe {
             finds_nearest: !plan.workload.network.regions.is_empty(),
             ..Config::new(Follow::Citizen(citizen), Some(key.clone()), gateways)
         };
-        let client = Client::new(plan.founding.clone(), config, Now::on_one_clock(self.out.now_ms));
+        let founding =
+            if shares_checks { plan.founding.clone() } else { Arc::new(plan.founding.fresh()) };
+        let client = Client::new(founding, config, Now::on_one_clock(self.out.now_ms));
         // Doors count joins for weeks, so an address has 200 newcomers however often seats change hands.
         let place = if join.is_some() { self.vacant.len() } else { seat };
         let address = address::of_bot(self.share, place, citizen);
