@@ -21,6 +21,8 @@ class Evidence:
         self.invalid = []  # answers that did not decode or verify
         self.answers = 0
         self.certificates = {}  # each with the event that first had it
+        self.handovers = {}  # the same
+        self.epochs_told = defaultdict(int)  # by client and when it connected
         self.first_seen = {}  # by tick
         self.last_tick = {}  # by client
         self.receipts = []  # (citizen, tick, receipts)
@@ -78,7 +80,14 @@ class Evidence:
     def read_frame(self, event):
         reply = decode(protocol.read_reply, bytes.fromhex(event["frame"]))
         self.connections[event["client"], event["asked"]].append((self.hello_of[event["client"]], reply, event))
+        connection = event["client"], event["asked"]
+        if isinstance(reply, protocol.Update | protocol.Recalled):
+            require(reply.certificate.header.epoch <= self.epochs_told[connection], "a tick came before its hand-over")
         match reply:
+            case protocol.Handover() as handover:
+                self.saw(handover.certificate, event)
+                self.handovers.setdefault(handover, event)
+                self.epochs_told[connection] = handover.verify().epoch
             case protocol.Status(newest):
                 self.claim(event, newest, "the stream's Status")
             case protocol.Refusal(action, reason, is_final):

@@ -29,13 +29,16 @@ def attempt(where, verify, *arguments):
 
 
 def certified(e):
-    """Every tick that a client is shown has a quorum's certificate."""
+    """Every tick that a client is shown has a certificate by a quorum of its committee, and all hand-overs form one chain."""
     yield attempt("the founding record", signatures.verify_founding, e.founding)
+    chain = signatures.Chain(e.founding)
+    for handover, event in e.handovers.items():
+        yield attempt(f"a hand-over from node {event['node']}", chain.learn, handover)
     sample = list(e.certificates)[::len(e.certificates) // PY_ECC_SAMPLE + 1]
     for library, certificates in ((signatures.by_arkworks, e.certificates), (signatures.by_py_ecc, sample)):
         for certificate in certificates:
             where = f"tick {certificate.header.tick} from node {e.certificates[certificate]['node']}"
-            yield attempt(where, signatures.verify_certificate, e.founding, certificate, library)
+            yield attempt(where, chain.verify, certificate, library)
 
 
 def proved(e):

@@ -12,6 +12,7 @@ EMPTY = bytes(32)
 LIFE_TICKS = 100
 SKIP_TICKS, NEVER_SKIP = 16, 2**64 - 1
 FIRST_VOTER, AMENDMENT = 2**24 - 257, 2**24 - 1  # the entities of docs/amendments.md
+HANDOVER = 2**24 - 258  # the entity of docs/succession.md
 REFUSALS = ("malformed oversized other_world forged expired number_used too_early "
             "unauthorised over_allowance duplicate busy not_ready join_elsewhere slot_taken").split()
 FINAL_REFUSALS = REFUSALS[:6]
@@ -195,6 +196,26 @@ class EntityProof(namedtuple("EntityProof", "record pages proof")):
         leaf = H("entity", self.pages + self.record) if self.record or self.pages != EMPTY else EMPTY
         verify_proof(self.proof, 12, {entity: leaf}, header.entities)
         return self.record
+
+
+class SeatChange(namedtuple("SeatChange", "epoch first_tick seat card tick_work address url")):
+    @staticmethod
+    def read(r):
+        """The card is as in the founding record's JSON."""
+        require(r.uint(1) == 0xff, "a hand-over that changes no seat")
+        epoch, first_tick, seat = r.uint(8), r.uint(8), r.uint(2)
+        card = {"name": r.bytes(), "ed25519": r.take(32).hex(), "bls": r.take(96).hex(), "possession": r.take(48).hex()}
+        return SeatChange(epoch, first_tick, seat, card, r.uint(4), r.bytes(), r.bytes())
+
+
+class Handover(namedtuple("Handover", "certificate entity")):
+    @staticmethod
+    def read(r):
+        return Handover(Certificate.read(r), EntityProof.read(r))
+
+    def verify(self):
+        """The certificate is the caller's to verify."""
+        return decode(SeatChange.read, self.entity.verify(HANDOVER, self.certificate.header))
 
 
 class PageProof(namedtuple("PageProof", "entity hashes page")):
@@ -431,8 +452,7 @@ def recall(first, last):
 
 
 def read_reply(r):
-    """The audit sends no ping, so a pong (5) is as wrong as an unknown tag."""
-    match r.tag(5):
+    match r.tag(7):
         case 0:
             return Status(r.uint(8))
         case 1:
@@ -443,6 +463,10 @@ def read_reply(r):
             return Goodbye(GOODBYES[r.tag(len(GOODBYES))])
         case 4:
             return Recalled(Certificate.read(r), ReceiptsProof.read(r))
+        case 5:
+            raise Invalid("a pong, though the audit sends no ping")
+        case 6:
+            return Handover.read(r)
 
 
 # History

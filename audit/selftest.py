@@ -24,8 +24,9 @@ def vectors():
     for case in cases["certificates"]:
         certificate = decode(Certificate.read, bytes.fromhex(case["bytes"]))
         for library in (signatures.by_arkworks, signatures.by_py_ecc):
-            is_valid, _ = promises.attempt("", signatures.verify_certificate, founding, certificate, library)
+            is_valid, _ = promises.attempt("", signatures.Chain(founding).verify, certificate, library)
             yield f"{case['name']}, {library.__name__}", is_valid == case["valid"]
+    yield from succession(founding, cases["succession"])
     for case in cases["fates"]:
         try:
             fate, _ = decode(FateProof.read, bytes.fromhex(case["proof"])).verify(decode(Action.read, bytes.fromhex(case["action"])))
@@ -53,6 +54,20 @@ def vectors():
         yield f"a tick from history at {case['at_ms']}", is_true_stream(founding, citizen, [first, case]) == case["valid"]
 
 
+def succession(founding, cases):
+    chain = signatures.Chain(founding)
+    for case in cases["handovers"]:
+        try:
+            verdict = "new" if chain.learn(decode(protocol.Handover.read, bytes.fromhex(case["bytes"]))) else "known"
+        except protocol.Invalid as error:
+            verdict = "two_chains" if isinstance(error, signatures.TwoChains) else "invalid"
+        expected = case["verdict"].replace("gap", "invalid"), case["committee_id"]
+        yield f"the hand-over: {case['name']}", (verdict, chain.committees[-1].id.hex()) == expected
+    for case in cases["certificates"]:
+        yield case["name"], promises.attempt("", chain.verify, decode(Certificate.read, bytes.fromhex(case["bytes"])))[0] == case["valid"]
+    yield "a hand-over in a stream", decode(protocol.read_reply, bytes.fromhex(cases["reply"])).verify().epoch == 2
+
+
 def is_true_stream(founding, citizen, updates):
     """Whether the checks that judge a real run find nothing wrong with these updates."""
     connection = {"client": "vectors", "node": 0, "asked": 0}
@@ -61,7 +76,7 @@ def is_true_stream(founding, citizen, updates):
     evidence = Evidence(record)
     checks = promises.proved, promises.in_order, promises.in_sight, promises.no_fork
     return (all(kept for check in checks for kept, _ in check(evidence))
-            and all(promises.attempt("", signatures.verify_certificate, founding, it)[0] for it in evidence.certificates))
+            and all(promises.attempt("", signatures.Chain(founding).verify, it)[0] for it in evidence.certificates))
 
 
 def find(record, kind, is_wanted=lambda event: True):

@@ -1,5 +1,6 @@
 """BLS, by two libraries that the witnesses do not use: arkworks for every certificate, the slow py-ecc for a sample."""
 
+from collections import namedtuple
 from functools import cache, reduce
 from hashlib import sha256
 from struct import pack
@@ -9,7 +10,7 @@ from py_ecc import optimized_bls12_381 as curve
 from py_ecc.bls.g2_primitives import pubkey_to_G1, signature_to_G2, subgroup_check
 from py_ecc.bls.hash_to_curve import hash_to_G1
 
-from protocol import Certificate, first_header, require
+from protocol import Certificate, H, Invalid, first_header, require, world_id
 
 SIGNATURE_TAG = b"BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_"
 POSSESSION_TAG = b"BLS_POP_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_"
@@ -46,21 +47,62 @@ def verify_founding(founding):
     require(32 * count <= founding["tick_work"] <= 2**20, "the cap on work is out of range")
     require(founding["notice_ticks"] >= 1, "amendments would need no notice")
     for witness in witnesses:
-        key = bytes.fromhex(witness["bls"])
-        require(by_arkworks((key,), key, bytes.fromhex(witness["possession"]), POSSESSION_TAG), "a key without possession")
-        require(arkworks_key(key) != G2Point.identity(), "a key is the identity")
+        verify_card(witness)
 
 
-def verify_certificate(founding, certificate, library=by_arkworks):
-    header, witnesses, first = certificate.header, founding["witnesses"], first_header(founding)
-    mask_bytes = (len(witnesses) + 7) // 8
-    if header.tick == 0:
-        return require(certificate == Certificate(first, bytes(mask_bytes), bytes(48)), "not the founding record's tick 0")
-    signers = int.from_bytes(certificate.signers, "little")
-    require(header.world == first.world, "another world's certificate")
-    require(header.epoch == 0, "an epoch whose committee is not known")
-    require(len(certificate.signers) == mask_bytes and signers >> len(witnesses) == 0, "signers who are no witnesses")
-    require(signers.bit_count() >= founding["quorum"], "too few signers")
-    keys = tuple(bytes.fromhex(w["bls"]) for i, w in enumerate(witnesses) if signers >> i & 1)
-    message = b"hollowmere/attestation" + header.world + pack("<Q", header.tick) + header.state_hash()
-    require(library(keys, message, certificate.signature, SIGNATURE_TAG), "a wrong signature")
+def verify_card(card):
+    key = bytes.fromhex(card["bls"])
+    require(by_arkworks((key,), key, bytes.fromhex(card["possession"]), POSSESSION_TAG), "a key without possession")
+    require(arkworks_key(key) != G2Point.identity(), "a key is the identity")
+
+
+Committee = namedtuple("Committee", "id first_tick cards")
+
+
+class TwoChains(Invalid):
+    pass
+
+
+class Chain:
+    """The committees of a world, by epoch, as far as hand-overs have shown them."""
+
+    def __init__(self, founding):
+        self.founding, self.committees = founding, [Committee(world_id(founding), 1, founding["witnesses"])]
+
+    def learn(self, handover):
+        """Returns whether it is news."""
+        change, header = handover.verify(), handover.certificate.header
+        require(header.epoch < len(self.committees), "a hand-over is left out")
+        before = self.committees[header.epoch]
+        require(change.epoch == header.epoch + 1, "a hand-over skips an epoch")
+        require(before.first_tick <= header.tick < change.first_tick, "a hand-over is not from its committee's time")
+        self.verify_signers(handover.certificate, before, by_arkworks)
+        require(change.seat < len(before.cards), "a hand-over names no seat")
+        require(all(card["ed25519"] != change.card["ed25519"] for card in before.cards), "a key appears twice")
+        verify_card(change.card)
+        cards = [change.card if seat == change.seat else card for seat, card in enumerate(before.cards)]
+        committee = Committee(H("committee", before.id + handover.entity.record[1:]), change.first_tick, cards)
+        if change.epoch == len(self.committees):
+            self.committees.append(committee)
+            return True
+        if self.committees[change.epoch] != committee:
+            raise TwoChains(f"two different hand-overs to epoch {change.epoch}")
+        return False
+
+    def verify(self, certificate, library=by_arkworks):
+        header = certificate.header
+        if header.tick == 0:
+            blank = Certificate(first_header(self.founding), bytes((len(self.founding["witnesses"]) + 7) // 8), bytes(48))
+            return require(certificate == blank, "not the founding record's tick 0")
+        epoch = sum(committee.first_tick <= header.tick for committee in self.committees) - 1
+        require(header.epoch == epoch, "another epoch than the hand-overs give its tick")
+        self.verify_signers(certificate, self.committees[epoch], library)
+
+    def verify_signers(self, certificate, committee, library):
+        header, signers, count = certificate.header, int.from_bytes(certificate.signers, "little"), len(committee.cards)
+        require(header.world == self.committees[0].id, "another world's certificate")
+        require(len(certificate.signers) == (count + 7) // 8 and signers >> count == 0, "signers who are no witnesses")
+        require(signers.bit_count() >= self.founding["quorum"], "too few signers")
+        keys = tuple(bytes.fromhex(card["bls"]) for seat, card in enumerate(committee.cards) if signers >> seat & 1)
+        message = b"hollowmere/attestation" + header.world + pack("<Q", header.tick) + header.state_hash()
+        require(library(keys, message, certificate.signature, SIGNATURE_TAG), "a wrong signature")
