@@ -22,6 +22,7 @@ const LONG: &[&str] = &[
     "a_third_cheating_through_every_stage_of_a_succession_breaks_no_promise",
     "a_world_outlives_all_its_founders",
     "operators_hand_a_living_seat_over_while_a_third_is_down",
+    "all_four_founders_are_replaced_and_strangers_still_find_and_check_the_world",
 ];
 
 /// The test binaries that never wait for a real clock. They run at the lowest priority, so that they
@@ -32,6 +33,7 @@ const SIMULATED: &[&str] = &[
     "gateway/liars",
     "gateway/nearest",
     "gateway/recovery",
+    "gateway/succession",
     "history/history",
     "lab/cheats",
     "lab/lib",

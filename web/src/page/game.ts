@@ -76,7 +76,7 @@ export class Game extends Emitter<{ change: undefined; tick: Tick; outcome: Outc
   deeds: Deed[] = [];
   panel: Panel | null = null;
   trouble: string | null = null;
-  readonly #handovers: { handover: Hex; committee: Committee }[] = [];
+  readonly #handovers: { hex: Hex; committee: Committee }[] = [];
   #deedCount = 0;
   #vacantTicks = 0;
 
@@ -112,7 +112,7 @@ export class Game extends Emitter<{ change: undefined; tick: Tick; outcome: Outc
 
   /** A saved chain is only ever made longer. */
   #saveHandovers(): void {
-    const [saved, handovers] = [this.#load().handovers, this.#handovers.map(({ handover }) => handover)];
+    const [saved, handovers] = [this.#load().handovers, this.#handovers.map(({ hex }) => hex)];
     if (handovers.length > saved.length) this.#save({ handovers: [...saved, ...handovers.slice(saved.length)] });
   }
 

@@ -1,8 +1,6 @@
 // All talking to witnesses and all checking happen here, off the thread that draws. The page is only ever handed what
 // has been verified.
 
-import { encode, toHex } from "../client/borsh.ts";
-import { Handover } from "../client/protocol/layouts.ts";
 import {
   Key,
   World,
@@ -20,7 +18,7 @@ export type News =
   | { type: "health"; health: Health }
   | { type: "connected"; url: string }
   | { type: "lie"; url: string; lie: string }
-  | { type: "handover"; handover: Hex; committee: Committee }
+  | { type: "handover"; hex: Hex; committee: Committee }
   | { type: "drawn"; citizen: number };
 
 export type Calls = typeof calls;
@@ -55,9 +53,7 @@ const calls = {
   async open(addresses: string[], id?: Hex) {
     world = await World.open(addresses, id);
     world.gateways.on("lie", (lie) => tell({ type: "lie", ...lie }));
-    world.founding.on("handover", ({ handover, committee }) =>
-      tell({ type: "handover", handover: toHex(encode(Handover, handover)), committee }),
-    );
+    world.founding.on("handover", (handover) => tell({ type: "handover", ...handover }));
     return { id: world.founding.id, record: world.founding.record, gateways: world.gateways.all() };
   },
   learn: async (handovers: Hex[]) => world.learn(handovers),

@@ -2,9 +2,12 @@
 
 use std::{fs, path::PathBuf};
 
+use anyhow::ensure;
+
 use crate::{
     ceremony, files,
-    node::{config, key_file},
+    node::{self, config, key_file},
+    remote::Remotes,
 };
 
 #[derive(clap::Args)]
@@ -14,18 +17,40 @@ pub struct Args {
     /// Where to put the files.
     #[arg(long, default_value = ".", value_name = "FOLDER")]
     dir: PathBuf,
+    /// For a newcomer to a world that exists: a witness's URL. Repeat it to name more.
+    #[arg(long, value_name = "URL")]
+    follow: Vec<String>,
 }
 
-pub fn run(Args { name, dir }: Args) -> anyhow::Result<()> {
+pub fn run(Args { name, dir, follow }: Args) -> anyhow::Result<()> {
     ceremony::check_name(&name)?;
+    let follow = Remotes::new(follow)?.urls().to_vec();
+    let settings = dir.join(config::FILE_NAME);
+    ensure!(
+        follow.is_empty() || !settings.exists(),
+        "{} exists; a newcomer needs a folder of its own",
+        settings.display()
+    );
     fs::create_dir_all(&dir)?;
     let key = key_file::create(&dir.join("witness.key"), &rand::random())?;
     files::write_json(&dir.join(format!("{name}.card.json")), &key.card(&name))?;
-    if !dir.join(config::FILE_NAME).exists() {
-        fs::write(dir.join(config::FILE_NAME), config::TEMPLATE)?;
+    if !follow.is_empty() {
+        let newcomer =
+            format!("\n# This witness is a newcomer.\nname = {name:?}\nfollow = {follow:?}\n");
+        fs::write(&settings, config::TEMPLATE.to_owned() + &newcomer)?;
+        // Only here is it certain that the key has never voted.
+        let config = config::Args { config: Some(settings), ..Default::default() }.load()?;
+        node::found_log(&config.log_folder, &key)?;
+    } else if !settings.exists() {
+        fs::write(settings, config::TEMPLATE)?;
     }
-    println!("witness.key: your secret. Back it up, for it cannot be replaced. Never send it.");
-    println!("{name}.card.json: your card. Publish it.");
+    println!(
+        "witness.key: your secret. Back it up, for only a quorum can replace it. Never send it."
+    );
+    println!(
+        "{name}.card.json: your card, with the hash {:.16}. Publish it.",
+        key.card(&name).hash()
+    );
     println!("{}: your settings.", config::FILE_NAME);
     Ok(())
 }

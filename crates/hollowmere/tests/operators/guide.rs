@@ -87,6 +87,10 @@ impl Person {
         self.variables.push((variable, value.to_string()));
     }
 
+    pub fn get(&self, variable: &str) -> &str {
+        &self.variables.iter().rfind(|(name, _)| *name == variable).expect("it is set").1
+    }
+
     fn shell(&self, script: &str) -> Command {
         let mut command = Command::new("bash");
         command.args(["-euc", script]).current_dir(&self.folder).kill_on_drop(true);

@@ -5,6 +5,7 @@ mod guide;
 mod mishaps;
 mod monitoring;
 mod players;
+mod succession;
 
 use std::{fs, path::Path, sync::Arc};
 

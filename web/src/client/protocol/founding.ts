@@ -5,7 +5,7 @@ import { concatBytes } from "@noble/hashes/utils.js";
 import { check, decode, encode, fromHex, Lie, toHex, toUtf8, u64, type Hex } from "../borsh.ts";
 import { Emitter } from "../emitter.ts";
 import { committeeId, EMPTY, NO_INPUTS, stateHash, worldId } from "./hashes.ts";
-import { Certificate, FoundingRecord, SeatChange, type Card, type Handover, type Header } from "./layouts.ts";
+import { Certificate, FoundingRecord, SeatChange, type Card, Handover, type Header } from "./layouts.ts";
 import { verifyEntity } from "./proofs.ts";
 
 export const SIGNATURE_TAG = "BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
@@ -79,7 +79,7 @@ function provedKey({ name, bls, possession }: Card): PublicKey {
 }
 
 /** A checked founding record, which is the one thing that a client trusts, and the hand-overs that lead on from it. */
-export class Founding extends Emitter<{ handover: { handover: Handover; committee: Committee } }> {
+export class Founding extends Emitter<{ handover: { hex: Hex; committee: Committee } }> {
   readonly record: FoundingRecord;
   readonly id: Hex;
   /** By epoch. None is ever taken back. */
@@ -149,7 +149,7 @@ export class Founding extends Emitter<{ handover: { handover: Handover; committe
     if (this.#hasTwoChains) throw new TwoChains();
     const committee = { id, epoch: change.epoch, cards: before.cards.with(seat, card), change };
     this.#committees.push({ ...committee, keys });
-    this.emit("handover", { handover, committee });
+    this.emit("handover", { hex: toHex(encode(Handover, handover)), committee });
     return true;
   }
 
