@@ -5,11 +5,15 @@ use std::{fs, path::Path, process::Command};
 use futures::executor::block_on;
 use hollowmere_history::Archive;
 use hollowmere_protocol::{
-    Action, Attestation, Conflict, Hash, Header, Inputs, Tick, TickRecord, WorldParams,
-    keys::SecretKey,
+    Action, Attestation, Conflict, Epoch, HANDOVER_ID, Hash, Header, Inputs, Tick, TickRecord,
+    WorldParams,
+    keys::{SecretKey, WitnessKey},
 };
 use hollowmere_rules::{Hollowmere, Verb};
-use hollowmere_state::{Execute, Executor, Threads};
+use hollowmere_state::{
+    Execute, Executor, Threads,
+    succession::{self, Acceptance, Nomination, nominator_id},
+};
 use hollowmere_testing::{TestCommittee, first_world};
 use tempfile::TempDir;
 
@@ -19,6 +23,8 @@ enum Lie {
     State(Tick),
     /// A quorum lets in an action that its player never signed.
     Signature(Tick),
+    /// A quorum begins an epoch that the state does not.
+    Epoch(Tick),
 }
 
 struct Case {
@@ -29,13 +35,18 @@ struct Case {
 
 impl Case {
     fn new(lie: Option<Lie>) -> Self {
+        Self::with(20, None, lie)
+    }
+
+    /// A newcomer, made from this seed, gets seat 3 from tick 201. That seat never signs here.
+    fn with(tick_count: u64, newcomer: Option<u8>, lie: Option<Lie>) -> Self {
         let params = WorldParams::derive(5, 20, 400, 1);
         let mut world = first_world(&params);
         let committee = TestCommittee::new(4, 0, params, world.roots());
         let founding = &committee.founding;
         let executor = Executor::new(founding.clone(), &Hollowmere, Threads::ONE);
         let (mut header, mut records) = (founding.first_header(), Vec::new());
-        for tick in 1..=20 {
+        for tick in 1..=tick_count {
             let say = |citizen| {
                 let key = SecretKey::of_founding_citizen(params.seed, citizen);
                 let verb = Verb::Say { text: format!("tick {tick}") }.encode().into();
@@ -43,10 +54,20 @@ impl Case {
                 action.signature.0[40] ^= u8::from(lie == Some(Lie::Signature(Tick(tick))));
                 action
             };
-            let inputs = Inputs::new((0..5).map(say).collect());
+            let mut actions: Vec<_> = (0..5).map(say).collect();
+            if let Some(seed) = newcomer.filter(|_| tick == 1) {
+                actions.extend(change_of_seat(&committee, seed));
+            }
+            let inputs = Inputs::new(actions);
             let executed = executor.execute(&world, &header, &inputs).unwrap();
             (world, header) = (executed.world, executed.header);
             header.entities.0[0] ^= u8::from(lie == Some(Lie::State(Tick(tick))));
+            header.epoch += u64::from(lie == Some(Lie::Epoch(Tick(tick))));
+            if newcomer.is_some() && tick == 1 {
+                founding
+                    .learn(succession::handover(&world, &committee.certify(header)).unwrap())
+                    .unwrap();
+            }
             records.push(TickRecord::new(
                 committee.certificate(header, 0..3),
                 inputs,
@@ -55,7 +76,7 @@ impl Case {
         }
         let case = Self { folder: tempfile::tempdir().unwrap(), committee, records };
         case.write("founding.json", case.committee.founding.to_json());
-        case.archive("whole", 1..=20);
+        case.archive("whole", 1..=tick_count as usize);
         case
     }
 
@@ -85,6 +106,18 @@ impl Case {
     fn hash(&self, tick: usize) -> String {
         self.records[tick - 1].certificate.header.state_hash().to_string()
     }
+}
+
+fn change_of_seat(committee: &TestCommittee, seed: u8) -> Vec<Action> {
+    let key = WitnessKey::from_seed(&[seed; 32]);
+    let card = key.card("newcomer");
+    let nomination = Nomination { epoch: Epoch(1), seat: 3, card: card.hash(), ..Nomination::NONE };
+    let sign = |key: &WitnessKey, citizen, verb: Vec<u8>| {
+        Action::sign(&committee.founding, key.ed25519(), citizen, 0, Tick(9), verb.into())
+    };
+    let nominate = |(seat, key)| sign(key, nominator_id(seat), nomination.verb());
+    let acceptance = sign(&key, HANDOVER_ID, Acceptance::new(&nomination, &card).verb());
+    (0..3).zip(&committee.keys).map(nominate).chain([acceptance]).collect()
 }
 
 fn only_entry(folder: &Path) -> std::path::PathBuf {
@@ -172,5 +205,36 @@ fn evidence_convicts_only_the_witness_that_signed_twice() {
         let conflict = Conflict { witness, first: sign(2, Tick(5), 1), second };
         case.write("evidence.json", serde_json::to_string(&conflict).unwrap());
         case.expect("verify evidence.json", holds, if holds { "witness-2" } else { "are not" });
+    }
+}
+
+#[test]
+fn an_archive_proves_later_epochs_and_a_replay_needs_no_chain_but_the_state_s() {
+    let case = Case::with(205, Some(1), None);
+    case.expect("verify --from whole --save 205.json", true, "of epoch 1");
+    fs::write(only_entry(&case.folder.path().join("whole/handovers")), "rot").unwrap();
+    case.expect("verify --from whole", false, "no known hand-over");
+    case.expect("verify 205.json", true, &case.hash(205));
+    case.expect("replay --from whole", true, &case.hash(205));
+}
+
+#[test]
+fn a_second_chain_stops_verify_and_replay() {
+    let rival = Case::with(205, Some(2), None);
+    rival.expect("verify --from whole --save 205.json", true, "is certified");
+    let (saved, chain) = (rival.folder.path().join("205.json"), rival.folder.path().join("whole"));
+    let two_chains = "two different hand-overs to epoch 1";
+    let case = Case::with(205, Some(1), None);
+    case.expect("verify --from whole --save 205.json", true, "is certified");
+    case.expect(&format!("verify 205.json {}", saved.display()), false, two_chains);
+    case.expect(&format!("replay --from whole --from {}", chain.display()), false, two_chains);
+
+    // Each of these archives has ticks that pass under the rival's chain, and states that differ from it.
+    let forged = only_entry(&chain.join("handovers"));
+    for case in [case, Case::with(201, None, Some(Lie::Epoch(Tick(201))))] {
+        let folder = case.folder.path().join("whole/handovers");
+        fs::create_dir_all(&folder).unwrap();
+        fs::copy(&forged, folder.join(forged.file_name().unwrap())).unwrap();
+        case.expect("replay --from whole", false, two_chains);
     }
 }

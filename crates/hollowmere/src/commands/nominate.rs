@@ -10,11 +10,12 @@ use super::voter::Voter;
 use crate::{ceremony, files, node::config, remote::Remotes};
 
 #[derive(clap::Args)]
+#[command(group = clap::ArgGroup::new("what").required(true).args(["seat", "withdraw"]))]
 pub struct Args {
     #[command(flatten)]
     choice: Option<Choice>,
     /// Take your nomination back. That calls a hand-over off until the newcomer has accepted.
-    #[arg(long, conflicts_with = "Choice", required_unless_present = "seat")]
+    #[arg(long)]
     withdraw: bool,
     #[command(flatten)]
     config: config::Args,

@@ -127,8 +127,10 @@ fn describe(founding: &Founding, certified: &Certified) {
         ),
     }
     if certified.header.epoch > Epoch(0) {
-        let count = certified.header.epoch;
-        println!("  {count} hand-overs lead from the founding record to their committee.");
+        let epoch = certified.header.epoch;
+        println!(
+            "  Hand-overs lead from the founding record to their committee, of epoch {epoch}."
+        );
     }
 }
 

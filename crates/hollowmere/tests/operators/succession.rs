@@ -135,7 +135,7 @@ async fn all_four_founders_are_replaced_and_strangers_still_find_and_check_the_w
     for operator in &mut operators {
         operator.stop(Signal::TERM).await;
     }
-    assert!(stranger.run("hollowmere verify saved.json").await.contains("4 hand-overs lead"));
+    assert!(stranger.run("hollowmere verify saved.json").await.contains("of epoch 4"));
     stranger.is_refused("hollowmere verify tick.json", "pass --handovers").await;
     stranger.run("hollowmere verify tick.json --handovers chain.json").await;
     let from_disk = "--from ../hana/data/archive --from ../hana/data/log";
