@@ -19,9 +19,10 @@ pub struct Args {
     /// --save wrote the tick's file.
     #[arg(long, value_name = "FILE")]
     handovers: Vec<PathBuf>,
-    /// Get the tick from a witness's URL, an archive folder or s3://BUCKET/PREFIX.
+    /// Get the tick from a witness's URL, an archive or log folder, or s3://BUCKET/PREFIX. Give
+    /// several, and each makes up for what the others lack.
     #[arg(long, value_name = "FOLDER_OR_URL")]
-    from: Option<String>,
+    from: Vec<String>,
     /// Which tick to get [default: the newest there].
     #[arg(long, requires = "from")]
     tick: Option<Tick>,
@@ -33,9 +34,11 @@ pub struct Args {
 pub fn run(args: Args) -> anyhow::Result<()> {
     let founding = Arc::new(files::read_founding(&args.founding)?);
     args.handovers.iter().try_for_each(|path| chain::read(path, &founding))?;
-    let Some(from) = args.from else { return verify_files(&founding, &args.files) };
-    let mut source = Source::open(&founding, &[&from])?;
-    let newest = source.newest();
+    if args.from.is_empty() {
+        return verify_files(&founding, &args.files);
+    }
+    let mut source = Source::open(&founding, &args.from)?;
+    let (newest, from) = (source.newest(), args.from.join(" and "));
     ensure!(newest > Tick(0), "there is no tick of this world in {from}");
     let certified = match args.tick.unwrap_or(newest) {
         Tick(0) => Certified::of_founding(&founding),
