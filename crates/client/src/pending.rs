@@ -6,7 +6,8 @@
 //! leave. Nothing is sent after its life, so no backlog outlasts its cause by more than that.
 //!
 //! The own witness is blamed for the first action that it refuses or that misses its tick, unless it is letting others
-//! through or the whole world is congested. Then it gets a few ticks of slack.
+//! through or the whole world is congested. Then it gets a few ticks of slack. But no refusal and no other
+//! action's receipt puts an action's own deadline off, or a witness could keep out just the one that it dislikes.
 
 use crate::{Instant, links::Blame};
 use hollowmere_protocol::{
@@ -32,8 +33,11 @@ const MEMORY_TICKS: u32 = 10;
 /// the witness lets some actions through, and `OVERLOADED_MAX` others were overloaded before it. A stall counts as both.
 const SLACK_TICKS: u32 = 3;
 const OVERLOADED_MAX: u32 = 2;
-/// So many ticks with a refusal are borne from nobody. The witness may be throttling the player on purpose.
+/// So many ticks with a refusal are borne from nobody, nor is a wait of so many for one action that was refused.
+/// The witness may be throttling the player on purpose.
 const REFUSED_TICKS_MAX: u32 = 8;
+/// What a refusal adds to that wait. The time for which the client itself then holds the action back does not count.
+const REFUSAL_TICKS: u32 = 2;
 
 pub struct Pending {
     tick_length: Duration,
@@ -86,6 +90,9 @@ struct Waiting {
     is_shared: bool,
     /// When a tick that should have held it did not.
     late_since: Option<Instant>,
+    /// How often the own witness has refused it, and for how long it has lain there unanswered.
+    refusal_count: u32,
+    waited: Duration,
 }
 
 /// When a tick came.
@@ -150,6 +157,8 @@ impl Pending {
                 sent_at,
                 is_shared: false,
                 late_since: None,
+                refusal_count: 0,
+                waited: Duration::ZERO,
             },
         );
         is_sent
@@ -203,6 +212,8 @@ impl Pending {
         for waiting in &mut self.waiting {
             waiting.is_shared |= waiting.sent_at.take().is_some();
             waiting.late_since = None;
+            waiting.refusal_count = 0;
+            waiting.waited = Duration::ZERO;
         }
     }
 
@@ -218,6 +229,7 @@ impl Pending {
         let Some(waiting) = waiting.filter(|_| !is_copy) else { return };
         let Some(sent_at) = waiting.sent_at.take() else { return };
         waiting.late_since = None;
+        waiting.refusal_count += 1;
         if now >= self.refused_at + MEMORY_TICKS * self.tick_length {
             self.standing.refused_ticks = 0;
         }
@@ -283,11 +295,18 @@ impl Pending {
         let way_back =
             arrival.since_boundary.clamp(Duration::from_millis(500), Duration::from_secs(5));
         let mut is_late = false;
+        let mut is_blamed = false;
         for waiting in self.waiting.iter_mut().filter(|waiting| now < waiting.give_up_at) {
             if waiting.sent_at.is_some_and(|sent_at| now >= sent_at + way_back * 9 / 5) {
                 waiting.late_since.get_or_insert(now);
                 is_late = true;
             }
+            if waiting.sent_at.is_some() {
+                // Ticks that come in pairs count in full, and a halt hardly at all.
+                waiting.waited += arrival.since_last.min(2 * self.tick_length);
+            }
+            let cost = waiting.waited + REFUSAL_TICKS * waiting.refusal_count * self.tick_length;
+            is_blamed |= waiting.refusal_count > 0 && cost >= REFUSED_TICKS_MAX * self.tick_length;
         }
 
         let standing = &mut self.standing;
@@ -309,10 +328,9 @@ impl Pending {
         let slack_ticks = SLACK_TICKS * if now < self.stalled_until { 2 } else { signs };
         let is_unbearable = |since: Instant| now >= since + slack_ticks * self.tick_length;
 
-        let mut is_blamed = false;
         if has_refused {
             standing.refused_ticks += u32::from(!is_rush);
-            is_blamed = is_unbearable(*standing.refusing_since.get_or_insert(now))
+            is_blamed |= is_unbearable(*standing.refusing_since.get_or_insert(now))
                 || standing.refused_ticks >= REFUSED_TICKS_MAX;
         }
         // An action that is given up on here is sent again, even if the client cannot move.

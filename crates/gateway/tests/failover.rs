@@ -6,12 +6,12 @@ use hollowmere_client::{Client, Command, Config, Fate, Follow, Health, Lie, Now,
 use hollowmere_protocol::{
     Tick,
     account::AccountVerb,
-    api::{Goodbye, SceneUpdate, Update},
+    api::{Goodbye, Reason, SceneUpdate, Update},
 };
 use stage::town::Millis;
 use stage::{
     say,
-    town::{Mood, Person, Town},
+    town::{FORBIDDEN, Mood, Person, Town},
 };
 
 /// Witness 0 turns to `mood` for good. Returns the longest wait, and why its players left it.
@@ -354,6 +354,24 @@ fn a_witness_that_throttles_its_players_with_a_refusal_now_and_then_is_left() {
         town.run(10);
     }
     assert_eq!(town.people[0].troubles, [Trouble::Swallowing]);
+}
+
+#[test]
+fn a_witness_cannot_keep_one_action_out_by_refusing_it_slowly_and_delivering_the_rest() {
+    // After `busy` the client itself holds the action back for a while.
+    for (reason, wait_max) in [(Reason::NotReady, 4800), (Reason::Busy, 10_200)] {
+        for delay_ms in [2400, 1700, 1000, 500, 0] {
+            let mut town = Town::new(4, 1, 1);
+            town.act_every_ms = 300;
+            town.run(3500);
+            town.moods[0] = Mood::Picky(delay_ms, reason);
+            town.people[0].act(&say(FORBIDDEN), town.now).unwrap();
+            town.run(14_000);
+            let longest = *town.finish().last().unwrap();
+            assert_eq!(town.people[0].rejections, [], "{reason:?} after {delay_ms} ms");
+            assert!(longest <= wait_max, "{reason:?} after {delay_ms} ms: {longest}");
+        }
+    }
 }
 
 #[test]

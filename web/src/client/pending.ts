@@ -5,7 +5,8 @@
 // back may not: old actions get only what new ones leave.
 //
 // The own witness is blamed for the first action that it refuses or that misses its tick, unless it is letting others
-// through or the whole world is congested. Then it gets a few ticks of slack.
+// through or the whole world is congested. Then it gets a few ticks of slack. But no refusal and no other
+// action's receipt puts an action's own deadline off, or a witness could keep out just the one that it dislikes.
 
 import type { Hex } from "./borsh.ts";
 import type { Action, Reason } from "./protocol/layouts.ts";
@@ -28,8 +29,13 @@ const MEMORY_TICKS = 10;
  */
 const SLACK_TICKS = 3;
 const OVERLOADED_MAX = 2;
-/** So many ticks with a refusal are borne from nobody. The witness may be throttling the player on purpose. */
+/**
+ * So many ticks with a refusal are borne from nobody, nor is a wait of so many for one action that was refused. The
+ * witness may be throttling the player on purpose.
+ */
 const REFUSED_TICKS_MAX = 8;
+/** What a refusal adds to that wait. The time for which we then hold the action back does not count. */
+const REFUSAL_TICKS = 2;
 
 export interface Entry {
   readonly id: Hex;
@@ -47,6 +53,9 @@ interface Progress {
   isShared: boolean;
   /** When a tick that should have held it did not. */
   lateSince: number | null;
+  /** How often the own witness has refused it, and for how long it has lain there unanswered. */
+  refusalCount: number;
+  waitedMs: number;
 }
 
 /** How the own witness has done in the present spell of trouble. Nothing that another witness did counts for it. */
@@ -105,6 +114,8 @@ export class Pending<T extends Entry> {
       sentAt: isSent ? now : null,
       isShared: false,
       lateSince: null,
+      refusalCount: 0,
+      waitedMs: 0,
     });
     return isSent;
   }
@@ -155,6 +166,8 @@ export class Pending<T extends Entry> {
     for (const waiting of this.#waiting.values()) {
       waiting.isShared ||= waiting.sentAt !== null;
       waiting.sentAt = waiting.lateSince = null;
+      waiting.refusalCount = 0;
+      waiting.waitedMs = 0;
     }
   }
 
@@ -177,6 +190,7 @@ export class Pending<T extends Entry> {
       this.#quietTicks = 0;
     }
     waiting.sentAt = waiting.lateSince = null;
+    waiting.refusalCount++;
     if (now >= this.#refusedAt + MEMORY_TICKS * this.tickMs) this.#standing.refusedTicks = 0;
     this.#standing.hasRefused = true;
     this.#refusedAt = now;
@@ -213,10 +227,17 @@ export class Pending<T extends Entry> {
     const slackMs = SLACK_TICKS * this.tickMs * (now < this.#stalledUntil ? 2 : signs);
 
     let isBlamed = false;
+    for (const waiting of this.#waiting.values()) {
+      if (now >= waiting.giveUpAt) continue;
+      // Ticks that come in pairs count in full, and a halt hardly at all.
+      if (waiting.sentAt !== null) waiting.waitedMs += Math.min(sinceLastMs, 2 * this.tickMs);
+      const costMs = waiting.waitedMs + REFUSAL_TICKS * waiting.refusalCount * this.tickMs;
+      isBlamed ||= waiting.refusalCount > 0 && costMs >= REFUSED_TICKS_MAX * this.tickMs;
+    }
     if (hasRefused) {
       if (!isRush) standing.refusedTicks++;
       standing.refusingSince ??= now;
-      isBlamed = now >= standing.refusingSince + slackMs || standing.refusedTicks >= REFUSED_TICKS_MAX;
+      isBlamed ||= now >= standing.refusingSince + slackMs || standing.refusedTicks >= REFUSED_TICKS_MAX;
     }
     // An action that is given up on here is sent again, even if we cannot move.
     for (const waiting of this.#waiting.values()) {

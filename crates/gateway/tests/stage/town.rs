@@ -10,7 +10,7 @@ use hollowmere_client::{
 use hollowmere_gateway::{Door, Limits, Next, Recent, Session};
 use hollowmere_protocol::{
     Action, ActionId, Tick,
-    api::{HEARTBEAT_MS, Reason, Reply, Request, Update},
+    api::{HEARTBEAT_MS, Reason, Refusal, Reply, Request, Update},
     decode, encode,
 };
 use hollowmere_rules::{Area, Verb};
@@ -19,6 +19,7 @@ use std::{collections::BTreeMap, sync::Arc};
 pub type Millis = u64;
 
 const STEP_MS: Millis = 10;
+pub const FORBIDDEN: &str = "forbidden";
 
 #[derive(Clone, Copy)]
 pub enum Mood {
@@ -33,6 +34,8 @@ pub enum Mood {
     Stale(u64),
     Censor,
     Busy,
+    /// It refuses whoever says [`FORBIDDEN`], after this long, and lets all else through.
+    Picky(Millis, Reason),
     CatchingUp,
     /// It loaded or downloaded this tick, and has those before it only as history.
     StartedAt(Tick),
@@ -97,7 +100,7 @@ struct Wire {
     /// `None` until it is accepted.
     session: Option<Session>,
     requests: Vec<Vec<u8>>,
-    pongs: Vec<(Millis, Reply)>,
+    delayed: Vec<(Millis, Reply)>,
     opened_at: Millis,
     heartbeat_at: Millis,
 }
@@ -256,6 +259,13 @@ impl Town {
             if let (Mood::Hiding, Ok(Request::Recall { through, .. })) = (mood, decode(&frame)) {
                 frame = encode(&Request::Recall { from: through, through });
             }
+            if let (Mood::Picky(ms, reason), Ok(Request::Submit(action))) = (mood, decode(&frame))
+                && action.verb == encode(&say(FORBIDDEN))
+            {
+                let refusal = Refusal::new(Some(action.id()), reason);
+                wire.delayed.push((now + ms, Reply::Refusal(refusal)));
+                continue;
+            }
             replies.extend(session.handle_frame(&frame, recent, |action| {
                 self.knocks += 1;
                 let is_busy = matches!(mood, Mood::Busy) || self.unsealed() >= self.capacity;
@@ -273,11 +283,11 @@ impl Town {
             }));
         }
         let pongs = replies.extract_if(.., |reply| matches!(reply, Reply::Pong(_)));
-        wire.pongs.extend(pongs.map(|pong| (now + self.pong_ms[wire.witness], pong)));
-        if matches!(mood, Mood::Guessing) && !wire.pongs.is_empty() {
+        wire.delayed.extend(pongs.map(|pong| (now + self.pong_ms[wire.witness], pong)));
+        if matches!(mood, Mood::Guessing) && !wire.delayed.is_empty() {
             replies.push(Reply::Pong(0));
         }
-        replies.extend(wire.pongs.extract_if(.., |(at, _)| *at <= now).map(|(_, pong)| pong));
+        replies.extend(wire.delayed.extract_if(.., |(at, _)| *at <= now).map(|(_, reply)| reply));
         if matches!(mood, Mood::SlowToStart(ms) if now < wire.opened_at + ms) {
             return replies;
         }
@@ -355,7 +365,7 @@ impl Person {
                         witness,
                         session: None,
                         requests,
-                        pongs: Vec::new(),
+                        delayed: Vec::new(),
                         opened_at: 0,
                         heartbeat_at: 0,
                     });
