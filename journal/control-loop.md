@@ -76,6 +76,28 @@ That now counts as a tie, which was not timed. One who logs in just after a stal
 `box-cheats` overloaded that machine in its `flood`: 33 and 32 late ticks, of up to 5.3 s, and bots that left frames unread for 2 s. The wait's p99 was 11,748 and 13,255 ms, and 2,540 and 2,270 actions never applied.
 Under `withhold` and `censor` the worst second's p99 was 6.0 to 6.2 s in one run, and 5.6 to 8.2 s in the other.
 
+## What an attacker found
+
+**A witness could keep one action out for good, and never be blamed.** It delivers all the player's other actions, and refuses the one just before its slack runs out. A refusal ended the miss, and any receipt ended the run of refusals.
+Eight refusals would have counted, but an action's life is over after five. In the gateway's stories the action expired, and the player stayed. The missing invariant is that **nothing that a witness says or delivers puts off
+an action's own deadline**. An action that was refused may now cost eight ticks at one witness (`a_witness_cannot_keep_one_action_out_by_refusing_it_slowly_and_delivering_the_rest`).
+
+| What counts towards the eight | The longest wait of the one action | Honest overloads |
+| --- | --- | --- |
+| all the time since it was first sent | not kept | three stories of recovery fail: 726 moves in the step, of 120 players |
+| only ticks in which the witness had it | 5.3 s, but it still expires if the refusal is a prompt `busy` | pass, with 192 moves |
+| the same, or three refusals | 9.5 s | a halt of 3 s moves a third of the players |
+| **ticks in which it lay unanswered, and two for each refusal** | **4.7 s, and 10.1 s after `busy`** | **pass, with 184 moves** |
+
+That has a price. With the step at 1:100, on three seeds, connections rose from 1,934 to 2,151 to between 2,623 and 2,778, and the wait was normal again after 7, 7 and 8 s, where it was 7 s each time. A pause of 2 s came out the same to the digit.
+
+Two attacks still work. Both were run in the gateway's stories.
+
+- **Censors after a halt.** A halt of 20 s empties every budget. With 4 of 13 witnesses censoring from then on, 16 of 130 players lost 92 actions, and waits of over 3 s went on for 46 s. A third of the witnesses cannot cause that halt by themselves.
+  A part of the budget could be kept for swallowed actions, but a client would then ask fewer witnesses before it believes in a halt. That was not built.
+- **Delivering everything late.** A witness that slows down by degrees keeps its slack for as long as it delivers. It held each action of a player who acts every 300 ms for 1.5 s, for a minute: the median wait was 2.2 s, and the player stayed. One who acts every 1.3 s left.
+  An overloaded honest witness does just the same, and to count late actions like refusals is the first form that collapsed above.
+
 ## What a budget cannot buy
 
 - **A halt costs 8 connections, and then one in 12 s**: 9 for 20 s and 15 for 90 s, where it was 9 and 19. A witness that is cut off says just what an honest one says in a halt. So a client that asks k witnesses

@@ -72,6 +72,9 @@ The shipped crates have 40 fewer lines of code. That is 644 lines of test helper
 can name. Both must give the same receipts, keys, windows and allowances in all 130 ticks. A second game there is an auction at one price, across an amendment.
 Six guards in `play.rs` were switched off one at a time, and these tests failed for each. `xtask/tests/layers.rs` checks who depends on the rules.
 
+An attacker who read the code found no way to apply an action twice, or to prove a false rejection. A lapse, a revoked key and a gap all wait for more than an action's life. `settle` cannot add or drop a receipt, whatever it does to `place`.
+A game's outcome that begins with 0xfe can pass for the engine's when it is shown, but changes no key.
+
 ## What is left
 
 - The context's `seed` is the state hash of the tick before, which a player learns shortly before the tick closes. Hollowmere's dice do not use it yet.

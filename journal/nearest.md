@@ -50,6 +50,9 @@ A ping carries 64 random bits, so no answer can be early. But a relay beside the
 - **The search would lead back to them**, one after another. So each departure doubles the rest before the next search. `gateway/tests/nearest.rs` has 21 near censors and 43 far honest witnesses:
   in 100 s no action is lost, no player leaves more than 7 witnesses, and at least 80% of the actions have the usual wait.
 
+An attacker who read the code found no way to draw more than that even share. A pong with a wrong number closes the probe, and a new tick from a rival is verified. One nuisance was found by reading, and not run:
+a near accomplice that is on trial can take 3 s to answer the hello and 3 s more to bring no tick, and no other rival is opened meanwhile. So if the own witness fails just then, the player leaves it up to 6 s later.
+
 ## What is left
 
 - A client cannot tell an honest restart from a cheat's closed connection, so it does not return to a region that comes back, unless there are witnesses that it has not tried. Nor does it measure again when the device changes networks and stays connected.

@@ -57,4 +57,7 @@ A valid cut may hold 16 MB. There are two ways out, and each has a price that we
 | Voters refuse a cut whose heaviest third of the lanes exceeds 3 MB. | By arithmetic, 90,000 actions a second with the workloads' skew put 3.8 MB there. The rule cannot be kept for batches that voters lack: to a voter that holds one, 21 starved peers look just like 21 liars who say that they lack it. |
 | Peers serve more, perhaps only while a certificate is overdue. | 21 greedy peers could then draw more than the 4.2 MB a tick that the flood test allows. |
 
+Attacks on the sweeps were tried by reading only. A false link names no batch that is wanted, and a partial `Links` leaves a want for the rest of the chain. A cheat that is preferred as a helper takes no hand from the others.
+But cheats can keep sweeps going, and a new want that names no holder then waits up to 2.8 hops for the next.
+
 A sweep also costs more than five requests did. One batch that stays missing for 2.8 hops can come from every holder, within their budgets. That was not measured on a busy machine.

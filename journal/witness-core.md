@@ -59,6 +59,22 @@ That made one harmless panic dangerous: the logger reports a failed write with `
 
 `a_failed_assertion_stops_the_process_until_the_operator_has_seen_it` gives a real process an executor that loses its changes, and checks the exit, the refusal and the recovery.
 
+## The search for an assertion that a peer can trip
+
+Somebody who had not written them read the assertions, `expect`s, indexes and sums of the shipped engine, and those of the ordering library's voter, batcher and resolver. That was before seats could change hands, and nothing was fuzzed. None could be tripped.
+These came nearest.
+
+| Attack | What stops it |
+| --- | --- |
+| A tick, view, height or time of 2^64 - 1 in a report, cut, vote, claim, link, pong or batch | Each is compared before anything is added to it, or saturates. The library looks at a vote's term only within its window. |
+| Draw an answer of over 4 MiB, at which the transport panics | The largest is history's 3 MiB. |
+| Have a valid batch marked as bad, so that a final cut is "invalid" | A batch's name covers its signature. This rests on both Ed25519 libraries giving the same verdicts. |
+| End a download with blocks missing | Work is always queued or awaited, and a new aim queues all that differs. |
+| Show two hashes for a tick across a download | The attester's floor never falls. |
+| Have the ghost's vote complete a quorum that cannot be assembled | A quorum of seats without the ghost's still takes a quorum of witnesses. |
+
+What a cheat could do was to keep this task busy with signatures: see [peers.md](peers.md#what-an-attacker-found) and [rejoin.md](rejoin.md#what-we-got-wrong).
+
 ## Limits
 
 - A bug that any peer could trigger outside the gateway now halts the world until operators act, where it used to cost a restart each time. The simulator, the fuzz targets and the cheats
