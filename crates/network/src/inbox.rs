@@ -144,6 +144,21 @@ mod tests {
     use super::*;
 
     #[test]
+    fn a_message_reaches_only_its_own_epoch_and_word_of_a_twin_reaches_all() {
+        let inbox = Inbox::new(4);
+        inbox.sort([Epoch(0), Epoch(1)]);
+        for epoch in 0..3 {
+            inbox.deliver(1, Channel::Cuts, envelope::wrap(Epoch(epoch), vec![epoch as u8].into()));
+        }
+        inbox.deliver(1, Channel::Cuts, Bytes::new());
+        for epoch in 0..2 {
+            let own = inbox.of_epoch(Epoch(epoch));
+            let messages = std::iter::from_fn(|| own.try_recv(Channel::Cuts)).map(|it| it.1);
+            assert_eq!(Vec::from_iter(messages), [vec![epoch as u8], vec![]]);
+        }
+    }
+
+    #[test]
     fn a_flood_neither_grows_nor_delays_another_peer() {
         let inbox = Inbox::new(4);
         (0..10_000).for_each(|_| inbox.deliver(1, Channel::Votes, Bytes::from("junk")));

@@ -5,6 +5,11 @@
 //! because a key that had voted in this epoch would have a log of it. As ever, the roll call may
 //! still show the disk to be old.
 
+#[cfg(test)]
+mod model;
+#[cfg(test)]
+mod tests;
+
 use crate::{Error, Status, engine::Journal};
 use commonware_runtime::Storage;
 use hollowmere_host::{Runtime, wal::Log, watch};

@@ -37,6 +37,14 @@ impl Scene {
         Self { founding, keys, lanes, peers: PeerTable::default(), sequence: Cell::new(0) }
     }
 
+    /// Gives seat 3 to a new key.
+    pub fn hand_over(&mut self, first_tick: Tick) {
+        let mut committee =
+            TestCommittee { founding: self.founding.clone(), keys: self.keys.clone() };
+        committee.hand_over(3, first_tick);
+        self.keys = committee.keys;
+    }
+
     pub fn own_lane(&self, lane: WitnessId) -> OwnLane {
         OwnLane::new(
             self.founding.clone(),

@@ -1,8 +1,8 @@
 //! A committee whose keys anyone can derive, for tests and trials.
 
 use hollowmere_protocol::{
-    Attestation, Certificate, Certified, Domain, Founding, FoundingRecord, Header, Roots, Signers,
-    WitnessId, WorldParams,
+    Attestation, Certificate, Certified, Domain, Founding, FoundingRecord, HANDOVER_ID, Handover,
+    Header, Roots, SeatChange, Signers, Tick, WitnessId, WorldParams,
     keys::{BlsSignature, WitnessKey},
 };
 use std::sync::Arc;
@@ -59,6 +59,35 @@ impl TestCommittee {
             signers.iter().map(|id| attest(&self.keys[usize::from(id)]).signature).collect();
         let signature = BlsSignature::sum(&shares).expect("there is a signer");
         Certificate { header, signers, signature }
+    }
+
+    /// Gives a seat to a new key from `first_tick` on, and returns the old key. From then on
+    /// [`Self::certificate`] signs with the new one.
+    pub fn hand_over(&mut self, seat: WitnessId, first_tick: Tick) -> WitnessKey {
+        let before = self.founding.committees.newest();
+        let epoch = before.epoch().next();
+        let key = WitnessKey::from_seed(&Self::seed(u64::MAX - epoch.0, seat));
+        let change = SeatChange {
+            epoch,
+            first_tick,
+            seat,
+            card: key.card(&format!("newcomer-{epoch}")),
+            tick_work: before.tick_work(),
+            address: format!("newcomer-{epoch}:7600"),
+            url: String::new(),
+        };
+        let world = crate::first_world(&WorldParams::derive(1, 1, 200, 0));
+        let world = world.with_record(HANDOVER_ID, change.record());
+        let header = Header {
+            tick: before.first_tick(),
+            epoch: before.epoch(),
+            entities: world.roots().entities,
+            ..self.founding.first_header()
+        };
+        let certificate = self.certificate(header, 0..self.founding.quorum);
+        let handover = Handover { certificate, entity: world.prove_entity(HANDOVER_ID) };
+        self.founding.learn(handover).expect("a quorum signed");
+        std::mem::replace(&mut self.keys[usize::from(seat)], key)
     }
 
     pub fn certify(&self, header: Header) -> Certified {

@@ -40,3 +40,30 @@ impl Tenure {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use hollowmere_testing::TestCommittee;
+
+    #[test]
+    fn a_leaver_stays_until_the_next_committee_has_certified_and_at_most_two_epochs_are_open() {
+        let mut world = TestCommittee::of(4);
+        let (founding, ignorant) = (world.founding.clone(), world.founding.fresh());
+        let leaver = world.hand_over(3, Tick(300));
+        let [leaver, stayer, newcomer] =
+            [&leaver, &world.keys[0], &world.keys[3]].map(|it| it.ed25519().public());
+        let open = |key, certified| match Tenure::of(key, &founding, Tick(certified)) {
+            Tenure::Seated(open) => Vec::from_iter(open.iter().map(|it| it.epoch().0)),
+            Tenure::Retired => Vec::new(),
+            Tenure::Awaited => panic!("it is on a card"),
+        };
+        assert!(matches!(Tenure::of(&newcomer, &ignorant, Tick(100)), Tenure::Awaited));
+        assert_eq!([open(&leaver, 299), open(&leaver, 300)], [vec![0], vec![]]);
+        assert_eq!([open(&stayer, 300), open(&stayer, 400)], [vec![0, 1], vec![1]]);
+        assert_eq!(open(&newcomer, 100), [1]);
+
+        world.hand_over(2, Tick(600));
+        assert_eq!([open(&stayer, 0), open(&leaver, 0)], [vec![1, 2], vec![]]);
+    }
+}

@@ -55,3 +55,28 @@ impl Roster {
         self.peers.iter().find(|(_, peer)| peer.number == number).map(|(key, _)| key.clone())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use hollowmere_protocol::Tick;
+    use hollowmere_testing::TestCommittee;
+
+    #[test]
+    fn a_key_speaks_for_its_seat_only_in_its_own_epochs_and_a_retired_one_loses_its_link() {
+        let mut world = TestCommittee::of(4);
+        let leaver = world.hand_over(3, Tick(300));
+        let [leaver, newcomer] =
+            [&leaver, &world.keys[3]].map(|it| it.ed25519().public().for_commonware().unwrap());
+        let roster = Roster::new(&world.founding, &BTreeMap::new());
+        let seats = |key| [0, 1, 2].map(|epoch| roster.seat_of(key, Epoch(epoch)));
+        assert_eq!(seats(&leaver), [Some(3), None, None]);
+        assert_eq!(seats(&newcomer), [None, Some(3), None]);
+        assert!(roster.peers[&newcomer].address.is_some(), "the hand-over says where it lives");
+
+        world.hand_over(0, Tick(600));
+        let roster = Roster::new(&world.founding, &BTreeMap::new());
+        assert!(!roster.peers.contains_key(&leaver));
+        assert_eq!((roster.peers.len(), roster.peers[&newcomer].number), (5, 4));
+    }
+}

@@ -124,3 +124,17 @@ fn two_hashes_from_one_witness_are_evidence() {
     let conflict = story.attester.handle_attestation(7, story.attestation(7, story.good)).unwrap();
     assert!(conflict.holds(&story.committee.founding));
 }
+
+#[test]
+fn a_key_signs_no_tick_beyond_its_committees_last_whatever_is_final() {
+    let mut story = story();
+    story.committee.hand_over(63, Tick(2));
+    for tick in [Tick(1), Tick(2)] {
+        let header = Header { tick, ..story.good };
+        story.attester.handle_executed(header);
+        story.attester.handle_final(tick);
+        story.previews(1..64, header);
+    }
+    let signed = story.attester.poll_sign(&BTreeSet::new());
+    assert_eq!(Vec::from_iter(signed.iter().map(|it| it.tick)), [Tick(1)]);
+}

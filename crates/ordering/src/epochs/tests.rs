@@ -1,0 +1,123 @@
+use super::*;
+use crate::{
+    Agenda, ClosedCut, Door,
+    cuts::{Cut, Verdict, judge},
+    effects::{Effect, Effects},
+    lanes::{Batch, Head, Lanes, Sealer, Sealing},
+    testing::Scene,
+};
+use commonware_runtime::{Runner, deterministic};
+use hollowmere_host::time::{Instant, Now};
+use hollowmere_protocol::{Hash, Tick, keys};
+use std::sync::Arc;
+
+const FIRST: Tick = Tick(5);
+
+fn scene() -> Scene {
+    let mut scene = Scene::new();
+    scene.hand_over(FIRST);
+    scene
+}
+
+#[test]
+fn a_voter_refuses_a_cut_beyond_its_committees_last_tick() {
+    let Scene { founding, lanes, .. } = scene();
+    let (old, now) = (founding.committees.founders(), Now::on_one_clock(60_000));
+    let parent = Cut::first(old);
+    let verdict = |closed| {
+        let cut = parent.next(closed, &vec![Vec::new(); 4]);
+        judge(&founding, old, (&parent, &cut), &lanes, (Tick(0), Tick(0)), now)
+    };
+    assert!(matches!(verdict(FIRST - 1), Verdict::Vote(_)));
+    assert!(matches!(verdict(FIRST), Verdict::Refuse(_)));
+    assert_eq!(Cut::first(founding.committees.newest()).closed, FIRST - 1);
+}
+
+#[test]
+fn a_batch_of_one_epoch_cannot_fork_its_owners_lane_in_the_next() {
+    let scene = scene();
+    let (founding, batch) = (&scene.founding, scene.batch(0, Head::default(), 0));
+    let is_signed = founding.committees.iter().map(|committee| {
+        let namespace = Batch::namespace(committee);
+        let signed = batch.signatures(&namespace, founding, committee).unwrap();
+        keys::verify_all(&signed, &mut rand::rng())
+    });
+    assert_eq!(Vec::from_iter(is_signed), [true, false]);
+}
+
+/// Seals until the boundary of `tick`, and returns how many actions went into batches.
+fn seal_for(tick: Tick, sealer: &mut Sealer, scene: &Scene) -> usize {
+    let mut lanes = Lanes::new(scene.founding.clone(), scene.peers.clone());
+    let sealing = Sealing {
+        is_leader: false,
+        nonce: 7,
+        announce: false,
+        cap: Some(scene.founding.tick_work),
+    };
+    let (mut effects, due) = (Effects::default(), scene.founding.boundary_ms(tick));
+    for ms in [due - 530, due - 330, due - 130] {
+        sealer.seal(sealing, &mut lanes, &mut effects, Now::on_one_clock(ms));
+    }
+    let sent = std::iter::from_fn(|| effects.pop()).filter_map(|effect| match effect {
+        Effect::Send(_, _, bytes) => Batch::parse(bytes, &scene.founding),
+        _ => None,
+    });
+    sent.map(|batch| batch.actions.len()).sum()
+}
+
+#[test]
+fn two_epochs_share_the_door_and_what_misses_the_last_cut_goes_into_the_next_lane() {
+    let (scene, door) = (scene(), Door::default());
+    let founding = &scene.founding;
+    let [mut old, mut new] = [Tick(1), FIRST].map(|tick| {
+        let (committee, key) = (founding.committees.at(tick).clone(), scene.keys[0].ed25519());
+        Sealer::new(founding.clone(), committee, 0, key.clone(), door.clone(), Instant::default())
+    });
+    door.put_back(scene.actions(2));
+    assert_eq!(seal_for(FIRST - 1, &mut new, &scene), 0);
+    assert_eq!(seal_for(FIRST - 1, &mut old, &scene), 2);
+
+    let last = Cut { closed: FIRST - 1, ..Cut::first(founding.committees.founders()) };
+    old.handle_final(&last, 512);
+    assert_eq!(seal_for(FIRST, &mut old, &scene), 0);
+    assert_eq!(seal_for(FIRST, &mut new, &scene), 2);
+}
+
+#[test]
+fn a_final_cut_of_the_next_epoch_makes_no_proposal_of_this_one_final() {
+    let agenda = |ticks: &[u64], final_tick| {
+        let cut = |&tick| ClosedCut {
+            digest: Hash::EMPTY,
+            ticks: Tick(tick)..=Tick(tick),
+            closed_at: Instant::default(),
+            lanes: Vec::new(),
+            shares: Vec::new(),
+        };
+        Agenda { cuts: ticks.iter().map(cut).map(Arc::new).collect(), final_tick: Tick(final_tick) }
+    };
+    let old = agenda(&[3, 4], 3);
+    let waiting = old.followed_by(&agenda(&[5], 4), FIRST);
+    assert_eq!((waiting.final_tick, waiting.cuts.len()), (Tick(3), 3));
+    let begun = old.followed_by(&agenda(&[5], 5), FIRST);
+    assert_eq!(begun.final_tick, FIRST);
+    assert_eq!([3, 4, 5].map(|tick| begun.cut_of(Tick(tick)).is_some()), [true, false, true]);
+}
+
+#[test]
+fn a_log_is_whole_only_by_descent_from_the_newest_earlier_one() {
+    deterministic::Runner::default().start(|context| async move {
+        let key = &Scene::new().keys[0];
+        let inherits = async |epoch| {
+            inherit_log(&context, Epoch(epoch), key, None).await.unwrap();
+            Log::exists(&context, &log_name(Epoch(epoch))).await.unwrap()
+        };
+        assert!(!inherits(1).await, "the disk is empty");
+        found_log(&context, key).await.unwrap();
+        assert!(inherits(3).await, "it has voted in no epoch between");
+
+        delete_logs_before(&context, Epoch(3)).await.unwrap();
+        assert!(!inherits(2).await, "it has forgotten the chain, and may have voted there");
+        Log::create(&context, &log_name(Epoch(4)), key.secret_number(), b"junk").await.unwrap();
+        assert!(!inherits(5).await, "its newest log is lost");
+    });
+}
