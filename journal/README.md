@@ -37,6 +37,7 @@ named beside it, and [bench/](../bench/README.md) has the present ones. Where a 
 | [history](history.md) | How is every tick kept, though any disk may be lost? |
 | [founding](founding.md) | How do strangers start a world? |
 | [committee](committee.md) | Whose keys count for a tick, so that seats can change hands later? |
+| [succession](succession.md) | How does a running witness change committees, with no fork, no halt and no late tick? |
 | [hand-over-chain](hand-over-chain.md) | How does someone who holds only the founding record follow seats that change hands? |
 | [amendments](amendments.md) | How do they change its rules? |
 | [false-lengths](false-lengths.md) | What may a length that a stranger claims cost? |

@@ -1,7 +1,7 @@
 # Model checks of ordering
 
 **Decision.** Stateright explores the rule against censorship and the pacemaker for four witnesses, one of them a cheat. The models call the shipped structs,
-and run as unit tests: `crates/ordering/src/cuts/model.rs` and `pacemaker/model/`. [forgetting](forgetting.md) has the third, of rejoining.
+and run as unit tests: `crates/ordering/src/cuts/model.rs` and `pacemaker/model/`. [forgetting](forgetting.md) has the third, of rejoining, and [succession](succession.md#the-model) the fourth.
 **Reason.** Both rules fail when a cheat tells different peers different things at just the right moments. A script tries the moments that its author thought of,
 and a model tries all within its limits. A model in a language of its own would have checked the design, but the holes below were in single lines of the code.
 The models found six holes. Three are closed. Three remain: each lets one cheat fail a term, and has a test that expects the counterexample.
