@@ -61,6 +61,8 @@ Putting the last signature of each seat into the state would need the signers to
 ## What remains
 
 - [Old keys](../docs/threat-model.md#old-keys) can deceive a new client and stop any other.
-- A follower whose source is down tries the newcomers' URLs in its place. A source that answers and serves nothing is not replaced.
+- A follower whose source is not ready tries the newcomers' URLs in its place. At first it did so only if the source did not answer, but a retired witness answers until it is stopped.
+  A sole source that claims to be ready and serves nothing is still not replaced.
+- A witness recommends the URLs of its address list as it was at its start, so departed ones stay among them until a restart.
 - The libraries keep the chain only in memory. The page and the command line save it.
 - The audit follows the chain and passes its vectors, but none of its stories changes a seat.

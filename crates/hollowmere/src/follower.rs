@@ -13,7 +13,7 @@ use std::{
 };
 
 use futures::{StreamExt, future::join_all, stream};
-use hollowmere_gateway::FORWARDED_ACTIONS_MAX;
+use hollowmere_gateway::{FORWARDED_ACTIONS_MAX, json};
 use hollowmere_protocol::{Action, Founding, api::Reason, decode, encode};
 use tokio::time::{sleep, timeout};
 
@@ -46,14 +46,23 @@ pub async fn forward(remotes: Remotes, founding: Arc<Founding>, take: impl Fn() 
 
 impl Forwarder {
     /// An empty batch keeps the connection open, and no player waits to learn who is back. A source
-    /// that is down makes way for a newcomer, for the follower's ticks as well.
+    /// that is down or has retired makes way for a newcomer, for the follower's ticks as well.
     async fn probe(&self, remote: usize, founding: &Founding) {
         loop {
-            if self.post(remote, &[]).await.is_none() {
+            self.post(remote, &[]).await;
+            if founding.committees.newcomers().next().is_some() && !self.is_ready(remote).await {
                 self.remotes.replace(remote, founding);
             }
             sleep(2 * PATIENCE).await;
         }
+    }
+
+    async fn is_ready(&self, remote: usize) -> bool {
+        let Ok(Ok((_, body))) = timeout(PATIENCE, self.remotes.get(remote, "/v1/status")).await
+        else {
+            return false;
+        };
+        serde_json::from_slice::<json::Status>(&body).is_ok_and(|status| status.ready)
     }
 
     /// The next source that is up, or any if none is.

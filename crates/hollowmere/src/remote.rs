@@ -52,7 +52,7 @@ impl Remotes {
         Ok(Self { client: client.context("cannot set up HTTP")?, urls, places })
     }
 
-    /// For a remote that does not answer, perhaps because it has left for good. From now on it is
+    /// For a remote that does not serve, perhaps because it has left for good. From now on it is
     /// asked at a URL drawn from its own and the newcomers', unless another remote is asked there.
     pub fn replace(&self, remote: usize, founding: &Founding) {
         let mut places = self.places.lock().expect("no holder panics");

@@ -113,6 +113,10 @@ async fn all_four_founders_are_replaced_and_strangers_still_find_and_check_the_w
         all_but(&operators, seat, step("nominate")).await;
         if !is_lost {
             operators[seat].run(step("retire")).await;
+            // The leaver still answers, but has no more ticks to give.
+            let tick = newcomer.newest_tick().await + 10;
+            until("the follower", async || (follower.newest_tick().await > tick).then_some(()))
+                .await;
             destroy(&mut operators[seat]).await;
         }
         operators[seat] = newcomer;
