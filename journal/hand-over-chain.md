@@ -58,6 +58,12 @@ Learning from the state is not enough for that: a forged hand-over in a history 
 A witness counts, in memory, the ticks that each other has not signed, so `status` forgets them at a restart. The alert uses Prometheus's own record of a day instead.
 Putting the last signature of each seat into the state would need the signers to be agreed on, and witnesses hold different certificates for one tick.
 
+## The closing test
+
+`all_four_founders_are_replaced_and_strangers_still_find_and_check_the_world` follows the guide's commands on real processes, with ticks of 200 ms. Three founders leave in good order, one loses its key, and every founder's folder is deleted.
+Then a stranger replays from tick 0 and a player joins in Chromium, each from one living address. It takes about 4 minutes, and asserts no times.
+Its first run failed at the very end: a log folder holds no chain, and `verify` took only one source, so a stopped witness's newest ticks could not be checked. `verify` now takes several.
+
 ## What remains
 
 - [Old keys](../docs/threat-model.md#old-keys) can deceive a new client and stop any other.
