@@ -17,7 +17,8 @@ const NOTICE_MS: u64 = 600 * SeatChange::NOTICE_TICKS;
 fn change_a_seat(town: &mut Town, number: u8) {
     let (key, Stage { founding, committee, .. }) =
         (WitnessKey::from_seed(&[number; 32]), &town.stage);
-    let (card, epoch) = (key.card("newcomer"), founding.committees.newest().epoch().next());
+    let (card, epoch) =
+        (key.card(&format!("newcomer-{number}")), founding.committees.newest().epoch().next());
     let nomination = Nomination { epoch, seat: 3, card: card.hash(), ..Nomination::NONE };
     let sign = |key: &WitnessKey, citizen, verb: Vec<u8>| {
         Action::sign(
