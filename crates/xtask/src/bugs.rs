@@ -10,6 +10,7 @@ pub struct Bug {
 /// Only a few kinds of seed can show these bugs. The flag of `hollowmere-lab sim` skips the others.
 pub const NARROW: &[(&str, &str)] = &[
     ("timeouts-never-grow", "--round-trip-min=600"),
+    ("old-committee-signs-one-tick-too-many", "--with=hand_over"),
     ("batches-are-not-checked", "--with=flood"),
     ("client-trusts-scenes", "--with=lie_to_clients"),
     ("client-trusts-receipts", "--with=lie_to_clients"),
@@ -24,6 +25,9 @@ const VOTE: &str = "ordering/src/cuts/vote.rs";
 pub const BUGS: &[Bug] = &[
     Bug { name: "quorum-one-too-small", edits: &[
         ("protocol/src/committee.rs", "safe_quorum(self.size())", "OLD - usize::from(BUG)"),
+    ] },
+    Bug { name: "old-committee-signs-one-tick-too-many", edits: &[
+        ("protocol/src/committee.rs", "next.first_tick() - 1", "OLD + u64::from(BUG)"),
     ] },
     Bug { name: "signs-before-finality", edits: &[
         (ATTESTER, "if !round.is_final ||", "if !(round.is_final || BUG && round.own.is_some()) ||"),

@@ -17,6 +17,8 @@ use rand::{
 
 /// Every seed that this divides has the full committee.
 pub const FULL_COMMITTEE_EVERY: u64 = 50;
+/// A hand-over takes minutes, so the seeds of the quick tests have none.
+pub const FIRST_WITH_SUCCESSION: u64 = 1_000;
 const SMALL_STEP_MS_MAX: f64 = 8_000.0;
 const YEAR_MS: f64 = 365.0 * 86_400_000.0;
 /// `mutate` stands for all cheats that nobody has thought of, so it is drawn most often.
@@ -83,9 +85,21 @@ struct Draw {
     has_wiped: bool,
     /// Whether the links are quick and every fault ends.
     recovers_fully: bool,
+    /// Whether the world is cheap enough to run for the minutes that a hand-over takes.
+    is_light: bool,
 }
 
 pub fn draw(seed: u64) -> String {
+    let draw = draw_without_succession(seed);
+    let stream = blake3::derive_key("hollowmere/lab/succession", &seed.to_le_bytes());
+    let mut draw = Draw { rng: Xoshiro256PlusPlus::from_seed(stream), ..draw };
+    if seed >= FIRST_WITH_SUCCESSION && draw.is_light && draw.percent(12) {
+        draw.succession();
+    }
+    draw.text
+}
+
+fn draw_without_succession(seed: u64) -> Draw {
     let mut rng = Xoshiro256PlusPlus::from_seed(blake3::hash(&seed.to_le_bytes()).into());
     let witnesses = match rng.random_range(0..100) {
         _ if seed.is_multiple_of(FULL_COMMITTEE_EVERY) => 64,
@@ -114,6 +128,7 @@ pub fn draw(seed: u64) -> String {
         mended_s: 0.0,
         has_wiped: false,
         recovers_fully: true,
+        is_light: false,
     };
 
     let (entities, state_mb) = (draw.pick(&[120, 400, 1_700]), draw.pick(&[0, 0, 1]));
@@ -172,7 +187,8 @@ pub fn draw(seed: u64) -> String {
     if is_at_peak {
         draw.line(format!("scale = {PEAK_SCALE}"));
     }
-    draw.text
+    draw.is_light = witnesses < 17 && !is_at_peak && !has_full_lanes && !is_wide_ambush;
+    draw
 }
 
 impl Draw {
@@ -425,6 +441,37 @@ impl Draw {
         self.line("citizen_skew = 0.6\nplace_skew = 0.8\ntarget_skew = 1.0\nin_step_percent = 20");
     }
 
+    /// A seat begins to change hands at the start, and all else that was drawn is put off to one stage
+    /// of that: the vote, the notice, the newcomer's first tick at about 123 s, or the leaver's last.
+    fn succession(&mut self) {
+        let delays_s =
+            self.pick(&[(0, 3), (20, 100), (104, 122), (104, 122), (104, 122), (124, 142)]);
+        let delay_s = f64::from(self.rng.random_range(delays_s.0..=delays_s.1));
+        let mut lead_in = Some(format!(
+            "[[phase]]\nfor_s = {delay_s}\nonline = 3\nactions_per_s = 1\nmix = {{ move = 1 }}\n"
+        ));
+        for line in std::mem::take(&mut self.text).lines() {
+            if let Some(phase) = lead_in.take_if(|_| line == "[[phase]]") {
+                self.line(phase);
+            }
+            match line.strip_prefix("at_s = ").and_then(|at_s| at_s.parse::<f64>().ok()) {
+                Some(at_s) => self.line(format!("at_s = {:.3}", at_s + delay_s)),
+                None => self.line(line),
+            }
+        }
+        // A replaced witness is dead for two minutes, so it counts among the suspects.
+        let (kind, among) = match self.wipes_only_suspects() && self.percent(60) {
+            true => ("replace", self.faults_max()),
+            false => ("hand_over", self.witnesses),
+        };
+        let seat = self.pick(&self.ranked.clone()[..among]);
+        self.line(format!("\n[[fault]]\nat_s = 0.5\ndo = \"{kind}\"\nwho = {{ ids = [{seat}] }}"));
+        // Faults that hinder the vote put the hand-over off until they are over.
+        let for_s =
+            if delay_s < 20.0 { 150.0 } else { (165.0 - delay_s - self.healthy_s).max(22.0) };
+        self.line(format!("\n[[phase]]\nfor_s = {}", for_s.ceil()));
+    }
+
     fn simulator(&mut self, has_twins: bool) {
         let (sync_ms, work_ms) = (self.pick(&[1, 4, 10]), self.pick(&[0, 2, 10]));
         self.line(format!("\n[simulator]\nsync_ms = {sync_ms}\nwork_ms = {work_ms}"));
@@ -448,9 +495,10 @@ mod tests {
             for fault in faults {
                 let set = match fault.harm {
                     Harm::Wipe => &mut wiped,
-                    Harm::Byzantine { .. } | Harm::Rollback { .. } | Harm::CorruptDisk { .. } => {
-                        &mut faulty
-                    }
+                    Harm::Byzantine { .. }
+                    | Harm::Rollback { .. }
+                    | Harm::CorruptDisk { .. }
+                    | Harm::Replace { .. } => &mut faulty,
                     _ => continue,
                 };
                 let Who::Ids(ids) = fault.who else { panic!("seed {seed} leaves it open") };
