@@ -270,6 +270,26 @@ fn a_witness_that_missed_the_whole_notice_can_carry_the_quorum() {
     all_pass(stories.map(story).into());
 }
 
+/// Only `cargo xtask soak` runs this. With a third down, whatever only one disk has kept is needed.
+#[test]
+fn a_loss_of_power_at_any_moment_of_the_switch_beside_a_dead_third_keeps_every_promise() {
+    let faults =
+        format!("{{ at_s = 0, do = 'kill', who = {{ ids = [0] }} }}, {}", succession("hand_over"));
+    let first_s = first_tick_s(&faults);
+    let story = |step: u32| {
+        let at_s = first_s - 0.6 + 0.04 * f64::from(step);
+        let cut =
+            format!("{{ at_s = {at_s:.3}, for_s = 1, do = 'power_loss', who = {{ all = true }} }}");
+        workload(
+            4,
+            145.0,
+            &format!("{faults}, {cut}"),
+            "sync_ms = 30, crashes_between_writes = true",
+        )
+    };
+    all_pass((0..50).map(story).collect());
+}
+
 /// Only `cargo xtask soak` runs this. One of the two cheats has the seat that changes hands.
 #[test]
 fn a_third_cheating_through_every_stage_of_a_succession_breaks_no_promise() {

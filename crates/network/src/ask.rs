@@ -102,13 +102,20 @@ pub struct Asker {
 
 #[derive(Default)]
 struct Seats {
-    /// The oldest that is not over. It asks that epoch's witnesses.
+    /// The oldest that is not over.
     epoch: Epoch,
+    /// That of the newest tick that is known to be certified.
+    certified: Epoch,
     /// Each hand-over's seat and epoch, oldest first.
     changes: Vec<(WitnessId, Epoch)>,
 }
 
 impl Seats {
+    /// The epoch whose witnesses are asked.
+    fn asked(&self) -> Epoch {
+        self.epoch.max(self.certified)
+    }
+
     /// Since which epoch the key that has this seat in `epoch` has had it.
     fn held_since(&self, seat: WitnessId, epoch: Epoch) -> Epoch {
         let change = self.changes.iter().rfind(|&&(of, since)| of == seat && since <= epoch);
@@ -133,7 +140,14 @@ impl Asker {
     pub fn handle_epoch(&self, committees: &Committees, epoch: Epoch) {
         let changes = committees.iter().filter_map(|it| it.change());
         let changes = changes.map(|change| (change.seat, change.epoch)).collect();
-        *self.seats.lock().expect("no holder panics") = Seats { epoch, changes };
+        let seats = &mut *self.seats.lock().expect("no holder panics");
+        *seats = Seats { epoch, changes, ..*seats };
+    }
+
+    /// A tick of this epoch is certified, so its witnesses are asked from now on. After a loss of
+    /// power its newcomer may be the only one who holds that tick.
+    pub fn handle_certified(&self, epoch: Epoch) {
+        self.seats.lock().expect("no holder panics").certified = epoch;
     }
 
     /// Whether this asker had its seat before the present holder, is that holder, or comes after it.
@@ -152,7 +166,7 @@ impl Asker {
             waiting.retain(|_, sender| !sender.is_closed());
             waiting.insert((peer, number), sender);
             drop(waiting);
-            let epoch = asker.seats.lock().expect("no holder panics").epoch;
+            let epoch = asker.seats.lock().expect("no holder panics").asked();
             asker.send((epoch, peer), topic as u8, number, &request);
             answer.map(Result::ok)
         });

@@ -79,6 +79,8 @@ impl<E: Runtime> Driver<E> {
     /// Starts these epochs if they are new, and ends all others.
     pub(super) fn take_part_in(&mut self, committees: &[Arc<Committee>]) {
         let signing = self.signing.as_mut().expect("it is a witness");
+        let certified = self.config.founding.committees.at(self.replica.certified_tip());
+        signing.asker.handle_certified(certified.epoch());
         let wanted = committees.iter().map(|committee| committee.epoch());
         if wanted.clone().eq(signing.epochs.keys().copied()) {
             return;
