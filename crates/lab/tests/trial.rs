@@ -227,7 +227,9 @@ fn operators_hand_a_living_seat_over_while_a_third_is_down() {
     ));
     trial(home.path()).finish();
     let out = home.path().join("out");
-    let first_tick = kept_its_promises(&out).successions[0].first_tick.unwrap();
+    let report = kept_its_promises(&out);
+    assert!(report.recoveries.iter().any(|row| row.fault == "hand_over"), "{report}");
+    let first_tick = report.successions[0].first_tick.unwrap();
     let signed = tap::read(&out).unwrap();
     let by_newcomer = signed.iter().filter(|it| it.machine == 4 && it.kind == Kind::Attestation);
     assert_eq!(by_newcomer.map(|it| it.number).min(), Some(first_tick.0));

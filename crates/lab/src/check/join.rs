@@ -62,7 +62,7 @@ pub fn judge(mut evidence: Evidence) -> Result<Report> {
     evidence.judge_skips(&mut findings, &mut excuses);
     let panics = evidence.inside.panics.clone();
     let recoveries = evidence.judge_recoveries(&health, until_ms, &mut excuses);
-    let successions = evidence.judge_successions(&health, until_ms, &mut excuses);
+    let successions = evidence.judge_successions(&health, until_ms, &mut excuses)?;
 
     let Evidence { plan, run, verdict, .. } = &evidence;
     let phases = plan.workload.timeline().zip(0..);

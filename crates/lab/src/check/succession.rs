@@ -1,5 +1,6 @@
 //! Seats that changed hands: whether they did in time, and whether only the right keys signed.
 
+use anyhow::{Result, ensure};
 use hollowmere_protocol::{Certificate, Founding, Handover, HandoverError, Tick};
 
 use super::{Evidence, Excuse, Excuses, Findings, Promise, SuccessionReport};
@@ -9,6 +10,9 @@ use crate::{
     trial::world,
     workload::Cheat,
 };
+
+/// A trial writes its fault log every 5 s.
+const NOTICED_WITHIN_MS: u64 = 15_000;
 
 /// Adds a hand-over to the chain. One that is no part of any chain is only a lie.
 pub(super) fn learn(
@@ -65,12 +69,16 @@ impl Evidence<'_> {
         health: &Health,
         until_ms: u64,
         excuses: &mut Excuses,
-    ) -> Vec<SuccessionReport> {
+    ) -> Result<Vec<SuccessionReport>> {
         let (founding, mut turn_ms, mut rows) = (&self.plan.founding, 0, Vec::new());
         for succession in self.faults.successions() {
             let started_ms = succession.fault.started_ms;
             let first_tick = succession.change(founding).map(|change| change.first_tick);
             let begins_ms = first_tick.map(|tick| founding.boundary_ms(tick));
+            // Or the seat would count as unhealthy for ever, and excuse every late tick.
+            let is_unnoticed = succession.fault.ended_ms.is_none()
+                && begins_ms.is_some_and(|ms| ms + NOTICED_WITHIN_MS < until_ms);
+            ensure!(!is_unnoticed, "the fault log lacks the beginning of seat {}", succession.seat);
             let due_ms = health.seat_due_ms(succession, turn_ms);
             let overdue = due_ms.is_some_and(|due_ms| begins_ms.unwrap_or(until_ms) > due_ms);
             match begins_ms {
@@ -94,6 +102,6 @@ impl Evidence<'_> {
                 overdue,
             });
         }
-        rows
+        Ok(rows)
     }
 }

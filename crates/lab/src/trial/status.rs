@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use anyhow::{Result, bail};
 use futures::future::join_all;
-use hollowmere_protocol::{Founding, FoundingRecord, Tick, decode};
+use hollowmere_protocol::{Founding, FoundingRecord, Tick};
 use serde::Deserialize;
 
 use crate::run::unix_ms;
@@ -52,15 +52,14 @@ impl Enquirer {
 
     /// Teaches `chain` the hand-overs that this witness serves in time.
     pub fn follow_chain(&self, chain: &Founding, witness: usize, limit: Duration) {
-        let (gateway, known) = (&self.gateways[witness], chain.committees.newest().epoch());
-        let url = format!("http://{gateway}/v1/handovers?after={known}");
-        let ask =
-            async { self.client.get(url).timeout(limit).send().await.ok()?.bytes().await.ok() };
-        let handovers = self.runtime.block_on(ask).and_then(|body| decode::<Vec<_>>(&body).ok());
-        for handover in handovers.unwrap_or_default() {
-            // Lies are the checker's to find.
-            let _ = chain.learn(handover);
-        }
+        let url = format!("http://{}/v1/handovers", self.gateways[witness]);
+        let ask = async {
+            let body = self.client.get(url).timeout(limit).send().await.ok()?.bytes().await.ok()?;
+            serde_json::from_slice::<Vec<_>>(&body).ok()
+        };
+        // Lies are the checker's to find.
+        let _ =
+            hollowmere::chain::learn_json(chain, &self.runtime.block_on(ask).unwrap_or_default());
     }
 
     /// The answers that come in time, by witness.
