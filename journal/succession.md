@@ -31,7 +31,7 @@ that one is long dead. The order of seats' changes is strictly one at a time, so
 
 The new epoch could vote early: its first view only chooses a leader, and closes no tick. But take a witness that votes there, loses its disk, and is taken back by the old epoch, which is still moving.
 Either its new log counts as whole, and it votes twice. Or it counts as lost, and a world that ran well with a bare quorum halts at the switch. With no vote before the old epoch's last tick is final, a nonce in any
-cut of the old epoch proves that the key has not voted in the new. The gate costs nothing, since that tick is final three hops after its boundary, and the next boundary is six hops after it.
+cut of the old epoch proves that the key has not voted in the new. With a living first leader the gate costs nothing, since that tick is final three hops after its boundary, and the next boundary is six hops after it.
 
 ## The model
 
@@ -47,6 +47,15 @@ and checks that the honest finish alone.
 | the leaver goes at its own last certificate; or the first tick is attested before the last is saved | a halt: only the leaver had that certificate |
 
 It leaves out views, cuts' contents, old disks, consent, and how data is fetched. The first version had the loss of power as a move, and began before the acceptance. It did not finish in five minutes.
+
+## Results
+
+One simulated run each, with 100 actions a second and 200 ms a round trip. A living seat changes hands, and every promise is kept.
+
+| Witnesses | A usual tick | The new committee's first | The next | Wait, p99 |
+| --- | --- | --- | --- | --- |
+| 7, all up | 427 ms | 426 ms | 428 ms | 1,134 ms |
+| 64, of which 21 are dead, the first in the line of leaders among them | 434 ms | 972 ms | 479 ms | 1,166 ms |
 
 ## What went wrong
 
