@@ -188,6 +188,10 @@ impl Log {
         self.lock().sync_time
     }
 
+    pub fn forget_sync_time(&self) {
+        self.lock().sync_time = Duration::ZERO;
+    }
+
     fn lock(&self) -> MutexGuard<'_, Unwritten> {
         self.shared.0.lock().expect("no holder panics")
     }

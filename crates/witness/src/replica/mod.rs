@@ -211,6 +211,16 @@ impl Replica {
         self.signers.iter().rfind(has_begun).or(self.signers.first())
     }
 
+    /// Players are served only where their actions get in. A newcomer has no lane before its first
+    /// tick, and a leaver none after its last. A follower passes actions on.
+    fn takes_actions(&self) -> bool {
+        let (Some(oldest), Some(newest)) = (self.signers.first(), self.signers.last()) else {
+            return true;
+        };
+        oldest.committee().first_tick() <= self.certified_tip.next()
+            && self.certified_tip + LEAVING_TICKS < newest.committee().last_tick()
+    }
+
     /// The newest tick that is known to be certified.
     pub fn certified_tip(&self) -> Tick {
         self.certified_tip
@@ -314,9 +324,7 @@ impl Replica {
         if let Err(exit) = self.advance(now) {
             self.exit(exit);
         }
-        let last_tick = self.signers.last().map_or(Tick::MAX, |it| it.committee().last_tick());
-        let is_leaving = self.certified_tip + LEAVING_TICKS >= last_tick;
-        let is_serving = self.phase.readiness() == Readiness::Serving && !is_leaving;
+        let is_serving = self.phase.readiness() == Readiness::Serving && self.takes_actions();
         self.shown.set_current(is_serving, &mut self.effects);
         for signer in &mut self.signers {
             signer.poll_send(&self.phase, &self.shown, self.certified_tip, now, &mut self.effects);
