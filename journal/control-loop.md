@@ -91,17 +91,20 @@ an action's own deadline**. An action that was refused may now cost eight ticks 
 
 That has a price. With the step at 1:100, on three seeds, connections rose from 1,934 to 2,151 to between 2,623 and 2,778, and the wait was normal again after 7, 7 and 8 s, where it was 7 s each time. A pause of 2 s came out the same to the digit.
 
-Two attacks still work. Both were run in the gateway's stories.
+**Censors after a halt kept their players.** A halt of 20 s emptied every budget. With 4 of 13 witnesses censoring from then on, 16 of 130 players lost 92 actions, and waits of over 3 s went on for 46 s.
+The missing invariant is that **doubt about the world never spends what evidence against a witness needs**. The last quarter of the budget now pays only for leaving a witness that lets no action through.
+In `a_halt_that_used_up_the_connections_does_not_leave_players_with_censors` the lost actions fell from 77 to 0, and a halt costs two connections fewer. The price is that a client asks six witnesses, and not eight, before it must wait 12 s for the next.
+Letting the budget be overdrawn by four cured it too, but broke the bound of eight connections and then one in 12 s, whose test failed.
 
-- **Censors after a halt.** A halt of 20 s empties every budget. With 4 of 13 witnesses censoring from then on, 16 of 130 players lost 92 actions, and waits of over 3 s went on for 46 s. A third of the witnesses cannot cause that halt by themselves.
-  A part of the budget could be kept for swallowed actions, but a client would then ask fewer witnesses before it believes in a halt. That was not built.
+One attack still works in the gateway's stories.
+
 - **Delivering everything late.** A witness that slows down by degrees keeps its slack for as long as it delivers. It held each action of a player who acts every 300 ms for 1.5 s, for a minute: the median wait was 2.2 s, and the player stayed. One who acts every 1.3 s left.
   An overloaded honest witness does just the same, and to count late actions like refusals is the first form that collapsed above.
 
 ## What a budget cannot buy
 
-- **A halt costs 8 connections, and then one in 12 s**: 9 for 20 s and 15 for 90 s, where it was 9 and 19. A witness that is cut off says just what an honest one says in a halt. So a client that asks k witnesses
-  is wrong with a chance of about 3^-k, and with 8 one player in 90,000 is. Fewer would need a signed proof of the halt. With 7 witnesses a halt of 20 s now costs 8, where it cost 6.
+- **A halt costs 6 connections, and then one in 12 s**: 7 for 20 s and 13 for 90 s, where it was 9 and 19. A witness that is cut off says just what an honest one says in a halt. So a client that asks k witnesses
+  is wrong with a chance of about 3^-k, and with 6 one player in 5,000 is. Fewer would need a signed proof of the halt.
 - **A paused third is still left in 4.7 s.** One player in nine finds both its witness and the first rival paused, which looks just like a paused world. One more connection must outlast that pause, so it is given 3 s.
 - **A standby link at all times** was not built. It doubles the open connections, and 40,000 players at four witnesses already have 14,000 at one, of the 18,000 allowed.
 - **Refusals are no fewer**: about 10,000 for the 45,000 actions of the simulated overload, before and after. The credit's rules were not changed.

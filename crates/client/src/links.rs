@@ -89,6 +89,7 @@ struct Budget {
 
 impl Budget {
     /// If a third of 64 witnesses are bad, one client in 90,000 meets the own one and this many more in a row.
+    /// One in 5,000 meets more than the six that doubt alone pays for, and then waits 12 s for the next.
     const CAPACITY_MAX: u32 = 8;
     /// The time that earns one connection. In a halt or an overload nothing else does.
     const PRICE: Duration = Duration::from_secs(12);
@@ -109,6 +110,12 @@ impl Budget {
     /// Half of the budget is kept for changing witness.
     fn has_spare_at(&self) -> Instant {
         self.holds_at(self.capacity / 2)
+    }
+
+    /// The last quarter is kept for a witness that ticks on and lets no action through. A halt would
+    /// use up all the rest, and must not leave the player with a censor.
+    fn pays_for_doubt_at(&self) -> Instant {
+        self.holds_at(1 + self.capacity / 4)
     }
 
     fn spend(&mut self, now: Instant) {
@@ -496,9 +503,9 @@ impl Links {
 
     /// A rival that has brought nothing stays until the next can be paid for. In a halt it costs only heartbeats.
     fn open_at(&self, overdue_at: Instant) -> Instant {
-        let paid_at = self.budget.holds_at(1);
+        let paid_at = self.budget.pays_for_doubt_at();
         let wanted_at = match (&self.own, self.own()) {
-            (_, Some(_)) if self.blame.is_some() => paid_at,
+            (_, Some(_)) if self.blame.is_some() => self.budget.holds_at(1),
             (_, Some(own)) => {
                 overdue_at.min(own.heard_at + SILENCE).max(self.stay_until).max(paid_at)
             }

@@ -392,6 +392,22 @@ fn a_cheat_earns_no_patience_by_delivering_just_as_a_rival_is_opened() {
 }
 
 #[test]
+fn a_halt_that_used_up_the_connections_does_not_leave_players_with_censors() {
+    let mut town = Town::new(13, 130, 1);
+    town.run(3500);
+    town.halted_until = town.now + 20_000;
+    town.run(20_000);
+    town.moods[..4].fill(Mood::Censor);
+    // What was sent into the halt has expired by now.
+    town.run(13_000);
+    let rejections = |town: &Town| town.people.iter().map(|it| it.rejections.len()).sum::<usize>();
+    let before = rejections(&town);
+    town.run(40_000);
+    town.finish();
+    assert_eq!(rejections(&town), before);
+}
+
+#[test]
 fn two_censors_in_a_row_cost_an_action_no_more_than_one() {
     let mut town = Town::new(13, 1, 1);
     town.act_every_ms = 0;

@@ -28,6 +28,11 @@ export class Budget {
     return this.holds(Math.floor(this.#capacity / 2), now);
   }
 
+  /** The last quarter is kept for a witness that ticks on and lets no action through, so a halt leaves nobody with a censor. */
+  paysForDoubt(now: number): boolean {
+    return this.holds(1 + Math.floor(this.#capacity / 4), now);
+  }
+
   spend(now: number): void {
     this.#fullAt = Math.min(Math.max(this.#fullAt, now) + PRICE_MS, now + PRICE_MS * this.#capacity);
   }

@@ -510,10 +510,10 @@ export class Stream extends Emitter<StreamEvents> {
 
   /** A rival that has brought nothing stays until the next can be paid for. In a halt it costs only heartbeats. */
   #wantsLink(now: number): boolean {
-    const isPaid = this.#budget.holds(1, now);
+    const isPaid = this.#budget.paysForDoubt(now);
     if (!this.url) return this.#isSilent() && (isPaid || now >= this.#openedAt! + RETRY_MS * this.#haste);
     const isLate = now >= this.#stayUntil && (this.#isSilent() || this.#isOverdue());
-    return isPaid && (isLate || this.#blame !== null);
+    return this.#blame === null ? isPaid && isLate : this.#budget.holds(1, now);
   }
 
   #tieCount(): number {
@@ -593,7 +593,7 @@ export class Stream extends Emitter<StreamEvents> {
   #reportHealth(): void {
     const quietMs = performance.now() - this.#tickAt - this.founding.record.tick_ms;
     const isAnswered = this.url !== undefined && !this.#isSilent();
-    const hasAskedAround = this.#opinions >= this.#opinionsWanted() || !this.#budget.holds(1, performance.now());
+    const hasAskedAround = this.#opinions >= this.#opinionsWanted() || !this.#budget.paysForDoubt(performance.now());
     let health = this.health;
     if (quietMs > HALT_MS && hasAskedAround && !isAnswered) health = "unreachable";
     else if (!this.#newest) health = "connecting";
