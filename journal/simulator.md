@@ -76,6 +76,7 @@ Now [`costs.rs`](../crates/lab/src/sim/costs.rs) charges simulated time to four 
 | executing a unit of work | 3.5 µs | 4 cores took 2.7 µs at the peak, 3.3 µs at twice and about 4.8 µs at three times the peak |
 | a signature in a lane, on the same queue | 1.5 µs | [5.9 µs](signatures.md), on 4 cores |
 | a frame to a player | 12 µs | [24 µs](crowds.md), on 2 cores |
+| an update that shares its packet with the next | 6 µs | [half of a frame](catching-up.md) |
 | a frame from a player; a new connection | 8 µs; 100 µs | estimates |
 | a byte to a player | 8 ns | 1 Gbit/s |
 | rebuilding an old tick, for each receipt | 2.2 µs | [1.2 µs](history.md), on half a core |

@@ -79,6 +79,11 @@ impl Session {
         self.recall.is_some()
     }
 
+    /// Whether another update could follow at once.
+    pub fn is_behind(&self, recent: &Recent) -> bool {
+        recent.get(self.next).is_some()
+    }
+
     /// `admit` is a [`crate::Door`]'s.
     pub fn handle_frame(
         &mut self,

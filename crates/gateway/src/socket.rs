@@ -52,6 +52,7 @@ pub(crate) struct Socket {
     stream: WebSocketStream<Join<Take<OwnedReadHalf>, OwnedWriteHalf>>,
     /// A frame was begun and not finished, so nothing more can be said.
     is_torn: bool,
+    is_corked: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -85,7 +86,7 @@ impl Socket {
         let (reader, writer) = socket.into_split();
         let io = tokio::io::join(reader.take(WIRE_BYTES_MAX), writer);
         let stream = WebSocketStream::from_partially_read(io, unread, Role::Server, Some(config));
-        Self { stream: stream.await, is_torn: false }
+        Self { stream: stream.await, is_torn: false, is_corked: false }
     }
 
     /// Loses nothing if dropped while it waits.
@@ -131,6 +132,14 @@ impl Socket {
         }
         self.is_torn = false;
         Ok(())
+    }
+
+    /// While corked, the kernel sends only full packets, or what has waited for 200 ms.
+    pub fn set_corked(&mut self, is_corked: bool) {
+        if std::mem::replace(&mut self.is_corked, is_corked) != is_corked {
+            #[cfg(target_os = "linux")]
+            let _ = SockRef::from(self.stream.get_ref().writer().as_ref()).set_tcp_cork(is_corked);
+        }
     }
 
     /// Sends the goodbye, if there is one and the player reads it within `patience`.

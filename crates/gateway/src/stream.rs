@@ -176,15 +176,19 @@ impl Stream {
                 if self.is_paid_for(&recent) { self.session.poll(&recent) } else { Next::Idle }
             };
             let reply = match next {
-                Next::Idle => return Ok(count > 0),
+                Next::Idle => break,
                 Next::Send(reply) => reply,
                 Next::Past(tick) => {
                     let (gateway, visitor) = (self.gateway.clone(), self.visitor.clone());
                     let read = async move { gateway.read_past(&visitor, tick).await };
                     self.reading.want(tick, || read.boxed());
-                    return Ok(count > 0);
+                    break;
                 }
             };
+            // After a halt every stream is behind at once, and a packet costs more than an empty tick.
+            if self.session.is_behind(&self.gateway.recent()) {
+                self.socket.set_corked(true);
+            }
             self.send(reply).await?;
             count += 1;
             // Actions do not wait for a long catch-up.
@@ -194,6 +198,8 @@ impl Stream {
                 self.handle_frame(message?).await?;
             }
         }
+        self.socket.set_corked(false);
+        Ok(count > 0)
     }
 
     /// Whether the next update may be made. If not, it is being paid for.

@@ -23,6 +23,8 @@ const SIGNATURE: Duration = Duration::from_nanos(1_500);
 /// Of the clock, on the two cores that execution leaves to a gateway.
 const FRAME_IN: Duration = Duration::from_micros(8);
 const FRAME_OUT: Duration = Duration::from_micros(12);
+/// An update that shares its packet with the next.
+const FRAME_OUT_CORKED: Duration = Duration::from_micros(6);
 const CONNECTION: Duration = Duration::from_micros(100);
 /// The link to the players has 1 Gbit/s.
 const BYTE_OUT: Duration = Duration::from_nanos(8);
@@ -71,8 +73,9 @@ impl Costs {
         self.wait_until(self.book(&self.gateway, FRAME_IN, 1)).await;
     }
 
-    pub async fn send(&self, bytes: usize) {
-        self.wait_until(self.book(&self.gateway, FRAME_OUT, 1)).await;
+    pub async fn send(&self, bytes: usize, is_corked: bool) {
+        let each = if is_corked { FRAME_OUT_CORKED } else { FRAME_OUT };
+        self.wait_until(self.book(&self.gateway, each, 1)).await;
         self.wait_until(self.book(&self.link, BYTE_OUT, bytes)).await;
     }
 

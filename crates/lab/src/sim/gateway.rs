@@ -163,12 +163,12 @@ async fn serve(
                     break;
                 }
             };
-            socket.send(&reply, costs).await?;
+            let is_corked = session.is_behind(&watch.borrow());
+            socket.write(&reply, is_corked, costs).await?;
             silence = heartbeat();
-            // As on a real stream, actions do not wait for a long catch-up.
-            if count > 1
-                && let Ok(frame) = socket.frames.try_recv()
-            {
+            // As on a real stream, neither actions nor a close wait for a long catch-up.
+            if count > 1 && (!socket.frames.is_empty() || socket.frames.is_closed()) {
+                let frame = socket.frames.recv().await?;
                 costs.receive().await;
                 if let Some(reply) = handle_frame(&mut session, frame) {
                     socket.send(&reply, costs).await?;
@@ -185,8 +185,12 @@ async fn serve(
 impl Socket {
     /// `None` if the connection is over.
     async fn send(&self, reply: &Reply, costs: &Costs) -> Option<()> {
+        self.write(reply, false, costs).await
+    }
+
+    async fn write(&self, reply: &Reply, is_corked: bool, costs: &Costs) -> Option<()> {
         let frame = encode(reply);
-        costs.send(frame.len()).await;
+        costs.send(frame.len(), is_corked).await;
         self.events.send((self.link, Event::Frame(frame.into()))).ok()?;
         let is_read = self.unread.fetch_add(1, Relaxed) < UNREAD_FRAMES_MAX;
         (is_read && !matches!(reply, Reply::Goodbye(_))).then_some(())
