@@ -343,6 +343,12 @@ impl Director {
             let twin = self.twins.entry(id).or_insert_with(|| machine.twin(&self.stage));
             twin.impose(&self.stage, self.schedule.conditions(id));
         }
+        // A twin that is no longer doubled can still ask questions, and must not go on flooding with them.
+        for (_, twin) in self.twins.iter_mut().filter(|(id, _)| !doubled.contains(id)) {
+            let mut conditions = Conditions::clone(&twin.conditions());
+            conditions.cheats.clear();
+            twin.impose(&self.stage, conditions);
+        }
         let cut_off = honest.first().map(|&first| self.schedule.conditions(first).cut_off_from);
         let far_side = match cut_off.filter(|cut_off| !cut_off.is_empty()) {
             Some(cut_off) => &cut_off - &doubled,
