@@ -126,6 +126,14 @@ The [audit](audit.md) saw two witnesses whose clocks were an hour behind take fo
 One whose clock has not reached the parent cut's last tick now makes no bid. With four such leaders of 13 in a row, the slowest tick of twelve simulated runs fell from 2,145 ms to 1,193.
 We did not rank empty bids last: an honest heir's bid is often empty, and a cheat could always win by bidding later.
 
+### An heir with two bids
+
+Seed 3301404 had a tick of 2,094 ms under one censor of six. Complaints ended its term while a view was being notarized, so the honest heir bid on two parents. Its second bid reached the voters 4 ms after they had chosen the first,
+but the heir chose the second itself, and the censor did not vote. The missing invariant: **an heir does not know which of its bids the others took.** With two that both stand, it now follows their votes.
+That costs a hop, and only if its vote is needed. We first applied it to every winner, and the model check showed that this only made a draw a hop longer. Voters can still be split between the two bids. The seed is frozen as `heir-votes-for-its-other-bid`.
+
+Seed 3301767, the only other failure from 3300000 to 3302499, was the simulator's. The twin of a mended cheat went on flooding, and used up the answers to its key's roll calls. It is frozen as `twin-floods-after-its-fault`.
+
 ## What remains
 
 - Two cheating leaders in a row take about 2 s, and three are late. No rule avoids that altogether.

@@ -427,7 +427,16 @@ impl Pacemaker {
         }
         let winner = draw.poll_winner(&self.entries(), pace, now);
         self.term.draw = draw;
-        winner
+        winner.filter(|&motion| !self.is_heir_in_doubt(motion))
+    }
+
+    /// Voters choose an heir at once. If it has two bids that both stand, only their votes show which they took.
+    fn is_heir_in_doubt(&self, motion: Motion) -> bool {
+        let parent = |view| Some((view, self.ledger.parent(view, self.view)?));
+        let own = self.offers[usize::from(self.me)].iter().filter(|bid| bid.view == self.view);
+        motion.leader == self.me
+            && parent(motion.parent).and_then(|it| self.succession().heir(it)) == Some(self.me)
+            && own.filter_map(|bid| parent(bid.parent)).count() > 1
     }
 
     fn entries(&self) -> Entries<'_> {
