@@ -47,14 +47,36 @@ began with the same batch, and 3202510 still took 2,043 ms. With links its slowe
 With sweeps and links (59fd1e0, built just before its last rebase), the 974 fresh seeds from 3300000 to 3300999 that have at most 24 witnesses passed. In 80 failovers of 22 witnesses, with 7 killed and 1% of packets lost,
 no tick was late before or after. The slowest took 1,620 ms at 654f982 and 1,827 ms now, and the mean of each run's slowest was 1,127 and 1,133 ms.
 
+## Fetching ahead
+
+The frozen seed still had a tick of 2,098 ms, which a later fault happened to excuse. We logged every batch that one starved voter got. **Half of the bytes were copies**, and not because sweeps deal badly: the voter knew too few names.
+Before a cut is final it asked for 256 KiB of a lane at a time, which is three of the cheats' batches in 280 ms, while their heaviest lanes grew by nine in a tick. The rest piled up until the cut came, while the holders' budgets went on copies.
+**A window must hold what peers can serve.** It is now one peer's share of a tick, if that is more: 512 kB with 18 witnesses, and unchanged from 35 on.
+
+The slowest tick in ms, with 18 witnesses 200 ms apart, of which the next five leaders dawdle for 7 s with full lanes:
+
+| | Six worlds | Twelve worlds: the median, and the worst | The frozen seed |
+| --- | --- | --- | --- |
+| A window of 256 KiB | 1,736 to 3,042 | 2,632; 3,214 | 2,098 |
+| **512 KiB** | 1,647 to 2,644 | not run | 1,960, at a later commit |
+| 2 MiB, which lets heavy lanes crowd out light ones | 1,630 to 2,652 | not run | not run |
+| 256 KiB, and sweeps every 2.2 hops | 2,047 to 2,674 | not run | not run |
+| 256 KiB, the neighbours' hands in random order, and no single tries for 600 ms after a sweep | not run | 2,583; 3,214 | 2,099 |
+| The same with 512 KiB | not run | 2,298; 2,934 | 1,692 |
+| The same with 2 MiB | not run | 2,148; 2,640 | 1,725 |
+| The same, and voters complain after 5 hops of lateness in place of 10 | not run | 2,184; 2,642 | 1,749 |
+
+Only the window helped, and the frozen seed still has little to spare. Replacing the leader sooner did not, since one heavy cut is enough, and its heir is the next cheat.
+
 ## What remains
 
-**A cheating leader can still make ticks late**, as that table shows, and no way of asking can prevent it. The starved third has 22 honest holders, and each serves 230 kB a second: 5 MB a second in all, or 3 MB a tick.
-A valid cut may hold 16 MB. There are two ways out, and each has a price that we did not pay.
+**A cheating leader can still make ticks late**, as those tables show, and no way of asking can prevent it. The starved third has 22 honest holders, and each serves 230 kB a second: 5 MB a second in all, or 3 MB a tick.
+A valid cut may hold 16 MB. There are three ways out, and each has a price that we did not pay.
 
 | Way | Price |
 | --- | --- |
 | Voters refuse a cut whose heaviest third of the lanes exceeds 3 MB. | By arithmetic, 90,000 actions a second with the workloads' skew put 3.8 MB there. The rule cannot be kept for batches that voters lack: to a voter that holds one, 21 starved peers look just like 21 liars who say that they lack it. |
+| Voters hold their votes for bytes that a third do not claim. | With 21 liars, one honest voter decides whether a cut fails. So an honest leader would have to hear what each voter has heard, which costs heavy lanes a tick, also while a witness is merely down. |
 | Peers serve more, perhaps only while a certificate is overdue. | 21 greedy peers could then draw more than the 4.2 MB a tick that the flood test allows. |
 
 Attacks on the sweeps were tried by reading only. A false link names no batch that is wanted, and a partial `Links` leaves a want for the rest of the chain. A cheat that is preferred as a helper takes no hand from the others.

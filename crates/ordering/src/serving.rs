@@ -99,12 +99,16 @@ impl Serving {
     /// of a leader. As many honest peers hold a batch as lanes may cheat, so each lane has one
     /// peer's share. Two thirds of that are left for copies and for requests to liars.
     ///
-    /// A fetcher's window is two batches, and no lane could move with less than one. From about
+    /// A fetcher's window may be only two batches, and no lane could move with less than one. From about
     /// 22 witnesses on, one leaves less than that to waste, and with 64 only 5%: see `journal/starving.md`.
     pub fn assured_bytes(founding: &Founding) -> usize {
+        (Self::tick_bytes(founding) / 3).clamp(Batch::BYTES_MAX, 2 * Batch::BYTES_MAX)
+    }
+
+    /// One peer's share in a tick.
+    pub fn tick_bytes(founding: &Founding) -> usize {
         let share = BYTES_PER_S / (founding.witnesses.len() as u64 - 1);
-        let per_tick = share * u64::from(founding.tick_ms) / 1000;
-        (per_tick as usize / 3).clamp(Batch::BYTES_MAX, 2 * Batch::BYTES_MAX)
+        (share * u64::from(founding.tick_ms) / 1000) as usize
     }
 
     /// Whether the peer may have so many bytes, which are then charged to it.

@@ -7,7 +7,7 @@
 //! by digest, so neither a fork nor a long chain can hide it.
 
 use super::{BATCHES_MAX, Batch, Head};
-use crate::witness_set::WitnessSet;
+use crate::{serving::Serving, witness_set::WitnessSet};
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use hollowmere_host::time::Instant;
 use hollowmere_protocol::{Founding, WitnessId};
@@ -41,6 +41,8 @@ pub struct Holders {
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Claims {
+    /// How much of the lane is fetched at a time: what one peer serves in a tick, or two batches if that is more.
+    window_bytes: usize,
     quorum: usize,
     final_height: u64,
     by_witness: Vec<Vec<Claim>>,
@@ -50,7 +52,13 @@ pub struct Claims {
 impl Claims {
     pub fn new(founding: &Founding) -> Self {
         let by_witness = vec![Vec::new(); founding.witnesses.len()];
-        Self { quorum: founding.quorum(), final_height: 0, by_witness, by_batch: BTreeMap::new() }
+        Self {
+            window_bytes: Serving::tick_bytes(founding).max(2 * Batch::BYTES_MAX),
+            quorum: founding.quorum(),
+            final_height: 0,
+            by_witness,
+            by_batch: BTreeMap::new(),
+        }
     }
 
     /// Replaces the witness's claims by those of these that an honest one could make. Returns whether they changed.
@@ -102,7 +110,7 @@ impl Claims {
         self.by_batch.iter().map(|(&head, holders)| (head, holders))
     }
 
-    /// The lowest two batches' worth of what the witness claims, first-hand or not, and `is_lacking`.
+    /// The lowest window's worth of what the witness claims, first-hand or not, and `is_lacking`.
     pub fn window(
         &self,
         witness: WitnessId,
@@ -114,9 +122,9 @@ impl Claims {
                 && claim.head.height > self.final_height
                 && is_lacking(&claim.head)
         });
-        let mut byte_count = 0;
+        let (mut byte_count, window_bytes) = (0, self.window_bytes);
         let window = claims.take(BATCHES_MAX).take_while(move |claim| {
-            let has_room = byte_count < 2 * Batch::BYTES_MAX;
+            let has_room = byte_count < window_bytes;
             byte_count += usize::from(claim.size_kib) << 10;
             has_room
         });
