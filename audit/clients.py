@@ -16,7 +16,7 @@ from protocol import NEVER_SKIP, Action, Recalled, Update
 
 UNREACHABLE = (aiohttp.ClientError, OSError, asyncio.TimeoutError)
 PATIENCE_S = 2.5
-SEARCH_PATIENCE_S = 10  # docs/protocol.md, section 11
+SEARCH_PATIENCE_S, BLAME_TICKS = 10, 8  # docs/protocol.md, section 11
 
 
 class Http:
@@ -139,13 +139,15 @@ class Player(Watcher):
         self.signed = []
         self.open = {}  # actions without a fate, and when to send each again
         self.has_joined, self.is_playing = False, True
+        self.refused_in = set()  # ticks, since its last receipt
 
     def choose_node(self):
         self.node = self.chance.choice(self.world.nodes)
 
     def on_update(self, update):
         self.centre = update.surroundings and update.surroundings.centre
-        self.has_joined |= bool(update.receipts.receipts)
+        if update.receipts.receipts:
+            self.has_joined, self.refused_in = True, set()
         for action in list(self.open):
             if action.fate_in(self.tick, update.receipts.receipts):
                 del self.open[action]
@@ -157,7 +159,13 @@ class Player(Watcher):
         return self.tick
 
     async def answer(self, reply):
-        """The player stays at its node, which may be the follower, and takes only the join to another."""
+        """The player stays at its node, which may be the follower, and takes only the join to another.
+        A newcomer's lane is shut until its first tick, so it leaves that one as a good client does."""
+        if isinstance(reply, protocol.Refusal) and reply.reason == "busy" and self.node in set(self.world.newcomers) - set(self.world.witnesses):
+            self.refused_in.add(self.tick)
+            if len(self.refused_in) >= BLAME_TICKS:
+                self.refused_in = set()
+                return "leave"
         if isinstance(reply, protocol.Refusal) and reply.reason == "join_elsewhere":
             for action in list(self.open):
                 await self.post(action, self.chance.choice(self.world.witnesses))
@@ -337,6 +345,8 @@ async def probe(http, node, players, seed):
         tick = chance.randint(0, http.world.newest)
         paths = ["/v1/ticks/newest", "/v1/status", f"/v1/entities/{player.citizen}",
                  chance.choice([f"/v1/ticks/{tick}", f"/v1/ticks/{tick}/receipts/{player.citizen}"])]
+        if http.world.newcomers:
+            paths.append("/v1/handovers")
         if player.signed:
             paths.append("/v1/fate/" + chance.choice(player.signed[-40:]).encode().hex())
         newest, *_ = await asyncio.gather(*(http.ask(node, path) for path in paths))

@@ -22,6 +22,7 @@ class Evidence:
         self.answers = 0
         self.certificates = {}  # each with the event that first had it
         self.handovers = {}  # the same
+        self.chains = []  # (the changes that /v1/handovers listed, event)
         self.epochs_told = defaultdict(int)  # by client and when it connected
         self.first_seen = {}  # by tick
         self.last_tick = {}  # by client
@@ -60,7 +61,7 @@ class Evidence:
         self.ticks = {tick: body for ticks in self.history.values() for tick, body in ticks.items()}
         self.starts = defaultdict(list)
         for event in self.events["fault"]:
-            if event["fault"] == "start" and event["node"] <= len(self.founding["witnesses"]):  # no client talks to a twin
+            if event["fault"] == "start" and event["node"] != len(self.founding["witnesses"]) + 1:  # no client talks to a twin
                 seen = max((tick for tick, at in self.first_seen.items() if at < event["at"]), default=0)
                 self.starts[event["node"]].append((event["at"], seen))
 
@@ -74,6 +75,11 @@ class Evidence:
         self.first_seen.setdefault(certificate.header.tick, event["at"])
         return certificate.header
 
+    def saw_handover(self, handover, event):
+        self.saw(handover.certificate, event)
+        self.handovers.setdefault(handover, event)
+        return handover.verify()
+
     def claim(self, event, tick, how):
         self.claims.append(Claim(event["node"], event["asked"], event["at"], tick, how))
 
@@ -85,9 +91,8 @@ class Evidence:
             require(reply.certificate.header.epoch <= self.epochs_told[connection], "a tick came before its hand-over")
         match reply:
             case protocol.Handover() as handover:
-                self.saw(handover.certificate, event)
-                self.handovers.setdefault(handover, event)
-                self.epochs_told[connection] = handover.verify().epoch
+                told, self.epochs_told[connection] = self.epochs_told[connection], self.saw_handover(handover, event).epoch
+                require(self.epochs_told[connection] == told + 1, "a hand-over out of order")
             case protocol.Status(newest):
                 self.claim(event, newest, "the stream's Status")
             case protocol.Refusal(action, reason, is_final):
@@ -143,6 +148,13 @@ class Evidence:
         match path:
             case ["status"] if answer["ready"]:
                 self.claim(event, answer["newest"], "/v1/status, with ready")
+            case ["handovers"]:
+                changes = [self.saw_handover(decode(protocol.Handover.read, bytes.fromhex(item["proof"])), event) for item in answer]
+                for epoch, (item, change) in enumerate(zip(answer, changes), 1):
+                    told = epoch, item["epoch"], item["first_tick"], item["seat"], item["name"], item["url"]
+                    proved = change.epoch, change.epoch, change.first_tick, change.seat, change.card["name"], change.url.decode()
+                    require(told == proved, "a hand-over that is out of order, or not its proof's")
+                self.chains.append((changes, event))
             case ["ticks", which]:
                 header = self.saw(Certificate.from_json(answer), event)
                 require(answer["state_hash"] == header.state_hash().hex(), "a wrong state_hash")

@@ -2,13 +2,14 @@
 
 from collections import namedtuple
 from functools import cache
-from struct import pack
+from struct import pack, unpack
 
 from protocol import Reader, sized
 
 NEWCOMER_COINS = 30
 COIN = 0
 WINDOW = 512
+SPEECH_TICKS = 20
 
 
 def join(name):
@@ -72,6 +73,13 @@ class Citizen(namedtuple("Citizen", "parts coins acted_at windows")):
         _spent, acted_at, _has_earned = r.uint(1), r.uint(8), r.tag(2)
         keys = r.list(lambda r: (r.take(32), r.tag(2), r.option(lambda r: r.uint(8)), r.uint(8), r.uint(64)))
         return Citizen(parts, coins, acted_at, {key: (highest, used) for key, _, _, highest, used in keys})
+
+    def is_by_the_rules(self, area):
+        """The record states its own area and when its speech fades, so both are checked against the walk's end and the speech's tick."""
+        (walk_fades, walk), (name_fades, name), *speech = self.parts
+        return (walk_fades is name_fades is None and (walk[0], len(walk), name[0]) == (0, 11, 4)
+                and area == bytes(tile // 32 for tile in unpack("<HH", walk[1:5]))
+                and all(sight[0] == 5 and until == int.from_bytes(sight[1:5], "little") + SPEECH_TICKS for until, sight in speech))
 
     def sights(self, citizen, now):
         """Its entries in its area's scene, by part. A resting citizen has none, and speech fades."""

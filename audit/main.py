@@ -15,6 +15,7 @@ from pathlib import Path
 import game
 import promises
 import protocol
+import seats
 import selftest
 import stories
 import trial
@@ -22,7 +23,7 @@ from evidence import Evidence
 from trial import Plan
 
 AUDIT = Path(__file__).resolve().parent
-PLAIN_STORIES, FLOODED_STORIES = stories.FULL + stories.SHORT, stories.FULL_FLOODED + stories.SHORT_FLOODED
+STORIES = {"plain": stories.FULL + stories.SHORT, "flooded": stories.FULL_FLOODED + stories.SHORT_FLOODED, "handed": seats.HANDED, "shaken": seats.SHAKEN}
 
 
 def parse_arguments():
@@ -31,9 +32,9 @@ def parse_arguments():
     length = parser.add_mutually_exclusive_group(required=True)
     length.add_argument("--commit", help="the full run, which writes to audit/reports/: the commit that the binary was built from")
     length.add_argument("--short", action="store_true", help="4 witnesses, no check of speed, and the checker's own tests")
-    parser.add_argument("--story", action="append", choices=[s.__name__ for s in PLAIN_STORIES + FLOODED_STORIES], metavar="NAME",
-                        help="act out only this one of stories.py, to look into a finding; may be repeated")
-    parser.add_argument("--world", choices=["plain", "flooded"], help="only this one of the two worlds")
+    parser.add_argument("--story", action="append", choices=[s.__name__ for known in STORIES.values() for s in known], metavar="NAME",
+                        help="act out only this one of stories.py or seats.py, to look into a finding; may be repeated")
+    parser.add_argument("--world", choices=STORIES, help="only this one of the worlds; the short run has the first two")
     parser.add_argument("--witnesses", type=int, choices=range(4, 11), metavar="4..10", help="with --story: this many, so that more can be spared")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--work", type=Path, default=AUDIT.parent / "target/audit", help="where a failed run's record and logs stay")
@@ -61,6 +62,9 @@ def figures(e):
     for ticks, sent in promises.floods(e):
         if works := sorted(e.work[tick] for tick in ticks):
             yield f"- A flood sent {sent // len(ticks)} units a tick for {len(ticks)} ticks, which held {works[len(works) // 2]} in the median."
+    if changes := promises.successions(e)[0]:
+        yield "- Seats changed hands: " + ", ".join(f"seat {change.seat} at tick {change.first_tick}" for change in changes) + "."
+        yield "- Ticks aimed at, counted from a switch, and those hit: " + ", ".join(f"{aim['offset']:+} ({aim['hit']:+})" for aim in e.events["aim"]) + "."
     loads = [event["load"] for event in e.events["story"]] or [float("nan")]
     yield f"- The machine's load average was {min(loads):.0f} to {max(loads):.0f}, on {os.cpu_count()} cores."
     yield "\n| Story | Began | Lasted, s | Then all were ready in, s |\n| --- | --- | --- | --- |"
@@ -83,12 +87,15 @@ def worlds(arguments):
     if arguments.short:
         plain = Plan(witnesses=4, players=6, absences=brief * 2, idlers=0, tick_work=None, stories=stories.SHORT), promises.UNTIMED
         flooded = Plan(witnesses=4, players=2, absences=[], idlers=0, tick_work=512, stories=stories.SHORT_FLOODED), promises.UNTIMED_FLOODED
+        plans = plain, flooded
     else:
         plain = Plan(witnesses=7, players=64, absences=brief * 8 + long, idlers=1, tick_work=None, stories=stories.FULL), promises.ALL
         flooded = Plan(witnesses=7, players=8, absences=brief * 4, idlers=0, tick_work=1024, stories=stories.FULL_FLOODED), promises.ALL_FLOODED
-    for title, (plan, checks), known in (("plain", plain, PLAIN_STORIES), ("flooded", flooded, FLOODED_STORIES)):
+        plans = plain, flooded, *((Plan(witnesses=7, players=32, absences=brief * 4 + long, idlers=0, tick_work=None, stories=plot), promises.ALL_SEATS)
+                                  for plot in (seats.HANDED, seats.SHAKEN))
+    for (title, known), (plan, checks) in zip(STORIES.items(), plans):
         if arguments.story:
-            plot = [story for name in arguments.story if (story := getattr(stories, name)) in known]
+            plot = [story for name in arguments.story for story in dict.fromkeys(known) if story.__name__ == name]
             plan = plan._replace(witnesses=arguments.witnesses or plan.witnesses, stories=plot)
         if plan.stories and arguments.world in (None, title):
             yield title, plan, checks
@@ -115,6 +122,8 @@ def main():
         results += [(f"{promise.__name__} ({title})", not complaints) for promise, (_, complaints) in judged.items()]
         if arguments.short and not arguments.story:
             results += selftest.doctored(record, title)
+        if evidence.events["left"] and not evidence.events["stuck"]:
+            results += selftest.doctored_seats(evidence)
         parts += [f"\n## The {title} world\n", f"- {plan.witnesses} witnesses, 1 follower, {plan.players} players, {len(plan.absences)} who skip.",
                   *figures(evidence), "", *verdicts(judged)]
         del record, evidence

@@ -6,8 +6,8 @@ from struct import pack, unpack
 
 import game
 import signatures
-from protocol import (FINAL_REFUSALS, FIRST_VOTER, HTTP_STATUS, LIFE_TICKS, SKIP_TICKS, Goodbye, Invalid, Refusal, Status, Update, boundary,
-                      decode, first_header, read_reply, scene_entries, world_id)
+from protocol import (FINAL_REFUSALS, FIRST_NOMINATOR, FIRST_VOTER, HANDOVER, HANDOVER_TICKS, HTTP_STATUS, LIFE_TICKS, SKIP_TICKS, Goodbye, H,
+                      Invalid, Refusal, SeatChange, Status, Update, boundary, card_bytes, decode, first_header, read_reply, scene_entries, sized, world_id)
 
 PY_ECC_SAMPLE = 3
 ALLOWANCE_S, ALLOWANCE_AFTER_A_HARMED_DISK_S = 10, 20  # without their share for the state's size, which is small here
@@ -88,7 +88,7 @@ def never_lost(e):
     for disk in e.events["disk"]:
         yield disk["code"] == 0, f"node {disk['node']} showed tick {disk['tick']}, but its log says: {disk['output']}"
     last = e.events["end"][0]["tick"] if e.events["end"] else max(e.first_seen)
-    for node in e.starts:
+    for node in e.starts.keys() - {event["node"] for event in e.events["left"]}:
         missing = [tick for tick in range(1, last + 1) if tick not in e.history[node]]
         yield not missing, f"node {node} did not give {len(missing)} ticks: {missing[:5]}"
 
@@ -116,7 +116,32 @@ def commands_behind(e, action, tick):
         key = bytes.fromhex(e.founding["witnesses"][vote["node"]]["ed25519"])
         verb = pack("<BIQI", 0xff, vote["version"], vote["first_tick"], vote["cap"])
         return (action.citizen, action.key, action.verb) == (FIRST_VOTER + vote["node"], key, verb) and vote["at"] < e.first_seen[tick]
-    return [vote for vote in e.events["vote"] if fits(vote) and action.is_signed(world_id(e.founding))]
+    commands = [vote for vote in e.events["vote"] if fits(vote)] if action.citizen >= FIRST_VOTER else seat_commands_behind(e, action, tick)
+    return commands if action.is_signed(world_id(e.founding)) else []
+
+
+def cards(e):
+    """By node."""
+    return dict(enumerate(e.founding["witnesses"])) | {event["node"]: event["card"] for event in e.events["newcomer"]}
+
+
+def seat_commands_behind(e, action, tick):
+    """A nomination comes from `hollowmere nominate`, and an acceptance from running a newcomer. Both begin with an epoch, which `seats_by_the_rule` judges."""
+    def fits(event, citizen, rest):
+        key = bytes.fromhex(cards(e)[event["node"]]["ed25519"])
+        return (action.citizen, action.key) == (citizen, key) and rest and event["at"] < e.first_seen[tick]
+
+    def is_its_choice(choice):
+        if not choice:
+            return action.verb[:9] == b"\xff" + bytes(8)
+        card = H("card", card_bytes(cards(e)[choice["newcomer"]]))
+        return action.verb[9:] == pack("<H", choice["seat"]) + card + sized(choice["address"].encode()) + sized(choice["url"].encode())
+    return ([event for event in e.events["nomination"] if fits(event, FIRST_NOMINATOR + event["seat"], is_its_choice(event["choice"]))]
+            + [event for event in e.events["newcomer"] if fits(event, HANDOVER, action.verb[11:] == acceptance_of(event["card"]))])
+
+
+def acceptance_of(card):
+    return sized(card["name"].encode()) + bytes.fromhex(card["bls"] + card["possession"])
 
 
 def at_most_once(e):
@@ -125,7 +150,7 @@ def at_most_once(e):
     for tick, (inputs, receipts) in sorted(e.ticks.items()):
         applied = {receipt.action for its in receipts.values() for receipt in its}
         for action in inputs:
-            name, commands = f"action {action.id().hex()} in tick {tick}", commands_behind(e, action, tick) if action.citizen >= FIRST_VOTER else []
+            name, commands = f"action {action.id().hex()} in tick {tick}", commands_behind(e, action, tick) if action.citizen >= FIRST_NOMINATOR else []
             yield action in e.signed and not e.signed[action]["forged"] or commands, f"nobody signed {name}"
             if action.id() in applied:
                 yield tick in action.life() and action.number() not in numbers, f"{name} applied outside its life, or under a used number"
@@ -205,7 +230,7 @@ def windows_are_true(e):
     for tick, (_, receipts) in sorted(e.ticks.items()):
         for citizen, its in receipts.items():
             for receipt in its:
-                if citizen < FIRST_VOTER:
+                if citizen < FIRST_NOMINATOR:
                     numbers[citizen, receipt.key] |= 1 << receipt.sequence
         for citizen, record in records[tick]:
             for key, window in game.Citizen.read(record).windows.items():
@@ -391,6 +416,9 @@ def sees_itself(e):
             listed = {key % 256: sight for key, sight in scene_entries(view[1]).items() if key // 256 == citizen}
             yield listed == game.Citizen.read(record).sights(citizen, tick), (
                 f"node {event['node']} at {event['at']:.3f} gave citizen {citizen} tick {tick}, with its parts {sorted(listed)} not as in its record")
+    for citizen, tick, record in e.records:
+        if record:
+            yield game.Citizen.read(record).is_by_the_rules(game.area_of(record)), f"in tick {tick} the area or sights of citizen {citizen} break the rules"
 
 
 def greets(e):
@@ -497,11 +525,84 @@ def queries_are_refused(e):
             f"node {event['node']} answered {event['path']} with {event['status']}")
 
 
+def successions(e):
+    """By docs/succession.md, from the inputs alone: each change, and for each nomination or acceptance (tick, action, whether it counts)."""
+    committee, nominations, changes, verdicts = list(e.founding["witnesses"]), {}, [], []
+    for tick, (inputs, _) in sorted(e.ticks.items()):
+        if changes and changes[-1].first_tick == tick:
+            committee[changes[-1].seat] = changes[-1].card
+            nominations.pop(changes[-1].seat, None)
+        for action in (action for action in inputs if FIRST_NOMINATOR <= action.citizen <= HANDOVER):  # sorted, so acceptances come last
+            if action.citizen < HANDOVER:
+                seat = action.citizen - FIRST_NOMINATOR
+                counts = tick in action.life() and action.key.hex() == committee[seat]["ed25519"] and action.sequence > nominations.get(seat, [-1])[0]
+                if counts:
+                    nominations[seat] = action.sequence, action.verb
+            else:
+                card = next((card for card in cards(e).values() if card["ed25519"] == action.key.hex()), None)
+                elected, count = (Counter(verb for _, verb in nominations.values()).most_common(1) or [(b"", 0)])[0]
+                epoch, seat = unpack("<xQH", action.verb[:11])
+                counts = bool(card and tick in action.life() and count >= e.founding["quorum"] and epoch == len(changes) + 1
+                              and elected[:43] == action.verb[:11] + H("card", card_bytes(card)) and (not changes or changes[-1].first_tick <= tick))
+                if counts:
+                    changes.append(decode(SeatChange.read, pack("<BQQH", 0xff, epoch, tick + HANDOVER_TICKS, seat) + card_bytes(card)
+                                          + pack("<I", e.founding["tick_work"]) + elected[43:]))
+            verdicts.append((tick, action, counts))
+    return changes, verdicts
+
+
+def seats_by_the_rule(e):
+    """A seat changes hands only by a quorum's standing nominations and the newcomer's acceptance, 200 ticks later, and exactly as nominated."""
+    changes, verdicts = successions(e)
+    for tick, action, counts in verdicts:
+        has_receipt = any(receipt.action == action.id() for receipt in e.ticks[tick][1].get(action.citizen, []))
+        yield has_receipt == counts, f"action {action.id().hex()} of {action.citizen} in tick {tick} " + ("did not count" if counts else "counted")
+    for handover, event in e.handovers.items():
+        yield handover.verify() in changes, f"node {event['node']} at {event['at']:.3f} gave a hand-over that history does not bear out"
+    yield len(changes) == len(e.events["newcomer"]), f"{len(e.events['newcomer'])} newcomers were elected, and {len(changes)} got a seat"
+
+
+def one_committee(e):
+    """Each tick names the one epoch that history gives it. From the switch on the newcomer's key signs for the seat, and the retired key never."""
+    changes, _ = successions(e)
+    for certificate, event in e.certificates.items():
+        tick, epoch = certificate.header.tick, certificate.header.epoch
+        yield epoch == sum(change.first_tick <= tick for change in changes), f"node {event['node']} gave tick {tick} in epoch {epoch}"
+    committee = list(e.founding["witnesses"])
+    for change in changes:
+        committee[change.seat] = change.card
+        chain, its = signatures.Chain(e.founding), signatures.Committee(None, change.first_tick, list(committee))
+        signed = [it for it in e.certificates if it.header.epoch == change.epoch and int.from_bytes(it.signers, "little") >> change.seat & 1]
+        yield signed, f"the newcomer of epoch {change.epoch} signed nothing"
+        for certificate in signed:
+            yield attempt(f"tick {certificate.header.tick}", chain.verify_signers, certificate, its, signatures.by_arkworks)
+
+
+def chain_is_served(e):
+    """A node's list of hand-overs has the committee of every tick that it had given before it was asked, or that was seen before it started."""
+    changes, _ = successions(e)
+    for node in e.starts:
+        claims = [claim for claim in e.claims if claim.node == node]
+        given = [min((claim.at for claim in claims if claim.tick >= change.first_tick), default=inf) for change in changes]
+        for listed, event in e.chains:
+            if event["node"] == node:
+                seen = e.seen_before_start(node, event["asked"])
+                owed = sum(at < event["asked"] or change.first_tick <= seen for at, change in zip(given, changes))
+                yield len(listed) >= owed, f"node {node} at {event['at']:.3f} listed {len(listed)} hand-overs, and owed {owed}"
+
+
+def verify_finds_it(e):
+    """After a switch, `hollowmere verify` finds the last tick shown on a killed node's disk, given its log and then its archive."""
+    for disk in e.events["whole_disk"]:
+        yield disk["code"] == 0, f"node {disk['node']} showed tick {disk['tick']}, but `verify` says: {disk['output']}"
+
+
 UNTIMED = [certified, proved, no_fork, halts, in_order, never_lost, catches_up_first, at_most_once, one_fate, effects_once,
            true_refusals, replays, recovers, greets, never_early, final_is_certified, under_the_cap, recalls, windows_are_true, typed, sees_itself]
 TIMED = [on_time, in_allowance, gets_through, never_back, in_sight, keeps_talking, recalls_in_time, notice_is_kept]
 ALL = UNTIMED + TIMED + [replaced_in_time, twins_are_noticed, queries_are_refused]
 ALL_FLOODED = UNTIMED + TIMED + [works_when_overloaded, fair_door, door_answers, joins_by_site]
+ALL_SEATS = UNTIMED + [check for check in TIMED if check != notice_is_kept] + [seats_by_the_rule, one_committee, chain_is_served, verify_finds_it]
 UNTIMED_FLOODED = [check for check in UNTIMED if check not in (halts, recalls)] + [works_when_overloaded]  # too brief for a halt or a gap
 
 

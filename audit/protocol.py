@@ -12,7 +12,8 @@ EMPTY = bytes(32)
 LIFE_TICKS = 100
 SKIP_TICKS, NEVER_SKIP = 16, 2**64 - 1
 FIRST_VOTER, AMENDMENT = 2**24 - 257, 2**24 - 1  # the entities of docs/amendments.md
-HANDOVER = 2**24 - 258  # the entity of docs/succession.md
+FIRST_NOMINATOR, HANDOVER = 2**24 - 514, 2**24 - 258  # the entities of docs/succession.md
+HANDOVER_TICKS = 200
 REFUSALS = ("malformed oversized other_world forged expired number_used too_early "
             "unauthorised over_allowance duplicate busy not_ready join_elsewhere slot_taken").split()
 FINAL_REFUSALS = REFUSALS[:6]
@@ -84,8 +85,7 @@ def world_id(founding):
     return H("world", b"".join([
         sized(founding["name"].encode()),
         pack("<QIIHII", *(founding[k] for k in ("founded_at_ms", "tick_ms", "rules_version", "quorum", "tick_work", "notice_ticks"))),
-        listed([sized(w["name"].encode()) + bytes.fromhex(w["ed25519"] + w["bls"] + w["possession"])
-                for w in founding["witnesses"]]),
+        listed([card_bytes(card) for card in founding["witnesses"]]),
         listed([pack("<H", leader) for leader in founding["leaders"]]),
         pack("<Q", int(world["seed"])),
         pack("<6I", *(world[k] for k in ("citizens", "citizen_slots", "entities", "state_mb", "areas_per_side", "joins_per_tick"))),
@@ -198,13 +198,17 @@ class EntityProof(namedtuple("EntityProof", "record pages proof")):
         return self.record
 
 
+def card_bytes(card):
+    return sized(card["name"].encode()) + bytes.fromhex(card["ed25519"] + card["bls"] + card["possession"])
+
+
 class SeatChange(namedtuple("SeatChange", "epoch first_tick seat card tick_work address url")):
     @staticmethod
     def read(r):
         """The card is as in the founding record's JSON."""
         require(r.uint(1) == 0xff, "a hand-over that changes no seat")
         epoch, first_tick, seat = r.uint(8), r.uint(8), r.uint(2)
-        card = {"name": r.bytes(), "ed25519": r.take(32).hex(), "bls": r.take(96).hex(), "possession": r.take(48).hex()}
+        card = {"name": r.bytes().decode(errors="replace"), "ed25519": r.take(32).hex(), "bls": r.take(96).hex(), "possession": r.take(48).hex()}
         return SeatChange(epoch, first_tick, seat, card, r.uint(4), r.bytes(), r.bytes())
 
 

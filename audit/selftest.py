@@ -1,6 +1,7 @@
 """Proves that the checker can fail: it must refuse the bad cases of vectors/, and catch each way of doctoring a true record."""
 
 import json
+from copy import copy as shallow_copy
 from pathlib import Path
 from struct import pack
 
@@ -434,6 +435,11 @@ def a_resting_citizen_shown(evidence):
     evidence.views.append((citizen, tick + 332, *rest))
 
 
+def an_area_where_the_walk_does_not_end(evidence):
+    citizen, tick, record = next(r for r in evidence.records if r[2])
+    evidence.records.append((citizen, tick, bytes([record[0], record[1] ^ 1]) + record[2:]))
+
+
 def an_action_under_anothers_key(evidence):
     action = next(action for action in evidence.signed if evidence.fate(action)[0] == "applied")._replace(key=bytes(32), expiry=max(evidence.ticks))
     evidence.signed[action] = {"forged": False}
@@ -482,8 +488,53 @@ FLOODED_FACTS = {
     a_tick_one_unit_over_the_cap: promises.under_the_cap, a_lowered_cap_ignored: promises.under_the_cap,
     empty_ticks_in_a_flood: promises.works_when_overloaded, a_number_marked_without_a_receipt: promises.windows_are_true,
     an_active_citizen_left_out: promises.sees_itself, a_resting_citizen_shown: promises.sees_itself,
+    an_area_where_the_walk_does_not_end: promises.sees_itself,
     an_action_under_anothers_key: promises.at_most_once, two_votes_from_one_command: promises.at_most_once,
 }
+
+
+# Hand-overs take too long for the short run, so a full run doctors the facts of its own.
+
+def a_seat_given_by_too_few(evidence):
+    evidence.founding = evidence.founding | {"quorum": len(evidence.founding["witnesses"]) + 1}
+
+
+def a_switch_a_tick_early(evidence):
+    tick = next(tick for tick, (_, receipts) in sorted(evidence.ticks.items()) if protocol.HANDOVER in receipts)
+    evidence.ticks = evidence.ticks | {tick: ([], {}), tick + 1: evidence.ticks[tick]}
+
+
+def a_tick_of_the_old_committee_after_the_switch(evidence):
+    certificate, event = next((it, event) for it, event in evidence.certificates.items() if it.header.epoch)
+    evidence.certificates = evidence.certificates | {certificate._replace(header=certificate.header._replace(epoch=0)): event}
+
+
+def a_seat_signed_for_by_another_key(evidence):
+    seat = next(iter(evidence.handovers)).verify().seat
+    (first, event), *_, (last, _) = ((it, event) for it, event in evidence.certificates.items() if it.header.epoch == 1 and it.signers[0] >> seat & 1)
+    evidence.certificates = evidence.certificates | {first._replace(signature=last.signature): event}
+
+
+def a_nomination_that_nobody_ordered(evidence):
+    evidence.events = evidence.events | {"nomination": evidence.events["nomination"][1:]}
+
+
+def a_handover_kept_back(evidence):
+    evidence.chains = [([], event) for _, event in evidence.chains]
+
+
+SEAT_FACTS = {
+    a_seat_given_by_too_few: promises.seats_by_the_rule, a_switch_a_tick_early: promises.seats_by_the_rule,
+    a_tick_of_the_old_committee_after_the_switch: promises.one_committee, a_seat_signed_for_by_another_key: promises.one_committee,
+    a_nomination_that_nobody_ordered: promises.at_most_once, a_handover_kept_back: promises.chain_is_served,
+}
+
+
+def doctored_seats(true):
+    """Each replaces a part of a shallow copy, as the record is too long to read again."""
+    for doctor, promise in SEAT_FACTS.items():
+        doctor(evidence := shallow_copy(true))
+        yield doctor.__name__, bool(set(promises.judge(promise, evidence)[1]) - set(promises.judge(promise, true)[1]))
 
 
 def doctored(record, world):

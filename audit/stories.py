@@ -11,7 +11,7 @@ import time
 from contextlib import AsyncExitStack, asynccontextmanager, suppress
 
 import offences
-from clients import UNREACHABLE, Flooder, Http, Onlooker
+from clients import UNREACHABLE, Flooder, Http, Onlooker, Watcher, probe
 from protocol import AMENDMENT, boundary
 from world import ADMIN_PORT, PEER_PORT, PUBLIC_PORT, UNKNOWN_PEER_PORT, rot, tear
 
@@ -24,11 +24,20 @@ class Stuck(Exception):
 
 
 class Stage:
-    def __init__(self, http, seed, players):
-        self.seed, self.players = seed, players
+    def __init__(self, http, seed, players, tasks):
+        self.seed, self.players, self.tasks = seed, players, tasks
         self.http, self.world, self.chance = http, http.world, random.Random(seed)
         self.spare = len(self.world.witnesses) - self.world.founding["quorum"]
         self.mended = None  # when the fault ended, if that was before its story did
+        self.watching = {}
+
+    def watch(self, node):
+        work = Watcher(self.http, f"watcher {node}", node).follow(), probe(self.http, node, self.players, self.seed)
+        self.watching[node] = [self.tasks.create_task(it) for it in work]
+
+    def unwatch(self, node):
+        for task in self.watching.pop(node):
+            task.cancel()
 
     async def until(self, what, is_so):
         deadline = time.time() + STUCK_AFTER_S
@@ -57,6 +66,8 @@ class Stage:
         due = (time.time() * 1000 - world.founding["founded_at_ms"]) // world.founding["tick_ms"]
         for node in world.nodes:
             async def is_ready():
+                if node in world.newcomers and node not in world.witnesses:  # it cannot sign yet, but must answer players
+                    return (status := await self.http.ask(node, "/v1/status")) and status["ready"] and status["newest"] >= due
                 with suppress(*UNREACHABLE):
                     async with self.http.session.get(world.url(node, ADMIN_PORT) + "/ready") as response:
                         return response.ok and (await response.json())["tick"] >= due
@@ -110,8 +121,8 @@ class Stage:
     async def leader(self):
         for node in self.chance.sample(self.world.witnesses, len(self.world.witnesses)):
             if (status := await self.http.ask(node, "/v1/status")) and status["ready"] and status["leader"] is not None:
-                return status["leader"]
-        return 0
+                return self.world.witnesses[status["leader"]]
+        return self.world.witnesses[0]
 
     async def victims(self, count):
         """The leader first."""

@@ -6,7 +6,7 @@ from collections import namedtuple
 from contextlib import AsyncExitStack
 
 import protocol
-from clients import Absentee, Http, Idler, Player, Watcher, probe
+from clients import Absentee, Http, Idler, Player
 from stories import Stage, Stuck
 from world import World
 
@@ -28,10 +28,11 @@ async def run(binary, folder, plan, seed):
             for kind, *more in [[Player]] * plan.players + [[Absentee, absence] for absence in plan.absences] + [[Idler]] * plan.idlers:
                 its = await sessions.enter_async_context(Http.open(world, 1 + len(players))) if plan.tick_work else http
                 players.append(kind(its, len(players), seed, *more))
-            watchers = [Watcher(http, f"watcher {node}", node) for node in world.nodes]
-            clients = [client.follow() for client in players + watchers] + [player.play(tasks) for player in players] + [pulse(world)]
-            clients = [tasks.create_task(c) for c in clients + [probe(http, node, players, seed) for node in world.nodes]]
-            stage = Stage(http, seed, players)
+            clients = [player.follow() for player in players] + [player.play(tasks) for player in players] + [pulse(world)]
+            clients = [tasks.create_task(client) for client in clients]
+            stage = Stage(http, seed, players, tasks)
+            for node in world.nodes:
+                stage.watch(node)
             try:
                 await act_out(stage, plan.stories)
                 await drain(stage, players)
@@ -40,8 +41,10 @@ async def run(binary, folder, plan, seed):
                 world.note("stuck", what=str(stuck))
             for client in clients:
                 client.cancel()
+            for node in list(stage.watching):
+                stage.unwatch(node)
         await replay(world)
-        await world.examine_disk(0, world.newest + 1000, kind="control")  # for selftest.py: a tick that no log has
+        await world.examine_disk(world.witnesses[0], world.newest + 1000, kind="control")  # for selftest.py: a tick that no log has
     finally:
         world.close()
     return world.record
@@ -104,6 +107,7 @@ async def gather_history(stage, last):
                 first += len(protocol.decode(protocol.read_history_answer, bytes.fromhex(answer)))
             return first > last
         await stage.until(f"node {node} did not give all of history", has_given_all)
+        await stage.http.ask(node, "/v1/handovers", patience_s=30)
 
 
 async def replay(world):

@@ -1,7 +1,8 @@
 """A world of real processes, founded as docs/operating.md says, and the means to harm them.
 
 Nodes 0 to n - 1 are the witnesses and node n is a follower. Each has a loopback address of its own. Each witness's address list
-names relays, one for every ordered pair, so that any link can be cut without the witnesses' help.
+names relays, one for every ordered pair, so that any link can be cut without the witnesses' help. Newcomers are the nodes from n + 2.
+No list names them: all dial the address in the nomination, where one relay looks up who calls.
 """
 
 import asyncio
@@ -20,6 +21,7 @@ from pathlib import Path
 import protocol
 
 PEER_PORT, PUBLIC_PORT, ADMIN_PORT, UNKNOWN_PEER_PORT, FIRST_RELAY_PORT = 17600, 17601, 17602, 17603, 17700
+NOMINATED_PORT = 17604
 WHOLE_DISK = ("log", "state", "archive")
 NOTICE = "30s"
 
@@ -44,8 +46,9 @@ def remove_faketime_files(process):
 class World:
     def __init__(self, binary, folder, witness_count):
         self.binary, self.folder = binary, folder
-        self.witnesses, self.follower, self.nodes = range(witness_count), witness_count, range(witness_count + 1)
+        self.witnesses, self.follower, self.nodes = list(range(witness_count)), witness_count, list(range(witness_count + 1))
         self.twin = witness_count + 1  # a second process on some witness's key, at times
+        self.founders, self.newcomers, self.epoch = range(witness_count), [], 0  # `witnesses` is by seat, and changes with the epoch
         self.subnet = f"127.{1 + secrets.randbelow(250)}.{secrets.randbelow(256)}"
         self.record = []
         self.processes = {}
@@ -103,12 +106,48 @@ class World:
         self.id = protocol.world_id(self.founding)
         self.note("founding", record=self.founding)
 
-        for a in self.witnesses:
-            lines = (f"w{b} {self.host(b)}:{PEER_PORT if a == b else FIRST_RELAY_PORT + a} {self.url(b)}\n" for b in self.witnesses)
-            (self.home(a) / "addresses.txt").write_text("".join(lines))
-        for a, b in self.links:
-            self.relays.append(await asyncio.start_server(partial(self.relay, a, b), self.host(b), FIRST_RELAY_PORT + a))
+        for witness in self.witnesses:
+            await self.list_founders(witness)
         self.heal()
+
+    async def list_founders(self, a):
+        lines = (f"w{b} {self.host(b)}:{PEER_PORT if a == b else FIRST_RELAY_PORT + a} {self.url(b)}\n" for b in self.founders)
+        (self.home(a) / "addresses.txt").write_text("".join(lines))
+        for b in self.founders:
+            if b != a:
+                self.relays.append(await asyncio.start_server(partial(self.relay, a, b), self.host(b), FIRST_RELAY_PORT + a))
+
+    # Seats
+
+    def card(self, node):
+        return self.home(node) / f"w{node}.card.json"
+
+    async def add_newcomer(self, source):
+        node = self.twin + 1 + len(self.newcomers)
+        self.home(node).mkdir()
+        code, output = await self.command(node, "init", f"w{node}", "--follow", self.url(source))
+        assert code == 0, output
+        shutil.copy(self.home(source) / "founding.json", self.home(node))
+        for other in [*self.founders, *self.newcomers]:
+            for link in ((node, other), (other, node)):
+                self.links[link], self.relayed[link] = asyncio.Event(), set()
+                self.links[link].set()
+        await self.list_founders(node)
+        self.relays.append(await asyncio.start_server(partial(self.relay_any_caller, node), self.host(node), NOMINATED_PORT))
+        self.newcomers.append(node)
+        self.nodes.append(node)
+        self.note("newcomer", node=node, card=json.loads(self.card(node).read_text()))
+        return node
+
+    def keep_chain(self, handovers):
+        """`verify` needs it, and must still find each tick in the log alone."""
+        (self.folder / "handovers.json").write_text(json.dumps(handovers))
+
+    def switch(self, change):
+        self.witnesses[self.witnesses.index(change.leaver)] = change.newcomer
+        self.nodes.remove(change.leaver)
+        self.epoch += 1
+        self.note("left", node=change.leaver)
 
     # Processes
 
@@ -173,8 +212,12 @@ class World:
 
     async def examine_disk(self, node, tick, kind="disk"):
         """The log alone must have the tick's record, at once (docs/history.md). One that lacks it is copied, as evidence."""
-        code, output = await self.command(node, "verify", "--from", "data/log", "--tick", tick)
+        chain = ["--handovers", file] if (file := self.folder / "handovers.json").exists() else []
+        code, output = await self.command(node, "verify", "--from", "data/log", *chain, "--tick", tick)
         self.note(kind, node=node, tick=tick, code=code, output=output)
+        if self.epoch and kind == "disk":  # or from the disk alone, with the archive for the chain
+            verdict, words = await self.command(node, "verify", "--from", "data/log", "--from", "data/archive", "--tick", tick)
+            self.note("whole_disk", node=node, tick=tick, code=verdict, output=words)
         if code and kind == "disk":
             await asyncio.to_thread(subprocess.run, ["cp", "-a", self.home(node) / "data", self.home(node) / f"killed-at-{tick}"])
 
@@ -271,6 +314,24 @@ class World:
 
     def heal(self):
         self.cut_off()
+
+    def caller(self, host, port):
+        """The node whose process has the socket with this address."""
+        address = f"{bytes(map(int, host.split('.')))[::-1].hex()}:{port:04x}".upper()
+        rows = (line.split() for line in Path("/proc/net/tcp").read_text().splitlines() if address in line)
+        sockets = {f"socket:[{row[9]}]" for row in rows if row[1] == address and row[2].endswith(f":{NOMINATED_PORT:04X}")}
+        for node, process in list(self.processes.items()):
+            with suppress(OSError):
+                for descriptor in Path(f"/proc/{process.pid}/fd").iterdir():
+                    with suppress(OSError):
+                        if os.readlink(descriptor) in sockets:
+                            return node
+
+    async def relay_any_caller(self, b, from_a, to_a):
+        with suppress(asyncio.CancelledError):
+            if b in self.processes and (a := await asyncio.to_thread(self.caller, *to_a.get_extra_info("peername")), b) in self.links:
+                await self.relay(a, b, from_a, to_a)
+        to_a.close()
 
     async def relay(self, a, b, from_a, to_a):
         async def carry(reader, writer, link):

@@ -226,6 +226,28 @@ audit/run --short target/release/hollowmere                          # the only 
 **The mistake in `typed`.** It demanded `final: false` of every error outside section 8 of the protocol, which does not say what `final` is for those. Nodes call `unknown_parameter` final, which is true to the word's meaning.
 In each of the two runs, all 64 complaints were of that. The check now demands `true` there and `false` for the other three, so it pins every value as before. That correction has had no second reader.
 
+## Seats that change hands
+
+A thirteenth auditor, who had not read the program, listed the promises anew and added two worlds with eight hand-overs, and four checks. No limit, story or seed of the older worlds changed.
+The short run has no hand-over, since one takes 200 ticks; it has those of `vectors/`.
+
+**The developers' edits** since `654f982` follow the documents, and moved no limit. One thing had got looser. A record now states its own area and when its speech fades, and the audit believed both,
+where it used to derive them from the walk's end and the speech's tick. `sees_itself` checks both again.
+
+| | On | What | Story |
+| --- | --- | --- | --- |
+| 24 | `294d5fa` | **A wrong answer.** A wiped node answered `/v1/handovers` with an empty list for about half a second, while its other routes said `not_ready` | any wipe after a switch |
+| 25 | `294d5fa` | **A wrong answer.** `verify --from data/log --from data/archive` called saved ticks of a later epoch missing. With the archive named first it found them | any kill after a switch |
+| 26 | `294d5fa` | A newcomer that was wiped after its acceptance reported a halt while all seven signed, and advised `consent`. Its `status` gave the healthy leaver's name for the lost log | `disks_lost_around_the_switch` |
+| 27 | `294d5fa` | Until its first tick a newcomer refused every action as `busy`, although all witnesses already named it among their `gateways`. Its `/ready` said `joining` all that time, which the guide did not mention | any hand-over |
+| 28 | `294d5fa` | Two of six newcomers logged "blob already open" as they took their seat, and started again from the disk, which cost a second | any hand-over |
+
+**Three things changed while the stories were written**, after runs of single stories whose reports are not kept. They have had no second reader.
+
+- Players stayed with a newcomer whatever it said, so finding 27 failed `gets_through`. The protocol allows `busy` from a shut lane, and has a good client leave after eight ticks of refusals. Now they do, at a newcomer only.
+- Finding 25 failed `never_lost`. That check now gives `verify` the chain as a file, and `verify_finds_it` keeps the command that failed.
+- Waiting for all to be ready asks a newcomer before its first tick only to answer players with the tick that is due.
+
 ## The slowest ticks
 
 A developer's full runs after the fix for 22, on a shared machine. They are no independent pass, and their reports are not kept.
