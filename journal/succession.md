@@ -59,9 +59,40 @@ One simulated run each, with 100 actions a second and 200 ms a round trip. A liv
 
 ## What went wrong
 
-- **The first version asked for hand-overs whenever it was not serving.** That put requests into every start of every world. It now asks only when no newer certificate comes.
+- **The first version asked for hand-overs whenever it was not serving.** That put requests into every start of every world. It now asks only when no newer certificate comes, or the newest is old.
 - **A test's cheat was met by luck.** `a_download_gets_past_false_short_and_slow_pieces` failed because its cheat was never asked. I blamed those extra requests, and it failed without them too. So small a download asks three of six peers, by a lot that
   the clock seeds. The story is now played with the cheat in four places.
 - **A rotated card could not keep its name.** An address list goes by names, and during a rotation the two keys need two addresses. So a name never comes back.
 - **Things that go by seat kept turning up:** the operator's consent was checked against the seat's newest card, which a leaver does not have, and a leaver could spend its newcomer's budget for requests.
 - **The leaver shut its door and kept its players**, who waited up to 2.8 s in the simulator. It now sends them away first (72fd5bb).
+
+## What an attack on it found
+
+All of these came from reading the source, after the stories and the model had passed. None forks the world with a third or fewer faults. Each now has a direct test.
+
+| Attack | Effect | The invariant that was missing | Test |
+| --- | --- | --- | --- |
+| The old epoch's disk fails during the notice. | The new epoch took the end of that instance for the end of its epoch, and began to delete the log of a committee that was still voting. All witnesses log the same bytes, so all disks can fill at once. | A log is deleted only for a reason in certified state. | `a_log_outlives_its_instance_until_…` |
+| The state folder is lost, or its file of hand-overs rots. | History could not verify its own newest ticks, and started as if it had none of any later epoch. | Each folder holds what is needed to verify it. | `history_keeps_its_newest_ticks_…` |
+| The power fails, or the disk is full, as the new log is made. | The empty file counted as a lost log. Nothing showed until the first tick, when a bare quorum would halt. | Making a log is all or nothing. | `a_log_that_was_torn_as_it_began_…` |
+| The new log alone rots, and the witness restarts. | The same, although the old epoch took the witness back by its nonce. | A nonce vouches for the next log, whatever became of this one. | `a_nonce_vouches_for_the_next_epochs_log_…` |
+| One cheat shows a wiped witness the founders' certificates, one a second. | The witness never asked for hand-overs, since its newest certificate kept moving. Honest peers are silent in an epoch that is over. | What makes a witness ask is not in a peer's hands. | `a_cheat_that_shows_old_certificates_…` |
+| An operator consents in an epoch whose last tick is final. | The next epoch's lost log counted as whole, so 42 answers admitted it where a consent needs 63. | Only a later cut shows that the key has not voted in the next epoch. | `a_consent_vouches_for_the_next_epochs_log_…` |
+| A retired key guesses the number of a request to its seat. | Its answer was taken, and a false one was held against the newcomer. | An answer comes from the key that was asked. | `a_retired_key_cannot_answer_…` |
+
+**Attacks that failed**, on paper:
+
+- A second committee for a tick: execution and voting run at most 128 ticks beyond the base, and the base's hand-over is learned before either goes on. That also keeps the executor's assertion out of a peer's reach.
+- Making a proposal of the old epoch final by a final cut of the new: `Agenda::followed_by` drops it, and a run without a cut stays tentative.
+- Replaying a nomination or an acceptance: the one has a sequence number and names its epoch, and the other is signed for one world, epoch and seat. A game can write no reserved id.
+- A false "two chains": both hand-overs need a quorum of the committee before, and any two proofs of one record are the same hand-over.
+- Pairings without bound: a known hand-over costs none, a chain is read up to its first false link, and an acceptance is checked once a tick, and only for an elected card.
+- A bad URL or name: `nominate` refuses it, so no honest quorum names one, and the clients pass over what they cannot dial.
+- Two hand-overs in a row: the second proves that the first one's first tick is certified, so the oldest epoch may end at once.
+
+**Left as it is.**
+
+- A retired key keeps its links until the next hand-over. It can use their bandwidth, and it shares its seat's queue of requests with the newcomer.
+- A witness waits for the chain's syncs in the tick that names the hand-over, although it needs them only 200 ticks later. On slow disks that delays the next tick.
+- A witness that is shown two chains logs an error and keeps to the first. A wiped one that hears 43 leaked keys of a past committee first will follow their branch.
+- A client checks two pairings for each hand-over at every start, also of a chain that it saved itself.

@@ -116,8 +116,20 @@ impl Log {
         if length > 0 { Ok(()) } else { blob.write_at(0, chunk, WriteOptions::SYNC).await }
     }
 
-    pub async fn exists(storage: &impl Storage, name: &str) -> Result<bool, Error> {
-        Ok(!files::list(storage, name).await?.is_empty())
+    /// False also for what a power cut or a full disk has left of [`Self::create`] with this entry.
+    /// That is too short to have held anything else. The log must not be open.
+    pub async fn exists(
+        storage: &impl Storage,
+        name: &str,
+        secret: u64,
+        entry: &[u8],
+    ) -> Result<bool, Error> {
+        let segments = files::list(storage, name).await?;
+        if segments != [0] {
+            return Ok(!segments.is_empty());
+        }
+        let Some(bytes) = read_segment(storage, name, 0).await? else { return Ok(true) };
+        Ok(bytes.len() > HEAD_BYTES + entry.len() || !good_entries(0, bytes, secret).is_empty())
     }
 
     /// For a log that is not open. Oldest segment first, so that what a crash leaves of it can never

@@ -129,6 +129,21 @@ fn a_loss_of_power_everywhere_at_the_switch_needs_no_consent() {
     });
 }
 
+/// All witnesses begin the new epoch's log at the same moment, so one cut can tear all of those logs.
+#[test]
+fn a_loss_of_power_as_the_new_logs_begin_beside_a_dead_third_keeps_every_promise() {
+    let faults =
+        format!("{{ at_s = 0, do = 'kill', who = {{ ids = [0] }} }}, {}", succession("hand_over"));
+    let accepted_s = first_tick_s(&faults) - SeatChange::NOTICE_TICKS as f64 * TICK_S;
+    let story = |step: u32| {
+        let at_s = accepted_s + 0.45 + 0.03 * f64::from(step);
+        let cut =
+            format!("{{ at_s = {at_s:.3}, for_s = 1, do = 'power_loss', who = {{ all = true }} }}");
+        workload(4, 145.0, &format!("{faults}, {cut}"), "sync_ms = 30")
+    };
+    all_pass((0..10).map(story).collect());
+}
+
 /// With a third down, the old committee's last certificate needs the leaver's signature. So the
 /// leaver must stay, and sign again after a restart, although it has seen that certificate itself.
 #[test]

@@ -95,10 +95,13 @@ struct Account {
 pub struct Asker {
     outbox: Arc<dyn Outbox>,
     next_number: AtomicU64,
-    waiting: Mutex<BTreeMap<(WitnessId, u64), oneshot::Sender<Bytes>>>,
+    waiting: Mutex<BTreeMap<Request, oneshot::Sender<Bytes>>>,
     seats: Mutex<Seats>,
     table: PeerTable,
 }
+
+/// The epoch and seat that were asked, which name one key, and the request's number.
+type Request = (Epoch, WitnessId, u64);
 
 #[derive(Default)]
 struct Seats {
@@ -161,12 +164,12 @@ impl Asker {
         let asker = self.clone();
         let peers = Peers::new(ids, move |peer, topic, request| {
             let number = asker.next_number.fetch_add(1, Ordering::Relaxed);
+            let epoch = asker.seats.lock().expect("no holder panics").asked();
             let (sender, answer) = oneshot::channel();
             let mut waiting = asker.waiting.lock().expect("no holder panics");
             waiting.retain(|_, sender| !sender.is_closed());
-            waiting.insert((peer, number), sender);
+            waiting.insert((epoch, peer, number), sender);
             drop(waiting);
-            let epoch = asker.seats.lock().expect("no holder panics").asked();
             asker.send((epoch, peer), topic as u8, number, &request);
             answer.map(Result::ok)
         });
@@ -221,16 +224,15 @@ impl Asker {
                             let answer = in_turn(asker, debt, topic, body);
                             answering.push(answer.map(move |body| (epoch, asker, number, body)));
                         }
-                        None => self.handle_answer(peer, number, body),
+                        None => self.handle_answer((epoch, peer, number), body),
                     }
                 },
             }
         }
     }
 
-    fn handle_answer(&self, peer: WitnessId, number: u64, body: Bytes) {
-        if let Some(sender) = self.waiting.lock().expect("no holder panics").remove(&(peer, number))
-        {
+    fn handle_answer(&self, request: Request, body: Bytes) {
+        if let Some(sender) = self.waiting.lock().expect("no holder panics").remove(&request) {
             let _ = sender.send(body);
         }
     }
@@ -248,4 +250,40 @@ fn take_head(message: &mut Bytes) -> Option<(Option<Topic>, u64)> {
         .into_iter()
         .find(|&topic| topic as u8 == kind);
     Some((topic, number))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Deliver;
+    use commonware_runtime::{Clock, Runner, Spawner, Supervisor, deterministic};
+    use hollowmere_protocol::Tick;
+    use hollowmere_testing::TestCommittee;
+
+    struct Nobody;
+
+    impl Outbox for Nobody {
+        fn send(&self, _: To, _: Channel, _: Bytes) {}
+    }
+
+    /// The leaver keeps its link, and can guess the number from the requests that it once got.
+    #[test]
+    fn a_retired_key_cannot_answer_in_its_newcomers_name() {
+        deterministic::Runner::default().start(|context| async move {
+            let mut founders = TestCommittee::of(4);
+            founders.hand_over(3, Tick(201));
+            let (asker, inbox) = (Asker::new(Arc::new(Nobody), 7), Inbox::new(4));
+            asker.handle_epoch(&founders.founding.committees, Epoch(1));
+            let answer = asker.peers([3]).ask(3, Topic::History, Bytes::new());
+            for (epoch, body) in [(Epoch(0), "leaver"), (Epoch(1), "newcomer")] {
+                let message = [&[ANSWER][..], &7u64.to_le_bytes(), body.as_bytes()].concat();
+                inbox.deliver(3, Channel::Asks, envelope::wrap(epoch, message.into()));
+            }
+            context.child("asks").spawn(|context| async move {
+                asker.serve(&Tasks::new(context), 3, &inbox, async |_, _| Bytes::new()).await;
+            });
+            let answer = context.timeout(Duration::from_secs(1), answer).await;
+            assert_eq!(answer.ok().flatten().unwrap(), "newcomer");
+        });
+    }
 }

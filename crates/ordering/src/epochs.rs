@@ -35,6 +35,11 @@ async fn begin_whole_log(
     Ok(Log::create(storage, &name, key.secret_number(), &entry).await?)
 }
 
+async fn has_log(storage: &impl Storage, epoch: Epoch, key: &WitnessKey) -> Result<bool, Error> {
+    let (name, entry) = (log_name(epoch), Journal::first_entry());
+    Ok(Log::exists(storage, &name, key.secret_number(), &entry).await?)
+}
+
 /// Whether the newest log of an epoch before this one is whole. None of them may be open.
 pub async fn is_whole_before(
     context: &impl Runtime,
@@ -43,7 +48,7 @@ pub async fn is_whole_before(
 ) -> Result<bool, Error> {
     for earlier in (0..epoch.0).rev() {
         let name = log_name(Epoch(earlier));
-        if Log::exists(context, &name).await? {
+        if has_log(context, Epoch(earlier), key).await? {
             let (log, entries) = Log::open_to_read(context, &name, key.secret_number()).await?;
             return Ok(Journal::recover(log, &entries).is_whole());
         }
@@ -59,9 +64,11 @@ pub async fn inherit_log(
     key: &WitnessKey,
     previous: Option<&mut watch::Receiver<Status>>,
 ) -> Result<(), Error> {
-    if epoch == Epoch(0) || Log::exists(context, &log_name(epoch)).await? {
+    if epoch == Epoch(0) || has_log(context, epoch, key).await? {
         return Ok(());
     }
+    // All witnesses begin this log in the same tick, so one power cut can tear it for all.
+    Log::delete(context, &log_name(epoch)).await?;
     let mut is_whole = None;
     if let Some(previous) = previous {
         let _ = previous.wait_for(|status| status.has_read_log).await;

@@ -2,9 +2,17 @@
 //!
 //! A node that executes every tick finds each hand-over in its own state. One that was away or has
 //! lost its disk cannot even verify the newest certificates, so it asks.
+//!
+//! Neither a state nor history can be verified without the chain, and either folder may be lost
+//! alone. So each has its own copy.
 
 use bytes::Bytes;
-use hollowmere_host::{Runtime, blocking, watch};
+use commonware_runtime::Error;
+use hollowmere_host::{
+    Runtime, blocking,
+    files::{Folder, Partition},
+    time, watch,
+};
 use hollowmere_network::{Peers, Topic};
 use hollowmere_protocol::{Epoch, Founding, Handover, HandoverError, Tick, decode, encode};
 use hollowmere_state::Disk;
@@ -16,6 +24,8 @@ const NEW_FILE: &str = "handovers.new";
 const ANSWER_MAX: usize = 512;
 /// Longer than a tick, and than the time between two reports.
 const ASK_INTERVAL: Duration = Duration::from_secs(1);
+/// How long to wait for an answer. A tick that is older than this is not taken to be the newest.
+const PATIENCE: Duration = Duration::from_secs(4);
 const ASKED_AT_ONCE: usize = 3;
 
 /// Learns the hand-overs in a state folder, as far as they are sound. Returns the last epoch there.
@@ -36,6 +46,48 @@ pub(crate) fn save(disk: &dyn Disk, founding: &Founding) -> io::Result<Epoch> {
     disk.sync(NEW_FILE)?;
     disk.rename(NEW_FILE, FILE)?;
     Ok(Epoch(chain.len() as u64))
+}
+
+/// The log folder has one file for each hand-over, numbered by its epoch.
+fn in_log_folder(context: &impl Runtime) -> impl Folder {
+    Partition { storage: context.child("chain"), name: FILE.into() }
+}
+
+/// Learns the hand-overs in the log folder. Returns the epoch up to which none needs writing again.
+pub(crate) async fn load_from_log(
+    context: &impl Runtime,
+    founding: &Arc<Founding>,
+) -> Result<Epoch, Error> {
+    let folder = in_log_folder(context);
+    let mut reached = Epoch(0);
+    for number in folder.list().await? {
+        let Ok((file, length)) = folder.open(number).await else { continue };
+        let bytes = file.read(0, length as usize).await.unwrap_or_default();
+        let Ok(handover) = decode::<Handover>(&bytes) else { continue };
+        let (learner, copy) = (founding.clone(), handover.clone());
+        let _ = blocking(context, move || learner.learn(copy)).await?;
+        // The proof of a known hand-over is not checked again, so only equal bytes show it to be sound.
+        let known = founding.committees.of(reached.next()).and_then(|it| it.handover());
+        if number == reached.next().0 && known == Some(&handover) {
+            reached = reached.next();
+        }
+    }
+    Ok(reached)
+}
+
+/// Writes the hand-overs after `saved`, and returns the last one's epoch.
+pub(crate) async fn save_to_log(
+    context: &impl Runtime,
+    founding: &Founding,
+    mut saved: Epoch,
+) -> Result<Epoch, Error> {
+    let folder = in_log_folder(context);
+    for handover in founding.committees.handovers_after(saved) {
+        saved = saved.next();
+        let _ = folder.remove(saved.0).await;
+        folder.open(saved.0).await?.0.write_and_sync(0, encode(&handover)).await?;
+    }
+    Ok(saved)
 }
 
 /// Reads no further than the first false hand-over. Returns the epoch of the last good one.
@@ -62,8 +114,8 @@ pub(crate) fn answer(founding: &Founding, request: &[u8]) -> Bytes {
     encode(&chain).into()
 }
 
-/// Asks a few peers in turn whenever the newest tick that is known to be `certified` stands still.
-/// Runs for ever.
+/// Asks a few peers in turn whenever the newest tick that is known to be `certified` stands still or
+/// is old. One cheat can keep it moving with the certificates of an epoch that is over. Runs for ever.
 pub(crate) async fn fetch(
     context: impl Runtime,
     founding: Arc<Founding>,
@@ -74,14 +126,16 @@ pub(crate) async fn fetch(
     loop {
         let before = *certified.borrow();
         context.sleep(ASK_INTERVAL).await;
-        let has_moved = *certified.borrow() > before;
-        let count = if has_moved { 0 } else { ASKED_AT_ONCE.min(peers.ids().len()) };
+        let newest = *certified.borrow();
+        let age_ms = time::now(&context).wall.0.saturating_sub(founding.boundary_ms(newest));
+        let is_current = newest > before && Duration::from_millis(age_ms) < PATIENCE;
+        let count = if is_current { 0 } else { ASKED_AT_ONCE.min(peers.ids().len()) };
         let known = Bytes::from(encode(&founding.committees.newest().epoch()));
         for peer in turns.by_ref().take(count) {
             let (answer, founding) =
                 (peers.ask(peer, Topic::Handovers, known.clone()), founding.clone());
             context.child("answer").spawn(|context| async move {
-                if let Ok(Some(chain)) = context.timeout(4 * ASK_INTERVAL, answer).await {
+                if let Ok(Some(chain)) = context.timeout(PATIENCE, answer).await {
                     let _ = blocking(&context, move || learn(&founding, &chain)).await;
                 }
             });

@@ -1,15 +1,20 @@
 use super::*;
 use crate::{
-    Agenda, ClosedCut, Door,
+    Agenda, ClosedCut, Config, Door, Progress,
     cuts::{Cut, Verdict, judge},
     effects::{Effect, Effects},
     lanes::{Batch, Head, Lanes, Sealer, Sealing},
     testing::Scene,
 };
-use commonware_runtime::{Runner, deterministic};
-use hollowmere_host::time::{Instant, Now};
+use bytes::Bytes;
+use commonware_runtime::{Clock, Runner, Supervisor, deterministic};
+use hollowmere_host::{
+    files::{Folder, Partition},
+    time::{Instant, Now},
+};
+use hollowmere_network::{Channel, Inbox, Outbox, PeerTable, To};
 use hollowmere_protocol::{Hash, Tick, keys};
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 const FIRST: Tick = Tick(5);
 
@@ -109,7 +114,7 @@ fn a_log_is_whole_only_by_descent_from_the_newest_earlier_one() {
         let key = &Scene::new().keys[0];
         let inherits = async |epoch| {
             inherit_log(&context, Epoch(epoch), key, None).await.unwrap();
-            Log::exists(&context, &log_name(Epoch(epoch))).await.unwrap()
+            has_log(&context, Epoch(epoch), key).await.unwrap()
         };
         assert!(!inherits(1).await, "the disk is empty");
         found_log(&context, key).await.unwrap();
@@ -119,5 +124,62 @@ fn a_log_is_whole_only_by_descent_from_the_newest_earlier_one() {
         assert!(!inherits(2).await, "it has forgotten the chain, and may have voted there");
         Log::create(&context, &log_name(Epoch(4)), key.secret_number(), b"junk").await.unwrap();
         assert!(!inherits(5).await, "its newest log is lost");
+    });
+}
+
+struct Nobody;
+
+impl Outbox for Nobody {
+    fn send(&self, _: To, _: Channel, _: Bytes) {}
+}
+
+#[test]
+fn a_log_that_was_torn_as_it_began_begins_again_and_a_longer_one_is_lost() {
+    for (length, is_whole) in [(0, true), (9, true), (4_096, false)] {
+        deterministic::Runner::default().start(|context| async move {
+            let key = &Scene::new().keys[0];
+            found_log(&context, key).await.unwrap();
+            let folder = Partition { storage: context.child("disk"), name: log_name(Epoch(1)) };
+            folder.open(0).await.unwrap().0.write_and_sync(0, vec![0; length]).await.unwrap();
+            inherit_log(&context, Epoch(1), key, None).await.unwrap();
+            assert_eq!(is_whole_before(&context, Epoch(2), key).await.unwrap(), is_whole);
+        });
+    }
+}
+
+/// An instance also ends when its disk is full, and that can happen to all witnesses at once.
+#[test]
+fn a_log_outlives_its_instance_until_its_last_tick_is_no_longer_needed() {
+    deterministic::Runner::default().start(|context| async move {
+        let Scene { founding, keys, .. } = scene();
+        let key = keys[0].clone();
+        found_log(&context, &key).await.unwrap();
+        let committee = founding.committees.newest().clone();
+        let status = Status { has_read_log: true, remembers: true, ..Status::default() };
+        let (previous, progress) = (watch::Sender::new(status), watch::Sender::default());
+        let config = Config {
+            founding,
+            committee,
+            previous: Some(previous.subscribe()),
+            key: key.clone(),
+            nonce: 1,
+            outbox: Arc::new(Nobody),
+            inbox: Inbox::new(4),
+            peers: PeerTable::default(),
+            door: Door::default(),
+            threads: 1,
+            lost_attestations: false,
+            progress: progress.subscribe(),
+        };
+        let _ordering = crate::start(context.child("ordering"), config);
+        let is_kept = async || {
+            context.sleep(Duration::from_secs(1)).await;
+            has_log(&context, Epoch(0), &key).await.unwrap()
+        };
+        assert!(is_kept().await);
+        drop(previous);
+        assert!(is_kept().await, "the founders are still voting");
+        progress.send_replace(Progress { keep_after: FIRST, ..Progress::default() });
+        assert!(!is_kept().await);
     });
 }

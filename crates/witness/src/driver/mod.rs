@@ -38,6 +38,8 @@ pub enum Error {
     State(#[from] io::Error),
     #[error("the log of attestations failed: {0}")]
     Log(commonware_runtime::Error),
+    #[error("the hand-overs in the log folder cannot be read or written: {0}")]
+    Chain(commonware_runtime::Error),
     #[error(transparent)]
     History(#[from] hollowmere_history::DiskError),
     #[error(transparent)]
@@ -84,8 +86,10 @@ struct Driver<E> {
     events: Events,
     progress: watch::Sender<Progress>,
     certified_tip: watch::Sender<Tick>,
-    /// The last epoch of the chain on the disk.
+    /// The last epoch of the chain in the state folder.
     saved_epoch: Epoch,
+    /// And in the log folder.
+    logged_epoch: Epoch,
     /// `None` for a follower, whose replica never asks for it.
     signing: Option<Signing>,
 }
@@ -100,6 +104,8 @@ pub async fn run<E: Runtime>(
     // The state and history on the disk can be verified only with the chain.
     let Config { disk, founding, .. } = config.clone();
     let saved_epoch = blocking(&context, move || chain::load(&*disk, &founding)).await??;
+    let logged_epoch =
+        chain::load_from_log(&context, &config.founding).await.map_err(Error::Chain)?;
     let seat = match &config.role {
         Role::Witness { key, .. } => config.founding.committees.seat_of(&key.ed25519().public()),
         Role::Follower { .. } => None,
@@ -129,6 +135,7 @@ pub async fn run<E: Runtime>(
         replica,
         events: Events::default(),
         saved_epoch,
+        logged_epoch,
         signing: None,
     };
     // Ordering starts first, so that the batches of the ticks that pass during the load are held.
@@ -261,11 +268,17 @@ impl<E: Runtime> Driver<E> {
 
     /// Acts on the hand-overs that have been learned, and on the end of an epoch.
     async fn follow_chain(&mut self) -> Result<(), Error> {
-        if self.config.founding.committees.newest().epoch() > self.saved_epoch {
+        if self.config.founding.committees.newest().epoch()
+            > self.saved_epoch.min(self.logged_epoch)
+        {
             // Waited for, so that no tick that needs the chain gets to the disk before it.
             let Config { disk, founding, .. } = self.config.clone();
-            self.saved_epoch =
-                blocking(&self.context, move || chain::save(&*disk, &founding)).await??;
+            let (saved, logged) = futures::join!(
+                blocking(&self.context, move || chain::save(&*disk, &founding)),
+                chain::save_to_log(&self.context, &self.config.founding, self.logged_epoch),
+            );
+            self.saved_epoch = saved??;
+            self.logged_epoch = logged.map_err(Error::Chain)?;
         }
         let certified = self.replica.certified_tip();
         self.certified_tip.send_replace(certified);
