@@ -35,6 +35,9 @@ use hollowmere_protocol::{Epoch, Founding, keys::WitnessKey};
 use hollowmere_state::{Disk, Execute, Threads};
 use std::{sync::Arc, time::Duration};
 
+/// Lets the tasks of a driver that has ended close their files, before the next one opens them.
+const RESTART_PAUSE: Duration = Duration::from_secs(1);
+
 #[derive(Clone)]
 pub struct Config {
     pub founding: Arc<Founding>,
@@ -165,6 +168,7 @@ async fn supervise(
         if let Error::Seated = error {
             tracing::info!("this witness has been given its seat");
             close_store(&context, &shared).await;
+            context.sleep(RESTART_PAUSE).await;
             continue;
         }
         if !error.is_from_the_disk() {
@@ -183,7 +187,7 @@ async fn supervise(
         });
         close_store(&context, &shared).await;
         commonware_macros::select! {
-            () = context.sleep(Duration::from_secs(1)) => {},
+            () = context.sleep(RESTART_PAUSE) => {},
             () = driver::stand_by(context.child("stand_by"), &config) => {},
         }
     }

@@ -17,6 +17,8 @@ use super::Admin;
 pub struct Report {
     pub world: Hash,
     pub name: String,
+    /// The name on this witness's card. Before a newcomer's first tick, its seat still has the leaver's.
+    pub own_name: Option<String>,
     pub build: String,
     pub quorum: usize,
     pub status: Status,
@@ -138,9 +140,11 @@ impl Admin {
                 silent_s: silent_ticks * u64::from(founding.tick_ms) / 1000,
             }
         });
+        let own_card = founding.committees.cards().find(|it| Some(it.ed25519) == self.handle.key());
         Report {
             world: founding.id(),
             name: founding.name.clone(),
+            own_name: own_card.map(|card| card.name.clone()),
             build: env!("CARGO_PKG_VERSION").into(),
             quorum: founding.quorum(),
             due: founding.tick_at_ms(now_ms()),

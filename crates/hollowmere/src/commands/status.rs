@@ -44,10 +44,10 @@ pub(super) async fn fetch(url: &str) -> anyhow::Result<Report> {
 fn render(report: &Report) -> Result<String, std::fmt::Error> {
     let Report { status, witnesses, quorum, .. } = report;
     let mut out = String::new();
-    let own = status.witness.and_then(|id| witnesses.get(usize::from(id)));
+    let own_name = report.own_name.as_deref().unwrap_or("a follower");
     let (phase, meaning) = explain(&status.phase);
     writeln!(out, "world    {:?}, {:.16}", report.name, report.world)?;
-    writeln!(out, "here     {} is {phase}: {meaning}", own.map_or("a follower", |row| &row.name))?;
+    writeln!(out, "here     {own_name} is {phase}: {meaning}")?;
     writeln!(
         out,
         "tick     {} saved, {} due; {} players here",

@@ -80,7 +80,10 @@ impl Phase {
         let is_halted = execution.is_overdue(HALT, now);
         match standing {
             _ if execution.has_diverged() => PhaseLabel::Diverged,
-            Some(Standing::Forgot) => PhaseLabel::Forgot,
+            // An epoch that has not begun looks halted to its ordering, while the world moves on.
+            Some(Standing::Forgot) if is_halted || execution.base_tick() == Tick(0) => {
+                PhaseLabel::Forgot
+            }
             _ if !is_serving && certified_tip > execution.base_tick() => PhaseLabel::CatchingUp,
             _ if is_halted && execution.is_disputed() => PhaseLabel::SplitVote,
             _ if is_halted => PhaseLabel::NoQuorum,
