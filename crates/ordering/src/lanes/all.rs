@@ -15,7 +15,7 @@ use crate::{
 use bytes::Bytes;
 use hollowmere_host::time::{Instant, Now};
 use hollowmere_network::{Offence, PeerTable};
-use hollowmere_protocol::{Founding, WitnessId};
+use hollowmere_protocol::{Founding, Tick, WitnessId};
 use std::{
     ops::{Deref, DerefMut},
     sync::Arc,
@@ -48,6 +48,15 @@ impl Lanes {
             founding,
             peers,
         }
+    }
+
+    /// For an epoch that begins after this tick. A batch's age counts from then, or one that the
+    /// first cut leaves out would be dropped as an orphan, and nothing after it could be named.
+    pub fn beginning_after(mut self, tick: Tick) -> Self {
+        for lane in &mut self.lanes {
+            lane.begin_after(tick);
+        }
+        self
     }
 
     /// Has the batch's signatures checked if they are worth it.

@@ -92,6 +92,10 @@ impl Lane {
         }
     }
 
+    pub fn begin_after(&mut self, tick: Tick) {
+        self.final_tick = tick;
+    }
+
     pub fn get(&self, head: &Head) -> Option<&Arc<Batch>> {
         Some(&self.held.get(head)?.batch)
     }
