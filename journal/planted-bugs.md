@@ -35,6 +35,8 @@ At `91ae1f6`, except for the timeouts, which were planted anew and run alone jus
 | a client does not check receipts | 169 | a bot was told a fate that the history denies |
 | a snapshot's entities are not checked | 53 | an honest witness served scenes that were not the certified ones |
 
+A later one, that the old committee signs one tick too many, is caught by seed 1015: see [succession](succession.md#what-the-simulator-and-the-trials-found).
+
 ## What it found
 
 - **The simulator's replay never checked players' signatures**, though `hollowmere replay` does. A witness that let forged actions into

@@ -96,3 +96,25 @@ All of these came from reading the source, after the stories and the model had p
 - A witness waits for the chain's syncs in the tick that names the hand-over, although it needs them only 200 ticks later. On slow disks that delays the next tick.
 - A witness that is shown two chains logs an error and keeps to the first. A wiped one that hears 43 leaked keys of a past committee first will follow their branch.
 - A client checks two pairings for each hand-over at every start, also of a chain that it saved itself.
+## What the simulator and the trials found
+
+These tests were written from the design, by somebody who did not write the rule. [The lab's guide](../docs/lab.md#seats-that-change-hands) says how the faults are done.
+
+Each row of the review's table passed at the first try, and so did 84 stories of a fault at a stage, and a third cheating in each of 16 ways. **No story found a bug, and nothing forked.**
+Seeds and one trial found six. The stories had one fault each and a light load, and judged little of what players felt.
+
+| Found by | What happened | The invariant that was missing |
+| --- | --- | --- |
+| seed 2936 | **A halt for good.** With a third down, the power failed just after *F*, and only the newcomer had saved it. The others asked the leaver for it. | A witness asks the committee of the newest tick that it knows to be certified. |
+| `box-succession` | **Five lanes of seven stopped** at the second hand-over, and 1% of the run's actions never applied. No tick was late. A new lane counted a batch's age from tick 0, so the first final cut made an orphan of every batch that it left out. | An epoch's lanes begin at *F* - 1. |
+| seed 1566 | Honest doors swallowed actions for 4.5 s before *F*. A leader's advice of 4,616 ms made the old sealer leave the door long before the new one took it. A cheat could have advised 32 s. | One sealer serves the door at every moment, whatever the advice. |
+| seeds 1283 and 5336 | Players waited at the shut door of a leaver (2.8 s), and of a newcomer during the notice (3.3 s). | Players are served only where their actions get in. |
+| seed 5045 | The first tick took 2.6 s beside a dead first leader, since one slow sync, 13 s earlier, had set the idle epoch's deadlines. | An epoch measures its disk from when it is due. |
+
+Each is a workload in `crates/lab/tests/`. Before any fix, 157 of 159 seeds with a succession passed. After the first two fixes, 478 of 481 did.
+The planted bug, that the old committee signs one tick too many, is caught by seed 1015: a key attests to a tick in which it has no seat.
+
+- **The seeds missed the stopped lanes.** Their load is a few actions a second by the time of the switch, so a batch seldom waits behind the first cut. A seed with a real load at the switch is still wanted.
+- **The first trial of `box-succession` failed by the lab's own mistake:** it read the chain as bytes where JSON is served, and never began the second succession. The checker now refuses a fault log that lacks a seat's beginning.
+- **Left alone:** the stale advice of seed 1566 is older than hand-overs. A lane with few closing batches keeps a lag that was measured on a batch sent again after a restart, and its actions then often wait one more tick.
+  A newcomer to a later epoch counts honest peers' answers as false until it has the chain (34 and 42 answers, in downloads of 2 and 3 s).
