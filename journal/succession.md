@@ -111,7 +111,7 @@ Seeds and one trial found six. The stories had one fault each and a light load, 
 | seeds 1283 and 5336 | Players waited at the shut door of a leaver (2.8 s), and of a newcomer during the notice (3.3 s). | Players are served only where their actions get in. |
 | seed 5045 | The first tick took 2.6 s beside a dead first leader, since one slow sync, 13 s earlier, had set the idle epoch's deadlines. | An epoch measures its disk from when it is due. |
 
-Each is a workload in `crates/lab/tests/`. Before any fix, 157 of 159 seeds with a succession passed. After the first two fixes, 478 of 481 did.
+Each seed is a workload in `crates/lab/tests/`. Before any fix, 157 of 159 seeds with a succession passed. After the first two fixes, 478 of 481 did.
 The planted bug, that the old committee signs one tick too many, is caught by seed 1015: a key attests to a tick in which it has no seat.
 
 - **The seeds missed the stopped lanes.** Their load is a few actions a second by the time of the switch, so a batch seldom waits behind the first cut. A seed with a real load at the switch is still wanted.
