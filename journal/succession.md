@@ -96,6 +96,7 @@ All of these came from reading the source, after the stories and the model had p
 - A witness waits for the chain's syncs in the tick that names the hand-over, although it needs them only 200 ticks later. On slow disks that delays the next tick.
 - A witness that is shown two chains logs an error and keeps to the first. A wiped one that hears 43 leaked keys of a past committee first will follow their branch.
 - A client checks two pairings for each hand-over at every start, also of a chain that it saved itself.
+
 ## What the simulator and the trials found
 
 These tests were written from the design, by somebody who did not write the rule. [The lab's guide](../docs/lab.md#seats-that-change-hands) says how the faults are done.
@@ -111,7 +112,7 @@ Seeds and one trial found six. The stories had one fault each and a light load, 
 | seeds 1283 and 5336 | Players waited at the shut door of a leaver (2.8 s), and of a newcomer during the notice (3.3 s). | Players are served only where their actions get in. |
 | seed 5045 | The first tick took 2.6 s beside a dead first leader, since one slow sync, 13 s earlier, had set the idle epoch's deadlines. | An epoch measures its disk from when it is due. |
 
-Each seed is a workload in `crates/lab/tests/`. Before any fix, 157 of 159 seeds with a succession passed. After the first two fixes, 478 of 481 did.
+Each is a workload in `crates/lab/tests/`. Before any fix, 157 of 159 seeds with a succession passed. After the first two fixes, 478 of 481 did, and all 481 before the last fix, that of the lanes.
 The planted bug, that the old committee signs one tick too many, is caught by seed 1015: a key attests to a tick in which it has no seat.
 
 - **The seeds missed the stopped lanes.** Their load is a few actions a second by the time of the switch, so a batch seldom waits behind the first cut. A seed with a real load at the switch is still wanted.
