@@ -80,6 +80,9 @@ All of these came from reading the source, after the stories and the model had p
 | An operator consents in an epoch whose last tick is final. | The next epoch's lost log counted as whole, so 42 answers admitted it where a consent needs 63. | Only a later cut shows that the key has not voted in the next epoch. | `a_consent_vouches_for_the_next_epochs_log_…` |
 | A retired key guesses the number of a request to its seat. | Its answer was taken, and a false one was held against the newcomer. | An answer comes from the key that was asked. | `a_retired_key_cannot_answer_…` |
 
+The simulator could not find the torn log. With that fix taken out, 159 losses of power around the acceptance all passed: a simulated write that asks for a sync is durable before its delay begins.
+So only the direct test guards it. The tests show each cause, and the halts and lost logs in the table follow by argument.
+
 **Attacks that failed**, on paper:
 
 - A second committee for a tick: execution and voting run at most 128 ticks beyond the base, and the base's hand-over is learned before either goes on. That also keeps the executor's assertion out of a peer's reach.

@@ -129,7 +129,7 @@ fn a_loss_of_power_everywhere_at_the_switch_needs_no_consent() {
     });
 }
 
-/// All witnesses begin the new epoch's log at the same moment, so one cut can tear all of those logs.
+/// Each witness is saving the chain and beginning the new epoch's log, and the newcomer is starting again.
 #[test]
 fn a_loss_of_power_as_the_new_logs_begin_beside_a_dead_third_keeps_every_promise() {
     let faults =
