@@ -122,7 +122,7 @@ fn render(report: &Report) -> Result<String, std::fmt::Error> {
         format!(
             "{mark}{:<width$} {:<10}",
             row.name.escape_debug().to_string(),
-            state(row, own.is_some())
+            state(row, status.witness.is_some())
         )
     });
     for line in cells.collect::<Vec<_>>().chunks(COLUMNS) {
