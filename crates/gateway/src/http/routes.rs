@@ -87,8 +87,10 @@ async fn founding(State(gateway): Shared) -> Json<FoundingRecord> {
 /// Oldest first. It leads from the founding record to the committee of any tick.
 #[utoipa::path(get, path = "/v1/handovers",
     responses((status = 200, description = "Maybe none", body = Vec<json::Handover>), Problems))]
-async fn handovers(State(gateway): Shared) -> Json<Vec<json::Handover>> {
-    Json(json::Handover::chain(&gateway.source.founding().committees))
+async fn handovers(State(gateway): Shared) -> Answer<Vec<json::Handover>> {
+    // A node that is still catching up may know only the start of the chain.
+    gateway.newest()?;
+    Ok(Json(json::Handover::chain(&gateway.source.founding().committees)))
 }
 
 /// How this witness is doing

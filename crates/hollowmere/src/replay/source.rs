@@ -1,7 +1,7 @@
 //! Certified ticks from wherever they are kept. No place is trusted, and any may have holes.
 
 use std::{
-    path::Path,
+    path::{Path, PathBuf},
     sync::Arc,
     time::{Duration, SystemTime},
 };
@@ -44,18 +44,12 @@ impl Source {
     /// `founding` learns the hand-overs that any of them holds.
     pub fn open(founding: &Arc<Founding>, locations: &[impl AsRef<str>]) -> anyhow::Result<Self> {
         let runtime = tokio::runtime::Builder::new_multi_thread().enable_all().build()?;
-        let (urls, places): (Vec<_>, Vec<_>) =
+        let (urls, mut places): (Vec<_>, Vec<_>) =
             locations.iter().map(AsRef::as_ref).partition(|location| is_url(location));
+        // Opening a log checks its certificates, so the hand-overs of all other sources come first.
+        places.sort_by_key(|place| log_in(place).is_some());
         let (mut archives, mut peers, mut newest) = (Vec::new(), None, Tick(0));
         runtime.block_on(async {
-            for place in places {
-                let archive = open_archive(founding, place).await?;
-                let chain = archive.read_chain(founding).await;
-                chain.with_context(|| format!("cannot read the hand-overs in {place}"))?;
-                let last = archive.read(founding, Tick(1)).newest().await;
-                newest = newest.max(last.with_context(|| format!("cannot list {place}"))?);
-                archives.push(archive);
-            }
             if !urls.is_empty() {
                 let remotes = Remotes::new(&urls)?;
                 chain::fetch(&remotes, founding).await?;
@@ -64,11 +58,19 @@ impl Source {
                 let answers = join_all(peers.ids().iter().map(ask)).await;
                 let shown = answers.into_iter().filter_map(|answer| answer.ok()?).max();
                 ensure!(
-                    shown.is_some() || !archives.is_empty(),
+                    shown.is_some() || !places.is_empty(),
                     "{} gives no certified tick of this world; check the URL and the founding record",
                     urls.join(" or ")
                 );
                 newest = newest.max(shown.unwrap_or(Tick(0)));
+            }
+            for place in places {
+                let archive = open_archive(founding, place).await?;
+                let chain = archive.read_chain(founding).await;
+                chain.with_context(|| format!("cannot read the hand-overs in {place}"))?;
+                let last = archive.read(founding, Tick(1)).newest().await;
+                newest = newest.max(last.with_context(|| format!("cannot list {place}"))?);
+                archives.push(archive);
             }
             Ok(())
         })?;
@@ -139,8 +141,13 @@ impl Cursor {
 }
 
 async fn open_archive(founding: &Founding, place: &str) -> anyhow::Result<Archive> {
-    let path = Path::new(place);
-    ensure!(place.contains("://") || path.is_dir(), "there is no folder {place}");
-    let log = files_in(path).join("history");
-    Ok(if log.is_dir() { read_log(&log, founding).await? } else { Archive::open(place)? })
+    ensure!(place.contains("://") || Path::new(place).is_dir(), "there is no folder {place}");
+    Ok(match log_in(place) {
+        Some(log) => read_log(&log, founding).await?,
+        None => Archive::open(place)?,
+    })
+}
+
+fn log_in(place: &str) -> Option<PathBuf> {
+    Some(files_in(Path::new(place)).join("history")).filter(|log| log.is_dir())
 }
