@@ -144,9 +144,19 @@ def acceptance_of(card):
     return sized(card["name"].encode()) + bytes.fromhex(card["bls"] + card["possession"])
 
 
+def seats_key(e, changes, citizen, tick):
+    """The one key that may vote, nominate or accept under this id in this tick."""
+    if citizen == HANDOVER:
+        holders = [change.card for change in changes if change.first_tick == tick + HANDOVER_TICKS]
+    else:
+        seat = citizen - (FIRST_VOTER if citizen >= FIRST_VOTER else FIRST_NOMINATOR)
+        holders = e.founding["witnesses"][seat:seat + 1] + [change.card for change in changes if change.seat == seat and change.first_tick <= tick]
+    return bytes.fromhex(holders[-1]["ed25519"]) if holders else None
+
+
 def at_most_once(e):
     """Only actions that were truly signed apply, by their citizen's key, within their life, and each number or operator's command once."""
-    numbers, owners, votes = set(), {}, Counter()
+    numbers, owners, votes, (changes, _) = set(), {}, Counter(), successions(e)
     for tick, (inputs, receipts) in sorted(e.ticks.items()):
         applied = {receipt.action for its in receipts.values() for receipt in its}
         for action in inputs:
@@ -154,7 +164,8 @@ def at_most_once(e):
             yield action in e.signed and not e.signed[action]["forged"] or commands, f"nobody signed {name}"
             if action.id() in applied:
                 yield tick in action.life() and action.number() not in numbers, f"{name} applied outside its life, or under a used number"
-                yield owners.setdefault(action.citizen, action.key) == action.key, f"{name} applied under another's key"
+                owner = owners.setdefault(action.citizen, action.key) if action.citizen < FIRST_NOMINATOR else seats_key(e, changes, action.citizen, tick)
+                yield owner == action.key, f"{name} applied under another's key"
                 numbers.add(action.number())
                 if commands:
                     votes[action.citizen, action.verb] += 1

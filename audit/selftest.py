@@ -519,6 +519,15 @@ def a_nomination_that_nobody_ordered(evidence):
     evidence.events = evidence.events | {"nomination": evidence.events["nomination"][1:]}
 
 
+def a_nomination_by_a_retired_key(evidence):
+    change = next(iter(evidence.handovers)).verify()
+    key = bytes.fromhex(evidence.founding["witnesses"][change.seat]["ed25519"])
+    action = Action(bytes(4), protocol.FIRST_NOMINATOR + change.seat, key, 2**63, change.first_tick, b"\xff" + bytes(50), bytes(64))
+    evidence.signed = evidence.signed | {action: {"forged": False}}
+    receipts = {action.citizen: [protocol.Receipt(action.id(), key, action.sequence, b"\xff")]}
+    evidence.ticks = evidence.ticks | {change.first_tick: ([action], receipts)}
+
+
 def a_handover_kept_back(evidence):
     evidence.chains = [([], event) for _, event in evidence.chains]
 
@@ -527,6 +536,7 @@ SEAT_FACTS = {
     a_seat_given_by_too_few: promises.seats_by_the_rule, a_switch_a_tick_early: promises.seats_by_the_rule,
     a_tick_of_the_old_committee_after_the_switch: promises.one_committee, a_seat_signed_for_by_another_key: promises.one_committee,
     a_nomination_that_nobody_ordered: promises.at_most_once, a_handover_kept_back: promises.chain_is_served,
+    a_nomination_by_a_retired_key: promises.at_most_once,
 }
 
 

@@ -241,12 +241,14 @@ where it used to derive them from the walk's end and the speech's tick. `sees_it
 | 26 | `294d5fa` | A newcomer that was wiped after its acceptance reported a halt while all seven signed, and advised `consent`. Its `status` gave the healthy leaver's name for the lost log | `disks_lost_around_the_switch` |
 | 27 | `294d5fa` | Until its first tick a newcomer refused every action as `busy`, although all witnesses already named it among their `gateways`. Its `/ready` said `joining` all that time, which the guide did not mention | any hand-over |
 | 28 | `294d5fa` | Two of six newcomers logged "blob already open" as they took their seat, and started again from the disk, which cost a second | any hand-over |
+| 29 | `294d5fa` | **Doors swallowed actions** after a switch that fell in a halt. Ticks were on time, but for 30 ticks almost no action applied, and for over 250 none through one witness, which said `signing`. 558 honest actions expired | `paused_across_the_switch`, as the third switch |
 
-**Three things changed while the stories were written**, after runs of single stories whose reports are not kept. They have had no second reader.
+**Four things changed while the stories were written**, three of them after runs of single stories whose reports are not kept. They have had no second reader.
 
 - Players stayed with a newcomer whatever it said, so finding 27 failed `gets_through`. The protocol allows `busy` from a shut lane, and has a good client leave after eight ticks of refusals. Now they do, at a newcomer only.
 - Finding 25 failed `never_lost`. That check now gives `verify` the chain as a file, and `verify_finds_it` keeps the command that failed.
 - Waiting for all to be ready asks a newcomer before its first tick only to answer players with the tick that is due.
+- `at_most_once` held each id to the first key that used it, so it **failed** both new worlds on `294d5fa` when a newcomer nominated or accepted. It now holds a seat's ids to that tick's committee, and a doctoring has a retired key nominate.
 
 ## The slowest ticks
 
