@@ -3,7 +3,7 @@
 **Decision.** Execution keeps the cores that it has: its threads are no longer niced, they meet at 4 barriers instead of 15, and heavy signature checks wait until the tick is certified.
 Short inputs are hashed side by side. A door counts the bytes that it admits, and the usual cap is 104,000 units.
 **Reason.** Execution is the one stage that cannot overlap with itself, so its time on the clock bounds the world. A busy witness gave it less than one core while a quarter of the machine was idle.
-Saving work helped less than that, since the profile is flat. `mid-triple` is now met, in one run and with little slack.
+Saving work helped less than that, since the profile is flat. `mid-triple` is now met, in one run and with little slack. On 64 machines that load is [still missed](full-size.md#the-storm).
 
 All runs had 13 witnesses on machines of 4 cores, and 6 to 8 machines of 8 cores for the bots. **The machines differ:** the same work takes up to 1.8 times as long on one as on another, and each set that we were lent differs from the last.
 So compare only runs that are said to share their machines. Each figure is of one run, and no history was replayed.
@@ -91,7 +91,8 @@ With the skipped seal (296c3fb, a draft of c62a9dd) it was 0.268 cores and 1,283
 
 ## What remains
 
-- Nothing was run on 64 machines. In `full-storm` the busiest gateway has 8,200 players, against 5,000 here, and by this profile it would be full.
+- **On 64 machines [`full-storm` is missed](full-size.md#the-storm)**, with 87,987 actions a second certified. We had expected the busiest gateway to fill, but the players spread out, and a gateway took about 0.2 cores.
+  The runtime's other tasks and the signatures took 1.3 to 1.6 cores, against 0.62 cores here, and a fifth of the machines fell behind.
 - An overload still feeds itself: refused players move and send copies, and the gateway and the tunnel then take a third more.
 - Checkpoints and the archive run at the same priority as execution.
 - We did not run the players' attacks again with the gateway at niceness 4, nor with the larger cap.

@@ -51,4 +51,4 @@ The price is that `in-and-out` now draws 282 MB a second, where it drew 88. So o
 
 ## What is left
 
-The kernel's waking of other threads is still the largest symbol, at 13%. On loopback that includes waking the bots, which a real gateway does not pay for. Delivery on 64 machines was not timed for this entry.
+The kernel's waking of other threads is still the largest symbol, at 13%. On loopback that includes waking the bots, which a real gateway does not pay for. On 64 machines delivery [now takes 32 to 43 ms](full-size.md#three-runs-at-046f48e), and 61 ms with the crowd.

@@ -1,5 +1,10 @@
 # At full size
 
+**Where we stand.** On 64 machines of 4 cores the peak's slowest 1% wait 1,232 ms, and 1,254 ms with a crowd, where the limit is 1,250 ms. Two full-size histories replay to the same hashes.
+**Three times the peak on 4 cores is missed, and so is the peak on 2 cores, which also had 7 late ticks.** No run gave a wrong answer.
+**Reason.** The slowest fifth of the machines has no processor time to spare. We infer that late actions then drive players from witness to witness, which takes still more of it.
+[The newest runs](#three-runs-at-046f48e) come last. The sections before them were judged by the limits of their day.
+
 **Problem.** Everything before this was measured on 42 machines or fewer, or with 64 witnesses on one. These are the first runs with 64 machines of 4 cores
 and 16 GiB, 200 ms apart, with 20 GB of state. They are virtual, on shared hosts that took from 0 to 25% of their time. Their traffic goes through a tunnel that runs on the same cores.
 
@@ -88,9 +93,93 @@ by the witnesses' own, they took about 60 ms longer. 8,000 players changed witne
 - The observers saw those ticks 1 to 2 s later still, and 287 were late. We infer a standing queue in their machine's tunnel.
 - **Our own client multiplies the load.** It sends a refused action again within a tick or two, and all that are waiting whenever it changes witness. There were 85 million refusals and a million moves. The door also checks a signature before it says "busy".
 
-We blamed execution for the overload and the client for the collapse. The throttle and the threads' priorities [had their part too](overload.md). It has not been run on 4 cores since.
+We blamed execution for the overload and the client for the collapse. The throttle and the threads' priorities [had their part too](overload.md). [`full-storm`](#the-storm) has since run that load on 4 cores.
 
 ## Two cores
 
 [`thirteen-peak`](../bench/results/thirteen-peak) confined each witness to 2 cores of its machine, at the full load and with five times the players each. No tick was late, and the tick's p99 was 529 ms. Executing took 90 to 190 ms,
 and the wait's p99 was 1,396, and 1,539 with the crowd. A witness used 1.4 cores and 4.4 GB. The tunnel had the other cores, and the page cache had 16 GiB, so this is kinder than the 2 cores and 8 GiB that we aim at. The aim of 1.2 s is missed.
+
+## Three runs at 046f48e
+
+Each workload was run once. The two runs on 4 cores shared their machines, which were AMD EPYC with IFMA. The clocks were set before each run, and afterwards all but two were within 16 ms of the first bots' machine. Those two were off by 103 and 26 ms.
+The bots' machines were at most 64% busy in any phase. **The witnesses' machines differed by three times:** the median tick of the peak took from 35 to 105 ms to execute.
+
+| | Bots' machines | Wait p50; p99, ms | Tick p50; p99, ms | Late ticks | Memory | Disk, with log and archive |
+| --- | --- | --- | --- | --- | --- | --- |
+| [`full-peak`](../bench/results/full-peak/2027-01-02-046f48e.json), 4 cores | 12 | 960; 1,232 | 451; 456 | 0 | 3.2 GB | 23.1 GB |
+| with the crowd | | 980; **1,254** | 452; 457 | 0 | 3.2 GB | 23.6 GB |
+| [`full-storm`](../bench/results/full-storm/2027-01-02-046f48e.json), at 90,000/s | 14 | 1,860; **never** | 662; 1,691 | 0 | 4.2 GB | 23.0 GB |
+| from 15 s after the heal | | 1,001; 1,274 | 461; 470 | 0 | 3.9 GB | 23.9 GB |
+| [`full-peak`](../bench/results/full-peak/2027-01-02-046f48e-2.json), 2 cores | 12 | 1,192; **never** | 502; 2,264 | **7** | 4.0 GB | 23.3 GB |
+| with the crowd | | 1,057; 1,367 | 484; 516 | 0 | 4.0 GB | 24.1 GB |
+
+These are the medians, in ms, of what each stage adds to a tick. Checking and executing happen while the votes travel, and show in the signing only where they outlast them.
+
+| | Propose | Two rounds of votes | Sign | Certify | Save | Deliver | Check; execute |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| The peak, before [updates were prepared](delivery.md) | 111 | 235 | 2 | 110 | 3 | 54 | 29; 72 |
+| The peak | 108 | 227 | 1 | 110 | 1 | 43 | 36; 57 |
+| with the crowd | 109 | 227 | 1 | 109 | 2 | 61 | 34; 57 |
+| 90,000/s | 122 | 342 | 83 | 158 | 7 | 89 | 128; 210 |
+| The peak on 2 cores | 123 | 247 | 17 | 118 | 3 | 48 | 98; 127 |
+
+Delivery is read from a histogram with steps of 10 ms, and the first row is from other machines, so its gain is not certain. It was 32 ms in the storm's last phase, on the same machines and at the same rate.
+Delivery is all that the crowd changes. A witness that we [profiled](../bench/results/full-peak/2027-01-02-046f48e-profile.txt) before the crowd was idle for 2.5 of its 4 cores, and we took no profile with the crowd on 4 cores.
+The bots may have a part in the 4 ms: the slowest 1% of their updates lay unread for 78 ms with the crowd, against 5 ms without it.
+
+**The first seconds are bad, and are not measured.** When the load began, the wait's p99 was up to 2,040 ms for 9 s, although every tick was on time and nothing was refused. Meanwhile 45% of the players left honest witnesses, for swallowing their actions.
+We did not find out why those actions missed a tick. The moves also evened out the players, so no witness had the crowd at its gateway that the workload means it to have.
+
+### The replays
+
+One witness's archive and log were replayed from tick 0, on its own machine, after its state was deleted. Every state hash was the certified one, and the last was the report's.
+
+| History | Ticks | Actions | Replaying | With making the first state | Last state hash |
+| --- | --- | --- | --- | --- | --- |
+| `full-peak`, 4 cores | 520 | 9,283,775 | 48 s | 97 s | `6cd512890b0c…` |
+| `full-storm` | 362 | 9,488,815 | 34 s | 80 s | `714a0d812689…` |
+
+### The storm
+
+The world certified 87,987 of 90,000 actions a second and kept ticking, where the first try on 4 cores had collapsed. But 80,509 actions of the measured phase were never certified. The median wait fell to 1.4 s by the 45th second,
+and then rose to 4.7 s by the 73rd. In no second did the slowest 1% wait under 12 s. We do not know what turned it, and our own profiling of five witnesses ran from 43 to 67 s.
+
+**The bottleneck is the processor of the slow machines.** Half of the witnesses executed a tick in 126 to 208 ms at the median. Thirteen took 353 to 587 ms, and fell behind the certificates. From 65 to 70 s a third of all executions took over 460 ms,
+so the quorum needed slow machines, and ticks took up to 1.7 s. [The profiles](../bench/results/full-storm/2027-01-02-046f48e-profile.txt) are flat:
+
+| Cores, from 43 to 55 s | Execution | Freeing | Signatures | The runtime's other tasks | Gateway and door | The machines' tunnel | The rest | Idle |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| The busiest witness | 0.78 | 0.15 | 0.45 | 1.11 | 0.17 | 0.28 | 0.23 | 0.39 |
+| The one with the most players | 0.75 | 0.11 | 0.44 | 1.01 | 0.24 | 0.32 | 0.25 | 0.54 |
+| A middling one | 0.62 | 0.11 | 0.35 | 0.99 | 0.21 | 0.24 | 0.17 | 1.07 |
+
+The rows add up to less than 4, since the hosts take time that no sample sees. Across these columns, allocating and copying take 0.44 to 0.54 cores, and hashing 0.20 to 0.24. The runtime's other tasks include the links to 63 peers, decoding, history and checkpoints.
+With 13 witnesses they and the signatures together [took 0.62 cores](capacity.md#the-problem), on quicker machines. The designs that were built against this limit are in [capacity](capacity.md) and [delivery](delivery.md).
+
+**Players probably make it worse.** In the whole run they opened 1.4 million connections and moved 503,541 times, of which 431,357 were for actions that got no receipt. At the worst, 33,000 moved in one second.
+
+After the halt of 25 s, ticks were on the clock in 1.9 s and the wait was normal in 8 s. The three witnesses that slept for 30 s signed again within 6.3 s.
+
+### The peak on two cores
+
+From 15 to 120 s the wait's p99 was mostly 1.3 to 1.5 s, and the machines were idle for a third of the time. Then came two spells of overload, from 120 to 145 s and from 155 to 200 s, with no fault in force.
+They left 93,640 actions uncertified, and the second had **7 late ticks**, of up to 2,602 ms.
+
+| Seconds | Slowest tick, ms | Execution p50, ms | Players' moves | Refusals | Time that the hosts took |
+| --- | --- | --- | --- | --- | --- |
+| 115 to 120 | 496 | 103 | 0 | 5,996, as the hostile players earn | 2% |
+| 120 to 125 | 705 | 107 | 10,297 | 5,945 | 5% |
+| 125 to 130 | 1,221 | 237 | 60,273 | 119,218 | 10% |
+| 130 to 135 | 1,388 | 311 | 28,540 | 109,210 | 10% |
+
+Both spells began with moves, before execution had slowed much or refusals had risen much. In both, voters then found that the leader's cuts omitted batches that a quorum had long held, and replaced it. The first of those leaders was the fifth slowest witness at executing.
+**We infer that a slow leader makes everybody's actions late, that each player blames its own witness, and that the moves then overload all the witnesses.** The hosts may also have begun it, since their share rose at the same time.
+Four witnesses were 3 to 6 s behind at the median. [The profiles](../bench/results/full-peak/2027-01-02-046f48e-profile.txt) are from outside the spells, and have the same flat shape as on 4 cores. The busiest had 0.39 cores idle.
+
+### What to try next
+
+- Find out why actions miss a tick in the first seconds of a load. That needs no overload, so the simulator may show it.
+- A player cannot tell a late world from a witness that swallows its actions, and moves in both cases. A witness could show it that the action is in a sealed batch.
+- A slow machine can keep up as a voter and still be too slow to lead, and it is replaced only after the players have begun to move.
+- After a change of leader, a few honest witnesses log the engine's warning "blocking equivocator". The engine's only leader is the ghost, which has no link, so nobody is blocked. It will still alarm an operator.
