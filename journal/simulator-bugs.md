@@ -146,7 +146,7 @@ failed by it. Now a leader that asks for its parent keeps the whole timeout, as 
 in front of it. With 64 witnesses, 21 killed and 0.1% loss, the slowest tick of 72 runs was then 2,090 ms, and is 1,811 at 720cddf.
 
 A review of the fix for 739199 found that cheats could stall a witness: claims that came and went restarted its fetch and its wait for a download, and one false claimant hid the real holders.
-Now a tick comes within reach only once, and claimants who bring nothing for 3 s give way to all peers ([lag.rs](../crates/witness/src/life/running/lag.rs)). Only unit tests play these cheats. [One fetcher](fetcher.md) has since replaced the second rule.
+Now a tick comes within reach only once, and claimants who bring nothing for 3 s give way to all peers ([lag.rs](../crates/witness/src/replica/catch_up.rs)). Only unit tests play these cheats. [One fetcher](fetcher.md) has since replaced the second rule.
 
 | Seeds, of at most 10 witnesses | Code | Runs | Failed | Close calls |
 | --- | --- | --- | --- | --- |
