@@ -24,18 +24,22 @@ import type { News } from "./worker.ts";
 
 const TICKS_KEPT = 12;
 const DEEDS_KEPT = 30;
-const LINES_KEPT = 40;
+const LINES_KEPT = 200;
+const NOTICES_KEPT = 3;
 /** A witness may be a few ticks behind the one that confirmed the join. */
 const VACANT_TICKS_MAX = 10;
 export const SPEECH_TICKS = 12;
 
-export type Panel = "bag" | "craft" | "market" | "bank" | "build" | "travel" | "proofs" | "keys" | "witnesses";
+export type Panel =
+  "bag" | "craft" | "market" | "bank" | "build" | "travel" | "proofs" | "keys" | "witnesses" | "person";
 
 /** Something that the player asked for. It is pending until it has a fate. */
 export interface Deed {
   number: number;
   verb: Verb;
   fate?: Fate;
+  /** By `performance.now`. Ticks would not do for how long a result is shown, since they come in a rush after a halt. */
+  settledAt?: number;
 }
 
 /** What this browser keeps for one world. */
@@ -49,6 +53,8 @@ interface Saved {
   /** Citizens that this browser played before. A key cannot be made again, so none is ever thrown away. */
   former: { citizen: number; secret: Hex }[];
   lessons: string[];
+  /** Citizens whose speech is hidden. */
+  muted: number[];
 }
 
 export class Game extends Emitter<{ change: undefined; tick: Tick; outcome: Outcome }> {
@@ -75,6 +81,9 @@ export class Game extends Emitter<{ change: undefined; tick: Tick; outcome: Outc
   publicKey: Hex | undefined;
   deeds: Deed[] = [];
   panel: Panel | null = null;
+  /** Whom the `person` panel shows. */
+  person: { id: number; name: string } | null = null;
+  notices: { text: string; at: number }[] = [];
   trouble: string | null = null;
   readonly #handovers: { hex: Hex; committee: Committee }[] = [];
   #deedCount = 0;
@@ -148,6 +157,23 @@ export class Game extends Emitter<{ change: undefined; tick: Tick; outcome: Outc
     this.changed();
   }
 
+  showPerson({ id, name }: { id: number; name: string }): void {
+    this.person = { id, name };
+    this.show(id === this.saved.citizen ? "bag" : "person");
+  }
+
+  mute(citizen: number, isMuted: boolean): void {
+    const others = this.saved.muted.filter((id) => id !== citizen);
+    this.#save({ muted: isMuted ? [...others, citizen] : others });
+    this.changed();
+  }
+
+  /** Shows good news for a few seconds. */
+  notify(text: string): void {
+    this.notices = [...this.notices, { text, at: performance.now() }].slice(-NOTICES_KEPT);
+    this.changed();
+  }
+
   complain(error: unknown): void {
     this.trouble = error instanceof Error ? error.message : String(error);
     this.changed();
@@ -196,7 +222,12 @@ export class Game extends Emitter<{ change: undefined; tick: Tick; outcome: Outc
     this.deeds = [...this.deeds.filter((old, i) => !old.fate || i >= this.deeds.length - DEEDS_KEPT), deed];
     this.changed();
     try {
-      deed.fate = await this.checker.call("act", verb);
+      // Another tab with this key may take the same sequence number. A displaced action is proved never to apply, so
+      // the verb can safely be sent again.
+      let fate: Fate;
+      do fate = await this.checker.call("act", verb);
+      while (fate.type === "displaced");
+      Object.assign(deed, { fate, settledAt: performance.now() });
     } catch (error) {
       this.deeds = this.deeds.filter((other) => other !== deed);
       this.complain(error);
@@ -233,6 +264,7 @@ export class Game extends Emitter<{ change: undefined; tick: Tick; outcome: Outc
   #load(): Saved {
     return {
       lessons: [],
+      muted: [],
       former: [],
       handovers: [],
       ...JSON.parse(localStorage.getItem(`hollowmere:${this.id}`) ?? "{}"),
@@ -279,7 +311,7 @@ export class Game extends Emitter<{ change: undefined; tick: Tick; outcome: Outc
       if (tick.me && this.isResting)
         this.things.set(id, { id, type: "citizen", walk: tick.me.walk, name: tick.me.name, speech: null });
       for (const thing of tick.things) {
-        if (thing.type !== "citizen" || !thing.speech) continue;
+        if (thing.type !== "citizen" || !thing.speech || this.saved.muted.includes(thing.id)) continue;
         const old = before.get(thing.id);
         // Of someone who has just come into sight, only fresh words are heard.
         const isNew =

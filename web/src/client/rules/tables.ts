@@ -3,6 +3,8 @@
 import type { FoundingRecord } from "../protocol/layouts.ts";
 import { GOODS, type Citizen, type Creature, type Good, type Goods, type Recipe, type Resource } from "./layouts.ts";
 
+/** The newest version of the rules that these tables and layouts describe. */
+export const RULES_VERSION = 2;
 export const AREA_TILES = 32;
 export const REACH = 8;
 export const HEALTH_MAX = 30;

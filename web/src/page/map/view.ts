@@ -135,7 +135,8 @@ export class MapView {
     const { game } = this;
     if (!game.me) return;
     const spot = this.#camera.toTile(point);
-    const thing = this.#figureAt(spot, true)?.thing;
+    const thing = this.#figureAt(spot)?.thing;
+    if (thing?.type === "citizen") return game.showPerson(thing);
     if (thing?.type === "resource" || thing?.type === "creature") return game.errands.workOn(thing);
     if (thing?.type === "plot" && (thing.owner === null || thing.id === game.me.plot)) {
       game.errands.workOn(thing);
@@ -146,10 +147,10 @@ export class MapView {
   }
 
   /** What can be worked on comes first, so that a crowd never hides a tree. */
-  #figureAt(spot: Tile, isForWork: boolean): Figure | undefined {
+  #figureAt(spot: Tile): Figure | undefined {
     const gap = ({ at, height }: Figure) => Math.hypot(at.x - spot.x, at.y - height / 2 - spot.y);
     const under = this.#inView.filter((figure) => figure.covers(spot)).sort((one, other) => gap(one) - gap(other));
-    return under.find(({ thing }) => thing.type !== "citizen") ?? (isForWork ? undefined : under[0]);
+    return under.find(({ thing }) => thing.type !== "citizen") ?? under[0];
   }
 
   #nearestFirst(figures: Figure[]): Figure[] {
@@ -218,11 +219,11 @@ export class MapView {
     const { now, me } = this.game;
     const labels = this.#labels;
     const spot = me && this.#pointer ? this.#camera.toTile(this.#pointer) : null;
-    const hovered = spot && this.#figureAt(spot, false);
+    const hovered = spot && this.#figureAt(spot);
     const isStone = spot && isOnWaystone(spot);
     if (hovered && hovered !== own) labels.put("hint", 0, thingInWords(hovered.thing, now), this.#above(hovered, 6));
     else if (isStone) labels.put("hint", 0, "Waystone · travel", { x: this.#pointer!.x, y: this.#pointer!.y - 16 });
-    this.app.canvas.style.cursor = isStone || (hovered && hovered.thing.type !== "citizen") ? "pointer" : "";
+    this.app.canvas.style.cursor = isStone || hovered ? "pointer" : "";
 
     const people = this.#nearestFirst(
       this.#inView.filter((figure) => figure.thing.type === "citizen" && figure !== own),
@@ -233,6 +234,7 @@ export class MapView {
     for (const figure of own ? [own, ...people] : people) {
       const { thing } = figure;
       if (thing.type !== "citizen" || !thing.speech || now - thing.speech.at > SPEECH_TICKS) continue;
+      if (this.game.saved.muted.includes(thing.id)) continue;
       if (labels.put("speech", thing.id, thing.speech.text, this.#above(figure, 24)) && ++speeches >= SPEECHES_MAX)
         break;
     }

@@ -4,12 +4,14 @@ import { isValidText, NAME_BYTES_MAX } from "../../client/index.ts";
 import type { IconName } from "../art/icons.ts";
 import type { Panel } from "../game.ts";
 import { nextLesson } from "../lessons.ts";
+import { Chat } from "./chat.tsx";
 import { Explorer } from "./explorer.tsx";
 import { Bag, Bank, Build, Craft } from "./goods.tsx";
-import { Chat, Deeds, Guide, Purse, Sight } from "./hud.tsx";
+import { Deeds, Guide, Notices, Purse, Sight } from "./hud.tsx";
 import { ImportKey, Keys } from "./keys.tsx";
 import { Market } from "./market.tsx";
 import { Icon, type Props } from "./parts.tsx";
+import { Person } from "./person.tsx";
 import { Travel } from "./travel.tsx";
 import { Alerts, TickBar, Witnesses } from "./witnesses.tsx";
 
@@ -21,6 +23,7 @@ const PANELS: Record<Panel, { label: string; Body: FunctionComponent<Props>; isP
   build: { label: "Build", Body: Build },
   travel: { label: "Travel", Body: Travel },
   proofs: { label: "Proofs", Body: Explorer, isPublic: true },
+  person: { label: "Citizen", Body: Person },
   keys: { label: "Keys", Body: Keys },
   witnesses: { label: "Witnesses", Body: Witnesses, isPublic: true },
 };
@@ -45,12 +48,13 @@ export function App({ game }: Props) {
           {game.me && <Sight game={game} />}
           {game.me && <Guide game={game} />}
         </div>
+        {game.me && <Notices game={game} />}
         {game.me && <Chat game={game} />}
         {game.me && <Deeds game={game} />}
         {game.me && <Dock game={game} />}
         {(game.phase === "welcome" || game.phase === "joining") && !game.hasEnded && <Welcome game={game} />}
         {panel && (
-          <section class="card panel" aria-label={panel.label} key={game.panel}>
+          <section class="card panel" aria-label={panel.label} key={`${game.panel} ${game.person?.id}`}>
             <header>
               <h2>{panel.label}</h2>
               <button class="close" aria-label="Close" onClick={() => game.show(null)}>

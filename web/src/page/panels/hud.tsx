@@ -1,7 +1,7 @@
 // What is always on screen while playing.
 
-import { useMemo, useState } from "preact/hooks";
-import { citizenHealth, GOODS, HEALTH_MAX, isValidText, SPEECH_BYTES_MAX } from "../../client/index.ts";
+import { useMemo } from "preact/hooks";
+import { citizenHealth, GOODS, HEALTH_MAX } from "../../client/index.ts";
 import { paint } from "../art/pen.ts";
 import { citizen } from "../art/people.ts";
 import { lessonsOf, nextLesson } from "../lessons.ts";
@@ -10,16 +10,21 @@ import { fateInWords, figure, verbInWords } from "../words.ts";
 import { Icon, type Props } from "./parts.tsx";
 
 const DEEDS_SHOWN = 3;
-const DEED_TICKS = 10;
-const LINES_SHOWN = 5;
+const SHOWN_MS = 6_000;
+
+const isRecent = (at: number) => performance.now() - at < SHOWN_MS;
+
+export function Portrait({ id }: { id: number }) {
+  const picture = useMemo(() => paint(citizen(lookOf(id), 0), 3).toDataURL(), [id]);
+  return <span class="portrait" style={{ backgroundImage: `url(${picture})` }} />;
+}
 
 export function Purse({ game }: Props) {
   const me = game.me!;
-  const portrait = useMemo(() => paint(citizen(lookOf(game.saved.citizen!), 0), 3).toDataURL(), [game.saved.citizen]);
   const health = citizenHealth(me, game.now);
   return (
     <button class="card purse" aria-label="Your citizen" onClick={() => game.show("bag")}>
-      <span class="portrait" style={{ backgroundImage: `url(${portrait})` }} />
+      <Portrait id={game.saved.citizen!} />
       <b class="who">{me.name}</b>
       <span class="meter" title="Health" style={{ "--share": health / HEALTH_MAX }}>
         {health} / {HEALTH_MAX}
@@ -87,8 +92,16 @@ export function Guide({ game }: Props) {
   );
 }
 
+export function Notices({ game }: Props) {
+  return (
+    <ol class="notices" aria-live="polite">
+      {game.notices.map(({ text, at }) => isRecent(at) && <li key={`${at} ${text}`}>{text}</li>)}
+    </ol>
+  );
+}
+
 export function Deeds({ game }: Props) {
-  const shown = game.deeds.filter(({ fate }) => !fate || game.now - fate.tick < DEED_TICKS).slice(-DEEDS_SHOWN);
+  const shown = game.deeds.filter(({ settledAt }) => !settledAt || isRecent(settledAt)).slice(-DEEDS_SHOWN);
   return (
     <ol class="deeds" aria-label="Your actions">
       {shown.map(({ number, verb, fate }) => (
@@ -101,37 +114,5 @@ export function Deeds({ game }: Props) {
         </li>
       ))}
     </ol>
-  );
-}
-
-export function Chat({ game }: Props) {
-  const [text, setText] = useState("");
-  const isValid = isValidText(text.trim(), SPEECH_BYTES_MAX);
-  const say = (event: Event) => {
-    event.preventDefault();
-    if (!isValid) return;
-    void game.act({ type: "say", text: text.trim() });
-    setText("");
-  };
-  return (
-    <form class="chat" onSubmit={say}>
-      <ol aria-label="Chat">
-        {game.lines.slice(-LINES_SHOWN).map(({ id, at, name, text }) => (
-          <li key={`${id} ${at}`} class={id === game.saved.citizen ? "own" : ""}>
-            <bdi title={`Citizen ${id}`}>{name}</bdi> <bdi>{text}</bdi>
-          </li>
-        ))}
-      </ol>
-      <input
-        aria-label="Say something"
-        aria-invalid={Boolean(text.trim()) && !isValid}
-        class={nextLesson(game)?.panel === "chat" ? "lit" : ""}
-        placeholder="Say something…"
-        enterkeyhint="send"
-        maxLength={SPEECH_BYTES_MAX}
-        value={text}
-        onInput={(event) => setText(event.currentTarget.value)}
-      />
-    </form>
   );
 }

@@ -1,0 +1,77 @@
+import { useEffect, useLayoutEffect, useRef, useState } from "preact/hooks";
+import { isValidText, SPEECH_BYTES_MAX } from "../../client/index.ts";
+import { nextLesson } from "../lessons.ts";
+import type { Props } from "./parts.tsx";
+
+export function Chat({ game }: Props) {
+  const [text, setText] = useState("");
+  const input = useRef<HTMLInputElement>(null);
+  const isValid = isValidText(text.trim(), SPEECH_BYTES_MAX);
+  const say = (event: Event) => {
+    event.preventDefault();
+    if (text.trim() && !isValid) return;
+    if (isValid) void game.act({ type: "say", text: text.trim() });
+    setText("");
+    // Gives the keys back to walking.
+    input.current!.blur();
+  };
+  useEffect(() => {
+    const focus = (event: KeyboardEvent) => {
+      if (event.key !== "Enter" || event.target !== document.body) return;
+      event.preventDefault();
+      input.current!.focus();
+    };
+    addEventListener("keydown", focus);
+    return () => removeEventListener("keydown", focus);
+  }, []);
+  return (
+    <form class="chat" onSubmit={say}>
+      <Log game={game} />
+      <input
+        ref={input}
+        aria-label="Say something"
+        aria-invalid={Boolean(text.trim()) && !isValid}
+        class={nextLesson(game)?.panel === "chat" ? "lit" : ""}
+        placeholder="Say something…"
+        enterkeyhint="send"
+        maxLength={SPEECH_BYTES_MAX}
+        value={text}
+        onInput={(event) => setText(event.currentTarget.value)}
+        onKeyDown={(event) => event.key === "Escape" && event.currentTarget.blur()}
+      />
+    </form>
+  );
+}
+
+/** Follows the newest line. While the reader has scrolled back, its lines are held as they were. */
+function Log({ game }: Props) {
+  const list = useRef<HTMLOListElement>(null);
+  const [held, hold] = useState<typeof game.lines | null>(null);
+  const lines = (held ?? game.lines).filter(({ id }) => !game.saved.muted.includes(id));
+  useLayoutEffect(() => {
+    if (!held) list.current!.scrollTop = list.current!.scrollHeight;
+  }, [lines.at(-1), lines.length, held]);
+  const handleScroll = () => {
+    const { scrollHeight, scrollTop, clientHeight } = list.current!;
+    hold(scrollHeight - scrollTop - clientHeight < 8 ? null : (held ?? [...game.lines]));
+  };
+  return (
+    <>
+      <ol ref={list} aria-label="Chat" onScroll={handleScroll}>
+        {lines.map((line) => (
+          <li key={line} class={line.id === game.saved.citizen ? "own" : ""}>
+            <button type="button" title={`Citizen ${line.id}`} onClick={() => game.showPerson(line)}>
+              <bdi>{line.name}</bdi>
+            </button>{" "}
+            <bdi>{line.text}</bdi>
+          </li>
+        ))}
+      </ol>
+      {held && (
+        <button type="button" class="newest" onClick={() => hold(null)}>
+          ↓ Newest
+        </button>
+      )}
+    </>
+  );
+}

@@ -1,0 +1,36 @@
+// Another citizen, chosen on the map or in the chat.
+
+import { distance } from "../../client/index.ts";
+import { Portrait } from "./hud.tsx";
+import type { Props } from "./parts.tsx";
+
+export function Person({ game }: Props) {
+  const { id, name } = game.person!;
+  const [seen, own] = [game.things.get(id), game.things.get(game.saved.citizen!)];
+  const at = seen && game.land.position(seen, game.now);
+  const isMuted = game.saved.muted.includes(id);
+  return (
+    <>
+      <div class="person">
+        <Portrait id={id} />
+        <div>
+          <bdi class="who">{name}</bdi>
+          <br />
+          <small>
+            Citizen {id} ·{" "}
+            {at && own ? `${distance(at, game.land.position(own, game.now))} tiles away` : "out of sight"}
+          </small>
+        </div>
+      </div>
+      <div class="row">
+        <button class="button plain" disabled={!at} onClick={() => game.errands.walkTo(at!)}>
+          Walk over
+        </button>
+        <button class="button plain" onClick={() => game.mute(id, !isMuted)}>
+          {isMuted ? "Unmute" : "Mute"}
+        </button>
+      </div>
+      {isMuted && <p class="quiet">This browser hides what they say. They are not told.</p>}
+    </>
+  );
+}
