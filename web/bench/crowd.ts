@@ -1,4 +1,5 @@
-// Measures the page in a crowd: citizens join a dev world, and walk and talk around one waystone, all on one screen.
+// Measures the page: first idle in an empty world, and then in a crowd that walks and talks around one waystone, all on
+// one screen. Run `cargo xtask build` first.
 //   npx tsx bench/crowd.ts [citizens] [screenshot.png]
 
 import { once } from "node:events";
@@ -10,15 +11,17 @@ import { Verifier } from "../src/client/protocol/verifier.ts";
 import { startDevWorld } from "../test/dev-world.ts";
 import { DESKTOP, launch, PHONE, Player } from "../test/player.ts";
 
-const [size = "1000", screenshot] = process.argv.slice(2);
+const [size = "2000", screenshot] = process.argv.slice(2);
 /** The peak workload's 30,000 actions a second among 40,000. */
 const ACTIONS_A_TICK = 0.45;
+const SETTLE_MS = 6_000;
 const MEASURE_MS = 15_000;
 
 const dev = await startDevWorld("--bots", "0");
 const world = await World.open(dev.url, dev.id);
 const watcher = world.watch(new Land(world.founding.record.world).middle);
 const browser = await launch();
+const devtools = await browser.newBrowserCDPSession();
 
 async function connect(url: string): Promise<WebSocket> {
   const socket = new WebSocket(`${url.replace("http", "ws")}/v1/stream`);
@@ -30,6 +33,12 @@ function spread(values: number[]): string {
   const at = (share: number) =>
     values.toSorted((one, other) => one - other)[Math.floor(share * (values.length - 1))]!.toFixed(1);
   return `p50 ${at(0.5)}, p99 ${at(0.99)}, max ${at(1)} ms`;
+}
+
+/** Of all of Chromium's processes together, so the worker and the compositor count too. */
+async function processorMs(): Promise<number> {
+  const { processInfo } = await devtools.send("SystemInfo.getProcessInfo");
+  return 1000 * processInfo.reduce((sum, { cpuTime }) => sum + cpuTime, 0);
 }
 
 async function gatherCrowd(): Promise<void> {
@@ -81,48 +90,53 @@ async function measureChecking(): Promise<void> {
   );
 }
 
-async function measurePage(name: string, url: string, device: typeof DESKTOP, slowdown = 1): Promise<void> {
-  const player = await (await Player.open(browser, url, device)).join("Ada");
+/** The player stands still, or else moves the mouse and speaks all the time. */
+async function measurePage(name: string, device: typeof DESKTOP, { isActive = false, slowdown = 1 } = {}) {
+  const player = await (await Player.open(browser, dev.url, device)).join("Ada");
   const { page } = player;
   await (await page.context().newCDPSession(page)).send("Emulation.setCPUThrottlingRate", { rate: slowdown });
-  await page.waitForTimeout(3_000);
+  await page.waitForTimeout(SETTLE_MS);
+  const [startMs, processorStartMs] = [performance.now(), await processorMs()];
   // As text, because a function would be sent with helpers that the page does not have.
-  const { frames, pending, certified } = await page.evaluate<
-    Record<"frames" | "pending" | "certified", number[]>
-  >(`(async () => {
-    const [frames, pending, certified, end] = [[], [], [], performance.now() + ${MEASURE_MS}];
-    const frame = () => new Promise(requestAnimationFrame);
-    const shown = async (selector) => { do await frame(); while (!document.querySelector(selector)); };
-    const clicking = (async () => {
-      for (let i = 0; performance.now() < end; i++) {
-        await new Promise((resolve) => setTimeout(resolve, 600 * Math.random()));
-        const [input, start] = [document.querySelector(".chat input"), performance.now()];
-        input.value = "Hello " + i;
-        input.dispatchEvent(new Event("input"));
-        await null;
-        input.form.requestSubmit();
-        await shown(".deeds .pending");
-        pending.push(performance.now() - start);
-        await shown(".deeds .certified:last-child");
-        certified.push(performance.now() - start);
-      }
-    })();
-    for (let last = await frame(), now; (now = await frame()) < end; last = now) frames.push(now - last);
-    await clicking;
-    return { frames, pending, certified };
+  const { frames, certified } = await page.evaluate<Record<"frames" | "certified", number[]>>(`(async () => {
+    const [times, certified, end] = [new Set(), [], performance.now() + ${MEASURE_MS}];
+    // Only the frames that the page asks for are counted.
+    const request = requestAnimationFrame;
+    requestAnimationFrame = (draw) => request((now) => (times.add(now), draw(now)));
+    const sleep = (ms) => new Promise((resolve) => setTimeout(resolve, ms));
+    const shown = async (selector) => { do await new Promise(request); while (!document.querySelector(selector)); };
+    while (${isActive} && performance.now() < end) {
+      await sleep(600 * Math.random());
+      const [input, start] = [document.querySelector(".chat input"), performance.now()];
+      dispatchEvent(new Event("pointermove"));
+      input.value = "Hello " + certified.length;
+      input.dispatchEvent(new Event("input"));
+      await null;
+      input.form.requestSubmit();
+      await shown(".deeds .pending");
+      await shown(".deeds .certified:last-child");
+      certified.push(performance.now() - start);
+    }
+    await sleep(end - performance.now());
+    return { frames: [...times].slice(1).map((time, at) => time - [...times][at]), certified };
   })()`);
-  console.log(`${name}: ${((1000 * frames.length) / MEASURE_MS).toFixed(1)} frames/s (${spread(frames)})`);
-  console.log(`  ${pending.length} actions shown as pending: ${spread(pending)}; as certified: ${spread(certified)}`);
-  if (screenshot && name === "desktop") await page.screenshot({ path: screenshot });
+  const cores = ((await processorMs()) - processorStartMs) / (performance.now() - startMs);
+  const rate = (1000 * frames.length) / frames.reduce((sum, ms) => sum + ms);
+  // The slowed processor is imitated by spinning, so its time means nothing.
+  const cost = slowdown === 1 ? `${cores.toFixed(2)} cores, ${((1000 * cores) / rate).toFixed(1)} ms a frame, ` : "";
+  console.log(`${name}: ${cost}${rate.toFixed(1)} frames/s (${spread(frames)})`);
+  if (isActive) console.log(`  ${certified.length} actions, until shown as certified: ${spread(certified)}`);
+  if (screenshot && name === "crowd") await page.screenshot({ path: screenshot });
   await page.context().close();
 }
 
 try {
+  await measurePage("idle", DESKTOP);
   await gatherCrowd();
   await measureChecking();
-  await measurePage("desktop", dev.url, DESKTOP);
-  await measurePage("desktop, WebGL", `${dev.url}/?renderer=webgl`, DESKTOP);
-  await measurePage("phone size, processor slowed 4x", dev.url, PHONE, 4);
+  await measurePage("crowd", DESKTOP, { isActive: true });
+  await measurePage("crowd, watching", DESKTOP);
+  await measurePage("crowd, phone size, processor slowed 4x", PHONE, { isActive: true, slowdown: 4 });
 } finally {
   watcher.close();
   await browser.close();
