@@ -1,7 +1,11 @@
 //! A dev world's witnesses reach each other only through relays in the parent process. So the
 //! network can be split without a witness having any code for it.
 
-use std::net::{Ipv4Addr, SocketAddr};
+use std::{
+    fs,
+    net::{Ipv4Addr, SocketAddr},
+    path::Path,
+};
 
 use tokio::{
     io::copy_bidirectional,
@@ -54,7 +58,24 @@ pub struct ReservedPort {
 
 impl ReservedPort {
     pub fn new() -> std::io::Result<Self> {
-        let socket = bind_anywhere()?;
+        Self::hold(bind_anywhere()?)
+    }
+
+    /// The port that `file` notes, unless it is taken by now. A new one is noted there.
+    pub fn noted_in(file: &Path) -> std::io::Result<Self> {
+        let socket = TcpSocket::new_v4()?;
+        // Or the last run's closed connections would keep the port taken for a minute.
+        socket.set_reuseaddr(true)?;
+        let noted = fs::read_to_string(file).ok().and_then(|address| address.parse().ok());
+        if noted.is_some_and(|address| socket.bind(address).is_ok()) {
+            return Self::hold(socket);
+        }
+        let port = Self::new()?;
+        fs::write(file, port.address.to_string())?;
+        Ok(port)
+    }
+
+    fn hold(socket: TcpSocket) -> std::io::Result<Self> {
         socket.set_reuseaddr(true)?;
         Ok(Self {
             address: socket.local_addr()?,

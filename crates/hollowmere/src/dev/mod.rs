@@ -2,6 +2,7 @@
 
 pub(crate) mod bots;
 pub mod controls;
+mod forward;
 mod links;
 mod witnesses;
 
@@ -18,6 +19,7 @@ use std::{
 };
 
 use anyhow::Context;
+use axum::serve::ListenerExt;
 use futures::future::join_all;
 use hollowmere_client::{Config, Event, Follow, Health, Player, now_ms};
 use hollowmere_protocol::{Founding, FoundingRecord, Roots, Tick, WorldParams};
@@ -79,17 +81,22 @@ pub async fn run(program: Program, folder: &Path, port: u16, new: &NewWorld) -> 
 
     let address = format!("http://{}/", listener.local_addr()?);
     fs::write(folder.join(ADDRESS_FILE), &address)?;
-    let routes = (program.page)().merge(controls::routes(controls.clone()));
-    tokio::spawn(axum::serve(listener, routes).into_future());
+    let routes = controls::routes(controls.clone()).merge(forward::routes(controls.clone()));
+    let listener = listener.tap_io(|stream| drop(stream.set_nodelay(true)));
+    tokio::spawn(axum::serve(listener, (program.page)().merge(routes)).into_future());
     let bot_count = program.bots.map_or(0, |_| new.bots.min(founding.world.citizens));
-    say(format!("Play at {address}"));
-    say(format!(
-        "{} witnesses and {bot_count} bots, in {}. Ctrl-C stops them.",
-        all.len(),
-        folder.display()
-    ));
 
     let live = async {
+        // Whoever reads the address may use it at once.
+        while forward::any_witness(&controls).await.is_none() {
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+        say(format!("Play at {address}"));
+        say(format!(
+            "{} witnesses and {bot_count} bots, in {}. Ctrl-C stops them.",
+            all.len(),
+            folder.display()
+        ));
         catch_up(&founding, &urls).await;
         let applied = Arc::new(AtomicU64::new(0));
         if let Some(spawn) = program.bots {

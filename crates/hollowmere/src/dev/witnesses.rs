@@ -45,11 +45,15 @@ pub struct WitnessView {
 }
 
 impl Witnesses {
-    /// Gives each witness fresh ports, and an address list that leads through the relays.
+    /// Gives each witness its ports, and an address list that leads through the relays. The public
+    /// port stays the same from run to run, because citizen files name it.
     pub async fn prepare(world: &Path, founding: &Founding) -> anyhow::Result<Self> {
         let names: Vec<_> = founding.witnesses.iter().map(|card| card.name.as_str()).collect();
-        let reserved =
-            (0..3 * names.len()).map(|_| ReservedPort::new()).collect::<Result<Vec<_>, _>>()?;
+        let mut reserved = Vec::new();
+        for name in &names {
+            let public = ReservedPort::noted_in(&world.join(name).join("public-address"))?;
+            reserved.extend([ReservedPort::new()?, public, ReservedPort::new()?]);
+        }
         let free: Vec<_> = reserved.iter().map(|port| port.address).collect();
         let (ports, _) = free.as_chunks::<3>();
         let sides = watch::Sender::new(vec![0; names.len()]);

@@ -58,6 +58,8 @@ async fn a_dev_world_halts_without_a_quorum_resumes_and_outlives_its_process() {
     person.is_refused("hollowmere dev --port 0", "is in use").await;
     person.is_refused("hollowmere dev stop 4", "numbered 0 to 3").await;
 
+    person.run(&format!("hollowmere join Ada --at {page}")).await;
+
     person.run("hollowmere dev stop 3").await;
     moves_on(&person).await;
     person.run("hollowmere dev stop 2").await;
@@ -82,6 +84,10 @@ async fn a_dev_world_halts_without_a_quorum_resumes_and_outlives_its_process() {
     let (_, old) =
         until("an old tick", async || get(&old).await.filter(|answer| answer.0 == 200)).await;
     assert!(old["state_hash"].as_str().unwrap().starts_with(&hash), "it is the same world");
+    person.run("hollowmere act say 'My citizen file still works'").await;
+    person.run("hollowmere dev stop 0").await;
+    person.run(&format!("hollowmere act say 'So does the printed address' --at {page}")).await;
+    let witness = view["witnesses"][1]["url"].as_str().unwrap();
 
     person.stop(Signal::KILL).await;
     until("orphans to end", async || get(witness).await.is_none().then_some(())).await;
