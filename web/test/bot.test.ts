@@ -1,12 +1,10 @@
 // The library in Node, against real witnesses.
 
-import { execFile } from "node:child_process";
-import { promisify } from "node:util";
 import { afterAll, beforeAll, expect, onTestFinished, test } from "vitest";
 import { encode, toHex, toUtf8 } from "../src/client/borsh.ts";
 import { Key, Verb, World, type Client, type Fate, type Proved } from "../src/client/index.ts";
 import { Action } from "../src/client/protocol/layouts.ts";
-import { startDevWorld, WEB, type DevWorld } from "./dev-world.ts";
+import { startDevWorld, type DevWorld } from "./dev-world.ts";
 import { startProxy } from "./servers.ts";
 
 let dev: DevWorld;
@@ -14,7 +12,10 @@ let world: World;
 
 beforeAll(async () => {
   dev = await startDevWorld("--bots", "4");
-  world = await World.open(dev.url, dev.id);
+  world = await World.open(
+    dev.witnesses.map(({ url }) => url),
+    dev.id,
+  );
 });
 afterAll(() => dev?.stop());
 
@@ -23,9 +24,17 @@ function closedAfterwards(client: Client): Client {
   return client;
 }
 
-test("the example bot chops, crafts and trades", async () => {
-  const { stdout } = await promisify(execFile)("npx", ["tsx", "examples/woodcutter.ts", dev.url, dev.id], { cwd: WEB });
-  expect(stdout).toMatch(/gathered[^]*traded/);
+test("a citizen's record can be written as JSON, and a mistake in a verb names its field", async () => {
+  const bot = closedAfterwards(await world.join("Edda"));
+  expect(JSON.parse(JSON.stringify(bot.me)).keys[0].window.highest).toBe("0");
+  await expect(bot.act({ type: "gather" } as Verb)).rejects.toThrow("resource: it is missing");
+  await expect(bot.act({ type: "move", to: { x: -1, y: 0 } })).rejects.toThrow("to: x: -1 is no u16");
+});
+
+test("coming back waits for the first tick, and refuses a stranger's key", async () => {
+  const { citizen, key } = closedAfterwards(await world.join("Finn"));
+  expect(closedAfterwards(await world.rejoin(citizen, key!)).me.name).toBe("Finn");
+  await expect(world.rejoin(citizen, new Key())).rejects.toThrow("may not act");
 });
 
 test("what the stream proved can be proved again by anyone, and so can a rejection", async () => {

@@ -192,10 +192,16 @@ export class Client extends Emitter<ClientEvents> {
     });
   }
 
+  /** The citizen's record as last proved. */
+  get me(): Citizen {
+    if (!this.tick) throw new Error("no tick has come yet: await next() first");
+    if (!this.tick.me) throw new Error("the citizen is not in the world");
+    return this.tick.me;
+  }
+
   /** Where the citizen is in the newest tick. */
   get position(): Tile {
-    if (!this.tick?.me) throw new Error("the citizen is not in the world");
-    return walkPosition(this.tick.me.walk, this.tick.tick);
+    return walkPosition(this.me.walk, this.tick!.tick);
   }
 
   /** The closest thing in sight that passes the test, and its tile. */

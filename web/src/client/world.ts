@@ -39,15 +39,9 @@ async function getJson(url: string): Promise<any> {
   return response.json();
 }
 
-/** A witness serves the record itself. The address that `hollowmere dev` prints names the witnesses. */
 async function discover(url: string): Promise<{ record: unknown; gateways: unknown[] }> {
-  try {
-    const [record, status] = await Promise.all([getJson(`${url}/v1/founding`), getJson(`${url}/v1/status`)]);
-    return { record, gateways: [url, ...shuffled(status.gateways)] };
-  } catch (error) {
-    const dev = await getJson(`${url}/dev`).catch(() => Promise.reject(error));
-    return { record: dev.founding, gateways: dev.witnesses.map((witness: { url: string }) => witness.url) };
-  }
+  const [record, status] = await Promise.all([getJson(`${url}/v1/founding`), getJson(`${url}/v1/status`)]);
+  return { record, gateways: [url, ...shuffled(status.gateways)] };
 }
 
 const proofIn = <T>(codec: Codec<T>, answer: any) => decode(codec, fromHex(answer.proof));
@@ -110,9 +104,20 @@ export class World {
     return new Client(this.founding, this.gateways, area ? { type: "area", area } : { type: "ticks" }, options);
   }
 
-  /** Follows a citizen, and with one of its keys acts for it. */
+  /** Follows a citizen, and with one of its keys acts for it. `tick` is null until the first one has come. */
   play(citizen: number, options?: ClientOptions): Client {
     return new Client(this.founding, this.gateways, { type: "citizen", citizen }, options);
+  }
+
+  /** Comes back as a citizen. Like `join`, it waits for the first tick that shows the citizen and its key. */
+  async rejoin(citizen: number, key: Key, options?: ClientOptions): Promise<Client> {
+    const client = this.play(citizen, { ...options, key });
+    // The witness may be a few ticks behind the one that confirmed the key.
+    const isLive = ({ me }: Tick) => me && liveKey(me, key.public);
+    const now = Date.now();
+    if (isLive(await client.next((tick) => isLive(tick) || tick.boundaryMs >= now))) return client;
+    client.close();
+    throw new Error(`That key may not act for citizen ${citizen}.`);
   }
 
   /** Enters as a new citizen. Keep the client's `citizen` and `key.secret` to come back. */
