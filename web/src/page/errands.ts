@@ -6,6 +6,7 @@ import type { Game } from "./game.ts";
 
 /** The rules allow work from further away, but it would look odd. */
 const WORK_TILES = 2;
+const TILES_A_TICK = 2;
 
 export interface Errand {
   goal: Tile;
@@ -20,9 +21,36 @@ export interface Errand {
 
 export class Errands {
   current: Errand | null = null;
+  /** Where the held keys point. */
+  #way: Tile | null = null;
+  /** How many ticks the last step by keyboard took from being sent to being applied. */
+  #lagTicks = 1;
 
   constructor(readonly game: Game) {
-    game.on("tick", () => this.#advance());
+    game.on("tick", () => (this.#way ? this.#step(this.#way, true) : this.#advance()));
+  }
+
+  /** Walks this way until told another, or null. */
+  steer(way: Tile | null): void {
+    this.#way = way;
+    if (way) this.#step(way, false);
+  }
+
+  /**
+   * The rules have no verb for stopping, so a held key sends a short walk in each tick: just long enough to last until
+   * the next one applies.
+   */
+  #step(way: Tile, isOnTick: boolean): void {
+    const { me, now, land } = this.game;
+    if (!me || this.game.health !== "live") return;
+    const here = walkPosition(me.walk, now + 1);
+    const tiles = TILES_A_TICK * this.#lagTicks;
+    const to = land.nextLeg(here, { x: here.x + tiles * way.x, y: here.y + tiles * way.y });
+    this.stop();
+    if (!to || distance(to, me.walk.to) === 0) return;
+    void this.game.act({ type: "move", to }).then((outcome) => {
+      if (isOnTick && outcome?.type === "moved") this.#lagTicks = Math.min(3, Math.max(1, outcome.started - now));
+    });
   }
 
   walkTo(goal: Tile): void {

@@ -17,7 +17,7 @@ async function start(): Promise<void> {
   render(<Notice text="Checking the founding record…" />, root);
   const game = await Game.open(await findSource(), (trouble) => render(<Notice text={trouble} isFailure />, root));
   render(<App game={game} />, root);
-  await MapView.open(game, document.getElementById("map")!);
+  new MapView(game, document.getElementById("map")!);
 }
 
 start().catch((error: Error) => render(<Notice text={error.message} isFailure />, root));

@@ -4,12 +4,12 @@ import type { Picture } from "./pen.ts";
 
 const RING = "M-24 0 a24 12 0 1 0 48 0 a24 12 0 1 0 -48 0";
 
-const ring = (colour: string, dashes: number[]): Picture => ({
-  reach: 30,
+const ring = (colour: string, dashes: number[], size = 1.1): Picture => ({
+  reach: 32,
   height: 18,
   draw(pen) {
     pen.context.setLineDash(dashes);
-    pen.line(colour, 3, RING);
+    pen.moved(0, 0, size, () => pen.line(colour, 3, RING));
   },
 });
 
@@ -17,6 +17,6 @@ export const MARKS = {
   /** Dashed amber means asked for, and solid green means certified, here and in the panels alike. */
   pending: ring("#ffc24d", [6, 8.5]),
   certified: ring("#6ff0b4", []),
-  own: ring("#ffffff", []),
+  own: ring("#ffffff", [], 0.8),
   arrow: { reach: 18, height: 36, draw: (pen) => pen.shape("#ffd75e", "M0 0 L-13 -16 H-5 V-31 H5 V-16 H13Z") },
 } satisfies Record<string, Picture>;

@@ -65,7 +65,7 @@ export const boulder = (variety: number): Picture => ({
   height: 44,
   shadow: 29,
   draw: (pen) =>
-    pen.moved(0, 2, variety % 2 ? 1 : -1, () => {
+    pen.moved(0, 2, (variety % 2 ? 1 : -1) * (0.8 + 0.1 * (variety >> 1)), () => {
       pen.shape("#77827f", "M-26 -2 Q-29 -22 -12 -32 Q6 -40 19 -27 Q30 -14 26 -1 Q0 9 -26 -2Z");
       pen.shape("#939e98", "M-24 -10 Q-25 -23 -11 -31 Q5 -38 16 -27 Q14 -12 -4 -9Z");
       pen.shape("#6aa34f", "M-17 -27 Q0 -42 15 -30 Q12 -24 6 -27 Q1 -20 -5 -25 Q-11 -21 -17 -27Z");

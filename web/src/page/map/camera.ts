@@ -3,6 +3,8 @@ import type { Tile } from "../../client/index.ts";
 /** Surroundings reach at least 32 tiles, so the view never shows land of which nothing is known. */
 const VIEW_TILES_MAX = 60;
 const TILE_PIXELS_MAX = 96;
+/** Every picture is painted anew for each size, so the zoom goes in steps: this many to double it. */
+const ZOOM_STEPS = 3;
 
 /** Maps tiles to the screen. A tile's middle is at its whole coordinates. */
 export class Camera {
@@ -10,12 +12,15 @@ export class Camera {
   y = NaN;
   width = 1;
   height = 1;
+  /** The device's pixels for each of the page's. */
+  sharpness = 1;
   #zoom = 1;
 
   get tilePixels(): number {
     const usual = this.width < 720 ? 40 : 52;
     const least = Math.max(this.width, this.height) / VIEW_TILES_MAX;
-    return Math.round(Math.max(least, Math.min(TILE_PIXELS_MAX, usual * this.#zoom)));
+    const zoom = 2 ** (Math.round(ZOOM_STEPS * Math.log2(this.#zoom)) / ZOOM_STEPS);
+    return Math.round(this.sharpness * Math.max(least, Math.min(TILE_PIXELS_MAX, usual * zoom))) / this.sharpness;
   }
 
   zoomBy(factor: number): void {
@@ -31,10 +36,10 @@ export class Camera {
 
   /** Rounded, so that the ground's squares meet on whole pixels. */
   get origin(): Tile {
-    const { tilePixels } = this;
+    const { tilePixels, sharpness } = this;
     return {
-      x: Math.round(this.width / 2 - this.x * tilePixels),
-      y: Math.round(this.height / 2 - this.y * tilePixels),
+      x: Math.round((this.width / 2 - this.x * tilePixels) * sharpness) / sharpness,
+      y: Math.round((this.height / 2 - this.y * tilePixels) * sharpness) / sharpness,
     };
   }
 

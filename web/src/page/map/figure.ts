@@ -1,13 +1,12 @@
 // One entity on the map. It is given certified sights, and moves between them as the rules say that it does.
 
-import { Sprite, type Container, type Texture } from "pixi.js";
 import { creatureHealth, RESOURCES, stock, walkPosition } from "../../client/index.ts";
 import type { Land, Thing, Tile, Walk } from "../../client/index.ts";
 import { CREATURES } from "../art/creatures.ts";
-import { scatter, TILE } from "../art/pen.ts";
+import { scatter, type Picture } from "../art/pen.ts";
 import { citizen, LOOKS } from "../art/people.ts";
 import * as scenery from "../art/scenery.ts";
-import { textureOf } from "./textures.ts";
+import type { Sprite, Sprites, Stamp } from "./sprites.ts";
 
 const SHAKE_MS = 320;
 
@@ -16,13 +15,14 @@ export const lookOf = (id: number) => Math.floor(scatter(id, 0, 11) * LOOKS);
 export class Figure {
   /** Where it is drawn, in tiles. */
   at: Tile = { x: 0, y: 0 };
-  /** Only while it is in view. */
-  sprite: Sprite | null = null;
+  isMoving = false;
+  #sprite: Sprite | undefined;
+  /** What `#sprite` was chosen for. */
+  #dressed: { sprites: Sprites; thing: Thing; pose: number; facing: number } | undefined;
+  #isVisible = true;
   #earlierWalk: Walk | null = null;
   #facing: number;
-  #isMoving = false;
   #shakenAt = -Infinity;
-  #textureKey = NaN;
   /** Citizens on one tile stand a little apart, or a crowd would look like one person. */
   readonly #offset: Tile;
 
@@ -59,55 +59,52 @@ export class Figure {
     } else tile = thing.tile;
 
     const [x, y] = [tile.x + this.#offset.x, tile.y + this.#offset.y];
-    this.#isMoving = x !== this.at.x || y !== this.at.y;
-    if (x !== this.at.x && this.sprite) this.#facing = Math.sign(x - this.at.x);
+    this.isMoving = x !== this.at.x || y !== this.at.y;
+    if (!this.isMoving) return;
+    if (x !== this.at.x && this.#sprite) this.#facing = Math.sign(x - this.at.x);
     this.at = { x, y };
   }
 
-  hide(): void {
-    this.sprite?.destroy();
-    this.sprite = null;
-    this.#textureKey = NaN;
-  }
-
   /** `now` is the newest certified tick, and `time` the moment shown. */
-  draw(standing: Container, now: number, time: number, nowMs: number): void {
+  stamp(sprites: Sprites, now: number, time: number, nowMs: number): Stamp {
     const { thing, at } = this;
-    const sprite = (this.sprite ??= standing.addChild(new Sprite()));
-    const gait = this.#isMoving ? Math.sin(time * 2.6 * Math.PI + thing.id) : 0;
+    const gait = this.isMoving ? Math.sin(time * 2.6 * Math.PI + thing.id) : 0;
     const shake = Math.max(0, 1 - (nowMs - this.#shakenAt) / SHAKE_MS);
-    this.#dress(sprite, now, Math.round(gait));
-
-    const hop = Math.abs(gait) * (thing.type === "creature" && thing.kind === "hare" ? 7 : 2.5);
-    sprite.position.set(at.x * TILE, at.y * TILE + 8 - hop);
-    sprite.zIndex = Math.round(at.y * TILE) - (thing.type === "plot" && thing.owner === null ? TILE : 0);
-    sprite.scale.x = this.#facing;
-    sprite.rotation =
-      thing.type === "citizen" ? this.#facing * 0.35 * Math.sin(shake * Math.PI) : 0.09 * shake * Math.sin(shake * 14);
-    if (thing.type === "creature") sprite.alpha = creatureHealth(thing, now) > 0 ? 1 : shake;
+    const hop = Math.abs(gait) * (thing.type === "creature" && thing.kind === "hare" ? 0.11 : 0.04);
+    const alpha = thing.type === "creature" && creatureHealth(thing, now) === 0 ? shake : 1;
+    this.#isVisible = alpha > 0;
+    return {
+      sprite: this.#dress(sprites, now, Math.round(gait)),
+      x: at.x,
+      y: at.y - hop,
+      depth: at.y - (thing.type === "plot" && thing.owner === null ? 1 : 0),
+      turn:
+        thing.type === "citizen" ? this.#facing * 0.3 * Math.sin(shake * Math.PI) : 0.09 * shake * Math.sin(shake * 14),
+      alpha,
+    };
   }
 
   /** Whether the point, in tiles, is on its picture. */
   covers({ x, y }: Tile): boolean {
-    if (!this.sprite?.alpha) return false;
     const up = this.at.y - y;
-    return Math.abs(x - this.at.x) < 0.5 && up > -0.45 && up < Math.max(0.5, this.height - 0.1);
+    return this.#isVisible && Math.abs(x - this.at.x) < 0.5 && up > -0.45 && up < Math.max(0.5, this.height - 0.1);
   }
 
   /** In tiles. */
   get height(): number {
-    return ((this.sprite?.texture.height ?? 0) - 26) / TILE;
+    return this.#sprite?.height ?? 0;
   }
 
-  #dress(sprite: Sprite, now: number, stride: number): void {
-    const { thing } = this;
-    let key = stride;
-    if (thing.type === "plot") key = thing.owner === null ? -1 : scenery.houseStage(thing.size);
-    else if (thing.type === "resource") key = Math.ceil((2 * stock(thing, now)) / RESOURCES[thing.kind].stockMax);
-    if (key === this.#textureKey) return;
-    this.#textureKey = key;
-    sprite.texture = textureFor(thing, key);
-    sprite.anchor.copyFrom(sprite.texture.defaultAnchor!);
+  #dress(sprites: Sprites, now: number, stride: number): Sprite {
+    const [thing, facing, old] = [this.thing, this.#facing, this.#dressed];
+    let pose = stride;
+    if (thing.type === "plot") pose = thing.owner === null ? -1 : scenery.houseStage(thing.size);
+    else if (thing.type === "resource") pose = Math.ceil((2 * stock(thing, now)) / RESOURCES[thing.kind].stockMax);
+    if (old?.sprites !== sprites || old.thing !== thing || old.pose !== pose || old.facing !== facing) {
+      this.#dressed = { sprites, thing, pose, facing };
+      this.#sprite = sprites.get(...pictureOf(thing, pose), facing);
+    }
+    return this.#sprite!;
   }
 }
 
@@ -117,23 +114,21 @@ function mark(thing: Thing): number {
   return thing.type === "creature" ? thing.struck_at : thing.type === "plot" ? thing.size : 0;
 }
 
-function textureFor(thing: Thing, key: number): Texture {
-  const variety = (count: number) => Math.floor(scatter(thing.id, 0, 12) * count);
+function pictureOf(thing: Thing, pose: number): [name: string, picture: () => Picture] {
   switch (thing.type) {
     case "citizen":
-      return textureOf(`citizen ${lookOf(thing.id)} ${key}`, () => citizen(lookOf(thing.id), key));
+      return [`citizen ${lookOf(thing.id)} ${pose}`, () => citizen(lookOf(thing.id), pose)];
     case "creature":
-      return textureOf(thing.kind, () => CREATURES[thing.kind]);
+      return [thing.kind, () => CREATURES[thing.kind]];
     case "plot": {
       const colour = thing.id % scenery.HOUSE_COLOURS;
-      if (key < 0) return textureOf("plot", () => scenery.freePlot);
-      return textureOf(`house ${key} ${colour}`, () => scenery.house(key, colour));
+      return pose < 0 ? ["plot", () => scenery.freePlot] : [`house ${pose} ${colour}`, () => scenery.house(pose, colour)];
     }
     case "resource": {
       const { kind } = thing;
-      const species = variety(scenery.TREE_VARIETIES);
-      if (kind === "tree") return textureOf(`tree ${species} ${key}`, () => scenery.tree(species, key));
-      return textureOf(`${kind} ${key}`, () => scenery[kind](key));
+      const species = Math.floor(scatter(thing.id, 0, 12) * scenery.TREE_VARIETIES);
+      if (kind === "tree") return [`tree ${species} ${pose}`, () => scenery.tree(species, pose)];
+      return [`${kind} ${pose}`, () => scenery[kind](pose)];
     }
   }
 }

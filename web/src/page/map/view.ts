@@ -1,13 +1,9 @@
 // The map: draws the certified surroundings, and turns clicks into errands.
 
-import { Application, Container, Sprite } from "pixi.js";
-// Despite its name, this is what lets PixiJS run without `eval`, which the page's security policy forbids.
-import "pixi.js/unsafe-eval";
-import { AREA_TILES, CREATURE_HEALTH, creatureHealth, RECIPES, walkPosition } from "../../client/index.ts";
+import { AREA_TILES, CREATURE_HEALTH, creatureHealth, RECIPES } from "../../client/index.ts";
 import type { Outcome, Tile } from "../../client/index.ts";
 import { iconUrl } from "../art/icons.ts";
 import { MARKS } from "../art/marks.ts";
-import { TILE } from "../art/pen.ts";
 import { SPEECH_TICKS, type Game } from "../game.ts";
 import { nextLesson } from "../lessons.ts";
 import { outcomeInWords, thingInWords } from "../words.ts";
@@ -15,70 +11,65 @@ import { Camera } from "./camera.ts";
 import { Chunks, isWaystone } from "./chunks.ts";
 import { Clock } from "./clock.ts";
 import { Figure } from "./figure.ts";
+import { Frames } from "./frames.ts";
+import { listenToKeys } from "./keyboard.ts";
 import { Labels } from "./labels.ts";
 import { listenToPointers } from "./pointers.ts";
-import { textureOf } from "./textures.ts";
+import { Screen } from "./screen.ts";
+import { Sprites, type Stamp } from "./sprites.ts";
 
 const CROWD = 250;
 const NAMES_MAX = 16;
 const SPEECHES_MAX = 5;
-const ARROWS: Record<string, [number, number]> = {
-  ArrowLeft: [-3, 0],
-  ArrowRight: [3, 0],
-  ArrowUp: [0, -3],
-  ArrowDown: [0, 3],
-};
-
-const markTexture = (name: keyof typeof MARKS) => textureOf(`mark ${name}`, () => MARKS[name]);
+/** More citizens than this on one tile would only hide each other. */
+const CITIZENS_A_TILE_MAX = 8;
+/** The time between frames, unless the player is moving or pointing: while others walk, and while only creatures do. */
+const GAP_MS = { company: 33, calm: 66, away: 200 };
+const ACTIVE_MS = 1_000;
+const AWAY_MS = 120_000;
 
 export class MapView {
   readonly #camera = new Camera();
-  readonly #world = new Container();
-  readonly #standing = new Container({ sortableChildren: true });
-  readonly #ownRing = new Sprite({ texture: markTexture("own"), scale: 0.8, alpha: 0.85 });
-  readonly #goalRing = new Sprite(markTexture("pending"));
-  readonly #arrow = new Sprite(markTexture("arrow"));
+  readonly #screen = new Screen();
   readonly #labels = new Labels();
   readonly #figures = new Map<number, Figure>();
   readonly #chunks: Chunks;
   readonly #clock: Clock;
+  #sprites = new Sprites(0);
   #inView: Figure[] = [];
   #pointer: Tile | null = null;
   #pointedOut: Figure | undefined;
+  /** When the player last touched anything, or the own citizen last moved. */
+  #activeAt = performance.now();
 
-  private constructor(
+  constructor(
     readonly game: Game,
-    readonly app: Application,
     host: HTMLElement,
   ) {
-    this.#chunks = new Chunks(game.land, this.#standing);
+    this.#chunks = new Chunks(game.land);
     this.#clock = new Clock(game.record.tick_ms);
-    this.#world.addChild(this.#chunks.ground, this.#goalRing, this.#ownRing, this.#standing, this.#arrow);
-    app.stage.addChild(this.#world);
-    host.append(app.canvas, this.#labels.element);
-    listenToPointers(app.canvas, {
+    host.append(this.#screen.canvas, this.#labels.element);
+    const frames = new Frames((elapsedMs) => this.#draw(elapsedMs));
+    const wake = () => {
+      this.#activeAt = performance.now();
+      frames.hurry();
+    };
+    const measure = () => {
+      const [width, height, sharpness] = [host.clientWidth, host.clientHeight, Math.min(2, devicePixelRatio)];
+      Object.assign(this.#camera, { width: Math.max(1, width), height: Math.max(1, height), sharpness });
+    };
+    measure();
+    new ResizeObserver(() => (measure(), wake())).observe(host);
+    for (const type of ["pointermove", "pointerdown", "wheel", "keydown"]) addEventListener(type, wake);
+    listenToPointers(this.#screen.canvas, {
       hover: (point) => (this.#pointer = point),
       click: (point) => this.#handleClick(point),
       zoom: (factor) => this.#camera.zoomBy(factor),
     });
-    addEventListener("keydown", (event) => this.#handleKey(event));
+    listenToKeys((way) => game.errands.steer(way));
     game.on("tick", () => this.#handleTick());
-    game.on("outcome", (outcome) => this.#handleOutcome(outcome));
+    game.on("outcome", (outcome) => (this.#handleOutcome(outcome), wake()));
     this.#handleTick();
-    app.ticker.add(({ elapsedMS }) => this.#draw(elapsedMS));
-  }
-
-  static async open(game: Game, host: HTMLElement): Promise<MapView> {
-    const app = new Application();
-    await app.init({
-      resizeTo: host,
-      background: "#82be5b",
-      resolution: Math.min(2, devicePixelRatio),
-      autoDensity: true,
-      preference: new URLSearchParams(location.search).get("renderer") === "webgl" || hasGpu() ? "webgl" : "canvas",
-    });
-    app.stage.eventMode = "none";
-    return new MapView(game, app, host);
   }
 
   get #own(): Figure | undefined {
@@ -90,11 +81,7 @@ export class MapView {
     // Ticks from history bring no surroundings, and those that we hold must not be played on past their time.
     if (!tick?.things) return;
     this.#clock.handleTick(now);
-    for (const [id, figure] of this.#figures) {
-      if (things.has(id)) continue;
-      figure.hide();
-      this.#figures.delete(id);
-    }
+    for (const id of this.#figures.keys()) if (!things.has(id)) this.#figures.delete(id);
     for (const [id, thing] of things) {
       const figure = this.#figures.get(id);
       if (figure) figure.handleSight(thing);
@@ -106,14 +93,6 @@ export class MapView {
     );
   }
 
-  #handleKey({ key, target, repeat }: KeyboardEvent): void {
-    const { me, now, errands } = this.game;
-    const way = ARROWS[key];
-    if (!way || !me || (target as Element).matches("input, select") || (repeat && errands.current?.isWaiting)) return;
-    const { x, y } = walkPosition(me.walk, now + 1);
-    errands.walkTo({ x: x + way[0], y: y + way[1] });
-  }
-
   #handleOutcome(outcome: Outcome): void {
     const own = this.#own;
     if (!own || document.hidden) return;
@@ -123,7 +102,7 @@ export class MapView {
     if (["gathered", "fought", "built"].includes(outcome.type)) own.shake(target?.at);
     if (outcome.type === "gathered") float(`+${outcome.amount}`, "good", outcome.good);
     else if (outcome.type === "crafted") float("+1", "good", RECIPES[outcome.recipe].makes);
-    else if (outcome.type === "failed") float(outcomeInWords(outcome), "bad");
+    else if (outcome.type === "failed" && outcome.failure !== "blocked") float(outcomeInWords(outcome), "bad");
     else if (outcome.type === "fought") {
       if (target) float(`−${outcome.dealt}`, "good", undefined, target);
       if (outcome.coins_won) float(`+${outcome.coins_won}`, "good", "coin");
@@ -163,55 +142,74 @@ export class MapView {
     return { x, y: y - pixels };
   }
 
-  #draw(elapsedMs: number): void {
-    const { game, app } = this;
-    const camera = this.#camera;
-    const nowMs = performance.now();
+  /** Returns the time until the next frame. */
+  #draw(elapsedMs: number): number {
+    const { game } = this;
+    const [camera, own, nowMs] = [this.#camera, this.#own, performance.now()];
     this.#clock.advance(elapsedMs);
     const { time } = this.#clock;
-    for (const figure of this.#figures.values()) figure.move(game.land, time);
-
-    const own = this.#own;
+    own?.move(game.land, time);
+    if (own?.isMoving) this.#activeAt = nowMs;
     const square = (game.land.middle.x + 0.5) * AREA_TILES;
-    Object.assign(camera, { width: app.screen.width, height: app.screen.height });
     if (own || Number.isNaN(camera.x)) camera.follow(own?.at ?? { x: square, y: square }, elapsedMs);
-    this.#world.position.copyFrom(camera.origin);
-    this.#world.scale.set(camera.tilePixels / TILE);
-    this.#chunks.update(camera);
 
-    const { left, top, right, bottom } = camera.bounds(1);
-    this.#inView = [];
-    for (const figure of this.#figures.values()) {
-      const { x, y } = figure.at;
-      if (x > left && x < right && y > top && y < bottom + 1) {
-        figure.draw(this.#standing, game.now, time, nowMs);
-        this.#inView.push(figure);
-      } else if (figure.sprite) figure.hide();
-    }
+    const pixels = (length: number) => Math.round(length * camera.sharpness);
+    const tilePixels = pixels(camera.tilePixels);
+    if (tilePixels !== this.#sprites.tilePixels) this.#sprites = new Sprites(tilePixels);
+    const ground = this.#chunks.update(camera, this.#sprites);
+    this.#inView = this.#moveFigures(own, time);
+    const stamps = this.#inView.map((figure) => figure.stamp(this.#sprites, game.now, time, nowMs));
     // In a crowd, the player would be lost behind the others.
-    if (own?.sprite && this.#inView.length > CROWD) own.sprite.zIndex += 2 * TILE;
-    this.#drawMarks(own, nowMs);
+    if (own && stamps.length > CROWD) stamps[0]!.depth += 2;
+    stamps.push(...ground.flatMap(({ scenery }) => scenery), ...this.#marks(own, nowMs));
+    this.#screen.resize(pixels(camera.width), pixels(camera.height));
+    this.#screen.draw({ x: pixels(camera.origin.x), y: pixels(camera.origin.y) }, tilePixels, ground, stamps);
     this.#drawLabels(own);
+
+    if (nowMs - this.#activeAt < ACTIVE_MS) return 0;
+    if (nowMs - this.#activeAt > AWAY_MS) return GAP_MS.away;
+    const hasCompany = this.#inView.some(({ thing, isMoving }) => isMoving && thing.type === "citizen");
+    return hasCompany ? GAP_MS.company : GAP_MS.calm;
   }
 
-  #drawMarks(own: Figure | undefined, nowMs: number): void {
-    const place = (sprite: Sprite, at: Tile | undefined, up = 0) => {
-      sprite.visible = at !== undefined;
-      if (at) sprite.position.set(at.x * TILE, (at.y - up) * TILE + 8);
-    };
+  /** Returns those in view, the own citizen first. */
+  #moveFigures(own: Figure | undefined, time: number): Figure[] {
+    const { left, top, right, bottom } = this.#camera.bounds(1);
+    const inView = own ? [own] : [];
+    const standing = new Map<number, number>();
+    for (const figure of this.#figures.values()) {
+      if (figure === own) continue;
+      figure.move(this.game.land, time);
+      const { x, y } = figure.at;
+      if (x < left || x > right || y < top || y > bottom + 1) continue;
+      if (figure.thing.type === "citizen" && !figure.isMoving) {
+        const tile = 65_536 * Math.round(x) + Math.round(y);
+        standing.set(tile, (standing.get(tile) ?? 0) + 1);
+        if (standing.get(tile)! > CITIZENS_A_TILE_MAX) continue;
+      }
+      inView.push(figure);
+    }
+    return inView;
+  }
+
+  #marks(own: Figure | undefined, nowMs: number): Stamp[] {
+    const stamps: Stamp[] = [];
+    const mark = (name: keyof typeof MARKS, { x, y }: Tile, depth: number) =>
+      stamps.push({ sprite: this.#sprites.get(`mark ${name}`, () => MARKS[name]), x, y, depth });
     const errand = this.game.errands.current;
-    place(this.#ownRing, own?.at);
-    place(this.#goalRing, this.#figures.get(errand?.target ?? -1)?.at ?? errand?.goal);
-    this.#goalRing.texture = markTexture(errand?.isCertified ? "certified" : "pending");
-    this.#goalRing.scale.set(errand?.isCertified ? 1.15 : 1.15 + 0.1 * Math.sin(nowMs / 90));
-    const pointed = errand?.target === undefined ? this.#pointedOut : undefined;
-    // One that is out of view is pointed at from the edge.
-    const { left, top, right, bottom } = this.#camera.bounds(-0.5);
-    const tip = pointed && {
-      x: Math.min(right, Math.max(left, pointed.at.x)),
-      y: Math.min(bottom, Math.max(top + 3, pointed.at.y)),
-    };
-    place(this.#arrow, tip, (pointed?.height ?? 0) + 0.25 + 0.1 * Math.sin(nowMs / 160));
+    if (own) mark("own", own.at, -10);
+    if (errand && own) {
+      mark(errand.isCertified ? "certified" : "pending", this.#figures.get(errand.target ?? -1)?.at ?? errand.goal, -10);
+    }
+    if (this.#pointedOut && own && errand?.target === undefined) {
+      // One that is out of view is pointed at from the edge.
+      const { left, top, right, bottom } = this.#camera.bounds(-0.5);
+      const { at, height } = this.#pointedOut;
+      const up = height + 0.25 + (nowMs - this.#activeAt < ACTIVE_MS ? 0.1 * Math.sin(nowMs / 160) : 0);
+      const tip = { x: Math.min(right, Math.max(left, at.x)), y: Math.min(bottom - 1, Math.max(top + 3, at.y)) - up };
+      mark("arrow", tip, 1e9);
+    }
+    return stamps;
   }
 
   /** In order of importance, because a label gives way to those before it. */
@@ -223,7 +221,7 @@ export class MapView {
     const isStone = spot && isOnWaystone(spot);
     if (hovered && hovered !== own) labels.put("hint", 0, thingInWords(hovered.thing, now), this.#above(hovered, 6));
     else if (isStone) labels.put("hint", 0, "Waystone · travel", { x: this.#pointer!.x, y: this.#pointer!.y - 16 });
-    this.app.canvas.style.cursor = isStone || hovered ? "pointer" : "";
+    this.#screen.canvas.style.cursor = isStone || hovered ? "pointer" : "";
 
     const people = this.#nearestFirst(
       this.#inView.filter((figure) => figure.thing.type === "citizen" && figure !== own),
@@ -251,12 +249,3 @@ export class MapView {
 }
 
 const isOnWaystone = ({ x, y }: Tile) => [0, 1].some((up) => isWaystone({ x: Math.round(x), y: Math.round(y) + up }));
-
-/** WebGL that is emulated on the processor is far slower than a plain canvas (journal/browser.md). */
-function hasGpu(): boolean {
-  const context = document.createElement("canvas").getContext("webgl", { failIfMajorPerformanceCaveat: true });
-  const info = context?.getExtension("WEBGL_debug_renderer_info");
-  const name = info ? String(context!.getParameter(info.UNMASKED_RENDERER_WEBGL)) : "";
-  context?.getExtension("WEBGL_lose_context")?.loseContext();
-  return context !== null && !/swiftshader|llvmpipe|software/i.test(name);
-}

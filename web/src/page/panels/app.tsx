@@ -10,6 +10,7 @@ import { Bag, Bank, Build, Craft } from "./goods.tsx";
 import { Deeds, Guide, Notices, Purse, Sight } from "./hud.tsx";
 import { ImportKey, Keys } from "./keys.tsx";
 import { Market } from "./market.tsx";
+import { Minimap } from "./minimap.tsx";
 import { Icon, type Props } from "./parts.tsx";
 import { Person } from "./person.tsx";
 import { Travel } from "./travel.tsx";
@@ -48,6 +49,7 @@ export function App({ game }: Props) {
           {game.me && <Sight game={game} />}
           {game.me && <Guide game={game} />}
         </div>
+        {game.me && <Minimap game={game} />}
         {game.me && <Notices game={game} />}
         {game.me && <Chat game={game} />}
         {game.me && <Deeds game={game} />}

@@ -101,7 +101,10 @@ export function Notices({ game }: Props) {
 }
 
 export function Deeds({ game }: Props) {
-  const shown = game.deeds.filter(({ settledAt }) => !settledAt || isRecent(settledAt)).slice(-DEEDS_SHOWN);
+  const shown = game.deeds
+    // A walk shows on the map.
+    .filter(({ verb, fate }) => verb.type !== "move" || (fate && fate.type !== "applied"))
+    .filter(({ settledAt }) => !settledAt || isRecent(settledAt)).slice(-DEEDS_SHOWN);
   return (
     <ol class="deeds" aria-label="Your actions">
       {shown.map(({ number, verb, fate }) => (

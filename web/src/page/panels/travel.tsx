@@ -1,22 +1,23 @@
 import { useMemo, useState } from "preact/hooks";
-import { AREA_TILES, areaOf, type Area, type Land } from "../../client/index.ts";
+import { AREA_TILES, areaOf, type Area, type Land, type Tile } from "../../client/index.ts";
 import { contextOf } from "../art/pen.ts";
 import { ActButton, NumberField, type Props } from "./parts.tsx";
 
 const AREAS_SHOWN = 7;
-const COLOURS = { grass: "#8dc662", road: "#e2d3af", water: "#55b3d0", boulder: "#79a865" };
+const COLOURS = { grass: 0x8dc662, road: 0xe2d3af, water: 0x55b3d0, boulder: 0x79a865 };
 
-function chart(land: Land, first: Area, side: number): string {
+/** The ground from the tile `first` on, with one pixel for each tile. */
+export function chart(land: Land, first: Tile, side: number): HTMLCanvasElement {
   const canvas = document.createElement("canvas");
-  canvas.width = canvas.height = side * AREA_TILES;
-  const context = contextOf(canvas);
-  for (let y = 0; y < canvas.height; y++) {
-    for (let x = 0; x < canvas.width; x++) {
-      context.fillStyle = COLOURS[land.terrain(first.x * AREA_TILES + x, first.y * AREA_TILES + y)];
-      context.fillRect(x, y, 1, 1);
-    }
+  canvas.width = canvas.height = side;
+  const pixels = new ImageData(side, side);
+  const view = new DataView(pixels.data.buffer);
+  for (let at = 0; at < side * side; at++) {
+    const colour = COLOURS[land.terrain(first.x + (at % side), first.y + Math.floor(at / side))];
+    view.setUint32(4 * at, (colour << 8) | 0xff);
   }
-  return canvas.toDataURL();
+  contextOf(canvas).putImageData(pixels, 0, 0);
+  return canvas;
 }
 
 export function Travel({ game }: Props) {
@@ -26,7 +27,7 @@ export function Travel({ game }: Props) {
   const side = Math.min(AREAS_SHOWN, areasPerSide);
   const start = (middle: number) => Math.min(areasPerSide - side, Math.max(0, middle - (side >> 1)));
   const first = { x: start(here.x), y: start(here.y) };
-  const picture = useMemo(() => chart(game.land, first, side), [first.x, first.y]);
+  const picture = useMemo(() => chart(game.land, { x: first.x * AREA_TILES, y: first.y * AREA_TILES }, side * AREA_TILES).toDataURL(), [first.x, first.y]);
   const areas = Array.from({ length: side * side }, (_, i) => ({
     x: first.x + (i % side),
     y: first.y + Math.floor(i / side),

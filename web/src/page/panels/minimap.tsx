@@ -1,0 +1,61 @@
+import { useLayoutEffect, useRef } from "preact/hooks";
+import { creatureHealth, walkPosition, type Thing, type Tile } from "../../client/index.ts";
+import { contextOf } from "../art/pen.ts";
+import type { Game } from "../game.ts";
+import { isWaystone } from "../map/chunks.ts";
+import type { Props } from "./parts.tsx";
+import { chart } from "./travel.tsx";
+
+/** Tiles to each side. The surroundings always reach a little further. */
+const REACH = 28;
+const SIDE = 2 * REACH + 1;
+const TILE_PIXELS = 5;
+
+function colourOf(thing: Thing, game: Game): string | undefined {
+  if (thing.type === "citizen") return "#ffffff";
+  if (thing.type === "creature") return creatureHealth(thing, game.now) > 0 ? "#c8372d" : undefined;
+  if (thing.type === "plot") return thing.id === game.me!.plot ? "#ffd75e" : undefined;
+  return "#17262b55";
+}
+
+function draw(context: CanvasRenderingContext2D, game: Game, here: Tile): void {
+  const first = { x: here.x - REACH, y: here.y - REACH };
+  const dot = ({ x, y }: Tile, colour: string, size: number) => {
+    context.fillStyle = colour;
+    context.fillRect(x - first.x + (1 - size) / 2, y - first.y + (1 - size) / 2, size, size);
+  };
+  context.setTransform(TILE_PIXELS, 0, 0, TILE_PIXELS, 0, 0);
+  context.imageSmoothingEnabled = false;
+  context.drawImage(chart(game.land, first, SIDE), 0, 0);
+  for (let y = first.y; y < first.y + SIDE; y++) {
+    for (let x = first.x; x < first.x + SIDE; x++) if (isWaystone({ x, y })) dot({ x, y }, "#566078", 2.2);
+  }
+  for (const thing of game.things.values()) {
+    const colour = colourOf(thing, game);
+    if (colour) dot(game.land.position(thing, game.now), colour, thing.type === "resource" ? 1 : 1.4);
+  }
+  dot(here, "#17262b", 3.4);
+  dot(here, "#ffd75e", 2.2);
+}
+
+export function Minimap({ game }: Props) {
+  const canvas = useRef<HTMLCanvasElement>(null);
+  const here = walkPosition(game.me!.walk, game.now);
+  useLayoutEffect(() => {
+    if (!document.hidden) draw(contextOf(canvas.current!), game, here);
+  }, [game.things]);
+  const walk = ({ offsetX, offsetY }: MouseEvent) => {
+    const tiles = (pixels: number) => Math.floor((SIDE * pixels) / canvas.current!.clientWidth) - REACH;
+    game.errands.walkTo({ x: here.x + tiles(offsetX), y: here.y + tiles(offsetY) });
+  };
+  return (
+    <figure class="card minimap">
+      <canvas ref={canvas} aria-label="Minimap" width={SIDE * TILE_PIXELS} height={SIDE * TILE_PIXELS} onClick={walk} />
+      <figcaption>
+        <span data-place>
+          {here.x}, {here.y}
+        </span>
+      </figcaption>
+    </figure>
+  );
+}
