@@ -2,10 +2,12 @@
 // one screen. Run `cargo xtask build` first.
 //   npx tsx bench/crowd.ts [citizens] [screenshot.png]
 
+import { generateKeyPairSync, sign } from "node:crypto";
 import { once } from "node:events";
 import { WebSocket } from "ws";
-import { decode, encode } from "../src/client/borsh.ts";
-import { AREA_TILES, Key, Land, Verb, World } from "../src/client/index.ts";
+import { decode, encode, toHex } from "../src/client/borsh.ts";
+import { AREA_TILES, Land, Verb, World } from "../src/client/index.ts";
+import { signedBytes } from "../src/client/protocol/actions.ts";
 import { Reply, Request } from "../src/client/protocol/layouts.ts";
 import { Verifier } from "../src/client/protocol/verifier.ts";
 import { startDevWorld } from "../test/dev-world.ts";
@@ -41,34 +43,41 @@ async function processorMs(): Promise<number> {
   return 1000 * processInfo.reduce((sum, { cpuTime }) => sum + cpuTime, 0);
 }
 
+/** Node's own, since the library signs too slowly for a crowd. */
+function newKey() {
+  const { publicKey, privateKey } = generateKeyPairSync("ed25519");
+  return { key: toHex(publicKey.export({ format: "der", type: "spki" }).subarray(-32)), privateKey };
+}
+
 async function gatherCrowd(): Promise<void> {
   const doors = await Promise.all([...dev.witnesses, ...dev.witnesses].map(({ url }) => connect(url)));
   const square = (watcher.land.middle.x + 0.5) * AREA_TILES;
   const near = (reach: number) => square + Math.round((2 * Math.random() - 1) * reach);
   const crowd = Array.from({ length: Number(size) }, (_, i) => ({
     citizen: world.founding.record.world.citizens + i,
-    key: new Key(),
+    ...newKey(),
     used: 0n,
   }));
   watcher.on("tick", ({ tick, things }) => {
     const present = new Set(things?.map(({ id }) => id));
     let joins = world.founding.record.world.joins_per_tick;
     for (const member of crowd) {
-      const { citizen, key } = member;
+      const { citizen, key, privateKey } = member;
       if (present.has(citizen) ? Math.random() > ACTIONS_A_TICK : joins-- <= 0) continue;
       let verb: Verb = { type: "move", to: { x: near(12), y: near(7) } };
       if (!present.has(citizen)) verb = { type: "join", name: `Visitor ${citizen}` };
       else if (Math.random() < 0.06) verb = { type: "say", text: `It is busy here in tick ${tick}.` };
-      const action = key.sign(dev.id, {
-        citizen,
-        sequence: member.used++,
-        expiry: tick + 10,
-        verb: encode(Verb, verb),
-      });
+      const [sequence, expiry] = [member.used++, tick + 10];
+      const body = { world: dev.id.slice(0, 8), citizen, key, sequence, expiry, verb: encode(Verb, verb) };
+      const action = { body, signature: sign(null, signedBytes(dev.id, body), privateKey) };
       doors[citizen % doors.length]!.send(encode(Request, { type: "submit", action }));
     }
   });
-  await watcher.next(({ things }) => crowd.every(({ citizen }) => things?.some(({ id }) => id === citizen)));
+  await watcher.next(({ tick, things }) => {
+    const count = things?.filter(({ type }) => type === "citizen").length ?? 0;
+    if (tick % 50 === 0) console.log(`${count} have joined`);
+    return count >= crowd.length;
+  });
 }
 
 /** What the worker does for each tick, timed here in Node. */
