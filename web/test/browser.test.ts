@@ -163,7 +163,7 @@ test("a reload keeps the citizen, and its key can be taken elsewhere and replace
   await ada.hears("Still me");
 
   await ada.press("Keys");
-  const file = await ada.save("Export key", join(dev.folder, "ada.json"));
+  const file = await ada.save("Save key file", join(dev.folder, "ada.json"));
   await promisify(execFile)(HOLLOWMERE, ["act", "--as", file, "say", "From the command line"]);
   await ada.hears("From the command line");
   const elsewhere = await enter("Bram");
@@ -172,7 +172,8 @@ test("a reload keeps the citizen, and its key can be taken elsewhere and replace
   await elsewhere.page.locator("input[type=file]").setInputFiles(file);
   await elsewhere.sees(`You are citizen ${id}.`);
 
-  await ada.save("Add a second key", join(dev.folder, "second.json"));
+  await ada.press("Add a second key");
+  await ada.save("Save file", join(dev.folder, "second.json"));
   await ada.press("Revoke");
   const ownKey = () => ada.page.getByRole("listitem").filter({ hasText: "this browser" }).textContent();
   const oldKey = await ownKey();

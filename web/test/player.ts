@@ -10,7 +10,7 @@ export const launch = () => chromium.launch({ executablePath: process.env.CHROMI
 export class Player {
   readonly errors: Error[] = [];
 
-  private constructor(readonly page: Page) {
+  constructor(readonly page: Page) {
     page.setDefaultTimeout(90_000);
     page.on("pageerror", (error) => this.errors.push(error));
   }
@@ -20,6 +20,12 @@ export class Player {
     const player = new Player(await (await browser.newContext(device)).newPage());
     await player.page.goto(url);
     return player;
+  }
+
+  async openTab(url: string): Promise<Player> {
+    const tab = new Player(await this.page.context().newPage());
+    await tab.page.goto(url);
+    return tab;
   }
 
   async join(name: string): Promise<this> {

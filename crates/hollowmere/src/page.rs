@@ -2,7 +2,14 @@
 
 use axum::{
     Router,
-    http::header::{CACHE_CONTROL, CONTENT_TYPE, X_CONTENT_TYPE_OPTIONS},
+    http::{
+        HeaderMap,
+        header::{
+            ACCEPT_ENCODING, CACHE_CONTROL, CONTENT_ENCODING, CONTENT_TYPE, VARY,
+            X_CONTENT_TYPE_OPTIONS,
+        },
+    },
+    response::IntoResponse,
     routing::get,
 };
 
@@ -13,15 +20,36 @@ const NOT_BUILT: &str = "This build of Hollowmere was made without the page. \
 
 pub fn routes() -> Router {
     let mut routes = Router::new();
-    for &(path, bytes) in FILES {
+    for &(path, bytes) in FILES.iter().filter(|(path, _)| !path.ends_with(".gz")) {
         // The bundler puts a hash of its contents in each asset's name.
         let cache =
             if path.starts_with("/assets/") { "max-age=31536000, immutable" } else { "no-cache" };
         let kind = mime_guess::from_path(path).first_raw().unwrap_or("application/octet-stream");
-        let headers =
-            [(CONTENT_TYPE, kind), (CACHE_CONTROL, cache), (X_CONTENT_TYPE_OPTIONS, "nosniff")];
+        let headers = [
+            (CONTENT_TYPE, kind),
+            (CACHE_CONTROL, cache),
+            (X_CONTENT_TYPE_OPTIONS, "nosniff"),
+            (VARY, "accept-encoding"),
+        ];
         let route = if path == "/index.html" { "/" } else { path };
-        routes = routes.route(route, get((headers, bytes)));
+        // The bundler has compressed the files, so that a request costs the witness no processor time.
+        let gzipped = FILES.iter().find(|(other, _)| other.strip_suffix(".gz") == Some(path));
+        let answer = move |request: HeaderMap| async move {
+            match gzipped.filter(|_| accepts_gzip(&request)) {
+                Some(&(_, small)) => (headers, [(CONTENT_ENCODING, "gzip")], small).into_response(),
+                None => (headers, bytes).into_response(),
+            }
+        };
+        routes = routes.route(route, get(answer));
     }
     if FILES.is_empty() { routes.route("/", get(NOT_BUILT)) } else { routes }
+}
+
+fn accepts_gzip(request: &HeaderMap) -> bool {
+    let accepted = request.get(ACCEPT_ENCODING).and_then(|value| value.to_str().ok());
+    accepted.unwrap_or_default().split(',').any(|coding| {
+        let (name, weight) = coding.split_once(';').unwrap_or((coding, ""));
+        let weight = weight.trim().strip_prefix("q=").and_then(|weight| weight.parse::<f32>().ok());
+        name.trim().eq_ignore_ascii_case("gzip") && weight != Some(0.0)
+    })
 }

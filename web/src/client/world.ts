@@ -1,6 +1,6 @@
 // A world as seen from outside: finding it, entering it, and looking things up with their proofs.
 
-import { check, decode, fromHex, Lie, type Codec, type Hex } from "./borsh.ts";
+import { check, decode, fromHex, Lie, struct, u8, u32, u64, type Codec, type Hex } from "./borsh.ts";
 import { Client, readFate, type ClientOptions, type Fate, type Tick } from "./client.ts";
 import { Gateways, shuffled } from "./gateways.ts";
 import { isValid, Key, verifyFate } from "./protocol/actions.ts";
@@ -12,6 +12,8 @@ import { EntityRecord, Outcome, Page } from "./rules/layouts.ts";
 import { hasLapsed, isValidText, liveKey, NAME_BYTES_MAX } from "./rules/tables.ts";
 import { thingsIn, type Thing } from "./rules/things.ts";
 
+const AMENDMENT_ID = 2 ** 24 - 1;
+const Amendment = struct({ tag: u8, before: u32, after: u32, firstTick: u64, capAfter: u32, capBefore: u32 });
 const TIMEOUT_MS = 5_000;
 const LOOKUP_TRIES = 8;
 /** So many of the addresses that the caller gave are asked for their hand-overs, so that a second chain shows. */
@@ -166,6 +168,15 @@ export class World {
     return this.#prove(`entities/${id}`, since, (header, answer) => {
       const record = verifyEntity(header, id, proofIn(layouts.EntityProof, answer));
       return () => (record.length ? decode(EntityRecord, record) : null);
+    });
+  }
+
+  /** The version of the rules `before` the tick `firstTick`, and `after` it begins (docs/amendments.md). */
+  rules(since = 0): Promise<Proved<{ before: number; after: number; firstTick: number }>> {
+    return this.#prove(`entities/${AMENDMENT_ID}`, since, (header, answer) => {
+      const record = verifyEntity(header, AMENDMENT_ID, proofIn(layouts.EntityProof, answer));
+      const first = this.founding.record.rules_version;
+      return () => (record.length ? decode(Amendment, record) : { before: first, after: first, firstTick: 0 });
     });
   }
 

@@ -2,7 +2,7 @@
 // for is kept apart, in `deeds` and the errand, and never alters it.
 
 import { Emitter } from "../client/emitter.ts";
-import { Land, liveKey } from "../client/index.ts";
+import { Land, liveKey, RULES_VERSION } from "../client/index.ts";
 import type {
   Card,
   Committee,
@@ -17,6 +17,7 @@ import type {
   Tick,
   Verb,
 } from "../client/index.ts";
+import { watchRules } from "./amendments.ts";
 import { Checker } from "./checker.ts";
 import { Errands } from "./errands.ts";
 import type { Source } from "./source.ts";
@@ -28,6 +29,8 @@ const LINES_KEPT = 200;
 const NOTICES_KEPT = 3;
 /** A witness may be a few ticks behind the one that confirmed the join. */
 const VACANT_TICKS_MAX = 10;
+/** Longer than the client takes to report a halt. */
+const SILENCE_MS = 6_000;
 export const SPEECH_TICKS = 12;
 
 export type Panel =
@@ -50,11 +53,20 @@ interface Saved {
   secret?: Hex;
   /** A key that a `replace_key` may have put in the place of `secret`. */
   successor?: Hex;
-  /** Citizens that this browser played before. A key cannot be made again, so none is ever thrown away. */
+  /** Citizens that this browser played before. A key cannot be made again, so only the player throws one away. */
   former: { citizen: number; secret: Hex }[];
+  /** The public key of which the player has saved a copy. */
+  backedUp?: Hex;
   lessons: string[];
   /** Citizens whose speech is hidden. */
   muted: number[];
+}
+
+/** Takes the code out of the address at once, so that it is not bookmarked or passed on with the address. */
+function takeOfferedCode(): string | undefined {
+  const code = /^#key\/(.+)/.exec(location.hash)?.[1];
+  if (code) history.replaceState(null, "", location.pathname + location.search);
+  return code;
 }
 
 export class Game extends Emitter<{ change: undefined; tick: Tick; outcome: Outcome }> {
@@ -66,7 +78,9 @@ export class Game extends Emitter<{ change: undefined; tick: Tick; outcome: Outc
   gateways!: string[];
 
   phase: "welcome" | "joining" | "returning" | "playing" = "welcome";
-  health: Health = "connecting";
+  rulesVersion = 0;
+  /** A sign-in code that came in the page's address. It is used only if the player agrees. */
+  offeredCode = takeOfferedCode();
   url: string | undefined;
   lies: { url: string; lie: string; isRead?: boolean }[] = [];
   tick: Tick | null = null;
@@ -86,6 +100,9 @@ export class Game extends Emitter<{ change: undefined; tick: Tick; outcome: Outc
   notices: { text: string; at: number }[] = [];
   trouble: string | null = null;
   readonly #handovers: { hex: Hex; committee: Committee }[] = [];
+  #reported: Health = "connecting";
+  #isSilent = false;
+  #silence: ReturnType<typeof setTimeout> | undefined;
   #deedCount = 0;
   #vacantTicks = 0;
 
@@ -109,6 +126,11 @@ export class Game extends Emitter<{ change: undefined; tick: Tick; outcome: Outc
     // The page never goes back to an earlier committee. If the saved chain is a second one, the stream says so.
     await game.checker.call("learn", game.saved.handovers).catch(() => {});
     game.#saveHandovers();
+    game.rulesVersion = game.record.rules_version;
+    watchRules(game, (version) => ((game.rulesVersion = version), game.changed()));
+    // Another tab has logged out, or changed its citizen or key.
+    addEventListener("storage", () => game.me && game.#load().secret !== game.saved.secret && location.reload());
+    if (game.offeredCode) game.panel = "keys";
     await game.#resume();
     return game;
   }
@@ -123,6 +145,12 @@ export class Game extends Emitter<{ change: undefined; tick: Tick; outcome: Outc
   #saveHandovers(): void {
     const [saved, handovers] = [this.#load().handovers, this.#handovers.map(({ hex }) => hex)];
     if (handovers.length > saved.length) this.#save({ handovers: [...saved, ...handovers.slice(saved.length)] });
+  }
+
+  /** As the worker reports it, but never live under unknown rules, or if the worker itself has fallen silent. */
+  get health(): Health {
+    if (this.rulesVersion > RULES_VERSION) return "outdated";
+    return this.#reported === "live" && this.#isSilent ? "connecting" : this.#reported;
   }
 
   /** No more ticks will come. */
@@ -206,8 +234,31 @@ export class Game extends Emitter<{ change: undefined; tick: Tick; outcome: Outc
     const { value } = await this.checker.call("entity", citizen, Math.max(0, this.now - 5));
     if (value?.type !== "citizen" || !liveKey(value, key.public))
       throw new Error("That key may not act for this citizen.");
+    // Whoever can bring a key has a copy of it, unless it is one that this browser kept.
+    if (!this.saved.former.some((kept) => kept.secret === secret)) this.#save({ backedUp: key.public });
     this.#become(citizen, secret);
+    if (this.offeredCode) this.panel = null;
+    this.offeredCode = undefined;
+    this.errands.stop();
+    this.trouble = null;
     await this.#resume();
+  }
+
+  get isBackedUp(): boolean {
+    return this.saved.backedUp === this.publicKey;
+  }
+
+  noteBackup(): void {
+    this.#save({ backedUp: this.publicKey });
+    this.changed();
+  }
+
+  /** The key stays among the earlier citizens, unless it is to be forgotten. */
+  logOut({ forgets }: { forgets: boolean }): void {
+    const { citizen } = this.saved;
+    this.#become(undefined, undefined);
+    if (forgets) this.#save({ former: this.saved.former.filter((kept) => kept.citizen !== citizen) });
+    location.reload();
   }
 
   /** The new key is saved before it is announced, so that closing the page at any moment loses neither. */
@@ -236,7 +287,7 @@ export class Game extends Emitter<{ change: undefined; tick: Tick; outcome: Outc
     return deed.fate?.outcome;
   }
 
-  #become(citizen: number | undefined, secret: Hex): void {
+  #become(citizen: number | undefined, secret: Hex | undefined): void {
     const old = this.#load();
     const kept = [old.secret, old.successor].flatMap((secret) =>
       secret && old.citizen !== undefined ? { citizen: old.citizen, secret } : [],
@@ -251,6 +302,7 @@ export class Game extends Emitter<{ change: undefined; tick: Tick; outcome: Outc
     this.publicKey = (await this.checker.call("newKey", secret)).public;
     await this.checker.call("play", citizen, secret);
     this.phase = "returning";
+    this.#vacantTicks = 0;
     this.changed();
   }
 
@@ -279,7 +331,7 @@ export class Game extends Emitter<{ change: undefined; tick: Tick; outcome: Outc
 
   #handleNews(news: News): void {
     if (news.type === "tick") this.#handleTick(news.tick);
-    else if (news.type === "health") this.health = news.health;
+    else if (news.type === "health") this.#reported = news.health;
     else if (news.type === "connected") this.url = news.url;
     else if (news.type === "lie") this.lies.push(news);
     else if (news.type === "handover") {
@@ -291,6 +343,11 @@ export class Game extends Emitter<{ change: undefined; tick: Tick; outcome: Outc
   }
 
   #handleTick(tick: Tick): void {
+    if (this.hasEnded) return;
+    this.#isSilent = false;
+    clearTimeout(this.#silence);
+    const silenceMs = SILENCE_MS + this.record.tick_ms;
+    this.#silence = setTimeout(() => ((this.#isSilent = true), this.changed()), silenceMs);
     if (tick.tick !== this.tick?.tick)
       this.ticks = [{ ...tick, things: null } as Certified, ...this.ticks].slice(0, TICKS_KEPT);
     this.tick = tick;

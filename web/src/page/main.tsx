@@ -3,7 +3,7 @@ import { iconUrl } from "./art/icons.ts";
 import { Game } from "./game.ts";
 import { MapView } from "./map/view.ts";
 import { App, Notice } from "./panels/app.tsx";
-import { findSource } from "./source.ts";
+import { findSource, rememberSource } from "./source.ts";
 import "./style/base.css";
 import "./style/map.css";
 import "./style/hud.css";
@@ -18,6 +18,9 @@ async function start(): Promise<void> {
   const game = await Game.open(await findSource(), (trouble) => render(<Notice text={trouble} isFailure />, root));
   render(<App game={game} />, root);
   new MapView(game, document.getElementById("map")!);
+  rememberSource(game.id, game.gateways);
+  // Browsers allow a service worker only over https and on localhost.
+  if (import.meta.env.PROD) navigator.serviceWorker?.register("offline.js").catch(() => {});
 }
 
 start().catch((error: Error) => render(<Notice text={error.message} isFailure />, root));

@@ -27,7 +27,19 @@ async function beside(path: string): Promise<any> {
   return response.ok && !response.headers.get("content-type")?.includes("html") ? response.json() : null;
 }
 
-export async function findSource(): Promise<Source> {
+/** With the query, since the world that a link chose holds for that link alone. */
+const LAST_SOURCE = `hollowmere:source:${location.pathname}${location.search}`;
+
+export function rememberSource(pinned: Hex, addresses: string[]): void {
+  localStorage.setItem(LAST_SOURCE, JSON.stringify({ pinned, addresses }));
+}
+
+/** While the page's host is down, the page is pinned to the world that it last played, and asks its other witnesses. */
+export function findSource(): Promise<Source> {
+  return askHost().catch((error) => JSON.parse(localStorage.getItem(LAST_SOURCE) ?? "null") ?? Promise.reject(error));
+}
+
+async function askHost(): Promise<Source> {
   const query = new URLSearchParams(location.search);
   const asked = query.getAll("witness");
   // A link may choose witnesses, which are not trusted anyway. It cannot undo the host's choice of world.

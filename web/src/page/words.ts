@@ -67,7 +67,7 @@ export function outcomeInWords(outcome: Outcome): string {
     case "joined":
       return "Joined the world";
     case "moved":
-      return `Off to ${outcome.to.x}, ${outcome.to.y}`;
+      return `Walked towards ${outcome.to.x}, ${outcome.to.y}`;
     case "said":
       return "Said it";
     case "gathered":
@@ -100,7 +100,9 @@ export function outcomeInWords(outcome: Outcome): string {
 
 export function fateInWords(fate: Fate): string {
   if (fate.type === "applied") return outcomeInWords(fate.outcome);
-  return fate.type === "expired" ? "Rejected: it expired unused" : "Rejected: another action took its number";
+  return fate.type === "expired"
+    ? "Not done: it did not reach the witnesses in time"
+    : "Not done: another tab was quicker";
 }
 
 export function thingInWords(thing: Thing, now: number): string {

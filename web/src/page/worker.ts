@@ -68,6 +68,7 @@ const calls = {
   tick: (tick: number) => world.tick(tick),
   entity: (id: number, since: number) => world.entity(id, since),
   page: (id: number, number: number, since: number) => world.page(id, number, since),
+  rules: (since: number) => world.rules(since),
   fate: (signed: Hex) => world.fate(signed),
 };
 

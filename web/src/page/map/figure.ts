@@ -122,7 +122,9 @@ function pictureOf(thing: Thing, pose: number): [name: string, picture: () => Pi
       return [thing.kind, () => CREATURES[thing.kind]];
     case "plot": {
       const colour = thing.id % scenery.HOUSE_COLOURS;
-      return pose < 0 ? ["plot", () => scenery.freePlot] : [`house ${pose} ${colour}`, () => scenery.house(pose, colour)];
+      return pose < 0
+        ? ["plot", () => scenery.freePlot]
+        : [`house ${pose} ${colour}`, () => scenery.house(pose, colour)];
     }
     case "resource": {
       const { kind } = thing;

@@ -199,7 +199,11 @@ export class MapView {
     const errand = this.game.errands.current;
     if (own) mark("own", own.at, -10);
     if (errand && own) {
-      mark(errand.isCertified ? "certified" : "pending", this.#figures.get(errand.target ?? -1)?.at ?? errand.goal, -10);
+      mark(
+        errand.isCertified ? "certified" : "pending",
+        this.#figures.get(errand.target ?? -1)?.at ?? errand.goal,
+        -10,
+      );
     }
     if (this.#pointedOut && own && errand?.target === undefined) {
       // One that is out of view is pointed at from the edge.

@@ -8,7 +8,7 @@ import { Chat } from "./chat.tsx";
 import { Explorer } from "./explorer.tsx";
 import { Bag, Bank, Build, Craft } from "./goods.tsx";
 import { Deeds, Guide, Notices, Purse, Sight } from "./hud.tsx";
-import { ImportKey, Keys } from "./keys.tsx";
+import { BackupPrompt, Keys, SignIn } from "./keys.tsx";
 import { Market } from "./market.tsx";
 import { Minimap } from "./minimap.tsx";
 import { Icon, type Props } from "./parts.tsx";
@@ -48,6 +48,7 @@ export function App({ game }: Props) {
           {game.me && <Purse game={game} />}
           {game.me && <Sight game={game} />}
           {game.me && <Guide game={game} />}
+          {game.me && <BackupPrompt game={game} />}
         </div>
         {game.me && <Minimap game={game} />}
         {game.me && <Notices game={game} />}
@@ -93,6 +94,7 @@ function Dock({ game }: Props) {
 
 function Welcome({ game }: Props) {
   const [name, setName] = useState("");
+  const [isBack, setBack] = useState(Boolean(game.offeredCode) || game.saved.former.length > 0);
   const { witnesses, quorum } = game.record;
   const isValid = isValidText(name.trim(), NAME_BYTES_MAX);
   const isJoining = game.phase === "joining";
@@ -101,14 +103,14 @@ function Welcome({ game }: Props) {
     if (isValid && !isJoining) void game.join(name.trim());
   };
   return (
-    <form class="card welcome" onSubmit={enter}>
+    <div class="card welcome">
       <h1>Hollowmere</h1>
       <p class="motto">A shared world with no referee</p>
       <p>
         {witnesses.length} witnesses each work out every moment of it. A moment counts once {quorum} of them have signed
         it, and your browser checks that.
       </p>
-      <div class="row">
+      <form class="row" onSubmit={enter}>
         <input
           aria-label="Your name"
           placeholder="Your name"
@@ -120,13 +122,18 @@ function Welcome({ game }: Props) {
         <button class={isJoining ? "button pending" : "button"} disabled={!isValid}>
           {isJoining ? "Pending…" : "Enter"}
         </button>
-      </div>
+      </form>
       {name.trim() && !isValid && <p class="error">That name is too long.</p>}
       <p class="quiet">
         No account and no wallet: a key is made here, and stays here.{" "}
-        <ImportKey game={game} label="I have a key file" />
+        {!isBack && (
+          <button class="link" onClick={() => setBack(true)}>
+            I have played before
+          </button>
+        )}
       </p>
-    </form>
+      {isBack && <SignIn game={game} />}
+    </div>
   );
 }
 

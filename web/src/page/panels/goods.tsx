@@ -55,7 +55,7 @@ export function Craft({ game }: Props) {
           <Icon name={makes} />
           <div>
             <b class="capital">{recipe.replace("_", " ")}</b>{" "}
-            <small>{since > game.record.rules_version ? `once the witnesses adopt rules ${since}` : USES[makes]}</small>
+            <small>{since > game.rulesVersion ? `once the witnesses adopt rules ${since}` : USES[makes]}</small>
             <div>
               {entriesOf(takes).map(([good, amount]) => (
                 <Amount good={good} amount={amount} isShort={bag[good] < amount} />

@@ -104,7 +104,8 @@ export function Deeds({ game }: Props) {
   const shown = game.deeds
     // A walk shows on the map.
     .filter(({ verb, fate }) => verb.type !== "move" || (fate && fate.type !== "applied"))
-    .filter(({ settledAt }) => !settledAt || isRecent(settledAt)).slice(-DEEDS_SHOWN);
+    .filter(({ settledAt }) => !settledAt || isRecent(settledAt))
+    .slice(-DEEDS_SHOWN);
   return (
     <ol class="deeds" aria-label="Your actions">
       {shown.map(({ number, verb, fate }) => (

@@ -1,8 +1,15 @@
-import { useRef } from "preact/hooks";
+// The player's keys: keeping a copy, signing in with one, lending, replacing and logging out.
+//
+// A key leaves this page only when the player saves, copies or follows something here. The page answers no message from
+// another origin, so there is nothing that one could ask for.
+
+import { useRef, useState } from "preact/hooks";
 import type { Hex } from "../../client/index.ts";
 import type { Game } from "../game.ts";
 import { short } from "../words.ts";
 import { ActButton, download, type Props } from "./parts.tsx";
+
+const CODE = /^(\d{1,8})-([0-9a-f]{64})$/;
 
 /** In the form that the command line takes with `--as`. */
 function saveKeyFile(game: Game, secret: Hex, suffix = ""): void {
@@ -10,7 +17,134 @@ function saveKeyFile(game: Game, secret: Hex, suffix = ""): void {
   download(`citizen-${citizen}${suffix}.json`, { citizen, secret, gateways: game.gateways, founding: game.record });
 }
 
-export function ImportKey({ game, label }: Props & { label: string }) {
+function backUp(game: Game): void {
+  saveKeyFile(game, game.saved.secret!);
+  game.noteBackup();
+}
+
+/** Asks once there is something to lose, and again on each visit until the key is saved. */
+export function BackupPrompt({ game }: Props) {
+  const [isPutOff, putOff] = useState(false);
+  if (game.isBackedUp || isPutOff || !game.me!.has_earned) return null;
+  return (
+    <aside class="card guide backup">
+      <p>
+        <b>Only this browser has your key.</b> Save a copy, or you could lose your citizen.
+      </p>
+      <div class="row">
+        <button class="button" onClick={() => backUp(game)}>
+          Save my key
+        </button>
+        <button class="link" onClick={() => putOff(true)}>
+          Later
+        </button>
+      </div>
+    </aside>
+  );
+}
+
+export function SignIn({ game }: Props) {
+  const [code, setCode] = useState(game.offeredCode ?? "");
+  const [, citizen, secret] = CODE.exec(code.trim().replace(/.*#key\//, "")) ?? [];
+  const adopt = (citizen: number, secret: Hex) => game.adopt(citizen, secret).catch((error) => game.complain(error));
+  return (
+    <div class="sign-in">
+      {game.offeredCode && secret && <p>This link signs you in as citizen {citizen}. Go on only if you made it.</p>}
+      <form class="row" onSubmit={(event) => (event.preventDefault(), secret && adopt(Number(citizen), secret))}>
+        <input
+          type="password"
+          aria-label="Your code"
+          placeholder="Paste your code"
+          value={code}
+          onInput={(event) => setCode(event.currentTarget.value)}
+        />
+        <button class="button" disabled={!secret}>
+          Sign in
+        </button>
+      </form>
+      <ImportKey game={game} label="Open a key file" />
+      {game.saved.former.map(({ citizen, secret }) => (
+        <button class="link" onClick={() => adopt(citizen, secret)}>
+          Play as citizen {citizen}
+        </button>
+      ))}
+    </div>
+  );
+}
+
+/** Where the clipboard is not allowed, as over plain http, the text is shown to be copied by hand. */
+function Copy({ text, label, copied }: { text: string; label: string; copied?: () => void }) {
+  const [state, setState] = useState<"ready" | "copied" | "shown">("ready");
+  const copy = async () => {
+    try {
+      await navigator.clipboard.writeText(text);
+      setState("copied");
+      copied?.();
+    } catch {
+      setState("shown");
+    }
+  };
+  if (state === "shown") {
+    return (
+      <input
+        readOnly
+        aria-label={label}
+        value={text}
+        onFocus={(event) => event.currentTarget.select()}
+        onCopy={copied}
+      />
+    );
+  }
+  return (
+    <button class="button plain" onClick={copy}>
+      {state === "copied" ? "Copied" : label}
+    </button>
+  );
+}
+
+/** The other page gets a key of its own, which cannot change keys and can be revoked here. */
+function SecondKey({ game, isOwner }: Props & { isOwner: boolean }) {
+  const here = new URL(".", location.href).href;
+  const [lent, setLent] = useState<{ secret: Hex; public: Hex }>();
+  const [page, setPage] = useState(here);
+  const lend = async () => {
+    const key = await game.checker.call("newKey");
+    const outcome = await game.act({ type: "add_key", key: key.public, owner: false });
+    if (outcome?.type === "keys_changed") setLent(key);
+  };
+  if (!lent) {
+    return (
+      <button class="button" disabled={!isOwner} onClick={lend}>
+        Add a second key
+      </button>
+    );
+  }
+  const link = `${page}#key/${game.saved.citizen}-${lent.secret}`;
+  const pages = new Set([here, ...game.gateways.map((url) => `${url}/`)]);
+  return (
+    <div class="trial sign-in">
+      <label class="field">
+        Play at (choose a host that you trust)
+        <select onChange={(event) => setPage(event.currentTarget.value)}>
+          {[...pages].map((url) => (
+            <option value={url}>{url}</option>
+          ))}
+        </select>
+      </label>
+      <div class="row">
+        <button class="button" onClick={() => open(link, "_blank", "noopener")}>
+          Open
+        </button>
+        <Copy label="Copy link" text={link} key={link} />
+        <button class="button plain" onClick={() => saveKeyFile(game, lent.secret, `-${lent.public.slice(0, 8)}`)}>
+          Save file
+        </button>
+      </div>
+    </div>
+  );
+}
+
+function ImportKey({ game, label }: Props & { label: string }) {
   const input = useRef<HTMLInputElement>(null);
   const load = async (file: File) => {
     const { citizen, secret } = await file
@@ -38,23 +172,33 @@ export function ImportKey({ game, label }: Props & { label: string }) {
 export function Keys({ game }: Props) {
   const live = game.me!.keys.filter((key) => key.revoked_at === null);
   const isOwner = live.some((key) => key.public === game.publicKey && key.owner);
-  const lend = async () => {
-    const key = await game.checker.call("newKey");
-    const outcome = await game.act({ type: "add_key", key: key.public, owner: false });
-    if (outcome?.type === "keys_changed") saveKeyFile(game, key.secret, `-${key.public.slice(0, 8)}`);
-  };
+  if (game.offeredCode) {
+    return (
+      <>
+        <SignIn game={game} />
+        <button class="link" onClick={() => ((game.offeredCode = undefined), game.show(null))}>
+          Stay as I am
+        </button>
+      </>
+    );
+  }
   return (
     <>
       <p>
-        You are citizen <b data-citizen>{game.saved.citizen}</b>. Your key is kept in this browser alone, and nobody can
-        give it back if it is lost. Whoever has a copy can act as you.
+        You are citizen <b data-citizen>{game.saved.citizen}</b>. Your key file or code signs you in on any witness's
+        page. Nobody can give it back if it is lost, and whoever has a copy can act as you.
       </p>
       <div class="row">
-        <button class="button" onClick={() => saveKeyFile(game, game.saved.secret!)}>
-          Export key
+        <button class="button" onClick={() => backUp(game)}>
+          Save key file
         </button>
-        <ImportKey game={game} label="Import another" />
+        <Copy label="Copy code" text={`${game.saved.citizen}-${game.saved.secret}`} copied={() => game.noteBackup()} />
       </div>
+      <h3>Play somewhere else</h3>
+      <p class="quiet">
+        A second key, for another witness's page, your phone or a bot, can play and spend but cannot change keys.
+      </p>
+      <SecondKey game={game} isOwner={isOwner} />
       <h3>Keys that may act for you</h3>
       <ul class="rows">
         {live.map((key) => (
@@ -73,20 +217,24 @@ export function Keys({ game }: Props) {
           </li>
         ))}
       </ul>
-      <p class="quiet">A second key, for a bot or your phone, can play and spend but cannot change keys.</p>
-      <button class="button" disabled={!isOwner} onClick={lend}>
-        Add a second key
-      </button>
       <p class="quiet">If your key file has got out, replace the key. Copies of the old one stop working.</p>
       <button class="button" disabled={!isOwner} onClick={() => game.replaceKey()}>
         Replace this key
       </button>
-      {game.saved.former.length > 0 && <h3>Earlier citizens of this browser</h3>}
-      {game.saved.former.map(({ citizen, secret }) => (
-        <button class="link" onClick={() => game.adopt(citizen, secret).catch((error) => game.complain(error))}>
-          Play as citizen {citizen}
+      <h3>Another citizen</h3>
+      <SignIn game={game} />
+      <h3>Log out</h3>
+      <p class="quiet">
+        On a shared computer, make the browser forget your key. {!game.isBackedUp && "Save the key first."}
+      </p>
+      <div class="row">
+        <button class="button" onClick={() => game.logOut({ forgets: false })}>
+          Log out
         </button>
-      ))}
+        <button class="button plain" disabled={!game.isBackedUp} onClick={() => game.logOut({ forgets: true })}>
+          Log out and forget key
+        </button>
+      </div>
     </>
   );
 }

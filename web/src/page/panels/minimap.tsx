@@ -1,5 +1,5 @@
 import { useLayoutEffect, useRef } from "preact/hooks";
-import { creatureHealth, walkPosition, type Thing, type Tile } from "../../client/index.ts";
+import { walkPosition, type Thing, type Tile } from "../../client/index.ts";
 import { contextOf } from "../art/pen.ts";
 import type { Game } from "../game.ts";
 import { isWaystone } from "../map/chunks.ts";
@@ -13,9 +13,7 @@ const TILE_PIXELS = 5;
 
 function colourOf(thing: Thing, game: Game): string | undefined {
   if (thing.type === "citizen") return "#ffffff";
-  if (thing.type === "creature") return creatureHealth(thing, game.now) > 0 ? "#c8372d" : undefined;
-  if (thing.type === "plot") return thing.id === game.me!.plot ? "#ffd75e" : undefined;
-  return "#17262b55";
+  return thing.type === "plot" && thing.id === game.me!.plot ? "#c8563f" : undefined;
 }
 
 function draw(context: CanvasRenderingContext2D, game: Game, here: Tile): void {
@@ -32,7 +30,7 @@ function draw(context: CanvasRenderingContext2D, game: Game, here: Tile): void {
   }
   for (const thing of game.things.values()) {
     const colour = colourOf(thing, game);
-    if (colour) dot(game.land.position(thing, game.now), colour, thing.type === "resource" ? 1 : 1.4);
+    if (colour) dot(game.land.position(thing, game.now), colour, thing.type === "plot" ? 2.6 : 1.4);
   }
   dot(here, "#17262b", 3.4);
   dot(here, "#ffd75e", 2.2);

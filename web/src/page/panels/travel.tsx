@@ -27,7 +27,10 @@ export function Travel({ game }: Props) {
   const side = Math.min(AREAS_SHOWN, areasPerSide);
   const start = (middle: number) => Math.min(areasPerSide - side, Math.max(0, middle - (side >> 1)));
   const first = { x: start(here.x), y: start(here.y) };
-  const picture = useMemo(() => chart(game.land, { x: first.x * AREA_TILES, y: first.y * AREA_TILES }, side * AREA_TILES).toDataURL(), [first.x, first.y]);
+  const picture = useMemo(
+    () => chart(game.land, { x: first.x * AREA_TILES, y: first.y * AREA_TILES }, side * AREA_TILES).toDataURL(),
+    [first.x, first.y],
+  );
   const areas = Array.from({ length: side * side }, (_, i) => ({
     x: first.x + (i % side),
     y: first.y + Math.floor(i / side),

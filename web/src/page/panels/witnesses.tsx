@@ -17,25 +17,27 @@ const HEALTH: Record<Health, string> = {
   two_chains: "Two chains",
 };
 
+/** One for each signature. The other witnesses get no dark seal, since a certificate closes without the slowest. */
 export function Seals({ game, certified }: Props & { certified: Certified | null }) {
-  const witnesses = game.cardsAt(certified?.tick);
-  const rows = witnesses.length > 32 ? 4 : witnesses.length > 10 ? 2 : 1;
+  const [witnesses, signers] = [game.cardsAt(certified?.tick), certified?.signers ?? []];
+  const rows = game.record.quorum > 32 ? 4 : game.record.quorum > 10 ? 2 : 1;
   return (
     <span class="seals" style={{ "--rows": rows }}>
-      {witnesses.map(({ name }, id) => (
-        <i class={certified?.signers.includes(id) ? "signed" : ""} title={name} />
+      {signers.map((id) => (
+        <i class="signed" title={witnesses[id]!.name} />
       ))}
     </span>
   );
 }
 
 function Age({ boundaryMs }: { boundaryMs: number }) {
-  const [nowMs, setNowMs] = useState(Date.now());
+  const [, setNowMs] = useState(0);
+  // Each tick draws this anew, so the timer runs out only while ticks are late.
   useEffect(() => {
-    const timer = setInterval(() => setNowMs(Date.now()), 200);
-    return () => clearInterval(timer);
-  }, []);
-  return <small class="age">{duration(nowMs - boundaryMs)} old</small>;
+    const timer = setTimeout(() => setNowMs(Date.now()), 1_000);
+    return () => clearTimeout(timer);
+  });
+  return <small class="age">{duration(Date.now() - boundaryMs)} old</small>;
 }
 
 export function TickBar({ game }: Props) {
@@ -59,11 +61,9 @@ export function TickBar({ game }: Props) {
         )}
         <Seals game={game} certified={tick} />
         <span class="when">
-          <b>
-            {tick?.signers.length ?? 0} of {record.witnesses.length} <span class="wide">signed</span>
-          </b>
-          <small class="wide">{tick ? "checked on this device" : `${record.quorum} are needed`}</small>
-          <small class="narrow">signed</small>
+          <b>{tick ? `${tick.signers.length} signatures` : `${record.witnesses.length} witnesses`}</b>
+          <small class="wide">{tick ? "checked on this device" : `${record.quorum} must sign`}</small>
+          <small class="narrow">checked</small>
         </span>
       </button>
       <span class="via">{game.url && `via ${game.witnessName(game.url)}`}</span>
@@ -183,7 +183,7 @@ export function Witnesses({ game }: Props) {
       <ul class="rows">
         {witnesses.map((witness, id) => {
           const state = dev?.[id];
-          const hasSigned = game.tick?.signers.includes(id);
+          const hasSigned = game.ticks.some(({ signers }) => signers.includes(id));
           const notes = [
             state?.running === false
               ? "stopped"

@@ -1,0 +1,168 @@
+// What players expect of any game's page, in real Chromium against real witness processes.
+
+import { execFile } from "node:child_process";
+import { readFile } from "node:fs/promises";
+import { join } from "node:path";
+import { promisify } from "node:util";
+import type { Browser } from "playwright-core";
+import { afterAll, afterEach, beforeAll, expect, onTestFinished, test } from "vitest";
+import { RULES_VERSION, World } from "../src/client/index.ts";
+import { HOLLOWMERE, startDevWorld, WEB, type DevWorld } from "./dev-world.ts";
+import { launch, Player } from "./player.ts";
+import { hostPage } from "./servers.ts";
+
+let dev: DevWorld;
+let world: World;
+let browser: Browser;
+const players: Player[] = [];
+
+beforeAll(async () => {
+  dev = await startDevWorld("--bots", "0");
+  [world, browser] = await Promise.all([World.open(dev.url, dev.id), launch()]);
+});
+
+afterAll(async () => {
+  await browser?.close();
+  await dev?.stop();
+});
+
+afterEach(async () => {
+  const errors = players.flatMap((player) => player.errors);
+  await Promise.all(players.splice(0).map(({ page }) => page.context().close()));
+  await dev.control("start", { witnesses: dev.witnesses.map(({ id }) => id) });
+  expect(errors).toEqual([]);
+});
+
+async function enter(name: string, url = dev.url): Promise<Player> {
+  players.push(await Player.open(browser, url));
+  return players.at(-1)!.join(name);
+}
+
+test("a witness serves the page compressed to those who ask for that", async () => {
+  const get = (codings: string) => fetch(dev.witnesses[0]!.url, { headers: { "accept-encoding": codings } });
+  const answers = await Promise.all(["br, gzip", "identity", "gzip;q=0"].map(get));
+  expect(answers.map(({ headers }) => headers.get("content-encoding"))).toEqual(["gzip", null, null]);
+  const page = await readFile(join(WEB, "dist/index.html"), "utf8");
+  for (const answer of answers) expect(await answer.text()).toBe(page);
+});
+
+test("a held key keeps walking, typing does not walk, and the minimap takes clicks", async () => {
+  const ada = await enter("Ada");
+  const { page } = ada;
+  const place = async () => (await page.locator("[data-place]").textContent())!.split(", ").map(Number);
+  const start = await place();
+  await page.keyboard.press("Enter");
+  await page.keyboard.type("wasd was said");
+  await page.keyboard.press("Enter");
+  await ada.hears("wasd was said");
+  expect(await place()).toEqual(start);
+  // Newcomers arrive on a road, and one press goes at most 6 tiles.
+  const [key, axis] = start[1]! % 32 === 16 ? (["d", 0] as const) : (["ArrowDown", 1] as const);
+  await page.keyboard.down(key);
+  await expect.poll(async () => (await place())[axis]).toBeGreaterThan(start[axis]! + 7);
+  await page.keyboard.up(key);
+  await page.getByLabel("Minimap").click({ position: axis === 0 ? { x: 20, y: 76 } : { x: 76, y: 20 } });
+  await expect.poll(async () => (await place())[axis]).toBeLessThan(start[axis]! + 6);
+});
+
+test("the chat scrolls back, and a muted citizen stays unheard", async () => {
+  const [ada, bram] = [await enter("Ada"), await enter("Bram")];
+  for (const line of [1, 2, 3]) {
+    await bram.say(`${line} ${"and so on ".repeat(9)}`);
+    await ada.page.getByLabel("Chat").getByText(`${line} and so on`).waitFor({ state: "attached" });
+  }
+  await ada.page.getByLabel("Chat").hover();
+  await ada.page.mouse.wheel(0, -500);
+  await ada.press("↓ Newest");
+  await ada.page.getByLabel("Chat").getByText("Bram").last().click();
+  await ada.press("Mute");
+  await ada.page.reload();
+  await bram.say("Listen to me");
+  await bram.hears("Listen to me");
+  await ada.say("Peace at last");
+  await ada.hears("Peace at last");
+  expect(await ada.page.locator("body").textContent()).not.toMatch(/and so on|Listen to me/);
+});
+
+test("two tabs act at once, and neither action is lost", async () => {
+  const ada = await enter("Ada");
+  const tab = await ada.openTab(dev.url);
+  await tab.page.getByLabel("Your citizen").waitFor();
+  // Once both tabs have seen the same action, they would give the same number to their next.
+  await tab.say("From the second tab");
+  await ada.hears("From the second tab");
+  await dev.control("stop", { witnesses: [2, 3] });
+  for (const each of [ada, tab]) {
+    await each.press("Bank");
+    await each.page.getByLabel("Amount of coin").fill(each === ada ? "1" : "2");
+  }
+  const coins = await ada.carries("coin");
+  for (const each of [ada, tab]) await each.press("Deposit");
+  await dev.control("start", { witnesses: [2, 3] });
+  await expect.poll(() => ada.carries("coin")).toBe(coins - 3);
+});
+
+test("a citizen outlives the witness that served its page, and moves to another's by a link", async () => {
+  const [first, second] = [dev.witnesses[0]!, dev.witnesses[1]!];
+  const ada = await enter("Ada", first.url);
+  await ada.page.evaluate(() => navigator.serviceWorker.ready);
+  await dev.control("stop", { witnesses: [first.id] });
+  await ada.page.reload();
+  await ada.press("Keys");
+  await ada.press("Add a second key");
+  await ada.page.getByLabel("Play at").selectOption(`${second.url.replace(/\/$/, "")}/`);
+  const [page] = await Promise.all([ada.page.context().waitForEvent("page"), ada.press("Open")]);
+  const there = new Player(page);
+  await there.sees("This link signs you in");
+  expect([page.url().includes("#"), await page.evaluate(() => window.opener)]).toEqual([false, null]);
+  await there.press("Sign in");
+  await there.say("Same citizen, other host");
+  await expect.poll(() => ada.page.locator(".chat .own").allTextContents()).toEqual(["Ada Same citizen, other host"]);
+  await there.press("Keys");
+  expect(await page.getByRole("button", { name: "Replace this key" }).isDisabled()).toBe(true);
+});
+
+test("logging out ends every tab, and a key is forgotten only once it has been saved", async () => {
+  const ada = await enter("Ada");
+  const tab = await ada.openTab(dev.url);
+  await tab.page.getByLabel("Your citizen").waitFor();
+  await ada.press("Keys");
+  expect(await ada.page.getByRole("button", { name: "forget key" }).isDisabled()).toBe(true);
+  await ada.press("Log out");
+  await tab.page.getByLabel("Your name").waitFor();
+  await ada.page.getByText("Play as citizen").click();
+  await ada.press("Keys");
+  const { citizen, secret } = JSON.parse(
+    await readFile(await ada.save("Save key file", join(dev.folder, "key")), "utf8"),
+  );
+  await ada.press("Log out and forget key");
+  await ada.press("I have played before");
+  expect(await ada.page.evaluate(() => JSON.stringify(localStorage))).not.toContain(secret);
+  await ada.page.getByLabel("Your code").fill(`${citizen}-${secret}`);
+  await ada.press("Sign in");
+  await ada.page.getByLabel("Your citizen").getByText("Ada").waitFor();
+});
+
+test("an amendment opens its recipe, and a page that does not know it says that it is outdated", async () => {
+  // The page as it would be had it been built before the newest version.
+  const host = await hostPage({ world: dev.id, witnesses: dev.witnesses.map(({ url }) => url) }, (text) =>
+    text.replace(/(this\.rulesVersion>)[\w$]+/, `$1${RULES_VERSION - 1}`),
+  );
+  onTestFinished(host.close);
+  const [ada, old] = [await enter("Ada"), await enter("Old", `${host.url}/game/`)];
+  await ada.press("Craft");
+  const notYet = ada.page.getByText(`adopt rules ${RULES_VERSION}`).first();
+  await notYet.waitFor();
+  // Votes that come too late for the notice count for nothing, so on a slow machine the witnesses vote again.
+  for (let ahead = 16; (await world.rules()).value.after < RULES_VERSION; ahead *= 2) {
+    const change = ["--rules-version", `${RULES_VERSION}`, "--first-tick", `${(await world.tick()).tick + ahead}`];
+    const vote = (name: string) =>
+      promisify(execFile)(HOLLOWMERE, ["amend", ...change], { cwd: join(dev.folder, "world", name) });
+    const votes = await Promise.allSettled(dev.witnesses.map(({ name }) => vote(name)));
+    expect(ahead, JSON.stringify(votes)).toBeLessThan(200);
+  }
+  await notYet.waitFor({ state: "detached" });
+  await old.sees("This page is outdated");
+  expect(await old.page.locator("[data-good]").count()).toBe(0);
+  expect(await ada.page.locator(".health").first().textContent()).not.toBe("Outdated");
+});
