@@ -45,13 +45,16 @@ const INLINE_CHECKS_PER_S: u64 = 1_000;
 /// players would take a busy witness for a dead one.
 const NICENESS: i32 = 4;
 
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Default)]
 pub struct Config {
     pub limits: Limits,
     /// URLs of other gateways of this world, which players may fall back on.
     pub gateways: Vec<String>,
     /// Only to describe its bytes in the HTTP API. Without it they are shown in hex.
     pub game: Option<&'static dyn hollowmere_game::Game>,
+    pub index: Option<Arc<hollowmere_index::Index>>,
+    /// URLs of other nodes that keep an index.
+    pub indexes: Vec<String>,
 }
 
 /// For metrics. All but the first two only rise.
@@ -95,7 +98,7 @@ pub struct Gateway {
     pub(crate) messages: Shaper,
     pub(crate) player_bytes: Shaper,
     pub(crate) follower_bytes: Shaper,
-    old_ticks: Shaper,
+    pub(crate) old_ticks: Shaper,
     /// Followers' requests in progress. Each answer may take megabytes.
     pub(crate) asks: Mutex<Fair<oneshot::Sender<()>>>,
     pub counters: Counters,

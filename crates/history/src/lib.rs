@@ -35,7 +35,7 @@ use hollowmere_host::{
 };
 use hollowmere_network::Peers;
 use hollowmere_protocol::{
-    Certificate, Certified, Founding, Inputs, Receipts, Tick, TickRecord, decode,
+    Certificate, Certified, Founding, Inputs, Receipts, Tick, TickRecord, Verbs, decode,
 };
 use log::{Log, Stage, Write};
 use mend::Inventory;
@@ -90,6 +90,7 @@ pub struct DiskError(#[from] pub commonware_runtime::Error);
 pub struct TickReceipts {
     pub certified: Certified,
     pub receipts: Receipts,
+    pub verbs: Verbs,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -214,7 +215,7 @@ impl History {
 
     /// Like [`Self::get`], for one who will execute the tick.
     pub async fn inputs(&self, tick: Tick) -> Option<CertifiedInputs> {
-        let (record, TickReceipts { certified, .. }) = self.shared.verified(tick).await?;
+        let (record, certified, _) = self.shared.verified(tick).await?;
         Some(CertifiedInputs { certified, inputs: Arc::new(record.inputs) })
     }
 
@@ -222,6 +223,11 @@ impl History {
     /// together gets about half a core.
     pub async fn receipts(&self, tick: Tick) -> Option<Arc<TickReceipts>> {
         self.shared.prove(tick).await
+    }
+
+    /// For a reader of many ticks that paces itself, and must not push the players' out of the cache.
+    pub async fn receipts_uncached(&self, tick: Tick) -> Option<Receipts> {
+        Some(self.shared.verified(tick).await?.2)
     }
 
     /// Answers a peer's request on the history topic. The answer may wait 2 s for the next tick.
@@ -279,18 +285,18 @@ impl Shared {
         }
     }
 
-    async fn verified(&self, tick: Tick) -> Option<(TickRecord, TickReceipts)> {
+    async fn verified(&self, tick: Tick) -> Option<(TickRecord, Certified, Receipts)> {
         let founding = self.config.founding.clone();
         if tick == Tick(0) {
             let (certified, receipts) = (Certified::of_founding(&founding), Receipts::new([]));
             let record = TickRecord::new((*certified).clone(), Inputs::default(), &receipts);
-            return Some((record, TickReceipts { certified, receipts }));
+            return Some((record, certified, receipts));
         }
         let (frames, origin) = self.read_from_any(tick, 1, 0).await?;
         let verify = move || {
             let record: TickRecord = decode(&frames[0].record_bytes()).ok()?;
             let (certified, receipts) = record.verify(&founding).ok()?;
-            Some((record, TickReceipts { certified, receipts }))
+            Some((record, certified, receipts))
         };
         let verified = self.tasks.compute(verify).await;
         if verified.is_none() {

@@ -6,7 +6,7 @@
 //! sweep of their own, with every other turn, so that those who browse old history hold up no fate for long.
 
 use crate::{Shared, TickReceipts};
-use hollowmere_protocol::Tick;
+use hollowmere_protocol::{Tick, Verbs};
 use std::{
     collections::BTreeMap,
     sync::{Arc, MutexGuard},
@@ -80,9 +80,13 @@ impl Shared {
             let newest = *self.newest.borrow();
             let Some(tick) = self.wanted().claim(newest) else { return };
             let built = self.verified(tick).await;
-            let built = built.map(|(record, receipts)| (record.inputs.len(), Arc::new(receipts)));
+            let built = built.map(|(record, certified, receipts)| {
+                let verbs = Verbs::of(&record);
+                (record.inputs.len(), Arc::new(TickReceipts { certified, receipts, verbs }))
+            });
             if let Some((input_count, receipts)) = &built {
-                self.receipts().insert(tick, receipts.clone(), input_count * RECEIPT_BYTES);
+                let bytes = input_count * RECEIPT_BYTES + receipts.verbs.memory_bytes();
+                self.receipts().insert(tick, receipts.clone(), bytes);
             }
             let waiters = {
                 let mut wanted = self.wanted();

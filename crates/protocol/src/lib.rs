@@ -15,6 +15,7 @@ mod founding;
 mod handover;
 mod hash;
 pub mod keys;
+mod listing;
 pub mod merkle;
 mod ordinal;
 mod receipt;
@@ -35,6 +36,7 @@ pub use founding::{Card, Founding, FoundingError, FoundingRecord, Roots};
 pub use handover::{HANDOVER_ID, Handover, HandoverError, SeatChange};
 pub use hash::{Domain, Hash};
 pub use hollowmere_game::{Area, Entity, EntityId, IDS_MAX, WorldParams};
+pub use listing::{ActionsProof, Verbs};
 pub use ordinal::{Epoch, Tick};
 pub use receipt::{Receipt, Receipts, ReceiptsProof};
 pub use scene::{

@@ -69,6 +69,21 @@ impl Receipts {
         &self.receipts[start..start + count]
     }
 
+    /// The receipts of the citizens `from..=through`, each with its place among all.
+    pub(crate) fn between(
+        &self,
+        from: EntityId,
+        through: EntityId,
+    ) -> impl Iterator<Item = (usize, EntityId, &Receipt)> {
+        let start = self.citizens.partition_point(|&citizen| citizen < from);
+        let end = self.citizens.partition_point(|&citizen| citizen <= through);
+        (start..end).map(|at| (at, self.citizens[at], &self.receipts[at]))
+    }
+
+    pub(crate) fn prove_all(&self, citizens: &[EntityId]) -> Proof {
+        self.tree.prove(citizens)
+    }
+
     pub fn prove(&self, citizen: EntityId) -> ReceiptsProof {
         ReceiptsProof { receipts: self.of(citizen).to_vec(), proof: self.tree.prove(&[citizen]) }
     }
@@ -87,6 +102,6 @@ impl ReceiptsProof {
     }
 }
 
-fn leaf(receipts: &[Receipt]) -> Hash {
+pub(crate) fn leaf(receipts: &[Receipt]) -> Hash {
     if receipts.is_empty() { Hash::EMPTY } else { Domain::RECEIPTS.hash_encoded(receipts) }
 }

@@ -10,7 +10,9 @@ use hollowmere_history::{History, TickReceipts};
 use hollowmere_host::watch;
 use hollowmere_network::Topic;
 use hollowmere_ordering::{Busy, Door};
-use hollowmere_protocol::{Certified, CheckedAction, Founding, Inputs, Tick, keys::PublicKey};
+use hollowmere_protocol::{
+    Certified, CheckedAction, Founding, Inputs, Receipts, Tick, keys::PublicKey,
+};
 use hollowmere_state::{Executed, World};
 use std::{collections::VecDeque, sync::Arc};
 
@@ -166,6 +168,12 @@ impl Handle {
     pub async fn receipts(&self, tick: Tick) -> Option<Arc<TickReceipts>> {
         while_open(self.stores.clone(), |stores| async move { stores.history.receipts(tick).await })
             .await?
+    }
+
+    /// See [`History::receipts_uncached`].
+    pub async fn receipts_uncached(&self, tick: Tick) -> Option<Receipts> {
+        let read = |stores: Stores| async move { stores.history.receipts_uncached(tick).await };
+        while_open(self.stores.clone(), read).await?
     }
 
     /// Answers a peer's or a follower's request.

@@ -5,10 +5,12 @@ import { Client, readFate, type ClientOptions, type Fate, type Tick } from "./cl
 import { Gateways, shuffled } from "./gateways.ts";
 import { isValid, Key, verifyFate } from "./protocol/actions.ts";
 import { Founding, TwoChains, UnknownEpoch, type Certified, type Committee } from "./protocol/founding.ts";
+import { actionId } from "./protocol/hashes.ts";
 import * as layouts from "./protocol/layouts.ts";
+import { ActionsProof, LAST_ID, verifyActions } from "./protocol/listing.ts";
 import { verifyEntity, verifyPage, verifyReceipts } from "./protocol/proofs.ts";
 import { verifyScene } from "./protocol/scenes.ts";
-import { EntityRecord, Outcome, Page } from "./rules/layouts.ts";
+import { EntityRecord, Outcome, Page, Verb } from "./rules/layouts.ts";
 import { hasLapsed, isValidText, liveKey, NAME_BYTES_MAX } from "./rules/tables.ts";
 import { thingsIn, type Thing } from "./rules/things.ts";
 
@@ -30,12 +32,23 @@ export interface Proved<T> {
   proof: Hex;
 }
 
+/** An action that has a receipt. Its verb or outcome is null if this client cannot read those bytes. */
+export interface Applied {
+  id: Hex;
+  tick: number;
+  citizen: number;
+  key: Hex;
+  sequence: bigint;
+  verb: Verb | null;
+  outcome: Outcome | null;
+}
+
 export interface JoinOptions extends ClientOptions {
   /** Called before each `join` is sent, so that the id can be saved with the key in case we stop half way. */
   onDraw?: (citizen: number) => void;
 }
 
-async function getJson(url: string): Promise<any> {
+export async function getJson(url: string): Promise<any> {
   const response = await fetch(url, { signal: AbortSignal.timeout(TIMEOUT_MS) });
   if (!response.ok) throw new Error(`${url} answered ${response.status}`);
   return response.json();
@@ -47,6 +60,14 @@ async function discover(url: string): Promise<{ record: unknown; gateways: unkno
 }
 
 const proofIn = <T>(codec: Codec<T>, answer: any) => decode(codec, fromHex(answer.proof));
+
+function readIfKnown<T>(codec: Codec<T>, bytes: Uint8Array): T | null {
+  try {
+    return decode(codec, bytes);
+  } catch {
+    return null;
+  }
+}
 
 export class World {
   readonly gateways: Gateways;
@@ -201,6 +222,21 @@ export class World {
       check(header.tick === tick, "the receipts are another tick's");
       const receipts = verifyReceipts(header, citizen, proofIn(layouts.ReceiptsProof, answer));
       return () => receipts.map(({ action, outcome }) => ({ action, outcome: decode(Outcome, outcome) }));
+    });
+  }
+
+  /** A page of a tick's applied actions: all of those of the citizens from `from` up to the answer's `through`. */
+  actions(tick: number, from = 0, through = LAST_ID): Promise<Proved<{ actions: Applied[]; through: number }>> {
+    return this.#prove(`ticks/${tick}/actions/${from}/${through}`, 0, (header, answer) => {
+      check(header.tick === tick, "the actions are another tick's");
+      const page = proofIn(ActionsProof, answer);
+      verifyActions(header, from, through, page);
+      const actions = page.actions.map(({ body, outcome }) => {
+        const { citizen, key, sequence } = body;
+        const read = { verb: readIfKnown(Verb, body.verb), outcome: readIfKnown(Outcome, outcome) };
+        return { id: actionId(body), tick, citizen, key, sequence, ...read };
+      });
+      return () => ({ actions, through: page.through });
     });
   }
 

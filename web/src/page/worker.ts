@@ -2,6 +2,7 @@
 // has been verified.
 
 import {
+  Explorer,
   Key,
   World,
   type Committee,
@@ -9,6 +10,7 @@ import {
   type Client,
   type Health,
   type Hex,
+  type Place,
   type Tick,
   type Verb,
 } from "../client/index.ts";
@@ -26,6 +28,7 @@ export type Call = { number: number; name: keyof Calls; args: unknown[] };
 export type Answer = { type: "answer"; number: number; value?: unknown; error?: string };
 
 let world: World;
+let explorer: Explorer;
 let client: Client | undefined;
 let shown = -1;
 
@@ -52,6 +55,7 @@ function follow(next: Client): void {
 const calls = {
   async open(addresses: string[], id?: Hex) {
     world = await World.open(addresses, id);
+    explorer = new Explorer(world);
     world.gateways.on("lie", (lie) => tell({ type: "lie", ...lie }));
     world.founding.on("handover", (handover) => tell({ type: "handover", ...handover }));
     return { id: world.founding.id, record: world.founding.record, gateways: world.gateways.all() };
@@ -65,7 +69,9 @@ const calls = {
   },
   newKey: async (secret?: Hex) => ({ ...new Key(secret) }),
   act: (verb: Verb) => client!.act(verb),
-  tick: (tick: number) => world.tick(tick),
+  actions: (tick: number, from: number) => world.actions(tick, from),
+  action: (id: Hex, place?: Place) => explorer.action(id, place),
+  past: (citizen: number, through: number) => explorer.past(citizen, through),
   entity: (id: number, since: number) => world.entity(id, since),
   page: (id: number, number: number, since: number) => world.page(id, number, since),
   rules: (since: number) => world.rules(since),

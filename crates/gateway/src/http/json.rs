@@ -165,6 +165,76 @@ impl Receipt {
     }
 }
 
+/// A page of a tick's applied actions.
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct Actions {
+    #[schema(value_type = shape::Certificate)]
+    pub certificate: protocol::Certificate,
+    /// The last citizen that the page covers.
+    pub through: u32,
+    pub actions: Vec<AppliedAction>,
+    /// An `ActionsProof`.
+    #[serde(with = "hex")]
+    #[schema(value_type = String)]
+    pub proof: Vec<u8>,
+}
+
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct AppliedAction {
+    /// Its id.
+    #[schema(value_type = String)]
+    pub action: Hash,
+    pub citizen: u32,
+    #[serde(with = "hex")]
+    #[schema(value_type = String)]
+    pub verb: Vec<u8>,
+    pub outcome: Value,
+}
+
+impl AppliedAction {
+    pub fn new(describer: Describer, (body, outcome): &(ActionBody, bytes::Bytes)) -> Self {
+        Self {
+            action: protocol::Domain::ACTION.hash_encoded(body),
+            citizen: body.citizen,
+            verb: body.verb.to_vec(),
+            outcome: describer.outcome(outcome),
+        }
+    }
+}
+
+/// An index says that it holds every one of these ticks.
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct Covered {
+    pub first: u64,
+    pub newest: u64,
+}
+
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct Indexes {
+    /// Null if this node keeps no index, or has nothing in it yet.
+    pub covered: Option<Covered>,
+    /// URLs of other nodes that keep one.
+    pub others: Vec<String>,
+}
+
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct Places {
+    pub covered: Option<Covered>,
+    pub places: Vec<Place>,
+}
+
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct Place {
+    pub tick: u64,
+    pub citizen: u32,
+}
+
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct Ticks {
+    pub covered: Option<Covered>,
+    pub ticks: Vec<u64>,
+}
+
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
 pub struct Fate {
     #[schema(value_type = String)]

@@ -1,5 +1,6 @@
 //! The HTTP API: its routes, its errors, and the limits that every request passes.
 
+mod explorer;
 mod followers;
 pub mod json;
 mod routes;
@@ -184,6 +185,11 @@ impl Problem {
 
     fn not_found(message: &str) -> Self {
         Self::new(StatusCode::NOT_FOUND, "not_found", message)
+    }
+
+    fn no_history() -> Self {
+        let message = "this witness cannot read that tick now";
+        Self::new(StatusCode::SERVICE_UNAVAILABLE, "no_history", message)
     }
 
     fn saying(mut self, message: String) -> Self {

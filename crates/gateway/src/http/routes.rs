@@ -1,6 +1,6 @@
 //! One handler for each route. The OpenAPI description is made from them.
 
-use super::{Problem, json};
+use super::{Problem, explorer, json};
 use crate::{Gateway, SavedTick, limits::REQUEST_MESSAGES, occupancy::Visitor, source::current};
 use axum::{
     Extension, Json,
@@ -23,9 +23,9 @@ use std::{
 use utoipa::{IntoResponses, OpenApi};
 use utoipa_axum::{router::OpenApiRouter, routes};
 
-type Shared = State<Arc<Gateway>>;
-type Parts<T> = Result<Path<T>, PathRejection>;
-type Answer<T> = Result<Json<T>, Problem>;
+pub(super) type Shared = State<Arc<Gateway>>;
+pub(super) type Parts<T> = Result<Path<T>, PathRejection>;
+pub(super) type Answer<T> = Result<Json<T>, Problem>;
 
 #[derive(OpenApi)]
 #[openapi(
@@ -42,7 +42,7 @@ struct Description;
 
 #[derive(IntoResponses)]
 #[allow(dead_code, reason = "only its description is used")]
-enum Problems {
+pub(super) enum Problems {
     /// The request is malformed, or has a query parameter.
     #[response(status = 400)]
     Malformed(json::Error),
@@ -71,6 +71,10 @@ pub fn described() -> OpenApiRouter<Arc<Gateway>> {
         .routes(routes!(page))
         .routes(routes!(scene))
         .routes(routes!(viewed_scene))
+        .routes(routes!(explorer::actions))
+        .routes(routes!(explorer::indexes))
+        .routes(routes!(explorer::places))
+        .routes(routes!(explorer::ticks))
 }
 
 /// The founding record
@@ -308,7 +312,7 @@ async fn scene_for(
     }))
 }
 
-fn in_tree(id: EntityId) -> Result<EntityId, Problem> {
+pub(super) fn in_tree(id: EntityId) -> Result<EntityId, Problem> {
     let fits = id >> (2 * ENTITY_DEPTH) == 0;
     if fits { Ok(id) } else { Err(Problem::not_found("ids are below 16,777,216")) }
 }
@@ -318,7 +322,16 @@ impl Gateway {
         current(&self.recent()).cloned().ok_or(Reason::NotReady)
     }
 
-    fn describer(&self) -> Result<Describer<'_>, Reason> {
+    pub(super) fn check_certified(&self, tick: Tick) -> Result<(), Problem> {
+        let is_certified = tick <= self.newest()?.certified.tick();
+        if is_certified {
+            Ok(())
+        } else {
+            Err(Problem::not_found("this tick is not certified yet"))
+        }
+    }
+
+    pub(super) fn describer(&self) -> Result<Describer<'_>, Reason> {
         Ok(Describer::new(self.config.game, self.source.founding(), &self.newest()?.world))
     }
 
@@ -337,9 +350,7 @@ impl Gateway {
         citizen: EntityId,
         visitor: &Visitor,
     ) -> Result<(Certified, ReceiptsProof), Problem> {
-        if tick > self.newest()?.certified.tick() {
-            return Err(Problem::not_found("this tick is not certified yet"));
-        }
+        self.check_certified(tick)?;
         let none = |certified| Ok((certified, Receipts::new([]).prove(citizen)));
         if tick == Tick(0) {
             return none(Certified::of_founding(self.source.founding()));
@@ -352,10 +363,7 @@ impl Gateway {
                 None => {}
             }
         }
-        let past = self.read_past(visitor, tick).await.ok_or_else(|| {
-            let message = "this witness cannot read that tick now";
-            Problem::new(StatusCode::SERVICE_UNAVAILABLE, "no_history", message)
-        })?;
+        let past = self.read_past(visitor, tick).await.ok_or_else(Problem::no_history)?;
         Ok((past.certified.clone(), past.receipts.prove(citizen)))
     }
 }

@@ -74,7 +74,11 @@ impl Stage {
     pub fn past(&self, tick: Tick) -> Option<TickReceipts> {
         let saved = self.ticks.get(tick.0 as usize)?;
         let receipts = saved.executed.as_ref()?.receipts.clone();
-        Some(TickReceipts { certified: saved.certified.clone(), receipts })
+        Some(TickReceipts {
+            certified: saved.certified.clone(),
+            receipts,
+            verbs: Default::default(),
+        })
     }
 
     pub fn key(&self, citizen: EntityId) -> SecretKey {

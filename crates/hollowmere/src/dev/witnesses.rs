@@ -1,4 +1,5 @@
 //! A dev world's witnesses: ordinary `hollowmere witness` processes, each in a folder of its own.
+//! One more is a follower, which keeps the index for the explorer.
 
 use std::{
     fs::{self, File},
@@ -22,6 +23,7 @@ pub struct Witnesses {
     /// Noted at the start: once a build has replaced this program, the system no longer gives its path.
     program: PathBuf,
     all: Vec<Witness>,
+    follower: Witness,
     sides: watch::Sender<Sides>,
     _ports: Vec<ReservedPort>,
 }
@@ -58,18 +60,21 @@ impl Witnesses {
         let (ports, _) = free.as_chunks::<3>();
         let sides = watch::Sender::new(vec![0; names.len()]);
         let mut all = Vec::new();
+        let follower_ports = [ReservedPort::new()?, ReservedPort::new()?];
         for (id, (name, [witnesses, public, admin])) in names.iter().zip(ports).enumerate() {
             let mut list = String::new();
             for (other, (name, [target, public, _])) in names.iter().zip(ports).enumerate() {
                 let relay = links::relay([id, other], *target, sides.subscribe()).await?;
                 list += &format!("{name} {relay} http://{public}\n");
             }
+            let index = follower_ports[0].address;
             let settings = format!(
                 "# Written anew by each `hollowmere dev`.\n\
                  key = 'witness.key'\nfounding = '../founding.json'\nthreads = 2\n\
                  # Every bot and browser comes from the same address.\n\
                  connections_per_address = 18000\nmessages_per_address_per_s = 60000\n\
                  player_mb_per_address_per_s = 100\njoins_per_site = 100000\n\
+                 indexes = ['http://{index}']\n\
                  listen_witnesses = '{witnesses}'\nlisten_public = '{public}'\nlisten_admin = '{admin}'\n"
             );
             let folder = world.join(name);
@@ -78,7 +83,9 @@ impl Witnesses {
             let (url, admin_url) = (format!("http://{public}"), format!("http://{admin}"));
             all.push(Witness { name: name.to_string(), folder, url, admin_url, process: None });
         }
-        Ok(Self { program: std::env::current_exe()?, all, sides, _ports: reserved })
+        let follower = Witness::follower(world, &all, &follower_ports)?;
+        let _ports = reserved.into_iter().chain(follower_ports).collect();
+        Ok(Self { program: std::env::current_exe()?, all, follower, sides, _ports })
     }
 
     pub fn view(&mut self) -> Vec<WitnessView> {
@@ -94,8 +101,10 @@ impl Witnesses {
         views.collect()
     }
 
+    /// Also starts the follower, unless it runs.
     pub fn start(&mut self, ids: &[usize]) -> anyhow::Result<()> {
         self.check(ids)?;
+        self.follower.start(&self.program)?;
         ids.iter().try_for_each(|&id| self.all[id].start(&self.program))
     }
 
@@ -120,7 +129,7 @@ impl Witnesses {
 
     /// The logs of witnesses that ended although nobody stopped them. Each is reported once.
     pub fn take_failed(&mut self) -> Vec<PathBuf> {
-        let failed = self.all.iter_mut().filter_map(|witness| {
+        let failed = self.all.iter_mut().chain([&mut self.follower]).filter_map(|witness| {
             witness.process.take_if(|process| !matches!(process.try_wait(), Ok(None)))?;
             Some(witness.log_path())
         });
@@ -128,7 +137,11 @@ impl Witnesses {
     }
 
     pub async fn stop_all_cleanly(&mut self) {
-        let processes = self.all.iter_mut().filter_map(|witness| witness.process.take());
+        let processes = self
+            .all
+            .iter_mut()
+            .chain([&mut self.follower])
+            .filter_map(|witness| witness.process.take());
         // Waiting closes a process's standard input, and dropping it kills one that is slow to go.
         let ends = processes.map(|mut process| async move { process.wait().await });
         let _ =
@@ -143,6 +156,21 @@ impl Witnesses {
 }
 
 impl Witness {
+    fn follower(world: &Path, sources: &[Self], ports: &[ReservedPort; 2]) -> anyhow::Result<Self> {
+        let follow = Vec::from_iter(sources.iter().map(|witness| &witness.url));
+        let (public, admin, name) = (ports[0].address, ports[1].address, "follower");
+        let settings = format!(
+            "# Written anew by each `hollowmere dev`.\n\
+             founding = '../founding.json'\nthreads = 1\nfollow = {follow:?}\nindex_hours = 168\n\
+             listen_public = '{public}'\nlisten_admin = '{admin}'\n"
+        );
+        let folder = world.join(name);
+        fs::create_dir_all(&folder)?;
+        fs::write(folder.join(config::FILE_NAME), settings)?;
+        let (url, admin_url) = (format!("http://{public}"), format!("http://{admin}"));
+        Ok(Self { name: name.into(), folder, url, admin_url, process: None })
+    }
+
     fn is_running(&mut self) -> bool {
         self.process.as_mut().is_some_and(|process| matches!(process.try_wait(), Ok(None)))
     }

@@ -40,7 +40,11 @@ pub fn stop_at_the_first(log_folder: &Path) {
     let (file, print) = (file_in(log_folder), panic::take_hook());
     panic::set_hook(Box::new(move |panic| {
         print(panic);
-        if !thread::current().name().is_some_and(|name| PLAYERS_THREADS.contains(&name)) {
+        // An index is rebuilt after a panic, which a damaged file can cause.
+        let is_spared = |name: &str| {
+            PLAYERS_THREADS.contains(&name) || hollowmere_index::THREADS.contains(&name)
+        };
+        if !thread::current().name().is_some_and(is_spared) {
             // The file is not synced, since the other threads would go on signing meanwhile.
             let _ = fs::write(&file, panic.to_string());
             process::exit(EXIT_STATUS);

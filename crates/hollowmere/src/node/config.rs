@@ -54,6 +54,15 @@ pub struct Settings {
     /// Where all of history is kept: a folder, or s3://BUCKET/PREFIX.
     #[arg(long, env = "HOLLOWMERE_ARCHIVE", value_name = "FOLDER_OR_URL")]
     pub archive: Option<String>,
+    /// For how many hours a follower indexes actions and citizens, for the explorer. 0 keeps no index.
+    #[arg(long, env = "HOLLOWMERE_INDEX_HOURS", value_name = "HOURS")]
+    pub index_hours: Option<u32>,
+    /// The folder for that index, which can always be rebuilt.
+    #[arg(long, env = "HOLLOWMERE_INDEX_FOLDER", value_name = "FOLDER")]
+    pub index_folder: Option<PathBuf>,
+    /// The public URL of a follower with an index, to which the explorer is sent.
+    #[arg(long, env = "HOLLOWMERE_INDEXES", value_name = "URL", value_delimiter = ',')]
+    pub indexes: Option<Vec<String>>,
     /// Where to listen for the other witnesses.
     #[arg(long, env = "HOLLOWMERE_LISTEN_WITNESSES", value_name = "IP:PORT")]
     pub listen_witnesses: Option<SocketAddr>,
@@ -117,6 +126,9 @@ pub struct Config {
     pub log_folder: PathBuf,
     pub state_folder: PathBuf,
     pub archive: String,
+    pub index_hours: u32,
+    pub index_folder: PathBuf,
+    pub indexes: Vec<String>,
     pub listen_witnesses: SocketAddr,
     pub listen_public: SocketAddr,
     pub listen_admin: SocketAddr,
@@ -180,6 +192,9 @@ impl Config {
             log_folder: path(flags.log_folder, file.log_folder, "data/log"),
             state_folder: path(flags.state_folder, file.state_folder, "data/state"),
             archive: flags.archive.unwrap_or(archive),
+            index_hours: flags.index_hours.or(file.index_hours).unwrap_or(0),
+            index_folder: path(flags.index_folder, file.index_folder, "data/index"),
+            indexes: flags.indexes.or(file.indexes).unwrap_or_default(),
             listen_witnesses: listen(flags.listen_witnesses, file.listen_witnesses, "0.0.0.0:7600"),
             listen_public: listen(flags.listen_public, file.listen_public, "0.0.0.0:7601"),
             listen_admin: listen(flags.listen_admin, file.listen_admin, "127.0.0.1:7602"),

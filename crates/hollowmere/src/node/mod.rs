@@ -24,6 +24,7 @@ use commonware_runtime::{Clock, Metrics, Network, Resolver, Runner, Spawner, tok
 use hollowmere_gateway::{Gateway, Source};
 use hollowmere_history::Archive;
 use hollowmere_host::time::WallClock;
+use hollowmere_index::Index;
 use hollowmere_network::{Deliver, Outbox};
 use hollowmere_protocol::{Founding, WitnessId, encode, keys::WitnessKey};
 use hollowmere_state::{Folder, Threads};
@@ -97,6 +98,11 @@ impl Node {
         program.check(&founding)?;
         learn_chain(&config, &founding)?;
         let key = config.key.as_deref().map(key_file::read).transpose()?;
+        ensure!(
+            key.is_none() || config.index_hours == 0,
+            "an index would compete with this witness's votes for the disk; set `index_hours` on \
+             a follower, and name that in `indexes`"
+        );
         let identity = match (&key, &config.name) {
             (Some(key), Some(_)) => Identity::of(key.clone(), &founding),
             _ => Identity::load(&config, &founding)?,
@@ -207,6 +213,14 @@ impl Node {
         self.addresses.iter().filter_map(|address| address.public_url.clone()).collect()
     }
 
+    /// In a folder named after the world, since a rebuild deletes it.
+    fn index(&self) -> Option<Arc<Index>> {
+        let keep_ms = u64::from(self.config.index_hours) * 3_600_000;
+        let keep_ticks = keep_ms / u64::from(self.founding.tick_ms);
+        let folder = self.config.index_folder.join(format!("{:.16}", self.founding.id()));
+        (keep_ticks > 0).then(|| Arc::new(Index::new(folder, keep_ticks)))
+    }
+
     /// Serves players from `source`, and the operator from `handle`, until SIGTERM or Ctrl-C.
     pub async fn serve(&self, handle: Handle, source: Arc<dyn Source>) -> anyhow::Result<()> {
         let (config, stop) = (&self.config, stop_signal()?);
@@ -223,9 +237,15 @@ impl Node {
             // Witnesses would count a follower's newcomers as one site's, and could not tell them so.
             limits.joins_per_site = 0;
         }
+        let (index, indexes, game) =
+            (self.index(), config.indexes.clone(), Some(self.program.game));
+        let indexing = {
+            let (index, handle) = (index.clone(), handle.clone());
+            async move { Some(index?.keep(&handle).await) }
+        };
         let gateway = Gateway::new(
             source,
-            hollowmere_gateway::Config { limits, gateways, game: Some(self.program.game) },
+            hollowmere_gateway::Config { limits, gateways, game, index, indexes },
         );
         let public = gateway.serve(config.listen_public, (self.program.page)(), config.threads);
         let public =
@@ -243,6 +263,7 @@ impl Node {
         tokio::select! {
             served = axum::serve(listener, admin.routes()).into_future() => served?,
             () = admin.time_ticks() => anyhow::bail!("the witness ended"),
+            Some(never) = indexing => match never {},
             () = stop => tracing::info!("stopping"),
         }
         Ok(())

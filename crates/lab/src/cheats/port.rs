@@ -149,7 +149,7 @@ impl Source for Port {
                 return Some(past);
             }
             let (certified, receipts) = (past.certified.clone(), forge(&past.receipts));
-            Some(Arc::new(TickReceipts { certified, receipts }))
+            Some(Arc::new(TickReceipts { certified, receipts, verbs: past.verbs.clone() }))
         })
     }
 

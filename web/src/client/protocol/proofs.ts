@@ -10,14 +10,19 @@ export const AREA_DEPTH = 8;
 
 export type Leaf = [index: number, hash: Uint8Array];
 
-/** The root that these leaves and siblings lead to, or null if the proof does not fit them. */
-export function rootOf(proof: Proof, depth: number, leaves: Leaf[]): Hex | null {
+/**
+ * The root that these leaves and siblings lead to, or null if the proof does not fit them.
+ * With `isGapless`, it fits only if the tree holds nothing else between the first leaf and the last.
+ */
+export function rootOf(proof: Proof, depth: number, leaves: Leaf[], isGapless = false): Hex | null {
   if (leaves.some(([index], i) => !Number.isInteger(index) || index <= (leaves[i - 1]?.[0] ?? -1))) return null;
   let known = new Map(leaves);
   let [bits, hashes] = [0, 0];
-  const sibling = () => {
+  let [first, last, hasGap] = [leaves[0]?.[0] ?? 0, leaves.at(-1)?.[0] ?? 0, false];
+  const sibling = (index: number) => {
     const isPresent = ((proof.present[bits >> 3] ?? 0) >> (bits & 7)) & 1;
     bits++;
+    hasGap ||= isPresent === 1 && first < index && index < last;
     // Reading past the end is caught by the counts below.
     return isPresent ? (proof.hashes[hashes++] ?? EMPTY) : EMPTY;
   };
@@ -26,10 +31,14 @@ export function rootOf(proof: Proof, depth: number, leaves: Leaf[]): Hex | null 
     for (const index of known.keys()) {
       const parent = Math.floor(index / 4);
       if (parents.has(parent)) continue;
-      parents.set(parent, nodeHash([0, 1, 2, 3].map((child) => known.get(4 * parent + child) ?? sibling())));
+      parents.set(
+        parent,
+        nodeHash([0, 1, 2, 3].map((child) => known.get(4 * parent + child) ?? sibling(4 * parent + child))),
+      );
     }
-    known = parents;
+    [known, first, last] = [parents, Math.floor(first / 4), Math.floor(last / 4)];
   }
+  if (isGapless && hasGap) return null;
   const root = known.get(0);
   const isUsedUp = hashes === proof.hashes.length && proof.present.length === Math.ceil(bits / 8);
   const hasSpareBit = (proof.present[bits >> 3] ?? 0) >> (bits & 7) !== 0;

@@ -4,6 +4,7 @@ import { isValidText, NAME_BYTES_MAX } from "../../client/index.ts";
 import type { IconName } from "../art/icons.ts";
 import type { Panel } from "../game.ts";
 import { nextLesson } from "../lessons.ts";
+import { useLinks } from "../links.ts";
 import { Chat } from "./chat.tsx";
 import { Explorer } from "./explorer.tsx";
 import { Bag, Bank, Build, Craft } from "./goods.tsx";
@@ -37,6 +38,7 @@ export function App({ game }: Props) {
     addEventListener("keydown", (event) => event.key === "Escape" && game.show(null));
     return game.on("change", redraw);
   }, []);
+  useLinks(game);
 
   const panel = game.panel && (game.me || PANELS[game.panel].isPublic) ? PANELS[game.panel] : null;
   return (
@@ -55,7 +57,9 @@ export function App({ game }: Props) {
         {game.me && <Chat game={game} />}
         {game.me && <Deeds game={game} />}
         {game.me && <Dock game={game} />}
-        {(game.phase === "welcome" || game.phase === "joining") && !game.hasEnded && <Welcome game={game} />}
+        {(game.phase === "welcome" || game.phase === "joining") && !game.hasEnded && game.panel !== "proofs" && (
+          <Welcome game={game} />
+        )}
         {panel && (
           <section class="card panel" aria-label={panel.label} key={`${game.panel} ${game.person?.id}`}>
             <header>
@@ -133,6 +137,9 @@ function Welcome({ game }: Props) {
         )}
       </p>
       {isBack && <SignIn game={game} />}
+      <button class="link" onClick={() => game.show("proofs")}>
+        Or look back at what has happened
+      </button>
     </div>
   );
 }

@@ -1,39 +1,244 @@
-// Looks up ticks, actions and entities. The worker has checked each proof before it gets here.
+// Looks back at ticks, actions, citizens and entities. The worker has checked each proof before it gets here.
 
+import type { ComponentChildren } from "preact";
 import { useState } from "preact/hooks";
-import { GOODS, type Certified, type EntityRecord, type Proved } from "../../client/index.ts";
+import { accountFor, GOODS, LAST_ID } from "../../client/index.ts";
+import type { Applied, Certified, Citizen, EntityRecord, Past, Proved } from "../../client/index.ts";
 import type { Game } from "../game.ts";
-import { fateInWords, figure, short, thingInWords } from "../words.ts";
+import { currentLink, linkTo, permanent, type Link } from "../links.ts";
+import { fateInWords, figure, outcomeInWords, short, thingInWords, verbInWords } from "../words.ts";
 import { Amount, download, ProvedAt, toJson, useLookup, Waiting, type Props } from "./parts.tsx";
 import { Seals } from "./witnesses.tsx";
+import "../style/explorer.css";
 
-type Query = { kind: "tick" | "entity" | "action"; text: string };
-type Found = { certified: Certified; proved?: Proved<unknown>; title: string; record?: EntityRecord | null };
+const HINTS: Record<Link["kind"], string> = {
+  tick: "Its number",
+  action: "Its id, or the signed action",
+  citizen: "An id, or a name in sight",
+  entity: "Its id",
+};
+const ACTION_ID = /^[0-9a-f]{64}$/;
+const SIGNED_ACTION = /^([0-9a-f]{2}){100,}$/;
+const UNREADABLE = "Something that this page is too old to read";
 
-const HINTS = { tick: "Its number", entity: "Its id, or a name in sight", action: "The signed action, as hex" };
+type ViewProps = Props & { link: Link };
 
-async function lookUp(game: Game, { kind, text }: Query): Promise<Found> {
+const go = (hash: string) => void (location.hash = hash);
+const timeOf = (game: Game, tick: number) => new Date(game.record.founded_at_ms + tick * game.record.tick_ms);
+const didInWords = ({ outcome }: Applied) => (outcome ? outcomeInWords(outcome) : UNREADABLE);
+const askedInWords = ({ verb }: Applied) =>
+  !verb ? "An unknown verb" : "text" in verb ? `${verbInWords(verb)} “${verb.text}”` : verbInWords(verb);
+
+function nameOf(game: Game, id: number): string {
+  const thing = game.things.get(id);
+  return thing?.type === "citizen" ? `${thing.name} (${id})` : `Citizen ${id}`;
+}
+
+/** What to put in a link, or why there is nothing to look up. */
+function subjectOf(game: Game, kind: Link["kind"], text: string): { subject: string } | { trouble: string } {
   if (kind === "action") {
-    const signed = game.deeds.find(({ fate }) => fate?.id === text)?.fate!.signed ?? text;
-    if (!/^([0-9a-f]{2}){100,}$/.test(signed)) throw new Error("Paste the whole signed action, as hex.");
-    const proved = await game.checker.call("fate", signed);
-    if (!proved) throw new Error("It has no fate yet.");
-    return {
-      certified: proved.certified,
-      proved,
-      title: `${fateInWords(proved.value)}, in tick ${figure(proved.value.tick)}`,
-    };
+    const subject = text.toLowerCase();
+    const isAction = ACTION_ID.test(subject) || SIGNED_ACTION.test(subject);
+    return isAction ? { subject } : { trouble: "An action's id is 64 hex digits." };
   }
+  if (/^\d[\d,]{0,14}$/.test(text)) return { subject: text.replaceAll(",", "") };
+  if (kind === "tick") return { trouble: "A tick is a number." };
   const named = [...game.things.values()].find((thing) => thing.type === "citizen" && thing.name === text);
-  const number = /^[\d,]{1,15}$/.test(text)
-    ? Number(text.replaceAll(",", ""))
-    : kind === "entity"
-      ? named?.id
-      : undefined;
-  if (number === undefined) throw new Error(kind === "tick" ? "A tick is a number." : "Nobody in sight has that name.");
-  if (kind === "tick") return { certified: await game.checker.call("tick", number), title: `Tick ${figure(number)}` };
-  const proved = await game.checker.call("entity", number, Math.max(0, game.now - 3));
-  return { certified: proved.certified, proved, record: proved.value, title: `${number}: ${titleOf(proved, number)}` };
+  return named ? { subject: `${named.id}` } : { trouble: "Nobody in sight has that name." };
+}
+
+export function Explorer({ game }: Props) {
+  const link = currentLink();
+  const [draft, setDraft] = useState<{ kind: Link["kind"]; text: string; trouble?: string }>({
+    kind: "tick",
+    text: "",
+  });
+  const [round, setRound] = useState(0);
+  const find = (event: Event) => {
+    event.preventDefault();
+    const found = draft.text.trim() || !link ? subjectOf(game, draft.kind, draft.text.trim()) : null;
+    setDraft({ ...draft, trouble: undefined, ...found });
+    if (found && "subject" in found) go(`${draft.kind}/${found.subject}`);
+    setRound(round + 1);
+  };
+  return (
+    <>
+      <form class="row" onSubmit={find}>
+        <select
+          aria-label="Kind"
+          value={draft.kind}
+          onChange={(event) => setDraft({ kind: event.currentTarget.value as Link["kind"], text: "" })}
+        >
+          <option value="tick">Tick</option>
+          <option value="action">Action</option>
+          <option value="citizen">Citizen</option>
+          <option value="entity">Entity</option>
+        </select>
+        <input
+          aria-label="What to look up"
+          placeholder={HINTS[draft.kind]}
+          value={draft.text}
+          onInput={(event) => setDraft({ kind: draft.kind, text: event.currentTarget.value })}
+        />
+        <button class="button">Find</button>
+      </form>
+      {draft.trouble && <p class="error">{draft.trouble}</p>}
+      {link ? (
+        <>
+          <button class="link" onClick={() => go("")}>
+            ← Back to the newest
+          </button>
+          <View game={game} link={link} key={`${location.hash} ${round}`} />
+        </>
+      ) : (
+        <Newest game={game} />
+      )}
+    </>
+  );
+}
+
+function View({ game, link }: ViewProps) {
+  const { kind, subject } = link;
+  const checked = subjectOf(game, kind, subject);
+  if ("trouble" in checked) return <p class="error">{checked.trouble}</p>;
+  const Body =
+    kind === "action" ? (ACTION_ID.test(subject) ? ActionView : FateView) : kind === "tick" ? TickView : EntityView;
+  return <Body game={game} link={{ ...link, ...checked }} />;
+}
+
+function Newest({ game }: Props) {
+  const settled = game.deeds.flatMap(({ fate }) => fate ?? []).slice(-4);
+  const citizen = game.saved.citizen!;
+  return (
+    <>
+      <p class="quiet">
+        The witnesses sign one hash for each tick, and everything in the world hangs from it. Pick anything, and your
+        browser fetches its proof and checks it.
+      </p>
+      {game.me && (
+        <>
+          <h3>Yours</h3>
+          <div class="entries">
+            <button onClick={() => go(`citizen/${citizen}`)}>
+              <span>Your citizen</span> <code>{citizen}</code>
+            </button>
+            {settled.toReversed().map((fate) => (
+              <button
+                key={fate.id}
+                onClick={() => go(fate.type === "applied" ? linkTo({ ...fate, citizen }) : `action/${fate.signed}`)}
+              >
+                <span>{fateInWords(fate)}</span> <code>{short(fate.id)}</code>
+              </button>
+            ))}
+          </div>
+        </>
+      )}
+      <h3>The newest ticks</h3>
+      <div class="entries" aria-label="Ticks" role="group">
+        {game.ticks.map((certified) => (
+          <button onClick={() => go(`tick/${certified.tick}`)}>
+            <b>{figure(certified.tick)}</b> <Seals game={game} certified={certified} />{" "}
+            <code>{short(certified.stateHash)}</code>
+          </button>
+        ))}
+      </div>
+    </>
+  );
+}
+
+function TickView({ game, link: { subject, more } }: ViewProps) {
+  const [tick, from] = [Number(subject), Math.min(more[0] ?? 0, LAST_ID)];
+  const { found, trouble } = useLookup(subject, null, () => game.checker.call("actions", tick, from));
+  if (!found) return <Waiting trouble={trouble} />;
+  const { actions, through } = found.value;
+  const { previous, inputs, receipts, entities, scenes } = found.certified.certificate.header;
+  const range = through < LAST_ID ? ` of citizens ${from} to ${through}` : from ? ` of citizens from ${from} on` : "";
+  return (
+    <Result game={game} title={`Tick ${figure(tick)}`} proved={found}>
+      <p class="pages">
+        {tick > 0 && <a href={`#tick/${tick - 1}`}>← Tick before</a>}
+        <a href={`#tick/${tick + 1}`}>Tick after →</a>
+      </p>
+      <Actions actions={actions} about={({ citizen }) => <a href={`#citizen/${citizen}`}>{nameOf(game, citizen)}</a>} />
+      <p class="quiet">
+        Proved: {actions.length ? `these are all the actions${range} that` : `no action${range}`} applied in this tick.
+        An action that the tick refused leaves no receipt, and is not shown.
+      </p>
+      <p class="pages">
+        {from > 0 && <a href={`#tick/${tick}`}>First page</a>}
+        {through < LAST_ID && <a href={`#tick/${tick}/${through + 1}`}>Next page →</a>}
+      </p>
+      <details>
+        <summary>Its header</summary>
+        <Facts facts={{ previous, inputs, receipts, entities, scenes }} />
+      </details>
+    </Result>
+  );
+}
+
+function ActionView({ game, link: { subject, more } }: ViewProps) {
+  const [tick, citizen] = more;
+  const place = tick === undefined || citizen === undefined ? undefined : { tick, citizen };
+  const { found, trouble } = useLookup(subject, null, async () => {
+    const proved = await game.checker.call("action", subject, place);
+    if (proved || place) return proved;
+    throw new Error(
+      "No index lists that action. This proves nothing: it may be pending, rejected, older than the indexes, or hidden by them.",
+    );
+  });
+  if (found === null) return <p class="error">The link is wrong: that citizen has no such action in that tick.</p>;
+  if (!found) return <Waiting trouble={trouble} />;
+  const action = found.value;
+  const { type, ...fields } = action.verb ?? { type: null };
+  return (
+    <Result
+      game={game}
+      title={`${didInWords(action)}, in tick ${figure(action.tick)}`}
+      proved={found}
+      hash={linkTo(action)}
+    >
+      <Facts
+        facts={{
+          By: <a href={`#citizen/${action.citizen}`}>{nameOf(game, action.citizen)}</a>,
+          Tick: <a href={`#tick/${action.tick}`}>{figure(action.tick)}</a>,
+          Asked: askedInWords(action),
+          ...(Object.keys(fields).length ? { With: toJson(fields) } : {}),
+          Id: action.id,
+          Key: `${action.key}, number ${action.sequence}`,
+        }}
+      />
+    </Result>
+  );
+}
+
+/** Only the whole signed action can prove that it was rejected. */
+function FateView({ game, link: { subject } }: ViewProps) {
+  const { found, trouble } = useLookup(subject, null, async () => {
+    const proved = await game.checker.call("fate", subject);
+    if (!proved) throw new Error("It has no fate yet.");
+    return proved;
+  });
+  if (!found) return <Waiting trouble={trouble} />;
+  return (
+    <Result game={game} title={`${fateInWords(found.value)}, in tick ${figure(found.value.tick)}`} proved={found} />
+  );
+}
+
+function EntityView({ game, link: { subject } }: ViewProps) {
+  const id = Number(subject);
+  const { found, trouble } = useLookup(subject, null, () => game.checker.call("entity", id, Math.max(0, game.now - 3)));
+  if (!found) return <Waiting trouble={trouble} />;
+  const record = found.value;
+  return (
+    <Result game={game} title={`${id}: ${titleOf(found, id)}`} proved={found}>
+      {record?.type === "citizen" && (
+        <>
+          <p>{GOODS.map((good) => (record.bag[good] ? <Amount good={good} amount={record.bag[good]} /> : null))}</p>
+          <History game={game} id={id} citizen={record} />
+        </>
+      )}
+    </Result>
+  );
 }
 
 function titleOf({ value: record, certified }: Proved<EntityRecord | null>, id: number): string {
@@ -41,124 +246,101 @@ function titleOf({ value: record, certified }: Proved<EntityRecord | null>, id: 
   return record.type === "book" ? `the order book for ${record.good}` : thingInWords({ id, ...record }, certified.tick);
 }
 
-export function Explorer({ game }: Props) {
-  const [draft, setDraft] = useState<Query>({ kind: "tick", text: "" });
-  const [query, setQuery] = useState<Query | null>(null);
-  const open = (next: Query) => (setDraft(next), setQuery(next));
-  const settled = game.deeds.flatMap(({ fate }) => fate ?? []).slice(-4);
+function History({ game, id, citizen }: Props & { id: number; citizen: Citizen }) {
+  const [{ newer, through }, setPage] = useState({ newer: [] as Applied[], through: citizen.allowance.at });
+  const { found, trouble } = useLookup(`${through}`, null, () => game.checker.call("past", id, through));
+  const actions = [...newer, ...(found?.actions ?? [])];
+  const when = ({ tick }: Applied) => <a href={`#tick/${tick}`}>{timeOf(game, tick).toLocaleString()}</a>;
   return (
     <>
-      <form class="row" onSubmit={(event) => (event.preventDefault(), setQuery({ ...draft, text: draft.text.trim() }))}>
-        <select
-          aria-label="Kind"
-          value={draft.kind}
-          onChange={(event) => setDraft({ kind: event.currentTarget.value as Query["kind"], text: "" })}
-        >
-          <option value="tick">Tick</option>
-          <option value="entity">Entity</option>
-          <option value="action">Action</option>
-        </select>
-        <input
-          aria-label="What to look up"
-          placeholder={HINTS[draft.kind]}
-          value={draft.text}
-          onInput={(event) => setDraft({ ...draft, text: event.currentTarget.value })}
-        />
-        <button class="button">Find</button>
-      </form>
-      {query ? (
-        <>
-          <button class="link" onClick={() => setQuery(null)}>
-            ← Back to the newest
-          </button>
-          <Result game={game} query={query} />
-        </>
-      ) : (
-        <>
-          <p class="quiet">
-            The witnesses sign one hash for each tick, and everything in the world hangs from it. Pick anything, and
-            your browser fetches its proof and checks it.
-          </p>
-          {game.me && (
-            <>
-              <h3>Yours</h3>
-              <div class="entries">
-                <button onClick={() => open({ kind: "entity", text: `${game.saved.citizen}` })}>
-                  <span>Your citizen</span> <code>{game.saved.citizen}</code>
-                </button>
-                {settled.toReversed().map((fate) => (
-                  <button key={fate.id} onClick={() => open({ kind: "action", text: fate.signed })}>
-                    <span>{fateInWords(fate)}</span> <code>{short(fate.id)}</code>
-                  </button>
-                ))}
-              </div>
-            </>
-          )}
-          <h3>The newest ticks</h3>
-          <div class="entries" aria-label="Ticks" role="group">
-            {game.ticks.map((certified) => (
-              <button onClick={() => open({ kind: "tick", text: `${certified.tick}` })}>
-                <b>{figure(certified.tick)}</b> <Seals game={game} certified={certified} />{" "}
-                <code>{short(certified.stateHash)}</code>
-              </button>
-            ))}
-          </div>
-        </>
-      )}
+      {found && <Completeness citizen={citizen} actions={actions} past={found} />}
+      <Actions actions={actions} about={when} />
+      {!found && <Waiting trouble={trouble} />}
+      {found?.next ? (
+        <button class="button plain" onClick={() => setPage({ newer: actions, through: found.next! })}>
+          Older
+        </button>
+      ) : null}
     </>
   );
 }
 
-function Result({ game, query }: Props & { query: Query }) {
-  const { found, trouble } = useLookup(`${query.kind} ${query.text}`, query, () => lookUp(game, query));
-  if (!found) return <Waiting trouble={trouble} />;
-  const { certified, proved, record, title } = found;
-  const { header, signature } = certified.certificate;
+/** An index chose these ticks, and could have left some out. The citizen's record says how many. */
+function Completeness({ citizen, actions, past }: { citizen: Citizen; actions: Applied[]; past: Past }) {
+  const { unlisted, gaps, isWhole, isBeyond } = accountFor(citizen, actions);
+  if (isWhole) return <p class="quiet">Proved: these are all the actions of this citizen's present keys.</p>;
+  return (
+    <>
+      {gaps > 0 && (
+        <p class="error">
+          Missing here: {figure(gaps)} that the citizen's record counts. The index left them out, unless they applied
+          out of order and are older.
+        </p>
+      )}
+      <p class="quiet">
+        Each action below is proved, but an index chose the ticks and could leave some out.{" "}
+        {!past.hasIndex && "No index answered, so nothing older can be found now. "}
+        {gaps === 0 &&
+          !isBeyond &&
+          "For each key in this list, the citizen's record proves that no number is missing from its oldest here on. "}
+        {isBeyond && "The record tells only of a key's last 512 numbers, so a gap before those would not show. "}
+        {unlisted > gaps && `The record counts at least ${figure(unlisted - gaps)} more, older or by other keys.`}
+      </p>
+    </>
+  );
+}
+
+function Actions({ actions, about }: { actions: Applied[]; about(action: Applied): ComponentChildren }) {
+  return (
+    <ul class="deeds-past" aria-label="Actions">
+      {actions.map((action) => (
+        <li key={action.id} class={action.outcome?.type === "failed" ? "failed" : ""}>
+          <a href={linkTo(action)}>{didInWords(action)}</a>
+          <small>
+            {askedInWords(action)} · {about(action)}
+          </small>
+        </li>
+      ))}
+    </ul>
+  );
+}
+
+const Facts = ({ facts }: { facts: Record<string, ComponentChildren> }) => (
+  <dl>
+    {Object.entries(facts).map(([name, value]) => (
+      <>
+        <dt>{name}</dt>
+        <dd>{value}</dd>
+      </>
+    ))}
+  </dl>
+);
+
+type ResultProps = Props & { title: string; proved: Proved<unknown>; hash?: string; children?: ComponentChildren };
+
+/** What every answer has: when it held, who signed that, and the means to check it elsewhere. */
+function Result({ game, title, proved: { certified, value, proof }, hash = location.hash, children }: ResultProps) {
   const file = `tick-${certified.tick}.json`;
-  const facts = {
-    "State hash": certified.stateHash,
-    "Signed by":
-      certified.signers.map((id) => game.cardsAt(certified.tick)[id]!.name).join(", ") || "the founding record",
-    ...(proved
-      ? {}
-      : {
-          "Tick before": header.previous,
-          Inputs: header.inputs,
-          Receipts: header.receipts,
-          Entities: header.entities,
-          Scenes: header.scenes,
-          Signature: signature,
-        }),
-  };
   return (
     <article class="result">
       <h3>{title}</h3>
       <ProvedAt certified={certified} />
-      {record?.type === "citizen" && (
-        <p>{GOODS.map((good) => (record.bag[good] ? <Amount good={good} amount={record.bag[good]} /> : null))}</p>
-      )}
-      <dl>
-        {Object.entries(facts).map(([name, value]) => (
-          <>
-            <dt>{name}</dt>
-            <dd>{value}</dd>
-          </>
-        ))}
-      </dl>
-      {proved && (
-        <>
-          <details>
-            <summary>What was proved</summary>
-            <pre>{toJson(proved.value)}</pre>
-          </details>
-          <details>
-            <summary>The proof, {figure(proved.proof.length / 2)} bytes</summary>
-            <pre>{proved.proof}</pre>
-          </details>
-        </>
-      )}
+      <Facts facts={{ Due: timeOf(game, certified.tick).toLocaleString(), "Signed by": signersOf(game, certified) }} />
+      {children}
+      <details>
+        <summary>What was proved</summary>
+        <Facts facts={{ "State hash": certified.stateHash, Signature: certified.certificate.signature }} />
+        <pre>{toJson(value)}</pre>
+      </details>
+      <details>
+        <summary>The proof, {figure(proof.length / 2)} bytes</summary>
+        <pre>{proof}</pre>
+      </details>
       <div class="row">
-        <button class="button" onClick={() => download(file, certified.certificate)}>
+        <a class="button" href={permanent(game, hash)}>
+          Permanent link
+        </a>
+        <button class="button plain" onClick={() => download(file, certified.certificate)}>
           Save certificate
         </button>
         <button class="button plain" onClick={() => download("founding.json", game.record)}>
@@ -171,3 +353,6 @@ function Result({ game, query }: Props & { query: Query }) {
     </article>
   );
 }
+
+const signersOf = (game: Game, { tick, signers }: Certified) =>
+  signers.map((id) => game.cardsAt(tick)[id]!.name).join(", ") || "the founding record";

@@ -1,0 +1,103 @@
+//! Looking back: a tick's actions with their proof, and the index's hints of where to look.
+
+use super::{
+    Problem, json,
+    routes::{Answer, Parts, Problems, Shared, in_tree},
+};
+use crate::{Gateway, limits::REQUEST_MESSAGES, occupancy::Visitor};
+use axum::{Extension, Json, extract::State};
+use hollowmere_index::Index;
+use hollowmere_protocol::{ActionId, ActionsProof, EntityId, Tick, api::Reason, encode};
+
+/// A full page takes about as long to prove and write out as this many plain requests.
+const PAGE_REQUESTS: u64 = 5;
+/// What a lookup costs, in ticks read from history. All lookups then come to 1,000 a second.
+const LOOKUP_TICKS: u64 = 20;
+
+/// A page of a tick's applied actions
+///
+/// All of those of the citizens from `from` on, up to `through` or to the citizen who brings the page
+/// to 50 actions. The proof also shows that none was left out.
+#[utoipa::path(get, path = "/v1/ticks/{tick}/actions/{from}/{through}",
+    params(("tick" = u64, Path, example = 1), ("from" = u32, Path, example = 0), ("through" = u32, Path, example = 16777215)),
+    responses((status = 200, description = "Maybe none", body = json::Actions), Problems))]
+pub(super) async fn actions(
+    State(gateway): Shared,
+    Extension(visitor): Extension<Visitor>,
+    parts: Parts<(Tick, EntityId, EntityId)>,
+) -> Answer<json::Actions> {
+    let (tick, from, through) = parts?.0;
+    if from > in_tree(through)? {
+        return Err(Problem::not_found("the range ends before it begins"));
+    }
+    gateway.check_certified(tick)?;
+    gateway.messages.pay(&visitor, PAGE_REQUESTS * REQUEST_MESSAGES).await;
+    let past = gateway.read_past(&visitor, tick).await.ok_or_else(Problem::no_history)?;
+    let page =
+        ActionsProof::new(&past.certified.header, (&past.receipts, &past.verbs), from, through);
+    let (page, describer) = (page.ok_or_else(Problem::no_history)?, gateway.describer()?);
+    Ok(Json(json::Actions {
+        certificate: past.certified.certificate().clone(),
+        through: page.through,
+        actions: page.actions.iter().map(|it| json::AppliedAction::new(describer, it)).collect(),
+        proof: encode(&page),
+    }))
+}
+
+/// What this node's index covers, and who else keeps one
+#[utoipa::path(get, path = "/v1/index",
+    responses((status = 200, description = "Its own word", body = json::Indexes), Problems))]
+pub(super) async fn indexes(State(gateway): Shared) -> Json<json::Indexes> {
+    let covered = gateway.config.index.as_deref().and_then(covered);
+    Json(json::Indexes { covered, others: gateway.config.indexes.clone() })
+}
+
+/// Where to look for an action
+///
+/// Only a hint: fetch that tick's actions for that citizen. An empty answer proves nothing.
+#[utoipa::path(get, path = "/v1/index/actions/{id}",
+    params(("id" = String, Path, pattern = "^[0-9a-fA-F]{64}$")),
+    responses((status = 200, description = "At most 4 places", body = json::Places), Problems))]
+pub(super) async fn places(
+    State(gateway): Shared,
+    Extension(visitor): Extension<Visitor>,
+    parts: Parts<ActionId>,
+) -> Answer<json::Places> {
+    let (id, index) = (parts?.0, gateway.index(&visitor).await?);
+    let covered = covered(index);
+    let places = index.places(id).await.ok_or(Reason::NotReady)?.into_iter();
+    let places = places.map(|it| json::Place { tick: it.tick.0, citizen: it.citizen }).collect();
+    Ok(Json(json::Places { covered, places }))
+}
+
+/// The last ticks in which a citizen acted
+///
+/// Only hints: fetch each tick's actions for that citizen. The answer waits up to 2 s for `through`.
+#[utoipa::path(get, path = "/v1/index/citizens/{citizen}/{through}",
+    params(("citizen" = u32, Path, example = 0), ("through" = u64, Path, example = 1)),
+    responses((status = 200, description = "At most 10, newest first", body = json::Ticks), Problems))]
+pub(super) async fn ticks(
+    State(gateway): Shared,
+    Extension(visitor): Extension<Visitor>,
+    parts: Parts<(EntityId, Tick)>,
+) -> Answer<json::Ticks> {
+    let ((citizen, through), index) = (parts?.0, gateway.index(&visitor).await?);
+    let ticks = index.ticks(citizen, through).await.ok_or(Reason::NotReady)?;
+    Ok(Json(json::Ticks { covered: covered(index), ticks: ticks.iter().map(|it| it.0).collect() }))
+}
+
+fn covered(index: &Index) -> Option<json::Covered> {
+    let range = Some(index.covered()).filter(|range| !range.is_empty())?;
+    Some(json::Covered { first: range.start.0, newest: range.end.0 - 1 })
+}
+
+impl Gateway {
+    /// The index, once the visitor has paid for one lookup.
+    async fn index(&self, visitor: &Visitor) -> Result<&Index, Problem> {
+        let message = "this node keeps no index; /v1/index may name one that does";
+        let index = self.config.index.as_deref();
+        let index = index.ok_or_else(|| Problem::not_found(message))?;
+        self.old_ticks.pay(visitor, LOOKUP_TICKS).await;
+        Ok(index)
+    }
+}

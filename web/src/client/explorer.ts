@@ -1,0 +1,143 @@
+// Finding an action by its id, and a citizen's past (docs/protocol.md, "Looking back"). An index only says where to
+// look. All that is returned here, but for an index's word on what it covers, was proved by `World.actions`.
+
+import { check, Lie, type Hex } from "./borsh.ts";
+import { Gateways } from "./gateways.ts";
+import { TwoChains } from "./protocol/founding.ts";
+import type { Account } from "./protocol/records.ts";
+import { LAST_ID } from "./protocol/listing.ts";
+import { getJson, type Applied, type Proved, type World } from "./world.ts";
+
+/** So many gateways are asked which indexes they know, and so many of those that each names are tried. */
+const GATEWAYS_ASKED = 8;
+const NAMED_MAX = 2;
+const PLACES_MAX = 4;
+const TICKS_MAX = 10;
+const WINDOW_NUMBERS = 512;
+
+export interface Place {
+  tick: number;
+  citizen: number;
+}
+
+export interface Past {
+  /** Newest first. Of each tick that occurs here, all of the citizen's. */
+  actions: Applied[];
+  /** Where the next page begins. Null if no index lists anything older, which proves nothing. */
+  next: number | null;
+  /** False if no index answered, so that only the tick asked for was looked at. */
+  hasIndex: boolean;
+}
+
+/** What a citizen's account proves about a list of its actions. */
+export interface Accounting {
+  /** Actions that the account counts and the list lacks. They may be older than the list. */
+  unlisted: number;
+  /** Those of them that are numbered above a listed action of the same key: left out, or applied out of order. */
+  gaps: number;
+  /** The list has every action of every key that the account holds. */
+  isWhole: boolean;
+  /** The list reaches back beyond the last 512 numbers of a key, of which alone the account can tell. */
+  isBeyond: boolean;
+}
+
+/** Every receipt uses one sequence number, and an account marks the numbers that were used. */
+export function accountFor({ keys }: Account, actions: Applied[]): Accounting {
+  const total = { unlisted: 0, gaps: 0, isWhole: true, isBeyond: false };
+  for (const { public: key, window } of keys) {
+    const listed = new Set(actions.filter((action) => action.key === key).map(({ sequence }) => sequence));
+    const lowest = window.highest < WINDOW_NUMBERS ? 0n : window.highest - BigInt(WINDOW_NUMBERS - 1);
+    let isAboveListed = [...listed].some((sequence) => sequence < lowest);
+    total.isBeyond ||= isAboveListed;
+    total.isWhole &&= lowest === 0n;
+    for (let sequence = lowest; sequence <= window.highest; sequence++) {
+      const bit = Number(sequence % BigInt(WINDOW_NUMBERS));
+      const isUsed = (parseInt(window.used.substring(2 * (bit >> 3), 2 * (bit >> 3) + 2), 16) >> (bit & 7)) & 1;
+      if (listed.has(sequence)) isAboveListed = true;
+      else if (isUsed) (total.unlisted++, (total.gaps += Number(isAboveListed)));
+    }
+  }
+  return { ...total, isWhole: total.isWhole && total.unlisted === 0 };
+}
+
+const isWithin = (value: unknown, most: number) =>
+  Number.isSafeInteger(value) && (value as number) >= 0 && (value as number) <= most;
+
+export class Explorer {
+  readonly #liars = new Set<string>();
+  #lastUrl: string | undefined;
+
+  constructor(readonly world: World) {}
+
+  /**
+   * The action with this id. With its `place` it needs no index, however old it is.
+   * Null proves nothing: the action may be older than every index, or they may hide it.
+   */
+  async action(id: Hex, place?: Place): Promise<Proved<Applied> | null> {
+    const lookAt = async ({ tick, citizen }: Place) => {
+      const proved = await this.world.actions(tick, citizen, citizen);
+      const value = proved.value.actions.find((action) => action.id === id);
+      return value ? { ...proved, value } : null;
+    };
+    if (place) return lookAt(place);
+    const { found, hasIndex } = await this.#askIndexes(`actions/${id}`, async ({ places }) => {
+      check(Array.isArray(places) && places.length <= PLACES_MAX, "the index gave no list of places");
+      // An index keeps only the start of an id, so a place without the action convicts nobody.
+      for (const place of places) {
+        check(isWithin(place?.tick, Infinity) && isWithin(place.citizen, LAST_ID), "the index named no place");
+        const proved = await lookAt(place);
+        if (proved) return proved;
+      }
+      return null;
+    });
+    if (!hasIndex) throw new Error("No index answered, and an id alone cannot be found without one.");
+    return found;
+  }
+
+  /** Some ticks' worth of a citizen's actions, back from the tick `through`. Begin at its account's `allowance.at`. */
+  async past(citizen: number, through: number): Promise<Past> {
+    const actionsIn = async (tick: number) =>
+      (await this.world.actions(tick, citizen, citizen)).value.actions.toReversed();
+    const newest = await actionsIn(through);
+    const { found, hasIndex } = await this.#askIndexes(`citizens/${citizen}/${through}`, async ({ ticks }) => {
+      const isFalling = (tick: number, at: number) => isWithin(tick, at === 0 ? through : ticks[at - 1] - 1);
+      check(Array.isArray(ticks) && ticks.length <= TICKS_MAX && ticks.every(isFalling), "the index gave no ticks");
+      const older = await Promise.all(ticks.filter((tick) => tick < through).map(actionsIn));
+      check(!older.some(({ length }) => length === 0), "the index named a tick in which the citizen did nothing");
+      return older.length ? { older: older.flat(), next: ticks.length < TICKS_MAX ? null : ticks.at(-1) - 1 } : null;
+    });
+    return { actions: [...newest, ...(found?.older ?? [])], next: found?.next ?? null, hasIndex };
+  }
+
+  /** Asks one index after another, until `follow` finds something where an answer points. */
+  async #askIndexes<T>(path: string, follow: (answer: any) => Promise<T | null>) {
+    const asked = new Set<string>();
+    let hasIndex = false;
+    for await (const url of this.#indexes()) {
+      if (asked.has(url) || this.#liars.has(url)) continue;
+      asked.add(url);
+      try {
+        const found = await follow(await getJson(`${url}/v1/index/${path}`));
+        hasIndex = true;
+        if (!found) continue;
+        this.#lastUrl = url;
+        return { found, hasIndex };
+      } catch (error) {
+        if (error instanceof TwoChains) throw error;
+        if (!(error instanceof Lie)) continue;
+        this.#liars.add(url);
+        this.world.gateways.drop(url, error.message);
+      }
+    }
+    return { found: null, hasIndex };
+  }
+
+  async *#indexes(): AsyncGenerator<string> {
+    if (this.#lastUrl) yield this.#lastUrl;
+    for (const url of this.world.gateways.all().slice(0, GATEWAYS_ASKED)) {
+      const known = await getJson(`${url}/v1/index`).catch(() => null);
+      if (known?.covered) yield url;
+      if (Array.isArray(known?.others)) yield* new Gateways(known.others).all().slice(0, NAMED_MAX);
+    }
+  }
+}
