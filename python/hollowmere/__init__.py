@@ -1,0 +1,28 @@
+"""A client for Hollowmere worlds that believes nothing but the founding record.
+
+These names know no game. Hollowmere's own verbs, outcomes and map are in `hollowmere.game`.
+"""
+
+from .actions import Fate, Key
+from .borsh import Lie
+from .client import Client, Closed
+from .founding import Founding, TwoChains
+from .gateways import Unreachable
+from .layouts import Area
+from .verifier import Tick
+from .world import CannotEnter, World
+
+__all__ = [
+    "Area",
+    "CannotEnter",
+    "Client",
+    "Closed",
+    "Fate",
+    "Founding",
+    "Key",
+    "Lie",
+    "Tick",
+    "TwoChains",
+    "Unreachable",
+    "World",
+]

@@ -1,0 +1,288 @@
+"""Keeps one verified stream of ticks going, and sees each action through to its fate (docs/protocol.md, section 11).
+
+From one connection, a failed witness and a stalled world look alike. So a client that doubts its own link keeps it,
+opens a second, and takes each tick from whichever brings it first. Every connection that trouble causes is paid for
+from one budget, which bounds what players add to that trouble.
+"""
+
+import asyncio
+import random
+import time
+from collections import deque
+from collections.abc import AsyncIterator, Callable
+from contextlib import suppress
+
+from . import layouts
+from .actions import LIFE_TICKS, Fate, Key
+from .founding import TwoChains
+from .gateways import Gateways, Unreachable
+from .layouts import Follow, Refusal, read_record
+from .link import Link
+from .pending import Pending, Waiting
+from .scenes import Doubt
+from .verifier import Tick
+
+# An idle witness speaks every 0.8 s, and a tick that is younger than this is timely.
+SILENCE_S = 1.3
+# How long a second link has to bring a tick, and how long it must stay ahead to win.
+TRIAL_S, LEAD_S = 3.0, 1.0
+# After a tie on late ticks, the world or our own line is slow, and a second stream would make it slower.
+STAY_S = 6.5
+TIES_MAX, TIES_KEPT_S = 2, 120.0
+TOKEN_S, RETRY_S = 12.0, 2.0
+# Before we start from a tick that is this old, so many other witnesses are asked for a newer one.
+OLD_S, OPINIONS = 4.0, 3
+LIFE_TICKS_DEFAULT = 20
+# A little short of what the protocol allows, for a witness that is a few ticks behind.
+LIFE_TICKS_MAX = LIFE_TICKS - 4
+# Half a key's window, so that no action of ours shuts out another that is still being sent.
+WAITING_MAX = 256
+# An earlier run with this key may still have actions on their way.
+RESTART_GAP = 32
+KEY_VERB_TAGS = (layouts.AddKey.tag, layouts.RevokeKey.tag, layouts.ReplaceKey.tag)
+
+
+class Closed(Exception):
+    """The client was closed. Actions that were waiting may still apply."""
+
+
+class Client:
+    """Made by `World`."""
+
+    def __init__(self, gateways: Gateways, follow: Follow, key: Key | None) -> None:
+        self.founding, self.key = gateways.founding, key
+        self._gateways, self._follow = gateways, follow
+        self._tick_s = self.founding.record.tick_ms / 1000
+        self._recent = deque[Tick](maxlen=64)
+        self._tick_at = 0.0
+        self._changed = asyncio.Event()
+        self._ending: BaseException | None = None
+
+        self._pending, self._room, self._sequence = Pending(self._tick_s), asyncio.Semaphore(WAITING_MAX), 0
+
+        self._own: Link | None = None
+        self._second: Link | None = None
+        self._tried_at: dict[str, float] = {}
+        self._tokens, self._tokens_at = float(self._tokens_max()), time.monotonic()
+        self._spread_s = random.random()
+        self._ties = 0
+        self._tied_at = self._stay_until = self._own_level_at = 0.0
+        # Until the first tick: those that were passed over as old.
+        self._doubted: list[int] = []
+        self._tasks = {asyncio.create_task(self._keep_steering())}
+
+    @property
+    def tick(self) -> Tick:
+        """The newest verified tick."""
+        return self._recent[-1]
+
+    @property
+    def citizen(self) -> int:
+        if not isinstance(self._follow, layouts.FollowCitizen):
+            raise TypeError("this client follows no citizen")
+        return self._follow.citizen
+
+    @property
+    def url(self) -> str | None:
+        """The witness in use, if one has answered."""
+        return self._own.url if self._own and self._own.answered_at else None
+
+    @property
+    def has_ended(self) -> bool:
+        return self._ending is not None
+
+    async def until(self, test: Callable[[Tick], object]) -> Tick:
+        """The newest tick, as soon as that passes the test."""
+        while not (self._recent and test(self.tick)):
+            await self._change()
+        return self.tick
+
+    async def next(self) -> Tick:
+        last = self.tick.number if self._recent else -1
+        return await self.until(lambda tick: tick.number > last)
+
+    async def ticks(self) -> AsyncIterator[Tick]:
+        """Each later tick once and in order. Numbers jump only if the client or the caller falls far behind."""
+        last = self.tick
+        while True:
+            if newer := next((tick for tick in self._recent if tick.number > last.number), None):
+                yield (last := newer)
+            else:
+                await self._change()
+
+    async def act(self, verb: bytes, life_ticks: int | None = None) -> Fate:
+        """Sends the verb, again and to other witnesses if need be, until its fate is proved. A halt is waited out."""
+        if not self.key:
+            raise TypeError("this client has no key")
+        is_urgent = verb[:1] in KEY_VERB_TAGS
+        life = min(max(life_ticks or (LIFE_TICKS_MAX if is_urgent else LIFE_TICKS_DEFAULT), 1), LIFE_TICKS_MAX)
+        async with self._room:
+            # Counting on from the last tick is safe, but too little if that tick was old. The wall clock may add as
+            # much as cannot make the action too early.
+            now, last = time.monotonic(), self.tick.number
+            counted = last + int((now - self._tick_at) / self._tick_s)
+            expiry = min(max(counted, self.founding.tick_now()) + life, counted + LIFE_TICKS_MAX)
+            action = self.key.sign(self.founding.id, self.citizen, self._sequence, expiry, verb)
+            self._sequence += 1
+            waiting = Waiting(action, now + life * self._tick_s, is_urgent)
+            self._pending.waiting.append(waiting)
+            self._send(waiting)
+            while not waiting.fate:
+                await self._change()
+                if waiting.was_skipped and not waiting.fate:
+                    with suppress(Unreachable):
+                        self._pending.settle(waiting, await self._gateways.fate(action))
+            return waiting.fate
+
+    async def close(self) -> None:
+        self._end(Closed())
+        await asyncio.gather(*self._tasks, return_exceptions=True)
+
+    async def _change(self) -> None:
+        if self._ending:
+            raise self._ending
+        await self._changed.wait()
+
+    def _wake(self) -> None:
+        self._changed.set()
+        self._changed = asyncio.Event()
+
+    def _end(self, why: BaseException) -> None:
+        self._ending, self._own, self._second = self._ending or why, None, None
+        for task in self._tasks:
+            task.cancel()
+        self._wake()
+
+    def _age_s(self, tick: int) -> float:
+        return time.time() - self.founding.boundary_ms(tick) / 1000
+
+    def _send(self, new: Waiting | None = None) -> None:
+        if self._own and self._own.answered_at and self._recent:
+            self._own.submit(self._pending.release(self.tick.number, time.monotonic(), new))
+
+    def _handle(self, link: Link, event: Tick | Refusal | None) -> None:
+        if link.task.done():
+            self._tasks.discard(link.task)
+            if not link.task.cancelled() and (error := link.task.exception()):
+                self._end(error)
+        if link not in (self._own, self._second):
+            return
+        if isinstance(event, Tick):
+            self._handle_tick(link, event)
+        elif event and link is self._own:
+            self._pending.handle_refusal(event, time.monotonic())
+        elif link is self._second and link.answered_at == link.heard_at and self._is_own_silent():
+            link.submit(self._pending.copies(time.monotonic()))
+        self._steer()
+
+    def _handle_tick(self, link: Link, tick: Tick) -> None:
+        now, age_s, last = time.monotonic(), self._age_s(tick.number), self.tick if self._recent else None
+        if not last:
+            self._check_first(tick, age_s)
+            # The other link's hello no longer says what we hold.
+            if link is self._second:
+                self._move()
+            self._close_second()
+        elif tick.number <= last.number:
+            return
+        elif tick.number == last.number + 1 and tick.header.previous != last.header.state_hash:
+            raise TwoChains
+        _, account = read_record(tick.record or b"")
+        key = account.live_key(self.key.public) if account and self.key else None
+        if key and key.highest >= self._sequence:
+            self._sequence = key.highest + (1 if last else RESTART_GAP)
+        self._pending.handle_tick(tick, bool(last and tick.number > last.number + 1), age_s, now)
+        self._recent.append(tick)
+        self._tick_at = now
+        self._wake()
+
+    def _check_first(self, tick: Tick, age_s: float) -> None:
+        is_doubtful = age_s > OLD_S and len(self._doubted) < min(OPINIONS, len(self._gateways.all()) - 1)
+        # A first tick without the record would look like a vacant id.
+        is_bare = not isinstance(self._follow, layouts.FollowTicks) and not tick.view and tick.record != b""
+        if is_doubtful or is_bare or tick.number < max(self._doubted, default=0):
+            self._doubted.append(tick.number)
+            raise Doubt("its first tick was old or bare")
+
+    async def _keep_steering(self) -> None:
+        while True:
+            self._steer()
+            await asyncio.sleep(0.1)
+
+    def _steer(self) -> None:
+        if self._ending:
+            return
+        now = time.monotonic()
+        self._tokens, self._tokens_at = min(self._tokens + (now - self._tokens_at) / TOKEN_S, self._tokens_max()), now
+        if self._second and self._second.task.done():
+            self._second = None
+        if not self._own or self._own.task.done():
+            self._move()
+        if self._own and self._second:
+            self._judge(self._own, self._second, now)
+        is_overdue = self._age_s(self.tick.number + 1 if self._recent else 0) > SILENCE_S + self._spread_s
+        is_late = is_overdue and now > self._stay_until and self._own and now - self._own.opened_at > SILENCE_S
+        # The last quarter of the budget is kept for leaving a witness that lets no action through.
+        reserve = 0 if self._pending.is_blaming(now) else self._tokens_max() // 4
+        is_paid = self._tokens >= 1 + reserve
+        if not self.url and now - max(self._tried_at.values(), default=0) > RETRY_S * (1 - self._spread_s / 4):
+            is_paid = True
+        if is_paid and not self._own:
+            self._own = self._connect(now)
+        elif is_paid and not self._second and (is_late or self._is_own_silent() or self._pending.is_blaming(now)):
+            self._second, self._own_level_at = self._connect(now), now
+        self._send()
+
+    def _judge(self, own: Link, second: Link, now: float) -> None:
+        if own.brought >= second.brought:
+            self._own_level_at = now
+        is_level = bool(second.answered_at) and second.claimed >= own.brought
+        is_over = now - second.opened_at > TRIAL_S
+        has_ticked = self._tick_at > second.opened_at and own.brought >= second.brought
+        is_timely = has_ticked and self._age_s(own.brought) < SILENCE_S
+        self._ties *= now - self._tied_at < TIES_KEPT_S
+        # A tie may have been staged with an accomplice, so a link gets only so many.
+        is_distrusted = self._pending.is_blaming(now) or self._ties >= TIES_MAX
+        is_abandoned = is_over and self._is_own_silent() and now - second.heard_at < SILENCE_S
+        if (is_level and is_distrusted) or is_abandoned or now - self._own_level_at > LEAD_S:
+            self._move()
+        elif has_ticked and (is_over or (is_timely and not is_distrusted)):
+            self._ties, self._tied_at = self._ties + 1, now
+            self._stay_until = now + (0 if is_timely else STAY_S * (1 - self._spread_s / 4))
+            self._close_second()
+        elif (
+            is_over and own.brought >= second.brought and (self._tokens >= 1 + self._tokens_max() // 4 or not is_level)
+        ):
+            self._close_second()
+
+    def _is_own_silent(self) -> bool:
+        return not self._own or time.monotonic() - self._own.heard_at > SILENCE_S
+
+    def _tokens_max(self) -> int:
+        return min(max(len(self.founding.record.witnesses), 4), 8)
+
+    def _connect(self, now: float) -> Link | None:
+        """To the witness that has waited longest for its turn."""
+        urls = [url for url in self._gateways.all() if not self._own or url != self._own.url]
+        if not urls:
+            if not self._own:
+                self._end(Unreachable("every witness has lied"))
+            return None
+        url = min(urls, key=lambda url: self._tried_at.get(url, 0))
+        # The login is free.
+        self._tokens = max(0, self._tokens - bool(self._tried_at))
+        self._tried_at[url] = now
+        link = Link(self._gateways, url, self._follow, self.tick if self._recent else None, self._handle)
+        self._tasks.add(link.task)
+        return link
+
+    def _move(self) -> None:
+        if self._own:
+            self._own.task.cancel()
+            self._pending.handle_move()
+        self._own, self._second, self._ties = self._second, None, 0
+
+    def _close_second(self) -> None:
+        if self._second:
+            self._second.task.cancel()
+        self._second = None

@@ -1,0 +1,130 @@
+"""All that a client trusts: the founding record, and the committees that hand-overs lead to (sections 3 and 4)."""
+
+import time
+from dataclasses import dataclass
+from typing import TypeVar
+
+from py_arkworks_bls12381 import GT, G1Point, G2Point
+
+from .borsh import Lie, check, from_json
+from .layouts import EMPTY, Card, Certificate, FoundingRecord, Handover, Header, SeatChange, digest
+from .proofs import verify_entity
+
+POSSESSION_TAG = b"BLS_POP_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_"
+ATTESTATION_TAG = b"BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_"
+SEAT_CHANGE_ID = 2**24 - 258
+
+Point = TypeVar("Point", G1Point, G2Point)
+
+
+class TwoChains(Exception):
+    """A quorum has signed two histories. Nothing more can be believed: see docs/threat-model.md, "Old keys"."""
+
+
+class UnknownEpoch(Lie):
+    """A hand-over is missing. On a stream that is a lie; over HTTP, ask for the hand-overs."""
+
+
+@dataclass
+class Committee:
+    id: bytes
+    cards: list[Card]
+    keys: list[G2Point]
+    change: SeatChange | None = None
+    first_tick: int = 1
+    newest_accepted: int = 0
+
+
+class Founding:
+    def __init__(self, json: object, world_id: bytes | None = None) -> None:
+        record: FoundingRecord = from_json(FoundingRecord, json)
+        self.record = record
+        self.id = digest("world", record.encode())
+        check(world_id in (None, self.id), f"that is the world {self.id.hex()}")
+        cards, n = record.witnesses, len(record.witnesses)
+        check(4 <= n <= 256 and record.quorum == n - (n - 1) // 3, "the quorum is not safe")
+        check(len({card.ed25519 for card in cards}) == len({card.bls for card in cards}) == n, "a key appears twice")
+        check(sorted(record.leaders) == list(range(n)), "the leaders are not the witnesses")
+        check(1 <= record.tick_ms <= 60_000 and 1 <= record.world.areas_per_side <= 256, "a parameter is out of range")
+        check(record.notice_ticks >= 1 and 32 * n <= record.tick_work <= 2**20, "a parameter is out of range")
+        self.committees = [Committee(self.id, cards, [_possessed_key(card) for card in cards])]
+        self._has_two_chains = False
+
+    def boundary_ms(self, tick: int) -> int:
+        return self.record.founded_at_ms + tick * self.record.tick_ms
+
+    def tick_now(self) -> int:
+        """The newest tick that is due by this machine's clock."""
+        return int(time.time() * 1000 - self.record.founded_at_ms) // self.record.tick_ms
+
+    def verify(self, certificate: Certificate) -> Header:
+        """Returns the header, which is true from here on."""
+        if self._has_two_chains:
+            raise TwoChains
+        header = certificate.header
+        if header.tick == 0:
+            roots, inputs = self.record.first_state, digest("inputs", bytes(4))
+            first = Header(self.id, 0, 0, EMPTY, inputs, EMPTY, roots.entities, roots.scenes)
+            signers = bytes((len(self.record.witnesses) + 7) // 8)
+            check(certificate == Certificate(first, signers, bytes(48)), "tick 0 is not the founding record's")
+            return header
+        committee = self._signed_by(certificate)
+        later = self.committees[header.epoch + 1 :]
+        check(not later or header.tick < later[0].first_tick, "a committee signed after it had handed over")
+        committee.newest_accepted = max(committee.newest_accepted, header.tick)
+        return header
+
+    def learn(self, handover: Handover) -> bool:
+        """Takes hand-overs oldest first, and returns whether this one was news."""
+        change = SeatChange.decode(handover.entity.record)
+        if any(change == committee.change for committee in self.committees):
+            return False
+        header, old = handover.certificate.header, self._signed_by(handover.certificate)
+        verify_entity(header, SEAT_CHANGE_ID, handover.entity)
+        check(change.epoch == header.epoch + 1 and header.tick < change.first_tick, "the hand-over is out of order")
+        check(change.seat < len(old.cards), "the hand-over names no seat")
+        check(all(card.ed25519 != change.card.ed25519 for card in old.cards), "the newcomer has a seat already")
+        cards, keys = old.cards.copy(), old.keys.copy()
+        cards[change.seat], keys[change.seat] = change.card, _possessed_key(change.card)
+        if old is not self.committees[-1] or change.first_tick <= old.newest_accepted:
+            self._has_two_chains = True
+            raise TwoChains
+        # A committee's id is hashed without the tag that the change has in its record.
+        new_id = digest("committee", old.id + handover.entity.record[1:])
+        self.committees.append(Committee(new_id, cards, keys, change, change.first_tick))
+        return True
+
+    def _signed_by(self, certificate: Certificate) -> Committee:
+        header = certificate.header
+        check(header.world == self.id, "the certificate is another world's")
+        if header.epoch >= len(self.committees):
+            raise UnknownEpoch(f"no hand-over leads to epoch {header.epoch}")
+        committee = self.committees[header.epoch]
+        check(header.tick >= committee.first_tick, "a committee signed before its first tick")
+        n, signers = len(committee.keys), int.from_bytes(certificate.signers, "little")
+        check(len(certificate.signers) == (n + 7) // 8 and signers >> n == 0, "a signer is no witness")
+        check(signers.bit_count() >= self.record.quorum, "too few witnesses signed")
+        key = sum((key for seat, key in enumerate(committee.keys) if signers >> seat & 1), G2Point.identity())
+        message = b"hollowmere/attestation" + self.id + header.tick.to_bytes(8, "little") + header.state_hash
+        _verify_signature(key, message, ATTESTATION_TAG, certificate.signature)
+        return committee
+
+
+def _point(group: type[Point], compressed: bytes) -> Point:
+    try:
+        point = group.from_compressed_bytes(compressed)  # This checks the subgroup.
+    except ValueError:
+        raise Lie("a key or signature is no point of its group") from None
+    check(point != group.identity() and point.to_compressed_bytes() == compressed, "a point is not in its proper form")
+    return point
+
+
+def _verify_signature(key: G2Point, message: bytes, tag: bytes, signature: bytes) -> None:
+    pair = [_point(G1Point, signature), -G1Point.hash_to_curve(message, tag)]
+    check(GT.pairing_check(pair, [G2Point(), key]), "the signature is false")
+
+
+def _possessed_key(card: Card) -> G2Point:
+    key = _point(G2Point, card.bls)
+    _verify_signature(key, card.bls, POSSESSION_TAG, card.possession)
+    return key

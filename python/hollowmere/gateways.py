@@ -1,0 +1,90 @@
+"""The addresses at which a world can be reached. They are only advice: nothing is believed for where it came from."""
+
+import json
+import random
+from collections.abc import Callable
+from typing import Any, TypeVar
+
+import aiohttp
+
+from .actions import Fate, is_valid, verify_fate
+from .borsh import Lie, from_json
+from .founding import Founding, UnknownEpoch
+from .layouts import Action, FateProof, Handover
+
+URLS_MAX = 512
+REPLY_BYTES_MAX = 4 << 20
+LOOKUP_TRIES = 8
+# What a witness can cause by not answering properly, without being caught in a lie.
+FAILURES = (aiohttp.ClientError, OSError, ValueError, LookupError, TypeError, RecursionError)
+
+T = TypeVar("T")
+
+
+class Unreachable(Exception):
+    """No witness gave an answer that could be verified."""
+
+
+async def get_json(http: aiohttp.ClientSession, url: str) -> Any:
+    async with http.get(url, allow_redirects=False, raise_for_status=True, timeout=aiohttp.ClientTimeout(5)) as answer:
+        body = bytearray()
+        async for chunk in answer.content.iter_any():
+            body += chunk
+            if len(body) > 4 * REPLY_BYTES_MAX:
+                raise ValueError("the answer is too long")
+    return json.loads(body)
+
+
+def proof_in(answer: Any) -> bytes:
+    proof: bytes = from_json(bytes, answer["proof"])
+    return proof
+
+
+class Gateways:
+    def __init__(self, http: aiohttp.ClientSession, founding: Founding, given: list[str], learned: list[Any]) -> None:
+        self.http, self.founding = http, founding
+        # Shuffled, so that the players of a witness that dies do not all move to the same one.
+        others = [url for url in learned[:URLS_MAX] if isinstance(url, str)]
+        self._urls = given + random.sample(others, len(others))
+        self.liars: dict[str, str] = {}
+        self._lookup_url = ""
+
+    def all(self) -> list[str]:
+        """Those given, those that they named and each seat's newest holder, but none that was caught lying."""
+        newcomers = {it.change.seat: it.change.url for it in self.founding.committees if it.change}
+        urls = dict.fromkeys(url.rstrip("/") for url in [*self._urls, *newcomers.values()])
+        return [url for url in urls if url.startswith(("http://", "https://")) and url not in self.liars]
+
+    async def ask(self, path: str, verify: Callable[[Any], T]) -> T:
+        """Asks one witness after another until an answer passes. The next lookup begins where this one ended."""
+        urls, trouble = self.all(), "every witness has lied"
+        first = urls.index(self._lookup_url) if self._lookup_url in urls else 0
+        for url in (urls[first:] + urls[:first])[:LOOKUP_TRIES]:
+            self._lookup_url = url
+            try:
+                answer = await get_json(self.http, f"{url}/v1/{path}")
+                try:
+                    return verify(answer)
+                except UnknownEpoch:
+                    await self.learn_from(url)
+                    return verify(answer)
+            except Lie as lie:
+                self.liars[url] = trouble = str(lie)
+            except FAILURES as failure:
+                trouble = f"{url}: {failure}"
+        raise Unreachable(trouble)
+
+    async def fate(self, action: Action) -> Fate:
+        if not is_valid(self.founding.id, action):
+            raise ValueError("that action is not signed for this world")
+
+        def verify(answer: Any) -> Fate:
+            if answer["fate"] == "pending":
+                raise LookupError("it knows of no fate yet")
+            return verify_fate(self.founding, action, FateProof.decode(proof_in(answer)))
+
+        return await self.ask(f"fate/{action.encode().hex()}", verify)
+
+    async def learn_from(self, url: str) -> None:
+        for handover in await get_json(self.http, f"{url}/v1/handovers"):
+            self.founding.learn(Handover.decode(proof_in(handover)))

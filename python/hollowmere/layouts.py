@@ -1,0 +1,346 @@
+"""The engine's bytes, under the names that docs/protocol.md gives them."""
+
+from typing import Annotated, Literal, get_args
+
+from blake3 import blake3
+
+from .borsh import U8, U16, U32, U64, Hash, Reader, Struct, check, codec, fixed, one_of, repeated, sized
+
+EMPTY = bytes(32)
+
+
+def digest(name: str, data: bytes) -> bytes:
+    return blake3(data, key=f"hollowmere/{name}".encode().ljust(32, b"\0")).digest()
+
+
+def digest_or_empty(name: str, data: bytes) -> bytes:
+    return digest(name, data) if data else EMPTY
+
+
+# Section 3: the founding record.
+
+
+class Card(Struct):
+    name: str
+    ed25519: Hash
+    bls: Annotated[bytes, fixed(96)]
+    possession: Annotated[bytes, fixed(48)]
+
+
+class WorldParams(Struct):
+    seed: U64
+    citizens: U32
+    citizen_slots: U32
+    entities: U32
+    state_mb: U32
+    areas_per_side: U32
+    joins_per_tick: U32
+
+
+class Roots(Struct):
+    entities: Hash
+    scenes: Hash
+
+
+class FoundingRecord(Struct):
+    name: str
+    founded_at_ms: U64
+    tick_ms: U32
+    rules_version: U32
+    quorum: U16
+    tick_work: U32
+    notice_ticks: U32
+    witnesses: list[Card]
+    leaders: list[U16]
+    world: WorldParams
+    game: str
+    game_params: str
+    first_state: Roots
+
+
+# Sections 4 and 5: certificates and proofs.
+
+
+class Header(Struct):
+    world: Hash
+    tick: U64
+    epoch: U64
+    previous: Hash
+    inputs: Hash
+    receipts: Hash
+    entities: Hash
+    scenes: Hash
+
+    @property
+    def state_hash(self) -> bytes:
+        return digest("header", self.encode())
+
+
+class Certificate(Struct):
+    header: Header
+    signers: bytes
+    signature: Annotated[bytes, fixed(48)]
+
+
+class SeatChange(Struct, tag=0xFF):
+    epoch: U64
+    first_tick: U64
+    seat: U16
+    card: Card
+    tick_work: U32
+    address: str
+    url: str
+
+
+class Proof(Struct):
+    present: bytes
+    hashes: list[Hash]
+
+
+class Receipt(Struct):
+    action: Hash
+    key: Hash
+    sequence: U64
+    outcome: bytes
+
+
+class ReceiptsProof(Struct):
+    receipts: list[Receipt]
+    proof: Proof
+
+
+class EntityProof(Struct):
+    record: bytes
+    pages: Hash
+    proof: Proof
+
+
+class PageProof(Struct):
+    entity: EntityProof
+    hashes: list[Hash]
+    page: bytes
+
+
+class Handover(Struct):
+    certificate: Certificate
+    entity: EntityProof
+
+
+class Area(Struct):
+    x: U8
+    y: U8
+
+
+class Size(Struct):
+    count: U32
+    length: U32
+
+    def __add__(self, other: "Size") -> "Size":
+        return Size(self.count + other.count, self.length + other.length)
+
+
+class Node(Struct):
+    hash: Hash
+    size: Size
+
+
+class Unseen(Struct):
+    siblings: list[Node]
+    rest: bytes
+
+
+class SceneProof(Struct):
+    thinning: U8
+    scene: bytes
+    unseen: Unseen | None
+    proof: Proof
+
+
+# Section 6: actions, records and accounts.
+
+
+class ActionBody(Struct):
+    world: Annotated[bytes, fixed(4)]
+    citizen: U32
+    key: Hash
+    sequence: U64
+    expiry: U64
+    verb: bytes
+
+    @property
+    def id(self) -> bytes:
+        return digest("action", self.encode())
+
+
+class Action(Struct):
+    body: ActionBody
+    signature: Annotated[bytes, fixed(64)]
+
+
+class TickReceipts(Struct):
+    header: Header
+    receipts: ReceiptsProof
+
+
+class FateProof(Struct):
+    certificate: Certificate
+    ticks: list[TickReceipts]
+
+
+class AccountKey(Struct):
+    public: Hash
+    owner: bool
+    revoked_at: U64 | None
+    highest: U64
+    used: Annotated[bytes, fixed(64)]
+
+
+class Account(Struct):
+    spent: U8
+    acted_at: U64
+    has_earned: bool
+    keys: list[AccountKey]
+
+    def live_key(self, public: bytes) -> AccountKey | None:
+        return next((key for key in self.keys if key.public == public and key.revoked_at is None), None)
+
+
+class StoredSight(Struct):
+    until: U64 | None
+    sight: Annotated[bytes, sized(codec(U8))]
+
+
+class Entity(Struct):
+    """The part of a record that the game writes."""
+
+    area: Area | None
+    sights: Annotated[list[StoredSight], repeated(StoredSight, codec(U8))]
+    body: Annotated[bytes, sized(codec(U16))]
+
+
+def read_record(record: bytes) -> tuple[Entity | None, Account | None]:
+    """A vacant id has neither an entity nor an account, and nor has a vote."""
+    if record[:1] in (b"", b"\xff"):
+        return None, None
+    reader = Reader(record)
+    entity, account = reader.read(Entity), reader.read(Account) if reader.left else None
+    check(reader.left == 0, "bytes follow the account")
+    return entity, account
+
+
+class Join(Struct, tag=0xE0):
+    name: str
+
+
+class AddKey(Struct, tag=0x4C):
+    key: Hash
+    owner: bool
+
+
+class RevokeKey(Struct, tag=0x4D):
+    key: Hash
+
+
+class ReplaceKey(Struct, tag=0x4E):
+    key: Hash
+
+
+AccountVerb = Join | AddKey | RevokeKey | ReplaceKey
+AccountResult = Literal[
+    "keys_changed", "malformed", "already_joined", "not_owner", "bad_key", "no_such_key", "too_many_keys", "last_owner"
+]
+
+
+class AccountOutcome(Struct, tag=0xFE):
+    result: Annotated[AccountResult, one_of(*get_args(AccountResult))]
+
+
+# Section 7: the stream.
+
+
+class FollowTicks(Struct, tag=0): ...
+
+
+class FollowArea(Struct, tag=1):
+    area: Area
+
+
+class FollowCitizen(Struct, tag=2):
+    citizen: U32
+
+
+Follow = FollowTicks | FollowArea | FollowCitizen
+
+
+class Resume(Struct):
+    after: U64
+    centre: Area | None
+
+
+class Hello(Struct, tag=0):
+    version: U16
+    world: Hash
+    follow: Follow
+    resume: Resume | None
+    skip_from: U64
+
+
+class Submit(Struct, tag=1):
+    action: Action
+
+
+class Knows(Struct, tag=4):
+    committee: Hash
+
+
+class Delta(Struct, tag=0):
+    entries: bytes
+
+
+class Whole(Struct, tag=1):
+    entries: bytes
+
+
+class Surroundings(Struct):
+    centre: Area
+    thinning: U8
+    scenes: list[Delta | Whole]
+    unseen: list[Unseen]
+    proof: Proof
+
+
+class Status(Struct, tag=0):
+    newest: U64
+
+
+class Update(Struct, tag=1):
+    certificate: Certificate
+    receipts: ReceiptsProof | None
+    record: EntityProof | None
+    surroundings: Surroundings | None
+
+
+# fmt: off
+REASONS = (
+    "malformed", "oversized", "other_world", "forged", "expired", "number_used", "too_early", "unauthorised",
+    "over_allowance", "duplicate", "busy", "not_ready", "join_elsewhere", "slot_taken",
+)
+# fmt: on
+
+
+class Refusal(Struct, tag=2):
+    action: Hash | None
+    reason: Annotated[str, one_of(*REASONS)]
+    is_final: bool
+
+
+class Goodbye(Struct, tag=3):
+    reason: U8
+
+
+class HandoverReply(Struct, tag=6):
+    handover: Handover
+
+
+# This client neither recalls nor pings, so the answers to those are no replies to it.
+Reply = Status | Update | Refusal | Goodbye | HandoverReply

@@ -1,0 +1,98 @@
+"""Checks one connection's updates (docs/protocol.md, section 7). No I/O: the time is passed in."""
+
+import math
+from dataclasses import dataclass
+
+from .borsh import Lie, check
+from .founding import Founding
+from .layouts import Area, Delta, Follow, FollowArea, FollowCitizen, Header, Receipt, Surroundings, Update, read_record
+from .proofs import verify_entity, verify_receipts
+from .scenes import Doubt, Meter, Scene, apply, areas_around, is_shown, verify_scenes
+
+# A tick of this age may come from history, without its surroundings.
+HISTORY_TICKS = 6
+# A stream may skip only so many ticks or more.
+SKIP_TICKS_MIN = 16
+
+
+@dataclass(frozen=True)
+class View:
+    """All that is visible in the 3 x 3 areas around. Of a crowd, one citizen in `2 ** thinning` is shown."""
+
+    scenes: dict[Area, Scene]
+    thinning: int
+    meter: Meter
+
+
+@dataclass(frozen=True)
+class Tick:
+    """One certified tick, with all that it proved."""
+
+    header: Header
+    receipts: list[Receipt]
+    # The followed citizen's record as last proved: empty while its id is vacant, and None before any proof.
+    record: bytes | None
+    # None for a tick that came from history, and when nothing with surroundings is followed.
+    view: View | None
+
+    @property
+    def number(self) -> int:
+        return self.header.tick
+
+
+class Verifier:
+    def __init__(
+        self, founding: Founding, follow: Follow, last: Tick | None = None, skip_from: int = 2**64 - 1
+    ) -> None:
+        """Goes on after `last`, but without its scenes, so that nothing depends on another witness's thinning."""
+        self._founding, self._follow, self._skip_from = founding, follow, skip_from
+        # What the wall clock would read at the monotonic clock's zero, going by the last tick with surroundings.
+        self._offset_ms = -math.inf
+        self.last = last and Tick(last.header, last.receipts, last.record, None)
+
+    def verify(self, update: Update, wall_ms: float, monotonic_ms: float) -> Tick:
+        """Raises `Lie`, and then changes nothing."""
+        header, last = self._founding.verify(update.certificate), self.last
+        # The wall clock may be slow.
+        now_ms = max(wall_ms, self._offset_ms + monotonic_ms)
+        if last and header.tick >= max(last.number + 1, self._skip_from) + SKIP_TICKS_MIN:
+            # A skip leads to the newest tick: it has no deltas, and its age excuses nothing.
+            last, now_ms = None, -math.inf
+        check(not last or header.previous == last.header.state_hash, "the tick is not the next one")
+        receipts, record, view = [], last.record if last else None, None
+        centre, viewer = self._follow.area if isinstance(self._follow, FollowArea) else None, 0
+        has_surroundings = centre is not None
+        if isinstance(self._follow, FollowCitizen):
+            viewer = self._follow.citizen
+            if not update.receipts:
+                raise Lie("the receipts are missing")
+            receipts = verify_receipts(header, viewer, update.receipts)
+            if update.record:
+                record = verify_entity(header, viewer, update.record)
+            elif update.surroundings:
+                check(last and last.view and not receipts, "the record is missing")
+            entity, _ = read_record(record or b"")
+            centre, has_surroundings = entity.area if entity else None, bool(entity or not update.record)
+        if update.surroundings:
+            check(update.surroundings.centre == centre, "the surroundings are another place's")
+            view = self._verify_view(header, update.surroundings, viewer, last.view if last else None)
+            self._offset_ms = self._founding.boundary_ms(header.tick) - monotonic_ms
+        elif has_surroundings and now_ms < self._founding.boundary_ms(header.tick + HISTORY_TICKS):
+            raise Doubt("a young tick came without its surroundings")
+        self.last = Tick(header, receipts, record, view)
+        return self.last
+
+    def _verify_view(self, header: Header, sent: Surroundings, viewer: int, held: View | None) -> View:
+        held = held or View({}, 0, Meter())
+        areas = areas_around(sent.centre, self._founding.record.world.areas_per_side)
+        check(len(sent.scenes) == len(areas), "an area is left out")
+        scenes, delta_bytes = {}, 0
+        for area, item in zip(areas, sent.scenes, strict=True):
+            old: Scene = {}
+            if isinstance(item, Delta):
+                check(area in held.scenes and sent.thinning >= held.thinning, "a change came without its scene")
+                old = {key: it for key, it in held.scenes[area].items() if is_shown(it, viewer, sent.thinning)}
+                delta_bytes += len(item.entries)
+            scenes[area] = apply(old, item.entries)
+        wider = verify_scenes(header, scenes, viewer, sent.thinning, sent.unseen, sent.proof, held.meter)
+        return View(scenes, sent.thinning, held.meter.after(header.tick, sent.thinning, wider, delta_bytes))

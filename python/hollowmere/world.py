@@ -1,0 +1,167 @@
+"""A world as seen from outside: finding it, entering it, and looking things up with their proofs."""
+
+import asyncio
+import secrets
+from collections.abc import AsyncIterator, Callable
+from contextlib import asynccontextmanager, suppress
+from typing import Any, TypeVar
+
+import aiohttp
+
+from . import layouts
+from .actions import Fate, Key
+from .borsh import Lie, check, from_json
+from .client import Client
+from .founding import Founding
+from .gateways import FAILURES, Gateways, Unreachable, get_json, proof_in
+from .layouts import Area, Certificate, Header, Receipt, read_record
+from .proofs import verify_entity, verify_page, verify_receipts
+from .scenes import Scene, verify_scene
+from .verifier import Tick
+
+NAME_BYTES_MAX = 24
+DRAWS_MAX = 64
+# The first draws pass lapsed citizens over, so that those are replaced only when slots are short.
+DRAWS_FOR_A_VACANCY = 4
+JOIN_LIFE_TICKS = 40
+
+T = TypeVar("T")
+
+
+class CannotEnter(Exception):
+    """The world is full, its witnesses take no newcomers from here, or the key is not the citizen's."""
+
+
+class World:
+    def __init__(self, gateways: Gateways) -> None:
+        self.gateways, self.founding = gateways, gateways.founding
+        self._clients: list[Client] = []
+
+    @classmethod
+    @asynccontextmanager
+    async def open(cls, addresses: str | list[str], world_id: str | None = None) -> AsyncIterator["World"]:
+        """Give the world's id unless you trust the first address that answers. Leaving closes all clients."""
+        urls = [url.rstrip("/") for url in ([addresses] if isinstance(addresses, str) else addresses)]
+        async with aiohttp.ClientSession(connector=aiohttp.TCPConnector(limit=0)) as http:
+            world = cls(await _discover(http, urls, bytes.fromhex(world_id) if world_id else None))
+            try:
+                yield world
+            finally:
+                await asyncio.gather(*(client.close() for client in world._clients))
+
+    async def watch(self, area: Area | None = None) -> Client:
+        """Follows the 3 x 3 areas around one, or without an area only the certificates."""
+        return await self._follow(layouts.FollowArea(area) if area else layouts.FollowTicks())
+
+    async def rejoin(self, citizen: int, key: Key) -> Client:
+        """Comes back as a citizen. Give each program that runs at the same time a key of its own."""
+        client = await self._follow(layouts.FollowCitizen(citizen), key)
+        # The witness may be a few ticks behind the one that confirmed the key.
+        due = self.founding.tick_now()
+        await client.until(lambda tick: _holds(tick, key) or tick.number > due)
+        if not _holds(client.tick, key):
+            await client.close()
+            raise CannotEnter(f"that key may not act for citizen {citizen}")
+        return client
+
+    async def join(self, name: str, key: Key | None = None, on_draw: Callable[[int], None] | None = None) -> Client:
+        """Enters as a new citizen. `on_draw` can save the id before the join is sent, in case we stop half way."""
+        if not 1 <= len(name.encode()) <= NAME_BYTES_MAX or any(letter < " " or letter == "\x7f" for letter in name):
+            raise ValueError(f"a name is 1 to {NAME_BYTES_MAX} bytes of plain text")
+        key, world = key or Key(), self.founding.record.world
+        slots = range(world.citizens, world.citizen_slots)
+        for draw in range(DRAWS_MAX if slots else 0):
+            # Nobody must be able to guess the id, and take it first.
+            client = await self._follow(layouts.FollowCitizen(secrets.choice(slots)), key)
+            if self._is_open(client.tick) and (not client.tick.record or draw >= DRAWS_FOR_A_VACANCY):
+                if on_draw:
+                    on_draw(client.citizen)
+                fate = await client.act(layouts.Join(name).encode(), JOIN_LIFE_TICKS)
+                if fate.kind == "applied":
+                    await client.until(lambda tick: _holds(tick, key))
+                    return client
+                if self._is_open(client.tick):
+                    await client.close()
+                    raise CannotEnter("the join expired: the witnesses may take no more newcomers from your network")
+            await client.close()
+        raise CannotEnter("no vacant id was found: this world seems full")
+
+    async def header(self, tick: int | None = None) -> Header:
+        """A tick's certified header, or that of a witness's newest."""
+
+        def verify(answer: Any) -> Header:
+            header = self.founding.verify(from_json(Certificate, answer))
+            check(tick in (None, header.tick), "the certificate is another tick's")
+            return header
+
+        return await self.gateways.ask(f"ticks/{'newest' if tick is None else tick}", verify)
+
+    async def record(self, entity: int, since: int = 0) -> bytes:
+        """Empty if the id is vacant. Here and below, an answer from before the tick `since` is passed over."""
+        read = layouts.EntityProof.decode
+        return await self._prove(f"entities/{entity}", since, lambda at, it: verify_entity(at, entity, read(it)))
+
+    async def page(self, entity: int, number: int, since: int = 0) -> bytes:
+        path, read = f"entities/{entity}/pages/{number}", layouts.PageProof.decode
+        return await self._prove(path, since, lambda at, it: verify_page(at, entity, number, read(it)))
+
+    async def scene(self, area: Area, since: int = 0) -> Scene:
+        path, read = f"scenes/{area.x}/{area.y}", layouts.SceneProof.decode
+        return await self._prove(path, since, lambda at, it: verify_scene(at, area, read(it)))
+
+    async def receipts(self, tick: int, citizen: int) -> list[Receipt]:
+        """All that a citizen did in one tick."""
+
+        def verify(header: Header, proof: bytes) -> list[Receipt]:
+            check(header.tick == tick, "the receipts are another tick's")
+            return verify_receipts(header, citizen, layouts.ReceiptsProof.decode(proof))
+
+        return await self._prove(f"ticks/{tick}/receipts/{citizen}", 0, verify)
+
+    async def fate(self, action: layouts.Action) -> Fate:
+        """Raises `Unreachable`, which proves nothing, if no witness asked knows of a fate yet."""
+        return await self.gateways.fate(action)
+
+    async def _prove(self, path: str, since: int, verify: Callable[[Header, bytes], T]) -> T:
+        def verify_answer(answer: Any) -> T:
+            header = self.founding.verify(from_json(Certificate, answer["certificate"]))
+            value = verify(header, proof_in(answer))
+            if header.tick < since:
+                raise LookupError(f"the answer is from tick {header.tick}")
+            return value
+
+        return await self.gateways.ask(path, verify_answer)
+
+    async def _follow(self, follow: layouts.Follow, key: Key | None = None) -> Client:
+        client = Client(self.gateways, follow, key)
+        self._clients = [*(it for it in self._clients if not it.has_ended), client]
+        await client.next()
+        return client
+
+    def _is_open(self, tick: Tick) -> bool:
+        _, account = read_record(tick.record or b"")
+        lapse_ticks = max(4 * self.founding.record.world.citizen_slots, 100)
+        return not account or (not account.has_earned and tick.number + 1 - account.acted_at > lapse_ticks)
+
+
+def _holds(tick: Tick, key: Key) -> bool:
+    _, account = read_record(tick.record or b"")
+    return bool(account and account.live_key(key.public))
+
+
+async def _discover(http: aiohttp.ClientSession, urls: list[str], world_id: bytes | None) -> Gateways:
+    troubles = []
+    for place, url in enumerate(urls):
+        try:
+            founding = Founding(await get_json(http, f"{url}/v1/founding"), world_id)
+            named = list((await get_json(http, f"{url}/v1/status"))["gateways"])
+        except (Lie, *FAILURES) as trouble:
+            troubles.append(f"{url}: {trouble}")
+            continue
+        gateways = Gateways(http, founding, urls[place:] + urls[:place], named)
+        # If the other addresses know another chain of hand-overs, that shows here.
+        for other in urls[place + 1 : place + 4]:
+            with suppress(Lie, *FAILURES):
+                await gateways.learn_from(other)
+        return gateways
+    raise Unreachable(f"no witness gave the founding record ({'; '.join(troubles[:3])})")

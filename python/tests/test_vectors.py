@@ -1,0 +1,186 @@
+"""The vectors are all that this client shares with the Rust and the TypeScript."""
+
+import json
+from collections.abc import Callable
+from functools import partial
+from pathlib import Path
+from typing import Any
+
+import pytest
+
+from hollowmere import layouts
+from hollowmere.actions import Key, is_valid, verify_fate
+from hollowmere.borsh import Lie, decode, from_json
+from hollowmere.founding import Founding, TwoChains, UnknownEpoch
+from hollowmere.layouts import Action, Area, Certificate, FollowCitizen, Handover, Size, Update
+from hollowmere.proofs import verify_entity, verify_page
+from hollowmere.scenes import Meter, verify_scene
+from hollowmere.verifier import Tick, Verifier
+
+VECTORS = json.loads((Path(__file__).parents[2] / "vectors/protocol.json").read_text())
+STREAM = VECTORS["stream"]
+raw = bytes.fromhex
+
+
+def each(cases: list[Any]) -> pytest.MarkDecorator:
+    assert cases
+    return pytest.mark.parametrize("case", cases, ids=lambda case: case.get("name"))
+
+
+def passes(verify: Callable[[], object]) -> bool:
+    """Only a `Lie` counts as a refusal. Any other error fails the test."""
+    try:
+        verify()
+    except Lie:
+        return False
+    return True
+
+
+@pytest.fixture
+def founding() -> Founding:
+    return Founding(VECTORS["founding"]["record"])
+
+
+def feed(verifier: Verifier, case: Any) -> Tick:
+    return verifier.verify(Update.decode(raw(case["frame"])), case["at_ms"], case["at_ms"])
+
+
+def after(founding: Founding, count: int) -> Verifier:
+    verifier = Verifier(founding, FollowCitizen(STREAM["citizen"]))
+    for update in STREAM["updates"][:count]:
+        feed(verifier, update)
+    return verifier
+
+
+def test_the_founding_record_has_the_same_bytes_and_is_refused_under_another_id(founding: Founding) -> None:
+    assert founding.record.encode().hex() == VECTORS["founding"]["bytes"]
+    assert founding.id.hex() == VECTORS["founding"]["world_id"]
+    assert not passes(lambda: Founding(VECTORS["founding"]["record"], bytes(32)))
+
+
+@each([*VECTORS["founding_records_to_refuse"], {"record": None}, {"record": {"name": "nothing else"}}])
+def test_a_founding_record_is_refused(case: Any) -> None:
+    assert not passes(lambda: Founding(case["record"]))
+
+
+@each(VECTORS["actions"])
+def test_action(founding: Founding, case: Any) -> None:
+    action = Action.decode(raw(case["bytes"]))
+    assert (action.body.id.hex(), is_valid(founding.id, action)) == (case["id"], case["valid"])
+    if case["valid"]:
+        fields = case["citizen"], case["sequence"], case["expiry"], raw(case["verb"])
+        assert Key(raw(case["seed"])).sign(founding.id, *fields) == action
+
+
+@each(VECTORS["certificates"])
+def test_certificate(founding: Founding, case: Any) -> None:
+    certificate = Certificate.decode(raw(case["bytes"]))
+    assert certificate == from_json(Certificate, case["json"])
+    assert certificate.header.state_hash.hex() == case["state_hash"]
+    assert passes(lambda: founding.verify(certificate)) == case["valid"]
+
+
+def test_handovers_lead_to_later_committees_until_a_second_chain_is_shown(founding: Founding) -> None:
+    succession = VECTORS["succession"]
+    *handovers, rival = succession["handovers"]
+    for case in handovers:
+        try:
+            verdict = "new" if founding.learn(Handover.decode(raw(case["bytes"]))) else "known"
+        except Lie as lie:
+            verdict = "gap" if isinstance(lie, UnknownEpoch) else "invalid"
+        assert (verdict, founding.committees[-1].id.hex()) == (case["verdict"], case["committee_id"]), case["name"]
+    for case in succession["certificates"]:
+        assert passes(partial(founding.verify, Certificate.decode(raw(case["bytes"])))) == case["valid"], case["name"]
+    assert layouts.Knows(founding.committees[-1].id).encode().hex() == succession["knows"]
+    assert not founding.learn(decode(layouts.Reply, raw(succession["reply"])).handover)
+    with pytest.raises(TwoChains):
+        founding.learn(Handover.decode(raw(rival["bytes"])))
+    with pytest.raises(TwoChains):
+        founding.verify(Certificate.decode(raw(succession["certificates"][0]["bytes"])))
+
+
+def test_a_handover_that_takes_back_an_accepted_tick_is_a_second_chain(founding: Founding) -> None:
+    named = {
+        case["name"]: raw(case["bytes"])
+        for kind in ("handovers", "certificates")
+        for case in VECTORS["succession"][kind]
+    }
+    founding.verify(Certificate.decode(named["the founders, one tick too many"]))
+    with pytest.raises(TwoChains):
+        founding.learn(Handover.decode(named["the first"]))
+
+
+@each(VECTORS["fates"])
+def test_fate(founding: Founding, case: Any) -> None:
+    verify = partial(
+        verify_fate, founding, Action.decode(raw(case["action"])), layouts.FateProof.decode(raw(case["proof"]))
+    )
+    assert (verify().kind if passes(verify) else None) == case["fate"]
+
+
+def test_entities_pages_and_scenes_are_proved_or_refused(founding: Founding) -> None:
+    lookups = VECTORS["lookups"]
+    header = founding.verify(from_json(Certificate, lookups["certificate"]))
+    for case in lookups["entities"]:
+        entity = layouts.EntityProof.decode(raw(case["proof"]))
+        assert passes(partial(verify_entity, header, case["id"], entity)) == case["valid"]
+    for case in lookups["pages"]:
+        page = layouts.PageProof.decode(raw(case["proof"]))
+        assert passes(partial(verify_page, header, case["id"], case["number"], page)) == case["valid"]
+    for case in lookups["scenes"]:
+        scene = layouts.SceneProof.decode(raw(case["proof"]))
+        assert passes(partial(verify_scene, header, Area(**case["area"]), scene)) == case["valid"]
+
+
+def test_the_messages_that_this_client_uses_have_the_same_bytes() -> None:
+    for name, message in VECTORS["messages"].items():
+        if not name.startswith(("ping", "pong", "recall")):
+            value = decode(
+                layouts.Hello | layouts.Submit if name.startswith(("hello", "submit")) else layouts.Reply, raw(message)
+            )
+            assert name.startswith(type(value).__name__.lower()) and value.encode().hex() == message
+
+
+def test_a_stream_gives_the_same_ticks_receipts_and_scenes(founding: Founding) -> None:
+    verifier = after(founding, 0)
+    for case in STREAM["updates"]:
+        tick = feed(verifier, case)
+        assert (tick.header.state_hash.hex(), len(tick.receipts)) == (case["state_hash"], case["receipt_count"])
+        assert tick.view and tick.view.thinning == case["thinning"]
+        scenes = {area: b"".join(scene[key].raw for key in sorted(scene)) for area, scene in tick.view.scenes.items()}
+        assert scenes == {Area(**scene["area"]): raw(scene["scene"]) for scene in case["scenes"]}
+
+
+@each(
+    [{**lie, "after": 1} for lie in STREAM["lies_after_the_first_update"]]
+    + [{**lie, "after": 5} for lie in STREAM["lies_after_the_fifth_update"]]
+)
+def test_a_lie_is_refused_and_leaves_no_trace(founding: Founding, case: Any) -> None:
+    verifier = after(founding, case["after"])
+    assert not passes(lambda: feed(verifier, case))
+    feed(verifier, STREAM["updates"][case["after"]])
+
+
+@each(STREAM["from_history_after_the_first_update"])
+def test_an_update_without_surroundings_is_taken_only_once_its_tick_is_old(founding: Founding, case: Any) -> None:
+    assert passes(lambda: feed(after(founding, 1), case)) == case["valid"]
+
+
+def test_changes_that_come_too_fast_allow_a_crowd_to_be_thinned_for_a_while() -> None:
+    meter = Meter()
+    for case in STREAM["meter"]:
+        meter = meter.after(case["tick"], case["thinning"], Size(**case["wider"]), case["delta_bytes"])
+        allows = [meter.allows(case["tick"] + 1, case["allowed"] + more, Size(1, 150_001)) for more in (0, 1)]
+        assert allows == [True, False]
+
+
+def test_no_damaged_update_changes_what_is_shown_or_raises_anything_but_a_lie(founding: Founding) -> None:
+    verifier, case = after(founding, 1), STREAM["updates"][1]
+    first, frame = verifier.last, raw(case["frame"])
+    truth = feed(verifier, case)
+    for at in range(1, len(frame), 3):
+        assert not passes(partial(Update.decode, frame[:at]))
+        verifier.last = first
+        damaged = frame[:at] + bytes([frame[at] ^ 1 << at % 8]) + frame[at + 1 :]
+        if passes(partial(feed, verifier, {**case, "frame": damaged.hex()})):
+            assert verifier.last == truth
