@@ -1,12 +1,14 @@
 //! The repository's chores.
 
 mod bugs;
+mod dist;
 mod planted;
 mod suite;
 
 use std::{
     env,
     os::unix::process::CommandExt,
+    path::Path,
     process::{Command, ExitCode},
     time::Instant,
 };
@@ -16,6 +18,8 @@ use suite::Part;
 const USAGE: &str = "\
 cargo xtask dev [FLAGS]   build the page and the program, and run a small world
 cargo xtask build         build the page and both programs
+cargo xtask dist          make the files of a release in target/dist; nothing is published
+    [--program FILE --out FOLDER]   pack a program that is built already
 cargo xtask test          run every check, and all tests but the long ones
 cargo xtask soak          run the long tests, the many seeds and the planted bugs
 cargo xtask planted [BUG] plant bugs in a copy, and see which seed catches each";
@@ -30,6 +34,10 @@ fn main() -> ExitCode {
     let done = match arguments.split_first() {
         Some((chore, flags)) if chore == "dev" => dev(flags),
         Some((chore, [])) if chore == "build" => build(),
+        Some((chore, [])) if chore == "dist" => dist(),
+        Some((chore, [a, program, b, out])) if [chore, a, b] == ["dist", "--program", "--out"] => {
+            dist::pack(Path::new(program), Path::new(out))
+        }
         Some((chore, [])) if chore == "test" => test(),
         Some((chore, [])) if chore == "soak" => soak(),
         Some((chore, names)) if chore == "planted" => planted::run(names),
@@ -61,6 +69,14 @@ fn build() -> Result {
     run(".", "cargo build --release --locked")
 }
 
+/// Builds the program alone, so that it gets no feature that only the lab or a test asks for.
+fn dist() -> Result {
+    build_page()?;
+    run(".", "cargo build --release --locked --package hollowmere --target-dir target")?;
+    run(".", "rm -rf target/dist")?;
+    dist::pack(Path::new("target/release/hollowmere"), Path::new("target/dist"))
+}
+
 fn dev(flags: &[String]) -> Result {
     build_page()?;
     let arguments = "run --release --locked --package hollowmere -- dev".split(' ');
@@ -74,6 +90,7 @@ fn test() -> Result {
         run(".", "cargo fmt --all --check"),
         run(".", "cargo clippy --release --locked --workspace --all-targets -- -D warnings"),
         run("web", "npm run check"),
+        run(".", "python/run check"),
         suite::run(Part::Quick),
         run(".", "cargo test --release --locked --workspace --doc"),
     ])

@@ -71,6 +71,9 @@ pub fn run(part: Part) -> Result {
     let cores = thread::available_parallelism().map_or(1, usize::from);
     let mut jobs = rust_tests(part)?;
     let mut last = if part == Part::Quick { web_tests()? } else { Vec::new() };
+    if part == Part::Quick {
+        jobs.splice(..0, python_tests()?);
+    }
     if cores >= CORES_FOR_BROWSERS {
         jobs.splice(..0, last.drain(..));
     }
@@ -212,6 +215,20 @@ fn web_tests() -> std::result::Result<Vec<Job>, String> {
         jobs.push(Job { name: format!("web/{file}"), command, is_simulated: false });
     }
     if jobs.is_empty() { Err(format!("vitest found no tests: {listed}")) } else { Ok(jobs) }
+}
+
+/// One job for each file.
+fn python_tests() -> std::result::Result<Vec<Job>, String> {
+    let mut jobs = Vec::new();
+    for entry in fs::read_dir("python/tests").map_err(|error| error.to_string())?.flatten() {
+        let file = format!("tests/{}", entry.file_name().display());
+        if file.starts_with("tests/test_") {
+            let mut command = Command::new("timeout");
+            command.args(["--verbose", HUNG_AFTER, "python/run", "test", &file]);
+            jobs.push(Job { name: format!("python/{file}"), command, is_simulated: false });
+        }
+    }
+    Ok(jobs)
 }
 
 #[cfg(test)]
