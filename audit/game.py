@@ -69,7 +69,8 @@ class Citizen(namedtuple("Citizen", "parts coins acted_at windows")):
         _area = r.option(lambda r: r.take(2))
         parts = [(r.option(lambda r: r.uint(8)), r.take(r.uint(1))) for _ in range(r.uint(1))]
         body = Reader(r.take(r.uint(2)))
-        _kind, _healed_at, coins = body.tag(1), body.uint(4), body.uint(8)
+        _kind, _healed_at = body.tag(1), body.uint(4)
+        coins = dict((body.uint(1), body.uint(8)) for _ in range(body.uint(1))).get(COIN, 0)
         _spent, acted_at, _has_earned = r.uint(1), r.uint(8), r.tag(2)
         keys = r.list(lambda r: (r.take(32), r.tag(2), r.option(lambda r: r.uint(8)), r.uint(8), r.uint(64)))
         return Citizen(parts, coins, acted_at, {key: (highest, used) for key, _, _, highest, used in keys})

@@ -32,7 +32,7 @@ function micros(work: () => unknown): string {
   return Math.min(...Array.from({ length: 7 }, round)).toFixed(0);
 }
 
-const name = encode(Sight, { type: "name", text: "Aldwyn" });
+const name = encode(Sight, { type: "name", text: "Aldwyn", look: { tool: null, weapon: null, armour: null } });
 const tree = (full_at: number) => encode(Sight, { type: "resource", kind: "tree", tile: { x: 1, y: 1 }, full_at });
 const times = <T>(length: number, item: (at: number) => T) => Array.from({ length }, (_, at) => item(at));
 for (const size of [3, 100, 7_000, 12_000]) {

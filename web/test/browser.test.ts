@@ -260,7 +260,7 @@ describe("a witness that lies is dropped, and its lie is never shown", () => {
       "the receipts are not the certified ones",
       ({ receipts }) =>
         receipts?.receipts.forEach(
-          (each) => (each.outcome = encode(Outcome, { type: "gathered", good: "coin", amount: 99 })),
+          (each) => (each.outcome = encode(Outcome, { type: "gathered", good: "coin", amount: 99, harm: null })),
         ),
     ],
     [

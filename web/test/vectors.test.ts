@@ -234,6 +234,12 @@ describe("the rules", () => {
       expect(fromTick100(positions.length, (now) => land.creaturePosition(creature, id, now))).toEqual(positions);
       expect(fromTick100(health.length, (now) => rules.creatureHealth(creature, now))).toEqual(health);
     }
+    for (const { xp, level } of vectors.levels) expect(rules.level(xp)).toBe(level);
+    for (const { areas_per_side: side, row_by_row: regions } of vectors.regions) {
+      const map = new rules.Land({ seed: "1", areas_per_side: side });
+      const regionAt = (_: unknown, at: number) => map.region({ x: at % side, y: Math.floor(at / side) });
+      expect(regions.map(regionAt)).toEqual(regions);
+    }
     for (const { resource, stock_from_tick_100: stocks } of vectors.resources) {
       expect(fromTick100(stocks.length, (now) => rules.stock(resource, now))).toEqual(stocks);
     }

@@ -31,7 +31,8 @@ impl WorldParams {
     pub fn derive(seed: u64, citizens: u32, entities: u32, state_mb: u32) -> Self {
         let entities = entities.max(citizens);
         let slots_wanted = citizens.saturating_mul(2).saturating_add(16_384);
-        let slots_free = IDS_MAX.saturating_sub(entities - citizens);
+        // Some ids are left for entities that the game makes later.
+        let slots_free = (IDS_MAX - 1024).saturating_sub(entities - citizens);
         Self {
             seed,
             citizens,

@@ -2,12 +2,12 @@
 //!
 //! | | named by |
 //! | --- | --- |
-//! | sources | a newcomer's gift, gathering, what is crafted, loot |
-//! | sinks | a recipe's inputs, a used salve, fainting, a claim's fee, building materials |
+//! | sources | a newcomer's gift, gathering, what is crafted, loot, a quest's reward |
+//! | sinks | a recipe's inputs, a used remedy, fainting, gear put on, mending, goods brought for a quest, a claim's fee, building materials |
 //!
 //! The audit reads only records, pages and outcomes, and none of the code that moves goods.
 
-use crate::{CLAIM_COINS, Good, Goods, NEWCOMER_GIFT, Outcome, Page, PageKind, Record};
+use crate::{CLAIM_COINS, Goal, Good, Goods, Harm, NEWCOMER_GIFT, Outcome, Page, PageKind, Record};
 
 /// Count a state, the outcomes since, and a later state; then ask [`Audit::explains`].
 /// Entities that did not change may be left out of both.
@@ -38,14 +38,26 @@ impl Audit {
         let Audit { sources, sinks, .. } = self;
         match *outcome {
             Outcome::Joined { inherited: false, .. } => sources.add_all(NEWCOMER_GIFT),
-            Outcome::Gathered { good, amount } => sources.add(good, amount.into()),
-            Outcome::Crafted { recipe } => {
-                sources.add(recipe.output(), 1);
-                sinks.add_all(recipe.inputs().iter().copied());
+            Outcome::Gathered { good, amount, harm } => {
+                sources.add(good, amount.into());
+                sinks.add_all(losses(harm));
             }
-            Outcome::Fought { coins_won, hides_won, salve_used, coins_lost, .. } => {
-                sources.add_all([(Good::Coin, coins_won.into()), (Good::Hide, hides_won.into())]);
-                sinks.add_all([(Good::Coin, coins_lost), (Good::Salve, salve_used.into())]);
+            Outcome::Crafted { recipe, times } => {
+                let all = |&(good, each): &(Good, u64)| (good, each.saturating_mul(times.into()));
+                sources.add(recipe.row().makes, times.into());
+                sinks.add_all(recipe.row().takes.iter().map(all));
+            }
+            Outcome::Fought { kind, coins_won, drops, harm, .. } => {
+                sources.add_all([(Good::Coin, coins_won.into()), (kind.row().drops, drops.into())]);
+                sinks.add_all(losses(harm));
+            }
+            Outcome::Equipped { good } => sinks.add(good, 1),
+            Outcome::Mended { coins, .. } => sinks.add(Good::Coin, coins.into()),
+            Outcome::Rewarded { quest } => {
+                sources.add_all(quest.row().reward.iter().copied());
+                if let Goal::Bring(good) = quest.row().goal {
+                    sinks.add(good, quest.row().count.into());
+                }
             }
             Outcome::Built { material, claimed, .. } => {
                 sinks.add_all([(material, 1), (Good::Coin, if claimed { CLAIM_COINS } else { 0 })]);
@@ -63,4 +75,8 @@ impl Audit {
         };
         Good::ALL.into_iter().find(is_off).map_or(Ok(()), Err)
     }
+}
+
+fn losses(harm: Option<Harm>) -> Option<(Good, u64)> {
+    harm.map(|harm| harm.remedy.map_or((Good::Coin, harm.coins_lost), |remedy| (remedy, 1)))
 }

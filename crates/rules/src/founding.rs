@@ -2,17 +2,16 @@
 //! so they can be made in any order and on any number of threads.
 
 use crate::{
-    Book, Citizen, Creature, CreatureKind, Good, Goods, Page, PageKind, Params, Plot, Record,
-    Resource, ResourceKind, Terrain, Tile, Walk, hash,
+    Citizen, Creature, Good, Goods, Page, PageKind, Params, Plot, Record, Resource, ResourceKind,
+    Skill, Terrain, Tile, Walk, Worn, hash,
     page::{PAGE_BYTES_MAX, PAGE_BYTES_MIN},
-    params::BOOKS,
-    terrain,
+    terrain, xp_for,
 };
 use alloc::{string::String, vec::Vec};
 use hollowmere_game::PAGES_MAX;
 
 const PAGE_BYTES_MEAN: u64 = (PAGE_BYTES_MIN + PAGE_BYTES_MAX) as u64 / 2;
-const CITIZEN_BYTES_MEAN: u64 = 273;
+const CITIZEN_BYTES_MEAN: u64 = 305;
 const THING_BYTES_MEAN: u64 = 19;
 
 /// `None` for a vacant id.
@@ -20,14 +19,7 @@ pub fn first_record(params: &Params, id: u32) -> Option<Record> {
     if id < params.citizens {
         return Some(Record::Citizen(citizen(params, id)));
     }
-    let other = id.checked_sub(params.citizen_slots)?;
-    if other >= params.entities.saturating_sub(params.citizens) {
-        return None;
-    }
-    Some(match other.checked_sub(BOOKS) {
-        None => Record::Book(Book::new(*Good::ALL.get(other.saturating_add(1) as usize)?)),
-        Some(index) => thing(params, id, index),
-    })
+    params.things().contains(&id).then(|| thing(params, id))
 }
 
 pub fn first_page(params: &Params, id: u32, number: u32) -> Vec<u8> {
@@ -57,6 +49,16 @@ fn citizen(params: &Params, id: u32) -> Citizen {
     let at = if is_open { anywhere } else { Tile::road_in(area, chance.below(64)) };
     let mut citizen = Citizen::new(chance.name(), Walk::standing(at, 0), chance.goods());
     citizen.vaults = first_vaults(params, id);
+    // They have played for a while, but not long enough for the Wyrm.
+    for skill in [Skill::Woodcraft, Skill::Mining, Skill::Herbalism, Skill::Crafting, Skill::Combat]
+    {
+        citizen.career.learn(skill, xp_for(chance.below(8).saturating_add(7) as u8));
+    }
+    let mut wear = |goods: [Option<Good>; 3]| chance.pick(goods).map(Worn::new);
+    let gear = &mut citizen.career.gear;
+    gear.tool = wear([None, Some(Good::Tool), Some(Good::IronTool)]);
+    gear.weapon = wear([None, Some(Good::Club), Some(Good::Sword)]);
+    gear.armour = wear([None, Some(Good::Cloak), Some(Good::Jerkin)]);
     // Three of every four plots go to the founding citizens, in order, while there are both.
     let plot = (id / 3).saturating_mul(4).saturating_add(id % 3);
     let index = plot.saturating_mul(4) | 3;
@@ -66,14 +68,20 @@ fn citizen(params: &Params, id: u32) -> Citizen {
 }
 
 /// Of every four things, two are resources, one is a creature and the last is a plot.
-fn thing(params: &Params, id: u32, index: u32) -> Record {
+fn thing(params: &Params, id: u32) -> Record {
     let mut chance = Chance::new(params, Purpose::Record, id, 0);
-    let tile = place(params, id);
+    let (index, area) = (id.saturating_sub(params.first_thing()), params.area_of_thing(id));
+    let (tile, region) = (place(params, id), params.region(area).row());
     match index % 4 {
         1 => {
-            use CreatureKind::*;
-            let kind = chance.pick([Hare, Hare, Boar, Boar, Wolf]);
-            Record::Creature(Creature { kind, den: tile, wounds: 0, struck_at: 0 })
+            let is_first = id.saturating_sub(params.things_in(area).start) < 4;
+            let roamer = chance.one_of(region.creatures).unwrap_or(crate::CreatureKind::Hare);
+            let ward = id.saturating_sub(1);
+            let (kind, den) = match prize(params, ward).and_then(|kind| kind.row().guard) {
+                Some(guard) => (guard, beside(params, place(params, ward))),
+                None => (region.lair.filter(|_| is_first).unwrap_or(roamer), tile),
+            };
+            Record::Creature(Creature { kind, den, wounds: 0, struck_at: 0, party: None })
         }
         3 => {
             let plot = index / 4;
@@ -83,11 +91,29 @@ fn thing(params: &Params, id: u32, index: u32) -> Record {
             Record::Plot(Plot { tile, owner, size })
         }
         _ => {
-            use ResourceKind::*;
-            let kind = chance.pick([Tree, Tree, Tree, Tree, Quarry, Quarry, Herbs, Herbs, Vein]);
+            let kind = prize(params, id).or(chance.one_of(region.resources));
+            let kind = kind.unwrap_or(ResourceKind::Tree);
             Record::Resource(Resource { kind, tile, full_at: 0 })
         }
     }
+}
+
+/// The guarded resource at this id, if it is one. Its guard has the next id, in the same area, and
+/// is not the area's first creature.
+fn prize(params: &Params, id: u32) -> Option<ResourceKind> {
+    let area = params.area_of_thing(id);
+    let things = params.things_in(area);
+    let has_room = (things.start.saturating_add(4)..things.end.saturating_sub(1)).contains(&id);
+    let mut chance = Chance::new(params, Purpose::Prize, id, 0);
+    let is_first_of_four = id.saturating_sub(params.first_thing()).is_multiple_of(4);
+    let is_prize = has_room && is_first_of_four && chance.below(2) == 0;
+    chance.one_of(params.region(area).row().prizes).filter(|_| is_prize)
+}
+
+/// An open tile of the same area, two steps away.
+fn beside(params: &Params, tile: Tile) -> Tile {
+    let near = [(2, 0), (0, 2), (2, 2)].map(|(x, y)| Tile { x: tile.x ^ x, y: tile.y ^ y });
+    near.into_iter().find(|&near| terrain(params, near).is_open()).unwrap_or(tile)
 }
 
 /// A patch of grass in the thing's area. Each thing draws from its own share of the area's tiles,
@@ -159,6 +185,7 @@ enum Purpose {
     Record,
     Share,
     Page,
+    Prize,
 }
 
 /// A stream of numbers that no compressor can shorten (SplitMix64).
@@ -188,17 +215,24 @@ impl Chance {
         choices[self.below(N as u32) as usize]
     }
 
+    fn one_of<T: Copy>(&mut self, choices: &[T]) -> Option<T> {
+        choices.get(self.below(choices.len() as u32) as usize).copied()
+    }
+
     /// What a life in the world has left in a bag or a vault.
     fn goods(&mut self) -> Goods {
+        use Good::*;
+        let kinds: [(&[Good], u32, u32); 4] = [
+            (&[Coin], 2_000, 8_000),
+            (&[Wood, Stone, Ore, Herb, Hide], 60, 200),
+            (&[Plank, Brick, Iron, Salve], 10, 40),
+            (&[Tool, Sword, Cloak], 0, 2),
+        ];
         let mut goods = Goods::default();
-        for good in Good::ALL {
-            let (least, spread) = match good {
-                Good::Coin => (2_000, 8_000),
-                Good::Tool | Good::Sword | Good::Cloak => (0, 2),
-                Good::Wood | Good::Stone | Good::Ore | Good::Herb | Good::Hide => (60, 200),
-                Good::Plank | Good::Brick | Good::Iron | Good::Salve => (10, 40),
-            };
-            goods.add(good, self.below(spread).saturating_add(least).into());
+        for (kind, least, spread) in kinds {
+            for &good in kind {
+                goods.add(good, self.below(spread).saturating_add(least).into());
+            }
         }
         goods
     }

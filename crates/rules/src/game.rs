@@ -10,7 +10,7 @@ use alloc::vec::Vec;
 use hollowmere_game::{Applied, Call, Context, Game, Json, Ledger, Reads, Subject};
 use serde_json::to_value;
 
-/// Versions start at 1, and every one stays, for replay. Version 2 adds the woven cloak.
+/// Versions start at 1, and every one stays, for replay. Version 2 adds a good, the woven cloak.
 pub const VERSION_NEWEST: u32 = 2;
 
 #[derive(Clone, Copy, Debug)]
@@ -58,7 +58,7 @@ impl Game for Hollowmere {
         Applied { outcome: outcome.encode(), has_earned: outcome.is_earning(), settle: None }
     }
 
-    /// No action reads another page than the one named here.
+    /// No action reads another page than the one named here. A resource's guard is not foretold.
     fn reads(&self, context: &Context, call: &Call) -> Reads {
         let params = &Params(*context.world);
         let own_page = |number| Reads { page: Some((call.citizen, number)), ..Reads::default() };
@@ -95,9 +95,14 @@ impl Game for Hollowmere {
 
 /// A failure changes nothing.
 fn act(context: &Context, call: &Call, ledger: &mut dyn Ledger) -> Result<Outcome, Failure> {
-    let verb = Verb::decode(call.verb).ok_or(Failure::Malformed)?;
     let (params, version, tick) = (&Params(*context.world), context.version, context.tick);
+    // A build that lacks a later version's rows cannot decode them, and all builds must agree.
+    let verb = Verb::decode(call.verb).filter(|verb| verb.since() <= version);
+    let verb = verb.ok_or(Failure::Malformed)?;
     Citizen::update(call.citizen, ledger, |citizen, ledger| {
-        Turn { params, version, tick, call, ledger, citizen }.act(verb)
+        let seed = &context.seed;
+        let outcome = Turn { params, version, tick, seed, call, ledger, citizen }.act(verb)?;
+        citizen.career.note(&outcome, version);
+        Ok(outcome)
     })
 }

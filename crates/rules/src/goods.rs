@@ -1,103 +1,25 @@
-//! What citizens own, and the recipes that turn one good into another.
+//! An amount of every good.
 
+use crate::Good;
+use borsh::{BorshDeserializeBounded, BorshSerialize, Budget, io};
 use core::ops::{Index, IndexMut};
 
-data! {
-    #[derive(Copy, PartialOrd, Ord)]
-    pub enum Good {
-        Coin,
-        Wood,
-        Stone,
-        Ore,
-        Herb,
-        Hide,
-        Plank,
-        Brick,
-        Iron,
-        /// Used up by itself, in place of fainting.
-        Salve,
-        /// Doubles what its holder gathers.
-        Tool,
-        /// Doubles its holder's blows.
-        Sword,
-        /// Softens the blows that its holder takes.
-        Cloak,
-    }
-
-    #[derive(Copy)]
-    pub enum Recipe {
-        Plank,
-        Brick,
-        Iron,
-        Salve,
-        Tool,
-        Sword,
-        Cloak,
-        /// A cloak woven from herbs, for those who would not hunt. New in version 2.
-        WovenCloak,
-    }
-
-    /// An amount of every good. JSON shows it as a map without the zeros.
-    #[derive(Copy, Default)]
-    #[serde(from = "json::Map", into = "json::Map")]
-    pub struct Goods([u64; 13]);
-}
+/// Encoded as a count, then each good that is held with its amount, by rising tag. So a new good
+/// changes no bytes that exist. JSON shows it as a map without the zeros.
+#[derive(Clone, Copy, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+#[serde(from = "json::Map", into = "json::Map")]
+pub struct Goods([u64; Good::ALL.len()]);
 
 impl Good {
-    pub const ALL: [Good; 13] = {
-        use Good::*;
-        [Coin, Wood, Stone, Ore, Herb, Hide, Plank, Brick, Iron, Salve, Tool, Sword, Cloak]
-    };
-
     /// How much one of these adds to a house, if it is a building material.
     pub fn house_size(self) -> Option<u32> {
-        match self {
-            Good::Wood | Good::Stone => Some(1),
-            Good::Plank | Good::Brick => Some(3),
-            _ => None,
-        }
-    }
-}
-
-impl Recipe {
-    pub const ALL: [Recipe; 8] = {
-        use Recipe::*;
-        [Plank, Brick, Iron, Salve, Tool, Sword, Cloak, WovenCloak]
-    };
-
-    pub fn inputs(self) -> &'static [(Good, u64)] {
-        match self {
-            Recipe::Plank => &[(Good::Wood, 2)],
-            Recipe::Brick => &[(Good::Stone, 2)],
-            Recipe::Iron => &[(Good::Ore, 2), (Good::Wood, 1)],
-            Recipe::Salve => &[(Good::Herb, 2)],
-            Recipe::Tool => &[(Good::Plank, 1), (Good::Stone, 2)],
-            Recipe::Sword => &[(Good::Iron, 2), (Good::Plank, 1)],
-            Recipe::Cloak => &[(Good::Hide, 3)],
-            Recipe::WovenCloak => &[(Good::Herb, 6)],
-        }
-    }
-
-    /// Every recipe makes one of this.
-    pub fn output(self) -> Good {
-        match self {
-            Recipe::Plank => Good::Plank,
-            Recipe::Brick => Good::Brick,
-            Recipe::Iron => Good::Iron,
-            Recipe::Salve => Good::Salve,
-            Recipe::Tool => Good::Tool,
-            Recipe::Sword => Good::Sword,
-            Recipe::Cloak | Recipe::WovenCloak => Good::Cloak,
-        }
-    }
-
-    /// The first rules version that knows this recipe.
-    pub fn since_version(self) -> u32 {
-        if self == Recipe::WovenCloak { 2 } else { 1 }
+        Some(self.row().builds).filter(|&size| size > 0)
     }
 }
 
 impl Goods {
+    pub(crate) const BYTES_MAX: usize = 1 + 9 * Good::ALL.len();
+
     pub fn of(amounts: &[(Good, u64)]) -> Goods {
         let mut goods = Goods::default();
         goods.add_all(amounts.iter().copied());
@@ -113,7 +35,7 @@ impl Goods {
         amounts.iter().all(|&(good, amount)| self[good] >= amount)
     }
 
-    /// No action brings 2^6 of anything into the world, so the bound is 2^58 actions away.
+    /// No action brings 2^16 of anything into the world, so the bound is 2^48 actions away.
     pub fn add(&mut self, good: Good, amount: u64) {
         self[good] = self[good].saturating_add(amount);
     }
@@ -128,6 +50,43 @@ impl Goods {
     pub fn take(&mut self, good: Good, amount: u64) -> Option<()> {
         self[good] = self[good].checked_sub(amount)?;
         Some(())
+    }
+}
+
+impl Default for Goods {
+    fn default() -> Goods {
+        Goods([0; _])
+    }
+}
+
+impl core::fmt::Debug for Goods {
+    fn fmt(&self, f: &mut core::fmt::Formatter<'_>) -> core::fmt::Result {
+        f.debug_map().entries(self.iter()).finish()
+    }
+}
+
+impl BorshSerialize for Goods {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let held = || (0u8..).zip(&self.0).filter(|&(_, &amount)| amount > 0);
+        (held().count() as u8).serialize(writer)?;
+        held().try_for_each(|entry| entry.serialize(writer))
+    }
+}
+
+impl BorshDeserializeBounded for Goods {
+    fn deserialize_bounded_alloc<R: io::Read>(
+        reader: &mut R,
+        budget: &mut Budget,
+    ) -> io::Result<Goods> {
+        let (mut goods, mut last) = (Goods::default(), None);
+        for _ in 0..u8::deserialize_bounded_alloc(reader, budget)? {
+            let (good, amount) = <(Good, u64)>::deserialize_bounded_alloc(reader, budget)?;
+            if amount == 0 || last.replace(good) >= Some(good) {
+                return Err(io::ErrorKind::InvalidData.into());
+            }
+            goods[good] = amount;
+        }
+        Ok(goods)
     }
 }
 

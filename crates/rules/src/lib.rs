@@ -6,7 +6,8 @@
 //! They are also lazy. A walk, a creature's roaming, regrowth and healing are stored once and read
 //! as functions of the tick number, so a tick without actions changes no record.
 //!
-//! - [`Hollowmere`] is the game as the engine runs it, and `turn` has what each verb does.
+//! - [`Hollowmere`] is the game as the engine runs it, and `turn` and `labour` have what each verb does.
+//! - `tables` has every good, recipe, creature and quest.
 //! - [`Audit`] checks that goods are conserved, and [`play`] chooses a bot's next verb.
 
 #![no_std]
@@ -59,9 +60,11 @@ macro_rules! bytes {
 }
 
 mod audit;
+mod career;
 mod founding;
 mod game;
 mod goods;
+mod labour;
 mod map;
 mod market;
 mod page;
@@ -69,22 +72,29 @@ mod params;
 pub mod play;
 mod record;
 mod sight;
+mod tables;
 mod turn;
 mod verb;
 
 pub use audit::Audit;
+pub use career::{Career, Experience, Gear, LEVEL_MAX, Look, STAMINA_MAX, Worn, xp_for};
 pub use founding::{first_page, first_record};
 pub use game::{Hollowmere, VERSION_NEWEST};
-pub use goods::{Good, Goods, Recipe};
+pub use goods::Goods;
 pub use hollowmere_game::Area;
+pub use labour::{Dice, Die, FAINT_TICKS};
 pub use map::{AREA_TILES, Terrain, Tile, WALK_TILES_MAX, Walk, hash, terrain};
 pub use market::{BOOK_SIDE_MAX, Book, Order, Side};
 pub use page::{Page, PageKind};
 pub use params::{AREA_THINGS_MAX, Params};
-pub use record::{Citizen, Creature, CreatureKind, Plot, Record, Resource, ResourceKind, Speech};
+pub use record::{Citizen, Creature, Foe, PARTY_TICKS, Plot, Record, Resource, Speech};
 pub use sight::{PART_BODY, PART_NAME, PART_SPEECH, PART_THING, SPEECH_TICKS, Sight};
+pub use tables::{
+    CreatureKind, CreatureRow, GearRow, Goal, Good, GoodRow, Quest, QuestRow, Recipe, RecipeRow,
+    Region, RegionRow, ResourceKind, ResourceRow, Skill, Slot,
+};
 pub use turn::{CLAIM_COINS, NEWCOMER_GIFT, REACH};
-pub use verb::{Failure, Outcome, SPEECH_BYTES_MAX, Verb};
+pub use verb::{Failure, Harm, Outcome, SPEECH_BYTES_MAX, Verb};
 
 bytes!(Verb, Outcome, Sight, Page);
 

@@ -4,12 +4,13 @@
 //! writing off its end, so playing never makes a page grow.
 
 use crate::{Goods, moment};
-use alloc::{vec, vec::Vec};
+use alloc::vec::Vec;
 
 pub(crate) const PAGE_BYTES_MIN: u32 = 1024;
 pub(crate) const PAGE_BYTES_MAX: u32 = hollowmere_game::PAGE_BYTES_MAX as u32;
 
 data! {
+    #[expect(clippy::large_enum_variant, reason = "a page lives on the stack, for one action")]
     pub enum PageKind {
         /// Holds goods. Its scroll is the statement.
         Vault(Goods),
@@ -30,9 +31,20 @@ impl Page {
     /// A page that encodes to `bytes` bytes.
     pub(crate) fn blank(kind: PageKind, bytes: u32) -> Page {
         let mut page = Page { kind, written: 0, scroll: Vec::new() };
-        let head = borsh::object_length(&page).unwrap_or(0);
-        page.scroll = vec![0; (bytes as usize).saturating_sub(head)];
+        page.fit(bytes as usize);
         page
+    }
+
+    pub(crate) fn length(&self) -> usize {
+        borsh::object_length(self).unwrap_or(0)
+    }
+
+    /// Cuts or pads the scroll's end, since a vault's goods take more or less room as they change.
+    pub(crate) fn fit(&mut self, bytes: usize) {
+        const { assert!(Goods::BYTES_MAX < PAGE_BYTES_MIN as usize - 200) };
+        let head = self.length().saturating_sub(self.scroll.len());
+        self.scroll.resize(bytes.saturating_sub(head), 0);
+        self.written = self.written.min(self.scroll.len() as u32);
     }
 
     /// Notes the verb that changed the page, as: the tick, the verb's length, the verb.

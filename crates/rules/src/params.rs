@@ -1,17 +1,17 @@
 //! Which ids mean what, in a world of given sizes.
 //!
-//! Ids run: citizens' slots, then an order book for each good, then the things on the map, area by
-//! area. An area's things are neighbours in the state tree, so a crowd dirties few of its nodes.
+//! Ids run: citizens' slots, then the things on the map, area by area, then an order book for each
+//! good. The books come last so that a new good moves no id. An area's things are neighbours in the state tree, so a crowd dirties few of its nodes.
 
-use crate::{AREA_TILES, Area, Good};
+use crate::{AREA_TILES, Area, Good, Region};
 use core::ops::{Deref, Range};
 use hollowmere_game::{IDS_MAX, WorldParams};
 
 /// One for each tile. A player is always shown all things in sight, so this bounds an update.
 pub const AREA_THINGS_MAX: u32 = AREA_TILES * AREA_TILES;
 
-/// One for every good but coins.
-pub(crate) const BOOKS: u32 = 12;
+/// One for every tag that a good can ever have.
+const BOOK_IDS: u32 = 256;
 
 /// The founding record's sizes, with what follows from them in this game.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -29,7 +29,7 @@ impl Params {
     /// The rules never panic on parameters that fail this, but the world would make no sense.
     pub(crate) fn check(&self) -> Result<(), &'static str> {
         if self.id_count() > IDS_MAX {
-            Err("the order books need 12 ids after the citizens' slots")
+            Err("the order books need 256 ids after all other entities")
         } else if self.thing_count() > self.area_count().saturating_mul(AREA_THINGS_MAX) {
             Err("an area holds at most 1,024 things: raise areas_per_side")
         } else {
@@ -39,21 +39,26 @@ impl Params {
 
     /// Every entity that can ever exist has an id below this.
     pub fn id_count(&self) -> u32 {
-        self.first_thing().saturating_add(self.thing_count())
+        self.things().end.saturating_add(BOOK_IDS)
     }
 
     /// The id of a good's order book. Coins have none.
     pub fn book(&self, good: Good) -> Option<u32> {
-        (good as u32).checked_sub(1)?.checked_add(self.citizen_slots)
+        self.things().end.checked_add(good as u32).filter(|_| good != Good::Coin)
     }
 
     /// The id of the first resource, creature or plot.
     pub fn first_thing(&self) -> u32 {
-        self.citizen_slots.saturating_add(BOOKS)
+        self.citizen_slots
+    }
+
+    /// The ids of all resources, creatures and plots.
+    pub fn things(&self) -> Range<u32> {
+        self.first_thing()..self.first_thing().saturating_add(self.thing_count())
     }
 
     pub fn thing_count(&self) -> u32 {
-        self.entities.saturating_sub(self.citizens).saturating_sub(BOOKS)
+        self.entities.saturating_sub(self.citizens)
     }
 
     pub fn tiles_per_side(&self) -> u32 {
@@ -69,6 +74,22 @@ impl Params {
         let x = number.checked_rem(self.areas_per_side).unwrap_or(0);
         let y = number.checked_div(self.areas_per_side).unwrap_or(0);
         Area { x: x as u8, y: y as u8 }
+    }
+
+    /// The map is three blocks by three, and newcomers arrive in the middle one.
+    pub fn region(&self, area: Area) -> Region {
+        let side = self.areas_per_side;
+        let block = |at: u8| {
+            u32::from(at).saturating_mul(3).saturating_add(side % 2).checked_div(side).unwrap_or(0)
+        };
+        match (block(area.x), block(area.y)) {
+            (1, 1) => Region::Meadow,
+            (0, 0 | 1) => Region::Greenwood,
+            (_, 0) => Region::Highlands,
+            (0, _) => Region::Hollow,
+            (1, _) => Region::Ashlands,
+            _ => Region::Fen,
+        }
     }
 
     /// The ids of an area's resources, creatures and plots.

@@ -4,8 +4,9 @@
 //! short walks, picks targets well within reach, and spends only a little of what it has at once.
 
 use crate::{
-    Area, CLAIM_COINS, Citizen, Good, Goods, NEWCOMER_GIFT, Outcome, Params, REACH, Recipe, Record,
-    Side, Sight, Tile, Verb, Walk, first_record, founding::Chance,
+    Area, CLAIM_COINS, Career, Citizen, FAINT_TICKS, Good, Goods, NEWCOMER_GIFT, Outcome, Params,
+    REACH, Recipe, Record, Side, Sight, Skill, Tile, Verb, Walk, first_record, founding::Chance,
+    moment,
 };
 use alloc::{string::ToString, vec::Vec};
 
@@ -56,6 +57,8 @@ pub struct Player {
     bag: Goods,
     plot: Option<u32>,
     vaults: u32,
+    /// Its stamina by what it has sent, and its experience by its receipts.
+    career: Career,
     /// Something that the last vault visited was seen to hold.
     banked: Option<(u32, Good, u64)>,
     order: Option<(Good, u64)>,
@@ -102,8 +105,8 @@ const PHRASES: [&str; 12] = [
 
 impl Player {
     pub fn new(citizen: &Citizen) -> Player {
-        let Citizen { walk, bag, plot, vaults, .. } = *citizen;
-        Player { walk, bag, plot, vaults, banked: None, order: None, travelled_at: None }
+        let Citizen { walk, bag, plot, vaults, career, .. } = *citizen;
+        Player { walk, bag, plot, vaults, career, banked: None, order: None, travelled_at: None }
     }
 
     /// A founding citizen as it is in the first state, which the parameters tell.
@@ -133,11 +136,19 @@ impl Player {
         match *outcome {
             Outcome::Joined { at, .. } => return *self = Player::newcomer(at),
             Outcome::Moved(walk) => self.walk = walk,
+            Outcome::Crafted { recipe, .. } => self.career.learn(Skill::Crafting, recipe.row().xp),
+            Outcome::Fought { kind, dealt, harm, .. } => {
+                let xp = u32::from(kind.row().xp).saturating_mul(dealt.into());
+                self.career.learn(Skill::Combat, xp);
+                if harm.is_some_and(|harm| harm.health == 0) {
+                    self.career.rested_at = self.career.rested_at.saturating_add(FAINT_TICKS + 4);
+                }
+            }
             Outcome::Built { plot, .. } => self.plot = Some(plot),
             Outcome::Cancelled { good, amount } => gained.add(good, amount),
             Outcome::Deposited { vault, good, amount, holds } => {
                 spent.add(good, amount);
-                self.banked = Some((vault, good, holds[good]));
+                self.banked = Some((vault, good, holds));
             }
             Outcome::Withdrew { good, amount, .. } => gained.add(good, amount),
             Outcome::Traded { side, good, price, filled, coins, resting, order } => {
@@ -186,14 +197,19 @@ impl Player {
             let found = found.filter(|&id| body(id).is_some_and(|sight| suits(id, sight)));
             nth_round(found, rank)
         };
+        let level = self.career.level(Skill::Combat).max(3);
         let verb = match wish.kind {
             Kind::Move => None,
+            Kind::Gather | Kind::Attack if self.career.stamina(due) == 0 => None,
             Kind::Gather => target(0, 2, &|_, sight| {
-                matches!(sight, Sight::Resource(it) if near(it.tile) && it.stock(due) > 1)
+                matches!(sight, Sight::Resource(it)
+                    if near(it.tile) && it.stock(due) > 1 && it.kind.row().guard.is_none())
             })
             .map(|resource| Verb::Gather { resource }),
             Kind::Attack => target(1, 4, &|_, sight| {
-                matches!(sight, Sight::Creature(it) if near(it.den) && it.health(due) > 0)
+                let Sight::Creature(it) = sight else { return false };
+ let is_a_match = it.kind.row().level <= level && it.kind.row().party == 1;
+ is_a_match && near(it.den) && it.health(due) > 0
             })
             .map(|creature| Verb::Attack { creature }),
             Kind::Say => Some(Verb::Say { text: chance.pick(PHRASES).to_string() }),
@@ -206,14 +222,20 @@ impl Player {
                 })
             }),
         };
+        if let Some(Verb::Gather { .. } | Verb::Attack { .. }) = verb {
+            self.career.rested_at = self.career.rested_at.max(moment(due)).saturating_add(1);
+        }
         verb.unwrap_or_else(|| stroll(params, home, here, &mut chance))
     }
 
     fn craft(&self, chance: &mut Chance) -> Option<Verb> {
-        let is_possible =
-            |recipe: &Recipe| recipe.since_version() == 1 && self.bag.has_all(recipe.inputs());
+        let level = self.career.level(Skill::Crafting);
+        let is_possible = |recipe: &Recipe| {
+            let row = recipe.row();
+            row.since == 1 && row.level <= level && self.bag.has_all(row.takes)
+        };
         let recipe = nth_round(Recipe::ALL.into_iter().filter(is_possible), chance.below(420))?;
-        Some(Verb::Craft { recipe })
+        Some(Verb::Craft { recipe, times: 1 })
     }
 
     fn trade(&mut self, chance: &mut Chance, rank: u32) -> Option<Verb> {

@@ -1,11 +1,17 @@
 //! The hot record of each kind of entity, and how it is read at a given tick.
 
-use crate::{Book, Good, Goods, Params, Tile, Walk, hash, moment, terrain};
+use crate::{
+    Book, Career, CreatureKind, Goods, Params, ResourceKind, Tile, Walk, hash, moment, terrain,
+};
 use alloc::string::String;
+
+/// A citizen counts as fighting a creature for this long after its last blow. Six seconds.
+pub const PARTY_TICKS: u32 = 10;
 
 /// `sight` says how each kind is stored.
 #[derive(Clone, Debug, PartialEq, Eq, serde::Serialize)]
 #[serde(rename_all = "snake_case")]
+#[expect(clippy::large_enum_variant, reason = "a box would cost every action an allocation")]
 pub enum Record {
     Citizen(Citizen),
     Resource(Resource),
@@ -26,19 +32,12 @@ data! {
         /// How many vaults exist as pages, each followed by a volume of the journal. At zero,
         /// the first pair is made when it is needed.
         pub vaults: u32,
+        pub career: Career,
     }
 
     pub struct Speech {
         pub at: u32,
         pub text: String,
-    }
-
-    #[derive(Copy)]
-    pub enum ResourceKind {
-        Tree,
-        Quarry,
-        Vein,
-        Herbs,
     }
 
     #[derive(Copy)]
@@ -50,18 +49,19 @@ data! {
     }
 
     #[derive(Copy)]
-    pub enum CreatureKind {
-        Hare,
-        Boar,
-        Wolf,
-    }
-
-    #[derive(Copy)]
     pub struct Creature {
         pub kind: CreatureKind,
         pub den: Tile,
-        pub wounds: u8,
+        pub wounds: u16,
         pub struck_at: u32,
+        /// If it takes a party: the last three citizens who struck it, the latest first.
+        pub party: Option<[Option<Foe>; 3]>,
+    }
+
+    #[derive(Copy)]
+    pub struct Foe {
+        pub citizen: u32,
+        pub at: u32,
     }
 
     #[derive(Copy)]
@@ -74,98 +74,55 @@ data! {
 }
 
 impl Citizen {
-    pub const HEALTH_MAX: u32 = 30;
-
-    /// Below this, a citizen cannot attack.
-    pub const HEALTH_TO_FIGHT: u32 = 3;
-
     pub(crate) fn new(name: String, walk: Walk, bag: Goods) -> Citizen {
-        Citizen { name, walk, speech: None, healed_at: 0, bag, plot: None, vaults: 0 }
+        let career = Career::default();
+        Citizen { name, walk, speech: None, healed_at: 0, bag, plot: None, vaults: 0, career }
     }
 
-    /// One point comes back every two ticks.
-    pub fn health(&self, tick: u64) -> u32 {
-        Self::HEALTH_MAX.saturating_sub(self.healed_at.saturating_sub(moment(tick)).div_ceil(2))
+    /// One point comes back every tick.
+    pub fn health(&self, tick: u64) -> u8 {
+        let missing = self.healed_at.saturating_sub(moment(tick));
+        u32::from(self.career.health_max()).saturating_sub(missing) as u8
     }
 
-    pub(crate) fn set_health(&mut self, health: u32, tick: u64) {
-        let ticks_to_heal = Self::HEALTH_MAX.saturating_sub(health).saturating_mul(2);
-        self.healed_at = moment(tick).saturating_add(ticks_to_heal);
-    }
-}
-
-impl ResourceKind {
-    pub fn good(self) -> Good {
-        match self {
-            Self::Tree => Good::Wood,
-            Self::Quarry => Good::Stone,
-            Self::Vein => Good::Ore,
-            Self::Herbs => Good::Herb,
-        }
-    }
-
-    pub fn stock_max(self) -> u32 {
-        match self {
-            Self::Tree | Self::Quarry => 8,
-            Self::Vein | Self::Herbs => 5,
-        }
-    }
-
-    /// How long one takes to grow back.
-    pub fn regrowth_ticks(self) -> u32 {
-        match self {
-            Self::Tree | Self::Quarry | Self::Herbs => 2,
-            Self::Vein => 4,
-        }
+    pub(crate) fn set_health(&mut self, health: u8, tick: u64) {
+        let missing = self.career.health_max().saturating_sub(health);
+        self.healed_at = moment(tick).saturating_add(missing.into());
     }
 }
 
 impl Resource {
     /// How many times it can be gathered from in `tick`.
     pub fn stock(&self, tick: u64) -> u32 {
-        let ticks_to_full = self.full_at.saturating_sub(moment(tick));
-        self.kind.stock_max().saturating_sub(ticks_to_full.div_ceil(self.kind.regrowth_ticks()))
-    }
-}
-
-impl CreatureKind {
-    pub fn health_max(self) -> u8 {
-        match self {
-            Self::Hare => 12,
-            Self::Boar => 30,
-            Self::Wolf => 60,
-        }
-    }
-
-    /// Its hardest blow.
-    pub fn strength(self) -> u8 {
-        match self {
-            Self::Hare => 1,
-            Self::Boar => 3,
-            Self::Wolf => 5,
-        }
-    }
-
-    /// Coins and hides.
-    pub fn loot(self) -> (u8, u8) {
-        match self {
-            Self::Hare => (2, 1),
-            Self::Boar => (8, 2),
-            Self::Wolf => (25, 3),
-        }
+        let (row, ticks_to_full) = (self.kind.row(), self.full_at.saturating_sub(moment(tick)));
+        u32::from(row.stock_max).saturating_sub(ticks_to_full.div_ceil(row.regrowth_ticks.into()))
     }
 }
 
 impl Creature {
-    const RESPAWN_TICKS: u32 = 8;
-    const HEALING_TICKS: u32 = 50;
+    const HEALING_TICKS: u16 = 50;
 
     /// Zero while it is slain.
-    pub fn health(&self, tick: u64) -> u8 {
-        let left = self.kind.health_max().saturating_sub(self.wounds);
-        let whole_after = if left == 0 { Self::RESPAWN_TICKS } else { Self::HEALING_TICKS };
+    pub fn health(&self, tick: u64) -> u16 {
+        let row = self.kind.row();
+        let left = row.health_max.saturating_sub(self.wounds);
+        let whole_after = if left == 0 { row.respawn_ticks } else { Self::HEALING_TICKS };
         let ticks_in_peace = moment(tick).saturating_sub(self.struck_at);
-        if ticks_in_peace >= whole_after { self.kind.health_max() } else { left }
+        if ticks_in_peace >= whole_after.into() { row.health_max } else { left }
+    }
+
+    /// Notes a blow of `citizen`, and says whether enough citizens are fighting for it to wound.
+    pub(crate) fn engage(&mut self, citizen: u32, tick: u64) -> bool {
+        let (needed, now) = (self.kind.row().party, moment(tick));
+        if needed <= 1 {
+            return true;
+        }
+        let is_fighting = |foe: &Foe| now.saturating_sub(foe.at) < PARTY_TICKS;
+        let known = self.party.into_iter().flatten().flatten();
+        let mut others = known.filter(|foe| foe.citizen != citizen && is_fighting(foe));
+        let party = [Some(Foe { citizen, at: now }), others.next(), others.next()];
+        self.party = Some(party);
+        party.iter().flatten().count() >= needed.into()
     }
 
     /// Every 16 ticks it strays up to two tiles from its den, grazes and comes back.

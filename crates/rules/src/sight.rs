@@ -1,11 +1,12 @@
 //! What others see of an entity, and how a [`Record`] is laid out as the engine's [`Entity`].
 //!
 //! A citizen is seen in parts that change apart, so that a step in a crowd resends eleven bytes,
-//! and not a name and the last thing said. Nothing is stored twice: a resource, a creature or a plot
-//! is all sight, and a citizen's body holds only what is in none of its sights.
+//! and not a name and the last thing said. A resource, a creature or a plot is all sight. A citizen's
+//! look changes about as rarely as its name, so the two share a part and a crowd has no more entries.
 
 use crate::{
-    Book, Citizen, Creature, Failure, Outcome, Plot, Record, Resource, Speech, Walk, decode,
+    Book, Citizen, Creature, Failure, Goods, Look, Outcome, Plot, Record, Resource, Speech, Walk,
+    decode,
 };
 use alloc::string::String;
 use borsh::{BorshSerialize, io};
@@ -32,7 +33,7 @@ data! {
         Resource(Resource),
         Creature(Creature),
         Plot(Plot),
-        Name(String),
+        Name { text: String, look: Look },
         Speech(Speech),
     }
 }
@@ -72,7 +73,7 @@ impl Record {
             Record::Creature(creature) => (creature.den, Sight::Creature(creature)),
             Record::Plot(plot) => (plot.tile, Sight::Plot(plot)),
         };
-        take(&Entity::seen(tile.area(), Room(&mut [0; 16]).put(&sight), &[]))
+        take(&Entity::seen(tile.area(), Room(&mut [0; 48]).put(&sight), &[]))
     }
 }
 
@@ -84,7 +85,7 @@ impl Citizen {
 
     fn of_entity(entity: &Entity) -> Option<Citizen> {
         let [_, name, speech, _] = &entity.sights;
-        let name = decode(name.bytes.strip_prefix(&[TAG_NAME])?)?;
+        let (name, _): (_, Look) = decode(name.bytes.strip_prefix(&[TAG_NAME])?)?;
         let speech = speech.bytes.strip_prefix(&[TAG_SPEECH]).and_then(decode);
         Some(Citizen { name, speech, ..Self::without_words(entity)? })
     }
@@ -92,8 +93,10 @@ impl Citizen {
     fn without_words(entity: &Entity) -> Option<Citizen> {
         let [walk, ..] = &entity.sights;
         let walk = decode(walk.bytes.strip_prefix(&[TAG_CITIZEN])?)?;
-        let (healed_at, bag, plot, vaults) = decode(entity.body.strip_prefix(&[TAG_CITIZEN])?)?;
-        Some(Citizen { name: String::new(), walk, speech: None, healed_at, bag, plot, vaults })
+        let body = entity.body.strip_prefix(&[TAG_CITIZEN])?;
+        let (healed_at, bag, plot, vaults, career) = decode(body)?;
+        let (name, speech) = (String::new(), None);
+        Some(Citizen { name, walk, speech, healed_at, bag, plot, vaults, career })
     }
 
     /// Lends a citizen to `act`, and writes it back unless that fails. No verb reads a name or what
@@ -107,7 +110,9 @@ impl Citizen {
         let mut citizen = Self::without_words(&entity).ok_or(Failure::NoSuchTarget)?;
         let room = &mut Room(&mut [0; 144]);
         let [_, name, speech, _] = entity.sights;
-        let name = game::Sight::lasting(room.copy(name.bytes));
+        let look_bytes = borsh::object_length(&citizen.career.gear.look()).unwrap_or(0);
+        let name = name.bytes.get(..name.bytes.len().saturating_sub(look_bytes));
+        let name = game::Sight::lasting(room.copy(name.unwrap_or_default()));
         let speech = game::Sight { bytes: room.copy(speech.bytes), until: speech.until };
         let sights = [game::Sight::NONE, name, speech, game::Sight::NONE];
         let outcome = act(&mut citizen, ledger)?;
@@ -116,21 +121,32 @@ impl Citizen {
         Ok(outcome)
     }
 
-    /// Where this citizen has no name or no speech, it takes that of `words`.
+    /// Where this citizen has no name or no speech, it takes that of `words`, whose name lacks the look.
     fn with_entity<T>(&self, words: &Entity, take: impl FnOnce(&Entity) -> T) -> T {
-        let Citizen { name, walk, speech, healed_at, bag, plot, vaults } = self;
-        let room = &mut Room(&mut [0; 272]);
-        let body = room.put(&(TAG_CITIZEN, healed_at, bag, plot, vaults));
+        let Citizen { name, walk, speech, healed_at, bag, plot, vaults, career } = self;
+        let room = &mut Room(&mut [0; 224 + Goods::BYTES_MAX]);
+        let body = room.put(&(TAG_CITIZEN, healed_at, bag, plot, vaults, career));
         let mut sights = words.sights;
         sights[0].bytes = room.put(&(TAG_CITIZEN, walk));
-        if !name.is_empty() {
-            sights[1].bytes = room.put(&(TAG_NAME, name));
-        }
+        let look = career.gear.look();
+        sights[1].bytes = match name.is_empty() {
+            true => room.put(&(Raw(sights[1].bytes), look)),
+            false => room.put(&(TAG_NAME, name, look)),
+        };
         if let Some(speech) = speech {
             sights[2].bytes = room.put(&(TAG_SPEECH, speech));
             sights[2].until = Some(u64::from(speech.at).saturating_add(SPEECH_TICKS));
         }
         take(&Entity { area: Some(walk.to.area()), sights, body })
+    }
+}
+
+/// Bytes that are encoded already.
+struct Raw<'a>(&'a [u8]);
+
+impl BorshSerialize for Raw<'_> {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        writer.write_all(self.0)
     }
 }
 
@@ -175,7 +191,9 @@ impl io::Write for Room<'_> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{BOOK_SIDE_MAX, Order, Params, SPEECH_BYTES_MAX, first_record};
+    use crate::{
+        BOOK_SIDE_MAX, Foe, Gear, Good, Order, Params, SPEECH_BYTES_MAX, Worn, first_record,
+    };
     use alloc::{vec, vec::Vec};
     use hollowmere_game::WorldParams;
 
@@ -183,17 +201,26 @@ mod tests {
     fn the_longest_record_of_each_kind_is_read_back_whole_and_shows_its_sights() {
         let params = Params(WorldParams::derive(1, 80, 400, 1));
         for id in 0..params.id_count() {
-            let Some(mut record) = first_record(&params, id) else { continue };
+            let book = || Record::Book(Book::new(Good::Wood));
+            let mut record = first_record(&params, id).unwrap_or_else(book);
             let expected = match &mut record {
                 Record::Citizen(citizen) => {
                     let speech = Speech { at: 9, text: "t".repeat(SPEECH_BYTES_MAX) };
                     citizen.name = "n".repeat(24);
                     citizen.speech = Some(speech.clone());
-                    let name = Sight::Name(citizen.name.clone());
+                    citizen.bag = Goods::of(&Good::ALL.map(|good| (good, 1)));
+                    citizen.plot = Some(1);
+                    let worn = Some(Worn::new(Good::Tool));
+                    citizen.career.gear = Gear { tool: worn, weapon: worn, armour: worn };
+                    let (text, look) = (citizen.name.clone(), citizen.career.gear.look());
+                    let name = Sight::Name { text, look };
                     vec![Sight::Citizen(citizen.walk), name, Sight::Speech(speech)]
                 }
                 Record::Resource(resource) => vec![Sight::Resource(*resource)],
-                Record::Creature(creature) => vec![Sight::Creature(*creature)],
+                Record::Creature(creature) => {
+                    creature.party = Some([Some(Foe { citizen: 1, at: 2 }); 3]);
+                    vec![Sight::Creature(*creature)]
+                }
                 Record::Plot(plot) => vec![Sight::Plot(*plot)],
                 Record::Book(book) => {
                     let order = Order { number: 1, citizen: 2, price: 3, amount: 4 };

@@ -3,7 +3,7 @@
 //! Every verb checks all that can fail before it changes anything, so there is nothing to undo.
 
 use crate::{
-    Area, Book, Citizen, Failure, Good, Goods, Outcome, Page, PageKind, Params, Recipe, Record,
+    Area, Book, Citizen, Failure, Good, Goods, Outcome, Page, PageKind, Params, Record,
     SPEECH_BYTES_MAX, Side, Speech, Tile, Verb, Walk,
     founding::house_pages,
     hash,
@@ -38,7 +38,7 @@ fn arrival(params: &Params, chance: u32) -> Tile {
     Tile::in_area(area, (chance & 7).saturating_add(12), 16)
 }
 
-fn require(condition: bool, otherwise: Failure) -> Result<(), Failure> {
+pub(crate) fn require(condition: bool, otherwise: Failure) -> Result<(), Failure> {
     if condition { Ok(()) } else { Err(otherwise) }
 }
 
@@ -47,12 +47,13 @@ pub(crate) struct Turn<'a> {
     pub params: &'a Params,
     pub version: u32,
     pub tick: u64,
+    pub seed: &'a [u8; 32],
     pub call: &'a Call<'a>,
     pub ledger: &'a mut dyn Ledger,
     pub citizen: &'a mut Citizen,
 }
 
-type Acted = Result<Outcome, Failure>;
+pub(crate) type Acted = Result<Outcome, Failure>;
 
 impl Turn<'_> {
     pub fn act(mut self, verb: Verb) -> Acted {
@@ -61,7 +62,7 @@ impl Turn<'_> {
             Verb::Travel { area } => self.travel(area),
             Verb::Say { text } => self.say(text),
             Verb::Gather { resource } => self.gather(resource),
-            Verb::Craft { recipe } => self.craft(recipe),
+            Verb::Craft { recipe, times } => self.craft(recipe, times),
             Verb::Attack { creature } => self.attack(creature),
             Verb::Trade { side, good, price, amount } => self.trade(side, good, price, amount),
             Verb::Cancel { good, order } => self.cancel(good, order),
@@ -74,6 +75,9 @@ impl Turn<'_> {
                 Ok(Outcome::Withdrew { vault, good, amount, holds })
             }
             Verb::Build { plot, material } => self.build(plot, material),
+            Verb::Equip { good } => self.equip(good),
+            Verb::Mend { slot } => self.mend(slot),
+            Verb::Claim => self.claim(),
         }
     }
 
@@ -100,73 +104,6 @@ impl Turn<'_> {
         self.write_own_page(number, journal);
         self.citizen.speech = Some(Speech { at: self.now(), text });
         Ok(Outcome::Said)
-    }
-
-    fn gather(&mut self, id: u32) -> Acted {
-        let Some(Record::Resource(mut resource)) = self.record(id) else {
-            return Err(Failure::NoSuchTarget);
-        };
-        self.require_in_reach(resource.tile)?;
-        require(resource.stock(self.tick) > 0, Failure::Exhausted)?;
-
-        let regrowth_ticks = resource.kind.regrowth_ticks();
-        resource.full_at = resource.full_at.max(self.now()).saturating_add(regrowth_ticks);
-        Record::Resource(resource).write(id, self.ledger);
-        let (good, amount) = (resource.kind.good(), if self.holds(Good::Tool) { 2 } else { 1 });
-        self.citizen.bag.add(good, amount.into());
-        Ok(Outcome::Gathered { good, amount })
-    }
-
-    fn craft(&mut self, recipe: Recipe) -> Acted {
-        require(recipe.since_version() <= self.version, Failure::UnknownRecipe)?;
-        self.spend(recipe.inputs())?;
-        self.citizen.bag.add(recipe.output(), 1);
-        Ok(Outcome::Crafted { recipe })
-    }
-
-    fn attack(&mut self, id: u32) -> Acted {
-        let (params, now) = (self.params, self.tick);
-        let Some(Record::Creature(mut creature)) = self.record(id) else {
-            return Err(Failure::NoSuchTarget);
-        };
-        self.require_in_reach(creature.position(params, id, now))?;
-        require(creature.health(now) > 0, Failure::AlreadySlain)?;
-        require(self.citizen.health(now) >= Citizen::HEALTH_TO_FIGHT, Failure::TooWeak)?;
-
-        // The sequence number stays out of the roll, or a player could pick a lucky one.
-        let chance = hash(params.seed32() ^ id, self.call.citizen, self.now());
-        let [blow, counter, ..] = chance.to_le_bytes();
-        let blow = (blow % 3).saturating_add(2) << u8::from(self.holds(Good::Sword));
-        let dealt = blow.min(creature.health(now));
-        let left = creature.health(now).saturating_sub(dealt);
-        creature.wounds = creature.kind.health_max().saturating_sub(left);
-        creature.struck_at = self.now();
-        Record::Creature(creature).write(id, self.ledger);
-
-        let (taken, (coins_won, hides_won)) = if left == 0 {
-            (0, creature.kind.loot())
-        } else {
-            let counter = counter.checked_rem(creature.kind.strength().saturating_add(1));
-            (counter.unwrap_or(0).saturating_sub(self.holds(Good::Cloak).into()), (0, 0))
-        };
-        self.citizen.bag.add_all([(Good::Coin, coins_won.into()), (Good::Hide, hides_won.into())]);
-        let (salve_used, coins_lost) = self.suffer(taken);
-        let health = self.citizen.health(now) as u8;
-        Ok(Outcome::Fought { dealt, taken, health, coins_won, hides_won, salve_used, coins_lost })
-    }
-
-    /// Returns whether a salve was used, and the coins lost by fainting: a tenth of those carried.
-    fn suffer(&mut self, wounds: u8) -> (bool, u64) {
-        let (now, citizen) = (self.tick, &mut *self.citizen);
-        if wounds == 0 {
-            return (false, 0);
-        }
-        let health = citizen.health(now).saturating_sub(wounds.into());
-        let salve_used = health == 0 && citizen.bag.take(Good::Salve, 1).is_some();
-        citizen.set_health(if salve_used { Citizen::HEALTH_MAX } else { health }, now);
-        let coins_lost = if citizen.health(now) == 0 { citizen.bag[Good::Coin] / 10 } else { 0 };
-        citizen.bag.take(Good::Coin, coins_lost);
-        (salve_used, coins_lost)
     }
 
     fn trade(&mut self, side: Side, good: Good, price: u32, amount: u32) -> Acted {
@@ -210,18 +147,19 @@ impl Turn<'_> {
         }
     }
 
-    /// Returns what the vault holds afterwards.
+    /// Returns how much of the good the vault holds afterwards.
     fn stash(
         &mut self,
         vault: u32,
         good: Good,
         amount: u64,
         is_deposit: bool,
-    ) -> Result<Goods, Failure> {
+    ) -> Result<u64, Failure> {
         require(vault < self.citizen.vaults.max(1), Failure::NoSuchVault)?;
         require(amount > 0, Failure::BadAmount)?;
         let empty = PageKind::Vault(Goods::default());
         let mut page = self.page(self.call.citizen, vault_page(vault), empty);
+        let page_bytes = page.length();
         let PageKind::Vault(holds) = &mut page.kind else {
             return Err(Failure::NoSuchVault);
         };
@@ -229,7 +167,8 @@ impl Turn<'_> {
         let (from, to) = if is_deposit { (bag, &mut *holds) } else { (&mut *holds, bag) };
         from.take(good, amount).ok_or(Failure::NotEnough)?;
         to.add(good, amount);
-        let holds = *holds;
+        let holds = holds[good];
+        page.fit(page_bytes);
         self.write_own_page(vault_page(vault), page);
         Ok(holds)
     }
@@ -258,16 +197,12 @@ impl Turn<'_> {
         Ok(Outcome::Built { plot: id, material, claimed, size: plot.size })
     }
 
-    fn now(&self) -> u32 {
+    pub fn now(&self) -> u32 {
         moment(self.tick)
     }
 
-    fn holds(&self, good: Good) -> bool {
-        self.citizen.bag[good] > 0
-    }
-
     /// Takes all of these different goods from the bag, or none.
-    fn spend(&mut self, amounts: &[(Good, u64)]) -> Result<(), Failure> {
+    pub fn spend(&mut self, amounts: &[(Good, u64)]) -> Result<(), Failure> {
         require(self.citizen.bag.has_all(amounts), Failure::NotEnough)?;
         for &(good, amount) in amounts {
             self.citizen.bag.take(good, amount);
@@ -275,12 +210,12 @@ impl Turn<'_> {
         Ok(())
     }
 
-    fn require_in_reach(&self, tile: Tile) -> Result<(), Failure> {
+    pub fn require_in_reach(&self, tile: Tile) -> Result<(), Failure> {
         let here = self.citizen.walk.position(self.tick);
         require(here.distance(tile) <= REACH, Failure::OutOfReach)
     }
 
-    fn record(&self, id: u32) -> Option<Record> {
+    pub fn record(&self, id: u32) -> Option<Record> {
         Record::of_entity(&self.ledger.entity(id)?)
     }
 

@@ -1,6 +1,6 @@
 //! What a citizen can ask for, and what comes of it.
 
-use crate::{Area, Good, Goods, Recipe, Side, Tile, Walk};
+use crate::{Area, CreatureKind, Good, Quest, Recipe, Side, Slot, Tile, Walk};
 use alloc::string::String;
 use core::fmt;
 
@@ -19,7 +19,8 @@ data! {
         Travel { area: Area } = 0x22,
         Say { text: String } = 0x83,
         Gather { resource: u32 } = 0x04,
-        Craft { recipe: Recipe } = 0x05,
+        /// Makes as many as the bag allows, up to `times`.
+        Craft { recipe: Recipe, times: u16 } = 0x05,
         Attack { creature: u32 } = 0x06,
         /// Trades at once what the book offers at `price` or better. The rest waits as an order.
         Trade { side: Side, good: Good, price: u32, amount: u32 } = 0x27,
@@ -28,6 +29,11 @@ data! {
         Withdraw { vault: u32, good: Good, amount: u64 } = 0x8a,
         /// Adds to the citizen's house. The first time, it claims the plot.
         Build { plot: u32, material: Good } = 0x8b,
+        /// Puts on a piece of gear from the bag, in place of what its slot holds.
+        Equip { good: Good } = 0x10,
+        Mend { slot: Slot } = 0x11,
+        /// Finishes the present quest.
+        Claim = 0x12,
     }
 
     /// What a receipt says. Every good that enters or leaves the world is named in one.
@@ -38,19 +44,11 @@ data! {
         Joined { at: Tile, inherited: bool },
         Moved(Walk),
         Said,
-        Gathered { good: Good, amount: u8 },
-        Crafted { recipe: Recipe },
-        Fought {
-            dealt: u8,
-            taken: u8,
-            /// The citizen's, afterwards. Zero means that they fainted.
-            health: u8,
-            /// The loot, which only the last blow earns.
-            coins_won: u8,
-            hides_won: u8,
-            salve_used: bool,
-            coins_lost: u64,
-        },
+        /// `harm` is what the resource's guard did, if it struck.
+        Gathered { good: Good, amount: u8, harm: Option<Harm> },
+        Crafted { recipe: Recipe, times: u16 },
+        /// The loot is this blow's share. There is no `harm` if the blow slew the creature.
+        Fought { kind: CreatureKind, dealt: u8, coins_won: u16, drops: u8, harm: Option<Harm> },
         Traded {
             side: Side,
             good: Good,
@@ -64,9 +62,24 @@ data! {
         },
         /// What the order still held is back in the bag.
         Cancelled { good: Good, amount: u64 },
-        Deposited { vault: u32, good: Good, amount: u64, holds: Goods },
-        Withdrew { vault: u32, good: Good, amount: u64, holds: Goods },
+        /// `holds` is how much of that good the vault has afterwards.
+        Deposited { vault: u32, good: Good, amount: u64, holds: u64 },
+        Withdrew { vault: u32, good: Good, amount: u64, holds: u64 },
         Built { plot: u32, material: Good, claimed: bool, size: u32 },
+        Equipped { good: Good },
+        Mended { slot: Slot, coins: u32 },
+        Rewarded { quest: Quest },
+    }
+
+    /// What a creature's blow did to a citizen.
+    #[derive(Copy)]
+    pub struct Harm {
+        pub taken: u8,
+        /// Afterwards. Zero means that the citizen fainted.
+        pub health: u8,
+        /// What was used up in place of fainting.
+        pub remedy: Option<Good>,
+        pub coins_lost: u64,
     }
 
     #[derive(Copy)]
@@ -77,16 +90,38 @@ data! {
         NoSuchTarget,
         OutOfReach,
         Exhausted,
-        UnknownRecipe,
+        Unskilled,
         NotEnough,
         AlreadySlain,
-        TooWeak,
+        Winded,
         BadAmount,
         WrongGood,
         NoSuchOrder,
         NoSuchVault,
         PlotTaken,
         HasOtherPlot,
+    }
+}
+
+impl Verb {
+    /// The first version of the rules that knows the verb and every row that it names.
+    pub fn since(&self) -> u32 {
+        match *self {
+            Verb::Craft { recipe, .. } => recipe.row().since,
+            Verb::Trade { good, .. }
+            | Verb::Cancel { good, .. }
+            | Verb::Deposit { good, .. }
+            | Verb::Withdraw { good, .. }
+            | Verb::Build { material: good, .. }
+            | Verb::Equip { good } => good.row().since,
+            Verb::Move { .. }
+            | Verb::Travel { .. }
+            | Verb::Say { .. }
+            | Verb::Gather { .. }
+            | Verb::Attack { .. }
+            | Verb::Mend { .. }
+            | Verb::Claim => 1,
+        }
     }
 }
 
@@ -110,10 +145,10 @@ impl fmt::Display for Failure {
             Self::NoSuchTarget => "there is no such thing",
             Self::OutOfReach => "it is too far away",
             Self::Exhausted => "nothing is left until it grows back",
-            Self::UnknownRecipe => "these rules do not know that recipe",
+            Self::Unskilled => "that takes a higher level",
             Self::NotEnough => "there is not enough of what it takes",
             Self::AlreadySlain => "the creature is slain already",
-            Self::TooWeak => "too weak to fight: rest a while",
+            Self::Winded => "out of stamina: rest a moment",
             Self::BadAmount => "amounts and prices start at 1",
             Self::WrongGood => "that good cannot be used for this",
             Self::NoSuchOrder => "the citizen has no such order",

@@ -282,13 +282,13 @@ mod tests {
 
         /// Runs a tick in which a citizen tries the recipe that version 2 adds.
         fn knows_the_woven_cloak(&mut self) -> bool {
-            let verb = Verb::Craft { recipe: Recipe::WovenCloak }.encode().into();
+            let verb = Verb::Craft { recipe: Recipe::WovenCloak, times: 1 }.encode().into();
             let key = SecretKey::of_founding_citizen(1, 0);
             let craft =
                 Action::sign(&self.committee.founding, &key, 0, self.header.tick.0, Tick(50), verb);
             let receipts = self.tick(vec![craft]).unwrap().receipts;
             let outcome = Outcome::decode(&receipts.iter().next().unwrap().1.outcome);
-            outcome.unwrap() != Outcome::Failed(Failure::UnknownRecipe)
+            outcome.unwrap() != Outcome::Failed(Failure::Malformed)
         }
     }
 

@@ -140,13 +140,15 @@ fn the_history_has_every_verb_outcome_and_failure() {
                 true => failures.insert(outcome.to_vec()),
                 false => verbs.insert(action.verb[..1].to_vec()),
             };
-            let woven = Outcome::Crafted { recipe: Recipe::WovenCloak };
-            cloaks_woven += usize::from(outcome == woven.encode());
+            let outcome = Outcome::decode(outcome);
+            let is_woven =
+                matches!(outcome, Some(Outcome::Crafted { recipe: Recipe::WovenCloak, .. }));
+            cloaks_woven += usize::from(is_woven);
         }
         let number = |action: &Action| (action.citizen, action.key, action.sequence);
         ties += inputs.windows(2).filter(|pair| number(&pair[0]) == number(&pair[1])).count();
     });
-    assert_eq!([verbs, outcomes, failures].map(|seen| seen.len()), [15, 13, FAILURE_COUNT]);
+    assert_eq!([verbs, outcomes, failures].map(|seen| seen.len()), [18, 16, FAILURE_COUNT]);
     assert!(cloaks_woven > 0 && ties > 10);
 }
 
@@ -244,7 +246,8 @@ fn a_plain_executor_that_rebuilds_its_roots_from_nothing_agrees() {
     replay(Setup { threads: 4, ..PLAIN }, |_, inputs, executed| {
         let tick = executed.header.tick;
         let version = if tick < AMENDMENT.first_tick { 1 } else { 2 };
-        let rules = hollowmere_testing::play(&params, version, tick.0);
+        let mut rules = hollowmere_testing::play(&params, version, tick.0);
+        rules.context.seed = executed.header.previous.0;
         for action in replica::in_turn(inputs, &executed.header).into_iter().map(|at| &inputs[at]) {
             let advice = admit(&params, ledger.record(action.citizen), action, tick);
             let outcome = rules.apply(&mut ledger, action).unwrap().map(|applied| applied.outcome);
@@ -270,7 +273,7 @@ fn a_plain_executor_that_rebuilds_its_roots_from_nothing_agrees() {
 #[test]
 fn one_wrong_bit_shows_in_the_next_hash() {
     let mut replica = Replica::new(HISTORY.committee.clone(), PLAIN);
-    let id = HISTORY.params.id_count() - 1;
+    let id = HISTORY.params.things().end - 1;
     let mut record = replica.world.record(id).unwrap().to_vec();
     *record.last_mut().unwrap() ^= 1;
     replica.world = replica.world.with_record(id, record);

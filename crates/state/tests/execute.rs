@@ -60,7 +60,8 @@ fn any_number_of_threads_gives_what_the_rules_give_one_action_at_a_time() {
             ));
             u64::from_le_bytes(*lot.0.first_chunk().unwrap())
         });
-        let rules = play(&params, 1, tick);
+        let mut rules = play(&params, 1, tick);
+        rules.context.seed = executed.header.previous.0;
         for action in in_turn {
             let outcome = rules.apply(&mut ledger, action).unwrap().map(|applied| applied.outcome);
             let receipt =

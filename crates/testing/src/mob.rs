@@ -10,7 +10,7 @@ use hollowmere_protocol::{
     keys::{PublicKey, Signature},
 };
 use hollowmere_rules::{
-    Area, Citizen, Good, Params, Recipe, Record, Side, Sight, Tile, Verb, hash,
+    Area, Citizen, Good, Params, Recipe, Record, Side, Sight, Slot, Tile, Verb, hash,
     play::{Kind, Player, STANDARD_MIX, Wish},
 };
 
@@ -219,13 +219,15 @@ impl Mob {
         let things = self.params.things_in(home);
         let near = things.start + self.chance.below(things.len() as u32);
         let thing = self.chance.pick([near, near, near, near, near, near, 0, u32::MAX]);
-        let good = self.chance.pick(Good::ALL);
+        // Mostly the first few, which founding citizens hold.
+        let good =
+            Good::ALL[self.chance.below(Good::ALL.len() as u32) as usize >> self.chance.below(3)];
         let amount = self.chance.pick([0, 1, 1, 7, citizen.bag[good], u64::MAX]);
         let vault = self.chance.pick([0, 0, 0, citizen.vaults, u32::MAX]);
         let own_key = self.one_of(&account.keys).map_or(PublicKey([0; 32]), |key| key.public);
         let key = if self.chance.below(3) == 0 { own_key } else { self.key() };
         let (x, y) = (self.chance.next() as u16, self.chance.next() as u16);
-        let verb = match self.chance.below(20) {
+        let verb = match self.chance.below(23) {
             0 => return AccountVerb::Join { name: "Again".into() }.encode(),
             1 => Verb::Move { to: self.chance.pick([Tile { x, y }, Tile { x: 0, y: 0 }]) },
             2 => Verb::Travel { area: Area { x: x as u8 & 3, y: y as u8 & 3 } },
@@ -234,7 +236,13 @@ impl Mob {
                 Verb::Say { text: letter.repeat(self.chance.pick([0, 1, 50, 100, 101])) }
             }
             4 => Verb::Gather { resource: thing },
-            5 => Verb::Craft { recipe: self.chance.pick(Recipe::ALL) },
+            5 => {
+                let any = self.chance.pick(Recipe::ALL);
+                Verb::Craft {
+                    recipe: self.chance.pick([any, Recipe::WovenCloak]),
+                    times: amount as u16,
+                }
+            }
             6 => Verb::Attack { creature: thing },
             7..=9 => Verb::Trade {
                 side: self.chance.pick([Side::Buy, Side::Sell]),
@@ -256,6 +264,9 @@ impl Mob {
             12 => Verb::Deposit { vault, good, amount },
             13 | 14 => Verb::Withdraw { vault, good, amount },
             15 | 16 => Verb::Build { plot: thing, material: self.chance.pick([good, Good::Wood]) },
+            20 => Verb::Equip { good },
+            21 => Verb::Mend { slot: self.chance.pick([Slot::Tool, Slot::Weapon, Slot::Armour]) },
+            22 => Verb::Claim,
             17 => return AccountVerb::AddKey { key, owner: x & 1 == 0 }.encode(),
             18 => return AccountVerb::RevokeKey { key }.encode(),
             _ => return AccountVerb::ReplaceKey { key }.encode(),

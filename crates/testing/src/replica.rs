@@ -155,10 +155,11 @@ pub fn in_turn(inputs: &Inputs, header: &Header) -> Vec<usize> {
 /// executor gave the same outcomes and records.
 pub fn serial_agrees(
     storage: &mut MemoryStorage,
-    play: Play,
+    mut play: Play,
     inputs: &Inputs,
     executed: &Executed,
 ) -> bool {
+    play.context.seed = executed.header.previous.0;
     let mut outcomes = vec![None; inputs.len()];
     let order = in_turn(inputs, &executed.header);
     for &at in &order {

@@ -169,6 +169,17 @@ export function list<T>(item: Codec<T>, length = u32): Codec<T[]> {
   };
 }
 
+/** A fixed number of items, without a count. */
+export function array<T>(item: Codec<T>, length: number): Codec<T[]> {
+  return {
+    read: (reader) => Array.from({ length }, () => item.read(reader)),
+    write(items, out) {
+      if (items.length !== length) throw new RangeError(`${items.length} items where ${length} belong`);
+      for (const value of items) item.write(value, out);
+    },
+  };
+}
+
 export function option<T>(item: Codec<T>): Codec<T | null> {
   return {
     read: (reader) => (bool.read(reader) ? item.read(reader) : null),

@@ -7,6 +7,8 @@ export { Key } from "./protocol/actions.ts";
 export { Founding, TwoChains, type Certified, type Committee } from "./protocol/founding.ts";
 export type { Area, Card, Certificate, FoundingRecord, Header, SeatChange } from "./protocol/layouts.ts";
 export { LAST_ID } from "./protocol/listing.ts";
+export * from "./rules/career.ts";
+export * from "./rules/content.ts";
 export * from "./rules/land.ts";
 export * from "./rules/layouts.ts";
 export * from "./rules/tables.ts";

@@ -127,6 +127,6 @@ function work(thing: Thing, now: number, { material, isWorking }: Errand): Verb 
 function isLast(outcome: Outcome | undefined): boolean {
   if (outcome?.type === "failed") return outcome.failure !== "blocked";
   // Two more blows of a wolf could end in a faint, and that costs coins.
-  if (outcome?.type === "fought") return outcome.coins_won > 0 || (outcome.taken > 0 && outcome.health <= 5);
+  if (outcome?.type === "fought") return !outcome.harm || outcome.harm.health <= 5;
   return !outcome || outcome.type === "built";
 }

@@ -2,7 +2,7 @@
 // for is kept apart, in `deeds` and the errand, and never alters it.
 
 import { Emitter } from "../client/emitter.ts";
-import { Land, liveKey, RULES_VERSION } from "../client/index.ts";
+import { Land, liveKey, lookOf, RULES_VERSION } from "../client/index.ts";
 import type {
   Card,
   Committee,
@@ -366,7 +366,14 @@ export class Game extends Emitter<{ change: undefined; tick: Tick; outcome: Outc
       const id = this.saved.citizen!;
       this.isResting = tick.me !== null && !this.things.has(id);
       if (tick.me && this.isResting)
-        this.things.set(id, { id, type: "citizen", walk: tick.me.walk, name: tick.me.name, speech: null });
+        this.things.set(id, {
+          id,
+          type: "citizen",
+          walk: tick.me.walk,
+          name: tick.me.name,
+          look: lookOf(tick.me.career),
+          speech: null,
+        });
       for (const thing of tick.things) {
         if (thing.type !== "citizen" || !thing.speech || this.saved.muted.includes(thing.id)) continue;
         const old = before.get(thing.id);

@@ -1,7 +1,7 @@
 // How the page puts the game's values into words.
 
 import type { Failure, Fate, Good, Outcome, Thing, Verb } from "../client/index.ts";
-import { creatureHealth, RECIPES, RESOURCES, stock } from "../client/index.ts";
+import { creatureHealth, ITEMS, QUESTS, RECIPES, RESOURCES, stock } from "../client/index.ts";
 import { HOUSE_STAGES, houseStage } from "./art/scenery.ts";
 
 export const figure = (value: number) => value.toLocaleString("en");
@@ -9,7 +9,7 @@ export const short = (hex: string) => `${hex.slice(0, 8)}…`;
 
 export function count(amount: number, good: Good): string {
   const isMass = ["wood", "stone", "ore", "iron"].includes(good);
-  return `${figure(amount)} ${good}${amount === 1 || isMass ? "" : "s"}`;
+  return `${figure(amount)} ${good.replace("_", " ")}${amount === 1 || isMass ? "" : "s"}`;
 }
 
 export function duration(ms: number): string {
@@ -27,10 +27,10 @@ const FAILURES: Record<Failure, string> = {
   no_such_target: "There is no such thing",
   out_of_reach: "Too far away",
   exhausted: "Nothing left: it will grow back",
-  unknown_recipe: "This world does not have that recipe yet",
+  unskilled: "That takes a higher level",
   not_enough: "You do not have enough",
   already_slain: "Someone got there first",
-  too_weak: "Too weak to fight: rest a little",
+  winded: "Out of breath: rest a moment",
   bad_amount: "That amount will not do",
   wrong_good: "Not with that good",
   no_such_order: "That order is gone",
@@ -73,12 +73,17 @@ export function outcomeInWords(outcome: Outcome): string {
     case "gathered":
       return `Gathered ${count(outcome.amount, outcome.good)}`;
     case "crafted":
-      return `Crafted ${count(1, RECIPES[outcome.recipe].makes)}`;
+      return `Crafted ${count(outcome.times, RECIPES[outcome.recipe].makes)}`;
     case "fought":
-      if (outcome.coins_won) return `Won ${count(outcome.coins_won, "coin")}, ${count(outcome.hides_won, "hide")}`;
-      if (outcome.salve_used) return "A salve saved you";
-      if (outcome.health === 0) return `Fainted, and lost ${count(outcome.coins_lost, "coin")}`;
-      return `Hit for ${outcome.dealt}${outcome.taken ? `, took ${outcome.taken}` : ""}`;
+      if (outcome.harm?.remedy) return `Your ${outcome.harm.remedy} saved you`;
+      if (outcome.harm?.health === 0) return `Fainted, and lost ${count(outcome.harm.coins_lost, "coin")}`;
+      return `Hit for ${outcome.dealt}${outcome.harm?.taken ? `, took ${outcome.harm.taken}` : ""}`;
+    case "equipped":
+      return `Put on: ${ITEMS[outcome.good].title}`;
+    case "mended":
+      return `Mended for ${count(outcome.coins, "coin")}`;
+    case "rewarded":
+      return `Finished: ${QUESTS[outcome.quest].title}`;
     case "traded": {
       const { side, good, filled, coins, resting, price } = outcome;
       const done = `${side === "buy" ? "Bought" : "Sold"} ${count(filled, good)} for ${count(coins, "coin")}`;

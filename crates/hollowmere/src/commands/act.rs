@@ -7,7 +7,7 @@ use hollowmere_protocol::{
     account::{Account, AccountVerb},
     keys::PublicKey,
 };
-use hollowmere_rules::{Area, Good, Recipe, Side, Tile, Verb};
+use hollowmere_rules::{Area, Good, Recipe, Side, Slot, Tile, Verb};
 use hollowmere_state::Describer;
 use serde::de::DeserializeOwned;
 use serde_json::json;
@@ -36,11 +36,26 @@ enum Deed {
     Gather { resource: u32 },
     /// Strike a creature within reach.
     Attack { creature: u32 },
-    /// Make a plank, brick, iron, salve, tool, sword or cloak.
+    /// Make something, such as a plank; docs/rules.md lists the recipes.
     Craft {
         #[arg(value_parser = named::<Recipe>)]
         recipe: Recipe,
+        /// How many at most; it stops when the materials run out.
+        #[arg(default_value_t = 1)]
+        times: u16,
     },
+    /// Put on a tool, a weapon or armour from the bag, and throw away what it replaces.
+    Equip {
+        #[arg(value_parser = named::<Good>)]
+        good: Good,
+    },
+    /// Pay coins to make the tool, the weapon or the armour as good as new.
+    Mend {
+        #[arg(value_parser = named::<Slot>)]
+        slot: Slot,
+    },
+    /// Finish your quest; `look me` says what it asks.
+    Claim,
     /// Bid on the market, at this price each or less.
     Buy(Order),
     /// Offer on the market, at this price each or more.
@@ -170,7 +185,10 @@ impl Deed {
             Self::Say { text } => Verb::Say { text },
             Self::Gather { resource } => Verb::Gather { resource },
             Self::Attack { creature } => Verb::Attack { creature },
-            Self::Craft { recipe } => Verb::Craft { recipe },
+            Self::Craft { recipe, times } => Verb::Craft { recipe, times },
+            Self::Equip { good } => Verb::Equip { good },
+            Self::Mend { slot } => Verb::Mend { slot },
+            Self::Claim => Verb::Claim,
             Self::Buy(order) => trade(Side::Buy, order),
             Self::Sell(order) => trade(Side::Sell, order),
             Self::Cancel { good, order } => Verb::Cancel { good, order },

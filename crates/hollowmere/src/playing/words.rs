@@ -98,7 +98,7 @@ pub fn surroundings(
                 Some(owner) => ("house".into(), plot.tile, format!(", owned by {owner}")),
                 None => ("free plot".into(), plot.tile, String::new()),
             },
-            Some(Sight::Name(name)) => {
+            Some(Sight::Name { text: name, .. }) => {
                 if let Some((.., note)) = things.last_mut() {
                     *note = format!(", {name:?}");
                 }

@@ -52,14 +52,16 @@ pub async fn play(mut player: Player, mut stop: watch::Receiver<bool>) -> Diary 
                 diary.slowest_tick_ms = diary.slowest_tick_ms.max(age_ms);
                 for _ in 0..2 {
                     if !*stop.borrow() && player.client().waiting() < 8 {
-                        player.act(Verb::Craft { recipe: Recipe::WovenCloak }.encode()).unwrap();
+                        player
+                            .act(Verb::Craft { recipe: Recipe::WovenCloak, times: 1 }.encode())
+                            .unwrap();
                         sent += 1;
                     }
                 }
             }
             Event::Settled { fate: Fate::Applied { tick, outcome }, .. } => {
                 let is_known =
-                    Outcome::decode(&outcome).unwrap() != Outcome::Failed(Failure::UnknownRecipe);
+                    Outcome::decode(&outcome).unwrap() != Outcome::Failed(Failure::Malformed);
                 diary.tries.push((tick, is_known));
             }
             Event::Settled { fate, .. } => panic!("an honest action ended as {fate:?}"),

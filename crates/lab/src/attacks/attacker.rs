@@ -334,7 +334,7 @@ impl Attacker {
                     if part.sent.is_multiple_of(2) { corner } else { middle(&self.founding) };
                 Verb::Travel { area }.encode()
             }
-            Means::Flood => Verb::Craft { recipe: rules::Recipe::Sword }.encode(),
+            Means::Flood => Verb::Craft { recipe: rules::Recipe::Sword, times: 1 }.encode(),
             Means::Junk => {
                 let mut junk = vec![NO_VERB; JUNK_BYTES];
                 rand::rng().fill_bytes(&mut junk[1..]);

@@ -27,7 +27,7 @@ fn a_copy_gets_no_receipt_in_any_tick() {
 fn a_failed_action_does_not_run_again_once_it_could_succeed() {
     let mut story = Story::new();
     story.set_bag(ADA, &[]);
-    let deed = story.sign(ADA, key(ADA), Verb::Craft { recipe: Recipe::Plank });
+    let deed = story.sign(ADA, key(ADA), Verb::Craft { recipe: Recipe::Plank, times: 1 });
     assert_eq!(story.submit(&deed), Ok(failed(Failure::NotEnough)));
     story.set_bag(ADA, &[(Good::Wood, 2)]);
     assert_eq!(story.submit(&deed), Err(Some(Reason::NumberUsed)));
@@ -162,7 +162,7 @@ fn churning_keys_cannot_grow_a_record_past_its_bound() {
         outcome
     });
     assert_eq!(outcomes.skip(15).collect::<Vec<_>>(), [AccountOutcome::TooManyKeys]);
-    assert!(story.ledger.records[&ADA].len() <= 2150);
+    assert!(story.ledger.records[&ADA].len() <= 2200);
     story.wait(101);
     story.change_keys(ADA, key(ADA), AccountVerb::AddKey { key: BOT, owner: false });
     assert_eq!(story.account(ADA).keys.len(), 2);

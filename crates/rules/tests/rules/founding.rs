@@ -31,10 +31,19 @@ fn the_first_state_has_the_size_asked_in_uneven_pages_of_noise() {
 #[test]
 fn things_stand_apart_on_open_ground_in_their_own_area() {
     let params = Params(WorldParams::derive(5, 2000, 15_000, 0));
-    let mut tiles = BTreeSet::new();
+    let (mut tiles, mut guards) = (BTreeSet::new(), BTreeSet::new());
     for area in (0..params.area_count()).map(|number| params.area(number)) {
         for id in params.things_in(area) {
             let tile = match first_record(&params, id).unwrap() {
+                Record::Resource(it) if it.kind.row().guard.is_some() => {
+                    let Some(Record::Creature(guard)) = first_record(&params, id + 1) else {
+                        panic!("{it:?} has no guard")
+                    };
+                    assert_eq!(Some(guard.kind), it.kind.row().guard);
+                    assert!(guard.den.distance(it.tile) <= 2);
+                    guards.insert(id + 1);
+                    it.tile
+                }
                 Record::Resource(Resource { tile, .. }) | Record::Plot(Plot { tile, .. }) => tile,
                 Record::Creature(creature) => {
                     let roams = (0..32).map(|tick| creature.position(&params, id, tick));
@@ -44,10 +53,13 @@ fn things_stand_apart_on_open_ground_in_their_own_area() {
                 other => panic!("{other:?} is no thing"),
             };
             assert!(tile.area() == area && terrain(&params, tile).is_open());
-            tiles.insert((tile.x, tile.y));
+            // A guard's den follows from what it guards, and may be another thing's tile.
+            if !guards.contains(&id) {
+                tiles.insert((tile.x, tile.y));
+            }
         }
     }
-    assert!(params.thing_count() - (tiles.len() as u32) < 3);
+    assert!(guards.len() > 100 && params.things().len() - guards.len() - tiles.len() < 3);
 }
 
 #[test]

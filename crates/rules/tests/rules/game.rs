@@ -1,13 +1,13 @@
 use crate::*;
 
-fn tree(record: Record) -> Option<Tile> {
+pub fn tree(record: Record) -> Option<Tile> {
     match record {
         Record::Resource(Resource { kind: ResourceKind::Tree, tile, .. }) => Some(tile),
         _ => None,
     }
 }
 
-fn den_of(kind: CreatureKind) -> impl Fn(Record) -> Option<Tile> {
+pub fn den_of(kind: CreatureKind) -> impl Fn(Record) -> Option<Tile> {
     move |record| match record {
         Record::Creature(creature) if creature.kind == kind => Some(creature.den),
         _ => None,
@@ -66,51 +66,6 @@ fn speech_fades_and_then_the_citizen_rests_where_it_stood() {
 }
 
 #[test]
-fn the_last_log_goes_to_one_citizen_and_the_tree_grows_back() {
-    let mut story = Story::new();
-    let gather = Verb::Gather { resource: story.go_to(&[ADA, BRAM], tree) };
-    (0..7).for_each(|_| assert!(story.act(ADA, gather.clone()).changed_state()));
-    assert!(story.act(BRAM, gather.clone()).changed_state());
-    assert_eq!(story.act(ADA, gather.clone()), failed(Failure::Exhausted));
-    story.wait(2);
-    assert!(story.act(ADA, gather.clone()).changed_state());
-    assert_eq!(story.act(ADA, gather), failed(Failure::Exhausted));
-}
-
-#[test]
-fn only_the_last_blow_earns_the_loot_and_the_hare_comes_back() {
-    let mut story = Story::new();
-    let attack = Verb::Attack { creature: story.go_to(&[ADA, BRAM], den_of(CreatureKind::Hare)) };
-    let outcomes = [ADA, BRAM].repeat(4).into_iter().map(|id| story.act(id, attack.clone()));
-    let outcomes: Vec<_> = outcomes.collect();
-    let loots = outcomes.iter().filter(|it| matches!(it, Outcome::Fought { hides_won: 1, .. }));
-    assert_eq!(loots.count(), 1);
-    story.wait(7);
-    assert_eq!(story.act(ADA, attack.clone()), failed(Failure::AlreadySlain));
-    story.wait(1);
-    assert!(story.act(ADA, attack).changed_state());
-}
-
-#[test]
-fn a_wolf_costs_a_salve_or_else_a_tenth_of_the_purse() {
-    for salves in [0, 1] {
-        let mut story = Story::new();
-        let wolf = story.go_to(&[ADA], den_of(CreatureKind::Wolf));
-        story.set_bag(ADA, &[(Good::Coin, 100), (Good::Salve, salves)]);
-        let bag = story.citizen(ADA).bag;
-        while story.citizen(ADA).bag == bag {
-            story.wait(1);
-            let three_health = story.now as u32 + 2 * 27;
-            story.edit(ADA, |ada| ada.healed_at = three_health);
-            story.act(ADA, Verb::Attack { creature: wolf });
-        }
-        let ada = story.citizen(ADA);
-        let (coins, health) = if salves == 0 { (90, 0) } else { (100, 30) };
-        assert_eq!((ada.bag, ada.health(story.now)), (Goods::of(&[(Good::Coin, coins)]), health));
-    }
-}
-
-#[test]
 fn a_newcomer_can_do_every_verb_with_the_gift_alone() {
     let mut story = Story::new();
     story.act(NEWCOMER, AccountVerb::Join { name: "Ned".into() });
@@ -118,7 +73,7 @@ fn a_newcomer_can_do_every_verb_with_the_gift_alone() {
     let to = story.citizen(NEWCOMER).walk.to.offset(3, 0);
     does(&mut story, Verb::Move { to });
     does(&mut story, Verb::Say { text: "Hello!".into() });
-    does(&mut story, Verb::Craft { recipe: Recipe::Plank });
+    does(&mut story, Verb::Craft { recipe: Recipe::Plank, times: 1 });
     does(&mut story, Verb::Trade { side: Side::Sell, good: Good::Wood, price: 4, amount: 1 });
     does(&mut story, Verb::Deposit { vault: 0, good: Good::Coin, amount: 5 });
     let resource = story.go_to(&[NEWCOMER], tree);
@@ -171,15 +126,4 @@ fn a_journal_keeps_the_newest_sayings_and_its_size() {
     let journal = Page::decode(bytes).unwrap();
     let entries = journal.entries().map(|(tick, verb)| (tick.into(), Verb::decode(verb).unwrap()));
     assert!(entries.eq((165..=201).rev().map(|tick: u64| (tick, saying(tick)))));
-}
-
-#[test]
-fn the_woven_cloak_exists_from_version_two() {
-    let mut story = Story::new();
-    let recipe = Recipe::WovenCloak;
-    assert_eq!(story.act(ADA, Verb::Craft { recipe }), failed(Failure::UnknownRecipe));
-    story.version = 2;
-    story.wait(1);
-    assert_eq!(story.act(ADA, Verb::Craft { recipe }), Outcome::Crafted { recipe });
-    assert_eq!(Hollowmere.version_newest(), 2);
 }

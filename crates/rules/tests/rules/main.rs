@@ -1,11 +1,13 @@
 //! The rules' promises, as short stories in a small world.
 
+mod adventure;
 mod exactly_once;
 mod founding;
 mod game;
 mod joining;
 mod market;
 mod mischief;
+mod tables;
 mod vectors;
 
 use borsh::BorshSerialize;
@@ -30,6 +32,11 @@ const NEWCOMER: u32 = 50;
 /// In a story's world.
 fn key(citizen: u32) -> PublicKey {
     SecretKey::of_founding_citizen(SEED, citizen).public()
+}
+
+/// Stands in for the seed that a tick's leader draws.
+fn seed_of(tick: u64) -> [u8; 32] {
+    hollowmere_protocol::Domain::named("story").hash_encoded(&tick).0
 }
 
 fn failed(failure: Failure) -> Outcome {
@@ -83,7 +90,7 @@ impl Story {
 
     /// Finds the first thing for which `tile` gives a place, and stands these citizens there.
     fn go_to(&mut self, citizens: &[u32], tile: impl Fn(Record) -> Option<Tile>) -> u32 {
-        let mut things = self.params.first_thing()..self.params.id_count();
+        let mut things = self.params.things();
         let (id, tile) = things.find_map(|id| Some((id, tile(self.record(id))?))).unwrap();
         for &citizen in citizens {
             self.edit(citizen, |citizen| citizen.walk = Walk::standing(tile, 0));
@@ -103,7 +110,8 @@ impl Story {
     fn receipt(&mut self, deed: &Deed) -> Result<Vec<u8>, Option<Reason>> {
         let (before, action) = (self.ledger.clone(), deed.action());
         let advice = admit(&self.params, before.record(deed.citizen), &action, Tick(self.now));
-        let play = play(&self.params, self.version, self.now);
+        let mut play = play(&self.params, self.version, self.now);
+        play.context.seed = seed_of(self.now);
         let Some(applied) = play.apply(&mut self.ledger, &action).unwrap() else {
             assert!(self.ledger == before);
             return Err(advice.err());

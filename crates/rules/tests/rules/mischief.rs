@@ -25,7 +25,7 @@ impl Storage for Watched {
     }
 
     fn set_record(&mut self, id: u32, record: Vec<u8>) {
-        assert!(record.len() <= 2150);
+        assert!(record.len() <= 2200);
         self.written.records.insert(id, record.clone());
         let old = self.ledger.records.insert(id, record);
         self.overwritten.records.entry(id).or_insert(old.unwrap_or_default());
@@ -89,7 +89,12 @@ fn every_action_conserves_goods_and_reads_only_what_was_foretold() {
 
             let hint = Hollowmere.reads(&Context::new(&params), &call(&deed.action()));
             assert!(watched.pages_read.iter().all(|&page| Some(page) == hint.page));
-            let is_foretold = |&id: &u32| id == deed.citizen || Some(id) == hint.entity;
+            let guard = match hint.entity.and_then(|id| first_record(&Params(params), id)) {
+                Some(Record::Resource(it)) => it.kind.row().guard.and(hint.entity).map(|id| id + 1),
+                _ => None,
+            };
+            let is_foretold =
+                |&id: &u32| [Some(deed.citizen), hint.entity, guard].contains(&Some(id));
             let is_trade = matches!(outcome, Some(Outcome::Traded { .. }));
             assert!(is_trade || watched.records_read.borrow().iter().all(is_foretold));
         });

@@ -93,7 +93,7 @@ fn encodings(params: &Params) -> [(&'static str, Value); 7] {
     .map(|(name, examples)| (name, examples.list()))
 }
 
-fn functions(params: &Params) -> [(&'static str, Value); 6] {
+fn functions(params: &Params) -> [(&'static str, Value); 9] {
     let inputs = [(0, 0, 0), (1, 2, 3), (u32::MAX, 1 << 31, 77)];
     let hashes = inputs
         .map(|(seed, a, b)| json!({ "seed": seed, "a": a, "b": b, "hash": hash(seed, a, b) }));
@@ -112,19 +112,36 @@ fn functions(params: &Params) -> [(&'static str, Value); 6] {
     for (id, record) in things {
         match record {
             Record::Creature(mut it) => {
-                (it.wounds, it.struck_at) = ([3, it.kind.health_max()][creatures.len() % 2], 100);
+                (it.wounds, it.struck_at) =
+                    ([3, it.kind.row().health_max][creatures.len() % 2], 100);
                 let positions = Vec::from_iter((100..132).map(|now| it.position(params, id, now)));
                 let health = Vec::from_iter((100..152).map(|now| it.health(now)));
                 creatures.push(json!({ "id": id, "creature": it, "positions_from_tick_100": positions, "health_from_tick_100": health }));
             }
             Record::Resource(mut it) => {
-                it.full_at = 100 + it.kind.stock_max() * it.kind.regrowth_ticks();
+                it.full_at =
+                    100 + u32::from(it.kind.row().stock_max * it.kind.row().regrowth_ticks);
                 let stock = Vec::from_iter((100..122).map(|now| it.stock(now)));
                 resources.push(json!({ "resource": it, "stock_from_tick_100": stock }));
             }
             _ => {}
         }
     }
+    let dice = [(1, 0), (1, 1), (900_000, 255)].map(|(citizen, strokes)| {
+        let seed: [u8; 32] = std::array::from_fn(|at| (37 * at) as u8);
+        let rolls = [Die::Stroke, Die::Answer, Die::Coins, Die::Drops, Die::Guard]
+            .map(|die| Dice::new(&seed, citizen, strokes).roll(die, 1000));
+        json!({ "seed": hex::encode(seed), "citizen": citizen, "strokes": strokes, "rolls_of_1000": rolls })
+    });
+    let levels = [0, 30, 31, 8990, 8991, 732_510, 732_511, u32::MAX].map(|xp| {
+        let career = Career { xp: Experience { combat: xp, ..<_>::default() }, ..<_>::default() };
+        json!({ "xp": xp, "level": career.level(Skill::Combat), "health_max": career.health_max() })
+    });
+    let regions = [1, 2, 3, 4, 7].map(|areas_per_side| {
+        let params = Params(WorldParams { areas_per_side, ..params.0 });
+        let regions = (0..params.area_count()).map(|number| params.region(params.area(number)));
+        json!({ "areas_per_side": areas_per_side, "row_by_row": Vec::from_iter(regions) })
+    });
     let mut window = Window::default();
     [5, 600, 90, 599, 130].into_iter().for_each(|sequence| window.mark_used(sequence));
     let used = [5, 88, 89, 90, 130, 517, 599, 600, 601].map(|n| (n, window.is_used(n)));
@@ -134,6 +151,9 @@ fn functions(params: &Params) -> [(&'static str, Value); 6] {
         ("walks", walks.collect()),
         ("creatures", creatures.into()),
         ("resources", resources.into()),
+        ("dice", dice.into()),
+        ("levels", levels.into()),
+        ("regions", regions.into()),
         ("windows", json!([{ "window": window, "is_used": used }])),
     ]
 }
@@ -156,6 +176,6 @@ fn the_committed_vectors_are_what_the_rules_give() {
         .map(|text| serde_json::from_str::<Value>(&text).unwrap());
     assert!(committed == made, "the rules' bytes changed");
     let count = |name: &str| made[name].as_array().unwrap().len();
-    assert_eq!(["verbs", "outcomes", "records", "pages", "sights"].map(count), [11, 27, 6, 3, 6]);
+    assert_eq!(["verbs", "outcomes", "records", "pages", "sights"].map(count), [14, 30, 6, 3, 6]);
     assert_eq!(["account_verbs", "account_outcomes"].map(count), [4, 8]);
 }

@@ -1,11 +1,17 @@
 // The ground, and where everything on it is at a given tick (docs/rules.md, "The world").
 
 import type { Area, FoundingRecord } from "../protocol/layouts.ts";
-import type { Creature, Tile, Walk } from "./layouts.ts";
+import type { Creature, Region, Tile, Walk } from "./layouts.ts";
 import { AREA_TILES } from "./tables.ts";
 import type { Thing } from "./things.ts";
 
 export type Terrain = "grass" | "road" | "water" | "boulder";
+
+const REGION_MAP: Region[][] = [
+  ["greenwood", "highlands", "highlands"],
+  ["greenwood", "meadow", "fen"],
+  ["hollow", "ashlands", "fen"],
+];
 
 const LEG_TILES_MAX = 24;
 /** A way is sought this far around the walker: as far as it can ever see. */
@@ -50,6 +56,11 @@ export class Land {
   /** Where newcomers arrive. */
   get middle(): Area {
     return { x: this.areasPerSide >> 1, y: this.areasPerSide >> 1 };
+  }
+
+  region({ x, y }: Area): Region {
+    const block = (at: number) => Math.floor((3 * at + (this.areasPerSide % 2)) / this.areasPerSide);
+    return REGION_MAP[block(y)]?.[block(x)] ?? "fen";
   }
 
   terrain(x: number, y: number): Terrain {

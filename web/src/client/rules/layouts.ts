@@ -3,19 +3,57 @@
 import * as b from "../borsh.ts";
 import { Area } from "../protocol/layouts.ts";
 import { ACCOUNT_OUTCOMES, RawRecord, type Account } from "../protocol/records.ts";
+import { CREATURES, ITEMS, QUESTS, RECIPES, REGIONS, RESOURCES } from "./content.ts";
 
-// prettier-ignore
-export const GOODS = [
-  "coin", "wood", "stone", "ore", "herb", "hide", "plank", "brick", "iron", "salve", "tool", "sword", "cloak",
-] as const;
+/** A table's names, in the order of their tags. */
+export const namesOf = <T extends object>(table: T) => Object.keys(table) as (keyof T)[];
+
+export const GOODS = namesOf(ITEMS);
 const Good = b.oneOf(GOODS);
 export type Good = b.Of<typeof Good>;
 
-const Goods = b.struct(Object.fromEntries(GOODS.map((good) => [good, b.u64])) as Record<Good, b.Codec<number>>);
-export type Goods = b.Of<typeof Goods>;
+/** Every good is there, also those of which there are none. */
+export type Goods = Record<Good, number>;
+export const goodsOf = (some: Partial<Goods>) => Object.fromEntries(GOODS.map((it) => [it, some[it] ?? 0])) as Goods;
+const Goods = b.mapped(
+  b.list(b.struct({ good: Good, amount: b.u64 }), b.u8),
+  (held) => goodsOf(Object.fromEntries(held.map(({ good, amount }) => [good, amount]))),
+  (goods) => GOODS.filter((good) => goods[good] > 0).map((good) => ({ good, amount: goods[good] })),
+);
 
-const Recipe = b.oneOf(["plank", "brick", "iron", "salve", "tool", "sword", "cloak", "woven_cloak"]);
+const Recipe = b.oneOf(namesOf(RECIPES));
 export type Recipe = b.Of<typeof Recipe>;
+const CreatureKind = b.oneOf(namesOf(CREATURES));
+export type CreatureKind = keyof typeof CREATURES;
+export type ResourceKind = keyof typeof RESOURCES;
+export type Region = keyof typeof REGIONS;
+export type Quest = keyof typeof QUESTS;
+
+export const SKILLS = ["woodcraft", "mining", "herbalism", "crafting", "combat"] as const;
+export type Skill = (typeof SKILLS)[number];
+export const SLOTS = ["tool", "weapon", "armour"] as const;
+export type Slot = (typeof SLOTS)[number];
+const Slot = b.oneOf(SLOTS);
+
+const each = <K extends string, T>(names: readonly K[], codec: b.Codec<T>) =>
+  b.struct(Object.fromEntries(names.map((name) => [name, codec])) as Record<K, b.Codec<T>>);
+
+const Worn = b.struct({ good: Good, uses: b.u16 });
+export type Worn = b.Of<typeof Worn>;
+const Look = each(SLOTS, b.option(Good));
+export type Look = b.Of<typeof Look>;
+const Career = b.struct({
+  rested_at: b.u32,
+  strokes: b.u8,
+  xp: each(SKILLS, b.u32),
+  gear: each(SLOTS, b.option(Worn)),
+  quest: b.u8,
+  progress: b.u16,
+});
+export type Career = b.Of<typeof Career>;
+
+const Harm = b.struct({ taken: b.u8, health: b.u8, remedy: b.option(Good), coins_lost: b.u64 });
+export type Harm = b.Of<typeof Harm>;
 
 const Side = b.oneOf(["buy", "sell"]);
 const PublicKey = b.hex(32);
@@ -31,8 +69,9 @@ const speech = { at: b.u32, text: b.string };
 const Speech = b.struct(speech);
 export type Speech = b.Of<typeof Speech>;
 
-const resource = { kind: b.oneOf(["tree", "quarry", "vein", "herbs"]), tile: Tile, full_at: b.u32 };
-const creature = { kind: b.oneOf(["hare", "boar", "wolf"]), den: Tile, wounds: b.u8, struck_at: b.u32 };
+const resource = { kind: b.oneOf(namesOf(RESOURCES)), tile: Tile, full_at: b.u32 };
+const party = b.option(b.array(b.option(b.struct({ citizen: b.u32, at: b.u32 })), 3));
+const creature = { kind: CreatureKind, den: Tile, wounds: b.u16, struck_at: b.u32, party };
 const plot = { tile: Tile, owner: b.option(b.u32), size: b.u32 };
 const stash = { vault: b.u32, good: Good, amount: b.u64 };
 
@@ -41,6 +80,7 @@ const stash = { vault: b.u32, good: Good, amount: b.u64 };
 const VERB_TAGS = {
   join: 0xe0, move: 0x01, travel: 0x22, say: 0x83, gather: 0x04, craft: 0x05, attack: 0x06, trade: 0x27,
   cancel: 0x28, deposit: 0x89, withdraw: 0x8a, build: 0x8b, add_key: 0x4c, revoke_key: 0x4d, replace_key: 0x4e,
+  equip: 0x10, mend: 0x11, claim: 0x12,
 };
 
 const verbs = {
@@ -49,13 +89,16 @@ const verbs = {
   travel: { area: Area },
   say: { text: b.string },
   gather: { resource: b.u32 },
-  craft: { recipe: Recipe },
+  craft: { recipe: Recipe, times: b.u16 },
   attack: { creature: b.u32 },
   trade: { side: Side, good: Good, price: b.u32, amount: b.u32 },
   cancel: { good: Good, order: b.u64 },
   deposit: stash,
   withdraw: stash,
   build: { plot: b.u32, material: Good },
+  equip: { good: Good },
+  mend: { slot: Slot },
+  claim: {},
   add_key: { key: PublicKey, owner: b.bool },
   revoke_key: { key: PublicKey },
   replace_key: { key: PublicKey },
@@ -65,8 +108,8 @@ export type Verb = b.Of<typeof Verb>;
 
 // prettier-ignore
 const FAILURES = [
-  "malformed", "bad_text", "blocked", "no_such_target", "out_of_reach", "exhausted", "unknown_recipe", "not_enough",
-  "already_slain", "too_weak", "bad_amount", "wrong_good", "no_such_order", "no_such_vault", "plot_taken", "has_other_plot",
+  "malformed", "bad_text", "blocked", "no_such_target", "out_of_reach", "exhausted", "unskilled", "not_enough",
+  "already_slain", "winded", "bad_amount", "wrong_good", "no_such_order", "no_such_vault", "plot_taken", "has_other_plot",
 ] as const;
 export type Failure = (typeof FAILURES)[number] | Exclude<(typeof ACCOUNT_OUTCOMES)[number], "keys_changed">;
 
@@ -75,22 +118,17 @@ const outcomes = {
   joined: { at: Tile, inherited: b.bool },
   moved: walk,
   said: {},
-  gathered: { good: Good, amount: b.u8 },
-  crafted: { recipe: Recipe },
-  fought: {
-    dealt: b.u8,
-    taken: b.u8,
-    health: b.u8,
-    coins_won: b.u8,
-    hides_won: b.u8,
-    salve_used: b.bool,
-    coins_lost: b.u64,
-  },
+  gathered: { good: Good, amount: b.u8, harm: b.option(Harm) },
+  crafted: { recipe: Recipe, times: b.u16 },
+  fought: { kind: CreatureKind, dealt: b.u8, coins_won: b.u16, drops: b.u8, harm: b.option(Harm) },
   traded: { side: Side, good: Good, price: b.u32, filled: b.u32, coins: b.u64, resting: b.u32, order: b.u64 },
   cancelled: { good: Good, amount: b.u64 },
-  deposited: { ...stash, holds: Goods },
-  withdrew: { ...stash, holds: Goods },
+  deposited: { ...stash, holds: b.u64 },
+  withdrew: { ...stash, holds: b.u64 },
   built: { plot: b.u32, material: Good, claimed: b.bool, size: b.u32 },
+  equipped: { good: Good },
+  mended: { slot: Slot, coins: b.u32 },
+  rewarded: { quest: b.oneOf(namesOf(QUESTS)) },
   account: { result: b.oneOf(ACCOUNT_OUTCOMES) },
 };
 const outcomeTags = Object.fromEntries(Object.keys(outcomes).map((name, at) => [name, name === "account" ? 0xfe : at]));
@@ -114,10 +152,17 @@ export const Outcome = b.mapped(
 const Order = b.struct({ number: b.u64, citizen: b.u32, price: b.u32, amount: b.u32 });
 export type Order = b.Of<typeof Order>;
 
-export const Sight = b.union({ citizen: { walk: Walk }, resource, creature, plot, name: { text: b.string }, speech });
+export const Sight = b.union({
+  citizen: { walk: Walk },
+  resource,
+  creature,
+  plot,
+  name: { text: b.string, look: Look },
+  speech,
+});
 export type Sight = b.Of<typeof Sight>;
 
-const belongings = { healed_at: b.u32, bag: Goods, plot: b.option(b.u32), vaults: b.u32 };
+const belongings = { healed_at: b.u32, bag: Goods, plot: b.option(b.u32), vaults: b.u32, career: Career };
 const book = { good: Good, next_order: b.u64, bids: b.list(Order), asks: b.list(Order) };
 const Body = b.union({ citizen: belongings, book }, { citizen: 0, book: 4 });
 type Body = b.Of<typeof Body>;
@@ -144,6 +189,10 @@ function assemble({ sights, body, account }: RawRecord): EntityRecord {
   return { ...rest, name: name.text, walk: first.walk, speech, ...account };
 }
 
+/** What others see of the gear: all that is not broken. */
+export const lookOf = ({ gear }: Career) =>
+  Object.fromEntries(SLOTS.map((slot) => [slot, gear[slot]?.uses ? gear[slot].good : null])) as Look;
+
 function layOut(record: EntityRecord): RawRecord {
   const areaOf = ({ x, y }: Tile) => ({ x: x >> 5, y: y >> 5 });
   const seen = (sight: Sight, until: number | null = null) => ({ until, bytes: b.encode(Sight, sight) });
@@ -153,7 +202,7 @@ function layOut(record: EntityRecord): RawRecord {
     return { area, sights: [seen(record)], body: new Uint8Array(), account: null };
   }
   const { walk, name, speech } = record;
-  const sights = [seen({ type: "citizen", walk }), seen({ type: "name", text: name })];
+  const sights = [seen({ type: "citizen", walk }), seen({ type: "name", text: name, look: lookOf(record.career) })];
   if (speech) sights.push(seen({ type: "speech", ...speech }, speech.at + SPEECH_TICKS));
   return { area: areaOf(walk.to), sights, body: b.encode(Body, record), account: record };
 }

@@ -1,18 +1,21 @@
 import { decode } from "../borsh.ts";
 import type { Scene } from "../protocol/scenes.ts";
 import { eachEntry, entityOf, type Leaf } from "../protocol/trie.ts";
-import { Sight, type Creature, type Plot, type Resource, type Speech, type Walk } from "./layouts.ts";
+import { Sight, type Creature, type Look, type Plot, type Resource, type Speech, type Walk } from "./layouts.ts";
 
 export interface Person {
   type: "citizen";
   walk: Walk;
   /** Written by a stranger, like `speech`: never treat it as markup. */
   name: string;
+  look: Look;
   speech: Speech | null;
 }
 
 /** An entity as it is seen: its parts in a scene, put together. */
 export type Thing = { id: number } & (Person | Resource | Creature | Plot);
+
+const BARE: Look = { tool: null, weapon: null, armour: null };
 
 /** A leaf holds all parts of its entities, and is decoded once for as long as it does not change. */
 const decoded = new WeakMap<Leaf, Thing[]>();
@@ -32,10 +35,10 @@ function decodeLeaf({ bytes }: Leaf): Thing[] {
     const id = entityOf(key);
     const sight = decode(Sight, bytes.subarray(start, end));
     const last = things.at(-1);
-    if (sight.type === "citizen") things.push({ id, ...sight, name: "", speech: null });
+    if (sight.type === "citizen") things.push({ id, ...sight, name: "", look: BARE, speech: null });
     else if (sight.type !== "name" && sight.type !== "speech") things.push({ id, ...sight });
     else if (last?.id !== id || last.type !== "citizen") return;
-    else if (sight.type === "name") last.name = sight.text;
+    else if (sight.type === "name") [last.name, last.look] = [sight.text, sight.look];
     else last.speech = { at: sight.at, text: sight.text };
   });
   return things;

@@ -3,7 +3,7 @@
 import type { Creature } from "../../client/index.ts";
 import type { Picture } from "./pen.ts";
 
-export const CREATURES: Record<Creature["kind"], Picture> = {
+export const CREATURES: Partial<Record<Creature["kind"], Picture>> = {
   hare: {
     reach: 24,
     height: 46,

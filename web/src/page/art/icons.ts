@@ -1,6 +1,6 @@
 // Small pictures for the panels, drawn within 40 units around (0, 0).
 
-import type { Good } from "../../client/index.ts";
+import { ITEMS, type Good } from "../../client/index.ts";
 import { paint, type Pen } from "./pen.ts";
 
 export type IconName = Good | "bag" | "craft" | "market" | "bank" | "build" | "travel" | "proofs" | "keys" | "heart";
@@ -16,7 +16,7 @@ const lump = (pen: Pen, dark: string, light: string) => {
   pen.shape(light, "M-12 -5 L-2 -12 L10 -8 L2 0Z");
 };
 
-const ICONS: Record<IconName, (pen: Pen) => void> = {
+const ICONS: Partial<Record<IconName, (pen: Pen) => void>> = {
   coin(pen) {
     pen.oval("#d99a26", 0, 0, 14);
     pen.oval("#ffd75e", -0.5, -1, 12);
@@ -113,7 +113,8 @@ const drawn = new Map<IconName, string>();
 
 export function iconUrl(name: IconName): string {
   if (!drawn.has(name)) {
-    const picture = { reach: 20, height: 24, draw: (pen: Pen) => pen.moved(0, -4, 1, () => ICONS[name](pen)) };
+    const icon = ICONS[name] ?? ((pen: Pen) => lump(pen, ITEMS[name as Good].colour, "#ffffff55"));
+    const picture = { reach: 20, height: 24, draw: (pen: Pen) => pen.moved(0, -4, 1, () => icon(pen)) };
     drawn.set(name, paint(picture, 2.4).toDataURL());
   }
   return drawn.get(name)!;

@@ -99,7 +99,7 @@ export class Figure {
     const [thing, facing, old] = [this.thing, this.#facing, this.#dressed];
     let pose = stride;
     if (thing.type === "plot") pose = thing.owner === null ? -1 : scenery.houseStage(thing.size);
-    else if (thing.type === "resource") pose = Math.ceil((2 * stock(thing, now)) / RESOURCES[thing.kind].stockMax);
+    else if (thing.type === "resource") pose = Math.ceil((2 * stock(thing, now)) / RESOURCES[thing.kind].stock_max);
     if (old?.sprites !== sprites || old.thing !== thing || old.pose !== pose || old.facing !== facing) {
       this.#dressed = { sprites, thing, pose, facing };
       this.#sprite = sprites.get(...pictureOf(thing, pose), facing);
@@ -119,7 +119,7 @@ function pictureOf(thing: Thing, pose: number): [name: string, picture: () => Pi
     case "citizen":
       return [`citizen ${lookOf(thing.id)} ${pose}`, () => citizen(lookOf(thing.id), pose)];
     case "creature":
-      return [thing.kind, () => CREATURES[thing.kind]];
+      return [thing.kind, () => CREATURES[thing.kind] ?? CREATURES.wolf!];
     case "plot": {
       const colour = thing.id % scenery.HOUSE_COLOURS;
       return pose < 0
@@ -130,7 +130,7 @@ function pictureOf(thing: Thing, pose: number): [name: string, picture: () => Pi
       const { kind } = thing;
       const species = Math.floor(scatter(thing.id, 0, 12) * scenery.TREE_VARIETIES);
       if (kind === "tree") return [`tree ${species} ${pose}`, () => scenery.tree(species, pose)];
-      return [`${kind} ${pose}`, () => scenery[kind](pose)];
+      return [`${kind} ${pose}`, () => scenery[kind === "quarry" || kind === "herbs" ? kind : "vein"](pose)];
     }
   }
 }

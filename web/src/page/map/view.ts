@@ -1,6 +1,6 @@
 // The map: draws the certified surroundings, and turns clicks into errands.
 
-import { AREA_TILES, CREATURE_HEALTH, creatureHealth, RECIPES } from "../../client/index.ts";
+import { AREA_TILES, CREATURES, creatureHealth, RECIPES } from "../../client/index.ts";
 import type { Outcome, Tile } from "../../client/index.ts";
 import { iconUrl } from "../art/icons.ts";
 import { MARKS } from "../art/marks.ts";
@@ -106,7 +106,7 @@ export class MapView {
     else if (outcome.type === "fought") {
       if (target) float(`−${outcome.dealt}`, "good", undefined, target);
       if (outcome.coins_won) float(`+${outcome.coins_won}`, "good", "coin");
-      else if (outcome.taken) float(`−${outcome.taken}`, "bad", "heart");
+      else if (outcome.harm?.taken) float(`−${outcome.harm.taken}`, "bad", "heart");
     }
   }
 
@@ -245,7 +245,7 @@ export class MapView {
     }
     for (const figure of this.#inView) {
       const { thing } = figure;
-      const share = thing.type === "creature" ? creatureHealth(thing, now) / CREATURE_HEALTH[thing.kind] : 1;
+      const share = thing.type === "creature" ? creatureHealth(thing, now) / CREATURES[thing.kind].health_max : 1;
       if (share > 0 && share < 1) labels.put("health", thing.id, share.toFixed(2), this.#above(figure, 2));
     }
     labels.sweep();

@@ -243,6 +243,7 @@ function EntityView({ game, link: { subject } }: ViewProps) {
 
 function titleOf({ value: record, certified }: Proved<EntityRecord | null>, id: number): string {
   if (!record) return "vacant";
+  if (record.type === "citizen") return record.name;
   return record.type === "book" ? `the order book for ${record.good}` : thingInWords({ id, ...record }, certified.tick);
 }
 

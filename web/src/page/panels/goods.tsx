@@ -10,7 +10,7 @@ import { count, figure } from "../words.ts";
 import { ActButton, Amount, GoodPicker, Icon, isCount, NumberField, ProvedAt, useLookup, Waiting } from "./parts.tsx";
 import type { Props } from "./parts.tsx";
 
-const USES: Record<Good, string> = {
+const USES: Partial<Record<Good, string>> = {
   coin: "from hunting and trade",
   wood: "from trees",
   stone: "from cut stone",
@@ -64,7 +64,7 @@ export function Craft({ game }: Props) {
           </div>
           <ActButton
             game={game}
-            verb={{ type: "craft", recipe }}
+            verb={{ type: "craft", recipe, times: 1 }}
             disabled={entriesOf(takes).some(([good, amount]) => bag[good] < amount)}
           >
             Make

@@ -1,7 +1,7 @@
 // What is always on screen while playing.
 
 import { useMemo } from "preact/hooks";
-import { citizenHealth, GOODS, HEALTH_MAX } from "../../client/index.ts";
+import { citizenHealth, GOODS, healthMax } from "../../client/index.ts";
 import { paint } from "../art/pen.ts";
 import { citizen } from "../art/people.ts";
 import { lessonsOf, nextLesson } from "../lessons.ts";
@@ -26,8 +26,8 @@ export function Purse({ game }: Props) {
     <button class="card purse" aria-label="Your citizen" onClick={() => game.show("bag")}>
       <Portrait id={game.saved.citizen!} />
       <b class="who">{me.name}</b>
-      <span class="meter" title="Health" style={{ "--share": health / HEALTH_MAX }}>
-        {health} / {HEALTH_MAX}
+      <span class="meter" title="Health" style={{ "--share": health / healthMax(game.me!) }}>
+        {health} / {healthMax(game.me!)}
       </span>
       <span class="carried">
         {GOODS.filter((good) => good === "coin" || me.bag[good] > 0).map((good) => (
