@@ -8,10 +8,11 @@ import type { Browser } from "playwright-core";
 import { afterAll, afterEach, beforeAll, describe, expect, onTestFinished, test } from "vitest";
 import { concatBytes } from "@noble/hashes/utils.js";
 import { encode, toHex, toUtf8, u32 } from "../src/client/borsh.ts";
-import { distance, Land, Outcome, Sight, stock, World, type Thing } from "../src/client/index.ts";
+import { distance, Land, Outcome, Sight, World, type Thing } from "../src/client/index.ts";
 import type { Update } from "../src/client/protocol/layouts.ts";
 import { areasAround } from "../src/client/protocol/scenes.ts";
 import { keyOf, select } from "../src/client/protocol/trie.ts";
+import { isWorkable } from "../src/page/quests.ts";
 import { HOLLOWMERE, startDevWorld, type DevWorld } from "./dev-world.ts";
 import { DESKTOP, launch, PHONE, Player } from "./player.ts";
 import { hostPage, startProxy } from "./servers.ts";
@@ -87,7 +88,7 @@ test("two players, one on a phone, meet, talk and trade", async () => {
   await expect.poll(purses).toEqual([4, 44, 8, 16]);
 });
 
-test("a newcomer is led through the game, and reaches every verb", async () => {
+test("a newcomer is led through the first quests, and reaches every verb", async () => {
   const ada = await enter("Ada");
   const { page } = ada;
   const watcher = world.play(await citizenOf(ada));
@@ -110,45 +111,80 @@ test("a newcomer is led through the game, and reaches every verb", async () => {
     }
   }
 
-  await ada.sees("Take a walk");
-  await ada.press("Travel");
-  await ada.press("Area 0, 0");
-  await ada.press("Go there");
-  await watcher.next(() => Math.max(watcher.position.x, watcher.position.y) < 32);
-  await ada.press("Close");
-  await ada.sees("Chop some wood");
-  await clickOn(
-    "Gather wood",
-    (thing, now) => thing.type === "resource" && thing.kind === "tree" && stock(thing, now) > 0,
-  );
-  await expect.poll(() => ada.carries("wood")).toBeGreaterThan(8);
-  await ada.sees("Saw a plank");
-  await ada.press("Craft");
-  await ada.pressInRow("plank", "Make");
-  await ada.sees("Say hello");
-  await ada.press("Close");
-  await ada.say("Hello");
-  await ada.sees("Hunt a hare");
-  await clickOn("Hunt hare", (thing) => thing.type === "creature" && thing.kind === "hare");
-  await expect.poll(() => ada.carries("hide")).toBe(1);
+  const isA = (kind: string) => (thing: Thing, now: number) =>
+    "kind" in thing && thing.kind === kind && isWorkable(thing, now);
+  const reaches = (quest: string) => page.getByLabel("Your quest").getByRole("heading", { name: quest }).waitFor();
+  async function makeAndPutOn(good: string): Promise<void> {
+    await ada.press("Craft");
+    await ada.pressInRow(good, "Make");
+    await ada.sees("Open Bag, and put on");
+    await ada.press("Bag");
+    await ada.pressInRow(`spare ${good}`, "Put on");
+  }
 
-  await ada.sees("Make a home");
+  await reaches("First steps");
+  await ada.shoot("first-quest");
+  await ada.press("Travel");
+  await ada.press("The Meadows");
+  await ada.shoot("travel");
+  await ada.press("Go there");
+  await ada.press("Close");
+  await reaches("Firewood");
+  await clickOn("Gather wood", isA("tree"));
+  await reaches("Sawdust");
+  await ada.press("Craft");
+  await ada.shoot("craft");
+  await ada.pressInRow("plank", "All");
+  await reaches("Flint");
+  expect(await ada.carries("plank")).toBeGreaterThanOrEqual(6);
+  await ada.press("Close");
+  await ada.save("Save my key", join(dev.folder, "newcomer.json"));
+  await clickOn("Gather stone", isA("quarry"));
+  await reaches("A proper tool");
+  await makeAndPutOn("tool");
+  await reaches("A stout stick");
+  await makeAndPutOn("club");
+  await reaches("Cabbage thieves");
+  await ada.press("Close");
+  // One click is enough for five hares, and the first strokes spend all the stamina at once, as a script's would.
+  let strokesMax = 0;
+  watcher.on(
+    "tick",
+    ({ outcomes }) => (strokesMax = Math.max(strokesMax, outcomes.filter(({ type }) => type === "fought").length)),
+  );
+  await clickOn("Hunt hare", isA("hare"));
+  await ada.sees(/[1-9]\d* \/ 60 damage/);
+  await ada.shoot("hunt");
+  await reaches("Something warm");
+  expect(strokesMax).toBeGreaterThan(1);
+  await ada.press("Bag");
+  await ada.shoot("bag");
+  await ada.pressInRow("weapon", "Mend");
+  await page.getByRole("listitem", { name: "weapon" }).getByText("200 uses left").waitFor();
+  await ada.press("Skills");
+  await ada.sees("Quests: 7 of");
+  await ada.shoot("skills");
+
   await ada.press("Build");
   await ada.press("Walk there and claim it");
   await ada.pressInRow("plank", "Build +3");
-  await ada.sees(/has size 4/);
+  await ada.sees(/has size [46]/);
+  await ada.shoot("home");
   await ada.press("Market");
+  await page.getByLabel("plank", { exact: true }).click();
   await page.getByLabel("Price each").fill("999");
   await ada.press("Sell");
   await ada.press("Cancel");
   await ada.press("Bank");
+  const coins = await ada.carries("coin");
   await ada.press("Deposit");
-  await expect.poll(() => ada.carries("coin")).toBe(12);
+  await expect.poll(() => ada.carries("coin")).toBe(coins - 10);
   await ada.press("Withdraw");
-  await expect.poll(() => ada.carries("coin")).toBe(22);
-  await ada.sees("Take nobody's word");
-  await ada.press("Proofs");
-  await page.locator(".entries").getByText("Got back 1 wood").waitFor();
+  await expect.poll(() => ada.carries("coin")).toBe(coins);
+  await ada.press("Show me");
+  await page.locator(".entries").getByText("Got back 1 plank").click();
+  await ada.sees("Proved as of tick");
+  await ada.shoot("explorer");
 });
 
 test("a reload keeps the citizen, and its key can be taken elsewhere and replaced", async () => {

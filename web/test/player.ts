@@ -97,6 +97,12 @@ export class Player {
     return () => noted.jsonValue();
   }
 
+  /** Saves a picture of the page, if the variable `SHOTS` names a folder. */
+  async shoot(name: string): Promise<void> {
+    if (process.env.SHOTS)
+      await this.page.screenshot({ path: `${process.env.SHOTS}/${name}.png`, animations: "disabled" });
+  }
+
   /** Presses a button that saves a file. */
   async save(button: string, path: string): Promise<string> {
     const [download] = await Promise.all([this.page.waitForEvent("download"), this.press(button)]);

@@ -20,13 +20,14 @@ import type {
 import { watchRules } from "./amendments.ts";
 import { Checker } from "./checker.ts";
 import { Errands } from "./errands.ts";
+import { followCareer } from "./quests.ts";
 import type { Source } from "./source.ts";
 import type { News } from "./worker.ts";
 
 const TICKS_KEPT = 12;
 const DEEDS_KEPT = 30;
 const LINES_KEPT = 200;
-const NOTICES_KEPT = 3;
+const NOTICES_KEPT = 2;
 /** A witness may be a few ticks behind the one that confirmed the join. */
 const VACANT_TICKS_MAX = 10;
 /** Longer than the client takes to report a halt. */
@@ -34,7 +35,7 @@ const SILENCE_MS = 6_000;
 export const SPEECH_TICKS = 12;
 
 export type Panel =
-  "bag" | "craft" | "market" | "bank" | "build" | "travel" | "proofs" | "keys" | "witnesses" | "person";
+  "bag" | "skills" | "craft" | "market" | "bank" | "build" | "travel" | "proofs" | "keys" | "witnesses" | "person";
 
 /** Something that the player asked for. It is pending until it has a fate. */
 export interface Deed {
@@ -57,6 +58,7 @@ interface Saved {
   former: { citizen: number; secret: Hex }[];
   /** The public key of which the player has saved a copy. */
   backedUp?: Hex;
+  /** The tips that the player has followed or put away. */
   lessons: string[];
   /** Citizens whose speech is hidden. */
   muted: number[];
@@ -69,7 +71,7 @@ function takeOfferedCode(): string | undefined {
   return code;
 }
 
-export class Game extends Emitter<{ change: undefined; tick: Tick; outcome: Outcome }> {
+export class Game extends Emitter<{ change: undefined; tick: Tick; settled: undefined; outcome: Outcome }> {
   readonly checker = new Checker((news) => this.#handleNews(news));
   readonly errands = new Errands(this);
   id!: Hex;
@@ -127,6 +129,7 @@ export class Game extends Emitter<{ change: undefined; tick: Tick; outcome: Outc
     await game.checker.call("learn", game.saved.handovers).catch(() => {});
     game.#saveHandovers();
     game.rulesVersion = game.record.rules_version;
+    followCareer(game);
     watchRules(game, (version) => ((game.rulesVersion = version), game.changed()));
     // Another tab has logged out, or changed its citizen or key.
     addEventListener("storage", () => game.me && game.#load().secret !== game.saved.secret && location.reload());
@@ -330,6 +333,7 @@ export class Game extends Emitter<{ change: undefined; tick: Tick; outcome: Outc
   }
 
   #handleNews(news: News): void {
+    if (news.type === "settled") return this.emit("settled", undefined);
     if (news.type === "tick") this.#handleTick(news.tick);
     else if (news.type === "health") this.#reported = news.health;
     else if (news.type === "connected") this.url = news.url;
@@ -338,7 +342,6 @@ export class Game extends Emitter<{ change: undefined; tick: Tick; outcome: Outc
       this.#handovers.push(news);
       if (this.saved) this.#saveHandovers();
     } else this.#save({ citizen: news.citizen, secret: this.saved.secret });
-    if (this.health === "halted") this.learn("halted");
     this.changed();
   }
 
@@ -380,14 +383,14 @@ export class Game extends Emitter<{ change: undefined; tick: Tick; outcome: Outc
         // Of someone who has just come into sight, only fresh words are heard.
         const isNew =
           old?.type === "citizen" ? old.speech?.at !== thing.speech.at : tick.tick - thing.speech.at <= SPEECH_TICKS;
-        if (isNew) this.lines.push({ id: thing.id, name: thing.name, ...thing.speech });
+        if (!isNew) continue;
+        // Several lines that were said in one tick come as one speech.
+        const { id, name, speech } = thing;
+        for (const text of speech.text.split("\n")) this.lines.push({ id, name, at: speech.at, text });
       }
       this.lines = this.lines.slice(-LINES_KEPT);
     }
-    for (const outcome of tick.outcomes) {
-      this.learn(outcome.type);
-      this.emit("outcome", outcome);
-    }
+    for (const outcome of tick.outcomes) this.emit("outcome", outcome);
     this.emit("tick", tick);
   }
 }

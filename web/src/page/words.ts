@@ -1,16 +1,28 @@
 // How the page puts the game's values into words.
 
-import type { Failure, Fate, Good, Outcome, Thing, Verb } from "../client/index.ts";
-import { creatureHealth, ITEMS, QUESTS, RECIPES, RESOURCES, stock } from "../client/index.ts";
+import type { Citizen, CreatureKind, Failure, Fate, Good, Goods, Harm, Outcome, Thing, Verb } from "../client/index.ts";
+import { creatureHealth, CREATURES, ITEMS, level, QUESTS, RECIPES, RESOURCES, stock } from "../client/index.ts";
 import { HOUSE_STAGES, houseStage } from "./art/scenery.ts";
 
 export const figure = (value: number) => value.toLocaleString("en");
 export const short = (hex: string) => `${hex.slice(0, 8)}…`;
 
+export const capital = (text: string) => text[0]!.toUpperCase() + text.slice(1);
+export const nameOf = (good: Good) => ITEMS[good].title.toLowerCase();
+
 export function count(amount: number, good: Good): string {
-  const isMass = ["wood", "stone", "ore", "iron"].includes(good);
-  return `${figure(amount)} ${good.replace("_", " ")}${amount === 1 || isMass ? "" : "s"}`;
+  const name = nameOf(good);
+  const isPlural = amount !== 1 && !/(wood|stone|ore|oak|coal|wort|mail)$/.test(name);
+  return `${figure(amount)} ${isPlural ? `${name}s`.replace("tooths", "teeth") : name}`;
 }
+
+/** Empty if there are none. */
+export const goodsInWords = (goods: Partial<Goods>) =>
+  Object.entries(goods)
+    .flatMap(([good, amount]) => (amount ? count(amount, good as Good) : []))
+    .join(" and ");
+
+export const isDangerous = (kind: CreatureKind, me: Citizen) => CREATURES[kind].level > level(me.career.xp.combat) + 2;
 
 export function duration(ms: number): string {
   const seconds = Math.max(0, ms) / 1000;
@@ -27,10 +39,10 @@ const FAILURES: Record<Failure, string> = {
   no_such_target: "There is no such thing",
   out_of_reach: "Too far away",
   exhausted: "Nothing left: it will grow back",
-  unskilled: "That takes a higher level",
+  unskilled: "Your level is too low for that",
   not_enough: "You do not have enough",
   already_slain: "Someone got there first",
-  winded: "Out of breath: rest a moment",
+  winded: "Out of breath: wait a moment",
   bad_amount: "That amount will not do",
   wrong_good: "Not with that good",
   no_such_order: "That order is gone",
@@ -49,7 +61,11 @@ export function verbInWords(verb: Verb): string {
     case "move":
       return `Walk to ${verb.to.x}, ${verb.to.y}`;
     case "craft":
-      return `Craft ${count(1, RECIPES[verb.recipe].makes)}`;
+      return `Craft ${nameOf(RECIPES[verb.recipe].makes)}`;
+    case "equip":
+      return `Put on the ${nameOf(verb.good)}`;
+    case "claim":
+      return "Finish the quest";
     case "trade":
       return `${verb.side === "buy" ? "Buy" : "Sell"} ${count(verb.amount, verb.good)} at ${figure(verb.price)}`;
     case "deposit":
@@ -60,6 +76,11 @@ export function verbInWords(verb: Verb): string {
   }
 }
 
+function harmInWords(harm: Harm | null): string {
+  if (!harm?.taken) return "";
+  return harm.health === 0 ? ", and fainted" : `, took ${harm.taken}`;
+}
+
 export function outcomeInWords(outcome: Outcome): string {
   switch (outcome.type) {
     case "failed":
@@ -67,23 +88,21 @@ export function outcomeInWords(outcome: Outcome): string {
     case "joined":
       return "Joined the world";
     case "moved":
-      return `Walked towards ${outcome.to.x}, ${outcome.to.y}`;
+      return `Set off for ${outcome.to.x}, ${outcome.to.y}`;
     case "said":
       return "Said it";
     case "gathered":
-      return `Gathered ${count(outcome.amount, outcome.good)}`;
+      return `Gathered ${count(outcome.amount, outcome.good)}${harmInWords(outcome.harm)}`;
     case "crafted":
       return `Crafted ${count(outcome.times, RECIPES[outcome.recipe].makes)}`;
     case "fought":
-      if (outcome.harm?.remedy) return `Your ${outcome.harm.remedy} saved you`;
-      if (outcome.harm?.health === 0) return `Fainted, and lost ${count(outcome.harm.coins_lost, "coin")}`;
-      return `Hit for ${outcome.dealt}${outcome.harm?.taken ? `, took ${outcome.harm.taken}` : ""}`;
+      return `Hit a ${CREATURES[outcome.kind].title.toLowerCase()} for ${outcome.dealt}${harmInWords(outcome.harm)}`;
     case "equipped":
-      return `Put on: ${ITEMS[outcome.good].title}`;
+      return `Put on the ${nameOf(outcome.good)}`;
     case "mended":
-      return `Mended for ${count(outcome.coins, "coin")}`;
+      return `Mended the ${outcome.slot} for ${count(outcome.coins, "coin")}`;
     case "rewarded":
-      return `Finished: ${QUESTS[outcome.quest].title}`;
+      return `Finished “${QUESTS[outcome.quest].title}”`;
     case "traded": {
       const { side, good, filled, coins, resting, price } = outcome;
       const done = `${side === "buy" ? "Bought" : "Sold"} ${count(filled, good)} for ${count(coins, "coin")}`;
@@ -110,14 +129,20 @@ export function fateInWords(fate: Fate): string {
     : "Not done: another tab was quicker";
 }
 
-export function thingInWords(thing: Thing, now: number): string {
+export function thingInWords(thing: Thing, now: number, me?: Citizen | null): string {
   switch (thing.type) {
     case "citizen":
       return thing.name;
-    case "resource":
-      return `Gather ${RESOURCES[thing.kind].gives} · ${stock(thing, now)} left`;
-    case "creature":
-      return `Hunt ${thing.kind} · ${creatureHealth(thing, now)} health`;
+    case "resource": {
+      const { gives, skill, level: least, guard } = RESOURCES[thing.kind];
+      const isLocked = me && level(me.career.xp[skill]) < least;
+      const guarded = guard ? ` · a ${CREATURES[guard].title.toLowerCase()} guards it` : "";
+      return `Gather ${nameOf(gives)} · ${isLocked ? `needs ${skill} ${least}` : `${stock(thing, now)} left`}${guarded}`;
+    }
+    case "creature": {
+      const { title, level, strength } = CREATURES[thing.kind];
+      return `Hunt ${title.toLowerCase()} · level ${level} · ${creatureHealth(thing, now)} health · hits up to ${strength}`;
+    }
     case "plot":
       if (thing.owner === null) return "Free plot · build here";
       return `The ${HOUSE_STAGES[houseStage(thing.size)]!.name} of citizen ${thing.owner}`;

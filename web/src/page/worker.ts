@@ -17,6 +17,8 @@ import {
 
 export type News =
   | { type: "tick"; tick: Tick }
+  /** Every fate of the last tick has been answered. */
+  | { type: "settled" }
   | { type: "health"; health: Health }
   | { type: "connected"; url: string }
   | { type: "lie"; url: string; lie: string }
@@ -39,6 +41,7 @@ function show(tick: Tick): void {
   if (tick.tick < shown) return;
   shown = tick.tick;
   tell({ type: "tick", tick });
+  setTimeout(() => tell({ type: "settled" }));
 }
 
 function follow(next: Client): void {

@@ -1,16 +1,21 @@
 // Paints the terrain. Tiles are square but shores should not look it, so each kind of ground becomes a smooth field
 // whose contour lines are filled. A contour never strays far enough to cover the middle of another kind of tile.
 
-import { contextOf, Pen, scatter, TILE } from "./pen.ts";
+import type { Region } from "../../client/index.ts";
+import { contextOf, Pen, pick, scatter, shade, TILE } from "./pen.ts";
+import { paletteOf, type Palette } from "./regions.ts";
 
 export type Ground = "grass" | "water" | "paving";
 export type GroundAt = (x: number, y: number) => Ground;
+type RegionAt = (x: number, y: number) => Region;
 type Field = (x: number, y: number) => number;
 
 /** Tiles along the side of one painted square. */
 export const CHUNK = 8;
 const STEPS_PER_TILE = 4;
 const MARGIN = 1;
+/** How far the drawn border between regions strays from the true one, in tiles. */
+const BORDER_TILES = 2;
 
 function smooth(corner: Field, x: number, y: number): number {
   const [left, top] = [Math.floor(x), Math.floor(y)];
@@ -83,7 +88,13 @@ function addPartOfCell(path: Path2D, values: number[], x: number, y: number, siz
 }
 
 /** Paints the chunk whose first tile is (left, top). */
-export function paintGround(groundAt: GroundAt, left: number, top: number, scale: number): HTMLCanvasElement {
+export function paintGround(
+  groundAt: GroundAt,
+  regionAt: RegionAt,
+  left: number,
+  top: number,
+  scale: number,
+): HTMLCanvasElement {
   const canvas = document.createElement("canvas");
   canvas.width = canvas.height = CHUNK * TILE * scale;
   const context = contextOf(canvas);
@@ -117,26 +128,39 @@ export function paintGround(groundAt: GroundAt, left: number, top: number, scale
   };
   const meadow = contours((x, y) => 0.75 * noise(x / 7, y / 7, 1) + 0.25 * noise(x / 1.7, y / 1.7, 2), left, top);
 
-  pen.box("#79b657", 0, 0, CHUNK * TILE, CHUNK * TILE, 0);
-  fill("#82be5b", meadow(0.38));
-  fill("#8dc662", meadow(0.55));
-  fill("#9ace6b", meadow(0.72));
+  const paving = tiles.includes("paving") && share("paving", 0.3, 0.12);
+  const water = tiles.includes("water") && {
+    beach: share("water", 0.6, 0.16),
+    shore: share("water", 0.28, 0.1),
+    depth: share("water", 1.1, 0.3),
+  };
+  const paintAs = (palette: Palette) => {
+    pen.box(shade(palette.ground, -0.05), 0, 0, CHUNK * TILE, CHUNK * TILE, 0);
+    for (const [at, level] of [0.38, 0.55, 0.72].entries()) fill(shade(palette.ground, 0.055 * at), meadow(level));
+    if (paving) {
+      fill(`${palette.paving}77`, paving(0.3));
+      fill(palette.paving, paving(0.48));
+    }
+    if (!water) return;
+    fill(palette.shore, water.beach(0.12));
+    fill(shade(palette.shore, -0.16), water.shore(0.47), -5);
+    fill(shade(palette.water, 0.7), water.shore(0.47));
+    fill(palette.water, water.shore(0.56));
+    context.clip(water.shore(0.8));
+    fill(shade(palette.water, -0.08), water.depth(0.55));
+    fill(shade(palette.water, -0.16), water.depth(0.85));
+  };
 
-  if (tiles.includes("paving")) {
-    const paving = share("paving", 0.3, 0.12);
-    fill("#a9bf6f", paving(0.3));
-    fill("#d5c39a", paving(0.48));
-  }
-  if (tiles.includes("water")) {
-    const [shore, depth] = [share("water", 0.28, 0.1), share("water", 1.1, 0.3)];
-    fill("#e9dba2", share("water", 0.6, 0.16)(0.12));
-    fill("#c9b47c", shore(0.47), -5);
-    fill("#e4f7f3", shore(0.47));
-    fill("#6cc8d4", shore(0.56));
+  // Where regions meet, each is painted over the last within its own wavy border.
+  const [near, far] = [-MARGIN - BORDER_TILES, CHUNK + MARGIN + BORDER_TILES];
+  const regions = new Set(CORNERS.map(([u, v]) => regionAt(left + (u ? far : near), top + (v ? far : near))));
+  for (const [at, region] of [...regions].entries()) {
+    const stray = (x: number, y: number, salt: number) => BORDER_TILES * (2 * noise(x / 3, y / 3, salt) - 1) - 0.5;
+    const mask: Field = (x, y) => Number(regionAt(x, y) === region);
     context.save();
-    context.clip(shore(0.8));
-    fill("#55b3d0", depth(0.55));
-    fill("#479fc9", depth(0.85));
+    if (at > 0)
+      context.clip(contours((x, y) => smooth(mask, x + stray(x, y, 13), y + stray(x, y, 14)), left, top)(0.5));
+    paintAs(paletteOf(region));
     context.restore();
   }
 
@@ -145,23 +169,25 @@ export function paintGround(groundAt: GroundAt, left: number, top: number, scale
       const alike = CORNERS.every(([u, v]) => tile(x + 2 * u - 1, y + 2 * v - 1) === tile(x, y));
       const [u, v] = [16 + 32 * scatter(x, y, 7), 16 + 32 * scatter(x, y, 8)];
       if (!alike && tile(x, y) !== "paving") continue;
-      pen.moved((x - left) * TILE + u, (y - top) * TILE + v, 1, () => decorate(pen, tile(x, y), scatter(x, y, 9)));
+      pen.moved((x - left) * TILE + u, (y - top) * TILE + v, 1, () =>
+        decorate(pen, tile(x, y), paletteOf(regionAt(x, y)), scatter(x, y, 9)),
+      );
     }
   }
   return canvas;
 }
 
-function decorate(pen: Pen, ground: Ground, luck: number): void {
+function decorate(pen: Pen, ground: Ground, palette: Palette, luck: number): void {
   if (ground === "water") {
     if (luck < 0.22) pen.line("#ffffff55", 2, "M-12 0 Q-6 5 0 0 Q6 5 12 0");
   } else if (ground === "paving") {
-    pen.box("#c3b088", -13, -8, 14, 9, 4);
-    pen.box("#e2d3af", 3, -3, 12, 8, 4);
-    if (luck < 0.5) pen.box("#c9b78f", -8, 5, 10, 7, 3);
+    pen.box(shade(palette.paving, -0.09), -13, -8, 14, 9, 4);
+    pen.box(shade(palette.paving, 0.2), 3, -3, 12, 8, 4);
+    if (luck < 0.5) pen.box(shade(palette.paving, -0.06), -8, 5, 10, 7, 3);
   } else if (luck < 0.3) {
-    pen.line("#4f964688", 2, "M-4 3 Q-5 -2 -8 -4 M0 3 L0 -7 M4 3 Q5 -2 8 -4");
+    pen.line(`${shade(palette.ground, -0.3)}88`, 2, "M-4 3 Q-5 -2 -8 -4 M0 3 L0 -7 M4 3 Q5 -2 8 -4");
   } else if (luck < 0.38) {
-    const petals = luck < 0.33 ? "#fff7e6" : luck < 0.36 ? "#ffe27a" : "#f7b2d0";
+    const petals = pick(palette.specks, 1e6 * luck, 1);
     for (const [x, y] of [
       [-7, 2],
       [4, -5],

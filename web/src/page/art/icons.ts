@@ -1,9 +1,11 @@
 // Small pictures for the panels, drawn within 40 units around (0, 0).
 
 import { ITEMS, type Good } from "../../client/index.ts";
-import { paint, type Pen } from "./pen.ts";
+import { drawArmour, drawCape, drawHeld } from "./gear.ts";
+import { paint, shade, type Pen } from "./pen.ts";
 
-export type IconName = Good | "bag" | "craft" | "market" | "bank" | "build" | "travel" | "proofs" | "keys" | "heart";
+export type IconName =
+  Good | "bag" | "skills" | "craft" | "market" | "bank" | "build" | "travel" | "proofs" | "keys" | "heart";
 
 const slab = (pen: Pen, top: string, front: string, side: string) => {
   pen.shape(front, "M-16 0 L7 3 L7 12 L-16 9Z");
@@ -16,32 +18,74 @@ const lump = (pen: Pen, dark: string, light: string) => {
   pen.shape(light, "M-12 -5 L-2 -12 L10 -8 L2 0Z");
 };
 
-const ICONS: Partial<Record<IconName, (pen: Pen) => void>> = {
+const bar = (pen: Pen, colour: string) => slab(pen, shade(colour, 0.5), colour, shade(colour, -0.25));
+
+function log(pen: Pen, bark: string, core: string): void {
+  pen.line(bark, 15, "M-8 6 L9 -6");
+  pen.line(shade(bark, -0.25), 1.5, "M1 -3 L10 -9 M3 3 L12 -4");
+  pen.oval(core, -9, 6.5, 7);
+  pen.oval(shade(core, -0.2), -9, 6.5, 3);
+}
+
+function ore(pen: Pen, rock: string, nuggets: string): void {
+  lump(pen, rock, shade(rock, 0.28));
+  pen.shape(nuggets, "M-9 3 l3 -4 l4 3 l-3 5Z M5 3 l4 -3 l2 5 l-4 2Z M-2 -7 l3 -2 l2 3 l-3 2Z");
+}
+
+function plant(pen: Pen, flowers: string): void {
+  pen.line("#2f8a58", 2.5, "M-4 15 Q0 6 2 -6");
+  pen.oval("#4db56e", -8, 4, 8, 3.6, 0.7);
+  pen.oval("#4db56e", 7, 6, 8, 3.6, -0.5);
+  for (const y of [-3, -8, -13]) pen.oval(flowers, 2, y, 6.5 + y / 4, 3.4);
+}
+
+function skin(pen: Pen, colour: string): void {
+  pen.shape(colour, "M-14 -12 L-5 -10 L0 -15 L5 -10 L14 -12 Q7 0 14 12 L4 10 L0 15 L-4 10 L-14 12 Q-7 0 -14 -12Z");
+  pen.oval(shade(colour, 0.3), 0, 0, 4.5, 8);
+}
+
+function flask(pen: Pen, colour: string): void {
+  pen.box("#b9844a", -4, -16, 8, 7, 2);
+  pen.box("#d8f0f2", -5, -11, 10, 8, 2);
+  pen.oval("#d8f0f2", 0, 4, 12);
+  pen.shape(colour, "M-9.500 2 H9.500 A9.500 10 0 0 1 -9.500 2Z");
+}
+
+function fang(pen: Pen, colour: string): void {
+  pen.shape(colour, "M-14 6 Q6 6 12 -15 Q18 12 -9 15Z");
+  pen.line(shade(colour, -0.3), 3, "M-13 6 L-9 14");
+}
+
+/** All gear, and any other good without a picture of its own, is drawn from its row in the table. */
+function drawGood(pen: Pen, good: Good): void {
+  const { gear, heals, colour } = ITEMS[good];
+  if (gear?.slot === "armour") pen.moved(1, 21, 1.2, () => (drawCape(pen, good), drawArmour(pen, good)));
+  else if (gear) pen.turned(-7, 8, 0.75, () => pen.moved(0, 0, 1.05, () => drawHeld(pen, good)));
+  else if (heals) flask(pen, colour);
+  else lump(pen, colour, shade(colour, 0.35));
+}
+
+const ICONS: Partial<Record<IconName, (pen: Pen, good: Good) => void>> = {
   coin(pen) {
     pen.oval("#d99a26", 0, 0, 14);
     pen.oval("#ffd75e", -0.5, -1, 12);
     pen.line("#d99a26", 2.5, "M-0.500 -8 L5 -1 L-0.500 6 L-6 -1Z");
   },
-  wood(pen) {
-    pen.line("#8a5c36", 15, "M-8 6 L9 -6");
-    pen.line("#6b4528", 1.5, "M1 -3 L10 -9 M3 3 L12 -4");
-    pen.oval("#ecc88f", -9, 6.5, 7);
-    pen.oval("#c2955c", -9, 6.5, 3);
-  },
+  wood: (pen) => log(pen, "#8a5c36", "#ecc88f"),
+  oak: (pen) => log(pen, "#5d3c1e", "#e0a23c"),
+  bogwood: (pen) => log(pen, "#433c36", "#8a7a62"),
   stone: (pen) => lump(pen, "#aaa394", "#e6e0d0"),
-  ore(pen) {
-    lump(pen, "#524f68", "#817e98");
-    pen.shape("#f0903f", "M-9 3 l3 -4 l4 3 l-3 5Z M5 3 l4 -3 l2 5 l-4 2Z M-2 -7 l3 -2 l2 3 l-3 2Z");
-  },
-  herb(pen) {
-    pen.line("#2f8a58", 2.5, "M-4 15 Q0 6 2 -6");
-    pen.oval("#4db56e", -8, 4, 8, 3.6, 0.7);
-    pen.oval("#4db56e", 7, 6, 8, 3.6, -0.5);
-    for (const y of [-3, -8, -13]) pen.oval("#a67ff0", 2, y, 6.5 + y / 4, 3.4);
-  },
-  hide(pen) {
-    pen.shape("#b07c4c", "M-14 -12 L-5 -10 L0 -15 L5 -10 L14 -12 Q7 0 14 12 L4 10 L0 15 L-4 10 L-14 12 Q-7 0 -14 -12Z");
-    pen.oval("#d3a672", 0, 0, 4.5, 8);
+  ore: (pen) => ore(pen, "#524f68", "#f0903f"),
+  star_ore: (pen) => ore(pen, "#352d52", "#b9adff"),
+  herb: (pen) => plant(pen, "#a67ff0"),
+  moonwort: (pen) => plant(pen, "#c9d6ff"),
+  hide: (pen) => skin(pen, "#b07c4c"),
+  pelt: (pen) => skin(pen, "#7f8aa0"),
+  tusk: (pen) => fang(pen, "#f3e6c6"),
+  wyrm_tooth: (pen) => fang(pen, "#9df5de"),
+  scale(pen) {
+    pen.shape("#c8472f", "M-12 -11 Q0 -16 12 -11 Q14 7 0 16 Q-14 7 -12 -11Z");
+    pen.line("#f08a45", 2, "M0 -9 V9 M-6 -7 Q-7 1 -4 5 M6 -7 Q7 1 4 5");
   },
   plank(pen) {
     pen.shape("#b9844a", "M-17 7 L-8 15 L17 -5 L17 -8Z");
@@ -49,27 +93,15 @@ const ICONS: Partial<Record<IconName, (pen: Pen) => void>> = {
     pen.line("#c9985a", 1.2, "M-9 4 L7 -8 M-4 5 L9 -5");
   },
   brick: (pen) => slab(pen, "#e58a66", "#c8563f", "#a3412f"),
-  iron: (pen) => slab(pen, "#e1e8f0", "#9aa7b8", "#748196"),
-  salve(pen) {
-    pen.box("#b9844a", -4, -16, 8, 7, 2);
-    pen.box("#d8f0f2", -5, -11, 10, 8, 2);
-    pen.oval("#d8f0f2", 0, 4, 12);
-    pen.shape("#ec5f7c", "M-9.500 2 H9.500 A9.500 10 0 0 1 -9.500 2Z");
-  },
-  tool(pen) {
-    pen.line("#a87443", 4.5, "M-12 14 L7 -9");
-    pen.shape("#c3ccd8", "M-8 -14 Q12 -17 16 4 Q7 -9 -8 -14Z");
-  },
-  sword(pen) {
-    pen.shape("#e1e8f0", "M-7 3 L9 -13 L15 -15 L13 -9 L-3 7Z");
-    pen.line("#7a5233", 4, "M-6 6 L-13 13");
-    pen.line("#f0bd45", 3.5, "M-11 0 L0 11");
-  },
-  cloak(pen) {
-    pen.shape("#4f79c0", "M-6 -8 Q0 -22 6 -8 Q13 2 15 14 Q0 10 -15 14 Q-13 2 -6 -8Z");
-    pen.shape("#2f4a7d", "M0 -4 L5 12 L-5 12Z");
-    pen.oval("#ffd75e", 0, -5, 2.5);
-  },
+  iron: (pen) => bar(pen, "#8d99a6"),
+  steel: (pen) => bar(pen, "#b4cbe0"),
+  star_steel: (pen) => bar(pen, "#9d8cff"),
+  salve: (pen) => flask(pen, "#ec5f7c"),
+  skills: (pen) =>
+    pen.shape(
+      "#ffd75e",
+      "M0 -15 L4.500 -5 L15 -4 L7 3.500 L9.500 14 L0 8.500 L-9.500 14 L-7 3.500 L-15 -4 L-4.500 -5Z",
+    ),
   heart: (pen) => pen.shape("#ec5f6c", "M0 13 Q-19 0 -13 -9 Q-6 -16 0 -6 Q6 -16 13 -9 Q19 0 0 13Z"),
   bag(pen) {
     pen.shape("#c08a52", "M-8 -15 Q0 -11 8 -15 L5 -7 Q18 3 13 12 Q0 18 -13 12 Q-18 3 -5 -7Z");
@@ -113,8 +145,11 @@ const drawn = new Map<IconName, string>();
 
 export function iconUrl(name: IconName): string {
   if (!drawn.has(name)) {
-    const icon = ICONS[name] ?? ((pen: Pen) => lump(pen, ITEMS[name as Good].colour, "#ffffff55"));
-    const picture = { reach: 20, height: 24, draw: (pen: Pen) => pen.moved(0, -4, 1, () => icon(pen)) };
+    const picture = {
+      reach: 20,
+      height: 24,
+      draw: (pen: Pen) => pen.moved(0, -4, 1, () => (ICONS[name] ?? drawGood)(pen, name as Good)),
+    };
     drawn.set(name, paint(picture, 2.4).toDataURL());
   }
   return drawn.get(name)!;

@@ -34,6 +34,10 @@ export class Pen {
     this.context.stroke(new Path2D(path));
   }
 
+  turned(x: number, y: number, angle: number, draw: () => void): void {
+    this.moved(x, y, 1, () => (this.context.rotate(angle), draw()));
+  }
+
   moved(x: number, y: number, scale: number, draw: () => void): void {
     this.context.save();
     this.context.translate(x, y);
@@ -107,4 +111,10 @@ export function scatter(x: number, y = 0, salt = 0): number {
 
 export function pick<T>(choices: readonly T[], number: number, salt: number): T {
   return choices[Math.floor(scatter(number, 0, salt) * choices.length)]!;
+}
+
+/** Mixes a colour of the form `#rrggbb` with this share of white, or if the share is negative, of black. */
+export function shade(colour: string, share: number): string {
+  const mix = (hex: string) => Math.round(parseInt(hex, 16) * (1 - Math.abs(share)) + 255 * Math.max(0, share));
+  return colour.replace(/\w\w/g, (hex) => mix(hex).toString(16).padStart(2, "0"));
 }

@@ -1,3 +1,5 @@
+import type { Look } from "../../client/index.ts";
+import { drawArmour, drawCape, drawHeld } from "./gear.ts";
 import { pick, type Pen, type Picture } from "./pen.ts";
 
 /** How many different citizens there are to look at. Few enough that a crowd shares its textures. */
@@ -46,26 +48,31 @@ const HEADGEAR: Headgear[] = [
 ];
 
 /** A citizen facing right. `stride` is 0 when standing and -1 or 1 in mid-step. */
-export function citizen(look: number, stride: number): Picture {
+export function citizen(look: number, stride: number, { tool, weapon, armour }: Look): Picture {
   const skin = pick(SKINS, look, 1);
   const [cloth, shade] = TUNICS[look % TUNICS.length]!;
   return {
-    reach: 22,
+    reach: weapon || tool ? 32 : 20,
     height: 70,
     shadow: 14,
     draw(pen) {
+      if (tool) pen.turned(-7, -19, -0.55, () => drawHeld(pen, tool));
+      if (armour) drawCape(pen, armour);
       pen.line("#4a382e", 6, `M-4 -11 L${-4 - 4 * stride} -2 M4 -11 L${4 + 4 * stride} -2`);
       pen.line(shade, 5.5, `M7 -25 L${10 - 3 * stride} -16`);
       pen.shape(cloth, "M-7 -28 L7 -28 L10 -10 Q0 -7 -10 -10Z");
       pen.box("#5b3d28", -9, -17, 18, 3, 1);
       pen.box("#f4d06a", 1, -17.5, 4, 4, 1);
       pen.line(shade, 5.5, `M-7 -25 L${-10 + 4 * stride} -18`);
+      if (armour) drawArmour(pen, armour);
       pen.oval(skin, -10.5 + 5 * stride, -15, 3);
       pen.oval(skin, 0, -39, 12, 11.5);
       pen.oval("#2a2222", 1, -37.5, 1.5, 2.1);
       pen.oval("#2a2222", 8, -37.5, 1.5, 2.1);
       pen.oval("#f0706055", -2.5, -33, 2.6, 1.7);
       HEADGEAR[Math.floor(look / TUNICS.length) % HEADGEAR.length]!(pen, pick(HAIRS, look, 2), shade);
+      if (weapon) pen.turned(12 - 3 * stride, -16, 0.4, () => drawHeld(pen, weapon));
+      if (weapon) pen.oval(skin, 12 - 3 * stride, -15, 3);
     },
   };
 }

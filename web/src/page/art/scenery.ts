@@ -1,12 +1,46 @@
 // What stands on the land. A resource is drawn by how much is left of it: 0 (spent), 1 (low) or 2 (plenty).
 
-import type { Pen, Picture } from "./pen.ts";
+import { ITEMS, RESOURCES, type Region, type ResourceKind } from "../../client/index.ts";
+import { shade, type Pen, type Picture } from "./pen.ts";
+import { paletteOf } from "./regions.ts";
 
-const LEAVES = [
-  ["#2f7d4b", "#44a055", "#74c465"],
-  ["#3b8443", "#5ea844", "#9bce5c"],
-  ["#b8662c", "#e0923a", "#f6c45a"],
-] as const;
+export const VARIETIES = 8;
+
+/** A kind without a picture of its own is drawn as rock or as a plant, in the colour of what it gives. */
+export function resource(kind: ResourceKind, left: number, variety: number, region: Region): Picture {
+  if (kind === "tree") return tree(variety, left, region);
+  if (kind === "quarry") return quarry(left);
+  if (kind === "herbs") return herbs(left, "#9a6fe0");
+  if (kind === "vein") return vein(left, "#5f5c75", "#e8823a");
+  if (kind === "oak") return enlarged(tree(3, left, "greenwood", ["#7c6a1e", "#b39a2c", "#ead35c"]), 1.4);
+  if (kind === "bogwood") return trunk(left);
+  const { skill, gives } = RESOURCES[kind];
+  const { colour } = ITEMS[gives];
+  if (kind === "starfall") return enlarged(vein(left, "#352d52", shade(colour, 0.4)), 1.3);
+  return enlarged(skill === "mining" ? vein(left, "#a39b8c", colour) : herbs(left, colour), 1.3);
+}
+
+const enlarged = ({ reach, height, shadow = 0, draw }: Picture, factor: number): Picture => ({
+  reach: reach * factor,
+  height: height * factor,
+  shadow: shadow * factor,
+  draw: (pen) => pen.moved(0, 0, factor, () => draw(pen)),
+});
+
+const trunk = (left: number): Picture => ({
+  reach: 44,
+  height: 52,
+  shadow: 36,
+  draw: (pen) =>
+    pen.moved(0, 0, [0.5, 0.8, 1][left]!, () => {
+      pen.line("#3b3530", 6, "M4 -20 L0 -36 L-7 -44 M0 -36 L8 -42");
+      pen.line("#4a4139", 22, "M-26 -9 L26 -19");
+      pen.line("#6f9a52", 6, "M-12 -21 L2 -24 M14 -26 L22 -27");
+      pen.oval("#8a7a62", -28, -8.5, 8, 10.5);
+      pen.oval("#3b3530", -28, -8.5, 4, 6);
+      for (const x of [-4, 6, 17]) pen.oval("#d7f59a", x, -10 - x / 5, 3.5, 2);
+    }),
+});
 
 function stump(pen: Pen, height: number): void {
   pen.shape("#7a5233", `M-10 1 Q-6 -4 -6 ${-height} L6 ${-height} Q6 -4 10 1 Q0 4 -10 1Z`);
@@ -37,7 +71,7 @@ function pine(pen: Pen): void {
   }
 }
 
-export const tree = (variety: number, left: number): Picture => ({
+const tree = (variety: number, left: number, region: Region, ownLeaves?: [string, string, string]): Picture => ({
   reach: 40,
   height: left ? 98 : 24,
   shadow: [14, 21, 27][left],
@@ -47,12 +81,20 @@ export const tree = (variety: number, left: number): Picture => ({
       pen.oval("#e3bd84", 0, -12, 7.5, 4);
       return pen.oval("#c2955c", 0, -12, 3, 1.5);
     }
-    pen.moved(0, left === 1 ? -6 : 0, left === 1 ? 0.74 : 1, () =>
-      variety < 3 ? pine(pen) : broadleaf(pen, LEAVES[variety === 7 ? 2 : variety % 2]!),
-    );
+    const { pines, leaves } = paletteOf(region);
+    const colours = ownLeaves ?? leaves[variety % leaves.length];
+    pen.moved(0, left === 1 ? -6 : 0, left === 1 ? 0.74 : 1, () => {
+      if (variety < pines) pine(pen);
+      else if (colours) broadleaf(pen, colours);
+      else
+        pen.line(
+          "#4a382e",
+          6,
+          "M0 -28 L-2 -56 L4 -78 M0 -36 L-18 -50 L-22 -66 M-1 -46 L17 -56 L24 -70 M-18 -50 L-29 -52",
+        );
+    });
   },
 });
-export const TREE_VARIETIES = 8;
 
 function crag(pen: Pen, dark: string, mid: string, light: string): void {
   pen.shape(dark, "M-23 0 L-20 -20 L-7 -34 L11 -31 L22 -15 L24 0 L4 5Z");
@@ -60,7 +102,7 @@ function crag(pen: Pen, dark: string, mid: string, light: string): void {
   pen.shape(light, "M-18 -21 L-7 -33 L10 -30 L14 -23 L2 -17Z");
 }
 
-export const boulder = (variety: number): Picture => ({
+export const boulder = (variety: number, region: Region): Picture => ({
   reach: 34,
   height: 44,
   shadow: 29,
@@ -68,12 +110,15 @@ export const boulder = (variety: number): Picture => ({
     pen.moved(0, 2, (variety % 2 ? 1 : -1) * (0.8 + 0.1 * (variety >> 1)), () => {
       pen.shape("#77827f", "M-26 -2 Q-29 -22 -12 -32 Q6 -40 19 -27 Q30 -14 26 -1 Q0 9 -26 -2Z");
       pen.shape("#939e98", "M-24 -10 Q-25 -23 -11 -31 Q5 -38 16 -27 Q14 -12 -4 -9Z");
-      pen.shape("#6aa34f", "M-17 -27 Q0 -42 15 -30 Q12 -24 6 -27 Q1 -20 -5 -25 Q-11 -21 -17 -27Z");
+      pen.shape(
+        region === "highlands" ? "#f4f8fa" : shade(paletteOf(region).ground, -0.15),
+        "M-17 -27 Q0 -42 15 -30 Q12 -24 6 -27 Q1 -20 -5 -25 Q-11 -21 -17 -27Z",
+      );
       pen.line("#5d6866", 1.5, "M12 -12 L16 -6 L14 0");
     }),
 });
 
-export const quarry = (left: number): Picture => ({
+const quarry = (left: number): Picture => ({
   reach: 32,
   height: 44,
   shadow: 27,
@@ -91,12 +136,12 @@ export const quarry = (left: number): Picture => ({
   },
 });
 
-export const vein = (left: number): Picture => ({
+const vein = (left: number, rock: string, ore: string): Picture => ({
   reach: 32,
   height: 46,
   shadow: left ? 27 : 18,
   draw(pen) {
-    pen.moved(0, 0, left ? 1 : 0.6, () => crag(pen, "#464358", "#5f5c75", "#817e98"));
+    pen.moved(0, 0, left ? 1 : 0.6, () => crag(pen, shade(rock, -0.26), rock, shade(rock, 0.22)));
     const nuggets = [
       [-11, -11, 1.1],
       [11, -9, 0.9],
@@ -105,14 +150,14 @@ export const vein = (left: number): Picture => ({
     ] as const;
     for (const [x, y, size] of nuggets.slice(0, 2 * left)) {
       pen.moved(x, y, size, () => {
-        pen.shape("#e8823a", "M-5 1 L-3 -6 L3 -8 L6 -1 L1 4Z");
-        pen.shape("#ffd08a", "M-2 -5 L2 -6 L0 -1Z");
+        pen.shape(ore, "M-5 1 L-3 -6 L3 -8 L6 -1 L1 4Z");
+        pen.shape(shade(ore, 0.5), "M-2 -5 L2 -6 L0 -1Z");
       });
     }
   },
 });
 
-export const herbs = (left: number): Picture => ({
+const herbs = (left: number, flowers: string): Picture => ({
   reach: 26,
   height: 46,
   shadow: left ? 17 : 11,
@@ -130,8 +175,8 @@ export const herbs = (left: number): Picture => ({
         [-1, 4],
         [-6, 2.8],
       ] as const)
-        pen.oval("#9a6fe0", x, y + up, radius, 3.2);
-      pen.oval("#d9c4ff", x - 1, y - 2, 1.6);
+        pen.oval(flowers, x, y + up, radius, 3.2);
+      pen.oval(shade(flowers, 0.6), x - 1, y - 2, 1.6);
     }
     pen.moved(0, 0, left ? 1 : 0.6, () => {
       for (const side of [-1, 1]) {

@@ -3,6 +3,7 @@
 import { AREA_TILES, type Land, type Tile } from "../../client/index.ts";
 import { CHUNK, paintGround, type Ground } from "../art/ground.ts";
 import { scatter, TILE } from "../art/pen.ts";
+import { regionAt } from "../art/regions.ts";
 import { boulder, waystone } from "../art/scenery.ts";
 import type { Camera } from "./camera.ts";
 import { toBitmap, type Sprites, type Stamp } from "./sprites.ts";
@@ -59,8 +60,10 @@ export class Chunks {
     return terrain === "road" || isSquare ? "paving" : "grass";
   };
 
+  #regionAt = (x: number, y: number) => regionAt(this.land, x, y);
+
   #make({ x: left, y: top }: Tile, sprites: Sprites): Patch {
-    const image = toBitmap(paintGround(this.#groundAt, left, top, sprites.tilePixels / TILE));
+    const image = toBitmap(paintGround(this.#groundAt, this.#regionAt, left, top, sprites.tilePixels / TILE));
     const scenery: Stamp[] = [];
     for (let y = top; y < top + CHUNK; y++) {
       for (let x = left; x < left + CHUNK; x++) {
@@ -69,7 +72,11 @@ export class Chunks {
         // Just behind its row, or the waystone would hide whoever stands on its tile.
         const place = { x, y, depth: y - 0.3 };
         if (terrain === "boulder") {
-          scenery.push({ sprite: sprites.get(`boulder ${variety}`, () => boulder(variety)), ...place });
+          const region = this.#regionAt(x, y);
+          scenery.push({
+            sprite: sprites.get(`boulder ${variety} ${region}`, () => boulder(variety, region)),
+            ...place,
+          });
         } else if (terrain === "road" && isWaystone({ x, y })) {
           scenery.push({ sprite: sprites.get("waystone", () => waystone), ...place });
         }

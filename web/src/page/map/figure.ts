@@ -1,24 +1,26 @@
 // One entity on the map. It is given certified sights, and moves between them as the rules say that it does.
 
-import { creatureHealth, RESOURCES, stock, walkPosition } from "../../client/index.ts";
+import { areaOf, creatureHealth, RESOURCES, stock, walkPosition } from "../../client/index.ts";
 import type { Land, Thing, Tile, Walk } from "../../client/index.ts";
-import { CREATURES } from "../art/creatures.ts";
+import { creature } from "../art/creatures.ts";
 import { scatter, type Picture } from "../art/pen.ts";
 import { citizen, LOOKS } from "../art/people.ts";
 import * as scenery from "../art/scenery.ts";
 import type { Sprite, Sprites, Stamp } from "./sprites.ts";
 
 const SHAKE_MS = 320;
+export const NO_GEAR = { tool: null, weapon: null, armour: null };
 
-export const lookOf = (id: number) => Math.floor(scatter(id, 0, 11) * LOOKS);
+export const faceOf = (id: number) => Math.floor(scatter(id, 0, 11) * LOOKS);
 
 export class Figure {
   /** Where it is drawn, in tiles. */
   at: Tile = { x: 0, y: 0 };
   isMoving = false;
+  showsGear = true;
   #sprite: Sprite | undefined;
   /** What `#sprite` was chosen for. */
-  #dressed: { sprites: Sprites; thing: Thing; pose: number; facing: number } | undefined;
+  #dressed: { sprites: Sprites; thing: Thing; pose: number; facing: number; showsGear: boolean } | undefined;
   #isVisible = true;
   #earlierWalk: Walk | null = null;
   #facing: number;
@@ -26,7 +28,10 @@ export class Figure {
   /** Citizens on one tile stand a little apart, or a crowd would look like one person. */
   readonly #offset: Tile;
 
-  constructor(public thing: Thing) {
+  constructor(
+    public thing: Thing,
+    readonly land: Land,
+  ) {
     const spread = thing.type === "citizen" ? 0.55 : 0.1;
     this.#offset = { x: (scatter(thing.id, 1) - 0.5) * spread, y: (scatter(thing.id, 2) - 0.5) * spread };
     this.#facing = thing.id % 2 && thing.type !== "plot" && thing.type !== "resource" ? -1 : 1;
@@ -45,8 +50,8 @@ export class Figure {
     if (towards && Math.abs(towards.x - this.at.x) > 0.3) this.#facing = Math.sign(towards.x - this.at.x);
   }
 
-  move(land: Land, time: number): void {
-    const { thing } = this;
+  move(time: number): void {
+    const { thing, land } = this;
     let tile: Tile;
     if (thing.type === "citizen") {
       tile = walkPosition((time < thing.walk.started && this.#earlierWalk) || thing.walk, time);
@@ -87,7 +92,12 @@ export class Figure {
   /** Whether the point, in tiles, is on its picture. */
   covers({ x, y }: Tile): boolean {
     const up = this.at.y - y;
-    return this.#isVisible && Math.abs(x - this.at.x) < 0.5 && up > -0.45 && up < Math.max(0.5, this.height - 0.1);
+    return (
+      this.#isVisible &&
+      Math.abs(x - this.at.x) < Math.max(0.5, 0.4 * this.height) &&
+      up > -0.45 &&
+      up < Math.max(0.5, this.height - 0.1)
+    );
   }
 
   /** In tiles. */
@@ -96,13 +106,20 @@ export class Figure {
   }
 
   #dress(sprites: Sprites, now: number, stride: number): Sprite {
-    const [thing, facing, old] = [this.thing, this.#facing, this.#dressed];
+    const [{ thing, showsGear }, facing, old] = [this, this.#facing, this.#dressed];
     let pose = stride;
     if (thing.type === "plot") pose = thing.owner === null ? -1 : scenery.houseStage(thing.size);
     else if (thing.type === "resource") pose = Math.ceil((2 * stock(thing, now)) / RESOURCES[thing.kind].stock_max);
-    if (old?.sprites !== sprites || old.thing !== thing || old.pose !== pose || old.facing !== facing) {
-      this.#dressed = { sprites, thing, pose, facing };
-      this.#sprite = sprites.get(...pictureOf(thing, pose), facing);
+    if (
+      old?.sprites !== sprites ||
+      old.thing !== thing ||
+      old.pose !== pose ||
+      old.facing !== facing ||
+      old.showsGear !== showsGear
+    ) {
+      this.#dressed = { sprites, thing, pose, facing, showsGear };
+      const seen = thing.type === "citizen" && !showsGear ? { ...thing, look: NO_GEAR } : thing;
+      this.#sprite = sprites.get(...pictureOf(seen, pose, this.land), facing);
     }
     return this.#sprite!;
   }
@@ -114,12 +131,15 @@ function mark(thing: Thing): number {
   return thing.type === "creature" ? thing.struck_at : thing.type === "plot" ? thing.size : 0;
 }
 
-function pictureOf(thing: Thing, pose: number): [name: string, picture: () => Picture] {
+function pictureOf(thing: Thing, pose: number, land: Land): [name: string, picture: () => Picture] {
   switch (thing.type) {
-    case "citizen":
-      return [`citizen ${lookOf(thing.id)} ${pose}`, () => citizen(lookOf(thing.id), pose)];
+    case "citizen": {
+      const { tool, weapon, armour } = thing.look;
+      const name = `citizen ${faceOf(thing.id)} ${pose} ${tool} ${weapon} ${armour}`;
+      return [name, () => citizen(faceOf(thing.id), pose, thing.look)];
+    }
     case "creature":
-      return [thing.kind, () => CREATURES[thing.kind] ?? CREATURES.wolf!];
+      return [thing.kind, () => creature(thing.kind)];
     case "plot": {
       const colour = thing.id % scenery.HOUSE_COLOURS;
       return pose < 0
@@ -127,10 +147,9 @@ function pictureOf(thing: Thing, pose: number): [name: string, picture: () => Pi
         : [`house ${pose} ${colour}`, () => scenery.house(pose, colour)];
     }
     case "resource": {
-      const { kind } = thing;
-      const species = Math.floor(scatter(thing.id, 0, 12) * scenery.TREE_VARIETIES);
-      if (kind === "tree") return [`tree ${species} ${pose}`, () => scenery.tree(species, pose)];
-      return [`${kind} ${pose}`, () => scenery[kind === "quarry" || kind === "herbs" ? kind : "vein"](pose)];
+      const variety = thing.kind === "tree" ? Math.floor(scatter(thing.id, 0, 12) * scenery.VARIETIES) : 0;
+      const region = land.region(areaOf(thing.tile));
+      return [`${thing.kind} ${pose} ${variety} ${region}`, () => scenery.resource(thing.kind, pose, variety, region)];
     }
   }
 }

@@ -2,7 +2,7 @@
 
 import type { Tile } from "../../client/index.ts";
 
-type Kind = "name" | "name own" | "speech" | "hint" | "health";
+type Kind = "name" | "name own" | "name danger" | "speech" | "hint" | "health";
 
 interface Label {
   element: HTMLElement;
@@ -15,6 +15,8 @@ export class Labels {
   readonly #labels = new Map<string, Label>();
   /** Boxes by the middle of their lower edge. */
   #taken: (Tile & { width: number; height: number })[] = [];
+
+  #floatCount = 0;
 
   constructor() {
     this.element.className = "labels";
@@ -69,7 +71,8 @@ export class Labels {
     element.className = `float ${tone}`;
     element.textContent = text;
     if (icon) element.append(Object.assign(new Image(), { src: icon }));
-    Object.assign(element.style, { left: `${x}px`, top: `${y}px` });
+    // Those of one tick would cover each other, so they take turns at three places.
+    Object.assign(element.style, { left: `${x + [0, 46, -46][this.#floatCount++ % 3]!}px`, top: `${y}px` });
     this.element.append(element);
     setTimeout(() => element.remove(), 1400);
   }

@@ -1,12 +1,13 @@
 // The map: draws the certified surroundings, and turns clicks into errands.
 
-import { AREA_TILES, CREATURES, creatureHealth, RECIPES } from "../../client/index.ts";
+import { AREA_TILES, creatureHealth, CREATURES, distance, partySize, RECIPES } from "../../client/index.ts";
 import type { Outcome, Tile } from "../../client/index.ts";
 import { iconUrl } from "../art/icons.ts";
 import { MARKS } from "../art/marks.ts";
 import { SPEECH_TICKS, type Game } from "../game.ts";
-import { nextLesson } from "../lessons.ts";
-import { outcomeInWords, thingInWords } from "../words.ts";
+import { nextStep } from "../quests.ts";
+import { isDangerous, outcomeInWords, thingInWords } from "../words.ts";
+import { isMishap } from "../errands.ts";
 import { Camera } from "./camera.ts";
 import { Chunks, isWaystone } from "./chunks.ts";
 import { Clock } from "./clock.ts";
@@ -18,15 +19,16 @@ import { listenToPointers } from "./pointers.ts";
 import { Screen } from "./screen.ts";
 import { Sprites, type Stamp } from "./sprites.ts";
 
-const CROWD = 250;
+const CROWD = 200;
+const WARNING_TILES = 5;
 const NAMES_MAX = 16;
 const SPEECHES_MAX = 5;
 /** More citizens than this on one tile would only hide each other. */
 const CITIZENS_A_TILE_MAX = 8;
-/** The time between frames, unless the player is moving or pointing: while others walk, and while only creatures do. */
-const GAP_MS = { company: 33, calm: 66, away: 200 };
+/** The longest time between frames unless the player moves or points: while citizens do something, and while none does. */
+const GAP_MS = { company: 40, calm: 100, away: 300 };
 const ACTIVE_MS = 1_000;
-const AWAY_MS = 120_000;
+const AWAY_MS = 60_000;
 
 export class MapView {
   readonly #camera = new Camera();
@@ -68,7 +70,7 @@ export class MapView {
     });
     listenToKeys((way) => game.errands.steer(way));
     game.on("tick", () => this.#handleTick());
-    game.on("outcome", (outcome) => (this.#handleOutcome(outcome), wake()));
+    game.on("outcome", (outcome) => this.#handleOutcome(outcome));
     this.#handleTick();
   }
 
@@ -85,9 +87,9 @@ export class MapView {
     for (const [id, thing] of things) {
       const figure = this.#figures.get(id);
       if (figure) figure.handleSight(thing);
-      else this.#figures.set(id, new Figure(thing));
+      else this.#figures.set(id, new Figure(thing, this.game.land));
     }
-    const wanted = nextLesson(this.game)?.thing;
+    const wanted = nextStep(this.game)?.thing;
     [this.#pointedOut] = this.#nearestFirst(
       wanted ? [...this.#figures.values()].filter(({ thing }) => wanted(thing, now)) : [],
     );
@@ -101,13 +103,16 @@ export class MapView {
       this.#labels.float(text, tone, this.#above(over, 26), icon && iconUrl(icon));
     if (["gathered", "fought", "built"].includes(outcome.type)) own.shake(target?.at);
     if (outcome.type === "gathered") float(`+${outcome.amount}`, "good", outcome.good);
-    else if (outcome.type === "crafted") float("+1", "good", RECIPES[outcome.recipe].makes);
-    else if (outcome.type === "failed" && outcome.failure !== "blocked") float(outcomeInWords(outcome), "bad");
+    else if (outcome.type === "crafted") float(`+${outcome.times}`, "good", RECIPES[outcome.recipe].makes);
+    else if (outcome.type === "failed" && !isMishap(outcome)) float(outcomeInWords(outcome), "bad");
     else if (outcome.type === "fought") {
-      if (target) float(`−${outcome.dealt}`, "good", undefined, target);
+      if (target) float(outcome.dealt ? `−${outcome.dealt}` : "Too few fighters", "good", undefined, target);
       if (outcome.coins_won) float(`+${outcome.coins_won}`, "good", "coin");
-      else if (outcome.harm?.taken) float(`−${outcome.harm.taken}`, "bad", "heart");
+      if (outcome.drops) float(`+${outcome.drops}`, "good", CREATURES[outcome.kind].drops);
     }
+    const harm = "harm" in outcome ? outcome.harm : null;
+    if (harm?.remedy) float("Saved by", "bad", harm.remedy);
+    else if (harm?.taken) float(`−${harm.taken}`, "bad", "heart");
   }
 
   #handleClick(point: Tile): void {
@@ -148,7 +153,7 @@ export class MapView {
     const [camera, own, nowMs] = [this.#camera, this.#own, performance.now()];
     this.#clock.advance(elapsedMs);
     const { time } = this.#clock;
-    own?.move(game.land, time);
+    own?.move(time);
     if (own?.isMoving) this.#activeAt = nowMs;
     const square = (game.land.middle.x + 0.5) * AREA_TILES;
     if (own || Number.isNaN(camera.x)) camera.follow(own?.at ?? { x: square, y: square }, elapsedMs);
@@ -158,15 +163,19 @@ export class MapView {
     if (tilePixels !== this.#sprites.tilePixels) this.#sprites = new Sprites(tilePixels);
     const ground = this.#chunks.update(camera, this.#sprites);
     this.#inView = this.#moveFigures(own, time);
+    // A crowd in all its gear would need more pictures than can be painted in time.
+    const isCrowded = this.#inView.filter(({ thing }) => thing.type === "citizen").length > CROWD;
+    for (const figure of this.#inView) figure.showsGear = !isCrowded || figure === own;
     const stamps = this.#inView.map((figure) => figure.stamp(this.#sprites, game.now, time, nowMs));
     // In a crowd, the player would be lost behind the others.
-    if (own && stamps.length > CROWD) stamps[0]!.depth += 2;
+    if (own && isCrowded) stamps[0]!.depth += 2;
     stamps.push(...ground.flatMap(({ scenery }) => scenery), ...this.#marks(own, nowMs));
     this.#screen.resize(pixels(camera.width), pixels(camera.height));
     this.#screen.draw({ x: pixels(camera.origin.x), y: pixels(camera.origin.y) }, tilePixels, ground, stamps);
     this.#drawLabels(own);
 
     if (nowMs - this.#activeAt < ACTIVE_MS) return 0;
+    if (game.errands.current) return GAP_MS.company;
     if (nowMs - this.#activeAt > AWAY_MS) return GAP_MS.away;
     const hasCompany = this.#inView.some(({ thing, isMoving }) => isMoving && thing.type === "citizen");
     return hasCompany ? GAP_MS.company : GAP_MS.calm;
@@ -179,7 +188,7 @@ export class MapView {
     const standing = new Map<number, number>();
     for (const figure of this.#figures.values()) {
       if (figure === own) continue;
-      figure.move(this.game.land, time);
+      figure.move(time);
       const { x, y } = figure.at;
       if (x < left || x > right || y < top || y > bottom + 1) continue;
       if (figure.thing.type === "citizen" && !figure.isMoving) {
@@ -223,14 +232,15 @@ export class MapView {
     const spot = me && this.#pointer ? this.#camera.toTile(this.#pointer) : null;
     const hovered = spot && this.#figureAt(spot);
     const isStone = spot && isOnWaystone(spot);
-    if (hovered && hovered !== own) labels.put("hint", 0, thingInWords(hovered.thing, now), this.#above(hovered, 6));
+    if (hovered && hovered !== own)
+      labels.put("hint", 0, thingInWords(hovered.thing, now, me), this.#above(hovered, 6));
     else if (isStone) labels.put("hint", 0, "Waystone · travel", { x: this.#pointer!.x, y: this.#pointer!.y - 16 });
     this.#screen.canvas.style.cursor = isStone || hovered ? "pointer" : "";
 
     const people = this.#nearestFirst(
       this.#inView.filter((figure) => figure.thing.type === "citizen" && figure !== own),
     );
-    if (own) labels.put("name own", 0, thingInWords(own.thing, now), this.#above(own));
+    if (own) labels.put("name own", 0, me!.name, this.#above(own));
     if (own) labels.keepClear(this.#camera.toScreen(own.at), 30, this.#camera.tilePixels * own.height);
     let speeches = 0;
     for (const figure of own ? [own, ...people] : people) {
@@ -245,8 +255,15 @@ export class MapView {
     }
     for (const figure of this.#inView) {
       const { thing } = figure;
-      const share = thing.type === "creature" ? creatureHealth(thing, now) / CREATURES[thing.kind].health_max : 1;
-      if (share > 0 && share < 1) labels.put("health", thing.id, share.toFixed(2), this.#above(figure, 2));
+      if (thing.type !== "creature") continue;
+      const { title, health_max, level, party } = CREATURES[thing.kind];
+      const share = creatureHealth(thing, now) / health_max;
+      if (share === 0) continue;
+      if (share < 1) labels.put("health", thing.id, share.toFixed(2), this.#above(figure, 2));
+      const warning = party > 1 ? `${title} · ${partySize(thing, now)} of ${party} fighters` : `Level ${level}`;
+      if (party > 1 || (own && isDangerous(thing.kind, me!) && distance(own.at, figure.at) <= WARNING_TILES)) {
+        labels.put("name danger", thing.id, warning, this.#above(figure, share < 1 ? 11 : 0));
+      }
     }
     labels.sweep();
   }

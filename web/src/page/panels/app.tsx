@@ -3,22 +3,24 @@ import { useEffect, useReducer, useState } from "preact/hooks";
 import { isValidText, NAME_BYTES_MAX } from "../../client/index.ts";
 import type { IconName } from "../art/icons.ts";
 import type { Panel } from "../game.ts";
-import { nextLesson } from "../lessons.ts";
 import { useLinks } from "../links.ts";
+import { nextStep } from "../quests.ts";
 import { Chat } from "./chat.tsx";
 import { Explorer } from "./explorer.tsx";
 import { Bag, Bank, Build, Craft } from "./goods.tsx";
-import { Deeds, Guide, Notices, Purse, Sight } from "./hud.tsx";
-import { BackupPrompt, Keys, SignIn } from "./keys.tsx";
+import { Deeds, Guide, Notices, Purse, Sight, Tip } from "./hud.tsx";
+import { Keys, SignIn } from "./keys.tsx";
 import { Market } from "./market.tsx";
 import { Minimap } from "./minimap.tsx";
 import { Icon, type Props } from "./parts.tsx";
 import { Person } from "./person.tsx";
+import { Skills } from "./skills.tsx";
 import { Travel } from "./travel.tsx";
 import { Alerts, TickBar, Witnesses } from "./witnesses.tsx";
 
 const PANELS: Record<Panel, { label: string; Body: FunctionComponent<Props>; isPublic?: boolean }> = {
   bag: { label: "Bag", Body: Bag },
+  skills: { label: "Skills", Body: Skills },
   craft: { label: "Craft", Body: Craft },
   market: { label: "Market", Body: Market },
   bank: { label: "Bank", Body: Bank },
@@ -29,7 +31,8 @@ const PANELS: Record<Panel, { label: string; Body: FunctionComponent<Props>; isP
   keys: { label: "Keys", Body: Keys },
   witnesses: { label: "Witnesses", Body: Witnesses, isPublic: true },
 };
-const DOCK = ["bag", "craft", "market", "bank", "build", "travel", "proofs", "keys"] satisfies (Panel & IconName)[];
+const DOCK = ["bag", "craft", "skills", "market", "bank", "build", "travel", "proofs", "keys"] satisfies (Panel &
+  IconName)[];
 
 export function App({ game }: Props) {
   const [, redraw] = useReducer<number, undefined>((count) => count + 1, 0);
@@ -50,7 +53,7 @@ export function App({ game }: Props) {
           {game.me && <Purse game={game} />}
           {game.me && <Sight game={game} />}
           {game.me && <Guide game={game} />}
-          {game.me && <BackupPrompt game={game} />}
+          {game.me && <Tip game={game} />}
         </div>
         {game.me && <Minimap game={game} />}
         {game.me && <Notices game={game} />}
@@ -79,7 +82,7 @@ export function App({ game }: Props) {
 }
 
 function Dock({ game }: Props) {
-  const lit = nextLesson(game)?.panel;
+  const lit = nextStep(game)?.panel;
   return (
     <nav class="dock">
       {DOCK.map((name) => (

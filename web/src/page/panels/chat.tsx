@@ -1,6 +1,6 @@
 import { useEffect, useLayoutEffect, useRef, useState } from "preact/hooks";
 import { isValidText, SPEECH_BYTES_MAX } from "../../client/index.ts";
-import { nextLesson } from "../lessons.ts";
+import { nextStep } from "../quests.ts";
 import type { Props } from "./parts.tsx";
 
 export function Chat({ game }: Props) {
@@ -31,7 +31,7 @@ export function Chat({ game }: Props) {
         ref={input}
         aria-label="Say something"
         aria-invalid={Boolean(text.trim()) && !isValid}
-        class={nextLesson(game)?.panel === "chat" ? "lit" : ""}
+        class={nextStep(game)?.panel === "chat" ? "lit" : ""}
         placeholder="Say something…"
         enterkeyhint="send"
         maxLength={SPEECH_BYTES_MAX}

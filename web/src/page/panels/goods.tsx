@@ -1,76 +1,140 @@
 // The panels in which a citizen handles its own goods: the bag, crafting, the bank and building.
 
-import { useMemo, useState } from "preact/hooks";
+import { useEffect, useMemo, useRef, useState } from "preact/hooks";
 import { CLAIM_COINS, distance, GOODS, MATERIALS, RECIPES, walkPosition } from "../../client/index.ts";
-import type { Good, Plot, Recipe, Thing } from "../../client/index.ts";
+import { craftable, ITEMS, MAKE_ALL, mendCoins, namesOf, SLOTS } from "../../client/index.ts";
+import type { Good, Plot, Thing } from "../../client/index.ts";
 import { paint } from "../art/pen.ts";
 import { freePlot, house, HOUSE_STAGES, houseStage } from "../art/scenery.ts";
 import type { Game } from "../game.ts";
-import { count, figure } from "../words.ts";
+import { levelOf, nextStep, skillFor } from "../quests.ts";
+import { count, figure, nameOf } from "../words.ts";
 import { ActButton, Amount, GoodPicker, Icon, isCount, NumberField, ProvedAt, useLookup, Waiting } from "./parts.tsx";
-import type { Props } from "./parts.tsx";
+import { Meter, type Props } from "./parts.tsx";
 
-const USES: Partial<Record<Good, string>> = {
-  coin: "from hunting and trade",
-  wood: "from trees",
-  stone: "from cut stone",
-  ore: "from dark rocks",
-  herb: "from purple plants",
-  hide: "from creatures",
-  plank: "builds 3",
-  brick: "builds 3",
-  iron: "for a sword",
-  salve: "saves you from fainting",
-  tool: "doubles gathering",
-  sword: "doubles your blows",
-  cloak: "softens each blow by 1",
-};
+/** What a good does, or else what it goes into. */
+function useOf(good: Good): string {
+  const { gear, heals, builds } = ITEMS[good];
+  if (gear?.slot === "tool") return `gather ${25 * gear.power}% more`;
+  if (gear) return gear.slot === "weapon" ? `hit ${gear.power} harder` : `take ${gear.power} less from each blow`;
+  if (heals) return `saves you from fainting, with ${heals} health`;
+  if (good === "coin") return "for mending, forging, salves, land and trade";
+  const into = Object.values(RECIPES).find(({ takes }) => good in takes)?.makes;
+  return [into && `for ${nameOf(into)}`, builds && `builds ${builds}`].filter(Boolean).join(", ");
+}
 
 const entriesOf = <K extends string, V>(table: Partial<Record<K, V>>) => Object.entries(table) as [K, V][];
 
 /** The tick of the player's last receipt. A lookup from before it would seem to undo what was just done. */
 export const lastDeedTick = (game: Game) => Math.max(0, ...game.deeds.map(({ fate }) => fate?.tick ?? 0));
 
-export function Bag({ game }: Props) {
-  const { bag } = game.me!;
+/** Putting a piece on throws away what was in its slot, so the button says so. */
+function PutOn({ game, good }: Props & { good: Good }) {
+  const [me, { gear }] = [game.me!, ITEMS[good]];
+  if (!gear || !me.bag[good]) return null;
+  const isAble = levelOf(me, skillFor(gear)) >= gear.level;
+  const old = me.career.gear[gear.slot];
   return (
-    <ul class="bag">
-      {GOODS.map((good) => (
-        <li class={bag[good] ? "" : "none"}>
-          <Icon name={good} />
-          <b>{count(bag[good], good)}</b>
-          <small>{USES[good]}</small>
-        </li>
-      ))}
-    </ul>
+    <ActButton game={game} verb={{ type: "equip", good }} disabled={!isAble}>
+      {!isAble ? `Needs ${skillFor(gear)} ${gear.level}` : old ? `Replace ${gear.slot}` : "Put on"}
+    </ActButton>
+  );
+}
+
+export function Bag({ game }: Props) {
+  const { bag, career } = game.me!;
+  const held = GOODS.filter((good) => good === "coin" || bag[good] > 0);
+  const [spare, worn] = [held.filter((good) => ITEMS[good].gear), SLOTS.flatMap((slot) => career.gear[slot] ?? [])];
+  return (
+    <>
+      <h3>Gear</h3>
+      {worn.length + spare.length === 0 && <p class="quiet">You have none yet. Make some under Craft.</p>}
+      <ul class="rows">
+        {worn.map((piece) => {
+          const [{ title, gear }, coins] = [ITEMS[piece.good], mendCoins(piece)];
+          return (
+            <li aria-label={gear!.slot}>
+              <Icon name={piece.good} />
+              <div>
+                <b>{title}</b> <small>{useOf(piece.good)}</small>
+                <Meter kind="progress" share={piece.uses / gear!.uses}>
+                  {piece.uses ? `${figure(piece.uses)} uses left` : "Broken"}
+                </Meter>
+              </div>
+              {coins > 0 && (
+                <ActButton game={game} verb={{ type: "mend", slot: gear!.slot }} disabled={bag.coin < coins}>
+                  Mend for {figure(coins)}
+                </ActButton>
+              )}
+            </li>
+          );
+        })}
+        {spare.map((good) => (
+          <li aria-label={`spare ${good}`} key={good}>
+            <Icon name={good} />
+            <div>
+              <b>{count(bag[good], good)}</b> <small>{useOf(good)}</small>
+            </div>
+            <PutOn game={game} good={good} />
+          </li>
+        ))}
+      </ul>
+      {spare.length > 0 && <p class="quiet">Gear cannot be taken off again, and what it replaces is thrown away.</p>}
+      <h3>Goods</h3>
+      <ul class="bag">
+        {held
+          .filter((good) => !ITEMS[good].gear)
+          .map((good) => (
+            <li>
+              <Icon name={good} />
+              <b>{count(bag[good], good)}</b>
+              <small>{useOf(good)}</small>
+            </li>
+          ))}
+      </ul>
+    </>
   );
 }
 
 export function Craft({ game }: Props) {
-  const { bag } = game.me!;
+  const me = game.me!;
+  const [level, wanted] = [levelOf(me, "crafting"), nextStep(game)?.recipe];
+  const list = useRef<HTMLUListElement>(null);
+  useEffect(() => void list.current!.querySelector(".wanted")?.scrollIntoView({ block: "nearest" }), []);
+  const recipes = namesOf(RECIPES).sort((one, other) => RECIPES[one].level - RECIPES[other].level);
   return (
-    <ul class="rows">
-      {entriesOf<Recipe, (typeof RECIPES)[Recipe]>(RECIPES).map(([recipe, { takes, makes, since }]) => (
-        <li aria-label={recipe}>
-          <Icon name={makes} />
-          <div>
-            <b class="capital">{recipe.replace("_", " ")}</b>{" "}
-            <small>{since > game.rulesVersion ? `once the witnesses adopt rules ${since}` : USES[makes]}</small>
+    <ul class="rows" ref={list}>
+      {recipes.map((recipe) => {
+        const { takes, makes, since, level: least } = RECIPES[recipe];
+        const lock =
+          since > game.rulesVersion
+            ? `once the witnesses adopt rules ${since}`
+            : level < least && `at crafting level ${least}`;
+        const times = lock ? 0 : craftable(me, recipe);
+        return (
+          <li aria-label={recipe} key={recipe} class={lock ? "locked" : recipe === wanted ? "wanted" : ""}>
+            <Icon name={makes} />
             <div>
-              {entriesOf(takes).map(([good, amount]) => (
-                <Amount good={good} amount={amount} isShort={bag[good] < amount} />
-              ))}
+              <b>{ITEMS[makes].title}</b> <small>{lock || useOf(makes)}</small>
+              <div>
+                {entriesOf<Good, number>(takes).map(([good, amount]) => (
+                  <Amount good={good} amount={amount} isShort={me.bag[good] < amount} />
+                ))}
+              </div>
             </div>
-          </div>
-          <ActButton
-            game={game}
-            verb={{ type: "craft", recipe, times: 1 }}
-            disabled={entriesOf(takes).some(([good, amount]) => bag[good] < amount)}
-          >
-            Make
-          </ActButton>
-        </li>
-      ))}
+            {times > 1 && (
+              <ActButton game={game} verb={{ type: "craft", recipe, times: Math.min(times, MAKE_ALL) }} isPlain>
+                All {figure(times)}
+              </ActButton>
+            )}
+            {!lock && (
+              <ActButton game={game} verb={{ type: "craft", recipe, times: 1 }} disabled={times === 0}>
+                Make
+              </ActButton>
+            )}
+          </li>
+        );
+      })}
     </ul>
   );
 }
@@ -103,9 +167,14 @@ export function Bank({ game }: Props) {
       </div>
       {found && <ProvedAt certified={found.certified} />}
       <h3>In your bag</h3>
-      <GoodPicker goods={GOODS} chosen={good} choose={setGood} held={(kind) => figure(bag[kind])} />
+      <GoodPicker
+        goods={GOODS.filter((kind) => kind === good || bag[kind] || holds?.[kind])}
+        chosen={good}
+        choose={setGood}
+        held={(kind) => figure(bag[kind])}
+      />
       <div class="row">
-        <NumberField label={`Amount of ${good}`} value={amount} set={setAmount} />
+        <NumberField label={`Amount of ${nameOf(good)}`} value={amount} set={setAmount} />
         <ActButton game={game} verb={{ type: "deposit", ...verb }} disabled={!isCount(amount) || bag[good] < amount}>
           Deposit
         </ActButton>
@@ -182,7 +251,7 @@ function Home({ game, id }: Props & { id: number }) {
           <li aria-label={material}>
             <Icon name={material} />
             <div>
-              <b class="capital">{material}</b> <small>you have {figure(game.me!.bag[material])}</small>
+              <b>{ITEMS[material].title}</b> <small>you have {figure(game.me!.bag[material])}</small>
             </div>
             <ActButton game={game} verb={{ type: "build", plot: id, material }} disabled={!game.me!.bag[material]}>
               Build +{adds}

@@ -1,22 +1,36 @@
 // What is always on screen while playing.
 
-import { useMemo } from "preact/hooks";
-import { citizenHealth, GOODS, healthMax } from "../../client/index.ts";
+import { useMemo, useRef, useState } from "preact/hooks";
+import { citizenHealth, GOODS, healthMax, ITEMS, lookOf, QUESTS, SLOTS } from "../../client/index.ts";
+import type { Good, Goods, Look, Verb } from "../../client/index.ts";
 import { paint } from "../art/pen.ts";
 import { citizen } from "../art/people.ts";
-import { lessonsOf, nextLesson } from "../lessons.ts";
-import { lookOf } from "../map/figure.ts";
-import { fateInWords, figure, verbInWords } from "../words.ts";
-import { Icon, type Props } from "./parts.tsx";
+import { faceOf } from "../map/figure.ts";
+import { nextStep, questOf } from "../quests.ts";
+import { fateInWords, figure, goodsInWords, verbInWords } from "../words.ts";
+import { backUp } from "./keys.tsx";
+import { ActButton, Icon, Meter, type Props } from "./parts.tsx";
 
+const GOODS_SHOWN = 8;
+/** What these do shows on the map, or as a notice. */
+const UNLISTED: Verb["type"][] = ["move", "gather", "attack", "claim"];
 const DEEDS_SHOWN = 3;
 const SHOWN_MS = 6_000;
 
 const isRecent = (at: number) => performance.now() - at < SHOWN_MS;
 
-export function Portrait({ id }: { id: number }) {
-  const picture = useMemo(() => paint(citizen(lookOf(id), 0), 3).toDataURL(), [id]);
+export function Portrait({ id, look }: { id: number; look: Look }) {
+  const picture = useMemo(() => paint(citizen(faceOf(id), 0, look), 3).toDataURL(), [id, ...Object.values(look)]);
   return <span class="portrait" style={{ backgroundImage: `url(${picture})` }} />;
+}
+
+/** Coins, and then the goods that were last gained or spent. Those that are shown keep their order. */
+function useCarried(bag: Goods): Good[] {
+  const last = useRef({ bag, recent: GOODS });
+  const changed = GOODS.filter((good) => bag[good] !== last.current.bag[good]);
+  last.current = { bag, recent: [...new Set<Good>(["coin", ...changed, ...last.current.recent])] };
+  const shown = last.current.recent.filter((good) => good === "coin" || bag[good] > 0).slice(0, GOODS_SHOWN);
+  return GOODS.filter((good) => shown.includes(good));
 }
 
 export function Purse({ game }: Props) {
@@ -24,14 +38,22 @@ export function Purse({ game }: Props) {
   const health = citizenHealth(me, game.now);
   return (
     <button class="card purse" aria-label="Your citizen" onClick={() => game.show("bag")}>
-      <Portrait id={game.saved.citizen!} />
-      <b class="who">{me.name}</b>
-      <span class="meter" title="Health" style={{ "--share": health / healthMax(game.me!) }}>
-        {health} / {healthMax(game.me!)}
+      <Portrait id={game.saved.citizen!} look={lookOf(me.career)} />
+      <span class="heading">
+        <b class="who">{me.name}</b>
+        {SLOTS.flatMap((slot) => me.career.gear[slot] ?? []).map(({ good, uses }) => (
+          <span class={uses ? "worn" : "worn broken"} title={`${ITEMS[good].title}: ${figure(uses)} uses left`}>
+            <Icon name={good} />
+            <Meter kind="progress" share={uses / ITEMS[good].gear!.uses} />
+          </span>
+        ))}
       </span>
+      <Meter kind="life" title="Health" share={health / healthMax(me)}>
+        {game.errands.current?.isResting ? "Resting" : `${health} / ${healthMax(me)}`}
+      </Meter>
       <span class="carried">
-        {GOODS.filter((good) => good === "coin" || me.bag[good] > 0).map((good) => (
-          <span class="amount" title={good} data-good={good}>
+        {useCarried(me.bag).map((good) => (
+          <span class="amount" title={ITEMS[good].title} data-good={good}>
             <Icon name={good} />
             {figure(me.bag[good])}
           </span>
@@ -70,24 +92,84 @@ export function Sight({ game }: Props) {
 }
 
 export function Guide({ game }: Props) {
-  const lesson = nextLesson(game);
-  if (!lesson) return null;
-  const all = lessonsOf(game);
+  const [isOpen, setOpen] = useState(true);
+  const quest = questOf(game);
+  if (!quest || quest.since > game.rulesVersion) return null;
+  const { name, title, text, goal, done, count } = quest;
+  const [step, reward] = [nextStep(game), goodsInWords(quest.reward)];
   return (
-    <aside class="card guide" key={lesson.name}>
+    <aside class="card guide quest" aria-label="Your quest" key={name}>
       <header>
-        <h3>{lesson.title}</h3>
+        <h3>{title}</h3>
         <small>
-          {all.indexOf(lesson) + 1} of {all.length}
+          {game.me!.career.quest + 1} of {Object.keys(QUESTS).length}
         </small>
-        <button class="link" onClick={() => game.learn(lesson.name)}>
-          Skip
-        </button>
-        <button class="close" aria-label="Hide the guide" onClick={() => game.learn("all")}>
-          ×
+        <button
+          class="close"
+          aria-label={isOpen ? "Fold the quest" : "Unfold the quest"}
+          onClick={() => setOpen(!isOpen)}
+        >
+          {isOpen ? "−" : "+"}
         </button>
       </header>
-      <p>{lesson.text}</p>
+      {isOpen && <p class="story">{text}</p>}
+      {isOpen && step && <p class="step">{step.text}</p>}
+      {count > 1 && (
+        <Meter kind="progress" share={done / count}>
+          {figure(done)} / {figure(count)}
+          {goal.type === "wound" && " damage"}
+        </Meter>
+      )}
+      {isOpen && reward && <p class="quiet">Reward: {reward}</p>}
+      {goal.type === "bring" && done >= count && (
+        <ActButton game={game} verb={{ type: "claim" }}>
+          Hand over {goodsInWords({ [goal.of]: count })}
+        </ActButton>
+      )}
+    </aside>
+  );
+}
+
+/** One at a time, between the first quests. The key's is back on each visit, until a copy is saved. */
+export function Tip({ game }: Props) {
+  const [isKeyPutOff, putKeyOff] = useState(false);
+  const { quest } = game.me!.career;
+  const isNew = (lesson: string) => !game.saved.lessons.includes(lesson);
+  const tip = [
+    {
+      isDue: quest >= 3 && !game.isBackedUp && !isKeyPutOff,
+      text: "Only this browser has your key. Save a copy, or you could lose your citizen.",
+      label: "Save my key",
+      follow: () => backUp(game),
+      putOff: () => putKeyOff(true),
+    },
+    {
+      isDue: quest >= 6 && isNew("proofs"),
+      text: "No server runs this world. Your browser has checked everything that you did.",
+      label: "Show me",
+      follow: () => game.show("proofs"),
+      putOff: () => game.learn("proofs"),
+    },
+    {
+      isDue: quest >= 9 && game.source.dev && isNew("witnesses"),
+      text: "This world is yours to break. Split its network, and it halts rather than fork.",
+      label: "Let me try",
+      follow: () => game.show("witnesses"),
+      putOff: () => game.learn("witnesses"),
+    },
+  ].find(({ isDue }) => isDue);
+  if (!tip) return null;
+  return (
+    <aside class="card guide tip">
+      <p>{tip.text}</p>
+      <div class="row">
+        <button class="button" onClick={tip.follow}>
+          {tip.label}
+        </button>
+        <button class="button plain" onClick={tip.putOff}>
+          Not now
+        </button>
+      </div>
     </aside>
   );
 }
@@ -102,8 +184,7 @@ export function Notices({ game }: Props) {
 
 export function Deeds({ game }: Props) {
   const shown = game.deeds
-    // A walk shows on the map.
-    .filter(({ verb, fate }) => verb.type !== "move" || (fate && fate.type !== "applied"))
+    .filter(({ verb, fate }) => !UNLISTED.includes(verb.type) || (fate && fate.type !== "applied"))
     .filter(({ settledAt }) => !settledAt || isRecent(settledAt))
     .slice(-DEEDS_SHOWN);
   return (

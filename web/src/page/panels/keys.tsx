@@ -17,30 +17,9 @@ function saveKeyFile(game: Game, secret: Hex, suffix = ""): void {
   download(`citizen-${citizen}${suffix}.json`, { citizen, secret, gateways: game.gateways, founding: game.record });
 }
 
-function backUp(game: Game): void {
+export function backUp(game: Game): void {
   saveKeyFile(game, game.saved.secret!);
   game.noteBackup();
-}
-
-/** Asks once there is something to lose, and again on each visit until the key is saved. */
-export function BackupPrompt({ game }: Props) {
-  const [isPutOff, putOff] = useState(false);
-  if (game.isBackedUp || isPutOff || !game.me!.has_earned) return null;
-  return (
-    <aside class="card guide backup">
-      <p>
-        <b>Only this browser has your key.</b> Save a copy, or you could lose your citizen.
-      </p>
-      <div class="row">
-        <button class="button" onClick={() => backUp(game)}>
-          Save my key
-        </button>
-        <button class="link" onClick={() => putOff(true)}>
-          Later
-        </button>
-      </div>
-    </aside>
-  );
 }
 
 export function SignIn({ game }: Props) {

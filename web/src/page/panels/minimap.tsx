@@ -1,8 +1,9 @@
 import { useLayoutEffect, useRef } from "preact/hooks";
-import { walkPosition, type Thing, type Tile } from "../../client/index.ts";
+import { areaOf, CREATURES, REGIONS, walkPosition, type Thing, type Tile } from "../../client/index.ts";
 import { contextOf } from "../art/pen.ts";
 import type { Game } from "../game.ts";
 import { isWaystone } from "../map/chunks.ts";
+import { nextStep, type Step } from "../quests.ts";
 import type { Props } from "./parts.tsx";
 import { chart } from "./travel.tsx";
 
@@ -11,9 +12,12 @@ const REACH = 28;
 const SIDE = 2 * REACH + 1;
 const TILE_PIXELS = 5;
 
-function colourOf(thing: Thing, game: Game): string | undefined {
-  if (thing.type === "citizen") return "#ffffff";
-  return thing.type === "plot" && thing.id === game.me!.plot ? "#c8563f" : undefined;
+/** Only what a player looks for: people, home, the beasts that take a group, and what the quest asks for. */
+function dotOf(thing: Thing, game: Game, step?: Step): [colour: string, size: number] | undefined {
+  if (thing.type === "citizen") return ["#ffffff", 1.4];
+  if (thing.type === "plot" && thing.id === game.me!.plot) return ["#2f5fc0", 2.6];
+  if (thing.type === "creature" && CREATURES[thing.kind].party > 1) return ["#d22f25", 3];
+  return step?.thing?.(thing, game.now) ? ["#17262b99", 1.2] : undefined;
 }
 
 function draw(context: CanvasRenderingContext2D, game: Game, here: Tile): void {
@@ -28,9 +32,10 @@ function draw(context: CanvasRenderingContext2D, game: Game, here: Tile): void {
   for (let y = first.y; y < first.y + SIDE; y++) {
     for (let x = first.x; x < first.x + SIDE; x++) if (isWaystone({ x, y })) dot({ x, y }, "#566078", 2.2);
   }
+  const step = nextStep(game);
   for (const thing of game.things.values()) {
-    const colour = colourOf(thing, game);
-    if (colour) dot(game.land.position(thing, game.now), colour, thing.type === "plot" ? 2.6 : 1.4);
+    const look = dotOf(thing, game, step);
+    if (look) dot(game.land.position(thing, game.now), ...look);
   }
   dot(here, "#17262b", 3.4);
   dot(here, "#ffd75e", 2.2);
@@ -50,6 +55,7 @@ export function Minimap({ game }: Props) {
     <figure class="card minimap">
       <canvas ref={canvas} aria-label="Minimap" width={SIDE * TILE_PIXELS} height={SIDE * TILE_PIXELS} onClick={walk} />
       <figcaption>
+        <b>{REGIONS[game.land.region(areaOf(here))].title}</b>
         <span data-place>
           {here.x}, {here.y}
         </span>

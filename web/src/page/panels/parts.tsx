@@ -2,7 +2,7 @@
 
 import type { ComponentChildren } from "preact";
 import { useEffect, useState } from "preact/hooks";
-import type { Certified, Good, Verb } from "../../client/index.ts";
+import { ITEMS, type Certified, type Good, type Verb } from "../../client/index.ts";
 import { iconUrl, type IconName } from "../art/icons.ts";
 import type { Game } from "../game.ts";
 import { count, figure } from "../words.ts";
@@ -20,19 +20,33 @@ export const Amount = ({ good, amount, isShort }: { good: Good; amount: number; 
   </span>
 );
 
+export const Meter = (props: { kind: string; share: number; title?: string; children?: ComponentChildren }) => (
+  <span class={`meter ${props.kind}`} title={props.title} style={{ "--share": props.share }}>
+    {props.children}
+  </span>
+);
+
 /** Sends a verb, and looks pending until the verb has a fate. */
 export function ActButton({
   game,
   verb,
+  isPlain,
   ...props
-}: Props & { verb: Verb; disabled?: boolean; children: ComponentChildren }) {
+}: Props & { verb: Verb; disabled?: boolean; isPlain?: boolean; children: ComponentChildren }) {
   const [waiting, setWaiting] = useState(0);
   const act = async () => {
     setWaiting((count) => count + 1);
     await game.act(verb);
     setWaiting((count) => count - 1);
   };
-  return <button type="button" class={waiting ? "button pending" : "button"} onClick={act} {...props} />;
+  return (
+    <button
+      type="button"
+      class={waiting ? "button pending" : isPlain ? "button plain" : "button"}
+      onClick={act}
+      {...props}
+    />
+  );
 }
 
 export function GoodPicker(props: {
@@ -44,7 +58,12 @@ export function GoodPicker(props: {
   return (
     <div class="picker">
       {props.goods.map((good) => (
-        <button aria-label={good} title={good} aria-pressed={good === props.chosen} onClick={() => props.choose(good)}>
+        <button
+          aria-label={good}
+          title={ITEMS[good].title}
+          aria-pressed={good === props.chosen}
+          onClick={() => props.choose(good)}
+        >
           <Icon name={good} />
           <small>{props.held(good)}</small>
         </button>

@@ -1,18 +1,20 @@
 // Another citizen, chosen on the map or in the chat.
 
-import { distance } from "../../client/index.ts";
+import { distance, ITEMS } from "../../client/index.ts";
+import { NO_GEAR } from "../map/figure.ts";
 import { Portrait } from "./hud.tsx";
-import type { Props } from "./parts.tsx";
+import { Icon, type Props } from "./parts.tsx";
 
 export function Person({ game }: Props) {
   const { id, name } = game.person!;
   const [seen, own] = [game.things.get(id), game.things.get(game.saved.citizen!)];
   const at = seen && game.land.position(seen, game.now);
+  const look = seen?.type === "citizen" ? seen.look : NO_GEAR;
   const isMuted = game.saved.muted.includes(id);
   return (
     <>
       <div class="person">
-        <Portrait id={id} />
+        <Portrait id={id} look={look} />
         <div>
           <bdi class="who">{name}</bdi>
           <br />
@@ -22,6 +24,19 @@ export function Person({ game }: Props) {
           </small>
         </div>
       </div>
+      {Object.values(look).some(Boolean) && (
+        <div>
+          {Object.values(look).map(
+            (good) =>
+              good && (
+                <span class="amount">
+                  <Icon name={good} />
+                  {ITEMS[good].title}
+                </span>
+              ),
+          )}
+        </div>
+      )}
       <div class="row">
         <button class="button plain" disabled={!at} onClick={() => game.errands.walkTo(at!)}>
           Walk over
@@ -29,6 +44,9 @@ export function Person({ game }: Props) {
         <button class="button plain" onClick={() => game.mute(id, !isMuted)}>
           {isMuted ? "Unmute" : "Mute"}
         </button>
+        <a class="link" href={`#citizen/${id}`}>
+          History
+        </a>
       </div>
       {isMuted && <p class="quiet">This browser hides what they say. They are not told.</p>}
     </>

@@ -1,10 +1,19 @@
 import { useMemo, useState } from "preact/hooks";
-import { AREA_TILES, areaOf, type Area, type Land, type Tile } from "../../client/index.ts";
-import { contextOf } from "../art/pen.ts";
+import { AREA_TILES, areaOf, CREATURES, distance, namesOf, REGIONS, RESOURCES } from "../../client/index.ts";
+import type { Area, Land, Region, Terrain, Tile } from "../../client/index.ts";
+import { contextOf, shade } from "../art/pen.ts";
+import { paletteOf, regionAt } from "../art/regions.ts";
+import { nameOf } from "../words.ts";
 import { ActButton, NumberField, type Props } from "./parts.tsx";
 
 const AREAS_SHOWN = 7;
-const COLOURS = { grass: 0x8dc662, road: 0xe2d3af, water: 0x55b3d0, boulder: 0x79a865 };
+
+function coloursOf(region: Region): Record<Terrain, number> {
+  const { ground, paving, water } = paletteOf(region);
+  const number = (colour: string) => (parseInt(colour.slice(1), 16) << 8) | 0xff;
+  return { grass: number(ground), road: number(paving), water: number(water), boulder: number(shade(ground, -0.14)) };
+}
+const COLOURS = new Map(namesOf(REGIONS).map((region) => [region, coloursOf(region)]));
 
 /** The ground from the tile `first` on, with one pixel for each tile. */
 export function chart(land: Land, first: Tile, side: number): HTMLCanvasElement {
@@ -13,20 +22,41 @@ export function chart(land: Land, first: Tile, side: number): HTMLCanvasElement 
   const pixels = new ImageData(side, side);
   const view = new DataView(pixels.data.buffer);
   for (let at = 0; at < side * side; at++) {
-    const colour = COLOURS[land.terrain(first.x + (at % side), first.y + Math.floor(at / side))];
-    view.setUint32(4 * at, (colour << 8) | 0xff);
+    const [x, y] = [first.x + (at % side), first.y + Math.floor(at / side)];
+    view.setUint32(4 * at, COLOURS.get(regionAt(land, x, y))![land.terrain(x, y)]);
   }
   contextOf(canvas).putImageData(pixels, 0, 0);
   return canvas;
+}
+
+function nearestIn(land: Land, region: Region, here: Area): Area | undefined {
+  const side = land.areasPerSide;
+  const away = (area: Area) => distance(area, here) + (Math.abs(area.x - here.x) + Math.abs(area.y - here.y)) / 1024;
+  return Array.from({ length: side * side }, (_, at) => ({ x: at % side, y: Math.floor(at / side) }))
+    .filter((area) => land.region(area) === region)
+    .sort((one, other) => away(one) - away(other))[0];
+}
+
+function About({ region }: { region: Region }) {
+  const { title, resources, prizes, creatures, lair } = REGIONS[region];
+  const beasts = [...new Set([...creatures, ...(lair ? [lair] : [])])].map((kind) => CREATURES[kind]);
+  return (
+    <p class="quiet">
+      <b>{title}</b> has{" "}
+      {[...new Set([...prizes, ...resources])].map((kind) => nameOf(RESOURCES[kind].gives)).join(", ")}. Creatures:{" "}
+      {beasts.map(({ title, level }) => `${title.toLowerCase()} (level ${level})`).join(", ")}.
+    </p>
+  );
 }
 
 export function Travel({ game }: Props) {
   const { areasPerSide } = game.land;
   const here = areaOf(game.me!.walk.to);
   const [chosen, choose] = useState(here);
+  const [centre, setCentre] = useState(here);
   const side = Math.min(AREAS_SHOWN, areasPerSide);
   const start = (middle: number) => Math.min(areasPerSide - side, Math.max(0, middle - (side >> 1)));
-  const first = { x: start(here.x), y: start(here.y) };
+  const first = { x: start(centre.x), y: start(centre.y) };
   const picture = useMemo(
     () => chart(game.land, { x: first.x * AREA_TILES, y: first.y * AREA_TILES }, side * AREA_TILES).toDataURL(),
     [first.x, first.y],
@@ -42,6 +72,21 @@ export function Travel({ game }: Props) {
       <p class="quiet">
         The waystones take you to any of the {areasPerSide} × {areasPerSide} areas, at once and for free.
       </p>
+      <div class="regions">
+        {namesOf(REGIONS).map((region) => (
+          <button
+            style={{ background: shade(paletteOf(region).ground, -0.35) }}
+            aria-pressed={isOnMap && region === game.land.region(chosen)}
+            onClick={() => {
+              const area = nearestIn(game.land, region, here) ?? chosen;
+              choose(area);
+              setCentre(area);
+            }}
+          >
+            {REGIONS[region].title}
+          </button>
+        ))}
+      </div>
       <div class="chart" style={{ backgroundImage: `url(${picture})`, "--side": side }}>
         {areas.map((area) => (
           <button aria-label={`Area ${area.x}, ${area.y}`} aria-pressed={is(area, chosen)} onClick={() => choose(area)}>
@@ -49,6 +94,7 @@ export function Travel({ game }: Props) {
           </button>
         ))}
       </div>
+      {isOnMap && <About region={game.land.region(chosen)} />}
       <div class="row" onClick={() => game.errands.stop()}>
         <NumberField label="East" value={chosen.x} set={(x) => choose({ ...chosen, x })} />
         <NumberField label="South" value={chosen.y} set={(y) => choose({ ...chosen, y })} />

@@ -3,7 +3,6 @@
 import { useEffect, useState } from "preact/hooks";
 import type { Certified, Health } from "../../client/index.ts";
 import { controlDev } from "../source.ts";
-import { nextLesson } from "../lessons.ts";
 import { duration, figure } from "../words.ts";
 import type { Props } from "./parts.tsx";
 
@@ -46,7 +45,7 @@ export function TickBar({ game }: Props) {
     <header class="bar">
       <span class="brand">Hollowmere</span>
       <button
-        class={nextLesson(game)?.panel === "witnesses" && !game.panel ? "ticker lit" : "ticker"}
+        class="ticker"
         aria-label="Witnesses"
         onClick={() => game.show(game.panel === "witnesses" ? null : "witnesses")}
       >
