@@ -102,7 +102,7 @@ export class Figure {
 
   /** In tiles. */
   get height(): number {
-    return this.#sprite?.height ?? 0;
+    return this.#sprite?.stature ?? 0;
   }
 
   #dress(sprites: Sprites, now: number, stride: number): Sprite {

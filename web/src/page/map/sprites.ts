@@ -8,11 +8,13 @@ const SPRITES_MAX = 2_000;
 
 export interface Sprite {
   image: ImageBitmap;
-  /** Where its feet are, in its pixels. */
+  /** Its size and the place of its feet, in its pixels. */
+  width: number;
+  height: number;
   footX: number;
   footY: number;
-  /** In tiles. */
-  height: number;
+  /** How tall the thing is, in tiles. */
+  stature: number;
 }
 
 /** A sprite in one frame. Its place is in tiles. */
@@ -49,7 +51,8 @@ export class Sprites {
       const image = toBitmap(paint(made, scale), facing < 0);
       // Things stand a little below the middle of their tile.
       const footY = Math.round((made.height - 8) * scale);
-      sprite = { image, footX: image.width >> 1, footY, height: (made.height - 10) / TILE };
+      const { width, height } = image;
+      sprite = { image, width, height, footX: width >> 1, footY, stature: (made.height - 10) / TILE };
       if (this.#painted.size >= SPRITES_MAX) this.#painted.delete(this.#painted.keys().next().value!);
       this.#painted.set(key, sprite);
     }
