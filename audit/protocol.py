@@ -112,7 +112,7 @@ class Header(namedtuple("Header", "world tick epoch previous inputs receipts ent
 
 def first_header(founding):
     roots = (bytes.fromhex(founding["first_state"][tree]) for tree in ("entities", "scenes"))
-    return Header(world_id(founding), 0, 0, EMPTY, H("inputs", listed([])), EMPTY, *roots)
+    return Header(world_id(founding), 0, 0, EMPTY, H("inputs", listed([]) + b"\0"), EMPTY, *roots)
 
 
 class Certificate(namedtuple("Certificate", "header signers signature")):
@@ -489,8 +489,8 @@ def read_history_answer(r):
 @cache
 def verify_tick_body(header, body):
     """Of a `TickRecord` without its certificate, returns the inputs and each citizen's receipts."""
-    inputs, outcomes = decode(lambda r: (r.list(Action.read), r.list(lambda r: r.option(Reader.bytes))), body)
-    require(H("inputs", listed([action.encode() for action in inputs])) == header.inputs, "the inputs have another hash")
+    inputs, seed, outcomes = decode(lambda r: (r.list(Action.read), r.option(lambda r: r.take(2 + 48)), r.list(lambda r: r.option(Reader.bytes))), body)
+    require(H("inputs", listed([action.encode() for action in inputs]) + (b"\1" + seed if seed else b"\0")) == header.inputs, "the inputs have another hash")
     require(all(a[:-1] < b[:-1] for a, b in zip(inputs, inputs[1:])), "the inputs are not distinct and sorted")
     require(len(inputs) == len(outcomes), "not one outcome for each input")
     receipts = {}

@@ -12,6 +12,7 @@ named beside it, and [bench/](../bench/README.md) has the present ones. Where a 
 | [leaders](leaders.md) | Who leads, so that failed leaders do not add up? |
 | [censorship](censorship.md) | When may a voter blame a leader for what its cut leaves out? |
 | [starving](starving.md) | How does a witness get what cheats keep from it, when half of those who claim it lie? |
+| [seed](seed.md) | Where do dice come from that no player can foresee, without a further hop? |
 | [orderer](orderer.md) | How is ordering tested without a runtime, a log or an engine? |
 | [cometbft](cometbft.md) | Would an engine off the shelf have done? |
 | [execution](execution.md) | How do 18,000 actions run in 100 ms? |

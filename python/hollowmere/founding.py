@@ -63,7 +63,7 @@ class Founding:
             raise TwoChains
         header = certificate.header
         if header.tick == 0:
-            roots, inputs = self.record.first_state, digest("inputs", bytes(4))
+            roots, inputs = self.record.first_state, digest("inputs", bytes(5))
             first = Header(self.id, 0, 0, EMPTY, inputs, EMPTY, roots.entities, roots.scenes)
             signers = bytes((len(self.record.witnesses) + 7) // 8)
             check(certificate == Certificate(first, signers, bytes(48)), "tick 0 is not the founding record's")

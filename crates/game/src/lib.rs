@@ -100,9 +100,9 @@ pub struct Context<'a> {
     pub version: u32,
     /// 0 for the first state.
     pub tick: u64,
-    /// For dice: new in each tick, and the same on every witness. It is the state hash of the tick
-    /// before, which a player can learn shortly before this tick closes. It is all zeros in the calls
-    /// that are no part of a tick: `check`, `first`, `reads` and `describe`.
+    /// For dice: new in each tick, and the same on every witness. It comes from a signature of the
+    /// leader's, so nobody else can know it before the tick's actions are fixed. It is all zeros in the
+    /// calls that are no part of a tick: `check`, `first`, `reads` and `describe`.
     pub seed: [u8; 32],
 }
 

@@ -23,6 +23,10 @@ enum Lie {
     State(Tick),
     /// A quorum lets in an action that its player never signed.
     Signature(Tick),
+    /// A quorum lets the leader take another tick's seed.
+    Seed(Tick),
+    /// A quorum lets the leader leave the seed out.
+    NoSeed(Tick),
     /// A quorum begins an epoch that the state does not.
     Epoch(Tick),
 }
@@ -58,7 +62,10 @@ impl Case {
             if let Some(seed) = newcomer.filter(|_| tick == 1) {
                 actions.extend(change_of_seat(&committee, seed));
             }
-            let inputs = Inputs::new(actions);
+            let seed =
+                committee.tick_seed(0, Tick(tick + u64::from(lie == Some(Lie::Seed(Tick(tick))))));
+            let inputs = Inputs::new(actions)
+                .with_seed((lie != Some(Lie::NoSeed(Tick(tick)))).then_some(seed));
             let executed = executor.execute(&world, &header, &inputs).unwrap();
             (world, header) = (executed.world, executed.header);
             header.entities.0[0] ^= u8::from(lie == Some(Lie::State(Tick(tick))));
@@ -139,6 +146,13 @@ fn a_true_history_replays_to_its_last_hash_and_resumes() {
 fn a_replay_names_the_first_tick_that_a_quorum_lied_about() {
     Case::new(Some(Lie::State(Tick(9)))).expect("replay --from whole", false, "tick 9 is bad");
     Case::new(Some(Lie::Signature(Tick(4)))).expect("replay --from whole", false, "tick 4 is bad");
+    for lie in [Lie::Seed(Tick(5)), Lie::NoSeed(Tick(5))] {
+        Case::new(Some(lie)).expect(
+            "replay --from whole",
+            false,
+            "tick 5 is bad: a quorum certified a seed",
+        );
+    }
 }
 
 #[test]

@@ -130,6 +130,13 @@ fn two_stories_for_two_halves_make_no_fork() {
 }
 
 #[test]
+fn a_leader_that_chooses_its_seed_gets_no_vote_and_is_replaced() {
+    let story = Story::of("grind");
+    story.shows(&["chose its seed", "its seeds are not its leader's"]);
+    assert!(story.has_replaced_the_leader());
+}
+
+#[test]
 fn a_silent_leader_is_replaced_and_withheld_batches_delay_no_tick() {
     let story = Story::of("withhold");
     story.shows(&["proposed nothing", "withheld a batch", "ignored a fetch"]);

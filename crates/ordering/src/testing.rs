@@ -4,7 +4,7 @@ use crate::lanes::{Batch, BatchBody, Demand, Head, Lane, OwnLane};
 use hollowmere_host::time::UnixMs;
 use hollowmere_network::PeerTable;
 use hollowmere_protocol::{
-    Action, Founding, FoundingRecord, Tick, WitnessId,
+    Action, Founding, FoundingRecord, Seed, Tick, WitnessId,
     keys::{SecretKey, WitnessKey},
 };
 use hollowmere_testing::TestCommittee;
@@ -52,6 +52,10 @@ impl Scene {
             lane,
             self.keys[usize::from(lane)].ed25519().clone(),
         )
+    }
+
+    pub fn seed(&self, leader: WitnessId, tick: Tick) -> Seed {
+        Seed::sign(self.founding.committees.at(tick), leader, &self.keys[usize::from(leader)], tick)
     }
 
     /// Of one unit each.

@@ -20,6 +20,7 @@ pub mod merkle;
 mod ordinal;
 mod receipt;
 mod scene;
+mod seed;
 mod tick;
 pub mod time;
 
@@ -43,6 +44,7 @@ pub use scene::{
     CROWD_MAX, Census, CrowdFilter, CrowdMeter, CrowdSize, SCENE_DEPTH, Scene, SceneDelta,
     SceneError, SceneProof, SightKey, Unseen,
 };
+pub use seed::Seed;
 pub use tick::{Header, Inputs, RecordError, TickRecord};
 
 /// A witness's seat: its place in its committee.

@@ -2,7 +2,7 @@
 
 use crate::{
     Action, ActionBody, Certificate, CertificateError, Certified, Domain, ENTITY_DEPTH, Epoch,
-    Founding, Hash, Receipt, Receipts, Tick,
+    Founding, Hash, Receipt, Receipts, Seed, Tick,
 };
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use bytes::Bytes;
@@ -41,7 +41,10 @@ impl Header {
 
 /// A tick's distinct actions, sorted, so that it does not matter which lane brought which, or when.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]
-pub struct Inputs(Vec<Action>);
+pub struct Inputs {
+    actions: Vec<Action>,
+    seed: Option<Seed>,
+}
 
 impl Inputs {
     pub fn new(actions: Vec<Action>) -> Self {
@@ -62,7 +65,31 @@ impl Inputs {
             body: ActionBody { verb: verbs.split_to(body.verb.len()), ..*body },
             signature: *signature,
         });
-        Self(copies.collect())
+        Self { actions: copies.collect(), seed: None }
+    }
+
+    /// A tick without actions has no use for a seed, and keeps none. So the ticks of a halt need no signatures.
+    pub fn with_seed(self, seed: Option<Seed>) -> Self {
+        Self { seed: seed.filter(|_| !self.actions.is_empty()), ..self }
+    }
+
+    pub fn seed(&self) -> Option<Seed> {
+        self.seed
+    }
+
+    /// Whether there is a seed exactly if there are actions, and a witness of the tick's committee signed it.
+    /// That this witness was the leader is the quorum's word.
+    pub fn has_true_seed(&self, founding: &Founding, tick: Tick) -> bool {
+        match self.seed {
+            Some(seed) => !self.is_empty() && seed.is_of(founding.committees.at(tick), tick),
+            None => self.is_empty(),
+        }
+    }
+
+    /// What the tick's dice and its order of citizens follow from. No action and no earlier hash
+    /// goes into it, since a leader could vary those until it liked the result.
+    pub fn chance(&self, world: Hash, tick: Tick) -> Hash {
+        Domain::named("hollowmere/chance").hash_encoded(&(world, tick, self.seed))
     }
 
     /// Covers the signatures too, so inputs under a certificate need no second check.
@@ -93,7 +120,7 @@ impl Deref for Inputs {
     type Target = [Action];
 
     fn deref(&self) -> &[Action] {
-        &self.0
+        &self.actions
     }
 }
 

@@ -1,8 +1,9 @@
 //! What actions cost, and what makes a certificate.
 
 use hollowmere_protocol::{
-    Action, Certificate, CertificateError, Epoch, Hash, Header, Signers, Tick, encode,
-    keys::SecretKey,
+    Action, Certificate, CertificateError, Domain, Epoch, Hash, Header, Inputs, Signers, Tick,
+    encode,
+    keys::{Namespace, SecretKey},
 };
 use hollowmere_testing::TestCommittee;
 
@@ -44,4 +45,28 @@ fn the_founders_cannot_certify_for_another_epoch() {
     let header = Header { tick, epoch, ..committee.founding.first_header() };
     let verified = committee.certificate(header, 0..4).verify(&committee.founding);
     assert_eq!(verified, Err(CertificateError::UnknownEpoch { tick, epoch }));
+}
+
+/// Pins the bytes of `docs/protocol.md`, "Inputs and chance".
+#[test]
+fn a_seed_counts_for_its_own_tick_and_only_beside_actions() {
+    let committee = TestCommittee::of(4);
+    let (founding, seed) = (&committee.founding, Some(committee.tick_seed(2, Tick(7))));
+    let action = Action::sign(founding, &SecretKey::from_seed(&[1; 32]), 0, 0, Tick(7), "".into());
+    let bare = Inputs::new(vec![action.clone()]);
+    let (seeded, empty) = (bare.clone().with_seed(seed), Inputs::default().with_seed(seed));
+    let is_true = [&seeded, &empty, &bare].map(|it| it.has_true_seed(founding, Tick(7)));
+    assert_eq!(is_true, [true, true, false]);
+    assert!(!seeded.has_true_seed(founding, Tick(8)));
+    assert_ne!(seeded.root(), bare.root());
+
+    let namespace = Namespace::new("hollowmere/seed", &founding.id());
+    let signature = committee.keys[2].sign_bls(&namespace, &7u64.to_le_bytes());
+    let tail = [&[1, 2, 0][..], &signature.0].concat();
+    assert_eq!(encode(&seeded), [encode(&vec![action]), tail.clone()].concat());
+    let hashed = [&founding.id().0[..], &7u64.to_le_bytes(), &tail].concat();
+    assert_eq!(
+        seeded.chance(founding.id(), Tick(7)),
+        Domain::named("hollowmere/chance").hash(&hashed)
+    );
 }

@@ -118,12 +118,12 @@ impl Execute for Executor {
         let tick = parent_header.tick + 1;
         let previous = parent_header.state_hash();
         let mut play = self.play_after(parent, tick)?;
-        play.context.seed = previous.0;
+        play.context.seed = inputs.chance(self.founding.id(), tick).0;
         let threads = self.threads.for_items(inputs.len());
 
         let (plays, votes) =
             inputs.split_at(inputs.partition_point(|a| !amendment::is_reserved(a.citizen)));
-        let turns = Turns { world_id: self.founding.id(), play, parent, actions: plays };
+        let turns = Turns { play, parent, actions: plays };
         let (played, inputs_root) = threads.join(|| turns.run(threads), || inputs.root());
         let (mut draft, applied) =
             played.map_err(|first| self.all_damage(first, parent, inputs))?;

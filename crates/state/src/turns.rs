@@ -14,14 +14,13 @@ use crate::{
     draft::{Draft, Edit},
 };
 use hollowmere_game::{Applied, Context};
-use hollowmere_protocol::{Action, Domain, EntityId, Hash};
+use hollowmere_protocol::{Action, Domain, EntityId};
 use std::{cell::Cell, ops::Range};
 
 /// One for each action; `None` where it gets no receipt.
 pub(crate) type Outcomes = Vec<Option<Applied>>;
 
 pub(crate) struct Turns<'a> {
-    pub world_id: Hash,
     pub play: Play<'a>,
     pub parent: &'a World,
     pub actions: &'a [Action],
@@ -107,10 +106,10 @@ impl<'a> Turns<'a> {
         Ok(())
     }
 
-    /// No leader and no timing can choose it.
+    /// No player can foresee it, and no leader and no timing can choose it.
     fn lot(&self, citizen: EntityId) -> u64 {
         const TURN: Domain = Domain::named("hollowmere/turn");
-        let hash = TURN.hash_encoded(&(self.world_id, self.play.context.tick, citizen));
+        let hash = TURN.hash_encoded(&(self.play.context.seed, citizen));
         u64::from_le_bytes(*hash.0.first_chunk().expect("a hash is longer"))
     }
 

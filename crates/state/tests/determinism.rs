@@ -247,7 +247,7 @@ fn a_plain_executor_that_rebuilds_its_roots_from_nothing_agrees() {
         let tick = executed.header.tick;
         let version = if tick < AMENDMENT.first_tick { 1 } else { 2 };
         let mut rules = hollowmere_testing::play(&params, version, tick.0);
-        rules.context.seed = executed.header.previous.0;
+        rules.context.seed = inputs.chance(executed.header.world, tick).0;
         for action in replica::in_turn(inputs, &executed.header).into_iter().map(|at| &inputs[at]) {
             let advice = admit(&params, ledger.record(action.citizen), action, tick);
             let outcome = rules.apply(&mut ledger, action).unwrap().map(|applied| applied.outcome);

@@ -1,13 +1,13 @@
 //! A tick's result follows from its parent and its inputs, and from nothing else.
 
 use hollowmere_protocol::{
-    Area, Domain, ENTITY_DEPTH, Inputs, SCENE_DEPTH, SceneDelta, SightKey, Tick, entity_leaf,
-    merkle::Tree, page_hash, pages_hash,
+    Area, ENTITY_DEPTH, Inputs, SCENE_DEPTH, SceneDelta, SightKey, Tick, entity_leaf, merkle::Tree,
+    page_hash, pages_hash,
 };
 use hollowmere_rules::{self as rules, Hollowmere, Params, Record};
 use hollowmere_state::*;
 use hollowmere_testing::{
-    MemoryStorage, Town, first_world, plain_scene_hash, play, rewritten, sights,
+    MemoryStorage, Town, first_world, plain_scene_hash, play, replica::in_turn, rewritten, sights,
 };
 use std::collections::BTreeMap;
 
@@ -51,18 +51,9 @@ fn any_number_of_threads_gives_what_the_rules_give_one_action_at_a_time() {
         assert_eq!((again.header, &again.changed), (executed.header, &executed.changed));
         assert!(again.deltas.iter().eq(executed.deltas.iter()));
 
-        let mut in_turn: Vec<_> = inputs.iter().collect();
-        in_turn.sort_by_cached_key(|action| {
-            let lot = Domain::named("hollowmere/turn").hash_encoded(&(
-                founding.id(),
-                tick,
-                action.citizen,
-            ));
-            u64::from_le_bytes(*lot.0.first_chunk().unwrap())
-        });
         let mut rules = play(&params, 1, tick);
-        rules.context.seed = executed.header.previous.0;
-        for action in in_turn {
+        rules.context.seed = inputs.chance(founding.id(), Tick(tick)).0;
+        for action in in_turn(&inputs, &executed.header).into_iter().map(|at| &inputs[at]) {
             let outcome = rules.apply(&mut ledger, action).unwrap().map(|applied| applied.outcome);
             let receipt =
                 executed.receipts.of(action.citizen).iter().find(|r| r.action == action.id());

@@ -1,4 +1,4 @@
-//! What the engine promises whatever the game is, shown with two games that are not Hollowmere.
+//! What the engine promises whatever the game is, shown with games that are not Hollowmere.
 
 use hollowmere_game::{
     Applied, Area, Call, Context, Entity, EntityId, Game, IDS_MAX, Ledger, OUTCOME_BYTES_MAX,
@@ -247,4 +247,86 @@ fn a_market_clears_once_a_tick_at_one_price_under_the_version_in_force() {
         story.header.state_hash()
     });
     assert_eq!(hashes[0], hashes[1]);
+}
+
+/// Each action tosses a coin, and races the tick's other actions for one prize.
+#[derive(Debug)]
+struct Fairground;
+
+impl Game for Fairground {
+    fn name(&self) -> &'static str {
+        "fairground"
+    }
+
+    fn first(&self, _: &Context, _: EntityId, _: &mut dyn Ledger) {}
+
+    fn join(&self, _: &Context, _: EntityId, _: &str, _: &mut dyn Ledger) -> Vec<u8> {
+        Vec::new()
+    }
+
+    fn apply(&self, context: &Context, _: &Call, ledger: &mut dyn Ledger) -> Applied {
+        let (prize, tick) = (context.world.citizen_slots, context.tick.to_le_bytes());
+        let is_first = ledger.entity(prize).is_none_or(|it| it.body != tick);
+        ledger.set_entity(prize, &Entity::unseen(&tick));
+        Applied {
+            outcome: vec![context.seed[0] % 2, is_first.into()],
+            has_earned: false,
+            settle: None,
+        }
+    }
+}
+
+impl Story {
+    fn fairground() -> Self {
+        Self::new(&Fairground, WorldParams::derive(5, 2, 900, 0), "", 1)
+    }
+
+    /// Two citizens play in the next tick.
+    fn rivals(&self, verb: u8) -> Inputs {
+        let (seed, tick) = (self.committee.founding.world.seed, self.header.tick.0 + 1);
+        replica::inputs([0, 1].map(|citizen| {
+            let key = SecretKey::of_founding_citizen(seed, citizen).public();
+            Deed { citizen, key, sequence: tick, expiry: tick, verb: vec![verb] }
+        }))
+    }
+
+    /// Citizen 0's coin, and whether it wins the race, if the next tick had these inputs.
+    fn luck(&self, inputs: &Inputs) -> [u8; 2] {
+        let executed = self.executor.execute(&self.world, &self.header, inputs).unwrap();
+        executed.receipts.of(0)[0].outcome[..].try_into().unwrap()
+    }
+}
+
+/// The player has the state, the executor, every earlier seed, the coming tick's actions and even
+/// another witness's key. Only the leader's key is missing.
+#[test]
+fn a_player_who_knows_all_that_is_public_calls_a_roll_or_a_race_no_better_than_chance() {
+    let mut story = Story::fairground();
+    let mut hits = [[0; 2]; 4];
+    for tick in Tick(1).through(Tick(400)) {
+        let seed = |leader, tick| Some(story.committee.tick_seed(leader, tick));
+        let guesses = [None, seed(0, tick - 1), seed(1, tick), seed(0, tick)];
+        let calls = guesses.map(|guess| story.luck(&story.rivals(0).with_seed(guess)));
+        let executed = story.tick(&story.rivals(0).with_seed(seed(0, tick)));
+        for (hits, call) in hits.iter_mut().zip(calls) {
+            for (at, truth) in executed.receipts.of(0)[0].outcome.iter().enumerate() {
+                hits[at] += usize::from(call[at] == *truth);
+            }
+        }
+    }
+    let [by_player @ .., by_leader] = hits;
+    assert_eq!(by_leader, [400; 2]);
+    // Four standard deviations.
+    assert!(by_player.as_flattened().iter().all(|count| (160..=240).contains(count)), "{hits:?}");
+}
+
+#[test]
+fn a_leader_cannot_change_a_roll_or_a_race_by_what_it_puts_into_this_tick_or_earlier_ones() {
+    let (mut story, mut ground) = (Story::fairground(), Story::fairground());
+    for tick in Tick(1).through(Tick(40)) {
+        let seed = Some(story.committee.tick_seed(0, tick));
+        let [inputs, other] = [0, 1].map(|verb| story.rivals(verb).with_seed(seed));
+        assert_eq!(story.luck(&inputs), ground.luck(&other));
+        assert_ne!(story.tick(&inputs).header, ground.tick(&other).header);
+    }
 }

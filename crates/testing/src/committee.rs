@@ -2,7 +2,7 @@
 
 use hollowmere_protocol::{
     Attestation, Certificate, Certified, Domain, Founding, FoundingRecord, HANDOVER_ID, Handover,
-    Header, Roots, SeatChange, Signers, Tick, WitnessId, WorldParams,
+    Header, Roots, SeatChange, Seed, Signers, Tick, WitnessId, WorldParams,
     keys::{BlsSignature, WitnessKey},
 };
 use std::sync::Arc;
@@ -88,6 +88,11 @@ impl TestCommittee {
         let handover = Handover { certificate, entity: world.prove_entity(HANDOVER_ID) };
         self.founding.learn(handover).expect("a quorum signed");
         std::mem::replace(&mut self.keys[usize::from(seat)], key)
+    }
+
+    /// The seed that this witness gives the tick if it leads.
+    pub fn tick_seed(&self, leader: WitnessId, tick: Tick) -> Seed {
+        Seed::sign(self.founding.committees.at(tick), leader, &self.keys[usize::from(leader)], tick)
     }
 
     pub fn certify(&self, header: Header) -> Certified {

@@ -143,9 +143,10 @@ pub fn roots_from_nothing(storage: &MemoryStorage, tick: u64) -> Roots {
 /// The places of the game's actions among the inputs, in the order that defines a tick.
 pub fn in_turn(inputs: &Inputs, header: &Header) -> Vec<usize> {
     const TURN: Domain = Domain::named("hollowmere/turn");
+    let chance = inputs.chance(header.world, header.tick);
     let mut places = Vec::from_iter((0..inputs.len()).filter(|&at| inputs[at].citizen < IDS_MAX));
     places.sort_by_cached_key(|&at| {
-        let lot = TURN.hash_encoded(&(header.world, header.tick, inputs[at].citizen));
+        let lot = TURN.hash_encoded(&(chance, inputs[at].citizen));
         u64::from_le_bytes(*lot.0.first_chunk().expect("a hash is longer"))
     });
     places
@@ -159,7 +160,7 @@ pub fn serial_agrees(
     inputs: &Inputs,
     executed: &Executed,
 ) -> bool {
-    play.context.seed = executed.header.previous.0;
+    play.context.seed = inputs.chance(executed.header.world, executed.header.tick).0;
     let mut outcomes = vec![None; inputs.len()];
     let order = in_turn(inputs, &executed.header);
     for &at in &order {

@@ -109,10 +109,10 @@ async fn ask(
 
 /// Passes only what the lanes could have brought, signatures aside, which execution never reads.
 fn check_guess(answer: &[u8], work_max: u32, founding: &Founding) -> Option<Inputs> {
-    let actions: Vec<Action> = decode(answer).ok()?;
+    let (actions, seed): (Vec<Action>, _) = decode(answer).ok()?;
     let is_sound = actions.iter().all(|action| action.check_form(founding).is_ok())
         && actions.iter().map(Action::work).sum::<usize>() <= work_max as usize;
-    is_sound.then(|| Inputs::new(actions))
+    is_sound.then(|| Inputs::new(actions).with_seed(seed))
 }
 
 /// Waits until `tick` or a later one is saved.
@@ -137,8 +137,9 @@ mod tests {
     fn a_guess_is_put_in_order_and_is_refused_if_no_lanes_could_have_brought_it() {
         let params = Town::params(200, 0);
         let founding = Town::new(4, &params, first_world(&params)).committee.founding;
-        let check =
-            |actions: &[Action], work_max| check_guess(&encode(actions), work_max, &founding);
+        let check = |actions: &[Action], work_max| {
+            check_guess(&encode(&(actions, None::<u8>)), work_max, &founding)
+        };
         let key = SecretKey::of_founding_citizen(0, 0);
         let sign = |citizen| Action::sign(&founding, &key, citizen, 1, Tick(9), "verb".into());
         let mut actions = Vec::from([2, 1, 2].map(sign));

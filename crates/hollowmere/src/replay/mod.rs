@@ -109,7 +109,7 @@ impl Replay {
             });
             let mut unsaved_inputs = 0;
             for read in records {
-                let record = read?;
+                let (record, has_true_seed) = read?;
                 let tick = record.tick();
                 // The executor asserts this, and only a forged chain can make it false.
                 let change = founding.committees.at(tick).change();
@@ -117,6 +117,11 @@ impl Replay {
                     let is_stated = succession::newest_change(world).as_ref() == Some(change);
                     ensure!(is_stated, HandoverError::TwoChains(change.epoch));
                 }
+                // Only now, since under a forged chain even a true seed fails.
+                ensure!(
+                    has_true_seed,
+                    "tick {tick} is bad: a quorum certified a seed that is no witness's signature of it"
+                );
                 let executed = executor
                     .execute(world, &last.header, &record.inputs)
                     .with_context(|| format!("cannot execute tick {tick}"))?;
@@ -154,19 +159,21 @@ impl Replay {
     }
 }
 
-/// A witness takes a quorum's word for the players' signatures. A replay does not.
+/// A witness takes a quorum's word for the players' signatures and the seed. A replay does not.
+/// Returns the record, and whether its seed is true.
 fn read_checked(
     source: &mut Source,
     founding: &Founding,
     tick: Tick,
-) -> anyhow::Result<Arc<TickRecord>> {
+) -> anyhow::Result<(Arc<TickRecord>, bool)> {
     let record = source.get(tick)?;
     let signed = |actions: &[Action]| Action::check_all(actions, founding, &mut rand::rng());
     ensure!(
         record.inputs.par_chunks(512).all(signed),
         "tick {tick} is bad: a quorum certified an action that its player did not sign"
     );
-    Ok(record)
+    let has_true_seed = record.inputs.has_true_seed(founding, tick);
+    Ok((record, has_true_seed))
 }
 
 impl std::fmt::Display for Differs {

@@ -13,7 +13,7 @@ use hollowmere_ordering::{
     message::{Message, Proposal},
     pacemaker::{Backing, TENURE_VIEWS, deputy},
 };
-use hollowmere_protocol::{Hash, WitnessId, decode, encode};
+use hollowmere_protocol::{Hash, Seed, WitnessId, decode, encode};
 
 use super::{Cheater, postpone::Route};
 use crate::workload::Cheat;
@@ -111,6 +111,10 @@ impl Cheater {
         }
         let (most, few) = self.split();
         let cut = Cut { closed: bid.cut.closed + 1, ..bid.cut.clone() };
+        let sign = |tick| Seed::sign(&self.committee, self.me(), &self.key, tick);
+        let parent_closed =
+            self.memory.lock().cut(&cut.parent).map_or(bid.cut.closed, |it| it.closed);
+        let cut = cut.seeded(parent_closed, sign);
         let (view, parent) = (bid.view + 1, bid.view);
         let second = Proposal { view, parent, ticket: None, cut, leads_ms: Vec::new() };
         bid.cut = self.memory.lock().cut(&bid.cut.parent).cloned().unwrap_or(bid.cut);

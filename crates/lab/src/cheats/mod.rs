@@ -6,7 +6,7 @@
 //!
 //! | Cheat | Where |
 //! | --- | --- |
-//! | `equivocate`, `withhold`, `wrong_hash`, `bad_snapshot` | [`mouth`] rewrites what it sends |
+//! | `equivocate`, `withhold`, `wrong_hash`, `bad_snapshot`, `grind` | [`mouth`] rewrites what it sends |
 //! | `censor` | it is deaf to half of the lanes while a cheat leads, and [`port`] drops actions |
 //! | `rush_clock` | its clock, in [`crate::faults::FaultyContext`] |
 //! | `lie_to_clients` | [`port`] |

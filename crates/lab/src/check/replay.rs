@@ -49,6 +49,9 @@ pub fn replay_in_memory(
             let case = format!("tick {} holds an action that its key did not sign", record.tick());
             findings.add(Promise::Replay, case);
         }
+        if !record.inputs.has_true_seed(founding, record.tick()) {
+            findings.add(Promise::Replay, format!("tick {} has a false seed", record.tick()));
+        }
         let executed = executor.execute(&state.0, &state.1, &record.inputs).ok();
         let Some(executed) = executed.filter(|it| it.header == record.certificate.header) else {
             let case = format!("executing tick {} does not give the certified hash", record.tick());

@@ -51,7 +51,8 @@ impl Story {
         for tick in 1..=TICKS {
             let verb = Verb::Say { text: tick.to_string() }.encode();
             let action = Action::sign(&founding, &key, 3, tick, Tick(tick + 5), verb.into());
-            let inputs = Inputs::new(vec![action.clone()]);
+            let seed = story.committee.tick_seed(0, Tick(tick));
+            let inputs = Inputs::new(vec![action.clone()]).with_seed(Some(seed));
             let executed = executor.execute(&world, &header, &inputs).unwrap();
             (world, header) = (executed.world, executed.header);
             let certificate = story.committee.certificate(header, 0..3);
@@ -114,6 +115,7 @@ impl Story {
         let before = self.history.last().unwrap().certificate.header;
         let receipt = |action: &Action| (action.citizen, Receipt::new(action, [3][..].into()));
         let (receipts, inputs) = (Receipts::new(actions.iter().map(receipt)), Inputs::new(actions));
+        let inputs = inputs.with_seed(Some(self.committee.tick_seed(0, before.tick + 1)));
         let header = Header {
             tick: before.tick + 1,
             epoch: before.epoch,

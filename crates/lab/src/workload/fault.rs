@@ -79,6 +79,7 @@ pub enum Cheat {
     Spoil,
     Usurp,
     Mutate,
+    Grind,
 }
 
 impl Cheat {

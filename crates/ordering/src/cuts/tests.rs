@@ -200,6 +200,21 @@ fn waiting_actions_fill_two_overdue_ticks_up_to_the_share_and_leave_the_others_e
 }
 
 #[test]
+fn a_tick_has_the_same_seed_wherever_its_cut_begins_and_an_empty_tick_has_none() {
+    let mut scene = Scene::new();
+    scene.hold_chain(0, 12, 100);
+    let seeds = |scene: &Scene| {
+        let cut = scene.proposal(6_000).seeded(Tick(0), |tick| scene.seed(2, tick));
+        [1, 2, 3].map(|tick| scene.closed(&cut).inputs(Tick(tick)).seed())
+    };
+    let [first, second] = [1, 2].map(|tick| Some(scene.seed(2, Tick(tick))));
+    assert_eq!(seeds(&scene), [first, second, None]);
+    assert_eq!(seeds(&Scene::new()), [None; 3]);
+    let next = scene.proposal(600).next(Tick(2), &[]).seeded(Tick(1), |tick| scene.seed(2, tick));
+    assert_eq!(next.seeds, [second, None]);
+}
+
+#[test]
 fn joins_beyond_a_lane_s_bound_wait_for_the_next_cut_and_keep_no_other_lane_s_out() {
     let mut scene = Scene::new();
     assert_eq!(scene.founding.lane_joins_max(), 2);

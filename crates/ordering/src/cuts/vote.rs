@@ -64,6 +64,7 @@ pub fn close(
         closed_at: now,
         lanes: batches,
         shares,
+        seeds: cut.seeds,
     }))
 }
 

@@ -100,7 +100,15 @@ impl Evidence<'_> {
         // A term's first cut is never held back, so no difference of clocks can stop the world.
         let overdue_ms = now.wall.0.saturating_sub(pace.proposal().as_millis() as u64);
         let overdue = if is_bid { Tick::default() } else { founding.tick_at_ms(overdue_ms) };
-        match judge(founding, committee, (&parent, &cut), self.lanes, (saved, overdue), now) {
+        let verdict =
+            match judge(founding, committee, (&parent, &cut), self.lanes, (saved, overdue), now) {
+                // Last, so that a cut that has to wait costs its pairings once.
+                Verdict::Vote(closed) if !closed.is_seeded_by(leader, committee) => {
+                    Verdict::Refuse("its seeds are not its leader's for its ticks")
+                }
+                verdict => verdict,
+            };
+        match verdict {
             Verdict::Vote(closed) => {
                 // To propose early must not be a way around the rule against censorship.
                 let proposed_at = asked_at.max(cut.boundary(founding, now));

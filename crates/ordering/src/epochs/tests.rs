@@ -97,6 +97,7 @@ fn a_final_cut_of_the_next_epoch_makes_no_proposal_of_this_one_final() {
             closed_at: Instant::default(),
             lanes: Vec::new(),
             shares: Vec::new(),
+            seeds: Default::default(),
         };
         Agenda { cuts: ticks.iter().map(cut).map(Arc::new).collect(), final_tick: Tick(final_tick) }
     };

@@ -161,6 +161,7 @@ impl Story {
             closed_at: self.now.instant,
             lanes: Vec::new(),
             shares: Vec::new(),
+            seeds: Default::default(),
         };
         let final_tick = Tick(is_final.into());
         self.replica.handle_event(

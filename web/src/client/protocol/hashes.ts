@@ -35,7 +35,7 @@ export const committeeId = (before: Hex, change: SeatChange): Hex =>
   toHex(H.committee(concatBytes(fromHex(before), encode(SeatChange, change))));
 export const stateHash = (header: Header): Hex => toHex(H.header(encode(Header, header)));
 export const actionId = (body: ActionBody): Hex => toHex(H.action(encode(ActionBody, body)));
-export const NO_INPUTS: Hex = toHex(H.inputs(new Uint8Array(4)));
+export const NO_INPUTS: Hex = toHex(H.inputs(new Uint8Array(5)));
 
 export const nodeHash = (children: Uint8Array[]) =>
   children.every(isEmpty) ? EMPTY : H.node(concatBytes(...children));
