@@ -1,6 +1,7 @@
-//! What the index costs for full ticks: `cargo run --release -p hollowmere-index --example measure FOLDER [TICKS]`.
+//! What the index costs for full ticks:
+//! `cargo run --release -p hollowmere-index --example measure FOLDER TICKS TICK_MS KEEP_TICKS`.
 //!
-//! Ticks are fed as fast as it takes them. Each has 18,000 actions, all of different citizens, which is
+//! A tick comes every `TICK_MS`, or later if the index is 8 behind. Each has 18,000 actions, all of different citizens, which is
 //! the worst case. The processor time is the whole process's, so it includes compaction.
 
 use hollowmere_index::{Entries, Index, Source};
@@ -49,12 +50,14 @@ fn bytes(path: &Path) -> u64 {
 async fn main() {
     let mut args = std::env::args().skip(1);
     let folder = tempfile::tempdir_in(args.next().expect("name a folder")).unwrap();
-    let ticks: u64 = args.next().map_or(1_000, |count| count.parse().unwrap());
-    let (town, index) = (Town(0.into()), Index::new(folder.path().join("index"), 144_000));
+    let [ticks, tick_ms, keep_ticks] =
+        [(); 3].map(|()| args.next().expect("three numbers").parse::<u64>().unwrap());
+    let (town, index) = (Town(0.into()), Index::new(folder.path().join("index"), keep_ticks));
     let measure = async {
         let (began, before) = (Instant::now(), processor_us());
         while index.covered().end <= Tick(ticks) {
-            town.0.store(ticks.min(index.covered().end.0 + 8), Relaxed);
+            let due = began.elapsed().as_millis() as u64 / tick_ms;
+            town.0.store(ticks.min(due).min(index.covered().end.0 + 8), Relaxed);
             tokio::time::sleep(Duration::from_millis(10)).await;
         }
         let actions = ticks as f64 * f64::from(ACTIONS);

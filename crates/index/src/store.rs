@@ -4,7 +4,10 @@
 //! are dropped as whole files. All facts are in the keys. A tick's keys and its mark are written in one
 //! atomic batch, so whatever a crash takes away, a tick is either whole or unmarked.
 
-use fjall::{Database, Keyspace, KeyspaceCreateOptions, Result, config::FilterPolicy};
+use fjall::{
+    Database, Keyspace, KeyspaceCreateOptions, Result,
+    config::{FilterPolicy, PartitioningPolicy},
+};
 use hollowmere_protocol::{ActionId, EntityId, Tick};
 use parking_lot::RwLock;
 use std::{
@@ -147,11 +150,12 @@ impl Store {
     }
 }
 
-/// Lookups are scans, which no filter helps.
+/// Lookups are scans, which no filter helps. Without partitions, each would read a table's whole index.
 fn options() -> KeyspaceCreateOptions {
     KeyspaceCreateOptions::default()
         .max_memtable_size(MEMTABLE_BYTES)
         .filter_policy(FilterPolicy::disabled())
+        .index_block_partitioning_policy(PartitioningPolicy::all(true))
 }
 
 fn key(tag: u8, parts: &[&[u8]]) -> Vec<u8> {

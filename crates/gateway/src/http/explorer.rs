@@ -11,8 +11,9 @@ use hollowmere_protocol::{ActionId, ActionsProof, EntityId, Tick, api::Reason, e
 
 /// A full page takes about as long to prove and write out as this many plain requests.
 const PAGE_REQUESTS: u64 = 5;
-/// What a lookup costs, in ticks read from history. All lookups then come to 1,000 a second.
-const LOOKUP_TICKS: u64 = 20;
+/// What a lookup costs, in ticks read from history. That allows 200 a second in all, which the index's
+/// one reader keeps up with. So lookups wait in the fair queue, and not in the reader's.
+const LOOKUP_TICKS: u64 = 100;
 
 /// A page of a tick's applied actions
 ///
