@@ -8,6 +8,7 @@ import { isValid, Key, verifyFate } from "../src/client/protocol/actions.ts";
 import { Founding, TwoChains } from "../src/client/protocol/founding.ts";
 import { actionId } from "../src/client/protocol/hashes.ts";
 import * as layouts from "../src/client/protocol/layouts.ts";
+import { ActionsProof, verifyActions } from "../src/client/protocol/listing.ts";
 import { areaIndex, verifyEntity, verifyPage } from "../src/client/protocol/proofs.ts";
 import { Meter, verifyScene } from "../src/client/protocol/scenes.ts";
 import { Verifier } from "../src/client/protocol/verifier.ts";
@@ -89,6 +90,11 @@ describe("the protocol", () => {
   test.each<any>(vectors.fates)("fate: $name", ({ action, proof, fate }) => {
     const verify = () => verifyFate(founding, read(layouts.Action, action).body, read(layouts.FateProof, proof));
     expect(passes(verify) ? verify().fate.type : null).toBe(fate);
+  });
+
+  test.each<any>(vectors.pages_of_actions.pages)("page of actions: $name", ({ from, through, proof, valid }) => {
+    const { header } = vectors.pages_of_actions;
+    expect(passes(() => verifyActions(header, from, through, read(ActionsProof, proof)))).toBe(valid);
   });
 
   test("entities, pages and scenes are proved, or refused", () => {

@@ -369,6 +369,48 @@ impl Story {
         cases.map(case).into()
     }
 
+    /// A tick in which the citizens 3, 6, 9 and so on act once. Each page has the true proof of what it shows.
+    fn pages_of_actions(&self) -> Value {
+        let act = |citizen| {
+            let body = ActionBody { citizen, ..self.actions[0].body.clone() };
+            Action { body, ..self.actions[0] }
+        };
+        let all = Vec::from_iter((1..=52).map(|nth| act(3 * nth)));
+        let leaf =
+            |it: &Action| Domain::RECEIPTS.hash_encoded(&vec![Receipt::new(it, "done".into())]);
+        let tree = Tree::build(ENTITY_DEPTH, all.iter().map(|it| (it.citizen, leaf(it))).collect());
+        let header = Header { receipts: tree.root(), ..self.states[0].header };
+        let case = |(name, [from, asked, through], hidden, valid): (
+            &str,
+            [EntityId; 3],
+            _,
+            bool,
+        )| {
+            let is_shown =
+                |it: &&Action| (from..=through).contains(&it.citizen) && Some(it.citizen) != hidden;
+            let actions = Vec::from_iter(
+                all.iter().filter(is_shown).map(|it| (it.body.clone(), "done".into())),
+            );
+            let ids = actions.iter().map(|(body, _)| body.citizen).chain([from, through]);
+            let proof = tree.prove(&Vec::from_iter(std::collections::BTreeSet::from_iter(ids)));
+            let page = ActionsProof { through, actions, proof };
+            assert_eq!(page.verify(from, asked, &header).is_ok(), valid, "{name}");
+            json!({ "name": name, "from": from, "through": asked, "proof": hex(&page), "valid": valid })
+        };
+        let pages = [
+            ("a full page", [0, 999, 152], None, true),
+            ("the last page", [153, 999, 999], None, true),
+            ("one citizen", [6, 6, 6], None, true),
+            ("nobody", [7, 8, 8], None, true),
+            ("it ends early", [0, 999, 8], None, false),
+            ("it ends late", [0, 8, 9], None, false),
+            ("the first is hidden", [3, 10, 10], Some(3), false),
+            ("one between is hidden", [3, 10, 10], Some(6), false),
+            ("the only one is hidden", [154, 999, 999], Some(156), false),
+        ];
+        json!({ "header": header, "pages": Vec::from_iter(pages.map(case)) })
+    }
+
     fn lookups(&self) -> Value {
         let (state, header) = (&self.states[1], &self.states[1].header);
         let proof = state.entities().prove(&[6]);
@@ -617,6 +659,7 @@ fn the_committed_vectors_are_what_this_build_makes() {
         "certificates": story.certificates(),
         "succession": story.succession(),
         "fates": story.fates(),
+        "pages_of_actions": story.pages_of_actions(),
         "lookups": story.lookups(),
         "stream": story.stream(),
         "messages": story.messages(),

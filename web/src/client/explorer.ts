@@ -2,6 +2,7 @@
 // look. All that is returned here, but for an index's word on what it covers, was proved by `World.actions`.
 
 import { check, Lie, type Hex } from "./borsh.ts";
+import { isUsed, WINDOW_NUMBERS } from "./gaps.ts";
 import { Gateways } from "./gateways.ts";
 import { TwoChains } from "./protocol/founding.ts";
 import type { Account } from "./protocol/records.ts";
@@ -13,7 +14,6 @@ const GATEWAYS_ASKED = 8;
 const NAMED_MAX = 2;
 const PLACES_MAX = 4;
 const TICKS_MAX = 10;
-const WINDOW_NUMBERS = 512;
 
 export interface Place {
   tick: number;
@@ -25,7 +25,7 @@ export interface Past {
   actions: Applied[];
   /** Where the next page begins. Null if no index lists anything older, which proves nothing. */
   next: number | null;
-  /** False if no index answered, so that only the tick asked for was looked at. */
+  /** False if no index gave an answer that could be checked, so that only the tick asked for was looked at. */
   hasIndex: boolean;
 }
 
@@ -46,15 +46,16 @@ export function accountFor({ keys }: Account, actions: Applied[]): Accounting {
   const total = { unlisted: 0, gaps: 0, isWhole: true, isBeyond: false };
   for (const { public: key, window } of keys) {
     const listed = new Set(actions.filter((action) => action.key === key).map(({ sequence }) => sequence));
-    const lowest = window.highest < WINDOW_NUMBERS ? 0n : window.highest - BigInt(WINDOW_NUMBERS - 1);
+    const lowest = window.highest < WINDOW_NUMBERS ? 0n : window.highest - WINDOW_NUMBERS + 1n;
     let isAboveListed = [...listed].some((sequence) => sequence < lowest);
     total.isBeyond ||= isAboveListed;
     total.isWhole &&= lowest === 0n;
     for (let sequence = lowest; sequence <= window.highest; sequence++) {
-      const bit = Number(sequence % BigInt(WINDOW_NUMBERS));
-      const isUsed = (parseInt(window.used.substring(2 * (bit >> 3), 2 * (bit >> 3) + 2), 16) >> (bit & 7)) & 1;
       if (listed.has(sequence)) isAboveListed = true;
-      else if (isUsed) (total.unlisted++, (total.gaps += Number(isAboveListed)));
+      else if (isUsed(window, sequence)) {
+        total.unlisted++;
+        if (isAboveListed) total.gaps++;
+      }
     }
   }
   return { ...total, isWhole: total.isWhole && total.unlisted === 0 };
@@ -90,7 +91,7 @@ export class Explorer {
       }
       return null;
     });
-    if (!hasIndex) throw new Error("No index answered, and an id alone cannot be found without one.");
+    if (!hasIndex) throw new Error("No index gave an answer that could be checked, and an id alone needs one.");
     return found;
   }
 

@@ -13,7 +13,7 @@ import type { Citizen } from "./rules/layouts.ts";
 const GAP_TICKS_MAX = 256;
 /** Bounds what a witness that skips and never answers can make us hold. */
 const SOUGHT_MAX = 4_096;
-const WINDOW_NUMBERS = 512n;
+export const WINDOW_NUMBERS = 512n;
 
 /** Both ends are included. */
 export interface Ticks {
@@ -43,7 +43,7 @@ const isSame = (one: Numbered | null) => (other: Numbered) => one?.key === other
 const windowOf = (keys: Keys, key: Hex): Window =>
   keys.find((known) => known.public === key)?.window ?? { highest: 0n, used: "00".repeat(64) };
 
-function isUsed({ highest, used }: Window, sequence: bigint): boolean {
+export function isUsed({ highest, used }: Window, sequence: bigint): boolean {
   if (sequence > highest) return false;
   const bit = Number(sequence % WINDOW_NUMBERS);
   const byte = parseInt(used.slice(2 * (bit >> 3), 2 * (bit >> 3) + 2), 16);

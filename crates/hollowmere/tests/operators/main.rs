@@ -226,6 +226,7 @@ async fn a_wrong_draft_key_record_or_folder_is_refused_with_what_to_do() {
         ("--key ada.card.json", "is not a witness's key file"),
         ("--founding other.json", "use that world's record"),
         ("--log-folder data/state --state-folder data/log", "swapped"),
+        ("--index-hours 1", "set `index_hours` on a follower"),
         ("--addresses nowhere.txt", "a line of `NAME HOST:PORT [URL]`"),
     ] {
         ada.is_refused(&format!("hollowmere witness {flags}"), advice).await;

@@ -280,7 +280,7 @@ function Completeness({ citizen, actions, past }: { citizen: Citizen; actions: A
       )}
       <p class="quiet">
         Each action below is proved, but an index chose the ticks and could leave some out.{" "}
-        {!past.hasIndex && "No index answered, so nothing older can be found now. "}
+        {!past.hasIndex && "No index gave an answer that could be checked, so nothing older can be found now. "}
         {gaps === 0 &&
           !isBeyond &&
           "For each key in this list, the citizen's record proves that no number is missing from its oldest here on. "}
