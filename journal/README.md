@@ -53,6 +53,7 @@ named beside it, and [bench/](../bench/README.md) has the present ones. Where a 
 | [fetcher](fetcher.md) | Whom does it ask for ticks and state, so that cheats cost little time? |
 | [replay](replay.md) | How does a witness that slept gain on the world? |
 | [followers](followers.md) | How are more players served without more votes? |
+| [explorer](explorer.md) | How does a stranger check a tick, an action or a citizen's past, through an index that may lie? |
 | [floods](floods.md) | What can 21 cheats make the rest do? |
 | [gateway-budgets](gateway-budgets.md) | What can one script make a gateway hold or send, and who yields when it is full? |
 | [fair-door](fair-door.md) | Whose actions get in when a lane is full? |

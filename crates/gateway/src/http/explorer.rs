@@ -9,7 +9,7 @@ use axum::{Extension, Json, extract::State};
 use hollowmere_index::Index;
 use hollowmere_protocol::{ActionId, ActionsProof, EntityId, Tick, api::Reason, encode};
 
-/// A full page takes about as long to prove and write out as this many plain requests.
+/// What a page costs beyond its request. A full one takes twice as long as an entity, and its outcomes may grow.
 const PAGE_REQUESTS: u64 = 5;
 /// What a lookup costs, in ticks read from history. That allows 200 a second in all, which the index's
 /// one reader keeps up with. So lookups wait in the fair queue, and not in the reader's.
