@@ -10,6 +10,8 @@
 
 mod choice;
 mod client;
+#[cfg(feature = "discover")]
+mod discover;
 mod gaps;
 mod join;
 mod links;
@@ -19,6 +21,8 @@ mod verify;
 
 pub use choice::Gateway;
 pub use client::{ActError, Client, Config, Event, Health, LIFE_TICKS_DEFAULT, LIFE_TICKS_MAX};
+#[cfg(feature = "discover")]
+pub use discover::{DiscoverError, discover};
 pub use hollowmere_protocol::{
     Fate,
     api::Follow,

@@ -4,11 +4,15 @@ mod bad_input;
 #[allow(dead_code, reason = "its main only reads the arguments")]
 #[path = "../../../client/examples/bot.rs"]
 mod bot;
+#[allow(dead_code, reason = "its main only reads the arguments")]
+#[path = "../../../bot/examples/woodcutter.rs"]
+mod woodcutter;
 mod world;
 
+use hollowmere_bot::{Bot, Error, client::DiscoverError};
 use hollowmere_client::{Config, Event, Fate, Follow, Health, Player};
 use hollowmere_protocol::{Area, account::AccountVerb, keys::SecretKey};
-use hollowmere_rules::{Sight, Verb};
+use hollowmere_rules::{Outcome, Sight, Verb};
 use serde_json::Value;
 use world::{World, patiently};
 
@@ -77,6 +81,26 @@ async fn the_example_bot_is_heard_by_a_spectator() {
         ended = bot::greet(founding_file.to_str().unwrap(), &world.urls) => panic!("{ended:?}"),
         _ = patiently(futures::future::select_all(spectators)) => {}
     }
+}
+
+#[tokio::test]
+async fn a_bot_needs_only_the_address_that_dev_prints() {
+    let world = World::start().await;
+    let address = world.run("cat dev-world/address").await.unwrap();
+    let sale = patiently(woodcutter::work(&address)).await.unwrap();
+    assert!(matches!(sale, Outcome::Traded { filled, resting, .. } if filled + resting == 4));
+
+    let other = Bot::join(&address, Some(Default::default()), "Ada").await;
+    assert!(matches!(other, Err(Error::Discover(DiscoverError::OtherWorld(_)))));
+    let id = Some(world.founding.id());
+    let Bot { citizen, secret, .. } = patiently(Bot::join(&address, id, "Ada")).await.unwrap();
+    let stranger = patiently(Bot::rejoin(&address, id, citizen, [1; 32])).await;
+    assert!(matches!(stranger, Err(Error::Stranger)));
+    let mut bot = patiently(Bot::rejoin(&world.urls[1], id, citizen, secret)).await.unwrap();
+    world.run("hollowmere dev stop 1").await.unwrap();
+    let waystone = hollowmere_rules::Tile::waystone(bot.position().area());
+    let goal = waystone.offset(14, 0);
+    assert!(patiently(bot.walk_to(goal, 0)).await.unwrap() && bot.position() == goal);
 }
 
 #[tokio::test]

@@ -1,0 +1,190 @@
+//! Play Hollowmere from a program. `examples/woodcutter.rs` is a whole bot.
+//!
+//! [`Bot`] adds the game to a [`Player`], which verifies everything and knows no rules: typed verbs and
+//! outcomes, the things in sight, and the way round obstacles.
+
+mod way;
+
+pub use hollowmere_client as client;
+pub use hollowmere_protocol::{EntityId, Hash, keys::SecretKey};
+pub use hollowmere_rules as rules;
+pub use way::next_leg;
+
+use client::{ActError, Config, DiscoverError, Event, Fate, Follow, Health, JoinError, Player};
+use hollowmere_protocol::account::Account;
+use rules::{Citizen, Outcome, Params, Sight, Tile, Verb};
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error(transparent)]
+    Discover(#[from] DiscoverError),
+    #[error(transparent)]
+    Join(#[from] JoinError),
+    #[error(transparent)]
+    Act(#[from] ActError),
+    #[error("that key may not act for that citizen")]
+    Stranger,
+    /// This is proved and final, so the verb is safe to send again.
+    #[error("the action never applied: {0:?}")]
+    Rejected(Fate),
+    #[error("the world's rules are newer than this library")]
+    Outdated,
+}
+
+/// A citizen, resource, creature or plot that is in sight.
+#[derive(Clone, Debug)]
+pub struct Thing {
+    pub id: EntityId,
+    pub at: Tile,
+    pub sight: Sight,
+}
+
+/// A bot sees ticks only while one of its calls is awaited.
+pub struct Bot {
+    /// For more than one action at a time, and for events.
+    pub player: Player,
+    /// Keep these two to come back with [`Bot::rejoin`].
+    pub citizen: EntityId,
+    pub secret: [u8; 32],
+    params: Params,
+    me: Citizen,
+}
+
+impl Bot {
+    /// Enters as a new citizen, through any one witness. Give the `world`'s id unless you trust `url`.
+    pub async fn join(url: &str, world: Option<Hash>, name: &str) -> Result<Self, Error> {
+        let (founding, addresses) = client::discover(url, world).await?;
+        let secret = rand::random();
+        let key = SecretKey::from_seed(&secret);
+        let newcomer = client::join(founding, addresses, &key, name, |_| Ok(())).await?;
+        Self::arrive(newcomer.player, newcomer.join.citizen, secret).await
+    }
+
+    pub async fn rejoin(
+        url: &str,
+        world: Option<Hash>,
+        citizen: EntityId,
+        secret: [u8; 32],
+    ) -> Result<Self, Error> {
+        let (founding, addresses) = client::discover(url, world).await?;
+        let key = SecretKey::from_seed(&secret);
+        let config =
+            Config::new(Follow::Citizen(citizen), Some(key), (0..addresses.len()).collect());
+        Self::arrive(Player::new(founding, addresses, config), citizen, secret).await
+    }
+
+    /// Waits for a record with our key. The witness may be behind the one that confirmed that key, but
+    /// the tick that is due next must have it.
+    async fn arrive(
+        mut player: Player,
+        citizen: EntityId,
+        secret: [u8; 32],
+    ) -> Result<Self, Error> {
+        let (founding, key) = (player.client().founding().clone(), SecretKey::from_seed(&secret));
+        let due = founding.tick_at(std::time::SystemTime::now()).next();
+        loop {
+            if let Some(seen) = player.client().seen()
+                && let Some((_, record)) = &seen.record
+            {
+                let account = Account::of_record(record);
+                if account.is_some_and(|account| account.live_key(&key.public()).is_some()) {
+                    let me = Citizen::decode(record).ok_or(Error::Outdated)?;
+                    return Ok(Self {
+                        player,
+                        citizen,
+                        secret,
+                        params: Params(founding.world),
+                        me,
+                    });
+                } else if seen.tick() >= due {
+                    return Err(Error::Stranger);
+                }
+            }
+            next_tick(&mut player).await?;
+        }
+    }
+
+    /// The citizen's record as last proved.
+    pub fn me(&self) -> &Citizen {
+        &self.me
+    }
+
+    /// The number of the newest verified tick.
+    pub fn now(&self) -> u64 {
+        self.player.client().seen().map_or(0, |seen| seen.tick().0)
+    }
+
+    pub fn position(&self) -> Tile {
+        self.me.walk.position(self.now())
+    }
+
+    /// All that is in the 3 x 3 areas around. A tick that came from history shows nothing.
+    pub fn things(&self) -> impl Iterator<Item = Thing> {
+        let around = self.player.client().seen().and_then(|seen| seen.surroundings.as_ref());
+        around.into_iter().flat_map(|around| around.sights()).filter_map(|(key, sight)| {
+            let (id, sight) = (key.entity(), Sight::decode(sight)?);
+            let at = match sight {
+                Sight::Citizen(walk) => walk.position(self.now()),
+                Sight::Creature(creature) => creature.position(&self.params, id, self.now()),
+                Sight::Resource(resource) => resource.tile,
+                Sight::Plot(plot) => plot.tile,
+                _ => return None,
+            };
+            Some(Thing { id, at, sight })
+        })
+    }
+
+    /// The closest thing that passes the test, which is also given the tick's number.
+    pub fn nearest(&self, test: impl Fn(&Thing, u64) -> bool) -> Option<Thing> {
+        let passing = self.things().filter(|thing| test(thing, self.now()));
+        passing.min_by_key(|thing| self.position().distance(thing.at))
+    }
+
+    pub async fn next_tick(&mut self) -> Result<(), Error> {
+        next_tick(&mut self.player).await?;
+        self.read_record()
+    }
+
+    /// Sends the verb, again and to other witnesses if need be, until its fate is proved. An action that
+    /// fails in the game gives [`Outcome::Failed`].
+    pub async fn act(&mut self, verb: Verb) -> Result<Outcome, Error> {
+        let (_, fate) = self.player.perform(verb.encode()).await?;
+        self.read_record()?;
+        match fate {
+            Fate::Applied { outcome, .. } => Outcome::decode(&outcome).ok_or(Error::Outdated),
+            rejected => Err(Error::Rejected(rejected)),
+        }
+    }
+
+    /// Walks round obstacles until `goal` is `within` so many tiles. False if there is no such way.
+    pub async fn walk_to(&mut self, goal: Tile, within: u32) -> Result<bool, Error> {
+        while self.position().distance(goal) > within {
+            let Some(to) = next_leg(&self.params, self.position(), goal) else { return Ok(false) };
+            let Outcome::Moved(walk) = self.act(Verb::Move { to }).await? else { continue };
+            while self.me.walk.started < walk.started
+                || self.position() != self.me.walk.to && self.position().distance(goal) > within
+            {
+                self.next_tick().await?;
+            }
+        }
+        Ok(true)
+    }
+
+    fn read_record(&mut self) -> Result<(), Error> {
+        if let Some((_, record)) = self.player.client().seen().and_then(|it| it.record.as_ref()) {
+            self.me = Citizen::decode(record).ok_or(Error::Outdated)?;
+        }
+        Ok(())
+    }
+}
+
+/// Passes over the ticks that came while an action was awaited.
+async fn next_tick(player: &mut Player) -> Result<(), ActError> {
+    let last = player.client().seen().map(|seen| seen.tick());
+    while player.client().health() != Health::TwoChains {
+        if matches!(player.next().await, Event::Tick(seen) if Some(seen.tick()) > last) {
+            return Ok(());
+        }
+    }
+    Err(ActError::TwoChains)
+}
