@@ -50,8 +50,7 @@ fn citizen(params: &Params, id: u32) -> Citizen {
     let mut citizen = Citizen::new(chance.name(), Walk::standing(at, 0), chance.goods());
     citizen.vaults = first_vaults(params, id);
     // They have played for a while, but not long enough for the Wyrm.
-    for skill in [Skill::Woodcraft, Skill::Mining, Skill::Herbalism, Skill::Crafting, Skill::Combat]
-    {
+    for skill in Skill::ALL {
         citizen.career.learn(skill, xp_for(chance.below(8).saturating_add(7) as u8));
     }
     let mut wear = |goods: [Option<Good>; 3]| chance.pick(goods).map(Worn::new);

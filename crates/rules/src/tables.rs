@@ -33,6 +33,10 @@ data! {
     pub enum Slot { Tool, Weapon, Armour }
 }
 
+impl Skill {
+    pub const ALL: [Skill; 5] = [Woodcraft, Mining, Herbalism, Crafting, Combat];
+}
+
 type Amounts = &'static [(Good, u64)];
 
 fn as_map<S: Serializer>(amounts: &Amounts, serializer: S) -> Result<S::Ok, S::Error> {
@@ -421,12 +425,16 @@ table! {
             "We need a palisade. Each old oak has a boar beside it: slay it first, or bear its tusks."),
         ColdIron => quest("Cold iron", (Wear(G::Sword), 1), &[(G::Salve, 5)],
             "It was wolves. Forge an iron sword before you meet them."),
-        ThePack => quest("The pack", (Wound(Wolf), 1200), &[(G::Coin, 120)],
+        ThePack => quest("The pack", (Wound(Wolf), 900), &[(G::Coin, 120)],
             "Thin the pack. They came from the south, and they came running."),
         Wolfskin => quest("In wolf's clothing", (Wear(G::Jerkin), 1), &[(G::Salve, 5)],
             "Sew their pelts into a jerkin. Where you go next, a cloak will not do."),
         Mirefen => quest("Lights on the marsh", (Visit(Region::Fen), 1), &[],
             "Old Wenna, in Mirefen to the east, has seen the dark on the mere before. Go to her."),
+        FenFever => quest("Fen fever", (Craft(G::Salve), 110), &[(G::Coin, 60)],
+            "Wenna has no time for you: half the fen has the fever. Help her with the salves."),
+        Thatch => quest("Thatch", (Bring(G::Herb), 220), &[(G::Coin, 60)],
+            "Her roof leaks on the sick. Cut enough to mend it."),
         WennasPrice => quest("Wenna's price", (Bring(G::Moonwort), 200), &[(G::Elixir, 3)],
             "Wenna tells nothing for nothing. Bring her moonwort, and keep clear of the wights."),
         SecondSight => quest("Second sight", (Craft(G::Elixir), 60), &[(G::Coin, 200)],
@@ -445,10 +453,20 @@ table! {
             "The ground shakes at night, and the crags get up and walk. Lay them down again."),
         ThousandRings => quest("A thousand rings", (Wear(G::Mail), 1), &[(G::Elixir, 5)],
             "Rivet a coat of mail. Wenna has sent for you, and her news is bad."),
+        Beacons => quest("Beacons", (Bring(G::Plank), 1000), &[(G::Coin, 800)],
+            "If the news is that bad, says Maud, I want a beacon on every hill."),
         TheDrowned => quest("The drowned", (Wound(Wight), 14400), &[(G::Coin, 900)],
             "Those who fought the Wyrm before you are rising from the fen. Give them rest."),
+        Causeway => quest("The causeway", (Bring(G::Oak), 3000), &[(G::Coin, 1200)],
+            "The fen folk must be got out, and the ground will not bear a cart. Lay them a road."),
         BlackTimber => quest("Black timber", (Bring(G::Bogwood), 600), &[(G::Coin, 900)],
             "Their steel failed them. Only bogwood burns hot enough for something better."),
+        GreatFurnace => quest("The great furnace", (Bring(G::Brick), 1500), &[(G::Coin, 1200)],
+            "Bogwood cracked Dunstan's forge in an hour. Build him one that will stand it."),
+        DeepSeams => quest("Deep seams", (Bring(G::Coal), 3500), &[(G::Coin, 1500)],
+            "It must burn for nine days before it is hot enough."),
+        Tongs => quest("Hammer and tongs", (Bring(G::Steel), 900), &[(G::Coin, 1500)],
+            "And he will need longer tongs."),
         Ashlands => quest("Where the stars fell", (Visit(Region::Ashlands), 1), &[],
             "Go south, to the Ashlands. Do not stand beside anything that is warm."),
         Starsmith => quest("Starsmith", (Craft(G::StarSteel), 60), &[(G::Coin, 1200)],
@@ -457,12 +475,22 @@ table! {
             "The tool first. Dunstan has not changed his mind."),
         Starblade => quest("Starblade", (Wear(G::StarBlade), 1), &[(G::Elixir, 10)],
             "Forge the blade that the drowned never had."),
+        TheWatch => quest("Arm the watch", (Bring(G::SteelSword), 100), &[(G::Coin, 4000)],
+            "Drakes were seen over the Meadows. Maud has a hundred volunteers, and one pitchfork."),
         TheBrood => quest("The brood", (Wound(Drake), 30000), &[(G::Coin, 2000)],
             "The drakes are its young. Leave it none to call on."),
         Drakescale => quest("Drakescale", (Wear(G::ScaleMail), 1), &[(G::Elixir, 10)],
             "Only their scales turn its breath. Make a coat of them."),
+        Infirmary => quest("The infirmary", (Bring(G::Elixir), 1800), &[(G::Coin, 3000)],
+            "The watch held, at a price. Wenna has more wounded than beds."),
+        BlackBarge => quest("The black barge", (Bring(G::Bogwood), 6000), &[(G::Coin, 4000)],
+            "No boat has come back from the Hollow. Build one of wood that has sunk already."),
+        LastOfTheDrowned => quest("The last of the drowned", (Wound(Wight), 45000), &[(G::Coin, 3000)],
+            "They have gathered on the shore, and do not want you to go."),
         WennasLastLesson => quest("Wenna's last lesson", (Level(Herbalism), 20), &[(G::Elixir, 40)],
             "Learn all that Wenna knows of herbs, and she will give you all that she has brewed."),
+        TheChain => quest("The chain", (Bring(G::StarSteel), 1300), &[(G::Coin, 5000)],
+            "It dives when it is hurt. Dunstan means to stretch a chain across the mere."),
         Champion => quest("Champion", (Level(Combat), 25), &[(G::Coin, 2000)],
             "The Wyrm does not even notice lesser fighters. Train."),
         HollowWyrm => quest("The Hollow Wyrm", (Wound(Wyrm), 6000), &[(G::WyrmTooth, 2)],

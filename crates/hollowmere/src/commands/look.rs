@@ -161,6 +161,9 @@ async fn entity(visit: &Visit, id: EntityId) -> anyhow::Result<Value> {
     if let account @ Value::Object(_) = describer.account(&proof.record) {
         found["account"] = account;
     }
+    if let Some(citizen) = Citizen::decode(&proof.record) {
+        found["standing"] = words::standing(&citizen, &Params(visit.founding.world), tick);
+    }
     Ok(found)
 }
 

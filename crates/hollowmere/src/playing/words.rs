@@ -3,7 +3,7 @@
 use hollowmere_client::Surroundings;
 use hollowmere_gateway::json::{self, Fate, FateKind};
 use hollowmere_protocol::{EntityId, Tick, account::AccountOutcome};
-use hollowmere_rules::{Outcome, Page, Params, REACH, Sight, Tile, Verb, Walk};
+use hollowmere_rules::{Citizen, Outcome, Page, Params, REACH, Sight, Skill, Tile, Verb, Walk};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use std::collections::BTreeMap;
@@ -65,6 +65,21 @@ pub fn page(page: &Page, tick: Tick) -> String {
         lines.push(format!("  tick {tick}: {}", plain(&Verb::decode(verb))));
     }
     lines.join("\n")
+}
+
+/// What follows from a citizen's record: its health, its levels and its quest.
+pub fn standing(citizen: &Citizen, params: &Params, tick: Tick) -> Value {
+    let career = &citizen.career;
+    let quest = career.quest().map(|quest| {
+        let row = quest.row();
+        let done = citizen.quest_done(row.goal, params).min(row.count.into());
+        serde_json::json!({ "text": row.text, "goal": row.goal, "done": done, "of": row.count })
+    });
+    let levels = BTreeMap::from(Skill::ALL.map(|skill| (plain(&skill), career.level(skill))));
+    serde_json::json!({
+        "health": citizen.health(tick.0), "levels": levels, "quest": quest,
+        "region": params.region(citizen.walk.to.area()),
+    })
 }
 
 /// The rule for crowds, if it hides anyone here.

@@ -6,6 +6,7 @@ mod mishaps;
 mod monitoring;
 mod players;
 mod succession;
+mod weaver;
 
 use std::{fs, path::Path, sync::Arc};
 
@@ -56,6 +57,7 @@ async fn four_operators_found_a_world_run_it_restart_in_turn_amend_it_and_a_fift
         tokio::spawn(players::play(player, stopped.clone()))
     });
     let load: Vec<_> = load.collect();
+    let weaver = tokio::spawn(weaver::prepare(founding.clone(), urls.clone(), PLAYERS + 1));
     let mut watcher = monitoring::has_prometheus().then(|| Person::new(home.path(), "watcher"));
     watcher.iter_mut().for_each(|watcher| monitoring::start(watcher, operators[0].admin));
     patiently("keys to change", a_citizen_lends_revokes_and_replaces_keys(&founding, &urls)).await;
@@ -77,6 +79,7 @@ async fn four_operators_found_a_world_run_it_restart_in_turn_amend_it_and_a_fift
         operators[turn].run(step("wait")).await;
     }
 
+    let weaver = patiently("herbs", weaver).await.unwrap();
     an_amendment_needs_notice_and_can_be_called_off(&operators).await;
     let first_tick = operators[0].newest_tick().await + NOTICE_TICKS + 35;
     operators.iter_mut().for_each(|operator| operator.set("FIRST_TICK", first_tick));
@@ -88,6 +91,9 @@ async fn four_operators_found_a_world_run_it_restart_in_turn_amend_it_and_a_fift
     operators[2].run(step("amend")).await;
     until("version 2", async || (operators[3].newest_tick().await > first_tick + 3).then_some(()))
         .await;
+
+    patiently("a cloak", weaver.weave()).await;
+    let woven_by = operators[3].newest_tick().await.max(first_tick + 3);
 
     if let Some(watcher) = &watcher {
         monitoring::check(watcher, operators[0].admin).await;
@@ -108,7 +114,7 @@ async fn four_operators_found_a_world_run_it_restart_in_turn_amend_it_and_a_fift
     assert_eq!(guide::get(&fifth.url).await.unwrap().0, 200, "a follower serves the page");
     assert_eq!(read_founding(&fifth.folder.join("founding.json")).unwrap().id(), founding.id());
     fifth.run(step("replay")).await;
-    let across = format!("hollowmere replay --from \"$URL\" --to {}", first_tick + 3);
+    let across = format!("hollowmere replay --from \"$URL\" --to {woven_by}");
     fifth.run(&across).await;
 
     witnesses_that_lack_a_version_stop_at_its_tick_and_say_why(&operators).await;

@@ -17,8 +17,8 @@ impl Story {
     }
 
     fn dealt(&mut self, id: u32, creature: u32) -> u8 {
-        match self.act(id, Verb::Attack { creature }) {
-            Outcome::Fought { dealt, .. } => dealt,
+        match self.apply(&self.sign(id, key(id), Verb::Attack { creature })) {
+            Some(Outcome::Fought { dealt, .. }) => dealt,
             other => panic!("{other:?}"),
         }
     }

@@ -2,11 +2,13 @@
 
 mod adventure;
 mod exactly_once;
+mod fairness;
 mod founding;
 mod game;
 mod joining;
 mod market;
 mod mischief;
+mod playthrough;
 mod tables;
 mod vectors;
 
@@ -118,6 +120,13 @@ impl Story {
         };
         assert!(advice.is_ok());
         Ok(applied.outcome)
+    }
+
+    /// As `submit`, without the checks, which copy the world.
+    fn apply(&mut self, deed: &Deed) -> Option<Outcome> {
+        let mut play = play(&self.params, self.version, self.now);
+        play.context.seed = seed_of(self.now);
+        Outcome::decode(&play.apply(&mut self.ledger, &deed.action()).unwrap()?.outcome)
     }
 
     fn submit(&mut self, deed: &Deed) -> Result<Outcome, Option<Reason>> {

@@ -93,7 +93,7 @@ fn encodings(params: &Params) -> [(&'static str, Value); 7] {
     .map(|(name, examples)| (name, examples.list()))
 }
 
-fn functions(params: &Params) -> [(&'static str, Value); 9] {
+fn functions(params: &Params) -> [(&'static str, Value); 10] {
     let inputs = [(0, 0, 0), (1, 2, 3), (u32::MAX, 1 << 31, 77)];
     let hashes = inputs
         .map(|(seed, a, b)| json!({ "seed": seed, "a": a, "b": b, "hash": hash(seed, a, b) }));
@@ -127,6 +127,13 @@ fn functions(params: &Params) -> [(&'static str, Value); 9] {
             _ => {}
         }
     }
+    let first_state = (0..3).chain(params.things().step_by(13)).map(|id| {
+        let page = Page::decode(&first_page(params, id, 0)).unwrap();
+        let end = hex::encode(page.scroll.last_chunk::<12>().unwrap());
+        let page =
+            json!({ "kind": page.kind, "scroll_length": page.scroll.len(), "scroll_end": end });
+        json!({ "id": id, "record": first_record(params, id), "page_0": (id < 3).then_some(page) })
+    });
     let dice = [(1, 0), (1, 1), (900_000, 255)].map(|(citizen, strokes)| {
         let seed: [u8; 32] = std::array::from_fn(|at| (37 * at) as u8);
         let rolls = [Die::Stroke, Die::Answer, Die::Coins, Die::Drops, Die::Guard]
@@ -151,6 +158,7 @@ fn functions(params: &Params) -> [(&'static str, Value); 9] {
         ("walks", walks.collect()),
         ("creatures", creatures.into()),
         ("resources", resources.into()),
+        ("first_state", first_state.collect()),
         ("dice", dice.into()),
         ("levels", levels.into()),
         ("regions", regions.into()),
