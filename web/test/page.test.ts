@@ -122,6 +122,16 @@ test("a citizen outlives the witness that served its page, and moves to another'
   expect(await page.getByRole("button", { name: "Replace this key" }).isDisabled()).toBe(true);
 });
 
+test("another site cannot frame the page", async () => {
+  const ada = await enter("Ada");
+  await ada.page.goto(`${dev.witnesses[0]!.url}/v1/status`);
+  await ada.page.evaluate(
+    (src) => void document.body.append(Object.assign(document.createElement("iframe"), { src })),
+    dev.url,
+  );
+  await ada.page.frameLocator("iframe").getByText("does not run inside another page").waitFor();
+});
+
 test("logging out ends every tab, and a key is forgotten only once it has been saved", async () => {
   const ada = await enter("Ada");
   const tab = await ada.openTab(dev.url);

@@ -256,11 +256,11 @@ export class Game extends Emitter<{ change: undefined; tick: Tick; settled: unde
     this.changed();
   }
 
-  /** The key stays among the earlier citizens, unless it is to be forgotten. */
+  /** The key stays among the earlier citizens, unless it is to be forgotten. No other key is: it may have no copy. */
   logOut({ forgets }: { forgets: boolean }): void {
-    const { citizen } = this.saved;
+    const { secret } = this.saved;
     this.#become(undefined, undefined);
-    if (forgets) this.#save({ former: this.saved.former.filter((kept) => kept.citizen !== citizen) });
+    if (forgets) this.#save({ former: this.saved.former.filter((kept) => kept.secret !== secret) });
     location.reload();
   }
 

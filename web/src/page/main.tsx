@@ -14,6 +14,8 @@ const root = document.getElementById("app")!;
 document.querySelector<HTMLLinkElement>("link[rel=icon]")!.href = iconUrl("build");
 
 async function start(): Promise<void> {
+  // A site that framed the page could trick the player into clicks that hand over a key.
+  if (top !== self) throw new Error("Hollowmere does not run inside another page.");
   render(<Notice text="Checking the founding record…" />, root);
   const game = await Game.open(await findSource(), (trouble) => render(<Notice text={trouble} isFailure />, root));
   render(<App game={game} />, root);
