@@ -34,8 +34,9 @@ export function hostPage(world: { world: string; witnesses: string[] } | null, e
 }
 
 /** Passes everything on faithfully, until it is given a way to doctor updates or answers. It names no other witness. */
-export async function startProxy(witness: string) {
+export async function startProxy(witness: string, delayMs = 0) {
   const proxy = { isShut: false, doctorUpdate: (_: Update) => {}, doctorAnswer: (_: any) => {} };
+  const late = (send: () => void) => (delayMs ? void setTimeout(send, delayMs) : send());
   const server = createServer(async ({ url }, response) => {
     const answer = proxy.isShut ? null : await fetch(witness + url).catch(() => null);
     const json = await answer?.json().catch(() => ({}));
@@ -47,11 +48,11 @@ export async function startProxy(witness: string) {
     if (proxy.isShut) return player.terminate();
     const upstream = new WebSocket(`${witness.replace("http", "ws")}/v1/stream`);
     const opened = new Promise((resolve) => upstream.on("open", resolve));
-    player.on("message", (frame) => void opened.then(() => upstream.send(frame)));
+    player.on("message", (frame) => void opened.then(() => late(() => upstream.send(frame))));
     upstream.on("message", (frame: Buffer) => {
       const reply = decode(Reply, frame);
       if (reply.type === "update") proxy.doctorUpdate(reply);
-      player.send(encode(Reply, reply));
+      late(() => player.send(encode(Reply, reply)));
     });
     player.on("close", () => upstream.terminate()).on("error", () => {});
     upstream.on("close", () => player.terminate()).on("error", () => {});
