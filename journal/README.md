@@ -29,6 +29,9 @@ named beside it, and [bench/](../bench/README.md) has the present ones. Where a 
 | [catching-up](catching-up.md) | What does it cost a gateway to give all its players the ticks of a halt? |
 | [nearest](nearest.md) | How does it find a near one, when the near ones may be cheats? |
 | [browser](browser.md) | Can a page check every tick while it draws a crowd? |
+| [drawing-the-map](drawing-the-map.md) | How does the page draw 2,000 citizens without a GPU, and rest when little moves? |
+| [one-click](one-click.md) | Does a click get as much from a tick as a script? |
+| [keys-in-a-browser](keys-in-a-browser.md) | How does a citizen outlive the witness that served its page? |
 | **The world** | |
 | [lazy-rules](lazy-rules.md) | How do 3 million things live without being touched? |
 | [exactly-once](exactly-once.md) | What must be remembered so that nothing applies twice? |

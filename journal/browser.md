@@ -23,6 +23,8 @@ A founding record of 64 witnesses costs 2.0 to 2.5 s of processor on each load, 
 
 ## A crowd of 1,000
 
+This is how the page first drew. [drawing-the-map](drawing-the-map.md) says what replaced PixiJS, and why.
+
 `web/bench/crowd.ts` joins 1,000 citizens to a dev world and keeps them all on one desktop screen, each acting as often as at peak. Two
 runs of 15 s, each in a new world, in headless Chromium:
 

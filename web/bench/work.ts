@@ -16,6 +16,8 @@ async function measure(kind: string, hint: string, roundTripMs: number): Promise
   const proxy = await startProxy(dev.witnesses[0]!.url, roundTripMs / 2);
   const host = await hostPage({ world: dev.id, witnesses: [proxy.url] });
   const player = await (await Player.open(browser, `${host.url}/game/`)).join("Ada");
+  // tsx wraps the functions that `clickIf` sends to the page in this helper.
+  await player.page.evaluate("globalThis.__name = (value) => value");
   await player.press("Keys");
   const watcher = world.play(Number(await player.page.locator("[data-citizen]").textContent()));
   await player.press("Close");
