@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use std::collections::BTreeMap;
 
-/// Of each kind of thing in sight.
+/// Of each kind of thing in reach. Of a kind that is only further off, the nearest is shown.
 const NEAREST_SHOWN: usize = 3;
 
 /// Such as `gathered (amount 1, good wood)`.
@@ -137,10 +137,16 @@ pub fn surroundings(
     let (x, y) = (here.x, here.y);
     let mut lines = vec![format!("Tick {tick}: you are at {x}, {y}, and reach {REACH} tiles.")];
     for (kind, mut things) in kinds {
-        lines.push(format!("{kind}: {} in sight", things.len()));
         things.sort_by_key(|&(distance, id, ..)| (distance, id));
-        for (distance, id, tile, note) in things.iter().take(NEAREST_SHOWN) {
-            lines.push(format!("  id {id} at {}, {} (distance {distance}){note}", tile.x, tile.y));
+        let in_reach = things.iter().take_while(|thing| thing.0 <= REACH).count();
+        let shown = things.iter().take(in_reach.clamp(1, NEAREST_SHOWN));
+        for (rank, (distance, id, tile, note)) in shown.enumerate() {
+            let head =
+                if rank == 0 { format!("{kind}: {} in sight", things.len()) } else { "".into() };
+            lines.push(format!(
+                "{head:26} id {id} at {}, {} (distance {distance}){note}",
+                tile.x, tile.y
+            ));
         }
     }
     lines.join("\n")

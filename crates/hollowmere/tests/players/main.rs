@@ -38,7 +38,7 @@ async fn every_command_in_the_players_guide_works() {
     let journal = world.run(journal).await.unwrap();
     assert!(journal.contains("\"Good morning\"") && journal.len() < 200, "{journal}");
     assert!(world.run("hollowmere join Bram").await.unwrap_err().contains("citizen.json exists"));
-    assert!(world.run("hollowmere act craft sword").await.unwrap_err().contains("not enough"));
+    assert!(world.run("hollowmere act craft brick").await.unwrap_err().contains("not enough"));
 
     world.run("cp citizen.json old.json").await.unwrap();
     world.run(step("keys")).await.unwrap();
