@@ -14,7 +14,7 @@ happened, and scaled and filtered every sprite in each. An endless CSS animation
 
 `npx tsx bench/crowd.ts` in `web/`, with headless Chromium at 1280 x 800 and no GPU, on a shared 32-core machine (load average 50 to 120).
 Cores count all of Chromium's processes. The crowd is on one screen, and acts as often as at the peak. Each cell has two runs, made in turn.
-Before is b02a458, and after is 5dc719c.
+Before is 1659f2b with the bench of b02a458, and after is 5dc719c.
 
 | | Before | After |
 | --- | --- | --- |

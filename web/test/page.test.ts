@@ -84,6 +84,19 @@ test("the chat scrolls back, and a muted citizen stays unheard", async () => {
   expect(await ada.page.locator("body").textContent()).not.toMatch(/and so on|Listen to me/);
 });
 
+test("a result outlasts a rush of ticks, and a page whose checker has died is not live", async () => {
+  const ada = await enter("Ada");
+  // With the page's clock stopped, all ticks come at once, as they do after a halt.
+  await ada.page.evaluate("{ const now = performance.now(); performance.now = () => now; }");
+  await ada.say("Remember this");
+  await ada.hears("Remember this");
+  const said = await ada.tick();
+  await expect.poll(() => ada.tick()).toBeGreaterThan(said + 10);
+  expect(await ada.page.locator(".deeds .certified").count()).toBe(1);
+  await ada.page.workers()[0]!.evaluate("setTimeout(close)");
+  await ada.page.locator(".health.connecting").waitFor();
+});
+
 test("two tabs act at once, and neither action is lost", async () => {
   const ada = await enter("Ada");
   const tab = await ada.openTab(dev.url);
