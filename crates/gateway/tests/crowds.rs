@@ -36,7 +36,7 @@ impl Story {
     fn in_one_area() -> Self {
         let params = WorldParams {
             areas_per_side: 1,
-            ..WorldParams::derive(1, 0, 12 + rules::AREA_THINGS_MAX, 0)
+            ..WorldParams::derive(1, 0, rules::AREA_THINGS_MAX, 0)
         };
         let fits = |params| Hollowmere.check(&Context::new(&params)).is_ok();
         assert!(fits(params) && !fits(WorldParams { entities: params.entities + 1, ..params }));
@@ -112,8 +112,8 @@ fn say() -> Verb {
 #[test]
 fn the_longest_surroundings_fit_a_reply_with_room_to_spare() {
     let mut story = Story::in_one_area();
-    // With the longest name and speech, a citizen takes 164 bytes.
-    let shown_count = CROWD_MAX.bytes / 164;
+    // With the longest name and speech, a citizen takes 167 bytes.
+    let shown_count = CROWD_MAX.bytes / 167;
     story.act(0..2 * shown_count, join());
     story.act(0..2 * shown_count, say());
     let around = story.world.surroundings((AREA, 1), 0, None, &mut CrowdMeter::default());
