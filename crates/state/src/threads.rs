@@ -1,6 +1,5 @@
 //! Work that may be spread over threads, with results that never depend on how many.
 
-use hollowmere_host::yield_to_voting;
 use rayon::prelude::*;
 use std::sync::Arc;
 
@@ -25,7 +24,13 @@ impl Threads {
     fn start(name: &'static str, count: usize, niceness: i32) -> Self {
         let builder = rayon::ThreadPoolBuilder::new()
             .thread_name(move |index| format!("{name}-{index}"))
-            .start_handler(move |_| yield_to_voting(niceness));
+            .start_handler(move |_| {
+                // This crate does without `host`, whose runtime cannot be built for the 32-bit
+                // processor on which `.ci/other-builds` replays. Only Linux slows one thread alone.
+                if cfg!(target_os = "linux") {
+                    let _ = rustix::process::nice(niceness);
+                }
+            });
         // A machine that refuses more threads still gets the same answers.
         Self(builder.num_threads(count.max(1)).build().ok().map(Arc::new))
     }
