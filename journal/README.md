@@ -36,6 +36,8 @@ named beside it, and [bench/](../bench/README.md) has the present ones. Where a 
 | [lazy-rules](lazy-rules.md) | How do 3 million things live without being touched? |
 | [exactly-once](exactly-once.md) | What must be remembered so that nothing applies twice? |
 | [joining](joining.md) | Who gets a slot, when keys are free? |
+| [market](market.md) | How do 400,000 trade, so that neither speed nor numbers count and every cost is bounded? |
+| [gift-and-land](gift-and-land.md) | What may a newcomer have and hold, when a swarm can be ten thousand newcomers? |
 | [game-interface](game-interface.md) | What is the engine's, and what may a game touch? |
 | [state-tree](state-tree.md) | How is one state undone, read and saved all at once? |
 | [storage-layout](storage-layout.md) | How do 20 GB lie on a disk? |

@@ -45,7 +45,7 @@ Two rules were tried the usual way too, for 100 ticks each, by changing a line o
 | A full side of an order book | refuse a worse order: 88% of trades succeed | give the worst order back: 100% |
 
 The guess for refusing had been 50%, as the book narrows around the middle price. It is far less because crossing orders keep making room.
-Giving back was kept since junk can push out only one better order, and a newcomer's first order never bounces.
+Giving back was kept since junk can push out only one better order, and a newcomer's first order never bounces. Better orders could push out all, though, and [the market](market.md) has since replaced this book.
 At peak a book turns over within a tick or two, so 98% of the bots' cancellations come too late. They are 0.16% of the actions.
 
 ## Speed

@@ -8,12 +8,13 @@ import type { Browser } from "playwright-core";
 import { afterAll, afterEach, beforeAll, describe, expect, onTestFinished, test } from "vitest";
 import { concatBytes } from "@noble/hashes/utils.js";
 import { encode, toHex, toUtf8, u32 } from "../src/client/borsh.ts";
-import { distance, Land, Outcome, Sight, World, type Thing } from "../src/client/index.ts";
+import { CLAIM_COINS, distance, Land, Outcome, Sight, spare, World, type Thing } from "../src/client/index.ts";
 import type { Update } from "../src/client/protocol/layouts.ts";
 import { areasAround } from "../src/client/protocol/scenes.ts";
 import { keyOf, select } from "../src/client/protocol/trie.ts";
 import { isWorkable } from "../src/page/quests.ts";
 import { HOLLOWMERE, startDevWorld, type DevWorld } from "./dev-world.ts";
+import { present } from "./patron.ts";
 import { DESKTOP, launch, PHONE, Player } from "./player.ts";
 import { hostPage, startProxy } from "./servers.ts";
 
@@ -74,18 +75,24 @@ test("two players, one on a phone, meet, talk and trade", async () => {
   await ada.hears("I will take two");
   await expect.poll(() => ada.page.getByLabel("Chat").textContent()).toContain("Bram I will take two");
 
+  await Promise.all([
+    present(world, ada, await citizenOf(ada), { good: "wood", amount: 2 }),
+    present(world, bram, await citizenOf(bram), { good: "coin", amount: 4 }),
+  ]);
   for (const [player, side] of [
     [ada, "Sell"],
     [bram, "Buy"],
   ] as const) {
     await player.press("Market");
-    if (side === "Buy") await player.page.getByLabel("Sellers of wood").getByText("2 at 7").click();
-    else await player.page.getByLabel("Price each").fill("7");
+    if (side === "Buy") await player.page.getByLabel("Sellers of wood").getByText("2 at 2").click();
+    else await player.page.getByLabel("Price each").fill("2");
     await player.page.getByLabel("Amount").fill("2");
+    await player.shoot(`market-${side}`);
     await player.press(side);
   }
+  await ada.sees("Your order was filled. Sold 2 wood for 4 coins");
   const purses = () => Promise.all([ada, bram].flatMap((player) => [player.carries("wood"), player.carries("coin")]));
-  await expect.poll(purses).toEqual([4, 44, 8, 16]);
+  await expect.poll(purses).toEqual([6, 34, 8, 30]);
 });
 
 test("a newcomer is led through the first quests, and reaches every verb", async () => {
@@ -165,13 +172,17 @@ test("a newcomer is led through the first quests, and reaches every verb", async
   await ada.sees("Quests: 7 of");
   await ada.shoot("skills");
 
+  await ada.press("Close");
+  // A plot takes 10 earned coins, which is what five hares leave on average.
+  const lacking = CLAIM_COINS - spare(watcher.me, "coin");
+  if (lacking > 0) await present(world, ada, watcher.citizen, { good: "coin", amount: lacking });
   await ada.press("Build");
   await ada.press("Walk there and claim it");
   await ada.pressInRow("plank", "Build +3");
   await ada.sees(/has size [46]/);
   await ada.shoot("home");
   await ada.press("Market");
-  await page.getByLabel("plank", { exact: true }).click();
+  await page.getByLabel("hide", { exact: true }).click();
   await page.getByLabel("Price each").fill("999");
   await ada.press("Sell");
   await ada.press("Cancel");
@@ -182,7 +193,7 @@ test("a newcomer is led through the first quests, and reaches every verb", async
   await ada.press("Withdraw");
   await expect.poll(() => ada.carries("coin")).toBe(coins);
   await ada.press("Show me");
-  await page.locator(".entries").getByText("Got back 1 plank").click();
+  await page.locator(".entries").getByText("Got back 1 hide").click();
   await ada.sees("Proved as of tick");
   await ada.shoot("explorer");
 });

@@ -4,7 +4,7 @@
 import { bls12_381 } from "@noble/curves/bls12-381.js";
 import { concatBytes } from "@noble/hashes/utils.js";
 import { decode, encode, toHex, u32 } from "../src/client/borsh.ts";
-import { EntityRecord, Founding, GOODS, Key, Outcome, Sight, World, type Goods } from "../src/client/index.ts";
+import { EntityRecord, Founding, GOODS, goodsOf, Key, Outcome, Sight, World, type Goods } from "../src/client/index.ts";
 import { attestation, POSSESSION_TAG, SIGNATURE_TAG } from "../src/client/protocol/founding.ts";
 import {
   actionId,
@@ -71,6 +71,8 @@ function recordAfter(applied: ActionBody[]): Uint8Array {
     bag: Object.fromEntries(GOODS.map((good) => [good, 0])) as Goods,
     plot: null,
     vaults: 0,
+    offer: null,
+    dealings: { bound: goodsOf({}), packed_house: 0, next_order: 0, orders: [] },
     career: {
       rested_at: 0,
       strokes: 0,

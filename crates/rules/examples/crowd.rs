@@ -34,6 +34,7 @@ impl Storage for Flat {
     }
 
     fn set_record(&mut self, id: u32, record: Vec<u8>) {
+        self.records.resize(self.records.len().max(id as usize + 1), None);
         self.records[id as usize] = Some(record);
         self.changed.push(id);
     }
@@ -166,8 +167,14 @@ fn main() {
 
         let tick = hollowmere_testing::play(&params, 1, number);
         let started = Instant::now();
-        let receipts: Vec<_> =
+        let mut receipts: Vec<_> =
             signed.iter().map(|action| tick.apply(&mut ledger, action).unwrap()).collect();
+        tick.settle(
+            &mut ledger,
+            signed.iter().map(|action| &action.body).enumerate(),
+            &mut receipts,
+        )
+        .unwrap();
         apply_times.push(started.elapsed());
 
         let mut outcomes = Vec::new();
@@ -191,7 +198,8 @@ fn main() {
             }
             outcomes.push((*n, outcome));
         }
-        let changed = std::mem::take(&mut ledger.changed).into_iter();
+        let changed =
+            std::mem::take(&mut ledger.changed).into_iter().filter(|&id| id < params.id_count());
         let bodies: Vec<_> = changed.map(|id| (id, body(ledger.record(id).unwrap()))).collect();
         unseen.push_back((outcomes, bodies));
         if unseen.len() > STALE_TICKS {

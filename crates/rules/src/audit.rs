@@ -13,7 +13,7 @@ use crate::{CLAIM_COINS, Goal, Good, Goods, Harm, NEWCOMER_GIFT, Outcome, Page, 
 /// Entities that did not change may be left out of both.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Audit {
-    /// In bags, vaults and order books.
+    /// In bags, vaults and the market's pools.
     pub held: Goods,
     pub sources: Goods,
     pub sinks: Goods,
@@ -23,7 +23,7 @@ impl Audit {
     pub fn count_record(&mut self, record: &[u8]) {
         match Record::decode(record) {
             Some(Record::Citizen(citizen)) => self.held.add_all(citizen.bag.iter()),
-            Some(Record::Book(book)) => self.held.add_all(book.stakes()),
+            Some(Record::Pool(pool)) => self.held.add_all(pool.holds()),
             _ => {}
         }
     }

@@ -3,7 +3,7 @@
 
 use crate::{
     Citizen, Creature, Good, Goods, Page, PageKind, Params, Plot, Record, Resource, ResourceKind,
-    Skill, Terrain, Tile, Walk, Worn, hash,
+    Skill, TENURE_TICKS_MAX, Terrain, Tile, Walk, Worn, hash,
     page::{PAGE_BYTES_MAX, PAGE_BYTES_MIN},
     terrain, xp_for,
 };
@@ -11,8 +11,8 @@ use alloc::{string::String, vec::Vec};
 use hollowmere_game::PAGES_MAX;
 
 const PAGE_BYTES_MEAN: u64 = (PAGE_BYTES_MIN + PAGE_BYTES_MAX) as u64 / 2;
-const CITIZEN_BYTES_MEAN: u64 = 305;
-const THING_BYTES_MEAN: u64 = 19;
+const CITIZEN_BYTES_MEAN: u64 = 318;
+const THING_BYTES_MEAN: u64 = 20;
 
 /// `None` for a vacant id.
 pub fn first_record(params: &Params, id: u32) -> Option<Record> {
@@ -87,7 +87,8 @@ fn thing(params: &Params, id: u32) -> Record {
             let owner = (plot / 4).saturating_mul(3).saturating_add(plot % 4);
             let owner = (plot % 4 != 3 && owner < params.citizens).then_some(owner);
             let size = owner.map_or(0, |_| (chance.below(64) >> chance.below(4)).saturating_add(1));
-            Record::Plot(Plot { tile, owner, size })
+            let held_until = owner.map_or(0, |_| TENURE_TICKS_MAX);
+            Record::Plot(Plot { tile, owner, size, held_until })
         }
         _ => {
             let kind = prize(params, id).or(chance.one_of(region.resources));

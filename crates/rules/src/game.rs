@@ -1,13 +1,15 @@
 //! Hollowmere as the engine sees it.
 
 use crate::{
-    Citizen, Failure, Outcome, Page, Params, Record, Sight, Verb, first_page, first_record,
-    founding::{first_vaults, house_pages},
+    Citizen, Failure, Outcome, Page, Params, Record, Sight, Verb,
+    clearing::Clearing,
+    first_page, first_record,
+    founding::{Chance, first_vaults, house_pages},
     page::{in_turn, journal_page, vault_page},
     turn::{Turn, newcomer},
 };
 use alloc::vec::Vec;
-use hollowmere_game::{Applied, Call, Context, Game, Json, Ledger, Reads, Subject};
+use hollowmere_game::{Applied, Call, Context, Game, Json, Ledger, Reads, Subject, Waiting};
 use serde_json::to_value;
 
 /// Versions start at 1, and every one stays, for replay. Version 2 adds a good, the woven cloak.
@@ -55,20 +57,28 @@ impl Game for Hollowmere {
 
     fn apply(&self, context: &Context, call: &Call, ledger: &mut dyn Ledger) -> Applied {
         let outcome = act(context, call, ledger).unwrap_or_else(Outcome::Failed);
-        Applied { outcome: outcome.encode(), has_earned: outcome.is_earning(), settle: None }
+        let settle = outcome.market().and_then(|good| Params(*context.world).book(good));
+        Applied { outcome: outcome.encode(), has_earned: outcome.is_earning(), settle }
     }
 
-    /// No action reads another page than the one named here. A resource's guard is not foretold.
+    fn settle(&self, context: &Context, id: u32, waiting: &mut [Waiting], ledger: &mut dyn Ledger) {
+        let seed = u64::from_le_bytes(*context.seed.last_chunk().unwrap_or(&[0; 8]));
+        let chance = Chance(Chance(seed ^ context.tick).next() ^ u64::from(id));
+        Clearing { params: &Params(*context.world), ledger, chance }.run(id, waiting);
+    }
+
+    /// No action reads another page than the one named here. A resource's guard and a plot's former owner
+    /// are not foretold.
     fn reads(&self, context: &Context, call: &Call) -> Reads {
         let params = &Params(*context.world);
         let own_page = |number| Reads { page: Some((call.citizen, number)), ..Reads::default() };
         match Verb::decode(call.verb) {
-            Some(Verb::Gather { resource: id } | Verb::Attack { creature: id }) => {
-                Reads { entity: Some(id), ..Reads::default() }
-            }
-            Some(Verb::Trade { good, .. } | Verb::Cancel { good, .. }) => {
-                Reads { entity: params.book(good), page: None, is_contended: true }
-            }
+            Some(
+                Verb::Gather { resource: id }
+                | Verb::Attack { creature: id }
+                | Verb::Offer { to: id, .. }
+                | Verb::Accept { from: id, .. },
+            ) => Reads { entity: Some(id), ..Reads::default() },
             Some(Verb::Say { .. }) => {
                 own_page(journal_page(first_vaults(params, call.citizen), call.sequence))
             }

@@ -79,15 +79,20 @@ impl Turn<'_> {
         let row = recipe.row();
         require(times > 0, Failure::BadAmount)?;
         self.require_level(Skill::Crafting, row.level)?;
-        let bag = &mut self.citizen.bag;
+        let bag = &self.citizen.bag;
         let possible = row.takes.iter().filter_map(|&(good, each)| bag[good].checked_div(each));
         let times = possible.fold(u64::from(times), u64::min) as u16;
         require(times > 0, Failure::NotEnough)?;
 
+        let citizen = &mut *self.citizen;
+        let unbound =
+            row.takes.iter().filter_map(|&(good, each)| citizen.spare(good).checked_div(each));
+        let unbound = unbound.fold(u64::from(times), u64::min);
         for &(good, each) in row.takes {
-            bag.take(good, each.saturating_mul(times.into()));
+            citizen.use_up(good, each.saturating_mul(times.into()));
         }
-        bag.add(row.makes, times.into());
+        citizen.bag.add(row.makes, unbound);
+        citizen.add_bound([(row.makes, u64::from(times).saturating_sub(unbound))]);
         self.citizen.career.learn(Skill::Crafting, row.xp.saturating_mul(times.into()));
         Ok(Outcome::Crafted { recipe, times })
     }
@@ -139,11 +144,11 @@ impl Turn<'_> {
             let remedies = citizen.bag.iter().filter(|(good, _)| good.row().heals > 0);
             harm.remedy = remedies.map(|(good, _)| good).max_by_key(|good| good.row().heals);
             if let Some(remedy) = harm.remedy {
-                citizen.bag.take(remedy, 1);
+                citizen.lose(remedy, 1);
                 harm.health = remedy.row().heals.min(citizen.career.health_max());
             } else {
                 harm.coins_lost = citizen.bag[Good::Coin] / 10;
-                citizen.bag.take(Good::Coin, harm.coins_lost);
+                citizen.lose(Good::Coin, harm.coins_lost);
                 citizen.career.rested_at = now.saturating_add(STAMINA_MAX + FAINT_TICKS - 1);
             }
         }
@@ -180,7 +185,10 @@ impl Turn<'_> {
         if let Goal::Bring(good) = row.goal {
             self.spend(&[(good, row.count.into())])?;
         }
-        self.citizen.bag.add_all(row.reward.iter().copied());
+        match quest.is_reward_bound() {
+            true => self.citizen.add_bound(row.reward.iter().copied()),
+            false => self.citizen.bag.add_all(row.reward.iter().copied()),
+        }
         let career = &mut self.citizen.career;
         (career.quest, career.progress) = (career.quest.saturating_add(1), 0);
         Ok(Outcome::Rewarded { quest })

@@ -7,6 +7,7 @@
 //! as functions of the tick number, so a tick without actions changes no record.
 //!
 //! - [`Hollowmere`] is the game as the engine runs it, and `turn` and `labour` have what each verb does.
+//! - `market`, `clearing`, `dealings` and `land` have what passes between citizens.
 //! - `tables` has every good, recipe, creature and quest.
 //! - [`Audit`] checks that goods are conserved, and [`play`] chooses a bot's next verb.
 
@@ -61,10 +62,13 @@ macro_rules! bytes {
 
 mod audit;
 mod career;
+mod clearing;
+mod dealings;
 mod founding;
 mod game;
 mod goods;
 mod labour;
+mod land;
 mod map;
 mod market;
 mod page;
@@ -78,22 +82,24 @@ mod verb;
 
 pub use audit::Audit;
 pub use career::{Career, Experience, Gear, LEVEL_MAX, Look, STAMINA_MAX, Worn, xp_for};
+pub use dealings::{Dealings, Lot, NEWCOMER_GIFT, OFFER_LOTS_MAX, OFFER_TICKS, Offer, Terms};
 pub use founding::{first_page, first_record};
 pub use game::{Hollowmere, VERSION_NEWEST};
 pub use goods::Goods;
 pub use hollowmere_game::Area;
 pub use labour::{Dice, Die, FAINT_TICKS};
+pub use land::{CLAIM_COINS, DAY_TICKS, TENURE_TICKS_MAX};
 pub use map::{AREA_TILES, Terrain, Tile, WALK_TILES_MAX, Walk, hash, terrain};
-pub use market::{BOOK_SIDE_MAX, Book, Order, Side};
+pub use market::{Book, Level, NO_POOL, ORDERS_MAX, Order, PRICE_STEPS, Pool, Side, Spare};
 pub use page::{Page, PageKind};
 pub use params::{AREA_THINGS_MAX, Params};
 pub use record::{Citizen, Creature, Foe, PARTY_TICKS, Plot, Record, Resource, Speech};
-pub use sight::{PART_BODY, PART_NAME, PART_SPEECH, PART_THING, SPEECH_TICKS, Sight};
+pub use sight::{PART_BODY, PART_NAME, PART_OFFER, PART_SPEECH, PART_THING, SPEECH_TICKS, Sight};
 pub use tables::{
     CreatureKind, CreatureRow, GearRow, Goal, Good, GoodRow, Quest, QuestRow, Recipe, RecipeRow,
     Region, RegionRow, ResourceKind, ResourceRow, Skill, Slot,
 };
-pub use turn::{CLAIM_COINS, NEWCOMER_GIFT, REACH};
+pub use turn::REACH;
 pub use verb::{Failure, Harm, Outcome, SPEECH_BYTES_MAX, Verb};
 
 bytes!(Verb, Outcome, Sight, Page);

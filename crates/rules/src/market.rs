@@ -1,12 +1,24 @@
-//! One order book for each good. The best price goes first, then the oldest order.
+//! What the market stores, and the two verbs by which a citizen enters and leaves it.
 //!
-//! An order holds what it offers, so a match can never fail. A full side gives its worst order back
-//! to make room, so a book stays small and junk can push out at most one order that is better.
+//! An order lives in its owner's record, which has room for eight. Orders that wait at one price
+//! share a [`Pool`], and a [`Book`] has one [`Level`] for each price. So a book has the same bound
+//! however many orders wait, and it never has to refuse or evict one. `clearing` does the matching.
 
-use crate::{Failure, Good};
+use crate::{
+    Failure, Good, Outcome,
+    turn::{Acted, Turn, require},
+};
 use alloc::vec::Vec;
 
-pub const BOOK_SIDE_MAX: usize = 32;
+/// For each citizen, over all goods.
+pub const ORDERS_MAX: usize = 8;
+
+/// Up to each price, a limit must be a multiple of the step beside it. That makes 200 prices.
+pub const PRICE_STEPS: [(u32, u32); 6] =
+    [(50, 1), (200, 5), (500, 10), (2_000, 50), (5_000, 100), (20_000, 500)];
+
+/// In place of a pool's id. Id 0 is never the market's.
+pub const NO_POOL: u32 = 0;
 
 data! {
     #[derive(Copy)]
@@ -17,121 +29,133 @@ data! {
 
     #[derive(Copy)]
     pub struct Order {
-        pub number: u64,
-        pub citizen: u32,
-        /// In coins for each one.
+        /// Each citizen counts its own orders.
+        pub number: u32,
+        pub side: Side,
+        pub good: Good,
+        /// The limit, in coins for each one.
         pub price: u32,
         pub amount: u32,
+        /// The entity that holds its stake. It is [`NO_POOL`] only until the end of its first tick.
+        pub pool: u32,
     }
 
-    /// Both sides list the best order first.
+    /// Orders that wait at one price, and are filled in proportion to their amounts. Once some of
+    /// it is filled a pool takes no more orders, so all of its orders have the same share of that.
+    #[derive(Copy)]
+    pub struct Pool {
+        pub side: Side,
+        pub good: Good,
+        pub price: u32,
+        /// The sum of its orders' amounts.
+        pub amount: u64,
+        /// How many of those have changed hands, and for how many coins in all.
+        pub filled: u64,
+        pub coins: u64,
+    }
+
+    #[derive(Copy)]
+    pub struct Level {
+        pub price: u32,
+        /// What its pools still want to buy or sell.
+        pub open: u64,
+        /// The older is filled first. Only that one can be closed to new orders, so two are enough.
+        pub pools: [u32; 2],
+    }
+
+    /// Both sides list the best price first, and every bid is below every ask.
     pub struct Book {
         pub good: Good,
-        pub next_order: u64,
-        pub bids: Vec<Order>,
-        pub asks: Vec<Order>,
+        /// Of the last clearing in which anything changed hands, or 0.
+        pub last_price: u32,
+        pub bids: Vec<Level>,
+        pub asks: Vec<Level>,
     }
-}
 
-/// Goods that leave the book for a citizen's bag.
-pub(crate) struct Payout {
-    pub citizen: u32,
-    pub good: Good,
-    pub amount: u64,
-}
-
-pub(crate) struct Placed {
-    pub order: Order,
-    pub filled: u32,
-    pub coins: u64,
-    pub payouts: Vec<Payout>,
-}
-
-fn worth(price: u32, amount: u32) -> u64 {
-    u64::from(price).saturating_mul(amount.into())
+    /// A link in the list of ids that pools have given back.
+    #[derive(Copy)]
+    pub struct Spare {
+        pub next: u32,
+    }
 }
 
 impl Side {
-    /// What an order on this side must put up.
-    pub fn stake(self, good: Good, price: u32, amount: u32) -> (Good, u64) {
-        match self {
-            Side::Buy => (Good::Coin, worth(price, amount)),
-            Side::Sell => (good, amount.into()),
-        }
+    /// The nearest price of the ladder that is no worse for the trader than `price`.
+    pub fn limit(self, price: u32) -> Option<u32> {
+        let [.., (highest, _)] = PRICE_STEPS;
+        let price = if self == Side::Buy { price.min(highest) } else { price };
+        let (_, step) = PRICE_STEPS.into_iter().find(|&(up_to, _)| price <= up_to)?;
+        let steps = if self == Side::Buy { price.checked_div(step)? } else { price.div_ceil(step) };
+        steps.checked_mul(step).filter(|&limit| limit > 0)
     }
 
-    /// Whether an order at `price` offers at least as much as one at `other`.
-    fn offers_as_much(self, price: u32, other: u32) -> bool {
+    /// What an order on this side must put up.
+    pub fn stake(self, good: Good, price: u32, amount: u64) -> (Good, u64) {
         match self {
-            Side::Buy => price >= other,
-            Side::Sell => price <= other,
+            Side::Buy => (Good::Coin, amount.saturating_mul(price.into())),
+            Side::Sell => (good, amount),
+        }
+    }
+}
+
+impl Pool {
+    pub fn open(&self) -> u64 {
+        self.amount.saturating_sub(self.filled)
+    }
+
+    /// What it bought or earned, and the rest of its stake.
+    pub fn holds(&self) -> [(Good, u64); 2] {
+        let (_, stake) = self.side.stake(self.good, self.price, self.amount);
+        match self.side {
+            Side::Buy => [(self.good, self.filled), (Good::Coin, stake.saturating_sub(self.coins))],
+            Side::Sell => [(self.good, self.open()), (Good::Coin, self.coins)],
         }
     }
 }
 
 impl Book {
-    pub(crate) fn new(good: Good) -> Book {
-        Book { good, next_order: 0, bids: Vec::new(), asks: Vec::new() }
+    pub fn new(good: Good) -> Book {
+        Book { good, last_price: 0, bids: Vec::new(), asks: Vec::new() }
+    }
+}
+
+/// Neither verb touches the book, so both can run side by side with all other turns. Their outcomes
+/// here are drafts, which the clearing completes.
+impl Turn<'_> {
+    pub(crate) fn trade(&mut self, side: Side, good: Good, price: u32, amount: u32) -> Acted {
+        self.params.book(good).ok_or(Failure::WrongGood)?;
+        let price = side.limit(price).filter(|_| amount > 0).ok_or(Failure::BadAmount)?;
+        require(self.citizen.dealings.orders.len() < ORDERS_MAX, Failure::TooManyOrders)?;
+        self.citizen.part_with(&[side.stake(good, price, amount.into())])?;
+
+        let dealings = &mut self.citizen.dealings;
+        let order = dealings.next_order;
+        dealings.next_order = order.wrapping_add(1);
+        dealings.orders.push(Order { number: order, side, good, price, amount, pool: NO_POOL });
+        Ok(Outcome::Traded { side, good, price, filled: 0, coins: 0, resting: amount, order })
     }
 
-    /// What the orders hold.
-    pub fn stakes(&self) -> impl Iterator<Item = (Good, u64)> {
-        let stake = |side: Side| move |o: &Order| side.stake(self.good, o.price, o.amount);
-        self.bids.iter().map(stake(Side::Buy)).chain(self.asks.iter().map(stake(Side::Sell)))
+    pub(crate) fn cancel(&mut self, order: u32) -> Acted {
+        let mut orders = self.citizen.dealings.orders.iter();
+        let found = orders.find(|it| it.number == order && it.pool != NO_POOL);
+        let &Order { side, good, price, amount, .. } = found.ok_or(Failure::NoSuchOrder)?;
+        Ok(Outcome::Cancelled { side, good, price, filled: 0, coins: 0, returned: amount, order })
     }
+}
 
-    /// The caller has taken the order's stake from its citizen.
-    pub(crate) fn place(&mut self, side: Side, citizen: u32, price: u32, amount: u32) -> Placed {
-        let good = self.good;
-        let mut order = Order { number: self.next_order, citizen, price, amount };
-        self.next_order = self.next_order.saturating_add(1);
-        let (own, other) = match side {
-            Side::Buy => (&mut self.bids, &mut self.asks),
-            Side::Sell => (&mut self.asks, &mut self.bids),
-        };
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Record;
+    use alloc::collections::BTreeSet;
 
-        let mut payouts = Vec::new();
-        let mut pay = |citizen, (good, amount)| payouts.push(Payout { citizen, good, amount });
-        let mut coins = 0u64;
-        for maker in other.iter_mut().take_while(|maker| side.offers_as_much(price, maker.price)) {
-            let traded = order.amount.min(maker.amount);
-            if traded == 0 {
-                break;
-            }
-            order.amount = order.amount.saturating_sub(traded);
-            maker.amount = maker.amount.saturating_sub(traded);
-            coins = coins.saturating_add(worth(maker.price, traded));
-            pay(maker.citizen, side.stake(good, maker.price, traded));
-        }
-        other.retain(|maker| maker.amount > 0);
-
-        let filled = amount.saturating_sub(order.amount);
-        if side == Side::Buy {
-            pay(citizen, (good, filled.into()));
-            pay(citizen, (Good::Coin, worth(price, filled).saturating_sub(coins)));
-        } else {
-            pay(citizen, (Good::Coin, coins));
-        }
-
-        if order.amount > 0 {
-            if let Some(worst) = (own.len() >= BOOK_SIDE_MAX).then(|| own.pop()).flatten() {
-                pay(worst.citizen, side.stake(good, worst.price, worst.amount));
-            }
-            let ahead = own.iter().take_while(|o| side.offers_as_much(o.price, price)).count();
-            own.insert(ahead, order);
-        }
-        Placed { order, filled, coins, payouts }
-    }
-
-    /// Returns what the order held.
-    pub(crate) fn cancel(&mut self, citizen: u32, number: u64) -> Result<(Good, u64), Failure> {
-        for (side, orders) in [(Side::Buy, &mut self.bids), (Side::Sell, &mut self.asks)] {
-            if let Some(at) = orders.iter().position(|o| (o.number, o.citizen) == (number, citizen))
-            {
-                let order = orders.remove(at);
-                return Ok(side.stake(self.good, order.price, order.amount));
-            }
-        }
-        Err(Failure::NoSuchOrder)
+    #[test]
+    fn a_book_with_a_level_at_every_price_fits_in_an_entity() {
+        let [bids, asks] = [Side::Buy, Side::Sell]
+            .map(|side| BTreeSet::from_iter((0..30_000).filter_map(|price| side.limit(price))));
+        assert_eq!((bids.len(), &bids), (200, &asks));
+        let asks = asks.into_iter().map(|price| Level { price, open: 1, pools: [1, 2] }).collect();
+        let book = Record::Book(Book { asks, ..Book::new(Good::Wood) });
+        book.with_entity(|entity| assert_eq!(Record::of_entity(entity).as_ref(), Some(&book)));
     }
 }

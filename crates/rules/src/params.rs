@@ -37,7 +37,7 @@ impl Params {
         }
     }
 
-    /// Every entity that can ever exist has an id below this.
+    /// Every entity but the market's pools has an id below this.
     pub fn id_count(&self) -> u32 {
         self.things().end.saturating_add(BOOK_IDS)
     }
@@ -45,6 +45,11 @@ impl Params {
     /// The id of a good's order book. Coins have none.
     pub fn book(&self, good: Good) -> Option<u32> {
         self.things().end.checked_add(good as u32).filter(|_| good != Good::Coin)
+    }
+
+    /// The head of the list of ids for the market's pools, which take those after it.
+    pub fn spare_list(&self) -> u32 {
+        self.id_count()
     }
 
     /// The id of the first resource, creature or plot.

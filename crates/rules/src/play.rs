@@ -4,9 +4,8 @@
 //! short walks, picks targets well within reach, and spends only a little of what it has at once.
 
 use crate::{
-    Area, CLAIM_COINS, Career, Citizen, FAINT_TICKS, Good, Goods, NEWCOMER_GIFT, Outcome, Params,
-    REACH, Recipe, Record, Side, Sight, Skill, Tile, Verb, Walk, first_record, founding::Chance,
-    moment,
+    Area, CLAIM_COINS, Career, Citizen, FAINT_TICKS, Good, Goods, Outcome, Params, Pool, REACH,
+    Recipe, Record, Side, Sight, Skill, Tile, Verb, Walk, first_record, founding::Chance, moment,
 };
 use alloc::{string::ToString, vec::Vec};
 
@@ -53,7 +52,7 @@ pub struct Wish {
 #[derive(Clone, Debug)]
 pub struct Player {
     walk: Walk,
-    /// At least this: what an order earns while it waits comes without a receipt.
+    /// Without what is bound, which the bot leaves alone.
     bag: Goods,
     plot: Option<u32>,
     vaults: u32,
@@ -61,13 +60,17 @@ pub struct Player {
     career: Career,
     /// Something that the last vault visited was seen to hold.
     banked: Option<(u32, Good, u64)>,
-    order: Option<(Good, u64)>,
+    /// The numbers of those that wait, oldest first.
+    orders: Vec<u32>,
     /// When it set out for another area, while it waits to see itself arrive.
     travelled_at: Option<u64>,
 }
 
 /// How long an action may take to show, before the bot supposes that it was lost.
 const PATIENCE_TICKS: u64 = 4;
+
+/// With more orders than this, it collects the oldest before it places another.
+const ORDERS_KEPT: usize = 2;
 
 /// Leaves room for a walk of its own that it has not seen yet.
 const SURE_REACH: u32 = REACH - 3;
@@ -105,8 +108,11 @@ const PHRASES: [&str; 12] = [
 
 impl Player {
     pub fn new(citizen: &Citizen) -> Player {
-        let Citizen { walk, bag, plot, vaults, career, .. } = *citizen;
-        Player { walk, bag, plot, vaults, career, banked: None, order: None, travelled_at: None }
+        let mut bag = Goods::default();
+        bag.add_all(citizen.bag.iter().map(|(good, _)| (good, citizen.spare(good))));
+        let orders = citizen.dealings.orders.iter().map(|order| order.number).collect();
+        let Citizen { walk, plot, vaults, career, .. } = *citizen;
+        Player { walk, bag, plot, vaults, career, banked: None, orders, travelled_at: None }
     }
 
     /// A founding citizen as it is in the first state, which the parameters tell.
@@ -119,8 +125,7 @@ impl Player {
 
     /// A citizen whose outcome was [`Outcome::Joined`].
     pub fn newcomer(at: Tile) -> Player {
-        let bag = Goods::of(&NEWCOMER_GIFT);
-        Player::new(&Citizen::new("".into(), Walk::standing(at, 0), bag))
+        Player::new(&Citizen::new("".into(), Walk::standing(at, 0), Goods::default()))
     }
 
     /// The area that it last saw itself listed in.
@@ -145,7 +150,10 @@ impl Player {
                 }
             }
             Outcome::Built { plot, .. } => self.plot = Some(plot),
-            Outcome::Cancelled { good, amount } => gained.add(good, amount),
+            Outcome::Cancelled { side, good, price, filled, coins, returned, .. } => {
+                let (filled, amount) = (filled.into(), filled.saturating_add(returned).into());
+                gained.add_all(Pool { side, good, price, amount, filled, coins }.holds());
+            }
             Outcome::Deposited { vault, good, amount, holds } => {
                 spent.add(good, amount);
                 self.banked = Some((vault, good, holds));
@@ -154,9 +162,9 @@ impl Player {
             Outcome::Traded { side, good, price, filled, coins, resting, order } => {
                 let (coins, goods) = ((Good::Coin, coins), (good, filled.into()));
                 let (given, got) = if side == Side::Buy { (coins, goods) } else { (goods, coins) };
-                spent.add_all([given, side.stake(good, price, resting)]);
+                spent.add_all([given, side.stake(good, price, resting.into())]);
                 gained.add_all([got]);
-                self.order = (resting > 0).then_some((good, order));
+                self.orders.extend((resting > 0).then_some(order));
             }
             _ => {}
         }
@@ -218,7 +226,7 @@ impl Player {
             Kind::Stash => self.stash(&mut chance),
             Kind::Build => self.build(&mut chance, || {
                 target(3, 4, &|_, sight| {
-                    matches!(sight, Sight::Plot(it) if near(it.tile) && it.owner.is_none())
+                    matches!(sight, Sight::Plot(it) if near(it.tile) && it.is_free(due))
                 })
             }),
         };
@@ -239,14 +247,14 @@ impl Player {
     }
 
     fn trade(&mut self, chance: &mut Chance, rank: u32) -> Option<Verb> {
-        if let Some((good, order)) = self.order.take().filter(|_| chance.below(16) == 0) {
-            return Some(Verb::Cancel { good, order });
+        if self.orders.len() > ORDERS_KEPT {
+            return Some(Verb::Cancel { order: self.orders.remove(0) });
         }
         let (good, worth) = nth_round(MARKET.into_iter(), rank)?;
         let price = worth.saturating_mul(chance.below(51).saturating_add(75)).div_ceil(100);
         let amount = chance.below(4).saturating_add(1);
         let sides = chance.pick([[Side::Buy, Side::Sell], [Side::Sell, Side::Buy]]);
-        let can_pay = |side: &Side| self.bag.has_all(&[side.stake(good, price, amount)]);
+        let can_pay = |side: &Side| self.bag.has_all(&[side.stake(good, price, amount.into())]);
         Some(Verb::Trade { side: sides.into_iter().find(can_pay)?, good, price, amount })
     }
 

@@ -1,7 +1,8 @@
 //! The hot record of each kind of entity, and how it is read at a given tick.
 
 use crate::{
-    Book, Career, CreatureKind, Goods, Params, ResourceKind, Tile, Walk, hash, moment, terrain,
+    Book, Career, CreatureKind, Dealings, Goods, Offer, Params, Pool, ResourceKind, Spare, Tile,
+    Walk, hash, moment, terrain,
 };
 use alloc::string::String;
 
@@ -18,6 +19,8 @@ pub enum Record {
     Creature(Creature),
     Plot(Plot),
     Book(Book),
+    Pool(Pool),
+    Spare(Spare),
 }
 
 data! {
@@ -25,6 +28,7 @@ data! {
         pub name: String,
         pub walk: Walk,
         pub speech: Option<Speech>,
+        pub offer: Option<Offer>,
         /// The tick from which health is full again.
         pub healed_at: u32,
         pub bag: Goods,
@@ -33,10 +37,12 @@ data! {
         /// the first pair is made when it is needed.
         pub vaults: u32,
         pub career: Career,
+        pub dealings: Dealings,
     }
 
     pub struct Speech {
         pub at: u32,
+        /// A line for each saying of that tick.
         pub text: String,
     }
 
@@ -70,13 +76,26 @@ data! {
         pub owner: Option<u32>,
         /// Of the house: the sum of all that was built here.
         pub size: u32,
+        /// After this tick anyone may claim it.
+        pub held_until: u32,
     }
 }
 
 impl Citizen {
     pub(crate) fn new(name: String, walk: Walk, bag: Goods) -> Citizen {
         let career = Career::default();
-        Citizen { name, walk, speech: None, healed_at: 0, bag, plot: None, vaults: 0, career }
+        Citizen {
+            name,
+            walk,
+            speech: None,
+            offer: None,
+            dealings: Dealings::default(),
+            healed_at: 0,
+            bag,
+            plot: None,
+            vaults: 0,
+            career,
+        }
     }
 
     /// One point comes back every tick.

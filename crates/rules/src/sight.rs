@@ -5,8 +5,7 @@
 //! look changes about as rarely as its name, so the two share a part and a crowd has no more entries.
 
 use crate::{
-    Book, Citizen, Creature, Failure, Goods, Look, Outcome, Plot, Record, Resource, Speech, Walk,
-    decode,
+    Citizen, Creature, Failure, Goods, Look, Offer, Plot, Record, Resource, Speech, Walk, decode,
 };
 use alloc::string::String;
 use borsh::{BorshSerialize, io};
@@ -15,17 +14,24 @@ use hollowmere_game::{self as game, Entity, Ledger};
 pub const PART_BODY: u8 = 0;
 pub const PART_NAME: u8 = 1;
 pub const PART_SPEECH: u8 = 2;
+pub const PART_OFFER: u8 = 3;
 /// The only part of a resource, a creature or a plot. A crowd never hides a part from 128 up.
 pub const PART_THING: u8 = 128;
 
 /// For how long speech is shown. Twelve seconds.
 pub const SPEECH_TICKS: u64 = 20;
 
+/// Of all that a citizen says in one tick, line breaks included. With its head, that fills a sight.
+pub(crate) const SPOKEN_BYTES_MAX: usize = game::Sight::BYTES_MAX - 9;
+
 /// The first bytes of sights and bodies. A [`Record`] and its first [`Sight`] have the same tag.
 const TAG_CITIZEN: u8 = 0;
 const TAG_NAME: u8 = 4;
 const TAG_SPEECH: u8 = 5;
+const TAG_OFFER: u8 = 6;
 const TAG_BOOK: u8 = 4;
+const TAG_POOL: u8 = 5;
+const TAG_SPARE: u8 = 6;
 
 data! {
     pub enum Sight {
@@ -35,6 +41,7 @@ data! {
         Plot(Plot),
         Name { text: String, look: Look },
         Speech(Speech),
+        Offer(Offer),
     }
 }
 
@@ -47,7 +54,9 @@ impl Record {
     pub fn of_entity(entity: &Entity) -> Option<Record> {
         let [first, ..] = &entity.sights;
         match entity.body {
-            [TAG_BOOK, book @ ..] => decode::<Book>(book).map(Record::Book),
+            [TAG_BOOK, book @ ..] => decode(book).map(Record::Book),
+            [TAG_POOL, pool @ ..] => decode(pool).map(Record::Pool),
+            [TAG_SPARE, spare @ ..] => decode(spare).map(Record::Spare),
             [] => match Sight::decode(first.bytes)? {
                 Sight::Resource(resource) => Some(Record::Resource(resource)),
                 Sight::Creature(creature) => Some(Record::Creature(creature)),
@@ -67,7 +76,15 @@ impl Record {
         let (tile, sight) = match *self {
             Record::Citizen(ref citizen) => return citizen.with_entity(&Entity::default(), take),
             Record::Book(ref book) => {
-                return take(&Entity::unseen(Room(&mut [0; 1400]).put(&(TAG_BOOK, book))));
+                return take(&Entity::unseen(
+                    Room(&mut [0; Entity::BODY_BYTES_MAX]).put(&(TAG_BOOK, book)),
+                ));
+            }
+            Record::Pool(pool) => {
+                return take(&Entity::unseen(Room(&mut [0; 32]).put(&(TAG_POOL, pool))));
+            }
+            Record::Spare(spare) => {
+                return take(&Entity::unseen(Room(&mut [0; 8]).put(&(TAG_SPARE, spare))));
             }
             Record::Resource(resource) => (resource.tile, Sight::Resource(resource)),
             Record::Creature(creature) => (creature.den, Sight::Creature(creature)),
@@ -91,24 +108,25 @@ impl Citizen {
     }
 
     fn without_words(entity: &Entity) -> Option<Citizen> {
-        let [walk, ..] = &entity.sights;
+        let [walk, _, _, offer] = &entity.sights;
+        let offer = offer.bytes.strip_prefix(&[TAG_OFFER]).and_then(decode);
         let walk = decode(walk.bytes.strip_prefix(&[TAG_CITIZEN])?)?;
         let body = entity.body.strip_prefix(&[TAG_CITIZEN])?;
-        let (healed_at, bag, plot, vaults, career) = decode(body)?;
+        let (healed_at, bag, plot, vaults, career, dealings) = decode(body)?;
         let (name, speech) = (String::new(), None);
-        Some(Citizen { name, walk, speech, healed_at, bag, plot, vaults, career })
+        Some(Citizen { name, walk, speech, offer, healed_at, bag, plot, vaults, career, dealings })
     }
 
     /// Lends a citizen to `act`, and writes it back unless that fails. No verb reads a name or what
     /// was said, so those stay bytes, which saves each action two allocations: `act` sees neither.
-    pub(crate) fn update(
+    pub(crate) fn update<T>(
         id: u32,
         ledger: &mut dyn Ledger,
-        act: impl FnOnce(&mut Citizen, &mut dyn Ledger) -> Result<Outcome, Failure>,
-    ) -> Result<Outcome, Failure> {
+        act: impl FnOnce(&mut Citizen, &mut dyn Ledger) -> Result<T, Failure>,
+    ) -> Result<T, Failure> {
         let entity = ledger.entity(id).unwrap_or_default();
         let mut citizen = Self::without_words(&entity).ok_or(Failure::NoSuchTarget)?;
-        let room = &mut Room(&mut [0; 144]);
+        let room = &mut Room(&mut [0; 288]);
         let [_, name, speech, _] = entity.sights;
         let look_bytes = borsh::object_length(&citizen.career.gear.look()).unwrap_or(0);
         let name = name.bytes.get(..name.bytes.len().saturating_sub(look_bytes));
@@ -123,9 +141,10 @@ impl Citizen {
 
     /// Where this citizen has no name or no speech, it takes that of `words`, whose name lacks the look.
     fn with_entity<T>(&self, words: &Entity, take: impl FnOnce(&Entity) -> T) -> T {
-        let Citizen { name, walk, speech, healed_at, bag, plot, vaults, career } = self;
-        let room = &mut Room(&mut [0; 224 + Goods::BYTES_MAX]);
-        let body = room.put(&(TAG_CITIZEN, healed_at, bag, plot, vaults, career));
+        let Citizen { name, walk, speech, offer, healed_at, bag, plot, vaults, career, dealings } =
+            self;
+        let room = &mut Room(&mut [0; 640 + 2 * Goods::BYTES_MAX]);
+        let body = room.put(&(TAG_CITIZEN, healed_at, bag, plot, vaults, career, dealings));
         let mut sights = words.sights;
         sights[0].bytes = room.put(&(TAG_CITIZEN, walk));
         let look = career.gear.look();
@@ -137,7 +156,18 @@ impl Citizen {
             sights[2].bytes = room.put(&(TAG_SPEECH, speech));
             sights[2].until = Some(u64::from(speech.at).saturating_add(SPEECH_TICKS));
         }
+        if let Some(offer) = offer {
+            sights[3].bytes = room.put(&(TAG_OFFER, offer));
+            sights[3].until = Some(u64::from(offer.until).saturating_add(1));
+        }
         take(&Entity { area: Some(walk.to.area()), sights, body })
+    }
+}
+
+impl Speech {
+    /// What a citizen last said.
+    pub(crate) fn of(id: u32, ledger: &dyn Ledger) -> Option<Speech> {
+        decode(ledger.entity(id)?.sights[2].bytes.strip_prefix(&[TAG_SPEECH])?)
     }
 }
 
@@ -191,9 +221,7 @@ impl io::Write for Room<'_> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{
-        BOOK_SIDE_MAX, Foe, Gear, Good, Order, Params, SPEECH_BYTES_MAX, Worn, first_record,
-    };
+    use crate::*;
     use alloc::{vec, vec::Vec};
     use hollowmere_game::WorldParams;
 
@@ -201,20 +229,41 @@ mod tests {
     fn the_longest_record_of_each_kind_is_read_back_whole_and_shows_its_sights() {
         let params = Params(WorldParams::derive(1, 80, 400, 1));
         for id in 0..params.id_count() {
-            let book = || Record::Book(Book::new(Good::Wood));
-            let mut record = first_record(&params, id).unwrap_or_else(book);
+            let (side, good) = (Side::Buy, Good::Wood);
+            let pool = Pool { side, good, price: 1, amount: 2, filled: 3, coins: 4 };
+            let other =
+                if id % 2 == 0 { Record::Pool(pool) } else { Record::Spare(Spare { next: 1 }) };
+            let mut record = first_record(&params, id).unwrap_or(other);
             let expected = match &mut record {
                 Record::Citizen(citizen) => {
-                    let speech = Speech { at: 9, text: "t".repeat(SPEECH_BYTES_MAX) };
+                    let speech = Speech { at: 9, text: "t".repeat(SPOKEN_BYTES_MAX) };
                     citizen.name = "n".repeat(24);
                     citizen.speech = Some(speech.clone());
                     citizen.bag = Goods::of(&Good::ALL.map(|good| (good, 1)));
                     citizen.plot = Some(1);
+                    citizen.dealings.bound = citizen.bag;
+                    citizen.dealings.orders =
+                        vec![
+                            Order { number: 1, side, good, price: 2, amount: 3, pool: 4 };
+                            ORDERS_MAX
+                        ];
+                    let lots = vec![Lot { good, amount: 1 }; OFFER_LOTS_MAX];
+                    let offer = Offer {
+                        to: 1,
+                        until: 2,
+                        terms: Terms { gives: lots.clone(), wants: lots },
+                    };
+                    citizen.offer = Some(offer.clone());
                     let worn = Some(Worn::new(Good::Tool));
                     citizen.career.gear = Gear { tool: worn, weapon: worn, armour: worn };
                     let (text, look) = (citizen.name.clone(), citizen.career.gear.look());
                     let name = Sight::Name { text, look };
-                    vec![Sight::Citizen(citizen.walk), name, Sight::Speech(speech)]
+                    vec![
+                        Sight::Citizen(citizen.walk),
+                        name,
+                        Sight::Speech(speech),
+                        Sight::Offer(offer),
+                    ]
                 }
                 Record::Resource(resource) => vec![Sight::Resource(*resource)],
                 Record::Creature(creature) => {
@@ -222,12 +271,7 @@ mod tests {
                     vec![Sight::Creature(*creature)]
                 }
                 Record::Plot(plot) => vec![Sight::Plot(*plot)],
-                Record::Book(book) => {
-                    let order = Order { number: 1, citizen: 2, price: 3, amount: 4 };
-                    book.bids = vec![order; BOOK_SIDE_MAX];
-                    book.asks = vec![order; BOOK_SIDE_MAX];
-                    vec![]
-                }
+                _ => vec![],
             };
             record.with_entity(|entity| {
                 assert_eq!(Record::of_entity(entity).as_ref(), Some(&record));

@@ -3,13 +3,10 @@
 //! Every verb checks all that can fail before it changes anything, so there is nothing to undo.
 
 use crate::{
-    Area, Book, Citizen, Failure, Good, Goods, Outcome, Page, PageKind, Params, Record,
-    SPEECH_BYTES_MAX, Side, Speech, Tile, Verb, Walk,
-    founding::house_pages,
-    hash,
-    market::Payout,
-    moment,
-    page::{PAGE_BYTES_MIN, in_turn, journal_page, vault_page},
+    Area, Citizen, Failure, Good, Goods, NEWCOMER_GIFT, Outcome, Page, PageKind, Params, Record,
+    SPEECH_BYTES_MAX, Speech, Tile, Verb, Walk, hash, moment,
+    page::{PAGE_BYTES_MIN, journal_page, vault_page},
+    sight::SPOKEN_BYTES_MAX,
 };
 use alloc::string::String;
 use hollowmere_game::{Call, Ledger};
@@ -17,14 +14,11 @@ use hollowmere_game::{Call, Ledger};
 /// How far a citizen reaches. Generous, because a player sees the world a tick or two late.
 pub const REACH: u32 = 8;
 
-pub const CLAIM_COINS: u64 = 10;
-
-/// Enough to try every verb once.
-pub const NEWCOMER_GIFT: [(Good, u64); 3] = [(Good::Coin, 30), (Good::Wood, 6), (Good::Herb, 2)];
-
 pub(crate) fn newcomer(params: &Params, id: u32, name: String, tick: u64) -> Citizen {
     let at = arrival(params, hash(params.seed32(), id, moment(tick)));
-    Citizen::new(name, Walk::standing(at, tick), Goods::of(&NEWCOMER_GIFT))
+    let mut citizen = Citizen::new(name, Walk::standing(at, tick), Goods::default());
+    citizen.add_bound(NEWCOMER_GIFT);
+    citizen
 }
 
 /// By a waystone in the middle sixteenth of the map. Newcomers still meet there, but no crowd can
@@ -65,7 +59,7 @@ impl Turn<'_> {
             Verb::Craft { recipe, times } => self.craft(recipe, times),
             Verb::Attack { creature } => self.attack(creature),
             Verb::Trade { side, good, price, amount } => self.trade(side, good, price, amount),
-            Verb::Cancel { good, order } => self.cancel(good, order),
+            Verb::Cancel { order } => self.cancel(order),
             Verb::Deposit { vault, good, amount } => {
                 let holds = self.stash(vault, good, amount, true)?;
                 Ok(Outcome::Deposited { vault, good, amount, holds })
@@ -78,6 +72,9 @@ impl Turn<'_> {
             Verb::Equip { good } => self.equip(good),
             Verb::Mend { slot } => self.mend(slot),
             Verb::Claim => self.claim(),
+            Verb::Offer { to, terms } => self.offer(to, terms),
+            Verb::Accept { from, terms } => self.accept(from, terms),
+            Verb::Retract => self.retract(),
         }
     }
 
@@ -99,52 +96,18 @@ impl Turn<'_> {
         // Bytes are compared, because what counts as a letter changes with the compiler's Unicode tables.
         let is_plain = !text.bytes().any(|byte| byte.is_ascii_control());
         require(is_plain && (1..=SPEECH_BYTES_MAX).contains(&text.len()), Failure::BadText)?;
+        // Only the state at the end of a tick is ever shown, so a second saying joins the first.
+        let text = match Speech::of(self.call.citizen, self.ledger).filter(|it| it.at == self.now())
+        {
+            Some(earlier) => [earlier.text, text].join("\n"),
+            None => text,
+        };
+        require(text.len() <= SPOKEN_BYTES_MAX, Failure::TooMuchSaid)?;
         let number = journal_page(self.citizen.vaults, self.call.sequence);
         let journal = self.page(self.call.citizen, number, PageKind::Journal);
         self.write_own_page(number, journal);
         self.citizen.speech = Some(Speech { at: self.now(), text });
         Ok(Outcome::Said)
-    }
-
-    fn trade(&mut self, side: Side, good: Good, price: u32, amount: u32) -> Acted {
-        let (id, mut book) = self.book(good)?;
-        require(price > 0 && amount > 0, Failure::BadAmount)?;
-        self.spend(&[side.stake(good, price, amount)])?;
-
-        let placed = book.place(side, self.call.citizen, price, amount);
-        Record::Book(book).write(id, self.ledger);
-        for payout in placed.payouts {
-            self.pay(payout);
-        }
-        let (filled, coins) = (placed.filled, placed.coins);
-        let (resting, order) = (placed.order.amount, placed.order.number);
-        Ok(Outcome::Traded { side, good, price, filled, coins, resting, order })
-    }
-
-    fn cancel(&mut self, good: Good, order: u64) -> Acted {
-        let (id, mut book) = self.book(good)?;
-        let (good, amount) = book.cancel(self.call.citizen, order)?;
-        Record::Book(book).write(id, self.ledger);
-        self.citizen.bag.add(good, amount);
-        Ok(Outcome::Cancelled { good, amount })
-    }
-
-    /// A world too small to be founded with its books gets each on first use.
-    fn book(&self, good: Good) -> Result<(u32, Book), Failure> {
-        let id = self.params.book(good).ok_or(Failure::WrongGood)?;
-        match self.record(id) {
-            Some(Record::Book(book)) => Ok((id, book)),
-            _ => Ok((id, Book::new(good))),
-        }
-    }
-
-    fn pay(&mut self, Payout { citizen: id, good, amount }: Payout) {
-        if id == self.call.citizen {
-            self.citizen.bag.add(good, amount);
-        } else if let Some(Record::Citizen(mut other)) = self.record(id) {
-            other.bag.add(good, amount);
-            Record::Citizen(other).write(id, self.ledger);
-        }
     }
 
     /// Returns how much of the good the vault holds afterwards.
@@ -173,39 +136,15 @@ impl Turn<'_> {
         Ok(holds)
     }
 
-    /// Claiming takes being there. After that, the owner can send materials home from anywhere.
-    fn build(&mut self, id: u32, material: Good) -> Acted {
-        let Some(Record::Plot(mut plot)) = self.record(id) else {
-            return Err(Failure::NoSuchTarget);
-        };
-        let growth = material.house_size().ok_or(Failure::WrongGood)?;
-        let claimed = plot.owner != Some(self.call.citizen);
-        if claimed {
-            require(plot.owner.is_none(), Failure::PlotTaken)?;
-            require(self.citizen.plot.is_none(), Failure::HasOtherPlot)?;
-            self.require_in_reach(plot.tile)?;
-        }
-        self.spend(&[(material, 1), (Good::Coin, if claimed { CLAIM_COINS } else { 0 })])?;
-
-        let number = in_turn(house_pages(self.params, id), self.call.sequence);
-        let chronicle = self.page(id, number, PageKind::House);
-        self.write_page(id, number, chronicle);
-        self.citizen.plot = Some(id);
-        plot.owner = Some(self.call.citizen);
-        plot.size = plot.size.saturating_add(growth);
-        Record::Plot(plot).write(id, self.ledger);
-        Ok(Outcome::Built { plot: id, material, claimed, size: plot.size })
-    }
-
     pub fn now(&self) -> u32 {
         moment(self.tick)
     }
 
-    /// Takes all of these different goods from the bag, or none.
+    /// Takes all of these different goods out of the world, or none.
     pub fn spend(&mut self, amounts: &[(Good, u64)]) -> Result<(), Failure> {
         require(self.citizen.bag.has_all(amounts), Failure::NotEnough)?;
         for &(good, amount) in amounts {
-            self.citizen.bag.take(good, amount);
+            self.citizen.lose(good, amount);
         }
         Ok(())
     }
@@ -220,12 +159,12 @@ impl Turn<'_> {
     }
 
     /// The page, or a blank one of this kind if it does not exist yet.
-    fn page(&mut self, id: u32, number: u32, kind: PageKind) -> Page {
+    pub fn page(&mut self, id: u32, number: u32, kind: PageKind) -> Page {
         let page = self.ledger.page(id, number).and_then(|bytes| Page::decode(&bytes));
         page.unwrap_or_else(|| Page::blank(kind, PAGE_BYTES_MIN))
     }
 
-    fn write_page(&mut self, id: u32, number: u32, mut page: Page) {
+    pub fn write_page(&mut self, id: u32, number: u32, mut page: Page) {
         page.write(self.tick, self.call.verb);
         self.ledger.set_page(id, number, page.encode());
     }

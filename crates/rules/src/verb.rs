@@ -1,6 +1,6 @@
 //! What a citizen can ask for, and what comes of it.
 
-use crate::{Area, CreatureKind, Good, Quest, Recipe, Side, Slot, Tile, Walk};
+use crate::{Area, CreatureKind, Good, Quest, Recipe, Side, Slot, Terms, Tile, Walk};
 use alloc::string::String;
 use core::fmt;
 
@@ -22,9 +22,10 @@ data! {
         /// Makes as many as the bag allows, up to `times`.
         Craft { recipe: Recipe, times: u16 } = 0x05,
         Attack { creature: u32 } = 0x06,
-        /// Trades at once what the book offers at `price` or better. The rest waits as an order.
+        /// Takes part in this tick's auction, at `price` or better. The rest waits as an order.
         Trade { side: Side, good: Good, price: u32, amount: u32 } = 0x27,
-        Cancel { good: Good, order: u64 } = 0x28,
+        /// Closes an order, and collects what it has bought or earned while it waited.
+        Cancel { order: u32 } = 0x28,
         Deposit { vault: u32, good: Good, amount: u64 } = 0x89,
         Withdraw { vault: u32, good: Good, amount: u64 } = 0x8a,
         /// Adds to the citizen's house. The first time, it claims the plot.
@@ -34,6 +35,11 @@ data! {
         Mend { slot: Slot } = 0x11,
         /// Finishes the present quest.
         Claim = 0x12,
+        /// Offers a trade or a present to a citizen in reach.
+        Offer { to: u32, terms: Terms } = 0x33,
+        /// Applies only if `terms` are exactly those on offer.
+        Accept { from: u32, terms: Terms } = 0x34,
+        Retract = 0x15,
     }
 
     /// What a receipt says. Every good that enters or leaves the world is named in one.
@@ -53,15 +59,23 @@ data! {
             side: Side,
             good: Good,
             price: u32,
-            /// How many changed hands at once, and for how many coins in all.
+            /// How many changed hands in this tick, and for how many coins in all.
             filled: u32,
             coins: u64,
             /// How many wait in the book, under the number `order`.
             resting: u32,
-            order: u64,
+            order: u32,
         },
-        /// What the order still held is back in the bag.
-        Cancelled { good: Good, amount: u64 },
+        /// As `Traded`, for all that happened while the order waited. The rest of its stake is returned.
+        Cancelled {
+            side: Side,
+            good: Good,
+            price: u32,
+            filled: u32,
+            coins: u64,
+            returned: u32,
+            order: u32,
+        },
         /// `holds` is how much of that good the vault has afterwards.
         Deposited { vault: u32, good: Good, amount: u64, holds: u64 },
         Withdrew { vault: u32, good: Good, amount: u64, holds: u64 },
@@ -69,6 +83,9 @@ data! {
         Equipped { good: Good },
         Mended { slot: Slot, coins: u32 },
         Rewarded { quest: Quest },
+        Offered { to: u32, until: u32 },
+        Accepted { from: u32, terms: Terms },
+        Retracted,
     }
 
     /// What a creature's blow did to a citizen.
@@ -100,6 +117,10 @@ data! {
         NoSuchVault,
         PlotTaken,
         HasOtherPlot,
+        TooManyOrders,
+        Bound,
+        NoSuchOffer,
+        TooMuchSaid,
     }
 }
 
@@ -109,12 +130,16 @@ impl Verb {
         match *self {
             Verb::Craft { recipe, .. } => recipe.row().since,
             Verb::Trade { good, .. }
-            | Verb::Cancel { good, .. }
             | Verb::Deposit { good, .. }
             | Verb::Withdraw { good, .. }
             | Verb::Build { material: good, .. }
             | Verb::Equip { good } => good.row().since,
+            Verb::Offer { ref terms, .. } | Verb::Accept { ref terms, .. } => {
+                terms.goods().map(|good| good.row().since).fold(1, u32::max)
+            }
             Verb::Move { .. }
+            | Verb::Cancel { .. }
+            | Verb::Retract
             | Verb::Travel { .. }
             | Verb::Say { .. }
             | Verb::Gather { .. }
@@ -129,6 +154,14 @@ impl Outcome {
     /// Whether the citizen may now own something beside its gift: goods, an order, a plot or a page.
     pub(crate) fn is_earning(&self) -> bool {
         !matches!(self, Self::Failed(_) | Self::Joined { .. } | Self::Moved(_))
+    }
+
+    /// The good whose clearing completes this outcome.
+    pub(crate) fn market(&self) -> Option<Good> {
+        match *self {
+            Self::Traded { good, .. } | Self::Cancelled { good, .. } => Some(good),
+            _ => None,
+        }
     }
 
     pub fn changed_state(&self) -> bool {
@@ -149,12 +182,18 @@ impl fmt::Display for Failure {
             Self::NotEnough => "there is not enough of what it takes",
             Self::AlreadySlain => "the creature is slain already",
             Self::Winded => "out of stamina: rest a moment",
-            Self::BadAmount => "amounts and prices start at 1",
+            Self::BadAmount => "an amount or a price is out of range",
             Self::WrongGood => "that good cannot be used for this",
             Self::NoSuchOrder => "the citizen has no such order",
             Self::NoSuchVault => "the citizen has no such vault",
             Self::PlotTaken => "the plot belongs to another citizen",
             Self::HasOtherPlot => "a citizen may claim one plot only",
+            Self::TooManyOrders => "a citizen may have eight orders: cancel or collect one",
+            Self::Bound => {
+                "a newcomer's gift is for its own use: only what was earned can be parted with"
+            }
+            Self::NoSuchOffer => "no such offer stands",
+            Self::TooMuchSaid => "no more can be said in this tick",
         })
     }
 }

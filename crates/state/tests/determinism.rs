@@ -30,8 +30,10 @@ use std::{
 
 const PLAIN: Setup = Setup::PLAIN;
 const RELOADED: Setup = Setup { reload_ticks: Some(1), ..PLAIN };
-/// The game's 16, and the engine's 7.
-const FAILURE_COUNT: usize = 23;
+/// The game's 20, and the engine's 7.
+const FAILURE_COUNT: usize = 27;
+/// The game's 18, and the tag of the engine's.
+const OUTCOME_COUNT: usize = 19;
 const AMENDMENT: Amendment = Amendment { version: 2, first_tick: Tick(70), tick_work: 0 };
 
 struct History {
@@ -63,17 +65,18 @@ fn path(name: &str) -> PathBuf {
 
 /// Some failures are rare, so it takes the first mob that meets them all.
 fn write_history() {
-    let seed = (1..20).find(|&seed| write_history_of(seed) == FAILURE_COUNT);
+    let seed = (1..200).find(|&seed| write_history_of(seed) == (OUTCOME_COUNT, FAILURE_COUNT));
     assert!(seed.is_some(), "no mob meets every failure");
 }
 
-/// Returns how many kinds of failure it has.
-fn write_history_of(seed: u64) -> usize {
+/// Returns how many kinds of outcome and of failure it has.
+fn write_history_of(seed: u64) -> (usize, usize) {
     let params = WorldParams::derive(11, 240, 1700, 2);
     let committee = replica::committee(&params, 1);
     let (mut replica, mut mob) =
         (Replica::new(committee.clone(), PLAIN), Mob::new(&params, seed, 40));
     let (mut ticks, mut hashes, mut failures) = (Vec::new(), String::new(), BTreeSet::new());
+    let mut outcomes = BTreeSet::new();
     for tick in 1..=130 {
         let count = match tick {
             2 | 69 | 71 | 125 => 700,
@@ -86,7 +89,8 @@ fn write_history_of(seed: u64) -> usize {
             deeds.push(Deed { citizen, key, sequence: 0, expiry: tick, verb: AMENDMENT.verb() });
         }
         let Executed { header, receipts, .. } = replica.advance(&replica::inputs(deeds.clone()));
-        for (_, receipt) in receipts.iter() {
+        for (_, receipt) in receipts.iter().filter(|&(id, _)| !amendment::is_reserved(id)) {
+            outcomes.insert(receipt.outcome[0]);
             if is_failure(&receipt.outcome) {
                 failures.insert(receipt.outcome.clone());
             }
@@ -97,7 +101,7 @@ fn write_history_of(seed: u64) -> usize {
     fs::write(path("founding.json"), committee.founding.to_json()).unwrap();
     fs::write(path("actions.bin"), encode(&ticks)).unwrap();
     fs::write(path("state-hashes.txt"), hashes).unwrap();
-    failures.len()
+    (outcomes.len(), failures.len())
 }
 
 /// Replays the history, compares every hash, and shows each tick to `look` with its parent.
@@ -148,7 +152,10 @@ fn the_history_has_every_verb_outcome_and_failure() {
         let number = |action: &Action| (action.citizen, action.key, action.sequence);
         ties += inputs.windows(2).filter(|pair| number(&pair[0]) == number(&pair[1])).count();
     });
-    assert_eq!([verbs, outcomes, failures].map(|seen| seen.len()), [18, 16, FAILURE_COUNT]);
+    assert_eq!(
+        [verbs, outcomes, failures].map(|seen| seen.len()),
+        [21, OUTCOME_COUNT, FAILURE_COUNT]
+    );
     assert!(cloaks_woven > 0 && ties > 10);
 }
 
@@ -248,14 +255,24 @@ fn a_plain_executor_that_rebuilds_its_roots_from_nothing_agrees() {
         let version = if tick < AMENDMENT.first_tick { 1 } else { 2 };
         let mut rules = hollowmere_testing::play(&params, version, tick.0);
         rules.context.seed = inputs.chance(executed.header.world, tick).0;
-        for action in replica::in_turn(inputs, &executed.header).into_iter().map(|at| &inputs[at]) {
+        let order = Vec::from_iter(
+            replica::in_turn(inputs, &executed.header).into_iter().map(|at| &inputs[at]),
+        );
+        let mut results = Vec::new();
+        for &action in &order {
             let advice = admit(&params, ledger.record(action.citizen), action, tick);
-            let outcome = rules.apply(&mut ledger, action).unwrap().map(|applied| applied.outcome);
+            let outcome = rules.apply(&mut ledger, action).unwrap();
             assert_eq!(outcome.is_some(), advice.is_ok(), "no action is dropped without a reason");
             // A bad join is told apart from any other action by a stranger's key.
             let is_bad_join = |reason| reason == Reason::Unauthorised && action.is_join();
             refusals.extend(advice.err().map(|reason| (reason, is_bad_join(reason))));
-            assert_eq!(outcome.as_deref(), outcome_of(action, executed));
+            results.push(outcome);
+        }
+        rules
+            .settle(&mut ledger, order.iter().map(|it| &it.body).enumerate(), &mut results)
+            .unwrap();
+        for (action, applied) in order.iter().zip(&results) {
+            assert_eq!(applied.as_ref().map(|it| &it.outcome[..]), outcome_of(action, executed));
         }
         // Votes are not the game's, and have tests of their own.
         for &id in executed.changed.iter().filter(|&&id| amendment::is_reserved(id)) {

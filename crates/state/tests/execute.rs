@@ -53,13 +53,21 @@ fn any_number_of_threads_gives_what_the_rules_give_one_action_at_a_time() {
 
         let mut rules = play(&params, 1, tick);
         rules.context.seed = inputs.chance(founding.id(), Tick(tick)).0;
-        for action in in_turn(&inputs, &executed.header).into_iter().map(|at| &inputs[at]) {
-            let outcome = rules.apply(&mut ledger, action).unwrap().map(|applied| applied.outcome);
+        let in_turn =
+            Vec::from_iter(in_turn(&inputs, &executed.header).into_iter().map(|at| &inputs[at]));
+        let mut results =
+            Vec::from_iter(in_turn.iter().map(|it| rules.apply(&mut ledger, it).unwrap()));
+        rules
+            .settle(&mut ledger, in_turn.iter().map(|it| &it.body).enumerate(), &mut results)
+            .unwrap();
+        for (action, applied) in in_turn.iter().zip(results) {
+            let outcome = applied.map(|applied| applied.outcome);
             let receipt =
                 executed.receipts.of(action.citizen).iter().find(|r| r.action == action.id());
             assert_eq!(receipt.map(|receipt| receipt.outcome.to_vec()), outcome);
         }
-        assert_eq!(plain_roots(&mut ledger, params.id_count(), tick), executed.world.roots());
+        let id_count = params.id_count().max(ledger.records.keys().max().unwrap() + 1);
+        assert_eq!(plain_roots(&mut ledger, id_count, tick), executed.world.roots());
     }
 }
 

@@ -11,7 +11,7 @@ mod town;
 
 pub use committee::TestCommittee;
 pub use disk::MemoryDisk;
-pub use memory::MemoryStorage;
+pub use memory::{MemoryStorage, apply_alone};
 pub use mob::{Deed, Mob};
 pub use plain::plain_scene_hash;
 pub use town::{Load, Random, Town, Traffic};

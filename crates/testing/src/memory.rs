@@ -1,8 +1,9 @@
 //! The plainest possible storage, for tests and as a second opinion on the real one.
 
-use hollowmere_protocol::WorldParams;
+use hollowmere_game::Applied;
+use hollowmere_protocol::{ActionBody, WorldParams};
 use hollowmere_rules::Audit;
-use hollowmere_state::{Damaged, Storage};
+use hollowmere_state::{Damaged, Play, Storage};
 use std::collections::BTreeMap;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -59,4 +60,16 @@ impl Storage for MemoryStorage {
         assert!(number <= self.page_count(id), "page numbers have no gaps");
         self.pages.insert((id, number), page);
     }
+}
+
+/// Applies an action and settles what it waits for, as a tick with no other action would.
+pub fn apply_alone(
+    play: &Play,
+    storage: &mut impl Storage,
+    action: &ActionBody,
+) -> Option<Applied> {
+    let mut results = [play.apply(storage, action).expect("it is memory")];
+    play.settle(storage, [(0, action)].into_iter(), &mut results).expect("it is memory");
+    let [applied] = results;
+    applied
 }

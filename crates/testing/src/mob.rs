@@ -10,9 +10,11 @@ use hollowmere_protocol::{
     keys::{PublicKey, Signature},
 };
 use hollowmere_rules::{
-    Area, Citizen, Good, Params, Recipe, Record, Side, Sight, Slot, Tile, Verb, hash,
+    Area, Citizen, Good, Lot, Params, REACH, Recipe, Record, Side, Sight, Slot, Terms, Tile, Verb,
+    hash,
     play::{Kind, Player, STANDARD_MIX, Wish},
 };
+use std::collections::BTreeMap;
 
 /// An action without its signature, which a tick never looks at.
 #[derive(
@@ -48,13 +50,21 @@ pub struct Mob {
     mischief_percent: u32,
     /// Earlier deeds, to be sent again.
     past: Vec<Deed>,
+    /// What a citizen who was made an offer does next.
+    answers: BTreeMap<u32, Verb>,
 }
 
 const PAST_MAX: usize = 1024;
 
 impl Mob {
     pub fn new(params: &WorldParams, seed: u64, mischief_percent: u32) -> Mob {
-        Mob { params: Params(*params), chance: Random(seed), mischief_percent, past: Vec::new() }
+        Mob {
+            params: Params(*params),
+            chance: Random(seed),
+            mischief_percent,
+            past: Vec::new(),
+            answers: BTreeMap::new(),
+        }
     }
 
     /// About `count` deeds for `tick`, given the records before it.
@@ -183,6 +193,9 @@ impl Mob {
         tick: u64,
         record: &impl Fn(u32) -> Option<Record>,
     ) -> Vec<u8> {
+        if let Some(answer) = self.answers.remove(&id) {
+            return answer.encode();
+        }
         // Low areas are crowded.
         let luck = hash(1, id, 0);
         let home = self.params.area((luck % self.params.area_count().max(1)) >> (luck >> 30));
@@ -207,6 +220,31 @@ impl Mob {
                 _ => None,
             })
             .encode()
+    }
+
+    /// Makes an offer, to a neighbour if there is one, or retracts the last.
+    fn dealing(
+        &mut self,
+        id: u32,
+        citizen: &Citizen,
+        lot: Lot,
+        record: &impl Fn(u32) -> Option<Record>,
+    ) -> Verb {
+        if self.chance.below(if citizen.offer.is_some() { 2 } else { 8 }) == 0 {
+            return Verb::Retract;
+        }
+        let is_near = |&other: &u32| {
+            other != id
+                && matches!(record(other), Some(Record::Citizen(it)) if it.walk.to.distance(citizen.walk.to) <= REACH)
+        };
+        let to = (id.saturating_sub(32)..id + 32).find(is_near).unwrap_or(id + 1);
+        let gives = vec![self.chance.pick([lot, Lot { good: Good::Wood, amount: 1 }])];
+        let wants = vec![Lot { good: Good::Coin, amount: 2 }; self.chance.below(2) as usize];
+        let terms = Terms { gives, wants };
+        if self.chance.below(2) == 0 {
+            self.answers.insert(to, Verb::Accept { from: id, terms: terms.clone() });
+        }
+        Verb::Offer { to, terms }
     }
 
     fn wild_verb(
@@ -250,17 +288,11 @@ impl Mob {
                 price: self.chance.pick([0, 1, 2, 9, 70, 500, u32::MAX]),
                 amount: amount as u32,
             },
-            10 | 11 => {
-                let own_order = |good| match self.params.book(good).and_then(record)? {
-                    Record::Book(book) => {
-                        let own = book.bids.iter().chain(&book.asks).find(|o| o.citizen == id)?;
-                        Some(Verb::Cancel { good, order: own.number })
-                    }
-                    _ => None,
-                };
-                let own = Good::ALL.into_iter().skip(good as usize / 2).find_map(own_order);
-                own.unwrap_or(Verb::Cancel { good, order: amount })
+            10 => {
+                let own = self.one_of(&citizen.dealings.orders).map(|order| order.number);
+                Verb::Cancel { order: own.unwrap_or(amount as u32) }
             }
+            11 => self.dealing(id, citizen, Lot { good, amount }, record),
             12 => Verb::Deposit { vault, good, amount },
             13 | 14 => Verb::Withdraw { vault, good, amount },
             15 | 16 => Verb::Build { plot: thing, material: self.chance.pick([good, Good::Wood]) },

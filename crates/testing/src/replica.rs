@@ -113,7 +113,8 @@ impl Replica {
 /// Every record and page, read out of `world`.
 pub fn contents(world: &World, params: &rules::Params) -> MemoryStorage {
     let mut storage = MemoryStorage::default();
-    for id in (0..params.id_count()).chain(IDS_MAX..1 << (2 * ENTITY_DEPTH)) {
+    let pools = (params.spare_list()..).take_while(|&id| world.record(id).is_some());
+    for id in (0..params.id_count()).chain(pools).chain(IDS_MAX..1 << (2 * ENTITY_DEPTH)) {
         let Some(record) = world.record(id) else { continue };
         storage.records.insert(id, record.to_vec());
         let pages = (0..).map_while(|n| Some(((id, n), world.page(id, n).expect("it is sound")?)));

@@ -11,6 +11,7 @@ export * from "./rules/career.ts";
 export * from "./rules/content.ts";
 export * from "./rules/land.ts";
 export * from "./rules/layouts.ts";
+export * from "./rules/market.ts";
 export * from "./rules/tables.ts";
 export type { Person, Thing } from "./rules/things.ts";
 export type { Health } from "./stream.ts";

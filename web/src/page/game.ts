@@ -21,6 +21,7 @@ import { watchRules } from "./amendments.ts";
 import { Checker } from "./checker.ts";
 import { Errands } from "./errands.ts";
 import { followCareer } from "./quests.ts";
+import { Orders } from "./orders.ts";
 import type { Source } from "./source.ts";
 import type { News } from "./worker.ts";
 
@@ -74,6 +75,7 @@ function takeOfferedCode(): string | undefined {
 export class Game extends Emitter<{ change: undefined; tick: Tick; settled: undefined; outcome: Outcome }> {
   readonly checker = new Checker((news) => this.#handleNews(news));
   readonly errands = new Errands(this);
+  readonly orders = new Orders(this);
   id!: Hex;
   record!: FoundingRecord;
   land!: Land;

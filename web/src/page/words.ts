@@ -1,7 +1,8 @@
 // How the page puts the game's values into words.
 
-import type { Citizen, CreatureKind, Failure, Fate, Good, Goods, Harm, Outcome, Thing, Verb } from "../client/index.ts";
-import { creatureHealth, CREATURES, ITEMS, level, QUESTS, RECIPES, RESOURCES, stock } from "../client/index.ts";
+import type { Citizen, CreatureKind, Failure, Fate, Good, Goods, Harm, Lot } from "../client/index.ts";
+import type { Outcome, Thing, Verb } from "../client/index.ts";
+import { creatureHealth, CREATURES, isFree, ITEMS, level, QUESTS, RECIPES, RESOURCES, stock } from "../client/index.ts";
 import { HOUSE_STAGES, houseStage } from "./art/scenery.ts";
 
 export const figure = (value: number) => value.toLocaleString("en");
@@ -21,6 +22,9 @@ export const goodsInWords = (goods: Partial<Goods>) =>
   Object.entries(goods)
     .flatMap(([good, amount]) => (amount ? count(amount, good as Good) : []))
     .join(" and ");
+
+export const lotsInWords = (lots: Lot[]) =>
+  lots.map(({ good, amount }) => count(amount, good)).join(" and ") || "nothing";
 
 export const isDangerous = (kind: CreatureKind, me: Citizen) => CREATURES[kind].level > level(me.career.xp.combat) + 2;
 
@@ -49,6 +53,10 @@ const FAILURES: Record<Failure, string> = {
   no_such_vault: "There is no such vault",
   plot_taken: "Someone has claimed that plot",
   has_other_plot: "You have a plot already",
+  too_many_orders: "You have too many orders: cancel one",
+  bound: "Your welcome gift is for your own use",
+  no_such_offer: "That offer no longer stands",
+  too_much_said: "You said too much at once",
   not_owner: "Only an owner's key may do that",
   bad_key: "That key cannot be added",
   no_such_key: "There is no such key",
@@ -68,6 +76,8 @@ export function verbInWords(verb: Verb): string {
       return "Finish the quest";
     case "trade":
       return `${verb.side === "buy" ? "Buy" : "Sell"} ${count(verb.amount, verb.good)} at ${figure(verb.price)}`;
+    case "cancel":
+      return "Close an order";
     case "deposit":
     case "withdraw":
       return `${verb.type === "deposit" ? "Deposit" : "Withdraw"} ${count(verb.amount, verb.good)}`;
@@ -109,8 +119,19 @@ export function outcomeInWords(outcome: Outcome): string {
       if (filled) return resting ? `${done}; ${figure(resting)} waiting` : done;
       return `${side === "buy" ? "Bid for" : "Offered"} ${count(resting, good)} at ${figure(price)}`;
     }
-    case "cancelled":
-      return `Got back ${count(outcome.amount, outcome.good)}`;
+    case "cancelled": {
+      const { side, good, price, filled, coins, returned } = outcome;
+      const back = side === "buy" ? count(price * returned, "coin") : count(returned, good);
+      const done = `${side === "buy" ? "Bought" : "Sold"} ${count(filled, good)} for ${count(coins, "coin")}`;
+      if (filled) return returned ? `${done}; got back ${back}` : done;
+      return `Got back ${back}`;
+    }
+    case "offered":
+      return "Made an offer";
+    case "accepted":
+      return `Got ${lotsInWords(outcome.terms.gives)} for ${lotsInWords(outcome.terms.wants)}`;
+    case "retracted":
+      return "Took the offer back";
     case "deposited":
       return `Deposited ${count(outcome.amount, outcome.good)}`;
     case "withdrew":
@@ -145,6 +166,7 @@ export function thingInWords(thing: Thing, now: number, me?: Citizen | null): st
     }
     case "plot":
       if (thing.owner === null) return "Free plot · build here";
+      if (isFree(thing, now)) return "Abandoned plot · build here";
       return `The ${HOUSE_STAGES[houseStage(thing.size)]!.name} of citizen ${thing.owner}`;
   }
 }

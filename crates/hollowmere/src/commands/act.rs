@@ -7,7 +7,7 @@ use hollowmere_protocol::{
     account::{Account, AccountVerb},
     keys::PublicKey,
 };
-use hollowmere_rules::{Area, Good, Recipe, Side, Slot, Tile, Verb};
+use hollowmere_rules::{Area, Good, Lot, Recipe, Side, Slot, Terms, Tile, Verb};
 use hollowmere_state::Describer;
 use serde::de::DeserializeOwned;
 use serde_json::json;
@@ -60,12 +60,16 @@ enum Deed {
     Buy(Order),
     /// Offer on the market, at this price each or more.
     Sell(Order),
-    /// Take back an order that waits.
-    Cancel {
-        #[arg(value_parser = named::<Good>)]
-        good: Good,
-        order: u64,
-    },
+    /// Close an order, and collect what it bought or earned; `look me` lists them.
+    #[command(visible_alias = "collect")]
+    Cancel { order: u32 },
+    /// Offer a citizen in reach a trade, or with no --get a present.
+    #[command(visible_alias = "give")]
+    Offer(Barter),
+    /// Accept a citizen's offer, if it is exactly this; `look around` lists offers.
+    Accept(Barter),
+    /// Take back your offer.
+    Retract,
     /// Put goods into the bank.
     Deposit(Stash),
     /// Take goods out of the bank.
@@ -90,6 +94,28 @@ struct Order {
     #[arg(value_parser = named::<Good>)]
     good: Good,
     price: u32,
+}
+
+#[derive(clap::Args)]
+struct Barter {
+    citizen: u32,
+    /// What you part with, such as 3:wood. May be repeated.
+    #[arg(long, value_name = "AMOUNT:GOOD", value_parser = lot)]
+    give: Vec<Lot>,
+    /// What you receive.
+    #[arg(long, value_name = "AMOUNT:GOOD", value_parser = lot)]
+    get: Vec<Lot>,
+}
+
+fn lot(text: &str) -> anyhow::Result<Lot> {
+    let (amount, good) = text.split_once(':').context("write it like 3:wood")?;
+    Ok(Lot { good: named(good)?, amount: amount.parse()? })
+}
+
+fn terms(mut gives: Vec<Lot>, mut wants: Vec<Lot>) -> Terms {
+    gives.sort_by_key(|lot| lot.good);
+    wants.sort_by_key(|lot| lot.good);
+    Terms { gives, wants }
 }
 
 #[derive(clap::Args)]
@@ -191,7 +217,10 @@ impl Deed {
             Self::Claim => Verb::Claim,
             Self::Buy(order) => trade(Side::Buy, order),
             Self::Sell(order) => trade(Side::Sell, order),
-            Self::Cancel { good, order } => Verb::Cancel { good, order },
+            Self::Cancel { order } => Verb::Cancel { order },
+            Self::Offer(it) => Verb::Offer { to: it.citizen, terms: terms(it.give, it.get) },
+            Self::Accept(it) => Verb::Accept { from: it.citizen, terms: terms(it.get, it.give) },
+            Self::Retract => Verb::Retract,
             Self::Deposit(Stash { amount, good, vault }) => Verb::Deposit { vault, good, amount },
             Self::Withdraw(Stash { amount, good, vault }) => Verb::Withdraw { vault, good, amount },
             Self::Build { plot, material } => Verb::Build { plot, material },

@@ -98,6 +98,7 @@ pub fn surroundings(
     tick: Tick,
 ) -> String {
     let mut things: Vec<(EntityId, String, Tile, String)> = Vec::new();
+    let mut offers = Vec::new();
     // An entity's name and speech follow its body.
     for &json::Sight { entity: id, ref sight, .. } in sights {
         let (kind, tile, note) = match Sight::deserialize(sight).ok() {
@@ -109,7 +110,7 @@ pub fn surroundings(
                 let health = format!(", health {}", it.health(tick.0));
                 (plain(&it.kind), it.position(params, id, tick.0), health)
             }
-            Some(Sight::Plot(plot)) => match plot.owner {
+            Some(Sight::Plot(plot)) => match plot.owner.filter(|_| !plot.is_free(tick.0)) {
                 Some(owner) => ("house".into(), plot.tile, format!(", owned by {owner}")),
                 None => ("free plot".into(), plot.tile, String::new()),
             },
@@ -122,6 +123,13 @@ pub fn surroundings(
             Some(Sight::Speech(speech)) => {
                 if let Some((.., note)) = things.last_mut() {
                     *note += &format!(", who says {:?}", speech.text);
+                }
+                continue;
+            }
+            Some(Sight::Offer(offer)) => {
+                if offer.to == me && tick.0 <= u64::from(offer.until) {
+                    offers
+                        .push(format!("Citizen {id} makes you an offer: {}", plain(&offer.terms)));
                 }
                 continue;
             }
@@ -149,5 +157,6 @@ pub fn surroundings(
             ));
         }
     }
+    lines.extend(offers);
     lines.join("\n")
 }

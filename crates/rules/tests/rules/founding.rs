@@ -99,6 +99,7 @@ fn every_founding_page_can_be_rewritten_by_some_action() {
                 if plot.owner.is_none() {
                     story.act(builder, AccountVerb::Join { name: "Ned".into() });
                     story.edit(builder, |ned| ned.walk = Walk::standing(plot.tile, 0));
+                    story.edit(builder, |ned| ned.bag.add(Good::Coin, CLAIM_COINS));
                 }
                 story.act(builder, Verb::Build { plot: id, material: Good::Wood });
             }

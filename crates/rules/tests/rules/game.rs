@@ -14,7 +14,11 @@ pub fn den_of(kind: CreatureKind) -> impl Fn(Record) -> Option<Tile> {
     }
 }
 
-fn free_plot(record: Record) -> Option<Tile> {
+pub fn craft(recipe: Recipe) -> Verb {
+    Verb::Craft { recipe, times: 1 }
+}
+
+pub fn free_plot(record: Record) -> Option<Tile> {
     match record {
         Record::Plot(Plot { owner: None, tile, .. }) => Some(tile),
         _ => None,
@@ -66,16 +70,17 @@ fn speech_fades_and_then_the_citizen_rests_where_it_stood() {
 }
 
 #[test]
-fn a_newcomer_can_do_every_verb_with_the_gift_alone() {
+fn a_newcomer_can_do_every_verb_with_the_gift_and_a_few_earnings() {
     let mut story = Story::new();
     story.act(NEWCOMER, AccountVerb::Join { name: "Ned".into() });
+    story.edit(NEWCOMER, |ned| ned.bag.add_all([(Good::Coin, CLAIM_COINS), (Good::Stone, 1)]));
     let does = |story: &mut Story, verb| assert!(story.act(NEWCOMER, verb).changed_state());
     let to = story.citizen(NEWCOMER).walk.to.offset(3, 0);
     does(&mut story, Verb::Move { to });
     does(&mut story, Verb::Say { text: "Hello!".into() });
     does(&mut story, Verb::Craft { recipe: Recipe::Plank, times: 1 });
-    does(&mut story, Verb::Trade { side: Side::Sell, good: Good::Wood, price: 4, amount: 1 });
-    does(&mut story, Verb::Deposit { vault: 0, good: Good::Coin, amount: 5 });
+    does(&mut story, Verb::Trade { side: Side::Sell, good: Good::Stone, price: 4, amount: 1 });
+    does(&mut story, Verb::Deposit { vault: 0, good: Good::Herb, amount: 2 });
     let resource = story.go_to(&[NEWCOMER], tree);
     does(&mut story, Verb::Gather { resource });
     let creature = story.go_to(&[NEWCOMER], den_of(CreatureKind::Boar));
@@ -89,6 +94,7 @@ fn a_plot_goes_to_its_first_builder_who_then_builds_from_anywhere() {
     let mut story = Story::new();
     story.act(50, AccountVerb::Join { name: "Ned".into() });
     story.act(51, AccountVerb::Join { name: "Nan".into() });
+    story.edit(50, |ned| ned.bag.add(Good::Coin, CLAIM_COINS));
     let plot = story.go_to(&[50, 51], free_plot);
     let (build, material) = (Verb::Build { plot, material: Good::Wood }, Good::Wood);
     assert_eq!(
@@ -98,7 +104,7 @@ fn a_plot_goes_to_its_first_builder_who_then_builds_from_anywhere() {
     assert_eq!(story.act(51, build.clone()), failed(Failure::PlotTaken));
     story.act(50, Verb::Travel { area: Area { x: 1, y: 1 } });
     assert_eq!(story.act(50, build), Outcome::Built { plot, material, claimed: false, size: 2 });
-    assert_eq!(story.holds(50, Good::Coin), 30 - CLAIM_COINS);
+    assert_eq!(story.holds(50, Good::Coin), 30);
 }
 
 #[test]

@@ -1,6 +1,8 @@
 //! The rules' promises, as short stories in a small world.
 
 mod adventure;
+mod attacks;
+mod dealings;
 mod exactly_once;
 mod fairness;
 mod founding;
@@ -13,7 +15,7 @@ mod tables;
 mod vectors;
 
 use borsh::BorshSerialize;
-use hollowmere_game::{Context, Game};
+use hollowmere_game::{Applied, Context, Game};
 use hollowmere_protocol::{
     Tick, WorldParams,
     account::*,
@@ -23,7 +25,7 @@ use hollowmere_protocol::{
 };
 use hollowmere_rules::*;
 use hollowmere_state::Storage;
-use hollowmere_testing::{Deed, MemoryStorage, Mob, play, rewritten, sights};
+use hollowmere_testing::{Deed, MemoryStorage, Mob, apply_alone, play, rewritten, sights};
 
 const SEED: u64 = 7;
 const ADA: u32 = 0;
@@ -114,7 +116,7 @@ impl Story {
         let advice = admit(&self.params, before.record(deed.citizen), &action, Tick(self.now));
         let mut play = play(&self.params, self.version, self.now);
         play.context.seed = seed_of(self.now);
-        let Some(applied) = play.apply(&mut self.ledger, &action).unwrap() else {
+        let Some(applied) = apply_alone(&play, &mut self.ledger, &action) else {
             assert!(self.ledger == before);
             return Err(advice.err());
         };
@@ -126,7 +128,7 @@ impl Story {
     fn apply(&mut self, deed: &Deed) -> Option<Outcome> {
         let mut play = play(&self.params, self.version, self.now);
         play.context.seed = seed_of(self.now);
-        Outcome::decode(&play.apply(&mut self.ledger, &deed.action()).unwrap()?.outcome)
+        Outcome::decode(&apply_alone(&play, &mut self.ledger, &deed.action())?.outcome)
     }
 
     fn submit(&mut self, deed: &Deed) -> Result<Outcome, Option<Reason>> {
@@ -144,5 +146,26 @@ impl Story {
 
     fn act(&mut self, citizen: u32, verb: impl BorshSerialize) -> Outcome {
         self.act_with(citizen, key(citizen), verb)
+    }
+
+    /// Runs a new tick, with these actions in this order. Checks that it conserves goods.
+    fn tick(&mut self, verbs: &[(u32, Verb)]) -> Vec<Outcome> {
+        self.wait(1);
+        let (params, mut audit) = (self.params, self.ledger.audit());
+        let mut play = play(&params, self.version, self.now);
+        play.context.seed = seed_of(self.now);
+        let (mut actions, mut results) = (Vec::new(), Vec::new());
+        for (id, verb) in verbs {
+            let action = self.sign(*id, key(*id), verb).action();
+            results.push(play.apply(&mut self.ledger, &action).unwrap());
+            actions.push(action.body);
+        }
+        play.settle(&mut self.ledger, actions.iter().enumerate(), &mut results).unwrap();
+        let outcome =
+            |applied: Option<Applied>| Outcome::decode(&applied.unwrap().outcome).unwrap();
+        let outcomes = Vec::from_iter(results.into_iter().map(outcome));
+        outcomes.iter().for_each(|outcome| audit.count_outcome(outcome));
+        assert_eq!(audit.explains(&self.ledger.audit()), Ok(()));
+        outcomes
     }
 }

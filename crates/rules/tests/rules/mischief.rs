@@ -61,7 +61,7 @@ fn riot(
         let tick = play(&params, 1, number);
         for deed in mob.deeds(number, 150, |id| ledger.record(id)) {
             let mut watched = Watched { ledger, ..Watched::default() };
-            let outcome = tick.apply(&mut watched, &deed.action()).unwrap();
+            let outcome = apply_alone(&tick, &mut watched, &deed.action());
             check(&deed, outcome.as_ref().map(|applied| &applied.outcome[..]), &watched);
             ledger = watched.ledger;
         }
@@ -95,7 +95,8 @@ fn every_action_conserves_goods_and_reads_only_what_was_foretold() {
             };
             let is_foretold =
                 |&id: &u32| [Some(deed.citizen), hint.entity, guard].contains(&Some(id));
-            let is_trade = matches!(outcome, Some(Outcome::Traded { .. }));
+            let is_trade =
+                matches!(outcome, Some(Outcome::Traded { .. } | Outcome::Cancelled { .. }));
             assert!(is_trade || watched.records_read.borrow().iter().all(is_foretold));
         });
     }
@@ -180,7 +181,7 @@ fn bots_on_the_standard_mix_change_state_in_nine_actions_of_ten() {
             let tick = play(&params, 1, number);
             let deeds = mob.deeds(number, params.citizens as usize / 2 + 8, |id| ledger.record(id));
             for deed in deeds {
-                let Some(applied) = tick.apply(&mut ledger, &deed.action()).unwrap() else {
+                let Some(applied) = apply_alone(&tick, &mut ledger, &deed.action()) else {
                     continue;
                 };
                 changed += u32::from(Outcome::decode(&applied.outcome).unwrap().changed_state());

@@ -41,7 +41,7 @@ fn encodings(params: &Params) -> [(&'static str, Value); 7] {
     for number in 1..300 {
         let tick = play(params, 1, number);
         for deed in mob.deeds(number, 100, |id| ledger.record(id)) {
-            let Some(applied) = tick.apply(&mut ledger, &deed.action()).unwrap() else { continue };
+            let Some(applied) = apply_alone(&tick, &mut ledger, &deed.action()) else { continue };
             let bytes = applied.outcome;
             if let Some(verb) = AccountVerb::decode(&deed.verb) {
                 account_verbs.add("", &verb, &deed.verb);
@@ -68,7 +68,18 @@ fn encodings(params: &Params) -> [(&'static str, Value); 7] {
         if let Some(account) = Account::of_record(bytes) {
             value["citizen"]["account"] = json!(account);
         }
-        records.add(if is_free { " free" } else { "" }, &value, bytes);
+        let is_dealing = matches!(&record, Record::Citizen(it) if it.offer.is_some() && !it.dealings.orders.is_empty());
+        records.add(
+            if is_free {
+                " free"
+            } else if is_dealing {
+                " dealing"
+            } else {
+                ""
+            },
+            &value,
+            bytes,
+        );
         for (_, _, bytes) in sights(bytes, Tick(0)) {
             seen.add("", &Sight::decode(&bytes).unwrap(), &bytes);
         }
@@ -166,13 +177,29 @@ fn functions(params: &Params) -> [(&'static str, Value); 10] {
     ]
 }
 
+/// Ticks of one market from an empty book, with their actions in the order of the turns.
+fn auctions() -> (&'static str, Value) {
+    let (mut story, mut random) = (Story::new(), hollowmere_testing::Random(2));
+    let (book_id, head_id) = (story.params.book(Good::Wood), story.params.spare_list());
+    let ticks = (0..40).map(|_| {
+let verbs = market::haggling(&story, &mut random);
+let outcomes = story.tick(&verbs);
+let actions = Vec::from_iter(verbs.iter().zip(outcomes).map(|((id, verb), outcome)| (id, hex::encode(verb.encode()), hex::encode(outcome.encode()))));
+let (seed, book) = (hex::encode(seed_of(story.now)), market::book(&story));
+json!({ "tick": story.now, "seed": seed, "book_id": book_id, "head_id": head_id, "citizen_verb_outcome": actions, "book": book })
+});
+    ("auctions", ticks.collect())
+}
+
 #[test]
 fn the_committed_vectors_are_what_the_rules_give() {
     let params = Params(WorldParams::derive(0x1234_5678_9abc, 60, 800, 1));
     let about = "See docs/rules.md. In terrain_rows . is grass, = road, ~ water and # a boulder.";
     let mut text = format!("{{\n\"about\": {},\n\"params\": {}", json!(about), json!(params.0));
     // One example to a line, so that a change shows as a small diff.
-    for (name, examples) in functions(&params).into_iter().chain(encodings(&params)) {
+    for (name, examples) in
+        functions(&params).into_iter().chain([auctions()]).chain(encodings(&params))
+    {
         let lines = Vec::from_iter(examples.as_array().unwrap().iter().map(|it| format!("  {it}")));
         text += &format!(",\n\"{name}\": [\n{}\n]", lines.join(",\n"));
     }
@@ -184,6 +211,6 @@ fn the_committed_vectors_are_what_the_rules_give() {
         .map(|text| serde_json::from_str::<Value>(&text).unwrap());
     assert!(committed == made, "the rules' bytes changed");
     let count = |name: &str| made[name].as_array().unwrap().len();
-    assert_eq!(["verbs", "outcomes", "records", "pages", "sights"].map(count), [14, 30, 6, 3, 6]);
+    assert_eq!(["verbs", "outcomes", "records", "pages", "sights"].map(count), [17, 37, 9, 3, 7]);
     assert_eq!(["account_verbs", "account_outcomes"].map(count), [4, 8]);
 }

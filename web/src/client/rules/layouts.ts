@@ -72,15 +72,23 @@ export type Speech = b.Of<typeof Speech>;
 const resource = { kind: b.oneOf(namesOf(RESOURCES)), tile: Tile, full_at: b.u32 };
 const party = b.option(b.array(b.option(b.struct({ citizen: b.u32, at: b.u32 })), 3));
 const creature = { kind: CreatureKind, den: Tile, wounds: b.u16, struck_at: b.u32, party };
-const plot = { tile: Tile, owner: b.option(b.u32), size: b.u32 };
+const plot = { tile: Tile, owner: b.option(b.u32), size: b.u32, held_until: b.u32 };
 const stash = { vault: b.u32, good: Good, amount: b.u64 };
+
+const Lot = b.struct({ good: Good, amount: b.u64 });
+export type Lot = b.Of<typeof Lot>;
+const Terms = b.struct({ gives: b.list(Lot), wants: b.list(Lot) });
+export type Terms = b.Of<typeof Terms>;
+const offer = { to: b.u32, until: b.u32, terms: Terms };
+export type Offer = b.Of<ReturnType<typeof b.struct<typeof offer>>>;
+const limit = { side: Side, good: Good, price: b.u32 };
 
 /** The top three bits of a tag, plus one, are the verb's price in units of work. Joins and keys are the engine's. */
 // prettier-ignore
 const VERB_TAGS = {
   join: 0xe0, move: 0x01, travel: 0x22, say: 0x83, gather: 0x04, craft: 0x05, attack: 0x06, trade: 0x27,
   cancel: 0x28, deposit: 0x89, withdraw: 0x8a, build: 0x8b, add_key: 0x4c, revoke_key: 0x4d, replace_key: 0x4e,
-  equip: 0x10, mend: 0x11, claim: 0x12,
+  equip: 0x10, mend: 0x11, claim: 0x12, offer: 0x33, accept: 0x34, retract: 0x15,
 };
 
 const verbs = {
@@ -91,14 +99,17 @@ const verbs = {
   gather: { resource: b.u32 },
   craft: { recipe: Recipe, times: b.u16 },
   attack: { creature: b.u32 },
-  trade: { side: Side, good: Good, price: b.u32, amount: b.u32 },
-  cancel: { good: Good, order: b.u64 },
+  trade: { ...limit, amount: b.u32 },
+  cancel: { order: b.u32 },
   deposit: stash,
   withdraw: stash,
   build: { plot: b.u32, material: Good },
   equip: { good: Good },
   mend: { slot: Slot },
   claim: {},
+  offer: { to: b.u32, terms: Terms },
+  accept: { from: b.u32, terms: Terms },
+  retract: {},
   add_key: { key: PublicKey, owner: b.bool },
   revoke_key: { key: PublicKey },
   replace_key: { key: PublicKey },
@@ -110,6 +121,7 @@ export type Verb = b.Of<typeof Verb>;
 const FAILURES = [
   "malformed", "bad_text", "blocked", "no_such_target", "out_of_reach", "exhausted", "unskilled", "not_enough",
   "already_slain", "winded", "bad_amount", "wrong_good", "no_such_order", "no_such_vault", "plot_taken", "has_other_plot",
+  "too_many_orders", "bound", "no_such_offer", "too_much_said",
 ] as const;
 export type Failure = (typeof FAILURES)[number] | Exclude<(typeof ACCOUNT_OUTCOMES)[number], "keys_changed">;
 
@@ -121,14 +133,17 @@ const outcomes = {
   gathered: { good: Good, amount: b.u8, harm: b.option(Harm) },
   crafted: { recipe: Recipe, times: b.u16 },
   fought: { kind: CreatureKind, dealt: b.u8, coins_won: b.u16, drops: b.u8, harm: b.option(Harm) },
-  traded: { side: Side, good: Good, price: b.u32, filled: b.u32, coins: b.u64, resting: b.u32, order: b.u64 },
-  cancelled: { good: Good, amount: b.u64 },
+  traded: { ...limit, filled: b.u32, coins: b.u64, resting: b.u32, order: b.u32 },
+  cancelled: { ...limit, filled: b.u32, coins: b.u64, returned: b.u32, order: b.u32 },
   deposited: { ...stash, holds: b.u64 },
   withdrew: { ...stash, holds: b.u64 },
   built: { plot: b.u32, material: Good, claimed: b.bool, size: b.u32 },
   equipped: { good: Good },
   mended: { slot: Slot, coins: b.u32 },
   rewarded: { quest: b.oneOf(namesOf(QUESTS)) },
+  offered: { to: b.u32, until: b.u32 },
+  accepted: { from: b.u32, terms: Terms },
+  retracted: {},
   account: { result: b.oneOf(ACCOUNT_OUTCOMES) },
 };
 const outcomeTags = Object.fromEntries(Object.keys(outcomes).map((name, at) => [name, name === "account" ? 0xfe : at]));
@@ -149,8 +164,11 @@ export const Outcome = b.mapped(
   },
 );
 
-const Order = b.struct({ number: b.u64, citizen: b.u32, price: b.u32, amount: b.u32 });
+const Order = b.struct({ number: b.u32, ...limit, amount: b.u32, pool: b.u32 });
 export type Order = b.Of<typeof Order>;
+const Level = b.struct({ price: b.u32, open: b.u64, pools: b.array(b.u32, 2) });
+export type Level = b.Of<typeof Level>;
+const Dealings = b.struct({ bound: Goods, packed_house: b.u32, next_order: b.u32, orders: b.list(Order) });
 
 export const Sight = b.union({
   citizen: { walk: Walk },
@@ -159,12 +177,24 @@ export const Sight = b.union({
   plot,
   name: { text: b.string, look: Look },
   speech,
+  offer,
 });
 export type Sight = b.Of<typeof Sight>;
 
-const belongings = { healed_at: b.u32, bag: Goods, plot: b.option(b.u32), vaults: b.u32, career: Career };
-const book = { good: Good, next_order: b.u64, bids: b.list(Order), asks: b.list(Order) };
-const Body = b.union({ citizen: belongings, book }, { citizen: 0, book: 4 });
+const belongings = {
+  healed_at: b.u32,
+  bag: Goods,
+  plot: b.option(b.u32),
+  vaults: b.u32,
+  career: Career,
+  dealings: Dealings,
+};
+const book = { good: Good, last_price: b.u32, bids: b.list(Level), asks: b.list(Level) };
+const pool = { ...limit, amount: b.u64, filled: b.u64, coins: b.u64 };
+const Body = b.union(
+  { citizen: belongings, book, pool, spare: { next: b.u32 } },
+  { citizen: 0, book: 4, pool: 5, spare: 6 },
+);
 type Body = b.Of<typeof Body>;
 const SPEECH_TICKS = 20;
 
@@ -173,20 +203,23 @@ export type Citizen = Extract<Body, { type: "citizen" }> & {
   name: string;
   walk: Walk;
   speech: Speech | null;
+  offer: Offer | null;
 } & Account;
 
 /** `Record` in the rules; that name is taken in TypeScript. */
-export type EntityRecord = Citizen | Extract<Body | Sight, { type: "resource" | "creature" | "plot" | "book" }>;
+export type EntityRecord =
+  Citizen | Extract<Body | Sight, { type: "resource" | "creature" | "plot" | "book" | "pool" | "spare" }>;
 export const EntityRecord = b.mapped(RawRecord, assemble, layOut);
 
 function assemble({ sights, body, account }: RawRecord): EntityRecord {
-  const [first, name, said] = sights.map(({ bytes }) => b.decode(Sight, bytes));
+  const [first, name, said, offered] = sights.map(({ bytes }) => (bytes.length ? b.decode(Sight, bytes) : null));
   if (first?.type === "resource" || first?.type === "creature" || first?.type === "plot") return first;
   const rest = b.decode(Body, body);
-  if (rest.type === "book") return rest;
+  if (rest.type !== "citizen") return rest;
   b.check(first?.type === "citizen" && name?.type === "name" && account, "a citizen's record lacks a part");
   const speech = said?.type === "speech" ? { at: said.at, text: said.text } : null;
-  return { ...rest, name: name.text, walk: first.walk, speech, ...account };
+  const offer = offered?.type === "offer" ? { to: offered.to, until: offered.until, terms: offered.terms } : null;
+  return { ...rest, name: name.text, walk: first.walk, speech, offer, ...account };
 }
 
 /** What others see of the gear: all that is not broken. */
@@ -196,19 +229,23 @@ export const lookOf = ({ gear }: Career) =>
 function layOut(record: EntityRecord): RawRecord {
   const areaOf = ({ x, y }: Tile) => ({ x: x >> 5, y: y >> 5 });
   const seen = (sight: Sight, until: number | null = null) => ({ until, bytes: b.encode(Sight, sight) });
-  if (record.type === "book") return { area: null, sights: [], body: b.encode(Body, record), account: null };
+  if (record.type === "book" || record.type === "pool" || record.type === "spare")
+    return { area: null, sights: [], body: b.encode(Body, record), account: null };
   if (record.type !== "citizen") {
     const area = areaOf(record.type === "creature" ? record.den : record.tile);
     return { area, sights: [seen(record)], body: new Uint8Array(), account: null };
   }
-  const { walk, name, speech } = record;
+  const { walk, name, speech, offer } = record;
   const sights = [seen({ type: "citizen", walk }), seen({ type: "name", text: name, look: lookOf(record.career) })];
   if (speech) sights.push(seen({ type: "speech", ...speech }, speech.at + SPEECH_TICKS));
+  else if (offer) sights.push({ until: null, bytes: new Uint8Array() });
+  if (offer) sights.push(seen({ type: "offer", ...offer }, offer.until + 1));
   return { area: areaOf(walk.to), sights, body: b.encode(Body, record), account: record };
 }
 
 export type Resource = Extract<EntityRecord, { type: "resource" }>;
 export type Creature = Extract<EntityRecord, { type: "creature" }>;
+export type Pool = Extract<EntityRecord, { type: "pool" }>;
 export type Plot = Extract<EntityRecord, { type: "plot" }>;
 
 const scroll = { written: b.u32, scroll: b.bytes };

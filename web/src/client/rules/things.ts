@@ -1,7 +1,16 @@
 import { decode } from "../borsh.ts";
 import type { Scene } from "../protocol/scenes.ts";
 import { eachEntry, entityOf, type Leaf } from "../protocol/trie.ts";
-import { Sight, type Creature, type Look, type Plot, type Resource, type Speech, type Walk } from "./layouts.ts";
+import {
+  Sight,
+  type Creature,
+  type Look,
+  type Offer,
+  type Plot,
+  type Resource,
+  type Speech,
+  type Walk,
+} from "./layouts.ts";
 
 export interface Person {
   type: "citizen";
@@ -9,7 +18,10 @@ export interface Person {
   /** Written by a stranger, like `speech`: never treat it as markup. */
   name: string;
   look: Look;
+  /** Its text has a line for each saying of that tick. */
   speech: Speech | null;
+  /** It may be seen for some ticks after its `until`. */
+  offer?: Offer;
 }
 
 /** An entity as it is seen: its parts in a scene, put together. */
@@ -36,9 +48,10 @@ function decodeLeaf({ bytes }: Leaf): Thing[] {
     const sight = decode(Sight, bytes.subarray(start, end));
     const last = things.at(-1);
     if (sight.type === "citizen") things.push({ id, ...sight, name: "", look: BARE, speech: null });
-    else if (sight.type !== "name" && sight.type !== "speech") things.push({ id, ...sight });
+    else if (sight.type !== "name" && sight.type !== "speech" && sight.type !== "offer") things.push({ id, ...sight });
     else if (last?.id !== id || last.type !== "citizen") return;
     else if (sight.type === "name") [last.name, last.look] = [sight.text, sight.look];
+    else if (sight.type === "offer") last.offer = { to: sight.to, until: sight.until, terms: sight.terms };
     else last.speech = { at: sight.at, text: sight.text };
   });
   return things;

@@ -1,6 +1,6 @@
 // The map: draws the certified surroundings, and turns clicks into errands.
 
-import { AREA_TILES, creatureHealth, CREATURES, distance, partySize, RECIPES } from "../../client/index.ts";
+import { AREA_TILES, creatureHealth, CREATURES, distance, isFree, partySize, RECIPES } from "../../client/index.ts";
 import type { Outcome, Tile } from "../../client/index.ts";
 import { iconUrl } from "../art/icons.ts";
 import { MARKS } from "../art/marks.ts";
@@ -122,7 +122,7 @@ export class MapView {
     const thing = this.#figureAt(spot)?.thing;
     if (thing?.type === "citizen") return game.showPerson(thing);
     if (thing?.type === "resource" || thing?.type === "creature") return game.errands.workOn(thing);
-    if (thing?.type === "plot" && (thing.owner === null || thing.id === game.me.plot)) {
+    if (thing?.type === "plot" && (isFree(thing, game.now) || thing.id === game.me.plot)) {
       game.errands.workOn(thing);
       return game.show("build");
     }

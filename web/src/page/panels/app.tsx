@@ -5,6 +5,7 @@ import type { IconName } from "../art/icons.ts";
 import type { Panel } from "../game.ts";
 import { useLinks } from "../links.ts";
 import { nextStep } from "../quests.ts";
+import { Offers } from "./barter.tsx";
 import { Chat } from "./chat.tsx";
 import { Explorer } from "./explorer.tsx";
 import { Bag, Bank, Build, Craft } from "./goods.tsx";
@@ -51,6 +52,7 @@ export function App({ game }: Props) {
         <div class="corner">
           <Alerts game={game} />
           {game.me && <Purse game={game} />}
+          {game.me && <Offers game={game} />}
           {game.me && <Sight game={game} />}
           {game.me && <Guide game={game} />}
           {game.me && <Tip game={game} />}

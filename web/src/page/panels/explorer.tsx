@@ -244,7 +244,9 @@ function EntityView({ game, link: { subject } }: ViewProps) {
 function titleOf({ value: record, certified }: Proved<EntityRecord | null>, id: number): string {
   if (!record) return "vacant";
   if (record.type === "citizen") return record.name;
-  return record.type === "book" ? `the order book for ${record.good}` : thingInWords({ id, ...record }, certified.tick);
+  if (record.type === "book") return `the order book for ${record.good}`;
+  if (record.type === "pool") return `orders to ${record.side} ${record.good} at ${record.price}`;
+  return record.type === "spare" ? "a spare id of the market" : thingInWords({ id, ...record }, certified.tick);
 }
 
 function History({ game, id, citizen }: Props & { id: number; citizen: Citizen }) {

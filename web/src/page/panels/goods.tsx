@@ -3,13 +3,25 @@
 import { useEffect, useMemo, useRef, useState } from "preact/hooks";
 import { CLAIM_COINS, distance, GOODS, MATERIALS, RECIPES, walkPosition } from "../../client/index.ts";
 import { craftable, ITEMS, MAKE_ALL, mendCoins, namesOf, SLOTS } from "../../client/index.ts";
+import { DAY_TICKS, isFree, spare } from "../../client/index.ts";
 import type { Good, Plot, Thing } from "../../client/index.ts";
 import { paint } from "../art/pen.ts";
 import { freePlot, house, HOUSE_STAGES, houseStage } from "../art/scenery.ts";
 import type { Game } from "../game.ts";
 import { levelOf, nextStep, skillFor } from "../quests.ts";
 import { count, figure, nameOf } from "../words.ts";
-import { ActButton, Amount, GoodPicker, Icon, isCount, NumberField, ProvedAt, useLookup, Waiting } from "./parts.tsx";
+import {
+  ActButton,
+  Amount,
+  Bound,
+  GoodPicker,
+  Icon,
+  isCount,
+  NumberField,
+  ProvedAt,
+  useLookup,
+  Waiting,
+} from "./parts.tsx";
 import { Meter, type Props } from "./parts.tsx";
 
 /** What a good does, or else what it goes into. */
@@ -196,11 +208,12 @@ export function Build({ game }: Props) {
 }
 
 function Claim({ game }: Props) {
-  const { bag, walk } = game.me!;
+  const { bag, walk, dealings } = game.me!;
+  const isShort = spare(game.me!, "coin") < CLAIM_COINS;
   const picture = useMemo(() => paint(freePlot, 3).toDataURL(), []);
   // Measured from where the walk ends, so that a click on a plot chooses it.
   const [plot] = [...game.things.values()]
-    .filter((thing): thing is Thing & Plot => thing.type === "plot" && thing.owner === null)
+    .filter((thing): thing is Thing & Plot => thing.type === "plot" && isFree(thing, game.now))
     .sort((one, other) => distance(one.tile, walk.to) - distance(other.tile, walk.to));
   const material = entriesOf(MATERIALS).find(([good]) => bag[good] > 0)?.[0];
   const isClaiming = game.errands.current?.material !== undefined;
@@ -209,19 +222,23 @@ function Claim({ game }: Props) {
     <>
       <img class="drawing" src={picture} alt="" />
       <p>
-        A plot costs <Amount good="coin" amount={CLAIM_COINS} isShort={bag.coin < CLAIM_COINS} />
-        and one piece of wood, stone, plank or brick. It is yours for good.
+        A plot costs <Amount good="coin" amount={CLAIM_COINS} isShort={isShort} />
+        and one piece of wood, stone, plank or brick. It is yours for as long as you keep building: each point pays for
+        a day, up to 90 ahead.
       </p>
+      {dealings.packed_house > 0 && (
+        <p>
+          Your old plot went to another. Your house of size {figure(dealings.packed_house)} will go up again on the new
+          one.
+        </p>
+      )}
+      <Bound game={game} goods={["coin"]} />
       <p class="quiet">
         {plot
           ? `The nearest free plot is ${distance(plot.tile, walkPosition(walk, game.now))} tiles away.`
           : "There is no free plot in sight. Travel further out."}
       </p>
-      <button
-        class={isClaiming ? "button pending" : "button"}
-        disabled={!plot || !material || bag.coin < CLAIM_COINS}
-        onClick={claim}
-      >
+      <button class={isClaiming ? "button pending" : "button"} disabled={!plot || !material || isShort} onClick={claim}>
         Walk there and claim it
       </button>
     </>
@@ -239,12 +256,19 @@ function Home({ game, id }: Props & { id: number }) {
   const picture = useMemo(() => paint(house(stage, id), 3).toDataURL(), [id, stage]);
   if (plot?.type !== "plot") return <Waiting trouble={trouble} />;
   const next = HOUSE_STAGES[stage + 1];
+  const days = Math.ceil((plot.held_until - game.now) / DAY_TICKS);
   return (
     <>
       <img class="drawing" src={picture} alt="" />
       <p>
         Your {HOUSE_STAGES[stage]!.name} at {plot.tile.x}, {plot.tile.y} has size <b>{figure(plot.size)}</b>.{" "}
         {next && `At ${next.from} it becomes a ${next.name}.`} You can add to it from anywhere.
+      </p>
+      <p class={days > 3 ? "quiet" : "error"}>
+        {days > 0
+          ? `The plot is yours for ${days === 1 ? "less than a day" : `${days} more days`}.`
+          : "Anyone may claim the plot now, though you would keep the house."}{" "}
+        Each point that you build of earned materials adds a day, up to 90.
       </p>
       <ul class="rows">
         {entriesOf(MATERIALS).map(([material, adds]) => (

@@ -1,14 +1,24 @@
 import { useState } from "preact/hooks";
-import { bookId, GOODS, type Good, type Order } from "../../client/index.ts";
-import { count, figure } from "../words.ts";
+import { bookId, GOODS, ITEMS, limitFor, ORDERS_MAX, spare, type Good, type Level } from "../../client/index.ts";
+import { count, figure, nameOf } from "../words.ts";
 import { lastDeedTick } from "./goods.tsx";
-import { ActButton, GoodPicker, isCount, NumberField, ProvedAt, useLookup, Waiting, type Props } from "./parts.tsx";
+import {
+  ActButton,
+  Bound,
+  GoodPicker,
+  isCount,
+  NumberField,
+  ProvedAt,
+  useLookup,
+  Waiting,
+  type Props,
+} from "./parts.tsx";
 
 const PRICES_SHOWN = 5;
 const REFRESH_TICKS = 3;
 
 export function Market({ game }: Props) {
-  const { bag } = game.me!;
+  const me = game.me!;
   const [good, setGood] = useState<Good>("wood");
   const [price, setPrice] = useState(5);
   const [amount, setAmount] = useState(1);
@@ -16,58 +26,70 @@ export function Market({ game }: Props) {
   const { found, trouble } = useLookup(good, `${since} ${Math.floor(game.now / REFRESH_TICKS)}`, () =>
     game.checker.call("entity", bookId(game.record, good), Math.max(since, game.now - REFRESH_TICKS)),
   );
-  const { bids, asks }: Record<"bids" | "asks", Order[]> =
-    found?.value?.type === "book" ? found.value : { bids: [], asks: [] };
-  const isValid = isCount(price) && isCount(amount);
+  const book = found?.value?.type === "book" ? found.value : undefined;
+  const { orders } = me.dealings;
+  const canOrder = isCount(price) && isCount(amount) && orders.length < ORDERS_MAX;
+  const [bid, ask] = canOrder ? [limitFor("buy", price), limitFor("sell", price)] : [];
   const order = { type: "trade", good, price, amount } as const;
   return (
     <>
-      <GoodPicker goods={GOODS.slice(1)} chosen={good} choose={setGood} held={(kind) => figure(bag[kind])} />
+      <GoodPicker
+        goods={GOODS.slice(1).filter((kind) => ITEMS[kind].since <= game.rulesVersion)}
+        chosen={good}
+        choose={setGood}
+        held={(kind) => figure(spare(me, kind))}
+      />
       <div class="book">
-        <Side title={`Buyers of ${good}`} orders={bids} choose={setPrice} />
-        <Side title={`Sellers of ${good}`} orders={asks} choose={setPrice} />
+        <Side title={`Buyers of ${nameOf(good)}`} levels={book?.bids ?? []} choose={setPrice} />
+        <Side title={`Sellers of ${nameOf(good)}`} levels={book?.asks ?? []} choose={setPrice} />
       </div>
       {found ? <ProvedAt certified={found.certified} /> : <Waiting trouble={trouble} />}
       <div class="row">
         <NumberField label="Amount" value={amount} set={setAmount} />
         <NumberField label="Price each" value={price} set={setPrice} />
-        <ActButton game={game} verb={{ ...order, side: "buy" }} disabled={!isValid || bag.coin < price * amount}>
+        <ActButton game={game} verb={{ ...order, side: "buy" }} disabled={!bid || spare(me, "coin") < bid * amount}>
           Buy
         </ActButton>
-        <ActButton game={game} verb={{ ...order, side: "sell" }} disabled={!isValid || bag[good] < amount}>
+        <ActButton game={game} verb={{ ...order, side: "sell" }} disabled={!ask || spare(me, good) < amount}>
           Sell
         </ActButton>
       </div>
-      <p class="quiet">Pick a price above, or name your own. What finds no match waits here until it does.</p>
-      <ul class="rows">
-        {[...bids, ...asks]
-          .filter(({ citizen }) => citizen === game.saved.citizen)
-          .map((own) => (
+      <p class="quiet">
+        All who trade in a tick get one price{book?.last_price ? `, last ${figure(book.last_price)}` : ""}. What finds
+        no match waits here.
+        {bid && ask && bid !== ask && ` Prices go in steps: you would buy at ${figure(bid)} or sell at ${figure(ask)}.`}
+        {orders.length === ORDERS_MAX && ` You have all the ${ORDERS_MAX} orders that you may.`}
+      </p>
+      <Bound game={game} goods={["coin", good]} />
+      <ul class="rows" aria-label="Your orders">
+        {orders.map((own) => {
+          const filled = game.orders.known.get(own.number)?.filled;
+          return (
             <li key={own.number}>
               <div>
-                {bids.includes(own) ? "Buying" : "Selling"} {count(own.amount, good)} at {figure(own.price)}
+                {own.side === "buy" ? "Buying" : "Selling"} {count(own.amount, own.good)} at {figure(own.price)}{" "}
+                {filled ? <small>{Math.floor((100 * filled) / own.amount)}% filled</small> : null}
               </div>
-              <ActButton game={game} verb={{ type: "cancel", good, order: own.number }}>
+              <ActButton game={game} verb={{ type: "cancel", order: own.number }}>
                 Cancel
               </ActButton>
             </li>
-          ))}
+          );
+        })}
       </ul>
     </>
   );
 }
 
-function Side({ title, orders, choose }: { title: string; orders: Order[]; choose(price: number): void }) {
-  const amounts = new Map<number, number>();
-  for (const { price, amount } of orders) amounts.set(price, (amounts.get(price) ?? 0) + amount);
-  const best = [...amounts].slice(0, PRICES_SHOWN);
-  const most = Math.max(...best.map(([, amount]) => amount));
+function Side({ title, levels, choose }: { title: string; levels: Level[]; choose(price: number): void }) {
+  const best = levels.slice(0, PRICES_SHOWN);
+  const most = Math.max(...best.map(({ open }) => open));
   return (
     <div role="group" aria-label={title}>
       <h3>{title}</h3>
-      {best.map(([price, amount]) => (
-        <button style={{ "--share": amount / most }} title="Use this price" onClick={() => choose(price)}>
-          {figure(amount)} at <b>{figure(price)}</b> <small>each</small>
+      {best.map(({ price, open }) => (
+        <button style={{ "--share": open / most }} title="Use this price" onClick={() => choose(price)}>
+          {figure(open)} at <b>{figure(price)}</b> <small>each</small>
         </button>
       ))}
       {best.length === 0 && <p class="quiet">None</p>}

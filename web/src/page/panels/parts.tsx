@@ -3,6 +3,7 @@
 import type { ComponentChildren } from "preact";
 import { useEffect, useState } from "preact/hooks";
 import { ITEMS, type Certified, type Good, type Verb } from "../../client/index.ts";
+import { spare } from "../../client/index.ts";
 import { iconUrl, type IconName } from "../art/icons.ts";
 import type { Game } from "../game.ts";
 import { count, figure } from "../words.ts";
@@ -69,6 +70,19 @@ export function GoodPicker(props: {
         </button>
       ))}
     </div>
+  );
+}
+
+/** Says why some of these goods in the bag cannot be parted with. */
+export function Bound({ game, goods }: Props & { goods: readonly Good[] }) {
+  const me = game.me!;
+  const bound = goods.flatMap((good) => {
+    const amount = me.bag[good] - spare(me, good);
+    return amount > 0 ? count(amount, good) : [];
+  });
+  if (bound.length === 0) return null;
+  return (
+    <p class="quiet">Your welcome gifts ({bound.join(", ")}) are for your own use. Only what you earn counts here.</p>
   );
 }
 

@@ -2,6 +2,7 @@
 
 import { distance, ITEMS } from "../../client/index.ts";
 import { NO_GEAR } from "../map/figure.ts";
+import { Barter } from "./barter.tsx";
 import { Portrait } from "./hud.tsx";
 import { Icon, type Props } from "./parts.tsx";
 
@@ -37,6 +38,7 @@ export function Person({ game }: Props) {
           )}
         </div>
       )}
+      <Barter game={game} id={id} />
       <div class="row">
         <button class="button plain" disabled={!at} onClick={() => game.errands.walkTo(at!)}>
           Walk over
@@ -48,7 +50,7 @@ export function Person({ game }: Props) {
           History
         </a>
       </div>
-      {isMuted && <p class="quiet">This browser hides what they say. They are not told.</p>}
+      {isMuted && <p class="quiet">This browser hides what they say and offer. They are not told.</p>}
     </>
   );
 }

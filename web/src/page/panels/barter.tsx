@@ -1,0 +1,170 @@
+// Giving and trading face to face.
+
+import { useEffect, useState } from "preact/hooks";
+import { distance, GOODS, ITEMS, OFFER_LOTS_MAX, REACH, spare, walkPosition } from "../../client/index.ts";
+import type { Good, Lot, Offer, Terms } from "../../client/index.ts";
+import "../style/barter.css";
+import { count, figure, nameOf } from "../words.ts";
+
+import { ActButton, Amount, Bound, Icon, isCount, type Props } from "./parts.tsx";
+
+const OFFERS_SHOWN = 2;
+/** New terms cannot be accepted at once, so that none can be slipped under a finger that is on its way. */
+const READING_MS = 2_000;
+
+const isOpenTo = (offer: Offer | null | undefined, id: number, now: number) => offer?.to === id && now <= offer.until;
+
+/** Points to offers from those in sight. */
+export function Offers({ game }: Props) {
+  const makers = [];
+  for (const thing of game.things.values()) {
+    if (thing.type !== "citizen" || !isOpenTo(thing.offer, game.saved.citizen!, game.now)) continue;
+    const isShown = game.panel === "person" && game.person?.id === thing.id;
+    if (!isShown && !game.saved.muted.includes(thing.id)) makers.push(thing);
+  }
+  return (
+    <>
+      {makers.slice(0, OFFERS_SHOWN).map((maker) => (
+        <aside class="card offered" key={maker.id}>
+          <span>
+            <bdi>{maker.name}</bdi> offers you {maker.offer!.terms.wants.length > 0 ? "a trade" : "a present"}
+          </span>
+          <button class="button" onClick={() => game.showPerson(maker)}>
+            See offer
+          </button>
+        </aside>
+      ))}
+    </>
+  );
+}
+
+export function Barter({ game, id }: Props & { id: number }) {
+  const me = game.me!;
+  const [gives, setGives] = useState<Lot[]>([]);
+  const [wants, setWants] = useState<Lot[]>([]);
+  const seen = game.things.get(id);
+  const other = seen?.type === "citizen" ? seen : undefined;
+  const isNear = other && distance(walkPosition(other.walk, game.now), walkPosition(me.walk, game.now)) <= REACH;
+  const canPay = (lots: Lot[]) => lots.every(({ good, amount }) => spare(me, good) >= amount);
+  const isSound = gives.length + wants.length > 0 && [...gives, ...wants].every(({ amount }) => isCount(amount));
+  const theirs = isOpenTo(other?.offer, game.saved.citizen!, game.now) ? other!.offer!.terms : null;
+  return (
+    <>
+      {theirs && (
+        <TheirOffer
+          key={JSON.stringify(theirs)}
+          {...{ game, id }}
+          terms={theirs}
+          isPossible={Boolean(isNear) && canPay(theirs.wants)}
+        />
+      )}
+      {isOpenTo(me.offer, id, game.now) ? (
+        <section class="terms" aria-label="Your offer">
+          <h3>Waiting for them to accept</h3>
+          <Lots title="You give" lots={me.offer!.terms.gives} />
+          <Lots title="You get" lots={me.offer!.terms.wants} />
+          <ActButton game={game} verb={{ type: "retract" }}>
+            Take it back
+          </ActButton>
+        </section>
+      ) : (
+        <section class="terms" aria-label="Make an offer">
+          <Basket
+            title="You give"
+            goods={GOODS.filter((good) => spare(me, good) > 0)}
+            most={(good) => spare(me, good)}
+            lots={gives}
+            set={setGives}
+          />
+          <Basket
+            title="You get"
+            goods={GOODS.filter((good) => ITEMS[good].since <= game.rulesVersion)}
+            lots={wants}
+            set={setWants}
+          />
+          <ActButton
+            game={game}
+            verb={{ type: "offer", to: id, terms: { gives, wants } }}
+            disabled={!isNear || !isSound || !canPay(gives)}
+          >
+            {gives.length > 0 && wants.length === 0 ? "Give" : "Offer"}
+          </ActButton>
+        </section>
+      )}
+      {!isNear && <p class="quiet">Come within {REACH} tiles to give or trade.</p>}
+      <Bound game={game} goods={GOODS} />
+    </>
+  );
+}
+
+function TheirOffer({ game, id, terms, isPossible }: Props & { id: number; terms: Terms; isPossible: boolean }) {
+  const [isRead, setRead] = useState(false);
+  useEffect(() => {
+    const timer = setTimeout(() => setRead(true), READING_MS);
+    return () => clearTimeout(timer);
+  }, []);
+  return (
+    <section class="terms theirs" aria-label="Their offer">
+      <h3>Their offer</h3>
+      <Lots title="You get" lots={terms.gives} />
+      <Lots title="You give" lots={terms.wants} />
+      <ActButton game={game} verb={{ type: "accept", from: id, terms }} disabled={!isRead || !isPossible}>
+        Accept
+      </ActButton>
+      <small>Exactly this happens, or nothing does.</small>
+    </section>
+  );
+}
+
+const Lots = ({ title, lots }: { title: string; lots: Lot[] }) => (
+  <div class="lots">
+    <b>{title}</b>
+    {lots.length > 0 ? lots.map((lot) => <Amount {...lot} />) : "nothing"}
+  </div>
+);
+
+function Basket(props: {
+  title: string;
+  goods: readonly Good[];
+  most?: (good: Good) => number;
+  lots: Lot[];
+  set(lots: Lot[]): void;
+}) {
+  const { title, most, lots } = props;
+  const put = (good: Good, amount: number | null) => {
+    const all = [...lots.filter((lot) => lot.good !== good), ...(amount === null ? [] : [{ good, amount }])];
+    props.set(all.sort((one, other) => GOODS.indexOf(one.good) - GOODS.indexOf(other.good)));
+  };
+  const others = props.goods.filter((good) => !lots.some((lot) => lot.good === good));
+  return (
+    <div class="lots">
+      <b>{title}</b>
+      {lots.map(({ good, amount }) => (
+        <span class="lot" key={good} title={most && `You can spare ${figure(most(good))}`}>
+          <Icon name={good} />
+          <input
+            type="number"
+            min="1"
+            max={most?.(good)}
+            inputMode="numeric"
+            aria-label={`${title}: ${good}`}
+            value={Number.isNaN(amount) ? "" : amount}
+            onInput={(event) => put(good, event.currentTarget.valueAsNumber)}
+          />
+          <button class="close" aria-label={`Remove ${good}`} onClick={() => put(good, null)}>
+            ×
+          </button>
+        </span>
+      ))}
+      {lots.length < OFFER_LOTS_MAX && others.length > 0 && (
+        <select aria-label={title} value="" onChange={(event) => put(event.currentTarget.value as Good, 1)}>
+          <option value="">Add…</option>
+          {others.map((good) => (
+            <option value={good}>{most ? count(most(good), good) : nameOf(good)}</option>
+          ))}
+        </select>
+      )}
+      {lots.length + others.length === 0 && <small>You have nothing to spare yet.</small>}
+    </div>
+  );
+}
