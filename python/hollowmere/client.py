@@ -223,13 +223,13 @@ class Client:
         is_overdue = self._age_s(self.tick.number + 1 if self._recent else 0) > SILENCE_S + self._spread_s
         is_late = is_overdue and now > self._stay_until and self._own and now - self._own.opened_at > SILENCE_S
         # The last quarter of the budget is kept for leaving a witness that lets no action through.
-        reserve = 0 if self._pending.is_blaming(now) else self._tokens_max() // 4
+        reserve = 0 if self._pending.is_blaming else self._tokens_max() // 4
         is_paid = self._tokens >= 1 + reserve
         if not self.url and now - max(self._tried_at.values(), default=0) > RETRY_S * (1 - self._spread_s / 4):
             is_paid = True
         if is_paid and not self._own:
             self._own = self._connect(now)
-        elif is_paid and not self._second and (is_late or self._is_own_silent() or self._pending.is_blaming(now)):
+        elif is_paid and not self._second and (is_late or self._is_own_silent() or self._pending.is_blaming):
             self._second, self._own_level_at = self._connect(now), now
         self._send()
 
@@ -242,7 +242,7 @@ class Client:
         is_timely = has_ticked and self._age_s(own.brought) < SILENCE_S
         self._ties *= now - self._tied_at < TIES_KEPT_S
         # A tie may have been staged with an accomplice, so a link gets only so many.
-        is_distrusted = self._pending.is_blaming(now) or self._ties >= TIES_MAX
+        is_distrusted = self._pending.is_blaming or self._ties >= TIES_MAX
         is_abandoned = is_over and self._is_own_silent() and now - second.heard_at < SILENCE_S
         if (is_level and is_distrusted) or is_abandoned or now - self._own_level_at > LEAD_S:
             self._move()

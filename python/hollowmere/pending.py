@@ -4,11 +4,15 @@ from dataclasses import dataclass
 
 from .actions import LIFE_TICKS, Fate, fate_in
 from .layouts import Action, Refusal
+from .patience import Patience
 from .verifier import Tick
 
 RATE_MAX, RATE_MIN = 4.0, 0.25
 OVERDRAFT = 4.0
-MISSES_MAX = 3
+REFUSAL_MISSES = 2
+MEMORY_TICKS = 10
+# With a quorum no tick takes longer than LATE_S, so a gap that is STALL_S longer than usual was a stall.
+LATE_S, STALL_S = 2.0, 1.6
 
 
 @dataclass
@@ -20,9 +24,17 @@ class Waiting:
     sent_at: float | None = None
     # At the present witness.
     misses: int = 0
+    # Whether a tick that was itself a tick late found it waiting. That is no miss, but its receipt is then a late one.
+    is_delayed: bool = False
+    # Another witness has had it too.
+    is_shared: bool = False
     # A part of its life was skipped, so the stream cannot prove that it expired.
     was_skipped: bool = False
     fate: Fate | None = None
+
+    def take_back(self) -> None:
+        self.is_shared |= self.sent_at is not None
+        self.sent_at, self.misses = None, 0
 
 
 class Pending:
@@ -32,12 +44,12 @@ class Pending:
         self._tick_s = tick_s
         self.waiting: list[Waiting] = []
         self._rate, self._credit, self._quiet_ticks = RATE_MAX, 3 * RATE_MAX, 0
-        self._credited_at = self._halved_at = 0.0
+        self._credited_at = self._halved_at = self._refused_at = 0.0
         self._is_paused = False
-
-    def is_blaming(self, now: float) -> bool:
-        """Whether the witness seems to let no action through."""
-        return any(it.misses >= MISSES_MAX and now < it.give_up_at for it in self.waiting)
+        self._patience = Patience()
+        self._tick_at: float | None = None
+        # Whether the witness seems to let no action through.
+        self.is_blaming = False
 
     def release(self, tick: int, now: float, new: Waiting | None = None) -> list[Action]:
         """The held actions that the credit allows: changes of keys first, then the oldest. A new one may overdraw."""
@@ -52,27 +64,47 @@ class Pending:
 
     def copies(self, now: float) -> list[Action]:
         """Second copies of the actions that are on their way, as far as the credit goes."""
-        sent = [it.action for it in self.waiting if it.sent_at is not None and now < it.give_up_at]
+        sent = [it for it in self.waiting if it.sent_at is not None and now < it.give_up_at]
         del sent[max(0, int(self._credit)) :]
         self._credit -= len(sent)
-        return sent
+        for it in sent:
+            it.is_shared = True
+        return [it.action for it in sent]
 
     def settle(self, waiting: Waiting, fate: Fate) -> None:
         waiting.fate = fate
         self.waiting = [it for it in self.waiting if it is not waiting]
 
     def handle_tick(self, tick: Tick, is_after_gap: bool, age_s: float, now: float) -> None:
+        gap_s = age_s if self._tick_at is None else now - self._tick_at
+        self._tick_at, is_stall, has_missed = now, gap_s > self._tick_s + STALL_S, False
+        if is_stall:
+            self._patience.handle_stall()
+        # The ticks that fell due in a stall say nothing about a witness. They are old, and come in quick succession.
+        counts = age_s < LATE_S or (gap_s >= self._tick_s and not is_stall)
+        due_at = now - 4 / 3 * min(max(age_s, 0.5), 5)
         for it in self.waiting:
             it.was_skipped |= is_after_gap
             fate = fate_in(tick.number, tick.receipts, it.action)
             if fate and not (it.was_skipped and fate.kind == "expired"):
                 self.settle(it, fate)
-            elif it.sent_at is not None and now - it.sent_at >= 1.8 * min(max(age_s, 0.5), 5):
-                it.misses += 1
-        # Ticks that come in a rush count as one.
+                if fate.kind != "expired":
+                    self._patience.handle_receipt(None if it.is_shared else max(it.misses, it.is_delayed))
+                    self.is_blaming = False
+            elif counts and it.sent_at is not None and it.sent_at <= due_at and now < it.give_up_at:
+                it.misses, has_missed = it.misses + 1, True
+                self._patience.handle_miss(it.misses)
+            it.is_delayed |= age_s >= 2 * self._tick_s
+        if counts and self._patience.handle_tick():
+            self.is_blaming = True
+            for it in self.waiting:
+                if it.misses > 1:
+                    it.take_back()
+        # Ticks that come in a rush bring no more credit than one.
         if now - self._credited_at >= self._tick_s / 2:
-            self._quiet_ticks += not self._is_paused
-            self._rate = min(RATE_MAX, self._rate + self._quiet_ticks**2 / 50)
+            if not self._is_paused and not (has_missed and now < self._refused_at + MEMORY_TICKS * self._tick_s):
+                self._quiet_ticks += 1
+                self._rate = min(RATE_MAX, self._rate + self._quiet_ticks**2 / 50)
             self._credit = min(self._credit + self._rate, max(1, 3 * self._rate))
             self._credited_at, self._is_paused = now, False
 
@@ -87,12 +119,16 @@ class Pending:
                 if it.sent_at > self._halved_at:
                     self._rate, self._halved_at = max(RATE_MIN, self._rate / 2), now
                 self._credit, self._quiet_ticks = min(self._credit, 0), 0
-            it.misses += MISSES_MAX if refusal.reason == "join_elsewhere" else 1
-            it.sent_at, self._is_paused = None, True
+            it.misses += REFUSAL_MISSES
+            self._patience.handle_miss(it.misses)
+            self.is_blaming |= refusal.reason == "join_elsewhere"
+            it.sent_at, self._is_paused, self._refused_at = None, True, now
 
     def handle_move(self) -> None:
         """The new witness has seen none of the actions, and the refusals may have been the last one's alone."""
         self._rate = min(RATE_MAX, 2 * self._rate)
         self._credit, self._is_paused = max(self._credit, self._rate), False
+        self._patience.handle_move()
+        self.is_blaming = False
         for it in self.waiting:
-            it.sent_at, it.misses = None, 0
+            it.take_back()

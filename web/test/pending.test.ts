@@ -18,3 +18,26 @@ test("a witness that refuses one action slowly is blamed in time, however many o
   }
   expect(blamed).toEqual([7]);
 });
+
+/** One action a tick, each of which misses as many ticks as `misses` says. Returns the ticks that blamed. */
+function blames(count: number, misses: (tick: number) => number): number[] {
+  const pending = new Pending(600);
+  const blamed = [];
+  for (let tick = 1; tick <= count; tick++) {
+    const now = tick * 600;
+    pending.add(entry(`${tick}`, now - 800), true, now - 800);
+    for (const { id } of pending.all()) if (tick >= Number(id) + misses(Number(id))) pending.remove(id, false);
+    if (pending.handleTick(now, 600, 400)) blamed.push(tick);
+  }
+  return blamed;
+}
+
+test("one miss is never blamed, and a sudden second one is", () => {
+  expect(blames(100, (tick) => Number(tick % 30 < 3))).toEqual([]);
+  expect(blames(100, () => 1)).toEqual([]);
+  expect(blames(12, (tick) => (tick < 10 ? 0 : 3))).toEqual([11]);
+});
+
+test("a witness that slows down by degrees is borne for a while, and then blamed", () => {
+  expect(blames(60, (tick) => Math.min(3, Math.floor(tick / 5)))[0]).toBe(43);
+});

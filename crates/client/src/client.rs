@@ -22,7 +22,7 @@ const OVERDUE: Duration = Duration::from_millis(1300);
 /// Each client waits up to this much longer, or one late tick would bring every player knocking at once.
 const OVERDUE_SPREAD: Duration = Duration::from_secs(1);
 /// The world's own promise: with a quorum, no tick takes longer.
-const LATE: Duration = Duration::from_secs(2);
+pub(crate) const LATE: Duration = Duration::from_secs(2);
 /// How long an action is tried unless the caller says otherwise: 12 s with the usual tick. That outlasts a halt of
 /// 3 s with its backlog, or a run of bad witnesses, and it is also the longest that any backlog can last.
 pub const LIFE_TICKS_DEFAULT: u64 = 20;
@@ -188,7 +188,7 @@ impl Client {
             now,
             spread,
             late_ticks: 0,
-            age_least: Duration::ZERO,
+            age_least: Duration::MAX,
             is_gaining: false,
             health: Health::Connecting,
             next_sequence: 0,
@@ -491,7 +491,7 @@ impl Client {
     }
 
     fn handle_tick(&mut self, seen: Seen, now: Now) {
-        let (tick, seen) = (seen.tick(), Arc::new(seen));
+        let (tick, seen, is_first) = (seen.tick(), Arc::new(seen), self.seen.is_none());
         if !self.config.every_tick {
             self.unrecorded.extend(seen.receipts.iter().map(|it| (it.key, it.sequence)));
         }
@@ -513,18 +513,17 @@ impl Client {
         self.events.push_back(Event::Tick(seen.clone()));
         let has_applied = self.settle(tick, &seen.receipts);
 
-        let arrival = Arrival {
-            now: now.instant,
-            since_last: now.instant - std::mem::replace(&mut self.seen_at, now.instant),
-            since_boundary: self.age(tick, now),
-        };
-        let age = arrival.since_boundary;
+        let age = self.age(tick, now);
+        let since_last = now.instant - std::mem::replace(&mut self.seen_at, now.instant);
+        // Whoever logs in just after a stall can tell only by the age of its first tick.
+        let since_last = if is_first { since_last.max(age) } else { since_last };
+        let arrival = Arrival { now: now.instant, since_last, since_boundary: age };
         self.is_gaining = age + self.founding.tick_length() / 4 < self.age_least;
         self.age_least = if self.late_ticks == 0 { age } else { self.age_least.min(age) };
         self.late_ticks = if self.is_timely(now) { 0 } else { self.late_ticks.saturating_add(1) };
         let is_stuck = self.recalling_since.is_some_and(|at| now.instant >= at + RECALL_TIME_MAX);
         let blame = self.pending.handle_tick(arrival).or(is_stuck.then_some(Blame::Overloaded));
-        if self.late_ticks == 0 && self.pending.is_calm(now.instant) {
+        if self.late_ticks == 0 && self.pending.is_calm() {
             self.links.handle_calm_tick();
         }
         if blame.is_some() {

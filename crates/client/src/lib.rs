@@ -15,6 +15,7 @@ mod discover;
 mod gaps;
 mod join;
 mod links;
+mod patience;
 mod pending;
 mod player;
 mod verify;

@@ -2,14 +2,14 @@
 //!
 //! Every copy that is sent spends one credit, and credit comes only with ticks, so a halt is sent little. A
 //! `busy` refusal halves the credit that a tick brings, which then grows back slowly at first and soon fast, as in
-//! TCP's CUBIC. A new action may overdraw, and one that was held back may not: old actions get only what new ones
-//! leave. Nothing is sent after its life, so no backlog outlasts its cause by more than that.
+//! TCP's CUBIC, but not while actions still miss their ticks soon after a refusal, since the door's queue is still there.
+//! A new action may overdraw, and one that was held back may not: old actions get only what new ones leave. Nothing is
+//! sent after its life, so no backlog outlasts its cause by more than that.
 //!
-//! The own witness is blamed for the first action that it refuses or that misses its tick, unless it is letting others
-//! through or the whole world is congested. Then it gets a few ticks of slack. But no refusal and no other
-//! action's receipt puts an action's own deadline off, or a witness could keep out just the one that it dislikes.
+//! Each action counts its misses at the own witness, and [`Patience`] judges them. No refusal and no other action's
+//! receipt takes a miss back, or a witness could keep out just the one action that it dislikes.
 
-use crate::{Instant, links::Blame};
+use crate::{Instant, client::LATE, links::Blame, patience::Patience};
 use hollowmere_protocol::{
     Action, ActionId, Fate, Receipt, Tick,
     account::{ALLOWANCE_BURST, ALLOWANCE_PER_TICK},
@@ -20,24 +20,17 @@ use std::time::Duration;
 /// Credit for each tick.
 const RATE_MAX: f32 = ALLOWANCE_PER_TICK as f32;
 const RATE_MIN: f32 = 0.25;
-/// The nth tick without a refusal adds n x n times this, so the lowest rate is the highest again after 8 ticks.
+/// The nth tick of growth adds n x n times this, so the lowest rate is the highest again after 8 ticks.
 const GROWTH: f32 = 0.02;
 const OVERDRAFT: f32 = 4.0;
 /// With the overdraft, as many as the allowance takes at once.
 const CREDIT_MAX: f32 = ALLOWANCE_BURST as f32 - OVERDRAFT;
 /// A gap between ticks that is this much longer than usual was a stall: the world has broken its promise of 2 s.
 const STALL: Duration = Duration::from_millis(1600);
-/// A stall, a refusal or a late action is forgotten after this many ticks.
+/// A refusal is forgotten after this many ticks.
 const MEMORY_TICKS: u32 = 10;
-/// For how long an overdue action, or refusals without a receipt, are borne for each of two signs of an honest overload:
-/// the witness lets some actions through, and `OVERLOADED_MAX` others were overloaded before it. A stall counts as both.
-const SLACK_TICKS: u32 = 3;
-const OVERLOADED_MAX: u32 = 2;
-/// So many ticks with a refusal are borne from nobody, nor is a wait of so many for one action that was refused.
-/// The witness may be throttling the player on purpose.
-const REFUSED_TICKS_MAX: u32 = 8;
-/// What a refusal adds to that wait. The time for which the client itself then holds the action back does not count.
-const REFUSAL_TICKS: u32 = 2;
+/// What a refusal adds to an action's misses. The time for which the client then holds the action back adds none.
+const REFUSAL_MISSES: u32 = 2;
 
 pub struct Pending {
     tick_length: Duration,
@@ -52,30 +45,11 @@ pub struct Pending {
     halved_at: Instant,
     /// A door has said `busy` since the last tick, so nothing is sent before the next.
     is_paused: bool,
-    refused_at: Instant,
+    refused_at: Option<Instant>,
     /// An action has expired since the backlog was last empty. Not all can be sent in time, so the newest go
     /// first, and while doors refuse, none in the second half of its life: an overload then leaves little behind.
     is_shedding: bool,
-    /// Until this, the doors are clearing a stall's backlog.
-    stalled_until: Instant,
-    /// When the present spell of refusals and late actions ends, unless there are more.
-    troubled_until: Instant,
-    /// How many witnesses that refused actions, or delivered them late, were left in this spell.
-    overloaded_count: u32,
-    standing: Standing,
-}
-
-/// How the own witness has done in the present spell of trouble. Nothing that another witness did counts for it.
-#[derive(Default)]
-struct Standing {
-    /// Since the last tick.
-    has_refused: bool,
-    has_delivered: bool,
-    /// In the whole spell.
-    is_delivering: bool,
-    refused_ticks: u32,
-    /// The first tick with a refusal since its last receipt.
-    refusing_since: Option<Instant>,
+    patience: Patience,
 }
 
 struct Waiting {
@@ -86,13 +60,12 @@ struct Waiting {
     give_up_at: Instant,
     /// `None` while it is held back.
     sent_at: Option<Instant>,
+    /// At the own witness.
+    misses: u32,
+    /// Whether a tick that was itself a tick late found it waiting. That is no miss, but its receipt is then a late one.
+    is_delayed: bool,
     /// Whether another witness has had it too. Its receipt may then be the work of any witness.
     is_shared: bool,
-    /// When a tick that should have held it did not.
-    late_since: Option<Instant>,
-    /// How often the own witness has refused it, and for how long it has lain there unanswered.
-    refusal_count: u32,
-    waited: Duration,
 }
 
 /// When a tick came.
@@ -113,12 +86,9 @@ impl Pending {
             credited_at: Instant::default(),
             halved_at: Instant::default(),
             is_paused: false,
-            refused_at: Instant::default(),
+            refused_at: None,
             is_shedding: false,
-            stalled_until: Instant::default(),
-            troubled_until: Instant::default(),
-            overloaded_count: 0,
-            standing: Standing::default(),
+            patience: Patience::new(),
         }
     }
 
@@ -155,10 +125,9 @@ impl Pending {
                 half_life_at: now + (give_up_at - now) / 2,
                 give_up_at,
                 sent_at,
+                misses: 0,
+                is_delayed: false,
                 is_shared: false,
-                late_since: None,
-                refusal_count: 0,
-                waited: Duration::ZERO,
             },
         );
         is_sent
@@ -166,12 +135,13 @@ impl Pending {
 
     /// The held actions that the credit allows, of those that `is_sendable` accepts.
     pub fn release(&mut self, now: Instant, is_sendable: impl Fn(&Action) -> bool) -> Vec<Action> {
+        let is_refused = self.is_refused(now);
         let mut held: Vec<_> = self.waiting.iter_mut().filter(|it| it.is_held(now)).collect();
         self.is_shedding &= !held.is_empty();
         if self.is_shedding {
             let urgent = held.partition_point(|waiting| waiting.is_urgent);
             held[urgent..].reverse();
-            if now < self.refused_at + MEMORY_TICKS * self.tick_length {
+            if is_refused {
                 held.retain(|waiting| waiting.is_urgent || now < waiting.half_life_at);
             }
         }
@@ -207,19 +177,14 @@ impl Pending {
         self.rate = (self.rate * 2.0).min(RATE_MAX);
         self.credit = self.credit.max(self.rate);
         self.is_paused = false;
-        let left = std::mem::take(&mut self.standing);
-        self.overloaded_count += u32::from(left.is_delivering || left.refused_ticks > 0);
+        self.patience.handle_move();
         for waiting in &mut self.waiting {
-            waiting.is_shared |= waiting.sent_at.take().is_some();
-            waiting.late_since = None;
-            waiting.refusal_count = 0;
-            waiting.waited = Duration::ZERO;
+            waiting.take_back();
         }
     }
 
-    /// Whether no action was refused or late in the last few ticks.
-    pub fn is_calm(&self, now: Instant) -> bool {
-        now >= self.troubled_until
+    pub fn is_calm(&self) -> bool {
+        self.patience.is_calm()
     }
 
     pub fn handle_refusal(&mut self, action: ActionId, reason: Reason, now: Instant) {
@@ -228,13 +193,9 @@ impl Pending {
         let is_copy = matches!(reason, Reason::Duplicate | Reason::NumberUsed);
         let Some(waiting) = waiting.filter(|_| !is_copy) else { return };
         let Some(sent_at) = waiting.sent_at.take() else { return };
-        waiting.late_since = None;
-        waiting.refusal_count += 1;
-        if now >= self.refused_at + MEMORY_TICKS * self.tick_length {
-            self.standing.refused_ticks = 0;
-        }
-        self.standing.has_refused = true;
-        self.refused_at = now;
+        waiting.misses += REFUSAL_MISSES;
+        self.patience.handle_miss(waiting.misses);
+        self.refused_at = Some(now);
         if matches!(reason, Reason::Busy | Reason::OverAllowance) {
             if sent_at > self.halved_at {
                 self.rate = (self.rate / 2.0).max(RATE_MIN);
@@ -258,7 +219,8 @@ impl Pending {
             // One tick proves no expiry after a gap.
             None | Some(Fate::Expired { .. }) => true,
             Some(fate) => {
-                self.standing.has_delivered |= !waiting.is_shared;
+                let misses = waiting.misses.max(waiting.is_delayed.into());
+                self.patience.handle_receipt((!waiting.is_shared).then_some(misses));
                 settled(waiting.action.clone(), fate);
                 false
             }
@@ -281,73 +243,45 @@ impl Pending {
 
     /// Adds credit, and judges the own witness.
     pub fn handle_tick(&mut self, arrival: Arrival) -> Option<Blame> {
-        let now = arrival.now;
-        if arrival.since_last > self.tick_length + STALL {
-            self.stalled_until = now + MEMORY_TICKS * self.tick_length;
+        let Arrival { now, since_last, since_boundary } = arrival;
+        let is_stall = since_last > self.tick_length + STALL;
+        if is_stall {
+            self.patience.handle_stall();
         }
-        let is_rush = now < self.credited_at + self.tick_length / 2;
-        if !is_rush {
-            self.add_credit(now);
-        }
+        // The ticks that fell due in a stall say nothing about a witness. They are old, and come in quick succession.
+        let counts = since_boundary < LATE || (since_last >= self.tick_length && !is_stall);
 
-        // The way from a player into a tick is shorter than the way from its boundary back to the player.
+        // The way from a player into a tick is about a third of the way from its boundary back to the player.
         // The bounds are for a wall clock that is wrong.
-        let way_back =
-            arrival.since_boundary.clamp(Duration::from_millis(500), Duration::from_secs(5));
-        let mut is_late = false;
-        let mut is_blamed = false;
+        let way_back = since_boundary.clamp(Duration::from_millis(500), Duration::from_secs(5));
+        let mut has_missed = false;
         for waiting in self.waiting.iter_mut().filter(|waiting| now < waiting.give_up_at) {
-            if waiting.sent_at.is_some_and(|sent_at| now >= sent_at + way_back * 9 / 5) {
-                waiting.late_since.get_or_insert(now);
-                is_late = true;
+            waiting.is_delayed |= since_boundary >= 2 * self.tick_length;
+            if counts && waiting.sent_at.is_some_and(|sent_at| now >= sent_at + way_back * 4 / 3) {
+                waiting.misses += 1;
+                self.patience.handle_miss(waiting.misses);
+                has_missed = true;
             }
-            if waiting.sent_at.is_some() {
-                // Ticks that come in pairs count in full, and a halt hardly at all.
-                waiting.waited += arrival.since_last.min(2 * self.tick_length);
-            }
-            let cost = waiting.waited + REFUSAL_TICKS * waiting.refusal_count * self.tick_length;
-            is_blamed |= waiting.refusal_count > 0 && cost >= REFUSED_TICKS_MAX * self.tick_length;
+        }
+        if now >= self.credited_at + self.tick_length / 2 {
+            self.add_credit(has_missed && self.is_refused(now), now);
         }
 
-        let standing = &mut self.standing;
-        let has_refused = std::mem::take(&mut standing.has_refused);
-        let has_delivered = std::mem::take(&mut standing.has_delivered);
-        if now >= self.troubled_until {
-            *standing = Standing::default();
-            self.overloaded_count = 0;
+        let blame = counts.then(|| self.patience.handle_tick())??;
+        // These are sent again, even if the client cannot move.
+        for waiting in self.waiting.iter_mut().filter(|waiting| waiting.misses > 1) {
+            waiting.take_back();
         }
-        if has_refused || is_late {
-            self.troubled_until = now + MEMORY_TICKS * self.tick_length;
-        }
-        if has_delivered {
-            standing.is_delivering = now < self.troubled_until;
-            standing.refusing_since = None;
-        }
-        let signs =
-            u32::from(standing.is_delivering) + u32::from(self.overloaded_count >= OVERLOADED_MAX);
-        let slack_ticks = SLACK_TICKS * if now < self.stalled_until { 2 } else { signs };
-        let is_unbearable = |since: Instant| now >= since + slack_ticks * self.tick_length;
-
-        if has_refused {
-            standing.refused_ticks += u32::from(!is_rush);
-            is_blamed |= is_unbearable(*standing.refusing_since.get_or_insert(now))
-                || standing.refused_ticks >= REFUSED_TICKS_MAX;
-        }
-        // An action that is given up on here is sent again, even if the client cannot move.
-        for waiting in &mut self.waiting {
-            if waiting.late_since.take_if(|since| is_unbearable(*since)).is_some() {
-                waiting.sent_at = None;
-                waiting.is_shared = true;
-                is_blamed |= now < waiting.give_up_at;
-            }
-        }
-        let is_swallowing = standing.refused_ticks == 0 && slack_ticks == 0;
-        is_blamed.then_some(if is_swallowing { Blame::Swallowing } else { Blame::Overloaded })
+        Some(if self.is_refused(now) { Blame::Overloaded } else { blame })
     }
 
-    fn add_credit(&mut self, now: Instant) {
+    fn is_refused(&self, now: Instant) -> bool {
+        self.refused_at.is_some_and(|at| now < at + MEMORY_TICKS * self.tick_length)
+    }
+
+    fn add_credit(&mut self, is_queued: bool, now: Instant) {
         self.credited_at = now;
-        if !std::mem::take(&mut self.is_paused) {
+        if !std::mem::take(&mut self.is_paused) && !is_queued {
             self.quiet_ticks += 1.0;
             self.rate = (self.rate + GROWTH * self.quiet_ticks.powi(2)).min(RATE_MAX);
         }
@@ -356,6 +290,11 @@ impl Pending {
 }
 
 impl Waiting {
+    fn take_back(&mut self) {
+        self.is_shared |= self.sent_at.take().is_some();
+        self.misses = 0;
+    }
+
     fn is_held(&self, now: Instant) -> bool {
         self.sent_at.is_none() && now < self.give_up_at
     }

@@ -448,3 +448,42 @@ fn lasting_trouble_of_any_kind_costs_eight_connections_and_then_one_in_twelve_se
         assert!(town.connects <= 1 + 8 + 60 / 12, "{} connections", town.connects);
     }
 }
+
+#[test]
+fn a_tick_that_misses_every_lane_now_and_then_moves_nobody() {
+    let mut town = Town::new(13, 130, 1);
+    town.run(3500);
+    for delay_ms in [600, 0, 0, 600, 600, 600, 0, 0, 0, 0, 0, 600] {
+        town.moods.fill(Mood::Tardy(delay_ms));
+        town.run(1800);
+    }
+    assert!(town.finish().last() > Some(&1600));
+    assert_eq!(town.connects, 130);
+}
+
+#[test]
+fn a_witness_that_slows_down_by_degrees_is_left_within_a_minute() {
+    for act_every_ms in [300, 700, 1330] {
+        let mut town = Town::new(4, 1, 1);
+        town.act_every_ms = act_every_ms;
+        for delay_ms in [0, 300, 600, 900, 1200] {
+            town.moods[0] = Mood::Tardy(delay_ms);
+            town.run(2000);
+        }
+        town.moods[0] = Mood::Tardy(1500);
+        town.run(45_000);
+        assert_eq!(town.people[0].troubles, [Trouble::Swallowing], "every {act_every_ms} ms");
+    }
+}
+
+#[test]
+fn in_a_world_that_is_late_everywhere_players_soon_stay() {
+    let mut town = Town::new(13, 130, 1);
+    town.run(3500);
+    town.moods.fill(Mood::Tardy(1500));
+    town.run(60_000);
+    town.finish();
+    let moves: usize = town.people.iter().map(|person| person.troubles.len()).sum();
+    println!("late everywhere: {moves} moves and {} connections", town.connects);
+    assert!(moves <= 4 * 130 && town.people.iter().all(|person| person.rejections.is_empty()));
+}

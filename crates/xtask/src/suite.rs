@@ -39,6 +39,7 @@ const SIMULATED: &[&str] = &[
     "lab/cheats",
     "lab/lib",
     "lab/lost_disks",
+    "lab/players",
     "lab/simulator",
     "lab/succession",
     "lab/work",

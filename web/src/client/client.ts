@@ -285,8 +285,10 @@ export class Client extends Emitter<ClientEvents> {
     if (record) this.#unrecorded = [];
 
     const [now, hasApplied] = [performance.now(), this.#settle(tick.tick, receipts)];
-    const blame = this.#pending.handleTick(now, now - this.#tickAt, Date.now() - tick.boundaryMs);
-    if (this.#pending.isCalm(now)) this.#stream.handleCalmTick();
+    const ageMs = Date.now() - tick.boundaryMs;
+    // Whoever logs in just after a stall can tell only by the age of its first tick.
+    const blame = this.#pending.handleTick(now, Math.max(now - this.#tickAt, before ? 0 : ageMs), ageMs);
+    if (this.#pending.isCalm) this.#stream.handleCalmTick();
     if (blame) this.#stream.blame(blame);
     else if (now - (this.#recallingSince ?? now) >= RECALL_MS_MAX) {
       this.#stream.blame({ why: "it did not find our receipts" });

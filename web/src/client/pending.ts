@@ -1,41 +1,33 @@
 // Actions that have no fate yet, and when to send each (docs/protocol.md, section 11).
 //
 // Every copy that is sent spends one credit, and credit comes only with ticks, so a halt is sent little. A "busy"
-// refusal halves the credit that a tick brings, which then grows back. A new action may overdraw, and one that was held
-// back may not: old actions get only what new ones leave.
+// refusal halves the credit that a tick brings, which then grows back, but not while actions still miss their ticks
+// soon after a refusal, since the door's queue is still there. A new action may overdraw, and one that was held back
+// may not: old actions get only what new ones leave.
 //
-// The own witness is blamed for the first action that it refuses or that misses its tick, unless it is letting others
-// through or the whole world is congested. Then it gets a few ticks of slack. But no refusal and no other
-// action's receipt puts an action's own deadline off, or a witness could keep out just the one that it dislikes.
+// Each action counts its misses at the own witness, and `Patience` judges them. No refusal and no other action's
+// receipt takes a miss back, or a witness could keep out just the one action that it dislikes.
 
 import type { Hex } from "./borsh.ts";
+import { Patience } from "./patience.ts";
 import type { Action, Reason } from "./protocol/layouts.ts";
 import type { Blame } from "./stream.ts";
 
 /** Credit for each tick. The most is a citizen's allowance. */
 const RATE_MAX = 4;
 const RATE_MIN = 1 / 4;
-/** The nth tick without a refusal adds n x n times this. */
+/** The nth tick of growth adds n x n times this. */
 const GROWTH = 0.02;
 /** Together these are the allowance's burst. */
 const [CREDIT_MAX, OVERDRAFT] = [12, 4];
 /** A gap between ticks that is this much longer than usual was a stall: the world has broken its promise of 2 s. */
 const STALL_MS = 1_600;
-/** A stall, a refusal or a late action is forgotten after this many ticks. */
+/** That promise: with a quorum, no tick takes longer. */
+const LATE_MS = 2_000;
+/** A refusal is forgotten after this many ticks. */
 const MEMORY_TICKS = 10;
-/**
- * For how long an overdue action, or refusals without a receipt, are borne for each of two signs of an honest overload:
- * the witness lets some actions through, and `OVERLOADED_MAX` others were overloaded before it. A stall counts as both.
- */
-const SLACK_TICKS = 3;
-const OVERLOADED_MAX = 2;
-/**
- * So many ticks with a refusal are borne from nobody, nor is a wait of so many for one action that was refused. The
- * witness may be throttling the player on purpose.
- */
-const REFUSED_TICKS_MAX = 8;
-/** What a refusal adds to that wait. The time for which we then hold the action back does not count. */
-const REFUSAL_TICKS = 2;
+/** What a refusal adds to an action's misses. The time for which we then hold the action back adds none. */
+const REFUSAL_MISSES = 2;
 
 export interface Entry {
   readonly id: Hex;
@@ -51,23 +43,16 @@ interface Progress {
   sentAt: number | null;
   /** Whether another witness has had it too. Its receipt may then be the work of either. */
   isShared: boolean;
-  /** When a tick that should have held it did not. */
-  lateSince: number | null;
-  /** How often the own witness has refused it, and for how long it has lain there unanswered. */
-  refusalCount: number;
-  waitedMs: number;
+  /** At the own witness. */
+  misses: number;
+  /** Whether a tick that was itself a tick late found it waiting. That is no miss, but its receipt is then a late one. */
+  isDelayed: boolean;
 }
 
-/** How the own witness has done in the present spell of trouble. Nothing that another witness did counts for it. */
-class Standing {
-  /** Since the last tick. */
-  hasRefused = false;
-  hasDelivered = false;
-  /** In the whole spell. */
-  isDelivering = false;
-  refusedTicks = 0;
-  /** The first tick with a refusal since its last receipt. */
-  refusingSince: number | null = null;
+function takeBack(waiting: Progress): void {
+  waiting.isShared ||= waiting.sentAt !== null;
+  waiting.sentAt = null;
+  waiting.misses = 0;
 }
 
 const isHeld = ({ sentAt, giveUpAt }: Entry & Progress, now: number) => sentAt === null && now < giveUpAt;
@@ -89,13 +74,7 @@ export class Pending<T extends Entry> {
    * while doors refuse, none in the second half of its life: an overload then leaves little behind.
    */
   #isShedding = false;
-  /** Until this, the doors are clearing a stall's backlog. */
-  #stalledUntil = 0;
-  /** When the present spell of refusals and late actions ends, unless there are more. */
-  #troubledUntil = 0;
-  /** How many witnesses that refused actions, or delivered them late, were left in this spell. */
-  #overloadedCount = 0;
-  #standing = new Standing();
+  readonly #patience = new Patience();
 
   constructor(readonly tickMs: number) {}
 
@@ -113,16 +92,16 @@ export class Pending<T extends Entry> {
       halfLifeAt: (now + entry.giveUpAt) / 2,
       sentAt: isSent ? now : null,
       isShared: false,
-      lateSince: null,
-      refusalCount: 0,
-      waitedMs: 0,
+      misses: 0,
+      isDelayed: false,
     });
     return isSent;
   }
 
   remove(id: Hex, isExpired: boolean): void {
+    const { isShared, misses, isDelayed } = this.#waiting.get(id)!;
     if (isExpired) this.#isShedding = true;
-    else this.#standing.hasDelivered ||= !this.#waiting.get(id)!.isShared;
+    else this.#patience.handleReceipt(isShared ? null : Math.max(misses, Number(isDelayed)));
     this.#waiting.delete(id);
   }
 
@@ -130,7 +109,7 @@ export class Pending<T extends Entry> {
   release(now: number, isSendable: (action: Action) => boolean): Action[] {
     const held = [...this.#waiting.values()].filter((waiting) => isHeld(waiting, now));
     if (held.length === 0) this.#isShedding = false;
-    const isCulling = this.#isShedding && now < this.#refusedAt + MEMORY_TICKS * this.tickMs;
+    const isCulling = this.#isShedding && this.#isRefused(now);
     const routine = held.filter(({ isUrgent, halfLifeAt }) => !isUrgent && !(isCulling && now >= halfLifeAt));
     const released = [];
     for (const waiting of [...held.filter((it) => it.isUrgent), ...(this.#isShedding ? routine.reverse() : routine)]) {
@@ -161,19 +140,12 @@ export class Pending<T extends Entry> {
     this.#rate = Math.min(RATE_MAX, 2 * this.#rate);
     this.#credit = Math.max(this.#credit, this.#rate);
     this.#isPaused = false;
-    if (this.#standing.isDelivering || this.#standing.refusedTicks > 0) this.#overloadedCount++;
-    this.#standing = new Standing();
-    for (const waiting of this.#waiting.values()) {
-      waiting.isShared ||= waiting.sentAt !== null;
-      waiting.sentAt = waiting.lateSince = null;
-      waiting.refusalCount = 0;
-      waiting.waitedMs = 0;
-    }
+    this.#patience.handleMove();
+    this.#waiting.forEach(takeBack);
   }
 
-  /** Whether no action was refused or late in the last few ticks. */
-  isCalm(now: number): boolean {
-    return now >= this.#troubledUntil;
+  get isCalm(): boolean {
+    return this.#patience.isCalm;
   }
 
   handleRefusal(id: Hex, reason: Reason, now: number): void {
@@ -189,70 +161,42 @@ export class Pending<T extends Entry> {
       this.#isPaused = true;
       this.#quietTicks = 0;
     }
-    waiting.sentAt = waiting.lateSince = null;
-    waiting.refusalCount++;
-    if (now >= this.#refusedAt + MEMORY_TICKS * this.tickMs) this.#standing.refusedTicks = 0;
-    this.#standing.hasRefused = true;
+    waiting.sentAt = null;
+    waiting.misses += REFUSAL_MISSES;
+    this.#patience.handleMiss(waiting.misses);
     this.#refusedAt = now;
   }
 
   /** Adds credit, and judges the own witness. */
   handleTick(now: number, sinceLastMs: number, sinceBoundaryMs: number): Blame | null {
-    const memoryMs = MEMORY_TICKS * this.tickMs;
-    if (sinceLastMs > this.tickMs + STALL_MS) this.#stalledUntil = now + memoryMs;
-    const isRush = now < this.#creditedAt + this.tickMs / 2;
-    if (!isRush) this.#addCredit(now);
+    const isStall = sinceLastMs > this.tickMs + STALL_MS;
+    if (isStall) this.#patience.handleStall();
+    // The ticks that fell due in a stall say nothing about a witness. They are old, and come in quick succession.
+    const counts = sinceBoundaryMs < LATE_MS || (sinceLastMs >= this.tickMs && !isStall);
 
-    // The way from a player into a tick is shorter than the way from its boundary back to the player. The bounds are
-    // for a wall clock that is wrong.
-    const dueMs = 1.8 * Math.min(5_000, Math.max(500, sinceBoundaryMs));
-    const late = [...this.#waiting.values()].filter(
-      ({ sentAt, giveUpAt }) => sentAt !== null && now >= sentAt + dueMs && now < giveUpAt,
-    );
-    for (const waiting of late) waiting.lateSince ??= now;
+    // The way from a player into a tick is about a third of the way from its boundary back to the player. The bounds
+    // are for a wall clock that is wrong.
+    const dueMs = (Math.min(5_000, Math.max(500, sinceBoundaryMs)) * 4) / 3;
+    const alive = [...this.#waiting.values()].filter(({ giveUpAt }) => now < giveUpAt);
+    for (const waiting of alive) waiting.isDelayed ||= sinceBoundaryMs >= 2 * this.tickMs;
+    const missing = alive.filter(({ sentAt }) => counts && sentAt !== null && now >= sentAt + dueMs);
+    for (const waiting of missing) this.#patience.handleMiss(++waiting.misses);
+    if (now >= this.#creditedAt + this.tickMs / 2) this.#addCredit(missing.length > 0 && this.#isRefused(now), now);
 
-    const { hasRefused, hasDelivered } = this.#standing;
-    if (this.isCalm(now)) {
-      this.#standing = new Standing();
-      this.#overloadedCount = 0;
-    }
-    const standing = this.#standing;
-    standing.hasRefused = standing.hasDelivered = false;
-    if (hasRefused || late.length > 0) this.#troubledUntil = now + memoryMs;
-    if (hasDelivered) {
-      standing.isDelivering = !this.isCalm(now);
-      standing.refusingSince = null;
-    }
-    const signs = Number(standing.isDelivering) + Number(this.#overloadedCount >= OVERLOADED_MAX);
-    const slackMs = SLACK_TICKS * this.tickMs * (now < this.#stalledUntil ? 2 : signs);
-
-    let isBlamed = false;
-    for (const waiting of this.#waiting.values()) {
-      if (now >= waiting.giveUpAt) continue;
-      // Ticks that come in pairs count in full, and a halt hardly at all.
-      if (waiting.sentAt !== null) waiting.waitedMs += Math.min(sinceLastMs, 2 * this.tickMs);
-      const costMs = waiting.waitedMs + REFUSAL_TICKS * waiting.refusalCount * this.tickMs;
-      isBlamed ||= waiting.refusalCount > 0 && costMs >= REFUSED_TICKS_MAX * this.tickMs;
-    }
-    if (hasRefused) {
-      if (!isRush) standing.refusedTicks++;
-      standing.refusingSince ??= now;
-      isBlamed ||= now >= standing.refusingSince + slackMs || standing.refusedTicks >= REFUSED_TICKS_MAX;
-    }
-    // An action that is given up on here is sent again, even if we cannot move.
-    for (const waiting of this.#waiting.values()) {
-      if (waiting.lateSince === null || now < waiting.lateSince + slackMs) continue;
-      waiting.sentAt = waiting.lateSince = null;
-      waiting.isShared = true;
-      isBlamed ||= now < waiting.giveUpAt;
-    }
-    const isSwallowing = standing.refusedTicks === 0 && slackMs === 0;
-    return isBlamed ? { why: "actions sent to it got no receipt", isSwallowing } : null;
+    const blame = counts && this.#patience.handleTick();
+    if (!blame) return null;
+    // These are sent again, even if we cannot move.
+    alive.filter(({ misses }) => misses > 1).forEach(takeBack);
+    return { why: "actions sent to it got no receipt", isSwallowing: blame === "swallowing" && !this.#isRefused(now) };
   }
 
-  #addCredit(now: number): void {
+  #isRefused(now: number): boolean {
+    return now < this.#refusedAt + MEMORY_TICKS * this.tickMs;
+  }
+
+  #addCredit(isQueued: boolean, now: number): void {
     this.#creditedAt = now;
-    if (!this.#isPaused) this.#rate = Math.min(RATE_MAX, this.#rate + GROWTH * (++this.#quietTicks) ** 2);
+    if (!this.#isPaused && !isQueued) this.#rate = Math.min(RATE_MAX, this.#rate + GROWTH * (++this.#quietTicks) ** 2);
     this.#isPaused = false;
     this.#credit = Math.min(this.#credit + this.#rate, Math.max(1, (CREDIT_MAX * this.#rate) / RATE_MAX));
   }

@@ -158,7 +158,7 @@ export class Stream extends Emitter<StreamEvents> {
   #tickAt = performance.now();
   #lateTicks = 0;
   /** The least age at which one of those late ticks came. */
-  #ageLeastMs = -Infinity;
+  #ageLeastMs = Infinity;
   /**
    * The last tick was clearly younger than all of them. Being younger than the one before is not enough: a witness
    * could send ticks in pairs, and fall behind for ever.

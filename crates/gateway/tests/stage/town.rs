@@ -33,6 +33,8 @@ pub enum Mood {
     /// It holds every tick back by this many.
     Stale(u64),
     Censor,
+    /// What it admits takes this much longer to reach a tick.
+    Tardy(Millis),
     Busy,
     /// It refuses whoever says [`FORBIDDEN`], after this long, and lets all else through.
     Picky(Millis, Reason),
@@ -276,7 +278,8 @@ impl Town {
                     Mood::Censor | Mood::CutOff(_) => Ok(()),
                     _ => {
                         self.admitted += 1;
-                        self.lanes.push((now, action.into_action()));
+                        let delay_ms = if let Mood::Tardy(ms) = mood { ms } else { 0 };
+                        self.lanes.push((now + delay_ms, action.into_action()));
                         Ok(())
                     }
                 })
