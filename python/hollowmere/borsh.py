@@ -4,7 +4,19 @@ from collections.abc import Callable
 from dataclasses import dataclass, fields
 from functools import cache
 from types import NoneType, UnionType
-from typing import Annotated, Any, ClassVar, NamedTuple, Self, Union, cast, dataclass_transform, get_args, get_origin
+from typing import (
+    Annotated,
+    Any,
+    ClassVar,
+    Literal,
+    NamedTuple,
+    Self,
+    Union,
+    cast,
+    dataclass_transform,
+    get_args,
+    get_origin,
+)
 
 
 class Lie(Exception):
@@ -142,6 +154,8 @@ def codec(layout: Any) -> Codec:
         return given
     if origin is list:
         return repeated(arguments[0], codec(U32))
+    if origin is Literal:
+        return one_of(*arguments)
     if origin in (Union, UnionType):
         return _option(arguments[0]) if NoneType in arguments else _enum(arguments)
     if layout is bool:

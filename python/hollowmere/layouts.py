@@ -1,10 +1,10 @@
 """The engine's bytes, under the names that docs/protocol.md gives them."""
 
-from typing import Annotated, Literal, get_args
+from typing import Annotated, Literal
 
 from blake3 import blake3
 
-from .borsh import U8, U16, U32, U64, Hash, Reader, Struct, check, codec, fixed, one_of, repeated, sized
+from .borsh import U8, U16, U32, U64, Hash, Reader, Struct, check, codec, fixed, repeated, sized
 
 EMPTY = bytes(32)
 
@@ -252,7 +252,7 @@ AccountResult = Literal[
 
 
 class AccountOutcome(Struct, tag=0xFE):
-    result: Annotated[AccountResult, one_of(*get_args(AccountResult))]
+    result: AccountResult
 
 
 # Section 7: the stream.
@@ -321,16 +321,16 @@ class Update(Struct, tag=1):
 
 
 # fmt: off
-REASONS = (
+Reason = Literal[
     "malformed", "oversized", "other_world", "forged", "expired", "number_used", "too_early", "unauthorised",
     "over_allowance", "duplicate", "busy", "not_ready", "join_elsewhere", "slot_taken",
-)
+]
 # fmt: on
 
 
 class Refusal(Struct, tag=2):
     action: Hash | None
-    reason: Annotated[str, one_of(*REASONS)]
+    reason: Reason
     is_final: bool
 
 

@@ -19,6 +19,7 @@ def test_the_wheel_installs_in_a_new_environment_with_its_types_and_runs_the_exa
     licences = {path.name for path in tmp_path.glob("venv/**/hollowmere-*/licenses/*") if path.stat().st_size > 1000}
     assert licences == {"LICENSE-APACHE", "LICENSE-MIT"}
 
-    (tmp_path / "bot.py").write_text((ROOT / "python/examples/watcher.py").read_text())
+    (tmp_path / "bot.py").write_text((ROOT / "python/examples/woodcutter.py").read_text())
     run(sys.executable, "-m", "mypy", "--strict", "--python-executable", python, "bot.py")
-    assert "is certified" in run(python, "bot.py", dev.url)
+    *chops, sale = run(python, "bot.py", dev.url).splitlines()
+    assert "Gathered(good='wood'" in "".join(chops) and sale.startswith("Traded(side='sell', good='wood'")

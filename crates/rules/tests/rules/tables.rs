@@ -50,6 +50,25 @@ fn the_page_has_the_tables_of_the_rules() {
 }
 
 #[test]
+fn the_python_client_has_the_tables_of_the_rules() {
+    let mut text = String::from(
+        "# Written from crates/rules/src/tables.rs, which explains each column. Do not edit it, but run\n\
+         # UPDATE_VECTORS=1 cargo test -p hollowmere-rules tables\n\n\
+         from typing import Any, Literal\n",
+    );
+    let kinds = ["Good", "Recipe", "ResourceKind", "CreatureKind", "Region", "Quest"];
+    for (kind, (table, rows)) in kinds.into_iter().zip(tables()) {
+        let names = Vec::from_iter(rows.iter().map(|(name, _)| name));
+        let rows =
+            String::from_iter(rows.iter().map(|(name, row)| format!("    {name:?}: {row},\n")));
+        let (table, rows) = (table.to_uppercase(), rows.replace(":null", ":None"));
+        text += &format!("\n{kind} = Literal{names:?}\n");
+        text += &format!("{table}: dict[{kind}, dict[str, Any]] = {{\n{rows}}}\n");
+    }
+    pin("python/hollowmere/game/tables.py", |_| text);
+}
+
+#[test]
 fn the_specification_has_the_tables_of_the_rules() {
     fn cell(value: &Value) -> String {
         match value {

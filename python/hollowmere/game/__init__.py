@@ -1,0 +1,11 @@
+"""Hollowmere, the game (docs/rules.md). `examples/woodcutter.py` is a whole bot."""
+
+# ruff: noqa: F403
+from ..layouts import AccountOutcome as AccountOutcome
+from ..layouts import AddKey as AddKey
+from ..layouts import ReplaceKey as ReplaceKey
+from ..layouts import RevokeKey as RevokeKey
+from .bot import *
+from .land import *
+from .layouts import *
+from .tables import *

@@ -1,0 +1,108 @@
+"""Adds the game to a client: typed verbs and outcomes, the things in sight, and the way round obstacles."""
+
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from typing import NamedTuple
+
+from ..actions import Fate
+from ..borsh import Lie, decode
+from ..client import Client
+from .land import Land, distance, walk_position
+from .layouts import Citizen, Creature, Move, Outcome, Plot, Resource, Sight, Tile, Verb, Walker, read
+
+# The greatest distance at which a citizen can act on a thing.
+REACH = 8
+
+
+class Rejected(Exception):
+    """The action never applied. This is proved and final, so the verb is safe to send again."""
+
+    def __init__(self, fate: Fate) -> None:
+        super().__init__(f"the action was {fate.kind} in tick {fate.tick}")
+        self.fate = fate
+
+
+class Outdated(Exception):
+    """A certified tick holds bytes that this library cannot read, so the world's rules are newer than it."""
+
+
+class Thing(NamedTuple):
+    id: int
+    at: Tile
+    sight: Walker | Resource | Creature | Plot
+
+
+class Bot:
+    def __init__(self, client: Client) -> None:
+        """`client` is what `World.join` or `World.rejoin` returned."""
+        world = client.founding.record.world
+        self.client, self.land = client, Land(world.seed, world.areas_per_side)
+
+    @property
+    def now(self) -> int:
+        """The number of the newest verified tick."""
+        return self.client.tick.number
+
+    @property
+    def me(self) -> Citizen:
+        """The citizen's record as last proved."""
+        with _certified():
+            me = read(self.client.tick.record or b"")
+        if not isinstance(me, Citizen):
+            raise LookupError("the citizen is not in the world")
+        return me
+
+    @property
+    def position(self) -> Tile:
+        return walk_position(self.me.walk, self.now)
+
+    def sights(self) -> list[tuple[int, Sight]]:
+        """All that is in the 3 x 3 areas around, each with its entity's id. A tick from history shows nothing."""
+        view = self.client.tick.view
+        scenes = view.scenes.values() if view else ()
+        with _certified():
+            return [(entry.entity, decode(Sight, entry.sight)) for scene in scenes for entry in scene.values()]
+
+    def things(self) -> Iterator[Thing]:
+        for entity, sight in self.sights():
+            match sight:
+                case Walker():
+                    yield Thing(entity, walk_position(sight, self.now), sight)
+                case Creature():
+                    yield Thing(entity, self.land.creature_position(sight, entity, self.now), sight)
+                case Resource() | Plot():
+                    yield Thing(entity, sight.tile, sight)
+
+    def nearest(self, test: Callable[[Sight], object]) -> Thing | None:
+        here, passing = self.position, (thing for thing in self.things() if test(thing.sight))
+        return min(passing, key=lambda thing: distance(here, thing.at), default=None)
+
+    async def act(self, verb: Verb) -> Outcome:
+        """An action that fails in the game gives `Failed`. One that never applied raises `Rejected`."""
+        fate = await self.client.act(verb.encode())
+        if fate.kind != "applied":
+            raise Rejected(fate)
+        # A tick from history brings the receipt without the record that it changed.
+        await self.client.until(lambda tick: tick.view)
+        with _certified():
+            outcome: Outcome = decode(Outcome, fate.outcome)
+        return outcome
+
+    async def walk_to(self, goal: Tile, within: int = 0) -> bool:
+        """Walks round obstacles until the goal is `within` so many tiles. False if there is no such way."""
+        while distance(self.position, goal) > within:
+            if not (leg := self.land.next_leg(self.position, goal)):
+                return False
+            await self.act(Move(leg))
+            await self.client.until(
+                lambda _: self.position == self.me.walk.to or distance(self.position, goal) <= within
+            )
+        return True
+
+
+@contextmanager
+def _certified() -> Iterator[None]:
+    try:
+        yield
+    except Lie as lie:
+        raise Outdated(str(lie)) from None

@@ -1,0 +1,101 @@
+"""The game's bytes and functions, against vectors/rules.json."""
+
+import json
+import re
+from collections import Counter
+from dataclasses import is_dataclass
+from itertools import product
+from pathlib import Path
+from typing import Any, get_args
+
+import pytest
+
+from hollowmere import game
+from hollowmere.borsh import decode, from_json
+from hollowmere.game import Creature, Land, Resource, Tile
+
+VECTORS = json.loads((Path(__file__).parents[2] / "vectors/rules.json").read_text())
+LAND = Land(int(VECTORS["params"]["seed"]), VECTORS["params"]["areas_per_side"])
+NAMES_IN_JSON = {"Walker": "citizen", "OpenOffer": "offer"}
+
+
+def as_json(value: Any) -> Any:
+    """The fields as the vectors have them."""
+    match value:
+        case game.Failed(only) | game.AccountOutcome(only):
+            return only
+        case game.Party():
+            return as_json(list(vars(value).values()))
+        case game.Level(price, open_amount):
+            return {"price": price, "open": open_amount, "pools": [value.older_pool, value.newer_pool]}
+        case list():
+            return [as_json(item) for item in value]
+        case bytes():
+            return value.hex()
+        case Counter():
+            return dict(value)
+    return {name.rstrip("_"): as_json(it) for name, it in vars(value).items()} if is_dataclass(value) else value
+
+
+def as_variant(value: Any) -> Any:
+    name = NAMES_IN_JSON.get(kind := type(value).__name__, re.sub("(?<=.)(?=[A-Z])", "_", kind).lower())
+    return {name: as_json(value)} if vars(value) else name
+
+
+@pytest.mark.parametrize("name, layout", [("verbs", game.Verb), ("outcomes", game.Outcome), ("sights", game.Sight)])
+def test_each_variant_has_the_same_bytes_and_meaning(name: str, layout: Any) -> None:
+    seen = set()
+    for case in VECTORS[name] + VECTORS.get(f"account_{name}", []):
+        value = decode(layout, bytes.fromhex(case["bytes"]))
+        assert (value.result if isinstance(value, game.AccountOutcome) else as_variant(value)) == case["value"]
+        assert value.encode().hex() == case["bytes"]
+        seen.add(type(value))
+    assert seen == set(get_args(layout))
+
+
+def test_records_and_pages_have_the_same_meaning() -> None:
+    for case in VECTORS["records"]:
+        ((kind, ours),) = as_variant(game.read(bytes.fromhex(case["bytes"]))).items()
+        theirs = dict(case["value"][kind])
+        if kind == "citizen":
+            keys = [key["public"] for key in theirs.pop("account")["keys"]]
+            assert [key["public"] for key in ours.pop("account")["keys"]] == keys
+            del theirs["speech"], theirs["offer"]
+        assert ours == theirs
+    for case in VECTORS["pages"]:
+        page = decode(game.Page, bytes.fromhex(case["bytes"]))
+        ours = as_json(page)
+        ours["kind"] = {"vault": ours.pop("holds")} if "holds" in ours else type(page).__name__.lower()
+        assert ours == case["value"]
+
+
+def test_the_terrain_is_the_same() -> None:
+    signs, rows = {"grass": ".", "road": "=", "water": "~", "boulder": "#"}, VECTORS["terrain_rows"]
+    assert ["".join(signs[LAND.terrain(Tile(x, y))] for x in range(len(row))) for y, row in enumerate(rows)] == rows
+
+
+def test_walks_roaming_healing_and_regrowth_are_the_same() -> None:
+    for case in VECTORS["walks"]:
+        start = Tile(**case["from"])
+        end = LAND.walk_end(start, Tile(**case["goal"]))
+        assert end == (Tile(**case["walk"]["to"]) if case["walk"] else start)
+        for now, at in enumerate(case["walk"] and case["positions_from_tick_100"] or [], 100):
+            assert game.walk_position(from_json(game.Walk, case["walk"]), now) == Tile(**at)
+    for case in VECTORS["creatures"]:
+        creature = Creature(**case["creature"] | {"den": Tile(**case["creature"]["den"])})
+        for now, at in enumerate(case["positions_from_tick_100"], 100):
+            assert LAND.creature_position(creature, case["id"], now) == Tile(**at)
+        for now, health in enumerate(case["health_from_tick_100"], 100):
+            assert game.creature_health(creature, now) == health
+    for case in VECTORS["resources"]:
+        for now, left in enumerate(case["stock_from_tick_100"], 100):
+            assert game.stock(Resource(**case["resource"]), now) == left
+
+
+def test_legs_lead_to_every_open_tile_and_to_the_shore_of_any_other() -> None:
+    for goal in (Tile(*at) for at in product(range(0, 64, 11), range(1, 64, 9))):
+        here, legs = Tile(16, 16), 0
+        while leg := LAND.next_leg(here, goal):
+            here, legs = LAND.walk_end(here, leg), legs + 1
+            assert legs < 12
+        assert game.distance(here, goal) <= (0 if LAND.is_open(goal) else 4)
