@@ -6,6 +6,7 @@ from one budget, which bounds what players add to that trouble.
 """
 
 import asyncio
+import math
 import random
 import time
 from collections import deque
@@ -28,8 +29,12 @@ SILENCE_S = 1.3
 TRIAL_S, LEAD_S = 3.0, 1.0
 # After a tie on late ticks, the world or our own line is slow, and a second stream would make it slower.
 STAY_S = 6.5
+# A tie may have been staged with an accomplice, so a link gets only so many.
 TIES_MAX, TIES_KEPT_S = 2, 120.0
-TOKEN_S, RETRY_S = 12.0, 2.0
+# A connection costs a token. One comes back in this time, and this much of one with each tick that shows no trouble.
+TOKEN_S, CALM_TOKENS = 12.0, 0.1
+# When no witness answers we try this often, whatever the budget.
+RETRY_S = 2.0
 # Before we start from a tick that is this old, so many other witnesses are asked for a newer one.
 OLD_S, OPINIONS = 4.0, 3
 LIFE_TICKS_DEFAULT = 20
@@ -65,7 +70,7 @@ class Client:
         self._tried_at: dict[str, float] = {}
         self._tokens, self._tokens_at = float(self._tokens_max()), time.monotonic()
         self._spread_s = random.random()
-        self._ties = 0
+        self._ties, self._age_least_s = 0, math.inf
         self._tied_at = self._stay_until = self._own_level_at = 0.0
         # Until the first tick: those that were passed over as old.
         self._doubted: list[int] = []
@@ -191,7 +196,14 @@ class Client:
         key = account.live_key(self.key.public) if account and self.key else None
         if key and key.highest >= self._sequence:
             self._sequence = key.highest + (1 if last else RESTART_GAP)
-        self._pending.handle_tick(tick, bool(last and tick.number > last.number + 1), age_s, now)
+        is_after_gap = last is not None and tick.number > last.number + 1
+        self._pending.handle_tick(tick.number, tick.receipts, is_after_gap, age_s, now)
+        if age_s < SILENCE_S:
+            self._age_least_s = math.inf
+            self._tokens += CALM_TOKENS * self._pending.patience.is_calm
+        elif age_s + self._tick_s / 4 < self._age_least_s:
+            # We are catching up, which a second stream would only slow down.
+            self._age_least_s, self._stay_until = age_s, max(self._stay_until, now + SILENCE_S)
         self._recent.append(tick)
         self._tick_at = now
         self._wake()
@@ -216,43 +228,51 @@ class Client:
         self._tokens, self._tokens_at = min(self._tokens + (now - self._tokens_at) / TOKEN_S, self._tokens_max()), now
         if self._second and self._second.task.done():
             self._second = None
-        if not self._own or self._own.task.done():
+        if self._own and self._own.task.done():
             self._move()
         if self._own and self._second:
             self._judge(self._own, self._second, now)
-        is_overdue = self._age_s(self.tick.number + 1 if self._recent else 0) > SILENCE_S + self._spread_s
-        is_late = is_overdue and now > self._stay_until and self._own and now - self._own.opened_at > SILENCE_S
-        # The last quarter of the budget is kept for leaving a witness that lets no action through.
-        reserve = 0 if self._pending.is_blaming else self._tokens_max() // 4
-        is_paid = self._tokens >= 1 + reserve
-        if not self.url and now - max(self._tried_at.values(), default=0) > RETRY_S * (1 - self._spread_s / 4):
-            is_paid = True
-        if is_paid and not self._own:
+        if not self._own and self._may_connect(now):
             self._own = self._connect(now)
-        elif is_paid and not self._second and (is_late or self._is_own_silent() or self._pending.is_blaming):
+        elif self._own and not self._second and self._doubts(self._own, now) and self._may_connect(now):
             self._second, self._own_level_at = self._connect(now), now
         self._send()
 
+    def _doubts(self, own: Link, now: float) -> bool:
+        is_overdue = not self._recent or self._age_s(self.tick.number + 1) > SILENCE_S + self._spread_s
+        is_late = is_overdue and now > max(self._stay_until, own.opened_at + SILENCE_S)
+        return is_late or self._is_own_silent() or self._pending.is_blaming
+
+    def _may_connect(self, now: float) -> bool:
+        # The last quarter of the budget is kept for leaving a witness that lets no action through.
+        reserve = 0 if self._pending.is_blaming else self._tokens_max() // 4
+        is_alone = self._is_own_silent() and (not self._second or now - self._second.heard_at > SILENCE_S)
+        has_waited = now - max(self._tried_at.values(), default=0) > RETRY_S * (1 - self._spread_s / 4)
+        return self._tokens >= 1 + reserve or (is_alone and has_waited)
+
     def _judge(self, own: Link, second: Link, now: float) -> None:
+        """Moves to the second link, closes it, or lets its trial go on."""
         if own.brought >= second.brought:
             self._own_level_at = now
-        is_level = bool(second.answered_at) and second.claimed >= own.brought
+        if now - self._tied_at > TIES_KEPT_S:
+            self._ties = 0
         is_over = now - second.opened_at > TRIAL_S
-        has_ticked = self._tick_at > second.opened_at and own.brought >= second.brought
-        is_timely = has_ticked and self._age_s(own.brought) < SILENCE_S
-        self._ties *= now - self._tied_at < TIES_KEPT_S
-        # A tie may have been staged with an accomplice, so a link gets only so many.
         is_distrusted = self._pending.is_blaming or self._ties >= TIES_MAX
-        is_abandoned = is_over and self._is_own_silent() and now - second.heard_at < SILENCE_S
-        if (is_level and is_distrusted) or is_abandoned or now - self._own_level_at > LEAD_S:
-            self._move()
-        elif has_ticked and (is_over or (is_timely and not is_distrusted)):
-            self._ties, self._tied_at = self._ties + 1, now
-            self._stay_until = now + (0 if is_timely else STAY_S * (1 - self._spread_s / 4))
-            self._close_second()
-        elif (
-            is_over and own.brought >= second.brought and (self._tokens >= 1 + self._tokens_max() // 4 or not is_level)
+        is_second_usable = second.answered_at and second.claimed >= own.brought and now - second.heard_at < SILENCE_S
+        if now - self._own_level_at > LEAD_S or (
+            is_second_usable and (is_distrusted or (is_over and self._is_own_silent()))
         ):
+            self._move()
+        elif own.brought < second.brought:
+            return
+        elif self._tick_at > second.opened_at:
+            is_timely = self._age_s(own.brought) < SILENCE_S
+            if is_over or (is_timely and not is_distrusted):
+                self._ties, self._tied_at = self._ties + 1, now
+                self._stay_until = now + (0 if is_timely else STAY_S * (1 - self._spread_s / 4))
+                self._close_second()
+        elif is_over and self._may_connect(now):
+            # Neither has brought a tick, so another witness gets a turn.
             self._close_second()
 
     def _is_own_silent(self) -> bool:

@@ -12,6 +12,11 @@ class Patience:
         self._slack: float = SLACK_FIRST
         self.handle_move()
 
+    @property
+    def is_calm(self) -> bool:
+        """Whether nothing has been late for a while."""
+        return self._slack == SLACK_MIN
+
     def handle_move(self) -> None:
         """The slack stays, since it describes the world."""
         self._missed = self._dry_ticks = self._late_ticks = 0

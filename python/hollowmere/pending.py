@@ -3,9 +3,8 @@
 from dataclasses import dataclass
 
 from .actions import LIFE_TICKS, Fate, fate_in
-from .layouts import Action, Refusal
+from .layouts import Action, Receipt, Refusal
 from .patience import Patience
-from .verifier import Tick
 
 RATE_MAX, RATE_MIN = 4.0, 0.25
 OVERDRAFT = 4.0
@@ -45,21 +44,26 @@ class Pending:
         self.waiting: list[Waiting] = []
         self._rate, self._credit, self._quiet_ticks = RATE_MAX, 3 * RATE_MAX, 0
         self._credited_at = self._halved_at = self._refused_at = 0.0
-        self._is_paused = False
-        self._patience = Patience()
+        self._is_paused = self._is_shedding = False
+        self.patience = Patience()
         self._tick_at: float | None = None
         # Whether the witness seems to let no action through.
         self.is_blaming = False
 
     def release(self, tick: int, now: float, new: Waiting | None = None) -> list[Action]:
-        """The held actions that the credit allows: changes of keys first, then the oldest. A new one may overdraw."""
+        """The held actions that the credit allows. Changes of keys go first, and they and a new action may overdraw."""
+        held = [it for it in self.waiting if it.sent_at is None and now < it.give_up_at]
+        # Once an action has expired, not all can be sent in time, so the newest go first.
+        self._is_shedding &= bool(held)
+        urgent, others = ([it for it in held if it.is_urgent == wanted] for wanted in (True, False))
         released = []
-        for it in sorted(self.waiting, key=lambda it: not it.is_urgent):
-            is_alive = it.action.body.expiry - LIFE_TICKS <= tick + 1 and now < it.give_up_at
-            has_credit = self._credit >= 1 - OVERDRAFT * (it is new or it.is_urgent)
-            if it.sent_at is None and is_alive and has_credit and not self._is_paused:
+        for it in urgent + (others[::-1] if self._is_shedding else others):
+            has_credit = not self._is_paused and self._credit >= 1 - OVERDRAFT * (it is new or it.is_urgent)
+            if has_credit and it.action.body.expiry - LIFE_TICKS <= tick + 1:
                 it.sent_at, self._credit = now, self._credit - 1
                 released.append(it.action)
+            elif it.is_urgent:
+                break
         return released
 
     def copies(self, now: float) -> list[Action]:
@@ -74,28 +78,29 @@ class Pending:
     def settle(self, waiting: Waiting, fate: Fate) -> None:
         waiting.fate = fate
         self.waiting = [it for it in self.waiting if it is not waiting]
+        self._is_shedding |= fate.kind == "expired"
 
-    def handle_tick(self, tick: Tick, is_after_gap: bool, age_s: float, now: float) -> None:
+    def handle_tick(self, tick: int, receipts: list[Receipt], is_after_gap: bool, age_s: float, now: float) -> None:
         gap_s = age_s if self._tick_at is None else now - self._tick_at
         self._tick_at, is_stall, has_missed = now, gap_s > self._tick_s + STALL_S, False
         if is_stall:
-            self._patience.handle_stall()
+            self.patience.handle_stall()
         # The ticks that fell due in a stall say nothing about a witness. They are old, and come in quick succession.
         counts = age_s < LATE_S or (gap_s >= self._tick_s and not is_stall)
         due_at = now - 4 / 3 * min(max(age_s, 0.5), 5)
         for it in self.waiting:
             it.was_skipped |= is_after_gap
-            fate = fate_in(tick.number, tick.receipts, it.action)
+            fate = fate_in(tick, receipts, it.action)
             if fate and not (it.was_skipped and fate.kind == "expired"):
                 self.settle(it, fate)
                 if fate.kind != "expired":
-                    self._patience.handle_receipt(None if it.is_shared else max(it.misses, it.is_delayed))
+                    self.patience.handle_receipt(None if it.is_shared else max(it.misses, it.is_delayed))
                     self.is_blaming = False
             elif counts and it.sent_at is not None and it.sent_at <= due_at and now < it.give_up_at:
                 it.misses, has_missed = it.misses + 1, True
-                self._patience.handle_miss(it.misses)
+                self.patience.handle_miss(it.misses)
             it.is_delayed |= age_s >= 2 * self._tick_s
-        if counts and self._patience.handle_tick():
+        if counts and self.patience.handle_tick():
             self.is_blaming = True
             for it in self.waiting:
                 if it.misses > 1:
@@ -120,7 +125,7 @@ class Pending:
                     self._rate, self._halved_at = max(RATE_MIN, self._rate / 2), now
                 self._credit, self._quiet_ticks = min(self._credit, 0), 0
             it.misses += REFUSAL_MISSES
-            self._patience.handle_miss(it.misses)
+            self.patience.handle_miss(it.misses)
             self.is_blaming |= refusal.reason == "join_elsewhere"
             it.sent_at, self._is_paused, self._refused_at = None, True, now
 
@@ -128,7 +133,7 @@ class Pending:
         """The new witness has seen none of the actions, and the refusals may have been the last one's alone."""
         self._rate = min(RATE_MAX, 2 * self._rate)
         self._credit, self._is_paused = max(self._credit, self._rate), False
-        self._patience.handle_move()
+        self.patience.handle_move()
         self.is_blaming = False
         for it in self.waiting:
             it.take_back()

@@ -1,0 +1,70 @@
+"""When actions are sent and witnesses blamed, on a pretend clock."""
+
+from hollowmere.actions import Key
+from hollowmere.layouts import Action, Receipt, Refusal
+from hollowmere.pending import Pending, Waiting
+
+TICK_S = 0.6
+
+
+class Story:
+    def __init__(self) -> None:
+        self.pending, self.tick, self.now, self.key = Pending(TICK_S), 1, 100.0, Key()
+        self.signed: list[Waiting] = []
+        while not self.pending.patience.is_calm:
+            self.next_tick()
+
+    def act(self, is_urgent: bool = False) -> list[Action]:
+        action = self.key.sign(bytes(32), 1, len(self.signed), self.tick + 20, b"verb")
+        self.signed.append(new := Waiting(action, self.now + 20 * TICK_S, is_urgent))
+        self.pending.waiting.append(new)
+        return self.pending.release(self.tick, self.now, new)
+
+    def next_tick(self, *applied: Action, after_s: float = TICK_S, is_after_gap: bool = False) -> list[Action]:
+        self.tick, self.now = self.tick + 1, self.now + after_s
+        receipts = [Receipt(it.body.id, it.body.key, it.body.sequence, b"") for it in applied]
+        self.pending.handle_tick(self.tick, receipts, is_after_gap, 0.5, self.now)
+        return self.pending.release(self.tick, self.now)
+
+    def ticks_until_blame(self) -> int:
+        first = self.tick
+        self.act()
+        while not self.pending.is_blaming:
+            assert self.tick < first + 20
+            self.next_tick()
+        return self.tick - first
+
+
+def test_without_ticks_only_one_burst_is_sent_and_a_change_of_keys_goes_before_the_backlog() -> None:
+    story = Story()
+    assert sum(len(story.act()) for _ in range(40)) == 16
+    assert not story.act(is_urgent=True)
+    assert story.next_tick() == [story.signed[-1].action]
+
+
+def test_a_full_door_halves_the_rate_once_however_many_it_refuses() -> None:
+    story = Story()
+    for action in [action for _ in range(10) for action in story.act()]:
+        story.pending.handle_refusal(Refusal(action.body.id, "busy", False), story.now)
+    assert not story.act()
+    assert story.next_tick() == [waiting.action for waiting in story.signed[:2]]
+
+
+def test_the_second_miss_is_blamed_unless_receipts_were_late_and_no_stall_excuses_seven() -> None:
+    assert Story().ticks_until_blame() == 3
+    late, stalled = Story(), Story()
+    (action,) = late.act()
+    late.next_tick(), late.next_tick(), late.next_tick(action)
+    assert late.ticks_until_blame() == 4
+    stalled.next_tick(after_s=3)
+    assert stalled.ticks_until_blame() == 8
+
+
+def test_the_stream_proves_no_expiry_across_a_gap() -> None:
+    story = Story()
+    story.act()
+    story.next_tick(is_after_gap=True)
+    story.act()
+    for _ in range(20):
+        story.next_tick()
+    assert [waiting.fate and waiting.fate.kind for waiting in story.signed] == [None, "expired"]
