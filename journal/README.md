@@ -32,6 +32,8 @@ named beside it, and [bench/](../bench/README.md) has the present ones. Where a 
 | [drawing-the-map](drawing-the-map.md) | How does the page draw 2,000 citizens without a GPU, and rest when little moves? |
 | [one-click](one-click.md) | Does a click get as much from a tick as a script? |
 | [keys-in-a-browser](keys-in-a-browser.md) | How does a citizen outlive the witness that served its page? |
+| [python-client](python-client.md) | How small can a client be that still verifies everything? |
+| [packages](packages.md) | How does a stranger install it, and get a bot running in a minute? |
 | **The world** | |
 | [lazy-rules](lazy-rules.md) | How do 3 million things live without being touched? |
 | [exactly-once](exactly-once.md) | What must be remembered so that nothing applies twice? |
