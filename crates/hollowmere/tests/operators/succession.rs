@@ -134,7 +134,7 @@ async fn all_four_founders_are_replaced_and_strangers_still_find_and_check_the_w
     stranger.run(r#"hollowmere join Late --founding founding.json --at "$URL""#).await;
     stranger.run(r#"hollowmere verify --from "$URL" --save saved.json"#).await;
     stranger.run(r#"curl -fsS "$URL/v1/ticks/newest" > tick.json; curl -fsS "$URL/v1/handovers" > chain.json"#).await;
-    joins_in_a_browser(&stranger.folder.join("founding.json"), living).await;
+    joins_in_a_browser_and_in_python(&stranger.folder.join("founding.json"), living).await;
 
     for operator in &mut operators {
         operator.stop(Signal::TERM).await;
@@ -147,10 +147,15 @@ async fn all_four_founders_are_replaced_and_strangers_still_find_and_check_the_w
     stranger.run(&format!("hollowmere replay {from_disk} --to {last}")).await;
 }
 
-async fn joins_in_a_browser(founding: &Path, url: &str) {
+async fn joins_in_a_browser_and_in_python(founding: &Path, url: &str) {
     let world = read_founding(founding).unwrap().id().to_string();
     let mut script = Command::new("npx");
     script.args(["--no", "vite-node", "test/stranger.ts", &world, url, "hana"]).current_dir(WEB);
     let output = tokio::task::spawn_blocking(move || script.output()).await.unwrap().unwrap();
     assert!(output.status.success(), "this needs `npm ci && npm run build` in web/: {output:?}");
+
+    let mut script = Command::new(format!("{WEB}/../python/run"));
+    script.args(["python", "tests/stranger.py", &world, url]);
+    let output = tokio::task::spawn_blocking(move || script.output()).await.unwrap().unwrap();
+    assert!(output.status.success(), "{output:?}");
 }
