@@ -36,6 +36,7 @@ named beside it, and [bench/](../bench/README.md) has the present ones. Where a 
 | [packages](packages.md) | How does a stranger install it, and get a bot running in a minute? |
 | **The world** | |
 | [lazy-rules](lazy-rules.md) | How do 3 million things live without being touched? |
+| [adventure](adventure.md) | What makes the game last an evening, give a script no edge, and able to grow? |
 | [exactly-once](exactly-once.md) | What must be remembered so that nothing applies twice? |
 | [joining](joining.md) | Who gets a slot, when keys are free? |
 | [market](market.md) | How do 400,000 trade, so that neither speed nor numbers count and every cost is bounded? |

@@ -20,7 +20,7 @@ Three things follow for free. An empty tick changes no record (only [scenes](sce
 bytes to anybody. And a step in a crowd is one sight of 11 bytes, 16 with its key, however long the walk.
 
 The price is that every client repeats six small functions, which is why they use 32-bit integers and fit on a page. A creature cannot
-chase anybody, and only strikes back. The rules find no paths: a walk goes diagonally and then straight, and stops at an obstacle. With that
+chase anybody, and only strikes back, or [at those who gather beside it](adventure.md#danger-loot-and-parties-without-timers). The rules find no paths: a walk goes diagonally and then straight, and stops at an obstacle. With that
 shape a shortened walk is a prefix of the long one, which a rounded straight line is not.
 
 ## Making actions succeed
