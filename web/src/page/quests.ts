@@ -4,7 +4,7 @@ import { areaOf, creatureHealth, CREATURES, currentQuest, ITEMS, level, namesOf 
 import { QUESTS, RECIPES, REGIONS, RESOURCES, SKILLS, SLOTS, stock } from "../client/index.ts";
 import type { Citizen, CreatureKind, Good, Goods, Recipe, ResourceKind, Skill, Thing } from "../client/index.ts";
 import type { Game, Panel } from "./game.ts";
-import { capital, goodsInWords, nameOf } from "./words.ts";
+import { capital, goodsInWords, nameOf, pluralOf } from "./words.ts";
 
 export interface Step {
   text: string;
@@ -72,7 +72,7 @@ function train(game: Game, skill: Skill, goal: number): Step {
 function gather(game: Game, kind: ResourceKind): Step {
   const { title, gives, skill, level } = RESOURCES[kind];
   if (levelOf(game.me!, skill) < level) return train(game, skill, level);
-  return seek(game, kind, `Click the ${title.toLowerCase()} under the arrow, for ${ITEMS[gives].title.toLowerCase()}.`);
+  return seek(game, kind, `Gather ${pluralOf(gives)}: click the ${title.toLowerCase()} under the arrow.`);
 }
 
 const hunt = (game: Game, kind: CreatureKind) =>

@@ -11,11 +11,13 @@ export const short = (hex: string) => `${hex.slice(0, 8)}…`;
 export const capital = (text: string) => text[0]!.toUpperCase() + text.slice(1);
 export const nameOf = (good: Good) => ITEMS[good].title.toLowerCase();
 
-export function count(amount: number, good: Good): string {
+export function pluralOf(good: Good): string {
   const name = nameOf(good);
-  const isPlural = amount !== 1 && !/(wood|stone|ore|oak|coal|wort|mail)$/.test(name);
-  return `${figure(amount)} ${isPlural ? `${name}s`.replace("tooths", "teeth") : name}`;
+  return /(wood|stone|ore|oak|coal|wort|mail)$/.test(name) ? name : `${name}s`.replace("tooths", "teeth");
 }
+
+export const count = (amount: number, good: Good) =>
+  `${figure(amount)} ${amount === 1 ? nameOf(good) : pluralOf(good)}`;
 
 /** Empty if there are none. */
 export const goodsInWords = (goods: Partial<Goods>) =>
@@ -158,7 +160,7 @@ export function thingInWords(thing: Thing, now: number, me?: Citizen | null): st
       const { gives, skill, level: least, guard } = RESOURCES[thing.kind];
       const isLocked = me && level(me.career.xp[skill]) < least;
       const guarded = guard ? ` · a ${CREATURES[guard].title.toLowerCase()} guards it` : "";
-      return `Gather ${nameOf(gives)} · ${isLocked ? `needs ${skill} ${least}` : `${stock(thing, now)} left`}${guarded}`;
+      return `Gather ${pluralOf(gives)} · ${isLocked ? `needs ${skill} ${least}` : `${stock(thing, now)} left`}${guarded}`;
     }
     case "creature": {
       const { title, level, strength } = CREATURES[thing.kind];

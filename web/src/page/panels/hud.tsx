@@ -11,7 +11,7 @@ import { fateInWords, figure, goodsInWords, verbInWords } from "../words.ts";
 import { backUp } from "./keys.tsx";
 import { ActButton, Icon, Meter, type Props } from "./parts.tsx";
 
-const GOODS_SHOWN = 8;
+const GOODS_SHOWN = 6;
 /** What these do shows on the map, or as a notice. */
 const UNLISTED: Verb["type"][] = ["move", "gather", "attack", "claim"];
 const DEEDS_SHOWN = 3;

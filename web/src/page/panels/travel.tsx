@@ -3,7 +3,7 @@ import { AREA_TILES, areaOf, CREATURES, distance, namesOf, REGIONS, RESOURCES } 
 import type { Area, Land, Region, Terrain, Tile } from "../../client/index.ts";
 import { contextOf, shade } from "../art/pen.ts";
 import { paletteOf, regionAt } from "../art/regions.ts";
-import { nameOf } from "../words.ts";
+import { pluralOf } from "../words.ts";
 import { ActButton, NumberField, type Props } from "./parts.tsx";
 
 const AREAS_SHOWN = 7;
@@ -43,7 +43,7 @@ function About({ region }: { region: Region }) {
   return (
     <p class="quiet">
       <b>{title}</b> has{" "}
-      {[...new Set([...prizes, ...resources])].map((kind) => nameOf(RESOURCES[kind].gives)).join(", ")}. Creatures:{" "}
+      {[...new Set([...prizes, ...resources])].map((kind) => pluralOf(RESOURCES[kind].gives)).join(", ")}. Creatures:{" "}
       {beasts.map(({ title, level }) => `${title.toLowerCase()} (level ${level})`).join(", ")}.
     </p>
   );
