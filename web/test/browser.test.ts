@@ -93,6 +93,24 @@ test("two players, one on a phone, meet, talk and trade", async () => {
   await ada.sees("Your order was filled. Sold 2 wood for 4 coins");
   const purses = () => Promise.all([ada, bram].flatMap((player) => [player.carries("wood"), player.carries("coin")]));
   await expect.poll(purses).toEqual([6, 34, 8, 30]);
+
+  // Face to face, Ada buys one piece back.
+  await ada.page.getByLabel("Chat").getByRole("button", { name: "Bram" }).click();
+  await ada.press("Walk over");
+  for (const [side, good] of [
+    ["You give", "coin"],
+    ["You get", "wood"],
+  ] as const) {
+    await ada.page.getByLabel(side, { exact: true }).selectOption(good);
+  }
+  await ada.page.getByLabel("You give: coin").fill("3");
+  await ada.shoot("trade-offer");
+  await ada.press("Offer");
+  await bram.press("Close");
+  await bram.press("See offer");
+  await bram.shoot("trade-accept-phone");
+  await bram.press("Accept");
+  await expect.poll(purses).toEqual([7, 31, 7, 33]);
 });
 
 test("a newcomer is led through the first quests, and reaches every verb", async () => {

@@ -24,6 +24,9 @@ import {
 } from "./parts.tsx";
 import { Meter, type Props } from "./parts.tsx";
 
+/** Well within a burst of the allowance, which is 16 actions. */
+const BUILDS_AT_ONCE = 10;
+
 /** What a good does, or else what it goes into. */
 function useOf(good: Good): string {
   const { gear, heals, builds } = ITEMS[good];
@@ -277,6 +280,16 @@ function Home({ game, id }: Props & { id: number }) {
             <div>
               <b>{ITEMS[material].title}</b> <small>you have {figure(game.me!.bag[material])}</small>
             </div>
+            {game.me!.bag[material] > 1 && (
+              <ActButton
+                game={game}
+                verb={{ type: "build", plot: id, material }}
+                times={Math.min(BUILDS_AT_ONCE, game.me!.bag[material])}
+                isPlain
+              >
+                Use {Math.min(BUILDS_AT_ONCE, game.me!.bag[material])}
+              </ActButton>
+            )}
             <ActButton game={game} verb={{ type: "build", plot: id, material }} disabled={!game.me!.bag[material]}>
               Build +{adds}
             </ActButton>

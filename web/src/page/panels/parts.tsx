@@ -27,17 +27,18 @@ export const Meter = (props: { kind: string; share: number; title?: string; chil
   </span>
 );
 
-/** Sends a verb, and looks pending until the verb has a fate. */
+/** Sends a verb, or several copies, and looks pending until each has a fate. */
 export function ActButton({
   game,
   verb,
+  times = 1,
   isPlain,
   ...props
-}: Props & { verb: Verb; disabled?: boolean; isPlain?: boolean; children: ComponentChildren }) {
+}: Props & { verb: Verb; disabled?: boolean; times?: number; isPlain?: boolean; children: ComponentChildren }) {
   const [waiting, setWaiting] = useState(0);
   const act = async () => {
     setWaiting((count) => count + 1);
-    await game.act(verb);
+    await Promise.all(Array.from({ length: times }, () => game.act(verb)));
     setWaiting((count) => count - 1);
   };
   return (
