@@ -10,6 +10,7 @@ export function Person({ game }: Props) {
   const { id, name } = game.person!;
   const [seen, own] = [game.things.get(id), game.things.get(game.saved.citizen!)];
   const at = seen && game.land.position(seen, game.now);
+  const tiles = at && own && distance(at, game.land.position(own, game.now));
   const look = seen?.type === "citizen" ? seen.look : NO_GEAR;
   const isMuted = game.saved.muted.includes(id);
   return (
@@ -20,8 +21,7 @@ export function Person({ game }: Props) {
           <bdi class="who">{name}</bdi>
           <br />
           <small>
-            Citizen {id} ·{" "}
-            {at && own ? `${distance(at, game.land.position(own, game.now))} tiles away` : "out of sight"}
+            Citizen {id} · {tiles === undefined ? "out of sight" : tiles > 1 ? `${tiles} tiles away` : "beside you"}
           </small>
         </div>
       </div>
