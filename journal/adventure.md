@@ -83,6 +83,7 @@ To check the specification, a throwaway Python script made 60 entities, three pa
 | Actions that changed state | 98.8% | 98.7% |
 | Pages rewritten | 2,114 | 2,116 |
 
-That is 7% more for executing, and at most 25 ms of the 720 that a witness spends on a tick at the peak (1.2 cores in `peak-42`). `box-deep` itself was not run. The first state's records grew from 157 to 176 MB. A step in a crowd is still 11 bytes,
+That is 7% more for executing, and at most 25 ms of the 720 that a witness spends on a tick at the peak (1.2 cores in `peak-42`). `box-deep` itself was not run. The first state's records grew from 157 to 176 MB. With the new market and the tick's seed as well (19f2e10), executing took 130.9, 131.2 and 131.0 ms against 124.0, 121.2 and 122.3, which is again 7% more.
+A step in a crowd is still 11 bytes,
 and a look adds 3 to 6 bytes to a name instead of an entry of its own.
 In the `crowd` example, whose bots are two ticks behind, 97.3% of actions change state before and after. Attacks fell from 11.5% of all to 10.4%, since a bot walks if it sees no creature of its level.
