@@ -16,7 +16,7 @@ pub async fn work(address: &str) -> Result<Outcome, Error> {
     bot.act(Verb::Trade { side: Side::Sell, good: Good::Wood, price: 2, amount: 4 }).await
 }
 
-fn is_tree(thing: &Thing, now: u64) -> bool {
+pub fn is_tree(thing: &Thing, now: u64) -> bool {
     matches!(thing.sight, Sight::Resource(it) if it.kind == ResourceKind::Tree && it.stock(now) > 0)
 }
 

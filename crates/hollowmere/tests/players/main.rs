@@ -12,7 +12,7 @@ mod world;
 use hollowmere_bot::{Bot, Error, client::DiscoverError};
 use hollowmere_client::{Config, Event, Fate, Follow, Health, Player};
 use hollowmere_protocol::{Area, account::AccountVerb, keys::SecretKey};
-use hollowmere_rules::{Outcome, Sight, Verb};
+use hollowmere_rules::{Citizen, Good, Lot, Outcome, Sight, Terms, Verb};
 use serde_json::Value;
 use world::{World, patiently};
 
@@ -101,6 +101,44 @@ async fn a_bot_needs_only_the_address_that_dev_prints() {
     let waystone = hollowmere_rules::Tile::waystone(bot.position().area());
     let goal = waystone.offset(14, 0);
     assert!(patiently(bot.walk_to(goal, 0)).await.unwrap() && bot.position() == goal);
+}
+
+#[tokio::test]
+async fn the_command_line_gives_accepts_and_collects() {
+    let world = World::start().await;
+    world.run("hollowmere join Ada --at $URL").await.unwrap();
+    let me: Value = world.run("hollowmere look me --json").await.unwrap().parse().unwrap();
+    let (ada, record) = (me["id"].as_u64().unwrap() as u32, me["record"]["citizen"].clone());
+    let home = serde_json::from_value::<Citizen>(record).unwrap().walk.to;
+    assert!(world.run("hollowmere act sell 1 wood 9").await.unwrap_err().contains("gift"));
+
+    let mut bot = patiently(Bot::join(&world.urls[0], None, "Bram")).await.unwrap();
+    while bot.me().spare(Good::Wood) < 2 {
+        let Some(tree) = bot.nearest(woodcutter::is_tree) else {
+            patiently(bot.next_tick()).await.unwrap();
+            continue;
+        };
+        patiently(bot.walk_to(tree.at, 6)).await.unwrap();
+        patiently(bot.act(Verb::Gather { resource: tree.id })).await.unwrap();
+    }
+    assert!(patiently(bot.walk_to(home, 4)).await.unwrap());
+    let present = |amount| Terms { gives: vec![Lot { good: Good::Wood, amount }], wants: vec![] };
+    patiently(bot.act(Verb::Offer { to: ada, terms: present(2) })).await.unwrap();
+    let bram = bot.citizen;
+    let refused = world.run(&format!("hollowmere act accept {bram} --get 3:wood")).await;
+    assert!(refused.unwrap_err().contains("no such offer"));
+    assert!(world.run("hollowmere look around").await.unwrap().contains("makes you an offer"));
+    let deals = format!(
+        "hollowmere act accept {bram} --get 2:wood; hollowmere act sell 1 wood 19000\n\
+hollowmere act collect 0; hollowmere act give {bram} --give 1:wood"
+    );
+    let dealt = world.run(&deals).await.unwrap();
+    assert!(
+        ["accepted", "resting 1", "returned 1", "offered"].iter().all(|it| dealt.contains(it)),
+        "{dealt}"
+    );
+    let accepted = patiently(bot.act(Verb::Accept { from: ada, terms: present(1) })).await.unwrap();
+    assert!(matches!(accepted, Outcome::Accepted { .. }), "{accepted:?}");
 }
 
 #[tokio::test]
