@@ -26,6 +26,7 @@ named beside it, and [bench/](../bench/README.md) has the present ones. Where a 
 | [failover](failover.md) | When should a client leave its witness? |
 | [recovery](recovery.md) | How are players back as soon as the world is? |
 | [control-loop](control-loop.md) | What bounds the connections and copies that players add to any trouble? |
+| [patience](patience.md) | How late may an action be, when a late world and a censor look alike? |
 | [catching-up](catching-up.md) | What does it cost a gateway to give all its players the ticks of a halt? |
 | [nearest](nearest.md) | How does it find a near one, when the near ones may be cheats? |
 | [browser](browser.md) | Can a page check every tick while it draws a crowd? |

@@ -179,7 +179,7 @@ Four witnesses were 3 to 6 s behind at the median. [The profiles](../bench/resul
 
 ### What to try next
 
-- Find out why actions miss a tick in the first seconds of a load. That needs no overload, so the simulator may show it.
+- Find out why the leader missed nearly all lanes in the first seconds of a load. [One missed tick no longer moves anybody](patience.md).
 - A player cannot tell a late world from a witness that swallows its actions, and moves in both cases. A witness could show it that the action is in a sealed batch.
 - A slow machine can keep up as a voter and still be too slow to lead, and it is replaced only after the players have begun to move.
 - After a change of leader, a few honest witnesses log the engine's warning "blocking equivocator". The engine's only leader is the ghost, which has no link, so nobody is blocked. It will still alarm an operator.
