@@ -130,11 +130,12 @@ export class MapView {
     game.errands.walkTo({ x: Math.round(spot.x), y: Math.round(spot.y) });
   }
 
-  /** What can be worked on comes first, so that a crowd never hides a tree. */
+  /** The nearest to the spot, except that neither a crowd nor the player ever hides what can be worked on. */
   #figureAt(spot: Tile): Figure | undefined {
     const gap = ({ at, height }: Figure) => Math.hypot(at.x - spot.x, at.y - height / 2 - spot.y);
     const under = this.#inView.filter((figure) => figure.covers(spot)).sort((one, other) => gap(one) - gap(other));
-    return under.find(({ thing }) => thing.type !== "citizen") ?? under[0];
+    const things = under.filter(({ thing }) => thing.type !== "citizen");
+    return under.length - things.length > 1 || under[0] === this.#own ? (things[0] ?? under[0]) : under[0];
   }
 
   #nearestFirst(figures: Figure[]): Figure[] {
