@@ -51,6 +51,7 @@ named beside it, and [bench/](../bench/README.md) has the present ones. Where a 
 | [succession](succession.md) | How does a running witness change committees, with no fork, no halt and no late tick? |
 | [hand-over-chain](hand-over-chain.md) | How does someone who holds only the founding record follow seats that change hands? |
 | [amendments](amendments.md) | How do they change its rules? |
+| [frozen-history](frozen-history.md) | How do we know that a new build can still replay a world's past? |
 | [false-lengths](false-lengths.md) | What may a length that a stranger claims cost? |
 | **Under strain** | |
 | [forgetting](forgetting.md) | When may a witness vote whose log may be old or lost, and how are two processes on one key noticed? |

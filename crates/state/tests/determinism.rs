@@ -3,7 +3,8 @@
 //!
 //! The history has every verb, outcome, failure and refusal, ticks that are empty and ticks that are
 //! large enough for threads, and an amendment to version 2. A change to the rules that moves a hash
-//! needs a new rules version. Only before a world was founded may `UPDATE_VECTORS=1` rewrite it.
+//! needs a new rules version. `UPDATE_VECTORS=1` writes the history only if someone has deleted it,
+//! and CONTRIBUTING.md says when that is allowed.
 
 use hollowmere_protocol::{
     Action, Area, Domain, Founding, Inputs, Receipts, Tick, WorldParams,
@@ -44,7 +45,8 @@ struct History {
 }
 
 static HISTORY: LazyLock<History> = LazyLock::new(|| {
-    if env::var_os("UPDATE_VECTORS").is_some() {
+    if env::var_os("UPDATE_VECTORS").is_some() && !path("state-hashes.txt").exists() {
+        fs::create_dir_all(path("")).unwrap();
         write_history();
     }
     let founding = Founding::from_json(&fs::read(path("founding.json")).unwrap()).unwrap();

@@ -1,6 +1,7 @@
 //! The shipped program, run by people who follow its documents.
 
 mod dev;
+mod frozen;
 mod guide;
 mod mishaps;
 mod monitoring;
