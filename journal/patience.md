@@ -59,7 +59,9 @@ Simulated, at 04fef12 and at d472601 without the market. Connections leave out t
 
 About 190 of the step's connections before were those rivals at the start. At this load, the 1% of `box-cheats` would be 495 actions. These three cheats took 118 of them, and now take 213. **`box-cheats` itself was not run.**
 
-The one bad seed of the pause had two moves *before* the pause, when an overloaded gateway made an action miss twice. So moves without a fault are now rare, but not impossible.
+The one bad seed of the pause had two moves *before* the pause, when an overloaded gateway made an action miss twice. The test of the pause then failed in the same way. Its two misses were two ticks that came 60 ms apart, from a gateway that was catching up.
+The missing invariant: **two ticks that come together are one chance.** While the slack is under 2, the second of them now blames nobody. All figures here are from before that rule.
+An honest witness that is suddenly two ticks late is still left, so moves without a fault are rare, but not impossible.
 
 A witness that slows down by degrees to 1.5 s is now left within 45 s, where before it kept a busy player for the whole minute that we tried. One that is always just one tick late still keeps its players.
 

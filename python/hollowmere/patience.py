@@ -34,8 +34,11 @@ class Patience:
     def handle_stall(self) -> None:
         self._slack = SLACK_MAX
 
-    def handle_tick(self) -> bool:
+    def handle_tick(self, is_rush: bool) -> bool:
         """Returns whether to blame the own witness."""
+        # A tick that comes on the heels of another has given no action a second chance, so the next one decides.
+        if is_rush and self._slack < 2 * SLACK_MIN:
+            return False
         missed, delivered, self._missed, self._delivered = self._missed, self._delivered, 0, None
         is_late = missed > SLACK_MIN
         if not is_late:

@@ -100,7 +100,7 @@ class Pending:
                 it.misses, has_missed = it.misses + 1, True
                 self.patience.handle_miss(it.misses)
             it.is_delayed |= age_s >= 2 * self._tick_s
-        if counts and self.patience.handle_tick():
+        if counts and self.patience.handle_tick(gap_s < self._tick_s / 2):
             self.is_blaming = True
             for it in self.waiting:
                 if it.misses > 1:

@@ -72,7 +72,11 @@ impl Patience {
         self.own = Standing::default();
     }
 
-    pub fn handle_tick(&mut self) -> Option<Blame> {
+    pub fn handle_tick(&mut self, is_rush: bool) -> Option<Blame> {
+        // A tick that comes on the heels of another has given no action a second chance, so the next one decides.
+        if is_rush && self.slack < 2.0 * SLACK_MIN {
+            return None;
+        }
         let Standing { missed, delivered, mut dry_ticks, mut late_ticks } =
             std::mem::take(&mut self.own);
         let is_late = missed as f32 > SLACK_MIN;

@@ -267,7 +267,8 @@ impl Pending {
             self.add_credit(has_missed && self.is_refused(now), now);
         }
 
-        let blame = counts.then(|| self.patience.handle_tick())??;
+        let blame =
+            counts.then(|| self.patience.handle_tick(since_last < self.tick_length / 2))??;
         // These are sent again, even if the client cannot move.
         for waiting in self.waiting.iter_mut().filter(|waiting| waiting.misses > 1) {
             waiting.take_back();

@@ -63,7 +63,9 @@ export class Patience {
   }
 
   /** An honest witness can be "overloaded" too. */
-  handleTick(): "swallowing" | "overloaded" | null {
+  handleTick(isRush: boolean): "swallowing" | "overloaded" | null {
+    // A tick that comes on the heels of another has given no action a second chance, so the next one decides.
+    if (isRush && this.#slack < 2 * SLACK_MIN) return null;
     const own = this.#own;
     const { missed, delivered } = own;
     [own.missed, own.delivered] = [0, null];

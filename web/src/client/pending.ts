@@ -183,7 +183,7 @@ export class Pending<T extends Entry> {
     for (const waiting of missing) this.#patience.handleMiss(++waiting.misses);
     if (now >= this.#creditedAt + this.tickMs / 2) this.#addCredit(missing.length > 0 && this.#isRefused(now), now);
 
-    const blame = counts && this.#patience.handleTick();
+    const blame = counts && this.#patience.handleTick(sinceLastMs < this.tickMs / 2);
     if (!blame) return null;
     // These are sent again, even if we cannot move.
     alive.filter(({ misses }) => misses > 1).forEach(takeBack);
