@@ -39,8 +39,9 @@ use hollowmere_protocol::{
 };
 use log::{Log, Stage, Write};
 use mend::Inventory;
+use parking_lot::Mutex;
 use segment::{Frame, Span};
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::Arc;
 use std::time::Duration;
 use tokio::sync::{Notify, Semaphore, mpsc, oneshot};
 
@@ -254,25 +255,13 @@ enum Origin {
 }
 
 impl Shared {
-    fn log(&self) -> MutexGuard<'_, Log> {
-        self.log.lock().expect("no holder panics")
-    }
-
-    fn inventory(&self) -> MutexGuard<'_, Inventory> {
-        self.inventory.lock().expect("no holder panics")
-    }
-
-    fn receipts(&self) -> MutexGuard<'_, Cache<Arc<TickReceipts>>> {
-        self.receipts.lock().expect("no holder panics")
-    }
-
     fn status(&self) -> Status {
         let missing_ticks = self.holes().map(|all| all.iter().map(|it| it.end - it.start).sum());
         let (damaged_segments, archive_error) = {
-            let inventory = self.inventory();
+            let inventory = self.inventory.lock();
             (inventory.damaged.len(), inventory.archive_error.clone())
         };
-        let log = self.log();
+        let log = self.log.lock();
         let log_bytes = log.files.values().map(|file| file.bytes).sum();
         let archived: u64 = log.in_stage(Stage::Archived).map(|(_, file)| file.bytes).sum();
         Status {
@@ -325,7 +314,7 @@ impl Shared {
             }
             (!frames.is_empty()).then_some((frames, origin))
         };
-        let in_log = self.log().find(from, count, bytes_max);
+        let in_log = self.log.lock().find(from, count, bytes_max);
         if let Some((file, place)) = in_log {
             let bytes = file.read(place.offset, place.length).await.unwrap_or_default();
             if let Some(found) = check(bytes, Origin::Log).await {
@@ -352,7 +341,7 @@ impl Shared {
                     tick = tick.0,
                     "a tick is damaged in the history log; peers have it"
                 );
-                self.log().places.remove(&tick);
+                self.log.lock().places.remove(&tick);
             }
             Origin::Archive(span) => self.note_damage(span),
         }

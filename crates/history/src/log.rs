@@ -142,7 +142,7 @@ pub(crate) struct Writer {
 
 impl Drop for Writer {
     fn drop(&mut self) {
-        *self.shared.log() = Log::default();
+        *self.shared.log.lock() = Log::default();
     }
 }
 
@@ -190,7 +190,7 @@ impl Writer {
             {
                 waiting.push(done);
                 let tick = certificate.header.tick;
-                if tick > Tick(0) && !shared.log().places.contains_key(&tick) {
+                if tick > Tick(0) && !shared.log.lock().places.contains_key(&tick) {
                     let (head, offset) = (draft.head(&certificate), length as u64);
                     let place = Place { file: number, offset, length: head.len() + draft.0.len() };
                     length += place.length;
@@ -205,7 +205,7 @@ impl Writer {
             let result = tail.append(start, &frames).await.map_err(DiskError::from);
             if result.is_ok() {
                 assert_eq!(tail.length, length, "the index says where the frames were written");
-                let mut log = shared.log();
+                let mut log = shared.log.lock();
                 log.files.insert(number, entry(length as u64, Stage::Open));
                 log.places.extend(places);
                 shared.newest.send_modify(|newest| *newest = log.newest().max(*newest));
@@ -215,7 +215,7 @@ impl Writer {
             }
             result?;
         }
-        shared.log().files.insert(number, entry(length as u64, Stage::Full));
+        shared.log.lock().files.insert(number, entry(length as u64, Stage::Full));
         shared.file_filled.notify_one();
         Ok(())
     }

@@ -39,8 +39,8 @@ impl Shared {
     pub(crate) fn holes(&self) -> Option<Vec<Range<Tick>>> {
         // The log first: a tick leaves it only after the inventory has it.
         let newest = *self.newest.borrow();
-        let in_log: Vec<Tick> = self.log().places.keys().copied().collect();
-        let mut held = Some(self.inventory()).filter(|it| it.listed)?.archived.clone();
+        let in_log: Vec<Tick> = self.log.lock().places.keys().copied().collect();
+        let mut held = Some(self.inventory.lock()).filter(|it| it.listed)?.archived.clone();
         for run in in_log.chunk_by(|a, b| a.next() == *b) {
             held.insert(run[0]..run[run.len() - 1] + 1);
         }
@@ -48,7 +48,7 @@ impl Shared {
     }
 
     pub(crate) fn note_damage(&self, span: Span) {
-        let mut inventory = self.inventory();
+        let mut inventory = self.inventory.lock();
         if inventory.damaged.len() < DAMAGED_MAX && inventory.damaged.insert(span) {
             tracing::warn!(
                 first = span.first.0,
@@ -78,19 +78,19 @@ pub(crate) async fn mend(shared: Arc<Shared>, peers: Peers) {
 }
 
 async fn mend_once(shared: &Shared, peers: &Peers) -> Result<(), ArchiveError> {
-    if !shared.inventory().listed {
-        shared.inventory().archived = Ranges::default();
-        shared.inventory().archived_epoch = Epoch(0);
+    if !shared.inventory.lock().listed {
+        shared.inventory.lock().archived = Ranges::default();
+        shared.inventory.lock().archived_epoch = Epoch(0);
         shared.archive.forget_listings().await;
         let mut spans = pin!(shared.archive.list(None));
         while let Some(span) = spans.try_next().await? {
-            shared.inventory().archived.insert(span.ticks());
+            shared.inventory.lock().archived.insert(span.ticks());
         }
-        shared.inventory().listed = true;
+        shared.inventory.lock().listed = true;
         shared.note_archive(&Ok(()));
     }
     // An archive that fails here is listed again, which also notices when it is back.
-    shared.put_chain().await.inspect_err(|_| shared.inventory().listed = false)?;
+    shared.put_chain().await.inspect_err(|_| shared.inventory.lock().listed = false)?;
     mend_damaged(shared, peers).await?;
     for mut hole in shared.holes().unwrap_or_default().into_iter().rev() {
         tracing::info!(first = hole.start.0, last = hole.end.0 - 1, "filling history from peers");
@@ -106,7 +106,7 @@ async fn mend_once(shared: &Shared, peers: &Peers) -> Result<(), ArchiveError> {
 }
 
 async fn mend_damaged(shared: &Shared, peers: &Peers) -> Result<(), ArchiveError> {
-    let damaged = shared.inventory().damaged.clone();
+    let damaged = shared.inventory.lock().damaged.clone();
     for span in damaged {
         let bytes = shared.archive.read(span).await.unwrap_or_default();
         let founding = shared.config.founding.clone();
@@ -134,7 +134,7 @@ async fn mend_damaged(shared: &Shared, peers: &Peers) -> Result<(), ArchiveError
             if written != Some(span) {
                 shared.archive.delete(span).await?;
             }
-            shared.inventory().damaged.remove(&span);
+            shared.inventory.lock().damaged.remove(&span);
         }
     }
     Ok(())
@@ -193,7 +193,7 @@ pub(crate) async fn scrub(shared: Arc<Shared>) {
 
 async fn scrub_once(shared: &Shared) -> Result<(), ArchiveError> {
     // A segment that vanished shows only in a new listing.
-    shared.inventory().listed = false;
+    shared.inventory.lock().listed = false;
     let mut chapters = Vec::from_iter(shared.archive.chapters().await?);
     // A witness that often restarts must not always check the same first chapters.
     let start = shared.salt as usize % chapters.len().max(1);

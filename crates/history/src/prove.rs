@@ -7,11 +7,7 @@
 
 use crate::{Shared, TickReceipts};
 use hollowmere_protocol::{Tick, Verbs};
-use std::{
-    collections::BTreeMap,
-    sync::{Arc, MutexGuard},
-    time::Duration,
-};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use tokio::sync::oneshot;
 
 /// Two, so that an archive that is slow with one tick does not stop the rest.
@@ -55,15 +51,11 @@ impl Requests {
 }
 
 impl Shared {
-    fn wanted(&self) -> MutexGuard<'_, Requests> {
-        self.wanted.lock().expect("no holder panics")
-    }
-
     pub(crate) async fn prove(self: &Arc<Self>, tick: Tick) -> Option<Arc<TickReceipts>> {
         let (sender, built) = oneshot::channel();
         {
-            let mut wanted = self.wanted();
-            if let Some(found) = self.receipts().get(tick) {
+            let mut wanted = self.wanted.lock();
+            if let Some(found) = self.receipts.lock().get(tick) {
                 return Some(found);
             }
             wanted.waiters.entry(tick).or_default().push(sender);
@@ -78,7 +70,7 @@ impl Shared {
     async fn sweep(self: Arc<Self>) {
         loop {
             let newest = *self.newest.borrow();
-            let Some(tick) = self.wanted().claim(newest) else { return };
+            let Some(tick) = self.wanted.lock().claim(newest) else { return };
             let built = self.verified(tick).await;
             let built = built.map(|(record, certified, receipts)| {
                 let verbs = Verbs::of(&record);
@@ -86,10 +78,10 @@ impl Shared {
             });
             if let Some((input_count, receipts)) = &built {
                 let bytes = input_count * RECEIPT_BYTES + receipts.verbs.memory_bytes();
-                self.receipts().insert(tick, receipts.clone(), bytes);
+                self.receipts.lock().insert(tick, receipts.clone(), bytes);
             }
             let waiters = {
-                let mut wanted = self.wanted();
+                let mut wanted = self.wanted.lock();
                 wanted.busy.retain(|&busy| busy != tick);
                 wanted.waiters.remove(&tick).unwrap_or_default()
             };

@@ -13,7 +13,8 @@ const RETRY: Duration = Duration::from_secs(2);
 
 pub(crate) async fn run(shared: Arc<Shared>) {
     loop {
-        let oldest = shared.log().in_stage(Stage::Full).next().map(|(it, file)| (it, file.clone()));
+        let oldest =
+            shared.log.lock().in_stage(Stage::Full).next().map(|(it, file)| (it, file.clone()));
         let Some((number, file)) = oldest else {
             shared.file_filled.notified().await;
             // Every witness fills a file in the same tick. They must not all be busy in the next.
@@ -34,7 +35,7 @@ async fn archive_file(shared: &Shared, number: u64, file: LogFile) -> Result<(),
         Ok(bytes) => bytes,
         Err(error) => {
             tracing::warn!(number, %error, "a history file is unreadable; peers have its ticks");
-            let mut log = shared.log();
+            let mut log = shared.log.lock();
             log.files.remove(&number);
             log.places.retain(|_, place| place.file != number);
             log.unreadable.push(number);
@@ -54,7 +55,7 @@ async fn archive_file(shared: &Shared, number: u64, file: LogFile) -> Result<(),
         shared.put_segment(span, bytes).await?;
         whole.extend(span.first.through(span.last));
     }
-    let mut log = shared.log();
+    let mut log = shared.log.lock();
     // What rotted since it was written is a hole now, for the mender to fill.
     log.places.retain(|tick, place| place.file != number || whole.contains(tick));
     log.files.entry(number).and_modify(|file| file.stage = Stage::Archived);
@@ -65,7 +66,7 @@ async fn prune(shared: &Shared) {
     let nothing_missing = shared.status().is_whole();
     loop {
         let number = {
-            let mut log = shared.log();
+            let mut log = shared.log.lock();
             let keep_bytes = shared.config.keep_bytes;
             log.prune(keep_bytes).or_else(|| log.unreadable.pop_if(|_| nothing_missing))
         };
@@ -80,16 +81,16 @@ impl Shared {
     pub(crate) async fn put_segment(&self, span: Span, bytes: Bytes) -> Result<(), ArchiveError> {
         self.put_chain().await?;
         self.archive.put(span, bytes).await?;
-        self.inventory().archived.insert(span.ticks());
+        self.inventory.lock().archived.insert(span.ticks());
         Ok(())
     }
 
     /// Comes before each segment, so that an archive holds no tick that it cannot prove.
     pub(crate) async fn put_chain(&self) -> Result<(), ArchiveError> {
-        let archived = self.inventory().archived_epoch;
+        let archived = self.inventory.lock().archived_epoch;
         for handover in self.config.founding.committees.handovers_after(archived) {
             self.archive.put_handover(&handover).await?;
-            self.inventory().archived_epoch = handover.certificate.header.epoch.next();
+            self.inventory.lock().archived_epoch = handover.certificate.header.epoch.next();
         }
         Ok(())
     }
@@ -97,7 +98,7 @@ impl Shared {
     /// Logs when the archive starts or stops failing, and is quiet in between.
     pub(crate) fn note_archive(&self, result: &Result<(), ArchiveError>) {
         let error = result.as_ref().err().map(ToString::to_string);
-        match (std::mem::replace(&mut self.inventory().archive_error, error.clone()), error) {
+        match (std::mem::replace(&mut self.inventory.lock().archive_error, error.clone()), error) {
             (None, Some(error)) => {
                 tracing::warn!(error, "the archive fails; history piles up on the log's disk");
             }

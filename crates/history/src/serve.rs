@@ -71,8 +71,7 @@ impl Shared {
 
     async fn read_for(&self, request: Request) -> Answer {
         let _turn = self.serving.acquire().await;
-        let large = || self.large_records.lock().expect("no holder panics");
-        let cached = large().get(request.from);
+        let cached = self.large_records.lock().get(request.from);
         let records = match cached {
             Some(record) => vec![record],
             None => {
@@ -82,7 +81,7 @@ impl Shared {
         };
         match &records[..] {
             [record] if record.len() > ANSWER_BYTES_MAX => {
-                large().insert(request.from, record.clone(), record.len());
+                self.large_records.lock().insert(request.from, record.clone(), record.len());
                 let mut pieces = record.chunks(ANSWER_BYTES_MAX);
                 let count = pieces.len() as u16;
                 let piece = pieces.nth(request.piece.into()).map(|it| record.slice_ref(it));

@@ -1,9 +1,7 @@
 //! Witnesses and followers, reached over their public ports. Nothing that they say is trusted.
 
-use std::{
-    sync::{Arc, Mutex},
-    time::Duration,
-};
+use parking_lot::Mutex;
+use std::{sync::Arc, time::Duration};
 
 use anyhow::{Context, ensure};
 use bytes::Bytes;
@@ -55,7 +53,7 @@ impl Remotes {
     /// For a remote that does not serve, perhaps because it has left for good. From now on it is
     /// asked at a URL drawn from its own and the newcomers', unless another remote is asked there.
     pub fn replace(&self, remote: usize, founding: &Founding) {
-        let mut places = self.places.lock().expect("no holder panics");
+        let mut places = self.places.lock();
         let newcomers = founding.committees.newcomers().map(|change| &change.url);
         let urls = newcomers.filter(|url| is_sound_url(url)).chain([&self.urls[remote]]);
         if let Some(url) = urls.filter(|url| !places.contains(url)).choose(&mut rand::rng()) {
@@ -64,7 +62,7 @@ impl Remotes {
     }
 
     fn url_of(&self, remote: usize, path: &str) -> String {
-        format!("{}{path}", self.places.lock().expect("no holder panics")[remote])
+        format!("{}{path}", self.places.lock()[remote])
     }
 
     pub fn urls(&self) -> &[String] {

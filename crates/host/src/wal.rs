@@ -15,11 +15,8 @@ use crate::{
 use bytes::{Buf, Bytes};
 use commonware_runtime::{Blob, Error, Handle, Storage, WriteOptions};
 use hollowmere_protocol::Domain;
-use std::{
-    collections::VecDeque,
-    sync::{Arc, Mutex, MutexGuard},
-    time::Duration,
-};
+use parking_lot::{Mutex, MutexGuard};
+use std::{collections::VecDeque, sync::Arc, time::Duration};
 use tokio::sync::{Notify, mpsc};
 
 const CHECKSUM: Domain = Domain::named("hollowmere/log");
@@ -205,7 +202,7 @@ impl Log {
     }
 
     fn lock(&self) -> MutexGuard<'_, Unwritten> {
-        self.shared.0.lock().expect("no holder panics")
+        self.shared.0.lock()
     }
 
     async fn write(

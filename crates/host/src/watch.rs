@@ -1,8 +1,9 @@
 //! A value that many tasks can watch, with the interface of `tokio::sync::watch`. That one wakes its
 //! receivers in an order drawn from the operating system's randomness, so no seed would repeat a run.
 
+use parking_lot::{RwLock, RwLockReadGuard};
 use std::sync::{
-    Arc, PoisonError, RwLock, RwLockReadGuard,
+    Arc,
     atomic::{AtomicU64, AtomicUsize, Ordering::SeqCst},
 };
 use tokio::sync::Notify;
@@ -32,12 +33,6 @@ pub fn channel<T>(value: T) -> (Sender<T>, Receiver<T>) {
     (sender, receiver)
 }
 
-impl<T> Shared<T> {
-    fn read(&self) -> RwLockReadGuard<'_, T> {
-        self.value.read().unwrap_or_else(PoisonError::into_inner)
-    }
-}
-
 impl<T> Sender<T> {
     pub fn new(value: T) -> Self {
         let (version, senders, news) = (0.into(), 1.into(), Notify::new());
@@ -49,12 +44,12 @@ impl<T> Sender<T> {
     }
 
     pub fn borrow(&self) -> RwLockReadGuard<'_, T> {
-        self.0.read()
+        self.0.value.read()
     }
 
     /// Wakes the receivers only if `modify` returns true.
     pub fn send_if_modified(&self, modify: impl FnOnce(&mut T) -> bool) {
-        let mut value = self.0.value.write().unwrap_or_else(PoisonError::into_inner);
+        let mut value = self.0.value.write();
         if modify(&mut value) {
             self.0.version.fetch_add(1, SeqCst);
             drop(value);
@@ -77,11 +72,11 @@ impl<T> Sender<T> {
 
 impl<T> Receiver<T> {
     pub fn borrow(&self) -> RwLockReadGuard<'_, T> {
-        self.shared.read()
+        self.shared.value.read()
     }
 
     pub fn borrow_and_update(&mut self) -> RwLockReadGuard<'_, T> {
-        let value = self.shared.read();
+        let value = self.shared.value.read();
         self.seen = self.shared.version.load(SeqCst);
         value
     }

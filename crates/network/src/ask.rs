@@ -9,11 +9,12 @@ use commonware_macros::select;
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use hollowmere_host::{Budget, Tasks, or_never};
 use hollowmere_protocol::{Committees, Epoch, WitnessId};
+use parking_lot::Mutex;
 use std::{
     cmp,
     collections::BTreeMap,
     sync::{
-        Arc, Mutex,
+        Arc,
         atomic::{AtomicU64, Ordering},
     },
     time::Duration,
@@ -143,19 +144,19 @@ impl Asker {
     pub fn handle_epoch(&self, committees: &Committees, epoch: Epoch) {
         let changes = committees.iter().filter_map(|it| it.change());
         let changes = changes.map(|change| (change.seat, change.epoch)).collect();
-        let seats = &mut *self.seats.lock().expect("no holder panics");
+        let seats = &mut *self.seats.lock();
         *seats = Seats { epoch, changes, ..*seats };
     }
 
     /// A tick of this epoch is certified, so its witnesses are asked from now on. After a loss of
     /// power its newcomer may be the only one who holds that tick.
     pub fn handle_certified(&self, epoch: Epoch) {
-        self.seats.lock().expect("no holder panics").certified = epoch;
+        self.seats.lock().certified = epoch;
     }
 
     /// Whether this asker had its seat before the present holder, is that holder, or comes after it.
     fn turn_of(&self, peer: WitnessId, epoch: Epoch) -> cmp::Ordering {
-        let seats = self.seats.lock().expect("no holder panics");
+        let seats = self.seats.lock();
         seats.held_since(peer, epoch).cmp(&seats.held_since(peer, seats.epoch))
     }
 
@@ -164,9 +165,9 @@ impl Asker {
         let asker = self.clone();
         let peers = Peers::new(ids, move |peer, topic, request| {
             let number = asker.next_number.fetch_add(1, Ordering::Relaxed);
-            let epoch = asker.seats.lock().expect("no holder panics").asked();
+            let epoch = asker.seats.lock().asked();
             let (sender, answer) = oneshot::channel();
-            let mut waiting = asker.waiting.lock().expect("no holder panics");
+            let mut waiting = asker.waiting.lock();
             waiting.retain(|_, sender| !sender.is_closed());
             waiting.insert((epoch, peer, number), sender);
             drop(waiting);
@@ -195,7 +196,7 @@ impl Asker {
         };
         let in_turn = async |asker, debt, topic, request| {
             tasks.wait(debt).await;
-            let turn = starts.lock().expect("no holder panics").charge(1, tasks.now());
+            let turn = starts.lock().charge(1, tasks.now());
             tasks.wait(turn).await;
             if is_refused(asker) { Bytes::new() } else { answer(topic, request).await }
         };
@@ -232,7 +233,7 @@ impl Asker {
     }
 
     fn handle_answer(&self, request: Request, body: Bytes) {
-        if let Some(sender) = self.waiting.lock().expect("no holder panics").remove(&request) {
+        if let Some(sender) = self.waiting.lock().remove(&request) {
             let _ = sender.send(body);
         }
     }

@@ -3,9 +3,10 @@
 use crate::{Channel, Deliver, MESSAGE_BYTES_MAX, envelope};
 use bytes::Bytes;
 use hollowmere_protocol::{Epoch, WitnessId};
+use parking_lot::Mutex;
 use std::{
     collections::{BTreeMap, VecDeque},
-    sync::{Arc, Mutex},
+    sync::Arc,
 };
 use tokio::sync::Notify;
 
@@ -35,7 +36,7 @@ impl Inbox {
     /// From now on the messages of these epochs wait in [`Self::of_epoch`], out of their envelopes,
     /// and those of any other are dropped. Only [`Channel::Asks`] stays here as it came.
     pub fn sort(&self, epochs: impl IntoIterator<Item = Epoch>) {
-        let mut open = self.epochs.lock().expect("no holder panics");
+        let mut open = self.epochs.lock();
         let mut before = open.take().unwrap_or_default();
         let new = |epoch| (epoch > Epoch(0)).then(|| Self::new(self.witness_count));
         let inbox = |epoch| (epoch, before.remove(&epoch).unwrap_or_else(|| new(epoch)));
@@ -43,14 +44,14 @@ impl Inbox {
     }
 
     pub fn of_epoch(&self, epoch: Epoch) -> Self {
-        let open = self.epochs.lock().expect("no holder panics");
+        let open = self.epochs.lock();
         let inbox = open.as_ref().and_then(|open| open.get(&epoch)).expect("the epoch is sorted");
         inbox.as_ref().unwrap_or(self).clone()
     }
 
     fn push(&self, from: WitnessId, channel: Channel, message: Bytes) {
         let (queue, arrived) = &self.channels[channel as usize];
-        queue.lock().expect("no holder panics").push(from, message);
+        queue.lock().push(from, message);
         arrived.notify_one();
     }
 
@@ -67,19 +68,19 @@ impl Inbox {
     /// Waits until [`Self::try_recv`] has something.
     pub async fn ready(&self, channel: Channel) {
         let (queue, arrived) = &self.channels[channel as usize];
-        while queue.lock().expect("no holder panics").turns.is_empty() {
+        while queue.lock().turns.is_empty() {
             arrived.notified().await;
         }
     }
 
     pub fn try_recv(&self, channel: Channel) -> Option<(WitnessId, Bytes)> {
-        self.channels[channel as usize].0.lock().expect("no holder panics").pop()
+        self.channels[channel as usize].0.lock().pop()
     }
 }
 
 impl Deliver for Inbox {
     fn deliver(&self, from: WitnessId, channel: Channel, message: Bytes) {
-        let open = self.epochs.lock().expect("no holder panics");
+        let open = self.epochs.lock();
         let Some(open) = open.as_ref().filter(|_| channel != Channel::Asks) else {
             return self.push(from, channel, message);
         };

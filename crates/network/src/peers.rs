@@ -9,11 +9,8 @@
 
 use hollowmere_host::time::{Instant, UnixMs};
 use hollowmere_protocol::{Tick, WitnessId};
-use std::{
-    collections::BTreeMap,
-    sync::{Arc, Mutex, MutexGuard},
-    time::Duration,
-};
+use parking_lot::Mutex;
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 /// What a peer can be blamed for. `docs/witness-protocol.md` repeats this table.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -99,13 +96,13 @@ impl PeerTable {
 
     /// A table with the same rows, which keeps them when this one is [redirected](Self::redirect).
     pub fn pinned(&self) -> Self {
-        Self(Arc::new(Mutex::new(lock(&self.0).clone())))
+        Self(Arc::new(Mutex::new(self.0.lock().clone())))
     }
 
     /// From now on this table and its clones have the rows of `other`. For work that outlasts an epoch.
     pub fn redirect(&self, other: &Self) {
-        let rows = lock(&other.0).clone();
-        *lock(&self.0) = rows;
+        let rows = other.0.lock().clone();
+        *self.0.lock() = rows;
     }
 
     pub fn handle_heard(&self, peer: WitnessId, now: Instant) {
@@ -194,12 +191,8 @@ impl PeerTable {
     }
 
     fn with_rows<T>(&self, work: impl FnOnce(&mut Rows) -> T) -> T {
-        work(&mut lock(&lock(&self.0)))
+        work(&mut self.0.lock().lock())
     }
-}
-
-fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
-    mutex.lock().expect("no holder panics")
 }
 
 #[cfg(test)]

@@ -26,12 +26,13 @@ use hollowmere_protocol::{
     Founding, WitnessId,
     keys::{Namespace, WitnessKey},
 };
+use parking_lot::Mutex;
 use roster::Roster;
 use std::{
     collections::{BTreeMap, BTreeSet},
     net::{Ipv4Addr, SocketAddr},
     str::FromStr,
-    sync::{Arc, Mutex, MutexGuard, OnceLock},
+    sync::{Arc, OnceLock},
     time::Duration,
 };
 use twins::{Twins, WithBeacons};
@@ -143,7 +144,7 @@ fn open<E: Spawner + Clock + WallClock + rand::CryptoRng + Network + Resolver + 
         let mut track = move |roster: &Roster| {
             oracle.track(roster.newest.0, tracked(roster, link, listen));
         };
-        track(&lock(&roster));
+        track(&roster.lock());
         let senders = Channel::ALL.map(|channel| {
             // A peer beyond its quota is read more slowly, which pushes a flood back to its sender.
             let quota = Quota::per_second(NZU32!(400)).allow_burst(NZU32!(256));
@@ -152,7 +153,7 @@ fn open<E: Spawner + Clock + WallClock + rand::CryptoRng + Network + Resolver + 
             context.child("receive").spawn(move |_| async move {
                 while let Ok((from, message)) = receiver.recv().await {
                     let message = Bytes::from(message);
-                    let seat = lock(&roster).seat_of(&from, envelope::epoch_of(&message));
+                    let seat = roster.lock().seat_of(&from, envelope::epoch_of(&message));
                     if let Some(seat) = seat.filter(|_| !message.is_empty()) {
                         inbox.deliver(seat, channel, message);
                     }
@@ -168,7 +169,7 @@ fn open<E: Spawner + Clock + WallClock + rand::CryptoRng + Network + Resolver + 
         context.child("beacons").spawn(move |clock| async move {
             while let Ok((from, beacon)) = receiver.recv().await {
                 let now = time::instant(&clock);
-                let number = lock(&roster).peers.get(&from).map(|peer| peer.number);
+                let number = roster.lock().peers.get(&from).map(|peer| peer.number);
                 if let Some(number) = number
                     && let Some(answer) = twins.handle_linked(number, beacon.as_ref(), now)
                 {
@@ -187,7 +188,7 @@ fn open<E: Spawner + Clock + WallClock + rand::CryptoRng + Network + Resolver + 
     let recipients = roster.clone();
     context.child("relay").spawn(move |_| async move {
         while let Some((number, beacon)) = to_relay.recv().await {
-            let key = lock(&recipients).key_of(number);
+            let key = recipients.lock().key_of(number);
             if let Some(key) = key {
                 beacons.send(Recipients::One(key), beacon, false);
             }
@@ -222,10 +223,6 @@ fn tracked(roster: &Roster, link: Link, listen: SocketAddr) -> AddressableTracke
         }
     }
     AddressableTrackedPeers::new(Map::from_iter_dedup(dialled), Map::from_iter_dedup(answered))
-}
-
-fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
-    mutex.lock().expect("no holder panics")
 }
 
 type Handshake = Cups<Sake<commonware_cryptography::ed25519::PrivateKey>, ChaCha20Poly1305>;
@@ -283,12 +280,12 @@ type Track = dyn FnMut(&Roster) + Send;
 
 impl<S: Sender<PublicKey = PublicKey>> Side<S> {
     fn send(&self, recipients: Recipients<PublicKey>, channel: Channel, message: Bytes) {
-        let mut sender = self.senders[channel as usize].lock().expect("no holder panics");
+        let mut sender = self.senders[channel as usize].lock();
         sender.send(recipients, message, channel.is_urgent());
     }
 
     fn linked(&self) -> BTreeSet<PublicKey> {
-        let mut probe = self.probe.lock().expect("no holder panics");
+        let mut probe = self.probe.lock();
         probe.check(Recipients::All).iter().flat_map(CheckedSender::recipients).collect()
     }
 }
@@ -335,14 +332,14 @@ impl<S: Sender<PublicKey = PublicKey>> Sockets<S> {
     }
 
     fn follow_committees(&self) {
-        if lock(&self.roster).newest == self.founding.committees.newest().epoch() {
+        if self.roster.lock().newest == self.founding.committees.newest().epoch() {
             return;
         }
         let mut new = Roster::new(&self.founding, &self.addresses);
         for side in [&self.dialling, &self.answering] {
-            lock(&side.track)(&new);
+            side.track.lock()(&new);
         }
-        let mut roster = lock(&self.roster);
+        let mut roster = self.roster.lock();
         for (key, peer) in &mut new.peers {
             peer.choice = roster.peers.get(key).map_or(peer.choice, |known| known.choice);
         }
@@ -352,7 +349,7 @@ impl<S: Sender<PublicKey = PublicKey>> Sockets<S> {
     fn choose_links(&self) {
         self.follow_committees();
         let (dialled, answered) = (self.dialling.linked(), self.answering.linked());
-        for (key, peer) in &mut lock(&self.roster).peers {
+        for (key, peer) in &mut self.roster.lock().peers {
             let favoured = if self.me < peer.number { Link::Dialled } else { Link::Answered };
             peer.choice.handle_probe(favoured, |link| match link {
                 Link::Dialled => dialled.contains(key),
@@ -366,7 +363,7 @@ impl<S: Sender<PublicKey = PublicKey>> Outbox for Sockets<S> {
     fn send(&self, to: To, channel: Channel, message: Bytes) {
         let epoch = envelope::epoch_of(&message);
         let [dialled, answered] = {
-            let roster = lock(&self.roster);
+            let roster = self.roster.lock();
             let peers = roster.peers.iter().filter(|(_, peer)| {
                 let is_meant = to == To::All || to == To::One(peer.seat);
                 is_meant && peer.number != self.me && peer.epochs.contains(&epoch)

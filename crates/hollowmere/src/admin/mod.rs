@@ -6,9 +6,10 @@ mod metrics;
 mod report;
 
 use hollowmere_protocol::{Tick, keys::PublicKey};
+use parking_lot::Mutex;
 use std::{
     collections::{BTreeMap, VecDeque},
-    sync::{Arc, Mutex},
+    sync::Arc,
 };
 
 use axum::{
@@ -87,7 +88,7 @@ impl Admin {
                 // Nobody was watched during a catch-up.
                 self.count_silences(newest, (newest - last).min(recent.ticks.len() as u64));
             }
-            let mut kept = self.stages.lock().expect("no holder panics");
+            let mut kept = self.stages.lock();
             // The ticks of a catch-up say nothing about how fast the world is.
             for tick in
                 recent.ticks.iter().filter(|tick| recent.current && tick.certified.tick() > last)

@@ -88,7 +88,7 @@ impl Admin {
     /// Adds `tick_count` ticks, of which `tick` is the last, to the silence of those who do not sign.
     pub(super) fn count_silences(&self, tick: Tick, tick_count: u64) {
         let (report, founding) = (self.report(), self.handle.founding());
-        let mut silences = self.silences.lock().expect("no holder panics");
+        let mut silences = self.silences.lock();
         for (card, row) in founding.committees.at(tick).cards().iter().zip(report.witnesses) {
             let silence = silences.entry(card.ed25519).or_default();
             *silence = if row.signing { 0 } else { *silence + tick_count };
@@ -104,7 +104,7 @@ impl Admin {
         let schedule = Schedule::from_record(record(SCHEDULE_ID), founding);
         let committee = founding.committees.at(tick);
         let next_epoch = founding.committees.newest().epoch().next();
-        let silences = self.silences.lock().expect("no holder panics").clone();
+        let silences = self.silences.lock().clone();
         let witnesses = founding.witness_ids().zip(committee.cards()).map(|(id, card)| {
             let peer = match status.witness == Some(id) {
                 true => PeerStatus {
@@ -159,7 +159,7 @@ impl Admin {
                 first_tick: change.first_tick,
             }),
             witnesses: witnesses.collect(),
-            stages: self.stages.lock().expect("no holder panics").iter().copied().collect(),
+            stages: self.stages.lock().iter().copied().collect(),
             status,
         }
     }

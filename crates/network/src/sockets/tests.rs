@@ -205,7 +205,7 @@ struct Ear(usize, Arc<Mutex<BTreeSet<(usize, usize)>>>);
 
 impl Deliver for Ear {
     fn deliver(&self, from: WitnessId, _: Channel, _: Bytes) {
-        self.1.lock().unwrap().insert((from.into(), self.0));
+        self.1.lock().insert((from.into(), self.0));
     }
 }
 
@@ -269,7 +269,7 @@ impl Town {
     /// Until `id` has heard all others, and all have heard it.
     async fn wait_ms(&self, id: usize) -> u64 {
         let mut waited_ms = 0;
-        while self.heard.lock().unwrap().len() < 2 * (self.relays.len() - 1) && waited_ms < 30_000 {
+        while self.heard.lock().len() < 2 * (self.relays.len() - 1) && waited_ms < 30_000 {
             for (&from, outbox) in &self.outboxes {
                 let to = if from == id { To::All } else { To::One(id as WitnessId) };
                 outbox.send(to, Channel::Votes, "vote".into());

@@ -7,7 +7,6 @@
 //! process, which repeats a recent one of its own, has proof that both are alive. No peer can forge
 //! that, and no process that ended before this one began can have signed it.
 
-use super::lock;
 use crate::{Channel, Deliver};
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use bytes::Bytes;
@@ -19,12 +18,9 @@ use hollowmere_protocol::{
     Founding, WitnessId, decode, encode,
     keys::{Namespace, SecretKey, Signature, WitnessKey},
 };
+use parking_lot::Mutex;
 use rand::CryptoRng;
-use std::{
-    collections::BTreeMap,
-    sync::{Arc, Mutex},
-    time::Duration,
-};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use tokio::sync::mpsc;
 
 /// Enough for two calls and a relay on links of 1 s a round trip. An older answer may be a replay.
@@ -97,7 +93,7 @@ impl Twins {
     pub fn handle_linked(&self, from: WitnessId, bytes: &[u8], now: Instant) -> Option<Bytes> {
         let beacon = self.check(bytes)?;
         if beacon.witness == from {
-            lock(&self.kept).insert(from, Bytes::copy_from_slice(bytes));
+            self.kept.lock().insert(from, Bytes::copy_from_slice(bytes));
         }
         Some(self.sign(self.handle_own(&beacon, now)?, now))
     }
@@ -153,7 +149,7 @@ impl Twins {
         let bytes = stream.recv(BEACON_BYTES).await.ok()?.coalesce();
         let kept = self.check(bytes.as_ref()).and_then(|Beacon { witness, .. }| {
             let _ = self.relay.try_send((witness, Bytes::copy_from_slice(bytes.as_ref())));
-            lock(&self.kept).get(&witness).cloned()
+            self.kept.lock().get(&witness).cloned()
         });
         sink.send(kept.unwrap_or(Bytes::from_static(&BLANK))).await.ok()
     }
@@ -188,11 +184,11 @@ impl<U: Upgrader<PublicKey = PublicKey>> Upgrader for WithBeacons<U> {
     ) -> Result<(Self::Sender<I, O>, Self::Receiver<I, O>), U::Error> {
         let Self { inner, twins } = self;
         // Taken out, so that a call which times out is followed by one without the extra round trip.
-        let Callee { has_refused, heard } = lock(&twins.callees).remove(&peer).unwrap_or_default();
+        let Callee { has_refused, heard } = twins.callees.lock().remove(&peer).unwrap_or_default();
         let answer = twins.call(&context, has_refused.then_some(heard), (&mut stream, &mut sink));
         let heard = answer.await.unwrap_or(heard);
         let link = inner.dial(context, namespace, bytes_max, peer.clone(), stream, sink).await;
-        lock(&twins.callees).insert(peer, Callee { has_refused: link.is_err(), heard });
+        twins.callees.lock().insert(peer, Callee { has_refused: link.is_err(), heard });
         link
     }
 

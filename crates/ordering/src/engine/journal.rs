@@ -16,11 +16,8 @@ use commonware_runtime::{
 };
 use hollowmere_host::wal::{Log, Segment};
 use hollowmere_protocol::{decode, encode};
-use std::{
-    collections::BTreeMap,
-    ops::RangeInclusive,
-    sync::{Arc, Mutex, MutexGuard},
-};
+use parking_lot::Mutex;
+use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc};
 use tokio::sync::oneshot;
 
 /// The first byte of its entries in the log.
@@ -91,9 +88,9 @@ impl Journal {
         state.is_whole &= !log.has_unreadable_end();
         let is_whole = state.is_whole;
         let journal = Self { log, state: Arc::new(Mutex::new(state)) };
-        let names: Vec<_> = journal.state().files.keys().cloned().collect();
+        let names: Vec<_> = journal.state.lock().files.keys().cloned().collect();
         for name in names {
-            let file = journal.state().files.remove(&name).expect("it was just listed");
+            let file = journal.state.lock().files.remove(&name).expect("it was just listed");
             journal.change(&name, Change::Write { offset: 0, bytes: file.bytes });
         }
         journal.set_whole(is_whole);
@@ -101,23 +98,23 @@ impl Journal {
     }
 
     pub fn is_whole(&self) -> bool {
-        self.state().is_whole
+        self.state.lock().is_whole
     }
 
     /// Durable in a moment, so that a restart does not forget that it forgot.
     pub fn set_whole(&self, is_whole: bool) {
-        self.state().is_whole = is_whole;
+        self.state.lock().is_whole = is_whole;
         self.change(&[], Change::Nothing);
         self.after_sync(|| ());
     }
 
     pub fn oldest_segment(&self) -> Option<Segment> {
-        let state = self.state();
+        let state = self.state.lock();
         state.files.values().map(|file| file.first.1).chain([state.segment]).min()
     }
 
     fn change(&self, name: &[u8], change: Change) {
-        let state = &mut *self.state();
+        let state = &mut *self.state.lock();
         let State { next: number, synced, is_whole, .. } = *state;
         let is_kept = |other: &[u8]| other != name || !matches!(change, Change::Remove);
         let kept = state.files.iter().filter(|(other, _)| is_kept(other));
@@ -129,15 +126,11 @@ impl Journal {
     }
 
     fn after_sync(&self, then: impl FnOnce() + Send + 'static) {
-        let (state, synced) = (self.state.clone(), self.state().next);
+        let (state, synced) = (self.state.clone(), self.state.lock().next);
         self.log.after_sync(move || {
-            state.lock().expect("no holder panics").synced = synced;
+            state.lock().synced = synced;
             then();
         });
-    }
-
-    fn state(&self) -> MutexGuard<'_, State> {
-        self.state.lock().expect("no holder panics")
     }
 }
 
@@ -208,7 +201,7 @@ impl Storage for Journal {
         name: &[u8],
         versions: RangeInclusive<BlobVersion>,
     ) -> Result<(File, u64, BlobVersion), Error> {
-        let length = self.state().files.get(name).map_or(0, |file| file.bytes.len());
+        let length = self.state.lock().files.get(name).map_or(0, |file| file.bytes.len());
         Ok((File { journal: self.clone(), name: name.into() }, length as u64, *versions.end()))
     }
 
@@ -225,7 +218,7 @@ impl Storage for Journal {
     }
 
     async fn scan(&self, _: &str) -> Result<Vec<Vec<u8>>, Error> {
-        Ok(self.state().files.keys().cloned().collect())
+        Ok(self.state.lock().files.keys().cloned().collect())
     }
 }
 
@@ -242,7 +235,7 @@ impl Blob for File {
         buffers: impl Into<IoBufsMut> + Send,
         _: ReadOptions,
     ) -> Result<IoBufsMut, Error> {
-        let state = self.journal.state();
+        let state = self.journal.state.lock();
         let bytes = state.files.get(&self.name).map_or(&[][..], |file| &file.bytes);
         let bytes = bytes
             .get(offset as usize..offset as usize + length)

@@ -2,7 +2,8 @@
 //! Nothing is decided here: `gateway::Door` reads the room, and chooses who gets it.
 
 use hollowmere_protocol::{Action, CheckedAction};
-use std::sync::{Arc, Mutex, MutexGuard};
+use parking_lot::Mutex;
+use std::sync::Arc;
 
 /// Starts closed.
 #[derive(Clone, Default)]
@@ -42,7 +43,7 @@ pub struct Busy;
 
 impl Door {
     pub fn submit(&self, action: CheckedAction) -> Result<(), Busy> {
-        let mut waiting = self.lock();
+        let mut waiting = self.0.lock();
         waiting.room = waiting.room.after(&action).ok_or(Busy)?;
         waiting.actions.push(action.into_action());
         Ok(())
@@ -50,7 +51,7 @@ impl Door {
 
     /// In units of work.
     pub fn room(&self) -> usize {
-        self.lock().room.sure_work()
+        self.0.lock().room.sure_work()
     }
 
     pub fn is_full(&self) -> bool {
@@ -58,12 +59,12 @@ impl Door {
     }
 
     pub fn take(&self) -> Vec<Action> {
-        std::mem::take(&mut self.lock().actions)
+        std::mem::take(&mut self.0.lock().actions)
     }
 
     /// For actions that were admitted once, and whose lane ended without them.
     pub(crate) fn put_back(&self, actions: Vec<Action>) {
-        self.lock().actions.splice(..0, actions);
+        self.0.lock().actions.splice(..0, actions);
     }
 
     /// Admits more until this much work has been waiting, whatever its bytes.
@@ -72,11 +73,7 @@ impl Door {
     }
 
     pub(crate) fn open_within(&self, room: DoorRoom) {
-        let mut waiting = self.lock();
+        let mut waiting = self.0.lock();
         waiting.room = waiting.actions.iter().try_fold(room, DoorRoom::after).unwrap_or_default();
-    }
-
-    fn lock(&self) -> MutexGuard<'_, Waiting> {
-        self.0.lock().expect("no holder panics")
     }
 }
