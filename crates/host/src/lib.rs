@@ -3,12 +3,14 @@
 
 mod budget;
 pub mod files;
+mod layered;
 mod tasks;
 pub mod time;
 pub mod wal;
 pub mod watch;
 
 pub use budget::Budget;
+pub use layered::{Layer, Layered};
 pub use tasks::{Tasks, blocking, or_never};
 
 use commonware_runtime::{Clock, Metrics, Spawner, Storage};

@@ -59,7 +59,8 @@ fn a_witness_stops_for_good_if_ordering_panics_while_its_loop_is_at_work() {
     thread::spawn(move || {
         runtime::Runner::new(settings.with_catch_panics(true)).start(|context| async move {
             let mut status =
-                hollowmere_witness::start(Monotonic(context.child("node")), config).watch_status();
+                hollowmere_witness::start(Monotonic::new(context.child("node")), config)
+                    .watch_status();
             status.wait_for(|status| matches!(status.phase, PhaseLabel::Stopped(_))).await.unwrap();
             // A restart would come after one second.
             context.sleep(Duration::from_secs(2)).await;

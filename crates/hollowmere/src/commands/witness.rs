@@ -32,7 +32,7 @@ pub fn run(program: Program, args: Args) -> anyhow::Result<()> {
     // Borrowed, so that the folders stay locked until the runtime's last task has ended.
     let node = &node;
     node.runner().start(|context| async move {
-        let context = Monotonic(context);
+        let context = Monotonic::new(context);
         let (handle, forwarding) = match &node.key {
             Some(key) => (start_witness(&context, node, key)?, pending().boxed_local()),
             None => start_follower(&context, node)?,

@@ -48,7 +48,7 @@ fn run_buggy_witness(arguments: &str) {
     )
     .unwrap();
     node.runner().start(|context| async move {
-        let context = Monotonic(context);
+        let context = Monotonic::new(context);
         let (key, inbox) = (node.identity.as_ref().unwrap().key.clone(), Inbox::new(4));
         let outbox = node.connect(&context, &key, Arc::new(inbox.clone())).unwrap();
         let mut config = node.witness_config(Role::Witness { key, outbox, inbox }).unwrap();

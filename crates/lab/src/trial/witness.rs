@@ -154,7 +154,7 @@ pub fn run(args: Args) -> Result<()> {
     };
 
     node.runner().start(|context| async move {
-        let context = Monotonic(context);
+        let context = Monotonic::new(context);
         let (count, seed) = (faults.witness_count(), workload.seed ^ (machine as u64) << 32);
         let inbox = Inbox::new(count);
         let arrivals = Arrivals::new(

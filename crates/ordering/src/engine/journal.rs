@@ -11,13 +11,16 @@
 
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use commonware_runtime::{
-    Blob, BlobVersion, BufMut, Error, Handle, IoBufMut, IoBufs, IoBufsMut, ReadOptions, Storage,
-    WriteOptions,
+    Blob, BlobVersion, BufMut, Clock, Error, Handle, IoBufMut, IoBufs, IoBufsMut, ReadOptions,
+    Storage, WriteOptions,
 };
-use hollowmere_host::wal::{Log, Segment};
+use hollowmere_host::{
+    Layer,
+    wal::{Log, Segment},
+};
 use hollowmere_protocol::{decode, encode};
 use parking_lot::Mutex;
-use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc};
+use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc, time::SystemTime};
 use tokio::sync::oneshot;
 
 /// The first byte of its entries in the log.
@@ -189,6 +192,23 @@ fn apply(files: &mut Files, Entry { number, name, change, .. }: Entry, segment: 
         Change::Resize(length) => files.entry(name).or_insert(new).bytes.resize(length as usize, 0),
         Change::Remove => drop(files.remove(&name)),
         Change::Nothing => {}
+    }
+}
+
+/// The engine runs on a context that has the journal for its disk.
+impl<C: Clock> Layer<C> for Journal {
+    type Storage = Self;
+
+    fn storage(&self, _: &C) -> &Self {
+        self
+    }
+
+    fn current(&self, inner: &C) -> SystemTime {
+        inner.current()
+    }
+
+    fn sleep_until(&self, inner: &C, at: SystemTime) -> impl Future<Output = ()> + Send + use<C> {
+        inner.sleep_until(at)
     }
 }
 
