@@ -44,21 +44,6 @@ struct OpenEpoch {
     events: AbortHandle,
 }
 
-/// Ends a task when it is dropped.
-struct Owned<T: Send + 'static>(commonware_runtime::Handle<T>);
-
-impl<T: Send + 'static> Owned<T> {
-    async fn ended(&mut self) -> Result<T, commonware_runtime::Error> {
-        (&mut self.0).await
-    }
-}
-
-impl<T: Send + 'static> Drop for Owned<T> {
-    fn drop(&mut self) {
-        self.0.abort();
-    }
-}
-
 impl<E: Runtime> Driver<E> {
     /// Makes the replica a witness.
     pub(super) async fn start_signing(
@@ -142,8 +127,8 @@ impl<E: Runtime> Driver<E> {
         self.context.child("prefetch").spawn(prefetch);
 
         let mut events = Events::default();
-        let mut task = Owned(ordering.task);
-        events.add(async move { Err(task.ended().await?.into()) });
+        let task = ordering.task.abort_on_drop();
+        events.add(async move { Err(task.join().await?.into()) });
         let signer_event = move |event| Event::Signer(epoch, event);
         events.add_watch(ordering.agenda, move |agenda| Event::Agenda(epoch, agenda));
         let status = ordering.status;
