@@ -4,7 +4,7 @@
 //! begins with each saved tick, or when a heartbeat is due, and every stream then sends something.
 //! Between rounds those who wait for a receipt are woken once more, to prepare their updates of the upcoming tick.
 
-use crate::{Gateway, broadcast::Broadcast, clock::now_us, source::current};
+use crate::{Gateway, broadcast::Broadcast, clock::now_us};
 use hollowmere_host::watch;
 use hollowmere_protocol::api::{Follow, HEARTBEAT_MS};
 use hollowmere_state::Executed;
@@ -174,7 +174,7 @@ pub(crate) async fn announce(gateway: Arc<Gateway>) {
             Some(_) = sending.join_next() => {}
         }
         let recent = recents.borrow_and_update().clone();
-        let newest = current(&recent).map(|newest| newest.certified.tick());
+        let newest = recent.newest_if_current().map(|newest| newest.certified.tick());
         if newest.is_some_and(|tick| announced != Some(tick)) || Instant::now() >= deadline {
             announced = newest;
             deadline = Instant::now() + heartbeat;

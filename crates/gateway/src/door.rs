@@ -12,7 +12,6 @@
 use crate::{
     Fair, Limits, Origin, Recent,
     joins::{Join, Joins},
-    source::current,
 };
 use hollowmere_host::{Budget, time::Instant};
 use hollowmere_protocol::{
@@ -121,7 +120,7 @@ impl Door {
         now: Instant,
     ) -> Result<(), Reason> {
         action.check_form(&self.founding).map_err(flaw)?;
-        let newest = current(recent).ok_or(Reason::NotReady)?;
+        let newest = recent.newest_if_current().ok_or(Reason::NotReady)?;
         let record = newest.world.record(action.citizen);
         let tick = newest.certified.tick() + 1;
         if amendment::is_reserved(action.citizen) {

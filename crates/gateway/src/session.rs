@@ -8,7 +8,6 @@ use crate::{
     Recent, SavedTick, TickReceipts,
     broadcast::{Broadcast, SharedSurroundings},
     frame::{Frame, Sealed},
-    source::current,
 };
 use hollowmere_protocol::{
     Action, Area, Certified, Committee, CrowdMeter, CrowdSize, ENTITY_DEPTH, EntityId, Founding,
@@ -141,7 +140,7 @@ impl Session {
         if !is_here || self.follow.is_some() {
             return Err(Goodbye::BadHello);
         }
-        let newest = current(recent).ok_or(Goodbye::NotReady)?.certified.tick();
+        let newest = recent.newest_if_current().ok_or(Goodbye::NotReady)?.certified.tick();
         self.follow = Some(hello.follow);
         self.next = hello.resume.map_or(newest, |resume| resume.after.saturating_add(1));
         self.centre = hello.resume.and_then(|resume| resume.centre);
@@ -151,7 +150,7 @@ impl Session {
 
     /// A witness that falls behind says goodbye only here, so a moment's doubt costs no connections.
     pub fn heartbeat(&self, recent: &Recent) -> Reply {
-        match current(recent) {
+        match recent.newest_if_current() {
             Some(newest) => Reply::Status(Status { newest: newest.certified.tick() }),
             None => Reply::Goodbye(Goodbye::NotReady),
         }
@@ -160,7 +159,7 @@ impl Session {
     /// The bytes of the scenes that come into sight with the next update. They can be megabytes,
     /// and this lets the driver have them paid for before [`Self::poll`] copies them.
     pub fn new_scenes_length(&self, recent: &Recent) -> Option<usize> {
-        let (follow, newest) = (self.follow?, current(recent)?.certified.tick());
+        let (follow, newest) = (self.follow?, recent.newest_if_current()?.certified.tick());
         let skips = self.next <= newest && api::may_skip(self.next, self.skip_from, newest);
         let saved = recent.get(if skips { newest } else { self.next })?;
         let held = self.centre.zip(saved.executed.as_deref()).filter(|_| !skips);
@@ -179,7 +178,7 @@ impl Session {
     }
 
     pub fn poll(&mut self, recent: &Recent) -> Next {
-        let Some(newest) = current(recent).filter(|_| self.follow.is_some()) else {
+        let Some(newest) = recent.newest_if_current().filter(|_| self.follow.is_some()) else {
             return Next::Idle;
         };
         // A witness learns a hand-over before it shows any tick that needs it.
@@ -328,7 +327,7 @@ impl Session {
 
     /// Stands in for [`Self::poll`], if the newest tick is the next one and is the one that was prepared.
     pub(crate) fn release(&mut self, prepared: Prepared, recent: &Recent) -> Option<Frame> {
-        let certified = &current(recent)?.certified;
+        let certified = &recent.newest_if_current()?.certified;
         if certified.tick() != self.next
             || self.committee.next().is_some()
             || !prepared.sealed.is_opened_by(certified)

@@ -91,8 +91,3 @@ impl<'a> Reading<'a> {
         done
     }
 }
-
-/// The newest tick, unless the witness knows that it is behind: old state must not pass for new.
-pub(crate) fn current(recent: &Recent) -> Option<&Arc<SavedTick>> {
-    recent.newest().filter(|_| recent.current)
-}

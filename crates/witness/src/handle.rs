@@ -75,6 +75,11 @@ impl Recent {
         self.ticks.back()
     }
 
+    /// `None` while the witness knows that it is behind: old state must not pass for new.
+    pub fn newest_if_current(&self) -> Option<&Arc<SavedTick>> {
+        self.newest().filter(|_| self.current)
+    }
+
     pub fn get(&self, tick: Tick) -> Option<&Arc<SavedTick>> {
         self.ticks.get(tick.index_from(self.ticks.front()?.certified.tick())?)
     }

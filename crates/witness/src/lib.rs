@@ -22,8 +22,7 @@ pub mod snapshot;
 mod status;
 
 pub use handle::{Handle, Recent, SavedTick, Upcoming};
-pub use hollowmere_ordering::Work;
-pub use hollowmere_ordering::{Busy, Door, found_log};
+pub use hollowmere_ordering::{Busy, Door, Work, found_log};
 pub use newcomer::Newcomer;
 pub use status::{PeerStatus, PhaseLabel, Stages, Status};
 

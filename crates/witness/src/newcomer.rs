@@ -40,7 +40,7 @@ impl Newcomer {
         let mut again_at = None;
         while recent.changed().await.is_ok() {
             let recent = recent.borrow_and_update().clone();
-            if let Some(newest) = recent.newest().filter(|_| recent.current)
+            if let Some(newest) = recent.newest_if_current()
                 && again_at <= Some(newest.certified.tick())
                 && let Some(elected) = succession::elected(&newest.world, &founding)
                 && elected.card == card.hash()

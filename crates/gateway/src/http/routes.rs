@@ -1,7 +1,7 @@
 //! One handler for each route. The OpenAPI description is made from them.
 
 use super::{Problem, explorer, json};
-use crate::{Gateway, SavedTick, limits::REQUEST_MESSAGES, occupancy::Visitor, source::current};
+use crate::{Gateway, SavedTick, limits::REQUEST_MESSAGES, occupancy::Visitor};
 use axum::{
     Extension, Json,
     extract::{
@@ -115,7 +115,7 @@ async fn status(State(gateway): Shared) -> Json<json::Status> {
         world: founding.id(),
         witness: status.witness,
         leader: status.leader,
-        ready: current(&recent).is_some(),
+        ready: recent.newest_if_current().is_some(),
         phase: json!(status.phase).as_str().unwrap_or("stopped").to_owned(),
         newest: newest.map(|tick| tick.0),
         age_ms: newest.map(|tick| age(tick).as_millis() as u64),
@@ -319,7 +319,7 @@ pub(super) fn in_tree(id: EntityId) -> Result<EntityId, Problem> {
 
 impl Gateway {
     fn newest(&self) -> Result<Arc<SavedTick>, Reason> {
-        current(&self.recent()).cloned().ok_or(Reason::NotReady)
+        self.recent().newest_if_current().cloned().ok_or(Reason::NotReady)
     }
 
     pub(super) fn check_certified(&self, tick: Tick) -> Result<(), Problem> {

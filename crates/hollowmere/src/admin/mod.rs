@@ -81,8 +81,7 @@ impl Admin {
         let (mut watch, mut last) = (self.handle.watch(), Tick(0));
         while watch.changed().await.is_ok() {
             let recent = watch.borrow_and_update().clone();
-            if let Some(newest) = recent.newest().map(|newest| newest.certified.tick())
-                && recent.current
+            if let Some(newest) = recent.newest_if_current().map(|newest| newest.certified.tick())
                 && newest > last
             {
                 // Nobody was watched during a catch-up.

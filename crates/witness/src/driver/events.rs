@@ -21,8 +21,10 @@ impl Events {
         self.0.push(events.map(Ok).boxed());
     }
 
-    pub fn add_channel(&mut self, mut events: mpsc::UnboundedReceiver<Event>) {
+    pub fn add_channel(&mut self) -> mpsc::UnboundedSender<Event> {
+        let (sender, mut events) = mpsc::unbounded_channel();
         self.add_stream(stream::poll_fn(move |waker| events.poll_recv(waker)));
+        sender
     }
 
     /// One event for the value as it is, and one whenever it has changed.

@@ -68,7 +68,7 @@ pub async fn prefetch(
         let batches = std::mem::take(&mut batches);
         // While the witness is behind, these pages would only push out those that it needs sooner.
         let recent = recent.borrow().clone();
-        let Some(newest) = recent.newest().filter(|_| recent.current).cloned() else { continue };
+        let Some(newest) = recent.newest_if_current().cloned() else { continue };
         let executor = executor.clone();
         let read = move || {
             for batch in batches {
@@ -83,28 +83,25 @@ pub async fn prefetch(
 }
 
 /// A follower gets no reports, so it asks a few peers in turn how far the world is.
-pub fn news(
+pub async fn news(
     context: impl Runtime,
     founding: Arc<Founding>,
     (history, peers): (History, Peers),
-) -> mpsc::UnboundedReceiver<Event> {
-    let (out, news) = mpsc::unbounded_channel();
-    context.spawn(|context| async move {
-        let mut turns = peers.ids().iter().copied().cycle();
-        loop {
-            let asks = turns.by_ref().take(peers.ids().len().min(3)).map(|peer| {
-                let (founding, peers) = (founding.clone(), peers.clone());
-                let known = history.newest();
-                context.timeout(Duration::from_secs(2), async move {
-                    newest_of(&founding, &peers, peer, known).await
-                })
-            });
-            let answers = futures::future::join_all(Vec::from_iter(asks)).await;
-            if let Some(newest) = answers.into_iter().flatten().flatten().max() {
-                let _ = out.send(Event::News(newest));
-            }
-            context.sleep(Duration::from_secs(1)).await;
+    out: mpsc::UnboundedSender<Event>,
+) {
+    let mut turns = peers.ids().iter().copied().cycle();
+    loop {
+        let asks = turns.by_ref().take(peers.ids().len().min(3)).map(|peer| {
+            let (founding, peers) = (founding.clone(), peers.clone());
+            let known = history.newest();
+            context.timeout(Duration::from_secs(2), async move {
+                newest_of(&founding, &peers, peer, known).await
+            })
+        });
+        let answers = futures::future::join_all(Vec::from_iter(asks)).await;
+        if let Some(newest) = answers.into_iter().flatten().flatten().max() {
+            let _ = out.send(Event::News(newest));
         }
-    });
-    news
+        context.sleep(Duration::from_secs(1)).await;
+    }
 }

@@ -144,17 +144,7 @@ pub async fn run<E: Runtime>(
     {
         driver.start_signing(key, outbox, inbox, asker).await?;
     } else {
-        let founding = driver.config.founding.clone();
-        let sources = (driver.history.clone(), driver.peers.clone());
-        let news = feeds::news(driver.context.child("news"), founding, sources);
-        driver.events.add_channel(news);
-        let (config, peers) = (driver.config.clone(), driver.peers.clone());
-        let recent = driver.shared.recent.subscribe();
-        let (sender, events) = tokio::sync::mpsc::unbounded_channel();
-        driver.events.add_channel(events);
-        let out = move |event| _ = sender.send(event);
-        let follow = |context| ahead::follow(context, config, peers, recent, out);
-        driver.context.child("ahead").spawn(follow);
+        driver.start_following();
     }
 
     let Config { founding, role, newcomer, public_ports, .. } = driver.config.clone();
@@ -193,6 +183,19 @@ pub async fn run<E: Runtime>(
 }
 
 impl<E: Runtime> Driver<E> {
+    fn start_following(&mut self) {
+        let (founding, out) = (self.config.founding.clone(), self.events.add_channel());
+        let sources = (self.history.clone(), self.peers.clone());
+        self.context.child("news").spawn(|context| feeds::news(context, founding, sources, out));
+
+        let (config, peers) = (self.config.clone(), self.peers.clone());
+        let (recent, sender) = (self.shared.recent.subscribe(), self.events.add_channel());
+        let out = move |event| _ = sender.send(event);
+        self.context
+            .child("ahead")
+            .spawn(|context| ahead::follow(context, config, peers, recent, out));
+    }
+
     async fn open_state(&mut self) -> Result<(Arc<Store>, Snapshots, Opened), Error> {
         let Config { disk, founding, threads, .. } = self.config.clone();
         let opening = blocking(&self.context, move || {

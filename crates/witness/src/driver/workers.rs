@@ -51,8 +51,7 @@ impl<E: Runtime> Workers<E> {
         let mut events = Events::default();
 
         let (writes, work) = mpsc::unbounded_channel();
-        let (saved, saved_events) = mpsc::unbounded_channel();
-        events.add_channel(saved_events);
+        let saved = events.add_channel();
         let writer = HistoryWriter { history: history.clone(), newest: header, work };
         let then = move |ticks| _ = saved.send(Event::Saved(ticks));
         let writer = context.child("history_writer").spawn(|context| writer.run(context, then));

@@ -20,13 +20,11 @@ pub struct PeerReports {
     founding: Arc<Founding>,
     table: PeerTable,
     reports: BTreeMap<WitnessId, Reported>,
-    /// Never falls: what enough peers once reported stays known.
-    allows: Readiness,
 }
 
 impl PeerReports {
     pub fn new(founding: Arc<Founding>, table: PeerTable) -> Self {
-        Self { founding, table, reports: BTreeMap::new(), allows: Readiness::Behind }
+        Self { founding, table, reports: BTreeMap::new() }
     }
 
     pub fn table(&self) -> &PeerTable {
@@ -77,15 +75,16 @@ impl PeerReports {
 
     /// What the reports allow, since they say how far the world is. Serving needs reliable ones, for
     /// players must never be shown an older tick than anybody was before.
-    pub fn poll_allowed(&mut self, certified_tip: Tick, is_log_whole: bool) -> Readiness {
+    pub fn allowed(&self, certified_tip: Tick, is_log_whole: bool) -> Readiness {
         let reports = self.reports.values();
         // A witness with a lost log is not one of the quorum for serving: the rest may be stale or lie.
         if self.suffice(reports.clone().filter(|it| it.is_reliable), is_log_whole, certified_tip) {
-            self.allows = Readiness::Serving;
+            Readiness::Serving
         } else if self.suffice(reports, true, certified_tip) {
-            self.allows = self.allows.max(Readiness::Voting);
+            Readiness::Voting
+        } else {
+            Readiness::Behind
         }
-        self.allows
     }
 
     /// A peer whose disk is empty or old reports tick 0. Such a report counts only at the founding,
@@ -123,7 +122,7 @@ mod tests {
             let mut peers = PeerReports::new(TestCommittee::of(4).founding, PeerTable::default());
             let report = Reported { saved: Tick(5), is_reliable: true, ..Reported::default() };
             peers.reports.extend((1..=peer_count).map(|peer| (peer, report)));
-            peers.poll_allowed(Tick(5), is_log_whole) == Readiness::Serving
+            peers.allowed(Tick(5), is_log_whole) == Readiness::Serving
         };
         assert_eq!([serves(true, 2), serves(false, 2), serves(false, 3)], [true, false, true]);
     }

@@ -133,11 +133,11 @@ impl Signer {
         self.consent
     }
 
-    pub(super) fn horizon(&mut self, certified: Tick, history_tip: Tick, now: Instant) -> Horizon {
+    pub(super) fn horizon(&self, certified: Tick, history_tip: Tick, now: Instant) -> Horizon {
         let saved_by_an_honest_peer =
             self.peers.table().saved_by_more_than(self.founding.faults_max(), now);
         let within_reach = saved_by_an_honest_peer.max(history_tip).min(certified);
-        let allows = self.peers.poll_allowed(certified, self.ordering.remembers);
+        let allows = self.peers.allowed(certified, self.ordering.remembers);
         Horizon { certified, within_reach, history_tip, allows, has_agenda: true }
     }
 
