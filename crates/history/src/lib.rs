@@ -281,7 +281,7 @@ impl Shared {
             let record = TickRecord::new((*certified).clone(), Inputs::default(), &receipts);
             return Some((record, certified, receipts));
         }
-        let (frames, origin) = self.read_from_any(tick, 1, 0).await?;
+        let (frames, origin) = self.read(tick, 1, 0).await?;
         let verify = move || {
             let record: TickRecord = decode(&frames[0].record_bytes()).ok()?;
             let (certified, receipts) = record.verify(&founding).ok()?;
@@ -294,18 +294,8 @@ impl Shared {
         verified
     }
 
-    /// Frames of `from` and the ticks after it, with good checksums.
-    async fn read(&self, from: Tick, count: u64, bytes_max: usize) -> Vec<Frame> {
-        self.read_from_any(from, count, bytes_max).await.map_or(Vec::new(), |(frames, _)| frames)
-    }
-
-    /// At least one frame.
-    async fn read_from_any(
-        &self,
-        from: Tick,
-        count: u64,
-        bytes_max: usize,
-    ) -> Option<(Vec<Frame>, Origin)> {
+    /// At least one frame, of `from` and the ticks after it, with good checksums.
+    async fn read(&self, from: Tick, count: u64, bytes_max: usize) -> Option<(Vec<Frame>, Origin)> {
         let check = async |bytes: Bytes, origin| {
             let world = self.config.founding.id();
             let frames = self.tasks.compute(move || segment::run(&bytes, from, &world)).await;

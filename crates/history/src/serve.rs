@@ -58,10 +58,11 @@ impl Shared {
             if next >= end || byte_count >= SHORT_BYTES {
                 break;
             }
-            let frames = self.read(next, end - next, ANSWER_BYTES_MAX - byte_count).await;
+            let read = self.read(next, end - next, ANSWER_BYTES_MAX - byte_count).await;
+            let Some((frames, _)) = read else { break };
             byte_count += frames.iter().map(|frame| frame.bytes.len()).sum::<usize>();
             // A record that is too large must come alone.
-            if frames.is_empty() || next > from && byte_count > ANSWER_BYTES_MAX {
+            if next > from && byte_count > ANSWER_BYTES_MAX {
                 break;
             }
             records.extend(frames.iter().map(|frame| frame.record_bytes()));

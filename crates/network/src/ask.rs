@@ -142,8 +142,7 @@ impl Asker {
     /// The epochs before this one are over. Whoever still has a seat is answered in any of them,
     /// since that is how a witness that was away learns of the hand-overs.
     pub fn handle_epoch(&self, committees: &Committees, epoch: Epoch) {
-        let changes = committees.iter().filter_map(|it| it.change());
-        let changes = changes.map(|change| (change.seat, change.epoch)).collect();
+        let changes = committees.changes().map(|change| (change.seat, change.epoch)).collect();
         let seats = &mut *self.seats.lock();
         *seats = Seats { epoch, changes, ..*seats };
     }

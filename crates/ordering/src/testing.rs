@@ -33,7 +33,7 @@ impl Scene {
         let tick_work = even_share * witness_count as u32;
         let record = FoundingRecord { tick_work, ..FoundingRecord::clone(&founding) };
         let founding = Arc::new(record.check().unwrap());
-        let lanes = founding.witness_ids().map(|_| Lane::new(&founding)).collect();
+        let lanes = founding.witness_ids().map(|_| Lane::new(&founding, Tick(0))).collect();
         Self { founding, keys, lanes, peers: PeerTable::default(), sequence: Cell::new(0) }
     }
 

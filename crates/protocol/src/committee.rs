@@ -253,11 +253,15 @@ impl Committees {
         later.filter_map(|committee| committee.handover().cloned()).collect()
     }
 
+    /// Every change of a seat, oldest first.
+    pub fn changes(&self) -> impl Iterator<Item = &SeatChange> {
+        self.iter().filter_map(|committee| committee.change())
+    }
+
     /// For each seat that has changed hands, its newest change, which says where its holder lives.
     pub fn newcomers(&self) -> impl Iterator<Item = &SeatChange> {
         let newest = self.newest();
-        let changes = self.iter().filter_map(|committee| committee.change());
-        changes.filter(|change| newest.cards[usize::from(change.seat)] == change.card)
+        self.changes().filter(|change| newest.cards[usize::from(change.seat)] == change.card)
     }
 
     /// The one seat that this key has, had or is about to take.
@@ -267,7 +271,7 @@ impl Committees {
 
     /// The founders' cards, and then each newcomer's. So epoch `e`'s newcomer is card `size + e - 1`.
     pub fn cards(&self) -> impl Iterator<Item = &Card> {
-        self.founders.cards.iter().chain(self.iter().filter_map(|it| Some(&it.change()?.card)))
+        self.founders.cards.iter().chain(self.changes().map(|change| &change.card))
     }
 
     /// Whether the committee of `tick` may give this seat to this card. No key comes back, so each

@@ -5,6 +5,7 @@ use crate::{
     WorldParams,
     committee::safe_quorum,
     keys::{BlsPublicKey, BlsSignature, Namespace, PublicKey},
+    time::{Instant, Now, UnixMs},
 };
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use hollowmere_game::Context;
@@ -247,6 +248,11 @@ impl Founding {
 
     pub fn boundary(&self, tick: Tick) -> SystemTime {
         SystemTime::UNIX_EPOCH + Duration::from_millis(self.boundary_ms(tick))
+    }
+
+    /// A tick's boundary on the monotonic clock, if the wall clock is right now.
+    pub fn due_at(&self, tick: Tick, now: Now) -> Instant {
+        now.instant_at(UnixMs(self.boundary_ms(tick)))
     }
 
     /// The newest tick whose boundary has passed.

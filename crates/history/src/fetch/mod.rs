@@ -8,7 +8,6 @@ pub use check::{CertifiedInputs, Checked};
 use crate::segment::RECORD_BYTES_MAX;
 use crate::serve::{ANSWER_BYTES_MAX, Answer, Request};
 use bytes::Bytes;
-use commonware_runtime::{Clock, Spawner};
 use futures::future::{OptionFuture, abortable};
 use futures::stream::{self, FuturesUnordered, StreamExt};
 use hollowmere_host::{Tasks, or_never};
@@ -37,17 +36,12 @@ pub struct Fetch<T = Arc<TickRecord>> {
 impl Fetch {
     /// For callers that keep no history. Others use [`crate::History::fetch`].
     pub fn start(
-        context: impl Spawner + Clock,
+        tasks: &Tasks,
         founding: &Arc<Founding>,
         peers: &Peers,
         ticks: Range<Tick>,
     ) -> Self {
-        Self::spawn(&Tasks::new(context), founding, peers, ticks, AHEAD_MAX)
-    }
-
-    /// The same, on the Tokio runtime that calls it.
-    pub fn on_tokio(founding: &Arc<Founding>, peers: &Peers, ticks: Range<Tick>) -> Self {
-        Self::spawn(&Tasks::on_tokio(), founding, peers, ticks, AHEAD_MAX)
+        Self::spawn(tasks, founding, peers, ticks, AHEAD_MAX)
     }
 }
 

@@ -1,6 +1,7 @@
 use super::*;
 use commonware_runtime::Spawner;
 use hollowmere_history::{CertifiedInputs, Checked, Fetch};
+use hollowmere_host::Tasks;
 use hollowmere_protocol::{FoundingRecord, encode};
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -160,7 +161,8 @@ fn race(chain: &Arc<Chain>, kinds: Vec<Peer>, mbit_s: u64) -> (f64, f64) {
         chain.append(&history, 1..=ticks).await;
         let (peers, carried) = network(&context, &history, kinds, mbit_s);
         let start = context.current();
-        let mut fetch = Fetch::start(context.child("fetch"), founding, &peers, Tick(1)..Tick::MAX);
+        let mut fetch =
+            Fetch::start(&Tasks::new(context.child("fetch")), founding, &peers, Tick(1)..Tick::MAX);
         for tick in 1..=ticks {
             assert!(fetch.next().await == chain.at(tick));
         }
@@ -298,7 +300,8 @@ fn a_tick_of_full_lanes_and_the_longest_verbs_is_kept_and_fetched() {
         let history = chain.open(&context, "holder", &Archive::memory()).await;
         chain.append(&history, 1..=1).await;
         let (founding, peers) = (&chain.committee.founding, peers_of(&[history]));
-        let mut fetch = Fetch::start(context.child("fetch"), founding, &peers, Tick(1)..Tick(2));
+        let mut fetch =
+            Fetch::start(&Tasks::new(context.child("fetch")), founding, &peers, Tick(1)..Tick(2));
         commonware_macros::select! {
             record = fetch.next() => assert!(record == chain.at(1)),
             _ = seconds(&context, 10) => panic!("the tick was not fetched"),

@@ -41,8 +41,7 @@ pub fn read_lines(path: &Path) -> anyhow::Result<Listed> {
 fn of_seats(listed: &Listed, founding: &Founding) -> anyhow::Result<Vec<Address>> {
     let committees = &founding.committees;
     let address = |name: &String| {
-        let mut changes = committees.iter().filter_map(|committee| committee.change());
-        match (listed.get(name), changes.find(|change| change.card.name == *name)) {
+        match (listed.get(name), committees.changes().find(|change| change.card.name == *name)) {
             (Some(address), _) => Ok(address.clone()),
             (None, Some(change)) => Ok(Address {
                 // A quorum's misspelling must not keep a witness from starting. The newcomer can call.

@@ -1,5 +1,6 @@
 //! Certified ticks from wherever they are kept. No place is trusted, and any may have holes.
 
+use hollowmere_host::Tasks;
 use std::{
     path::{Path, PathBuf},
     sync::Arc,
@@ -95,10 +96,8 @@ impl Source {
         let last = cursor.take().filter(|(_, next)| *next == tick).map(|(cursor, _)| cursor);
         let was_fetching = matches!(last, Some(Cursor::Peers(_)));
         let readers = archives.iter().map(|it| Cursor::Archive(Box::new(it.read(founding, tick))));
-        let fetch = peers
-            .iter()
-            .filter(|_| !was_fetching)
-            .map(|peers| Cursor::Peers(Fetch::on_tokio(founding, peers, tick..Tick::MAX)));
+        let start = |peers| Fetch::start(&Tasks::on_tokio(), founding, peers, tick..Tick::MAX);
+        let fetch = peers.iter().filter(|_| !was_fetching).map(start).map(Cursor::Peers);
         let mut error = None;
         for mut candidate in last.into_iter().chain(readers).chain(fetch) {
             match runtime.block_on(candidate.next(tick)) {

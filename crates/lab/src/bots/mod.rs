@@ -70,7 +70,7 @@ pub enum Order {
 
 /// The URL of whoever has the seat at this time, unless that is its founder.
 fn newcomer_url(founding: &Founding, seat: usize, at_ms: u64) -> Option<String> {
-    let changes = founding.committees.iter().filter_map(|committee| committee.change());
+    let changes = founding.committees.changes();
     let begun = changes.filter(|change| founding.boundary_ms(change.first_tick) <= at_ms);
     Some(begun.filter(|change| usize::from(change.seat) == seat).last()?.url.clone())
 }

@@ -23,7 +23,7 @@ impl Succession<'_> {
     /// The certified change that gives the newcomer its seat, once `founding` knows it.
     pub fn change<'a>(&self, founding: &'a Founding) -> Option<&'a SeatChange> {
         let name = world::witness_name(self.newcomer);
-        founding.committees.iter().filter_map(|it| it.change()).find(|it| it.card.name == name)
+        founding.committees.changes().find(|it| it.card.name == name)
     }
 }
 

@@ -26,8 +26,7 @@ impl Roster {
     /// A `listed` address, by a card's name, comes before the one in its hand-over.
     pub fn new(founding: &Founding, listed: &BTreeMap<String, Address>) -> Self {
         let newest = founding.committees.newest().epoch();
-        let changes = founding.committees.iter().filter_map(|committee| committee.change());
-        let changes = Vec::from_iter(changes.take(newest.0 as usize));
+        let changes = Vec::from_iter(founding.committees.changes().take(newest.0 as usize));
         let founders = founding.witness_ids().zip(&founding.witnesses);
         let founders = founders.map(|(seat, card)| (Epoch(0), seat, card, None));
         let newcomers = changes.iter().map(|it| (it.epoch, it.seat, &it.card, Some(&it.address)));

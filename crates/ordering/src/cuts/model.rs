@@ -264,7 +264,7 @@ impl Censorship {
     }
 
     fn lanes_with(&self, lane: Lane) -> Vec<Lane> {
-        (0..CHEAT).map(|_| Lane::new(&self.founding)).chain([lane]).collect()
+        (0..CHEAT).map(|_| Lane::new(&self.founding, Tick(0))).chain([lane]).collect()
     }
 
     /// Whatever the cheat tells the leader last, on probation or not, and settled or not.
@@ -370,7 +370,7 @@ impl Model for Censorship {
     fn init_states(&self) -> Vec<State> {
         let witness = |me| Witness {
             me,
-            lane: Lane::new(&self.founding),
+            lane: Lane::new(&self.founding, Tick(0)),
             report: Shared::new(Vec::new()),
             fetches: BTreeMap::new(),
             ages: BTreeMap::new(),

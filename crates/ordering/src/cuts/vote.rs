@@ -9,7 +9,7 @@ use crate::{
     message::Wanted,
     pace::Pace,
 };
-use hollowmere_host::time::{Instant, Now, UnixMs};
+use hollowmere_host::time::{Instant, Now};
 use hollowmere_protocol::{Committee, Founding, Tick, WitnessId};
 use std::{collections::VecDeque, sync::Arc};
 
@@ -145,7 +145,7 @@ impl Due {
 
     pub fn since(&self, founding: &Founding, tick: Tick, now: Now) -> Instant {
         match self.allowed.iter().find(|&&(allowed, _)| allowed >= tick) {
-            Some(&(_, at)) => now.instant_at(UnixMs(founding.boundary_ms(tick))).max(at),
+            Some(&(_, at)) => founding.due_at(tick, now).max(at),
             None => Instant::MAX,
         }
     }

@@ -52,7 +52,7 @@ fn a_batch_of_one_epoch_cannot_fork_its_owners_lane_in_the_next() {
 
 /// Seals until the boundary of `tick`, and returns how many actions went into batches.
 fn seal_for(tick: Tick, sealer: &mut Sealer, scene: &Scene) -> usize {
-    let mut lanes = Lanes::new(scene.founding.clone(), scene.peers.clone());
+    let mut lanes = Lanes::new(scene.founding.clone(), scene.peers.clone(), Tick(0));
     let sealing = Sealing {
         is_leader: false,
         nonce: 7,

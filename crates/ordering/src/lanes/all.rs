@@ -37,9 +37,11 @@ pub struct Lanes {
 }
 
 impl Lanes {
-    pub fn new(founding: Arc<Founding>, peers: PeerTable) -> Self {
+    /// For an epoch that begins after `final_tick`. A batch's age counts from then, or one that the
+    /// first cut leaves out would be dropped as an orphan, and nothing after it could be named.
+    pub fn new(founding: Arc<Founding>, peers: PeerTable, final_tick: Tick) -> Self {
         Self {
-            lanes: founding.witness_ids().map(|_| Lane::new(&founding)).collect(),
+            lanes: vec![Lane::new(&founding, final_tick); founding.witnesses.len()],
             reports: Reports::new(founding.witnesses.len()),
             to_fetch: WitnessSet::default(),
             timings: Vec::new(),
@@ -48,15 +50,6 @@ impl Lanes {
             founding,
             peers,
         }
-    }
-
-    /// For an epoch that begins after this tick. A batch's age counts from then, or one that the
-    /// first cut leaves out would be dropped as an orphan, and nothing after it could be named.
-    pub fn beginning_after(mut self, tick: Tick) -> Self {
-        for lane in &mut self.lanes {
-            lane.begin_after(tick);
-        }
-        self
     }
 
     /// Has the batch's signatures checked if they are worth it.

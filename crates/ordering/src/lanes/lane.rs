@@ -72,7 +72,7 @@ pub struct Lane {
 }
 
 impl Lane {
-    pub fn new(founding: &Founding) -> Self {
+    pub fn new(founding: &Founding, final_tick: Tick) -> Self {
         let even_share = even_share(founding, founding.tick_work);
         let burst = (BACKLOG_SHARES as u64 + 1) * SHARE_PARTS;
         Self {
@@ -86,14 +86,10 @@ impl Lane {
             bad: VecDeque::new(),
             claims: Claims::new(founding),
             final_head: Head::default(),
-            final_tick: Tick(0),
+            final_tick,
             allowance: Budget::new(SHARE_PARTS, founding.tick_length(), burst),
             lags: Lags::default(),
         }
-    }
-
-    pub fn begin_after(&mut self, tick: Tick) {
-        self.final_tick = tick;
     }
 
     pub fn get(&self, head: &Head) -> Option<&Arc<Batch>> {

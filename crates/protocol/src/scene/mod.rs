@@ -90,10 +90,6 @@ impl Scene {
         scene_hash(&self.citizens.hash, &self.fixtures.hash)
     }
 
-    pub fn filter(&self) -> CrowdFilter {
-        self.filter
-    }
-
     pub fn citizen_count(&self) -> u32 {
         self.citizens.size.count
     }

@@ -14,7 +14,7 @@ use crate::{
     snapshot::Wanted,
 };
 use hollowmere_history::CertifiedInputs;
-use hollowmere_host::time::{Instant, Now, UnixMs};
+use hollowmere_host::time::{Instant, Now};
 use hollowmere_ordering::Agenda;
 use hollowmere_protocol::{
     Certified, Founding, HANDOVER_ID, Handover, Header, Inputs, SeatChange, Tick,
@@ -146,8 +146,7 @@ impl Execution {
 
     /// Whether the tick after the base has been due for so long, with the base standing still.
     pub fn is_overdue(&self, by: Duration, now: Now) -> bool {
-        let boundary = UnixMs(self.founding.boundary_ms(self.base_tick() + 1));
-        now.instant >= self.base_moved_at.max(now.instant_at(boundary)) + by
+        now.instant >= self.base_moved_at.max(self.founding.due_at(self.base_tick() + 1, now)) + by
     }
 
     /// The world's cap on a tick's work, or less if this machine could not bear that.

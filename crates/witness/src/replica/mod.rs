@@ -44,7 +44,7 @@ use crate::{
 use catch_up::Horizon;
 use execution::{Change, Execution, Exit};
 use hollowmere_history::CertifiedInputs;
-use hollowmere_host::time::{Instant, Now, UnixMs};
+use hollowmere_host::time::{Instant, Now};
 use hollowmere_ordering::{Agenda, Progress};
 use hollowmere_protocol::{Certified, Epoch, Founding, Inputs, Tick};
 use hollowmere_state::{PageName, World};
@@ -362,8 +362,8 @@ impl Replica {
 
         // A follower's sources may be as stale as its own disk, so it must see the world move.
         let (certified, history_tip) = (self.certified_tip, self.history_tip);
-        let boundary = UnixMs(self.founding.boundary_ms(certified));
-        let has_moved = self.has_news && now.instant_at(boundary) > self.started_at;
+
+        let has_moved = self.has_news && self.founding.due_at(certified, now) > self.started_at;
         let mut horizon = Horizon::of_follower(certified, history_tip, has_moved);
         let mut within_reach = Tick(0);
         for signer in &mut self.signers {

@@ -5,6 +5,7 @@ use crate::{
     attester::Attester,
     message::{Message, Preview, Report},
 };
+use hollowmere_host::time::UnixMs;
 use hollowmere_network::{Offence, PeerTable};
 use hollowmere_ordering::{self as ordering, ClosedCut, SeenVotes, Standing};
 use hollowmere_protocol::{Attestation, Certificate, Hash, Header, Inputs, WitnessId, encode};
