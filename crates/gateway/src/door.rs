@@ -21,7 +21,8 @@ use hollowmere_protocol::{
     keys::PublicKey,
 };
 use hollowmere_state::{
-    amendment::{self, Vote},
+    Ballot,
+    amendment::{self, Amendment},
     succession,
 };
 use parking_lot::Mutex;
@@ -124,7 +125,8 @@ impl Door {
         let record = newest.world.record(action.citizen);
         let tick = newest.certified.tick() + 1;
         if amendment::is_reserved(action.citizen) {
-            let is_vote = Vote::cast_by(&action, record, tick, &self.founding).is_some();
+            let is_vote =
+                Ballot::<Amendment>::cast_by(&action, record, tick, &self.founding).is_some();
             if !is_vote && !succession::admits(&action, &newest.world, tick, &self.founding) {
                 return Err(Reason::Unauthorised);
             }

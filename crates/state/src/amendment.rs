@@ -5,20 +5,18 @@
 //! and anyone can get a proof of it. This lies outside the rules, so that it is the same in every
 //! version. `docs/amendments.md` has the bytes.
 
-use crate::Storage;
+use crate::{
+    Ballot, Storage,
+    ballot::{Choice, count_ballots, tagged, untagged},
+};
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use hollowmere_protocol::{
-    Action, ENTITY_DEPTH, EntityId, Founding, FoundingRecord, IDS_MAX, Tick, WitnessId, decode,
-    encode,
+    Action, ENTITY_DEPTH, EntityId, Founding, FoundingRecord, IDS_MAX, Tick, WitnessId,
 };
 use std::fmt;
 
 /// The entity whose record is the [`Schedule`]. It is vacant until the first amendment.
 pub const SCHEDULE_ID: EntityId = (1 << (2 * ENTITY_DEPTH)) - 1;
-const FIRST_VOTER_ID: EntityId = SCHEDULE_ID - FoundingRecord::WITNESSES_MAX as EntityId;
-
-/// Starts every verb, outcome and record here, and none of the game's.
-pub(crate) const TAG: u8 = 0xff;
 
 /// In a vote, 0 for the version or the cap keeps the one in force.
 #[derive(
@@ -40,13 +38,6 @@ pub struct Amendment {
     pub tick_work: u32,
 }
 
-/// A voter's record. Its newest vote is the only one that counts.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]
-pub struct Vote {
-    pub sequence: u64,
-    pub amendment: Amendment,
-}
-
 /// The newest amendment, and the version and cap that hold until its first tick.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]
 pub struct Schedule {
@@ -57,7 +48,7 @@ pub struct Schedule {
 
 /// The citizen id under which a witness votes.
 pub fn voter_id(witness: WitnessId) -> EntityId {
-    FIRST_VOTER_ID + EntityId::from(witness)
+    Amendment::FIRST_ID + EntityId::from(witness)
 }
 
 /// Whether actions under this id are for the engine and not for the game.
@@ -65,12 +56,8 @@ pub fn is_reserved(citizen: EntityId) -> bool {
     citizen >= IDS_MAX
 }
 
-pub(crate) fn tagged(value: &impl BorshSerialize) -> Vec<u8> {
-    encode(&(TAG, value))
-}
-
-pub(crate) fn untagged<T: BorshDeserializeBounded>(bytes: &[u8]) -> Option<T> {
-    decode(bytes.strip_prefix(&[TAG])?).ok()
+impl Choice for Amendment {
+    const FIRST_ID: EntityId = SCHEDULE_ID - FoundingRecord::WITNESSES_MAX as EntityId;
 }
 
 impl Amendment {
@@ -95,27 +82,6 @@ impl fmt::Display for Amendment {
             (0, tick_work) => write!(f, "a cap of {tick_work}"),
             (version, tick_work) => write!(f, "version {version} with a cap of {tick_work}"),
         }
-    }
-}
-
-impl Vote {
-    pub fn from_record(record: Option<&[u8]>) -> Option<Self> {
-        untagged(record?)
-    }
-
-    /// The vote that `action` casts in `tick`, if any. `record` is the voter's.
-    pub fn cast_by(
-        action: &Action,
-        record: Option<&[u8]>,
-        tick: Tick,
-        founding: &Founding,
-    ) -> Option<Self> {
-        let seat = action.citizen.checked_sub(FIRST_VOTER_ID)?;
-        let card = founding.committees.at(tick).cards().get(seat as usize)?;
-        let is_cast = card.ed25519 == action.key
-            && action.life().contains(&tick)
-            && Self::from_record(record).is_none_or(|last| last.sequence < action.sequence);
-        is_cast.then_some(Self { sequence: action.sequence, amendment: untagged(&action.verb)? })
     }
 }
 
@@ -182,16 +148,9 @@ pub(crate) fn count_votes(
     tick: Tick,
     founding: &Founding,
 ) -> Vec<Option<Vec<u8>>> {
-    let mut changed = false;
-    let outcomes = actions.iter().map(|action| {
-        let vote = Vote::cast_by(action, storage.record(action.citizen), tick, founding)?;
-        storage.set_record(action.citizen, tagged(&vote));
-        changed = true;
-        Some(vec![TAG])
-    });
-    let outcomes = outcomes.collect();
+    let outcomes = count_ballots::<Amendment>(storage, actions, tick, founding);
     let schedule = Schedule::from_record(storage.record(SCHEDULE_ID), founding);
-    if changed
+    if outcomes.iter().any(Option::is_some)
         && let Some(choice) = choice_of_quorum(storage, founding)
         && let Some(schedule) = schedule.amended(choice, tick, founding)
     {
@@ -201,9 +160,8 @@ pub(crate) fn count_votes(
 }
 
 fn choice_of_quorum(storage: &impl Storage, founding: &Founding) -> Option<Amendment> {
-    let votes =
-        founding.witness_ids().filter_map(|id| Vote::from_record(storage.record(voter_id(id))));
-    let choices: Vec<_> = votes.map(|vote| vote.amendment).collect();
+    let choice = |id| Some(Ballot::from_record(storage.record(voter_id(id)))?.choice);
+    let choices: Vec<Amendment> = founding.witness_ids().filter_map(choice).collect();
     let support = |choice: &Amendment| choices.iter().filter(|&other| other == choice).count();
     choices.iter().copied().find(|choice| support(choice) >= founding.quorum())
 }

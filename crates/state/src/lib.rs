@@ -6,6 +6,7 @@
 //! against their hash on every read, so a bad disk can stop a tick but never change one.
 
 pub mod amendment;
+mod ballot;
 mod cache;
 pub mod catch_up;
 mod checkpoint;
@@ -28,6 +29,7 @@ mod tree;
 mod turns;
 mod world;
 
+pub use ballot::{Ballot, Choice};
 pub use describe::Describer;
 pub use disk::{Disk, Folder};
 pub use divergence::{Divergence, EntityDifference, FieldDifference};

@@ -6,8 +6,9 @@
 //! has the bytes.
 
 use crate::{
-    Storage, World,
-    amendment::{SCHEDULE_ID, Schedule, TAG, tagged, untagged, voter_id},
+    Ballot, Storage, World,
+    amendment::{SCHEDULE_ID, Schedule, voter_id},
+    ballot::{Choice, TAG, count_ballots, tagged, untagged},
 };
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use hollowmere_protocol::{
@@ -16,12 +17,11 @@ use hollowmere_protocol::{
     keys::{BlsPublicKey, BlsSignature},
 };
 
-const FIRST_NOMINATOR_ID: EntityId = HANDOVER_ID - FoundingRecord::WITNESSES_MAX as EntityId;
-const _: () = assert!(IDS_MAX <= FIRST_NOMINATOR_ID);
+const _: () = assert!(IDS_MAX <= Nomination::FIRST_ID);
 
 /// The citizen id under which a witness nominates.
 pub fn nominator_id(witness: WitnessId) -> EntityId {
-    FIRST_NOMINATOR_ID + EntityId::from(witness)
+    Nomination::FIRST_ID + EntityId::from(witness)
 }
 
 /// One witness's vote to give a seat to a card.
@@ -36,13 +36,6 @@ pub struct Nomination {
     pub url: String,
 }
 
-/// A nominator's record. Its newest nomination is the only one that counts.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]
-pub struct Ballot {
-    pub sequence: u64,
-    pub nomination: Nomination,
-}
-
 /// The newcomer's consent, and its word that it is ready. The action's key completes the card.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]
 pub struct Acceptance {
@@ -51,6 +44,10 @@ pub struct Acceptance {
     pub name: String,
     pub bls: BlsPublicKey,
     pub possession: BlsSignature,
+}
+
+impl Choice for Nomination {
+    const FIRST_ID: EntityId = HANDOVER_ID - FoundingRecord::WITNESSES_MAX as EntityId;
 }
 
 impl Nomination {
@@ -65,27 +62,6 @@ impl Nomination {
 
     pub fn verb(&self) -> Vec<u8> {
         tagged(self)
-    }
-}
-
-impl Ballot {
-    pub fn from_record(record: Option<&[u8]>) -> Option<Self> {
-        untagged(record?)
-    }
-
-    /// The ballot that `action` casts in `tick`, if any. `record` is the nominator's.
-    fn cast_by(
-        action: &Action,
-        record: Option<&[u8]>,
-        tick: Tick,
-        founding: &Founding,
-    ) -> Option<Self> {
-        let seat = action.citizen.checked_sub(FIRST_NOMINATOR_ID)?;
-        let card = founding.committees.at(tick).cards().get(seat as usize)?;
-        let is_cast = card.ed25519 == action.key
-            && action.life().contains(&tick)
-            && Self::from_record(record).is_none_or(|last| last.sequence < action.sequence);
-        is_cast.then_some(Self { sequence: action.sequence, nomination: untagged(&action.verb)? })
     }
 }
 
@@ -151,7 +127,8 @@ pub fn handover(world: &World, certified: &Certified) -> Option<Handover> {
 /// Whether a door should let `action` in for `tick`, which follows `world`.
 pub fn admits(action: &Action, world: &World, tick: Tick, founding: &Founding) -> bool {
     if action.citizen != HANDOVER_ID {
-        return Ballot::cast_by(action, world.record(action.citizen), tick, founding).is_some();
+        let record = world.record(action.citizen);
+        return Ballot::<Nomination>::cast_by(action, record, tick, founding).is_some();
     }
     elected(world, founding).is_some_and(|it| Acceptance::card_of(action, &it, tick).is_some())
 }
@@ -175,14 +152,7 @@ pub(crate) fn count(
     tick: Tick,
     founding: &Founding,
 ) -> Vec<Option<Vec<u8>>> {
-    let mut outcomes = vec![None; actions.len()];
-    for (action, outcome) in actions.iter().zip(&mut outcomes) {
-        let record = storage.record(action.citizen);
-        if let Some(ballot) = Ballot::cast_by(action, record, tick, founding) {
-            storage.set_record(action.citizen, tagged(&ballot));
-            *outcome = Some(vec![TAG]);
-        }
-    }
+    let mut outcomes = count_ballots::<Nomination>(storage, actions, tick, founding);
     if let Some((place, change)) = accepted(storage, actions, tick, founding) {
         storage.set_record(HANDOVER_ID, change.record());
         outcomes[place] = Some(vec![TAG]);

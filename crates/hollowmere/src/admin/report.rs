@@ -5,8 +5,9 @@ use std::sync::atomic::Ordering::Relaxed;
 use hollowmere_client::now_ms;
 use hollowmere_protocol::{Epoch, Hash, Tick, WitnessId};
 use hollowmere_state::{
-    amendment::{Amendment, SCHEDULE_ID, Schedule, Vote, voter_id},
-    succession::{Ballot, nominator_id},
+    Ballot,
+    amendment::{Amendment, SCHEDULE_ID, Schedule, voter_id},
+    succession::{Nomination, nominator_id},
 };
 use hollowmere_witness::{PeerStatus, PhaseLabel, Stages, Status};
 use serde::{Deserialize, Serialize};
@@ -118,9 +119,10 @@ impl Admin {
             let signed = certified.map_or(Tick(0), |tick| tick.certified.tick()).max(peer.attested);
             let behind = |tick: Tick| (tick > Tick(0)).then(|| status.saved.since(tick));
             let is_reachable = peer.connected || status.witness.is_none();
-            let choice = Vote::from_record(record(voter_id(id))).map(|vote| vote.amendment);
-            let nomination = Ballot::from_record(record(nominator_id(id)))
-                .map(|ballot| ballot.nomination)
+            let choice =
+                Ballot::<Amendment>::from_record(record(voter_id(id))).map(|vote| vote.choice);
+            let nomination = Ballot::<Nomination>::from_record(record(nominator_id(id)))
+                .map(|ballot| ballot.choice)
                 .filter(|nomination| nomination.epoch == next_epoch);
             let silent_ticks = silences.get(&card.ed25519).copied().unwrap_or(0);
             WitnessRow {

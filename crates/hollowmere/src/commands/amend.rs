@@ -4,7 +4,10 @@ use std::sync::Arc;
 
 use anyhow::ensure;
 use hollowmere_protocol::Tick;
-use hollowmere_state::amendment::{self, Amendment, Vote};
+use hollowmere_state::{
+    Ballot,
+    amendment::{self, Amendment},
+};
 
 use super::voter::Voter;
 use crate::{Program, files, node::config};
@@ -53,7 +56,7 @@ pub async fn run(program: Program, args: Args) -> anyhow::Result<()> {
         range.end()
     );
     let voter = Voter::connect(&config, &founding, amendment::voter_id).await?;
-    let (now, last) = (voter.now, Vote::from_record(Some(&voter.record)));
+    let (now, last) = (voter.now, Ballot::<Amendment>::from_record(Some(&voter.record)));
     let notice_ticks = founding.notice_ticks;
     ensure!(
         against || choice.leaves_notice(now + 1, &founding),

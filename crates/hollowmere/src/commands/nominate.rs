@@ -4,7 +4,10 @@ use std::{path::PathBuf, sync::Arc};
 
 use anyhow::{Context, ensure};
 use hollowmere_protocol::{Card, Founding, SeatChange, Tick, WitnessId};
-use hollowmere_state::succession::{self, Ballot, Nomination};
+use hollowmere_state::{
+    Ballot,
+    succession::{self, Nomination},
+};
 
 use super::voter::Voter;
 use crate::{ceremony, files, node::config, remote::Remotes};
@@ -42,7 +45,7 @@ pub async fn run(Args { choice, config, .. }: Args) -> anyhow::Result<()> {
     let config = config.load()?;
     let founding = Arc::new(files::read_founding(&config.founding)?);
     let voter = Voter::connect(&config, &founding, succession::nominator_id).await?;
-    let last = Ballot::from_record(Some(&voter.record)).map(|ballot| ballot.sequence);
+    let last = Ballot::<Nomination>::from_record(Some(&voter.record)).map(|ballot| ballot.sequence);
     let Some(choice) = choice else {
         let tick = voter.cast(last, Nomination::NONE.verb()).await?;
         println!("Counted in tick {tick}: you nominate nobody.");

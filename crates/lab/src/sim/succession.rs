@@ -14,8 +14,9 @@ use hollowmere_gateway::Source;
 use hollowmere_network::Peers;
 use hollowmere_protocol::{Action, CheckedAction, EntityId, FoundingRecord, WitnessId};
 use hollowmere_state::{
-    amendment::{Amendment, Vote, voter_id},
-    succession::{Ballot, Nomination, nominator_id},
+    Ballot,
+    amendment::{Amendment, voter_id},
+    succession::{Nomination, nominator_id},
 };
 use hollowmere_witness::Newcomer;
 use parking_lot::Mutex;
@@ -125,7 +126,8 @@ impl Operator<'_> {
             url: url(newcomer),
         };
         self.vote(nominator_id(self.faults.witness()), nomination.verb(), |record| {
-            Ballot::from_record(record).is_some_and(|ballot| ballot.nomination == nomination)
+            Ballot::<Nomination>::from_record(record)
+                .is_some_and(|ballot| ballot.choice == nomination)
         });
     }
 
@@ -138,7 +140,7 @@ impl Operator<'_> {
         let first_tick = opens + BALLOT_TICKS + u64::from(FoundingRecord::NOTICE_TICKS_SHORT) + 2;
         let amendment = Amendment { version: 0, first_tick, tick_work: 2 * founding.tick_work };
         self.vote(voter_id(self.faults.witness()), amendment.verb(), |record| {
-            Vote::from_record(record).is_some()
+            Ballot::<Amendment>::from_record(record).is_some()
         });
     }
 
