@@ -13,7 +13,7 @@ use std::{
 };
 
 use futures::{StreamExt, future::join_all, stream};
-use hollowmere_gateway::{FORWARDED_ACTIONS_MAX, json};
+use hollowmere_gateway::FORWARDED_ACTIONS_MAX;
 use hollowmere_protocol::{Action, Founding, api::Reason, decode, encode};
 use tokio::time::{sleep, timeout};
 
@@ -58,11 +58,8 @@ impl Forwarder {
     }
 
     async fn is_ready(&self, remote: usize) -> bool {
-        let Ok(Ok((_, body))) = timeout(PATIENCE, self.remotes.get(remote, "/v1/status")).await
-        else {
-            return false;
-        };
-        serde_json::from_slice::<json::Status>(&body).is_ok_and(|status| status.ready)
+        let status = timeout(PATIENCE, self.remotes.status(remote)).await;
+        status.ok().flatten().is_some_and(|status| status.ready)
     }
 
     /// The next source that is up, or any if none is.

@@ -5,6 +5,7 @@ use std::{sync::Arc, time::Duration};
 
 use anyhow::{Context, ensure};
 use bytes::Bytes;
+use hollowmere_gateway::json;
 use hollowmere_network::{Peers, Topic};
 use hollowmere_protocol::{Founding, WitnessId};
 use rand::seq::IteratorRandom;
@@ -90,6 +91,11 @@ impl Remotes {
         let request = self.client.post(self.url_of(remote, &format!("/v1/peer/{path}"))).body(body);
         let (status, answer) = exchange(request).await.ok()?;
         status.is_success().then_some(answer)
+    }
+
+    /// `None` for any failure. The caller sets a time limit.
+    pub async fn status(&self, remote: usize) -> Option<json::Status> {
+        serde_json::from_slice(&self.get(remote, "/v1/status").await.ok()?.1).ok()
     }
 
     pub async fn get(&self, remote: usize, path: &str) -> anyhow::Result<(StatusCode, Bytes)> {

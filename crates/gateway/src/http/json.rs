@@ -136,6 +136,16 @@ pub struct Tick {
     pub boundary_ms: u64,
 }
 
+impl Tick {
+    pub fn new(certified: &protocol::Certified, founding: &protocol::Founding) -> Self {
+        Self {
+            certificate: certified.certificate().clone(),
+            state_hash: certified.header.state_hash(),
+            boundary_ms: founding.boundary_ms(certified.tick()),
+        }
+    }
+}
+
 /// All of one citizen's receipts in one tick.
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
 pub struct Receipts {

@@ -129,7 +129,7 @@ async fn status(State(gateway): Shared) -> Json<json::Status> {
 #[utoipa::path(get, path = "/v1/ticks/newest",
     responses((status = 200, description = "Its certificate", body = json::Tick), Problems))]
 async fn newest_tick(State(gateway): Shared) -> Answer<json::Tick> {
-    Ok(gateway.show(&gateway.newest()?.certified))
+    Ok(Json(json::Tick::new(&gateway.newest()?.certified, gateway.source.founding())))
 }
 
 /// Any certified tick
@@ -146,7 +146,7 @@ async fn tick(
         Some(saved) => saved.certified.clone(),
         None => gateway.receipts(tick, 0, &visitor).await?.0,
     };
-    Ok(gateway.show(&certified))
+    Ok(Json(json::Tick::new(&certified, gateway.source.founding())))
 }
 
 /// All of a citizen's receipts in a tick
@@ -333,14 +333,6 @@ impl Gateway {
 
     pub(super) fn describer(&self) -> Result<Describer<'_>, Reason> {
         Ok(Describer::new(self.config.game, self.source.founding(), &self.newest()?.world))
-    }
-
-    fn show(&self, certified: &Certified) -> Json<json::Tick> {
-        Json(json::Tick {
-            certificate: certified.certificate().clone(),
-            state_hash: certified.header.state_hash(),
-            boundary_ms: self.source.founding().boundary_ms(certified.tick()),
-        })
     }
 
     /// From memory if it can. A tick from history counts against the visitor's limit.

@@ -1,7 +1,8 @@
 //! Prometheus metrics. All but the histograms are read from the witness at each scrape, so that no
 //! other crate knows of Prometheus, and no metric can fall out of step with what it shows.
 
-use std::{fmt::Debug, path::Path, sync::atomic::Ordering::Relaxed};
+use serde::Serialize;
+use std::{collections::BTreeMap, fmt::Debug, path::Path, sync::atomic::Ordering::Relaxed};
 
 use hollowmere_gateway::Counters;
 use hollowmere_witness::Stages;
@@ -85,6 +86,15 @@ impl Scrape {
 
     fn counter(&mut self, name: &str, help: &str, value: u64) {
         self.add(name, help, ConstCounter::new(value));
+    }
+
+    fn by_reason(&mut self, name: &str, help: &str, counts: &BTreeMap<impl Serialize, u64>) {
+        let family = Family::<Label, Counter>::default();
+        for (reason, &count) in counts {
+            let reason = serde_json::json!(reason).as_str().unwrap_or_default().to_owned();
+            family.get_or_create(&[("reason", reason)]).inc_by(count);
+        }
+        self.add(name, help, family);
     }
 
     fn gauges<'a>(
@@ -213,21 +223,12 @@ impl Admin {
         ] {
             scrape.counter(name, help, counter.load(Relaxed));
         }
-        let refused = Family::<Label, Counter>::default();
-        let mut counts = counters.refused.lock().clone();
+        let mut refused = counters.refused.lock().clone();
         // An alert on a rate needs the series to be there before the trouble starts.
-        counts.entry(hollowmere_protocol::api::Reason::Busy).or_default();
-        for (reason, count) in counts {
-            let reason = serde_json::json!(reason).as_str().unwrap_or_default().to_owned();
-            refused.get_or_create(&[("reason", reason)]).inc_by(count);
-        }
-        scrape.add("actions_refused", "Actions refused at the door", refused);
-        let goodbyes = Family::<Label, Counter>::default();
-        for (reason, &count) in counters.goodbyes.lock().iter() {
-            let reason = serde_json::json!(reason).as_str().unwrap_or_default().to_owned();
-            goodbyes.get_or_create(&[("reason", reason)]).inc_by(count);
-        }
-        scrape.add("goodbyes", "Streams that the gateway ended", goodbyes);
+        refused.entry(hollowmere_protocol::api::Reason::Busy).or_default();
+        scrape.by_reason("actions_refused", "Actions refused at the door", &refused);
+        scrape.by_reason("goodbyes", "Streams that the gateway ended", &counters.goodbyes.lock());
+
         let load = self.gateway.load();
         for (name, help, value) in [
             (

@@ -135,11 +135,7 @@ fn named<T: DeserializeOwned>(name: &str) -> serde_json::Result<T> {
 const NOT_A_LIVE_KEY: &str =
     "this key may not act for the citizen: it was revoked, or the citizen lapsed and was replaced";
 
-pub fn run(args: Args) -> anyhow::Result<()> {
-    super::block_on(act(args))
-}
-
-async fn act(Args { deed, sign_only, playing }: Args) -> anyhow::Result<()> {
+pub async fn run(Args { deed, sign_only, playing }: Args) -> anyhow::Result<()> {
     let visit = playing.visit().await?;
     let (citizen, path) = (visit.citizen()?, &playing.citizen_file);
     let mut player = visit.player(Follow::Citizen(citizen.citizen), Some(citizen.key()));

@@ -10,7 +10,6 @@ use std::{
 use anyhow::ensure;
 use futures::future::join_all;
 use hollowmere_client::now_ms;
-use hollowmere_gateway::json;
 use hollowmere_protocol::{Founding, Tick};
 use tokio::{net::TcpStream, time::timeout};
 
@@ -44,7 +43,7 @@ pub async fn run(args: config::Args) -> anyhow::Result<()> {
     let config = args.load()?;
     let founding = files::read_founding(&config.founding)?;
     let own = Identity::load(&config, &founding)?.map(|identity| usize::from(identity.id));
-    let addresses = addresses::read(&config.addresses, &founding)?;
+    let (addresses, _) = addresses::read(&config.addresses, &founding)?;
     let others: Vec<_> = addresses.iter().enumerate().filter(|(id, _)| Some(*id) != own).collect();
     let offsets =
         join_all(others.iter().map(|(_, address)| clock_offset_ms(address, &founding))).await;
@@ -86,9 +85,8 @@ async fn clock_offset_ms(address: &Address, founding: &Founding) -> Option<i64> 
     let mut samples = Vec::new();
     for _ in 0..3 {
         let (sent, started) = (now_ms(), Instant::now());
-        let (_, body) = timeout(PATIENCE, remote.get(0, "/v1/status")).await.ok()?.ok()?;
+        let status = timeout(PATIENCE, remote.status(0)).await.ok()??;
         let took = started.elapsed().as_millis() as u64;
-        let status: json::Status = serde_json::from_slice(&body).ok()?;
         // Before the world starts, an age of 0 is no reading of the clock.
         let age_ms = status.age_ms.filter(|&age| age > 0 && status.world == founding.id())?;
         let theirs = founding.boundary_ms(Tick(status.newest?)).saturating_add(age_ms);

@@ -15,11 +15,7 @@ pub struct Args {
     playing: playing::Args,
 }
 
-pub fn run(args: Args) -> anyhow::Result<()> {
-    super::block_on(join(args))
-}
-
-async fn join(Args { name, playing }: Args) -> anyhow::Result<()> {
+pub async fn run(Args { name, playing }: Args) -> anyhow::Result<()> {
     let path = &playing.citizen_file;
     ensure!(!path.exists(), "{} exists; for another citizen, pass --as FILE", path.display());
     let visit = playing.visit().await?;

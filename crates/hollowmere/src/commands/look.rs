@@ -58,11 +58,7 @@ struct Proved {
     proof: Vec<u8>,
 }
 
-pub fn run(args: Args) -> anyhow::Result<()> {
-    super::block_on(look(args))
-}
-
-async fn look(Args { what, playing }: Args) -> anyhow::Result<()> {
+pub async fn run(Args { what, playing }: Args) -> anyhow::Result<()> {
     let visit = playing.visit().await?;
     let describer = visit.describer();
     let found = match what {
@@ -172,11 +168,7 @@ async fn tick(visit: &Visit, wanted: Option<Tick>) -> anyhow::Result<Value> {
     let check = |body: &[u8]| {
         let certified = serde_json::from_slice::<Certificate>(body)?.verify(&visit.founding)?;
         ensure!(wanted.is_none_or(|tick| tick == certified.tick()), "it is another tick");
-        Ok(json!(json::Tick {
-            certificate: certified.certificate().clone(),
-            state_hash: certified.header.state_hash(),
-            boundary_ms: visit.founding.boundary_ms(certified.tick()),
-        }))
+        Ok(json!(json::Tick::new(&certified, &visit.founding)))
     };
     ask(&visit.remotes, Some(&visit.founding), &path, check).await
 }

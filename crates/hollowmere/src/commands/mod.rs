@@ -39,10 +39,10 @@ impl Command {
     pub fn run(self) -> anyhow::Result<()> {
         match self {
             Self::Engine(command) => command.run(Program::HOLLOWMERE),
-            Self::Join(args) => join::run(args),
-            Self::Act(args) => act::run(args),
-            Self::Watch(args) => watch::run(args),
-            Self::Look(args) => look::run(args),
+            Self::Join(args) => block_on(join::run(args)),
+            Self::Act(args) => block_on(act::run(args)),
+            Self::Watch(args) => block_on(watch::run(args)),
+            Self::Look(args) => block_on(look::run(args)),
         }
     }
 }

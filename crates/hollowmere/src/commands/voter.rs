@@ -33,7 +33,7 @@ impl Voter {
         let mut urls = vec![config::local_url(config.listen_public)];
         urls.extend(config.follow.iter().cloned());
         // A newcomer needs no address list.
-        let listed = addresses::read(&config.addresses, founding).unwrap_or_default();
+        let (listed, _) = addresses::read(&config.addresses, founding).unwrap_or_default();
         urls.extend(listed.into_iter().filter_map(|address| address.public_url));
         chain::fetch(&Remotes::new(&urls)?, founding).await?;
 

@@ -20,11 +20,7 @@ pub struct Args {
     playing: playing::Args,
 }
 
-pub fn run(args: Args) -> anyhow::Result<()> {
-    super::block_on(watch(args))
-}
-
-async fn watch(Args { citizen, area, ticks, playing }: Args) -> anyhow::Result<()> {
+pub async fn run(Args { citizen, area, ticks, playing }: Args) -> anyhow::Result<()> {
     let visit = playing.visit().await?;
     let follow = match (area, citizen.or(visit.citizen().ok().map(|own| own.citizen))) {
         (Some(area), _) => Follow::Area(Area { x: area[0], y: area[1] }),

@@ -152,10 +152,7 @@ fn found(program: Program, folder: &Path, new: &NewWorld) -> anyhow::Result<Foun
 /// before then would have to follow every one of them.
 async fn catch_up(founding: &Founding, urls: &[String]) {
     let remotes = Remotes::new(urls).expect("they are our own URLs");
-    let newest_at = async |witness| {
-        let (_, body) = remotes.get(witness, "/v1/status").await.ok()?;
-        serde_json::from_slice::<hollowmere_gateway::json::Status>(&body).ok()?.newest
-    };
+    let newest_at = async |witness| remotes.status(witness).await?.newest;
     let mut shown = (Instant::now(), None);
     loop {
         tokio::time::sleep(Duration::from_millis(200)).await;

@@ -22,20 +22,16 @@ pub struct Address {
 /// The lines of a list, by name.
 pub type Listed = BTreeMap<String, Address>;
 
-/// One for each seat of the newest committee that is known.
-pub fn read(path: &Path, founding: &Founding) -> anyhow::Result<Vec<Address>> {
-    of_seats(&read_lines(path)?, founding)
-        .with_context(|| format!("in the address list {}", path.display()))
-}
-
-pub fn read_lines(path: &Path) -> anyhow::Result<Listed> {
+/// One address for each seat of the newest committee that is known, and all of the lines.
+pub fn read(path: &Path, founding: &Founding) -> anyhow::Result<(Vec<Address>, Listed)> {
     let text = fs::read_to_string(path).with_context(|| {
         format!(
             "cannot read the address list {}; it has a line of `NAME HOST:PORT [URL]` for each witness",
             path.display()
         )
     })?;
-    parse(&text).with_context(|| format!("in the address list {}", path.display()))
+    let read = parse(&text).and_then(|listed| Ok((of_seats(&listed, founding)?, listed)));
+    read.with_context(|| format!("in the address list {}", path.display()))
 }
 
 fn of_seats(listed: &Listed, founding: &Founding) -> anyhow::Result<Vec<Address>> {

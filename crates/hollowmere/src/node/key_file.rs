@@ -1,11 +1,6 @@
 //! A witness's secret on disk: one seed, from which both of its keys follow.
 
-use std::{
-    fs::{self, OpenOptions},
-    io::Write,
-    os::unix::fs::{OpenOptionsExt, PermissionsExt},
-    path::Path,
-};
+use std::{fs, os::unix::fs::PermissionsExt, path::Path};
 
 use anyhow::{Context, ensure};
 use hollowmere_protocol::keys::WitnessKey;
@@ -14,13 +9,8 @@ const PREFIX: &str = "hollowmere-witness-secret-1:";
 
 /// Never overwrites, since a founding key cannot be replaced.
 pub fn create(path: &Path, seed: &[u8; 32]) -> anyhow::Result<WitnessKey> {
-    let write = || {
-        let mut file = OpenOptions::new().write(true).create_new(true).mode(0o600).open(path)?;
-        writeln!(file, "{PREFIX}{}", hex::encode(seed))?;
-        file.sync_all()?;
-        super::folder::sync_parent(path)
-    };
-    write().with_context(|| format!("cannot create the key file {}", path.display()))?;
+    super::folder::create_secret(path, &format!("{PREFIX}{}", hex::encode(seed)))
+        .with_context(|| format!("cannot create the key file {}", path.display()))?;
     Ok(WitnessKey::from_seed(seed))
 }
 

@@ -109,10 +109,7 @@ impl Node {
         };
         let has_list = key.is_some() || config.follow.is_empty() || config.addresses.exists();
         let (addresses, listed) = if has_list {
-            (
-                addresses::read(&config.addresses, &founding)?,
-                addresses::read_lines(&config.addresses)?,
-            )
+            addresses::read(&config.addresses, &founding)?
         } else {
             Default::default()
         };

@@ -1,10 +1,10 @@
 //! All that it takes to play as a citizen: its secret, its world and some witnesses.
 
-use crate::{files, node::folder::sync_parent};
+use crate::{files, node::folder::create_secret};
 use anyhow::Context;
 use hollowmere_protocol::{EntityId, FoundingRecord, keys::SecretKey};
 use serde::{Deserialize, Serialize};
-use std::{fs::OpenOptions, io::Write, os::unix::fs::OpenOptionsExt, path::Path};
+use std::path::Path;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct CitizenFile {
@@ -36,13 +36,7 @@ impl CitizenFile {
 
     /// Never overwrites, and syncs: a key is on disk before the world hears of it.
     pub fn create(&self, path: &Path) -> anyhow::Result<()> {
-        let write = || {
-            let mut file =
-                OpenOptions::new().write(true).create_new(true).mode(0o600).open(path)?;
-            writeln!(file, "{}", serde_json::to_string_pretty(self)?)?;
-            file.sync_all()?;
-            sync_parent(path)
-        };
-        write().with_context(|| format!("cannot create the citizen file {}", path.display()))
+        create_secret(path, &serde_json::to_string_pretty(self)?)
+            .with_context(|| format!("cannot create the citizen file {}", path.display()))
     }
 }
