@@ -4,7 +4,7 @@ use crate::{Describer, World, entity::Entity};
 use hollowmere_protocol::{ENTITY_DEPTH, EntityId, Header, Tick};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
-use std::{collections::BTreeSet, fmt};
+use std::collections::BTreeSet;
 
 const ENTITIES_LISTED_MAX: usize = 100;
 
@@ -92,18 +92,5 @@ fn compare(path: &str, ours: &Value, certified: &Value, found: &mut Vec<FieldDif
             let field = path.trim_start_matches('.').into();
             found.push(FieldDifference { field, ours: ours.clone(), certified: certified.clone() });
         }
-    }
-}
-
-impl fmt::Display for Divergence {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        writeln!(f, "tick {}: entities that differ: {}", self.tick, self.entity_count)?;
-        let entities = self.entities.iter().map(|it| (format!("entity {}", it.id), &it.fields));
-        for (owner, fields) in [("header".into(), &self.header)].into_iter().chain(entities) {
-            for FieldDifference { field, ours, certified } in fields {
-                writeln!(f, "  {owner}, {field}: ours {ours}, certified {certified}")?;
-            }
-        }
-        Ok(())
     }
 }

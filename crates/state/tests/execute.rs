@@ -119,5 +119,7 @@ fn a_divergence_names_the_tick_the_entity_and_the_field() {
         (&right.world, &right.header),
     );
     assert_eq!((found.tick, found.entity_count), (Tick(1), 1));
-    assert!(found.to_string().contains("entity 7, record.citizen.healed_at: ours 4, certified 0"));
+    let field = "record.citizen.healed_at".into();
+    let fields = vec![FieldDifference { field, ours: 4.into(), certified: 0.into() }];
+    assert_eq!(found.entities, [EntityDifference { id: 7, fields }]);
 }
