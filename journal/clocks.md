@@ -29,7 +29,7 @@ real context gives them the wall clock. A limiter that has been used in the futu
 | Sum the wall clock's forward steps | We had three of these. A step ahead still fires every timeout at once. |
 | Restart after a step | A bad time server would restart many witnesses together, and a restart is our slowest recovery. |
 | Correct the clock from peers, as TigerBeetle does | Peers would have a say in what is due, which adds to every argument about cheats. |
-| **Give the libraries a monotonic clock** | Chosen. `host/src/time/monotonic.rs` is the whole of it. The library's real context is no `Runtime`, so a witness cannot be started without the wrapper. |
+| **Give the libraries a monotonic clock** | Chosen. `host/src/time/monotonic.rs` is the clock, and `host/src/layered.rs` passes the rest of the context through. The library's real context is no `Runtime`, so a witness cannot be started without the wrapper. |
 
 Restarting and correcting were weighed by argument, and not built.
 

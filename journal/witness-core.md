@@ -41,6 +41,33 @@ own their fields must pass what they share.
 
 **Time.** The median tick of seven simulated witnesses, 200 ms apart, took 416 ms before and after (20 seeds, 654f982 and 0b253f3). It was not timed on real machines by itself.
 
+## A second reading, for lines to delete
+
+The redesign was to leave the shipped crates with fewer lines than they had before it, comments, assertions and tests aside. **It did not.** They had 27,975 at 654f982 and 35,274 at 6563f70.
+About 2,000 of that growth is the redesign's, and the rest is features: hand-overs, the index and the new game among them. Both figures include 268 lines in three files that only tests compile.
+
+Somebody who had written none of it then read the eight crates from `host` to `hollowmere`, `index` aside, and had the compiler list the users of every public function, constant and field. **That found 205 lines**, which left 35,069.
+The simulator's fingerprints of seeds 1 to 48, and of three stories with a hand-over, were the same before and after.
+
+| What went | Why it was there |
+| --- | --- |
+| A second copy of the code that passes a context's traits through, which is half of the gain | The monotonic clock and the engine's journal each had one. Each is now a `host::Layer`. |
+| Ten helpers that unwrapped a lock | Five crates used the standard library's locks, and the others `parking_lot`. |
+| A second kind of ballot | Nominations were written after amendments, with a copy of the rule for who may vote. |
+| A guard that ends a task, and a conversion of votes | Commonware has both. |
+| The text form of a divergence, and one accessor | Nothing that ships used them. |
+| Second ways to start a fetch, make a lane, read the address list, ask for a status and write a secret | They were written side by side. |
+
+We expected more dead code. What remains is rules with their own tests, and the events and effects that keep I/O out of them, so a real gain would have to give up one or the other.
+
+These still fall short of one home for each thing.
+
+- **Peers.** Beside the table, `replica/reports.rs` keeps each peer's last report, whose tick the table has too, and `follower.rs` notes which sources are up. [peers.md](peers.md#options) says why some other facts stay outside it.
+- **Time and tasks.** The gateway has its own clock and spawns on Tokio. `host` has two ways to run blocking work, on a context and on `Tasks`.
+- **Fetching.** Ticks, snapshots and pages share the `Fetcher`. Hand-overs, a follower's news and its guesses each ask peers in turn with a loop of their own.
+- **Logs.** Votes, batches and attestations share the write-ahead log. History's log has its own format, since its frames are also the archive's.
+- **Helpers of tests.** A dozen small functions in shipped crates have only tests and the lab for callers, such as `History::get`, `World::with_record` and `Founding::fresh`.
+
 ## Stopping
 
 There were three ways back from a panic: the restart within the process, the program's replacing itself after repeated restarts, and the service unit's `Restart=always`. All were meant for disks.
