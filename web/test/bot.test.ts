@@ -2,7 +2,8 @@
 
 import { afterAll, beforeAll, expect, onTestFinished, test } from "vitest";
 import { encode, toHex, toUtf8 } from "../src/client/borsh.ts";
-import { Key, Verb, World, type Client, type Fate, type Proved } from "../src/client/index.ts";
+import { areaOf, distance, Key, REACH, Verb, World } from "../src/client/index.ts";
+import type { Client, Fate, Proved, Terms } from "../src/client/index.ts";
 import { Action } from "../src/client/protocol/layouts.ts";
 import { startDevWorld, type DevWorld } from "./dev-world.ts";
 import { startProxy } from "./servers.ts";
@@ -29,6 +30,23 @@ test("a citizen's record can be written as JSON, and a mistake in a verb names i
   expect(JSON.parse(JSON.stringify(bot.me)).keys[0].window.highest).toBe("0");
   await expect(bot.act({ type: "gather" } as Verb)).rejects.toThrow("resource: it is missing");
   await expect(bot.act({ type: "move", to: { x: -1, y: 0 } })).rejects.toThrow("to: x: -1 is no u16");
+});
+
+test("an offer that wants more than a number can hold stops nobody who sees it", async () => {
+  const [bot, rogue] = (await Promise.all([world.join("Gwen"), world.join("Rogue")])).map(closedAfterwards) as [
+    Client,
+    Client,
+  ];
+  const isNear = () => distance(bot.position, rogue.position) <= REACH;
+  while (!isNear()) await rogue.act({ type: "travel", area: areaOf(bot.position) });
+  // The library would not write such an amount. It is the verb's last eight bytes.
+  const sign = rogue.key!.sign.bind(rogue.key);
+  rogue.key!.sign = (id, body) => sign(id, { ...body, verb: body.verb.fill(255, -8) });
+  const terms: Terms = { gives: [], wants: [{ good: "coin", amount: 1 }] };
+  const fate = rogue.act({ type: "offer", to: bot.citizen, terms }).catch(() => null);
+  const { tick } = (await fate) ?? bot.tick!;
+  await bot.next((next) => next.tick > tick + 1);
+  expect((await fate)?.outcome).toEqual({ type: "failed", failure: "bad_amount" });
 });
 
 test("coming back waits for the first tick, and refuses a stranger's key", async () => {

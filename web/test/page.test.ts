@@ -135,6 +135,17 @@ test("a citizen outlives the witness that served its page, and moves to another'
   expect(await page.getByRole("button", { name: "Replace this key" }).isDisabled()).toBe(true);
 });
 
+test("a link cannot make a witness's page show another world as proved", async () => {
+  const forged = await startDevWorld("--bots", "0");
+  onTestFinished(forged.stop);
+  const link = `${dev.witnesses[0]!.url}/?witness=${forged.witnesses[0]!.url}`;
+  players.push(await Player.open(browser, `${link}#tick/0`));
+  const permanent = players[0]!.page.getByRole("link", { name: "Permanent link" });
+  expect(await permanent.getAttribute("href")).toContain(`world=${dev.id}`);
+  players.push(await Player.open(browser, `${link}&world=${forged.id}#tick/0`));
+  await players[1]!.sees("This link is for another world");
+});
+
 test("another site cannot frame the page", async () => {
   const ada = await enter("Ada");
   await ada.page.goto(`${dev.witnesses[0]!.url}/v1/status`);

@@ -111,7 +111,10 @@ impl Terms {
                 && lots.iter().all(|lot| lot.amount > 0)
                 && lots.is_sorted_by(|a, b| a.good < b.good)
         };
-        is_sound(&self.gives) && is_sound(&self.wants) && self.goods().next().is_some()
+        // The maker's bag bounds what it gives, but wanting is free. All who are near must read the
+        // amount, and JavaScript has no exact number from 2^53 up.
+        let is_modest = self.wants.iter().all(|lot| lot.amount <= u32::MAX.into());
+        is_modest && is_sound(&self.gives) && is_sound(&self.wants) && self.goods().next().is_some()
     }
 }
 

@@ -22,7 +22,7 @@ export interface Source {
 /** Null if there is no such file. A failure to fetch throws, so that a bad connection never unpins the page. */
 async function beside(path: string): Promise<any> {
   const response = await fetch(path, { cache: "no-cache" });
-  if (response.status >= 500) throw new Error(`${path} could not be read.`);
+  if (response.status >= 500 || response.status === 429) throw new Error(`${path} could not be read.`);
   // Some static hosts answer every unknown path with the page itself.
   return response.ok && !response.headers.get("content-type")?.includes("html") ? response.json() : null;
 }
@@ -52,7 +52,11 @@ async function askHost(): Promise<Source> {
   const here = new URL(".", location.href).href;
   const dev = (await beside("dev"))?.witnesses as DevWitness[] | undefined;
   if (dev) return { addresses: [...asked, ...dev.map(({ url }) => url)], pinned, dev };
-  return { addresses: asked.length > 0 ? asked : [here], pinned };
+  if (asked.length === 0) return { addresses: [here], pinned };
+  // A witness has chosen its world too. Otherwise a link could show a forger's world as proved, under this host's name.
+  const own: Hex | undefined = (await beside("v1/status"))?.world;
+  if (own && pinned && own !== pinned) throw new Error("This link is for another world than this host's.");
+  return { addresses: own ? [...asked, here] : asked, pinned: own ?? pinned };
 }
 
 export async function controlDev(order?: "stop" | "start" | "split" | "heal", body = {}): Promise<DevWitness[]> {

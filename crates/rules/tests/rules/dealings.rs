@@ -77,6 +77,18 @@ fn an_offer_needs_both_sides_to_be_there_in_time_and_able_to_pay() {
     assert_eq!(story.act(BRAM, offer(BRAM, wood_for_coins(1, 1))), failed(Failure::NoSuchTarget));
 }
 
+/// What is wanted costs its maker nothing, and JavaScript clients refuse a number from 2^53 up.
+#[test]
+fn an_offer_shows_no_amount_that_a_client_cannot_read() {
+    let (mut story, _) = meeting();
+    let most = u64::from(u32::MAX);
+    for coins in [most + 1, 1 << 53, u64::MAX] {
+        let outcome = story.act(ADA, offer(BRAM, wood_for_coins(1, coins)));
+        assert_eq!(outcome, failed(Failure::BadAmount));
+    }
+    assert!(story.act(ADA, offer(BRAM, wood_for_coins(1, most))).changed_state());
+}
+
 #[test]
 fn a_gift_is_neither_given_nor_traded_but_what_was_earned_beside_it_is() {
     let (mut story, _) = meeting();
