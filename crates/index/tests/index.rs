@@ -182,7 +182,13 @@ async fn whichever_file_is_lost_cut_short_or_damaged_every_action_is_found_again
 
 /// Moves what the journal holds into a table, as happens to a larger index by itself.
 fn flush(folder: &Path) {
-    let database = fjall::Database::builder(folder.join("index")).open().unwrap();
+    // An index that was dropped holds the lock until its threads have finished their last job.
+    let database = loop {
+        match fjall::Database::builder(folder.join("index")).open() {
+            Err(fjall::Error::Locked) => std::thread::sleep(Duration::from_millis(20)),
+            opened => break opened.unwrap(),
+        }
+    };
     for name in database.list_keyspace_names() {
         database.keyspace(&name, Default::default).unwrap().rotate_memtable_and_wait().unwrap();
     }

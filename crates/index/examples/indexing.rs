@@ -1,5 +1,5 @@
 //! What the index costs for full ticks:
-//! `cargo run --release -p hollowmere-index --example measure FOLDER TICKS TICK_MS KEEP_TICKS`.
+//! `cargo run --release -p hollowmere-index --example indexing FOLDER TICKS TICK_MS KEEP_TICKS`.
 //!
 //! A tick comes every `TICK_MS`, or later if the index is 8 behind. Each has 18,000 actions, all of different citizens, which is
 //! the worst case. The processor time is the whole process's, so it includes compaction.
