@@ -16,7 +16,7 @@ from protocol import NEVER_SKIP, Action, Recalled, Update
 
 UNREACHABLE = (aiohttp.ClientError, OSError, asyncio.TimeoutError)
 PATIENCE_S = 2.5
-SEARCH_PATIENCE_S, BLAME_TICKS = 10, 8  # docs/protocol.md, section 11
+SEARCH_PATIENCE_S = 10  # docs/protocol.md, section 11
 
 
 class Http:
@@ -139,15 +139,13 @@ class Player(Watcher):
         self.signed = []
         self.open = {}  # actions without a fate, and when to send each again
         self.has_joined, self.is_playing = False, True
-        self.refused_in = set()  # ticks, since its last receipt
 
     def choose_node(self):
         self.node = self.chance.choice(self.world.nodes)
 
     def on_update(self, update):
         self.centre = update.surroundings and update.surroundings.centre
-        if update.receipts.receipts:
-            self.has_joined, self.refused_in = True, set()
+        self.has_joined |= bool(update.receipts.receipts)
         for action in list(self.open):
             if action.fate_in(self.tick, update.receipts.receipts):
                 del self.open[action]
@@ -159,13 +157,7 @@ class Player(Watcher):
         return self.tick
 
     async def answer(self, reply):
-        """The player stays at its node, which may be the follower, and takes only the join to another.
-        A newcomer's lane is shut until its first tick, so it leaves that one as a good client does."""
-        if isinstance(reply, protocol.Refusal) and reply.reason == "busy" and self.node in set(self.world.newcomers) - set(self.world.witnesses):
-            self.refused_in.add(self.tick)
-            if len(self.refused_in) >= BLAME_TICKS:
-                self.refused_in = set()
-                return "leave"
+        """The player stays at its node, which may be the follower, and takes only the join to another."""
         if isinstance(reply, protocol.Refusal) and reply.reason == "join_elsewhere":
             for action in list(self.open):
                 await self.post(action, self.chance.choice(self.world.witnesses))
@@ -182,8 +174,11 @@ class Player(Watcher):
             for action in [action for action, due in self.open.items() if due < time.time()][:4]:
                 await self.send(action)
 
+    def choose_verb(self):
+        return game.any_verb(self.chance, self.world.founding["world"]["areas_per_side"])
+
     async def act(self, tasks):
-        verb = game.any_verb(self.chance, self.world.founding["world"]["areas_per_side"])
+        verb = self.choose_verb()
         manner = self.chance.choices(["plain", "twice", "rival", "hasty", "old copy", "forged"], [80, 5, 4, 5, 5, 1])[0]
         if manner == "old copy":
             tasks.create_task(self.post(self.chance.choice(self.signed[-200:])))
@@ -232,6 +227,30 @@ class Idler(Player):
         if self.tick >= self.due:
             self.due = self.tick + 360
             await self.send(self.sign(game.say("I shall rest")))
+
+
+class Trader(Player):
+    """Stands where a tree and some prey are in reach, and trades what it gets from them."""
+
+    def __init__(self, http, number, seed):
+        super().__init__(http, number, seed)
+        self.fixtures, self.orders, self.trees, self.prey, self.home = {}, set(), [], [], bytes(2)
+
+    def on_update(self, update):
+        super().on_update(update)
+        for deal in filter(None, (game.Deal.read(receipt.outcome) for receipt in update.receipts.receipts)):
+            (self.orders.add if deal.tag == game.TRADED and deal.rest else self.orders.discard)(deal.order)
+        for is_whole, scene in update.surroundings.scenes if update.surroundings else []:
+            if is_whole:  # things never move
+                self.fixtures |= {key: sight for key, sight in protocol.scene_entries(scene).items() if key & 128}
+        if update.record and (record := update.record.record):
+            self.home = game.area_of(record)
+            self.trees, self.prey = game.in_reach(self.fixtures, game.Citizen.read(record).parts[0][1])
+
+    def choose_verb(self):
+        if self.trees and self.prey:
+            return game.traders_verb(self.chance, self.trees, self.prey, sorted(self.orders))
+        return game.travel(*self.home)
 
 
 class Absentee(Player):
@@ -335,6 +354,17 @@ class Flooder(Watcher):
                     with suppress(*UNREACHABLE):
                         await self.socket.send_bytes(protocol.submit(self.sign(citizen, sequence, game.dear_verb(self.chance))))
             await pause
+
+
+async def explore(http, node, seed):
+    """Reads all pages of a tick's actions, as often a new tick as any, and then a book."""
+    chance, world = random.Random(f"{seed} explorer {node}"), http.world
+    while True:
+        tick, first = chance.randint(chance.choice([0, max(0, world.newest - 2)]), world.newest), 0
+        while first <= protocol.LAST_ID and (page := await http.ask(node, f"/v1/ticks/{tick}/actions/{first}/{protocol.LAST_ID}")):
+            first = max(first, page["through"]) + 1
+        await http.ask(node, f"/v1/entities/{game.first_book(world.founding) + chance.choice([game.WOOD, game.HIDE])}")
+        await asyncio.sleep(2)
 
 
 async def probe(http, node, players, seed):

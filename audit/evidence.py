@@ -39,6 +39,9 @@ class Evidence:
         self.area_views = []  # (area, tick, the surroundings' centre if there were any, event)
         self.connections = defaultdict(list)  # by client and when it connected: (its hello, reply, event)
         self.amendments = []  # (tick, the record of the amendment's entity)
+        self.books = []  # (good, tick, what its record shows)
+        self.pages_of_actions = []  # (tick, the first and the last citizen, receipts by citizen, event)
+        self.seeds = {}  # by tick
         self.queries = []  # the answers to requests with a query
         self.claims = []
         self.history = defaultdict(dict)  # by node and tick: (inputs, receipts by citizen)
@@ -166,12 +169,20 @@ class Evidence:
                 require(header.tick == int(tick), "another tick than was asked for")
                 proof = decode(ReceiptsProof.read, bytes.fromhex(answer["proof"]))
                 self.receipts.append((int(citizen), header.tick, proof.verify(int(citizen), header)))
+            case ["ticks", tick, "actions", first, last]:
+                header = self.saw(Certificate.from_json(answer["certificate"]), event)
+                page = decode(protocol.ActionsProof.read, bytes.fromhex(answer["proof"]))
+                require((header.tick, page.through, len(page.actions)) == (int(tick), answer["through"], len(answer["actions"])),
+                        "a page of another tick, or not its proof's")
+                self.pages_of_actions.append((header.tick, int(first), page.through, page.verify(int(first), int(last), header), event))
             case ["entities", citizen]:
                 header = self.saw(Certificate.from_json(answer["certificate"]), event)
                 proof = decode(EntityProof.read, bytes.fromhex(answer["proof"]))
                 record = proof.verify(int(citizen), header)
                 if int(citizen) == protocol.AMENDMENT:
                     self.amendments.append((header.tick, record))
+                elif (good := int(citizen) - game.first_book(self.founding)) > 0:
+                    self.books.append((good, header.tick, game.read_book(record)))
                 else:
                     self.records.append((int(citizen), header.tick, record))
                 self.claim(event, header.tick, "/v1/entities")
@@ -189,7 +200,8 @@ class Evidence:
                 for encoded in decode(protocol.read_history_answer, bytes.fromhex(answer)):
                     r = Reader(encoded)
                     header = self.saw(Certificate.read(r), event)
-                    self.history[event["node"]][header.tick] = protocol.verify_tick_body(header, encoded[r.at:])
+                    inputs, receipts, self.seeds[header.tick] = protocol.verify_tick_body(header, encoded[r.at:])
+                    self.history[event["node"]][header.tick] = inputs, receipts
 
     def read_fate(self, action, answer, event):
         if answer["fate"] == "pending":

@@ -58,6 +58,9 @@ def figures(e):
     yield (f"- {len(gaps)} skips, the longest over {max(gaps, default=0)} ticks; {len(e.recalled)} answers to recalls, "
            f"with {sum(len(receipts) for _, _, _, receipts, _ in e.recalled)} receipts. "
            f"{sum(not game.Citizen.read(record).sights(citizen, tick) for citizen, tick, _, record, _ in e.views if record)} updates to a resting citizen.")
+    deals = [deal for _, _, its in promises.deals(e) for _, deal in its]
+    yield (f"- {sum(deal.tag == game.TRADED for deal in deals)} orders, and {sum(deal.filled for deal in deals if deal.side == game.BUY)} goods bought. "
+           f"{len(e.pages_of_actions)} pages of actions, {sum(first > 0 for _, first, *_ in e.pages_of_actions)} of them after a tick's first.")
     yield f"- The cap was founded as {e.founding['tick_work']} units, and the fullest tick held {max(e.work.values(), default=0)}."
     for ticks, sent in promises.floods(e):
         if works := sorted(e.work[tick] for tick in ticks):
@@ -85,13 +88,13 @@ def worlds(arguments):
     """(title, plan, checks) of each world that the run founds, one after the other."""
     brief, long = [trial.SHORT_ABSENCE_S], [trial.LONG_ABSENCE_S]
     if arguments.short:
-        plain = Plan(witnesses=4, players=6, absences=brief * 2, idlers=0, tick_work=None, stories=stories.SHORT), promises.UNTIMED
-        flooded = Plan(witnesses=4, players=2, absences=[], idlers=0, tick_work=512, stories=stories.SHORT_FLOODED), promises.UNTIMED_FLOODED
+        plain = Plan(witnesses=4, players=6, absences=brief * 2, idlers=0, traders=3, tick_work=None, stories=stories.SHORT), promises.UNTIMED
+        flooded = Plan(witnesses=4, players=2, absences=[], idlers=0, traders=0, tick_work=512, stories=stories.SHORT_FLOODED), promises.UNTIMED_FLOODED
         plans = plain, flooded
     else:
-        plain = Plan(witnesses=7, players=64, absences=brief * 8 + long, idlers=1, tick_work=None, stories=stories.FULL), promises.ALL
-        flooded = Plan(witnesses=7, players=8, absences=brief * 4, idlers=0, tick_work=1024, stories=stories.FULL_FLOODED), promises.ALL_FLOODED
-        plans = plain, flooded, *((Plan(witnesses=7, players=32, absences=brief * 4 + long, idlers=0, tick_work=None, stories=plot), promises.ALL_SEATS)
+        plain = Plan(witnesses=7, players=64, absences=brief * 8 + long, idlers=1, traders=6, tick_work=None, stories=stories.FULL), promises.ALL
+        flooded = Plan(witnesses=7, players=8, absences=brief * 4, idlers=0, traders=3, tick_work=1024, stories=stories.FULL_FLOODED), promises.ALL_FLOODED
+        plans = plain, flooded, *((Plan(witnesses=7, players=32, absences=brief * 4 + long, idlers=0, traders=6, tick_work=None, stories=plot), promises.ALL_SEATS)
                                   for plot in (seats.HANDED, seats.SHAKEN))
     for (title, known), (plan, checks) in zip(STORIES.items(), plans):
         if arguments.story:
@@ -121,10 +124,12 @@ def main():
             judged = {promise: verdict for promise, verdict in judged.items() if verdict[0]}  # a few stories may not touch them all
         results += [(f"{promise.__name__} ({title})", not complaints) for promise, (_, complaints) in judged.items()]
         if arguments.short and not arguments.story:
-            results += selftest.doctored(record, title)
+            results += selftest.doctored(record, evidence, title)
+        if plan.traders and not arguments.story and not evidence.events["stuck"]:
+            results += selftest.doctored_facts(evidence, selftest.GAME_FACTS)
         if evidence.events["left"] and not evidence.events["stuck"]:
-            results += selftest.doctored_seats(evidence)
-        parts += [f"\n## The {title} world\n", f"- {plan.witnesses} witnesses, 1 follower, {plan.players} players, {len(plan.absences)} who skip.",
+            results += selftest.doctored_facts(evidence, selftest.SEAT_FACTS)
+        parts += [f"\n## The {title} world\n", f"- {plan.witnesses} witnesses, 1 follower, {plan.players} players, {len(plan.absences)} who skip, {plan.traders} who trade.",
                   *figures(evidence), "", *verdicts(judged)]
         del record, evidence
         protocol.forget()  # or collecting this garbage would stall the next world's links

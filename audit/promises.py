@@ -5,6 +5,7 @@ from math import inf
 from struct import pack, unpack
 
 import game
+import market
 import signatures
 from protocol import (FINAL_REFUSALS, FIRST_NOMINATOR, FIRST_VOTER, HANDOVER, HANDOVER_TICKS, HTTP_STATUS, LIFE_TICKS, SKIP_TICKS, Goodbye, H,
                       Invalid, Refusal, SeatChange, Status, Update, boundary, card_bytes, decode, first_header, read_reply, scene_entries, sized, world_id)
@@ -185,16 +186,73 @@ def one_fate(e):
 
 
 def effects_once(e):
-    """The coins in every proved record are the sum of its citizen's receipts until then."""
-    gains, coins = Counter(), {}
+    """The bag in every proved record is the sum of its citizen's receipts until then, and so is what a vault is said to hold."""
+    bags, vaults, records = defaultdict(Counter), Counter(), defaultdict(list)
+    for citizen, tick, record in e.records:
+        records[tick].append((citizen, record))
     for tick in range(max(e.ticks, default=0) + 1):
         for citizen, receipts in e.ticks.get(tick, ([], {}))[1].items():
-            gains[citizen] += sum(game.coins_gained(receipt.outcome) for receipt in receipts)
-        coins[tick] = gains.copy()
-    for citizen, tick, record in e.records:
-        if tick in coins:
-            has, owed = game.coins_in_bag(record), coins[tick][citizen]
-            yield has == owed, f"citizen {citizen} has {has} coins in tick {tick}, but receipts for {owed}"
+            for outcome in (receipt.outcome for receipt in receipts):
+                bags[citizen].update(gained := game.gains(outcome))
+                if outcome[0] in (9, 10):
+                    _, good, _, holds = unpack("<xIBQQ", outcome)
+                    vaults[citizen, good] -= gained[good]
+                    yield holds == vaults[citizen, good], f"citizen {citizen} has {holds} in its vault in tick {tick}, but receipts for {vaults[citizen, good]}"
+        for citizen, record in records[tick]:
+            has, owed = game.bag(record), {good: amount for good, amount in bags[citizen].items() if amount}
+            yield has == owed, f"citizen {citizen} has {has} in tick {tick}, but receipts for {owed}"
+
+
+def deals(e):
+    """Each tick and good that had any, with its (citizen, deal)."""
+    for tick, (_, receipts) in sorted(e.ticks.items()):
+        its = [(citizen, deal) for citizen, its in receipts.items() for receipt in its if (deal := game.Deal.read(receipt.outcome))]
+        for good in sorted({deal.good for _, deal in its}):
+            yield tick, good, [(citizen, deal) for citizen, deal in its if deal.good == good]
+
+
+def one_price(e):
+    """In a tick, all of a good changes hands at one price, the one that the rules give."""
+    books = defaultdict(market.Book)
+    for tick, good, its in deals(e):
+        _, price, _ = books[good].run(its)
+        for citizen, deal in its:
+            if deal.tag == game.TRADED and (deal.filled or deal.coins):
+                yield price and deal.coins == deal.filled * price, (
+                    f"in tick {tick} citizen {citizen} traded {deal.filled} of good {good} for {deal.coins} coins, but the price was {price}")
+
+
+def goods_are_conserved(e):
+    """The market makes and loses nothing: buyers get what sellers give, waiting orders collect exactly their due, and every proved book agrees."""
+    books, shown = defaultdict(market.Book), defaultdict(lambda: [(0, market.Book().shown())])
+    for tick, good, its in deals(e):
+        is_collected, _, is_matched = books[good].run(its)
+        yield is_collected, f"in tick {tick} an order for good {good} collected other than its due"
+        yield is_matched, f"in tick {tick} the orders for good {good} were not filled as they match"
+        shown[good].append((tick, books[good].shown()))
+    for good, tick, book in e.books:
+        if tick in e.ticks:
+            owed = next(it for since, it in reversed(shown[good]) if since <= tick)
+            yield book == owed, f"in tick {tick} the book of good {good} is {book}, but by the receipts {owed}"
+
+
+def seeded(e):
+    """A tick has a seed exactly if it has actions, and the seed is the signature of that tick by a witness of its committee."""
+    chain = signatures.Chain(e.founding)
+    for handover in e.handovers:
+        attempt("", chain.learn, handover)  # `certified` complains of a bad one
+    for tick, (inputs, _) in e.ticks.items():
+        yield bool(inputs) == bool(seed := e.seeds.get(tick)), f"tick {tick} has {len(inputs)} actions and {'a' if seed else 'no'} seed"
+        if seed:
+            yield attempt(f"tick {tick}", chain.verify_seed, tick, seed)
+
+
+def pages_are_complete(e):
+    """A page of a tick's actions has all that history has as applied in its range, and nothing else."""
+    for tick, first, last, receipts, event in e.pages_of_actions:
+        if tick in e.ticks:
+            yield receipts == {citizen: its for citizen, its in e.ticks[tick][1].items() if first <= citizen <= last}, (
+                f"node {event['node']} at {event['at']:.3f} gave other actions of citizens {first} to {last} than tick {tick} has")
 
 
 def decided_in(e, action, reason):
@@ -609,12 +667,13 @@ def verify_finds_it(e):
 
 
 UNTIMED = [certified, proved, no_fork, halts, in_order, never_lost, catches_up_first, at_most_once, one_fate, effects_once,
-           true_refusals, replays, recovers, greets, never_early, final_is_certified, under_the_cap, recalls, windows_are_true, typed, sees_itself]
+           true_refusals, replays, recovers, greets, never_early, final_is_certified, under_the_cap, recalls, windows_are_true, typed, sees_itself,
+           seeded, one_price, goods_are_conserved, pages_are_complete]
 TIMED = [on_time, in_allowance, gets_through, never_back, in_sight, keeps_talking, recalls_in_time, notice_is_kept]
 ALL = UNTIMED + TIMED + [replaced_in_time, twins_are_noticed, queries_are_refused]
 ALL_FLOODED = UNTIMED + TIMED + [works_when_overloaded, fair_door, door_answers, joins_by_site]
 ALL_SEATS = UNTIMED + [check for check in TIMED if check != notice_is_kept] + [seats_by_the_rule, one_committee, chain_is_served, verify_finds_it]
-UNTIMED_FLOODED = [check for check in UNTIMED if check not in (halts, recalls)] + [works_when_overloaded]  # too brief for a halt or a gap
+UNTIMED_FLOODED = [check for check in UNTIMED if check not in (halts, recalls, one_price)] + [works_when_overloaded]  # too brief for a halt, a gap or a trade
 
 
 def judge(promise, evidence):

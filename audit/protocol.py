@@ -2,7 +2,7 @@
 
 from collections import namedtuple
 from functools import cache, lru_cache
-from struct import pack
+from struct import pack, unpack
 
 from blake3 import blake3
 from nacl.exceptions import BadSignatureError
@@ -10,6 +10,7 @@ from nacl.signing import VerifyKey
 
 EMPTY = bytes(32)
 LIFE_TICKS = 100
+LAST_ID, FULL_PAGE = 2**24 - 1, 50
 SKIP_TICKS, NEVER_SKIP = 16, 2**64 - 1
 FIRST_VOTER, AMENDMENT = 2**24 - 257, 2**24 - 1  # the entities of docs/amendments.md
 FIRST_NOMINATOR, HANDOVER = 2**24 - 514, 2**24 - 258  # the entities of docs/succession.md
@@ -133,30 +134,32 @@ def read_proof(r):
 
 
 def climb(leaves, depth, sibling):
-    """The root above `leaves`, a map from index to hash. `sibling()` gives each missing child in turn."""
+    """The root above `leaves`, a map from index to hash. `sibling(is_between)` gives each missing child in turn."""
     for _ in range(depth):
-        parents = {}
+        parents, first, last = {}, min(leaves, default=0), max(leaves, default=0)
         for parent in sorted({index // 4 for index in leaves}):
-            children = b"".join([leaves.get(child) or sibling() for child in range(4 * parent, 4 * parent + 4)])
+            children = b"".join([leaves.get(child) or sibling(first < child < last) for child in range(4 * parent, 4 * parent + 4)])
             parents[parent] = EMPTY if children == EMPTY * 4 else H("node", children)
         leaves = parents
     return leaves.get(0, EMPTY)
 
 
-def verify_proof(proof, depth, leaves, root):
-    verify_leaves(proof, depth, tuple(leaves.items()), root)
+def verify_proof(proof, depth, leaves, root, is_range=False):
+    """A range has nothing between its leaves."""
+    verify_leaves(proof, depth, tuple(leaves.items()), root, is_range)
 
 
 @cache  # selftest.py reads one record many times
-def verify_leaves(proof, depth, leaves, root):
+def verify_leaves(proof, depth, leaves, root, is_range):
     present, hashes = proof
     bits, hashes, siblings = int.from_bytes(present, "little"), list(reversed(hashes)), 0
 
-    def sibling():
+    def sibling(is_between):
         nonlocal siblings
         siblings += 1
         if not bits >> (siblings - 1) & 1:
             return EMPTY
+        require(not (is_range and is_between), "a proof passes over a part of its range")
         require(hashes, "a proof runs out of hashes")
         require(hashes[-1] != EMPTY, "a proof lists an empty sibling")
         return hashes.pop()
@@ -371,8 +374,8 @@ class Surroundings(namedtuple("Surroundings", "centre thinning scenes unseen pro
 
 class Action(namedtuple("Action", "world citizen key sequence expiry verb signature")):
     @staticmethod
-    def read(r):
-        return Action(r.take(4), r.uint(4), r.take(32), r.uint(8), r.uint(8), r.bytes(), r.take(64))
+    def read(r, signature_length=64):
+        return Action(r.take(4), r.uint(4), r.take(32), r.uint(8), r.uint(8), r.bytes(), r.take(signature_length))
 
     @staticmethod
     def sign(world, citizen, signing_key, sequence, expiry, verb):
@@ -412,6 +415,22 @@ class Action(namedtuple("Action", "world citizen key sequence expiry verb signat
         if rivals:
             return "applied" if any(r.action == self.id() for r in rivals) else "displaced"
         return "expired" if tick == self.expiry else None
+
+
+class ActionsProof(namedtuple("ActionsProof", "through actions proof")):
+    @staticmethod
+    def read(r):
+        return ActionsProof(r.uint(4), r.list(lambda r: (Action.read(r, signature_length=0), r.bytes())), read_proof(r))
+
+    def verify(self, first, last, header):
+        """Returns the receipts by citizen."""
+        require(self.through == last or self.through < last and len(self.actions) >= FULL_PAGE, "a page ends early or late")
+        ids, receipts = [first, *(action.citizen for action, _ in self.actions), self.through], {}
+        require(ids == sorted(ids), "a page's citizens are out of order or out of its range")
+        for action, outcome in self.actions:
+            receipts.setdefault(action.citizen, []).append(Receipt(action.id(), action.key, action.sequence, outcome))
+        verify_proof(self.proof, 12, {citizen: receipts_leaf(receipts.get(citizen, [])) for citizen in ids}, header.receipts, is_range=True)
+        return receipts
 
 
 class FateProof(namedtuple("FateProof", "certificate ticks")):
@@ -486,9 +505,12 @@ def read_history_answer(r):
     return r.list(Reader.bytes)
 
 
+Seed = namedtuple("Seed", "leader signature")
+
+
 @cache
 def verify_tick_body(header, body):
-    """Of a `TickRecord` without its certificate, returns the inputs and each citizen's receipts."""
+    """Of a `TickRecord` without its certificate, returns the actions, each citizen's receipts, and the seed."""
     inputs, seed, outcomes = decode(lambda r: (r.list(Action.read), r.option(lambda r: r.take(2 + 48)), r.list(lambda r: r.option(Reader.bytes))), body)
     require(H("inputs", listed([action.encode() for action in inputs]) + (b"\1" + seed if seed else b"\0")) == header.inputs, "the inputs have another hash")
     require(all(a[:-1] < b[:-1] for a, b in zip(inputs, inputs[1:])), "the inputs are not distinct and sorted")
@@ -498,8 +520,8 @@ def verify_tick_body(header, body):
         if outcome is not None:
             receipts.setdefault(action.citizen, []).append(Receipt(action.id(), action.key, action.sequence, outcome))
     leaves = {citizen: receipts_leaf(its) for citizen, its in receipts.items()}
-    require(climb(leaves, 12, lambda: EMPTY) == header.receipts, "the outcomes give another root of receipts")
-    return inputs, receipts
+    require(climb(leaves, 12, lambda _: EMPTY) == header.receipts, "the outcomes give another root of receipts")
+    return inputs, receipts, seed and Seed(*unpack("<H48s", seed))
 
 
 def forget():

@@ -1,12 +1,15 @@
 """Proves that the checker can fail: it must refuse the bad cases of vectors/, and catch each way of doctoring a true record."""
 
 import json
+import multiprocessing
 from copy import copy as shallow_copy
+from functools import partial
 from pathlib import Path
 from struct import pack
 
 from nacl.signing import SigningKey
 
+import game
 import promises
 import protocol
 import signatures
@@ -41,6 +44,11 @@ def vectors():
     for number, case in enumerate(cases["lookups"]["pages"]):
         proof = decode(protocol.PageProof.read, bytes.fromhex(case["proof"]))
         yield f"page proof {number}", promises.attempt("", proof.verify, case["id"], case["number"], header)[0] == case["valid"]
+    paged = cases["pages_of_actions"]
+    header = Certificate.from_json({"header": paged["header"], "signers": "", "signature": ""}).header
+    for case in paged["pages"]:
+        proof = decode(protocol.ActionsProof.read, bytes.fromhex(case["proof"]))
+        yield f"a page of actions: {case['name']}", promises.attempt("", proof.verify, case["from"], case["through"], header)[0] == case["valid"]
     for case in cases["actions"]:
         yield f"the work of {case['name']}", decode(Action.read, bytes.fromhex(case["bytes"])).work() == case["work"]
     yield "a recall", protocol.recall(2, 9).hex() == cases["messages"]["recall: ticks 2 to 9"]
@@ -390,7 +398,7 @@ def a_receipt_that_history_lacks(evidence):
 
 
 def an_effect_without_a_receipt(evidence):
-    citizen, _, record = next(r for r in evidence.records if r[2] and promises.game.coins_in_bag(r[2]))
+    citizen, _, record = next(r for r in evidence.records if r[2] and game.bag(r[2]))
     evidence.records.append((citizen, 0, record))
 
 
@@ -528,6 +536,10 @@ def a_nomination_by_a_retired_key(evidence):
     evidence.ticks = evidence.ticks | {change.first_tick: ([action], receipts)}
 
 
+def seeds_by_the_founders_after_the_switch(evidence):
+    evidence.handovers = {}
+
+
 def a_handover_kept_back(evidence):
     evidence.chains = [([], event) for _, event in evidence.chains]
 
@@ -536,26 +548,93 @@ SEAT_FACTS = {
     a_seat_given_by_too_few: promises.seats_by_the_rule, a_switch_a_tick_early: promises.seats_by_the_rule,
     a_tick_of_the_old_committee_after_the_switch: promises.one_committee, a_seat_signed_for_by_another_key: promises.one_committee,
     a_nomination_that_nobody_ordered: promises.at_most_once, a_handover_kept_back: promises.chain_is_served,
-    a_nomination_by_a_retired_key: promises.at_most_once,
+    a_nomination_by_a_retired_key: promises.at_most_once, seeds_by_the_founders_after_the_switch: promises.seeded,
 }
 
 
-def doctored_seats(true):
+# Every run with traders doctors these facts of its own.
+
+def a_seed_of_another_tick(evidence):
+    first, *_, last = (tick for tick, seed in evidence.seeds.items() if seed)
+    evidence.seeds = evidence.seeds | {last: evidence.seeds[first]}
+
+
+def a_seed_of_another_seat(evidence):
+    tick, seed = next((tick, seed) for tick, seed in evidence.seeds.items() if seed)
+    evidence.seeds = evidence.seeds | {tick: seed._replace(leader=seed.leader ^ 1)}
+
+
+def actions_without_a_seed(evidence):
+    evidence.seeds = evidence.seeds | {next(tick for tick, seed in evidence.seeds.items() if seed): None}
+
+
+def change_a_deal(evidence, tag, **more):
+    """The first one that filled anything."""
+    tick, citizen, deal = next((tick, *it) for tick, _, its in promises.deals(evidence) for it in its if it[1].tag == tag and it[1].filled)
+    outcome = pack("<BBBIIQII", *deal._replace(**{field: getattr(deal, field) + by for field, by in more.items()}))
+    inputs, receipts = evidence.ticks[tick]
+    its = [receipt._replace(outcome=outcome) if game.Deal.read(receipt.outcome) == deal else receipt for receipt in receipts[citizen]]
+    evidence.ticks = evidence.ticks | {tick: (inputs, receipts | {citizen: its})}
+
+
+def a_second_price(evidence):
+    change_a_deal(evidence, game.TRADED, coins=1)
+
+
+def a_fill_that_nobody_gave(evidence):
+    change_a_deal(evidence, game.TRADED, filled=1000)
+
+
+def coins_collected_that_nobody_paid(evidence):
+    change_a_deal(evidence, game.CANCELLED, coins=1000)
+
+
+def a_book_that_lost_its_orders(evidence):
+    evidence.books = [(good, tick, (last_price, [], [])) for good, tick, (last_price, _, _) in evidence.books]
+
+
+def wood_without_a_receipt(evidence):
+    tick, citizen = next((tick, citizen) for tick, (_, receipts) in sorted(evidence.ticks.items())
+                         for citizen, its in receipts.items() if any(receipt.outcome[0] == 4 for receipt in its))
+    inputs, receipts = evidence.ticks[tick]
+    evidence.ticks = evidence.ticks | {tick: (inputs, receipts | {citizen: [it for it in receipts[citizen] if it.outcome[0] != 4]})}
+
+
+def a_citizen_left_off_each_page(evidence):
+    evidence.pages_of_actions = [(*page, dict(list(receipts.items())[1:]), event) for *page, receipts, event in evidence.pages_of_actions]
+
+
+GAME_FACTS = {
+    a_seed_of_another_tick: promises.seeded, a_seed_of_another_seat: promises.seeded, actions_without_a_seed: promises.seeded,
+    a_second_price: promises.one_price, a_fill_that_nobody_gave: promises.goods_are_conserved,
+    coins_collected_that_nobody_paid: promises.goods_are_conserved, a_book_that_lost_its_orders: promises.goods_are_conserved,
+    wood_without_a_receipt: promises.effects_once, a_citizen_left_off_each_page: promises.pages_are_complete,
+}
+
+
+def doctored_facts(true, doctors):
     """Each replaces a part of a shallow copy, as the record is too long to read again."""
-    for doctor, promise in SEAT_FACTS.items():
+    for doctor, promise in doctors.items():
         doctor(evidence := shallow_copy(true))
         yield doctor.__name__, bool(set(promises.judge(promise, evidence)[1]) - set(promises.judge(promise, true)[1]))
 
 
-def doctored(record, world):
+def complaints_after(doctor, promise, text):
+    record, is_of_facts = json.loads(text), doctor in DOCTORED_FACTS | FLOODED_FACTS
+    if not is_of_facts:
+        doctor(record)
+    evidence = Evidence(record)
+    if is_of_facts:
+        doctor(evidence)
+    return promises.judge(promise, evidence)[1]
+
+
+def doctored(record, true, world):
     """A doctoring is caught if its promise has a complaint that the true record does not cause."""
-    text, true = json.dumps(record), Evidence(record)
-    of_records, of_facts = (DOCTORED_RECORDS, DOCTORED_FACTS) if world == "plain" else (FLOODED_RECORDS, FLOODED_FACTS)
-    for doctor, promise in (of_records | of_facts).items():
-        copy = json.loads(text)
-        if doctor in of_records:
-            doctor(copy)
-        evidence = Evidence(copy)
-        if doctor in of_facts:
-            doctor(evidence)
-        yield doctor.__name__, bool(set(promises.judge(promise, evidence)[1]) - set(promises.judge(promise, true)[1]))
+    doctors = DOCTORED_RECORDS | DOCTORED_FACTS if world == "plain" else FLOODED_RECORDS | FLOODED_FACTS
+    with multiprocessing.get_context("fork").Pool(2) as pool:  # forked, so that the proofs already verified stay cached
+        found = pool.starmap(partial(complaints_after, text=json.dumps(record)), doctors.items())
+        pool.close()
+        pool.join()
+    for (doctor, promise), complaints in zip(doctors.items(), found):
+        yield doctor.__name__, bool(set(complaints) - set(promises.judge(promise, true)[1]))

@@ -89,12 +89,21 @@ class Chain:
             raise TwoChains(f"two different hand-overs to epoch {change.epoch}")
         return False
 
+    def epoch_of(self, tick):
+        return sum(committee.first_tick <= tick for committee in self.committees) - 1
+
+    def verify_seed(self, tick, seed):
+        committee = self.committees[self.epoch_of(tick)]
+        require(seed.leader < len(committee.cards), "a seed of no seat")
+        key, message = bytes.fromhex(committee.cards[seed.leader]["bls"]), b"hollowmere/seed" + committee.id + pack("<Q", tick)
+        require(by_arkworks((key,), message, seed.signature, SIGNATURE_TAG), "a seed that its seat did not sign")
+
     def verify(self, certificate, library=by_arkworks):
         header = certificate.header
         if header.tick == 0:
             blank = Certificate(first_header(self.founding), bytes((len(self.founding["witnesses"]) + 7) // 8), bytes(48))
             return require(certificate == blank, "not the founding record's tick 0")
-        epoch = sum(committee.first_tick <= header.tick for committee in self.committees) - 1
+        epoch = self.epoch_of(header.tick)
         require(header.epoch == epoch, "another epoch than the hand-overs give its tick")
         self.verify_signers(certificate, self.committees[epoch], library)
 

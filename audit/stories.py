@@ -11,7 +11,7 @@ import time
 from contextlib import AsyncExitStack, asynccontextmanager, suppress
 
 import offences
-from clients import UNREACHABLE, Flooder, Http, Onlooker, Watcher, probe
+from clients import UNREACHABLE, Flooder, Http, Onlooker, Watcher, explore, probe
 from protocol import AMENDMENT, boundary
 from world import ADMIN_PORT, PEER_PORT, PUBLIC_PORT, UNKNOWN_PEER_PORT, rot, tear
 
@@ -32,7 +32,8 @@ class Stage:
         self.watching = {}
 
     def watch(self, node):
-        work = Watcher(self.http, f"watcher {node}", node).follow(), probe(self.http, node, self.players, self.seed)
+        work = (Watcher(self.http, f"watcher {node}", node).follow(), probe(self.http, node, self.players, self.seed),
+                explore(self.http, node, self.seed))
         self.watching[node] = [self.tasks.create_task(it) for it in work]
 
     def unwatch(self, node):
@@ -66,10 +67,9 @@ class Stage:
         due = (time.time() * 1000 - world.founding["founded_at_ms"]) // world.founding["tick_ms"]
         for node in world.nodes:
             async def is_ready():
-                if node in world.newcomers and node not in world.witnesses:  # it cannot sign yet, but must answer players
-                    return (status := await self.http.ask(node, "/v1/status")) and status["ready"] and status["newest"] >= due
+                route = "/ready" if node in world.witnesses or node == world.follower else "/health"  # a newcomer is not ready before its first tick
                 with suppress(*UNREACHABLE):
-                    async with self.http.session.get(world.url(node, ADMIN_PORT) + "/ready") as response:
+                    async with self.http.session.get(world.url(node, ADMIN_PORT) + route) as response:
                         return response.ok and (await response.json())["tick"] >= due
             await self.until(f"node {node} did not get ready", is_ready)
 

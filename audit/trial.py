@@ -6,7 +6,7 @@ from collections import namedtuple
 from contextlib import AsyncExitStack
 
 import protocol
-from clients import Absentee, Http, Idler, Player
+from clients import Absentee, Http, Idler, Player, Trader
 from stories import Stage, Stuck
 from world import World
 
@@ -15,7 +15,7 @@ PULSE_S = 0.02
 SHORT_ABSENCE_S, LONG_ABSENCE_S = (8, 20), (120, 130)  # either side of a skip's 16 ticks; beyond a recall's 128
 
 # With `tick_work`, the world has that cap, so that the audit can overload it, and each player has a network of its own.
-Plan = namedtuple("Plan", "witnesses players absences idlers tick_work stories")
+Plan = namedtuple("Plan", "witnesses players absences idlers traders tick_work stories")
 
 
 async def run(binary, folder, plan, seed):
@@ -25,7 +25,8 @@ async def run(binary, folder, plan, seed):
         world.start(*world.nodes)
         async with Http.open(world) as http, AsyncExitStack() as sessions, asyncio.TaskGroup() as tasks:
             players = []
-            for kind, *more in [[Player]] * plan.players + [[Absentee, absence] for absence in plan.absences] + [[Idler]] * plan.idlers:
+            absentees = [[Absentee, absence] for absence in plan.absences]
+            for kind, *more in [[Player]] * plan.players + absentees + [[Idler]] * plan.idlers + [[Trader]] * plan.traders:
                 its = await sessions.enter_async_context(Http.open(world, 1 + len(players))) if plan.tick_work else http
                 players.append(kind(its, len(players), seed, *more))
             clients = [player.follow() for player in players] + [player.play(tasks) for player in players] + [pulse(world)]
