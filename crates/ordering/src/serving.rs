@@ -3,10 +3,13 @@
 //! Each peer has an equal share, so those who ask for everything keep nobody else waiting.
 
 use crate::{
-    cuts::Chain,
+    cuts::{Chain, Cut},
     effects::Effects,
+    engine::{Motion, View},
     lanes::{BATCHES_MAX, Batch, Lane},
     message::{Message, Wanted},
+    pacemaker::Votes,
+    witness_set::WitnessSet,
 };
 use hollowmere_host::{Budget, time::Instant};
 use hollowmere_network::{Offence, PeerTable, To};
@@ -26,6 +29,8 @@ pub struct Serving {
     /// By peer.
     budgets: Vec<Budget>,
     final_batch_asked_at: Instant,
+    /// The newest notarization, and the peers that were sent its cut unasked.
+    notarized: Option<(View, Motion, WitnessSet)>,
 }
 
 impl Serving {
@@ -33,12 +38,39 @@ impl Serving {
         let share = BYTES_PER_S / (witness_count as u64 - 1);
         // The burst and one batch are all that can be queued ahead of a vote.
         let budgets = vec![Budget::per_second(share, share / 5); witness_count];
-        Self { budgets, final_batch_asked_at: Instant::default() }
+        Self { budgets, final_batch_asked_at: Instant::default(), notarized: None }
     }
 
     /// When a peer last had to ask for a batch of a final cut.
     pub fn final_batch_asked_at(&self) -> Instant {
         self.final_batch_asked_at
+    }
+
+    pub fn handle_notarized(&mut self, view: View, motion: Motion) {
+        if self.notarized.is_none_or(|(newest, ..)| newest < view) {
+            self.notarized = Some((view, motion, WitnessSet::default()));
+        }
+    }
+
+    /// Sends the newest notarized cut to whoever voted otherwise in its view, once and within that
+    /// peer's budget. The leader may have kept the cut from that peer, whose next bid and next vote
+    /// both build on it, and would be two hops late if it had to ask.
+    pub fn poll_dissenters(
+        &mut self,
+        votes: &Votes,
+        chain: &Chain,
+        effects: &mut Effects,
+        now: Instant,
+    ) {
+        let Some((view, motion, told)) = self.notarized else { return };
+        let untold = votes.dissenters(view..view + 1, view, Some(motion)) - told;
+        let Some(cut) = chain.get(&motion.cut).filter(|_| untold.count() > 0) else { return };
+        self.notarized = Some((view, motion, told | untold));
+        for peer in untold.iter() {
+            if self.spend(peer, cut.heads.len() * CUT_BYTES_PER_LANE, now) {
+                effects.send(To::One(peer), &Message::Cuts(vec![Cut::clone(&cut)]));
+            }
+        }
     }
 
     pub fn handle_want(

@@ -15,7 +15,7 @@ use hollowmere_ordering::{
 };
 use hollowmere_protocol::{Hash, Seed, WitnessId, decode, encode};
 
-use super::{Cheater, postpone::Route};
+use super::{Cheater, mouth::Memory, postpone::Route};
 use crate::workload::Cheat;
 
 /// Those without the proposal have given up by the time that they hear the others' votes.
@@ -91,13 +91,15 @@ impl Cheater {
     /// Whether it is next in line after a term that lasted, or else the deputy.
     fn is_heir(&self, bid: &Proposal) -> bool {
         let before = first_of_term(bid.view - 1);
-        let tickets = &mut self.memory.lock().tickets;
+        let Memory { tickets, led_in, .. } = &mut *self.memory.lock();
         *tickets = tickets.split_off(&(before, 0));
         tickets.extend(bid.ticket.map(|ticket| ((bid.view, self.me()), ticket)));
         if bid.parent >= before + TENURE_VIEWS {
             return self.line()[1] == self.me();
         }
         let tickets = tickets.range(..(bid.view, 0)).map(|(&(_, id), &ticket)| (id, ticket));
+        let tickets = tickets
+            .filter(|&(id, _)| Some(id) != self.leader() && led_in.get(&id) < Some(&bid.parent));
         deputy(&self.committee, before, tickets.collect()) == Some(self.me())
     }
 

@@ -123,6 +123,8 @@ pub struct Pacemaker {
     /// By sender: the term, and when the complaint arrived.
     complaints: Vec<Option<(View, Instant)>>,
     chosen: BTreeMap<View, Motion>,
+    /// By witness: the newest view in which it led, as this witness chose or a quorum notarized.
+    led_in: Vec<Option<View>>,
     gave_up: Option<(View, Reason, Instant)>,
     refused: Option<View>,
     /// When it last took a step that may have been lost.
@@ -170,6 +172,7 @@ impl Pacemaker {
             backings: vec![None; count],
             complaints: vec![None; count],
             chosen: BTreeMap::new(),
+            led_in: vec![None; count],
             gave_up: None,
             refused: None,
             acted_at: now,
@@ -209,6 +212,7 @@ impl Pacemaker {
 
     pub fn handle_notarized(&mut self, view: View, motion: Motion, now: Instant) {
         self.ledger.handle_notarized(view, motion);
+        self.note_leader(view, motion);
         self.enter(view + 1, now);
         self.note_heir(view, motion);
         if view >= first_of_term(self.view) && self.term.leader.is_none() {
@@ -289,10 +293,20 @@ impl Pacemaker {
         self.chosen = self.chosen.split_off(&view);
     }
 
-    /// From the bids for the term before that of `view`.
+    fn note_leader(&mut self, view: View, motion: Motion) {
+        if let Some(led_in) = self.led_in.get_mut(usize::from(motion.leader)) {
+            *led_in = Some(view).max(*led_in);
+        }
+    }
+
+    /// From the bids for the term before that of `view`. Whoever has led since the last final view
+    /// is left out, so that no cheat fails twice while one tick waits.
     fn draw_deputy(&self, view: View) -> Option<WitnessId> {
         let before = first_of_term(first_of_term(view) - 1);
-        let tickets = self.committee.witness_ids().zip(&self.offers).filter_map(|(id, offers)| {
+        let final_view = self.ledger.newest_final().0;
+        let bidders = self.committee.witness_ids().zip(&self.offers);
+        let untried = bidders.filter(|&(id, _)| self.led_in[usize::from(id)] < Some(final_view));
+        let tickets = untried.filter_map(|(id, offers)| {
             Some((id, offers.iter().find(|offer| offer.view == before)?.ticket?))
         });
         draw::deputy(&self.committee, before, tickets.collect())
@@ -410,6 +424,7 @@ impl Pacemaker {
             // An honest witness chose what so many voted for, and nothing else can get a quorum.
             if let Some(motion) = facts.votes.supported(view).or(proposed) {
                 self.chosen.insert(view, motion);
+                self.note_leader(view, motion);
                 self.note_heir(view, motion);
                 steps.push(Step::Choose(view, motion));
             }
@@ -480,7 +495,8 @@ impl Pacemaker {
             return (now, Reason::Complaints);
         }
         let has_dissented = self.gave_up.is_some_and(|(view, ..)| open.contains(&view));
-        let dissent = facts.votes.dissent(open, self.view, chosen) + usize::from(has_dissented);
+        let dissent =
+            facts.votes.dissenters(open, self.view, chosen).count() + usize::from(has_dissented);
         if dissent > self.committee.faults_max() {
             return (now, Reason::NoQuorumLeft);
         }

@@ -295,3 +295,24 @@ fn after_a_failed_term_a_deputy_drawn_from_its_true_tickets_wins_at_once() {
     story.next(false);
     assert_eq!((story.ms, story.pacemaker.chosen[&next_term(TERM_2)].leader), (1_500, by_lot[0]));
 }
+
+#[test]
+fn whoever_has_led_since_the_last_final_view_leaves_the_place_of_deputy_to_the_next() {
+    let story = Story::new();
+    let committee = story.committee.founding.committees.newest();
+    let best_of = |bidders: &[WitnessId]| {
+        deputy(committee, TERM_2, bidders.iter().map(|&id| (id, story.ticket(id))).collect())
+    };
+    for other in story.by_lot() {
+        // The last leader, and its heir, whose bid is chosen and fails.
+        let bidders = [story.line[0], story.line[1], other];
+        let mut story = Story::new();
+        story.begin_draw(&bidders);
+        assert_eq!(story.winner().1, story.line[1]);
+        story.pacemaker.handle_nullified(TERM_2, story.now());
+        assert_eq!(story.pacemaker.term.deputy, Some(other));
+    }
+    let tried = &story.line[..2];
+    let is_beaten = |&other: &WitnessId| best_of(&[tried, &[other]].concat()) != Some(other);
+    assert!(story.by_lot().iter().any(is_beaten), "the tickets alone would choose otherwise");
+}

@@ -1,6 +1,9 @@
 //! What each peer voted for lately. The link vouches for the sender, so no signature is checked.
 
-use crate::engine::{Motion, View};
+use crate::{
+    engine::{Motion, View},
+    witness_set::WitnessSet,
+};
 use hollowmere_protocol::{Committee, WitnessId};
 use std::ops::Range;
 
@@ -49,13 +52,13 @@ impl Votes {
         alike.find(|alike| alike.len() > self.faults_max).map(|alike| alike[0])
     }
 
-    /// How many have nullified an `open` view, or voted in `view` for something other than `chosen`.
-    pub fn dissent(&self, open: Range<View>, view: View, chosen: Option<Motion>) -> usize {
-        let dissenters = self.peers.iter().filter(|peer| {
+    /// Those who have nullified an `open` view, or voted in `view` for something other than `chosen`.
+    pub fn dissenters(&self, open: Range<View>, view: View, chosen: Option<Motion>) -> WitnessSet {
+        let dissenters = (0..).zip(&self.peers).filter(|(_, peer)| {
             let differs = peer.motion(view).zip(chosen).is_some_and(|(its, ours)| its != ours);
             differs || open.contains(&peer.nullified)
         });
-        dissenters.count()
+        dissenters.map(|(id, _)| id).collect()
     }
 
     fn motions(&self, view: View) -> impl Iterator<Item = Motion> {
