@@ -149,6 +149,7 @@ fn a_censoring_leader_is_replaced_and_dropped_actions_get_through() {
     story.shows(&["left out a batch", "dropped an action", "a quorum has long held"]);
     assert!(story.has_replaced_the_leader());
     assert!(story.judged.report.phases[0].wait_ms.p99.is_some_and(|ms| ms <= 6_000));
+    assert!(story.slowest_tick_ms(3.0..15.0) < 600, "the censor is replaced between two ticks");
 }
 
 #[test]

@@ -480,18 +480,33 @@ impl Pacemaker {
         }
     }
 
+    /// When complaints end the term, if more witnesses have made them than may cheat.
+    ///
+    /// Complaints of a cut arrive just ahead of the votes for it. To give its view up then would
+    /// leave that both notarized and nullified, and voters split between their heir's two bids.
+    /// So a view that was under way gets one more hop, and the term ends with the next.
+    fn deposed_at(&self, pace: Pace, now: Instant) -> Instant {
+        let term = first_of_term(self.view);
+        let complaints = self.complaints.iter().flatten();
+        let complaints = complaints.filter(|&&(of, at)| of == term && now < at + pace.complaint());
+        let mut times = Vec::from_iter(complaints.map(|&(_, at)| at));
+        times.sort_unstable();
+        let Some(&at) = times.get(self.committee.faults_max()) else { return Instant::MAX };
+        let is_under_way = self.entered_at < at && self.chosen.contains_key(&self.view);
+        if is_under_way { at + pace.hops(1) } else { at }
+    }
+
     /// When to give up the present view, and why.
     fn deadline(&self, facts: &Facts, pace: Pace, now: Instant) -> (Instant, Reason) {
         let (final_view, final_motion) = self.ledger.newest_final();
         let term = first_of_term(self.view);
         let chosen = self.chosen.get(&self.view).copied();
         let open = term.max(final_view + 1)..next_term(term);
-        let complaints = self.complaints.iter().flatten();
-        let complaints = complaints.filter(|&&(of, at)| of == term && now < at + pace.complaint());
         if self.refused == Some(self.view) {
             return (now, Reason::Invalid);
         }
-        if complaints.count() > self.committee.faults_max() {
+        let deposed_at = self.deposed_at(pace, now);
+        if now >= deposed_at {
             return (now, Reason::Complaints);
         }
         let has_dissented = self.gave_up.is_some_and(|(view, ..)| open.contains(&view));
@@ -524,6 +539,7 @@ impl Pacemaker {
             }
         }
         let mut deadline = (notarized_by, Reason::NotNotarized).min((final_by, Reason::NotFinal));
+        deadline = deadline.min((deposed_at, Reason::Complaints));
         if chosen.is_none() {
             deadline =
                 deadline.min((due.max(self.entered_at) + pace.proposal(), Reason::NoProposal));

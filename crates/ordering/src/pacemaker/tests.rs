@@ -176,6 +176,30 @@ fn it_takes_more_complaints_than_there_may_be_cheats_and_old_ones_lapse() {
 }
 
 #[test]
+fn complaints_leave_a_view_that_is_under_way_one_hop_to_be_notarized_and_the_next_none() {
+    let complained_of = || {
+        let mut story = Story::new();
+        story.ms = 1_300;
+        story.propose(View(5), 2);
+        assert!(matches!(story.next(true), (1_300, Step::Choose(View(5), _))));
+        story.ms = 1_400;
+        for place in 1..4 {
+            story.pacemaker.handle_complaint(story.line[place], View(1), story.now());
+        }
+        story
+    };
+    assert_eq!(complained_of().next(true), (1_500, Step::GiveUp(View(5), Reason::Complaints)));
+
+    let mut story = complained_of();
+    story.ms = 1_410;
+    story.propose(View(6), 3);
+    story.pacemaker.handle_notarized(View(5), story.pacemaker.chosen[&View(5)], story.now());
+    story.next(true);
+    assert_eq!(story.pacemaker.gave_up, Some((View(6), Reason::Complaints, story.now())));
+    assert_eq!(story.ms, 1_410);
+}
+
+#[test]
 fn a_voter_without_the_proposal_follows_more_votes_than_there_may_be_cheats() {
     let mut story = Story::new();
     let motion = Motion { parent: View(4), cut: cut(2), leader: story.line[0] };
