@@ -102,7 +102,6 @@ At de30169, 3200950 and 3202510 each have a late tick, of 2,033 and 2,304 ms, un
 
 [The failovers were run again](../bench/results/leaders/2027-01-02-de30169.csv) there. Dead or mute leaders in a row took at most 1,117 ms. Of 200 failovers with 21 down, none had a late tick at 0.1% loss, and 24 at 1%.
 With 21 spoilers **at 0.1% loss, 69 of 200 had one**, against 19 without loss: two spoilers in a row take 1,950 ms, so one resent packet makes them late.
-Three equivocators in a row can also take over 2 s at 240 ms, which no excuse covers. Their test passes only because its seed draws an honest third leader.
 
 ### Three equivocators in a row
 
@@ -112,13 +111,37 @@ The test allows three equivocators of ten 1,950 ms at 240 ms a round trip, which
 | --- | --- | --- | --- | --- |
 | at 1a054ba | 270 | 6 | 6 | 2,773 |
 | with [a cut asked of 25 peers at once](starving.md), and other tickets | 222 | 6 | 4 | 2,294 |
+| at 04fef12, in 50 worlds | 150 | 4 | 3 | 2,295 |
+| **the same worlds, with the two rules below** | 150 | 0 | 0 | 1,726 |
 
-The worst run that we traced at first had one real flaw: honest bidders had to fetch the equivocator's notarized cut, their bids came late, and an honest term failed. The two that we traced afterwards had no failed honest term.
-In both, all three cheats led in turn, the third by the luck of its ticket.
+**A wrong guess.** We had argued that no rule could hold this limit for every draw, since nothing marks a cheat before it has led. That is true of cheats who wait for their deadlines. But these do not wait,
+and the traces of the four slow runs showed time that was lost for no reason.
 
-**No rule of this kind can hold that limit for every draw.** Until a cheat has led, it looks like any other witness, so whatever picks the next leader can pick each of the three. A term cannot fail in under three hops: the proposal,
-the votes that show the split, and the votes to nullify. With four for the honest term that is 13, and leaves 2.6 for all draws and fetches, where one draw takes 2.6 and one fetch 2. Cheats who wait for their deadlines take twice as long.
-The test is unchanged, so a change of the world's id fails it in about one case of 15.
+- **There was often no deputy.** The best ticket was the last leader's or its failed heir's, who may not lead, and nobody took their place. So all waited 2.6 hops for a draw. And a leader whose bid had failed without a notarization could be deputy again.
+  The missing invariant: **whoever has led since the last final view is not in the draw for deputy.** Each witness counts the leaders that it chose or saw notarized. After a split draw those differ, and so may the deputy, if the best ticket is one of theirs.
+- **Those who got the losing cut had to ask for the winning one**, after they had learned that it was notarized. Their bids and their next votes build on it, so both came two hops late.
+  The missing invariant: **whoever learns of a notarization can build on it.** The cut now goes unasked to each peer that voted otherwise, and arrives with the notarization. It is charged to that peer's budget for answers.
+
+The mean of each run's slowest tick fell from 1,590 to 1,397 ms. The two rules were measured only together. Three `spoil` cheats in a row are still late.
+
+### Where the time went in `box-cheats`
+
+In the report of de30169, the slowest 1% of a second waited over 3 s for 9 s under `withhold`, for 9 s under `censor`, and for 14 s under `flood`, which also has all 369 actions that expired.
+We simulated those three and `equivocate` with 22 witnesses, 7 cheats, 600 players and no hostile ones, at 04fef12. Of 845 actions that waited over 3 s, 685 were under `censor`, 128 under `flood`, 26 under `withhold` and 6 under `equivocate`.
+
+**Under `censor`, replacing the leader made its honest heir fail.** A voter complains of a cut as it votes for it, and 22 complaints come sooner than 43 votes. So everybody gave the view up, bid on its parent, saw it notarized 8 ms later, and bid again.
+Voters were split between the heir's two bids, and the lead went to a deputy, who is a censor one time in three. We had known this as something that a cheat might arrange, and had missed that it was the usual case.
+The missing invariant: **a term that ends by choice ends between two views.** Complaints now leave a view that is under way one hop to be notarized.
+
+| Eight worlds of 22 witnesses, of which the leader and six others censor for 9 s | Before | After |
+| --- | --- | --- |
+| Each world's slowest tick, ms | 743 to 1,610 | 430 to 435 |
+| Actions that waited over 3 s, of 12,496 | 566 | 175 |
+
+We did not have voters hold their vote until the complaints are in. An honest heir could then put the censored batches into the same tick, but each further censor would add to that one tick's delay.
+
+**The rest is not ordering's.** The first censor still costs its victims the inclusion time. Under `withhold` and `flood` every slow action was first sent to a cheat's door, and its player then tried several cheats in a row,
+or stayed through many refusals, since a flooder's full door looks like an honest one. After a move, the client's credit let the backlog out over 4 to 5 s more.
 
 ### Clocks that are behind
 
@@ -130,7 +153,7 @@ We did not rank empty bids last: an honest heir's bid is often empty, and a chea
 
 Seed 3301404 had a tick of 2,094 ms under one censor of six. Complaints ended its term while a view was being notarized, so the honest heir bid on two parents. Its second bid reached the voters 4 ms after they had chosen the first,
 but the heir chose the second itself, and the censor did not vote. The missing invariant: **an heir does not know which of its bids the others took.** With two that both stand, it now follows their votes.
-That costs a hop, and only if its vote is needed. We first applied it to every winner, and the model check showed that this only made a draw a hop longer. Voters can still be split between the two bids. The seed is frozen as `heir-votes-for-its-other-bid`.
+That costs a hop, and only if its vote is needed. We first applied it to every winner, and the model check showed that this only made a draw a hop longer. Voters can still be split between the two bids, though [complaints no longer cause that](#where-the-time-went-in-box-cheats). The seed is frozen as `heir-votes-for-its-other-bid`.
 
 Seed 3301767, the only other failure from 3300000 to 3302499, was the simulator's. The twin of a mended cheat went on flooding, and used up the answers to its key's roll calls. It is frozen as `twin-floods-after-its-fault`.
 

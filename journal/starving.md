@@ -79,6 +79,13 @@ A valid cut may hold 16 MB. There are three ways out, and each has a price that 
 | Voters hold their votes for bytes that a third do not claim. | With 21 liars, one honest voter decides whether a cut fails. So an honest leader would have to hear what each voter has heard, which costs heavy lanes a tick, also while a witness is merely down. |
 | Peers serve more, perhaps only while a certificate is overdue. | 21 greedy peers could then draw more than the 4.2 MB a tick that the flood test allows. |
 
+**One starved voter is enough** for the attack, since without the cheats' attestations a certificate needs every honest one. So no rule for voters can tell it from one liar.
+At 04fef12, three worlds of 18 witnesses with five dawdlers in a row had slowest ticks of 1,862, 2,552 and 2,583 ms. Once the lanes were full, most ticks took about 300 ms longer than the one before, as a queue does that is served too slowly.
+[Sending the cut unasked](leaders.md#three-equivocators-in-a-row) made their light ticks up to 90 ms quicker, and their slowest no better: 2,611 and 2,656 ms in the two worse worlds.
+
+A fourth way has no such price, and was not built. **The starved could serve each other**, within the budgets that they already have. They now all fetch the oldest batches first, and so have nothing to swap.
+If each began elsewhere and said what it had, each would draw on 42 honest peers and not 22: by arithmetic 5.8 MB a tick in place of 3. That needs claims for batches that are final, and it still falls short of a full cut.
+
 Attacks on the sweeps were tried by reading only. A false link names no batch that is wanted, and a partial `Links` leaves a want for the rest of the chain. A cheat that is preferred as a helper takes no hand from the others.
 But cheats can keep sweeps going, and a new want that names no holder then waits up to 2.8 hops for the next.
 
