@@ -108,6 +108,12 @@ impl Wants {
         want.lapse_at = now + LAPSE;
     }
 
+    /// Wants a batch that an honest witness holds, and keeps that want from growing into one for a chain.
+    pub fn want_alone(&mut self, lane: WitnessId, head: Head, now: Instant) {
+        self.want(Wanted::Batches { lane, head, above: head.height - 1 }, true, None, now);
+        self.wants.entry(Name::Batch(lane, head)).and_modify(|want| want.is_split = true);
+    }
+
     /// The peer has sent this. Returns the want for it, if there was one.
     pub fn take(&mut self, name: Name, from: WitnessId, now: Instant) -> Option<Want> {
         let want = self.wants.remove(&name)?;

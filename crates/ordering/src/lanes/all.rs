@@ -134,6 +134,7 @@ impl Lanes {
             self.reports.owe(Owed::News);
             self.to_fetch.insert(batch.lane);
         }
+        self.reports.handle_held(&batch);
         self.hold(batch, effects);
     }
 
@@ -200,6 +201,19 @@ impl Lanes {
         for id in self.founding.witness_ids().filter(|&id| changed.contains(id)) {
             for head in self.lanes[usize::from(id)].to_fetch() {
                 wants.want(only(id, head), true, None, now);
+            }
+        }
+    }
+
+    /// Asks for each missing batch up to a final cut's heads by its own name, if claims tell that.
+    /// Asked for as a chain, its head would come from every holder, and the rest a sweep later.
+    pub fn want_final(&self, heads: &[Head], wants: &mut Wants, now: Instant) {
+        for ((id, lane), last) in (0..).zip(&self.lanes).zip(heads) {
+            let claimed = lane.claims.iter().take_while(|(head, _)| head.height <= last.height);
+            for (head, holders) in claimed {
+                if holders.all.count() > self.founding.faults_max() && !lane.knows(&head) {
+                    wants.want_alone(id, head, now);
+                }
             }
         }
     }

@@ -1,6 +1,6 @@
 //! When this witness tells its peers which batches it holds, and whose reports it still reads.
 
-use super::Lane;
+use super::{Batch, Lane};
 use crate::{effects::Effects, message::Message, pace::ROUND, witness_set::WitnessSet};
 use hollowmere_host::{Budget, time::Instant};
 use hollowmere_network::To;
@@ -12,12 +12,16 @@ const REPORT_GAP: Duration = Duration::from_millis(50);
 /// More reports than that gap allows in a round, even if some come late.
 const ROUND_REPORTS_MAX: u64 = 16;
 
+/// So much of one lane is reported at once. No lane sends that in a tick at the usual peak, and a
+/// peer from whom it was withheld needs most of a tick to fetch it.
+const UNREPORTED_BYTES_MAX: usize = 2 * Batch::BYTES_MAX;
+
 /// What the next report must hold.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Owed {
     #[default]
     Nothing,
-    /// The lanes that changed. This witness has fetched a batch, and the leader may be waiting for that.
+    /// The lanes that changed. This witness has fetched a batch, for which the leader may be waiting, or has much that others may lack.
     News,
     /// Sent once a tick, and once a round if ticks are longer, since any report may be lost.
     Everything,
@@ -30,16 +34,30 @@ pub struct Reports {
     sent_everything_at: Instant,
     /// By peer: when its last report came, and how many more are read.
     received: Vec<(Instant, Budget)>,
+    /// By lane: what has arrived since the last report.
+    unreported_bytes: Vec<usize>,
 }
 
 impl Reports {
     pub fn new(witness_count: usize) -> Self {
         let budget = Budget::new(ROUND_REPORTS_MAX, ROUND, ROUND_REPORTS_MAX);
-        Self { received: vec![(Instant::default(), budget); witness_count], ..Self::default() }
+        Self {
+            received: vec![(Instant::default(), budget); witness_count],
+            unreported_bytes: vec![0; witness_count],
+            ..Self::default()
+        }
     }
 
     pub fn owe(&mut self, owed: Owed) {
         self.owed = self.owed.max(owed);
+    }
+
+    pub fn handle_held(&mut self, batch: &Batch) {
+        let byte_count = &mut self.unreported_bytes[usize::from(batch.lane)];
+        *byte_count += batch.bytes.len();
+        if *byte_count >= UNREPORTED_BYTES_MAX {
+            self.owe(Owed::News);
+        }
     }
 
     /// Returns whether to read a report that has just come from this peer.
@@ -77,6 +95,7 @@ impl Reports {
             return self.sent_at + REPORT_GAP;
         }
         let is_everything = std::mem::take(&mut self.owed) == Owed::Everything;
+        self.unreported_bytes.fill(0);
         let mut report = Vec::new();
         for (id, lane) in (0..).zip(lanes) {
             let claims = lane.own_claims();
@@ -93,5 +112,24 @@ impl Reports {
             effects.send(To::All, &Message::Holds(report));
         }
         self.sent_everything_at + ROUND + REPORT_GAP
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{lanes::Head, testing::Scene};
+
+    #[test]
+    fn much_of_one_lane_is_reported_at_once_but_not_as_much_of_several() {
+        let scene = Scene::with_share(4, 4_096);
+        let [first, second] = [0, 1].map(|lane| scene.batch(lane, Head::default(), 800));
+        let mut reports = Reports::new(4);
+        for batch in [&first, &second, &first, &second] {
+            reports.handle_held(batch);
+        }
+        assert!(reports.owed == Owed::Nothing);
+        reports.handle_held(&first);
+        assert!(reports.owed == Owed::News);
     }
 }
