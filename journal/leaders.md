@@ -111,8 +111,9 @@ The test allows three equivocators of ten 1,950 ms at 240 ms a round trip, which
 | --- | --- | --- | --- | --- |
 | at 1a054ba | 270 | 6 | 6 | 2,773 |
 | with [a cut asked of 25 peers at once](starving.md), and other tickets | 222 | 6 | 4 | 2,294 |
-| at 04fef12, in 50 worlds | 150 | 4 | 3 | 2,295 |
-| **the same worlds, with the two rules below** | 150 | 0 | 0 | 1,726 |
+| with the [tick's seed](seed.md), in 50 worlds | 150 | 4 | 3 | 2,295 |
+| at 04fef12, whose new rules give those worlds other ids | 150 | 0 | 0 | 1,920 |
+| **that, with the two rules below** | 150 | 0 | 0 | 1,726 |
 
 **A wrong guess.** We had argued that no rule could hold this limit for every draw, since nothing marks a cheat before it has led. That is true of cheats who wait for their deadlines. But these do not wait,
 and the traces of the four slow runs showed time that was lost for no reason.
@@ -122,7 +123,7 @@ and the traces of the four slow runs showed time that was lost for no reason.
 - **Those who got the losing cut had to ask for the winning one**, after they had learned that it was notarized. Their bids and their next votes build on it, so both came two hops late.
   The missing invariant: **whoever learns of a notarization can build on it.** The cut now goes unasked to each peer that voted otherwise, and arrives with the notarization. It is charged to that peer's budget for answers.
 
-The mean of each run's slowest tick fell from 1,590 to 1,397 ms. The two rules were measured only together. Three `spoil` cheats in a row are still late.
+The mean of each run's slowest tick fell from 1,593 to 1,397 ms. The two rules were measured only together. Three `spoil` cheats in a row are still late.
 
 ### Where the time went in `box-cheats`
 

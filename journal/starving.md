@@ -68,6 +68,24 @@ The slowest tick in ms, with 18 witnesses 200 ms apart, of which the next five l
 
 Only the window helped, and the frozen seed still has little to spare. Replacing the leader sooner did not, since one heavy cut is enough, and its heir is the next cheat.
 
+## Knowing the names in time
+
+The frozen seed still sat on an edge: with round trips of 150 to 164 ms in place of its 156, three or four runs of eight had a late tick. **We first took that for the limit on serving**, since each tick was slower than the last.
+Then we logged one starved voter's batches again. The cheats sent 2 to 3.6 MB a tick, where its holders may serve 4.1, and the first sweeps after a cut often knew only two names. Two invariants were missing.
+
+- **A fetch can begin as soon as an honest witness holds the bytes.** Claims went out once a tick, so batches that were sealed just after one report stayed unknown until the next, and the holders' budgets lay idle. Now 256 KiB of one lane are reported at once.
+- **No name that was known is lost.** Claims are dropped when a cut is final, and what lay beyond the window was then asked for as a chain. Every holder sent its head, and a whole sweep brought two or three new batches. Now those claims become wants first.
+
+The slowest tick in ms, in the frozen seed's first 5 s with 4 s of dawdling. Each cell is one run.
+
+| Round trip, ms | 150 | 154 | 160 | 200 |
+| --- | --- | --- | --- | --- |
+| Before | 2,256 | not run | not run | 1,817 |
+| A window eight times as large | 1,768 | not run | not run | 1,693 |
+| Heavy lanes are claimed at once | 1,827 | 1,484 | 1,365 | 1,685 |
+| **And a final cut's claims become wants** | 1,476 | 1,487 | 1,371 | 1,567 |
+| And a new cut starts no sweep while one is under way | 1,459 | 1,552 | 1,486 | 1,775 |
+
 ## What remains
 
 **A cheating leader can still make ticks late**, as those tables show, and no way of asking can prevent it. The starved third has 22 honest holders, and each serves 230 kB a second: 5 MB a second in all, or 3 MB a tick.
@@ -81,7 +99,7 @@ A valid cut may hold 16 MB. There are three ways out, and each has a price that 
 
 **One starved voter is enough** for the attack, since without the cheats' attestations a certificate needs every honest one. So no rule for voters can tell it from one liar.
 At 04fef12, three worlds of 18 witnesses with five dawdlers in a row had slowest ticks of 1,862, 2,552 and 2,583 ms. Once the lanes were full, most ticks took about 300 ms longer than the one before, as a queue does that is served too slowly.
-[Sending the cut unasked](leaders.md#three-equivocators-in-a-row) made their light ticks up to 90 ms quicker, and their slowest no better: 2,611 and 2,656 ms in the two worse worlds.
+**With all of the above they took 2,607, 2,451 and 2,703 ms**, which is no better, and in the first world worse. We did not trace why. A likely cause is that a cheating heir [no longer fails by accident](leaders.md#where-the-time-went-in-box-cheats).
 
 A fourth way has no such price, and was not built. **The starved could serve each other**, within the budgets that they already have. They now all fetch the oldest batches first, and so have nothing to swap.
 If each began elsewhere and said what it had, each would draw on 42 honest peers and not 22: by arithmetic 5.8 MB a tick in place of 3. That needs claims for batches that are final, and it still falls short of a full cut.
