@@ -118,8 +118,9 @@ The test allows three equivocators of ten 1,950 ms at 240 ms a round trip, which
 **A wrong guess.** We had argued that no rule could hold this limit for every draw, since nothing marks a cheat before it has led. That is true of cheats who wait for their deadlines. But these do not wait,
 and the traces of the four slow runs showed time that was lost for no reason.
 
-- **There was often no deputy.** The best ticket was the last leader's or its failed heir's, who may not lead, and nobody took their place. So all waited 2.6 hops for a draw. And a leader whose bid had failed without a notarization could be deputy again.
-  The missing invariant: **whoever has led since the last final view is not in the draw for deputy.** Each witness counts the leaders that it chose or saw notarized. After a split draw those differ, and so may the deputy, if the best ticket is one of theirs.
+- **There was often no deputy.** The best ticket was the last leader's or its failed heir's, who may not lead, and nobody took their place. So all waited 2.6 hops for a draw.
+  The missing invariant: **whoever ranks last is not in the draw for deputy.** We first left out every leader that a witness had itself chosen since the last final view, so that none could fail twice.
+  But after a split draw those differ, and in `two-gateways-replay-a-halt` they split the next term too. Now only certificates decide, and a deputy who fails without a notarization can be drawn again.
 - **Those who got the losing cut had to ask for the winning one**, after they had learned that it was notarized. Their bids and their next votes build on it, so both came two hops late.
   The missing invariant: **whoever learns of a notarization can build on it.** The cut now goes unasked to each peer that voted otherwise, and arrives with the notarization. It is charged to that peer's budget for answers.
 

@@ -15,7 +15,7 @@ use hollowmere_ordering::{
 };
 use hollowmere_protocol::{Hash, Seed, WitnessId, decode, encode};
 
-use super::{Cheater, mouth::Memory, postpone::Route};
+use super::{Cheater, postpone::Route};
 use crate::workload::Cheat;
 
 /// Those without the proposal have given up by the time that they hear the others' votes.
@@ -91,15 +91,16 @@ impl Cheater {
     /// Whether it is next in line after a term that lasted, or else the deputy.
     fn is_heir(&self, bid: &Proposal) -> bool {
         let before = first_of_term(bid.view - 1);
-        let Memory { tickets, led_in, .. } = &mut *self.memory.lock();
+        let tickets = &mut self.memory.lock().tickets;
         *tickets = tickets.split_off(&(before, 0));
         tickets.extend(bid.ticket.map(|ticket| ((bid.view, self.me()), ticket)));
         if bid.parent >= before + TENURE_VIEWS {
             return self.line()[1] == self.me();
         }
         let tickets = tickets.range(..(bid.view, 0)).map(|(&(_, id), &ticket)| (id, ticket));
-        let tickets = tickets
-            .filter(|&(id, _)| Some(id) != self.leader() && led_in.get(&id) < Some(&bid.parent));
+        let has_lasted = bid.parent >= first_of_term(bid.parent) + TENURE_VIEWS;
+        let replaced = &self.line()[..1 + usize::from(has_lasted)];
+        let tickets = tickets.filter(|(id, _)| !replaced.contains(id));
         deputy(&self.committee, before, tickets.collect()) == Some(self.me())
     }
 

@@ -98,7 +98,7 @@ impl Succession<'_> {
         has_lasted.then(|| line[(place + 1) % line.len()])
     }
 
-    fn is_replaced(&self, witness: WitnessId, parent: (View, Motion)) -> bool {
+    pub fn is_replaced(&self, witness: WitnessId, parent: (View, Motion)) -> bool {
         self.ledger.has_led(witness, parent.0) || Some(witness) == self.next_in_line(parent)
     }
 

@@ -123,8 +123,6 @@ pub struct Pacemaker {
     /// By sender: the term, and when the complaint arrived.
     complaints: Vec<Option<(View, Instant)>>,
     chosen: BTreeMap<View, Motion>,
-    /// By witness: the newest view in which it led, as this witness chose or a quorum notarized.
-    led_in: Vec<Option<View>>,
     gave_up: Option<(View, Reason, Instant)>,
     refused: Option<View>,
     /// When it last took a step that may have been lost.
@@ -172,7 +170,6 @@ impl Pacemaker {
             backings: vec![None; count],
             complaints: vec![None; count],
             chosen: BTreeMap::new(),
-            led_in: vec![None; count],
             gave_up: None,
             refused: None,
             acted_at: now,
@@ -212,7 +209,6 @@ impl Pacemaker {
 
     pub fn handle_notarized(&mut self, view: View, motion: Motion, now: Instant) {
         self.ledger.handle_notarized(view, motion);
-        self.note_leader(view, motion);
         self.enter(view + 1, now);
         self.note_heir(view, motion);
         if view >= first_of_term(self.view) && self.term.leader.is_none() {
@@ -293,20 +289,14 @@ impl Pacemaker {
         self.chosen = self.chosen.split_off(&view);
     }
 
-    fn note_leader(&mut self, view: View, motion: Motion) {
-        if let Some(led_in) = self.led_in.get_mut(usize::from(motion.leader)) {
-            *led_in = Some(view).max(*led_in);
-        }
-    }
-
-    /// From the bids for the term before that of `view`. Whoever has led since the last final view
-    /// is left out, so that no cheat fails twice while one tick waits.
+    /// From the bids for the term before that of `view`, less those of witnesses that rank last.
+    /// Who does follows from certificates alone, so a split draw does not split the next one too.
     fn draw_deputy(&self, view: View) -> Option<WitnessId> {
-        let before = first_of_term(first_of_term(view) - 1);
-        let final_view = self.ledger.newest_final().0;
+        let (view, before) = (first_of_term(view), first_of_term(first_of_term(view) - 1));
+        let (succession, parent) = (self.succession(), self.ledger.newest_parent(view));
+        let is_replaced = |id| parent.is_some_and(|parent| succession.is_replaced(id, parent));
         let bidders = self.committee.witness_ids().zip(&self.offers);
-        let untried = bidders.filter(|&(id, _)| self.led_in[usize::from(id)] < Some(final_view));
-        let tickets = untried.filter_map(|(id, offers)| {
+        let tickets = bidders.filter(|&(id, _)| !is_replaced(id)).filter_map(|(id, offers)| {
             Some((id, offers.iter().find(|offer| offer.view == before)?.ticket?))
         });
         draw::deputy(&self.committee, before, tickets.collect())
@@ -424,7 +414,6 @@ impl Pacemaker {
             // An honest witness chose what so many voted for, and nothing else can get a quorum.
             if let Some(motion) = facts.votes.supported(view).or(proposed) {
                 self.chosen.insert(view, motion);
-                self.note_leader(view, motion);
                 self.note_heir(view, motion);
                 steps.push(Step::Choose(view, motion));
             }

@@ -321,7 +321,7 @@ fn after_a_failed_term_a_deputy_drawn_from_its_true_tickets_wins_at_once() {
 }
 
 #[test]
-fn whoever_has_led_since_the_last_final_view_leaves_the_place_of_deputy_to_the_next() {
+fn the_last_leader_and_its_failed_heir_leave_the_place_of_deputy_to_the_next() {
     let story = Story::new();
     let committee = story.committee.founding.committees.newest();
     let best_of = |bidders: &[WitnessId]| {
