@@ -113,7 +113,8 @@ The test allows three equivocators of ten 1,950 ms at 240 ms a round trip, which
 | with [a cut asked of 25 peers at once](starving.md), and other tickets | 222 | 6 | 4 | 2,294 |
 | with the [tick's seed](seed.md), in 50 worlds | 150 | 4 | 3 | 2,295 |
 | at 04fef12, whose new rules give those worlds other ids | 150 | 0 | 0 | 1,920 |
-| **that, with the two rules below** | 150 | 0 | 0 | 1,726 |
+| that, with the first form of the two rules below | 150 | 0 | 0 | 1,726 |
+| **as they are now** | 150 | 0 | 0 | 1,725 |
 
 **A wrong guess.** We had argued that no rule could hold this limit for every draw, since nothing marks a cheat before it has led. That is true of cheats who wait for their deadlines. But these do not wait,
 and the traces of the four slow runs showed time that was lost for no reason.
@@ -124,7 +125,7 @@ and the traces of the four slow runs showed time that was lost for no reason.
 - **Those who got the losing cut had to ask for the winning one**, after they had learned that it was notarized. Their bids and their next votes build on it, so both came two hops late.
   The missing invariant: **whoever learns of a notarization can build on it.** The cut now goes unasked to each peer that voted otherwise, and arrives with the notarization. It is charged to that peer's budget for answers.
 
-The mean of each run's slowest tick fell from 1,593 to 1,397 ms. The two rules were measured only together. Three `spoil` cheats in a row are still late.
+The mean of each run's slowest tick fell from 1,593 to 1,369 ms. The two rules were measured only together. Three `spoil` cheats in a row are still late.
 
 ### Where the time went in `box-cheats`
 
@@ -135,7 +136,7 @@ We simulated those three and `equivocate` with 22 witnesses, 7 cheats, 600 playe
 Voters were split between the heir's two bids, and the lead went to a deputy, who is a censor one time in three. We had known this as something that a cheat might arrange, and had missed that it was the usual case.
 The missing invariant: **a term that ends by choice ends between two views.** Complaints now leave a view that is under way one hop to be notarized.
 
-| Eight worlds of 22 witnesses, of which the leader and six others censor for 9 s | Before | After |
+| Eight worlds of 22 witnesses, of which the leader and six others censor for 9 s | Before | After, with the first form of the deputy's rule |
 | --- | --- | --- |
 | Each world's slowest tick, ms | 743 to 1,610 | 430 to 435 |
 | Actions that waited over 3 s, of 12,496 | 566 | 175 |
