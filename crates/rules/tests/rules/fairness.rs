@@ -78,7 +78,12 @@ fn each_blow_has_its_own_roll_and_nothing_in_the_action_changes_it() {
         };
         let blows = burst(0, now, 0);
         assert_eq!(blows, burst(77, now + 100, 1));
-        differing += blows.windows(2).filter(|pair| pair[0] != pair[1]).count();
+        // Whole outcomes would differ even with equal dice, since her health falls.
+        let rolls = blows.map(|blow| match blow {
+            Outcome::Fought { dealt, harm, .. } => Some((dealt, harm.map(|harm| harm.taken))),
+            _ => None,
+        });
+        differing += rolls.windows(2).filter(|pair| pair[0] != pair[1]).count();
     }
     assert!(differing > 50, "{differing} of 60");
 }
