@@ -64,6 +64,7 @@ The missing invariant: **two ticks that come together are one chance.** While th
 An honest witness that is suddenly two ticks late is still left, so moves without a fault are rare, but not impossible.
 
 A witness that slows down by degrees to 1.5 s is now left within 45 s, where before it kept a busy player for the whole minute that we tried. One that is always just one tick late still keeps its players.
+The test first allowed 30 s, and failed. A player who acts every 300 or 700 ms leaves after 17 or 19 s, and is still held to 30 s. **One who acts every 1,330 ms needs 36 s.**
 
 ## On real machines
 
@@ -87,5 +88,6 @@ Each had a second silence: two of 1.3 s, long before the pause, and one of 4 s j
 
 ## Still missed
 
+- **The two simulated tests in `lab/tests/players.rs` use seed 2, and their limits do not hold for every seed.** Of seeds 1 to 8, just before 4ae9488, a player opened two connections in the pause with 3 and 7. Without a fault, one player moved with seed 3.
 - **Refusals are not a small share of an overload.** The step had 22 for every 100 actions, and 5 connections. Half of its moves were for late ticks, whose rules did not change.
 - **Signing again after a pause of 60 s** took 10.3 s, and 22.6 s with full ticks. Nothing here touches that. To execute 100 full ticks in 10 s a witness would need seven times the world's pace, so it would have to fetch the difference of the states instead.

@@ -196,6 +196,9 @@ The workloads of those four rows were not run again.
 For 2801 and 30186 we also tried twelve short stories each, a fault apart by 50 ms, and none reached the bug. Whether a workload bites depends on the commit: just before, at 8346270, 315162 and 417124 failed
 with their fixes undone, and 48269 did not.
 
+After the tick got its seed and the game its new rules, we undid the fixes of the first six rows again. The workloads of 48269, 49842, 50254, 923217 and 749 still fail.
+Those of 41075, 47927 and 47928 run differently without their fix, but break no promise, so `a_shown_vote_that_contradicts_an_earlier_one_is_ignored` now guards it.
+
 Not checked:
 
 - Those about leaders' timeouts, probation and the rule against censorship, whose code was replaced: 783, 6576, 20256, 23014, 23328, 40235, 43996, 44908, 49995, 51624, 209091, 314711, 406343, 700541 and 902816.

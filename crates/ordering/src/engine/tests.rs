@@ -209,6 +209,27 @@ fn the_engine_contradicts_no_vote_that_we_wrote_into_its_journal() {
     });
 }
 
+/// A twin, or a cheat that was mended, has signed both. The engine would panic on such a journal.
+#[test]
+fn a_shown_vote_that_contradicts_an_earlier_one_is_ignored() {
+    deterministic::Runner::default().start(|context| async move {
+        let mut bench = Bench::open(context, 4).await;
+        let (own, first) = (&bench.schemes[0], first_proposal());
+        let second = bench.motion().in_view(Epoch(0), View(1));
+        let votes = [
+            Vote::Finalize(Finalize::sign(own, first.clone()).unwrap()),
+            Vote::Nullify(Nullify::sign::<Digest>(own, first.round).unwrap()),
+            Vote::Notarize(Notarize::sign(own, first).unwrap()),
+            Vote::Notarize(Notarize::sign(own, second).unwrap()),
+        ];
+        let is_kept = votes.map(|vote| {
+            let shown = bench.engine.check_forgotten(&vote.encode(), View(0), &mut bench.context);
+            shown.is_ok_and(|view| view.is_some())
+        });
+        assert_eq!(is_kept, [true, false, true, false]);
+    });
+}
+
 #[test]
 fn a_peer_can_still_be_shown_its_votes_after_fifteen_terms_have_failed() {
     deterministic::Runner::default().start(|context| async move {

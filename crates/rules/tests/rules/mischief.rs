@@ -97,7 +97,10 @@ fn every_action_conserves_goods_and_reads_only_what_was_foretold() {
                 |&id: &u32| [Some(deed.citizen), hint.entity, guard].contains(&Some(id));
             let is_trade =
                 matches!(outcome, Some(Outcome::Traded { .. } | Outcome::Cancelled { .. }));
-            assert!(is_trade || watched.records_read.borrow().iter().all(is_foretold));
+            // The books and their pools come after all things.
+            let is_its_market = |id: &u32| is_trade && *id >= Params(params).things().end;
+            let records_read = watched.records_read.borrow();
+            assert!(records_read.iter().all(|id| is_foretold(id) || is_its_market(id)));
         });
     }
 }
