@@ -55,6 +55,8 @@ pub struct Config {
     pub leisure: Threads,
     /// How often the state goes to the disk. A restart replays at most about this many ticks.
     pub checkpoint_ticks: u64,
+    /// It goes there sooner once the ticks since the last time have taken this long to execute.
+    pub checkpoint_ms: u64,
 }
 
 impl Config {
@@ -71,6 +73,9 @@ impl Config {
             Arc::new(hollowmere_state::Executor::new(founding.clone(), game, threads.clone()));
         // A small state loads at once, so replaying is most of its restart.
         let checkpoint_ticks = (20 + u64::from(founding.world.state_mb) / 100).min(50);
+        // Replaying may take at most two fifths of a restart's allowance, which is 10 s and 2.5 s
+        // for each GB. The rest is for loading, and for the ticks that pass meanwhile.
+        let checkpoint_ms = u64::from(founding.world.state_mb).max(4_000);
         let leisure = threads.at_leisure();
         Self {
             founding,
@@ -84,6 +89,7 @@ impl Config {
             threads,
             leisure,
             checkpoint_ticks,
+            checkpoint_ms,
         }
     }
 }

@@ -75,6 +75,7 @@ impl Stage {
         }
         config.executor = Arc::new(ChargedExecutor { inner: config.executor, costs });
         config.history.receipts_cache_bytes /= self.setup.scale.max(1) as usize;
+        config.checkpoint_ticks = self.setup.checkpoint_ticks.unwrap_or(config.checkpoint_ticks);
         if self.setup.varies_housekeeping {
             config.checkpoint_ticks = 1 << rng.random_range(0..7);
             config.history.segment_bytes = 1 << rng.random_range(10..18);

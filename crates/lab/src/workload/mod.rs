@@ -122,6 +122,8 @@ pub struct Setup {
     pub crashes_between_writes: bool,
     /// Whether each life checkpoints, seals and prunes at a pace of its own, and often.
     pub varies_housekeeping: bool,
+    /// The most ticks between two checkpoints, to stand for a state that is too large to simulate.
+    pub checkpoint_ticks: Option<u64>,
     /// Whether the run ends with a loss of power everywhere, and a restart.
     pub ends_in_blackout: bool,
     /// Whether a witness that is to equivocate does so as two honest copies on one key.
@@ -144,6 +146,7 @@ impl Default for Setup {
             work_ms: 5,
             crashes_between_writes: false,
             varies_housekeeping: false,
+            checkpoint_ticks: None,
             ends_in_blackout: true,
             has_twins: false,
             sharing_nothing: 100,

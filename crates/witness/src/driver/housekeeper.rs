@@ -3,11 +3,13 @@
 //! History has synced every tick that comes here, so a checkpoint never passes history.
 
 use super::{Error, blocking};
-use crate::replica::{Housekeeping, PAGE_BYTES_HELD, Retired};
+use crate::{
+    Recent,
+    replica::{Housekeeping, PAGE_BYTES_HELD, Retired},
+};
 use commonware_runtime::Handle;
 use futures::FutureExt;
 use hollowmere_host::{Runtime, time, watch};
-use hollowmere_protocol::Tick;
 use hollowmere_state::{NewPages, Pace, Store, Threads};
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 use tokio::sync::mpsc;
@@ -24,11 +26,44 @@ const TICK_PAGES_MAX: usize = 8_192;
 pub struct Housekeeper {
     pub store: Arc<Store>,
     pub leisure: Threads,
-    pub checkpoint_ticks: u64,
-    pub next_checkpoint: Tick,
+    pub replay: Replay,
+    pub recent: watch::Receiver<Arc<Recent>>,
     /// Bounded by the pipeline, which waits when `done` falls far behind.
     pub work: mpsc::UnboundedReceiver<Retired>,
     pub done: watch::Sender<Housekeeping>,
+}
+
+/// What a restart would have to execute again: the ticks since the last checkpoint was begun.
+pub struct Replay {
+    ticks: u64,
+    ticks_max: u64,
+    /// How long those ticks took to execute on this machine.
+    ms: u64,
+    ms_max: u64,
+}
+
+impl Replay {
+    /// It begins at a random point, so that the witnesses do not all write at once.
+    pub fn new(ticks_max: u64, ms_max: u64, random: u64) -> Self {
+        let ticks_max = ticks_max.max(1);
+        let ticks = ticks_max - 1 - random % ticks_max;
+        Self { ticks, ticks_max, ms: ms_max * ticks / ticks_max, ms_max }
+    }
+
+    fn handle_tick(&mut self, execute_ms: u32) {
+        self.ticks += 1;
+        self.ms += u64::from(execute_ms);
+    }
+
+    /// Whether to begin a checkpoint. A witness that is catching up executes all the time, and has
+    /// no processor time for more checkpoints, so for it only the ticks count.
+    fn poll_checkpoint(&mut self, is_current: bool) -> bool {
+        let is_due = self.ticks >= self.ticks_max || (is_current && self.ms >= self.ms_max);
+        if is_due {
+            (self.ticks, self.ms) = (0, 0);
+        }
+        is_due
+    }
 }
 
 /// The newest ticks' pages and their bytes, oldest first.
@@ -80,6 +115,9 @@ impl Housekeeper {
             for executed in executed {
                 held.push(executed.new_pages.clone(), executed.page_bytes);
             }
+            for retired in &work {
+                self.replay.handle_tick(retired.saved.stages.execute_ms().unwrap_or(0));
+            }
             let expired: Vec<_> = work.drain(..).flat_map(|retired| retired.expired).collect();
             // Freeing waits for an idle core, unless it has fallen behind.
             if freeing.as_mut().is_none_or(|last| last.now_or_never().is_some()) {
@@ -107,10 +145,9 @@ impl Housekeeper {
             self.done.send_replace(Housekeeping { tick, page_bytes: held.bytes + spilling_bytes });
 
             if checkpoint.is_none()
-                && tick >= self.next_checkpoint
                 && time::instant(&context) >= checkpoint_after
+                && self.replay.poll_checkpoint(self.recent.borrow().current)
             {
-                self.next_checkpoint = tick + self.checkpoint_ticks;
                 checkpoint_after = time::instant(&context) + CHECKPOINT_PAUSE;
                 let store = self.store.clone();
                 checkpoint = Some(blocking(&context, move || {
@@ -122,5 +159,25 @@ impl Housekeeper {
             writing.await??;
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn slow_ticks_bring_checkpoints_forward_but_not_while_catching_up() {
+        let checkpoints = |execute_ms, is_current, random| {
+            let mut replay = Replay::new(50, 4_000, random);
+            Vec::from_iter((1..=60).filter(|_| {
+                replay.handle_tick(execute_ms);
+                replay.poll_checkpoint(is_current)
+            }))
+        };
+        assert_eq!(checkpoints(65, true, 9), [10, 60]);
+        assert_eq!(checkpoints(280, true, 9), [3, 18, 33, 48]);
+        assert_eq!(checkpoints(280, true, 49), [15, 30, 45, 60]);
+        assert_eq!(checkpoints(280, false, 9), [10, 60]);
     }
 }

@@ -1,7 +1,11 @@
 //! The tasks that do a replica's [`Work`] on one state. A download ends them all.
 
 use super::{
-    Driver, Error, events::Events, feeds, history_writer::HistoryWriter, housekeeper::Housekeeper,
+    Driver, Error,
+    events::Events,
+    feeds,
+    history_writer::HistoryWriter,
+    housekeeper::{Housekeeper, Replay},
 };
 use crate::{
     Config, Recent,
@@ -59,13 +63,11 @@ impl<E: Runtime> Workers<E> {
         let (retired, work) = mpsc::unbounded_channel();
         let done = watch::Sender::new(Housekeeping { tick: header.tick, page_bytes: 0 });
         events.add_watch(done.subscribe(), Event::Housekeeping);
-        let checkpoint_ticks = config.checkpoint_ticks.max(1);
         let housekeeper = Housekeeper {
             store: store.clone(),
             leisure: config.leisure.clone(),
-            checkpoint_ticks,
-            // At a random point, so that the witnesses do not all write at once.
-            next_checkpoint: header.tick + 1 + context.next_u64() % checkpoint_ticks,
+            replay: Replay::new(config.checkpoint_ticks, config.checkpoint_ms, context.next_u64()),
+            recent: driver.shared.recent.subscribe(),
             work,
             done,
         };
