@@ -62,6 +62,7 @@ named beside it, and [bench/](../bench/README.md) has the present ones. Where a 
 | [peers](peers.md) | What does a witness remember of each peer, and what does a cheat suffer? |
 | [fetcher](fetcher.md) | Whom does it ask for ticks and state, so that cheats cost little time? |
 | [replay](replay.md) | How does a witness that slept gain on the world? |
+| [signing-again](signing-again.md) | Where do the seconds go after a restart or a pause, and when is a checkpoint due? |
 | [followers](followers.md) | How are more players served without more votes? |
 | [explorer](explorer.md) | How does a stranger check a tick, an action or a citizen's past, through an index that may lie? |
 | [floods](floods.md) | What can 21 cheats make the rest do? |

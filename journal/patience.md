@@ -81,7 +81,7 @@ One run each, with 13 witnesses of 4 cores and 8 machines of bots. The reports s
 All met their limit on the wait, and the step gave 103,273 receipts a second. The fewer connections in the halts are the work of [the budget](control-loop.md), which came after de30169.
 
 **`mid-heal-power` failed all the same.** One witness signed again after 20.9 s, where 20 s are allowed. Its machine took 240 to 480 ms to execute a tick even before the fault, and others under 100 ms.
-It needed 7.4 s to load, and 12.8 s for the 69 ticks since its checkpoint.
+It needed 7.4 s to load, and 12.8 s for the 69 ticks since its checkpoint. [Checkpoints now come sooner](signing-again.md) on such a machine.
 
 **`box-pause`** ran once with 4 witnesses and 4 machines of bots, of 8 cores each. The wait's p99 was 1,393 ms, 0.4% of the players moved, and no action expired. **Three players opened two connections**, where one is allowed.
 Each had a second silence: two of 1.3 s, long before the pause, and one of 4 s just after it. We infer lost packets, since the slowest ticks of that run were late by multiples of TCP's 200 ms.
