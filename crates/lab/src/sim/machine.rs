@@ -202,7 +202,9 @@ impl Machine {
             id = self.faults.machine(),
             twin = self.is_twin.then_some(true)
         );
-        let life = Life::new(self.drive.clone(), stage.setup.into(), self.rng.random(), span);
+        let line = stage.plan.founding.leaders.iter();
+        let setup = stage.setup.at_place(line.take_while(|&&id| id != self.witness).count());
+        let life = Life::new(self.drive.clone(), setup.into(), self.rng.random(), span);
         let context = context.child("witness").with_attribute("id", self.faults.machine());
         let (sender, receiver) = std::sync::mpsc::channel();
         let root = context.with_attribute("life", self.lives).spawn(move |context| {
@@ -211,7 +213,7 @@ impl Machine {
         });
         let process =
             Process::new(receiver.try_recv().expect("a task is made at once"), life.clone());
-        let costs = Costs::new(process.child("costs"), stage.setup.scale);
+        let costs = Costs::new(process.child("costs"), setup.scale);
         let (handle, source) = stage.start_witness(
             &process,
             &life,

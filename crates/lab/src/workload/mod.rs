@@ -132,10 +132,31 @@ pub struct Setup {
     pub sharing_nothing: u32,
     /// How many real players and actions each one stands for, in what it costs a witness.
     pub scale: u32,
+    /// Machines that are slower than the rest.
+    pub slow: Option<SlowMachines>,
     /// Whether newcomers are nominated and never started.
     pub newcomers_stay_away: bool,
     /// When the operators vote to double the cap on a tick's work, with the least notice.
     pub amends_at_s: Option<f64>,
+}
+
+/// The first `count` witnesses in the line of leaders have a `scale` and a `work_ms` of their own.
+#[derive(Clone, Copy, Debug, PartialEq, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct SlowMachines {
+    pub count: usize,
+    pub scale: u32,
+    pub work_ms: u64,
+}
+
+impl Setup {
+    /// For the machine of the witness at this place in the line of leaders.
+    pub fn at_place(self, place: usize) -> Self {
+        match self.slow.filter(|slow| place < slow.count) {
+            Some(SlowMachines { scale, work_ms, .. }) => Self { scale, work_ms, ..self },
+            None => self,
+        }
+    }
 }
 
 impl Default for Setup {
@@ -151,6 +172,7 @@ impl Default for Setup {
             has_twins: false,
             sharing_nothing: 100,
             scale: 1,
+            slow: None,
             newcomers_stay_away: false,
             amends_at_s: None,
         }
