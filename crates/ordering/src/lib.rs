@@ -12,6 +12,7 @@ pub mod engine;
 mod epochs;
 #[cfg(test)]
 mod exploring;
+mod fitness;
 pub mod lanes;
 pub mod message;
 mod orderer;

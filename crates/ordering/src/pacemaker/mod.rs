@@ -5,9 +5,9 @@
 //!
 //! - A term's first view chooses its leader, by a [`draw`]. Every vote names the leader, so the
 //!   first notarization fixes it. The leader then proposes one cut for each tick.
-//! - A witness gives the term up when the leader falls silent, when a tick misses a deadline, when
-//!   no quorum is left, or when more witnesses complain than may cheat. It bids for the next term
-//!   as it does so.
+//! - A witness gives the term up when the leader falls silent or resigns, when a tick misses a
+//!   deadline, when no quorum is left, or when more witnesses complain than may cheat. It bids for
+//!   the next term as it does so.
 //! - Deadlines count from the tick's boundary or from the term's start. Nothing that a leader sends
 //!   can put them off.
 //!
@@ -98,6 +98,7 @@ pub enum Reason {
     Invalid,
     NoQuorumLeft,
     Complaints,
+    Resigned,
 }
 
 /// What the pacemaker must know of the rest of the witness.
@@ -146,6 +147,7 @@ struct Term {
     /// By how much the leader's ticks have taken longer than usual, in sum.
     lateness: Duration,
     has_complaint: bool,
+    has_resigned: bool,
 }
 
 impl Term {
@@ -255,6 +257,14 @@ impl Pacemaker {
 
     pub fn handle_complaint(&mut self, from: WitnessId, term: View, now: Instant) {
         self.complaints[usize::from(from)] = Some((term, now));
+    }
+
+    /// Returns whether that is news from the present leader, who could as well have fallen silent.
+    pub fn handle_resignation(&mut self, from: WitnessId, term: View) -> bool {
+        let is_leader = self.term.leader.is_some_and(|(leader, _)| leader == from);
+        is_leader
+            && term == first_of_term(self.view)
+            && !std::mem::replace(&mut self.term.has_resigned, true)
     }
 
     /// The proposal in this view breaks a rule that is the same for every voter.
@@ -503,6 +513,9 @@ impl Pacemaker {
             facts.votes.dissenters(open, self.view, chosen).count() + usize::from(has_dissented);
         if dissent > self.committee.faults_max() {
             return (now, Reason::NoQuorumLeft);
+        }
+        if self.term.has_resigned {
+            return (now, Reason::Resigned);
         }
 
         let Term { began_at, has_heir, is_resumed, .. } = self.term;

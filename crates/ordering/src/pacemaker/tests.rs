@@ -147,6 +147,15 @@ fn nothing_that_a_leader_sends_puts_off_a_ticks_deadlines() {
 }
 
 #[test]
+fn only_the_leader_can_resign_and_only_its_present_term() {
+    let mut story = Story::new();
+    assert!(!story.pacemaker.handle_resignation(story.line[1], View(1)));
+    assert!(!story.pacemaker.handle_resignation(story.line[0], TERM_2));
+    assert!(story.pacemaker.handle_resignation(story.line[0], View(1)));
+    assert_eq!(story.next(true), (900, Step::GiveUp(View(5), Reason::Resigned)));
+}
+
+#[test]
 fn a_leader_that_meets_every_deadline_at_the_last_moment_earns_a_complaint() {
     let complains_at = |took_ms: u64| {
         let mut story = Story::new();

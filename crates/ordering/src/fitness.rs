@@ -1,0 +1,69 @@
+//! When a leader resigns because its machine is too slow.
+//!
+//! A leader names only the batches that it has checked. So if its checks fall behind, every player's
+//! actions are late while every tick is on time, and voters see nothing wrong until the rule against
+//! censorship applies, seconds later. But the leader knows at once. It resigns only if most
+//! witnesses are much quicker, so that no load makes leaders resign one after another, and no third
+//! can talk one into it.
+
+use crate::witness_set::WitnessSet;
+use hollowmere_protocol::WitnessId;
+
+/// A leader may take this much longer than most to check a tick's last batches. A change of leader
+/// costs the players about as much, once.
+const LAG_MS_MAX: u16 = 200;
+
+#[derive(Default)]
+pub struct Fitness {
+    /// How long this witness's checks took in the last two rounds that had any, the newer first.
+    checks_ms: [u16; 2],
+    /// The peers who have said in this round that theirs are much quicker.
+    quicker: WitnessSet,
+}
+
+impl Fitness {
+    /// What this witness tells its peers.
+    pub fn check_ms(&self) -> u16 {
+        self.checks_ms[0]
+    }
+
+    /// Whether it is worth asking the peers.
+    pub fn is_slow(&self) -> bool {
+        self.check_ms() > LAG_MS_MAX
+    }
+
+    /// Says whether this witness is now unfit to lead. One slow round may be a stall, and does not count.
+    pub fn handle_peer(&mut self, peer: WitnessId, check_ms: u16, witness_count: usize) -> bool {
+        if self.checks_ms.iter().all(|&own| own > check_ms.saturating_add(LAG_MS_MAX)) {
+            self.quicker.insert(peer);
+        }
+        self.quicker.count() > witness_count / 2
+    }
+
+    pub fn handle_round(&mut self, check_ms: Option<i64>) {
+        self.quicker = WitnessSet::default();
+        if let Some(check_ms) = check_ms {
+            self.checks_ms = [check_ms.try_into().unwrap_or(u16::MAX), self.checks_ms[0]];
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_two_slow_rounds_and_a_quicker_majority_make_a_leader_unfit() {
+        let is_unfit = |rounds_ms: [i64; 2], peers_ms: [u16; 6]| {
+            let mut fitness = Fitness::default();
+            for check_ms in rounds_ms {
+                fitness.handle_round(Some(check_ms));
+            }
+            let twice = (0..).zip(peers_ms).chain((0..).zip(peers_ms));
+            twice.into_iter().any(|(peer, check_ms)| fitness.handle_peer(peer, check_ms, 7))
+        };
+        assert!(is_unfit([400, 400], [50, 50, 50, 50, u16::MAX, u16::MAX]), "two lie");
+        assert!(!is_unfit([400, 400], [0, 0, 50, 300, 300, 300]), "most are as slow");
+        assert!(!is_unfit([50, 900], [50; 6]), "one stall");
+    }
+}
