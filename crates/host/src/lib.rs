@@ -28,6 +28,3 @@ pub fn yield_to_voting(niceness: i32) {
         let _ = rustix::process::nice(niceness);
     }
 }
-
-#[macro_export]
-macro_rules! knob { ($n:literal, $d:expr) => {{ static V: std::sync::LazyLock<i64> = std::sync::LazyLock::new(|| std::env::var($n).ok().and_then(|v| v.parse().ok()).unwrap_or($d)); *V }} }

@@ -75,7 +75,7 @@ impl Proposer<'_> {
         let mut costs: Vec<usize> =
             branches.iter().map(|branch| branch.iter().map(|it| it.cost).sum()).collect();
         costs.sort_unstable();
-        let budget = PASS_ON_BYTES_MAX / hollowmere_host::knob!("HM_PASS", 1) as usize / if self.is_bid || self.is_late { 4 } else { 1 };
+        let budget = PASS_ON_BYTES_MAX / if self.is_bid || self.is_late { 4 } else { 1 };
         let cost_max = fair_level(costs.split_off(self.founding.quorum()), budget);
 
         let mut named = vec![Vec::new(); branches.len()];

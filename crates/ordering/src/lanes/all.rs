@@ -111,7 +111,7 @@ impl Lanes {
 
     pub fn handle_valid(
         &mut self,
-        Arrival { batch, at, from, .. }: Arrival,
+        Arrival { batch, at, .. }: Arrival,
         wants: &mut Wants,
         effects: &mut Effects,
         now: Now,
@@ -130,7 +130,7 @@ impl Lanes {
             wants.want(wanted, false, Some(batch.lane), now.instant);
         }
         // Others claimed this batch long ago, and their quorum may lack only this witness's claim.
-        if lane.claims.holders(&batch.head).all.count() > self.founding.faults_max() && (hollowmere_host::knob!("HM_NEWS", 1) == 1 || from != batch.lane) {
+        if lane.claims.holders(&batch.head).all.count() > self.founding.faults_max() {
             self.reports.owe(Owed::News);
             self.to_fetch.insert(batch.lane);
         }

@@ -30,7 +30,7 @@ impl Demand {
 
 pub fn cap(founding: &Founding, demands: &[Demand]) -> usize {
     let mut caps: Vec<_> = demands.iter().map(|demand| demand.cap).collect();
-    let (_, median, _) = caps.select_nth_unstable(if hollowmere_host::knob!("HM_THIRD", 1) == 1 { founding.faults_max() } else { demands.len() / 2 });
+    let (_, median, _) = caps.select_nth_unstable(demands.len() / 2);
     let allowed = founding.tick_work_range();
     (*median).clamp(*allowed.start(), *allowed.end()) as usize
 }
@@ -72,7 +72,7 @@ pub fn fair_level(mut amounts: Vec<usize>, mut budget: usize) -> usize {
 /// than the cap assumes, and the brake then lowers the cap of all lanes alike. A brake that each door
 /// applied to itself would only hand the honest lanes' work to the cheats.
 pub fn braked(cap: u32, uncertified_work: usize) -> u32 {
-    (cap as usize * hollowmere_host::knob!("HM_BACK", 11) as usize / 4).saturating_sub(uncertified_work).min(cap as usize) as u32
+    (cap as usize * 11 / 4).saturating_sub(uncertified_work).min(cap as usize) as u32
 }
 
 #[cfg(test)]

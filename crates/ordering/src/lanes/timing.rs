@@ -39,7 +39,7 @@ pub fn next_seal(founding: &Founding, after: Instant, lead_ms: i64, now: Now) ->
     let wall_ms = now.wall.0 as i64 + (after.as_ms() as i64 - now.instant.as_ms() as i64);
     let into_tick =
         (wall_ms + lead_ms).wrapping_sub(founding.founded_at_ms as i64).rem_euclid(tick);
-    let early = [tick * hollowmere_host::knob!("HM_S1", 240) / 600, tick * hollowmere_host::knob!("HM_S2", 480) / 600].into_iter().find(|&at| at > into_tick && tick >= 300);
+    let early = [tick * 2 / 5, tick * 4 / 5].into_iter().find(|&at| at > into_tick && tick >= 300);
     (after + Duration::from_millis((early.unwrap_or(tick) - into_tick) as u64), early.is_none())
 }
 

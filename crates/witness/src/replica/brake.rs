@@ -9,11 +9,10 @@ pub const PAGE_BYTES_HELD: usize = 192 << 20;
 /// As much work as would take one tick to execute, at the speed of a tick that took `execute_ms`.
 pub fn for_processor(cap: u32, tick_ms: u32, work: usize, execute_ms: u32) -> u32 {
     // A light tick's time is mostly overhead, and says little about a full one.
-    let light = hollowmere_host::knob!("HM_LIGHT", 16) as usize;
-    if execute_ms == 0 || execute_ms <= tick_ms / 4 && work * light < cap as usize {
+    if execute_ms <= tick_ms / 4 {
         return cap;
     }
-    (work as u64 * u64::from(tick_ms) * hollowmere_host::knob!("HM_RHO", 75) as u64 / 100 / u64::from(execute_ms)).min(cap.into()) as u32
+    (work as u64 * u64::from(tick_ms) / u64::from(execute_ms)).min(cap.into()) as u32
 }
 
 /// Written pages wait in memory until they are spilled. The cap falls once the disk is behind by as

@@ -150,21 +150,13 @@ impl Execution {
     }
 
     /// The world's cap on a tick's work, or less if this machine could not bear that.
-    pub fn cap_wanted(&self, newest: Option<&SavedTick>, before: Option<&SavedTick>) -> u32 {
+    pub fn cap_wanted(&self, newest: Option<&SavedTick>) -> u32 {
         let (world, base) = self.pipeline.base();
         // What a lane says after this tick's certificate goes into the next cut, and binds the one after.
         let schedule = Schedule::from_record(world.record(SCHEDULE_ID), &self.founding);
         let cap = schedule.tick_work_at(base.tick() + 2);
         let timed = newest.and_then(|it| it.executed.as_ref().zip(it.stages.execute_ms()));
-        let fresh = self.pipeline.runs().last().filter(|_| hollowmere_host::knob!("HM_FRESH", 1) == 1);
-        let timed = fresh.and_then(|run| Some((&run.executed, run.stages.execute_ms()?))).or(timed);
         let (work, execute_ms) = timed.map_or((0, 0), |(executed, ms)| (executed.work, ms));
-        let quorum = || {
-            let (it, before) = (newest?, before?.stages.certified? - i64::from(self.founding.tick_ms));
-            let took = it.stages.certified? - it.stages.ordered?.max(before);
-            (took > it.stages.ordered? - it.stages.proposed? && hollowmere_host::knob!("HM_Q", 0) == 1).then(|| Some(brake::for_processor(cap, self.founding.tick_ms, it.executed.as_ref()?.work, took.max(0) as u32)))?
-        };
-        let cap = quorum().unwrap_or(cap).min(cap);
         brake::for_processor(cap, self.founding.tick_ms, work, execute_ms)
             .min(brake::for_disk(cap, self.housekeeping.page_bytes))
     }

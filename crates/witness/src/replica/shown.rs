@@ -25,7 +25,6 @@ impl Shown {
         self.required = self.required.max(tick);
     }
 
-    pub fn before(&self) -> Option<&SavedTick> { self.recent.ticks.iter().rev().nth(1).map(Arc::as_ref) }
     pub fn newest(&self) -> Option<&SavedTick> {
         self.recent.newest().map(Arc::as_ref)
     }
