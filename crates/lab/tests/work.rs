@@ -13,12 +13,17 @@ const CAP: usize = 960;
 /// Insists that it passes as a seed would have to, with no tick late or over the cap.
 #[track_caller]
 fn story(scale: u32, rest: &str) -> (Played, Judged) {
+    story_on(&format!("scale = {scale}"), rest)
+}
+
+#[track_caller]
+fn story_on(machines: &str, rest: &str) -> (Played, Judged) {
     let workload: Workload = format!(
         "name = 'work'
         seed = 1
         world = {{ witnesses = 7, citizens = 1200, entities = 3000, state_mb = 1, tick_work = {CAP} }}
         network = {{ round_trip_ms = 200 }}
-        simulator = {{ scale = {scale}, sharing_nothing = 0, ends_in_blackout = false }}
+        simulator = {{ {machines}, sharing_nothing = 0, ends_in_blackout = false }}
         {rest}"
     )
     .parse()
@@ -84,4 +89,38 @@ fn the_backlog_of_a_halt_is_cleared_at_once_although_a_third_stuffs() {
         story(100, &format!("phase = [{{ for_s = 24, {PEAK} }}]\nfault = [{STUFF}, {halt}]"));
     let mut after = report.series.ticks.iter().filter(|it| (21.0..24.0).contains(&it.at_s));
     assert!(after.all(|it| it.tick_ms.is_some_and(|ms| ms < 2_000)), "{report}");
+}
+
+/// A light load, and then one and a half times the cap.
+const STEP: &str = "phase = [
+    { for_s = 4, online = 300, actions_per_s = 30, gateway_skew = 0.3, mix = { say = 1 } },
+    { for_s = 12, actions_per_s = 480 },
+]";
+
+#[test]
+fn the_cap_follows_the_slowest_of_a_quorum_although_most_machines_are_quick() {
+    let (played, _) = story_on("scale = 100, slow = { count = 3, scale = 350, work_ms = 5 }", STEP);
+    assert!(mean(works(&played, 10..16)) > CAP / 3);
+}
+
+#[test]
+fn a_slow_third_does_not_lower_the_cap() {
+    let (played, _) = story_on("scale = 100, slow = { count = 2, scale = 200, work_ms = 5 }", STEP);
+    assert!(mean(works(&played, 10..16)) > CAP * 3 / 4);
+}
+
+#[test]
+fn with_a_third_dead_the_cap_follows_one_slow_machine_that_the_quorum_needs() {
+    let dead = "fault = [{ at_s = 0, do = 'kill', who = { count = 2 } }]";
+    let machines = "scale = 100, slow = { count = 1, scale = 250, work_ms = 5 }";
+    let (played, _) = story_on(machines, &format!("{STEP}\n{dead}"));
+    assert!(!played.faults.faults[0].hits(played.plan.founding.leaders[0].into()));
+}
+
+#[test]
+fn a_leader_whose_checks_are_slow_resigns_and_the_wait_is_as_usual_again() {
+    let phases = format!("phase = [{{ for_s = 6, {PEAK} }}, {{ for_s = 6 }}]");
+    let (_, Judged { report, .. }) =
+        story_on("scale = 100, slow = { count = 1, scale = 100, work_ms = 800 }", &phases);
+    assert!(report.phases[1].wait_ms.p99.is_some_and(|ms| ms <= 1_300), "{report}");
 }

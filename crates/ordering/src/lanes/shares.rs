@@ -4,7 +4,7 @@
 //! of the next cut follow from those alone, so all voters agree on them, and a door knows its share
 //! before it admits. Whatever a third of the lanes demand:
 //!
-//! - the cap lies between two that honest owners named, since it is the median;
+//! - the cap lies between two that honest owners named;
 //! - the shares add up to at most the cap;
 //! - each lane gets what it demands, or at least an even part of the cap;
 //! - each share holds the largest batch, so no lane can be stuck behind one.
@@ -28,11 +28,12 @@ impl Demand {
     }
 }
 
+/// The most that a quorum can bear, since a certificate waits for the slowest of a quorum.
 pub fn cap(founding: &Founding, demands: &[Demand]) -> usize {
     let mut caps: Vec<_> = demands.iter().map(|demand| demand.cap).collect();
-    let (_, median, _) = caps.select_nth_unstable(demands.len() / 2);
+    let (_, borne, _) = caps.select_nth_unstable(founding.faults_max());
     let allowed = founding.tick_work_range();
-    (*median).clamp(*allowed.start(), *allowed.end()) as usize
+    (*borne).clamp(*allowed.start(), *allowed.end()) as usize
 }
 
 /// What each lane is sure to get of this cap, if it demands so much.

@@ -23,7 +23,11 @@ use hollowmere_state::{
     ExecuteError, Executed, World,
     amendment::{SCHEDULE_ID, Schedule},
 };
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeSet, VecDeque},
+    sync::Arc,
+    time::Duration,
+};
 
 /// History and housekeeping may lag by this many ticks before execution waits for them.
 const HOUSEKEEPING_LAG_MAX: u64 = 256;
@@ -149,16 +153,25 @@ impl Execution {
         now.instant >= self.base_moved_at.max(self.founding.due_at(self.base_tick() + 1, now)) + by
     }
 
-    /// The world's cap on a tick's work, or less if this machine could not bear that.
-    pub fn cap_wanted(&self, newest: Option<&SavedTick>) -> u32 {
+    /// The world's cap on a tick's work, or less if this machine or the quorum could not bear that.
+    pub fn cap_wanted(&self, shown: &VecDeque<Arc<SavedTick>>) -> u32 {
         let (world, base) = self.pipeline.base();
         // What a lane says after this tick's certificate goes into the next cut, and binds the one after.
         let schedule = Schedule::from_record(world.record(SCHEDULE_ID), &self.founding);
         let cap = schedule.tick_work_at(base.tick() + 2);
-        let timed = newest.and_then(|it| it.executed.as_ref().zip(it.stages.execute_ms()));
-        let (work, execute_ms) = timed.map_or((0, 0), |(executed, ms)| (executed.work, ms));
-        brake::for_processor(cap, self.founding.tick_ms, work, execute_ms)
-            .min(brake::for_disk(cap, self.housekeeping.page_bytes))
+        let (tick_ms, mut wanted) =
+            (self.founding.tick_ms, brake::for_disk(cap, self.housekeeping.page_bytes));
+        let mut shown = shown.iter().rev();
+        let newest = shown.next().and_then(|it| Some((it.executed.as_ref()?.work, it.stages)));
+        if let Some(((work, stages), before)) = newest.zip(shown.next()) {
+            wanted = brake::for_quorum(wanted, tick_ms, work, stages, before.stages);
+        }
+        // In an overload the newest executed tick is well ahead of the newest certificate.
+        let executed = self.pipeline.runs().last().map(|run| (run.executed.work, run.stages));
+        if let Some((work, stages)) = executed.or(newest) {
+            wanted = brake::for_processor(wanted, tick_ms, work, stages.execute_ms().unwrap_or(0));
+        }
+        wanted
     }
 
     pub fn wants_fetched(&self) -> bool {

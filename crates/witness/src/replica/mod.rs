@@ -419,7 +419,7 @@ impl Replica {
             Phase::Running { execution, .. } => {
                 let newest = self.shown.newest();
                 progress.saved = execution.base_tick();
-                progress.tick_work = execution.cap_wanted(newest);
+                progress.tick_work = execution.cap_wanted(self.shown.ticks());
                 progress.execute_ms = newest.and_then(|it| it.stages.execute_ms()).unwrap_or(0);
                 progress.needed_after = execution.base_tick().max(self.history_tip);
                 progress.keep_after =

@@ -4,7 +4,7 @@ use super::{Effect, Effects, Retired, Work};
 use crate::{Recent, SavedTick, Stages};
 use hollowmere_protocol::{Certified, Roots, Tick};
 use hollowmere_state::World;
-use std::sync::Arc;
+use std::{collections::VecDeque, sync::Arc};
 
 pub struct Shown {
     /// Empty while the replica has no state.
@@ -23,6 +23,11 @@ impl Shown {
 
     pub fn require(&mut self, tick: Tick) {
         self.required = self.required.max(tick);
+    }
+
+    /// Oldest first.
+    pub fn ticks(&self) -> &VecDeque<Arc<SavedTick>> {
+        &self.recent.ticks
     }
 
     pub fn newest(&self) -> Option<&SavedTick> {
