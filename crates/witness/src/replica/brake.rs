@@ -19,20 +19,24 @@ pub fn for_processor(cap: u32, tick_ms: u32, work: usize, execute_ms: u32) -> u3
     (work as u64 * u64::from(tick_ms) / u64::from(execute_ms)).min(cap.into()) as u32
 }
 
-/// As much work as the witnesses who sign get through in a tick, and less while ticks queue for them.
+/// As much work as the witnesses who sign got through in a tick, by the work and the stages of the
+/// newest certified ticks, oldest first.
 ///
 /// With a third down or withholding, a certificate waits for the slowest of the rest, whose word on
-/// the cap counts for little. So each witness also times the certificates of a tick and the one `before`.
-pub fn for_quorum(cap: u32, tick_ms: u32, work: usize, stages: Stages, before: Stages) -> u32 {
-    let borne = || {
+/// the cap counts for little. The brake lets go slowly, or the whole cap would come back as soon as
+/// the ticks are light.
+pub fn for_quorum(cap: u32, tick_ms: u32, ticks: &[(usize, Stages)]) -> u32 {
+    let borne = |(_, before): (usize, Stages), (work, stages): (usize, Stages)| {
         let (tick_ms, ordered) = (i64::from(tick_ms), stages.ordered?);
-        let queued_ms = (before.certified? - tick_ms - ordered).max(0);
-        let took_ms = stages.certified? - ordered - queued_ms;
-        // A time no longer than the two rounds of votes may be distance alone.
-        let is_work = took_ms > (ordered - stages.proposed?).max(tick_ms / 4);
-        is_work.then(|| work as i64 * (tick_ms - queued_ms).max(tick_ms / 2) / took_ms)
+        let took_ms = stages.certified? - ordered.max(before.certified? - tick_ms);
+        // No longer than the two rounds of votes may be distance alone. Four ticks is a halt.
+        let of_work = (ordered - stages.proposed?).max(tick_ms / 4)..4 * tick_ms;
+        of_work.contains(&took_ms).then(|| (work as i64 * tick_ms / took_ms).min(cap.into()) as u32)
     };
-    borne().map_or(cap, |work| work.min(cap.into()) as u32)
+    let caps = (0..)
+        .zip(ticks.windows(2).rev())
+        .filter_map(|(age, pair)| Some(borne(pair[0], pair[1])?.max(cap / 4) + age * (cap / 32)));
+    caps.fold(cap, u32::min)
 }
 
 /// Written pages wait in memory until they are spilled. The cap falls once the disk is behind by as
@@ -56,15 +60,20 @@ mod tests {
     }
 
     #[test]
-    fn slow_certificates_lower_the_cap_and_a_queue_lowers_it_further_but_distance_does_not() {
-        let cap = |[proposed, ordered, certified, before]: [i64; 4]| {
-            let [proposed, ordered] = [proposed, ordered].map(Some);
-            let at = |ms| Stages { proposed, ordered, certified: Some(ms), ..Stages::default() };
-            for_quorum(96_000, 600, 48_000, at(certified), at(before))
+    fn slow_certificates_lower_the_cap_for_a_while_but_neither_distance_nor_a_halt_does() {
+        let cap = |ticks: &[[i64; 3]]| {
+            let tick = |times: &[i64; 3]| {
+                let [proposed, ordered, certified] = times.map(Some);
+                (48_000, Stages { proposed, ordered, certified, ..Stages::default() })
+            };
+            for_quorum(96_000, 600, &Vec::from_iter(ticks.iter().map(tick)))
         };
-        assert_eq!(cap([100, 300, 400, 400]), 96_000);
-        assert_eq!(cap([500, 1_500, 2_000, 2_000]), 96_000);
-        assert_eq!(cap([100, 300, 1_100, 400]), 36_000);
-        assert_eq!(cap([100, 300, 1_300, 1_100]), 24_000);
+        let (usual, slow) = ([100, 300, 400], [100, 300, 1_100]);
+        assert_eq!(cap(&[usual; 2]), 96_000);
+        assert_eq!(cap(&[usual, slow]), 36_000);
+        assert_eq!(cap(&[usual, slow, [100, 300, 1_300]]), 36_000, "a queue is not counted twice");
+        assert_eq!(cap(&[usual, slow, [100, 300, 510], usual]), 42_000);
+        assert_eq!(cap(&[[500, 1_500, 2_000]; 2]), 96_000);
+        assert_eq!(cap(&[usual, [100, 300, 9_000]]), 96_000);
     }
 }

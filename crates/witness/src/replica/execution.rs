@@ -159,19 +159,15 @@ impl Execution {
         // What a lane says after this tick's certificate goes into the next cut, and binds the one after.
         let schedule = Schedule::from_record(world.record(SCHEDULE_ID), &self.founding);
         let cap = schedule.tick_work_at(base.tick() + 2);
-        let (tick_ms, mut wanted) =
-            (self.founding.tick_ms, brake::for_disk(cap, self.housekeeping.page_bytes));
-        let mut shown = shown.iter().rev();
-        let newest = shown.next().and_then(|it| Some((it.executed.as_ref()?.work, it.stages)));
-        if let Some(((work, stages), before)) = newest.zip(shown.next()) {
-            wanted = brake::for_quorum(wanted, tick_ms, work, stages, before.stages);
-        }
+        let timed = |saved: &Arc<SavedTick>| Some((saved.executed.as_ref()?.work, saved.stages));
+        let certified = Vec::from_iter(shown.iter().filter_map(timed));
         // In an overload the newest executed tick is well ahead of the newest certificate.
         let executed = self.pipeline.runs().last().map(|run| (run.executed.work, run.stages));
-        if let Some((work, stages)) = executed.or(newest) {
-            wanted = brake::for_processor(wanted, tick_ms, work, stages.execute_ms().unwrap_or(0));
-        }
-        wanted
+        let (work, stages) = executed.or(certified.last().copied()).unwrap_or_default();
+        let tick_ms = self.founding.tick_ms;
+        brake::for_processor(cap, tick_ms, work, stages.execute_ms().unwrap_or(0))
+            .min(brake::for_quorum(cap, tick_ms, &certified))
+            .min(brake::for_disk(cap, self.housekeeping.page_bytes))
     }
 
     pub fn wants_fetched(&self) -> bool {
