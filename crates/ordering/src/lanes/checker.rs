@@ -118,7 +118,9 @@ fn check(
             .map(|one| one.batch.signatures(&namespace, founding, committee))
             .collect();
         signed.is_some_and(|signed| {
-            keys::verify_all(&signed.into_iter().flatten().collect::<Vec<_>>(), rng)
+            let mut pool = Vec::with_capacity(signed.iter().map(Vec::len).sum());
+            pool.extend(signed.into_iter().flatten());
+            keys::verify_all(&pool, rng)
         })
     };
     let trusted: Vec<_> = pool.iter().filter(|one| !one.suspect).collect();
