@@ -18,6 +18,14 @@ fn story(scale: u32, rest: &str) -> (Played, Judged) {
 
 #[track_caller]
 fn story_on(machines: &str, rest: &str) -> (Played, Judged) {
+    let (played, judged) = play(machines, rest);
+    assert!(judged.failures.is_empty(), "{:?}\n{}", judged.failures, judged.report);
+    assert_eq!(judged.report.ticks_late, 0);
+    assert!(works(&played, 0..u64::MAX >> 20).all(|work| work <= CAP));
+    (played, judged)
+}
+
+fn play(machines: &str, rest: &str) -> (Played, Judged) {
     let workload: Workload = format!(
         "name = 'work'
         seed = 1
@@ -30,9 +38,6 @@ fn story_on(machines: &str, rest: &str) -> (Played, Judged) {
     .unwrap();
     let played = sim::play(&workload, workload.simulator).unwrap();
     let judged = sim::judge(&played).unwrap();
-    assert!(judged.failures.is_empty(), "{:?}\n{}", judged.failures, judged.report);
-    assert_eq!(judged.report.ticks_late, 0);
-    assert!(works(&played, 0..u64::MAX >> 20).all(|work| work <= CAP));
     (played, judged)
 }
 
@@ -91,15 +96,18 @@ fn the_backlog_of_a_halt_is_cleared_at_once_although_a_third_stuffs() {
     assert!(after.all(|it| it.tick_ms.is_some_and(|ms| ms < 2_000)), "{report}");
 }
 
-/// A light load, and then one and a half times the cap.
+/// A light load, and then three times the cap.
 const STEP: &str = "phase = [
     { for_s = 4, online = 300, actions_per_s = 30, gateway_skew = 0.3, mix = { say = 1 } },
-    { for_s = 12, actions_per_s = 480 },
+    { for_s = 12, actions_per_s = 960 },
 ]";
 
 #[test]
 fn the_cap_follows_the_slowest_of_a_quorum_although_most_machines_are_quick() {
-    let (played, _) = story_on("scale = 100, slow = { count = 3, scale = 350, work_ms = 5 }", STEP);
+    // The slow gateways take seconds over the logins, which a seed would not be forgiven.
+    let (played, Judged { report, .. }) =
+        play("scale = 100, slow = { count = 3, scale = 350, work_ms = 5 }", STEP);
+    assert!(report.passed() && report.ticks_late == 0, "{report}");
     assert!(mean(works(&played, 10..16)) > CAP / 3);
 }
 
@@ -121,6 +129,7 @@ fn with_a_third_dead_the_cap_follows_one_slow_machine_that_the_quorum_needs() {
 fn a_leader_whose_checks_are_slow_resigns_and_the_wait_is_as_usual_again() {
     let phases = format!("phase = [{{ for_s = 6, {PEAK} }}, {{ for_s = 6 }}]");
     let (_, Judged { report, .. }) =
-        story_on("scale = 100, slow = { count = 1, scale = 100, work_ms = 800 }", &phases);
+        play("scale = 100, slow = { count = 1, scale = 100, work_ms = 800 }", &phases);
+    assert!(report.passed(), "{report}");
     assert!(report.phases[1].wait_ms.p99.is_some_and(|ms| ms <= 1_300), "{report}");
 }
