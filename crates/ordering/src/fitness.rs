@@ -32,11 +32,14 @@ impl Fitness {
         self.check_ms() > LAG_MS_MAX
     }
 
-    /// Says whether this witness is now unfit to lead. One slow round may be a stall, and does not count.
-    pub fn handle_peer(&mut self, peer: WitnessId, check_ms: u16, witness_count: usize) -> bool {
+    /// One slow round may be a stall, and does not count.
+    pub fn handle_peer(&mut self, peer: WitnessId, check_ms: u16) {
         if self.checks_ms.iter().all(|&own| own > check_ms.saturating_add(LAG_MS_MAX)) {
             self.quicker.insert(peer);
         }
+    }
+
+    pub fn is_unfit(&self, witness_count: usize) -> bool {
         self.quicker.count() > witness_count / 2
     }
 
@@ -60,7 +63,10 @@ mod tests {
                 fitness.handle_round(Some(check_ms));
             }
             let twice = (0..).zip(peers_ms).chain((0..).zip(peers_ms));
-            twice.into_iter().any(|(peer, check_ms)| fitness.handle_peer(peer, check_ms, 7))
+            for (peer, check_ms) in twice {
+                fitness.handle_peer(peer, check_ms);
+            }
+            fitness.is_unfit(7)
         };
         assert!(is_unfit([400, 400], [50, 50, 50, 50, u16::MAX, u16::MAX]), "two lie");
         assert!(!is_unfit([400, 400], [0, 0, 50, 300, 300, 300]), "most are as slow");
