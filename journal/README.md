@@ -72,6 +72,7 @@ named beside it, and [bench/](../bench/README.md) has the present ones. Where a 
 | [work](work.md) | How much may one tick hold, and who gets to fill it? |
 | [memory](memory.md) | What do full ticks leave in memory, and what bounds it? |
 | [capacity](capacity.md) | What kept four cores from three times the peak? |
+| [slow-machines](slow-machines.md) | What if the leader, or over a third of the machines, is slow? |
 | [half-a-core](half-a-core.md) | How do 64 witnesses fit on one machine? |
 | [full-size](full-size.md) | What holds on 64 machines, and what gives way first? |
 | **How we know** | |

@@ -181,5 +181,5 @@ Four witnesses were 3 to 6 s behind at the median. [The profiles](../bench/resul
 
 - Find out why the leader missed nearly all lanes in the first seconds of a load. [One missed tick no longer moves anybody](patience.md).
 - A player cannot tell a late world from a witness that swallows its actions, and moves in both cases. A witness could show it that the action is in a sealed batch.
-- A slow machine can keep up as a voter and still be too slow to lead, and it is replaced only after the players have begun to move.
+- A slow machine can keep up as a voter and still be too slow to lead, and it is replaced only after the players have begun to move. It [now resigns](slow-machines.md), and the brake follows a quorum.
 - After a change of leader, a few honest witnesses log the engine's warning "blocking equivocator". The engine's only leader is the ghost, which has no link, so nobody is blocked. It will still alarm an operator.

@@ -94,7 +94,7 @@ In the first run of `mid-step` a tick of about 79,000 units took 530 ms to execu
 
 ## What remains
 
-- The brake needs half of the witnesses, and a certificate two thirds. If between a third and a half are slow, only the uncertified work holds the cap down, and that lets ticks take up to 1.7 s.
+- The brake needs half of the witnesses, and a certificate two thirds. If between a third and a half are slow, only the uncertified work holds the cap down, and ticks can be late. The cap has since become [what a quorum can bear](slow-machines.md).
 - A few slow disks get no relief, and their pages pile up in memory.
 - The cap can be amended only between a quarter of the founding record's and eight times it, since the size of a batch is fixed.
 - A lane that demands much and sends nothing wastes its share.
