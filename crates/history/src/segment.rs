@@ -2,7 +2,6 @@
 //!
 //! A checksum only finds accidents, cheaply. Whoever relies on a record checks its certificate.
 
-use borsh::BorshSerialize;
 use bytes::Bytes;
 use hollowmere_protocol::{
     Certificate, Domain, Founding, FoundingRecord, Hash, Inputs, Tick, TickRecord, decode, encode,
@@ -34,12 +33,7 @@ pub struct Draft(pub(crate) Bytes);
 
 impl Draft {
     pub fn new(inputs: &Inputs, outcomes: &[Option<Bytes>]) -> Self {
-        // Megabytes, which a growing buffer would copy again and again.
-        let record = (inputs, outcomes);
-        let mut bytes =
-            Vec::with_capacity(borsh::object_length(&record).expect("it fits in memory"));
-        record.serialize(&mut bytes).expect("writing to memory cannot fail");
-        Self(bytes.into())
+        Self(encode(&(inputs, outcomes)).into())
     }
 
     /// What comes before it in its frame.

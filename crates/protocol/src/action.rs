@@ -2,16 +2,13 @@
 
 use crate::{
     Domain, EntityId, Founding, Hash, Tick,
-    encoding::{decode_first, encode},
+    encoding::encode,
     keys::{self, PublicKey, SecretKey, Signature, Signed},
 };
 use borsh::{BorshDeserializeBounded, BorshSerialize};
-use bytes::{Buf, Bytes};
+use bytes::Bytes;
 use rand::CryptoRng;
-use std::{
-    borrow::Cow,
-    ops::{Deref, RangeInclusive},
-};
+use std::ops::{Deref, RangeInclusive};
 
 /// The hash of an action's body. It leaves out the signature, of which a signer can make many.
 pub type ActionId = Hash;
@@ -60,18 +57,6 @@ impl Action {
         let body = ActionBody { world, citizen, key: key.public(), sequence, expiry, verb };
         let signature = key.sign(&founding.actions, &encode(&body));
         Self { body, signature }
-    }
-
-    /// Takes one encoded action off the front of `bytes`. Its verb shares their buffer, where
-    /// decoding would allocate for it.
-    pub fn split_from(bytes: &mut Bytes) -> Option<Self> {
-        let mut rest = &bytes[..];
-        let (world, citizen, key, sequence, expiry) = decode_first(&mut rest).ok()?;
-        let length: u32 = decode_first(&mut rest).ok()?;
-        let verb = bytes.slice_ref(rest.split_off(..length as usize)?);
-        let signature = decode_first(&mut rest).ok()?;
-        bytes.advance(bytes.len() - rest.len());
-        Some(Self { body: ActionBody { world, citizen, key, sequence, expiry, verb }, signature })
     }
 
     pub fn id(&self) -> ActionId {
@@ -130,17 +115,9 @@ impl Action {
     }
 
     /// Its signature, to be checked in a pool with others.
-    fn signed<'a>(&self, founding: &'a Founding) -> Result<Signed<'a>, ActionError> {
-        self.signed_as(encode(&self.body).into(), founding)
-    }
-
-    /// The same for a caller who has its encoded body as `message`.
-    pub fn signed_as<'a>(
-        &self,
-        message: Cow<'a, [u8]>,
-        founding: &'a Founding,
-    ) -> Result<Signed<'a>, ActionError> {
+    pub fn signed<'a>(&self, founding: &'a Founding) -> Result<Signed<'a>, ActionError> {
         self.check_form(founding)?;
+        let message = encode(&self.body);
         Ok(Signed {
             namespace: &founding.actions,
             message,

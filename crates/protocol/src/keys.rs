@@ -12,7 +12,6 @@ use commonware_codec::DecodeExt;
 use commonware_cryptography::{BatchEntry, BatchVerifier};
 use commonware_cryptography_curve25519::signing;
 use rand::{CryptoRng, SeedableRng, rngs::StdRng};
-use std::borrow::Cow;
 
 hex_array!(PublicKey, 32);
 hex_array!(Signature, 64);
@@ -86,7 +85,7 @@ impl PublicKey {
 /// One signature among many to be checked together.
 pub struct Signed<'a> {
     pub namespace: &'a Namespace,
-    pub message: Cow<'a, [u8]>,
+    pub message: Vec<u8>,
     pub key: PublicKey,
     pub signature: Signature,
 }

@@ -5,7 +5,7 @@ use borsh::{BorshDeserializeBounded, BorshSerialize};
 use bytes::Bytes;
 use hollowmere_host::time::UnixMs;
 use hollowmere_protocol::{
-    Action, Committee, Domain, Founding, Hash, WitnessId, decode_first, encode,
+    Action, Committee, Domain, Founding, Hash, WitnessId, decode, encode,
     keys::{Namespace, SecretKey, Signature, Signed},
 };
 use std::ops::Deref;
@@ -112,18 +112,10 @@ impl Batch {
         if bytes.len() > Self::BYTES_MAX {
             return None;
         }
-        let mut rest = encoded;
-        let (lane, parent, start, sealed_at, closing, demand) = decode_first(&mut rest).ok()?;
-        let count: u32 = decode_first(&mut rest).ok()?;
-        let mut actions = Vec::with_capacity((count as usize).min(rest.len() / Action::HEAD_BYTES));
-        let mut rest = bytes.slice_ref(rest);
-        for _ in 0..count {
-            actions.push(Action::split_from(&mut rest)?);
-        }
-        if !rest.is_empty() || !founding.witness_ids().contains(&lane) {
+        let body: BatchBody = decode(encoded).ok()?;
+        if !founding.witness_ids().contains(&body.lane) {
             return None;
         }
-        let body = BatchBody { lane, parent, start, sealed_at, closing, demand, actions };
         let batch = Self::new(body, BODY.hash(encoded), Signature(signature), bytes.clone())?;
         (batch.work <= founding.batch_work_max()).then_some(batch)
     }
@@ -139,28 +131,15 @@ impl Batch {
 
     /// The batch's own signature and those of its actions. `None` if an action is malformed.
     pub(crate) fn signatures<'a>(
-        &'a self,
+        &self,
         namespace: &'a Namespace,
         founding: &'a Founding,
         committee: &Committee,
     ) -> Option<Vec<Signed<'a>>> {
         let key = committee.cards()[usize::from(self.lane)].ed25519;
-        let own = Signed {
-            namespace,
-            message: self.body_hash.0[..].into(),
-            key,
-            signature: self.signature,
-        };
-        let (mut signed, mut rest) =
-            (Vec::with_capacity(self.actions.len() + 1), &self.bytes[Self::HEAD_BYTES..]);
-        for action in &self.actions {
-            let encoded = rest.split_off(..Action::HEAD_BYTES + action.verb.len());
-            let body = encoded.and_then(|encoded| encoded.strip_suffix(&action.signature.0));
-            let body = body.expect("the actions lie end to end");
-            signed.push(action.signed_as(body.into(), founding).ok()?);
-        }
-        signed.push(own);
-        Some(signed)
+        let own =
+            Signed { namespace, message: self.body_hash.0.into(), key, signature: self.signature };
+        self.actions.iter().map(|action| action.signed(founding).ok()).chain([Some(own)]).collect()
     }
 }
 
@@ -169,29 +148,5 @@ impl Deref for Batch {
 
     fn deref(&self) -> &BatchBody {
         &self.body
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::testing::Scene;
-    use hollowmere_protocol::decode;
-
-    #[test]
-    fn parsing_in_place_agrees_with_decoding_whichever_byte_is_changed_cut_or_added() {
-        let scene = Scene::new();
-        let bytes = scene.batch(1, Head::default(), 3).bytes.to_vec();
-        let changed = (0..bytes.len()).map(|at| {
-            let mut bytes = bytes.clone();
-            bytes[at] ^= 2;
-            bytes
-        });
-        let cut = (64..=bytes.len()).map(|length| bytes[..length].to_vec());
-        for bytes in changed.chain(cut).chain([[&bytes[..], &[0]].concat()]) {
-            let decoded = decode::<BatchBody>(&bytes[64..]).ok().filter(|body| body.lane < 4);
-            let parsed = Batch::parse(bytes.into(), &scene.founding);
-            assert_eq!(parsed.map(|it| encode(&it.body)), decoded.map(|it| encode(&it)));
-        }
     }
 }

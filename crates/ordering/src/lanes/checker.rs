@@ -118,9 +118,7 @@ fn check(
             .map(|one| one.batch.signatures(&namespace, founding, committee))
             .collect();
         signed.is_some_and(|signed| {
-            let mut pool = Vec::with_capacity(signed.iter().map(Vec::len).sum());
-            pool.extend(signed.into_iter().flatten());
-            keys::verify_all(&pool, rng)
+            keys::verify_all(&signed.into_iter().flatten().collect::<Vec<_>>(), rng)
         })
     };
     let trusted: Vec<_> = pool.iter().filter(|one| !one.suspect).collect();
