@@ -82,6 +82,37 @@ With it, three equivocating leaders in a row made a simulated tick take 2,027 ms
 A witness used 0.275 cores at 7101467 and 0.281 cores at f90a53f, on average over the measured phase. The waits' p99 were 1,307 and 1,324 ms.
 With the skipped seal (296c3fb, a draft of c62a9dd) it was 0.268 cores and 1,283 ms. A try on one busy machine collapsed at 7101467 and was given up.
 
+### A second try
+
+We profiled 64 witnesses on one busy machine at only 1,000 actions a second, so that little but the peers was left. A witness took 0.10 cores, which is over a third of its 0.28 in `box-peak`.
+
+| Sending | Receiving from the socket | Reading claims | Signatures of batches | The engine's votes | Adding up a certificate | Execution | Probing the links |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 12% | 6% | 8% | 7% | 6% | 3% | 7% | 1% |
+
+The rest is mostly tasks that wake each other, and no symbol outside the signatures has over 3.3%. Two more designs, each timed twice in the simulator, side by side with the code before it:
+
+| Design | Processor time, s | Kept |
+| --- | --- | --- |
+| No report of claims for a batch that was claimed on arrival. Every witness had sent a second report in each tick, which nobody had intended (a draft of @NEWS; 64 witnesses, 1,800 actions a second) | 28.0 and 29.2, against 30.9 and 30.3 | yes |
+| Batches are parsed and checked in place, with no allocation for an action (@PLACE; 7 witnesses, 7,500 a second) | 21.1 and 21.7, against 21.3 and 22.0 | no: 1% does not pay for a second parser |
+
+**The aim is still missed, at 1.01 times.** We ran `box-peak`, cut to 35 s, on 32 AMD cores without IFMA, in turn with 7101467. The program had both designs and [the new brake](slow-machines.md), and the game's new skills and dice but not yet its auction. The reports were not kept.
+
+| | A witness's mean cores | Wait p99, ms | Late ticks | Time that the cores waited for their host, s |
+| --- | --- | --- | --- | --- |
+| 7101467 | 0.434; 0.364; 0.370 | 7,320; 2,012; 1,439 | 2; 0; 0 | 24; 1; 6 |
+| The new program | 0.373; 0.380; 0.374 | 1,385; 1,414; **never** | 0; 0; **4** | 5; 1; **131** |
+
+In the last run the host took the machine away, and the brake then refused a seventh of the actions. We see no way to 0.7 but fewer messages for each peer, or fewer signature checks, which the measure forbids.
+
+## The crowd
+
+`full-peak` misses its limit by 4 ms with the crowd, and we had no profile of that. [`crowd-small`](../bench/workloads/crowd-small.toml) has the same crowd on 13 witnesses and 6 machines of bots. Its wait p99 was 1,227 ms without the crowd and 1,241 ms with it, in one run.
+In [its profiles](../bench/results/crowd-small/2027-01-02-6d24ec1-dirty-profile.txt) two witnesses had 1.8 and 2.7 cores idle, and their gateways took 0.34 and 0.19 cores, with five times the players that they have at full size.
+**The bottleneck is the players' own check.** A bots' machine spent about 1 core on applying and hashing the crowd's scenes, which is 0.5 ms for each player and tick. A real player pays that once, but here 1,170 share 8 cores and get their updates together,
+so the slowest 1% lay unread for 156 ms, against 13 ms without the crowd. The designs that were built against this cost are [deltas and thinning](crowds.md), [scenes as tries](scenes.md) and hashing side by side. We built no further one, and the miss stands.
+
 ## Wrong guesses
 
 - **That BLAKE3's function for many inputs takes any inputs.** Its AVX-512 code for four reads up to 48 bytes past the first. The library's own inputs lie end to end, so that is harmless there. Ours were separate buffers, and three test
@@ -93,6 +124,7 @@ With the skipped seal (296c3fb, a draft of c62a9dd) it was 0.268 cores and 1,283
 
 - **On 64 machines [`full-storm` is missed](full-size.md#the-storm)**, with 87,987 actions a second certified. We had expected the busiest gateway to fill, but the players spread out, and a gateway took about 0.2 cores.
   The runtime's other tasks and the signatures took 1.3 to 1.6 cores, against 0.62 cores here, and a fifth of the machines fell behind.
+- A slow leader and a slow third of the machines have [their own entry](slow-machines.md), where `mid-triple` has 1,676 ms.
 - An overload still feeds itself: refused players move and send copies, and the gateway and the tunnel then take a third more.
 - Checkpoints and the archive run at the same priority as execution.
 - We did not run the players' attacks again with the gateway at niceness 4, nor with the larger cap.
