@@ -112,7 +112,6 @@ impl Lanes {
     pub fn handle_valid(
         &mut self,
         Arrival { batch, at, .. }: Arrival,
-        me: WitnessId,
         wants: &mut Wants,
         effects: &mut Effects,
         now: Now,
@@ -131,12 +130,8 @@ impl Lanes {
             wants.want(wanted, false, Some(batch.lane), now.instant);
         }
         // Others claimed this batch long ago, and their quorum may lack only this witness's claim.
-        let holders = lane.claims.holders(&batch.head).all;
-        if holders.count() > self.founding.faults_max() {
-            // A batch from its owner is claimed as it arrives, so often before its check has ended.
-            if !holders.contains(me) {
-                self.reports.owe(Owed::News);
-            }
+        if lane.claims.holders(&batch.head).all.count() > self.founding.faults_max() {
+            self.reports.owe(Owed::News);
             self.to_fetch.insert(batch.lane);
         }
         self.reports.handle_held(&batch);
