@@ -154,26 +154,17 @@ impl Execution {
     }
 
     /// The world's cap on a tick's work, or less if this machine or the quorum could not bear that.
-    pub fn cap_wanted(&self, shown: &VecDeque<Arc<SavedTick>>, now: Now) -> u32 {
+    pub fn cap_wanted(&self, shown: &VecDeque<Arc<SavedTick>>) -> u32 {
         let (world, base) = self.pipeline.base();
         // What a lane says after this tick's certificate goes into the next cut, and binds the one after.
         let schedule = Schedule::from_record(world.record(SCHEDULE_ID), &self.founding);
         let cap = schedule.tick_work_at(base.tick() + 2);
         let timed = |saved: &Arc<SavedTick>| Some((saved.executed.as_ref()?.work, saved.stages));
-        let mut certified = Vec::from_iter(shown.iter().filter_map(timed));
+        let certified = Vec::from_iter(shown.iter().filter_map(timed));
         // In an overload the newest executed tick is well ahead of the newest certificate.
         let executed = self.pipeline.runs().last().map(|run| (run.executed.work, run.stages));
         let (work, stages) = executed.or(certified.last().copied()).unwrap_or_default();
         let tick_ms = self.founding.tick_ms;
-        // A heavy tick that has waited this long for its certificate counts as if that came now,
-        // which brakes a cut sooner.
-        if let Some(run) = self.pipeline.runs().next()
-            && run.executed.work > cap as usize / 2
-            && let now_ms = since_boundary(&self.founding, run.header().tick, now)
-            && run.stages.ordered.is_some_and(|at_ms| now_ms > at_ms + i64::from(tick_ms))
-        {
-            certified.push((run.executed.work, Stages { certified: Some(now_ms), ..run.stages }));
-        }
         brake::for_processor(cap, tick_ms, work, stages.execute_ms().unwrap_or(0))
             .min(brake::for_quorum(cap, tick_ms, &certified))
             .min(brake::for_disk(cap, self.housekeeping.page_bytes))

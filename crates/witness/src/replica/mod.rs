@@ -329,7 +329,7 @@ impl Replica {
         for signer in &mut self.signers {
             signer.poll_send(&self.phase, &self.shown, self.certified_tip, now, &mut self.effects);
         }
-        self.poll_progress(now);
+        self.poll_progress();
         if now.instant >= self.status_due_at {
             self.status_due_at = now.instant + POLL_INTERVAL;
             self.update_status(now);
@@ -402,7 +402,7 @@ impl Replica {
         self.certified_tip = self.certified_tip.max(certified);
     }
 
-    fn poll_progress(&mut self, now: Now) {
+    fn poll_progress(&mut self) {
         let mut progress = self.progress;
         progress.epoch = self.founding.committees.at(self.certified_tip.next()).epoch();
         progress.caught_up = self.phase.readiness() >= Readiness::Voting;
@@ -419,7 +419,7 @@ impl Replica {
             Phase::Running { execution, .. } => {
                 let newest = self.shown.newest();
                 progress.saved = execution.base_tick();
-                progress.tick_work = execution.cap_wanted(self.shown.ticks(), now);
+                progress.tick_work = execution.cap_wanted(self.shown.ticks());
                 progress.execute_ms = newest.and_then(|it| it.stages.execute_ms()).unwrap_or(0);
                 progress.needed_after = execution.base_tick().max(self.history_tip);
                 progress.keep_after =
