@@ -73,7 +73,7 @@ pub fn fair_level(mut amounts: Vec<usize>, mut budget: usize) -> usize {
 /// than the cap assumes, and the brake then lowers the cap of all lanes alike. A brake that each door
 /// applied to itself would only hand the honest lanes' work to the cheats.
 pub fn braked(cap: u32, uncertified_work: usize) -> u32 {
-    (cap as usize * 11 / 4).saturating_sub(uncertified_work).min(cap as usize) as u32
+    (cap as usize * 5 / 2).saturating_sub(uncertified_work).min(cap as usize) as u32
 }
 
 #[cfg(test)]
