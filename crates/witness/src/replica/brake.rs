@@ -25,13 +25,17 @@ pub fn for_processor(cap: u32, tick_ms: u32, work: usize, execute_ms: u32) -> u3
 /// With a third down or withholding, a certificate waits for the slowest of the rest, whose word on
 /// the cap counts for little. The brake lets go slowly, or the whole cap would come back as soon as
 /// the ticks are light.
+///
+/// Only ticks of at least half the cap count. A lighter one is late for a lost packet or a cheat, and
+/// to brake for that would make the next tick lighter still, and the cap lower.
 pub fn for_quorum(cap: u32, tick_ms: u32, ticks: &[(usize, Stages)]) -> u32 {
     let borne = |(_, before): (usize, Stages), (work, stages): (usize, Stages)| {
         let (tick_ms, ordered) = (i64::from(tick_ms), stages.ordered?);
         let took_ms = stages.certified? - ordered.max(before.certified? - tick_ms);
         // No longer than the two rounds of votes may be distance alone. Four ticks is a halt.
         let of_work = (ordered - stages.proposed?).max(tick_ms / 4)..4 * tick_ms;
-        of_work.contains(&took_ms).then(|| (work as i64 * tick_ms / took_ms).min(cap.into()) as u32)
+        let is_of_work = of_work.contains(&took_ms) && work >= cap as usize / 2;
+        is_of_work.then(|| (work as i64 * tick_ms / took_ms).min(cap.into()) as u32)
     };
     let caps = (0..)
         .zip(ticks.windows(2).rev())
@@ -75,5 +79,14 @@ mod tests {
         assert_eq!(cap(&[usual, slow, [100, 300, 510], usual]), 42_000);
         assert_eq!(cap(&[[500, 1_500, 2_000]; 2]), 96_000);
         assert_eq!(cap(&[usual, [100, 300, 9_000]]), 96_000);
+    }
+
+    #[test]
+    fn a_light_tick_whose_certificate_is_slow_does_not_lower_the_cap() {
+        let ticks = [400, 1_100].map(|certified| {
+            let [proposed, ordered, certified] = [100, 300, certified].map(Some);
+            (27_000, Stages { proposed, ordered, certified, ..Stages::default() })
+        });
+        assert_eq!(for_quorum(96_000, 600, &ticks), 96_000);
     }
 }
