@@ -26,12 +26,16 @@ Late ticks, simulated, one seed each. The load steps to 1.5 times the cap for 25
 | What a quorum bears, judged from every tick | 0 | 0 | 0 | 0 | 15 |
 | That, and the certificates' pace; aiming at 450 ms | 0 | 0 | 0 | 0 | 0 |
 | The same, aiming at 600 ms, and lower while ticks queue (@CAP) | 0 | 0 | 0 | not run | 1 |
-| **Aiming at 600 ms, and letting go by 1/32 of the cap in a tick** (@SLOWLY) | 0 | not run | not run | 0 | 0, in three seeds |
+| Aiming at 600 ms, and letting go by 1/32 of the cap in a tick (@SLOWLY) | 0 | not run | not run | 0 | 0 in three seeds, but later 1 in the test |
+| **That, and two uncertified full ticks halve the cap** (@HALVE) | 0 | 0 | 0 | 0 | 0, in three seeds |
 
 - **Light ticks must count.** A step is admitted for three or four ticks before the first of them is timed. While only ticks of over 150 ms, or of a sixteenth of the cap, counted, a step from a light load made 3 ticks late. Now all over 20 ms count.
   That underrates a machine, but a tick of under 150 ms still allows four times its work.
 - **Aiming at 450 ms** gave 14 to 19% fewer receipts, and was not needed.
 - **Letting go faster** swings: by 1/8 in a tick there were 2 late ticks in the three seeds, and by 1/16 one.
+- **The first ticks of a flood** left no slack with a third dead: the test's slowest took 1,910 ms, and after other changes 2,013 ms. To count a tick whose certificate is overdue (@OVERDUE) gave 1,992 ms, and was taken out.
+  To brake from 1.5 caps of uncertified work, and not from 1.75, gave 1,528 ms. It costs 10% of the receipts where all machines take 840 ms.
+- **Only heavy ticks' certificates may count** (@HEAVY). At first all did, and we had reasoned that a lost packet would cost little. But with a third dead and 1% loss the cap halved with nobody lying, and slow checks made doors busy at the peak.
 - **The price:** 21 liars can now lower the cap to what the slowest honest machine bears. They could already make every certificate wait for that machine.
 
 On 13 machines of 4 cores, with 6 of 8 cores for the bots. All runs shared their machines, each was made once, and no history was replayed. The reports say `6d24ec1-dirty`, the draft of @EXP that gathered them.
@@ -42,7 +46,7 @@ On 13 machines of 4 cores, with 6 of 8 cores for the bots. All runs shared their
 | @EXP, a quorum's cap and the certificates' pace | 0; 1,101 ms; 41,551 (`-2`) | 1,215 ms; 94,166; 1,273 ms ([report](../bench/results/mid-step/2027-01-02-6d24ec1-dirty.json)) |
 | **A draft of @SLOWLY** | **0**; 1,033 ms; 48,334 (`-3`) | 1,187 ms; 89,106; 1,239 ms (`-3`) |
 
-So an overload now serves 7 to 8% fewer actions. With the last program `mid-triple` had a wait p99 of **1,676 ms** at 90,235 receipts a second, and no late tick. It was 1,885 ms before, but on other machines. These runs came before the game's new rules.
+So an overload now serves 7 to 8% fewer actions. With the last program `mid-triple` had a wait p99 of **1,676 ms** at 90,235 receipts a second, and no late tick. It was 1,885 ms before, but on other machines. These runs came before the game's new rules, and before the brake's last two changes. **So `mid-step`, which needs 80,000 a second, must be run again.**
 
 ## The leader
 
@@ -54,7 +58,7 @@ So an overload now serves 7 to 8% fewer actions. With the last program `mid-trip
 | The leader resigns when it is slow | Not built. In a general overload all would, one after another. |
 | **The leader resigns when most peers say that they are 200 ms quicker** | Chosen (@RESIGN). A `Pong` carries the figure. |
 
-Simulated, with a leader whose every job takes up to 800 ms, the wait from 10 to 30 s fell from 1,519 to 835 ms at the median, and from 2,431 to 1,145 ms at p99. Before, that leader was never replaced. The first 3 s are still bad, at up to 3,080 ms.
+Simulated, with a leader whose every job takes up to 800 ms, the wait from 10 to 30 s fell from 1,519 to 835 ms at the median, and from 2,431 to 1,145 ms at p99. Before, that leader was never replaced. The first 3 s were still bad, at up to 3,080 ms, and the test excuses them.
 
 On real machines we slowed the leader in five runs, and **only once did its checks fall that far behind**. Then the run looked like the full-size one: ticks on time, and a median wait of up to 1,620 ms. The leader resigned after 5 s, and the median
 was 940 ms a second later. In the other four the phase's wait p99 was 1,297 to 1,481 ms, and [`slow-leader`](../bench/results/slow-leader) says nothing for or against the design. A limit of 100 ms would have acted sooner,
@@ -75,5 +79,5 @@ So the budget costs `full-storm` 120 ms. We had guessed that the second batch is
 
 ## What remains
 
-- If a third is down and the quorum needs a machine that takes over about 850 ms for a full tick, a sudden flood makes ticks late before the first certificate shows it: 3 ticks at 1,180 ms. From an idle world, 840 ms gave a tick of 1,926 ms.
+- If a third is down and the quorum needs a machine that takes well over 840 ms for a full tick, a sudden flood makes ticks late before the first certificate shows it: 3 ticks at 1,180 ms.
 - A machine that is too slow still serves its own players late, until they move.
