@@ -94,8 +94,8 @@ The rest is mostly tasks that wake each other, and no symbol outside the signatu
 
 | Design | Processor time, s | Kept |
 | --- | --- | --- |
-| No report of claims for a batch that was claimed on arrival. Every witness had sent a second report in each tick, which nobody had intended (a draft of @NEWS; 64 witnesses, 1,800 actions a second) | 28.0 and 29.2, against 30.9 and 30.3 | no: a closing batch is then claimed a tick later, and the story `starved-voters-fetch-a-chain-from-one-peer` twice had a tick of 2,250 ms. That story [was on an edge](starving.md) without it too |
-| Batches are parsed and checked in place, with no allocation for an action (@PLACE; 7 witnesses, 7,500 a second) | 21.1 and 21.7, against 21.3 and 22.0 | no: 1% does not pay for a second parser |
+| No report of claims for a batch that was claimed on arrival. Every witness had sent a second report in each tick, which nobody had intended (a draft of 132a542; 64 witnesses, 1,800 actions a second) | 28.0 and 29.2, against 30.9 and 30.3 | no: a closing batch is then claimed a tick later, and the story `starved-voters-fetch-a-chain-from-one-peer` twice had a tick of 2,250 ms. That story [was on an edge](starving.md) without it too |
+| Batches are parsed and checked in place, with no allocation for an action (13f9a81; 7 witnesses, 7,500 a second) | 21.1 and 21.7, against 21.3 and 22.0 | no: 1% does not pay for a second parser |
 
 **The aim is still missed, at 1.01 times.** We ran `box-peak`, cut to 35 s, on 32 AMD cores without IFMA, in turn with 7101467. The program had both designs and [the new brake](slow-machines.md), and the game's new skills and dice but not yet its auction. The reports were not kept.
 

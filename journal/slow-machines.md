@@ -17,7 +17,7 @@ The simulator had shown neither, since all its machines were alike. With `slow =
 
 ## The brake
 
-Late ticks, simulated, one seed each. The load steps to 1.5 times the cap for 25 s. A quick machine executes a full tick in 340 ms. The variants are settings of @EXP.
+Late ticks, simulated, one seed each. The load steps to 1.5 times the cap for 25 s. A quick machine executes a full tick in 340 ms. The variants are settings of 0a410c6.
 
 | Design | 3 of 7 take 840 ms | 3 take 1,180 ms | The same, and 2 stuff | All take 840 ms | 2 are dead, and 1 takes 840 ms |
 | --- | --- | --- | --- | --- | --- |
@@ -25,26 +25,26 @@ Late ticks, simulated, one seed each. The load steps to 1.5 times the cap for 25
 | The median, and the certificates' pace; aiming at 450 ms | 0 | 18 | 0 | 0 | 0 |
 | What a quorum bears, judged from every tick | 0 | 0 | 0 | 0 | 15 |
 | That, and the certificates' pace; aiming at 450 ms | 0 | 0 | 0 | 0 | 0 |
-| The same, aiming at 600 ms, and lower while ticks queue (@CAP) | 0 | 0 | 0 | not run | 1 |
-| Aiming at 600 ms, and letting go by 1/32 of the cap in a tick (@SLOWLY) | 0 | not run | not run | 0 | 0 in three seeds, but later 1 in the test |
-| **That, and two uncertified full ticks halve the cap** (@HALVE) | 0 | 0 | 0 | 0 | 0, in three seeds |
+| The same, aiming at 600 ms, and lower while ticks queue (d21a78f) | 0 | 0 | 0 | not run | 1 |
+| Aiming at 600 ms, and letting go by 1/32 of the cap in a tick (dc21600) | 0 | not run | not run | 0 | 0 in three seeds, but later 1 in the test |
+| **That, and two uncertified full ticks halve the cap** (b708839) | 0 | 0 | 0 | 0 | 0, in three seeds |
 
 - **Light ticks must count.** A step is admitted for three or four ticks before the first of them is timed. While only ticks of over 150 ms, or of a sixteenth of the cap, counted, a step from a light load made 3 ticks late. Now all over 20 ms count.
   That underrates a machine, but a tick of under 150 ms still allows four times its work.
 - **Aiming at 450 ms** gave 14 to 19% fewer receipts, and was not needed.
 - **Letting go faster** swings: by 1/8 in a tick there were 2 late ticks in the three seeds, and by 1/16 one.
-- **The first ticks of a flood** left no slack with a third dead: the test's slowest took 1,910 ms, and after other changes 2,013 ms. To count a tick whose certificate is overdue (@OVERDUE) gave 1,992 ms, and was taken out.
+- **The first ticks of a flood** left no slack with a third dead: the test's slowest took 1,910 ms, and after other changes 2,013 ms. To count a tick whose certificate is overdue (f6de888) gave 1,992 ms, and was taken out.
   To brake from 1.5 caps of uncertified work, and not from 1.75, gave 1,528 ms. It costs 10% of the receipts where all machines take 840 ms.
-- **Only heavy ticks' certificates may count** (@HEAVY). At first all did, and we had reasoned that a lost packet would cost little. But with a third dead and 1% loss the cap halved with nobody lying, and slow checks made doors busy at the peak.
+- **Only heavy ticks' certificates may count** (484a4ed). At first all did, and we had reasoned that a lost packet would cost little. But with a third dead and 1% loss the cap halved with nobody lying, and slow checks made doors busy at the peak.
 - **The price:** 21 liars can now lower the cap to what the slowest honest machine bears. They could already make every certificate wait for that machine.
 
-On 13 machines of 4 cores, with 6 of 8 cores for the bots. All runs shared their machines, each was made once, and no history was replayed. The reports say `6d24ec1-dirty`, the draft of @EXP that gathered them.
+On 13 machines of 4 cores, with 6 of 8 cores for the bots. All runs shared their machines, each was made once, and no history was replayed. The reports say `6d24ec1-dirty`, the draft of 0a410c6 that gathered them.
 
 | Program | [`slow-machines`](../bench/workloads/slow-machines.toml) at 90,000/s: late ticks; slowest tick; receipts a second | `mid-step`: slowest tick; receipts a second; wait p99 afterwards |
 | --- | --- | --- |
-| @EXP, set to the old brake | **6**; 2,121 ms; 52,406 ([report](../bench/results/slow-machines/2027-01-02-6d24ec1-dirty.json)) | 1,500 ms; 96,297; 1,228 ms (`-2`) |
-| @EXP, a quorum's cap and the certificates' pace | 0; 1,101 ms; 41,551 (`-2`) | 1,215 ms; 94,166; 1,273 ms ([report](../bench/results/mid-step/2027-01-02-6d24ec1-dirty.json)) |
-| **A draft of @SLOWLY** | **0**; 1,033 ms; 48,334 (`-3`) | 1,187 ms; 89,106; 1,239 ms (`-3`) |
+| 0a410c6, set to the old brake | **6**; 2,121 ms; 52,406 ([report](../bench/results/slow-machines/2027-01-02-6d24ec1-dirty.json)) | 1,500 ms; 96,297; 1,228 ms (`-2`) |
+| 0a410c6, a quorum's cap and the certificates' pace | 0; 1,101 ms; 41,551 (`-2`) | 1,215 ms; 94,166; 1,273 ms ([report](../bench/results/mid-step/2027-01-02-6d24ec1-dirty.json)) |
+| **A draft of dc21600** | **0**; 1,033 ms; 48,334 (`-3`) | 1,187 ms; 89,106; 1,239 ms (`-3`) |
 
 So an overload now serves 7 to 8% fewer actions. With the last program `mid-triple` had a wait p99 of **1,676 ms** at 90,235 receipts a second, and no late tick. It was 1,885 ms before, but on other machines. These runs came before the game's new rules, and before the brake's last two changes. **So `mid-step`, which needs 80,000 a second, must be run again.**
 
@@ -56,7 +56,7 @@ So an overload now serves 7 to 8% fewer actions. With the last program `mid-trip
 | Voters complain sooner | Not built. The wait is what a leader may need to fetch a withheld batch. |
 | Voters complain of a leader who is slower than they are | Not built. 21 cheats and one quick machine could then depose every other leader. |
 | The leader resigns when it is slow | Not built. In a general overload all would, one after another. |
-| **The leader resigns when most peers say that they are 200 ms quicker** | Chosen (@RESIGN). A `Pong` carries the figure. |
+| **The leader resigns when most peers say that they are 200 ms quicker** | Chosen (689e34f). A `Pong` carries the figure. |
 
 Simulated, with a leader whose every job takes up to 800 ms, the wait from 10 to 30 s fell from 1,519 to 835 ms at the median, and from 2,431 to 1,145 ms at p99. Before, that leader was never replaced. The first 3 s were still bad, at up to 3,080 ms, and the test excuses them.
 
