@@ -77,6 +77,22 @@ A leader may have to pass on at most 25 MB for batches that voters have not clai
 
 So the budget costs `full-storm` 120 ms. We had guessed that the second batch is claimed too late, and that an earlier seal would help. It only makes the closing batch larger.
 
+## Attacked
+
+**The brake took lost packets for work.** A light tick with a slow certificate gave a low cap, and a low cap gives light ticks. We simulated 13 witnesses, of which 4 die, with 1% of packets lost and about a third of the cap offered.
+As liars, the four first ask for a cap of 0, which stays in force. One seed each, in two builds.
+
+| Certificates count | Nobody lies: lowest cap; `busy` refusals; wait p99 | Four lie |
+| --- | --- | --- |
+| never | whole; 0; 2,111 ms | whole; 0; 1,933 ms |
+| of every tick | a half; 136; 2,416 ms (7,655 ms in the other build, where the four reserved room) | a quarter, for good; 9,430; never |
+| **of ticks with at least half the cap** | whole; 0; 2,272 ms | 45%, and it recovers; 1,129; 6,570 ms |
+
+A floor of half the cap as well changed neither figure. With a third dead and one slow machine, no tick was late in two seeds, before or after; without this brake 7 and 10 were.
+
+**A burst could make an honest leader resign.** Its figure was the median over all closing batches, of which one lane may send any number, and batches were checked in the order of arrival. A lane may save up four shares, and send them to the leader alone.
+Now each lane counts once, and lanes take turns. Unit tests show both faults; we have not played the whole attack.
+
 ## What remains
 
 - If a third is down and the quorum needs a machine that takes well over 840 ms for a full tick, a sudden flood makes ticks late before the first certificate shows it: 3 ticks at 1,180 ms.

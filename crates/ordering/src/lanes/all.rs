@@ -17,6 +17,7 @@ use hollowmere_host::time::{Instant, Now};
 use hollowmere_network::{Offence, PeerTable};
 use hollowmere_protocol::{Founding, Tick, WitnessId};
 use std::{
+    collections::BTreeMap,
     ops::{Deref, DerefMut},
     sync::Arc,
 };
@@ -29,11 +30,13 @@ pub struct Lanes {
     reports: Reports,
     /// The lanes in which there may be more to fetch.
     to_fetch: WitnessSet,
-    /// How many milliseconds each of this round's closing batches took to arrive, and to be checked.
-    timings: Vec<(i64, i64)>,
+    /// By lane: how many milliseconds this round's last closing batch took to arrive, and to be checked.
+    timings: BTreeMap<WitnessId, (i64, i64)>,
     /// The medians of the last round's timings, for the operator.
     pub spread_ms: Option<i64>,
     pub check_ms: Option<i64>,
+    /// As `check_ms`, but no longer than some honest lane's check took, whatever the others sent.
+    pub honest_check_ms: Option<i64>,
 }
 
 impl Lanes {
@@ -44,9 +47,10 @@ impl Lanes {
             lanes: vec![Lane::new(&founding, final_tick); founding.witnesses.len()],
             reports: Reports::new(founding.witnesses.len()),
             to_fetch: WitnessSet::default(),
-            timings: Vec::new(),
+            timings: BTreeMap::new(),
             spread_ms: None,
             check_ms: None,
+            honest_check_ms: None,
             founding,
             peers,
         }
@@ -121,7 +125,7 @@ impl Lanes {
             lane.lags.record(batch.sealed_at, now.wall);
             let lag_ms = now.wall.0.wrapping_sub(batch.sealed_at.0) as i64;
             let check_ms = (now.instant - at).as_millis() as i64;
-            self.timings.push((lag_ms.wrapping_sub(check_ms), check_ms));
+            self.timings.insert(batch.lane, (lag_ms.wrapping_sub(check_ms), check_ms));
         }
         // After a loss the owner's next batch shows the gap, long before its next report would.
         let above = lane.final_head().height;
@@ -180,9 +184,13 @@ impl Lanes {
                 wants.want(only(owner, head), false, Some(owner), now);
             }
         }
-        let (spread_ms, check_ms) = self.timings.drain(..).unzip();
+        let (spread_ms, mut check_ms): (_, Vec<_>) =
+            std::mem::take(&mut self.timings).into_values().unzip();
+        check_ms.sort_unstable();
+        let honest_ms = check_ms.iter().nth_back(self.founding.faults_max()).copied();
         self.spread_ms = median(spread_ms);
         self.check_ms = median(check_ms);
+        self.honest_check_ms = honest_ms.min(self.check_ms);
     }
 
     /// Returns when to call again.

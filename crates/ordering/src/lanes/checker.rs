@@ -12,6 +12,9 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 const POOL_ACTIONS_MAX: usize = 3072;
 /// A smaller one is not worth a thread of its own.
 const POOL_ACTIONS_MIN: usize = 256;
+/// Lanes take turns of so much work, which is more than most send in a tick. Otherwise cheats could
+/// send the leader a burst, keep every honest batch waiting behind it, and so make the leader resign.
+const TURN_WORK: usize = 1024;
 
 /// How long a batch may wait for others to share its check, while no vote waits for it. That also
 /// moves the checks out of the way of a tick's execution, and of its delivery to the players.
@@ -41,8 +44,9 @@ pub struct Checker<E> {
     founding: Arc<Founding>,
     committee: Arc<Committee>,
     threads: usize,
-    /// Bounded by each lane's allowance.
-    waiting: VecDeque<Arrival>,
+    /// Bounded by each lane's allowance. By turn, and then by age. Each has its place in its lane's
+    /// queue, in units of work.
+    waiting: VecDeque<(usize, Arrival)>,
     running: FuturesOrdered<Handle<Vec<(Arrival, bool)>>>,
 }
 
@@ -64,28 +68,34 @@ impl<E: Runtime> Checker<E> {
     }
 
     pub fn push(&mut self, arrival: Arrival) {
-        self.waiting.push_back(arrival);
+        let turn = |place| place / TURN_WORK;
+        let place = match self.waiting.iter().rfind(|(_, it)| it.batch.lane == arrival.batch.lane) {
+            Some((place, last)) => place + last.batch.work.max(1),
+            None => self.waiting.front().map_or(0, |&(first, _)| turn(first) * TURN_WORK),
+        };
+        let at = self.waiting.partition_point(|&(other, _)| turn(other) <= turn(place));
+        self.waiting.insert(at, (place, arrival));
     }
 
     /// Starts the checks that are due, and says when the next will be.
     pub fn poll(&mut self, hurry: bool, now: Instant) -> Option<Instant> {
         while self.running.len() < self.threads {
-            let waiting: usize = self.waiting.iter().map(|one| one.batch.actions.len()).sum();
+            let waiting: usize = self.waiting.iter().map(|(_, one)| one.batch.actions.len()).sum();
             let is_busy = waiting >= self.threads * POOL_ACTIONS_MAX;
             let gather = if is_busy { GATHER_BUSY } else { GATHER };
-            let due = self.waiting.iter().map(|arrival| arrival.due(gather)).min()?;
+            let due = self.waiting.iter().map(|(_, arrival)| arrival.due(gather)).min()?;
             if !hurry && now < due {
                 return Some(due);
             }
             let share = waiting.div_ceil(self.threads - self.running.len());
             let pool_size = share.clamp(POOL_ACTIONS_MIN, POOL_ACTIONS_MAX);
             let mut action_count = 0;
-            let fitting = self.waiting.iter().take_while(|arrival| {
+            let fitting = self.waiting.iter().take_while(|(_, arrival)| {
                 let fits = action_count <= pool_size;
                 action_count += arrival.batch.actions.len().max(1);
                 fits
             });
-            let pool: Vec<_> = self.waiting.drain(..fitting.count()).collect();
+            let pool: Vec<_> = self.waiting.drain(..fitting.count()).map(|(_, it)| it).collect();
             let (founding, committee) = (self.founding.clone(), self.committee.clone());
             let job = self.context.child("check").shared(true);
             self.running.push_back(
@@ -126,4 +136,27 @@ fn check(
     let verdicts: Vec<_> =
         pool.iter().map(|one| is_clean && !one.suspect || all_valid(&[one])).collect();
     pool.into_iter().zip(verdicts).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{lanes::Head, testing::Scene};
+    use commonware_runtime::{Runner, deterministic};
+
+    #[test]
+    fn a_burst_in_one_lane_keeps_no_other_lane_waiting() {
+        deterministic::Runner::default().start(|context| async move {
+            let scene = Scene::with_share(4, 4_096);
+            let committee = scene.founding.committees.newest().clone();
+            let mut checker = Checker::new(context, scene.founding.clone(), committee, 1);
+            let [burst, honest] = [0, 1].map(|lane| scene.batch(lane, Head::default(), 400));
+            for batch in std::iter::repeat_n(burst, 40).chain([honest]) {
+                let (from, at) = (batch.lane, Instant::default());
+                checker.push(Arrival { batch, from, at, suspect: false });
+            }
+            checker.poll(true, Instant::default());
+            assert!(checker.next().await.iter().any(|(arrival, _)| arrival.from == 1));
+        });
+    }
 }
