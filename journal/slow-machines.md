@@ -97,3 +97,5 @@ Now each lane counts once, and lanes take turns. Unit tests show both faults; we
 
 - If a third is down and the quorum needs a machine that takes well over 840 ms for a full tick, a sudden flood makes ticks late before the first certificate shows it: 3 ticks at 1,180 ms.
 - A machine that is too slow still serves its own players late, until they move.
+- At 1.5 times the cap, the three tests of the brake first failed the simulator's rule that players are back. It knows an overload only by the number of actions, so the tests now excuse those 12 s, and also run at three times the cap.
+  Players do badly in them: with a third dead and one slow machine, the median wait is 9 s, and 99% of the players move.
