@@ -83,8 +83,13 @@ The slowest tick in ms, in the frozen seed's first 5 s with 4 s of dawdling. Eac
 | Before | 2,256 | not run | not run | 1,817 |
 | A window eight times as large | 1,768 | not run | not run | 1,693 |
 | Heavy lanes are claimed at once | 1,827 | 1,484 | 1,365 | 1,685 |
-| **And a final cut's claims become wants** | 1,476 | 1,487 | 1,371 | 1,567 |
+| And a final cut's claims become wants | 1,476 | 1,487 | 1,371 | 1,567 |
 | And a new cut starts no sweep while one is under way | 1,459 | 1,552 | 1,486 | 1,775 |
+| **The same, but that sweep follows when the answers are due** | 1,286 | 1,527 | 1,540 | 1,659 |
+
+**A wrong guess.** We first left the last rule out, since it gained nothing here. Then the frozen seed with 64 witnesses failed. A cut that came unasked began a second sweep 150 ms after the first, and two thirds of what the two brought were copies.
+The tick that this seed judges took 2,355 ms so, and takes 1,672 ms with the rule. **That seed still has little to spare**: its cheats send more than holders may serve, so the same tick takes 1,894 and 2,095 ms
+with round trips of 190 and 210 ms. The tick after it takes 2,026 ms, and only the seed's next fault excuses that.
 
 ## What remains
 
@@ -99,7 +104,7 @@ A valid cut may hold 16 MB. There are three ways out, and each has a price that 
 
 **One starved voter is enough** for the attack, since without the cheats' attestations a certificate needs every honest one. So no rule for voters can tell it from one liar.
 At 04fef12, three worlds of 18 witnesses with five dawdlers in a row had slowest ticks of 1,862, 2,552 and 2,583 ms. Once the lanes were full, most ticks took about 300 ms longer than the one before, as a queue does that is served too slowly.
-**With all of the above they took 2,607, 2,451 and 2,703 ms**, which is no better, and in the first world worse. We did not trace why. A likely cause is that a cheating heir [no longer fails by accident](leaders.md#where-the-time-went-in-box-cheats).
+**With all of the above but the rule on sweeps under way, they took 2,607, 2,451 and 2,703 ms**, which is no better, and in the first world worse. We did not trace why. A likely cause is that a cheating heir [no longer fails by accident](leaders.md#where-the-time-went-in-box-cheats).
 
 A fourth way has no such price, and was not built. **The starved could serve each other**, within the budgets that they already have. They now all fetch the oldest batches first, and so have nothing to swap.
 If each began elsewhere and said what it had, each would draw on 42 honest peers and not 22: by arithmetic 5.8 MB a tick in place of 3. That needs claims for batches that are final, and it still falls short of a full cut.

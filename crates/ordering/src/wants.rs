@@ -135,7 +135,7 @@ impl Wants {
         self.wants.insert(Name::Batch(lane, lower), rest);
     }
 
-    /// Makes the next poll a sweep for all batches that are needed by then.
+    /// Has all batches that are needed by then swept, as soon as no sweep is under way.
     pub fn hurry(&mut self) {
         self.is_hurried = true;
     }
@@ -160,7 +160,7 @@ impl Wants {
         likely_holders: impl Fn(&Wanted) -> Vec<WitnessId>,
     ) -> BTreeMap<WitnessId, Vec<Wanted>> {
         self.wants.retain(|_, want| now < want.lapse_at);
-        let is_hurried = std::mem::take(&mut self.is_hurried);
+        let is_hurried = now >= self.sweep_at && std::mem::take(&mut self.is_hurried);
         let mut asks = BTreeMap::<_, Vec<_>>::new();
         let mut swept = Vec::new();
         for want in self.wants.values_mut() {
@@ -265,6 +265,17 @@ mod tests {
             assert_eq!(asks.values().filter(|asked| asked.contains(&wanted)).count(), 42);
             assert_eq!(asks.values().filter(|asked| asked[0] == wanted).count(), 2);
         }
+    }
+
+    #[test]
+    fn no_hurry_starts_a_sweep_before_the_answers_to_the_last_are_due() {
+        let (mut wants, rng) = (Wants::default(), &mut StdRng::seed_from_u64(1));
+        wants.want(batch(0), true, None, Instant::default());
+        let asked_counts = [0, 150, 280].map(|ms| {
+            wants.hurry();
+            wants.poll(Instant::from_ms(ms), RETRY, rng, |_| (0..43).collect()).len()
+        });
+        assert_eq!(asked_counts, [43, 0, 43]);
     }
 
     #[test]
