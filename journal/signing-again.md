@@ -64,3 +64,7 @@ Only a download that uses all cores and the whole link could meet the allowance 
 
 The simulation showed one more thing. For 2.8 s after its first contact, the woken witness still counted as keeping up, although it was 100 ticks behind, because a replica gets 2 s to reach a tick that it has learned of.
 It attested no tick in that time, and what it could show was certified, but old.
+
+## On real machines again
+
+`mid-heal-power` passed at df7032f, where all 13 witnesses signed again within 4.1 s. That run had no slow host, so it does not show that the fix would have saved the one that failed.

@@ -45,3 +45,8 @@ We meant to put them behind a `testing` feature. But `cargo build --release` bui
 the program would have been linked against the helpers. So they moved to `crates/testing`, and `xtask/tests/layers.rs` checks that the program depends on neither it nor the lab.
 Four tests of `protocol` became integration tests for that. Three small public functions remain that only tests and the lab call:
 `Now::on_one_clock`, `World::with_record` and `World::deltas_since`.
+
+## Two things that the suite let through
+
+- **The 32-bit replay did not build for a day.** The redesign made `state` depend on `host` for one line, and the runtime behind `host` does not compile for that processor. Only the last step of `.ci/run` builds it, and nobody had run that step. `state` does without `host` again.
+- **One failure is unexplained.** `four_operators_found_a_world…` once saw honest actions expire, at a load average of about 200 on 32 cores, on a draft of [the new brake](slow-machines.md). It has passed in every run since. An action expires after 12 s, so a starved machine could cause that, but we have not ruled out the brake or the client.
