@@ -87,3 +87,8 @@ That is 7% more for executing, and at most 25 ms of the 720 that a witness spend
 A step in a crowd is still 11 bytes,
 and a look adds 3 to 6 bytes to a name instead of an entry of its own.
 In the `crowd` example, whose bots are two ticks behind, 97.3% of actions change state before and after. Attacks fell from 11.5% of all to 10.4%, since a bot walks if it sees no creature of its level.
+
+## On a whole witness
+
+We ran `box-deep` in turn with the commit before the game, twice. [On a noisy host](../bench/results/box-deep/against-78c42ed.json) the busiest witness used 10.9% more processor at the median, but players moved in four of the six runs, so its load differed.
+[On a quiet machine](../bench/results/box-deep/against-78c42ed-2.json), where nobody moved, it used 4% less at the median and 8% more in the worst pair. The runs spread more than the game's cost, so we can say only that it is under 10%.
