@@ -17,6 +17,7 @@ use crate::Result;
 /// The tests that keep all cores busy for long, and so are left to `cargo xtask soak`.
 const LONG: &[&str] = &[
     "two_hundred_seeds_keep_every_promise",
+    "a_hundred_storms_end_in_no_halt_and_no_fork",
     "long_workloads_that_found_bugs_pass",
     "every_fault_at_every_stage_of_a_succession_keeps_every_promise",
     "a_third_cheating_through_every_stage_of_a_succession_breaks_no_promise",
