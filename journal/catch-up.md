@@ -13,7 +13,7 @@ old disk should fetch only what differs, and the spike found that after 50 ticks
 | **Send a fingerprint of each of our leaves, block by block** | 12 MB of fingerprints *sent*, then what differs | 2 | built |
 
 A fingerprint is 4 bytes. That is safe because nothing rests on it: the answer, laid over our own leaves, must hash to the block's certified hash. A collision
-makes the block fail, and the next request takes other bytes of the leaf. My first thought, to ask again without fingerprints, could loop for ever:
+makes the block fail, and the next request has another salt, which [no player can foresee](bugs/H6-ground-leaves.md). My first thought, to ask again without fingerprints, could loop for ever:
 a large block comes in parts, and the second part would meet the same collision.
 
 **Progress is a world.** Entities arrive first, naming pages that are not there yet, and a missing page is the same thing as a rotten one. So there
