@@ -1,19 +1,61 @@
 //! Workloads that still fail, each for the reason that the README's known issues give.
 //! One that is mended moves to `regressions/`.
 
-use hollowmere_lab::{sim, workload::Workload};
+use hollowmere_lab::{
+    sim::{self, Judged},
+    workload::Workload,
+};
 
-/// Insists that a workload of `known-issues/` passes as a seed would have to.
+/// Insists that a workload of `known-issues/` passes as a seed would have to, with no excuse for a
+/// late tick.
 fn play(name: &str) {
     let path = format!("{}/tests/known-issues/{name}.toml", env!("CARGO_MANIFEST_DIR"));
     let workload = Workload::read(path.as_ref()).unwrap();
-    let judged = sim::judge(&sim::play(&workload, workload.simulator).unwrap()).unwrap();
-    assert!(judged.failures.is_empty(), "{:?}\n{}", judged.failures, judged.report);
+    let played = sim::play(&workload, workload.simulator).unwrap();
+    let Judged { report, failures, .. } = sim::judge(&played).unwrap();
+    assert!(failures.is_empty() && report.ticks_late == 0, "{failures:?}\n{report}");
+}
+
+/// Known issue T5.
+#[test]
+#[should_panic(expected = "BROKEN: TwoSeconds")]
+fn lost_packets_make_no_tick_of_a_bare_quorum_late() {
+    play("lost-packets-beside-a-dead-third");
 }
 
 /// Known issue T6.
 #[test]
-#[should_panic(expected = "TwoSeconds")]
-fn cheats_that_dawdle_and_flood_make_no_tick_late() {
-    play("cheats-that-dawdle-and-flood");
+#[should_panic(expected = "BROKEN: TwoSeconds")]
+fn leaders_that_starve_their_voters_make_no_tick_late() {
+    play("leaders-starve-their-voters");
+}
+
+/// Known issue T7.
+#[test]
+#[should_panic(expected = "BROKEN: TwoSeconds")]
+fn leaders_in_a_row_that_spoil_their_terms_make_no_tick_late() {
+    play("leaders-in-a-row-spoil-their-terms");
+}
+
+/// Known issue T8.
+#[test]
+#[should_panic(expected = "was not signing 10 s after its pause")]
+fn a_witness_signs_within_its_allowance_after_a_minutes_pause() {
+    play("a-minutes-pause-at-the-peak");
+}
+
+/// Known issue T9.
+#[test]
+#[should_panic(expected = "was not signing 10 s after its clock_skew")]
+fn the_world_moves_on_once_a_quorums_clocks_are_set_right() {
+    play("a-quorum-of-clocks-was-ahead");
+}
+
+/// Known issue T11.
+#[test]
+#[should_panic(expected = "no seed draws")]
+fn seeds_draw_the_cheats_that_grind_and_prod() {
+    for cheat in ["grind", "prod"] {
+        assert!((0..3_000).any(|seed| sim::draw(seed).contains(cheat)), "no seed draws {cheat}");
+    }
 }
