@@ -20,6 +20,10 @@ impl Ranges {
         self.0.insert(start, end);
     }
 
+    pub fn contains(&self, tick: Tick) -> bool {
+        self.0.range(..=tick).next_back().is_some_and(|(_, &end)| tick < end)
+    }
+
     /// The parts of `within` that are not in the set.
     pub fn holes(&self, within: Range<Tick>) -> Vec<Range<Tick>> {
         let mut holes = Vec::new();

@@ -28,7 +28,7 @@ mod witness_set;
 
 pub use actor::{Config, Ordering, Progress, Status, Work, start};
 pub use admission::Standing;
-pub use cuts::{Agenda, ClosedCut, TICKS_AHEAD_MAX};
+pub use cuts::{Agenda, ClosedCut, TICKS_AHEAD_MAX, UNSAVED_TICKS_MAX};
 pub use epochs::{found_log, is_whole_before};
 pub use lanes::{Busy, Door};
 pub use rejoin::{RollCall, SeenVotes, seen_on_disk};

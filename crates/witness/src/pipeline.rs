@@ -201,12 +201,13 @@ impl Pipeline {
         self.undone.take()
     }
 
-    pub fn next_job(&self, agenda: &Agenda) -> Option<Job> {
+    /// `saved` is the newest tick that history has synced.
+    pub fn next_job(&self, agenda: &Agenda, saved: Tick) -> Option<Job> {
         let action_count: usize = self.ahead.iter().map(|run| run.inputs.len()).sum();
         if self.ahead.len() >= 4 && action_count >= ACTIONS_AHEAD_MAX {
             return None;
         }
-        let ticks = self.executed_tick().next().through(self.base_tick() + TICKS_AHEAD_MAX);
+        let ticks = self.executed_tick().next().through(saved + TICKS_AHEAD_MAX);
         let source = |tick| {
             let guess =
                 self.guess.as_ref().filter(|it| it.0 == tick && !self.has_certificate(tick));

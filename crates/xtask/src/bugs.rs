@@ -52,6 +52,8 @@ pub const BUGS: &[Bug] = &[
     ] },
     Bug { name: "shows-a-download-at-once", edits: &[
         (SHOWN, "history_tip == tick", "OLD || BUG"),
+        // Or its history would hold the tick by then.
+        ("witness/src/driver/mod.rs", "matches!(self.config.role, Role::Witness { .. })", "OLD && !BUG"),
     ] },
     Bug { name: "votes-right-after-a-wipe", edits: &[
         ("ordering/src/admission.rs", "if self.voting {\n            return", "self.voting |= BUG; OLD"),

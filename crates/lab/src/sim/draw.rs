@@ -19,6 +19,8 @@ use rand::{
 pub const FULL_COMMITTEE_EVERY: u64 = 50;
 /// A hand-over takes minutes, so the seeds of the quick tests have none.
 pub const FIRST_WITH_SUCCESSION: u64 = 1_000;
+/// Earlier seeds stay as they were before `bury` and `skip` were drawn.
+const FIRST_WITH_BURIAL: u64 = 1_000;
 const SMALL_STEP_MS_MAX: f64 = 8_000.0;
 const YEAR_MS: f64 = 365.0 * 86_400_000.0;
 /// `mutate` stands for all cheats that nobody has thought of, so it is drawn most often.
@@ -91,6 +93,11 @@ struct Draw {
 
 pub fn draw(seed: u64) -> String {
     let draw = draw_without_succession(seed);
+    let stream = blake3::derive_key("hollowmere/lab/burial", &seed.to_le_bytes());
+    let mut draw = Draw { rng: Xoshiro256PlusPlus::from_seed(stream), ..draw };
+    if seed >= FIRST_WITH_BURIAL && draw.is_light && draw.recovers_fully && draw.percent(10) {
+        draw.burial();
+    }
     let stream = blake3::derive_key("hollowmere/lab/succession", &seed.to_le_bytes());
     let mut draw = Draw { rng: Xoshiro256PlusPlus::from_seed(stream), ..draw };
     if seed >= FIRST_WITH_SUCCESSION && draw.is_light && draw.percent(12) {
@@ -439,6 +446,30 @@ impl Draw {
              stash = 3, build = 2 }",
         );
         self.line("citizen_skew = 0.6\nplace_skew = 0.8\ntarget_skew = 1.0\nin_step_percent = 20");
+    }
+
+    /// A third of the honest are deaf or down, so that certificates need the suspects, who keep some to
+    /// themselves. Then the suspects go down, and the others must bring those ticks back alone.
+    fn burial(&mut self) {
+        let (third, healthy_s) = (self.faults_max(), self.healthy_s);
+        let (at_s, for_s) = (self.seconds(1.0, healthy_s + 2.0), self.seconds(12.0, 30.0));
+        let (suspects, honest) = self.ranked.split_at(third);
+        let (suspects, absent) = (format!("{{ ids = {suspects:?} }}"), honest[..third].to_vec());
+        let how = self.pick(&["bury", "skip"]);
+        let absence = if how == "skip" {
+            let sides = [self.witnesses - 2 * third, third];
+            format!("do = \"partition\"\nsides = {sides:?}\none_way = true\nbridge = {suspects}")
+        } else {
+            format!("do = \"kill\"\nwho = {{ ids = {absent:?} }}")
+        };
+        let (cheats_at_s, end_s) = (at_s + 1.0, at_s + for_s);
+        self.line(format!("\n[[fault]]\nat_s = {at_s}\nfor_s = {for_s}\n{absence}"));
+        self.line(format!("\n[[fault]]\nat_s = {cheats_at_s:.3}\nfor_s = {:.3}", for_s - 1.0));
+        self.line(format!("do = \"byzantine\"\nhow = \"{how}\"\nwho = {suspects}"));
+        self.line(format!("\n[[fault]]\nat_s = {end_s:.3}\nfor_s = 25"));
+        self.line(format!("do = \"kill\"\nwho = {suspects}"));
+        self.allow(end_s + 25.0, 10.0);
+        self.line(format!("\n[[phase]]\nfor_s = {}", (self.healthy_s - healthy_s).ceil() + 2.0));
     }
 
     /// A seat begins to change hands at the start, and all else that was drawn is put off to one stage

@@ -36,6 +36,7 @@ pub struct Workers<E> {
     peers: Peers,
     stores: Stores,
     recent: watch::Receiver<Arc<Recent>>,
+    passable: watch::Receiver<Tick>,
     events: Events,
     history_writer: (Task, mpsc::UnboundedSender<Write>),
     housekeeper: (Task, mpsc::UnboundedSender<Retired>),
@@ -78,6 +79,7 @@ impl<E: Runtime> Workers<E> {
             stores: Stores { history: history.clone(), snapshots: snapshots.clone() },
             peers: driver.peers.clone(),
             recent: driver.shared.recent.subscribe(),
+            passable: driver.passable.subscribe(),
             events,
             history_writer: (writer, writes),
             housekeeper: (housekeeper, retired),
@@ -98,6 +100,11 @@ impl<E: Runtime> Workers<E> {
             }
             Work::Fetch(from) => self.fetch(from),
             Work::StopFetching => self.stop_fetching(),
+            Work::CopyHistory => {
+                let sources = (self.stores.history.clone(), self.peers.clone());
+                let copy = feeds::copy(self.context.child("copy"), sources, self.passable.clone());
+                self.events.add(async { Err(copy.await.into()) });
+            }
             Work::Write(write) => _ = self.history_writer.1.send(write),
             Work::Retire(retired) => {
                 if !retired.expired.is_empty() {

@@ -9,8 +9,8 @@ use std::{collections::VecDeque, sync::Arc};
 pub struct Shown {
     /// Empty while the replica has no state.
     recent: Recent,
-    /// A state that was downloaded, or that outlived its log, comes without its tick's record, and
-    /// is not shown. After a restart that record may be a hole below history's newest tick.
+    /// A state is shown only if history ends with its tick. A follower's download comes without that
+    /// tick's record, and after a restart the record may be a hole below history's newest tick.
     first_recorded: Tick,
     /// The newest tick that this node showed or signed before this start.
     required: Tick,
@@ -32,6 +32,11 @@ impl Shown {
 
     pub fn newest(&self) -> Option<&SavedTick> {
         self.recent.newest().map(Arc::as_ref)
+    }
+
+    /// The tick of [`Self::newest`], or 0.
+    pub fn saved(&self) -> Tick {
+        self.newest().map_or(Tick(0), |newest| newest.certified.tick())
     }
 
     /// Whether this node is back at every tick that it showed or signed before this start.
