@@ -28,7 +28,7 @@ mod witness_set;
 
 pub use actor::{Config, Ordering, Progress, Status, Work, start};
 pub use admission::Standing;
-pub use cuts::{Agenda, ClosedCut, TICKS_AHEAD_MAX, UNSAVED_TICKS_MAX};
+pub use cuts::{Agenda, ClosedCut, Fork, TICKS_AHEAD_MAX, UNSAVED_TICKS_MAX};
 pub use epochs::{found_log, is_whole_before};
 pub use lanes::{Busy, Door};
 pub use rejoin::{RollCall, SeenVotes, seen_on_disk};
@@ -41,4 +41,6 @@ pub enum Error {
     /// A bug, since the engine's own files are in memory.
     #[error("the ordering engine stopped")]
     Engine,
+    #[error("the world has forked")]
+    Forked(Box<Fork>),
 }

@@ -1,4 +1,4 @@
-//! The first state. It is made once, at the founding; a witness that lacks it later downloads.
+//! The first state. It is made at the founding, and again only if no peer has any state to download.
 
 use crate::{
     Disk, Play, Store, Threads, World,
@@ -53,6 +53,18 @@ impl World {
     pub fn first(game: &dyn Game, context: Context, threads: &Threads) -> Self {
         generate(&Play { game, context }, &Keep::InMemory, threads, |_, _| ())
             .expect("no disk is involved")
+    }
+}
+
+impl Store {
+    /// The first state, with its pages in this store. It is in no checkpoint yet.
+    pub fn first_world(
+        &self,
+        game: &dyn Game,
+        context: Context,
+        threads: &Threads,
+    ) -> io::Result<World> {
+        self.write(|| generate(&Play { game, context }, &Keep::On(self), threads, |_, _| ()))
     }
 }
 

@@ -204,7 +204,7 @@ impl Store {
         })
     }
 
-    fn write(&self, write: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
+    pub(crate) fn write<T>(&self, write: impl FnOnce() -> io::Result<T>) -> io::Result<T> {
         let _writing = self.writing.read();
         if self.closed.load(Ordering::Relaxed) {
             return Err(io::Error::other("the store is closed, or an earlier write failed"));

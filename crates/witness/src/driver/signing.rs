@@ -7,7 +7,7 @@ use crate::{
     attester::Attester,
     epochs::Tenure,
     message::Message,
-    replica::{Event, Signer, SignerEffect, SignerEvent},
+    replica::{Event, Incident, Signer, SignerEffect, SignerEvent},
 };
 use futures::{
     future::join_all,
@@ -128,7 +128,12 @@ impl<E: Runtime> Driver<E> {
 
         let mut events = Events::default();
         let task = ordering.task.abort_on_drop();
-        events.add(async move { Err(task.join().await?.into()) });
+        events.add(async move {
+            match task.join().await? {
+                ordering::Error::Forked(fork) => Ok(Event::Forked(Incident::ForkOfCuts(fork))),
+                error => Err(error.into()),
+            }
+        });
         let signer_event = move |event| Event::Signer(epoch, event);
         events.add_watch(ordering.agenda, move |agenda| Event::Agenda(epoch, agenda));
         let status = ordering.status;

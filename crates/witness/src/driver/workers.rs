@@ -36,7 +36,8 @@ pub struct Workers<E> {
     peers: Peers,
     stores: Stores,
     recent: watch::Receiver<Arc<Recent>>,
-    passable: watch::Receiver<Tick>,
+    /// The newest tick that may be passed, and the newest that is known to be certified.
+    tips: (watch::Receiver<Tick>, watch::Receiver<Tick>),
     events: Events,
     history_writer: (Task, mpsc::UnboundedSender<Write>),
     housekeeper: (Task, mpsc::UnboundedSender<Retired>),
@@ -79,7 +80,7 @@ impl<E: Runtime> Workers<E> {
             stores: Stores { history: history.clone(), snapshots: snapshots.clone() },
             peers: driver.peers.clone(),
             recent: driver.shared.recent.subscribe(),
-            passable: driver.passable.subscribe(),
+            tips: (driver.passable.subscribe(), driver.certified_tip.subscribe()),
             events,
             history_writer: (writer, writes),
             housekeeper: (housekeeper, retired),
@@ -102,7 +103,7 @@ impl<E: Runtime> Workers<E> {
             Work::StopFetching => self.stop_fetching(),
             Work::CopyHistory => {
                 let sources = (self.stores.history.clone(), self.peers.clone());
-                let copy = feeds::copy(self.context.child("copy"), sources, self.passable.clone());
+                let copy = feeds::copy(self.context.child("copy"), sources, self.tips.clone());
                 self.events.add(async { Err(copy.await.into()) });
             }
             Work::Write(write) => _ = self.history_writer.1.send(write),

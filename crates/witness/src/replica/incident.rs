@@ -2,6 +2,7 @@
 
 use super::{Effect, Effects};
 use hollowmere_game::Game;
+use hollowmere_ordering::Fork;
 use hollowmere_protocol::{Certified, Conflict, Founding, Header};
 use hollowmere_state::{Describer, Divergence, Executed, World};
 use serde_json::{Value, json};
@@ -12,6 +13,8 @@ pub enum Incident {
     Equivocation(Conflict),
     /// `next` does not follow `base`.
     Fork { base: Certified, next: Certified },
+    /// Ordering has met a final cut of another branch.
+    ForkOfCuts(Box<Fork>),
     /// This node computed `ours`, and is now repaired with a certified `world` and its `header`.
     Divergence { ours: Arc<Executed>, world: World, header: Header },
 }
@@ -20,7 +23,7 @@ impl Incident {
     pub(super) fn record(self, effects: &mut Effects) {
         let what = match self {
             Self::Equivocation(_) => "a witness signed two hashes for one tick",
-            Self::Fork { .. } => {
+            Self::Fork { .. } | Self::ForkOfCuts(_) => {
                 "the world forked: over a third of the witnesses cheated or forgot"
             }
             Self::Divergence { .. } => "this witness had computed a wrong state, and is repaired",
@@ -33,6 +36,7 @@ impl Incident {
         match self {
             Self::Equivocation(it) => format!("evidence-{}-{}.json", it.witness, it.first.tick),
             Self::Fork { next, .. } => format!("fork-{}.json", next.tick()),
+            Self::ForkOfCuts(fork) => format!("fork-of-cuts-{}.json", fork.tick),
             Self::Divergence { ours, .. } => format!("divergence-{}.json", ours.header.tick),
         }
     }
@@ -42,6 +46,10 @@ impl Incident {
         match self {
             Self::Equivocation(conflict) => json!(conflict),
             Self::Fork { base, next } => json!([**base, **next]),
+            Self::ForkOfCuts(fork) => json!({
+                "cuts": fork.cuts.each_ref().map(|it| format!("{it:x}")),
+                "finalizations": fork.finalizations.each_ref().map(|it| format!("{it:x}")),
+            }),
             Self::Divergence { ours, world, header } => {
                 let tick = ours.header.tick;
                 let describer = Describer::new(Some(game), founding, world);
