@@ -39,6 +39,17 @@ tests:
 
   - interval: 1m
     input_series:
+      - { series: 'hollowmere_witness_needs_vouch{witness="bram",instance="a",job="hollowmere"}', values: 0x5 1x10 }
+    alert_rule_test:
+      - { alertname: HollowmereNeedsVouch, eval_time: 5m }
+      - alertname: HollowmereNeedsVouch
+        eval_time: 7m
+        exp_alerts:
+          - exp_labels: { instance: a, job: hollowmere, severity: page, witness: bram }
+            exp_annotations: { summary: "The world is halted, and bram waits for an absent witness or for `hollowmere vouch`." }
+
+  - interval: 1m
+    input_series:
       - { series: 'hollowmere_phase{phase="split_vote",instance="a",job="hollowmere"}', values: 0x5 1x10 }
     alert_rule_test:
       - { alertname: HollowmereSplitVote, eval_time: 5m }

@@ -20,6 +20,12 @@ groups:
         labels: { severity: page }
         annotations: { summary: "The world is halted, and {{ $labels.witness }} has lost its log." }
 
+      - alert: HollowmereNeedsVouch
+        expr: hollowmere_witness_needs_vouch == 1
+        for: 30s
+        labels: { severity: page }
+        annotations: { summary: "The world is halted, and {{ $labels.witness }} waits for an absent witness or for `hollowmere vouch`." }
+
       - alert: HollowmereSplitVote
         expr: hollowmere_phase{phase="split_vote"} == 1
         for: 30s

@@ -90,6 +90,8 @@ A newcomer also watches for 700 ms after its nonce is final. A signature of its 
 
 ## Limits
 
+These were the limits before the mark and the vouch. [S2](bugs/S2-old-disks-fork.md) and [H19](bugs/H19-halts-that-no-consent-ends.md) say what is left of them.
+
 - **An old log that nobody contradicts** counts among the 21 faults until the world has moved. So does one that lost its very last write, which looks like a power cut.
   Peers keep votes in memory, so after a restart everywhere they contradict nothing.
 - 22 or more *rolled back* together, and joined only to 21 that are as stale, can fork the world with no cheat. From inside, that is a bare quorum after a power cut.

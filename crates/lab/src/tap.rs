@@ -1,4 +1,4 @@
-//! A record of every vote, preview and attestation that a witness sends, and of every consent, for the checker's audit.
+//! A record of every vote, preview and attestation that a witness sends, and of every consent and vouch, for the checker's audit.
 //!
 //! It lies outside the witness's folders, so it remembers what a wiped witness has forgotten. Each
 //! entry is written before the message leaves. A file is a run of borsh-encoded [`Signed`].
@@ -39,6 +39,8 @@ pub enum Kind {
     Attestation,
     /// No signature, but its operator's word that it may vote without its log.
     Consent,
+    /// Its operator's word that its log is not from a backup.
+    Vouch,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, BorshSerialize, BorshDeserializeBounded)]
@@ -51,7 +53,7 @@ pub struct Signed {
     /// A vote's epoch, and otherwise 0.
     pub epoch: Epoch,
     pub kind: Kind,
-    /// A vote's view, the start that a consent names, or else the tick.
+    /// A vote's view, the start that a consent or a vouch names, or else the tick.
     pub number: u64,
     /// A vote's cut (empty for a nullification), or else the state hash.
     pub digest: Hash,

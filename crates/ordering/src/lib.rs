@@ -14,6 +14,7 @@ mod epochs;
 mod exploring;
 mod fitness;
 pub mod lanes;
+mod mark;
 pub mod message;
 mod orderer;
 mod pace;
@@ -27,11 +28,13 @@ mod wants;
 mod witness_set;
 
 pub use actor::{Config, Ordering, Progress, Status, Work, start};
-pub use admission::Standing;
+pub use admission::{Standing, Word};
 pub use cuts::{Agenda, ClosedCut, TICKS_AHEAD_MAX};
 pub use epochs::{found_log, is_whole_before};
 pub use lanes::{Busy, Door};
+pub use mark::{Mark, MarkStore};
 pub use rejoin::{RollCall, SeenVotes, seen_on_disk};
+pub use witness_set::WitnessSet;
 
 /// Nothing more may be vouched for. After a failure of the log, the witness starts again from its disk.
 #[derive(Debug, thiserror::Error)]

@@ -9,9 +9,9 @@ use bytes::Bytes;
 use hollowmere_history::{History, TickReceipts};
 use hollowmere_host::watch;
 use hollowmere_network::Topic;
-use hollowmere_ordering::{Busy, Door};
+use hollowmere_ordering::{Busy, Door, Word};
 use hollowmere_protocol::{
-    Certified, CheckedAction, Founding, Inputs, Receipts, Tick, keys::PublicKey,
+    Certified, CheckedAction, Founding, Inputs, Receipts, Tick, WitnessId, keys::PublicKey,
 };
 use hollowmere_state::{Executed, World};
 use std::{collections::VecDeque, sync::Arc};
@@ -111,7 +111,7 @@ pub struct Handle {
     pub(crate) status: watch::Receiver<Status>,
     pub(crate) stores: watch::Receiver<Option<Stores>>,
     pub(crate) door: Door,
-    pub(crate) consent: watch::Sender<Option<u64>>,
+    pub(crate) word: watch::Sender<Word>,
 }
 
 impl Handle {
@@ -149,9 +149,20 @@ impl Handle {
     }
 
     /// The operator's word that this witness may help to end a halt although its log is lost. That
-    /// can fork the world. The consent holds only for the [`Status::start`] that it names.
-    pub fn consent(&self, start: u64) {
-        self.consent.send_replace(Some(start));
+    /// can fork the world. The consent holds only for the [`Status::start`] that it names, and
+    /// waits for an answer from every witness but those that it does `without`.
+    pub fn consent(&self, start: u64, without: &[WitnessId]) {
+        // Its own seat never answers, and must not stand in for one that is awaited.
+        let own = self.status.borrow().witness;
+        let others = self.founding.witness_ids().filter(|&seat| Some(seat) != own);
+        let without = others.filter(|seat| without.contains(seat)).collect();
+        self.word.send_modify(|word| *word = Word { consent: Some(start), without, ..*word });
+    }
+
+    /// The operator's word that the log of this [`Status::start`] was not put back from a backup. If
+    /// it was, that can fork the world.
+    pub fn vouch(&self, start: u64) {
+        self.word.send_modify(|word| word.vouch = Some(start));
     }
 
     /// Puts an action into this witness's lane. That is no promise: only a receipt is.

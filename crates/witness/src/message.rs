@@ -13,6 +13,8 @@ pub enum Message {
         nonce: u64,
         /// The sender has lost its log and finds the world halted. Only operators are told.
         needs_consent: bool,
+        /// The sender finds the world halted, and waits because its log may be from a backup.
+        needs_vouch: bool,
     },
     RollCallAnswer {
         nonce: u64,

@@ -26,6 +26,11 @@ pub struct Status {
     /// While the world is halted: the witnesses that have lost their logs, by their own word. Each
     /// waits for the world to move without it, or for its operator's consent.
     pub forgetful: Vec<WitnessId>,
+    /// While the world is halted: the witnesses that wait only because their logs may be from backups,
+    /// by their own word. Each waits for sure peers, for everybody, or for its operator's vouch.
+    pub unsure: Vec<WitnessId>,
+    /// Whether this witness knows that its log is not from a backup.
+    pub is_sure: bool,
     /// Whether the operator has consented, for this start, to voting without the lost log.
     pub has_consent: bool,
     /// How often it started again from its disk, after the disk failed.
@@ -63,6 +68,8 @@ pub enum PhaseLabel {
     Joining,
     /// The log is lost and the world is halted: see [`Status::forgetful`].
     Forgot,
+    /// The log may be from a backup, and the world is halted: see [`Status::unsure`].
+    Unsure,
     /// Another process uses its key.
     Twin,
     Signing,

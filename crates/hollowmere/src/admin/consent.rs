@@ -1,49 +1,92 @@
-//! The one thing that the operator's port changes. Whoever may scrape metrics can reach the port, so
-//! a consent is signed with the witness's key. It names one start, so it cannot be used again.
+//! The two things that the operator's port changes. Whoever may scrape metrics can reach the port, so
+//! each is signed with the witness's key. Each names one start, so it cannot be used again.
 
 use axum::http::StatusCode;
 use hollowmere_protocol::{
-    Founding,
+    Founding, WitnessId, encode,
     keys::{Namespace, Signature, WitnessKey},
 };
 use serde::{Deserialize, Serialize};
 
 use super::Admin;
 
+const CONSENT: &str = "hollowmere/consent";
+const VOUCH: &str = "hollowmere/vouch";
+
+type Refusal = (StatusCode, &'static str);
+
 #[derive(Serialize, Deserialize)]
 pub struct Consent {
+    start: u64,
+    /// The seats whose answers it does not wait for.
+    without: Vec<WitnessId>,
+    signature: Signature,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Vouch {
     start: u64,
     signature: Signature,
 }
 
 impl Consent {
     pub fn sign(founding: &Founding, key: &WitnessKey, start: u64) -> Self {
-        Self { start, signature: key.ed25519().sign(&namespace(founding), &start.to_le_bytes()) }
+        Self::sign_without(founding, key, start, Vec::new())
+    }
+
+    pub fn sign_without(
+        founding: &Founding,
+        key: &WitnessKey,
+        start: u64,
+        without: Vec<WitnessId>,
+    ) -> Self {
+        let namespace = Namespace::new(CONSENT, &founding.id());
+        let signature = key.ed25519().sign(&namespace, &encode(&(start, &without)));
+        Self { start, without, signature }
     }
 }
 
-fn namespace(founding: &Founding) -> Namespace {
-    Namespace::new("hollowmere/consent", &founding.id())
+impl Vouch {
+    pub fn sign(founding: &Founding, key: &WitnessKey, start: u64) -> Self {
+        let namespace = Namespace::new(VOUCH, &founding.id());
+        Self { start, signature: key.ed25519().sign(&namespace, &encode(&start)) }
+    }
 }
 
 impl Admin {
-    pub(super) fn consent(
+    pub(super) fn consent(&self, consent: Consent) -> Result<(), Refusal> {
+        let Consent { start, without, signature } = consent;
+        self.check_word(CONSENT, start, &encode(&(start, &without)), &signature)?;
+        tracing::warn!(
+            ?without,
+            "the operator consents to votes without the lost log, for this start"
+        );
+        self.handle.consent(start, &without);
+        Ok(())
+    }
+
+    pub(super) fn vouch(&self, Vouch { start, signature }: Vouch) -> Result<(), Refusal> {
+        self.check_word(VOUCH, start, &encode(&start), &signature)?;
+        tracing::warn!("the operator vouches that the log is not from a backup");
+        self.handle.vouch(start);
+        Ok(())
+    }
+
+    fn check_word(
         &self,
-        Consent { start, signature }: Consent,
-    ) -> (StatusCode, &'static str) {
-        let (founding, status) = (self.handle.founding(), self.handle.status());
+        kind: &'static str,
+        start: u64,
+        signed: &[u8],
+        signature: &Signature,
+    ) -> Result<(), Refusal> {
+        let namespace = Namespace::new(kind, &self.handle.founding().id());
         // Around a hand-over the seat has two keys, and the newest card need not be this witness's.
-        let key = self.handle.key();
-        let is_signed = key
-            .is_some_and(|key| key.verify(&namespace(founding), &start.to_le_bytes(), &signature));
-        if !is_signed {
-            return (StatusCode::FORBIDDEN, "the consent is not signed with this witness's key");
+        if !self.handle.key().is_some_and(|key| key.verify(&namespace, signed, signature)) {
+            return Err((StatusCode::FORBIDDEN, "that is not signed with this witness's key"));
         }
-        if status.start != Some(start) {
-            return (StatusCode::CONFLICT, "the consent is for another start");
+        if self.handle.status().start != Some(start) {
+            return Err((StatusCode::CONFLICT, "that is for another start"));
         }
-        tracing::warn!("the operator consents to votes without the lost log, for this start");
-        self.handle.consent(start);
-        (StatusCode::OK, "")
+        Ok(())
     }
 }

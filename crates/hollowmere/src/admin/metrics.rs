@@ -190,6 +190,9 @@ impl Admin {
         let forgetful = rows.iter().map(|row| (&*row.name, row.lost_its_log.into()));
         let help = "Whether it has lost its log and waits for consent, in a halt";
         scrape.gauges("witness_awaits_consent", help, "witness", forgetful);
+        let unsure = rows.iter().map(|row| (&*row.name, row.is_unsure.into()));
+        let help = "Whether it cannot tell its log from a backup and waits for a vouch, in a halt";
+        scrape.gauges("witness_needs_vouch", help, "witness", unsure);
         let leader = status.leader.and_then(|id| rows.get(usize::from(id)));
         scrape.gauges(
             "witness_leading",

@@ -14,6 +14,9 @@ pub struct Args {
     /// Without this, it only says what is at stake.
     #[arg(long)]
     risk_a_fork: bool,
+    /// Do not wait for the answer of this witness, which is gone for good. That risks more.
+    #[arg(long, value_name = "NAME", value_delimiter = ',')]
+    without: Vec<String>,
     #[command(flatten)]
     config: config::Args,
 }
@@ -23,7 +26,7 @@ const RISK: &str = "This witness has lost its log, so it may contradict votes th
     that can fork the world, and a fork does not mend. Read \"A lost disk in a halt\" in \
     docs/operating.md. To go on all the same, add --risk-a-fork";
 
-pub async fn run(Args { risk_a_fork, config }: Args) -> anyhow::Result<()> {
+pub async fn run(Args { risk_a_fork, without, config }: Args) -> anyhow::Result<()> {
     let config = config.load()?;
     let founding = files::read_founding(&config.founding)?;
     let Identity { key, .. } =
@@ -34,17 +37,29 @@ pub async fn run(Args { risk_a_fork, config }: Args) -> anyhow::Result<()> {
     let start = report.status.start.filter(|_| report.status.phase == PhaseLabel::Forgot);
     let start = start
         .with_context(|| format!("this witness needs no consent; it is {phase}: {meaning}"))?;
+    let seat_of = |name: &String| {
+        let (seat, row) = (0..)
+            .zip(&report.witnesses)
+            .find(|(_, row)| row.name == *name)
+            .with_context(|| format!("no witness is called {name:?}"))?;
+        ensure!(!row.connected, "{name:?} is connected, so its answer can be waited for");
+        Ok(seat)
+    };
+    let without = without.iter().map(seat_of).collect::<anyhow::Result<Vec<_>>>()?;
     ensure!(risk_a_fork, RISK);
 
     let request = super::local_http()?.post(format!("{url}/consent"));
-    let answer = request.json(&Consent::sign(&founding, &key, start)).send().await?;
+    let consent = Consent::sign_without(&founding, &key, start, without.clone());
+    let answer = request.json(&consent).send().await?;
     ensure!(answer.status().is_success(), "the witness refused: {}", answer.text().await?);
-    println!(
-        "The consent holds until this witness next starts. It votes once every other witness has \
-         answered it, if more than a third still have their logs."
-    );
-    let missing = report.witnesses.iter().filter(|row| !row.connected);
-    let missing: Vec<_> = missing.map(|row| row.name.escape_debug().to_string()).collect();
+    let condition = match without.is_empty() {
+        true => "every other witness has answered it, if more than a third still have their logs",
+        false => "all the rest have answered it, if more than a third are sure of their logs",
+    };
+    println!("The consent holds until this witness next starts. It votes once {condition}.");
+    let rows = (0..).zip(&report.witnesses);
+    let missing = rows.filter(|(seat, row)| !row.connected && !without.contains(seat));
+    let missing: Vec<_> = missing.map(|(_, row)| row.name.escape_debug().to_string()).collect();
     if !missing.is_empty() {
         println!("It does not hear {}.", missing.join(", "));
     }

@@ -15,6 +15,7 @@ pub mod status;
 pub mod verify;
 pub mod version;
 mod voter;
+pub mod vouch;
 pub mod watch;
 pub mod witness;
 
@@ -73,6 +74,8 @@ pub enum EngineCommand {
     Doctor(crate::node::config::Args),
     /// Let a witness that has lost its log help to end a halt, at the risk of a fork.
     Consent(consent::Args),
+    /// Tell a witness that waits in a halt that its log is not from a backup.
+    Vouch(vouch::Args),
     /// Vote for a new version of the rules.
     Amend(amend::Args),
     /// Vote to give a seat to a new operator or a new key.
@@ -97,6 +100,7 @@ impl EngineCommand {
             Self::Status(args) => block_on(status::run(args)),
             Self::Doctor(args) => block_on(doctor::run(args)),
             Self::Consent(args) => block_on(consent::run(args)),
+            Self::Vouch(args) => block_on(vouch::run(args)),
             Self::Amend(args) => block_on(amend::run(program, args)),
             Self::Nominate(args) => block_on(nominate::run(args)),
             Self::Version => version::run(program),

@@ -63,6 +63,12 @@ fn render(report: &Report) -> Result<String, std::fmt::Error> {
         writeln!(out, "halted   lost logs keep these from voting: {}", forgetful.join(", "))?;
         writeln!(out, "         bring the others back, or else see `hollowmere consent`")?;
     }
+    let unsure = witnesses.iter().filter(|row| row.is_unsure);
+    let unsure: Vec<_> = unsure.map(|row| row.name.escape_debug().to_string()).collect();
+    if !unsure.is_empty() {
+        writeln!(out, "halted   these cannot tell their logs from backups: {}", unsure.join(", "))?;
+        writeln!(out, "         bring every witness back, or else see `hollowmere vouch`")?;
+    }
     if status.has_consent && status.phase == PhaseLabel::Forgot {
         writeln!(
             out,
@@ -177,6 +183,7 @@ fn state(row: &WitnessRow, has_links: bool) -> String {
         _ if !has_links => "-".into(),
         _ if !row.connected => "DOWN".into(),
         _ if row.lost_its_log => "LOST LOG".into(),
+        _ if row.is_unsure => "UNSURE".into(),
         Some(ticks @ 1..) => format!("LAGS {ticks}"),
         _ => "NOT SIGNING".into(),
     }

@@ -51,6 +51,9 @@ pub struct Settings {
     /// The folder for the world's state, which can always be fetched again.
     #[arg(long, env = "HOLLOWMERE_STATE_FOLDER", value_name = "FOLDER")]
     pub state_folder: Option<PathBuf>,
+    /// A folder on a tmpfs, for the mark by which a restart knows that its log is no backup.
+    #[arg(long, env = "HOLLOWMERE_MARK_FOLDER", value_name = "FOLDER")]
+    pub mark_folder: Option<PathBuf>,
     /// Where all of history is kept: a folder, or s3://BUCKET/PREFIX.
     #[arg(long, env = "HOLLOWMERE_ARCHIVE", value_name = "FOLDER_OR_URL")]
     pub archive: Option<String>,
@@ -125,6 +128,7 @@ pub struct Config {
     pub follow: Vec<String>,
     pub log_folder: PathBuf,
     pub state_folder: PathBuf,
+    pub mark_folder: PathBuf,
     pub archive: String,
     pub index_hours: u32,
     pub index_folder: PathBuf,
@@ -191,6 +195,8 @@ impl Config {
             follow: flags.follow.or(file.follow).unwrap_or_default(),
             log_folder: path(flags.log_folder, file.log_folder, "data/log"),
             state_folder: path(flags.state_folder, file.state_folder, "data/state"),
+            mark_folder: (flags.mark_folder.or(file.mark_folder.map(|folder| home.join(folder))))
+                .unwrap_or_else(super::mark::default_folder),
             archive: flags.archive.unwrap_or(archive),
             index_hours: flags.index_hours.or(file.index_hours).unwrap_or(0),
             index_folder: path(flags.index_folder, file.index_folder, "data/index"),

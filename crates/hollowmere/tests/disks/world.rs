@@ -35,6 +35,8 @@ pub struct World {
     /// Likewise: it outlives a limit on the size of files, and has no log file.
     pub writes_may_fail: bool,
     home: TempDir,
+    /// Worlds that run side by side have the same keys, and may have the same id.
+    marks: TempDir,
 }
 
 pub struct Node {
@@ -81,7 +83,8 @@ impl World {
             fs::write(node.folder.join("founding.json"), founding.to_json()).unwrap();
             fs::write(node.folder.join("addresses.txt"), &addresses).unwrap();
         }
-        Self { founding, nodes, environment: Vec::new(), writes_may_fail: false, home }
+        let marks = tempfile::tempdir_in("/dev/shm").unwrap();
+        Self { founding, nodes, environment: Vec::new(), writes_may_fail: false, home, marks }
     }
 
     /// One more node, with a new key and the founders' addresses. It follows the node `source`.
@@ -106,6 +109,7 @@ impl World {
             command.args(["-c", r#"trap '' XFSZ; exec "$0" "$@" 2>/dev/null"#, program]);
         }
         command.current_dir(&self.nodes[id].folder).envs(self.environment.clone());
+        command.env("HOLLOWMERE_MARK_FOLDER", self.marks.path().join("marks"));
         command.env("XDG_CACHE_HOME", self.home.path().join("cache"));
         command
     }

@@ -57,6 +57,7 @@ pub struct Person {
     variables: Vec<(&'static str, String)>,
     process: Option<Child>,
     _ports: [ReservedPort; 3],
+    _marks: tempfile::TempDir,
 }
 
 impl Person {
@@ -67,7 +68,9 @@ impl Person {
         fs::create_dir_all(&folder).and(fs::create_dir_all(&shared)).unwrap();
         let programs = Path::new(env!("CARGO_BIN_EXE_hollowmere")).parent().unwrap();
         let url = format!("http://{public}");
+        let marks = tempfile::tempdir_in("/dev/shm").unwrap();
         let variables = vec![
+            ("HOLLOWMERE_MARK_FOLDER", marks.path().join("marks").display().to_string()),
             ("PATH", format!("{}:{}", programs.display(), std::env::var("PATH").unwrap())),
             ("HOME", folder.display().to_string()),
             ("NAME", name.into()),
@@ -80,7 +83,7 @@ impl Person {
             ("HOLLOWMERE_LISTEN_ADMIN", admin.to_string()),
             ("HOLLOWMERE_THREADS", "2".into()),
         ];
-        Self { folder, url, admin, variables, process: None, _ports: ports }
+        Self { folder, url, admin, variables, process: None, _ports: ports, _marks: marks }
     }
 
     pub fn set(&mut self, variable: &'static str, value: impl ToString) {

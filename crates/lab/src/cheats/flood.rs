@@ -183,7 +183,11 @@ impl Cheater {
         add(Channel::Cuts, encode(&Message::Want(wanted.collect())));
         add(
             Channel::Attestations,
-            encode(&WitnessMessage::RollCall { nonce: round, needs_consent: true }),
+            encode(&WitnessMessage::RollCall {
+                nonce: round,
+                needs_consent: true,
+                needs_vouch: true,
+            }),
         );
         let blocks = (0..8).map(|block| catch_up::BlockRequest { block, fingerprints: Vec::new() });
         let blocks =

@@ -1,6 +1,7 @@
 //! The two cases in which an honest key may vote twice, both in a halted world whose peers know of
 //! no vote that it forgot. Either its disk is old or damaged and cannot know it, and then it counts
 //! among the faulty third. Or its operator consented. A wiped witness knows, and needs the consent.
+//! One that was restored with no reboot knows from its mark.
 
 use std::collections::BTreeSet;
 
@@ -33,7 +34,10 @@ impl Evidence<'_> {
                 && self.may_be_unknown(first, second)
         };
         let cannot_know = |it: &Contradiction| {
-            is_unnoticed(it) && !self.has_consent(it) && self.was_wiped_at_ms(it).is_none()
+            is_unnoticed(it)
+                && !self.has_consent(it)
+                && self.was_wiped_at_ms(it).is_none()
+                && !self.has_its_mark(it)
         };
         let cheats =
             self.faults.faults.iter().filter(|it| matches!(it.harm, Harm::Byzantine { .. }));
@@ -54,6 +58,16 @@ impl Evidence<'_> {
         });
         let last = losses.max_by_key(|fault| fault.started_ms)?;
         (last.harm == Harm::Wipe).then_some(last.started_ms)
+    }
+
+    /// Whether its disk was only ever restored in place between the two votes, and it never rebooted.
+    fn has_its_mark(&self, Contradiction(first, second): &Contradiction) -> bool {
+        let faults = self.faults_between(first.witness, first, second);
+        let mut harms = faults.map(|fault| &fault.harm);
+        !harms.any(|harm| match harm {
+            Harm::Rollback { in_place, .. } => !in_place,
+            harm => harm.loses_a_disk() || *harm == Harm::PowerLoss,
+        })
     }
 
     /// A consent is for the log that was lost then, and not for one that is wiped later.
@@ -80,6 +94,20 @@ impl Evidence<'_> {
         }
     }
 
+    /// A vouch for a disk that may be old would be the lab's own false word.
+    pub(super) fn judge_vouches(&self, findings: &mut Findings) {
+        for &Signed { witness, machine, at_ms, .. } in self.vouches() {
+            let mut faults = self.faults.faults_of(machine);
+            if faults.any(|fault| fault.harm.loses_a_disk() && fault.started_ms < at_ms) {
+                findings.add(Promise::Saved, format!("witness {witness} got a false vouch"));
+            }
+        }
+    }
+
+    pub(super) fn vouches(&self) -> impl Iterator<Item = &Signed> {
+        self.signed.iter().filter(|signed| signed.kind == Kind::Vouch)
+    }
+
     pub(super) fn consents(&self) -> impl Iterator<Item = &Signed> {
         self.signed.iter().filter(|signed| signed.kind == Kind::Consent)
     }
@@ -88,7 +116,7 @@ impl Evidence<'_> {
     fn forgot_at_ms(&self, first: &Signed, second: &Signed) -> Option<u64> {
         let erases = |fault: &&Injected| match fault.harm {
             Harm::Wipe => first.at_ms <= fault.started_ms,
-            Harm::Rollback { age_ms } => {
+            Harm::Rollback { age_ms, .. } => {
                 (first.at_ms..=first.at_ms + age_ms).contains(&fault.started_ms)
             }
             // Damage to a log's very end looks like a write that a power cut tore.

@@ -58,6 +58,7 @@ pub fn judge(mut evidence: Evidence) -> Result<Report> {
     let votes_forgotten_unnoticed = evidence.judge_signatures(&mut findings, &mut excuses);
     evidence.judge_keys(&mut findings);
     evidence.judge_consents(&mut findings, &mut excuses);
+    evidence.judge_vouches(&mut findings);
     evidence.judge_lies(&mut findings, &mut excuses);
     evidence.judge_skips(&mut findings, &mut excuses);
     let panics = evidence.inside.panics.clone();
@@ -86,8 +87,11 @@ pub fn judge(mut evidence: Evidence) -> Result<Report> {
         ticks: verdict.hashes.len() as u64 - 1,
         ticks_late: ticks.iter().filter(|point| point.late).count() as u64,
         last_state_hash: *verdict.hashes.last().context("a history begins with tick 0")?,
-        signatures_audited: evidence.signed.len() - evidence.consents().count(),
+        signatures_audited: evidence.signed.len()
+            - evidence.consents().count()
+            - evidence.vouches().count(),
         consents: evidence.consents().count(),
+        vouches: evidence.vouches().count(),
         votes_forgotten_unnoticed,
         bots_sharing_nothing: verdict.sharing_nothing,
         lies_caught: verdict.lies.len(),

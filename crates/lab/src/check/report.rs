@@ -28,6 +28,9 @@ pub struct Report {
     pub votes_forgotten_unnoticed: usize,
     /// How often the lab, as an operator, let a witness vote without its log.
     pub consents: usize,
+    /// How often it told a witness that its log was not from a backup.
+    #[serde(default)]
+    pub vouches: usize,
     pub bots_sharing_nothing: u32,
     /// Seconds in which a cheating witness was caught lying to a client.
     pub lies_caught: usize,
@@ -313,6 +316,9 @@ impl fmt::Display for Report {
         )?;
         if self.consents > 0 {
             writeln!(f, "Operators consented {} times to votes without a log.", self.consents)?;
+        }
+        if self.vouches > 0 {
+            writeln!(f, "Operators vouched {} times for a log after a reboot.", self.vouches)?;
         }
         for row in self.recoveries.iter().filter(|row| row.overdue) {
             let RecoveryReport { witness, fault, due_s, .. } = row;

@@ -232,13 +232,13 @@ fn one_hash_breaks_on_a_forgotten_vote_unless_nobody_could_have_noticed() {
                 digest: Hash([byte; 32]),
             };
             story.signed.splice(..0, [vote(3_000, 1), vote(3_900, 2)]);
-            story.fault(Harm::Rollback { age_ms: 600 }, &[3], 3_500, 3_600);
+            story.fault(Harm::Rollback { age_ms: 600, in_place: false }, &[3], 3_500, 3_600);
             story.fault(Harm::Kill, &[0, 1, 2], 3_500, 3_600);
             change(story);
         })
     };
     assert_eq!(forgets(&[], |_| ()).votes_forgotten_unnoticed, 1);
-    let changes: [fn(&mut Story); 8] = [
+    let changes: [fn(&mut Story); 9] = [
         |story| {
             story.faults.faults.pop();
             story.fault(Harm::Slow { delay_ms: 20 }, &[3], 2_000, 3_500);
@@ -246,7 +246,8 @@ fn one_hash_breaks_on_a_forgotten_vote_unless_nobody_could_have_noticed() {
         |story| story.signed[..2].iter_mut().for_each(|it| it.kind = tap::Kind::Attestation),
         |story| story.signed[1].at_ms = 4_100,
         |story| story.faults.faults[0].started_ms = 2_900,
-        |story| story.faults.faults[0].harm = Harm::Rollback { age_ms: 400 },
+        |story| story.faults.faults[0].harm = Harm::Rollback { age_ms: 400, in_place: false },
+        |story| story.faults.faults[0].harm = Harm::Rollback { age_ms: 600, in_place: true },
         |story| story.faults.faults[1].witnesses = vec![0],
         |story| story.faults.faults[0].harm = Harm::Wipe,
         |story| story.fault(Harm::Byzantine { how: Cheat::Censor }, &[0], 9_000, 9_100),
@@ -560,6 +561,20 @@ fn a_cheat_is_excused_only_for_its_own_kind_of_lie_and_only_just_after_its_fault
         lies(&[], Cheat::LieToClients, 3_000).excuses.count(Excuse::LieSeenAfterCheating),
         1
     );
+}
+
+#[test]
+fn a_vouch_is_counted_and_breaks_saved_if_a_fault_has_touched_that_disk() {
+    let vouches = |broken, touched| {
+        breaks(broken, |story| {
+            story.fault(Harm::CorruptDisk { bytes: 1 }, &[touched], 3_500, 3_500);
+            let (kind, digest, epoch) = (tap::Kind::Vouch, Hash::EMPTY, Epoch(0));
+            let (at_ms, witness, machine) = (3_800, 3, 3);
+            story.signed.push(Signed { at_ms, witness, machine, epoch, kind, number: 7, digest });
+        })
+    };
+    assert_eq!(vouches(&[], 2).vouches, 1);
+    vouches(&[Saved], 3);
 }
 
 #[test]

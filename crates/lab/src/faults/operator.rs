@@ -1,9 +1,9 @@
-//! The operator of a witness that has lost its log.
+//! The operator of a witness that has lost its log, or cannot tell it from a backup.
 
 use std::sync::Arc;
 
 use hollowmere_host::time::WallClock;
-use hollowmere_protocol::{Epoch, Hash};
+use hollowmere_protocol::{Epoch, Hash, WitnessId};
 use hollowmere_witness::{Handle, PhaseLabel};
 
 use super::Faults;
@@ -11,42 +11,82 @@ use crate::tap::{Kind, Signed};
 
 /// The guide says to let the others end the halt first, and they need about this long for it.
 const PATIENCE_MS: u64 = 3_000;
+/// Long enough for the answers of all who are up to arrive, which may make a vouch needless.
+const VOUCH_PATIENCE_MS: u64 = 1_000;
 
-/// Consents once the witness has asked for a while and the schedule has allowed it for as long, or
-/// else `blindly` at each start.
+#[derive(Clone, Copy, Default)]
+pub struct Manner {
+    /// Consents at each start, and does without the witnesses that never come back.
+    pub consents_blindly: bool,
+    /// Whether links may be down that the schedule knows nothing of.
+    pub has_unscheduled_cuts: bool,
+}
+
+/// Consents once the witness has asked for a while and the schedule has allowed it for as long.
+///
+/// Vouches only for a disk that no fault has touched, and only while a witness says that it waits for
+/// sure peers and somebody is really absent. So a halt with everybody there gets no help.
 pub async fn run(
     clock: impl WallClock,
     handle: Handle,
     faults: Faults,
-    blindly: bool,
+    manner: Manner,
     record: Arc<dyn Fn(Signed) + Send + Sync>,
 ) {
-    let (mut status, mut consented, mut since_ms) = (handle.watch_status(), None, None);
+    let (mut status, mut consent, mut vouch) =
+        (handle.watch_status(), Word::default(), Word::default());
     while status.changed().await.is_ok() {
-        let (start, asks) = {
+        let (start, asks_consent, asks_vouch) = {
             let status = status.borrow();
-            (status.start, status.phase == PhaseLabel::Forgot)
+            let has_forgotten = status.phase == PhaseLabel::Forgot;
+            (status.start, has_forgotten, !status.is_sure && !status.unsure.is_empty())
         };
-        let at_ms = clock.wall().0;
-        since_ms =
-            (asks && !faults.conditions().withholds_consent).then(|| since_ms.unwrap_or(at_ms));
-        if let Some(number) = start
-            && start != consented
-            && (blindly || since_ms.is_some_and(|since_ms| at_ms >= since_ms + PATIENCE_MS))
-        {
-            consented = start;
-            let (witness, machine, epoch) = (faults.witness().into(), faults.machine(), Epoch(0));
-            record(Signed {
-                at_ms,
-                witness,
-                machine,
-                epoch,
-                kind: Kind::Consent,
-                number,
-                digest: Hash::EMPTY,
-            });
+        let (at_ms, conditions) = (clock.wall().0, faults.conditions());
+        let (witness, machine, epoch) = (faults.witness().into(), faults.machine(), Epoch(0));
+        let note = |kind, number| {
+            record(Signed { at_ms, witness, machine, epoch, kind, number, digest: Hash::EMPTY });
+        };
+
+        let (is_wanted, patience_ms) = match manner.consents_blindly {
+            true => (true, 0),
+            false => (asks_consent && !conditions.withholds_consent, PATIENCE_MS),
+        };
+        if let Some(start) = consent.poll(start, is_wanted, patience_ms, at_ms) {
+            note(Kind::Consent, start);
             tracing::info!("the operator consents");
-            handle.consent(number);
+            let gone = conditions.gone.iter().filter(|_| manner.consents_blindly);
+            handle.consent(start, &Vec::from_iter(gone.map(|&seat| seat as WitnessId)));
         }
+
+        let is_somebody_absent = conditions.is_somebody_absent || manner.has_unscheduled_cuts;
+        let is_wanted = asks_vouch && is_somebody_absent && !conditions.is_disk_touched;
+        if let Some(start) = vouch.poll(start, is_wanted, VOUCH_PATIENCE_MS, at_ms) {
+            note(Kind::Vouch, start);
+            tracing::info!("the operator vouches");
+            handle.vouch(start);
+        }
+    }
+}
+
+/// Is given once for each start.
+#[derive(Default)]
+struct Word {
+    given_for: Option<u64>,
+    wanted_since_ms: Option<u64>,
+}
+
+impl Word {
+    /// The start to give it for now, once it has been wanted for `patience_ms` in one piece.
+    fn poll(
+        &mut self,
+        start: Option<u64>,
+        is_wanted: bool,
+        patience_ms: u64,
+        at_ms: u64,
+    ) -> Option<u64> {
+        self.wanted_since_ms = is_wanted.then(|| self.wanted_since_ms.unwrap_or(at_ms));
+        let is_due = at_ms >= self.wanted_since_ms? + patience_ms && start != self.given_for;
+        self.given_for = Some(start.filter(|_| is_due)?);
+        self.given_for
     }
 }

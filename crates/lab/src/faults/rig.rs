@@ -25,8 +25,7 @@ pub struct Rig {
     pub may_cheat: bool,
     pub has_successions: bool,
     pub stuffers_citizens: std::ops::Range<u32>,
-    /// See [`operator::run`].
-    pub consents_blindly: bool,
+    pub operator: operator::Manner,
 }
 
 impl Rig {
@@ -48,7 +47,7 @@ impl Rig {
             may_cheat,
             has_successions,
             stuffers_citizens,
-            consents_blindly,
+            operator: manner,
         } = self;
         let tap: Arc<dyn Fn(Signed) + Send + Sync> = tap.into();
         let (operating, record) = (context.child("operator"), tap.clone());
@@ -69,8 +68,7 @@ impl Rig {
             may_cheat.then(|| Cheaters::take_over(&cheating, &mut config, faults.clone()));
         let handle = hollowmere_witness::start(FaultyContext::new(context, faults.clone()), config);
         let watched = handle.clone();
-        operating
-            .spawn(move |clock| operator::run(clock, watched, faults, consents_blindly, record));
+        operating.spawn(move |clock| operator::run(clock, watched, faults, manner, record));
         let source = match cheater.flatten() {
             Some(cheater) => {
                 cheater.start(cheating, handle.clone(), network, stuffers_citizens, has_successions)

@@ -86,6 +86,12 @@ pub struct Conditions {
     pub accomplices: BTreeSet<usize>,
     /// Whether its operator would refuse to let it vote without its log: see [`may_consent`].
     pub withholds_consent: bool,
+    /// Whether a fault has ever wiped, restored or damaged its disk. Its operator then never vouches.
+    pub is_disk_touched: bool,
+    /// Whether some witness may be unable or unwilling to answer a roll call.
+    pub is_somebody_absent: bool,
+    /// The seats that are down and never come back.
+    pub gone: BTreeSet<usize>,
 }
 
 pub struct Schedule {
@@ -237,6 +243,15 @@ impl Schedule {
             now.accomplices = cheats.flat_map(|fault| fault.witnesses.iter().copied()).collect();
         }
         now.withholds_consent = !may_consent(&self.log.of_seats().faults, self.witnesses, u64::MAX);
+        now.is_disk_touched = self.log.faults_of(machine).any(|fault| fault.harm.loses_a_disk());
+        for fault in self.log.of_seats().in_force() {
+            let silences =
+                matches!(fault.harm, Harm::Pause | Harm::Partition { .. } | Harm::Byzantine { .. });
+            now.is_somebody_absent |= silences || fault.harm.kills();
+            if fault.harm.kills() && self.faults[fault.index].for_ms.is_none() {
+                now.gone.extend(&fault.witnesses);
+            }
+        }
         now
     }
 
@@ -269,6 +284,12 @@ pub fn may_consent<'a>(
 }
 
 impl Conditions {
+    /// Only what its operator goes by, and no fault.
+    pub fn for_the_operator(self) -> Self {
+        let Self { withholds_consent, is_disk_touched, is_somebody_absent, gone, .. } = self;
+        Self { withholds_consent, is_disk_touched, is_somebody_absent, gone, ..Self::default() }
+    }
+
     pub fn runs(&self) -> bool {
         !self.down && !self.paused
     }
@@ -346,7 +367,7 @@ pub fn mementos(workload: &Workload) -> Vec<Memento> {
         foreseeable &= !observes;
         let known = foreseeable || matches!(schedule.next_who(), Some(Who::Ids(_)));
         if let Some(Step::Started(fault)) = schedule.step(at_ms, &Observed::default())
-            && let Harm::Rollback { age_ms } = fault.harm
+            && let Harm::Rollback { age_ms, .. } = fault.harm
         {
             let witnesses = if known { fault.witnesses } else { everybody.clone() };
             mementos.push(Memento {

@@ -46,7 +46,7 @@ impl FaultLog {
     }
 
     /// The faults that have hit a machine. A split is of seats, so a newcomer finds itself in it.
-    pub(super) fn faults_of(&self, machine: usize) -> impl Iterator<Item = &Injected> {
+    pub fn faults_of(&self, machine: usize) -> impl Iterator<Item = &Injected> {
         let seat = self.seat_of(machine);
         let arrival = self.faults.iter().position(|fault| fault.harm.newcomer() == Some(machine));
         let places = self.faults.iter().enumerate().filter(move |&(place, fault)| {

@@ -4,7 +4,7 @@
 //! bound: all who cheat, get an old or damaged disk, or never come back are among one set of
 //! *suspects*, 21 of 64 at most. The wiped are as few, and in every other seed are drawn apart from
 //! those. Fewer than a quorum ever miscalculate or have clocks far ahead. The last phase lasts
-//! until every allowance is over.
+//! until every allowance is over. Some seeds then restore more than a third from backups.
 
 use std::fmt::Write;
 
@@ -19,6 +19,7 @@ use rand::{
 pub const FULL_COMMITTEE_EVERY: u64 = 50;
 /// A hand-over takes minutes, so the seeds of the quick tests have none.
 pub const FIRST_WITH_SUCCESSION: u64 = 1_000;
+const OLD_DISKS: &str = "\n# More than a third come back on old disks.";
 const SMALL_STEP_MS_MAX: f64 = 8_000.0;
 const YEAR_MS: f64 = 365.0 * 86_400_000.0;
 /// `mutate` stands for all cheats that nobody has thought of, so it is drawn most often.
@@ -95,6 +96,12 @@ pub fn draw(seed: u64) -> String {
     let mut draw = Draw { rng: Xoshiro256PlusPlus::from_seed(stream), ..draw };
     if seed >= FIRST_WITH_SUCCESSION && draw.is_light && draw.percent(12) {
         draw.succession();
+    } else if seed >= FIRST_WITH_SUCCESSION
+        && draw.is_light
+        && draw.recovers_fully
+        && draw.percent(12)
+    {
+        draw.old_disks();
     }
     draw.text
 }
@@ -472,6 +479,34 @@ impl Draw {
         self.line(format!("\n[[phase]]\nfor_s = {}", for_s.ceil()));
     }
 
+    /// Once all else is over, some stop and the world goes on. Then the rest stop, and the first return
+    /// beside more than a third on backups. Those who have the newest ticks return last.
+    fn old_disks(&mut self) {
+        let (third, mut ids) = (self.faults_max(), self.ranked.clone());
+        ids.shuffle(&mut self.rng);
+        let old = ids.split_off(self.rng.random_range(third + 1..self.witnesses - third));
+        let (stale, holders) = ids.split_at(third);
+        let (parting_s, apart_s) = (self.healthy_s.ceil() + 15.0, self.seconds(1.0, 8.0));
+        let (at_s, away_s) = (parting_s + apart_s, self.seconds(1.0, 15.0));
+        let (age_s, in_place) = (apart_s + self.pick(&[-0.5, -0.1, 0.0, 3.0]), self.percent(50));
+        let stop = self.pick(&["kill", "power_loss"]);
+        self.line(OLD_DISKS);
+        for (kind, at_s, for_s, ids) in [
+            (stop, parting_s, apart_s + 1.0, stale),
+            ("rollback", at_s, 1.0, &old),
+            (stop, at_s, away_s, holders),
+        ] {
+            self.line(format!(
+                "\n[[fault]]\nat_s = {at_s:.3}\ndo = \"{kind}\"\nfor_s = {for_s:.3}"
+            ));
+            self.line(format!("who = {{ ids = {ids:?} }}"));
+            if kind == "rollback" {
+                self.line(format!("age_s = {age_s:.3}\nin_place = {in_place}"));
+            }
+        }
+        self.line(format!("\n[[phase]]\nfor_s = {}", (apart_s + away_s).ceil() + 38.0));
+    }
+
     fn simulator(&mut self, has_twins: bool) {
         let (sync_ms, work_ms) = (self.pick(&[1, 4, 10]), self.pick(&[0, 2, 10]));
         self.line(format!("\n[simulator]\nsync_ms = {sync_ms}\nwork_ms = {work_ms}"));
@@ -490,7 +525,9 @@ mod tests {
     fn cheats_and_old_disks_stay_within_a_third_and_the_wiped_within_another() {
         let mut beyond_a_third = 0;
         for seed in 0..2_000 {
-            let Workload { world, faults, .. } = super::draw(seed).parse().unwrap();
+            let text = super::draw(seed);
+            let before_old_disks = text.split(super::OLD_DISKS).next().unwrap();
+            let Workload { world, faults, .. } = before_old_disks.parse().unwrap();
             let (mut faulty, mut wiped) = (BTreeSet::new(), BTreeSet::new());
             for fault in faults {
                 let set = match fault.harm {
@@ -509,5 +546,18 @@ mod tests {
             beyond_a_third += usize::from(faulty.union(&wiped).count() > third);
         }
         assert!(beyond_a_third >= 40, "{beyond_a_third}");
+    }
+
+    #[test]
+    fn some_seeds_end_with_old_disks_beyond_a_third_with_and_without_a_reboot() {
+        let mut counts = [0, 0];
+        for text in (1_000..2_000).map(super::draw).filter(|it| it.contains(super::OLD_DISKS)) {
+            let Workload { world, faults, .. } = text.parse().unwrap();
+            let fault = faults.iter().rfind(|it| it.harm.loses_a_disk()).unwrap();
+            let Harm::Rollback { in_place, .. } = fault.harm else { panic!("{text}") };
+            assert!(fault.who.count(world.witnesses) > world.witnesses - world.quorum());
+            counts[usize::from(in_place)] += 1;
+        }
+        assert!(counts.iter().all(|&count| count >= 20), "{counts:?}");
     }
 }

@@ -211,8 +211,15 @@ impl Director {
     async fn black_out(&mut self, seen: Tick) -> bool {
         tracing::info!("the power fails everywhere");
         self.machines.values_mut().for_each(|machine| machine.cut_power(&self.stage));
-        for machine in self.machines.values_mut() {
-            machine.impose(&self.stage, Conditions::default());
+        // All come back but one that was destroyed, and whose successor has no seat yet.
+        let mut pending =
+            self.schedule.log().successions().filter(|it| it.fault.ended_ms.is_none());
+        let is_somebody_absent = pending.any(|it| it.fault.harm.kills());
+        for (&number, machine) in &mut self.machines {
+            let is_disk_touched = self.schedule.conditions(number).is_disk_touched;
+            let conditions =
+                Conditions { is_disk_touched, is_somebody_absent, ..Conditions::default() };
+            machine.impose(&self.stage, conditions);
             machine.tend(&self.context, &self.stage);
         }
         for _ in 0..BLACKOUT_MS / LOOK_MS {

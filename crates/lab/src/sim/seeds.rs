@@ -154,6 +154,8 @@ struct Summary {
     forgot_unnoticed: Vec<u64>,
     /// Seeds in which operators consented to votes without a log, and how often.
     consents: BTreeMap<u64, usize>,
+    /// And those in which they vouched for a log.
+    vouches: BTreeMap<u64, usize>,
     close_calls: BTreeMap<u64, String>,
     faults: BTreeMap<&'static str, u64>,
     ticks: u64,
@@ -196,6 +198,9 @@ impl Summary {
         self.forgot_unnoticed.extend((judged.report.votes_forgotten_unnoticed > 0).then_some(seed));
         if judged.report.consents > 0 {
             self.consents.insert(seed, judged.report.consents);
+        }
+        if judged.report.vouches > 0 {
+            self.vouches.insert(seed, judged.report.vouches);
         }
         for fault in &played.faults.faults {
             *self.faults.entry(fault.harm.name()).or_default() += 1;

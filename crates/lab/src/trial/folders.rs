@@ -54,6 +54,17 @@ impl Folders {
         self.state.with_file_name("addresses.txt")
     }
 
+    /// In memory, and named after the log, since trials that run side by side may have the same keys.
+    pub fn marks(&self) -> PathBuf {
+        let name = blake3::hash(self.log.as_os_str().as_encoded_bytes());
+        format!("/dev/shm/hollowmere-lab-{:.32}", name.to_hex()).into()
+    }
+
+    /// What a reboot does, beyond ending the process.
+    pub fn lose_marks(&self) -> io::Result<()> {
+        unless_missing(fs::remove_dir_all(self.marks()))
+    }
+
     /// Where a witness that loses power leaves what it had not synced.
     pub fn unsynced(&self) -> PathBuf {
         self.state.with_file_name("unsynced")

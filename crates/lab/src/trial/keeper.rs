@@ -123,9 +123,13 @@ impl Keeper {
                 Harm::Wipe => {
                     self.kill();
                     self.folders.wipe()?;
+                    self.folders.lose_marks()?;
                 }
-                Harm::Rollback { .. } => {
+                Harm::Rollback { in_place, .. } => {
                     self.kill();
+                    if !in_place {
+                        self.folders.lose_marks()?;
+                    }
                     self.finish_copies(|index, _| index == fault.index)?;
                     self.folders.replace_with(&self.earlier(fault.index))?;
                 }
@@ -192,6 +196,7 @@ impl Keeper {
             child.0.wait()?;
         }
         self.kill();
+        self.folders.lose_marks()?;
         let lost_count = self.folders.lose_unsynced()?;
         tracing::debug!("witness {} lost {lost_count} unsynced writes", self.witness);
         Ok(())
@@ -235,6 +240,13 @@ impl Keeper {
             tracing::info!("witness {witness} stood still for {pause:.0?} while its disk was kept");
         }
         Ok(())
+    }
+}
+
+impl Drop for Keeper {
+    fn drop(&mut self) {
+        self.kill();
+        let _ = self.folders.lose_marks();
     }
 }
 

@@ -279,8 +279,7 @@ impl Site {
             self.order(machine, Order::Suffer(hit.cloned(), schedule.conditions(machine)));
             if self.outages.is_some() {
                 // The faults come from outside, but the operator is still the lab.
-                let Conditions { withholds_consent, .. } = schedule.conditions(machine);
-                let conditions = Conditions { withholds_consent, ..Conditions::default() };
+                let conditions = schedule.conditions(machine).for_the_operator();
                 let _ = self.keepers[&machine].0.send(Order::Suffer(None, conditions));
             }
         }

@@ -24,7 +24,7 @@ use rustix::process::{Signal, getpid, kill_process};
 use super::{keeper::Notice, machine, site::Layout, world};
 use crate::{
     cheats,
-    faults::{Arrivals, Faults, FaultyContext, Rig},
+    faults::{Arrivals, Faults, FaultyContext, Manner, Rig},
     run,
     tap::{self, Signed},
     workload::Workload,
@@ -97,6 +97,7 @@ pub(super) fn add_settings(command: &mut Command, layout: &Layout, place: Place)
         ("--addresses", &folders.addresses()),
         ("--log-folder", &folders.log),
         ("--state-folder", &folders.state),
+        ("--mark-folder", &folders.marks()),
         ("--archive", &folders.archive),
     ] {
         command.arg(flag).arg(path);
@@ -176,7 +177,7 @@ pub fn run(args: Args) -> Result<()> {
             may_cheat: cheats::are_in(&workload),
             has_successions: workload.has_successions(),
             stuffers_citizens: workload.stuffers_citizens(),
-            consents_blindly: false,
+            operator: Manner::default(),
         };
         let (handle, source) = rig.start(context.child("node"), config)?;
         let watched = handle.clone();

@@ -5,7 +5,7 @@
 //! honest votes make a quorum, and it leads every view, so each voter may be offered either cut.
 //! Each view closes one tick.
 
-use super::{Admission, Seen, Standing};
+use super::{Admission, Memory, Seen, Standing};
 use crate::engine::View;
 use hollowmere_host::time::Instant;
 use hollowmere_protocol::Founding;
@@ -153,7 +153,7 @@ impl Rejoining {
         let seems_whole = shown.is_some() || self.rule == Rule::FoundsAgain && floor == 0;
         let mut admission = Admission::new(NONCE, &self.founding, seems_whole, start);
         if self.rule == Rule::NeedsNoConsent {
-            admission.handle_consent();
+            admission.handle_consent(Default::default());
         }
         for view in (1..=floor).filter(|&view| state.is_final(view)) {
             let has_nonce = state.has_quorum(view, Vote::Finalize(Cut::WithNonce));
@@ -163,7 +163,7 @@ impl Rejoining {
             admission.handle_forgotten_vote(View(view), start);
         }
         for peer in 0..answer_count {
-            admission.handle_answer(peer, true);
+            admission.handle_answer(peer, Memory::Sure);
         }
         let final_view = floor + u64::from(self.rule == Rule::ForgetsTheViewAhead);
         let seen = Seen {

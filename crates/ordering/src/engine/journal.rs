@@ -35,9 +35,18 @@ struct Entry {
     needed_from: u64,
     /// The entries before this one were on the disk by then.
     synced: u64,
-    is_whole: bool,
+    verdict: Verdict,
     name: Vec<u8>,
     change: Change,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, BorshSerialize, BorshDeserializeBounded)]
+enum Verdict {
+    #[default]
+    Lost,
+    Whole,
+    /// Whole as far as it goes, but the key has signed more since.
+    Old,
 }
 
 #[derive(BorshSerialize, BorshDeserializeBounded)]
@@ -65,7 +74,7 @@ struct State {
     files: Files,
     next: u64,
     synced: u64,
-    is_whole: bool,
+    verdict: Verdict,
     /// Where the newest entry lies.
     segment: Segment,
 }
@@ -80,33 +89,50 @@ pub struct Journal {
 impl Journal {
     /// The first entry of a log whose key has never voted.
     pub fn first_entry() -> Vec<u8> {
-        let (name, change) = (Vec::new(), Change::Nothing);
-        let entry = Entry { number: 0, needed_from: 0, synced: 0, is_whole: true, name, change };
+        let (name, change, verdict) = (Vec::new(), Change::Nothing, Verdict::Whole);
+        let entry = Entry { number: 0, needed_from: 0, synced: 0, verdict, name, change };
         encode(&(JOURNAL, entry))
     }
 
     /// Writes all files anew, so that the next start needs nothing from before this one.
     pub fn recover(log: Log, entries: &[(Segment, bytes::Bytes)]) -> Self {
         let mut state = State::replay(entries);
-        state.is_whole &= !log.has_unreadable_end();
-        let is_whole = state.is_whole;
+        if log.has_unreadable_end() {
+            state.verdict = Verdict::Lost;
+        }
+        let verdict = state.verdict;
         let journal = Self { log, state: Arc::new(Mutex::new(state)) };
         let names: Vec<_> = journal.state.lock().files.keys().cloned().collect();
         for name in names {
             let file = journal.state.lock().files.remove(&name).expect("it was just listed");
             journal.change(&name, Change::Write { offset: 0, bytes: file.bytes });
         }
-        journal.set_whole(is_whole);
+        journal.set_verdict(verdict);
         journal
     }
 
+    /// True for an [old](Self::is_old) one too.
     pub fn is_whole(&self) -> bool {
-        self.state.lock().is_whole
+        self.state.lock().verdict != Verdict::Lost
+    }
+
+    pub fn is_old(&self) -> bool {
+        self.state.lock().verdict == Verdict::Old
+    }
+
+    pub fn set_whole(&self, is_whole: bool) {
+        self.set_verdict(if is_whole { Verdict::Whole } else { Verdict::Lost });
+    }
+
+    pub fn set_old(&self) {
+        if self.is_whole() {
+            self.set_verdict(Verdict::Old);
+        }
     }
 
     /// Durable in a moment, so that a restart does not forget that it forgot.
-    pub fn set_whole(&self, is_whole: bool) {
-        self.state.lock().is_whole = is_whole;
+    fn set_verdict(&self, verdict: Verdict) {
+        self.state.lock().verdict = verdict;
         self.change(&[], Change::Nothing);
         self.after_sync(|| ());
     }
@@ -118,11 +144,11 @@ impl Journal {
 
     fn change(&self, name: &[u8], change: Change) {
         let state = &mut *self.state.lock();
-        let State { next: number, synced, is_whole, .. } = *state;
+        let State { next: number, synced, verdict, .. } = *state;
         let is_kept = |other: &[u8]| other != name || !matches!(change, Change::Remove);
         let kept = state.files.iter().filter(|(other, _)| is_kept(other));
         let needed_from = kept.map(|(_, file)| file.first.0).fold(number, u64::min);
-        let entry = Entry { number, needed_from, synced, is_whole, name: name.into(), change };
+        let entry = Entry { number, needed_from, synced, verdict, name: name.into(), change };
         state.segment = self.log.append(&[&[JOURNAL], &encode(&entry)]);
         state.next = number.saturating_add(1);
         apply(&mut state.files, entry, state.segment);
@@ -148,7 +174,7 @@ impl State {
             }
         }
         let Some((last, _)) = entries.values().next_back() else { return Self::default() };
-        let Entry { number, needed_from, synced, is_whole, .. } = *last;
+        let Entry { number, needed_from, synced, verdict, .. } = *last;
         // No vote left before its sync, so all that follows a gap in the unsynced end can go.
         let mut next = entries.keys().next().map_or(synced, |&oldest| oldest.max(synced));
         // A start copies all files, and the engine may then repeat a vote without a further entry.
@@ -162,16 +188,20 @@ impl State {
         entries.split_off(&next);
         let needed_from = entries.values().next_back().map_or(0, |(last, _)| last.needed_from);
         let needed = entries.split_off(&needed_from);
-        let is_whole = is_whole
-            && needed.values().next_back().is_some_and(|(last, _)| last.is_whole)
-            && next.checked_sub(needed_from) == Some(needed.len() as u64);
+        let is_complete = next.checked_sub(needed_from) == Some(needed.len() as u64);
+        let kept = needed.values().next_back().filter(|_| is_complete);
+        let verdict = match (verdict, kept.map_or(Verdict::Lost, |(last, _)| last.verdict)) {
+            (Verdict::Lost, _) | (_, Verdict::Lost) => Verdict::Lost,
+            (Verdict::Whole, Verdict::Whole) => Verdict::Whole,
+            _ => Verdict::Old,
+        };
         let mut files = Files::new();
         for (entry, segment) in needed.into_values() {
             if hole_bytes(&files, &entry) <= HOLE_BYTES_MAX {
                 apply(&mut files, entry, segment);
             }
         }
-        Self { files, next, synced, is_whole, segment: 0 }
+        Self { files, next, synced, verdict, segment: 0 }
     }
 }
 
@@ -353,9 +383,9 @@ mod tests {
 
     /// Whether it is whole, and its files one after the other.
     fn read(entries: &Entries) -> (bool, String) {
-        let State { is_whole, files, .. } = State::replay(entries);
+        let State { verdict, files, .. } = State::replay(entries);
         let bytes = files.into_values().flat_map(|file| file.bytes).collect();
-        (is_whole, String::from_utf8(bytes).unwrap())
+        (verdict == Verdict::Whole, String::from_utf8(bytes).unwrap())
     }
 
     #[test]
@@ -412,8 +442,8 @@ mod tests {
         let changes =
             [write(0, "one"), write(u64::MAX, "lie"), Change::Resize(1 << 60), write(4, "two")];
         let entry = |(number, change)| {
-            let name = "a".into();
-            let entry = Entry { number, needed_from: 0, synced: 0, is_whole: true, name, change };
+            let (name, verdict) = ("a".into(), Verdict::Whole);
+            let entry = Entry { number, needed_from: 0, synced: 0, verdict, name, change };
             (0, encode(&(JOURNAL, entry)).into())
         };
         assert_eq!(read(&(0..).zip(changes).map(entry).collect()).1, "one\0two");

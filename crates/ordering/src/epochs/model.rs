@@ -7,7 +7,7 @@
 //! may also fall silent for good, so all three honest ones are needed to go on.
 
 use crate::{
-    admission::{Admission, Seen, Standing},
+    admission::{Admission, Memory, Seen, Standing},
     engine::View,
 };
 use hollowmere_host::time::Instant;
@@ -148,11 +148,12 @@ impl Handover {
         let peers = MEMBERS[epoch].into_iter().filter(|&peer| peer != id);
         for peer in peers.filter(|&peer| !state.nodes[peer].is_gone) {
             if let Some(is_whole) = state.nodes[peer].is_whole[epoch] {
-                admission.handle_answer(peer as u16, is_whole);
+                let memory = if is_whole { Memory::Sure } else { Memory::Lost };
+                admission.handle_answer(peer as u16, memory);
             }
         }
         if cheat == Cheat::Helps {
-            admission.handle_answer(9, true);
+            admission.handle_answer(9, Memory::Sure);
         }
         // A cut can hold the nonce only if it was not final when the disk was lost.
         let newest = state.newest_final(epoch);

@@ -170,6 +170,8 @@ fn a_log_outlives_its_instance_until_its_last_tick_is_no_longer_needed() {
             door: Door::default(),
             threads: 1,
             lost_attestations: false,
+            mark: Default::default(),
+            lacks_attestation: false,
             progress: progress.subscribe(),
         };
         let _ordering = crate::start(context.child("ordering"), config);

@@ -90,7 +90,7 @@ impl<E: Runtime> Driver<E> {
 
     /// `is_first` if the epoch is open from the start of this run.
     fn start_epoch(&mut self, committee: &Arc<Committee>, table: PeerTable, is_first: bool) {
-        let Config { founding, executor, threads, .. } = self.config.clone();
+        let Config { founding, executor, threads, mark, .. } = self.config.clone();
         let Signing { log, key, nonce, outbox, inbox, epochs, .. } =
             self.signing.as_mut().expect("it is a witness");
         let epoch = committee.epoch();
@@ -107,6 +107,7 @@ impl<E: Runtime> Driver<E> {
 
         let outbox: Arc<dyn Outbox> = Arc::new(InEpoch(epoch, outbox.clone()));
         let inbox = inbox.of_epoch(epoch);
+        let attested = log.attestations().map(|it| it.tick).fold(self.history.newest(), Tick::max);
         let config = ordering::Config {
             founding,
             committee: committee.clone(),
@@ -119,6 +120,8 @@ impl<E: Runtime> Driver<E> {
             door: self.shared.door.clone(),
             threads: threads.count(),
             lost_attestations: is_first && log.is_known_to_be_lost(),
+            lacks_attestation: is_first && mark.attested() > attested,
+            mark,
             progress: self.progress.subscribe(),
         };
         let ordering = ordering::start(self.context.child("ordering"), config);
@@ -133,8 +136,8 @@ impl<E: Runtime> Driver<E> {
         events.add_watch(ordering.agenda, move |agenda| Event::Agenda(epoch, agenda));
         let status = ordering.status;
         events.add_watch(status.clone(), move |status| signer_event(SignerEvent::Ordering(status)));
-        let consent = self.shared.consent.subscribe();
-        events.add_watch(consent, move |nonce| signer_event(SignerEvent::Consent(nonce)));
+        let word = self.shared.word.subscribe();
+        events.add_watch(word, move |word| signer_event(SignerEvent::Word(word)));
         events.add_stream(stream::unfold(inbox, move |inbox| async move {
             inbox.ready(Channel::Attestations).await;
             let waiting = std::iter::from_fn(|| inbox.try_recv(Channel::Attestations));
@@ -157,9 +160,13 @@ impl<E: Runtime> Driver<E> {
             SignerEffect::Sync(attestations) => {
                 let (sender, synced) = oneshot::channel();
                 log.append(&attestations, move || _ = sender.send(()));
+                let mark = self.config.mark.clone();
                 self.events.add(async move {
                     // If the log has failed, its writer reports why.
                     let Ok(()) = synced.await else { return pending().await };
+                    if let Some(newest) = attestations.iter().map(|it| it.tick).max() {
+                        mark.handle_attested(newest);
+                    }
                     Ok(Event::Signer(epoch, SignerEvent::Synced(attestations)))
                 });
             }

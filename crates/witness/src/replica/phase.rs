@@ -84,6 +84,7 @@ impl Phase {
             Some(Standing::Forgot) if is_halted || execution.base_tick() == Tick(0) => {
                 PhaseLabel::Forgot
             }
+            Some(Standing::Unsure) if is_halted => PhaseLabel::Unsure,
             _ if !is_serving && certified_tip > execution.base_tick() => PhaseLabel::CatchingUp,
             _ if is_halted && execution.is_disputed() => PhaseLabel::SplitVote,
             _ if is_halted => PhaseLabel::NoQuorum,

@@ -4,6 +4,7 @@ use super::phase::Readiness;
 use crate::{PeerStatus, message::Report};
 use hollowmere_host::time::Instant;
 use hollowmere_network::{Offence, PeerTable};
+use hollowmere_ordering::WitnessSet;
 use hollowmere_protocol::{Certificate, Certified, Conflict, Founding, Tick, WitnessId};
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -85,6 +86,13 @@ impl PeerReports {
         } else {
             Readiness::Behind
         }
+    }
+
+    /// Whether they allow a vote by a consent that does `without` some. All the rest must have reported.
+    pub fn suffice_without(&self, without: WitnessSet) -> bool {
+        let heard = WitnessSet::from_iter(self.reports.keys().copied()) | without;
+        let count = self.reports.values().filter(|it| it.saved > Tick(0)).count();
+        heard.count() + 1 == self.founding.witness_ids().len() && count > self.founding.faults_max()
     }
 
     /// A peer whose disk is empty or old reports tick 0. Such a report counts only at the founding,

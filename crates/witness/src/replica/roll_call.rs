@@ -26,8 +26,8 @@ pub struct RollCall {
     /// A false answer costs up to three signature checks, so each call gets one from each peer.
     answered_last_call: BTreeSet<WitnessId>,
     answered_ever: BTreeSet<WitnessId>,
-    /// The last call of each peer that got an answer, and whether it said `needs_consent`.
-    callers: BTreeMap<WitnessId, (Instant, bool)>,
+    /// The last call of each peer that got an answer, and the standing that it told of.
+    callers: BTreeMap<WitnessId, (Instant, Standing)>,
 }
 
 /// How much of an answer is worth reading.
@@ -67,7 +67,11 @@ impl RollCall {
         }
         self.next_call_at = now + CALL_INTERVAL;
         self.answered_last_call.clear();
-        Some(Message::RollCall { nonce: self.nonce, needs_consent: standing == Standing::Forgot })
+        Some(Message::RollCall {
+            nonce: self.nonce,
+            needs_consent: standing == Standing::Forgot,
+            needs_vouch: standing == Standing::Unsure,
+        })
     }
 
     pub fn handle_answer(&mut self, from: WitnessId, nonce: u64) -> Read {
@@ -81,18 +85,20 @@ impl RollCall {
     }
 
     /// Whether to answer a peer's call.
-    pub fn handle_call(&mut self, from: WitnessId, needs_consent: bool, now: Instant) -> bool {
+    pub fn handle_call(&mut self, from: WitnessId, standing: Standing, now: Instant) -> bool {
         let is_due = self.callers.get(&from).is_none_or(|&(at, _)| now >= at + ANSWER_INTERVAL);
         if is_due {
-            self.callers.insert(from, (now, needs_consent));
+            self.callers.insert(from, (now, standing));
         }
         is_due
     }
 
-    /// The peers that have lost their logs and find the world halted, by their own word.
-    pub fn needing_consent(&self, now: Instant) -> impl Iterator<Item = WitnessId> {
-        let needy =
-            self.callers.iter().filter(move |(_, (at, needs))| *needs && now < *at + CALL_MEMORY);
+    /// The peers that wait in this standing, by their own word.
+    pub fn waiting(&self, standing: Standing, now: Instant) -> impl Iterator<Item = WitnessId> {
+        let needy = self
+            .callers
+            .iter()
+            .filter(move |(_, (at, said))| *said == standing && now < *at + CALL_MEMORY);
         needy.map(|(&peer, _)| peer)
     }
 }

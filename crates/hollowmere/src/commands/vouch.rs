@@ -1,0 +1,54 @@
+//! `hollowmere vouch`: tells the witness on this machine that its log is not from a backup.
+
+use std::time::Duration;
+
+use anyhow::{Context, bail, ensure};
+use hollowmere_witness::PhaseLabel;
+
+use crate::{
+    admin::{Vouch, explain},
+    files,
+    node::{Identity, config},
+};
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Without this, it only says what is at stake.
+    #[arg(long)]
+    not_from_a_backup: bool,
+    #[command(flatten)]
+    config: config::Args,
+}
+
+const RISK: &str = "This witness cannot tell its log from a backup. Vouch for it only if you know \
+    that its log folder is the one that this key last ran on: not restored, not a copy, and not a \
+    snapshot of the machine. A false vouch can fork the world, and a fork does not mend. Read \
+    \"A reboot in a halt\" in docs/operating.md. If you do know, add --not-from-a-backup";
+
+pub async fn run(Args { not_from_a_backup, config }: Args) -> anyhow::Result<()> {
+    let config = config.load()?;
+    let founding = files::read_founding(&config.founding)?;
+    let Identity { key, .. } =
+        Identity::load(&config, &founding)?.context("a vouch needs your `key`")?;
+    let url = config::local_url(config.listen_admin);
+    let status = super::status::fetch(&url).await?.status;
+    let (phase, meaning) = explain(&status.phase);
+    // One that does not wait itself may be the sure witness that others wait for.
+    let is_halted = matches!(status.phase, PhaseLabel::Unsure | PhaseLabel::NoQuorum);
+    let start = status.start.filter(|_| is_halted && !status.is_sure);
+    let start =
+        start.with_context(|| format!("this witness needs no vouch; it is {phase}: {meaning}"))?;
+    ensure!(not_from_a_backup, RISK);
+
+    let request = super::local_http()?.post(format!("{url}/vouch"));
+    let answer = request.json(&Vouch::sign(&founding, &key, start)).send().await?;
+    ensure!(answer.status().is_success(), "the witness refused: {}", answer.text().await?);
+    for _ in 0..100 {
+        if super::status::fetch(&url).await?.status.is_sure {
+            println!("This witness is now sure of its log, until its machine next reboots.");
+            return Ok(());
+        }
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+    bail!("the witness did not take the vouch, as when it has found its log to be lost or old")
+}

@@ -1,0 +1,168 @@
+//! Where a witness keeps its [mark](hollowmere_witness::Mark): a file in memory, which outlives the
+//! process but not the boot, and which no backup or snapshot of a disk holds.
+
+use std::{
+    fs::{self, DirBuilder, File},
+    io::{self, Read, Write},
+    os::unix::fs::{DirBuilderExt, MetadataExt},
+    path::{Path, PathBuf},
+    time::Duration,
+};
+
+use anyhow::{Context, ensure};
+use hollowmere_protocol::{Hash, decode, encode, keys::PublicKey};
+use hollowmere_witness::MarkStore;
+use rustix::{
+    fs::{AtFlags, Mode, OFlags},
+    io::Errno,
+};
+
+const TMPFS_MAGIC: u64 = 0x0102_1994;
+/// Marks of other worlds and keys are deleted at this age, so that they do not fill the memory.
+const ABANDONED: Duration = Duration::from_hours(24);
+const BYTES_MAX: u64 = 1 << 20;
+
+pub fn default_folder() -> PathBuf {
+    format!("/dev/shm/hollowmere-{}", rustix::process::geteuid().as_raw()).into()
+}
+
+pub struct MarkFile {
+    folder: File,
+    name: String,
+    boot: String,
+}
+
+impl MarkFile {
+    /// Refuses a folder that a backup could hold, or in which another user could forge a mark.
+    pub fn open(path: &Path, world: Hash, key: PublicKey) -> anyhow::Result<Self> {
+        // If this fails, so does opening it.
+        let _ = DirBuilder::new().mode(0o700).create(path);
+        let flags = OFlags::RDONLY | OFlags::DIRECTORY | OFlags::NOFOLLOW | OFlags::CLOEXEC;
+        let folder = File::from(rustix::fs::open(path, flags, Mode::empty())?);
+        ensure!(rustix::fs::fstatfs(&folder)?.f_type as u64 == TMPFS_MAGIC, "it is not on a tmpfs");
+        let about = folder.metadata()?;
+        ensure!(
+            about.uid() == rustix::process::geteuid().as_raw() && about.mode() & 0o777 == 0o700,
+            "it must belong to this user, with mode 700"
+        );
+        let boot = fs::read_to_string("/proc/sys/kernel/random/boot_id")
+            .context("the boot's id cannot be read")?;
+        let name = format!("{world:.32}-{key}.mark");
+        delete_abandoned(path, &name);
+        Ok(Self { folder, name, boot })
+    }
+
+    fn open_file(&self, name: &str, flags: OFlags) -> io::Result<File> {
+        let flags = flags | OFlags::NOFOLLOW | OFlags::CLOEXEC;
+        Ok(rustix::fs::openat(&self.folder, name, flags, Mode::RUSR | Mode::WUSR)?.into())
+    }
+
+    /// By way of a second file, so that a kill leaves one mark or the other.
+    fn replace(&self, bytes: &[u8]) -> io::Result<()> {
+        let contents = encode(&(&self.boot, uptime_s()?, bytes));
+        let new = format!("{}.new", self.name);
+        self.open_file(&new, OFlags::WRONLY | OFlags::CREATE | OFlags::TRUNC)?
+            .write_all(&contents)?;
+        Ok(rustix::fs::renameat(&self.folder, &new, &self.folder, &self.name)?)
+    }
+}
+
+impl MarkStore for MarkFile {
+    fn read(&self) -> Option<(Vec<u8>, Duration)> {
+        let mut contents = Vec::new();
+        let file = self.open_file(&self.name, OFlags::RDONLY).ok()?;
+        file.take(BYTES_MAX).read_to_end(&mut contents).ok()?;
+        let (boot, written_s, bytes): (String, u64, Vec<u8>) = decode(&contents).ok()?;
+        let age_s = uptime_s().ok()?.checked_sub(written_s)?;
+        (boot == self.boot).then_some((bytes, Duration::from_secs(age_s)))
+    }
+
+    fn write(&self, bytes: &[u8]) {
+        let Err(error) = self.replace(bytes) else { return };
+        match rustix::fs::unlinkat(&self.folder, &self.name, AtFlags::empty()) {
+            Ok(()) => tracing::warn!(%error, "the mark cannot be written, and is removed"),
+            Err(Errno::NOENT) => {}
+            // A mark that stayed behind would make a backup of this moment pass for the newest log.
+            Err(removal) => {
+                tracing::error!(%error, %removal, "the mark can be neither written nor removed");
+                std::process::exit(1);
+            }
+        }
+    }
+}
+
+/// Nobody can set this clock, and it runs on while the machine sleeps.
+fn uptime_s() -> io::Result<u64> {
+    let text = fs::read_to_string("/proc/uptime")?;
+    text.split('.').next().unwrap_or_default().parse().map_err(io::Error::other)
+}
+
+fn delete_abandoned(folder: &Path, own_name: &str) {
+    for entry in fs::read_dir(folder).into_iter().flatten().flatten() {
+        let name = entry.file_name().to_string_lossy().into_owned();
+        let age =
+            entry.metadata().and_then(|it| it.modified()).ok().and_then(|it| it.elapsed().ok());
+        let is_mark = name.ends_with(".mark") || name.ends_with(".mark.new");
+        if is_mark && name != own_name && age.is_some_and(|age| age > ABANDONED) {
+            let _ = fs::remove_file(entry.path());
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use hollowmere_testing::TestCommittee;
+    use std::{os::unix::fs::PermissionsExt, time::SystemTime};
+
+    fn open(folder: &Path, world: u8) -> anyhow::Result<MarkFile> {
+        MarkFile::open(folder, Hash([world; 32]), TestCommittee::of(4).keys[0].ed25519().public())
+    }
+
+    #[test]
+    fn a_mark_counts_only_in_its_own_world_and_boot() {
+        let home = tempfile::tempdir_in("/dev/shm").unwrap();
+        let folder = home.path().join("marks");
+        open(&folder, 1).unwrap().write(b"one");
+        assert_eq!(open(&folder, 1).unwrap().read().unwrap().0, b"one");
+        assert_eq!(open(&folder, 2).unwrap().read(), None);
+        assert_eq!(MarkFile { boot: "another".into(), ..open(&folder, 1).unwrap() }.read(), None);
+    }
+
+    #[test]
+    fn a_folder_that_is_a_link_or_open_to_others_or_not_on_a_tmpfs_is_refused() {
+        let home = tempfile::tempdir_in("/dev/shm").unwrap();
+        let [folder, link] = ["marks", "link"].map(|name| home.path().join(name));
+        open(&folder, 1).unwrap();
+        std::os::unix::fs::symlink(&folder, &link).unwrap();
+        assert!(open(&link, 1).is_err());
+        fs::set_permissions(&folder, fs::Permissions::from_mode(0o770)).unwrap();
+        assert!(open(&folder, 1).is_err());
+        assert!(open(Path::new("/proc"), 1).is_err_and(|it| it.to_string().contains("tmpfs")));
+    }
+
+    #[test]
+    fn a_write_that_fails_leaves_no_mark() {
+        let home = tempfile::tempdir_in("/dev/shm").unwrap();
+        let folder = home.path().join("marks");
+        let mark = open(&folder, 1).unwrap();
+        mark.write(b"one");
+        fs::create_dir(folder.join(format!("{}.new", mark.name))).unwrap();
+        mark.write(b"two");
+        assert_eq!(mark.read(), None);
+    }
+
+    #[test]
+    fn a_start_deletes_the_marks_that_others_have_abandoned() {
+        let home = tempfile::tempdir_in("/dev/shm").unwrap();
+        let folder = home.path().join("marks");
+        let marks = [1, 2, 3].map(|world| open(&folder, world).unwrap());
+        marks.iter().for_each(|mark| mark.write(b"one"));
+        for mark in &marks[..2] {
+            let file = mark.open_file(&mark.name, OFlags::WRONLY).unwrap();
+            file.set_modified(SystemTime::now() - 2 * ABANDONED).unwrap();
+        }
+        open(&folder, 1).unwrap();
+        assert_eq!(marks.map(|mark| mark.read().is_some()), [true, false, true]);
+    }
+}
