@@ -18,6 +18,8 @@ const VOUCH_PATIENCE_MS: u64 = 1_000;
 pub struct Manner {
     /// Consents at each start, and does without the witnesses that never come back.
     pub consents_blindly: bool,
+    /// One more that those consents do without.
+    pub without: Option<usize>,
     /// Whether links may be down that the schedule knows nothing of.
     pub has_unscheduled_cuts: bool,
 }
@@ -39,7 +41,10 @@ pub async fn run(
         let (start, asks_consent, asks_vouch) = {
             let status = status.borrow();
             let has_forgotten = status.phase == PhaseLabel::Forgot;
-            (status.start, has_forgotten, !status.is_sure && !status.unsure.is_empty())
+            // A consent that does without somebody waits for sure peers too.
+            let is_awaited = !status.unsure.is_empty()
+                || manner.without.is_some() && !status.forgetful.is_empty();
+            (status.start, has_forgotten, !status.is_sure && is_awaited)
         };
         let (at_ms, conditions) = (clock.wall().0, faults.conditions());
         let (witness, machine, epoch) = (faults.witness().into(), faults.machine(), Epoch(0));
@@ -54,7 +59,8 @@ pub async fn run(
         if let Some(start) = consent.poll(start, is_wanted, patience_ms, at_ms) {
             note(Kind::Consent, start);
             tracing::info!("the operator consents");
-            let gone = conditions.gone.iter().filter(|_| manner.consents_blindly);
+            let gone =
+                conditions.gone.iter().chain(&manner.without).filter(|_| manner.consents_blindly);
             handle.consent(start, &Vec::from_iter(gone.map(|&seat| seat as WitnessId)));
         }
 

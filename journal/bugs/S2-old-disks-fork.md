@@ -1,0 +1,22 @@
+# S2: witnesses on old disks forked the world
+
+**Fixed.** A few restores remain that no rule can notice, and one that a dearer rule could: see [Old disks](../../docs/witness-protocol.md#old-disks).
+
+**How it showed.** One witness of four stopped, and the world went on. Then a second stopped, two came back on backups, and the first returned. Those three certified a second history,
+and actions with receipts vanished. Nobody cheated. It happened with real processes, and with 64 simulated witnesses.
+
+**Cause.** In a halt a witness trusted any log that seemed whole, unless a peer showed a single vote that it lacked. Peers keep votes only in memory, and a backup seems whole.
+So a quorum could form in which nobody knew of the newest ticks. A finalization with the witness's own forgotten signature was ignored, and a peer's newest notarization was never shown.
+
+**Fix.** An answer to a roll call shows the newest notarization, and the engine starts beyond it. A log ends a halt only if it is *sure*, or 22 sure peers have answered, or everybody has. Until then it serves no player.
+It is sure by a mark on a tmpfs that agrees with it, by `hollowmere vouch`, or once the tick of its nonce is certified. A mark that is ahead, or a finalization with a forgotten signature, makes it *old*.
+An old log waits like a lost one. But it counts as whole after a consent, or restoring 43 data folders would have ended the world. And the mark holds the last 40 votes themselves,
+so a log that was restored with no reboot needs no consent once everybody has answered, unless a peer has shown a vote that it lacks.
+
+**Cost.** If a witness is absent and fewer than 22 are sure, as after most machines have rebooted, a connected quorum waits for vouches. So does a founding that lacks a witness.
+More restores need a consent. Each vote writes a small file in memory, and each admission may take one more sync. The roll call's messages have new fields, so all witnesses must run the new build,
+and an older build cannot read the journal's entries that say "old".
+
+**Tests.** In `crates/lab/tests/lost_disks.rs`: `old_disks_that_are_shown_a_finalization_with_their_own_later_vote_make_no_fork`, `a_certificate_that_is_completed_after_the_roll_call_makes_no_fork`,
+`old_disks_that_nobody_contradicts_wait_for_the_witness_that_has_the_newest_ticks`, `three_restored_disks_of_four_resume_beside_the_one_that_has_everything` and `only_reboots_beside_an_absent_witness_need_vouches`.
+With real processes: `beside_an_absent_witness_a_kill_needs_no_operator_and_a_reboot_needs_vouches`. Seeds from 1,000 on draw old disks beyond a third, with and without a reboot.
