@@ -4,6 +4,7 @@ use bytes::Bytes;
 use commonware_runtime::{Runner, Supervisor, tokio as runtime};
 use futures::{StreamExt, stream};
 use hollowmere_history::{Archive, Config, History};
+use hollowmere_host::time::Monotonic;
 use hollowmere_protocol::keys::{PublicKey, Signature};
 use hollowmere_protocol::{
     Action, ActionBody, Header, Inputs, Receipt, Receipts, Tick, TickRecord,
@@ -48,7 +49,8 @@ fn main() {
     let config = Config::new(committee.founding, Archive::folder(&folder.join("archive")).unwrap());
     let runner = runtime::Config::new().with_storage_directory(folder.join("log"));
     runtime::Runner::new(runner).start(|context| async move {
-        let history = &History::open(context.child("history"), config).await.unwrap();
+        let history =
+            &History::open(Monotonic::new(context.child("history")), config).await.unwrap();
         let (start, mut log_bytes_max) = (Instant::now(), 0);
         let appends = stream::iter(&records).map(async |record| {
             let start = Instant::now();

@@ -218,3 +218,51 @@ fn after_a_draft_only_the_head_of_its_frame_is_left_to_write() {
         assert_eq!(chain.absent(&history, 1..=1).await, NONE);
     });
 }
+
+/// Ticks 1 to 50 lie in file 0, which cannot be read at the next start. The result is that start's.
+async fn start_with_an_unreadable_file(context: &Context, chain: &Arc<Chain>) -> History {
+    life(context, chain, async |chain, history| chain.append(&history, 1..=50).await).await;
+    context.storage_fault_config().write().read_rate = Some(probability!(1.0));
+    let history = chain.open(context, "history", &Archive::memory()).await;
+    context.storage_fault_config().write().read_rate = None;
+    assert_eq!(history.newest(), Tick(0));
+    history
+}
+
+#[test]
+fn a_file_that_could_not_be_read_for_a_moment_gives_its_ticks_back() {
+    let chain = Chain::new(50, |_| 10);
+    simulate(|context| async move {
+        let history = start_with_an_unreadable_file(&context, &chain).await;
+        history.mend_from(&peers_of(&[]));
+        seconds(&context, 1).await;
+        // These fill a file, and leave no hole before the newest tick.
+        chain.append(&history, 1..=20).await;
+        seconds(&context, 60).await;
+        assert_eq!(chain.absent(&history, 1..=50).await, NONE);
+    });
+}
+
+#[test]
+fn a_file_that_stays_unreadable_goes_only_when_every_tick_that_it_may_hold_is_held() {
+    let chain = Chain::new(1_500, |_| 0);
+    // A clock that is behind says that no tick is due yet.
+    for (due, kept_through) in [(0, 990), (1_200, 1_190)] {
+        let chain = chain.clone();
+        simulate(|context| async move {
+            let boundary_ms = chain.committee.founding.boundary_ms(Tick(due));
+            context.sleep_until(std::time::UNIX_EPOCH + Duration::from_millis(boundary_ms)).await;
+            let history = start_with_an_unreadable_file(&context, &chain).await;
+            // The runtime opens no file twice.
+            let name = 0u64.to_be_bytes().to_vec();
+            let _in_use = context.open("history", &name).await.unwrap();
+            history.mend_from(&peers_of(&[]));
+            seconds(&context, 1).await;
+            for (ticks, is_kept) in [(1..=kept_through, true), (1..=1_500, false)] {
+                chain.append(&history, ticks).await;
+                seconds(&context, 60).await;
+                assert_eq!(context.scan("history").await.unwrap().contains(&name), is_kept);
+            }
+        });
+    }
+}
