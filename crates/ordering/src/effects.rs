@@ -15,6 +15,9 @@ use hollowmere_network::{Channel, To};
 use hollowmere_protocol::{Tick, encode};
 use std::{collections::VecDeque, sync::Arc};
 
+/// Of the write-ahead log. Each witness draws a size of up to twice this.
+pub const SEGMENT_BYTES_MIN: usize = 8 << 20;
+
 pub enum Effect {
     Send(To, Channel, Bytes),
     /// Check the batch's signatures, and tell the orderer the verdict.

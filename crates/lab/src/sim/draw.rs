@@ -90,7 +90,8 @@ struct Draw {
 }
 
 pub fn draw(seed: u64) -> String {
-    let draw = draw_without_succession(seed);
+    let mut draw = draw_without_succession(seed);
+    draw.pin(seed);
     let stream = blake3::derive_key("hollowmere/lab/succession", &seed.to_le_bytes());
     let mut draw = Draw { rng: Xoshiro256PlusPlus::from_seed(stream), ..draw };
     if seed >= FIRST_WITH_SUCCESSION && draw.is_light && draw.percent(12) {
@@ -363,6 +364,17 @@ impl Draw {
     fn lasting_cheat(&mut self) {
         let how = self.pick(&self.cheats.clone());
         self.cheat(how, 0.0, self.healthy_s.ceil() + 10.0);
+    }
+
+    /// From a stream of its own, and within the allowances so far, so that all else stays as drawn.
+    fn pin(&mut self, seed: u64) {
+        let stream = blake3::derive_key("hollowmere/lab/pin", &seed.to_le_bytes());
+        self.rng = Xoshiro256PlusPlus::from_seed(stream);
+        // The cheat first acts in tick 16. Its allowance ends before an aftershock.
+        let for_s = self.healthy_s.floor() - 13.0;
+        if seed >= FIRST_WITH_SUCCESSION && self.is_light && for_s >= 15.0 && self.percent(8) {
+            self.cheat("pin", 0.0, for_s);
+        }
     }
 
     /// As soon as all count as healthy, the leader and as many others as may fail do. Whoever only
