@@ -34,7 +34,11 @@ pub fn load(disk: &dyn Disk, founding: &Founding) -> io::Result<Epoch> {
         return Ok(Epoch(0));
     };
     let mut bytes = vec![0; length as usize];
-    disk.read(FILE, 0, &mut bytes)?;
+    // A bad sector is damage like any other. The log folder and the peers have the chain too.
+    if let Err(error) = disk.read(FILE, 0, &mut bytes) {
+        tracing::warn!(%error, "the hand-overs in the state folder cannot be read");
+        return Ok(Epoch(0));
+    }
     Ok(learn(founding, &bytes))
 }
 

@@ -4,12 +4,15 @@
 //! same bug back. So the panic is left in the log folder, where every start looks for it.
 
 use std::{
-    fs, panic,
+    fs,
+    io::{self, Write},
+    panic,
     path::{Path, PathBuf},
     process, thread,
 };
 
 use anyhow::bail;
+use commonware_runtime::Runner;
 
 /// `EX_SOFTWARE`. `deploy/hollowmere.service` does not restart after it, in case the file could not
 /// be written.
@@ -45,9 +48,36 @@ pub fn stop_at_the_first(log_folder: &Path) {
             PLAYERS_THREADS.contains(&name) || hollowmere_index::THREADS.contains(&name)
         };
         if !thread::current().name().is_some_and(is_spared) {
-            // The file is not synced, since the other threads would go on signing meanwhile.
-            let _ = fs::write(&file, panic.to_string());
+            // The other threads run on while the file is synced, and must not sign meanwhile.
+            hollowmere_host::wal::freeze();
+            let _ = leave_note(&file, &panic.to_string());
             process::exit(EXIT_STATUS);
         }
     }));
+}
+
+/// Appends, since another thread may have panicked first.
+fn leave_note(path: &Path, text: &str) -> io::Result<()> {
+    let mut file = fs::File::options().append(true).create(true).open(path)?;
+    // Even an empty file stops the next start, so its name is synced whatever else fails.
+    let written = file.write_all(text.as_bytes()).and_then(|()| file.sync_all());
+    super::folder::sync_parent(path).and(written)
+}
+
+/// Looks for bugs only once the runtime has started. Before that nothing is signed, and the runtime
+/// panics at a disk's error, after which the next start must try again.
+pub(super) struct Watched<R> {
+    pub runner: R,
+    pub log_folder: PathBuf,
+}
+
+impl<R: Runner> Runner for Watched<R> {
+    type Context = R::Context;
+
+    fn start<F: FnOnce(R::Context) -> Fut, Fut: Future>(self, root: F) -> Fut::Output {
+        self.runner.start(|context| {
+            stop_at_the_first(&self.log_folder);
+            root(context)
+        })
+    }
 }

@@ -8,7 +8,7 @@ use super::folder::files_under;
 /// Names the layout for which the runtime promises never to change these two offsets.
 const MAGIC: &[u8] = b"CWIK";
 const PADDING_FROM: usize = 12;
-const HEADER_BYTES: usize = 4096;
+pub const HEADER_BYTES: usize = 4096;
 
 /// For every file under `path`, before the runtime starts. One that cannot be mended counts as lost.
 pub fn clear(path: &Path) {

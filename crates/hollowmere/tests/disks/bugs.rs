@@ -92,3 +92,23 @@ async fn a_failed_assertion_stops_the_process_until_the_operator_has_seen_it() {
     world.recovers(0).await;
     players.finish().await;
 }
+
+#[test]
+fn the_note_of_a_bug_is_synced_before_the_process_ends() {
+    if let Ok(folder) = std::env::var(ARGUMENTS) {
+        bugs::stop_at_the_first(folder.as_ref());
+        panic!("a bug");
+    }
+    if !crate::room::can_trace() {
+        return;
+    }
+    let folder = tempfile::tempdir().unwrap();
+    let mut strace = Command::new("strace");
+    strace.args(["-fy", "-etrace=fsync"]).arg(std::env::current_exe().unwrap());
+    let ended = strace.arg("the_note_of_a_bug").env(ARGUMENTS, folder.path()).output().unwrap();
+    assert_eq!(ended.status.code(), Some(bugs::EXIT_STATUS));
+    let calls = String::from_utf8_lossy(&ended.stderr);
+    for synced in [bugs::file_in(folder.path()), folder.path().into()] {
+        assert!(calls.contains(&format!("<{}>", synced.display())), "{calls}");
+    }
+}

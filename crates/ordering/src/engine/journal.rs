@@ -89,6 +89,9 @@ impl Journal {
     pub fn recover(log: Log, entries: &[(Segment, bytes::Bytes)]) -> Self {
         let mut state = State::replay(entries);
         state.is_whole &= !log.has_unreadable_end();
+        // A segment that cannot be read may have held later votes, though batches follow it.
+        let oldest = state.files.values().map(|file| file.first.1).fold(state.segment, u64::min);
+        state.is_whole &= log.last_unreadable().is_none_or(|unreadable| unreadable < oldest);
         let is_whole = state.is_whole;
         let journal = Self { log, state: Arc::new(Mutex::new(state)) };
         let names: Vec<_> = journal.state.lock().files.keys().cloned().collect();
@@ -165,13 +168,14 @@ impl State {
         let is_whole = is_whole
             && needed.values().next_back().is_some_and(|(last, _)| last.is_whole)
             && next.checked_sub(needed_from) == Some(needed.len() as u64);
+        let segment = needed.values().next_back().map_or(0, |(_, segment)| *segment);
         let mut files = Files::new();
         for (entry, segment) in needed.into_values() {
             if hole_bytes(&files, &entry) <= HOLE_BYTES_MAX {
                 apply(&mut files, entry, segment);
             }
         }
-        Self { files, next, synced, is_whole, segment: 0 }
+        Self { files, next, synced, is_whole, segment }
     }
 }
 
@@ -339,6 +343,30 @@ mod tests {
             Log::open_to_read(&context.child("log"), "test", 0).await.unwrap().1
         }));
         entries
+    }
+
+    #[test]
+    fn an_unreadable_segment_may_have_held_votes_whatever_follows_it() {
+        for (unreadable, is_whole) in [(0u64, true), (2, false)] {
+            deterministic::Runner::default().start(|context| async move {
+                // Each entry gets a segment: an old batch, the start, a vote, and a batch.
+                let opened = Log::open(context.child("log"), "test", 1, 0).await.unwrap();
+                opened.log.append(&[b"an old batch"]);
+                let journal = Journal::recover(opened.log.clone(), &founded());
+                journal.change(b"votes", write(0, "a vote"));
+                opened.log.append(&[b"a batch"]);
+                File { journal, name: Vec::new() }.sync().await.unwrap();
+                opened.writer.abort();
+                context.sleep(std::time::Duration::from_secs(1)).await;
+
+                let name = unreadable.to_be_bytes();
+                context.remove("test", Some(&name)).await.unwrap();
+                let version = BlobVersion::new(7);
+                context.open_versioned("test", &name, version..=version).await.unwrap();
+                let (log, entries) = Log::open_to_read(&context, "test", 0).await.unwrap();
+                assert_eq!(Journal::recover(log, &entries).is_whole(), is_whole, "{unreadable}");
+            });
+        }
     }
 
     fn founded() -> Entries {

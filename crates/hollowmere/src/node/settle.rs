@@ -1,0 +1,61 @@
+//! After a failed sync, Linux goes on showing bytes that never reached the disk, and no later sync
+//! writes them. A witness would send such a vote again, and forget it at the next power cut.
+//!
+//! A start cannot know whether that has happened. So it writes what the cache shows once more. To
+//! drop the cache instead can leave a page unreadable, with the votes that were synced in it before.
+
+use std::{
+    fs::{self, File},
+    io::{self, Read},
+    os::unix::fs::FileExt,
+    path::Path,
+};
+
+use super::{folder::files_under, padding::HEADER_BYTES};
+
+/// For the log's files, before the runtime starts.
+pub fn after_errors(folder: &Path) -> io::Result<()> {
+    rustix::fs::access(folder, rustix::fs::Access::WRITE_OK)?;
+    let mut files = files_under(folder);
+    files.sort();
+    for log in files.chunk_by(|a, b| a.parent() == b.parent()) {
+        // A log ends at its first error, and may have made its next file by then.
+        let has_entries = |path| fs::metadata(path).is_ok_and(|it| it.len() > HEADER_BYTES as u64);
+        for path in &log[log.iter().rposition(has_entries).unwrap_or(0)..] {
+            match write_again(path) {
+                Ok(()) => {}
+                Err(error) if error.kind() == io::ErrorKind::PermissionDenied => return Err(error),
+                // A full disk or a bad sector must not stop the start.
+                Err(error) => {
+                    tracing::warn!(file = %path.display(), %error, "cannot write a log file again");
+                    forget_cached(path)?;
+                }
+            }
+        }
+    }
+    // The runtime panics if this fails. Linux reports an old error of any file here, but only once.
+    #[cfg(target_os = "linux")]
+    {
+        let folder = File::open(folder)?;
+        rustix::fs::syncfs(&folder).or_else(|_| rustix::fs::syncfs(&folder))?;
+    }
+    Ok(())
+}
+
+fn write_again(path: &Path) -> io::Result<()> {
+    let (mut file, mut bytes) = (File::options().read(true).write(true).open(path)?, Vec::new());
+    // Takes the old error, if nobody has been told of it.
+    let _ = file.sync_data();
+    file.read_to_end(&mut bytes)?;
+    file.write_all_at(&bytes, 0)?;
+    file.sync_data()
+}
+
+fn forget_cached(path: &Path) -> io::Result<()> {
+    // What cannot be opened shows nothing.
+    let Ok(file) = File::open(path) else { return Ok(()) };
+    let _ = file.sync_data();
+    #[cfg(target_os = "linux")]
+    rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed)?;
+    Ok(())
+}

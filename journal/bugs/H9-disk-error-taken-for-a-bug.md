@@ -1,0 +1,21 @@
+# H9: a passing disk error, or one bad sector, stopped a witness for good
+
+**Fixed.**
+
+**How it showed.** A thin volume's pool was full for 8 s. The witness ran its program anew, wrote `stopped-by-a-bug`, and never started again. With that file deleted, or with one
+sector of a log giving `EIO`, it failed once a second for ever. By reading, the note of a real bug was not synced, so a power cut let that witness sign on.
+
+**Cause.** Linux reports an old write error to the next `syncfs`, at which the runtime's start panics, and the hook for bugs was set before that. Every failed read counted as passing.
+On ext4, dropping the cache after the error made the last page unreadable, with the synced votes in it. A start after a kill kept the cache, and so could see votes that no disk had.
+
+**Fix.** The hook is set once the runtime runs. Every start first writes the end of each log again as the cache shows it, and takes the old error of `syncfs` itself.
+A segment that fails five reads in four seconds, while the disk takes writes, counts as damaged. So does an unreadable file of hand-overs.
+The log of votes counts as whole only if every unreadable segment is older than all the entries that it needs: before, a later batch hid that votes were missing.
+At a bug the logs stop confirming, so that nothing more is signed, and the note and its folder are synced.
+
+**Cost.** A start writes about 30 MB again at most, unless one tick is larger. A bad sector delays a start by 4 s. If it lies among recent votes, the log counts as lost,
+also if the sector reads again later: that witness votes only once the world has moved without it, or by consent.
+
+**Tests.** `witnesses_on_one_thin_volume_come_back_by_themselves_after_its_pool_was_full` (real ext4 errors), `a_bad_sector_in_a_log_or_in_the_hand_overs_keeps_no_witness_down`,
+`a_sync_that_fails_at_a_start_is_not_taken_for_a_bug`, `a_log_folder_that_fails_at_a_start_is_not_taken_for_a_bug`, `the_note_of_a_bug_is_synced_before_the_process_ends`,
+`an_unreadable_segment_may_have_held_votes_whatever_follows_it`, `a_segment_is_given_up_only_if_it_stays_unreadable_on_a_disk_that_takes_writes`.
