@@ -1,0 +1,15 @@
+# H10: an archive that hung stopped the witness, at any stranger's request
+
+**Fixed.**
+
+**How it showed.** A segment of the archive was replaced by a pipe, which stands for a dead network mount, and a stranger asked for two old ticks every 10 s.
+From 147 s on the witness signed nothing more.
+
+**Cause.** A read was given up after 10 s, but its thread stayed blocked. That pool of threads also syncs votes and executes ticks.
+
+**Fix.** Each read of the archive for a tick is a task that holds one of eight turns until it really ends. The time limit is on the wait for that task.
+Sealing, mending and the scrub each make one call at a time and never give it up, so they hold one thread each.
+
+**Cost.** While eight reads hang, no old tick is read from the archive, though other segments might be sound. Peers have them.
+
+**Tests.** `reads_of_an_archive_that_hangs_leave_threads_for_the_log`.
