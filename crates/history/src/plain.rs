@@ -5,7 +5,7 @@
 use crate::archive::{Archive, ArchiveError, SegmentBuilder, WorldArchive};
 use crate::segment::{self, Frame, Span};
 use futures::TryStreamExt;
-use hollowmere_protocol::{Epoch, Founding, Handover, RecordError, Tick, TickRecord, decode};
+use hollowmere_protocol::{Epoch, Founding, Handover, RecordError, Tick, TickRecord};
 use rayon::prelude::*;
 use std::collections::VecDeque;
 use std::path::Path;
@@ -93,7 +93,7 @@ impl Reader {
             let run =
                 frames.zip(tick.through(span.last)).take_while(|(frame, tick)| frame.tick == *tick);
             let check = |(frame, _): (Frame, Tick)| {
-                let record = decode::<TickRecord>(&frame.record_bytes()).map_err(|_| None)?;
+                let record = segment::decode_record(&frame.record_bytes()).ok_or(None)?;
                 record.verify(&self.founding).map_err(Some)?;
                 Ok(record)
             };

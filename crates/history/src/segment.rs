@@ -4,7 +4,8 @@
 
 use bytes::Bytes;
 use hollowmere_protocol::{
-    Certificate, Domain, Founding, FoundingRecord, Hash, Inputs, Tick, TickRecord, decode, encode,
+    Certificate, Domain, Founding, FoundingRecord, Hash, Inputs, Tick, TickRecord, decode,
+    decode_first, encode,
 };
 use std::ops::Range;
 
@@ -75,8 +76,17 @@ impl Frame {
     }
 
     pub fn is_certified(&self, founding: &Founding) -> bool {
-        decode::<TickRecord>(&self.record_bytes()).is_ok_and(|it| it.verify(founding).is_ok())
+        decode_record(&self.record_bytes()).is_some_and(|it| it.verify(founding).is_ok())
     }
+}
+
+/// An absent outcome takes one byte, and 32 in memory. So outcomes are counted before they are read.
+pub(crate) fn decode_record(mut bytes: &[u8]) -> Option<TickRecord> {
+    let (certificate, inputs): (Certificate, Inputs) = decode_first(&mut bytes).ok()?;
+    if u32::from_le_bytes(*bytes.first_chunk()?) as usize != inputs.len() {
+        return None;
+    }
+    Some(TickRecord { certificate, inputs, outcomes: decode(bytes).ok()? })
 }
 
 /// Every whole frame from `offset` on, with its offset. Damage loses only the frames it touches.

@@ -206,6 +206,9 @@ impl Driver {
             Ok(answer) if answer.records.is_empty() => {
                 Err(Outcome::Lacks { newest: answer.newest })
             }
+            Ok(answer) if answer.records.iter().any(|it| it.len() > ANSWER_BYTES_MAX) => {
+                Err(Outcome::Lied)
+            }
             Ok(answer) if answer.records.len() <= ask.count.into() => Ok(answer),
             _ => Err(Outcome::Lied),
         }
