@@ -3,7 +3,8 @@
 use crate::Shared;
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use bytes::Bytes;
-use hollowmere_protocol::{Tick, decode, encode};
+use hollowmere_network::{Peers, Topic};
+use hollowmere_protocol::{Tick, WitnessId, decode, encode};
 use std::time::Duration;
 
 /// A tick at peak fits in one answer. A larger record comes in pieces of this size.
@@ -33,6 +34,13 @@ pub(crate) struct Answer {
     pub records: Vec<Bytes>,
 }
 
+/// The tick up to which a peer says that it holds all history. The caller sets a time limit.
+pub async fn whole_through(peers: &Peers, peer: WitnessId) -> Option<Tick> {
+    let request = Request { from: Tick(0), count: 0, piece: 0, wait: false };
+    let answer = peers.ask(peer, Topic::History, encode(&request).into()).await?;
+    decode(decode::<Answer>(&answer).ok()?.records.first()?).ok()
+}
+
 impl Shared {
     pub(crate) async fn answer(&self, request: &[u8]) -> Bytes {
         let mut answer = Answer::default();
@@ -42,7 +50,9 @@ impl Shared {
                 let arrived = async { newest.wait_for(|&it| it >= request.from).await };
                 self.tasks.timeout(WAIT_MAX, arrived).await;
             }
-            if request.from <= *newest.borrow() {
+            if (request.from, request.count) == (Tick(0), 0) {
+                answer.records = vec![encode(&self.whole_through()).into()];
+            } else if request.from <= *newest.borrow() {
                 answer = self.read_for(request).await;
             }
         }

@@ -274,7 +274,7 @@ impl Admin {
             "Segments waiting to be fetched again",
             history.damaged_segments as u64,
         );
-        if let Some(missing) = history.missing_ticks {
+        if let Some(missing) = self.missing_ticks() {
             scrape.gauge("history_missing_ticks", "Ticks in neither log nor archive", missing);
         }
     }

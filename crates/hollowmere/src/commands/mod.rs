@@ -6,6 +6,7 @@ pub mod consent;
 pub mod dev;
 pub mod doctor;
 pub mod found;
+pub mod holders;
 pub mod init;
 pub mod join;
 pub mod look;
@@ -69,6 +70,8 @@ pub enum EngineCommand {
     Witness(witness::Args),
     /// Show every witness as the one on this machine sees it.
     Status(status::Args),
+    /// Wait until enough of the remaining witnesses hold the history of one that has left.
+    Holders(crate::node::config::Args),
     /// Check this machine's peers, clock, disks and limits.
     Doctor(crate::node::config::Args),
     /// Let a witness that has lost its log help to end a halt, at the risk of a fork.
@@ -95,6 +98,7 @@ impl EngineCommand {
             Self::Found(step) => found::run(program, step),
             Self::Witness(args) => witness::run(program, args),
             Self::Status(args) => block_on(status::run(args)),
+            Self::Holders(args) => block_on(holders::run(args)),
             Self::Doctor(args) => block_on(doctor::run(args)),
             Self::Consent(args) => block_on(consent::run(args)),
             Self::Amend(args) => block_on(amend::run(program, args)),

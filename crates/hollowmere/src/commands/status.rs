@@ -53,6 +53,9 @@ fn render(report: &Report) -> Result<String, std::fmt::Error> {
         "tick     {} saved, {} due; {} players here",
         status.saved, report.due, report.players
     )?;
+    if let Some(missing @ 1..) = report.missing_ticks {
+        writeln!(out, "history  {missing} ticks are missing here, and are asked of the others")?;
+    }
     if let Some(error) = status.clock_error() {
         writeln!(out, "clock    {error}")?;
     }

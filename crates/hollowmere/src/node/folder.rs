@@ -122,6 +122,11 @@ impl DataFolder {
     }
 }
 
+/// The key that a log folder was written with, which may since have been erased.
+pub fn witness_of(log_folder: &Path) -> Option<PublicKey> {
+    Label::from_text(&fs::read_to_string(log_folder.join(LABEL_FILE)).ok()?)?.witness
+}
+
 /// Makes the folder if need be.
 pub fn lock(path: &Path) -> anyhow::Result<File> {
     let folder = fs::create_dir_all(path).and_then(|()| File::open(path));

@@ -1,0 +1,76 @@
+//! `hollowmere holders`: tells a leaver when its history may go.
+//!
+//! A hand-over takes minutes, and a newcomer's archive may take months to fill. Each witness is taken
+//! at its word, so more than a third must say that they hold all of it: then an honest one does.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use anyhow::Context;
+use futures::future::join_all;
+use hollowmere_network::{Peers, Topic};
+use hollowmere_protocol::{Founding, Handover, Tick, decode, encode};
+use tokio::time::{sleep, timeout};
+
+use crate::{
+    files,
+    node::{self, addresses, config, folder},
+    remote::Remotes,
+};
+
+const PATIENCE: Duration = Duration::from_secs(5);
+
+pub async fn run(args: config::Args) -> anyhow::Result<()> {
+    let config = args.load()?;
+    let founding = files::read_founding(&config.founding)?;
+    node::learn_chain(&config, &founding)?;
+    let key = folder::witness_of(&config.log_folder).with_context(|| {
+        format!(
+            "{} is no witness's log; run this in the leaver's folder",
+            config.log_folder.display()
+        )
+    })?;
+    let mut said = String::new();
+    loop {
+        let committee = founding.committees.newest().clone();
+        let (seats, _) = addresses::read(&config.addresses, &founding)?;
+        // Two seats that name one URL are one holder.
+        let urls = BTreeSet::from_iter(seats.into_iter().filter_map(|seat| seat.public_url));
+        let peers = Remotes::new(urls)?.peers();
+        // Later ticks are this committee's own.
+        let (last, needed) = (committee.first_tick(), committee.size() / 3 + 1);
+        let count = count_holders(&peers, last).await;
+        // Those who were asked may have left since.
+        learn_chain(&peers, &founding).await;
+        let why = if committee.witness_with(&key).is_some() {
+            "this witness still has its seat".into()
+        } else if count >= needed && founding.committees.newest().epoch() == committee.epoch() {
+            println!("{count} witnesses hold all history through tick {last}. Yours may go.");
+            return Ok(());
+        } else {
+            format!(
+                "{count} of the {needed} witnesses needed hold all history through tick {last}. \
+                 Keep your data. If that stays so, give them a copy of your archive"
+            )
+        };
+        if why != said {
+            eprintln!("Waiting: {why}.");
+            said = why;
+        }
+        sleep(Duration::from_secs(2)).await;
+    }
+}
+
+async fn count_holders(peers: &Peers, last: Tick) -> usize {
+    let ask = |&peer| timeout(PATIENCE, hollowmere_history::whole_through(peers, peer));
+    let answers = join_all(peers.ids().iter().map(ask)).await;
+    answers.into_iter().flatten().flatten().filter(|&whole| whole >= last).count()
+}
+
+async fn learn_chain(peers: &Peers, founding: &Founding) {
+    let known = encode(&founding.committees.newest().epoch());
+    let ask = |&peer| timeout(PATIENCE, peers.ask(peer, Topic::Handovers, known.clone().into()));
+    for answer in join_all(peers.ids().iter().map(ask)).await.into_iter().flatten().flatten() {
+        let chain = decode::<Vec<Handover>>(&answer).unwrap_or_default();
+        let _ = chain.into_iter().try_for_each(|handover| founding.learn(handover).map(drop));
+    }
+}
