@@ -8,6 +8,6 @@
 
 **Fix.** A record whose count of outcomes is not that of its inputs is refused before the outcomes are decoded, whether it comes from a peer, a log or somebody's archive. A longer piece is a lie.
 
-**Cost.** None. A false record still takes about three times its size, and may have 512 MiB like the largest true one. So a source that can send that within 30 s can still take over 1.5 GB for a moment, once before it is blamed.
+**Cost.** None. A false record still takes about three times its size, and may have 512 MiB like the largest true one. So a source that can send that within 30 s can still take over 1.5 GB for a moment.
 
 **Tests.** `a_false_record_costs_a_witness_that_fills_a_hole_little_more_than_its_bytes`.
