@@ -122,6 +122,11 @@ impl DataFolder {
     }
 }
 
+/// The key that a log folder was written with, which may since have been erased.
+pub fn witness_of(log_folder: &Path) -> Option<PublicKey> {
+    Label::from_text(&fs::read_to_string(log_folder.join(LABEL_FILE)).ok()?)?.witness
+}
+
 /// Makes the folder if need be.
 pub fn lock(path: &Path) -> anyhow::Result<File> {
     let folder = fs::create_dir_all(path).and_then(|()| File::open(path));
@@ -167,7 +172,7 @@ pub(crate) fn create_secret(path: &Path, line: &str) -> io::Result<()> {
 }
 
 /// A new file survives a power cut only once its folder is synced too.
-fn sync_parent(path: &Path) -> io::Result<()> {
+pub(super) fn sync_parent(path: &Path) -> io::Result<()> {
     let path = std::path::absolute(path)?;
     File::open(path.parent().unwrap_or(&path))?.sync_all()
 }
