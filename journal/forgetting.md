@@ -29,7 +29,7 @@ restart it as a signer. Its replay asserts that the journal's votes are its own,
 
 | The log | How it knows |
 | --- | --- |
-| is empty | Only the founding ceremony begins a log (`found endorse`, which refuses once the world is sealed). So no log is always a lost log, at tick 0 too. |
+| is empty | Only `init` begins a log, as it draws the key. (At first `found endorse` did, which [could fork the world](bugs/S3-founding-repeated.md).) So no log is always a lost log, at tick 0 too. |
 | has lost a vote to damage | The journal's entries are numbered, and each says from which number on they are needed, and up to which they were synced. A gap in that range is a lost vote. A gap after it is a write that a power cut tore, and no vote left before its sync. Damage to batches, cuts and settled views costs nothing. |
 | ends in an unreadable segment | No power cut does that. The same goes for the log of attestations, whose every entry repeats all that are still open. |
 | is old | A peer shows a vote that the key really signed, after the journal's newest finalization, and that the journal lacks. A vote that can do no harm counts too: it proves that there may be newer ones. |

@@ -29,7 +29,7 @@ use crate::{
     Program,
     commands::found::first_state,
     files,
-    node::{self, folder::DataFolder, key_file},
+    node::{self, folder::DataFolder},
     remote::Remotes,
 };
 use controls::Controls;
@@ -127,16 +127,19 @@ fn found(program: Program, folder: &Path, new: &NewWorld) -> anyhow::Result<Foun
         let name = format!("witness-{id}");
         let state = DataFolder::lock(&folder.join(&name).join("data/state"))?;
         let key_path = folder.join(&name).join("witness.key");
-        // A key is there if an earlier founding was interrupted.
-        let key =
-            key_file::read(&key_path).or_else(|_| key_file::create(&key_path, &rand::random()))?;
+        let log_folder = folder.join(&name).join(node::config::LOG_FOLDER);
+        let log = DataFolder::lock(&log_folder)?;
         anyhow::ensure!(
-            state.label().is_none(),
+            state.label().is_none() && log.label().is_none(),
             "{} holds a world without its record; delete it",
             folder.display()
         );
+        // What an interrupted founding left. Only a new key gets a log.
+        let _ = fs::remove_file(&key_path);
+        fs::remove_dir_all(log.files())?;
+        drop(log);
+        let key = node::fresh::create(&key_path, &log_folder)?;
         roots = first_state(program.game, context, Some(&state), 2)?;
-        crate::node::found_log(&folder.join(&name).join("data/log"), &key)?;
         cards.push(key.card(&name));
     }
     let record = FoundingRecord::new("dev", now_ms(), cards, program.game.name(), world, roots);

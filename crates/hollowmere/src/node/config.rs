@@ -14,6 +14,7 @@ use serde::Deserialize;
 /// Every key with its default, commented out. `hollowmere init` writes it.
 pub const TEMPLATE: &str = include_str!("hollowmere.toml");
 pub const FILE_NAME: &str = "hollowmere.toml";
+pub const LOG_FOLDER: &str = "data/log";
 
 #[derive(clap::Args, Clone, Debug, Default)]
 #[group(id = "config-args")]
@@ -189,7 +190,7 @@ impl Config {
             name: flags.name.or(file.name),
             addresses: path(flags.addresses, file.addresses, "addresses.txt"),
             follow: flags.follow.or(file.follow).unwrap_or_default(),
-            log_folder: path(flags.log_folder, file.log_folder, "data/log"),
+            log_folder: path(flags.log_folder, file.log_folder, LOG_FOLDER),
             state_folder: path(flags.state_folder, file.state_folder, "data/state"),
             archive: flags.archive.unwrap_or(archive),
             index_hours: flags.index_hours.or(file.index_hours).unwrap_or(0),
