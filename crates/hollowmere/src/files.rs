@@ -1,9 +1,10 @@
 //! The JSON files that operators pass around, with errors that name the file.
 
-use std::{fs, path::Path};
+use std::{fs, io::Write, path::Path};
 
 use anyhow::Context;
 use hollowmere_protocol::Founding;
+use rustix::fs::{Mode, OFlags};
 use serde::{Serialize, de::DeserializeOwned};
 
 pub fn read_founding(path: &Path) -> anyhow::Result<Founding> {
@@ -21,7 +22,16 @@ pub fn read_json<T: DeserializeOwned>(path: &Path, what: &str) -> anyhow::Result
     serde_json::from_slice(&json).with_context(|| format!("{} is not {what}", path.display()))
 }
 
+/// Follows no link, since a stranger may have put one into a shared folder, and aimed it at a key.
 pub fn write_json(path: &Path, value: &impl Serialize) -> anyhow::Result<()> {
     let json = serde_json::to_string_pretty(value)? + "\n";
-    fs::write(path, json).with_context(|| format!("cannot write {}", path.display()))
+    let flags = OFlags::WRONLY | OFlags::CREATE | OFlags::TRUNC | OFlags::NOFOLLOW;
+    let write = || {
+        let file = rustix::fs::open(path, flags | OFlags::CLOEXEC, Mode::from_raw_mode(0o666))?;
+        fs::File::from(file).write_all(json.as_bytes())
+    };
+    write().with_context(|| match path.is_symlink() {
+        true => format!("cannot write {}, which is a link; remove it", path.display()),
+        false => format!("cannot write {}", path.display()),
+    })
 }

@@ -11,6 +11,7 @@ pub mod join;
 pub mod look;
 pub mod nominate;
 pub mod replay;
+pub mod retire;
 pub mod status;
 pub mod verify;
 pub mod version;
@@ -77,6 +78,8 @@ pub enum EngineCommand {
     Amend(amend::Args),
     /// Vote to give a seat to a new operator or a new key.
     Nominate(nominate::Args),
+    /// Wait until this witness's seat has changed hands, and then erase its key.
+    Retire(crate::node::config::Args),
     /// Print this build's version.
     Version,
 }
@@ -99,6 +102,7 @@ impl EngineCommand {
             Self::Consent(args) => block_on(consent::run(args)),
             Self::Amend(args) => block_on(amend::run(program, args)),
             Self::Nominate(args) => block_on(nominate::run(args)),
+            Self::Retire(args) => block_on(retire::run(args)),
             Self::Version => version::run(program),
         }
     }

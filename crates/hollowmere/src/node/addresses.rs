@@ -60,6 +60,7 @@ fn of_seats(listed: &Listed, founding: &Founding) -> anyhow::Result<Vec<Address>
 }
 
 fn parse(text: &str) -> anyhow::Result<Listed> {
+    super::key_file::refuse_within(text)?;
     let mut addresses = Listed::new();
     for line in text.lines().map(str::trim).filter(|line| !line.starts_with('#')) {
         let (name, witness, url) = match line.split_whitespace().collect::<Vec<_>>()[..] {

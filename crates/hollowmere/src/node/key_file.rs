@@ -1,6 +1,6 @@
 //! A witness's secret on disk: one seed, from which both of its keys follow.
 
-use std::{fs, os::unix::fs::PermissionsExt, path::Path};
+use std::{fs, io::Write, os::unix::fs::PermissionsExt, path::Path};
 
 use anyhow::{Context, ensure};
 use hollowmere_protocol::keys::WitnessKey;
@@ -31,6 +31,24 @@ pub fn read(path: &Path) -> anyhow::Result<WitnessKey> {
         "other users can reach the key file {shown}; run `chmod 600 {shown}`"
     );
     Ok(WitnessKey::from_seed(&seed))
+}
+
+/// Overwrites the file before it removes it.
+pub fn erase(path: &Path) -> anyhow::Result<()> {
+    let erase = || {
+        fs::set_permissions(path, fs::Permissions::from_mode(0o600))?;
+        let mut file = fs::File::options().write(true).open(path)?;
+        file.write_all(&vec![0; file.metadata()?.len() as usize])?;
+        file.sync_all()?;
+        fs::remove_file(path)
+    };
+    erase().with_context(|| format!("cannot erase the key file {}", path.display()))
+}
+
+/// For a file whose text an error may quote, or whose URLs are called.
+pub fn refuse_within(text: &str) -> anyhow::Result<()> {
+    ensure!(!text.contains(PREFIX), "this holds a witness's secret key; show it to nobody");
+    Ok(())
 }
 
 #[cfg(test)]
