@@ -43,7 +43,7 @@ pub struct Settings {
     /// Where the witnesses are: a line of `NAME HOST:PORT [URL]` for each.
     #[arg(long, env = "HOLLOWMERE_ADDRESSES", value_name = "FILE")]
     pub addresses: Option<PathBuf>,
-    /// A public URL that a follower or a newcomer follows [default: all in the address list].
+    /// A public URL to follow [default: all in the address list, which a node with a key always asks].
     #[arg(long, env = "HOLLOWMERE_FOLLOW", value_name = "URL", value_delimiter = ',')]
     pub follow: Option<Vec<String>>,
     /// The folder for what must be synced before a vote: lanes, votes and recent history.
