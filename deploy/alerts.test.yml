@@ -225,3 +225,12 @@ tests:
         exp_alerts:
           - exp_labels: { instance: a, job: hollowmere, severity: warn, witness: bram }
             exp_annotations: { summary: "bram has not signed for a day: give its seat to a new card." }
+
+  # Nobody signs in a halt, and no seat is dead for that.
+  - interval: 5m
+    input_series:
+      - { series: 'hollowmere_is_witness{instance="a",job="hollowmere"}', values: 1x320 }
+      - { series: 'hollowmere_phase{phase="no_quorum",instance="a",job="hollowmere"}', values: 1x320 }
+      - { series: 'hollowmere_witness_signing{witness="ada",instance="a",job="hollowmere"}', values: 0x320 }
+    alert_rule_test:
+      - { alertname: HollowmereSeatDead, eval_time: 26h }

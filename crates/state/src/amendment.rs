@@ -116,6 +116,11 @@ impl Schedule {
         if tick >= self.amendment.first_tick { self.amendment.version } else { self.version_before }
     }
 
+    /// Whether a quorum for `choice` in `tick` would adopt it. Any other vote for a change is void.
+    pub fn may_adopt(&self, choice: Amendment, tick: Tick, founding: &Founding) -> bool {
+        choice != Amendment::NONE && self.amended(choice, tick, founding).is_some()
+    }
+
     /// What the schedule becomes if a quorum's votes name `choice` at the end of `tick`.
     ///
     /// The notice runs from this tick, however old the votes are, because cheats can hold back the

@@ -27,7 +27,7 @@ use crate::node::config::Config;
 pub use consent::Consent;
 use metrics::Timings;
 pub use metrics::stage_durations;
-pub use report::{PHASES, Report, WitnessRow, explain};
+pub use report::{PHASES, Report, WitnessRow, explain, stands_still};
 
 /// A minute's worth, for `hollowmere status`.
 const STAGES_KEPT: usize = 100;

@@ -6,7 +6,7 @@ use anyhow::ensure;
 use hollowmere_protocol::Tick;
 use hollowmere_state::{
     Ballot,
-    amendment::{self, Amendment},
+    amendment::{self, Amendment, SCHEDULE_ID, Schedule},
 };
 
 use super::voter::Voter;
@@ -63,6 +63,21 @@ pub async fn run(program: Program, args: Args) -> anyhow::Result<()> {
         "tick {first_tick} is too soon: the world is at tick {now}, and an amendment needs \
          {notice_ticks} ticks of notice after the deciding vote"
     );
+    if !against {
+        let record = voter.look_up(SCHEDULE_ID).await?;
+        let schedule = Schedule::from_record(Some(&record), &founding);
+        ensure!(
+            schedule.may_adopt(choice, now + 1, &founding),
+            "version {} and a cap of {} are in force, so this vote could never be adopted; name a \
+             later version, or leave --rules-version out and name another cap",
+            schedule.version_at(now + 1),
+            schedule.tick_work_at(now + 1)
+        );
+        if let Some(coming) = schedule.coming(now + 1).filter(|&coming| coming != choice) {
+            let first_tick = coming.first_tick;
+            eprintln!("If adopted, this takes the place of {coming} from tick {first_tick}.");
+        }
+    }
     let tick = voter.cast(last.map(|last| last.sequence), choice.verb()).await?;
     let quorum = founding.quorum();
     if against {

@@ -7,21 +7,21 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 use futures::future::join_all;
 use hollowmere_client::now_ms;
 use hollowmere_protocol::{Founding, Tick};
 use tokio::{net::TcpStream, time::timeout};
 
 use crate::{
-    files,
+    chain, files,
     node::{
         self, Identity,
         addresses::{self, Address},
         config::{self, Config},
-        folder,
+        folder, key_file,
     },
-    remote::Remotes,
+    remote::{Remotes, is_sound_url},
 };
 
 const PATIENCE: Duration = Duration::from_secs(3);
@@ -42,16 +42,14 @@ enum Finding {
 pub async fn run(args: config::Args) -> anyhow::Result<()> {
     let config = args.load()?;
     let founding = files::read_founding(&config.founding)?;
-    let own = Identity::load(&config, &founding)?.map(|identity| usize::from(identity.id));
-    let (addresses, _) = addresses::read(&config.addresses, &founding)?;
-    let others: Vec<_> = addresses.iter().enumerate().filter(|(id, _)| Some(*id) != own).collect();
-    let offsets =
-        join_all(others.iter().map(|(_, address)| clock_offset_ms(address, &founding))).await;
-    let round_trips = join_all(others.iter().map(async |(id, address)| {
-        (founding.committees.newest().cards()[*id].name.as_str(), round_trip_ms(address).await)
-    }));
+    config.refuse_a_forgotten_key()?;
+    let (peers, urls) = match config.key {
+        Some(_) => check_peers(&config, &founding).await?,
+        None => check_sources(&config, &founding).await?,
+    };
+    let offsets = join_all(urls.iter().map(|url| clock_offset_ms(url, &founding))).await;
     let findings = [
-        ("peers", judge_peers(&round_trips.await, founding.quorum() - usize::from(own.is_some()))),
+        ("peers", peers),
         ("clock", judge_clock(offsets.into_iter().flatten().collect())),
         ("sync", sync_times_ms(&config.log_folder).map_or_else(unwritable, judge_sync)),
         ("disk", check_room(&config, &founding).unwrap_or_else(unwritable)),
@@ -71,6 +69,61 @@ pub async fn run(args: config::Args) -> anyhow::Result<()> {
     Ok(())
 }
 
+/// For a witness or a newcomer. Also gives the others' public URLs.
+async fn check_peers(
+    config: &Config,
+    founding: &Founding,
+) -> anyhow::Result<(Finding, Vec<String>)> {
+    let own = match Identity::load(config, founding) {
+        Err(_) if config.name.is_some() => {
+            // A newcomer, or a successor without its disk, has to ask who has the seats now.
+            let urls = [config.follow.clone(), listed_urls(config, founding)?].concat();
+            chain::fetch(&Remotes::new(urls)?, founding).await?;
+            let key = config.key.as_deref().map(key_file::read).transpose()?;
+            node::learn_chain(config, founding)?;
+            key.and_then(|key| founding.committees.seat_of(&key.ed25519().public()))
+        }
+        identity => identity?.map(|identity| identity.id),
+    };
+    let (addresses, _) = addresses::read(&config.addresses, founding)?;
+    let others: Vec<_> = (0..).zip(addresses).filter(|(id, _)| Some(*id) != own).collect();
+    let cards = founding.committees.newest().cards();
+    let round_trips = join_all(others.iter().map(async |(id, address)| {
+        (cards[usize::from(*id)].name.as_str(), round_trip_ms(address).await)
+    }));
+    let finding = judge_peers(&round_trips.await, founding.quorum() - usize::from(own.is_some()));
+    Ok((finding, others.into_iter().filter_map(|(_, address)| address.public_url).collect()))
+}
+
+/// A follower needs one public port of this world, and no witness's own. Also gives its sources' URLs.
+async fn check_sources(
+    config: &Config,
+    founding: &Founding,
+) -> anyhow::Result<(Finding, Vec<String>)> {
+    node::learn_chain(config, founding)?;
+    let urls = match config.follow.is_empty() {
+        true => listed_urls(config, founding).context("a follower needs a list, or --follow")?,
+        false => config.follow.clone(),
+    };
+    let remotes = Remotes::new(&urls)?;
+    let statuses = (0..urls.len()).map(|remote| timeout(PATIENCE, remotes.status(remote)));
+    let statuses = join_all(statuses).await.into_iter().flatten().flatten();
+    let count = statuses.filter(|status| status.world == founding.id()).count();
+    let text = format!("{count} of {} sources answer for this world", urls.len());
+    let finding = match count {
+        0 => Finding::Bad(format!("{text}; name a living witness's URL under `follow`")),
+        _ if count < urls.len() => Finding::Doubt(text),
+        _ => Finding::Good(text),
+    };
+    Ok((finding, urls))
+}
+
+fn listed_urls(config: &Config, founding: &Founding) -> anyhow::Result<Vec<String>> {
+    let (addresses, _) = addresses::read(&config.addresses, founding)?;
+    let urls = addresses.into_iter().filter_map(|address| address.public_url);
+    Ok(urls.filter(|url| is_sound_url(url)).collect())
+}
+
 async fn round_trip_ms(address: &Address) -> Option<u128> {
     let hosts =
         timeout(PATIENCE, tokio::net::lookup_host(&address.host_and_port)).await.ok()?.ok()?;
@@ -80,8 +133,8 @@ async fn round_trip_ms(address: &Address) -> Option<u128> {
 }
 
 /// How far our clock is ahead of this witness's, from the quickest of a few exchanges.
-async fn clock_offset_ms(address: &Address, founding: &Founding) -> Option<i64> {
-    let remote = Remotes::new([address.public_url.as_ref()?]).ok()?;
+async fn clock_offset_ms(url: &str, founding: &Founding) -> Option<i64> {
+    let remote = Remotes::new([url]).ok()?;
     let mut samples = Vec::new();
     for _ in 0..3 {
         let (sent, started) = (now_ms(), Instant::now());

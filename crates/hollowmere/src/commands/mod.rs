@@ -91,7 +91,7 @@ impl EngineCommand {
 
             // Checking.
             Self::Replay(args) => replay::run(program, args),
-            Self::Verify(args) => verify::run(args),
+            Self::Verify(args) => verify::run(program, args),
 
             // Founding and operating.
             Self::Init(args) => init::run(args),

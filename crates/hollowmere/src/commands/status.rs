@@ -5,10 +5,10 @@ use std::fmt::Write;
 use anyhow::Context;
 use hollowmere_protocol::WitnessId;
 use hollowmere_witness::PhaseLabel;
-use hollowmere_witness::Work;
+use hollowmere_witness::{Status, Work};
 
 use crate::{
-    admin::{Report, WitnessRow, explain, stage_durations},
+    admin::{Report, WitnessRow, explain, stage_durations, stands_still},
     node::config,
 };
 
@@ -119,11 +119,7 @@ fn render(report: &Report) -> Result<String, std::fmt::Error> {
     let width = witnesses.iter().map(|row| row.name.len()).max().unwrap_or(0);
     let cells = (0..).zip(witnesses).map(|(id, row)| {
         let mark = if status.leader == Some(id) { '*' } else { ' ' };
-        format!(
-            "{mark}{:<width$} {:<10}",
-            row.name.escape_debug().to_string(),
-            state(row, status.witness.is_some())
-        )
+        format!("{mark}{:<width$} {:<10}", row.name.escape_debug().to_string(), state(row, status))
     });
     for line in cells.collect::<Vec<_>>().chunks(COLUMNS) {
         writeln!(out, "{}", line.join(" ").trim_end())?;
@@ -171,13 +167,15 @@ fn render_seats(report: &Report, out: &mut String) -> std::fmt::Result {
 }
 
 /// A follower has no links to witnesses, and sees only who is in the certificates.
-fn state(row: &WitnessRow, has_links: bool) -> String {
+fn state(row: &WitnessRow, status: &Status) -> String {
+    let has_links = status.witness.is_some();
     match row.behind {
         _ if row.signing => "signs".into(),
         _ if !has_links => "-".into(),
         _ if !row.connected => "DOWN".into(),
         _ if row.lost_its_log => "LOST LOG".into(),
         Some(ticks @ 1..) => format!("LAGS {ticks}"),
+        Some(0) if stands_still(status) => "waits".into(),
         _ => "NOT SIGNING".into(),
     }
 }

@@ -2,17 +2,22 @@ use std::{path::PathBuf, sync::Arc};
 
 use anyhow::{Context, bail, ensure};
 use hollowmere_gateway::json;
-use hollowmere_protocol::{Certificate, Certified, Conflict, Epoch, Founding, Tick, WitnessId};
+use hollowmere_protocol::{
+    Certificate, Certified, Conflict, EntityProof, Epoch, Founding, PageProof, Tick, WitnessId,
+    decode,
+};
+use hollowmere_state::Describer;
+use serde::Deserialize;
 use serde_json::Value;
 
-use crate::{chain, files, replay::Source};
+use crate::{Program, chain, files, replay::Source};
 
 #[derive(clap::Args)]
 pub struct Args {
     /// The founding record. Nothing else is trusted.
     #[arg(long, env = "HOLLOWMERE_FOUNDING", value_name = "FILE", default_value = "founding.json")]
     founding: PathBuf,
-    /// Ticks as GET /v1/ticks/TICK gives them, or evidence that a witness signed twice. Checked offline.
+    /// Ticks, entities or pages as GET /v1/… gives them, or evidence that a witness signed twice. Checked offline.
     #[arg(value_name = "FILE", required_unless_present = "from", conflicts_with = "from")]
     files: Vec<PathBuf>,
     /// The chain as GET /v1/handovers gives it. A tick needs it once a seat has changed hands, unless
@@ -31,11 +36,11 @@ pub struct Args {
     save: Option<PathBuf>,
 }
 
-pub fn run(args: Args) -> anyhow::Result<()> {
+pub fn run(program: Program, args: Args) -> anyhow::Result<()> {
     let founding = Arc::new(files::read_founding(&args.founding)?);
     args.handovers.iter().try_for_each(|path| chain::read(path, &founding))?;
     if args.from.is_empty() {
-        return verify_files(&founding, &args.files);
+        return verify_files(program, &founding, &args.files);
     }
     let mut source = Source::open(&founding, &args.from)?;
     let (newest, from) = (source.newest(), args.from.join(" and "));
@@ -55,7 +60,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     files::write_json(&path, &saved)
 }
 
-fn verify_files(founding: &Founding, paths: &[PathBuf]) -> anyhow::Result<()> {
+fn verify_files(program: Program, founding: &Founding, paths: &[PathBuf]) -> anyhow::Result<()> {
     // All chains come first, so that no file is judged by a committee that another shows to have retired.
     let mut contents = Vec::new();
     for path in paths {
@@ -68,7 +73,8 @@ fn verify_files(founding: &Founding, paths: &[PathBuf]) -> anyhow::Result<()> {
     }
     let mut ticks: Vec<Certified> = Vec::new();
     for (path, json) in paths.iter().zip(contents) {
-        let found = verify_file(founding, json).with_context(|| path.display().to_string())?;
+        let found =
+            verify_file(program, founding, json).with_context(|| path.display().to_string())?;
         let Some(certified) = found else { continue };
         let forks =
             |it: &&Certified| it.tick() == certified.tick() && it.header != certified.header;
@@ -87,7 +93,11 @@ fn verify_files(founding: &Founding, paths: &[PathBuf]) -> anyhow::Result<()> {
 }
 
 /// `None` for evidence.
-fn verify_file(founding: &Founding, json: Value) -> anyhow::Result<Option<Certified>> {
+fn verify_file(
+    program: Program,
+    founding: &Founding,
+    json: Value,
+) -> anyhow::Result<Option<Certified>> {
     if json.get("second").is_some() {
         let conflict: Conflict = serde_json::from_value(json).context("this is not evidence")?;
         ensure!(conflict.holds(founding), "these are not one witness's two hashes for one tick");
@@ -113,8 +123,55 @@ fn verify_file(founding: &Founding, json: Value) -> anyhow::Result<Option<Certif
         let agrees = json.get(field).is_none_or(|claimed| *claimed == certain);
         ensure!(agrees, "its {field} is not that of its certificate, {certain}");
     }
+    let rest = verify_rest(Describer::newest(program.game, founding), &certified, &json)?;
     describe(founding, &certified);
+    if let Some(rest) = rest {
+        println!("  {rest}");
+    }
     Ok(Some(certified))
+}
+
+/// Checks what a file holds beside its tick, and says what that is. Refuses what it cannot check.
+fn verify_rest(
+    describer: Describer,
+    certified: &Certified,
+    json: &Value,
+) -> anyhow::Result<Option<String>> {
+    const FALSE_PROOF: &str = "its proof does not lead to its certificate";
+    let header = &certified.header;
+    let mut known = vec!["state_hash", "boundary_ms", "handovers"];
+    match json.get("certificate") {
+        Some(_) => known.push("certificate"),
+        None => known.extend(["header", "signers", "signature"]),
+    }
+    let mut found = None;
+    if let Ok(entity) = json::Entity::deserialize(json) {
+        let proof: EntityProof = decode(&entity.proof).context(FALSE_PROOF)?;
+        proof.verify(entity.id, header).context(FALSE_PROOF)?;
+        ensure!(
+            entity.record == describer.entity(&proof.record)
+                && entity.account == describer.account(&proof.record),
+            "its record or account is not the one in its proof"
+        );
+        known.extend(["id", "record", "account", "page_count", "proof"]);
+        let id = entity.id;
+        found =
+            Some(format!("Entity {id} has this record and account. Nothing proves page_count."));
+    } else if let Ok(json::Page { id, number, page, proof, .. }) = Deserialize::deserialize(json) {
+        let proof: PageProof = decode(&proof).context(FALSE_PROOF)?;
+        proof.verify(id, number, header).context(FALSE_PROOF)?;
+        ensure!(page == describer.page(&proof.page), "its page is not the one in its proof");
+        known.extend(["id", "number", "page", "proof"]);
+        found = Some(format!("This is page {number} of entity {id}."));
+    }
+    let fields = json.as_object().into_iter().flat_map(|fields| fields.keys());
+    let unchecked: Vec<_> = fields.filter(|field| !known.contains(&field.as_str())).collect();
+    ensure!(
+        unchecked.is_empty(),
+        "its certificate holds, but this command cannot check {unchecked:?}; `hollowmere look` \
+         fetches with proofs"
+    );
+    Ok(found)
 }
 
 fn describe(founding: &Founding, certified: &Certified) {

@@ -15,6 +15,7 @@ use crate::{
 
 pub struct Voter {
     player: Player,
+    urls: Arc<[String]>,
     /// The newest certified tick when it connected.
     pub now: Tick,
     /// The record of the id under which it votes, in that tick.
@@ -43,18 +44,23 @@ impl Voter {
             seat.with_context(|| format!("the key in {} has no seat now", path.display()))?;
         let (follow, gateways) = (Follow::Citizen(id_of(seat)), (0..urls.len()).collect());
         let client = Config::new(follow, Some(key.ed25519().clone()), gateways);
-        let mut player = Player::new(founding.clone(), urls.into(), client);
+        let urls: Arc<[String]> = urls.into();
+        let mut player = Player::new(founding.clone(), urls.clone(), client);
 
         eprintln!("Waiting for a certified tick, then for the vote's receipt.");
+        let (now, record) = next_record(&mut player).await?;
+        Ok(Self { player, urls, now, record })
+    }
+
+    /// The proved record of any id, in tick `now` or a later one.
+    pub async fn look_up(&self, id: EntityId) -> anyhow::Result<Bytes> {
+        let client = Config::new(Follow::Citizen(id), None, (0..self.urls.len()).collect());
+        let founding = self.player.client().founding().clone();
+        let mut player = Player::new(founding, self.urls.clone(), client);
         loop {
-            match player.next().await {
-                Event::Tick(seen) => {
-                    if let Some((_, record)) = seen.record.clone() {
-                        return Ok(Self { player, now: seen.tick(), record });
-                    }
-                }
-                Event::Health(Health::TwoChains) => bail!(ActError::TwoChains),
-                _ => {}
+            let (tick, record) = next_record(&mut player).await?;
+            if tick >= self.now {
+                return Ok(record);
             }
         }
     }
@@ -65,6 +71,20 @@ impl Voter {
         match self.player.perform(verb).await? {
             (_, Fate::Applied { tick, .. }) => Ok(tick),
             _ => bail!("the vote was not counted; cast it again"),
+        }
+    }
+}
+
+async fn next_record(player: &mut Player) -> anyhow::Result<(Tick, Bytes)> {
+    loop {
+        match player.next().await {
+            Event::Tick(seen) => {
+                if let Some((_, record)) = seen.record.clone() {
+                    return Ok((seen.tick(), record));
+                }
+            }
+            Event::Health(Health::TwoChains) => bail!(ActError::TwoChains),
+            _ => {}
         }
     }
 }

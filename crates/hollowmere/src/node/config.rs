@@ -7,7 +7,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use hollowmere_gateway::Limits;
 use serde::Deserialize;
 
@@ -119,6 +119,8 @@ pub struct Settings {
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct Config {
+    /// The folder of the configuration file, or else the working one.
+    pub home: PathBuf,
     pub founding: PathBuf,
     pub key: Option<PathBuf>,
     pub name: Option<String>,
@@ -151,6 +153,18 @@ impl Args {
 }
 
 impl Config {
+    /// A witness that has lost its settings must not pass for a follower, with whom all is well.
+    pub fn refuse_a_forgotten_key(&self) -> anyhow::Result<()> {
+        let path = self.home.join("witness.key");
+        ensure!(
+            self.key.is_some() || !path.exists(),
+            "{} is here, but no setting names it; write `key = \"witness.key\"` into {FILE_NAME}, \
+             or give a follower a folder of its own",
+            path.display()
+        );
+        Ok(())
+    }
+
     /// Paths in the file, and default ones, start from the file's folder, `home`.
     fn merge(flags: Settings, file: Settings, home: &Path) -> Self {
         let path = |flag: Option<PathBuf>, key: Option<PathBuf>, default: &str| {
@@ -185,6 +199,7 @@ impl Config {
                 follower_mb_per_s,
                 trust_forwarded_for
             ),
+            home: home.to_owned(),
             founding: path(flags.founding, file.founding, "founding.json"),
             key: flags.key.or(file.key.map(|key| home.join(key))),
             name: flags.name.or(file.name),

@@ -7,6 +7,7 @@ mod mishaps;
 mod monitoring;
 mod players;
 mod succession;
+mod tools;
 mod weaver;
 
 use std::{fs, path::Path, sync::Arc};
