@@ -1,13 +1,14 @@
 //! The control API of a dev world, which the page's buttons and `hollowmere dev stop` call.
 //! `docs/dev.md` describes it. Only the `dev` process serves it, and only on loopback.
 
-use std::sync::Arc;
+use std::{net::IpAddr, sync::Arc};
 
 use axum::{
     Json, Router,
-    extract::{Path, State},
-    http::StatusCode,
-    middleware,
+    extract::{Path, Request, State},
+    http::{StatusCode, Uri, header},
+    middleware::{self, Next},
+    response::{IntoResponse, Response},
     routing::{get, post},
 };
 use hollowmere_protocol::{Founding, FoundingRecord, Hash};
@@ -40,7 +41,22 @@ pub fn routes(controls: Arc<Controls>) -> Router {
         .route("/dev", get(view))
         .route("/dev/{verb}", post(obey))
         .route_layer(middleware::from_fn(hollowmere_gateway::refuse_query))
+        .route_layer(middleware::from_fn(refuse_other_sites))
         .with_state(controls)
+}
+
+/// A site can point its own name at loopback, and a browser then lets its pages call this port.
+async fn refuse_other_sites(request: Request, next: Next) -> Response {
+    let named = [header::HOST, header::ORIGIN].map(|name| request.headers().get(name));
+    let is_local = |place: &[u8]| {
+        let uri = Uri::try_from(place).unwrap_or_default();
+        let host = uri.host().unwrap_or_default().trim_matches(['[', ']']);
+        host == "localhost" || host.parse().is_ok_and(|ip: IpAddr| ip.is_loopback())
+    };
+    if !named.into_iter().flatten().all(|place| is_local(place.as_bytes())) {
+        return (StatusCode::FORBIDDEN, "the controls are for localhost only").into_response();
+    }
+    next.run(request).await
 }
 
 async fn view(State(controls): State<Arc<Controls>>) -> Json<View> {

@@ -62,12 +62,14 @@ fn of_seats(listed: &Listed, founding: &Founding) -> anyhow::Result<Vec<Address>
 fn parse(text: &str) -> anyhow::Result<Listed> {
     super::key_file::refuse_within(text)?;
     let mut addresses = Listed::new();
-    for line in text.lines().map(str::trim).filter(|line| !line.starts_with('#')) {
+    let lines = (1..).zip(text.lines().map(str::trim));
+    for (number, line) in lines.filter(|(_, line)| !line.starts_with('#')) {
         let (name, witness, url) = match line.split_whitespace().collect::<Vec<_>>()[..] {
             [] => continue,
             [name, witness] => (name, witness, None),
             [name, witness, url] => (name, witness, Some(url.trim_end_matches('/'))),
-            _ => bail!("{line:?} is not `NAME HOST:PORT [URL]`"),
+            // Not quoted, since a mistyped path may lead to a secret.
+            _ => bail!("line {number} is not `NAME HOST:PORT [URL]`"),
         };
         ensure!(url.is_none_or(is_url), "{name}'s URL must start with http:// or https://");
         let address = Address {

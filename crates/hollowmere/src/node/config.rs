@@ -7,7 +7,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, anyhow, ensure};
 use hollowmere_gateway::Limits;
 use serde::Deserialize;
 
@@ -147,7 +147,12 @@ impl Args {
         };
         let text = fs::read_to_string(&path)
             .with_context(|| format!("cannot read the configuration {}", path.display()))?;
-        let file = toml::from_str(&text).with_context(|| format!("in {}", path.display()))?;
+        // The error's own display quotes the line, and a mistyped path may lead to a secret.
+        let file = toml::from_str(&text).map_err(|error| {
+            let before = text.bytes().take(error.span().map_or(0, |span| span.start));
+            let line = 1 + before.filter(|&byte| byte == b'\n').count();
+            anyhow!("in {}, line {line}: {}", path.display(), error.message())
+        })?;
         Ok(Config::merge(self.settings, file, path.parent().unwrap_or(Path::new(""))))
     }
 }

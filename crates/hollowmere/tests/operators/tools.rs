@@ -2,10 +2,12 @@
 
 use std::fs;
 
+use hollowmere_protocol::Card;
+use rustix::process::Signal;
 use serde_json::Value;
 
 use crate::{
-    everyone,
+    draft, everyone,
     guide::{Person, step, until},
     mishaps::running_world,
 };
@@ -67,4 +69,53 @@ async fn the_doctor_examines_a_newcomer_and_a_follower() {
         let (Ok(seen) | Err(seen)) = person.attempt(script).await;
         assert!(seen.contains(finding), "{seen}");
     }
+}
+
+#[tokio::test]
+async fn no_error_quotes_a_secret_that_was_named_by_mistake() {
+    let home = tempfile::tempdir().unwrap();
+    let operators = draft(home.path()).await;
+    everyone(&operators, step("endorse")).await;
+    let ada = &operators[0];
+    ada.run(step("seal")).await;
+    let key = ada.run("cut -d: -f2 witness.key | tee bare.key").await;
+    for flag in ["--config", "--addresses", "--founding"] {
+        for file in ["witness.key", "bare.key"] {
+            let said = ada.attempt(&format!("hollowmere witness {flag} {file}")).await.unwrap_err();
+            assert!(said.contains(file) && !said.contains(key.trim()), "{said}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn an_endorser_is_shown_the_hash_of_every_card() {
+    let home = tempfile::tempdir().unwrap();
+    let operators = draft(home.path()).await;
+    let shown = operators[0].run(step("endorse")).await;
+    for operator in &operators {
+        let path = operator.folder.join(format!("{}.card.json", operator.get("NAME")));
+        let card: Card = hollowmere::files::read_json(&path, "a card").unwrap();
+        assert!(shown.contains(&format!("{:.16} {}", card.hash(), card.name)), "{shown}");
+    }
+}
+
+#[tokio::test]
+async fn no_other_site_can_work_the_controls_of_a_dev_world() {
+    let home = tempfile::tempdir().unwrap();
+    let mut person = Person::new(home.path(), "developer");
+    person.start("exec hollowmere dev --port 0 --bots 1");
+    until("the address", async || person.log().find("Play at")).await;
+    let heal = |header| {
+        format!(
+            r#"curl -fsS "$(cat dev-world/address)dev/heal" -H '{header}' \
+                -H 'Content-Type: application/json' -d '{{}}'"#
+        )
+    };
+    for header in ["Host: a.example", "Host: localhost.a.example:1", "Origin: http://a.example"] {
+        person.is_refused(&heal(header), "403").await;
+    }
+    for header in ["Host: localhost:7700", "Host: [::1]:7700", "Origin: http://localhost:5173"] {
+        person.run(&heal(header)).await;
+    }
+    person.stop(Signal::INT).await;
 }
