@@ -17,5 +17,6 @@ pub mod playing;
 mod program;
 pub mod remote;
 pub mod replay;
+mod stand_ins;
 
 pub use program::{Program, SpawnBots, main};

@@ -6,7 +6,7 @@ use anyhow::Context as _;
 use commonware_runtime::{Runner, Supervisor, tokio::Context};
 use futures::{
     FutureExt,
-    future::{LocalBoxFuture, pending},
+    future::{LocalBoxFuture, join, pending},
 };
 use hollowmere_host::time::Monotonic;
 use hollowmere_network::Inbox;
@@ -16,6 +16,7 @@ use hollowmere_witness::{self as witness, Handle, Role};
 use crate::{
     Program, follower,
     node::{Node, afresh, config},
+    stand_ins,
 };
 
 #[derive(clap::Args)]
@@ -59,7 +60,7 @@ fn start_witness(
     Ok(witness::start(context.child("node"), config))
 }
 
-/// Also gives the work of passing its players' actions on.
+/// Also gives the work of passing its players' actions on, and of replacing its sources.
 fn start_follower(
     context: &Monotonic<Context>,
     node: &Node,
@@ -68,12 +69,14 @@ fn start_follower(
     let config = node.witness_config(Role::Follower { peers: remotes.peers() })?;
     let handle = witness::start(context.child("node"), config);
     let door = handle.door().clone();
-    let forwarding = follower::forward(remotes, node.founding.clone(), move || {
+    let forwarding = follower::forward(remotes.clone(), move || {
         let actions = door.take();
         door.open_for(8192);
         actions
     });
-    Ok((handle, forwarding.boxed_local()))
+    let (founding, watched) = (node.founding.clone(), handle.clone());
+    let choosing = async move { stand_ins::choose(remotes, &founding, || watched.status()).await };
+    Ok((handle, join(forwarding, choosing).map(drop).boxed_local()))
 }
 
 async fn stdin_closed() {
