@@ -50,6 +50,8 @@ pub struct Config {
     pub limits: Limits,
     /// URLs of other gateways of this world, which players may fall back on.
     pub gateways: Vec<String>,
+    /// The name on the card of whoever runs a gateway, by its URL. One that has left is not named.
+    pub owners: std::collections::BTreeMap<String, String>,
     /// Only to describe its bytes in the HTTP API. Without it they are shown in hex.
     pub game: Option<&'static dyn hollowmere_game::Game>,
     pub index: Option<Arc<hollowmere_index::Index>>,

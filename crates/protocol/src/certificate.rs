@@ -118,6 +118,11 @@ impl Certificate {
         Ok(Certified(self))
     }
 
+    /// Whether it names an epoch beyond the known hand-overs. It then fails to verify, but may be true.
+    pub fn is_beyond_the_chain(&self, founding: &Founding) -> bool {
+        self.header.epoch > founding.committees.newest().epoch()
+    }
+
     /// Whether a quorum of this committee signed it, whichever committee its tick belongs to.
     pub fn check_signers(
         &self,

@@ -106,6 +106,10 @@ async fn status(State(gateway): Shared) -> Json<json::Status> {
     let newest = recent.newest().map(|newest| newest.certified.tick());
     let age = |tick| SystemTime::now().duration_since(founding.boundary(tick)).unwrap_or_default();
     let mut gateways = gateway.config.gateways.clone();
+    let first_open = founding.committees.at(newest.unwrap_or_default()).epoch();
+    let open = founding.committees.iter().filter(|it| it.epoch() >= first_open);
+    let seated: Vec<_> = open.flat_map(|it| it.cards()).map(|card| &card.name).collect();
+    gateways.retain(|url| gateway.config.owners.get(url).is_none_or(|name| seated.contains(&name)));
     for change in founding.committees.newcomers() {
         if !change.url.is_empty() && !gateways.contains(&change.url) {
             gateways.push(change.url.clone());

@@ -215,7 +215,37 @@ impl Driver {
 fn verify<T: Checked>(founding: &Founding, from: Tick, answer: Answer) -> Outcome<T> {
     let records = answer.records.iter().zip(from.through(Tick::MAX));
     let records = records.map(|(bytes, tick)| T::check(bytes, tick, founding));
-    let Some(records) = records.collect() else { return Outcome::Lied };
+    // Asked first, since the chain may grow during the check.
+    let may_be_true = answer.records.last().is_some_and(|last| {
+        decode_first::<Certificate>(&mut &last[..]).is_ok_and(|it| it.is_beyond_the_chain(founding))
+    });
+    let Some(records) = records.collect() else {
+        return if may_be_true { Outcome::Silent } else { Outcome::Lied };
+    };
     let bytes = answer.records.iter().map(Bytes::len).sum();
     Outcome::Records { records, bytes, newest: answer.newest }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use hollowmere_protocol::{Epoch, Header, Inputs};
+    use hollowmere_testing::TestCommittee;
+
+    #[test]
+    fn a_tick_from_beyond_the_known_hand_overs_is_not_a_lie() {
+        let mut committee = TestCommittee::of(4);
+        let (ignorant, inputs) = (committee.founding.fresh(), Inputs::of([]));
+        committee.hand_over(3, Tick(300));
+        let first = ignorant.first_header();
+        let header = Header { tick: Tick(400), epoch: Epoch(1), inputs: inputs.root(), ..first };
+        let judge = |founding, signers| {
+            let record = encode(&(committee.certificate(header, signers), &inputs));
+            let answer = Answer { records: vec![record.into()], newest: Tick(400), pieces: 1 };
+            verify::<CertifiedInputs>(founding, Tick(400), answer)
+        };
+        assert!(matches!(judge(&ignorant, 0..3), Outcome::Silent));
+        assert!(matches!(judge(&committee.founding, 0..3), Outcome::Records { .. }));
+        assert!(matches!(judge(&committee.founding, 0..2), Outcome::Lied));
+    }
 }

@@ -11,6 +11,8 @@ use crate::remote::is_url;
 
 #[derive(Clone, Debug)]
 pub struct Address {
+    /// As on the witness's card.
+    pub name: String,
     /// For other witnesses.
     pub witness: hollowmere_network::Address,
     /// The same, as it was written.
@@ -40,6 +42,7 @@ fn of_seats(listed: &Listed, founding: &Founding) -> anyhow::Result<Vec<Address>
         match (listed.get(name), committees.changes().find(|change| change.card.name == *name)) {
             (Some(address), _) => Ok(address.clone()),
             (None, Some(change)) => Ok(Address {
+                name: name.clone(),
                 // A quorum's misspelling must not keep a witness from starting. The newcomer can call.
                 witness: change.address.parse().unwrap_or(SocketAddr::from(([0; 4], 0)).into()),
                 host_and_port: change.address.clone(),
@@ -73,6 +76,7 @@ fn parse(text: &str) -> anyhow::Result<Listed> {
         };
         ensure!(url.is_none_or(is_url), "{name}'s URL must start with http:// or https://");
         let address = Address {
+            name: name.into(),
             witness: witness.parse()?,
             host_and_port: witness.into(),
             public_url: url.map(Into::into),
