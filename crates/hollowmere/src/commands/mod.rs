@@ -12,6 +12,7 @@ pub mod join;
 pub mod look;
 pub mod nominate;
 pub mod replay;
+pub mod retire;
 pub mod status;
 pub mod verify;
 pub mod version;
@@ -83,6 +84,8 @@ pub enum EngineCommand {
     Amend(amend::Args),
     /// Vote to give a seat to a new operator or a new key.
     Nominate(nominate::Args),
+    /// Wait until this witness's seat has changed hands, and then erase its key.
+    Retire(crate::node::config::Args),
     /// Print this build's version.
     Version,
 }
@@ -94,7 +97,7 @@ impl EngineCommand {
 
             // Checking.
             Self::Replay(args) => replay::run(program, args),
-            Self::Verify(args) => verify::run(args),
+            Self::Verify(args) => verify::run(program, args),
 
             // Founding and operating.
             Self::Init(args) => init::run(args),
@@ -107,6 +110,7 @@ impl EngineCommand {
             Self::Vouch(args) => block_on(vouch::run(args)),
             Self::Amend(args) => block_on(amend::run(program, args)),
             Self::Nominate(args) => block_on(nominate::run(args)),
+            Self::Retire(args) => block_on(retire::run(args)),
             Self::Version => version::run(program),
         }
     }

@@ -7,13 +7,14 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use anyhow::Context;
+use anyhow::{Context, anyhow, ensure};
 use hollowmere_gateway::Limits;
 use serde::Deserialize;
 
 /// Every key with its default, commented out. `hollowmere init` writes it.
 pub const TEMPLATE: &str = include_str!("hollowmere.toml");
 pub const FILE_NAME: &str = "hollowmere.toml";
+pub const LOG_FOLDER: &str = "data/log";
 
 #[derive(clap::Args, Clone, Debug, Default)]
 #[group(id = "config-args")]
@@ -42,7 +43,7 @@ pub struct Settings {
     /// Where the witnesses are: a line of `NAME HOST:PORT [URL]` for each.
     #[arg(long, env = "HOLLOWMERE_ADDRESSES", value_name = "FILE")]
     pub addresses: Option<PathBuf>,
-    /// A public URL that a follower or a newcomer follows [default: all in the address list].
+    /// A public URL to follow [default: all in the address list, which a node with a key always asks].
     #[arg(long, env = "HOLLOWMERE_FOLLOW", value_name = "URL", value_delimiter = ',')]
     pub follow: Option<Vec<String>>,
     /// The folder for what must be synced before a vote: lanes, votes and recent history.
@@ -121,6 +122,8 @@ pub struct Settings {
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct Config {
+    /// The folder of the configuration file, or else the working one.
+    pub home: PathBuf,
     pub founding: PathBuf,
     pub key: Option<PathBuf>,
     pub name: Option<String>,
@@ -148,12 +151,29 @@ impl Args {
         };
         let text = fs::read_to_string(&path)
             .with_context(|| format!("cannot read the configuration {}", path.display()))?;
-        let file = toml::from_str(&text).with_context(|| format!("in {}", path.display()))?;
+        // The error's own display quotes the line, and a mistyped path may lead to a secret.
+        let file = toml::from_str(&text).map_err(|error| {
+            let before = text.bytes().take(error.span().map_or(0, |span| span.start));
+            let line = 1 + before.filter(|&byte| byte == b'\n').count();
+            anyhow!("in {}, line {line}: {}", path.display(), error.message())
+        })?;
         Ok(Config::merge(self.settings, file, path.parent().unwrap_or(Path::new(""))))
     }
 }
 
 impl Config {
+    /// A witness that has lost its settings must not pass for a follower, with whom all is well.
+    pub fn refuse_a_forgotten_key(&self) -> anyhow::Result<()> {
+        let path = self.home.join("witness.key");
+        ensure!(
+            self.key.is_some() || !path.exists(),
+            "{} is here, but no setting names it; write `key = \"witness.key\"` into {FILE_NAME}, \
+             or give a follower a folder of its own",
+            path.display()
+        );
+        Ok(())
+    }
+
     /// Paths in the file, and default ones, start from the file's folder, `home`.
     fn merge(flags: Settings, file: Settings, home: &Path) -> Self {
         let path = |flag: Option<PathBuf>, key: Option<PathBuf>, default: &str| {
@@ -188,12 +208,13 @@ impl Config {
                 follower_mb_per_s,
                 trust_forwarded_for
             ),
+            home: home.to_owned(),
             founding: path(flags.founding, file.founding, "founding.json"),
             key: flags.key.or(file.key.map(|key| home.join(key))),
             name: flags.name.or(file.name),
             addresses: path(flags.addresses, file.addresses, "addresses.txt"),
             follow: flags.follow.or(file.follow).unwrap_or_default(),
-            log_folder: path(flags.log_folder, file.log_folder, "data/log"),
+            log_folder: path(flags.log_folder, file.log_folder, LOG_FOLDER),
             state_folder: path(flags.state_folder, file.state_folder, "data/state"),
             mark_folder: (flags.mark_folder.or(file.mark_folder.map(|folder| home.join(folder))))
                 .unwrap_or_else(super::mark::default_folder),
