@@ -10,8 +10,10 @@ use crate::{
 use bytes::Bytes;
 use hollowmere_protocol::{
     Action, Epoch, Fate, Founding, Handover, HandoverError, Receipt, Tick,
-    account::AccountVerb,
-    api::{self, Follow, Hello, Reason, Recalled, Refusal, Reply, Request, Resume, Update},
+    account::{Account, AccountVerb},
+    api::{
+        self, Follow, Goodbye, Hello, Reason, Recalled, Refusal, Reply, Request, Resume, Update,
+    },
     decode, encode,
     keys::SecretKey,
 };
@@ -36,6 +38,8 @@ const PENDING_MAX: usize = 4096;
 const SPARE_TICKS: u64 = 24;
 /// A witness that has not found a gap's receipts in this time is treated like one that swallows actions.
 const RECALL_TIME_MAX: Duration = Duration::from_secs(10);
+/// Witnesses count as answering for this long after one said that it is not ready. A client retries every 2 s.
+const TURNED_AWAY: Duration = Duration::from_secs(10);
 
 #[derive(Clone)]
 pub struct Config {
@@ -53,6 +57,9 @@ pub struct Config {
     pub certificates: Option<Arc<CertificateCache>>,
     /// Spreads the waits of different clients.
     pub seed: u64,
+    /// How many sequence numbers the first action leaves out. A witness may show a new client an old record. Without
+    /// a random jump, the client could then sign the very bytes of an earlier run, and take that receipt for its own.
+    pub first_jump: u64,
 }
 
 impl Config {
@@ -67,7 +74,25 @@ impl Config {
             every_tick: false,
             certificates: None,
             seed,
+            first_jump: random_jump(),
         }
+    }
+}
+
+/// See [`Config::first_jump`].
+pub fn random_jump() -> u64 {
+    rand::random_range(1..1 << 24)
+}
+
+/// An action that has its number, and that no witness has seen yet.
+pub struct Unsent {
+    action: Action,
+    give_up_at: Instant,
+}
+
+impl Unsent {
+    pub fn action(&self) -> &Action {
+        &self.action
     }
 }
 
@@ -107,7 +132,7 @@ pub enum Health {
     /// Ticks are coming, but they are old.
     CatchingUp,
     Live,
-    /// Witnesses answer, and have no new tick.
+    /// Witnesses answer, and have no new tick, or none that they know to be the newest.
     Halted,
     /// The client was shown two certified lines of committees, and cannot tell which is the world's. It has
     /// stopped for good: no more ticks come, and no more fates.
@@ -164,6 +189,8 @@ pub struct Client {
     next_sequence: u64,
     /// First ticks that were turned down as old: how many, and the newest of them.
     doubts: (usize, Tick),
+    /// When a witness last said that it is not ready.
+    turned_away_at: Option<Instant>,
 }
 
 impl Client {
@@ -193,6 +220,7 @@ impl Client {
             health: Health::Connecting,
             next_sequence: 0,
             doubts: (0, Tick(0)),
+            turned_away_at: None,
         };
         client.handle_timeout(now);
         client
@@ -227,7 +255,7 @@ impl Client {
     /// Signs `verb` under the next free number, and tries it for [`LIFE_TICKS_DEFAULT`], or a change of keys
     /// for as long as the rules allow.
     pub fn act(&mut self, verb: Bytes, now: Now) -> Result<Action, ActError> {
-        let life_ticks = if changes_keys(&verb) { LIFE_TICKS_MAX } else { LIFE_TICKS_DEFAULT };
+        let life_ticks = usual_life_ticks(&verb);
         self.act_within(verb, life_ticks, now)
     }
 
@@ -239,6 +267,12 @@ impl Client {
         life_ticks: u64,
         now: Now,
     ) -> Result<Action, ActError> {
+        let unsent = self.sign(verb, life_ticks, now)?;
+        Ok(self.send(unsent, now))
+    }
+
+    /// The first half of [`Self::act_within`], for a caller who saves an action before it is sent.
+    pub fn sign(&mut self, verb: Bytes, life_ticks: u64, now: Now) -> Result<Unsent, ActError> {
         let (Follow::Citizen(citizen), Some(key)) = (self.config.follow, &self.config.key) else {
             return Err(ActError::NoKey);
         };
@@ -253,7 +287,11 @@ impl Client {
         if self.pending.alive(now.instant) >= ALIVE_MAX || self.waiting() >= PENDING_MAX {
             return Err(ActError::TooManyWaiting);
         }
+        // A key that joins has no past, and the caller numbers a voter's actions.
+        let has_past = Account::of_record(record).is_some() && !is_join(&verb);
+        let jump = std::mem::take(&mut self.config.first_jump);
         let sequence = self.next_sequence.max(first_free_sequence(record, key.public()));
+        let sequence = sequence.saturating_add(if has_past { jump } else { 0 });
         self.next_sequence = sequence.saturating_add(1);
         let life_ticks = life_ticks.clamp(1, LIFE_TICKS_MAX);
         // Counting on from the last tick is safe, but too little if that tick was old. The wall clock may add
@@ -262,18 +300,26 @@ impl Client {
             + (now.instant - self.seen_at).as_millis() as u64 / u64::from(self.founding.tick_ms);
         let expiry =
             (self.tick_at(now) + life_ticks).clamp(counted + life_ticks, counted + LIFE_TICKS_MAX);
-        let is_urgent = changes_keys(&verb);
         let action = Action::sign(&self.founding, key, citizen, sequence, expiry, verb);
         let give_up_at = now.instant + self.founding.tick_length() * life_ticks as u32;
-        let may_send = self.links.own().is_some() && has_begun(&action, seen.tick());
+        Ok(Unsent { action, give_up_at })
+    }
+
+    /// The second half, which must follow before this client is given anything else.
+    pub fn send(&mut self, Unsent { action, give_up_at }: Unsent, now: Now) -> Action {
+        let has_begun = self.last_tick().is_some_and(|last| has_begun(&action, last));
+        let may_send = self.links.own().is_some() && has_begun;
+        let is_urgent = changes_keys(&action.verb);
         if self.pending.add(action.clone(), is_urgent, give_up_at, may_send, now.instant) {
             self.links.submit(submission(&action));
         }
-        Ok(action)
+        action
     }
 
-    /// For a record that is no citizen's, from which the client cannot read the next free number.
+    /// For a caller who knows that the key has signed no number from `sequence` on, so that no
+    /// [jump](Config::first_jump) is needed. The client cannot read that from a record that is no citizen's.
     pub fn skip_to_sequence(&mut self, sequence: u64) {
+        self.config.first_jump = 0;
         self.next_sequence = self.next_sequence.max(sequence);
     }
 
@@ -315,10 +361,12 @@ impl Client {
         self.follow_changes(now);
         self.ask_about_gaps(now);
         let is_answered = !self.links.is_silent(now.instant);
+        let is_turned_away = self.turned_away_at.is_some_and(|at| now.instant < at + TURNED_AWAY);
         let health = match self.seen {
             Some(_) if now.instant < self.next_boundary() + LATE => Health::Live,
             Some(_) if now.instant < self.seen_at + LATE => Health::CatchingUp,
             Some(_) if is_answered => Health::Halted,
+            None if is_turned_away && now.instant >= self.seen_at + LATE => Health::Halted,
             _ => Health::Connecting,
         };
         if std::mem::replace(&mut self.health, health) != health {
@@ -395,7 +443,12 @@ impl Client {
                 Ok(())
             }
             Ok(Reply::Handover(handover)) => self.handle_handover(handover).map_err(Trouble::Lied),
-            Ok(Reply::Goodbye(goodbye)) => Err(Trouble::Goodbye(goodbye)),
+            Ok(Reply::Goodbye(goodbye)) => {
+                if goodbye == Goodbye::NotReady {
+                    self.turned_away_at = Some(now.instant);
+                }
+                Err(Trouble::Goodbye(goodbye))
+            }
             Err(_) => Err(Trouble::Lied(Lie::Malformed)),
         };
         if let Err(trouble) = handled {
@@ -653,7 +706,16 @@ fn has_begun(action: &Action, last: Tick) -> bool {
     *action.life().start() <= last + 1
 }
 
+/// For how long [`Client::act`] tries an action with this verb.
+pub fn usual_life_ticks(verb: &[u8]) -> u64 {
+    if changes_keys(verb) { LIFE_TICKS_MAX } else { LIFE_TICKS_DEFAULT }
+}
+
+fn is_join(verb: &[u8]) -> bool {
+    verb.first() == Some(&Action::JOIN_TAG)
+}
+
 /// A change of keys goes before all else, since a thief may be using the old one.
 fn changes_keys(verb: &[u8]) -> bool {
-    AccountVerb::decode(verb).is_some_and(|verb| !matches!(verb, AccountVerb::Join { .. }))
+    AccountVerb::decode(verb).is_some() && !is_join(verb)
 }

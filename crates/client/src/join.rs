@@ -2,13 +2,13 @@
 
 use crate::{ActError, Config, Event, Fate, Follow, Health, Player, Seen, Trouble};
 use hollowmere_protocol::{
-    Action, EntityId, Founding,
-    account::{self, Account, AccountVerb},
+    Action, Founding,
+    account::{self, Account, AccountOutcome, AccountVerb},
     api::Reason,
     keys::SecretKey,
 };
 use std::{io, sync::Arc, time::Duration};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout_at};
 
 /// Enough to find a slot in 24 of 25 worlds that are 95% full.
 const DRAWS_MAX: usize = 64;
@@ -22,7 +22,7 @@ const JOIN_LIFE_TICKS: u64 = 40;
 pub struct Newcomer {
     pub player: Player,
     pub join: Action,
-    /// Always [`Fate::Applied`].
+    /// Always one that [made the citizen](made_citizen).
     pub fate: Fate,
 }
 
@@ -42,18 +42,18 @@ pub enum JoinError {
     Expired,
     #[error(transparent)]
     Act(#[from] ActError),
-    #[error("cannot save the id: {0}")]
+    #[error("cannot save the join: {0}")]
     Save(#[from] io::Error),
 }
 
-/// Tries `addresses` in their order. `save` is called before each join is sent, so that the id can be
-/// stored with the key in case the program stops half way.
+/// Tries `addresses` in their order. `save` is called before each join is sent, so that it can be stored
+/// with the key in case the program stops half way. Its id is yours only once its fate [says so](made_citizen).
 pub async fn join(
     founding: Arc<Founding>,
     addresses: Arc<[String]>,
     key: &SecretKey,
     name: &str,
-    mut save: impl FnMut(EntityId) -> io::Result<()>,
+    mut save: impl FnMut(&Action) -> io::Result<()>,
 ) -> Result<Newcomer, JoinError> {
     if !account::is_name(name) {
         return Err(JoinError::BadName);
@@ -73,14 +73,21 @@ pub async fn join(
         if !is_wanted || !account::is_open(&founding.world, record(&seen), seen.tick().next()) {
             continue;
         }
-        save(id)?;
         let join =
-            player.act_within(AccountVerb::Join { name: name.into() }.encode(), JOIN_LIFE_TICKS)?;
+            player.sign(AccountVerb::Join { name: name.into() }.encode(), JOIN_LIFE_TICKS)?;
+        save(join.action())?;
+        let join = player.send(join);
         if let Some(fate) = fate_unless_taken(&mut player, key).await? {
             return Ok(Newcomer { player, join, fate });
         }
     }
     Err(JoinError::Full)
+}
+
+/// Whether the join with this fate made a citizen, whose only key is then the join's. No record can tell:
+/// whoever took the id first may have added that key, and the join then gets the receipt `already_joined`.
+pub fn made_citizen(fate: &Fate) -> bool {
+    matches!(fate, Fate::Applied { outcome, .. } if AccountOutcome::decode(outcome).is_none())
 }
 
 fn record(seen: &Seen) -> Option<&[u8]> {
@@ -89,17 +96,17 @@ fn record(seen: &Seen) -> Option<&[u8]> {
 
 async fn first_tick(player: &mut Player) -> Result<Arc<Seen>, JoinError> {
     let mut last_trouble = None;
-    let first = async {
-        loop {
-            match player.next().await {
-                Event::Tick(seen) if seen.record.is_some() => return Ok(seen),
-                Event::Health(Health::TwoChains) => return Err(ActError::TwoChains.into()),
-                Event::Left { trouble, .. } => last_trouble = Some(trouble),
-                _ => {}
-            }
+    let mut deadline = Instant::now() + FIRST_TICK_PATIENCE;
+    loop {
+        match timeout_at(deadline, player.next()).await {
+            Ok(Event::Tick(seen)) if seen.record.is_some() => return Ok(seen),
+            Ok(Event::Health(Health::TwoChains)) => return Err(ActError::TwoChains.into()),
+            Ok(Event::Left { trouble, .. }) => last_trouble = Some(trouble),
+            Ok(_) => {}
+            Err(_) if player.client().health() == Health::Halted => deadline += FIRST_TICK_PATIENCE,
+            Err(_) => return Err(JoinError::Unreachable(last_trouble)),
         }
-    };
-    timeout(FIRST_TICK_PATIENCE, first).await.map_err(|_| JoinError::Unreachable(last_trouble))?
+    }
 }
 
 /// `None` once a tick proves that the slot went to another key. A door's word for that is not
@@ -109,13 +116,16 @@ async fn fate_unless_taken(
     key: &SecretKey,
 ) -> Result<Option<Fate>, JoinError> {
     let world = player.client().founding().world;
-    let mut is_refused = false;
+    let (mut is_refused, mut is_taken) = (false, false);
     loop {
         match player.next().await {
-            Event::Settled { fate: fate @ Fate::Applied { .. }, .. } => return Ok(Some(fate)),
+            Event::Settled { fate, .. } if made_citizen(&fate) => return Ok(Some(fate)),
+            Event::Settled { fate: Fate::Applied { .. }, .. } => return Ok(None),
+            Event::Settled { .. } if is_taken => return Ok(None),
             Event::Settled { .. } if is_refused => return Err(JoinError::NoDoor),
             Event::Settled { .. } => return Err(JoinError::Expired),
             Event::Tick(seen) if !account::is_open(&world, record(&seen), seen.tick().next()) => {
+                is_taken = true;
                 let holder = record(&seen).and_then(Account::of_record);
                 if holder.is_none_or(|holder| holder.live_key(&key.public()).is_none()) {
                     return Ok(None);

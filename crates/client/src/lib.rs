@@ -21,7 +21,10 @@ mod player;
 mod verify;
 
 pub use choice::Gateway;
-pub use client::{ActError, Client, Config, Event, Health, LIFE_TICKS_DEFAULT, LIFE_TICKS_MAX};
+pub use client::{
+    ActError, Client, Config, Event, Health, LIFE_TICKS_DEFAULT, LIFE_TICKS_MAX, Unsent,
+    random_jump, usual_life_ticks,
+};
 #[cfg(feature = "discover")]
 pub use discover::{DiscoverError, discover};
 pub use hollowmere_protocol::{
@@ -29,7 +32,7 @@ pub use hollowmere_protocol::{
     api::Follow,
     time::{Instant, Now, UnixMs},
 };
-pub use join::{JoinError, Newcomer, join};
+pub use join::{JoinError, Newcomer, join, made_citizen};
 pub use links::{Command, LinkId, Trouble};
 pub use player::{Player, Socket, connect, now_ms};
 pub use verify::{CertificateCache, Lie, Seen, Surroundings};

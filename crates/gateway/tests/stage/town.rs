@@ -121,7 +121,8 @@ impl Town {
             let luck = |&at: &usize| hollowmere_rules::hash(seed as u32, citizen, at as u32);
             gateways.sort_by_key(|at| (*at != citizen as usize % witnesses, luck(at)));
             let config = Config::new(Follow::Citizen(citizen), Some(stage.key(citizen)), gateways);
-            let config = change(Config { certificates: certificates.clone(), ..config });
+            let config =
+                change(Config { certificates: certificates.clone(), first_jump: 0, ..config });
             Person::new(Client::new(stage.founding.fresh().into(), config, Now::on_one_clock(0)))
         };
         Self {

@@ -1,11 +1,21 @@
-use crate::playing::{self, CitizenFile, words};
-use anyhow::ensure;
-use hollowmere_client::Newcomer;
+//! The citizen file is written only once a receipt proves that our own join made the citizen. Until then the key
+//! waits in a draft, from which a second run goes on.
+
+use crate::{
+    files,
+    playing::{
+        self, CitizenFile, Visit,
+        turn::{self, Turn},
+        words,
+    },
+};
+use anyhow::{Context, ensure};
+use hollowmere_client::{Fate, Follow, JoinError, Newcomer, made_citizen};
 use hollowmere_gateway::json;
-use hollowmere_protocol::FoundingRecord;
-use rand::seq::SliceRandom;
+use hollowmere_protocol::{Action, FoundingRecord, Tick, decode, encode};
+use serde::{Deserialize, Serialize};
 use serde_json::json;
-use std::{fs, io};
+use std::{fs, io, path::Path};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -15,38 +25,91 @@ pub struct Args {
     playing: playing::Args,
 }
 
+/// No other command can read this as a citizen file.
+#[derive(Serialize, Deserialize)]
+struct Draft {
+    #[serde(with = "hex")]
+    join: Vec<u8>,
+    unconfirmed: CitizenFile,
+}
+
 pub async fn run(Args { name, playing }: Args) -> anyhow::Result<()> {
     let path = &playing.citizen_file;
-    ensure!(!path.exists(), "{} exists; for another citizen, pass --as FILE", path.display());
-    let visit = playing.visit().await?;
-    let founding = FoundingRecord::clone(&visit.founding);
-    let mut citizen = CitizenFile::new(0, visit.gateways().await, founding);
-    // The witnesses that were named come first. The others are for when those send us elsewhere.
-    let mut urls = citizen.gateways.clone();
-    urls.shuffle(&mut rand::rng());
-    urls.sort_by_key(|url| !visit.remotes.urls().contains(url));
+    let mut turn = Turn::take(path)?;
+    let draft_path = turn::beside(path, "joining");
+    let draft = draft_path.exists().then(|| files::read_json::<Draft>(&draft_path, "a join"));
+    let draft = draft.transpose()?;
+    // A run may have been killed between writing the citizen file and removing its draft.
+    let is_written =
+        draft.as_ref().is_some_and(|draft| draft.unconfirmed.other_key(path).is_some());
+    ensure!(
+        is_written || !path.exists(),
+        "{} exists; for another citizen, pass --as FILE",
+        path.display()
+    );
+    let visit = playing.visit_as(draft.as_ref().map(|draft| draft.unconfirmed.clone())).await?;
 
-    let (key, mut is_saved) = (citizen.key(), false);
-    let save = |id| {
-        if std::mem::take(&mut is_saved) {
-            fs::remove_file(path)?;
-        }
-        citizen.citizen = id;
-        citizen.create(path).map_err(|error| io::Error::other(format!("{error:#}")))?;
-        is_saved = true;
-        Ok(())
+    let earlier = match draft {
+        Some(draft) => resume(&visit, draft, &draft_path).await?,
+        None => None,
     };
-    let joined =
-        hollowmere_client::join(visit.founding.clone(), urls.into(), &key, &name, save).await;
-    if joined.is_err() && is_saved {
-        fs::remove_file(path)?;
+    let (citizen, join, fate) = match earlier {
+        Some(joined) => joined,
+        None => draw(&visit, &name, path, &draft_path).await?,
+    };
+    visit.remember_beside(path, fate.tick())?;
+    if !is_written {
+        turn.reserve(&join)?;
+        citizen.create(path)?;
     }
-    let Newcomer { join, fate, .. } = joined?;
+    fs::remove_file(draft_path)?;
+
     let (id, fate) = (join.citizen, json::Fate::new(visit.describer(), &join, Some(&fate), vec![]));
     let joined = json!({ "citizen": id, "tick": fate.tick, "outcome": fate.outcome, "file": path });
-    playing.print(&joined, || {
+    playing.report(&joined, || {
         let (fate, path) = (words::fate(&fate), path.display());
         format!("{fate}\nYou are citizen {id}. Keep {path} safe: it holds your only key.")
     });
     Ok(())
+}
+
+type Joined = (CitizenFile, Action, Fate);
+
+/// `None` if the join of the interrupted run is proved to have made no citizen.
+async fn resume(visit: &Visit, draft: Draft, draft_path: &Path) -> anyhow::Result<Option<Joined>> {
+    let keep = || format!("keep {}, and run this again", draft_path.display());
+    let join: Action = decode(&draft.join)?;
+    eprintln!("An earlier `join` was interrupted. Waiting for its fate.");
+    let mut player = visit.player(Follow::Citizen(visit.citizen()?.citizen), None);
+    visit.outlast(&mut player, &join).await.with_context(keep)?;
+    let fate = visit.fate(&join, true).await.with_context(keep)?.filter(made_citizen);
+    match fate {
+        Some(_) => eprintln!("It has made your citizen, with the name that was given then."),
+        None => eprintln!("It made no citizen. Joining anew."),
+    }
+    Ok(fate.map(|fate| (draft.unconfirmed, join, fate)))
+}
+
+async fn draw(visit: &Visit, name: &str, path: &Path, draft_path: &Path) -> anyhow::Result<Joined> {
+    let urls = visit.remotes.urls();
+    let mut citizen = CitizenFile::new(0, urls.to_vec(), FoundingRecord::clone(&visit.founding));
+    let key = citizen.key();
+    // A draft is replaced only once its join is proved to have made no citizen.
+    let save = |join: &Action| {
+        citizen.citizen = join.citizen;
+        let draft = Draft { join: encode(join), unconfirmed: citizen.clone() };
+        let saved = visit.remember_beside(path, Tick(0));
+        let saved = saved.and_then(|()| turn::replace(draft_path, &draft));
+        saved.map_err(|error| io::Error::other(format!("{error:#}")))
+    };
+    match hollowmere_client::join(visit.founding.clone(), urls.into(), &key, name, save).await {
+        Ok(Newcomer { join, fate, .. }) => Ok((citizen, join, fate)),
+        Err(error) => {
+            // Two chains end a join without a fate.
+            if !matches!(error, JoinError::Act(_)) && draft_path.exists() {
+                fs::remove_file(draft_path)?;
+            }
+            Err(error.into())
+        }
+    }
 }

@@ -1,18 +1,22 @@
 //! Every fact printed here is read from a verified proof, never from the witness's own JSON.
 
-use crate::playing::{self, Visit, ask, words};
+use crate::playing::{self, Answer, CitizenFile, Visit, words};
 use anyhow::{Context, ensure};
 use borsh::BorshDeserializeBounded;
 use hollowmere_client::Follow;
 use hollowmere_gateway::json;
 use hollowmere_protocol::{
-    Action, Area, Certificate, EntityId, EntityProof, FateProof, Header, PageProof, ReceiptsProof,
-    SceneProof, Tick, decode, encode, merkle::BadProof,
+    Action, Area, Certificate, EntityId, EntityProof, Header, PageProof, ReceiptsProof, SceneProof,
+    Tick, account::Account, decode, merkle::BadProof,
 };
 use hollowmere_rules::{Citizen, Page, Params, Verb};
 use serde::Deserialize;
 use serde_json::{Value, json};
-use std::path::Path;
+use std::{path::Path, time::Duration};
+use tokio::time::timeout;
+
+/// Unlike an action, a look does not wait out a halt.
+const AROUND_PATIENCE: Duration = Duration::from_secs(20);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -62,11 +66,18 @@ pub async fn run(Args { what, playing }: Args) -> anyhow::Result<()> {
     let visit = playing.visit().await?;
     let describer = visit.describer();
     let found = match what {
-        What::Me => entity(&visit, visit.citizen()?.citizen).await?,
-        What::Entity { id } => entity(&visit, id).await?,
+        What::Me => me(&visit, &playing.citizen_file).await?,
+        What::Entity { id } => {
+            let (tick, proof) = entity(&visit, id, |_| true).await?;
+            describe(&visit, tick, id, &proof)
+        }
         What::Around => {
             let mut player = visit.player(Follow::Citizen(visit.citizen()?.citizen), None);
-            let seen = visit.catch_up(&mut player).await?;
+            let seen = timeout(AROUND_PATIENCE, visit.catch_up(&mut player)).await;
+            let seen = seen.context("no witness gave a tick that is new enough")??;
+            let seen = visit.find_own(&mut player, seen).await?;
+            visit.remember(seen.tick());
+            visit.warn_if_old(seen.tick());
             let around = seen.surroundings.as_ref().context("this citizen has not joined")?;
             let sights: Vec<json::Sight> =
                 around.sights().map(|it| json::Sight::new(describer, it)).collect();
@@ -92,7 +103,7 @@ pub async fn run(Args { what, playing }: Args) -> anyhow::Result<()> {
         What::Page { id, number } => {
             let path = format!("/v1/entities/{id}/pages/{number}");
             let verify = |proof: &PageProof, header: &Header| proof.verify(id, number, header);
-            let (tick, proof) = proved(&visit, &path, verify).await?;
+            let (tick, proof) = present(&visit, &path, verify, |_| true).await?;
             let page = Page::decode(&proof.page).context("this build cannot read that page")?;
             let entry = |(tick, verb)| json!({ "tick": tick, "verb": Verb::decode(verb) });
             let entries = Vec::from_iter(page.entries().map(entry));
@@ -105,7 +116,7 @@ pub async fn run(Args { what, playing }: Args) -> anyhow::Result<()> {
                 proof.verify(Area { x, y }, viewer, header).map(drop)
             };
             let (tick, proof) =
-                proved(&visit, &format!("/v1/scenes/{x}/{y}/{viewer}"), verify).await?;
+                present(&visit, &format!("/v1/scenes/{x}/{y}/{viewer}"), verify, |_| true).await?;
             let sights: Vec<json::Sight> = proof
                 .scene
                 .changes()
@@ -120,7 +131,9 @@ pub async fn run(Args { what, playing }: Args) -> anyhow::Result<()> {
                 true => proof.verify(citizen, header),
                 false => Err(BadProof),
             };
-            let (_, proof) = proved(&visit, &path, verify).await?;
+            let check = |body: &[u8]| Ok(Answer::Good(proved(&visit, body, verify)?.1));
+            let proof = visit.ask(&path, check).await?;
+            visit.remember(tick);
             let receipts: Vec<json::Receipt> =
                 proof.receipts.iter().map(|it| json::Receipt::new(describer, it)).collect();
             json!({ "tick": tick, "citizen": citizen, "receipts": receipts })
@@ -135,23 +148,63 @@ pub async fn run(Args { what, playing }: Args) -> anyhow::Result<()> {
     Ok(())
 }
 
-async fn proved<P: BorshDeserializeBounded>(
+fn proved<P: BorshDeserializeBounded>(
+    visit: &Visit,
+    body: &[u8],
+    verify: impl Fn(&P, &Header) -> Result<(), BadProof>,
+) -> anyhow::Result<(Tick, P)> {
+    let Proved { certificate, proof } = serde_json::from_slice(body)?;
+    let (certified, proof) = (certificate.verify(&visit.founding)?, decode(&proof)?);
+    verify(&proof, &certified.header)?;
+    Ok((certified.tick(), proof))
+}
+
+/// Asks for something as it is now. Unless the answer `is_expected`, the other witnesses are asked for a newer one.
+async fn present<P: BorshDeserializeBounded>(
     visit: &Visit,
     path: &str,
     verify: impl Fn(&P, &Header) -> Result<(), BadProof>,
+    is_expected: impl Fn(&P) -> bool,
 ) -> anyhow::Result<(Tick, P)> {
     let check = |body: &[u8]| {
-        let Proved { certificate, proof } = serde_json::from_slice(body)?;
-        let (certified, proof) = (certificate.verify(&visit.founding)?, decode(&proof)?);
-        verify(&proof, &certified.header)?;
-        Ok((certified.tick(), proof))
+        let (tick, proof) = proved(visit, body, &verify)?;
+        Ok(match visit.as_of(tick, (tick, proof))? {
+            Answer::Good(found) if !is_expected(&found.1) => Answer::Doubtful(tick, found),
+            answer => answer,
+        })
     };
-    ask(&visit.remotes, Some(&visit.founding), path, check).await
+    let (tick, proof) = visit.ask(path, check).await?;
+    visit.remember(tick);
+    visit.warn_if_old(tick);
+    Ok((tick, proof))
 }
 
-async fn entity(visit: &Visit, id: EntityId) -> anyhow::Result<Value> {
+async fn entity(
+    visit: &Visit,
+    id: EntityId,
+    is_expected: impl Fn(&EntityProof) -> bool,
+) -> anyhow::Result<(Tick, EntityProof)> {
     let verify = |proof: &EntityProof, header: &Header| proof.verify(id, header);
-    let (tick, proof) = proved(visit, &format!("/v1/entities/{id}"), verify).await?;
+    present(visit, &format!("/v1/entities/{id}"), verify, is_expected).await
+}
+
+/// An id alone does not make a record the player's own: the citizen may have lapsed, and another taken its place.
+async fn me(visit: &Visit, path: &Path) -> anyhow::Result<Value> {
+    let own = visit.citizen()?;
+    let is_own = |proof: &EntityProof| visit.check_own(Account::of_record(&proof.record).as_ref());
+    let (tick, proof) = entity(visit, own.citizen, |proof| is_own(proof).is_ok()).await?;
+    is_own(&proof).with_context(|| format!("as of tick {tick}"))?;
+    let successor = CitizenFile::successor_path(path);
+    if successor.exists() {
+        eprintln!(
+            "Keep {}: it may hold your only live key, until `act` moves it.",
+            successor.display()
+        );
+    }
+    Ok(describe(visit, tick, own.citizen, &proof))
+}
+
+fn describe(visit: &Visit, tick: Tick, id: EntityId, proof: &EntityProof) -> Value {
     let describer = visit.describer();
     let mut found = json!({ "tick": tick, "id": id, "record": describer.entity(&proof.record) });
     if let account @ Value::Object(_) = describer.account(&proof.record) {
@@ -160,7 +213,7 @@ async fn entity(visit: &Visit, id: EntityId) -> anyhow::Result<Value> {
     if let Some(citizen) = Citizen::decode(&proof.record) {
         found["standing"] = words::standing(&citizen, &Params(visit.founding.world), tick);
     }
-    Ok(found)
+    found
 }
 
 async fn tick(visit: &Visit, wanted: Option<Tick>) -> anyhow::Result<Value> {
@@ -168,9 +221,17 @@ async fn tick(visit: &Visit, wanted: Option<Tick>) -> anyhow::Result<Value> {
     let check = |body: &[u8]| {
         let certified = serde_json::from_slice::<Certificate>(body)?.verify(&visit.founding)?;
         ensure!(wanted.is_none_or(|tick| tick == certified.tick()), "it is another tick");
-        Ok(json!(json::Tick::new(&certified, &visit.founding)))
+        match wanted {
+            Some(_) => Ok(Answer::Good(certified)),
+            None => visit.as_of(certified.tick(), certified),
+        }
     };
-    ask(&visit.remotes, Some(&visit.founding), &path, check).await
+    let certified = visit.ask(&path, check).await?;
+    visit.remember(certified.tick());
+    if wanted.is_none() {
+        visit.warn_if_old(certified.tick());
+    }
+    Ok(json!(json::Tick::new(&certified, &visit.founding)))
 }
 
 async fn fate(visit: &Visit, action: &str) -> anyhow::Result<json::Fate> {
@@ -180,19 +241,17 @@ async fn fate(visit: &Visit, action: &str) -> anyhow::Result<json::Fate> {
             crate::files::read_json::<json::SignedAction>(Path::new(action), "an action")?.into()
         }
     };
-    let check = |body: &[u8]| {
-        let proof = serde_json::from_slice::<json::Fate>(body)?.proof;
-        let verify = || anyhow::Ok(decode::<FateProof>(&proof)?.verify(&action, &visit.founding)?);
-        let fate = (!proof.is_empty()).then(verify).transpose()?;
-        Ok(json::Fate::new(visit.describer(), &action, fate.as_ref(), Vec::new()))
-    };
-    ask(
-        &visit.remotes,
-        Some(&visit.founding),
-        &format!("/v1/fate/{}", hex::encode(encode(&action))),
-        check,
-    )
-    .await
+    let mut fate = visit.fate(&action, false).await?;
+    if fate.is_none() {
+        // "Pending" comes with no proof, but the citizen's record shows whether the number is still free.
+        let (tick, proof) = entity(visit, action.citizen, |_| true).await?;
+        if playing::is_over(&action, tick, Account::of_record(&proof.record).as_ref()) {
+            let proved = visit.fate(&action, true).await;
+            fate =
+                proved.context("its number is used or its life is over, but no fate is proved")?;
+        }
+    }
+    Ok(json::Fate::new(visit.describer(), &action, fate.as_ref(), Vec::new()))
 }
 
 /// A field to a line, and a line to each item of a list.

@@ -1,7 +1,7 @@
 use crate::playing::{self, words};
 use hollowmere_client::{Event, Follow, Health, Seen, now_ms};
 use hollowmere_gateway::json::Receipt;
-use hollowmere_protocol::{Area, EntityId, Tick};
+use hollowmere_protocol::{Area, EntityId, Tick, account};
 use hollowmere_rules::{PART_BODY, PART_SPEECH, PART_THING, Sight};
 use serde_json::json;
 
@@ -22,17 +22,28 @@ pub struct Args {
 
 pub async fn run(Args { citizen, area, ticks, playing }: Args) -> anyhow::Result<()> {
     let visit = playing.visit().await?;
+    let is_own = area.is_none() && citizen.is_none() && visit.citizen().is_ok();
     let follow = match (area, citizen.or(visit.citizen().ok().map(|own| own.citizen))) {
         (Some(area), _) => Follow::Area(Area { x: area[0], y: area[1] }),
         (None, Some(citizen)) => Follow::Citizen(citizen),
         (None, None) => Follow::Ticks,
     };
     let mut player = visit.player(follow, None);
-    let mut event = Event::Tick(visit.arrive(&mut player).await?);
+    let mut first = visit.arrive(&mut player).await?;
+    if is_own {
+        first = visit.find_own(&mut player, first).await?;
+    }
+    let (mut event, mut has_lapsed) = (Event::Tick(first), false);
     let mut ticks_left = ticks.unwrap_or(u64::MAX);
     loop {
         match event {
             Event::Tick(seen) => {
+                if is_own && has_lapsed {
+                    visit.check_own(playing::account(&seen).as_ref())?;
+                }
+                let record = seen.record.as_ref().map(|(_, record)| &record[..]);
+                has_lapsed = account::is_open(&visit.founding.world, record, seen.tick().next());
+                visit.remember(seen.tick());
                 show(&seen, &visit, &playing);
                 ticks_left = ticks_left.saturating_sub(1);
                 if ticks_left == 0 {
@@ -50,6 +61,8 @@ pub async fn run(Args { citizen, area, ticks, playing }: Args) -> anyhow::Result
                 }
             ),
             Event::Skipped(ticks) => {
+                // Anything may have happened in those ticks.
+                has_lapsed = true;
                 eprintln!("Far behind: skipped ticks {} to {}.", ticks.start, ticks.end - 1);
             }
             Event::Left { gateway, trouble } => {
@@ -57,7 +70,7 @@ pub async fn run(Args { citizen, area, ticks, playing }: Args) -> anyhow::Result
             }
             _ => {}
         }
-        event = player.next().await;
+        event = visit.next(&mut player).await?;
     }
 }
 

@@ -167,7 +167,7 @@ pub(crate) fn create_secret(path: &Path, line: &str) -> io::Result<()> {
 }
 
 /// A new file survives a power cut only once its folder is synced too.
-fn sync_parent(path: &Path) -> io::Result<()> {
+pub(crate) fn sync_parent(path: &Path) -> io::Result<()> {
     let path = std::path::absolute(path)?;
     File::open(path.parent().unwrap_or(&path))?.sync_all()
 }

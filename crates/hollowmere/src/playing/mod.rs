@@ -1,23 +1,36 @@
 //! What the players' commands share: which world, through which witnesses, as whom.
 
+mod ask;
 mod citizen_file;
+mod memory;
+pub mod turn;
 pub mod words;
 
+pub use ask::Answer;
 pub use citizen_file::CitizenFile;
 
 use crate::{
-    chain, files,
+    files,
     remote::{Remotes, is_sound_url},
 };
 use anyhow::{Context, anyhow, bail, ensure};
-use hollowmere_client::{ActError, Config, Event, Follow, Health, Player, Seen};
+use ask::{NotYet, ask};
+use hollowmere_client::{ActError, Config, Event, Follow, Health, Player, Seen, now_ms};
 use hollowmere_gateway::json;
-use hollowmere_protocol::{Epoch, Founding, Hash, keys::SecretKey};
+use hollowmere_protocol::{
+    Action, Fate, FateProof, Founding, Hash, Tick,
+    account::{Account, AccountVerb},
+    api::Request,
+    decode, encode,
+    keys::SecretKey,
+};
 use hollowmere_state::Describer;
+use memory::Memory;
 use rand::seq::SliceRandom;
 use serde_json::Value;
 use std::{
-    path::PathBuf,
+    io::Write,
+    path::{Path, PathBuf},
     sync::Arc,
     time::{Duration, SystemTime},
 };
@@ -26,11 +39,17 @@ use tokio::time::{Instant, timeout, timeout_at};
 const PATIENCE: Duration = Duration::from_secs(15);
 /// Beyond this the world has halted or this clock is ahead: a witness that lags so far turns players away.
 const CATCH_UP_MAX: Duration = Duration::from_secs(3);
+/// A healthy witness's newest tick is at most this far behind the one that is due.
+const LAG_TICKS_MAX: u64 = 4;
+
+const NOT_JOINED: &str = "this citizen has not joined";
+const NOT_A_LIVE_KEY: &str =
+    "this key may not act for the citizen: it was revoked, or the citizen lapsed and was replaced";
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Where and as whom")]
 pub struct Args {
-    /// A witness's or follower's URL; repeat it to name more [default: those in the citizen file].
+    /// A witness's or follower's URL, to be tried before those in the citizen file; repeat it to name more.
     #[arg(long, global = true, env = "HOLLOWMERE_AT", value_name = "URL", value_delimiter = ',')]
     at: Vec<String>,
     /// The file with a citizen's secret key, which `join` makes.
@@ -53,34 +72,29 @@ pub struct Visit {
     pub founding: Arc<Founding>,
     pub remotes: Remotes,
     citizen: Option<CitizenFile>,
-    /// Where the hand-overs are kept beside the citizen file, and the epoch that they reached.
-    chain_file: (PathBuf, Epoch),
+    citizen_path: PathBuf,
+    memory: Memory,
 }
 
 impl Drop for Visit {
-    /// A citizen never goes back to an earlier committee, and finds the world when the founders are gone.
     fn drop(&mut self) {
-        let (path, saved) = &self.chain_file;
-        if self.citizen.is_some()
-            && self.founding.committees.newest().epoch() > *saved
-            && let Err(error) = chain::write(path, &self.founding)
-        {
-            eprintln!("The hand-overs are not saved: {error:#}");
-        }
+        self.memory.save_chain(&self.founding);
+        self.memory.sync();
     }
 }
 
 impl Args {
     pub async fn visit(&self) -> anyhow::Result<Visit> {
         let path = &self.citizen_file;
-        let citizen = path.exists().then(|| CitizenFile::read(path)).transpose()?;
-        let mut urls = self.at.clone();
-        if urls.is_empty() {
-            let saved = citizen.as_ref().context("say which witness to ask, with --at URL")?;
-            urls = saved.gateways.clone();
-            urls.shuffle(&mut rand::rng());
-        }
-        let mut remotes = Remotes::new(urls)?;
+        self.visit_as(path.exists().then(|| CitizenFile::read(path)).transpose()?).await
+    }
+
+    pub async fn visit_as(&self, citizen: Option<CitizenFile>) -> anyhow::Result<Visit> {
+        ensure!(
+            !self.at.is_empty() || citizen.is_some(),
+            "say which witness to ask, with --at URL"
+        );
+        let given = Remotes::new(&self.at)?;
         let is_wanted = |founding: Founding| match self.world {
             Some(id) if id != founding.id() => {
                 bail!("that is the world {}, not {id}", founding.id())
@@ -91,8 +105,8 @@ impl Args {
             (Some(file), _) => is_wanted(files::read_founding(file)?)?,
             (None, Some(citizen)) => is_wanted(citizen.founding.clone().check()?)?,
             (None, None) => {
-                let read = |body: &[u8]| is_wanted(Founding::from_json(body)?);
-                let founding = ask(&remotes, None, "/v1/founding", read).await?;
+                let read = |body: &[u8]| is_wanted(Founding::from_json(body)?).map(Answer::Good);
+                let founding = ask(&given, None, "/v1/founding", read).await?;
                 if self.world.is_none() {
                     let id = founding.id();
                     eprintln!("Taking the witness's word for the world. To pin it: --world {id}");
@@ -100,30 +114,51 @@ impl Args {
                 founding
             }
         };
-        let chain_path = path.with_extension(format!("{:.8}.handovers.json", founding.id()));
-        if chain_path.exists() {
-            chain::read(&chain_path, &founding)?;
+        let memory = Memory::open(&self.citizen_file, citizen.is_some(), &founding)?;
+
+        // Those that were given may be cut off, and those in the citizen file may all be gone.
+        let newcomers = founding.committees.newcomers().map(|change| change.url.clone()).collect();
+        let saved = citizen.iter().filter(|it| it.founding.world_id() == founding.id());
+        let saved = saved.flat_map(|citizen| citizen.gateways.clone()).collect();
+        let mut urls = given.urls().to_vec();
+        for mut more in [newcomers, saved, recommended(&given).await] {
+            more.shuffle(&mut rand::rng());
+            for url in more.iter().map(|url| url.trim_end_matches('/').to_owned()) {
+                if is_sound_url(&url) && !urls.contains(&url) {
+                    urls.push(url);
+                }
+            }
         }
-        if self.at.is_empty() {
-            // Newcomers are tried first, since those in the citizen file may all be gone.
-            let newcomers = founding.committees.newcomers().map(|change| &change.url);
-            let is_new = |url: &&String| !remotes.urls().contains(url) && is_sound_url(url);
-            let mut urls: Vec<_> = newcomers.filter(is_new).collect();
-            urls.shuffle(&mut rand::rng());
-            remotes = Remotes::new(urls.into_iter().chain(remotes.urls()))?;
-        }
-        let chain_file = (chain_path, founding.committees.newest().epoch());
-        Ok(Visit { founding: founding.into(), remotes, citizen, chain_file })
+        let remotes = Remotes::new(urls).unwrap_or(given);
+        ensure!(!remotes.urls().is_empty(), "say which witness to ask, with --at URL");
+        let citizen_path = self.citizen_file.clone();
+        Ok(Visit { founding: founding.into(), remotes, citizen, citizen_path, memory })
     }
 
+    /// For output that may end when its reader has had enough, as `head` does.
     pub fn print(&self, value: &Value, sentence: impl FnOnce() -> String) {
-        use std::io::Write;
-        let line = if self.json { value.to_string() } else { sentence() };
-        if writeln!(std::io::stdout(), "{line}").is_err() {
-            // Whoever read the pipe, such as `head`, has had enough.
+        if !self.report(value, sentence) {
             std::process::exit(0);
         }
     }
+
+    /// For a command whose exit status must be true even if nobody reads. Returns whether it was written.
+    pub fn report(&self, value: &Value, sentence: impl FnOnce() -> String) -> bool {
+        let line = if self.json { value.to_string() } else { sentence() };
+        writeln!(std::io::stdout(), "{line}").is_ok()
+    }
+}
+
+/// The URLs that the first of these to answer names.
+async fn recommended(given: &Remotes) -> Vec<String> {
+    let read = |body: &[u8]| Ok(Answer::Good(serde_json::from_slice::<json::Status>(body)?));
+    let status = timeout(CATCH_UP_MAX, ask(given, None, "/v1/status", read)).await;
+    status.into_iter().flatten().flat_map(|status| status.gateways).take(256).collect()
+}
+
+/// The followed citizen's account.
+pub fn account(seen: &Seen) -> Option<Account> {
+    seen.record.as_ref().and_then(|(_, record)| Account::of_record(record))
 }
 
 impl Visit {
@@ -147,10 +182,129 @@ impl Visit {
         Player::new(self.founding.clone(), urls.into(), config)
     }
 
-    /// Waits for a tick that has all that earlier commands did. The witness that confirmed those
-    /// may be ahead of this one, so that is the tick due now, unless it fails to come.
+    /// To be called before anything of `tick` is shown. No later answer about the present is older.
+    pub fn remember(&self, tick: Tick) {
+        self.memory.save_chain(&self.founding);
+        self.memory.raise(tick);
+    }
+
+    /// Gives a new citizen file all that this run knows.
+    pub fn remember_beside(&self, citizen_path: &Path, tick: Tick) -> anyhow::Result<()> {
+        let memory = Memory::open(citizen_path, true, &self.founding)?;
+        memory.save_chain(&self.founding);
+        memory.raise(tick.max(self.memory.newest()));
+        memory.sync();
+        Ok(())
+    }
+
+    fn due(&self) -> Tick {
+        self.founding.tick_at(SystemTime::now())
+    }
+
+    /// By this machine's clock.
+    pub fn is_recent(&self, tick: Tick) -> bool {
+        tick + LAG_TICKS_MAX >= self.due()
+    }
+
+    /// Says so if an answer about the present is old.
+    pub fn warn_if_old(&self, tick: Tick) {
+        if !self.is_recent(tick) {
+            let age_s = now_ms().saturating_sub(self.founding.boundary_ms(tick)) / 1000;
+            eprintln!(
+                "This is as of tick {tick}, which is {age_s} s old. No witness gave a newer one."
+            );
+        }
+    }
+
+    /// Asks one witness after another. Those that are a moment behind get a little time.
+    pub async fn ask<T>(
+        &self,
+        path: &str,
+        check: impl Fn(&[u8]) -> anyhow::Result<Answer<T>>,
+    ) -> anyhow::Result<T> {
+        let deadline = Instant::now() + CATCH_UP_MAX;
+        loop {
+            let answer = ask(&self.remotes, Some(&self.founding), path, &check).await;
+            self.memory.save_chain(&self.founding);
+            if !answer.as_ref().is_err_and(|it| it.is::<NotYet>()) || Instant::now() >= deadline {
+                return answer;
+            }
+            tokio::time::sleep(self.founding.tick_length() / 2).await;
+        }
+    }
+
+    /// Judges an answer about the present, which is proved for `tick`.
+    pub fn as_of<T>(&self, tick: Tick, answer: T) -> anyhow::Result<Answer<T>> {
+        let shown = self.memory.newest();
+        if tick < shown {
+            bail!(NotYet(format!("it is of tick {tick}, and tick {shown} was shown before")));
+        }
+        Ok(if self.is_recent(tick) { Answer::Good(answer) } else { Answer::Doubtful(tick, answer) })
+    }
+
+    /// A proved fate, or `None` if no witness that answered has one. `is_settled` says that there must be one.
+    pub async fn fate(&self, action: &Action, is_settled: bool) -> anyhow::Result<Option<Fate>> {
+        let check = |body: &[u8]| {
+            let proof = serde_json::from_slice::<json::Fate>(body)?.proof;
+            if proof.is_empty() {
+                ensure!(!is_settled, NotYet("it says that the action is still pending".into()));
+                return Ok(Answer::Doubtful(Tick(0), None));
+            }
+            Ok(Answer::Good(Some(decode::<FateProof>(&proof)?.verify(action, &self.founding)?)))
+        };
+        let fate = self.ask(&format!("/v1/fate/{}", hex::encode(encode(action))), check).await?;
+        fate.iter().for_each(|fate| self.remember(fate.tick()));
+        Ok(fate)
+    }
+
+    /// Waits until an action of an earlier run can no longer apply. `player` follows its citizen.
+    pub async fn outlast(&self, player: &mut Player, action: &Action) -> anyhow::Result<Arc<Seen>> {
+        let mut seen = self.catch_up(player).await?;
+        while !is_over(action, seen.tick(), account(&seen).as_ref()) {
+            // A deed that was interrupted may be left to expire. These live too long for that.
+            if AccountVerb::claims(&action.verb) {
+                player.send_untracked(encode(&Request::Submit(action.clone())).into());
+            }
+            seen = self.arrive(player).await?;
+        }
+        Ok(seen)
+    }
+
+    /// Fails unless the citizen file has a live key of this account, or the file of an unfinished `replace-key` has.
+    pub fn check_own(&self, account: Option<&Account>) -> anyhow::Result<()> {
+        let (own, account) = (self.citizen()?, account.context(NOT_JOINED)?);
+        // Another command may be moving the first file over the second.
+        let paths = [CitizenFile::successor_path(&self.citizen_path), self.citizen_path.clone()];
+        let others = paths.iter().filter_map(|path| own.other_key(path));
+        let mut files = [own.clone()].into_iter().chain(others);
+        ensure!(files.any(|file| account.live_key(&file.key().public()).is_some()), NOT_A_LIVE_KEY);
+        Ok(())
+    }
+
+    /// Waits for a tick in which the followed citizen is the file's. Only the tick that is due can deny that.
+    pub async fn find_own(
+        &self,
+        player: &mut Player,
+        mut seen: Arc<Seen>,
+    ) -> anyhow::Result<Arc<Seen>> {
+        let (due, deadline) = (self.due(), Instant::now() + PATIENCE);
+        loop {
+            match self.check_own(account(&seen).as_ref()) {
+                Ok(()) => return Ok(seen),
+                Err(error) if seen.tick() >= due => return Err(error),
+                Err(_) => {}
+            }
+            let tick = seen.tick();
+            seen = timeout_at(deadline, self.arrive(player)).await.map_err(|_| {
+                anyhow!("no witness gave a tick after {tick}, which is old and lacks this key")
+            })??;
+        }
+    }
+
+    /// Waits for a tick that has all that earlier commands did, also those on other machines. That is the
+    /// tick due now, unless it fails to come.
     pub async fn catch_up(&self, player: &mut Player) -> anyhow::Result<Arc<Seen>> {
-        let due = self.founding.tick_at(SystemTime::now());
+        let due = self.due();
         let mut seen = self.arrive(player).await?;
         let deadline = Instant::now() + CATCH_UP_MAX;
         while seen.tick() < due
@@ -161,66 +315,45 @@ impl Visit {
         Ok(seen)
     }
 
-    /// Waits for the next tick that is not from history.
+    /// Waits for the next tick that is not from history, nor older than one that was shown. Waits out a halt.
     pub async fn arrive(&self, player: &mut Player) -> anyhow::Result<Arc<Seen>> {
         let mut trouble = "none could be reached".to_owned();
-        let first = async {
-            loop {
-                match player.next().await {
-                    Event::Tick(seen) if seen.is_complete(player.client().follow()) => {
-                        return Ok(seen);
-                    }
-                    Event::Health(Health::TwoChains) => bail!(ActError::TwoChains),
-                    Event::Left { gateway, trouble: why } => {
-                        trouble = format!("{}: {why}", player.address(gateway));
-                    }
-                    _ => {}
+        let mut deadline = Instant::now() + PATIENCE;
+        loop {
+            let Ok(event) = timeout_at(deadline, self.next(player)).await else {
+                let health = player.client().health();
+                ensure!(health != Health::Connecting, "no witness gave a tick; {trouble}");
+                deadline += PATIENCE;
+                continue;
+            };
+            match event? {
+                Event::Tick(seen)
+                    if seen.is_complete(player.client().follow())
+                        && seen.tick() >= self.memory.newest() =>
+                {
+                    return Ok(seen);
                 }
+                Event::Health(Health::Halted) => eprintln!("The world has halted. Waiting."),
+                Event::Left { gateway, trouble: why } => {
+                    trouble = format!("{}: {why}", player.address(gateway));
+                }
+                _ => {}
             }
-        };
-        timeout(PATIENCE, first).await.map_err(|_| anyhow!("no witness gave a tick; {trouble}"))?
+        }
     }
 
-    /// The URLs given, and those that the first to answer recommends.
-    pub async fn gateways(&self) -> Vec<String> {
-        let read = |body: &[u8]| Ok(serde_json::from_slice::<json::Status>(body)?.gateways);
-        let others = ask(&self.remotes, None, "/v1/status", read).await.unwrap_or_default();
-        let mut urls = self.remotes.urls().to_vec();
-        urls.extend(others.into_iter().take(256).filter(|url| is_sound_url(url)));
-        urls.sort();
-        urls.dedup();
-        urls
+    /// The player's next event. Hand-overs are saved as they come, since Ctrl-C may end the command.
+    pub async fn next(&self, player: &mut Player) -> anyhow::Result<Event> {
+        let event = player.next().await;
+        self.memory.save_chain(&self.founding);
+        ensure!(!matches!(event, Event::Health(Health::TwoChains)), ActError::TwoChains);
+        Ok(event)
     }
 }
 
-/// Asks one witness after another, until `check` accepts an answer. `founding` first learns the
-/// hand-overs of the one who answered.
-pub async fn ask<T>(
-    remotes: &Remotes,
-    founding: Option<&Founding>,
-    path: &str,
-    check: impl Fn(&[u8]) -> anyhow::Result<T>,
-) -> anyhow::Result<T> {
-    let mut failures = Vec::new();
-    for (remote, url) in remotes.urls().iter().enumerate() {
-        let body = timeout(PATIENCE, remotes.get(remote, path)).await;
-        let body = body.context("it did not answer").flatten().and_then(|(status, body)| {
-            if status.is_success() {
-                return Ok(body);
-            }
-            let error = serde_json::from_slice::<json::Error>(&body).context(status)?;
-            bail!("{}", error.message.escape_debug())
-        });
-        if let Some(founding) = founding
-            && body.is_ok()
-        {
-            chain::fetch_from(remotes, remote, founding).await?;
-        }
-        let answer = body.and_then(|body| check(&body).context("its answer is refused"));
-        match answer {
-            Ok(answer) => return Ok(answer),
-            Err(error) => failures.push(format!("{url}: {error:#}")),
-        }
-    }
-    bail!("{}", failures.join("\n       "))
+/// Whether `action` can get no receipt after `tick`, in which its citizen has this account.
+pub fn is_over(action: &Action, tick: Tick, account: Option<&Account>) -> bool {
+    let mut keys = account.into_iter().flat_map(|account| &account.keys);
+    tick >= action.expiry
+        || keys.any(|key| key.public == action.key && key.window.is_used(action.sequence))
 }

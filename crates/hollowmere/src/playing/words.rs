@@ -51,7 +51,7 @@ pub fn outcome(outcome: &Value) -> String {
 pub fn fate(fate: &Fate) -> String {
     let tick = fate.tick.unwrap_or_default();
     match fate.fate {
-        FateKind::Pending => "No fate yet, says this witness.".into(),
+        FateKind::Pending => "No fate yet.".into(),
         FateKind::Applied => format!("Tick {tick}: {}", outcome(&fate.outcome)),
         FateKind::Displaced => format!("Rejected in tick {tick}: another action took its number."),
         FateKind::Expired => format!("Rejected in tick {tick}: it expired unused."),

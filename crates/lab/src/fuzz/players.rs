@@ -98,6 +98,7 @@ pub fn client(mut script: Script) {
     let follow = *script.pick(&FOLLOWS);
     let mut config = Config::new(follow, Some(key(1)), vec![0, 1, 2]);
     config.certificates = Some(CERTIFICATES.clone());
+    config.first_jump = 0;
     let mut now = founding.boundary_ms(Tick(1));
     let mut client = Client::new(founding.clone(), config, Now::on_one_clock(now));
     let (mut sessions, mut shown) = (Vec::new(), Vec::new());

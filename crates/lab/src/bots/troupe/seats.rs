@@ -57,6 +57,8 @@ impl Troupe {
             certificates: shares_checks.then(|| self.certificates.clone()),
             // Without regions, `gateway_skew` says where bots are.
             finds_nearest: !plan.workload.network.regions.is_empty(),
+            // A bot never starts again, and a seed must give the same run.
+            first_jump: 0,
             ..Config::new(Follow::Citizen(citizen), Some(key.clone()), gateways)
         };
         let founding =

@@ -1,0 +1,133 @@
+//! What no later run may go back behind: the chain of hand-overs, and the newest tick that was shown.
+//!
+//! Both are kept beside the citizen file, or without one in the user's folder for state. Commands that run
+//! side by side write under a lock, and only ever add to what they find.
+
+use crate::{chain, files};
+use anyhow::Context;
+use hollowmere_protocol::{Epoch, Founding, Tick};
+use std::{
+    cell::Cell,
+    env,
+    fs::{self, File},
+    io,
+    os::unix::fs::FileExt,
+    path::{Path, PathBuf},
+};
+
+pub struct Memory {
+    /// The files' names less their last extension. `None` if there is nowhere to keep them.
+    stem: Option<PathBuf>,
+    /// The epoch that the saved chain reaches.
+    epoch: Cell<Epoch>,
+    newest: Cell<Tick>,
+    has_warned: Cell<bool>,
+}
+
+impl Memory {
+    /// Teaches `founding` the saved hand-overs.
+    pub fn open(
+        citizen_path: &Path,
+        has_citizen: bool,
+        founding: &Founding,
+    ) -> anyhow::Result<Self> {
+        let beside = citizen_path.with_extension(format!("{:.8}", founding.id()));
+        let stem = match has_citizen {
+            true => Some(beside.clone()),
+            false => state_folder().map(|folder| folder.join(founding.id().to_string())),
+        };
+        let (mut epoch, mut newest) = (Epoch(0), Tick(0));
+        for place in [beside].iter().filter(|_| !has_citizen).chain(&stem) {
+            let saved = read_chain(place, founding)?;
+            if Some(place) == stem.as_ref() {
+                epoch = saved;
+            }
+            if let Ok(file) = File::open(tick_path(place)) {
+                file.lock_shared()?;
+                newest = newest.max(read_tick(&file));
+            }
+        }
+        Ok(Self { stem, epoch: epoch.into(), newest: newest.into(), has_warned: false.into() })
+    }
+
+    pub fn newest(&self) -> Tick {
+        self.newest.get()
+    }
+
+    pub fn raise(&self, tick: Tick) {
+        if tick > self.newest.get() {
+            self.newest.set(tick);
+            self.write(|_, file| {
+                // Always of one length, so that one write replaces all of it.
+                let line = format!("{:020}\n", tick.max(read_tick(file)).0);
+                Ok(file.write_all_at(line.as_bytes(), 0)?)
+            });
+        }
+    }
+
+    /// Costs nothing unless the chain has grown.
+    pub fn save_chain(&self, founding: &Founding) {
+        let epoch = founding.committees.newest().epoch();
+        if epoch > self.epoch.replace(epoch) {
+            self.write(|stem, _| {
+                read_chain(stem, founding)?;
+                chain::write(&chain_path(stem), founding)
+            });
+        }
+    }
+
+    pub fn sync(&self) {
+        let Some(path) = self.stem.as_deref().map(tick_path) else { return };
+        // Only a power cut could show a failure here.
+        let _ = File::open(path).and_then(|file| file.sync_all());
+    }
+
+    /// Looking works without a folder that can be written, and says what that costs.
+    fn write(&self, change: impl FnOnce(&Path, &File) -> anyhow::Result<()>) {
+        let Some(stem) = &self.stem else { return };
+        let changed = lock(stem).map_err(Into::into).and_then(|file| change(stem, &file));
+        if let Err(error) = changed
+            && !self.has_warned.replace(true)
+        {
+            let stem = stem.display();
+            eprintln!("Cannot write {stem}.*, so a later run may be shown older things: {error:#}");
+        }
+    }
+}
+
+fn state_folder() -> Option<PathBuf> {
+    let named = env::var_os("XDG_STATE_HOME").map(PathBuf::from).filter(|it| it.is_absolute());
+    Some(named.or_else(|| Some(env::home_dir()?.join(".local/state")))?.join("hollowmere"))
+}
+
+fn tick_path(stem: &Path) -> PathBuf {
+    stem.with_added_extension("tick")
+}
+
+fn chain_path(stem: &Path) -> PathBuf {
+    stem.with_added_extension("handovers.json")
+}
+
+fn lock(stem: &Path) -> io::Result<File> {
+    stem.parent().map_or(Ok(()), fs::create_dir_all)?;
+    let mut options = File::options();
+    let file = options.read(true).write(true).create(true).truncate(false).open(tick_path(stem))?;
+    file.lock()?;
+    Ok(file)
+}
+
+fn read_tick(file: &File) -> Tick {
+    let text = io::read_to_string(file).unwrap_or_default();
+    Tick(text.trim().parse().unwrap_or(0))
+}
+
+/// Returns the epoch that the file reaches.
+fn read_chain(stem: &Path, founding: &Founding) -> anyhow::Result<Epoch> {
+    let path = chain_path(stem);
+    if !path.exists() {
+        return Ok(Epoch(0));
+    }
+    let saved: Vec<_> = files::read_json(&path, "a chain of hand-overs")?;
+    chain::learn_json(founding, &saved).with_context(|| path.display().to_string())?;
+    Ok(Epoch(saved.len().try_into()?))
+}

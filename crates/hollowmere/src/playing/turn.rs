@@ -1,0 +1,124 @@
+//! One command at a time signs with a citizen file, and writes its action down before any witness sees it.
+//!
+//! An action consists of little but its number, its expiry and its verb. Two runs that knew nothing of each other
+//! could sign the same bytes, and both take the one receipt for their own.
+
+use super::CitizenFile;
+use crate::{files, node::folder::sync_parent};
+use anyhow::Context;
+use hollowmere_protocol::{Action, Founding, decode, encode, keys::PublicKey};
+use serde::{Deserialize, Serialize};
+use std::{
+    fs::{self, File, TryLockError},
+    io::{self, Write},
+    path::{Path, PathBuf},
+};
+use tempfile::NamedTempFile;
+
+pub struct Turn {
+    /// Its lock ends with the process, however that ends.
+    _lock: File,
+    path: PathBuf,
+    notes: Notes,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+struct Notes {
+    /// A key, and the lowest number above all that it has signed here.
+    next: Option<(PublicKey, u64)>,
+    /// The action whose fate has not been reported, if any.
+    #[serde(with = "hex")]
+    unsettled: Vec<u8>,
+}
+
+impl Turn {
+    /// Waits until no other command has it.
+    pub fn take(citizen_path: &Path) -> anyhow::Result<Self> {
+        let lock_path = beside(citizen_path, "lock");
+        let cannot = || format!("cannot lock {}; its folder must be writable", lock_path.display());
+        let lock =
+            File::options().append(true).create(true).open(&lock_path).with_context(cannot)?;
+        if let Err(TryLockError::WouldBlock) = lock.try_lock() {
+            eprintln!("Another command acts as {}. Waiting.", citizen_path.display());
+        }
+        lock.lock().with_context(cannot)?;
+        let path = beside(citizen_path, "action");
+        let notes = path.exists().then(|| files::read_json(&path, "a note of the last action"));
+        Ok(Self { _lock: lock, notes: notes.transpose()?.unwrap_or_default(), path })
+    }
+
+    /// The action of a command that was interrupted, unless the file was another citizen's then.
+    pub fn unsettled(&self, citizen: &CitizenFile, founding: &Founding) -> Option<Action> {
+        let action = decode::<Action>(&self.notes.unsettled).ok()?;
+        (action.citizen == citizen.citizen && action.check_form(founding).is_ok()).then_some(action)
+    }
+
+    /// `None` for a key that has not been used here.
+    pub fn next_sequence(&self, citizen: &CitizenFile) -> Option<u64> {
+        self.notes.next.filter(|(key, _)| *key == citizen.key().public()).map(|(_, next)| next)
+    }
+
+    /// For a key that was just made. The next write saves that.
+    pub fn count_from_zero(&mut self, citizen: &CitizenFile) {
+        self.notes.next = Some((citizen.key().public(), 0));
+    }
+
+    /// No later command takes this action's number.
+    pub fn reserve(&mut self, action: &Action) -> anyhow::Result<()> {
+        self.notes.next = Some((action.key, action.sequence.saturating_add(1)));
+        replace(&self.path, &self.notes)
+    }
+
+    /// Until [`Self::settle`], a later command will look for this action's fate.
+    pub fn begin(&mut self, action: &Action) -> anyhow::Result<()> {
+        self.notes.unsettled = encode(action);
+        self.reserve(action)
+    }
+
+    pub fn settle(&mut self) -> anyhow::Result<()> {
+        self.notes.unsettled.clear();
+        replace(&self.path, &self.notes)
+    }
+}
+
+/// A link and the file that it names are one citizen file.
+fn resolve(path: &Path) -> PathBuf {
+    path.is_symlink().then(|| path.canonicalize().ok()).flatten().unwrap_or_else(|| path.into())
+}
+
+/// `citizen.json.EXTENSION`.
+pub fn beside(citizen_path: &Path, extension: &str) -> PathBuf {
+    resolve(citizen_path).with_added_extension(extension)
+}
+
+/// Never overwrites. A kill leaves the whole file or none.
+pub fn create(path: &Path, value: &impl Serialize) -> io::Result<()> {
+    draft(path, value)?.persist_noclobber(path)?;
+    sync_parent(path)
+}
+
+/// A kill leaves the old file or the new one.
+pub fn replace(path: &Path, value: &impl Serialize) -> anyhow::Result<()> {
+    let write = || {
+        draft(path, value)?.persist(path)?;
+        sync_parent(path)
+    };
+    write().with_context(|| format!("cannot write {}", path.display()))
+}
+
+pub fn rename(from: &Path, to: &Path) -> anyhow::Result<()> {
+    let to = resolve(to);
+    let moved = fs::rename(from, &to).and_then(|()| sync_parent(&to));
+    moved.with_context(|| {
+        format!("cannot move the new key in {} to {}", from.display(), to.display())
+    })
+}
+
+/// Synced, and readable by this user alone.
+fn draft(path: &Path, value: &impl Serialize) -> io::Result<NamedTempFile> {
+    let path = std::path::absolute(path)?;
+    let mut file = NamedTempFile::new_in(path.parent().unwrap_or(&path))?;
+    file.write_all((serde_json::to_string_pretty(value)? + "\n").as_bytes())?;
+    file.as_file().sync_all()?;
+    Ok(file)
+}

@@ -1,0 +1,149 @@
+//! Commands that are killed at the worst moment: a witness has their action, and they have no receipt.
+
+use crate::{
+    coins,
+    world::{World, patiently},
+};
+use futures::{SinkExt, StreamExt};
+use hollowmere_client::{Config, Fate, Follow, Player, connect};
+use hollowmere_protocol::{
+    Action,
+    account::AccountVerb,
+    api::Request,
+    decode, encode,
+    keys::{PublicKey, SecretKey},
+};
+use serde_json::Value;
+use tokio::{net::TcpListener, sync::mpsc};
+use tokio_tungstenite::tungstenite::Message;
+
+/// Runs the command through a witness that keeps its action, and then kills it.
+async fn interrupt(world: &World, command: &str) -> Action {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let at = format!("--at http://{}", listener.local_addr().unwrap());
+    let (kept, mut actions) = mpsc::unbounded_channel();
+    let relay = async |stream| {
+        let mut player = tokio_tungstenite::accept_async(stream).await.ok()?;
+        let mut witness = connect(&world.urls[0]).await.ok()?;
+        loop {
+            tokio::select! {
+                frame = witness.next() => player.send(frame?.ok()?).await.ok()?,
+                frame = player.next() => {
+                    let frame = frame?.ok()?.into_data();
+                    match decode(&frame).ok()? {
+                        Request::Submit(action) => return kept.send(action).ok(),
+                        _ => witness.send(Message::binary(frame)).await.ok()?,
+                    }
+                }
+            }
+        }
+    };
+    let streams = futures::stream::repeat(()).then(async |()| listener.accept().await.unwrap().0);
+    // The command must know of no other witness, or a slow test would let it move on.
+    let script = format!(
+        "[ ! -e citizen.json ] || sed -i 's|http://|gone://|' citizen.json\n\
+exec hollowmere {command} {at} --founding dev-world/founding.json"
+    );
+    tokio::select! {
+        action = actions.recv() => action.unwrap(),
+        ended = world.run(&script) => panic!("{ended:?}"),
+        () = streams.for_each_concurrent(None, async |stream| _ = relay(stream).await) => panic!(),
+    }
+}
+
+fn player(world: &World, citizen: u32, key: Option<SecretKey>) -> Player {
+    let config = Config::new(Follow::Citizen(citizen), key, vec![0, 1, 2, 3]);
+    Player::new(world.founding.clone(), world.urls.clone(), config)
+}
+
+/// The witness passes the action on after all.
+async fn pass_on(world: &World, action: &Action) {
+    let mut player = player(world, action.citizen, None);
+    let is_its = |receipt: &hollowmere_protocol::Receipt| receipt.action == action.id();
+    while !patiently(player.next_tick()).await.receipts.iter().any(is_its) {
+        player.send_untracked(encode(&Request::Submit(action.clone())).into());
+    }
+}
+
+async fn live_keys(world: &World) -> Vec<PublicKey> {
+    let me: Value =
+        world.run("hollowmere look me --json --at $URL").await.unwrap().parse().unwrap();
+    let keys = me["account"]["keys"].as_array().unwrap().iter();
+    let live = keys.filter(|key| key["revoked_at"].is_null());
+    live.map(|key| key["public"].as_str().unwrap().parse().unwrap()).collect()
+}
+
+#[tokio::test]
+async fn an_interrupted_join_is_finished_by_the_next_unless_a_witness_took_its_id() {
+    let world = World::start().await;
+    let join = interrupt(&world, "join Ada").await;
+    let thief = SecretKey::from_seed(&[6; 32]);
+    let mut squatter = player(&world, join.citizen, Some(thief));
+    let adopt = AccountVerb::AddKey { key: join.key, owner: true }.encode();
+    for verb in [join.verb.to_vec(), adopt] {
+        assert!(matches!(patiently(squatter.perform(verb)).await.unwrap().1, Fate::Applied { .. }));
+    }
+    world.run("hollowmere act say mine --at $URL").await.unwrap_err();
+    world.run("hollowmere join Ada --at $URL").await.unwrap();
+    assert_eq!(live_keys(&world).await.len(), 1);
+
+    world.run("rm citizen.json").await.unwrap();
+    let join = interrupt(&world, "join Bram").await;
+    pass_on(&world, &join).await;
+    world.run("hollowmere join Bram --at $URL; hollowmere act say mine --at $URL").await.unwrap();
+    assert_eq!(live_keys(&world).await, [join.key]);
+}
+
+#[tokio::test]
+async fn the_next_act_reports_an_interrupted_one_and_then_does_its_own() {
+    let world = World::start().await;
+    world.run("hollowmere join Ada --at $URL").await.unwrap();
+    let before = coins(&world, "").await;
+    let earlier = interrupt(&world, "act deposit 2 coin").await;
+    pass_on(&world, &earlier).await;
+    let said = world.run("hollowmere act deposit 2 coin --at $URL 2>&1").await.unwrap();
+    assert_eq!(said.matches("deposited").count(), 2, "{said}");
+    assert_eq!(coins(&world, "--at $URL").await, before - 4);
+
+    interrupt(&world, "act deposit 2 coin").await;
+    let said = world.run("hollowmere act deposit 2 coin --at $URL 2>&1").await.unwrap();
+    assert!(said.contains("expired") && said.matches("deposited").count() == 1, "{said}");
+    assert_eq!(coins(&world, "--at $URL").await, before - 6);
+}
+
+#[tokio::test]
+async fn two_actions_that_were_only_signed_differ_in_their_numbers() {
+    let world = World::start().await;
+    world.run("hollowmere join Ada --at $URL").await.unwrap();
+    let sign = async || {
+        let signed = world.run("hollowmere act say hi --sign-only").await.unwrap();
+        signed.parse::<Value>().unwrap()["sequence"].as_u64().unwrap()
+    };
+    assert_eq!([sign().await, sign().await], [1, 2]);
+}
+
+#[tokio::test]
+async fn the_key_of_an_interrupted_replacement_is_never_lost() {
+    let world = World::start().await;
+    world.run("hollowmere join Ada --at $URL").await.unwrap();
+    for has_applied in [true, false] {
+        for again in ["say hi", "replace-key"] {
+            let earlier = interrupt(&world, "act replace-key").await;
+            if has_applied {
+                pass_on(&world, &earlier).await;
+            }
+            assert_eq!(live_keys(&world).await.len(), 1);
+            world.run(&format!("hollowmere act {again} --at $URL")).await.unwrap();
+            world
+                .run("cp citizen.json copy.json; hollowmere act say hi --as copy.json --at $URL")
+                .await
+                .unwrap();
+        }
+    }
+
+    // Nothing but the two keys is left of a replacement that was signed here and sent from elsewhere.
+    let signed = world.run("hollowmere act replace-key --sign-only --at $URL").await.unwrap();
+    let signed: hollowmere_gateway::json::SignedAction = serde_json::from_str(&signed).unwrap();
+    pass_on(&world, &signed.into()).await;
+    world.run("rm citizen.json.action; hollowmere act say hi --at $URL").await.unwrap();
+}

@@ -1,0 +1,106 @@
+//! Witnesses that show what was true a while ago, or say nothing.
+
+use crate::{
+    coins,
+    world::{World, get, until},
+};
+use axum::{Json, Router, extract::Path, routing};
+use hollowmere_gateway::json::SignedAction;
+use hollowmere_protocol::{Action, encode};
+use serde_json::Value;
+use std::sync::Arc;
+use tokio::net::TcpListener;
+
+/// Returns the flag that names it.
+async fn serve(router: Router) -> String {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let at = format!("--at http://{}", listener.local_addr().unwrap());
+    tokio::spawn(axum::serve(listener, router).into_future());
+    at
+}
+
+/// A witness that for ever gives the answers that are true now.
+async fn frozen(world: &World, paths: &[&str]) -> String {
+    let mut router = Router::new();
+    for path in paths {
+        let answer = until(async || get(&world.urls[0], path).await).await;
+        router = router.route(path, routing::get(async move || Json(answer)));
+    }
+    serve(router).await
+}
+
+async fn look(world: &World, words: &str) -> Result<Value, String> {
+    Ok(world.run(&format!("hollowmere look {words} --json")).await?.parse().unwrap())
+}
+
+#[tokio::test]
+async fn no_look_goes_back_behind_an_earlier_run() {
+    let world = World::start().await;
+    world.run("hollowmere join Ada --at $URL").await.unwrap();
+    let (id, before) = (look(&world, "me").await.unwrap()["id"].clone(), coins(&world, "").await);
+    let signed = world.run("hollowmere act deposit 5 coin --sign-only | tee action.json").await;
+    let action = Action::from(serde_json::from_str::<SignedAction>(&signed.unwrap()).unwrap());
+    let fate = format!("/v1/fate/{}", hex::encode(encode(&action)));
+    let liar = frozen(&world, &[&format!("/v1/entities/{id}"), "/v1/ticks/newest", &fate]).await;
+    let post = "curl -fsS $URL/v1/actions -H 'Content-Type: application/json' -d @action.json";
+    world.run(post).await.unwrap();
+    until(async || get(&world.urls[0], &fate).await?.get("proof").cloned()).await;
+
+    assert_eq!(
+        look(&world, &format!("fate action.json {liar} --at $URL")).await.unwrap()["fate"],
+        "applied"
+    );
+    assert_eq!(coins(&world, &format!("{liar} --at $URL")).await, before - 5);
+
+    // With nobody else to ask, there is no answer. That holds without a citizen too.
+    world.run("sed -i 's|http://|gone://|' citizen.json").await.unwrap();
+    let stranger = "--as nobody.json --founding dev-world/founding.json";
+    look(&world, &format!("tick {stranger} --at $URL")).await.unwrap();
+    for words in ["me", "tick", "fate action.json", &format!("tick {stranger}")] {
+        let refused = look(&world, &format!("{words} {liar}")).await.unwrap_err();
+        assert!(refused.contains("was shown before"), "{refused}");
+    }
+}
+
+#[tokio::test]
+async fn commands_go_on_from_a_witness_that_is_cut_off_though_no_other_was_named() {
+    let world = World::start().await;
+    world.run("hollowmere dev split 0 1,2,3").await.unwrap();
+    world.run(&format!("sleep 3; hollowmere join Ada --at {}", world.urls[1])).await.unwrap();
+    for command in ["act say hi", "look me", "look around", "watch --ticks 2"] {
+        world.run(&format!("hollowmere {command} --at $URL")).await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn a_look_asks_the_next_witness_while_a_silent_one_still_has_its_question() {
+    let world = World::start().await;
+    let tick = get(&world.urls[0], "/v1/ticks/1").await.unwrap();
+    let questions = Arc::new(());
+    let open = Arc::downgrade(&questions);
+    let counted = open.clone();
+    let hang = async move |_: Path<u64>| {
+        let _question = counted.upgrade();
+        std::future::pending::<()>().await;
+    };
+    let answer = async move || Json((open.strong_count() > 1).then_some(tick));
+    let silent = serve(Router::new().route("/v1/ticks/{tick}", routing::get(hang))).await;
+    let next = serve(Router::new().route("/v1/ticks/1", routing::get(answer))).await;
+    look(&world, &format!("tick 1 {silent} {next} --founding dev-world/founding.json"))
+        .await
+        .unwrap();
+}
+
+#[tokio::test]
+async fn the_next_holder_of_an_id_is_not_shown_as_oneself() {
+    let world = World::start().await;
+    world.run("hollowmere join Ada --at $URL").await.unwrap();
+    // After a lapse the file names an id whose account has none of its keys.
+    let lapse =
+        format!(r#"sed -i 's|"secret": ".*"|"secret": "{}"|' citizen.json"#, "07".repeat(32));
+    world.run(&lapse).await.unwrap();
+    for command in ["look me", "look around", "watch --ticks 1"] {
+        let refused = world.run(&format!("hollowmere {command}")).await.unwrap_err();
+        assert!(refused.contains("may not act"), "{refused}");
+    }
+}
