@@ -95,15 +95,15 @@ fn record(seen: &Seen) -> Option<&[u8]> {
 }
 
 async fn first_tick(player: &mut Player) -> Result<Arc<Seen>, JoinError> {
-    let mut last_trouble = None;
+    let (mut last_trouble, mut has_halted) = (None, false);
     let mut deadline = Instant::now() + FIRST_TICK_PATIENCE;
     loop {
         match timeout_at(deadline, player.next()).await {
             Ok(Event::Tick(seen)) if seen.record.is_some() => return Ok(seen),
             Ok(Event::Health(Health::TwoChains)) => return Err(ActError::TwoChains.into()),
             Ok(Event::Left { trouble, .. }) => last_trouble = Some(trouble),
-            Ok(_) => {}
-            Err(_) if player.client().health() == Health::Halted => deadline += FIRST_TICK_PATIENCE,
+            Ok(event) => has_halted |= matches!(event, Event::Health(Health::Halted)),
+            Err(_) if has_halted => deadline += FIRST_TICK_PATIENCE,
             Err(_) => return Err(JoinError::Unreachable(last_trouble)),
         }
     }

@@ -488,3 +488,14 @@ fn in_a_world_that_is_late_everywhere_players_soon_stay() {
     println!("late everywhere: {moves} moves and {} connections", town.connects);
     assert!(moves <= 4 * 130 && town.people.iter().all(|person| person.rejections.is_empty()));
 }
+
+#[test]
+fn a_new_client_whom_no_witness_is_ready_for_calls_that_a_halt_and_gets_in_afterwards() {
+    let mut town = Town::new(4, 1, 1);
+    town.moods.fill(Mood::CatchingUp);
+    town.run(30_000);
+    assert_eq!(town.people[0].healths, [Health::Halted]);
+    town.moods.fill(Mood::Honest);
+    town.run(3000);
+    assert_eq!(town.people[0].healths, [Health::Halted, Health::Live]);
+}

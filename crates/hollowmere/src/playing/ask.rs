@@ -1,18 +1,20 @@
 //! Asks one witness after another, until one gives an answer that is good enough.
 
-use super::PATIENCE;
+use super::{CATCH_UP_MAX, PATIENCE};
 use crate::{chain, remote::Remotes};
-use anyhow::{Context, anyhow, bail};
+use anyhow::{Context, bail};
 use futures::{StreamExt, stream::FuturesUnordered};
 use hollowmere_gateway::json;
 use hollowmere_protocol::{Founding, HandoverError, Tick};
-use std::{fmt, time::Duration};
-use tokio::time::{Instant, timeout, timeout_at};
+use std::{collections::BTreeMap, fmt, time::Duration};
+use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 
 /// After this long without an answer, the next witness is asked as well.
 const SILENCE: Duration = Duration::from_secs(1);
 /// How long the others have to better a doubtful answer.
 const SECOND_OPINION: Duration = Duration::from_secs(2);
+/// When a witness that was a moment behind is asked again.
+const RETRY: Duration = Duration::from_millis(500);
 const FAILURES_SHOWN_MAX: usize = 8;
 
 pub enum Answer<T> {
@@ -38,17 +40,16 @@ pub async fn ask<T>(
     path: &str,
     check: impl Fn(&[u8]) -> anyhow::Result<Answer<T>>,
 ) -> anyhow::Result<T> {
-    let ask_one = |remote| async move { (remote, get(remotes, remote, founding, path).await) };
-    let mut unasked = (0..remotes.urls().len()).map(ask_one);
-    let mut asks = FuturesUnordered::new();
-    let (mut failures, mut is_passing) = (Vec::new(), false);
+    let ask_at = |remote, at| async move {
+        sleep_until(at).await;
+        (remote, get(remotes, remote, founding, path).await)
+    };
+    let started_at = Instant::now();
+    let mut unasked = (0..remotes.urls().len()).map(|remote| ask_at(remote, started_at));
+    let (mut asks, mut failures) = (FuturesUnordered::new(), BTreeMap::new());
     let (mut best, mut deadline): (Option<(Tick, T)>, _) = (None, None);
     loop {
         asks.extend(unasked.by_ref().take(if best.is_some() { usize::MAX } else { 1 }));
-        // A silent witness must not keep one that was a moment behind from being asked again.
-        if is_passing && unasked.len() == 0 {
-            deadline.get_or_insert_with(|| Instant::now() + SECOND_OPINION);
-        }
         let wait_until = deadline.unwrap_or_else(|| Instant::now() + SILENCE);
         let (remote, body) = match timeout_at(wait_until, asks.next()).await {
             Ok(Some(answered)) => answered,
@@ -67,18 +68,15 @@ pub async fn ask<T>(
                 return Err(error);
             }
             Err(error) => {
-                is_passing |= error.is::<NotYet>();
-                failures.push(format!("{}: {error:#}", remotes.urls()[remote]));
+                if error.is::<NotYet>() && started_at.elapsed() < CATCH_UP_MAX {
+                    asks.push(ask_at(remote, Instant::now() + RETRY));
+                }
+                failures.insert(remote, format!("{}: {error:#}", remotes.urls()[remote]));
             }
         }
     }
-    failures.truncate(FAILURES_SHOWN_MAX);
-    let failures = failures.join("\n       ");
-    match best {
-        Some((_, answer)) => Ok(answer),
-        None if is_passing => Err(anyhow!(NotYet(failures))),
-        None => Err(anyhow!(failures)),
-    }
+    let failures = Vec::from_iter(failures.into_values().take(FAILURES_SHOWN_MAX));
+    best.map(|(_, answer)| answer).with_context(|| failures.join("\n       "))
 }
 
 async fn get(

@@ -121,7 +121,7 @@ impl Args {
         let saved = citizen.iter().filter(|it| it.founding.world_id() == founding.id());
         let saved = saved.flat_map(|citizen| citizen.gateways.clone()).collect();
         let mut urls = given.urls().to_vec();
-        for mut more in [newcomers, saved, recommended(&given).await] {
+        for mut more in [newcomers, saved, recommended(&given, &founding).await] {
             more.shuffle(&mut rand::rng());
             for url in more.iter().map(|url| url.trim_end_matches('/').to_owned()) {
                 if is_sound_url(&url) && !urls.contains(&url) {
@@ -149,11 +149,16 @@ impl Args {
     }
 }
 
-/// The URLs that the first of these to answer names.
-async fn recommended(given: &Remotes) -> Vec<String> {
+/// The URLs that the first of these to answer names. A liar can name only so many that they do not crowd out the rest.
+async fn recommended(given: &Remotes, founding: &Founding) -> Vec<String> {
     let read = |body: &[u8]| Ok(Answer::Good(serde_json::from_slice::<json::Status>(body)?));
     let status = timeout(CATCH_UP_MAX, ask(given, None, "/v1/status", read)).await;
-    status.into_iter().flatten().flat_map(|status| status.gateways).take(256).collect()
+    status
+        .into_iter()
+        .flatten()
+        .flat_map(|status| status.gateways)
+        .take(2 * founding.witnesses.len())
+        .collect()
 }
 
 /// The followed citizen's account.
@@ -216,21 +221,13 @@ impl Visit {
         }
     }
 
-    /// Asks one witness after another. Those that are a moment behind get a little time.
+    /// Asks one witness after another.
     pub async fn ask<T>(
         &self,
         path: &str,
         check: impl Fn(&[u8]) -> anyhow::Result<Answer<T>>,
     ) -> anyhow::Result<T> {
-        let deadline = Instant::now() + CATCH_UP_MAX;
-        loop {
-            let answer = ask(&self.remotes, Some(&self.founding), path, &check).await;
-            self.memory.save_chain(&self.founding);
-            if !answer.as_ref().is_err_and(|it| it.is::<NotYet>()) || Instant::now() >= deadline {
-                return answer;
-            }
-            tokio::time::sleep(self.founding.tick_length() / 2).await;
-        }
+        ask(&self.remotes, Some(&self.founding), path, check).await
     }
 
     /// Judges an answer about the present, which is proved for `tick`.
@@ -319,13 +316,14 @@ impl Visit {
     pub async fn arrive(&self, player: &mut Player) -> anyhow::Result<Arc<Seen>> {
         let mut trouble = "none could be reached".to_owned();
         let mut deadline = Instant::now() + PATIENCE;
+        let mut was_answered = player.client().health() != Health::Connecting;
         loop {
             let Ok(event) = timeout_at(deadline, self.next(player)).await else {
-                let health = player.client().health();
-                ensure!(health != Health::Connecting, "no witness gave a tick; {trouble}");
+                ensure!(was_answered, "no witness gave a tick; {trouble}");
                 deadline += PATIENCE;
                 continue;
             };
+            was_answered |= player.client().health() != Health::Connecting;
             match event? {
                 Event::Tick(seen)
                     if seen.is_complete(player.client().follow())
@@ -334,6 +332,7 @@ impl Visit {
                     return Ok(seen);
                 }
                 Event::Health(Health::Halted) => eprintln!("The world has halted. Waiting."),
+                Event::Health(Health::Connecting) => eprintln!("No witness answers. Waiting."),
                 Event::Left { gateway, trouble: why } => {
                     trouble = format!("{}: {why}", player.address(gateway));
                 }
