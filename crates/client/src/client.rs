@@ -10,7 +10,7 @@ use crate::{
 use bytes::Bytes;
 use hollowmere_protocol::{
     Action, Epoch, Fate, Founding, Handover, HandoverError, Receipt, Tick,
-    account::{Account, AccountVerb},
+    account::AccountVerb,
     api::{
         self, Follow, Goodbye, Hello, Reason, Recalled, Refusal, Reply, Request, Resume, Update,
     },
@@ -36,6 +36,9 @@ const ALIVE_MAX: usize = 256;
 const PENDING_MAX: usize = 4096;
 /// A new link sends this many more ticks before it may skip, so a run of bad witnesses costs the player no tick.
 const SPARE_TICKS: u64 = 24;
+/// After this many ticks without surroundings that look too young for that, with no complete one between them, it is
+/// more likely that the local clock is slow than that so many witnesses cheat.
+const WITHHELD_MAX: u32 = 12;
 /// A witness that has not found a gap's receipts in this time is treated like one that swallows actions.
 const RECALL_TIME_MAX: Duration = Duration::from_secs(10);
 /// Witnesses count as answering for this long after one said that it is not ready. A client retries every 2 s.
@@ -100,7 +103,8 @@ impl Unsent {
 pub enum Event {
     /// The tick after the last one, or after those just skipped. A tick comes before the fates that it settles.
     Tick(Arc<Seen>),
-    /// The client was [`api::SKIP_TICKS`] or more behind, and will not be shown these ticks.
+    /// The client was [`api::SKIP_TICKS`] or more behind, or its clock is too slow to accept them from history,
+    /// and it will not be shown these ticks.
     Skipped(Range<Tick>),
     /// All of the citizen's receipts in a skipped tick. Each skipped tick with a receipt of this client's actions
     /// is recalled once, and after a gap of at most 256 ticks so is each with any receipt of the citizen.
@@ -191,6 +195,8 @@ pub struct Client {
     doubts: (usize, Tick),
     /// When a witness last said that it is not ready.
     turned_away_at: Option<Instant>,
+    /// The ticks that were turned down for lack of surroundings, since the last complete one.
+    withheld: u32,
 }
 
 impl Client {
@@ -221,6 +227,7 @@ impl Client {
             next_sequence: 0,
             doubts: (0, Tick(0)),
             turned_away_at: None,
+            withheld: 0,
         };
         client.handle_timeout(now);
         client
@@ -288,7 +295,7 @@ impl Client {
             return Err(ActError::TooManyWaiting);
         }
         // A key that joins has no past, and the caller numbers a voter's actions.
-        let has_past = Account::of_record(record).is_some() && !is_join(&verb);
+        let has_past = citizen < self.founding.world.citizen_slots && !is_join(&verb);
         let jump = std::mem::take(&mut self.config.first_jump);
         let sequence = self.next_sequence.max(first_free_sequence(record, key.public()));
         let sequence = sequence.saturating_add(if has_past { jump } else { 0 });
@@ -385,7 +392,10 @@ impl Client {
 
     fn say_hello(&mut self, link: LinkId) {
         let centre = self.seen.as_ref().and_then(|seen| seen.centre());
-        let resume = self.last_tick().map(|after| Resume { after, centre });
+        // By a slow clock, ticks from history are always too young, so the client would never catch up through them.
+        let starts_anew = self.withheld >= WITHHELD_MAX && !self.config.every_tick;
+        let resume =
+            self.last_tick().filter(|_| !starts_anew).map(|after| Resume { after, centre });
         let next = resume.map(|resume| resume.after.saturating_add(1));
         let spared = next.map_or(Tick(0), |next| next.saturating_add(SPARE_TICKS));
         let skip_from = if self.config.every_tick { Tick::MAX } else { spared };
@@ -414,6 +424,10 @@ impl Client {
         if self.links.is_probe(link) {
             match decode(frame) {
                 Ok(Reply::Pong(number)) => self.handle_pong(link, number, now),
+                // A flood of these must not keep the caller from the timeout.
+                Ok(Reply::Refusal(_)) if now.instant >= self.poll_timeout() => {
+                    self.handle_timeout(now)
+                }
                 Ok(Reply::Refusal(_)) => {}
                 _ => self.links.close_probe(),
             }
@@ -452,6 +466,7 @@ impl Client {
             Err(_) => Err(Trouble::Lied(Lie::Malformed)),
         };
         if let Err(trouble) = handled {
+            self.withheld = self.withheld.saturating_add((trouble == Trouble::Withholding).into());
             self.links.fail(link, trouble);
         }
         self.handle_timeout(now);
@@ -524,6 +539,9 @@ impl Client {
             }
             if last.is_none() || !seen.is_complete(follow) {
                 self.links.keep_only(id, now.instant);
+            }
+            if seen.is_complete(follow) {
+                self.withheld = 0;
             }
             self.follow_changes(now);
             self.handle_tick(seen, now);

@@ -5,7 +5,7 @@
 
 mod stage;
 
-use hollowmere_client::{Fate, Health};
+use hollowmere_client::{Config, Fate, Health};
 use hollowmere_protocol::{
     Action, Tick,
     account::{Account, AccountVerb},
@@ -173,6 +173,68 @@ fn waking_costs_the_same_after_half_a_minute_and_after_five_minutes() {
         town.history_reads
     });
     assert!(reads[0] == reads[1] && reads[0] <= 3, "{reads:?}");
+}
+
+/// Its device sleeps with both clocks stopped, and a minute later this says whether it has the newest tick.
+fn catches_up_with_a_slow_clock(change: fn(Config) -> Config) -> bool {
+    let mut town = Town::with(4, 1, 1, change);
+    town.act_every_ms = 0;
+    town.run(4000);
+    town.people[0].is_asleep = true;
+    town.run(15_000);
+    town.people[0].slow_ms = 15_000;
+    town.people[0].is_asleep = false;
+    town.moods.fill(Mood::Dead);
+    town.run(10);
+    town.moods.fill(Mood::Honest);
+    town.run(60_000);
+    town.people[0].client.seen().unwrap().tick() == town.stage.newest()
+}
+
+#[test]
+fn a_slow_clock_does_not_keep_a_client_in_history() {
+    assert!(catches_up_with_a_slow_clock(|config| config));
+}
+
+/// Known issue H26.
+#[test]
+#[should_panic(expected = "still behind")]
+fn a_slow_clock_does_not_keep_a_client_in_history_that_wants_every_tick() {
+    let wants_all = |config| Config { every_tick: true, ..config };
+    assert!(catches_up_with_a_slow_clock(wants_all), "still behind");
+}
+
+/// Known issue A12.
+#[test]
+#[should_panic(expected = "never recalled")]
+fn the_receipts_of_another_device_are_recalled_after_a_long_gap() {
+    let mut town = sleeper();
+    town.run(6000);
+    town.smuggle(town.stage.sign(0, 100, town.stage.newest() + 9, &say("from my phone")));
+    town.run(200_000);
+    wake(&mut town, Mood::Honest);
+    assert_eq!(town.people[0].unrecalled, [], "never recalled");
+}
+
+/// Known issue A12.
+#[test]
+#[should_panic(expected = "never recalled")]
+fn a_thief_cannot_hide_a_receipt_in_a_gap_under_a_number_that_was_passed_over() {
+    let mut town = Town::new(4, 1, 1);
+    town.act_every_ms = 0;
+    // The last action is in the gap's last tick, so the witness need show no other.
+    for (sequence, is_asleep, then_ms) in
+        [(100, false, 18_000), (5, true, 18_000), (600, true, 1700)]
+    {
+        town.people[0].is_asleep = is_asleep;
+        town.smuggle(town.stage.sign(0, sequence, town.stage.newest() + 9, &say("mine now")));
+        town.run(then_ms);
+    }
+    town.moods.fill(Mood::Hiding);
+    town.people[0].is_asleep = false;
+    town.run(10_000);
+    assert!(town.people[0].ticks_skipped > 0);
+    assert_eq!(town.people[0].unrecalled, [], "never recalled");
 }
 
 #[test]

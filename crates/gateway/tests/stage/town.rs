@@ -80,6 +80,8 @@ pub struct Person {
     pub life_ticks: Option<u64>,
     /// Its device does nothing at all.
     pub is_asleep: bool,
+    /// How far its clocks are behind the town's.
+    pub slow_ms: Millis,
     pub waits: Vec<Millis>,
     pub rejections: Vec<Fate>,
     /// When each settled action was signed, and its wait. A rejected one waits for ever.
@@ -178,8 +180,8 @@ impl Town {
             let mut people = std::mem::take(&mut self.people);
             for (citizen, person) in people.iter_mut().enumerate().filter(|it| !it.1.is_asleep) {
                 self.exchange(person, &recents);
-                if person.client.poll_timeout().as_ms() <= self.now {
-                    person.client.handle_timeout(Now::on_one_clock(self.now));
+                if person.client.poll_timeout().as_ms() <= self.now - person.slow_ms {
+                    person.client.handle_timeout(Now::on_one_clock(self.now - person.slow_ms));
                 }
                 let beat = self.now + citizen as Millis * 37 * STEP_MS;
                 if self.act_every_ms > 0 && beat.is_multiple_of(self.act_every_ms) {
@@ -228,27 +230,23 @@ impl Town {
     }
 
     fn exchange(&mut self, person: &mut Person, recents: &[Recent]) {
-        let now = self.now;
+        let (now, clocks) = (self.now, Now::on_one_clock(self.now - person.slow_ms));
         for wire in &mut person.wires {
             let (mood, recent) = (self.moods[wire.witness], &recents[wire.witness]);
             match (mood, &wire.session) {
                 (Mood::Paused, _) => {}
-                (Mood::Dead, _) => person.client.handle_closed(wire.link, Now::on_one_clock(now)),
+                (Mood::Dead, _) => person.client.handle_closed(wire.link, clocks),
                 (_, None) => {
                     wire.opened_at = now;
                     wire.session = Some(Session::new(self.stage.founding.clone()));
-                    person.client.handle_connected(wire.link, Now::on_one_clock(now));
+                    person.client.handle_connected(wire.link, clocks);
                 }
                 _ => {
                     for mut reply in self.serve(wire, mood, recent) {
                         if let (Mood::Liar(tell), Reply::Update(update)) = (mood, &mut reply) {
                             tell(update);
                         }
-                        person.client.handle_frame(
-                            wire.link,
-                            &encode(&reply),
-                            Now::on_one_clock(now),
-                        );
+                        person.client.handle_frame(wire.link, &encode(&reply), clocks);
                     }
                 }
             }
@@ -326,6 +324,7 @@ impl Person {
             client,
             life_ticks: None,
             is_asleep: false,
+            slow_ms: 0,
             waits: Vec::new(),
             rejections: Vec::new(),
             ends: Vec::new(),
@@ -342,7 +341,8 @@ impl Person {
     }
 
     pub fn act(&mut self, verb: &impl borsh::BorshSerialize, now: Millis) -> Option<Action> {
-        let (verb, at) = (hollowmere_protocol::encode(verb).into(), Now::on_one_clock(now));
+        let (verb, at) =
+            (hollowmere_protocol::encode(verb).into(), Now::on_one_clock(now - self.slow_ms));
         let action = match self.life_ticks {
             Some(life_ticks) => self.client.act_within(verb, life_ticks, at).ok()?,
             None => self.client.act(verb, at).ok()?,
