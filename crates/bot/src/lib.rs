@@ -11,7 +11,7 @@ pub use hollowmere_rules as rules;
 pub use way::next_leg;
 
 use client::{ActError, Config, DiscoverError, Event, Fate, Follow, Health, JoinError, Player};
-use hollowmere_protocol::account::Account;
+use hollowmere_protocol::{Epoch, HandoverError, account::Account, decode, encode};
 use rules::{Citizen, Outcome, Params, Sight, Tile, Verb};
 
 #[derive(Debug, thiserror::Error)]
@@ -22,6 +22,8 @@ pub enum Error {
     Join(#[from] JoinError),
     #[error(transparent)]
     Act(#[from] ActError),
+    #[error(transparent)]
+    Chain(#[from] HandoverError),
     #[error("that key may not act for that citizen")]
     Stranger,
     /// This is proved and final, so the verb is safe to send again.
@@ -43,7 +45,7 @@ pub struct Thing {
 pub struct Bot {
     /// For more than one action at a time, and for events.
     pub player: Player,
-    /// Keep these two to come back with [`Bot::rejoin`].
+    /// Keep these two and [`Bot::chain`], to come back with [`Bot::rejoin_with_chain`].
     pub citizen: EntityId,
     pub secret: [u8; 32],
     params: Params,
@@ -60,13 +62,28 @@ impl Bot {
         Self::arrive(newcomer.player, newcomer.join.citizen, secret).await
     }
 
+    /// Knows only the founders, as a new client does, so whoever has a past committee's keys can mislead it.
     pub async fn rejoin(
         url: &str,
         world: Option<Hash>,
         citizen: EntityId,
         secret: [u8; 32],
     ) -> Result<Self, Error> {
+        Self::rejoin_with_chain(url, world, citizen, secret, &[]).await
+    }
+
+    /// Never goes back behind the `chain` that an earlier run saved.
+    pub async fn rejoin_with_chain(
+        url: &str,
+        world: Option<Hash>,
+        citizen: EntityId,
+        secret: [u8; 32],
+        chain: &[Vec<u8>],
+    ) -> Result<Self, Error> {
         let (founding, addresses) = client::discover(url, world).await?;
+        for handover in chain {
+            founding.learn(decode(handover).map_err(|_| HandoverError::Invalid)?)?;
+        }
         let key = SecretKey::from_seed(&secret);
         let config =
             Config::new(Follow::Citizen(citizen), Some(key), (0..addresses.len()).collect());
@@ -85,6 +102,7 @@ impl Bot {
         loop {
             if let Some(seen) = player.client().seen()
                 && let Some((_, record)) = &seen.record
+                && !seen.is_record_behind
             {
                 let account = Account::of_record(record);
                 if account.is_some_and(|account| account.live_key(&key.public()).is_some()) {
@@ -104,7 +122,13 @@ impl Bot {
         }
     }
 
-    /// The citizen's record as last proved.
+    /// The hand-overs that lead to the newest committee known. Save them whenever there are more.
+    pub fn chain(&self) -> Vec<Vec<u8>> {
+        let committees = &self.player.client().founding().committees;
+        committees.handovers_after(Epoch(0)).iter().map(encode).collect()
+    }
+
+    /// The citizen's record, with all of its actions up to [`Self::now`].
     pub fn me(&self) -> &Citizen {
         &self.me
     }
@@ -142,14 +166,14 @@ impl Bot {
 
     pub async fn next_tick(&mut self) -> Result<(), Error> {
         next_tick(&mut self.player).await?;
-        self.read_record()
+        self.read_record().await
     }
 
     /// Sends the verb, again and to other witnesses if need be, until its fate is proved. An action that
     /// fails in the game gives [`Outcome::Failed`].
     pub async fn act(&mut self, verb: Verb) -> Result<Outcome, Error> {
         let (_, fate) = self.player.perform(verb.encode()).await?;
-        self.read_record()?;
+        self.read_record().await?;
         match fate {
             Fate::Applied { outcome, .. } => Outcome::decode(&outcome).ok_or(Error::Outdated),
             rejected => Err(Error::Rejected(rejected)),
@@ -170,7 +194,11 @@ impl Bot {
         Ok(true)
     }
 
-    fn read_record(&mut self) -> Result<(), Error> {
+    /// A receipt from history comes without its record, so this goes on to the tick that brings it.
+    async fn read_record(&mut self) -> Result<(), Error> {
+        while self.player.client().seen().is_some_and(|seen| seen.is_record_behind) {
+            next_tick(&mut self.player).await?;
+        }
         if let Some((_, record)) = self.player.client().seen().and_then(|it| it.record.as_ref()) {
             self.me = Citizen::decode(record).ok_or(Error::Outdated)?;
         }

@@ -19,6 +19,8 @@ pub struct Seen {
     pub receipts: Vec<Receipt>,
     /// The citizen's record and the tick of its newest proof. Empty while the id is vacant.
     pub record: Option<(Tick, Bytes)>,
+    /// Whether a receipt has come since that proof, as in a tick from history. The record lacks what that action did.
+    pub is_record_behind: bool,
     /// `None` for a tick that came from history, and while the id is vacant.
     pub surroundings: Option<Surroundings>,
     /// The size of the frame that brought it.
@@ -127,8 +129,18 @@ impl Seen {
         }
         let state_hash = header.state_hash();
         let (tick, passed) = (header.tick, before.and_then(|before| before.passed));
-        let mut seen =
-            Self { certified, state_hash, receipts, record, surroundings, frame_bytes, passed };
+        let is_record_behind = record.as_ref().is_some_and(|(proved_in, _)| *proved_in < tick)
+            && (!receipts.is_empty() || before.is_some_and(|before| before.is_record_behind));
+        let mut seen = Self {
+            certified,
+            state_hash,
+            receipts,
+            record,
+            is_record_behind,
+            surroundings,
+            frame_bytes,
+            passed,
+        };
         if seen.is_complete(follow) {
             seen.passed = Some((founding.boundary_ms(tick), now.instant));
             return Ok(seen);

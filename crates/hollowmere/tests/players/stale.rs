@@ -2,9 +2,10 @@
 
 use crate::{
     coins,
-    world::{World, get, until},
+    world::{World, get, patiently, until},
 };
 use axum::{Json, Router, extract::Path, routing};
+use hollowmere_bot::{Bot, rules::Good};
 use hollowmere_gateway::json::SignedAction;
 use hollowmere_protocol::{Action, encode};
 use serde_json::Value;
@@ -89,6 +90,26 @@ async fn a_look_asks_the_next_witness_while_a_silent_one_still_has_its_question(
     look(&world, &format!("tick 1 {silent} {next} --founding dev-world/founding.json"))
         .await
         .unwrap();
+}
+
+#[tokio::test]
+async fn a_bot_that_catches_up_through_history_has_no_record_from_before_its_receipts() {
+    let world = World::start().await;
+    world.run("hollowmere join Ada --at $URL").await.unwrap();
+    let file: Value = world.run("cat citizen.json").await.unwrap().parse().unwrap();
+    let secret = hex::decode(file["secret"].as_str().unwrap()).unwrap().try_into().unwrap();
+    let citizen = file["citizen"].as_u64().unwrap() as u32;
+    let mut bot = patiently(Bot::rejoin(&world.urls[0], None, citizen, secret)).await.unwrap();
+    let before = bot.me().bag[Good::Coin];
+    let own = bot.player.address(bot.player.client().gateway().unwrap());
+    let own = world.urls.iter().position(|url| url == own).unwrap();
+    let deposit = format!("hollowmere dev stop {own} >&2; hollowmere act deposit 5 coin --json");
+    let fate: Value = world.run(&deposit).await.unwrap().parse().unwrap();
+    world.run("hollowmere watch --ticks 20").await.unwrap();
+    while bot.now() < fate["tick"].as_u64().unwrap() {
+        patiently(bot.next_tick()).await.unwrap();
+    }
+    assert_eq!(bot.me().bag[Good::Coin], before - 5);
 }
 
 #[tokio::test]
