@@ -5,7 +5,25 @@ import { chromium, type Browser, type BrowserContextOptions, type Page } from "p
 export const DESKTOP = { viewport: { width: 1280, height: 800 } };
 export const PHONE = { viewport: { width: 390, height: 780 }, isMobile: true, hasTouch: true };
 
-export const launch = () => chromium.launch({ executablePath: process.env.CHROMIUM ?? "/usr/bin/chromium" });
+const executablePath = process.env.CHROMIUM ?? "/usr/bin/chromium";
+
+export const launch = () => chromium.launch({ executablePath });
+
+/** A browser that keeps its storage in a folder. `kill` leaves it no time to write anything more. */
+export async function launchWithDisk(folder: string) {
+  const context = await chromium.launchPersistentContext(folder, { executablePath, ...DESKTOP });
+  const session = await context.browser()!.newBrowserCDPSession();
+  const { processInfo } = await session.send("SystemInfo.getProcessInfo");
+  let isAlive = true;
+  const closed = new Promise<void>((resolve) => context.on("close", () => ((isAlive = false), resolve())));
+  function kill(): Promise<void> {
+    // The browser leads a process group of its own.
+    if (isAlive) process.kill(-processInfo.find(({ type }) => type === "browser")!.id, "SIGKILL");
+    isAlive = false;
+    return closed;
+  }
+  return { context, kill };
+}
 
 export class Player {
   readonly errors: Error[] = [];

@@ -7,7 +7,7 @@ import type { AddressInfo } from "node:net";
 import { extname, join } from "node:path";
 import { WebSocket, WebSocketServer } from "ws";
 import { decode, encode } from "../src/client/borsh.ts";
-import { Reply, type Update } from "../src/client/protocol/layouts.ts";
+import { Reply, Request, type Action, type Update } from "../src/client/protocol/layouts.ts";
 import { WEB } from "./dev-world.ts";
 
 const TYPES: Record<string, string> = { ".html": "text/html", ".js": "text/javascript", ".css": "text/css" };
@@ -35,7 +35,12 @@ export function hostPage(world: { world: string; witnesses: string[] } | null, e
 
 /** Passes everything on faithfully, until it is given a way to doctor updates or answers. It names no other witness. */
 export async function startProxy(witness: string, delayMs = 0) {
-  const proxy = { isShut: false, doctorUpdate: (_: Update) => {}, doctorAnswer: (_: any) => {} };
+  const proxy = {
+    isShut: false,
+    doctorUpdate: (_: Update) => {},
+    doctorAnswer: (_: any) => {},
+    passesAction: (_: Action): boolean => true,
+  };
   const late = (send: () => void) => (delayMs ? void setTimeout(send, delayMs) : send());
   const server = createServer(async ({ url }, response) => {
     const answer = proxy.isShut ? null : await fetch(witness + url).catch(() => null);
@@ -48,7 +53,11 @@ export async function startProxy(witness: string, delayMs = 0) {
     if (proxy.isShut) return player.terminate();
     const upstream = new WebSocket(`${witness.replace("http", "ws")}/v1/stream`);
     const opened = new Promise((resolve) => upstream.on("open", resolve));
-    player.on("message", (frame) => void opened.then(() => late(() => upstream.send(frame))));
+    player.on("message", (frame: Buffer) => {
+      const request = decode(Request, frame);
+      if (request.type === "submit" && !proxy.passesAction(request.action)) return;
+      void opened.then(() => late(() => upstream.send(frame)));
+    });
     upstream.on("message", (frame: Buffer) => {
       const reply = decode(Reply, frame);
       if (reply.type === "update") proxy.doctorUpdate(reply);

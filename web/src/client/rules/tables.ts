@@ -45,3 +45,9 @@ export function isValidText(text: string, bytesMax: number): boolean {
 /** Whether a newcomer who earned nothing has been idle for so long that a join may take its slot in `tick`. */
 export const hasLapsed = (citizen: Citizen, tick: number, citizenSlots: number) =>
   !citizen.has_earned && tick - citizen.allowance.at > Math.max(4 * citizenSlots, 100);
+
+/**
+ * Whether a join has made a citizen that is this key's alone. Whoever takes an id first can add any key to its own, so
+ * a key that is live proves nothing.
+ */
+export const isSoleKey = ({ keys }: Citizen, key: string) => keys.length === 1 && keys[0]!.public === key;

@@ -103,7 +103,7 @@ function Dock({ game }: Props) {
 
 function Welcome({ game }: Props) {
   const [name, setName] = useState("");
-  const [isBack, setBack] = useState(Boolean(game.offeredCode) || game.saved.former.length > 0);
+  const [isBack, setBack] = useState(Boolean(game.offeredCode) || game.formerCitizens.length > 0);
   const { witnesses, quorum } = game.record;
   const isValid = isValidText(name.trim(), NAME_BYTES_MAX);
   const isJoining = game.phase === "joining";

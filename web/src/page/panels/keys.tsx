@@ -42,8 +42,8 @@ export function SignIn({ game }: Props) {
         </button>
       </form>
       <ImportKey game={game} label="Open a key file" />
-      {game.saved.former.map(({ citizen, secret }) => (
-        <button class="link" onClick={() => adopt(citizen, secret)}>
+      {game.formerCitizens.map((citizen) => (
+        <button class="link" onClick={() => game.returnTo(citizen).catch((error) => game.complain(error))}>
           Play as citizen {citizen}
         </button>
       ))}
@@ -197,7 +197,11 @@ export function Keys({ game }: Props) {
         ))}
       </ul>
       <p class="quiet">If your key file has got out, replace the key. Copies of the old one stop working.</p>
-      <button class="button" disabled={!isOwner} onClick={() => game.replaceKey()}>
+      <button
+        class={game.isReplacingKey ? "button pending" : "button"}
+        disabled={!isOwner}
+        onClick={() => game.replaceKey()}
+      >
         Replace this key
       </button>
       <h3>Another citizen</h3>

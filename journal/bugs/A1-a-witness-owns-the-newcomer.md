@@ -1,0 +1,17 @@
+# A1: a witness could own every citizen that joined through it
+
+**Fixed.** A join now ends only in a citizen whose account holds our key and no other.
+
+**How it showed.** A witness that saw a join took that id first, under the same name and with its own key, added the newcomer's public key, and then passed the join on.
+The newcomer played on, and the witness could later revoke it and take everything.
+
+**Cause.** `add_key` needs no consent, and each client asked only whether its key was live, or whether its join had a receipt.
+An id that was saved at the draw was also taken up after a reload, whoever had made the citizen.
+
+**Fix.** The TypeScript and Python clients draw again unless the proved account lists exactly their key. The page marks a saved id as only drawn until that check has passed,
+and neither a reload nor "Play as citizen" gets round it. A bot that saved an id at the draw passes it to its next `join` as `drawn`, which makes the same check.
+
+**Cost.** The page opens one more connection after a join. `rejoin` cannot make this check, since a citizen may have several keys by then.
+
+**Tests.** In `web/test/liars.test.ts`: "a join does not end in a citizen that a witness owns too", "nor does a join on the page", "nor does a join that a reload of the page cut short"
+and "a join that is taken up again…". In `python/tests/test_cheats.py`: `test_a_join_does_not_end_in_a_citizen_that_a_witness_owns_too` and `test_a_join_that_is_taken_up_again_…`.
