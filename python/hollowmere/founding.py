@@ -53,9 +53,17 @@ class Founding:
     def boundary_ms(self, tick: int) -> int:
         return self.record.founded_at_ms + tick * self.record.tick_ms
 
+    def age_s(self, tick: int) -> float:
+        return time.time() - self.boundary_ms(tick) / 1000
+
     def tick_now(self) -> int:
         """The newest tick that is due by this machine's clock."""
         return int(time.time() * 1000 - self.record.founded_at_ms) // self.record.tick_ms
+
+    @property
+    def newest_tick(self) -> int:
+        """The newest tick that was verified, in any stream or lookup. Nothing older may pass for the present."""
+        return max(committee.newest_accepted for committee in self.committees)
 
     def verify(self, certificate: Certificate) -> Header:
         """Returns the header, which is true from here on."""

@@ -1,9 +1,11 @@
 """The addresses at which a world can be reached. They are only advice: nothing is believed for where it came from."""
 
+import asyncio
 import json
 import random
 from collections.abc import Callable
-from typing import Any, TypeVar
+from dataclasses import dataclass
+from typing import Any, Generic, TypeVar
 
 import aiohttp
 
@@ -15,6 +17,10 @@ from .layouts import Action, FateProof, Handover
 URLS_MAX = 512
 REPLY_BYTES_MAX = 4 << 20
 LOOKUP_TRIES = 8
+# Witnesses that were only behind are asked again, so often and after such a pause.
+ROUNDS_MAX, ROUND_PAUSE_S = 4, 0.3
+# Before a tick that is this old passes for the present, so many other witnesses are asked for a newer one.
+OLD_S, OPINIONS = 4.0, 3
 # What a witness can cause by not answering properly, without being caught in a lie.
 FAILURES = (aiohttp.ClientError, OSError, ValueError, LookupError, TypeError, RecursionError)
 
@@ -23,6 +29,15 @@ T = TypeVar("T")
 
 class Unreachable(Exception):
     """No witness gave an answer that could be verified."""
+
+
+@dataclass
+class Answer(Generic[T]):
+    value: T
+    # Its tick, if the question was about the present.
+    present: int | None = None
+    # It says that something is not there, which would also be the answer of a witness that is a little behind.
+    is_denial: bool = False
 
 
 async def get_json(http: aiohttp.ClientSession, url: str) -> Any:
@@ -55,33 +70,60 @@ class Gateways:
         urls = dict.fromkeys(url.rstrip("/") for url in [*self._urls, *newcomers.values()])
         return [url for url in urls if url.startswith(("http://", "https://")) and url not in self.liars]
 
-    async def ask(self, path: str, verify: Callable[[Any], T]) -> T:
-        """Asks one witness after another until an answer passes. The next lookup begins where this one ended."""
-        urls, trouble = self.all(), "every witness has lied"
-        first = urls.index(self._lookup_url) if self._lookup_url in urls else 0
-        for url in (urls[first:] + urls[:first])[:LOOKUP_TRIES]:
-            self._lookup_url = url
-            try:
-                answer = await get_json(self.http, f"{url}/v1/{path}")
+    async def ask(self, path: str, verify: Callable[[Any], Answer[T]], since: int = 0) -> T:
+        """Asks one witness after another until an answer passes. The next lookup begins where this one ended.
+
+        An answer about the present is passed over if it is from before `since`, or before a tick that is verified by
+        now. If it is old by our clock, or is the first denial, it is held while others are asked, and the newest wins.
+        """
+        floor, trouble = max(since, self.founding.newest_tick), "every witness has lied"
+        held: list[T] = []
+        for turn in range(ROUNDS_MAX):
+            await asyncio.sleep(ROUND_PAUSE_S if turn else 0)
+            urls, is_behind = self.all(), False
+            first = urls.index(self._lookup_url) if self._lookup_url in urls else 0
+            for url in (urls[first:] + urls[:first])[:LOOKUP_TRIES]:
+                self._lookup_url = self._lookup_url if held else url
                 try:
-                    return verify(answer)
-                except UnknownEpoch:
-                    await self.learn_from(url)
-                    return verify(answer)
-            except Lie as lie:
-                self.liars[url] = trouble = str(lie)
-            except FAILURES as failure:
-                trouble = f"{url}: {failure}"
+                    answer = await self._ask_at(url, path, verify)
+                except Lie as lie:
+                    self.liars[url] = trouble = str(lie)
+                    continue
+                except FAILURES as failure:
+                    trouble = f"{url}: {failure}"
+                    continue
+                if answer.present is None:
+                    return answer.value
+                if answer.present < floor:
+                    trouble, is_behind = f"{url}: the answer is from tick {answer.present}", True
+                    continue
+                is_doubtful = self.founding.age_s(answer.present) > OLD_S or (answer.is_denial and not held)
+                self._lookup_url, floor = url, answer.present
+                if not is_doubtful or len(held) >= OPINIONS:
+                    return answer.value
+                held.append(answer.value)
+            if held:
+                return held[-1]
+            if not is_behind:
+                break
         raise Unreachable(trouble)
+
+    async def _ask_at(self, url: str, path: str, verify: Callable[[Any], T]) -> T:
+        answer = await get_json(self.http, f"{url}/v1/{path}")
+        try:
+            return verify(answer)
+        except UnknownEpoch:
+            await self.learn_from(url)
+            return verify(answer)
 
     async def fate(self, action: Action) -> Fate:
         if not is_valid(self.founding.id, action):
             raise ValueError("that action is not signed for this world")
 
-        def verify(answer: Any) -> Fate:
+        def verify(answer: Any) -> Answer[Fate]:
             if answer["fate"] == "pending":
                 raise LookupError("it knows of no fate yet")
-            return verify_fate(self.founding, action, FateProof.decode(proof_in(answer)))
+            return Answer(verify_fate(self.founding, action, FateProof.decode(proof_in(answer))))
 
         return await self.ask(f"fate/{action.encode().hex()}", verify)
 

@@ -200,6 +200,15 @@ test("we do not start from an old tick on one witness's word", async () => {
   expect(ticks).toEqual([START + 20]);
 });
 
+test("a second client does not start before a tick that the first has shown", async () => {
+  await play();
+  await pass(2);
+  client.close();
+  script.witnesses[0]!.stuckAt = START;
+  await play();
+  expect(ticks).toEqual([START, START + 1, START + 2, START + 2]);
+});
+
 test("a witness cannot make a citizen seem gone by leaving out its record", async () => {
   script.witnesses[0]!.is = "bare";
   await play();

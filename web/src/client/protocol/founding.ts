@@ -119,6 +119,11 @@ export class Founding extends Emitter<{ handover: { hex: Hex; committee: Committ
     return this.#committees;
   }
 
+  /** The newest tick that was verified, in any stream or lookup. Nothing older may pass for the present. */
+  get newestTick(): number {
+    return this.#verified;
+  }
+
   /** Adds the committee that a hand-over names, and returns whether that is news. Throws a `Lie` or `TwoChains`. */
   learn(handover: Handover): boolean {
     const { header } = handover.certificate;
