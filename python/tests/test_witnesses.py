@@ -36,6 +36,8 @@ class Cheat:
         reply = decode(Reply, frame)
         if self.mode == "hides receipts" and isinstance(reply, Update) and reply.receipts:
             return replace(reply, receipts=replace(reply.receipts, receipts=[])).encode()
+        if self.mode == "hides records" and isinstance(reply, Update):
+            return replace(reply, record=None).encode()
         if self.mode == "holds ticks back" and isinstance(reply, Update):
             return layouts.Status(reply.certificate.header.tick).encode()
         return None if self.mode == "falls silent" else frame

@@ -216,6 +216,30 @@ test("a witness cannot make a citizen seem gone by leaving out its record", asyn
   expect(client.tick!.me?.name).toBe("Ada");
 });
 
+test("a tick from history has no record, and an action is reported only with the record that shows it", async () => {
+  await play();
+  const action = act();
+  for (const witness of script.witnesses) witness.is = "silent";
+  await pass(8);
+  for (const witness of script.witnesses) witness.is = "bare";
+  await pass(2);
+  expect(ticks).toContain(START + 1);
+  expect([client.tick!.me, client.tick!.recordTick, action.fate]).toEqual([undefined, START, undefined]);
+  for (const witness of script.witnesses) witness.is = "honest";
+  await pass(8);
+  expect(action.fate).toMatchObject({ type: "applied", tick: START + 1 });
+  expect(client.me.keys[0]!.window.highest).toBe(script.applied[0]!.sequence);
+});
+
+// Known issue A7.
+test.fails("a witness cannot keep quiet about a change of the record that changes no sight", async () => {
+  await play();
+  script.witnesses[0]!.is = "quiet";
+  script.plot = null;
+  await pass(30);
+  expect(client.me.plot).toBeNull();
+});
+
 /** Sends two actions, of which only the second applies, and misses 30 ticks. */
 async function fallBehind(): Promise<{ fate?: Fate }[]> {
   const actions = [act(), act()];

@@ -58,7 +58,7 @@ export const FOUNDING = new Founding({
 export const KEY = new Key("07".repeat(32));
 const walk = { to: { x: 16, y: 16 }, from_dx: 0, from_dy: 0, started: 0 };
 
-function recordAfter(applied: ActionBody[]): Uint8Array {
+function recordAfter(applied: ActionBody[], plot: number | null): Uint8Array {
   const used = new Uint8Array(64);
   for (const { sequence } of applied) used[Number(sequence) >> 3]! |= 1 << (Number(sequence) & 7);
   const highest = applied.reduce((most, { sequence }) => (sequence > most ? sequence : most), 0n);
@@ -69,7 +69,7 @@ function recordAfter(applied: ActionBody[]): Uint8Array {
     speech: null,
     healed_at: 0,
     bag: Object.fromEntries(GOODS.map((good) => [good, 0])) as Goods,
-    plot: null,
+    plot,
     vaults: 0,
     offer: null,
     dealings: { bound: goodsOf({}), packed_house: 0, next_order: 0, orders: [] },
@@ -110,7 +110,7 @@ export function handover(first_tick: number, url: string): Handover {
 
 export interface Witness {
   url: string;
-  is: "honest" | "dead" | "silent" | "censoring" | "bare" | "busy" | "hiding";
+  is: "honest" | "dead" | "silent" | "censoring" | "bare" | "busy" | "hiding" | "quiet";
   /** It has no tick after this one. */
   stuckAt: number;
   /** How long it takes to answer a ping. */
@@ -144,6 +144,8 @@ export class ScriptedWorld {
   waiting: ActionBody[] = [];
   /** What the next header will name. */
   epoch = 0;
+  /** The citizen's, which another can take without a receipt for it. */
+  plot: number | null = 7;
   knocks = 0;
   connects = 0;
   recalls = 0;
@@ -166,7 +168,7 @@ export class ScriptedWorld {
         outcome: this.outcome,
       };
     });
-    const record = recordAfter(this.applied);
+    const record = recordAfter(this.applied, this.plot);
     const trees = [
       lone(receiptsHash(receipts), 12),
       lone(entityHash(record, EMPTY), 12),
@@ -258,7 +260,8 @@ export class ScriptedWorld {
     if (maySkip(link.next, link.skipFrom!, newest)) link.next = newest;
     while (link.next <= newest) {
       const update = this.#updates.get(link.next++)!;
-      send(witness.is === "bare" ? { ...update, record: null, surroundings: null } : update);
+      if (witness.is === "quiet") send({ ...update, record: null });
+      else send(witness.is === "bare" ? { ...update, record: null, surroundings: null } : update);
     }
   }
 }

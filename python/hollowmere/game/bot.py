@@ -47,7 +47,7 @@ class Bot:
     def me(self) -> Citizen:
         """The citizen's record as last proved."""
         with _certified():
-            me = read(self.client.tick.record or b"")
+            me = read(self.client.record)
         if not isinstance(me, Citizen):
             raise LookupError("the citizen is not in the world")
         return me
@@ -82,7 +82,7 @@ class Bot:
         fate = await self.client.act(verb.encode())
         if fate.kind != "applied":
             raise Rejected(fate)
-        # A tick from history brings the receipt without the record that it changed.
+        # A tick from history shows nothing to act on next.
         await self.client.until(lambda tick: tick.view)
         with _certified():
             outcome: Outcome = decode(Outcome, fate.outcome)

@@ -33,8 +33,10 @@ const KEY_VERBS: Verb["type"][] = ["add_key", "revoke_key", "replace_key"];
 
 /** One certified tick, with all that it proved. */
 export interface Tick extends Certified {
-  /** The followed citizen's record as last proved; null while its id is vacant. */
-  readonly me: Citizen | null;
+  /** The followed citizen's record. Null while its id is vacant, and undefined in a tick that came from history. */
+  readonly me: Citizen | null | undefined;
+  /** The tick that last proved the record. A witness sends it again whenever it changes. */
+  readonly recordTick: number;
   /** What the citizen's actions did in this tick, whichever key signed them. */
   readonly outcomes: Outcome[];
   /** Everything visible in the 3 x 3 areas around, with nothing left out. Null for a tick that came from history. */
@@ -92,6 +94,10 @@ export class Client extends Emitter<ClientEvents> {
   #recallingSince: number | null = null;
   /** The receipts that came without the record, in ticks from history. */
   #unrecorded: Numbered[] = [];
+  /** As last proved. */
+  #me: Citizen | null = null;
+  /** The fates of applied actions, each held until a record shows what it did. */
+  #held: { tick: number; release(): void }[] = [];
   #tickAt = performance.now();
   #sequence = 0n;
   /** Why the client has ended, if it has. */
@@ -164,7 +170,8 @@ export class Client extends Emitter<ClientEvents> {
 
   /**
    * Signs the verb and sends it, again and to other witnesses if need be, until a certified tick settles it. While the
-   * world is halted, it waits. It rejects only for a mistake in the call, or when the client has ended.
+   * world is halted, it waits. It rejects only for a mistake in the call, or when the client has ended. An action that
+   * applied is reported once `me` shows what it did.
    */
   async act(verb: Verb, { lifeTicks }: ActOptions = {}): Promise<Fate> {
     const { key, citizen } = this;
@@ -192,11 +199,11 @@ export class Client extends Emitter<ClientEvents> {
     });
   }
 
-  /** The citizen's record as last proved. */
+  /** The citizen's record as last proved, in `tick.recordTick`. */
   get me(): Citizen {
     if (!this.tick) throw new Error("no tick has come yet: await next() first");
-    if (!this.tick.me) throw new Error("the citizen is not in the world");
-    return this.tick.me;
+    if (!this.#me) throw new Error("the citizen is not in the world");
+    return this.#me;
   }
 
   /** Where the citizen is in the newest tick. */
@@ -219,7 +226,7 @@ export class Client extends Emitter<ClientEvents> {
     while (distance(this.position, goal) > within) {
       const to = this.land.nextLeg(this.position, goal);
       if (!to || (await this.act({ type: "move", to })).type === "expired") return false;
-      await this.next(({ me }) => distance(this.position, goal) <= within || !distance(this.position, me!.walk.to));
+      await this.next(() => distance(this.position, goal) <= within || !distance(this.position, this.me.walk.to));
     }
     return true;
   }
@@ -232,6 +239,7 @@ export class Client extends Emitter<ClientEvents> {
 
   #end(why: Error): void {
     this.#ending ??= why;
+    this.#release(Infinity);
     for (const { reject } of this.#pending.all()) reject(why);
     this.emit("closed", undefined);
   }
@@ -249,11 +257,13 @@ export class Client extends Emitter<ClientEvents> {
   #read({ certified, receipts, record, surroundings }: Verified): Tick | null {
     try {
       const proved = record?.length ? decode(EntityRecord, record) : null;
-      const me = record ? (proved?.type === "citizen" ? proved : null) : (this.tick?.me ?? null);
+      const isBare = this.follow.type === "citizen" && !surroundings;
+      const me = record ? (proved?.type === "citizen" ? proved : null) : isBare ? undefined : this.#me;
+      const recordTick = record ? certified.tick : (this.tick?.recordTick ?? 0);
       const outcomes = receipts.map(({ outcome }) => decode(Outcome, outcome));
       const things = surroundings && thingsIn(surroundings.scenes.values());
       const crowd = surroundings && { citizens: surroundings.citizenCount, oneIn: 2 ** surroundings.thinning };
-      return { ...certified, me, outcomes, things, crowd };
+      return { ...certified, me, recordTick, outcomes, things, crowd };
     } catch (error) {
       if (error instanceof Lie) return null;
       throw error;
@@ -269,8 +279,9 @@ export class Client extends Emitter<ClientEvents> {
     if (typeof highest === "bigint" && highest >= this.#sequence) {
       this.#sequence = highest + (this.tick ? 1n : RESTART_GAP);
     }
-    const before = this.tick;
+    const [before, keysBefore] = [this.tick, this.#me?.keys ?? []];
     this.tick = tick;
+    if (me !== undefined) this.#me = me;
     if (!this.#stream.options.everyTick) this.#unrecorded.push(...receipts);
     const gap = before && before.tick + 1 < tick.tick && { from: before.tick + 1, through: tick.tick - 1 };
     if (gap) {
@@ -279,7 +290,7 @@ export class Client extends Emitter<ClientEvents> {
         .filter(({ id, action }) => (fateIn(tick.tick, receipts, action.body, id)?.type ?? "expired") === "expired")
         .map(({ action }) => action.body);
       const after = me || !record?.length ? { keys: me?.keys ?? [], actedAt: me?.allowance.at ?? 0 } : null;
-      this.#gaps.open(gap, before.me?.keys ?? [], after, this.#unrecorded, pending);
+      this.#gaps.open(gap, keysBefore, after, this.#unrecorded, pending);
       this.#askAboutGaps();
     }
     if (record) this.#unrecorded = [];
@@ -325,13 +336,19 @@ export class Client extends Emitter<ClientEvents> {
       const fate = fateIn(tick, receipts, action.body, id);
       // One tick proves no expiry after a gap.
       const hasReceipt = fate !== null && fate.type !== "expired";
-      if (hasReceipt) resolve(readFate(action, tick, fate));
+      if (hasReceipt) this.#held.push({ tick, release: () => resolve(readFate(action, tick, fate)) });
       else if (action.body.expiry > this.tick!.tick || this.#gaps.mayHold(action.body)) continue;
       else resolve(readFate(action, action.body.expiry, { type: "expired" }));
       this.#pending.remove(id, !hasReceipt);
       hasApplied ||= hasReceipt;
     }
+    this.#release(this.tick!.recordTick);
     return hasApplied;
+  }
+
+  #release(recordTick: number): void {
+    for (const { tick, release } of this.#held) if (tick <= recordTick) release();
+    this.#held = this.#held.filter(({ tick }) => tick > recordTick);
   }
 
   #endAsOutdated(tick: number): void {
