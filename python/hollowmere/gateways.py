@@ -14,7 +14,8 @@ from .borsh import Lie, from_json
 from .founding import Founding, UnknownEpoch
 from .layouts import Action, FateProof, Handover
 
-URLS_MAX = 512
+# How many addresses one witness may name for each seat, so that it cannot bury the honest ones under decoys.
+NAMED_PER_SEAT = 2
 REPLY_BYTES_MAX = 4 << 20
 LOOKUP_TRIES = 8
 # Witnesses that were only behind are asked again, so often and after such a pause.
@@ -59,8 +60,8 @@ class Gateways:
     def __init__(self, http: aiohttp.ClientSession, founding: Founding, given: list[str], learned: list[Any]) -> None:
         self.http, self.founding = http, founding
         # Shuffled, so that the players of a witness that dies do not all move to the same one.
-        others = [url for url in learned[:URLS_MAX] if isinstance(url, str)]
-        self._urls = given + random.sample(others, len(others))
+        others = [url for url in learned if isinstance(url, str)]
+        self._urls = given + random.sample(others, min(len(others), NAMED_PER_SEAT * len(founding.record.witnesses)))
         self.liars: dict[str, str] = {}
         self._lookup_url = ""
 

@@ -21,10 +21,10 @@ export const connectWebSocket: Connect = (url, handlers) => {
   const address = `${url.replace(/^http/, "ws")}/v1/stream`;
   let socket: WebSocket;
   try {
-    // Node has had its own only since version 22.
-    socket = globalThis.WebSocket
-      ? new WebSocket(address)
-      : (new NodeSocket(address, { maxPayload: REPLY_BYTES_MAX }) as unknown as WebSocket);
+    // Node's own cannot bound a frame.
+    socket = globalThis.process?.versions?.node
+      ? (new NodeSocket(address, { maxPayload: REPLY_BYTES_MAX }) as unknown as WebSocket)
+      : new WebSocket(address);
   } catch {
     // A malformed address, or plain http from a secure page.
     const timer = setTimeout(handlers.closed);
@@ -32,7 +32,9 @@ export const connectWebSocket: Connect = (url, handlers) => {
   }
   socket.binaryType = "arraybuffer";
   socket.onopen = handlers.opened;
-  socket.onmessage = ({ data }) => handlers.frame(new Uint8Array(typeof data === "string" ? [] : data));
+  // An empty frame is malformed, as these are.
+  socket.onmessage = ({ data }) =>
+    handlers.frame(new Uint8Array(typeof data === "string" || data.byteLength > REPLY_BYTES_MAX ? [] : data));
   socket.onerror = () => {};
   socket.onclose = handlers.closed;
   return {
