@@ -10,9 +10,9 @@ from typing import Any, Generic, TypeVar
 import aiohttp
 
 from .actions import Fate, is_valid, verify_fate
-from .borsh import Lie, from_json
+from .borsh import Lie, check, from_json
 from .founding import Founding, UnknownEpoch
-from .layouts import Action, FateProof, Handover
+from .layouts import Action, Certificate, FateProof, Handover, Header
 
 # How many addresses one witness may name for each seat, so that it cannot bury the honest ones under decoys.
 NAMED_PER_SEAT = 2
@@ -116,6 +116,14 @@ class Gateways:
         except UnknownEpoch:
             await self.learn_from(url)
             return verify(answer)
+
+    async def header(self, tick: int | None = None) -> Header:
+        def verify(answer: Any) -> Answer[Header]:
+            header = self.founding.verify(from_json(Certificate, answer))
+            check(tick in (None, header.tick), "the certificate is another tick's")
+            return Answer(header, header.tick if tick is None else None)
+
+        return await self.ask(f"ticks/{'newest' if tick is None else tick}", verify)
 
     async def fate(self, action: Action) -> Fate:
         if not is_valid(self.founding.id, action):

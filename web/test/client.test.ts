@@ -321,6 +321,17 @@ test("with a clock that is set an hour back, ticks from history are still taken"
   expect(ticks.at(-1)).toBeLessThanOrEqual(script.newest - 5);
 });
 
+test("with slow clocks, ticks from history are taken once a newer certificate proves their age", async () => {
+  await play();
+  // The device sleeps, and its clocks stand still. It is then too little behind to skip.
+  for (const witness of script.witnesses) witness.is = "dead";
+  script.serve();
+  for (let i = 0; i < 9; i++) script.certify();
+  for (const witness of script.witnesses) witness.is = "forgetful";
+  await pass(30);
+  expect([ticks, client.tick!.things?.length]).toEqual([everyTick(), 1]);
+});
+
 test("closing rejects what is pending", async () => {
   await play();
   const pending = client.act(HELLO);

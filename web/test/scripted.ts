@@ -110,7 +110,7 @@ export function handover(first_tick: number, url: string): Handover {
 
 export interface Witness {
   url: string;
-  is: "honest" | "dead" | "silent" | "censoring" | "bare" | "busy" | "hiding" | "quiet";
+  is: "honest" | "dead" | "silent" | "censoring" | "bare" | "busy" | "hiding" | "quiet" | "forgetful";
   /** It has no tick after this one. */
   stuckAt: number;
   /** How long it takes to answer a ping. */
@@ -261,7 +261,12 @@ export class ScriptedWorld {
     while (link.next <= newest) {
       const update = this.#updates.get(link.next++)!;
       if (witness.is === "quiet") send({ ...update, record: null });
-      else send(witness.is === "bare" ? { ...update, record: null, surroundings: null } : update);
+      else
+        send(
+          witness.is === "bare" || (witness.is === "forgetful" && link.next <= newest - 6)
+            ? { ...update, record: null, surroundings: null }
+            : update,
+        );
     }
   }
 }

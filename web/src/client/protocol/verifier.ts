@@ -115,6 +115,11 @@ export class Verifier {
     return (this.#last = { certified, receipts, record, surroundings });
   }
 
+  /** No tick is certified before its boundary, so any certificate shows how late it is at least. */
+  noteTime({ boundaryMs }: Certified, monotonicMs = performance.now()): void {
+    this.#offsetMs = Math.max(this.#offsetMs, boundaryMs - monotonicMs);
+  }
+
   /** All of the followed citizen's receipts in that tick. */
   verifyRecalled({ certificate, receipts }: Recalled): Receipt[] {
     check(this.follow.type === "citizen", "no citizen is followed");
