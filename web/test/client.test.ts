@@ -183,6 +183,26 @@ test("an action whose number another took is rejected", async () => {
   expect(action.fate).toMatchObject({ type: "displaced", tick: START + 1 });
 });
 
+/** Two runs with one key are shown the same tick, and each says the same. Returns how many actions that makes. */
+async function sayInTwoRuns(enter: () => Promise<Client>): Promise<number> {
+  const entering = Promise.all([enter(), enter()]);
+  await vi.advanceTimersByTimeAsync(200);
+  const runs = await entering;
+  const fates = runs.map((run) => run.act(HELLO));
+  await pass(2);
+  for (client of runs) client.close();
+  return new Set((await Promise.all(fates)).map(({ id }) => id)).size;
+}
+
+test("one receipt does not confirm the actions of two runs", async () => {
+  expect(await sayInTwoRuns(() => script.world.rejoin(0, KEY, { connect: script.connect }))).toBe(2);
+});
+
+// Known issue A4. The tabs of a page share a key, and leaps would make each shut the other's actions out.
+test.fails("nor those of two runs that play as the page does", async () => {
+  expect(await sayInTwoRuns(async () => script.world.play(0, { key: KEY, connect: script.connect }))).toBe(2);
+});
+
 test("an action that nobody carries is rejected at its expiry, and no sooner", async () => {
   for (const witness of script.witnesses) witness.is = "censoring";
   await play();

@@ -14,7 +14,7 @@ import { Land, distance, walkPosition } from "./rules/land.ts";
 import { EntityRecord, Outcome, Verb, type Citizen, type Tile } from "./rules/layouts.ts";
 import { liveKey } from "./rules/tables.ts";
 import { thingsIn, type Thing } from "./rules/things.ts";
-import { Stream, type Health, type StreamEvents, type StreamOptions } from "./stream.ts";
+import { OLD_MS, Stream, type Health, type StreamEvents, type StreamOptions } from "./stream.ts";
 
 /** Long enough for a halt of 3 s or a run of bad witnesses. No backlog can last longer than this either. */
 const LIFE_TICKS_DEFAULT = 20;
@@ -28,6 +28,11 @@ const PENDING_MAX = 4_096;
 const RECALL_MS_MAX = 10_000;
 /** An earlier run with this key may still have actions on their way. */
 const RESTART_GAP = 32n;
+/**
+ * An action is nothing but its key, number, expiry and verb. Two runs that are shown the same record could sign the
+ * same bytes, and one receipt would then confirm both. So a run leaps to a number of its own.
+ */
+const leap = () => RESTART_GAP + BigInt(crypto.getRandomValues(new Uint32Array(1))[0]! >>> 8);
 /** Sent before all else, since a thief may be using the old key. Adding too, or its revocation could overtake it. */
 const KEY_VERBS: Verb["type"][] = ["add_key", "revoke_key", "replace_key"];
 
@@ -66,6 +71,11 @@ interface Promised extends Entry {
 
 export interface ClientOptions extends StreamOptions {
   key?: Key;
+  /**
+   * Go on from a random sequence number at the start, and whenever another has used the key. That shuts out the
+   * other's waiting actions. `join` and `rejoin` do so unless this is false.
+   */
+  leaps?: boolean;
 }
 
 export interface ActOptions {
@@ -100,6 +110,7 @@ export class Client extends Emitter<ClientEvents> {
   #held: { tick: number; release(): void }[] = [];
   #tickAt = performance.now();
   #sequence = 0n;
+  readonly #leaps: boolean;
   /** Why the client has ended, if it has. */
   #ending: Error | null = null;
 
@@ -107,10 +118,11 @@ export class Client extends Emitter<ClientEvents> {
     readonly founding: Founding,
     gateways: Gateways,
     readonly follow: Follow,
-    { key, ...options }: ClientOptions = {},
+    { key, leaps = false, ...options }: ClientOptions = {},
   ) {
     super();
     this.key = key;
+    this.#leaps = leaps;
     this.land = new Land(founding.record.world);
     this.#pending = new Pending(founding.record.tick_ms);
     const stream = new Stream(founding, gateways, follow, options);
@@ -277,7 +289,9 @@ export class Client extends Emitter<ClientEvents> {
     const { me } = tick;
     const highest = me && this.key && liveKey(me, this.key.public)?.window.highest;
     if (typeof highest === "bigint" && highest >= this.#sequence) {
-      this.#sequence = highest + (this.tick ? 1n : RESTART_GAP);
+      // An old first tick may be from before what an earlier run did.
+      const isOld = !this.tick && Date.now() - tick.boundaryMs > OLD_MS;
+      this.#sequence = highest + (this.#leaps || isOld ? leap() : this.tick ? 1n : RESTART_GAP);
     }
     const [before, keysBefore] = [this.tick, this.#me?.keys ?? []];
     this.tick = tick;
