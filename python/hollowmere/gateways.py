@@ -12,7 +12,8 @@ import aiohttp
 from .actions import Fate, is_valid, verify_fate
 from .borsh import Lie, check, from_json
 from .founding import Founding, UnknownEpoch
-from .layouts import Action, Certificate, FateProof, Handover, Header
+from .layouts import Action, Certificate, FateProof, Handover, Header, Receipt, ReceiptsProof
+from .proofs import verify_receipts
 
 # How many addresses one witness may name for each seat, so that it cannot bury the honest ones under decoys.
 NAMED_PER_SEAT = 2
@@ -124,6 +125,14 @@ class Gateways:
             return Answer(header, header.tick if tick is None else None)
 
         return await self.ask(f"ticks/{'newest' if tick is None else tick}", verify)
+
+    async def receipts(self, tick: int, citizen: int) -> list[Receipt]:
+        def verify(answer: Any) -> Answer[list[Receipt]]:
+            header = self.founding.verify(from_json(Certificate, answer["certificate"]))
+            check(header.tick == tick, "the receipts are another tick's")
+            return Answer(verify_receipts(header, citizen, ReceiptsProof.decode(proof_in(answer))))
+
+        return await self.ask(f"ticks/{tick}/receipts/{citizen}", verify)
 
     async def fate(self, action: Action) -> Fate:
         if not is_valid(self.founding.id, action):

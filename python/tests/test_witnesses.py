@@ -186,6 +186,8 @@ async def test_an_action_that_applied_in_a_skipped_tick_is_proved_applied(dev: D
         recorder.cancel()
         assert (fate.tick, fate.outcome) == (applied, NO_SUCH_KEY)
         assert ticks and applied not in [tick.number for tick in ticks]
+        recalled, receipts = await anext(client.recalled())
+        assert (recalled, [it.action for it in receipts]) == (applied, [fate.action.body.id])
 
 
 @story

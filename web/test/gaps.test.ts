@@ -44,6 +44,19 @@ test.each([false, true])("a number that slid out of the window hides no receipt 
   expect(search(gaps, { 1_002: 1, 1_005: 1_000 }, isHiding)).toEqual([1_002, 1_005]);
 });
 
+test.each([false, true])("nor does one that was left unused before the gap (hiding: %s)", (isHiding) => {
+  const gaps = new Gaps();
+  gaps.open(GAP, keysAfter(0, 2), { keys: keysAfter(0, 1, 2, 514), actedAt: 1_005 }, [], []);
+  expect(search(gaps, { 1_002: 1, 1_005: 514 }, isHiding)).toEqual([1_002, 1_005]);
+});
+
+// Known issue A12.
+test.fails("another key's receipt is found in a gap of over 256 ticks", () => {
+  const gaps = new Gaps();
+  gaps.open({ from: 1_000, through: 1_299 }, keysAfter(0), { keys: keysAfter(0, 1), actedAt: 1_005 }, [], []);
+  expect(search(gaps, { 1_005: 1 }, false)).toEqual([1_005]);
+});
+
 test("after a long halt, an action that did not apply needs no old tick", () => {
   const gaps = new Gaps();
   gaps.open(GAP, keysAfter(0), { keys: keysAfter(0), actedAt: 990 }, [], [ACTION]);

@@ -59,7 +59,10 @@ function usedSince(before: Keys, after: Keys): Numbered[] | null {
       (it) => it.public === key && it.revoked_at !== null && it.revoked_at !== revoked_at,
     );
     const lowest = window.highest < WINDOW_NUMBERS ? 0n : window.highest - WINDOW_NUMBERS + 1n;
-    if (hasComeBack || lowest > old.highest + BigInt(isUsed(old, old.highest))) return null;
+    if (hasComeBack) return null;
+    // A number that was free before the gap may have been used in it, and have left the window since.
+    const oldLowest = old.highest < WINDOW_NUMBERS ? 0n : old.highest - WINDOW_NUMBERS + 1n;
+    for (let sequence = oldLowest; sequence < lowest; sequence++) if (!isUsed(old, sequence)) return null;
     for (let sequence = lowest; sequence <= window.highest; sequence++) {
       if (isUsed(window, sequence) && !isUsed(old, sequence)) numbers.push({ key, sequence });
     }
