@@ -77,6 +77,18 @@ test("a citizen's whole past is found page by page, and its record proves that n
   expect(accountFor(ada.record, actions.slice(0, -3))).toMatchObject({ unlisted: 3, gaps: 0, isWhole: false });
 });
 
+test("a citizen's past ends with its join, and has nothing of a lapsed holder of its id", async () => {
+  // A lapse takes too long to wait for, so one of Ada's later actions is passed off as a newcomer's join.
+  const [heirs, joinedAt] = [new World(world.founding, world.gateways.all()), ada.fates[5]!.tick];
+  heirs.actions = async (...place) => {
+    const proved = await world.actions(...place);
+    for (const action of place[0] === joinedAt ? proved.value.actions : [])
+      action.outcome = { type: "joined", at: { x: 0, y: 0 }, inherited: true };
+    return proved;
+  };
+  expect((await wholePast(new Explorer(heirs))).at(-1)!.tick).toBe(joinedAt);
+});
+
 test("the id that `act --json` prints finds the action", async () => {
   const run = (...words: string[]) => promisify(execFile)(HOLLOWMERE, words, { cwd: dev.folder });
   await run("join", "Eli", "--at", dev.witnesses[0]!.url);

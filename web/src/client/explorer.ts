@@ -95,7 +95,10 @@ export class Explorer {
     return found;
   }
 
-  /** Some ticks' worth of a citizen's actions, back from the tick `through`. Begin at its account's `allowance.at`. */
+  /**
+   * Some ticks' worth of a citizen's actions, back from the tick `through`. Begin at its account's `allowance.at`.
+   * They end with its join, unless the index hides that.
+   */
   async past(citizen: number, through: number): Promise<Past> {
     const actionsIn = async (tick: number) =>
       (await this.world.actions(tick, citizen, citizen)).value.actions.toReversed();
@@ -107,7 +110,11 @@ export class Explorer {
       check(!older.some(({ length }) => length === 0), "the index named a tick in which the citizen did nothing");
       return older.length ? { older: older.flat(), next: ticks.length < TICKS_MAX ? null : ticks.at(-1) - 1 } : null;
     });
-    return { actions: [...newest, ...(found?.older ?? [])], next: found?.next ?? null, hasIndex };
+    const actions = [...newest, ...(found?.older ?? [])];
+    // Anything before the join was done by a lapsed citizen who had the id.
+    const join = actions.find(({ outcome }) => outcome?.type === "joined");
+    if (join) return { actions: actions.filter(({ tick }) => tick >= join.tick), next: null, hasIndex };
+    return { actions, next: found?.next ?? null, hasIndex };
   }
 
   /** Asks one index after another, until `follow` finds something where an answer points. */

@@ -96,9 +96,9 @@ function seek(game: Game, kind: ResourceKind | CreatureKind, text: string): Step
   };
 }
 
-/** Claims each quest that is done, unless it takes goods from the bag, and announces what a tick has brought. */
+/** Announces what a tick has brought. */
 export function followCareer(game: Game): void {
-  let [before, isClaiming] = [game.me, false];
+  let before = game.me;
   game.on("outcome", (outcome) => {
     if (outcome.type === "rewarded") {
       const { title, reward } = QUESTS[outcome.quest];
@@ -108,15 +108,42 @@ export function followCareer(game: Game): void {
       game.notify(`You fainted, and lost ${goodsInWords({ coin: outcome.harm.coins_lost }) || "nothing"}`);
     }
   });
-  game.on("tick", async () => {
-    const [old, me, quest] = [before, (before = game.me), questOf(game)];
+  game.on("tick", () => {
+    const [old, me] = [before, (before = game.me)];
     if (me && old?.keys[0]?.public === me.keys[0]?.public) announce(game, old!, me);
-    if (!quest || quest.done < quest.count || quest.goal.type === "bring" || quest.since > game.rulesVersion) return;
-    if (isClaiming || !game.hasLiveKey) return;
+  });
+  claimQuests(game);
+}
+
+/**
+ * Claims each quest that this page's own actions have finished, unless it takes goods from the bag. A claim names no
+ * quest, so one from a second page would finish the next quest, and could hand goods over unasked.
+ */
+function claimQuests(game: Game): void {
+  /** The last record's tick, the quest that was done in it, and how many actions have applied since. */
+  let last: { tick: number; done?: string; actions: number } | undefined;
+  /** The actions in which the present quest came to be done. */
+  let finish: { quest: string; after: number; through: number; actions: number } | undefined;
+  let isClaiming = false;
+  game.on("tick", ({ tick, me, outcomes }) => {
+    if (last) last.actions += outcomes.length;
+    if (me === undefined) return;
+    const quest = questOf(game);
+    const done = quest && quest.done >= quest.count && quest.goal.type !== "bring" ? quest.name : undefined;
+    if (done !== last?.done)
+      finish = done && last && { quest: done, after: last.tick, through: tick, actions: last.actions };
+    last = { tick, done, actions: 0 };
+  });
+  // Only now are this page's fates known.
+  game.on("settled", async () => {
+    const [quest, due] = [questOf(game), finish];
+    if (!due || quest?.name !== due.quest || quest.since > game.rulesVersion || isClaiming || !game.hasLiveKey) return;
+    const own = game.deeds.filter(({ fate }) => fate?.outcome && due.after < fate.tick && fate.tick <= due.through);
+    if (own.length === 0 || own.length < due.actions) return;
     isClaiming = true;
     // The next quest wants something else, so the work for this one ends.
     if (quest.goal.type === "gather" || quest.goal.type === "wound") game.errands.stop();
-    await game.act({ type: "claim" });
+    if ((await game.act({ type: "claim" })) && finish === due) finish = undefined;
     isClaiming = false;
   });
 }

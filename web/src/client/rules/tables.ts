@@ -42,9 +42,11 @@ export function isValidText(text: string, bytesMax: number): boolean {
   return bytes.length >= 1 && bytes.length <= bytesMax && bytes.every((byte) => byte >= 32 && byte !== 127);
 }
 
+export const lapseTicks = (citizenSlots: number) => Math.max(4 * citizenSlots, 100);
+
 /** Whether a newcomer who earned nothing has been idle for so long that a join may take its slot in `tick`. */
 export const hasLapsed = (citizen: Citizen, tick: number, citizenSlots: number) =>
-  !citizen.has_earned && tick - citizen.allowance.at > Math.max(4 * citizenSlots, 100);
+  !citizen.has_earned && tick - citizen.allowance.at > lapseTicks(citizenSlots);
 
 /**
  * Whether a join has made a citizen that is this key's alone. Whoever takes an id first can add any key to its own, so

@@ -2,7 +2,7 @@
 
 import type { ComponentChildren } from "preact";
 import { useState } from "preact/hooks";
-import { accountFor, GOODS, LAST_ID } from "../../client/index.ts";
+import { accountFor, GOODS, lapseTicks, LAST_ID } from "../../client/index.ts";
 import type { Applied, Certified, Citizen, EntityRecord, Past, Proved } from "../../client/index.ts";
 import type { Game } from "../game.ts";
 import { currentLink, linkTo, permanent, type Link } from "../links.ts";
@@ -29,9 +29,12 @@ const didInWords = ({ outcome }: Applied) => (outcome ? outcomeInWords(outcome) 
 const askedInWords = ({ verb }: Applied) =>
   !verb ? "An unknown verb" : "text" in verb ? `${verbInWords(verb)} “${verb.text}”` : verbInWords(verb);
 
-function nameOf(game: Game, id: number): string {
+/** The id's holder in `tick`, who may be another than today's if there has been time for a lapse. */
+function nameOf(game: Game, id: number, tick: number): string {
   const thing = game.things.get(id);
-  return thing?.type === "citizen" ? `${thing.name} (${id})` : `Citizen ${id}`;
+  const { citizens, citizen_slots } = game.record.world;
+  const isSameHolder = id < citizens || game.now - tick <= lapseTicks(citizen_slots);
+  return thing?.type === "citizen" && isSameHolder ? `${thing.name} (${id})` : `Citizen ${id}`;
 }
 
 /** What to put in a link, or why there is nothing to look up. */
@@ -159,7 +162,10 @@ function TickView({ game, link: { subject, more } }: ViewProps) {
         {tick > 0 && <a href={`#tick/${tick - 1}`}>← Tick before</a>}
         <a href={`#tick/${tick + 1}`}>Tick after →</a>
       </p>
-      <Actions actions={actions} about={({ citizen }) => <a href={`#citizen/${citizen}`}>{nameOf(game, citizen)}</a>} />
+      <Actions
+        actions={actions}
+        about={({ citizen }) => <a href={`#citizen/${citizen}`}>{nameOf(game, citizen, tick)}</a>}
+      />
       <p class="quiet">
         Proved: {actions.length ? `these are all the actions${range} that` : `no action${range}`} applied in this tick.
         An action that the tick refused leaves no receipt, and is not shown.
@@ -199,7 +205,7 @@ function ActionView({ game, link: { subject, more } }: ViewProps) {
     >
       <Facts
         facts={{
-          By: <a href={`#citizen/${action.citizen}`}>{nameOf(game, action.citizen)}</a>,
+          By: <a href={`#citizen/${action.citizen}`}>{nameOf(game, action.citizen, action.tick)}</a>,
           Tick: <a href={`#tick/${action.tick}`}>{figure(action.tick)}</a>,
           Asked: askedInWords(action),
           ...(Object.keys(fields).length ? { With: toJson(fields) } : {}),
@@ -253,7 +259,13 @@ function History({ game, id, citizen }: Props & { id: number; citizen: Citizen }
   const [{ newer, through }, setPage] = useState({ newer: [] as Applied[], through: citizen.allowance.at });
   const { found, trouble } = useLookup(`${through}`, null, () => game.checker.call("past", id, through));
   const actions = [...newer, ...(found?.actions ?? [])];
-  const when = ({ tick }: Applied) => <a href={`#tick/${tick}`}>{timeOf(game, tick).toLocaleString()}</a>;
+  const hasJoin = actions.some(({ outcome }) => outcome?.type === "joined");
+  const when = ({ tick, key }: Applied) => (
+    <>
+      <a href={`#tick/${tick}`}>{timeOf(game, tick).toLocaleString()}</a>
+      {!hasJoin && !citizen.keys.some((it) => it.public === key) && " · by a former key, or a former holder of this id"}
+    </>
+  );
   return (
     <>
       {found && <Completeness citizen={citizen} actions={actions} past={found} />}

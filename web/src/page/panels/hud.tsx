@@ -96,6 +96,7 @@ export function Guide({ game }: Props) {
   const quest = questOf(game);
   if (!quest || quest.since > game.rulesVersion) return null;
   const { name, title, text, goal, done, count } = quest;
+  const isClaiming = game.deeds.some(({ verb, fate }) => verb.type === "claim" && !fate);
   const [step, reward] = [nextStep(game), goodsInWords(quest.reward)];
   return (
     <aside class="card guide quest" aria-label="Your quest" key={name}>
@@ -121,9 +122,9 @@ export function Guide({ game }: Props) {
         </Meter>
       )}
       {isOpen && reward && <p class="quiet">Reward: {reward}</p>}
-      {goal.type === "bring" && done >= count && (
-        <ActButton game={game} verb={{ type: "claim" }}>
-          Hand over {goodsInWords({ [goal.of]: count })}
+      {done >= count && (goal.type === "bring" || !isClaiming) && (
+        <ActButton game={game} verb={{ type: "claim" }} disabled={isClaiming}>
+          {goal.type === "bring" ? `Hand over ${goodsInWords({ [goal.of]: count })}` : "Finish the quest"}
         </ActButton>
       )}
     </aside>
