@@ -1,6 +1,7 @@
 """All that a client trusts: the founding record, and the committees that hand-overs lead to (sections 3 and 4)."""
 
 import time
+from collections.abc import Callable
 from dataclasses import dataclass
 from typing import TypeVar
 
@@ -48,6 +49,9 @@ class Founding:
         check(1 <= record.tick_ms <= 60_000 and 1 <= record.world.areas_per_side <= 256, "a parameter is out of range")
         check(record.notice_ticks >= 1 and 32 * n <= record.tick_work <= 2**20, "a parameter is out of range")
         self.committees = [Committee(self.id, cards, [_possessed_key(card) for card in cards])]
+        # Oldest first. `on_handover` is called after each new one.
+        self.handovers: list[Handover] = []
+        self.on_handover: Callable[[], None] = lambda: None
         self._has_two_chains = False
 
     def boundary_ms(self, tick: int) -> int:
@@ -100,6 +104,8 @@ class Founding:
         # A committee's id is hashed without the tag that the change has in its record.
         new_id = digest("committee", old.id + handover.entity.record[1:])
         self.committees.append(Committee(new_id, cards, keys, change, change.first_tick))
+        self.handovers.append(handover)
+        self.on_handover()
         return True
 
     def _signed_by(self, certificate: Certificate) -> Committee:
