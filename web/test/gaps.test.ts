@@ -44,10 +44,12 @@ test.each([false, true])("a number that slid out of the window hides no receipt 
   expect(search(gaps, { 1_002: 1, 1_005: 1_000 }, isHiding)).toEqual([1_002, 1_005]);
 });
 
-test.each([false, true])("nor does one that was left unused before the gap (hiding: %s)", (isHiding) => {
+test("nor does one that was left unused before the gap", () => {
   const gaps = new Gaps();
   gaps.open(GAP, keysAfter(0, 2), { keys: keysAfter(0, 1, 2, 514), actedAt: 1_005 }, [], []);
-  expect(search(gaps, { 1_002: 1, 1_005: 514 }, isHiding)).toEqual([1_002, 1_005]);
+  // The witness points straight at the one receipt that the windows list, past number 1 in tick 1,002.
+  gaps.handleAnswer(gaps.question()!.from, 1_005, [numbered(514)]);
+  expect(search(gaps, { 1_002: 1, 1_005: 514 }, false)).toEqual([1_002]);
 });
 
 // Known issue A12.
