@@ -36,6 +36,8 @@ class Cheat:
         reply = decode(Reply, frame)
         if self.mode == "hides receipts" and isinstance(reply, Update) and reply.receipts:
             return replace(reply, receipts=replace(reply.receipts, receipts=[])).encode()
+        if self.mode == "hides records" and isinstance(reply, Update):
+            return replace(reply, record=None).encode()
         if self.mode == "holds ticks back" and isinstance(reply, Update):
             return layouts.Status(reply.certificate.header.tick).encode()
         return None if self.mode == "falls silent" else frame
@@ -184,6 +186,8 @@ async def test_an_action_that_applied_in_a_skipped_tick_is_proved_applied(dev: D
         recorder.cancel()
         assert (fate.tick, fate.outcome) == (applied, NO_SUCH_KEY)
         assert ticks and applied not in [tick.number for tick in ticks]
+        recalled, receipts = await anext(client.recalled())
+        assert (recalled, [it.action for it in receipts]) == (applied, [fate.action.body.id])
 
 
 @story

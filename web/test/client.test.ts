@@ -183,6 +183,26 @@ test("an action whose number another took is rejected", async () => {
   expect(action.fate).toMatchObject({ type: "displaced", tick: START + 1 });
 });
 
+/** Two runs with one key are shown the same tick, and each says the same. Returns how many actions that makes. */
+async function sayInTwoRuns(enter: () => Promise<Client>): Promise<number> {
+  const entering = Promise.all([enter(), enter()]);
+  await vi.advanceTimersByTimeAsync(200);
+  const runs = await entering;
+  const fates = runs.map((run) => run.act(HELLO));
+  await pass(2);
+  for (client of runs) client.close();
+  return new Set((await Promise.all(fates)).map(({ id }) => id)).size;
+}
+
+test("one receipt does not confirm the actions of two runs", async () => {
+  expect(await sayInTwoRuns(() => script.world.rejoin(0, KEY, { connect: script.connect }))).toBe(2);
+});
+
+// Known issue A4. The tabs of a page share a key, and leaps would make each shut the other's actions out.
+test.fails("nor those of two runs that play as the page does", async () => {
+  expect(await sayInTwoRuns(async () => script.world.play(0, { key: KEY, connect: script.connect }))).toBe(2);
+});
+
 test("an action that nobody carries is rejected at its expiry, and no sooner", async () => {
   for (const witness of script.witnesses) witness.is = "censoring";
   await play();
@@ -200,11 +220,44 @@ test("we do not start from an old tick on one witness's word", async () => {
   expect(ticks).toEqual([START + 20]);
 });
 
+test("a second client does not start before a tick that the first has shown", async () => {
+  await play();
+  await pass(2);
+  client.close();
+  script.witnesses[0]!.stuckAt = START;
+  await play();
+  expect(ticks).toEqual([START, START + 1, START + 2, START + 2]);
+});
+
 test("a witness cannot make a citizen seem gone by leaving out its record", async () => {
   script.witnesses[0]!.is = "bare";
   await play();
   expect(ticks).toEqual([START]);
   expect(client.tick!.me?.name).toBe("Ada");
+});
+
+test("a tick from history has no record, and an action is reported only with the record that shows it", async () => {
+  await play();
+  const action = act();
+  for (const witness of script.witnesses) witness.is = "silent";
+  await pass(8);
+  for (const witness of script.witnesses) witness.is = "bare";
+  await pass(2);
+  expect(ticks).toContain(START + 1);
+  expect([client.tick!.me, client.tick!.recordTick, action.fate]).toEqual([undefined, START, undefined]);
+  for (const witness of script.witnesses) witness.is = "honest";
+  await pass(8);
+  expect(action.fate).toMatchObject({ type: "applied", tick: START + 1 });
+  expect(client.me.keys[0]!.window.highest).toBe(script.applied[0]!.sequence);
+});
+
+// Known issue A7.
+test.fails("a witness cannot keep quiet about a change of the record that changes no sight", async () => {
+  await play();
+  script.witnesses[0]!.is = "quiet";
+  script.plot = null;
+  await pass(30);
+  expect(client.me.plot).toBeNull();
 });
 
 /** Sends two actions, of which only the second applies, and misses 30 ticks. */
@@ -286,6 +339,17 @@ test("with a clock that is set an hour back, ticks from history are still taken"
   await pass(10);
   expect(ticks.at(-1)).toBeGreaterThanOrEqual(START + 20);
   expect(ticks.at(-1)).toBeLessThanOrEqual(script.newest - 5);
+});
+
+test("with slow clocks, ticks from history are taken once a newer certificate proves their age", async () => {
+  await play();
+  // The device sleeps, and its clocks stand still. It is then too little behind to skip.
+  for (const witness of script.witnesses) witness.is = "dead";
+  script.serve();
+  for (let i = 0; i < 9; i++) script.certify();
+  for (const witness of script.witnesses) witness.is = "forgetful";
+  await pass(30);
+  expect([ticks, client.tick!.things?.length]).toEqual([everyTick(), 1]);
 });
 
 test("closing rejects what is pending", async () => {

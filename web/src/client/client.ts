@@ -14,7 +14,7 @@ import { Land, distance, walkPosition } from "./rules/land.ts";
 import { EntityRecord, Outcome, Verb, type Citizen, type Tile } from "./rules/layouts.ts";
 import { liveKey } from "./rules/tables.ts";
 import { thingsIn, type Thing } from "./rules/things.ts";
-import { Stream, type Health, type StreamEvents, type StreamOptions } from "./stream.ts";
+import { OLD_MS, Stream, type Health, type StreamEvents, type StreamOptions } from "./stream.ts";
 
 /** Long enough for a halt of 3 s or a run of bad witnesses. No backlog can last longer than this either. */
 const LIFE_TICKS_DEFAULT = 20;
@@ -28,13 +28,20 @@ const PENDING_MAX = 4_096;
 const RECALL_MS_MAX = 10_000;
 /** An earlier run with this key may still have actions on their way. */
 const RESTART_GAP = 32n;
+/**
+ * An action is nothing but its key, number, expiry and verb. Two runs that are shown the same record could sign the
+ * same bytes, and one receipt would then confirm both. So a run leaps to a number of its own.
+ */
+const leap = () => RESTART_GAP + BigInt(crypto.getRandomValues(new Uint32Array(1))[0]! >>> 8);
 /** Sent before all else, since a thief may be using the old key. Adding too, or its revocation could overtake it. */
 const KEY_VERBS: Verb["type"][] = ["add_key", "revoke_key", "replace_key"];
 
 /** One certified tick, with all that it proved. */
 export interface Tick extends Certified {
-  /** The followed citizen's record as last proved; null while its id is vacant. */
-  readonly me: Citizen | null;
+  /** The followed citizen's record. Null while its id is vacant, and undefined in a tick that came from history. */
+  readonly me: Citizen | null | undefined;
+  /** The tick that last proved the record. A witness sends it again whenever it changes. */
+  readonly recordTick: number;
   /** What the citizen's actions did in this tick, whichever key signed them. */
   readonly outcomes: Outcome[];
   /** Everything visible in the 3 x 3 areas around, with nothing left out. Null for a tick that came from history. */
@@ -64,6 +71,11 @@ interface Promised extends Entry {
 
 export interface ClientOptions extends StreamOptions {
   key?: Key;
+  /**
+   * Go on from a random sequence number at the start, and whenever another has used the key. That shuts out the
+   * other's waiting actions. `join` and `rejoin` do so unless this is false.
+   */
+  leaps?: boolean;
 }
 
 export interface ActOptions {
@@ -92,8 +104,13 @@ export class Client extends Emitter<ClientEvents> {
   #recallingSince: number | null = null;
   /** The receipts that came without the record, in ticks from history. */
   #unrecorded: Numbered[] = [];
+  /** As last proved. */
+  #me: Citizen | null = null;
+  /** The fates of applied actions, each held until a record shows what it did. */
+  #held: { tick: number; release(): void }[] = [];
   #tickAt = performance.now();
   #sequence = 0n;
+  readonly #leaps: boolean;
   /** Why the client has ended, if it has. */
   #ending: Error | null = null;
 
@@ -101,10 +118,11 @@ export class Client extends Emitter<ClientEvents> {
     readonly founding: Founding,
     gateways: Gateways,
     readonly follow: Follow,
-    { key, ...options }: ClientOptions = {},
+    { key, leaps = false, ...options }: ClientOptions = {},
   ) {
     super();
     this.key = key;
+    this.#leaps = leaps;
     this.land = new Land(founding.record.world);
     this.#pending = new Pending(founding.record.tick_ms);
     const stream = new Stream(founding, gateways, follow, options);
@@ -164,7 +182,8 @@ export class Client extends Emitter<ClientEvents> {
 
   /**
    * Signs the verb and sends it, again and to other witnesses if need be, until a certified tick settles it. While the
-   * world is halted, it waits. It rejects only for a mistake in the call, or when the client has ended.
+   * world is halted, it waits. It rejects only for a mistake in the call, or when the client has ended. An action that
+   * applied is reported once `me` shows what it did.
    */
   async act(verb: Verb, { lifeTicks }: ActOptions = {}): Promise<Fate> {
     const { key, citizen } = this;
@@ -192,11 +211,11 @@ export class Client extends Emitter<ClientEvents> {
     });
   }
 
-  /** The citizen's record as last proved. */
+  /** The citizen's record as last proved, in `tick.recordTick`. */
   get me(): Citizen {
     if (!this.tick) throw new Error("no tick has come yet: await next() first");
-    if (!this.tick.me) throw new Error("the citizen is not in the world");
-    return this.tick.me;
+    if (!this.#me) throw new Error("the citizen is not in the world");
+    return this.#me;
   }
 
   /** Where the citizen is in the newest tick. */
@@ -219,7 +238,7 @@ export class Client extends Emitter<ClientEvents> {
     while (distance(this.position, goal) > within) {
       const to = this.land.nextLeg(this.position, goal);
       if (!to || (await this.act({ type: "move", to })).type === "expired") return false;
-      await this.next(({ me }) => distance(this.position, goal) <= within || !distance(this.position, me!.walk.to));
+      await this.next(() => distance(this.position, goal) <= within || !distance(this.position, this.me.walk.to));
     }
     return true;
   }
@@ -232,6 +251,7 @@ export class Client extends Emitter<ClientEvents> {
 
   #end(why: Error): void {
     this.#ending ??= why;
+    this.#release(Infinity);
     for (const { reject } of this.#pending.all()) reject(why);
     this.emit("closed", undefined);
   }
@@ -249,11 +269,13 @@ export class Client extends Emitter<ClientEvents> {
   #read({ certified, receipts, record, surroundings }: Verified): Tick | null {
     try {
       const proved = record?.length ? decode(EntityRecord, record) : null;
-      const me = record ? (proved?.type === "citizen" ? proved : null) : (this.tick?.me ?? null);
+      const isBare = this.follow.type === "citizen" && !surroundings;
+      const me = record ? (proved?.type === "citizen" ? proved : null) : isBare ? undefined : this.#me;
+      const recordTick = record ? certified.tick : (this.tick?.recordTick ?? 0);
       const outcomes = receipts.map(({ outcome }) => decode(Outcome, outcome));
       const things = surroundings && thingsIn(surroundings.scenes.values());
       const crowd = surroundings && { citizens: surroundings.citizenCount, oneIn: 2 ** surroundings.thinning };
-      return { ...certified, me, outcomes, things, crowd };
+      return { ...certified, me, recordTick, outcomes, things, crowd };
     } catch (error) {
       if (error instanceof Lie) return null;
       throw error;
@@ -267,10 +289,13 @@ export class Client extends Emitter<ClientEvents> {
     const { me } = tick;
     const highest = me && this.key && liveKey(me, this.key.public)?.window.highest;
     if (typeof highest === "bigint" && highest >= this.#sequence) {
-      this.#sequence = highest + (this.tick ? 1n : RESTART_GAP);
+      // An old first tick may be from before what an earlier run did.
+      const isOld = !this.tick && Date.now() - tick.boundaryMs > OLD_MS;
+      this.#sequence = highest + (this.#leaps || isOld ? leap() : this.tick ? 1n : RESTART_GAP);
     }
-    const before = this.tick;
+    const [before, keysBefore] = [this.tick, this.#me?.keys ?? []];
     this.tick = tick;
+    if (me !== undefined) this.#me = me;
     if (!this.#stream.options.everyTick) this.#unrecorded.push(...receipts);
     const gap = before && before.tick + 1 < tick.tick && { from: before.tick + 1, through: tick.tick - 1 };
     if (gap) {
@@ -279,7 +304,7 @@ export class Client extends Emitter<ClientEvents> {
         .filter(({ id, action }) => (fateIn(tick.tick, receipts, action.body, id)?.type ?? "expired") === "expired")
         .map(({ action }) => action.body);
       const after = me || !record?.length ? { keys: me?.keys ?? [], actedAt: me?.allowance.at ?? 0 } : null;
-      this.#gaps.open(gap, before.me?.keys ?? [], after, this.#unrecorded, pending);
+      this.#gaps.open(gap, keysBefore, after, this.#unrecorded, pending);
       this.#askAboutGaps();
     }
     if (record) this.#unrecorded = [];
@@ -325,13 +350,19 @@ export class Client extends Emitter<ClientEvents> {
       const fate = fateIn(tick, receipts, action.body, id);
       // One tick proves no expiry after a gap.
       const hasReceipt = fate !== null && fate.type !== "expired";
-      if (hasReceipt) resolve(readFate(action, tick, fate));
+      if (hasReceipt) this.#held.push({ tick, release: () => resolve(readFate(action, tick, fate)) });
       else if (action.body.expiry > this.tick!.tick || this.#gaps.mayHold(action.body)) continue;
       else resolve(readFate(action, action.body.expiry, { type: "expired" }));
       this.#pending.remove(id, !hasReceipt);
       hasApplied ||= hasReceipt;
     }
+    this.#release(this.tick!.recordTick);
     return hasApplied;
+  }
+
+  #release(recordTick: number): void {
+    for (const { tick, release } of this.#held) if (tick <= recordTick) release();
+    this.#held = this.#held.filter(({ tick }) => tick > recordTick);
   }
 
   #endAsOutdated(tick: number): void {
