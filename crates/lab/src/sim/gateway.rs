@@ -109,7 +109,7 @@ async fn serve(
     let (refusals, mut refused) = unbounded_channel();
     let mut watch = source.watch();
     let heartbeat = || Box::pin(clock.sleep(Duration::from_millis(HEARTBEAT_MS)));
-    let (mut silence, mut reading) = (heartbeat(), Reading::default());
+    let (mut silence, mut reading) = (heartbeat(), <Reading>::default());
     let handle_frame = |session: &mut Session, frame: Bytes| {
         let (recent, now) = (source.watch().borrow().clone(), instant(clock));
         let offer = |action| door.offer(action, &sender, &refusals, &recent, now);
