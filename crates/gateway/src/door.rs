@@ -197,6 +197,15 @@ impl Door {
     }
 }
 
+/// A refusal that a later tick could undo is good only from a node that has its lease.
+pub(crate) fn refusal_given(has_lease: bool, reason: Reason) -> Reason {
+    use Reason::*;
+    match reason {
+        TooEarly | Unauthorised | SlotTaken | OverAllowance if !has_lease => NotReady,
+        reason => reason,
+    }
+}
+
 impl State {
     fn take_batch(&mut self, mut room: u64, now: Instant) -> (Vec<Action>, Vec<Ticket>) {
         self.sweep(now);

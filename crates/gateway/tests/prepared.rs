@@ -34,7 +34,7 @@ impl Scene {
         backstage.advance();
         let hello = Request::Hello(backstage.hello(Follow::Citizen(CITIZEN), None));
         let mut reference = Session::new(backstage.founding.clone());
-        reference.handle_frame(&encode(&hello), &backstage.recent.borrow(), |_| Ok(()));
+        reference.handle_frame(&encode(&hello), true, &backstage.recent.borrow(), |_| Ok(()));
         let mut player = Raw::open(&serving).await;
         player.send(hello).await;
         let mut scene = Self { backstage, serving, player, reference };

@@ -40,6 +40,8 @@ pub enum Topic {
     Certificate = 4,
     /// The hand-overs after an epoch.
     Handovers = 5,
+    /// For how long the peer can show that it is current. Only for followers.
+    Lease = 6,
 }
 
 type Ask = dyn Fn(WitnessId, Topic, Bytes) -> BoxFuture<'static, Option<Bytes>> + Send + Sync;

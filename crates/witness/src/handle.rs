@@ -1,17 +1,17 @@
 //! All that the rest of the program sees of a running witness. It holds nothing uncertified.
 
 use crate::{
-    ahead,
+    Lease, ahead,
     snapshot::Snapshots,
     status::{Stages, Status},
 };
 use bytes::Bytes;
 use hollowmere_history::{History, TickReceipts};
-use hollowmere_host::watch;
+use hollowmere_host::{time::Now, watch};
 use hollowmere_network::Topic;
 use hollowmere_ordering::{Busy, Door};
 use hollowmere_protocol::{
-    Certified, CheckedAction, Founding, Inputs, Receipts, Tick, keys::PublicKey,
+    Certified, CheckedAction, Founding, Inputs, Receipts, Tick, encode, keys::PublicKey,
 };
 use hollowmere_state::{Executed, World};
 use std::{collections::VecDeque, sync::Arc};
@@ -36,7 +36,7 @@ pub struct Upcoming {
 pub struct Recent {
     pub ticks: VecDeque<Arc<SavedTick>>,
     /// False until the witness has caught up, and whenever it knows that it is behind or wrong.
-    /// A halted world is still current.
+    /// It cannot know that it is cut off, so an answer about the present also needs [`Handle::has_lease`].
     pub current: bool,
 }
 
@@ -107,6 +107,8 @@ pub struct Handle {
     pub(crate) founding: Arc<Founding>,
     pub(crate) key: Option<PublicKey>,
     pub(crate) recent: watch::Receiver<Arc<Recent>>,
+    pub(crate) lease: watch::Receiver<Lease>,
+    pub(crate) clock: Arc<dyn Fn() -> Now + Send + Sync>,
     pub(crate) upcoming: watch::Receiver<Option<Arc<Upcoming>>>,
     pub(crate) status: watch::Receiver<Status>,
     pub(crate) stores: watch::Receiver<Option<Stores>>,
@@ -126,6 +128,15 @@ impl Handle {
 
     pub fn recent(&self) -> Arc<Recent> {
         self.recent.borrow().clone()
+    }
+
+    /// Whether this node can show, at this moment, that it has the world's newest tick: see [`Lease`].
+    /// That speaks for the ticks that are read after this call.
+    pub fn has_lease(&self) -> bool {
+        let lease = *self.lease.borrow();
+        let has_tick =
+            self.recent.borrow().newest().is_some_and(|it| it.certified.tick() >= lease.tick);
+        has_tick && !lease.left((self.clock)()).is_zero()
     }
 
     /// Wakes on each change. A reader may miss many ticks at once, and finds those in history.
@@ -186,11 +197,15 @@ impl Handle {
         if topic == Topic::Handovers {
             return crate::chain::answer(&self.founding, &request);
         }
+        if topic == Topic::Lease {
+            let lease = *self.lease.borrow();
+            return encode(&(lease.tick, lease.left((self.clock)()).as_millis() as u32)).into();
+        }
         let answer = |stores: Stores| async move {
             match topic {
                 Topic::History => Some(stores.history.answer(request).await),
                 Topic::Snapshot => Some(stores.snapshots.answer(request).await),
-                Topic::Handovers => None,
+                Topic::Handovers | Topic::Lease => None,
                 Topic::Inputs => ahead::serve_inputs(self.watch_upcoming(), &request).await,
                 Topic::Certificate => ahead::serve_certificate(self.watch(), &request).await,
             }

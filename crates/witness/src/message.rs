@@ -20,6 +20,15 @@ pub enum Message {
         /// The caller's, of the ticks that lack a certificate or have only just got one.
         attestations: Vec<Attestation>,
     },
+    /// "What is the newest tick that you have signed?" The answers earn a [`crate::Lease`].
+    Probe {
+        nonce: u64,
+    },
+    ProbeAnswer {
+        nonce: u64,
+        /// Or the newest that the sender knows to be certified, if that is later.
+        signed: Tick,
+    },
 }
 
 /// Sent whenever there is news, and again for as long as a tick lacks its certificate.

@@ -45,6 +45,7 @@ pub(super) async fn answer(
         "inputs" => Topic::Inputs,
         "certificate" => Topic::Certificate,
         "actions" => return admit_all(&gateway, &visitor, request).await,
+        "lease" => return Ok(gateway.source.answer(Topic::Lease, request).await.into_response()),
         "handovers" => {
             let after = decode(&request).map_err(|_| Reason::Malformed)?;
             let committees = &gateway.source.founding().committees;

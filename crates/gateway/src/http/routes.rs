@@ -93,7 +93,7 @@ async fn founding(State(gateway): Shared) -> Json<FoundingRecord> {
     responses((status = 200, description = "Maybe none", body = Vec<json::Handover>), Problems))]
 async fn handovers(State(gateway): Shared) -> Answer<Vec<json::Handover>> {
     // A node that is still catching up may know only the start of the chain.
-    gateway.newest()?;
+    gateway.newest_held()?;
     Ok(Json(json::Handover::chain(&gateway.source.founding().committees)))
 }
 
@@ -101,6 +101,7 @@ async fn handovers(State(gateway): Shared) -> Answer<Vec<json::Handover>> {
 #[utoipa::path(get, path = "/v1/status",
     responses((status = 200, description = "Its own word", body = json::Status), Problems))]
 async fn status(State(gateway): Shared) -> Json<json::Status> {
+    let has_lease = gateway.source.has_lease();
     let (founding, recent) = (gateway.source.founding(), gateway.recent());
     let status = gateway.source.status();
     let newest = recent.newest().map(|newest| newest.certified.tick());
@@ -115,7 +116,7 @@ async fn status(State(gateway): Shared) -> Json<json::Status> {
         world: founding.id(),
         witness: status.witness,
         leader: status.leader,
-        ready: recent.newest_if_current().is_some(),
+        ready: has_lease && recent.newest_if_current().is_some(),
         phase: json!(status.phase).as_str().unwrap_or("stopped").to_owned(),
         newest: newest.map(|tick| tick.0),
         age_ms: newest.map(|tick| age(tick).as_millis() as u64),
@@ -141,7 +142,7 @@ async fn tick(
     parts: Parts<Tick>,
 ) -> Answer<json::Tick> {
     let tick = parts?.0;
-    gateway.newest()?;
+    gateway.newest_held()?;
     let certified = match gateway.recent().get(tick) {
         Some(saved) => saved.certified.clone(),
         None => gateway.receipts(tick, 0, &visitor).await?.0,
@@ -206,9 +207,12 @@ async fn fate(
 ) -> Answer<json::Fate> {
     let action = hex::decode(parts?.0).ok().and_then(|bytes| decode::<Action>(&bytes).ok());
     let action = action.ok_or_else(|| Problem::not_found("this is not the hex of an action"))?;
-    let (citizen, newest) = (in_tree(action.citizen)?, gateway.newest()?.certified.tick());
+    let citizen = in_tree(action.citizen)?;
     let (describer, mut ticks) = (gateway.describer()?, Vec::new());
-    for tick in FateProof::first_tick(&action).through(action.expiry.min(newest)) {
+    for tick in FateProof::first_tick(&action).through(action.expiry) {
+        if !gateway.is_certified(tick)? {
+            break;
+        }
         let _held = visitor.hold(borsh::object_length(&ticks).unwrap_or(0) as u64, &[]);
         let (certified, receipts) = gateway.receipts(tick, citizen, &visitor).await?;
         let fate = Fate::in_tick(&action, tick, &receipts.receipts);
@@ -318,13 +322,23 @@ pub(super) fn in_tree(id: EntityId) -> Result<EntityId, Problem> {
 }
 
 impl Gateway {
+    /// The world's newest tick.
     fn newest(&self) -> Result<Arc<SavedTick>, Reason> {
+        if self.source.has_lease() { self.newest_held() } else { Err(Reason::NotReady) }
+    }
+
+    /// This node's newest tick, which is enough for questions about the past.
+    fn newest_held(&self) -> Result<Arc<SavedTick>, Reason> {
         self.recent().newest_if_current().cloned().ok_or(Reason::NotReady)
     }
 
+    /// To say no is to speak of the present.
+    fn is_certified(&self, tick: Tick) -> Result<bool, Reason> {
+        Ok(tick <= self.newest_held()?.certified.tick() || tick <= self.newest()?.certified.tick())
+    }
+
     pub(super) fn check_certified(&self, tick: Tick) -> Result<(), Problem> {
-        let is_certified = tick <= self.newest()?.certified.tick();
-        if is_certified {
+        if self.is_certified(tick)? {
             Ok(())
         } else {
             Err(Problem::not_found("this tick is not certified yet"))
@@ -332,7 +346,7 @@ impl Gateway {
     }
 
     pub(super) fn describer(&self) -> Result<Describer<'_>, Reason> {
-        Ok(Describer::new(self.config.game, self.source.founding(), &self.newest()?.world))
+        Ok(Describer::new(self.config.game, self.source.founding(), &self.newest_held()?.world))
     }
 
     /// From memory if it can. A tick from history counts against the visitor's limit.

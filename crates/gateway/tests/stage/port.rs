@@ -22,6 +22,7 @@ pub struct Backstage {
     pub founding: Arc<Founding>,
     pub stage: Mutex<Stage>,
     pub recent: watch::Sender<Arc<Recent>>,
+    pub has_lease: Mutex<bool>,
     pub upcoming: watch::Sender<Option<Arc<Upcoming>>>,
     /// `None` for a lane that is full.
     pub lane: Mutex<Option<Vec<Action>>>,
@@ -36,6 +37,7 @@ impl Backstage {
         let backstage = Arc::new(Self {
             founding: stage.founding.clone(),
             recent: watch::Sender::new(stage.recent(stage.newest()).into()),
+            has_lease: true.into(),
             upcoming: watch::Sender::default(),
             stage: stage.into(),
             lane: Some(Vec::new()).into(),
@@ -73,6 +75,10 @@ impl Source for Backstage {
 
     fn watch(&self) -> watch::Receiver<Arc<Recent>> {
         self.recent.subscribe()
+    }
+
+    fn has_lease(&self) -> bool {
+        *self.has_lease.lock()
     }
 
     fn watch_upcoming(&self) -> watch::Receiver<Option<Arc<Upcoming>>> {

@@ -268,7 +268,7 @@ impl Town {
                 wire.delayed.push((now + ms, Reply::Refusal(refusal)));
                 continue;
             }
-            replies.extend(session.handle_frame(&frame, recent, |action| {
+            replies.extend(session.handle_frame(&frame, true, recent, |action| {
                 self.knocks += 1;
                 let is_busy = matches!(mood, Mood::Busy) || self.unsealed() >= self.capacity;
                 if is_busy && recent.current {

@@ -20,7 +20,7 @@ use axum::{
     routing::{get, post},
 };
 use hollowmere_gateway::{Gateway, refuse_query};
-use hollowmere_witness::{Handle, PhaseLabel, Stages};
+use hollowmere_witness::{Handle, PhaseLabel, Stages, Status};
 use serde_json::{Value, json};
 
 use crate::node::config::Config;
@@ -101,8 +101,20 @@ impl Admin {
         }
     }
 
+    /// The node's last word may date from before a pause, so its lease is judged here.
+    fn status(&self) -> Status {
+        let (has_lease, mut status) = (self.handle.has_lease(), self.handle.status());
+        if let Some(newest) = self.handle.recent().newest() {
+            status.saved = newest.certified.tick();
+        }
+        if is_ready(&status.phase) && !has_lease {
+            status.phase = PhaseLabel::CatchingUp;
+        }
+        status
+    }
+
     fn verdict(&self, is_good: fn(&PhaseLabel) -> bool) -> (StatusCode, Json<Value>) {
-        let status = self.handle.status();
+        let status = self.status();
         let (phase, meaning) = explain(&status.phase);
         let code =
             if is_good(&status.phase) { StatusCode::OK } else { StatusCode::SERVICE_UNAVAILABLE };

@@ -69,7 +69,7 @@ pub fn gateway(mut script: Script) {
         };
         let now = Instant::from_ms(now);
         let offer = |action| door.offer(action, &sender, &refusals, &recent, now);
-        session.handle_frame(&script.spoil(&encode(&request)), &recent, offer);
+        session.handle_frame(&script.spoil(&encode(&request)), true, &recent, offer);
         door.serve(usize::MAX, now, &mut rand::rng(), |checked| {
             let is_signed =
                 |it: &ActionBody| matches!(&request, Request::Submit(a) if a.body == *it);
@@ -116,7 +116,8 @@ pub fn client(mut script: Script) {
                 Command::Send { link, frame } => {
                     let own = sessions.iter_mut().filter(|(id, _)| *id == link);
                     let busy = |_| Err(api::Reason::Busy);
-                    let own = own.filter_map(|(_, it)| it.handle_frame(&frame, &recent, busy));
+                    let own =
+                        own.filter_map(|(_, it)| it.handle_frame(&frame, true, &recent, busy));
                     replies.extend(own.map(|reply| (link, reply)));
                 }
                 Command::Close { link } => sessions.retain(|(id, _)| *id != link),

@@ -111,9 +111,10 @@ async fn serve(
     let heartbeat = || Box::pin(clock.sleep(Duration::from_millis(HEARTBEAT_MS)));
     let (mut silence, mut reading) = (heartbeat(), <Reading>::default());
     let handle_frame = |session: &mut Session, frame: Bytes| {
+        let has_lease = source.has_lease();
         let (recent, now) = (source.watch().borrow().clone(), instant(clock));
         let offer = |action| door.offer(action, &sender, &refusals, &recent, now);
-        let reply = session.handle_frame(&frame, &recent, offer);
+        let reply = session.handle_frame(&frame, has_lease, &recent, offer);
         if reply.is_none() {
             knocker.notify_one();
         }

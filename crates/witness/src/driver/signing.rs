@@ -154,6 +154,7 @@ impl<E: Runtime> Driver<E> {
         let OpenEpoch { outbox, roll_call, .. } = &epochs[&epoch];
         match effect {
             SignerEffect::Broadcast(message) => message.send(&**outbox, To::All),
+            SignerEffect::Send(to, message) => message.send(&**outbox, To::One(to)),
             SignerEffect::Sync(attestations) => {
                 let (sender, synced) = oneshot::channel();
                 log.append(&attestations, move || _ = sender.send(()));
