@@ -1,0 +1,106 @@
+//! The shipped configuration of nginx, without TLS, and scaled down to 20 players.
+
+mod stage;
+
+use hollowmere_gateway::Limits;
+use socket2::{Domain, Socket, Type};
+use stage::{Stage, port::Backstage};
+use std::{
+    fs,
+    io::{Read, Write},
+    net::{Ipv4Addr, SocketAddr, TcpStream},
+    path::PathBuf,
+    process::{Child, Command},
+    thread::sleep,
+    time::Duration,
+};
+
+const CONNECTIONS: usize = 40;
+const NGINX: &str = "/usr/sbin/nginx";
+
+struct Proxy(Child, PathBuf);
+
+impl Drop for Proxy {
+    fn drop(&mut self) {
+        let _ = (self.0.kill(), self.0.wait(), fs::remove_dir_all(&self.1));
+    }
+}
+
+fn bound(address: Ipv4Addr) -> Socket {
+    let socket = Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();
+    socket.set_reuse_address(true).unwrap();
+    socket.bind(&SocketAddr::from((address, 0)).into()).unwrap();
+    socket
+}
+
+fn send(from: Ipv4Addr, to: SocketAddr, request: &str) -> Option<TcpStream> {
+    let socket = bound(from);
+    socket.connect(&to.into()).ok()?;
+    let mut stream = TcpStream::from(socket);
+    stream.write_all(request.as_bytes()).ok().map(|()| stream)
+}
+
+/// Whether a player is served while one address keeps beginning requests. `None` without nginx.
+fn is_served_beside(unfinished: &str) -> Option<bool> {
+    if !fs::exists(NGINX).unwrap() {
+        assert!(std::env::var_os("CI").is_none(), ".ci/run installs nginx");
+        eprintln!("skipped: nginx is not installed");
+        return None;
+    }
+    let limits = Limits { trust_forwarded_for: true, ..Limits::default() };
+    let (_, serving) = Backstage::serve(Stage::new(4, 4, 0), limits, 1);
+    // While this is bound, nobody who asks for any port is given it.
+    let reserved = bound(Ipv4Addr::LOCALHOST);
+    let address = reserved.local_addr().unwrap().as_socket().unwrap();
+    let site = include_str!("../../../deploy/nginx.conf").lines();
+    let site = Vec::from_iter(site.filter(|line| !line.contains("ssl_"))).join("\n");
+    let site = site
+        .replace("443 ssl", &address.to_string())
+        .replace("127.0.0.1:7601", &serving.address.to_string())
+        .replace("hollowmere 1000", "hollowmere 2")
+        // The attacker does not renew its connections here, so they must not time out.
+        .replace("timeout 5s", "timeout 500s");
+    let folder = std::env::temp_dir().join(format!("nginx-{}", address.port()));
+    fs::create_dir_all(&folder).unwrap();
+    let paths = ["client_body", "proxy", "fastcgi", "uwsgi", "scgi"];
+    let paths = paths.map(|kind| format!("{kind}_temp_path {kind};")).concat();
+    let config = format!(
+        "daemon off; master_process off; pid pid; error_log log;\n\
+         events {{ worker_connections {CONNECTIONS}; }}\nhttp {{ access_log off; {paths}\n{site}\n}}"
+    );
+    fs::write(folder.join("nginx.conf"), config).unwrap();
+    let mut nginx = Command::new(NGINX);
+    nginx.args(["-e", "log", "-c", "nginx.conf", "-p"]).arg(&folder);
+    let mut proxy = Proxy(nginx.spawn().unwrap(), folder);
+
+    let is_served = || {
+        let request = "GET /v1/status HTTP/1.1\r\nHost: a\r\n\r\n";
+        let (stream, mut head) = (send(Ipv4Addr::new(127, 1, 1, 1), address, request), [0; 12]);
+        stream.is_some_and(|mut it| it.read_exact(&mut head).is_ok()) && head.ends_with(b"200")
+    };
+    while !is_served() {
+        assert_eq!(proxy.0.try_wait().unwrap(), None, "nginx refuses the configuration");
+        sleep(Duration::from_millis(50));
+    }
+    let begin = |_| {
+        // Until nginx has read something, it may close a connection to make room.
+        sleep(Duration::from_millis(50));
+        send(Ipv4Addr::new(127, 0, 9, 1), address, unfinished)
+    };
+    let _held = Vec::from_iter((0..3 * CONNECTIONS).map(begin));
+    Some(is_served())
+}
+
+#[test]
+fn one_address_that_never_ends_its_bodies_locks_no_player_out_of_the_proxy() {
+    let request = "POST /v1/actions HTTP/1.1\r\nHost: a\r\nContent-Length: 500\r\n\r\nx";
+    assert_ne!(is_served_beside(request), Some(false));
+}
+
+/// Known issue H22.
+#[test]
+#[should_panic(expected = "the player is not served")]
+fn one_address_that_never_ends_its_headers_locks_no_player_out_of_the_proxy() {
+    let is_served = is_served_beside("GET /v1/status HTTP/1.1\r\nHost: a\r\n");
+    assert_eq!(is_served, Some(true), "the player is not served");
+}
