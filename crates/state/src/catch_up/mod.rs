@@ -17,4 +17,4 @@ mod serve;
 
 pub use local::{False, LocalCopy, Unsaved, Work};
 pub use message::{Answer, BlockRequest, Change, PAGES_PER_REQUEST, Request};
-pub use serve::Shelf;
+pub use serve::{Pins, Shelf};

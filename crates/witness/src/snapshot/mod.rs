@@ -26,6 +26,8 @@ const SERVED_BYTES_PER_S: u64 = 60_000_000;
 const SERVED_AT_ONCE: usize = 2;
 /// No honest request is longer.
 const REQUEST_BYTES_MAX: usize = 64 << 10;
+/// How often the memory that pinned snapshots keep is measured.
+const WEIGH_TICKS: u64 = 16;
 
 #[derive(Clone)]
 pub struct Snapshots(Arc<Shared>);
@@ -68,9 +70,18 @@ impl Snapshots {
     pub fn offer(&self, world: World, certified: Certified) {
         let snapshot =
             Snapshot::new(world, certified).expect("only the certified world is offered");
+        let is_weighed = snapshot.tick().is_multiple_of(WEIGH_TICKS);
         let let_go = self.0.shelf.lock().offer(snapshot, self.0.tasks.now());
         if !let_go.is_empty() {
             drop(self.0.tasks.blocking(move || drop(let_go)));
+        }
+        let pins = is_weighed.then(|| self.0.shelf.lock().pins()).flatten();
+        if let Some(pins) = pins {
+            let shared = self.0.clone();
+            drop(self.0.tasks.blocking(move || {
+                let let_go = pins.too_heavy().map(|tick| shared.shelf.lock().unpin_through(tick));
+                drop((pins, let_go));
+            }));
         }
     }
 
