@@ -188,6 +188,7 @@ pub(crate) async fn announce(gateway: Arc<Gateway>) {
             for shaper in gateway.shapers() {
                 shaper.forget_idle();
             }
+            gateway.turns.forget_idle();
         }
         // At most once between two rounds, however often the tick is executed anew, and never
         // while players still wait for a tick that is certified.

@@ -100,6 +100,11 @@ impl<T> Fair<T> {
         self.node(path).map_or(0, |node| node.weight)
     }
 
+    /// The most that any sender at the top level holds.
+    pub fn weight_max(&self) -> u64 {
+        self.root.by_weight.last().map_or(0, |&(weight, ..)| weight)
+    }
+
     pub fn is_empty(&self) -> bool {
         self.root.items.is_empty() && self.root.by_turn.is_empty()
     }

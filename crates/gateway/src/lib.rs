@@ -25,6 +25,7 @@ mod shaper;
 mod socket;
 mod source;
 mod stream;
+mod turns;
 
 pub use door::{Door, Refusals, Sender};
 pub use fair::Fair;

@@ -1,7 +1,7 @@
 //! The listening socket, and what all connections share.
 
 use crate::{
-    Door, Fair, Limits, Recent, Refusals, Sender, Source, TickReceipts,
+    Door, Fair, Limits, Origin, Recent, Refusals, Sender, Source, TickReceipts,
     audience::{self, Audience},
     clock::now,
     http,
@@ -9,8 +9,10 @@ use crate::{
     occupancy::{Occupancy, Visitor},
     shaper::Shaper,
     socket::UNSENT_BYTES_MAX,
+    turns::Turns,
 };
 use axum::{Router, extract::Request};
+use hollowmere_history::SWEPT_TICKS;
 use hollowmere_host::{Budget, watch};
 use hollowmere_protocol::{
     Action, Tick,
@@ -99,6 +101,7 @@ pub struct Gateway {
     pub(crate) player_bytes: Shaper,
     pub(crate) follower_bytes: Shaper,
     pub(crate) old_ticks: Shaper,
+    pub(crate) turns: Turns,
     /// Followers' requests in progress. Each answer may take megabytes.
     pub(crate) asks: Mutex<Fair<oneshot::Sender<()>>>,
     pub counters: Counters,
@@ -134,6 +137,7 @@ impl Gateway {
                 limits.follower_mb_per_address_per_s,
                 MB,
             ),
+            turns: Turns::default(),
             asks: Mutex::default(),
             counters: Counters::default(),
             occupancy: Occupancy::new(limits),
@@ -209,6 +213,18 @@ impl Gateway {
         tick: Tick,
     ) -> Option<Arc<TickReceipts>> {
         self.old_ticks.pay(visitor, 1).await;
+        self.read_paid_past(visitor.sender.origin, tick).await
+    }
+
+    /// A crowd that wants the same recent ticks must wait together, or each would be rebuilt many times.
+    pub(crate) async fn read_paid_past(
+        &self,
+        origin: Origin,
+        tick: Tick,
+    ) -> Option<Arc<TickReceipts>> {
+        let newest = self.recent().newest().map_or(Tick::MAX, |newest| newest.certified.tick());
+        let is_old = newest.since(tick) > SWEPT_TICKS;
+        let _turn = if is_old { Some(self.turns.take(origin).await) } else { None };
         self.source.past(tick).await
     }
 

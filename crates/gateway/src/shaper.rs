@@ -143,16 +143,20 @@ impl Shaper {
 
     /// Returns once a request, its answer or a whole scene is paid for. [`Self::run`] must be running.
     pub async fn pay(&self, visitor: &Visitor, cost: u64) {
-        self.pay_as(REQUEST, visitor, cost).await;
+        self.pay_at(visitor.sender.path(), cost).await;
+    }
+
+    /// The same for a payment that may outlast its connection.
+    pub async fn pay_at(&self, path: [u64; 3], cost: u64) {
+        self.pay_as(REQUEST, path, cost).await;
     }
 
     /// The same for a stream's frames.
     pub async fn pay_for_stream(&self, visitor: &Visitor, cost: u64) {
-        self.pay_as(STREAM, visitor, cost).await;
+        self.pay_as(STREAM, visitor.sender.path(), cost).await;
     }
 
-    async fn pay_as(&self, class: u64, visitor: &Visitor, cost: u64) {
-        let [network, address, connection] = visitor.sender.path();
+    async fn pay_as(&self, class: u64, [network, address, connection]: [u64; 3], cost: u64) {
         let (path, now) = ([class, network, address, connection], now());
         if self.schedule.lock().try_pay(path, cost, now) {
             return;

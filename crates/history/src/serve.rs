@@ -34,8 +34,8 @@ pub(crate) struct Answer {
 }
 
 impl Shared {
-    pub(crate) async fn answer(&self, request: &[u8]) -> Bytes {
-        let mut answer = Answer::default();
+    pub(crate) async fn answer(&self, request: &[u8]) -> (Bytes, usize) {
+        let (mut answer, mut read_bytes) = (Answer::default(), 0);
         if let Ok(request) = decode::<Request>(request) {
             let mut newest = self.newest.subscribe();
             if request.wait && request.from <= newest.borrow().saturating_add(2) {
@@ -43,14 +43,15 @@ impl Shared {
                 self.tasks.timeout(WAIT_MAX, arrived).await;
             }
             if request.from <= *newest.borrow() {
-                answer = self.read_for(request).await;
+                (answer, read_bytes) = self.read_for(request).await;
             }
         }
         answer.newest = *self.newest.borrow();
-        encode(&answer).into()
+        (encode(&answer).into(), read_bytes)
     }
 
-    async fn read_across_files(&self, from: Tick, count: u64) -> Vec<Bytes> {
+    /// The records, and how many bytes were read.
+    async fn read_across_files(&self, from: Tick, count: u64) -> (Vec<Bytes>, usize) {
         let end = from.saturating_add(count).min(self.newest.borrow().saturating_add(1));
         let (mut records, mut byte_count) = (Vec::new(), 0);
         for _ in 0..READS_MAX {
@@ -67,20 +68,20 @@ impl Shared {
             }
             records.extend(frames.iter().map(|frame| frame.record_bytes()));
         }
-        records
+        (records, byte_count)
     }
 
-    async fn read_for(&self, request: Request) -> Answer {
+    async fn read_for(&self, request: Request) -> (Answer, usize) {
         let _turn = self.serving.acquire().await;
         let cached = self.large_records.lock().get(request.from);
-        let records = match cached {
-            Some(record) => vec![record],
+        let (records, read_bytes) = match cached {
+            Some(record) => (vec![record], 0),
             None => {
                 let count = u64::from(request.count).clamp(1, ANSWER_TICKS_MAX);
                 self.read_across_files(request.from, count).await
             }
         };
-        match &records[..] {
+        let answer = match &records[..] {
             [record] if record.len() > ANSWER_BYTES_MAX => {
                 self.large_records.lock().insert(request.from, record.clone(), record.len());
                 let mut pieces = record.chunks(ANSWER_BYTES_MAX);
@@ -89,6 +90,7 @@ impl Shared {
                 Answer { newest: Tick(0), pieces: count, records: Vec::from_iter(piece) }
             }
             _ => Answer { newest: Tick(0), pieces: 1, records },
-        }
+        };
+        (answer, read_bytes)
     }
 }

@@ -192,6 +192,12 @@ impl Handle {
         while_open(self.stores.clone(), read).await?
     }
 
+    /// See [`History::answer_and_count`].
+    pub async fn answer_from_history(&self, request: Bytes) -> (Bytes, usize) {
+        let answer = |stores: Stores| async move { stores.history.answer_and_count(request).await };
+        while_open(self.stores.clone(), answer).await.unwrap_or_default()
+    }
+
     /// Answers a peer's or a follower's request.
     pub async fn answer(&self, topic: Topic, request: Bytes) -> Bytes {
         if topic == Topic::Handovers {

@@ -1,6 +1,6 @@
 //! What witnesses do over their links, for followers, who have none.
 
-use super::{Paid, Problem, pay_for};
+use super::{Paid, Problem, hold};
 use crate::{Gateway, occupancy::Visitor};
 use axum::{
     Extension,
@@ -21,13 +21,18 @@ pub const FORWARDED_ACTIONS_MAX: usize = 256;
 /// Requests in progress, of which one network may have half. Beyond this, the network that has the
 /// most loses its newest, so whoever stays within an equal share always gets in.
 const ASKS_MAX: u64 = 64;
+/// No network loses any of so many, which are enough to follow the world, however many others ask.
+/// The limits on connections and on memory bound those.
+const ASKS_SURE: u64 = 4;
+/// Reading is cheaper than sending, but a short answer must not be a way to read for free.
+const READ_BYTES_PER_BYTE: usize = 4;
 
 /// How long a question about the next tick waits for that tick. History holds its own as long.
 const HOLD_MAX: Duration = Duration::from_secs(2);
 
 /// One request in progress, until it is dropped.
-struct Ask<'a> {
-    gateway: &'a Gateway,
+struct Ask {
+    gateway: Arc<Gateway>,
     path: [u64; 3],
     /// Is closed when the request loses its place.
     place: oneshot::Receiver<()>,
@@ -54,25 +59,30 @@ pub(super) async fn answer(
         _ => return Err(Problem::not_found("there is no such topic")),
     };
     let answer = async {
+        if topic == Topic::History {
+            return gateway.source.answer_from_history(request).await;
+        }
         let answer = gateway.source.answer(topic, request);
-        let answer = match topic {
-            Topic::Inputs | Topic::Certificate => {
-                timeout(HOLD_MAX, answer).await.unwrap_or_default()
-            }
-            _ => answer.await,
-        };
-        pay_for(answer, &visitor, &gateway.follower_bytes).await
+        match topic {
+            Topic::Snapshot => (answer.await, 0),
+            _ => (timeout(HOLD_MAX, answer).await.unwrap_or_default(), 0),
+        }
     };
     let mut ask = Ask::new(&gateway, &visitor);
-    tokio::select! {
-        biased;
-        _ = &mut ask.place => {
-            gateway.counters.turned_away.fetch_add(1, Relaxed);
-            let message = "this network has its share of the requests in progress";
-            Err(Problem::new(StatusCode::TOO_MANY_REQUESTS, "too_many_requests", message))
+    if let Some((answer, read_bytes)) = ask.unless_displaced(answer).await {
+        let cost = answer.len().max(read_bytes / READ_BYTES_PER_BYTE) as u64;
+        let (answer, payer) = (hold(answer, &visitor), gateway.clone());
+        // The work is done, so the place stays taken until it is paid for, even if the connection goes.
+        let paying = tokio::spawn(async move {
+            ask.unless_displaced(payer.follower_bytes.pay_at(ask.path, cost)).await
+        });
+        if let Ok(Some(())) = paying.await {
+            return Ok((Extension(Paid), answer).into_response());
         }
-        answer = answer => Ok((Extension(Paid), answer).into_response()),
     }
+    gateway.counters.turned_away.fetch_add(1, Relaxed);
+    let message = "this network has its share of the requests in progress";
+    Err(Problem::new(StatusCode::TOO_MANY_REQUESTS, "too_many_requests", message))
 }
 
 /// A follower is trusted no more than a player: each action goes through the door.
@@ -89,21 +99,29 @@ async fn admit_all(
     Ok(encode(&gateway.admit_all(actions, visitor).await).into_response())
 }
 
-impl<'a> Ask<'a> {
-    fn new(gateway: &'a Gateway, visitor: &Visitor) -> Self {
+impl Ask {
+    fn new(gateway: &Arc<Gateway>, visitor: &Visitor) -> Self {
         let (mut asks, path) = (gateway.asks.lock(), visitor.sender.path());
         let (holder, place) = oneshot::channel();
         if asks.weight(&path[..1]) < ASKS_MAX / 2 {
             asks.push(&path, 1, holder);
         }
-        if asks.weight(&[]) > ASKS_MAX {
+        if asks.weight(&[]) > ASKS_MAX && asks.weight_max() > ASKS_SURE {
             asks.pop_heaviest();
         }
-        Self { gateway, path, place }
+        Self { gateway: gateway.clone(), path, place }
+    }
+
+    async fn unless_displaced<T>(&mut self, work: impl Future<Output = T>) -> Option<T> {
+        tokio::select! {
+            biased;
+            _ = &mut self.place => None,
+            done = work => Some(done),
+        }
     }
 }
 
-impl Drop for Ask<'_> {
+impl Drop for Ask {
     fn drop(&mut self) {
         self.gateway.asks.lock().remove(&self.path);
     }

@@ -28,6 +28,10 @@ pub struct Backstage {
     pub lane: Mutex<Option<Vec<Action>>>,
     /// History answers nobody while a test holds this for writing.
     pub history_gate: tokio::sync::RwLock<()>,
+    /// The ticks that history was asked for.
+    pub wanted: Mutex<Vec<Tick>>,
+    /// What history says that it has read for each answer to a follower.
+    pub read_bytes: Mutex<usize>,
     /// Each admitted action's sequence number, and when that was.
     pub admissions: Mutex<Vec<(u64, SystemTime)>>,
 }
@@ -42,6 +46,8 @@ impl Backstage {
             stage: stage.into(),
             lane: Some(Vec::new()).into(),
             history_gate: tokio::sync::RwLock::default(),
+            wanted: Mutex::default(),
+            read_bytes: Mutex::default(),
             admissions: Mutex::default(),
         });
         let gateway = Gateway::new(backstage.clone(), Config { limits, ..Config::default() });
@@ -95,6 +101,7 @@ impl Source for Backstage {
     }
 
     fn past(&self, tick: Tick) -> BoxFuture<'_, Option<Arc<TickReceipts>>> {
+        self.wanted.lock().push(tick);
         Box::pin(async move {
             let _open = self.history_gate.read().await;
             self.stage.lock().past(tick).map(Arc::new)
@@ -103,6 +110,10 @@ impl Source for Backstage {
 
     fn status(&self) -> Status {
         Status::default()
+    }
+
+    fn answer_from_history(&self, request: Bytes) -> BoxFuture<'_, (Bytes, usize)> {
+        Box::pin(async { (self.answer(Topic::History, request).await, *self.read_bytes.lock()) })
     }
 
     fn answer(&self, topic: Topic, _: Bytes) -> BoxFuture<'_, Bytes> {

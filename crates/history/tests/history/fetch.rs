@@ -444,6 +444,22 @@ fn no_flipped_bit_changes_the_inputs_that_a_witness_replays() {
 }
 
 #[test]
+fn a_short_answer_tells_how_much_was_read_for_it() {
+    let chain = Chain::new(2, |tick| if tick == 2 { 60_000 } else { 0 });
+    simulate(|context| async move {
+        let config = Config::new(chain.committee.founding.clone(), Archive::memory());
+        let history = History::open(context.child("history"), config).await.unwrap();
+        chain.append(&history, 1..=2).await;
+        // A large record that is read and left out, and a piece of it that does not exist.
+        for (from, piece) in [(1u64, 0u16), (2, 999)] {
+            let request = encode(&(from, 2u16, piece, false)).into();
+            let (answer, read_bytes) = history.answer_and_count(request).await;
+            assert!(answer.len() < 1_000 && read_bytes > 3 << 20, "{from}: {read_bytes}");
+        }
+    });
+}
+
+#[test]
 fn no_request_gets_more_than_one_message() {
     let chain = Chain::new(6, |tick| if tick == 2 { 60_000 } else { 9_000 });
     simulate(|context| async move {
