@@ -22,11 +22,16 @@ pub struct Backstage {
     pub founding: Arc<Founding>,
     pub stage: Mutex<Stage>,
     pub recent: watch::Sender<Arc<Recent>>,
+    pub has_lease: Mutex<bool>,
     pub upcoming: watch::Sender<Option<Arc<Upcoming>>>,
     /// `None` for a lane that is full.
     pub lane: Mutex<Option<Vec<Action>>>,
     /// History answers nobody while a test holds this for writing.
     pub history_gate: tokio::sync::RwLock<()>,
+    /// The ticks that history was asked for.
+    pub wanted: Mutex<Vec<Tick>>,
+    /// What history says that it has read for each answer to a follower.
+    pub read_bytes: Mutex<usize>,
     /// Each admitted action's sequence number, and when that was.
     pub admissions: Mutex<Vec<(u64, SystemTime)>>,
 }
@@ -36,10 +41,13 @@ impl Backstage {
         let backstage = Arc::new(Self {
             founding: stage.founding.clone(),
             recent: watch::Sender::new(stage.recent(stage.newest()).into()),
+            has_lease: true.into(),
             upcoming: watch::Sender::default(),
             stage: stage.into(),
             lane: Some(Vec::new()).into(),
             history_gate: tokio::sync::RwLock::default(),
+            wanted: Mutex::default(),
+            read_bytes: Mutex::default(),
             admissions: Mutex::default(),
         });
         let gateway = Gateway::new(backstage.clone(), Config { limits, ..Config::default() });
@@ -75,6 +83,10 @@ impl Source for Backstage {
         self.recent.subscribe()
     }
 
+    fn has_lease(&self) -> bool {
+        *self.has_lease.lock()
+    }
+
     fn watch_upcoming(&self) -> watch::Receiver<Option<Arc<Upcoming>>> {
         self.upcoming.subscribe()
     }
@@ -89,6 +101,7 @@ impl Source for Backstage {
     }
 
     fn past(&self, tick: Tick) -> BoxFuture<'_, Option<Arc<TickReceipts>>> {
+        self.wanted.lock().push(tick);
         Box::pin(async move {
             let _open = self.history_gate.read().await;
             self.stage.lock().past(tick).map(Arc::new)
@@ -97,6 +110,10 @@ impl Source for Backstage {
 
     fn status(&self) -> Status {
         Status::default()
+    }
+
+    fn answer_from_history(&self, request: Bytes) -> BoxFuture<'_, (Bytes, usize)> {
+        Box::pin(async { (self.answer(Topic::History, request).await, *self.read_bytes.lock()) })
     }
 
     fn answer(&self, topic: Topic, _: Bytes) -> BoxFuture<'_, Bytes> {
