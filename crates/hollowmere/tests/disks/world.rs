@@ -172,6 +172,18 @@ impl World {
         .await;
     }
 
+    /// Founds the world without some witnesses. That takes the vouches of those who are there.
+    pub async fn start_only(&mut self, ids: std::ops::Range<usize>) {
+        ids.clone().for_each(|id| self.start(id));
+        // Two sure logs are more than a third, and the rest follow.
+        for id in ids.take(2) {
+            let admin = format!("--listen-admin={}", self.nodes[id].admin);
+            let vouch = ["vouch", "--not-from-a-backup", "--key=witness.key", &admin];
+            let is_taken = || self.command(id).args(vouch).output().unwrap().status.success();
+            until("a vouch", async || is_taken().then_some(())).await;
+        }
+    }
+
     pub async fn start_all(&mut self) {
         WITNESSES.for_each(|id| self.start(id));
         for id in WITNESSES {

@@ -64,7 +64,11 @@ pub async fn run(
             handle.consent(start, &Vec::from_iter(gone.map(|&seat| seat as WitnessId)));
         }
 
-        let is_somebody_absent = conditions.is_somebody_absent || manner.has_unscheduled_cuts;
+        let committees = &handle.founding().committees;
+        let is_epoch_ending = committees.at(status.borrow().saved).next().is_some();
+        let is_somebody_absent = conditions.is_somebody_absent
+            || conditions.is_somebody_replaced && is_epoch_ending
+            || manner.has_unscheduled_cuts;
         let is_wanted = asks_vouch && is_somebody_absent && !conditions.is_disk_touched;
         if let Some(start) = vouch.poll(start, is_wanted, VOUCH_PATIENCE_MS, at_ms) {
             note(Kind::Vouch, start);

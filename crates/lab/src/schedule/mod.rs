@@ -90,6 +90,8 @@ pub struct Conditions {
     pub is_disk_touched: bool,
     /// Whether some witness may be unable or unwilling to answer a roll call.
     pub is_somebody_absent: bool,
+    /// Whether a witness was destroyed to be replaced. It is absent for as long as its epoch is needed.
+    pub is_somebody_replaced: bool,
     /// The seats that are down and never come back.
     pub gone: BTreeSet<usize>,
 }
@@ -244,6 +246,7 @@ impl Schedule {
         }
         now.withholds_consent = !may_consent(&self.log.of_seats().faults, self.witnesses, u64::MAX);
         now.is_disk_touched = self.log.faults_of(machine).any(|fault| fault.harm.loses_a_disk());
+        now.is_somebody_replaced = self.log.successions().any(|it| it.fault.harm.kills());
         for fault in self.log.of_seats().in_force() {
             let silences =
                 matches!(fault.harm, Harm::Pause | Harm::Partition { .. } | Harm::Byzantine { .. });
@@ -286,8 +289,14 @@ pub fn may_consent<'a>(
 impl Conditions {
     /// Only what its operator goes by, and no fault.
     pub fn for_the_operator(self) -> Self {
-        let Self { withholds_consent, is_disk_touched, is_somebody_absent, gone, .. } = self;
-        Self { withholds_consent, is_disk_touched, is_somebody_absent, gone, ..Self::default() }
+        Self {
+            withholds_consent: self.withholds_consent,
+            is_disk_touched: self.is_disk_touched,
+            is_somebody_absent: self.is_somebody_absent,
+            is_somebody_replaced: self.is_somebody_replaced,
+            gone: self.gone,
+            ..Self::default()
+        }
     }
 
     pub fn runs(&self) -> bool {

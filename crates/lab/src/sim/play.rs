@@ -211,14 +211,11 @@ impl Director {
     async fn black_out(&mut self, seen: Tick) -> bool {
         tracing::info!("the power fails everywhere");
         self.machines.values_mut().for_each(|machine| machine.cut_power(&self.stage));
-        // All come back but one that was destroyed, and whose successor has no seat yet.
-        let mut pending =
-            self.schedule.log().successions().filter(|it| it.fault.ended_ms.is_none());
-        let is_somebody_absent = pending.any(|it| it.fault.harm.kills());
         for (&number, machine) in &mut self.machines {
-            let is_disk_touched = self.schedule.conditions(number).is_disk_touched;
+            let Conditions { is_disk_touched, is_somebody_replaced, .. } =
+                self.schedule.conditions(number);
             let conditions =
-                Conditions { is_disk_touched, is_somebody_absent, ..Conditions::default() };
+                Conditions { is_disk_touched, is_somebody_replaced, ..Conditions::default() };
             machine.impose(&self.stage, conditions);
             machine.tend(&self.context, &self.stage);
         }
