@@ -135,8 +135,10 @@ fn used_since(before: &[Key], after: &[Key]) -> Option<Vec<Number>> {
         let has_come_back = before.iter().any(|old| {
             old.public == key.public && old.revoked_at.is_some_and(|at| key.revoked_at != Some(at))
         });
-        let lowest = new.highest.saturating_sub(new.used.len() as u64 * 8 - 1);
-        if has_come_back || lowest > old.next() {
+        let lowest_of = |it: &Window| it.highest.saturating_sub(it.used.len() as u64 * 8 - 1);
+        let lowest = lowest_of(new);
+        // A number that was free, and has since slid out of the window, may have been used on the way.
+        if has_come_back || (lowest_of(&old)..lowest).any(|sequence| !old.is_used(sequence)) {
             return None;
         }
         let used = (lowest..=new.highest).filter(|&it| new.is_used(it) && !old.is_used(it));

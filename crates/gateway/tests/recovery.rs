@@ -216,9 +216,7 @@ fn the_receipts_of_another_device_are_recalled_after_a_long_gap() {
     assert_eq!(town.people[0].unrecalled, [], "never recalled");
 }
 
-/// Known issue A12.
 #[test]
-#[should_panic(expected = "never recalled")]
 fn a_thief_cannot_hide_a_receipt_in_a_gap_under_a_number_that_was_passed_over() {
     let mut town = Town::new(4, 1, 1);
     town.act_every_ms = 0;
@@ -234,7 +232,7 @@ fn a_thief_cannot_hide_a_receipt_in_a_gap_under_a_number_that_was_passed_over() 
     town.people[0].is_asleep = false;
     town.run(10_000);
     assert!(town.people[0].ticks_skipped > 0);
-    assert_eq!(town.people[0].unrecalled, [], "never recalled");
+    assert_eq!(town.people[0].unrecalled, []);
 }
 
 #[test]
