@@ -1,0 +1,449 @@
+"""A world of real processes, its users, and the faults. Operators type the marked blocks of docs/operating.md."""
+
+import asyncio
+import itertools
+import json
+import os
+import random
+import re
+import shlex
+import shutil
+import signal
+import subprocess
+import sys
+import tempfile
+import time
+from contextlib import suppress
+from functools import partial
+from pathlib import Path
+
+import aiohttp
+import protocol
+import world as audit
+
+PEER_PORT, PUBLIC_PORT, ADMIN_PORT = audit.PEER_PORT, audit.PUBLIC_PORT, audit.ADMIN_PORT = 21600, 21601, 21602
+audit.FIRST_RELAY_PORT, audit.NOMINATED_PORT, FOLLOWED_PORT = 21700, 21604, 21603
+HERE = Path(__file__).resolve().parent
+GUIDE = Path("docs/operating.md").read_text()
+UNREACHABLE = (aiohttp.ClientError, OSError, TimeoutError)
+
+
+def idle_s():
+    """How long the cores that this run may use have been idle, on average."""
+    cores = {f"cpu{core}" for core in os.sched_getaffinity(0)}
+    rows = (line.split() for line in Path("/proc/stat").read_text().splitlines())
+    return sum(int(row[4]) + int(row[5]) for row in rows if row[0] in cores) / os.sysconf("SC_CLK_TCK") / len(cores)
+
+
+def strace(fault, files=()):
+    return ["strace", "-fqq", "-o/dev/null", f"--trace={fault.split(':')[0]}", f"--inject={fault}", *(f"-P{file}" for file in files)]
+
+
+class Stage(audit.World):
+    def __init__(self, binary, folder, witness_count, seed):
+        super().__init__(binary, folder, witness_count)
+        (folder / "record").mkdir(parents=True)
+        self.out = open(folder / "record/stage.jsonl", "a", buffering=1)
+        self.chance, self.numbers = random.Random(seed), itertools.count()
+        self.cuts, self.users, self.helpers, self.tasks, self.own_clocks = {}, {}, [], [], False
+        self.spare, self.liars, self.first_ticks, self.forgetful = (witness_count - 1) // 3, None, {}, set()
+        self.shared, self.memory = folder / "shared", Path(tempfile.mkdtemp(prefix="audit-", dir="/dev/shm"))
+        self.shared.mkdir()
+        (folder / "bin").mkdir()
+        (folder / "bin/hollowmere").symlink_to(binary)
+        for witness in self.witnesses:
+            for link in ((self.follower, witness), (witness, self.follower)):
+                self.links[link], self.relayed[link] = asyncio.Event(), set()
+
+    def note(self, kind, **fields):
+        self.out.write(json.dumps({"kind": kind, "at": time.time(), **fields}) + "\n")
+
+    def url(self, node, port=PUBLIC_PORT):
+        return super().url(node, port)
+
+    async def open(self, tick_work, newcomers, age_s):
+        self.session = aiohttp.ClientSession()
+        await self.found(tick_work, age_s)
+        for witness in self.witnesses:
+            self.relays.append(await asyncio.start_server(partial(self.relay, self.follower, witness), self.host(witness), FOLLOWED_PORT))
+        self.start(*self.nodes)
+        self.helpers.append(subprocess.Popen([sys.executable, HERE / "probe.py", self.folder, self.id.hex(), *map(self.host, range(len(self.nodes) + (1 + newcomers if newcomers else 0)))]))
+        self.tasks.append(asyncio.create_task(self.watch_processes()))
+        await self.recover("the founding")
+
+    async def shut(self):
+        for task in self.tasks:
+            task.cancel()
+        for process in [*self.helpers, *(user.process for user in self.users.values())]:
+            with suppress(ProcessLookupError, AttributeError):
+                process.kill()
+        self.close()
+        shutil.rmtree(self.memory)
+        await self.session.close()
+
+    async def watch_processes(self):
+        dead = set()
+        while True:
+            self.note("pulse", idle_s=idle_s())
+            for node, process in self.processes.items():
+                if process.poll() is not None and process not in dead and not getattr(process, "was_ended", False):
+                    dead.add(process)
+                    self.note("crash", node=node, code=process.returncode, words=(self.home(node) / "output.log").read_text()[-600:])
+            await asyncio.sleep(0.25)
+
+    # Operators
+
+    def environment(self, node):
+        """Each node has a runtime directory of its own, as on a machine of its own."""
+        (memory := self.memory / f"w{node}").mkdir(mode=0o700, exist_ok=True)
+        ports = {f"HOLLOWMERE_LISTEN_{name}": f"{self.host(node)}:{port}" for name, port in (("WITNESSES", PEER_PORT), ("PUBLIC", PUBLIC_PORT), ("ADMIN", ADMIN_PORT))}
+        return os.environ | ports | {"PATH": f"{self.folder}/bin:{os.environ['PATH']}", "RUNTIME_DIRECTORY": str(memory), "NAME": f"w{node}",
+                                     "SHARED": str(self.shared), "ADDRESS": f"{self.host(node)}:{PEER_PORT}", "URL": self.url(node)}
+
+    async def shell(self, node, script, seconds=120, **variables):
+        """Root gives up its right to write to any file, which an operator lacks."""
+        modest = ["setpriv", "--bounding-set=-dac_override"] if os.getuid() == 0 else []
+        process = await asyncio.create_subprocess_exec(*modest, "timeout", str(seconds), "bash", "-euc", script, cwd=self.home(node), env=self.environment(node) | variables,
+                                                       stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, stderr=subprocess.STDOUT)
+        output, _ = await process.communicate()
+        return process.returncode, output.decode()
+
+    async def command(self, node, *arguments):
+        return await self.shell(node, shlex.join(["hollowmere", *map(str, arguments)]))
+
+    async def step(self, node, name, must=False, **options):
+        code, output = await self.shell(node, GUIDE.split(f"<!-- step: {name} -->\n```sh\n")[1].split("```")[0], **options)
+        self.note("step", node=node, name=name, code=code, output=output)
+        assert code == 0 or not must, f"the guide's step `{name}` failed: {output}"
+        return code, output
+
+    async def found(self, tick_work, age_s):
+        """A world that is founded `age_s` ago begins with that much empty history."""
+        for node in self.nodes:
+            self.home(node).mkdir()
+        await asyncio.gather(*(self.step(node, "card", must=True) for node in self.witnesses))
+        await self.step(0, "assemble", must=True, STARTS=time.strftime("%FT%TZ", time.gmtime(time.time() + 3 - age_s)), NOTICE=audit.NOTICE)
+        if tick_work:
+            (draft := self.shared / "draft.json").write_text(re.sub(r'"tick_work": \d+', f'"tick_work": {tick_work}', draft.read_text()))
+        for name in ("endorse", "seal"):
+            await asyncio.gather(*(self.step(node, name, must=True) for node in self.witnesses))
+        self.founding = json.loads(Path(shutil.copy(self.home(0) / "founding.json", self.home(self.follower))).read_text())
+        self.id = protocol.world_id(self.founding)
+        self.note("founding", record=self.founding)
+        for witness in self.witnesses:
+            await self.list_founders(witness)
+        self.heal()
+
+    async def recover_with_help(self, after, patience=30):
+        """A world that needs its operators has broken P26. They then take the guide's steps, so that the rest can be judged."""
+        if await self.recover(after, patience):
+            return
+        for name in (it for it in ("vouch", "consent") if f"<!-- step: {it} -->" in GUIDE):
+            # Nobody may vouch for a log that was restored or lost.
+            nodes = [node for node in self.nodes if node != self.follower and (name == "consent" or node not in self.forgetful)]
+            taken = [node for node in nodes if (await self.step(node, name, seconds=10))[0] == 0]
+            if taken and await self.recover(f"the guide's `{name}` at the nodes {taken}", 20):
+                return
+
+    # Nodes
+
+    def start(self, *nodes, more=(), under=()):
+        """SIGXFSZ is ignored for `limit_files`, which also needs the output to go through a pipe.
+        Each has its own session, or the kernel would wake a paused node when the shell that began this run ends."""
+        for node in nodes:
+            flags, settings = list(more), self.environment(node)
+            if node == self.follower:
+                flags.append("--follow=" + ",".join(self.url(witness, FOLLOWED_PORT) for witness in self.founders))
+            self.note("fault", fault="start", node=node)
+            if self.own_clocks:
+                under, settings = ["bash", "-c", 'trap "" XFSZ; exec "$@" > >(cat) 2>&1', "-"], self.clock_settings(node) | settings
+            with open(self.home(node) / "output.log", "a") as log:
+                self.processes[node] = subprocess.Popen([*under, self.binary, "witness", "--until-stdin-closes", "--threads=2", *flags],
+                                                        cwd=self.home(node), env=settings, stdin=subprocess.PIPE, stdout=log, stderr=log, start_new_session=True)
+
+    def reboot(self, *nodes):
+        """Of nodes that are down. What they kept in memory is gone, and their disks stay."""
+        for node in nodes:
+            self.note("fault", fault="reboot", node=node)
+            shutil.rmtree(self.memory / f"w{node}")
+
+    async def fail_syncs(self, node, seconds, files=()):
+        self.note("fault", fault="fail syncs", node=node)
+        self.helpers.append(tracer := subprocess.Popen([*strace("fsync,fdatasync,pwritev2:error=EIO", files), "-p", str(self.processes[node].pid)], stderr=subprocess.DEVNULL))
+        await asyncio.sleep(seconds)
+        tracer.terminate()
+        await asyncio.to_thread(tracer.wait)
+        self.note("fault", fault="mend syncs", node=node)
+
+    def log_files(self, node, kind):
+        files = sorted((self.home(node) / "data/log/files" / kind).iterdir())
+        assert files, f"the log has no {kind}"
+        return files
+
+    def send(self, fault, signal_number, nodes):
+        for node in nodes:
+            self.processes[node].was_ended = fault in ("kill", "stop")
+            self.processes[node].send_signal(signal_number)
+            self.note("fault", fault=fault, node=node)
+
+    async def kill(self, *nodes, gently=False):
+        self.send(*(("stop", signal.SIGTERM) if gently else ("kill", signal.SIGKILL)), nodes)
+        for node in nodes:
+            with (process := self.processes[node]):
+                try:
+                    if (code := await asyncio.to_thread(process.wait, 30)) not in (0, -signal.SIGTERM) and gently:
+                        self.note("crash", node=node, code=code, words="after SIGTERM: " + (self.home(node) / "output.log").read_text()[-600:])
+                except subprocess.TimeoutExpired:
+                    self.note("crash", node=node, code=None, words="still runs 30 s after SIGTERM")
+                    process.kill()
+            audit.remove_faketime_files(self.processes.pop(node))
+
+    def wipe(self, node, folders=audit.WHOLE_DISK):
+        self.forgetful |= {node} if "log" in folders else set()
+        super().wipe(node, folders)
+
+    def roll_back(self, node, folders=audit.WHOLE_DISK):
+        """The copy stays, so that it can be restored again."""
+        self.forgetful |= {node} if "log" in folders else set()
+        self.note("fault", fault="roll back", node=node, folders=folders)
+        for folder in folders:
+            now, then = (self.home(node) / copy / folder for copy in ("data", "backup"))
+            shutil.rmtree(now, ignore_errors=True)
+            if then.exists():
+                subprocess.run(["cp", "-a", then, now], check=True)
+
+    def cut(self, side, one_way=False, reset=False):
+        """Holds back the bytes between `side` and the other nodes. Cuts add up. Players still reach every node."""
+        links = [(a, b) for a, b in self.links if (a in side) != (b in side) and not (one_way and b in side)]
+        self.cuts[number := next(self.numbers)] = links
+        self.note("fault", fault="cut", cut=number, side=list(side), links=links)
+        self.set_links()
+        for link in links if reset else []:
+            for writer in self.relayed[link]:
+                writer.transport.abort()
+        return number
+
+    def mend(self, number):
+        del self.cuts[number]
+        self.note("fault", fault="mend", cut=number)
+        self.set_links()
+
+    def heal(self):
+        for number in list(self.cuts):
+            self.mend(number)
+        self.set_links()
+
+    def set_links(self):
+        shut = {link for links in self.cuts.values() for link in links}
+        for link, is_open in self.links.items():
+            is_open.clear() if link in shut else is_open.set()
+
+    async def relay(self, a, b, from_a, to_a):
+        async def carry(reader, writer, link):
+            with suppress(OSError):
+                while data := await reader.read(65536):
+                    await self.links[link].wait()
+                    writer.write(data)
+                    await writer.drain()
+            await self.links[link].wait()
+            writer.close()
+
+        self.relayed[a, b].add(to_a)
+        with suppress(OSError, asyncio.CancelledError):
+            from_b, to_b = await asyncio.open_connection(self.host(b), PUBLIC_PORT if a == self.follower else PEER_PORT)
+            await asyncio.gather(carry(from_a, to_b, (a, b)), carry(from_b, to_a, (b, a)))
+        self.relayed[a, b].discard(to_a)
+        to_a.close()
+
+    async def get(self, node, path, port=PUBLIC_PORT, **body):
+        with suppress(*UNREACHABLE):
+            async with self.session.request("POST" if body else "GET", self.url(node, port) + path, timeout=aiohttp.ClientTimeout(3), **body) as response:
+                return await response.read() if "data" in body and response.ok else await response.json()
+        return {}
+
+    async def phase(self, node):
+        return (await self.get(node, "/ready", ADMIN_PORT)).get("phase")
+
+    async def leader(self):
+        answers = await asyncio.gather(*(self.get(node, "/v1/status") for node in self.witnesses))
+        return max(answers, key=lambda it: it.get("newest") or 0).get("leader") or 0
+
+    def due(self):
+        return int((time.time() * 1000 - self.founding["founded_at_ms"]) // self.founding["tick_ms"])
+
+    def is_early(self, node, answer):
+        return answer.get("tick", 0) <= self.first_ticks.get(node, -1)
+
+    async def nominate(self, node, leaver, successor, url=None):
+        return await self.step(node, "nominate", LEAVER=f"w{leaver}", NEWCOMER=f"w{successor}",
+                               NEWCOMER_ADDRESS=f"{self.host(successor)}:{audit.NOMINATED_PORT}", NEWCOMER_URL=url or self.url(successor))
+
+    async def hand_over(self, leaver, follow):
+        """By the guide's steps, up to the acceptance. The successor's configuration names the witness `follow`."""
+        successor = await self.add_newcomer(follow)
+        shutil.copy(self.card(successor), self.shared)
+        self.start(successor)
+        await self.recover("the successor's start")
+        for node in self.witnesses:
+            await self.nominate(node, leaver, successor)
+        while not (changes := [it for it in await self.get(follow, "/v1/handovers") if it["name"] == f"w{successor}"]):
+            await asyncio.sleep(0.5)
+        self.first_ticks[successor] = changes[0]["first_tick"]
+        return successor
+
+    async def see_off(self, leaver, successor, patience=180):
+        for _ in range(patience):
+            if await self.phase(leaver) == "retired":
+                break
+            await asyncio.sleep(1)
+        self.expect("P26 P87", (phase := await self.phase(leaver)) == "retired", f"the leaver, node {leaver}, says `{phase}` at tick {self.due()}, and its successor's first was {self.first_ticks[successor]}")
+        await self.kill(leaver, gently=True)
+        self.nodes.remove(leaver)
+        self.witnesses[self.witnesses.index(leaver)] = successor
+
+    async def recover(self, after, patience=90):
+        """Waits until all are ready and on the clock."""
+        began = time.time()
+        while True:
+            answers = await asyncio.gather(*(self.get(node, "/ready", ADMIN_PORT) for node in self.nodes))
+            is_well = all(it.get("phase") == "retired" or it.get("phase") in ("signing", "following", "joining" if self.is_early(node, it) else "signing") and it["tick"] >= max(1, self.due() - 1)
+                          for node, it in zip(self.nodes, answers))
+            if is_well or time.time() > began + patience:
+                self.note("recovered" if is_well else "stuck", after=after, took=time.time() - began, phases=[(it.get("phase"), it.get("tick")) for it in answers])
+                print(f"  {'well' if is_well else 'STUCK'} {time.time() - began:.1f} s after {after}", flush=True)
+                return is_well
+            await asyncio.sleep(0.3)
+
+    # Users
+
+    def add_users(self, count=3):
+        names = [f"py{n}" for n in range(count)] + [f"ts{n}" for n in range(count)] + ["ts-every"]
+        for user in [*(Bot(self, name) for name in names), *(Shell(self, f"cli{n}") for n in range(count)), Watch(self, "watch")]:
+            self.add(user)
+
+    def add(self, user):
+        self.users[user.name] = user
+        user.task = asyncio.create_task(user.live())
+        self.tasks.append(user.task)
+
+    def expect(self, promises, held, what):
+        self.note("expect", promises=promises, held=bool(held), what=what)
+        print(f"  {'ok    ' if held else 'BROKEN'} {what}", flush=True)
+
+    async def drain(self, patience=100):
+        (self.folder / "stop").touch()
+        if busy := [user.task for user in self.users.values() if not isinstance(user, Watch)]:
+            await asyncio.wait(busy, timeout=patience)
+        self.note("end")
+        for task in self.tasks:
+            task.cancel()
+        for process in [*self.helpers, *(user.process for user in self.users.values())]:
+            with suppress(ProcessLookupError, AttributeError):
+                process.kill()
+        await asyncio.sleep(2)
+
+    async def gather_history(self, patience=60):
+        """From every node, and then through `hollowmere replay`."""
+        last, end = max([(await self.get(node, "/v1/status")).get("newest") or 0 for node in self.nodes]), time.time() + patience
+        chains = [await self.get(node, "/v1/handovers") for node in self.nodes]
+        self.note("handovers", chain=max((it for it in chains if isinstance(it, list)), key=len, default=[]))
+        for node in self.nodes:
+            records = []
+            while len(records) < last:
+                answer = await self.get(node, "/v1/peer/history", data=protocol.history_request(len(records) + 1))
+                records += (more := protocol.decode(protocol.read_history_answer, answer) if answer and isinstance(answer, bytes) else [])
+                if not more and time.time() > end:
+                    break
+                await asyncio.sleep(0 if more else 0.5)
+            (self.folder / f"record/history-{node}").write_bytes(protocol.listed([protocol.sized(record) for record in records[:last]]))
+        code, output = await self.command(0, "replay", *(f"--from={self.url(node)}" for node in self.nodes), "--to", last, "--threads=3", "--work", self.folder / "replayed")
+        self.note("replay", tick=last, code=code, output=output)
+
+
+class User:
+    process = None
+
+    def __init__(self, stage, name, nodes=None, clock_error_s=0):
+        self.stage, self.name, self.nodes, self.chance = stage, name, nodes, random.Random(stage.chance.random())
+        self.settings = None
+        if clock_error_s:
+            self.settings = os.environ | {"LD_PRELOAD": str(next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"))), "FAKETIME": f"{clock_error_s:+}",
+                                          "FAKETIME_DONT_FAKE_MONOTONIC": "1", "NO_FAKE_STAT": "1", "CLOCK_ERROR_S": str(clock_error_s)}
+
+    def is_wanted(self):
+        return not (self.stage.folder / "stop").exists()
+
+    def signal(self, fault, number):
+        with suppress(ProcessLookupError, AttributeError):
+            self.process.send_signal(number)
+            self.stage.note("user fault", fault=fault, user=self.name, life=f"{self.name}.{self.process.pid}")
+
+    async def run(self, *command, **options):
+        self.process = await asyncio.create_subprocess_exec(*map(str, command), env=self.settings, **options)
+        return self.process
+
+    def urls(self):
+        if self.stage.liars:
+            return self.chance.sample(self.stage.liars, min(30, len(self.stage.liars)))
+        return [self.stage.url(node) for node in self.nodes or self.chance.sample(self.stage.nodes, len(self.stage.nodes))]
+
+
+class Bot(User):
+    """Is started again whenever it ends, as by a service manager."""
+
+    async def live(self):
+        script = Path(os.environ["KIT"], f"bot-{os.getpid()}.mjs")
+        script.exists() or shutil.copy(HERE / "bot.mjs", script)
+        program = [sys.executable, HERE / "bot.py"] if self.name.startswith("py") else ["node", script]
+        while self.is_wanted():
+            with open(self.stage.folder / f"{self.name}.log", "a") as log:
+                await (await self.run(*program, self.stage.folder, self.name, self.stage.id.hex(), *self.urls(), stdout=log, stderr=log)).wait()
+            await asyncio.sleep(self.chance.uniform(0.1, 2))
+
+
+class Shell(User):
+    """Somebody at the command line, who gives one command at a time."""
+
+    async def command(self, *words, at=None, file=None, kill_after=None, by=signal.SIGKILL):
+        call, file = f"{self.name}.{next(self.stage.numbers)}", file or f"{self.name}.json"
+        words = [call if word == "CALL" else str(word) for word in words]
+        flags = [f"--at={url}" for url in at or []]
+        asked = time.time()
+        process = await self.run(self.stage.binary, *words, "--json", "--as", file, *flags, cwd=self.stage.folder, stdout=subprocess.PIPE, stderr=subprocess.PIPE)
+        self.stage.note("command", user=self.name, life=f"{self.name}.{process.pid}", call=call, words=words, urls=at, file=file)
+        if kill_after is not None:
+            timer = asyncio.get_running_loop().call_later(kill_after, self.signal, "kill", by)
+        out, err = (it.decode() for it in await process.communicate())
+        kill_after is None or timer.cancel()
+        answer = json.loads(out.splitlines()[0]) if out.startswith("{") else None
+        self.stage.note("answer", user=self.name, call=call, asked=asked, code=process.returncode, answer=answer, err=err[-2000:])
+        return process.returncode, answer, err.strip()
+
+    async def join(self, **options):
+        return await self.command("join", self.name, "--world", self.stage.id.hex(), **{"at": self.urls(), **options})
+
+    async def live(self):
+        while (await self.join())[0] and self.is_wanted():
+            (self.stage.folder / f"{self.name}.json").unlink(missing_ok=True)
+            await asyncio.sleep(1)
+        verbs = {("act", "say", "CALL"): 6, ("act", "deposit", 1, "coin"): 2, ("act", "withdraw", 1, "coin"): 2, ("act", "replace-key"): 1}
+        while self.is_wanted():
+            await self.command(*self.chance.choices(list(verbs), verbs.values())[0], at=self.chance.choice([None, self.urls()]))
+            await self.command("look", self.chance.choice(["me", "me", "tick"]), at=self.chance.choice([None, self.urls()]))
+            await asyncio.sleep(self.chance.expovariate(3))
+
+
+class Watch(User):
+    async def live(self):
+        while True:
+            flags = [f"--at={url}" for url in self.urls()]
+            with open(self.stage.folder / "watch.log", "a") as log:
+                process = await self.run(self.stage.binary, "watch", "--json", "--as=nobody", "--founding=w0/founding.json", *flags, cwd=self.stage.folder, stdout=subprocess.PIPE, stderr=log)
+            life = f"{self.name}.{process.pid}"
+            self.stage.note("entering", user=self.name, life=life)
+            async for line in process.stdout:
+                if "state_hash" in (shown := json.loads(line)):
+                    self.stage.note("tick", user=self.name, life=life, tick=shown["tick"], hash=shown["state_hash"])
+            if await process.wait() != -signal.SIGKILL:
+                self.stage.note("ended", user=self.name, life=life, error=f"exit {process.returncode}: " + (self.stage.folder / "watch.log").read_text()[-200:])
+            await asyncio.sleep(1)
