@@ -8,7 +8,7 @@ Behind a proxy that appends to `X-Forwarded-For`, a player who sent `é` in that
 **Cause.** nginx holds a request until it is whole, so the witness's fair sharing never sees it, and the file set no limit for an address.
 The gateway read the whole forwarded list as text, and ignored it if any byte was not.
 
-**Fix.** The gateway splits the list as bytes, and reads only the last entry. nginx now allows an address 1,000 connections, and 5 s for headers or between the parts of a body.
+**Fix.** The gateway splits the list as bytes, and reads only the last entry. nginx now allows an address 1,000 connections, hangs up on more without an answer (after one it would wait for the body), and allows 5 s for headers or between the parts of a body.
 It counts a connection only once the headers are whole. So an address that renews unfinished headers every 5 s still fills it, as do some dozens of addresses with unfinished bodies.
 The guide now says so, and advises a limit in the firewall. A `stream` server in front could count connections as they are accepted: that was not tried.
 

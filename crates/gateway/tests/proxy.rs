@@ -66,7 +66,7 @@ fn is_served_beside(unfinished: &str) -> Option<bool> {
     let paths = paths.map(|kind| format!("{kind}_temp_path {kind};")).concat();
     let config = format!(
         "daemon off; master_process off; pid pid; error_log log;\n\
-         events {{ worker_connections {CONNECTIONS}; }}\nhttp {{ access_log off; {paths}\n{site}\n}}"
+         events {{ worker_connections {CONNECTIONS}; }}\nhttp {{ access_log off; lingering_timeout 25s; {paths}\n{site}\n}}"
     );
     fs::write(folder.join("nginx.conf"), config).unwrap();
     let mut nginx = Command::new(NGINX);
