@@ -41,7 +41,8 @@ class Patience:
             return False
         missed, delivered, self._missed, self._delivered = self._missed, self._delivered, 0, None
         is_late = missed > SLACK_MIN
-        if not is_late:
+        # Ticks in a rush were held up, which is no sign that all is on time again.
+        if not is_late and not is_rush:
             self._slack = max(SLACK_MIN, FADING * self._slack)
         if delivered is not None:
             self._slack = max(self._slack, min(SLACK_EARNED_MAX, 2 * max(delivered, missed if is_late else 0) + 1))

@@ -80,7 +80,8 @@ impl Patience {
         let Standing { missed, delivered, mut dry_ticks, mut late_ticks } =
             std::mem::take(&mut self.own);
         let is_late = missed as f32 > SLACK_MIN;
-        if !is_late {
+        // Ticks in a rush were held up, which is no sign that all is on time again.
+        if !is_late && !is_rush {
             self.slack = (FADING * self.slack).max(SLACK_MIN);
         }
         if let Some(delivered) = delivered {
@@ -108,5 +109,20 @@ impl Patience {
             self.own = Standing { dry_ticks, late_ticks, ..Standing::default() };
             None
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_rush_of_ticks_uses_up_no_slack() {
+        let mut patience = Patience::new();
+        for _ in 0..16 {
+            assert!(patience.handle_tick(true).is_none());
+        }
+        patience.handle_miss(2);
+        assert!(patience.handle_tick(false).is_none());
     }
 }

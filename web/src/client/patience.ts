@@ -70,7 +70,8 @@ export class Patience {
     const { missed, delivered } = own;
     [own.missed, own.delivered] = [0, null];
     const isLate = missed > SLACK_MIN;
-    if (!isLate) this.#slack = Math.max(SLACK_MIN, FADING * this.#slack);
+    // Ticks in a rush were held up, which is no sign that all is on time again.
+    if (!isLate && !isRush) this.#slack = Math.max(SLACK_MIN, FADING * this.#slack);
     if (delivered !== null) {
       const misses = Math.max(delivered, isLate ? missed : 0);
       this.#slack = Math.max(this.#slack, Math.min(SLACK_EARNED_MAX, 2 * misses + 1));
