@@ -20,6 +20,12 @@ groups:
         labels: { severity: page }
         annotations: { summary: "The world is halted, and {{ $labels.witness }} has lost its log." }
 
+      - alert: HollowmereNeedsVouch
+        expr: hollowmere_witness_needs_vouch == 1
+        for: 30s
+        labels: { severity: page }
+        annotations: { summary: "The world is halted, and {{ $labels.witness }} waits for an absent witness or for `hollowmere vouch`." }
+
       - alert: HollowmereSplitVote
         expr: hollowmere_phase{phase="split_vote"} == 1
         for: 30s
@@ -67,6 +73,7 @@ groups:
           and hollowmere_witness_signing offset 1d == 0
           and hollowmere_witness_signing == 0
           and on (instance, job) hollowmere_is_witness == 1
+          unless on (instance, job) hollowmere_phase{phase=~"no_quorum|split_vote|forgot|stopped"} == 1
         labels: { severity: warn }
         annotations: { summary: "{{ $labels.witness }} has not signed for a day: give its seat to a new card." }
 

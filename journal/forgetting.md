@@ -29,7 +29,7 @@ restart it as a signer. Its replay asserts that the journal's votes are its own,
 
 | The log | How it knows |
 | --- | --- |
-| is empty | Only the founding ceremony begins a log (`found endorse`, which refuses once the world is sealed). So no log is always a lost log, at tick 0 too. |
+| is empty | Only `init` begins a log, as it draws the key. (At first `found endorse` did, which [could fork the world](bugs/S3-founding-repeated.md).) So no log is always a lost log, at tick 0 too. |
 | has lost a vote to damage | The journal's entries are numbered, and each says from which number on they are needed, and up to which they were synced. A gap in that range is a lost vote. A gap after it is a write that a power cut tore, and no vote left before its sync. Damage to batches, cuts and settled views costs nothing. |
 | ends in an unreadable segment | No power cut does that. The same goes for the log of attestations, whose every entry repeats all that are still open. |
 | is old | A peer shows a vote that the key really signed, after the journal's newest finalization, and that the journal lacks. A vote that can do no harm counts too: it proves that there may be newer ones. |
@@ -89,6 +89,8 @@ Dialling one's own published address would have been simpler, but misses the lik
 A newcomer also watches for 700 ms after its nonce is final. A signature of its key in a later view, or a batch in its lane that it did not seal, stops it too.
 
 ## Limits
+
+These were the limits before the mark and the vouch. [S2](bugs/S2-old-disks-fork.md) and [H19](bugs/H19-halts-that-no-consent-ends.md) say what is left of them.
 
 - **An old log that nobody contradicts** counts among the 21 faults until the world has moved. So does one that lost its very last write, which looks like a power cut.
   Peers keep votes in memory, so after a restart everywhere they contradict nothing.

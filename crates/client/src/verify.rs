@@ -6,7 +6,7 @@ use hollowmere_protocol::{
     Area, Certificate, CertificateError, Certified, CrowdFilter, CrowdMeter, EntityId, Founding,
     HandoverError, Hash, Header, Receipt, SCENE_DEPTH, Scene, SightKey, Tick,
     api::{Follow, SceneUpdate, SurroundingsUpdate, Update, YOUNG_TICKS},
-    area_of,
+    area_of, for_each_sight,
 };
 use std::sync::{Arc, PoisonError, RwLock};
 
@@ -19,6 +19,8 @@ pub struct Seen {
     pub receipts: Vec<Receipt>,
     /// The citizen's record and the tick of its newest proof. Empty while the id is vacant.
     pub record: Option<(Tick, Bytes)>,
+    /// Whether a receipt has come since that proof, as in a tick from history. The record lacks what that action did.
+    pub is_record_behind: bool,
     /// `None` for a tick that came from history, and while the id is vacant.
     pub surroundings: Option<Surroundings>,
     /// The size of the frame that brought it.
@@ -64,7 +66,7 @@ pub enum Lie {
     #[error("its scenes are of another place")]
     Elsewhere,
     /// Unlike the others this convicts nobody. It goes by the local clock, or by how another witness
-    /// thinned a crowd.
+    /// thinned a crowd. It also stands for a change of the record that the scene gives away.
     #[error("it held back some or all of the surroundings of a young tick")]
     Withheld,
 }
@@ -120,6 +122,13 @@ impl Seen {
                 if surroundings.as_ref().is_some_and(|around| Some(around.centre) != here) {
                     return Err(Lie::Elsewhere);
                 }
+                // Another citizen can change the record, which leaves no receipt. The scene shows it if a sight changed.
+                if let (Some(around), Some((proved_in, record))) = (&surroundings, &record)
+                    && *proved_in < header.tick
+                    && !around.agrees_with(citizen, record, header.tick)
+                {
+                    return Err(Lie::Withheld);
+                }
             }
             (Follow::Area(area), Some(around)) if around.centre == area => {}
             (_, Some(_)) => return Err(Lie::Elsewhere),
@@ -127,8 +136,18 @@ impl Seen {
         }
         let state_hash = header.state_hash();
         let (tick, passed) = (header.tick, before.and_then(|before| before.passed));
-        let mut seen =
-            Self { certified, state_hash, receipts, record, surroundings, frame_bytes, passed };
+        let is_record_behind = record.as_ref().is_some_and(|(proved_in, _)| *proved_in < tick)
+            && (!receipts.is_empty() || before.is_some_and(|before| before.is_record_behind));
+        let mut seen = Self {
+            certified,
+            state_hash,
+            receipts,
+            record,
+            is_record_behind,
+            surroundings,
+            frame_bytes,
+            passed,
+        };
         if seen.is_complete(follow) {
             seen.passed = Some((founding.boundary_ms(tick), now.instant));
             return Ok(seen);
@@ -167,6 +186,15 @@ impl Surroundings {
     /// Those of the whole scenes, in the order of `scenes`.
     pub fn hashes(&self) -> impl Iterator<Item = Hash> {
         self.leaves.iter().map(|&(_, hash)| hash)
+    }
+
+    fn agrees_with(&self, citizen: EntityId, record: &[u8], tick: Tick) -> bool {
+        let mut agrees = true;
+        for_each_sight(record, tick, |area, part, sight| {
+            let shown = self.scene(area).and_then(|scene| scene.get(SightKey::new(citizen, part)));
+            agrees &= shown == Some(sight);
+        });
+        agrees
     }
 
     fn verify(

@@ -3,7 +3,8 @@
 use crate::Shared;
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use bytes::Bytes;
-use hollowmere_protocol::{Tick, decode, encode};
+use hollowmere_network::{Peers, Topic};
+use hollowmere_protocol::{Tick, WitnessId, decode, encode};
 use std::time::Duration;
 
 /// A tick at peak fits in one answer. A larger record comes in pieces of this size.
@@ -33,24 +34,34 @@ pub(crate) struct Answer {
     pub records: Vec<Bytes>,
 }
 
+/// The tick up to which a peer says that it holds all history. The caller sets a time limit.
+pub async fn whole_through(peers: &Peers, peer: WitnessId) -> Option<Tick> {
+    let request = Request { from: Tick(0), count: 0, piece: 0, wait: false };
+    let answer = peers.ask(peer, Topic::History, encode(&request).into()).await?;
+    decode(decode::<Answer>(&answer).ok()?.records.first()?).ok()
+}
+
 impl Shared {
-    pub(crate) async fn answer(&self, request: &[u8]) -> Bytes {
-        let mut answer = Answer::default();
+    pub(crate) async fn answer(&self, request: &[u8]) -> (Bytes, usize) {
+        let (mut answer, mut read_bytes) = (Answer::default(), 0);
         if let Ok(request) = decode::<Request>(request) {
             let mut newest = self.newest.subscribe();
             if request.wait && request.from <= newest.borrow().saturating_add(2) {
                 let arrived = async { newest.wait_for(|&it| it >= request.from).await };
                 self.tasks.timeout(WAIT_MAX, arrived).await;
             }
-            if request.from <= *newest.borrow() {
-                answer = self.read_for(request).await;
+            if (request.from, request.count) == (Tick(0), 0) {
+                answer.records = vec![encode(&self.whole_through()).into()];
+            } else if request.from <= *newest.borrow() {
+                (answer, read_bytes) = self.read_for(request).await;
             }
         }
         answer.newest = *self.newest.borrow();
-        encode(&answer).into()
+        (encode(&answer).into(), read_bytes)
     }
 
-    async fn read_across_files(&self, from: Tick, count: u64) -> Vec<Bytes> {
+    /// The records, and how many bytes were read.
+    async fn read_across_files(&self, from: Tick, count: u64) -> (Vec<Bytes>, usize) {
         let end = from.saturating_add(count).min(self.newest.borrow().saturating_add(1));
         let (mut records, mut byte_count) = (Vec::new(), 0);
         for _ in 0..READS_MAX {
@@ -67,20 +78,20 @@ impl Shared {
             }
             records.extend(frames.iter().map(|frame| frame.record_bytes()));
         }
-        records
+        (records, byte_count)
     }
 
-    async fn read_for(&self, request: Request) -> Answer {
+    async fn read_for(&self, request: Request) -> (Answer, usize) {
         let _turn = self.serving.acquire().await;
         let cached = self.large_records.lock().get(request.from);
-        let records = match cached {
-            Some(record) => vec![record],
+        let (records, read_bytes) = match cached {
+            Some(record) => (vec![record], 0),
             None => {
                 let count = u64::from(request.count).clamp(1, ANSWER_TICKS_MAX);
                 self.read_across_files(request.from, count).await
             }
         };
-        match &records[..] {
+        let answer = match &records[..] {
             [record] if record.len() > ANSWER_BYTES_MAX => {
                 self.large_records.lock().insert(request.from, record.clone(), record.len());
                 let mut pieces = record.chunks(ANSWER_BYTES_MAX);
@@ -89,6 +100,7 @@ impl Shared {
                 Answer { newest: Tick(0), pieces: count, records: Vec::from_iter(piece) }
             }
             _ => Answer { newest: Tick(0), pieces: 1, records },
-        }
+        };
+        (answer, read_bytes)
     }
 }

@@ -1,17 +1,17 @@
 //! All that the rest of the program sees of a running witness. It holds nothing uncertified.
 
 use crate::{
-    ahead,
+    Lease, ahead,
     snapshot::Snapshots,
     status::{Stages, Status},
 };
 use bytes::Bytes;
 use hollowmere_history::{History, TickReceipts};
-use hollowmere_host::watch;
+use hollowmere_host::{time::Now, watch};
 use hollowmere_network::Topic;
-use hollowmere_ordering::{Busy, Door};
+use hollowmere_ordering::{Busy, Door, Word};
 use hollowmere_protocol::{
-    Certified, CheckedAction, Founding, Inputs, Receipts, Tick, keys::PublicKey,
+    Certified, CheckedAction, Founding, Inputs, Receipts, Tick, WitnessId, encode, keys::PublicKey,
 };
 use hollowmere_state::{Executed, World};
 use std::{collections::VecDeque, sync::Arc};
@@ -36,7 +36,7 @@ pub struct Upcoming {
 pub struct Recent {
     pub ticks: VecDeque<Arc<SavedTick>>,
     /// False until the witness has caught up, and whenever it knows that it is behind or wrong.
-    /// A halted world is still current.
+    /// It cannot know that it is cut off, so an answer about the present also needs [`Handle::has_lease`].
     pub current: bool,
 }
 
@@ -107,11 +107,13 @@ pub struct Handle {
     pub(crate) founding: Arc<Founding>,
     pub(crate) key: Option<PublicKey>,
     pub(crate) recent: watch::Receiver<Arc<Recent>>,
+    pub(crate) lease: watch::Receiver<Lease>,
+    pub(crate) clock: Arc<dyn Fn() -> Now + Send + Sync>,
     pub(crate) upcoming: watch::Receiver<Option<Arc<Upcoming>>>,
     pub(crate) status: watch::Receiver<Status>,
     pub(crate) stores: watch::Receiver<Option<Stores>>,
     pub(crate) door: Door,
-    pub(crate) consent: watch::Sender<Option<u64>>,
+    pub(crate) word: watch::Sender<Word>,
 }
 
 impl Handle {
@@ -126,6 +128,15 @@ impl Handle {
 
     pub fn recent(&self) -> Arc<Recent> {
         self.recent.borrow().clone()
+    }
+
+    /// Whether this node can show, at this moment, that it has the world's newest tick: see [`Lease`].
+    /// That speaks for the ticks that are read after this call.
+    pub fn has_lease(&self) -> bool {
+        let lease = *self.lease.borrow();
+        let has_tick =
+            self.recent.borrow().newest().is_some_and(|it| it.certified.tick() >= lease.tick);
+        has_tick && !lease.left((self.clock)()).is_zero()
     }
 
     /// Wakes on each change. A reader may miss many ticks at once, and finds those in history.
@@ -149,9 +160,20 @@ impl Handle {
     }
 
     /// The operator's word that this witness may help to end a halt although its log is lost. That
-    /// can fork the world. The consent holds only for the [`Status::start`] that it names.
-    pub fn consent(&self, start: u64) {
-        self.consent.send_replace(Some(start));
+    /// can fork the world. The consent holds only for the [`Status::start`] that it names, and
+    /// waits for an answer from every witness but those that it does `without`.
+    pub fn consent(&self, start: u64, without: &[WitnessId]) {
+        // Its own seat never answers, and must not stand in for one that is awaited.
+        let own = self.status.borrow().witness;
+        let others = self.founding.witness_ids().filter(|&seat| Some(seat) != own);
+        let without = others.filter(|seat| without.contains(seat)).collect();
+        self.word.send_modify(|word| *word = Word { consent: Some(start), without, ..*word });
+    }
+
+    /// The operator's word that the log of this [`Status::start`] was not put back from a backup. If
+    /// it was, that can fork the world.
+    pub fn vouch(&self, start: u64) {
+        self.word.send_modify(|word| word.vouch = Some(start));
     }
 
     /// Puts an action into this witness's lane. That is no promise: only a receipt is.
@@ -181,16 +203,26 @@ impl Handle {
         while_open(self.stores.clone(), read).await?
     }
 
+    /// See [`History::answer_and_count`].
+    pub async fn answer_from_history(&self, request: Bytes) -> (Bytes, usize) {
+        let answer = |stores: Stores| async move { stores.history.answer_and_count(request).await };
+        while_open(self.stores.clone(), answer).await.unwrap_or_default()
+    }
+
     /// Answers a peer's or a follower's request.
     pub async fn answer(&self, topic: Topic, request: Bytes) -> Bytes {
         if topic == Topic::Handovers {
             return crate::chain::answer(&self.founding, &request);
         }
+        if topic == Topic::Lease {
+            let lease = *self.lease.borrow();
+            return encode(&(lease.tick, lease.left((self.clock)()).as_millis() as u32)).into();
+        }
         let answer = |stores: Stores| async move {
             match topic {
                 Topic::History => Some(stores.history.answer(request).await),
                 Topic::Snapshot => Some(stores.snapshots.answer(request).await),
-                Topic::Handovers => None,
+                Topic::Handovers | Topic::Lease => None,
                 Topic::Inputs => ahead::serve_inputs(self.watch_upcoming(), &request).await,
                 Topic::Certificate => ahead::serve_certificate(self.watch(), &request).await,
             }

@@ -13,12 +13,23 @@ pub enum Message {
         nonce: u64,
         /// The sender has lost its log and finds the world halted. Only operators are told.
         needs_consent: bool,
+        /// The sender finds the world halted, and waits because its log may be from a backup.
+        needs_vouch: bool,
     },
     RollCallAnswer {
         nonce: u64,
         votes: SeenVotes,
         /// The caller's, of the ticks that lack a certificate or have only just got one.
         attestations: Vec<Attestation>,
+    },
+    /// "What is the newest tick that you have signed?" The answers earn a [`crate::Lease`].
+    Probe {
+        nonce: u64,
+    },
+    ProbeAnswer {
+        nonce: u64,
+        /// Or the newest that the sender knows to be certified, if that is later.
+        signed: Tick,
     },
 }
 

@@ -1,5 +1,5 @@
 //! The operator's port: `/metrics`, `/health`, `/ready`, and `/status` for `hollowmere status`.
-//! This port changes nothing but for a signed [`Consent`], and is never part of the public port.
+//! This port changes nothing but for a signed [`Consent`] or [`Vouch`], and is never part of the public port.
 
 mod consent;
 mod metrics;
@@ -20,14 +20,14 @@ use axum::{
     routing::{get, post},
 };
 use hollowmere_gateway::{Gateway, refuse_query};
-use hollowmere_witness::{Handle, PhaseLabel, Stages};
+use hollowmere_witness::{Handle, PhaseLabel, Stages, Status};
 use serde_json::{Value, json};
 
 use crate::node::config::Config;
-pub use consent::Consent;
+pub use consent::{Consent, Vouch};
 use metrics::Timings;
 pub use metrics::stage_durations;
-pub use report::{PHASES, Report, WitnessRow, explain};
+pub use report::{PHASES, Report, WitnessRow, explain, stands_still};
 
 /// A minute's worth, for `hollowmere status`.
 const STAGES_KEPT: usize = 100;
@@ -72,6 +72,7 @@ impl Admin {
             .route("/health", get(async |admin: Shared| admin.verdict(is_healthy)))
             .route("/ready", get(async |admin: Shared| admin.verdict(is_ready)))
             .route("/consent", post(async |admin: Shared, Json(consent)| admin.consent(consent)))
+            .route("/vouch", post(async |admin: Shared, Json(vouch)| admin.vouch(vouch)))
             .route_layer(middleware::from_fn(refuse_query))
             .with_state(self.clone())
     }
@@ -101,8 +102,20 @@ impl Admin {
         }
     }
 
+    /// The node's last word may date from before a pause, so its lease is judged here.
+    fn status(&self) -> Status {
+        let (has_lease, mut status) = (self.handle.has_lease(), self.handle.status());
+        if let Some(newest) = self.handle.recent().newest() {
+            status.saved = newest.certified.tick();
+        }
+        if is_ready(&status.phase) && !has_lease {
+            status.phase = PhaseLabel::CatchingUp;
+        }
+        status
+    }
+
     fn verdict(&self, is_good: fn(&PhaseLabel) -> bool) -> (StatusCode, Json<Value>) {
-        let status = self.handle.status();
+        let status = self.status();
         let (phase, meaning) = explain(&status.phase);
         let code =
             if is_good(&status.phase) { StatusCode::OK } else { StatusCode::SERVICE_UNAVAILABLE };

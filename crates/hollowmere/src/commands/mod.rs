@@ -6,15 +6,18 @@ pub mod consent;
 pub mod dev;
 pub mod doctor;
 pub mod found;
+pub mod holders;
 pub mod init;
 pub mod join;
 pub mod look;
 pub mod nominate;
 pub mod replay;
+pub mod retire;
 pub mod status;
 pub mod verify;
 pub mod version;
 mod voter;
+pub mod vouch;
 pub mod watch;
 pub mod witness;
 
@@ -69,14 +72,20 @@ pub enum EngineCommand {
     Witness(witness::Args),
     /// Show every witness as the one on this machine sees it.
     Status(status::Args),
+    /// Wait until enough of the remaining witnesses hold the history of one that has left.
+    Holders(crate::node::config::Args),
     /// Check this machine's peers, clock, disks and limits.
     Doctor(crate::node::config::Args),
     /// Let a witness that has lost its log help to end a halt, at the risk of a fork.
     Consent(consent::Args),
+    /// Tell a witness that waits in a halt that its log is not from a backup.
+    Vouch(vouch::Args),
     /// Vote for a new version of the rules.
     Amend(amend::Args),
     /// Vote to give a seat to a new operator or a new key.
     Nominate(nominate::Args),
+    /// Wait until this witness's seat has changed hands, and then erase its key.
+    Retire(crate::node::config::Args),
     /// Print this build's version.
     Version,
 }
@@ -88,17 +97,20 @@ impl EngineCommand {
 
             // Checking.
             Self::Replay(args) => replay::run(program, args),
-            Self::Verify(args) => verify::run(args),
+            Self::Verify(args) => verify::run(program, args),
 
             // Founding and operating.
             Self::Init(args) => init::run(args),
             Self::Found(step) => found::run(program, step),
             Self::Witness(args) => witness::run(program, args),
             Self::Status(args) => block_on(status::run(args)),
+            Self::Holders(args) => block_on(holders::run(args)),
             Self::Doctor(args) => block_on(doctor::run(args)),
             Self::Consent(args) => block_on(consent::run(args)),
+            Self::Vouch(args) => block_on(vouch::run(args)),
             Self::Amend(args) => block_on(amend::run(program, args)),
             Self::Nominate(args) => block_on(nominate::run(args)),
+            Self::Retire(args) => block_on(retire::run(args)),
             Self::Version => version::run(program),
         }
     }

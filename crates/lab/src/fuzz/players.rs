@@ -69,7 +69,7 @@ pub fn gateway(mut script: Script) {
         };
         let now = Instant::from_ms(now);
         let offer = |action| door.offer(action, &sender, &refusals, &recent, now);
-        session.handle_frame(&script.spoil(&encode(&request)), &recent, offer);
+        session.handle_frame(&script.spoil(&encode(&request)), true, &recent, offer);
         door.serve(usize::MAX, now, &mut rand::rng(), |checked| {
             let is_signed =
                 |it: &ActionBody| matches!(&request, Request::Submit(a) if a.body == *it);
@@ -98,6 +98,7 @@ pub fn client(mut script: Script) {
     let follow = *script.pick(&FOLLOWS);
     let mut config = Config::new(follow, Some(key(1)), vec![0, 1, 2]);
     config.certificates = Some(CERTIFICATES.clone());
+    config.first_jump = 0;
     let mut now = founding.boundary_ms(Tick(1));
     let mut client = Client::new(founding.clone(), config, Now::on_one_clock(now));
     let (mut sessions, mut shown) = (Vec::new(), Vec::new());
@@ -116,7 +117,8 @@ pub fn client(mut script: Script) {
                 Command::Send { link, frame } => {
                     let own = sessions.iter_mut().filter(|(id, _)| *id == link);
                     let busy = |_| Err(api::Reason::Busy);
-                    let own = own.filter_map(|(_, it)| it.handle_frame(&frame, &recent, busy));
+                    let own =
+                        own.filter_map(|(_, it)| it.handle_frame(&frame, true, &recent, busy));
                     replies.extend(own.map(|reply| (link, reply)));
                 }
                 Command::Close { link } => sessions.retain(|(id, _)| *id != link),

@@ -211,8 +211,12 @@ impl Director {
     async fn black_out(&mut self, seen: Tick) -> bool {
         tracing::info!("the power fails everywhere");
         self.machines.values_mut().for_each(|machine| machine.cut_power(&self.stage));
-        for machine in self.machines.values_mut() {
-            machine.impose(&self.stage, Conditions::default());
+        for (&number, machine) in &mut self.machines {
+            let Conditions { is_disk_touched, is_somebody_replaced, .. } =
+                self.schedule.conditions(number);
+            let conditions =
+                Conditions { is_disk_touched, is_somebody_replaced, ..Conditions::default() };
+            machine.impose(&self.stage, conditions);
             machine.tend(&self.context, &self.stage);
         }
         for _ in 0..BLACKOUT_MS / LOOK_MS {
