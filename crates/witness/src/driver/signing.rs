@@ -120,7 +120,8 @@ impl<E: Runtime> Driver<E> {
             door: self.shared.door.clone(),
             threads: threads.count(),
             lost_attestations: is_first && log.is_known_to_be_lost(),
-            lacks_attestation: is_first && mark.attested() > attested,
+            // A later epoch follows the oldest, also in ceasing to count as old.
+            lacks_attestation: epochs.is_empty() && mark.attested() > attested,
             mark,
             progress: self.progress.subscribe(),
         };
