@@ -5,6 +5,7 @@ use std::{
     io::{self, ErrorKind},
     os::unix::fs::{FileExt, MetadataExt},
     path::{Path, PathBuf},
+    time::Duration,
 };
 
 use hollowmere::node::folder::files_in;
@@ -14,6 +15,21 @@ use rayon::prelude::*;
 use crate::faults::{Unsynced, flips};
 
 const CHUNK_BYTES: usize = 1 << 20;
+const MEMORY: &str = "/dev/shm";
+const MARKS: &str = "hollowmere-lab-";
+
+/// A trial that was killed has left its marks behind. Those of a living one are renewed every second.
+pub fn delete_abandoned_marks() {
+    for entry in fs::read_dir(MEMORY).into_iter().flatten().flatten() {
+        let age =
+            entry.metadata().and_then(|it| it.modified()).ok().and_then(|it| it.elapsed().ok());
+        if entry.file_name().to_string_lossy().starts_with(MARKS)
+            && age.is_some_and(|age| age > Duration::from_hours(24))
+        {
+            let _ = fs::remove_dir_all(entry.path());
+        }
+    }
+}
 
 /// All that one witness stores. The log and the state may be on different disks.
 #[derive(Clone, Debug)]
@@ -57,7 +73,7 @@ impl Folders {
     /// In memory, and named after the log, since trials that run side by side may have the same keys.
     pub fn marks(&self) -> PathBuf {
         let name = blake3::hash(self.log.as_os_str().as_encoded_bytes());
-        format!("/dev/shm/hollowmere-lab-{:.32}", name.to_hex()).into()
+        Path::new(MEMORY).join(format!("{MARKS}{:.32}", name.to_hex()))
     }
 
     /// What a reboot does, beyond ending the process.

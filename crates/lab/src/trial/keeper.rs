@@ -71,6 +71,7 @@ impl Keeper {
         pid: Arc<AtomicU32>,
         crashes: Arc<Mutex<Vec<Crash>>>,
     ) -> Self {
+        super::folders::delete_abandoned_marks();
         command.stdin(Stdio::piped()).stderr(Stdio::piped());
         let (child, conditions, copying) = Default::default();
         let start_after = Instant::now();
