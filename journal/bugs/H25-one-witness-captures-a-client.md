@@ -13,5 +13,7 @@ in every version of Node, and in a browser refuses a long frame before decoding 
 
 **Cost.** Of a witness that honestly names more than two addresses for each seat, a random part is used. A browser still receives a long frame whole before the page can refuse it, since it offers no way to bound one.
 
+**Attack.** A second reader read the bounds on addresses, answers, frames and hand-overs in both clients, ran the tests below on a busy machine, and found no way round them. No new cheat was run.
+
 **Tests.** In `web/test/liars.test.ts`: "one witness cannot crowd…", "nor keep a page…" and "a witness's answer cannot use up the program's memory".
 In `python/tests/test_cheats.py`: `test_a_redirect_does_not_end_the_client` and `test_one_witness_cannot_bury_the_given_addresses_under_decoys`.

@@ -19,7 +19,7 @@ from .proofs import verify_receipts
 NAMED_PER_SEAT = 2
 REPLY_BYTES_MAX = 4 << 20
 LOOKUP_TRIES = 8
-# Witnesses that were only behind are asked again, so often and after such a pause.
+# Witnesses that were only behind, or not ready, are asked again, so often and after such a pause.
 ROUNDS_MAX, ROUND_PAUSE_S = 4, 0.3
 # Before a tick that is this old passes for the present, so many other witnesses are asked for a newer one.
 OLD_S, OPINIONS = 4.0, 3
@@ -93,6 +93,7 @@ class Gateways:
                     continue
                 except FAILURES as failure:
                     trouble = f"{url}: {failure}"
+                    is_behind |= isinstance(failure, aiohttp.ClientResponseError) and failure.status == 503
                     continue
                 if answer.present is None:
                     return answer.value

@@ -1,7 +1,7 @@
 // The client's promises, on a pretend clock.
 
 import { afterEach, beforeEach, expect, test, vi } from "vitest";
-import type { Client, Fate, Health } from "../src/client/index.ts";
+import { Key, type Client, type Fate, type Health } from "../src/client/index.ts";
 import { Choice } from "../src/client/choice.ts";
 import { Gateways } from "../src/client/gateways.ts";
 import { actionId } from "../src/client/protocol/hashes.ts";
@@ -441,4 +441,38 @@ test.each([
   await pass(10);
   expect([ticks.at(-1), healths.at(-1), script.links.size]).toEqual([START + 2, "two_chains", 0]);
   await expect(client.act(HELLO)).rejects.toThrow("two different chains");
+});
+
+test("a client that starts in a halt, when no witness is ready, reports the halt and goes on after it", async () => {
+  for (const witness of script.witnesses) witness.is = "unsure";
+  await play();
+  await pass(50, { isHalted: true });
+  expect(healths).toEqual(["halted"]);
+  for (const witness of script.witnesses) witness.is = "dead";
+  await pass(20, { isHalted: true });
+  expect(client.health).toBe("unreachable");
+  for (const witness of script.witnesses) witness.is = "honest";
+  while (script.newest < START + 70) script.certify();
+  await pass(10);
+  expect(client.health).toBe("live");
+});
+
+// Known issue A8.
+test.fails("rejoin does not take a lapsed id's new holder for the old, though it added the old key", async () => {
+  script.changes = { has_earned: false };
+  await play();
+  act();
+  await pass(3);
+  const own = client.me.keys[0]!;
+  client.close();
+  await pass(101);
+  const unused = { highest: 0n, used: "00".repeat(64) };
+  // prettier-ignore
+  script.changes = { keys: [{ ...own, public: new Key().public }, { ...own, window: unused }] };
+  await pass(2);
+  const rejoining = script.world.rejoin(0, KEY, { connect: script.connect }).catch(() => null);
+  await pass(20);
+  const heir = await rejoining;
+  heir?.close();
+  expect(heir).toBe(null);
 });

@@ -1,17 +1,21 @@
 // A real world, one of whose doors takes no newcomers.
 
+import { execFile } from "node:child_process";
 import { readFile, writeFile } from "node:fs/promises";
 import { join } from "node:path";
+import { promisify } from "node:util";
 import { afterAll, beforeAll, expect, test, vi } from "vitest";
 import { World } from "../src/client/index.ts";
-import { startDevWorld, type DevWorld } from "./dev-world.ts";
+import { HOLLOWMERE, startDevWorld, type DevWorld } from "./dev-world.ts";
+import { startProxy } from "./servers.ts";
 
 let dev: DevWorld;
 
 beforeAll(async () => {
   dev = await startDevWorld("--bots", "0");
 });
-afterAll(() => dev?.stop());
+const doors: { close(): void }[] = [];
+afterAll(() => (doors.forEach(({ close }) => close()), dev?.stop()));
 
 test("a newcomer whom a door sends elsewhere joins at another", async () => {
   const [closed, open] = [dev.witnesses[0]!, dev.witnesses[1]!];
@@ -26,4 +30,36 @@ test("a newcomer whom a door sends elsewhere joins at another", async () => {
   const me = await new World(founding, [closed.url, open.url]).join("Ada");
   expect([me.tick?.me?.name, me.url]).toEqual(["Ada", open.url]);
   me.close();
+});
+
+/** A door that sends every newcomer elsewhere, as a follower's does, and one that loses the first join, as in a halt. */
+async function startDoors(): Promise<[closed: string, losing: string]> {
+  const [closed, losing] = [await startProxy(dev.witnesses[2]!.url), await startProxy(dev.witnesses[3]!.url)];
+  doors.push(closed, losing);
+  [closed.passesAction, closed.refusal] = [() => false, "join_elsewhere"];
+  let lost: number | undefined;
+  losing.passesAction = ({ body }) => body.expiry !== (lost ??= body.expiry);
+  return [closed.url, losing.url];
+}
+
+function joinOnCommandLine(name: string, urls: string[]): Promise<unknown> {
+  const flags = [...urls.flatMap((url) => ["--at", url]), "--world", dev.id, "--as", join(dev.folder, `${name}.json`)];
+  return promisify(execFile)(HOLLOWMERE, ["join", name, ...flags]);
+}
+
+test.concurrent("a join that one door refused and another lost is sent again", async ({ expect }) => {
+  const drawn = new Set<number>();
+  const me = await (await World.open(await startDoors(), dev.id)).join("Ada", { onDraw: (id) => drawn.add(id) });
+  me.close();
+  expect(drawn).toContain(me.citizen);
+});
+
+test.concurrent("and the command line does not blame the newcomer's network for it", async ({ expect }) => {
+  await expect(joinOnCommandLine("Bram", await startDoors())).rejects.toThrow("the join expired");
+});
+
+test.concurrent("a newcomer whom every door refuses is told so", async ({ expect }) => {
+  const [closed] = await startDoors();
+  const joins = [(await World.open(closed, dev.id)).join("Cleo"), joinOnCommandLine("Cleo", [closed])];
+  await Promise.all(joins.map((joining) => expect(joining).rejects.toThrow("no more newcomers from your network")));
 });

@@ -4,7 +4,18 @@
 import { bls12_381 } from "@noble/curves/bls12-381.js";
 import { concatBytes } from "@noble/hashes/utils.js";
 import { decode, encode, toHex, u32 } from "../src/client/borsh.ts";
-import { EntityRecord, Founding, GOODS, goodsOf, Key, Outcome, Sight, World, type Goods } from "../src/client/index.ts";
+import {
+  EntityRecord,
+  Founding,
+  GOODS,
+  goodsOf,
+  Key,
+  Outcome,
+  Sight,
+  World,
+  type Citizen,
+  type Goods,
+} from "../src/client/index.ts";
 import { attestation, POSSESSION_TAG, SIGNATURE_TAG } from "../src/client/protocol/founding.ts";
 import {
   actionId,
@@ -58,7 +69,7 @@ export const FOUNDING = new Founding({
 export const KEY = new Key("07".repeat(32));
 const walk = { to: { x: 16, y: 16 }, from_dx: 0, from_dy: 0, started: 0 };
 
-function recordAfter(applied: ActionBody[], plot: number | null): Uint8Array {
+function recordAfter(applied: ActionBody[], plot: number | null, changes: Partial<Citizen>): Uint8Array {
   const used = new Uint8Array(64);
   for (const { sequence } of applied) used[Number(sequence) >> 3]! |= 1 << (Number(sequence) & 7);
   const highest = applied.reduce((most, { sequence }) => (sequence > most ? sequence : most), 0n);
@@ -84,6 +95,7 @@ function recordAfter(applied: ActionBody[], plot: number | null): Uint8Array {
     allowance: { spent: 0, at: 0 },
     has_earned: true,
     keys: [{ public: KEY.public, owner: true, revoked_at: null, window: { highest, used: toHex(used) } }],
+    ...changes,
   });
 }
 
@@ -97,20 +109,20 @@ function lone(leaf: Uint8Array, depth: number) {
 }
 
 /** Gives seat 3, which never signs, a new name and address. */
-export function handover(first_tick: number, url: string): Handover {
+export function handover(first_tick: number, url: string, founding = FOUNDING): Handover {
   const card = { ...witnesses[3]!, name: "newcomer", ed25519: toHex(secretOf(9)) };
   const change = { epoch: 1, first_tick, seat: 3, card, tick_work: 96_000, address: "", url };
   const record = concatBytes(Uint8Array.of(0xff), encode(SeatChange, change));
   const { proof } = lone(EMPTY, 12);
   const entities = rootOf(proof, 12, [[2 ** 24 - 258, entityHash(record, EMPTY)]])!;
-  const header = { ...FOUNDING.firstHeader(), tick: 1, entities };
+  const header = { ...founding.firstHeader(), tick: 1, entities };
   const signature = bls.sign(bls.hash(attestation(header), SIGNATURE_TAG), QUORUM.secret).toHex();
   return { certificate: { header, signers: QUORUM.signers, signature }, entity: { record, pages: EMPTY, proof } };
 }
 
 export interface Witness {
   url: string;
-  is: "honest" | "dead" | "silent" | "censoring" | "bare" | "busy" | "hiding" | "quiet" | "forgetful";
+  is: "honest" | "dead" | "silent" | "censoring" | "bare" | "busy" | "hiding" | "quiet" | "forgetful" | "unsure";
   /** It has no tick after this one. */
   stuckAt: number;
   /** How long it takes to answer a ping. */
@@ -146,6 +158,8 @@ export class ScriptedWorld {
   epoch = 0;
   /** The citizen's, which another can take without a receipt for it. */
   plot: number | null = 7;
+  /** To the citizen's record. */
+  changes: Partial<Citizen> = {};
   knocks = 0;
   connects = 0;
   recalls = 0;
@@ -168,7 +182,7 @@ export class ScriptedWorld {
         outcome: this.outcome,
       };
     });
-    const record = recordAfter(this.applied, this.plot);
+    const record = recordAfter(this.applied, this.plot, this.changes);
     const trees = [
       lone(receiptsHash(receipts), 12),
       lone(entityHash(record, EMPTY), 12),
@@ -218,6 +232,10 @@ export class ScriptedWorld {
         if (request.type === "recall") return this.#recall(link, request);
         if (request.type === "ping") return this.#pong(link, request.number);
         if (request.type === "knows") return;
+        if (link.witness.is === "unsure" && !request.resume) {
+          const goodbye = encode(Reply, { type: "goodbye", reason: "not_ready" });
+          return void setTimeout(() => this.links.has(link) && handlers.frame(goodbye), 10);
+        }
         link.next = request.resume ? request.resume.after + 1 : Math.min(this.newest, link.witness.stuckAt);
         link.skipFrom = request.skip_from;
         setTimeout(() => this.#serve(link), 10);

@@ -7,7 +7,8 @@ import type { AddressInfo } from "node:net";
 import { extname, join } from "node:path";
 import { WebSocket, WebSocketServer } from "ws";
 import { decode, encode } from "../src/client/borsh.ts";
-import { Reply, Request, type Action, type Update } from "../src/client/protocol/layouts.ts";
+import { actionId } from "../src/client/protocol/hashes.ts";
+import { Reply, Request, type Action, type Reason, type Update } from "../src/client/protocol/layouts.ts";
 import { WEB } from "./dev-world.ts";
 
 const TYPES: Record<string, string> = { ".html": "text/html", ".js": "text/javascript", ".css": "text/css" };
@@ -40,6 +41,8 @@ export async function startProxy(witness: string, delayMs = 0) {
     doctorUpdate: (_: Update) => {},
     doctorAnswer: (_: any) => {},
     passesAction: (_: Action): boolean => true,
+    /** What it says of an action that it does not pass on. */
+    refusal: null as Reason | null,
   };
   const late = (send: () => void) => (delayMs ? void setTimeout(send, delayMs) : send());
   const server = createServer(async ({ url }, response) => {
@@ -55,7 +58,10 @@ export async function startProxy(witness: string, delayMs = 0) {
     const opened = new Promise((resolve) => upstream.on("open", resolve));
     player.on("message", (frame: Buffer) => {
       const request = decode(Request, frame);
-      if (request.type === "submit" && !proxy.passesAction(request.action)) return;
+      if (request.type === "submit" && !proxy.passesAction(request.action)) {
+        const [action, reason] = [actionId(request.action.body), proxy.refusal];
+        return reason && player.send(encode(Reply, { type: "refusal", action, reason, is_final: false }));
+      }
       void opened.then(() => late(() => upstream.send(frame)));
     });
     upstream.on("message", (frame: Buffer) => {

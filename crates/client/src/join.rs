@@ -7,7 +7,7 @@ use hollowmere_protocol::{
     api::Reason,
     keys::SecretKey,
 };
-use std::{io, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, io, sync::Arc, time::Duration};
 use tokio::time::{Instant, timeout_at};
 
 /// Enough to find a slot in 24 of 25 worlds that are 95% full.
@@ -116,13 +116,17 @@ async fn fate_unless_taken(
     key: &SecretKey,
 ) -> Result<Option<Fate>, JoinError> {
     let world = player.client().founding().world;
-    let (mut is_refused, mut is_taken) = (false, false);
+    let (mut door, mut is_taken) = (player.client().gateway(), false);
+    // One door's refusal may be a follower's, or a lie.
+    let (mut tried, mut refusing) = (BTreeSet::from_iter(door), BTreeSet::new());
     loop {
         match player.next().await {
             Event::Settled { fate, .. } if made_citizen(&fate) => return Ok(Some(fate)),
             Event::Settled { fate: Fate::Applied { .. }, .. } => return Ok(None),
             Event::Settled { .. } if is_taken => return Ok(None),
-            Event::Settled { .. } if is_refused => return Err(JoinError::NoDoor),
+            Event::Settled { .. } if !tried.is_empty() && tried == refusing => {
+                return Err(JoinError::NoDoor);
+            }
             Event::Settled { .. } => return Err(JoinError::Expired),
             Event::Tick(seen) if !account::is_open(&world, record(&seen), seen.tick().next()) => {
                 is_taken = true;
@@ -132,7 +136,13 @@ async fn fate_unless_taken(
                 }
             }
             Event::Health(Health::TwoChains) => return Err(ActError::TwoChains.into()),
-            Event::Refused(refusal) => is_refused |= refusal.reason == Reason::JoinElsewhere,
+            Event::Joined(gateway) => {
+                door = Some(gateway);
+                tried.insert(gateway);
+            }
+            Event::Refused(refusal) if refusal.reason == Reason::JoinElsewhere => {
+                refusing.extend(door);
+            }
             _ => {}
         }
     }

@@ -14,6 +14,8 @@ export interface Kept {
   public: Hex;
   /** A join drew this id, and nothing has proved yet that the citizen is ours alone. */
   isDrawn?: boolean;
+  /** The citizen's keys when this one was kept, if it could still lapse then. */
+  mates?: Hex[];
 }
 
 const resultOf = <T>(request: IDBRequest<T>) =>
@@ -41,14 +43,14 @@ export class Keyring {
   /** Puts back what local storage has lost. */
   async restore(): Promise<void> {
     const durable: Kept[] = await this.#commit((store) => store.getAll());
-    for (const kept of durable) localStorage.setItem(this.#nameOf(kept), JSON.stringify(kept));
+    for (const kept of durable) this.#store(kept);
   }
 
   /** Once this has returned, the key is on the disk and may be announced. */
   async keep(kept: Kept): Promise<void> {
     try {
       await this.#commit((store) => store.put(kept, this.#nameOf(kept)));
-      localStorage.setItem(this.#nameOf(kept), JSON.stringify(kept));
+      this.#store(kept);
     } catch (error) {
       throw new Error(`This browser cannot store a key (${(error as Error | null)?.name}). Its storage may be full.`);
     }
@@ -60,6 +62,27 @@ export class Keyring {
       await this.#commit((store) => store.delete(this.#nameOf(kept)));
       localStorage.removeItem(this.#nameOf(kept));
     }
+  }
+
+  #store(kept: Kept): void {
+    for (;;) {
+      try {
+        return localStorage.setItem(this.#nameOf(kept), JSON.stringify(kept));
+      } catch (error) {
+        if (!this.#dropLongestChain()) throw error;
+      }
+    }
+  }
+
+  /** A link can lead to a forged world, with hand-overs of any length. Returns whether another world had any. */
+  #dropLongestChain(): boolean {
+    const [longest] = Object.entries<string>(localStorage)
+      .filter(([name]) => /^hollowmere:[0-9a-f]{64}$/.test(name) && name !== `hollowmere:${this.world}`)
+      .sort(([, one], [, other]) => other.length - one.length)
+      .map(([name, value]) => ({ name, saved: JSON.parse(value) }))
+      .filter(({ saved }) => saved.handovers?.length);
+    if (longest) localStorage.setItem(longest.name, JSON.stringify({ ...longest.saved, handovers: [] }));
+    return Boolean(longest);
   }
 
   #nameOf({ citizen, public: key }: Kept): string {

@@ -82,8 +82,9 @@ export function Alerts({ game }: Props) {
     <div class="alerts" role="alert">
       {game.health === "halted" && (
         <p class="alert">
-          <b>No quorum: the world has stopped at tick {figure(game.now)}.</b> A tick needs {quorum} of the{" "}
-          {witnesses.length} witnesses, and none that we can reach has a newer one. Nothing is lost, and it cannot fork.
+          <b>No quorum: the world has stopped{game.tick && ` at tick ${figure(game.now)}`}.</b> A tick needs {quorum} of
+          the {witnesses.length} witnesses, and none that we can reach has a newer one. Nothing is lost, and it cannot
+          fork.
         </p>
       )}
       {game.health === "unreachable" && (
