@@ -19,7 +19,7 @@ use rand::{
 pub const FULL_COMMITTEE_EVERY: u64 = 50;
 /// A hand-over takes minutes, so the seeds of the quick tests have none.
 pub const FIRST_WITH_SUCCESSION: u64 = 1_000;
-/// Earlier seeds stay as they were before `bury` and `skip` were drawn.
+/// Earlier seeds stay as they were before `bury`, `skip`, `strand` and `orphan` were drawn.
 const FIRST_WITH_BURIAL: u64 = 1_000;
 const OLD_DISKS: &str = "\n# More than a third come back on old disks.";
 const SMALL_STEP_MS_MAX: f64 = 8_000.0;
@@ -99,6 +99,11 @@ pub fn draw(seed: u64) -> String {
     let mut draw = Draw { rng: Xoshiro256PlusPlus::from_seed(stream), ..draw };
     if seed >= FIRST_WITH_BURIAL && draw.is_light && draw.recovers_fully && draw.percent(10) {
         draw.burial();
+    }
+    let stream = blake3::derive_key("hollowmere/lab/stranding", &seed.to_le_bytes());
+    let mut draw = Draw { rng: Xoshiro256PlusPlus::from_seed(stream), ..draw };
+    if seed >= FIRST_WITH_BURIAL && draw.is_light && draw.recovers_fully && draw.percent(8) {
+        draw.stranding();
     }
     let stream = blake3::derive_key("hollowmere/lab/succession", &seed.to_le_bytes());
     let mut draw = Draw { rng: Xoshiro256PlusPlus::from_seed(stream), ..draw };
@@ -488,6 +493,29 @@ impl Draw {
         self.line(format!("\n[[fault]]\nat_s = {end_s:.3}\nfor_s = 25"));
         self.line(format!("do = \"kill\"\nwho = {suspects}"));
         self.allow(end_s + 25.0, 10.0);
+        self.line(format!("\n[[phase]]\nfor_s = {}", (self.healthy_s - healthy_s).ceil() + 2.0));
+    }
+
+    /// Once all else is over, one honest witness is cut off or down, and the suspects show it alone a
+    /// notarization. Then they go down, and the others need it.
+    fn stranding(&mut self) {
+        let (third, healthy_s) = (self.faults_max(), self.healthy_s);
+        let (at_s, for_s) = (healthy_s.ceil() + 15.0, self.seconds(8.0, 25.0));
+        let suspects = format!("{{ ids = {:?} }}", &self.ranked[..third]);
+        let how = self.pick(&["strand", "orphan"]);
+        let absence = if how == "strand" {
+            let sides = [self.witnesses - third - 1, 1];
+            format!("for_s = {for_s}\ndo = \"partition\"\nsides = {sides:?}\nbridge = {suspects}")
+        } else {
+            format!("for_s = 4\ndo = \"kill\"\nwho = {{ ids = [{}] }}", self.ranked[third])
+        };
+        let end_s = at_s + for_s;
+        self.line(format!("\n[[fault]]\nat_s = {at_s}\n{absence}"));
+        self.line(format!("\n[[fault]]\nat_s = {at_s}\nfor_s = {for_s}"));
+        self.line(format!("do = \"byzantine\"\nhow = \"{how}\"\nwho = {suspects}"));
+        self.line(format!("\n[[fault]]\nat_s = {end_s:.3}\nfor_s = 20"));
+        self.line(format!("do = \"kill\"\nwho = {suspects}"));
+        self.allow(end_s + 20.0, 10.0);
         self.line(format!("\n[[phase]]\nfor_s = {}", (self.healthy_s - healthy_s).ceil() + 2.0));
     }
 

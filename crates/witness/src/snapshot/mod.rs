@@ -26,6 +26,8 @@ const SERVED_BYTES_PER_S: u64 = 60_000_000;
 const SERVED_AT_ONCE: usize = 2;
 /// No honest request is longer.
 const REQUEST_BYTES_MAX: usize = 64 << 10;
+/// Each four bytes of a request may make the server hash a leaf, and add nothing to the answer.
+const COST_PER_REQUEST_BYTE: usize = 4;
 /// How often the memory that pinned snapshots keep is measured.
 const WEIGH_TICKS: u64 = 16;
 
@@ -104,6 +106,8 @@ impl Snapshots {
     /// Answers anybody. An empty answer means that the request made no sense.
     pub async fn answer(&self, request: Bytes) -> Bytes {
         let Shared { tasks, shelf, serving, served, .. } = &*self.0;
+        // Even a short answer may have cost a walk through eight blocks.
+        let cost_min = (COST_PER_REQUEST_BYTE * request.len()).max(32 << 10);
         let request = Some(request).filter(|request| request.len() <= REQUEST_BYTES_MAX);
         let Some(Ok(request)) = request.map(|request| decode::<Request>(&request)) else {
             return Bytes::new();
@@ -120,8 +124,7 @@ impl Snapshots {
         let answer = shelf.lock().prepare(request, started_at);
         let serve = move || {
             let answer = encode(&answer());
-            // Even a short answer may have cost a walk through eight blocks.
-            shared.served.lock().spend((answer.len() as u64).max(32 << 10), started_at);
+            shared.served.lock().spend(answer.len().max(cost_min) as u64, started_at);
             drop(permit);
             Bytes::from(answer)
         };
