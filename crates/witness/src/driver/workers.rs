@@ -103,7 +103,8 @@ impl<E: Runtime> Workers<E> {
             Work::StopFetching => self.stop_fetching(),
             Work::CopyHistory => {
                 let sources = (self.stores.history.clone(), self.peers.clone());
-                let copy = feeds::copy(self.context.child("copy"), sources, self.tips.clone());
+                let copy =
+                    feeds::copy(self.context.child("copy"), sources, self.tips.clone(), || None);
                 self.events.add(async { Err(copy.await.into()) });
             }
             Work::Write(write) => _ = self.history_writer.1.send(write),
