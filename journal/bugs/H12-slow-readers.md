@@ -11,4 +11,6 @@ Broadcasts are not counted, since all peers share their bytes.
 
 **Cost.** 21 such cheats can still hold about 1.2 GB. The count relies on the library's not copying a queued message, which the test guards.
 
+**Attack.** By reading only. A dropped message gives its bytes back, an answer is a fresh buffer that keeps no larger one alive, and votes are too small to be crowded out. Nothing was found.
+
 **Tests.** `cheats_that_read_their_answers_slowly_hold_bounded_memory` in `crates/network/tests/slow_readers.rs`, on real sockets.

@@ -10,4 +10,6 @@
 
 **Cost.** A fetched quorum is decoded again. The code reads the library's format for answers, which the test guards against an upgrade.
 
+**Attack.** By reading only. A cheat gets nothing through `salvage` that it could not send on `Quorums` itself, though at twice the rate. A forged quorum mutes it, and no answer can pass for another epoch's.
+
 **Tests.** The frozen workload `failed-terms-missed-on-slow-links`: 23 ticks without the fix, and 275 with it.

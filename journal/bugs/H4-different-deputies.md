@@ -10,4 +10,6 @@
 
 **Cost.** After 8 failed terms, a cheat that has led is drawn with the usual chance again.
 
+**Attack.** By reading only. What is left in the rank follows from the final view and the newest notarization, which are both repeated. A witness that has jumped over terms may draw otherwise for one more.
+
 **Tests.** `two_who_hold_different_old_notarizations_come_to_draw_the_same_deputy` in `crates/ordering/src/pacemaker/tests.rs`.

@@ -12,4 +12,7 @@ The same attack on seven real witnesses now leaves each of the three back within
 
 **Cost.** `Request::Blocks` has new bytes, so builds from before and after cannot download from each other. Both sides hash each leaf of a block once more for each request, which was not timed at full size.
 
-**Tests.** `players_who_grind_their_leaves_cannot_keep_a_wiped_witness_from_downloading` in `crates/witness/src/snapshot/tests/cheats.rs`.
+**Attack.** By reading, no player can foresee or outlast the salts: each request has a new one, and all follow from a root that is no older than the leaves which are compared.
+But a stranger who sent true fingerprints had a server hash 8,192 leaves for the price of a short answer, up to 15 million a second by arithmetic. An answer now counts as at least four times its request, which leaves under 4 million.
+
+**Tests.** `players_who_grind_their_leaves_cannot_keep_a_wiped_witness_from_downloading` and `true_fingerprints_make_a_server_hash_at_most_four_million_leaves_a_second` in `crates/witness/src/snapshot/tests/cheats.rs`.
