@@ -3,6 +3,7 @@
 //! [`Bot`] adds the game to a [`Player`], which verifies everything and knows no rules: typed verbs and
 //! outcomes, the things in sight, and the way round obstacles.
 
+mod kept;
 mod way;
 
 pub use hollowmere_client as client;
@@ -11,7 +12,10 @@ pub use hollowmere_rules as rules;
 pub use way::next_leg;
 
 use client::{ActError, Config, DiscoverError, Event, Fate, Follow, Health, JoinError, Player};
-use hollowmere_protocol::{Epoch, HandoverError, account::Account, decode, encode};
+use hollowmere_protocol::{
+    Epoch, HandoverError, account::Account, decode, encode, keys::PublicKey,
+};
+use kept::KeptChain;
 use rules::{Citizen, Outcome, Params, Sight, Tile, Verb};
 
 #[derive(Debug, thiserror::Error)]
@@ -24,6 +28,8 @@ pub enum Error {
     Act(#[from] ActError),
     #[error(transparent)]
     Chain(#[from] HandoverError),
+    #[error("the chain of hand-overs in {} is refused: {}", .0.display(), .1)]
+    KeptChain(std::path::PathBuf, HandoverError),
     #[error("that key may not act for that citizen")]
     Stranger,
     /// This is proved and final, so the verb is safe to send again.
@@ -41,28 +47,31 @@ pub struct Thing {
     pub sight: Sight,
 }
 
-/// A bot sees ticks only while one of its calls is awaited.
+/// A bot sees ticks only while one of its calls is awaited. It keeps the world's chain of hand-overs in
+/// `~/.local/state/hollowmere/`, if it can write there, so that no later run goes back to a past committee.
 pub struct Bot {
     /// For more than one action at a time, and for events.
     pub player: Player,
-    /// Keep these two and [`Bot::chain`], to come back with [`Bot::rejoin_with_chain`].
+    /// Keep these two to come back with [`Bot::rejoin`].
     pub citizen: EntityId,
     pub secret: [u8; 32],
     params: Params,
     me: Citizen,
+    key: PublicKey,
+    kept: KeptChain,
 }
 
 impl Bot {
     /// Enters as a new citizen, through any one witness. Give the `world`'s id unless you trust `url`.
     pub async fn join(url: &str, world: Option<Hash>, name: &str) -> Result<Self, Error> {
         let (founding, addresses) = client::discover(url, world).await?;
+        let kept = KeptChain::open(&founding)?;
         let secret = rand::random();
         let key = SecretKey::from_seed(&secret);
         let newcomer = client::join(founding, addresses, &key, name, |_| Ok(())).await?;
-        Self::arrive(newcomer.player, newcomer.join.citizen, secret).await
+        Self::arrive(newcomer.player, newcomer.join.citizen, secret, kept).await
     }
 
-    /// Knows only the founders, as a new client does, so whoever has a past committee's keys can mislead it.
     pub async fn rejoin(
         url: &str,
         world: Option<Hash>,
@@ -72,7 +81,7 @@ impl Bot {
         Self::rejoin_with_chain(url, world, citizen, secret, &[]).await
     }
 
-    /// Never goes back behind the `chain` that an earlier run saved.
+    /// For a bot whose home does not last. It never goes back behind the [chain](Self::chain) that an earlier run saved.
     pub async fn rejoin_with_chain(
         url: &str,
         world: Option<Hash>,
@@ -81,13 +90,14 @@ impl Bot {
         chain: &[Vec<u8>],
     ) -> Result<Self, Error> {
         let (founding, addresses) = client::discover(url, world).await?;
+        let kept = KeptChain::open(&founding)?;
         for handover in chain {
             founding.learn(decode(handover).map_err(|_| HandoverError::Invalid)?)?;
         }
         let key = SecretKey::from_seed(&secret);
         let config =
             Config::new(Follow::Citizen(citizen), Some(key), (0..addresses.len()).collect());
-        Self::arrive(Player::new(founding, addresses, config), citizen, secret).await
+        Self::arrive(Player::new(founding, addresses, config), citizen, secret, kept).await
     }
 
     /// Waits for a record with our key. The witness may be behind the one that confirmed that key, but
@@ -96,10 +106,12 @@ impl Bot {
         mut player: Player,
         citizen: EntityId,
         secret: [u8; 32],
+        mut kept: KeptChain,
     ) -> Result<Self, Error> {
         let (founding, key) = (player.client().founding().clone(), SecretKey::from_seed(&secret));
         let due = founding.tick_at(std::time::SystemTime::now()).next();
         loop {
+            kept.save();
             if let Some(seen) = player.client().seen()
                 && let Some((_, record)) = &seen.record
                 && !seen.is_record_behind
@@ -113,6 +125,8 @@ impl Bot {
                         secret,
                         params: Params(founding.world),
                         me,
+                        key: key.public(),
+                        kept,
                     });
                 } else if seen.tick() >= due {
                     return Err(Error::Stranger);
@@ -122,7 +136,7 @@ impl Bot {
         }
     }
 
-    /// The hand-overs that lead to the newest committee known. Save them whenever there are more.
+    /// The hand-overs that lead to the newest committee known.
     pub fn chain(&self) -> Vec<Vec<u8>> {
         let committees = &self.player.client().founding().committees;
         committees.handovers_after(Epoch(0)).iter().map(encode).collect()
@@ -199,7 +213,13 @@ impl Bot {
         while self.player.client().seen().is_some_and(|seen| seen.is_record_behind) {
             next_tick(&mut self.player).await?;
         }
+        self.kept.save();
         if let Some((_, record)) = self.player.client().seen().and_then(|it| it.record.as_ref()) {
+            // The citizen may have lapsed, and another taken its id.
+            let keys = Account::of_record(record).map(|account| account.keys);
+            if !keys.iter().flatten().any(|listed| listed.public == self.key) {
+                return Err(Error::Stranger);
+            }
             self.me = Citizen::decode(record).ok_or(Error::Outdated)?;
         }
         Ok(())

@@ -62,6 +62,7 @@ pub struct Config {
     pub seed: u64,
     /// How many sequence numbers the first action leaves out. A witness may show a new client an old record. Without
     /// a random jump, the client could then sign the very bytes of an earlier run, and take that receipt for its own.
+    /// It jumps as far whenever another program has used its key, or both would count on from the same number.
     pub first_jump: u64,
 }
 
@@ -191,6 +192,8 @@ pub struct Client {
     is_gaining: bool,
     health: Health,
     next_sequence: u64,
+    /// Whether the key had signed no number from `next_sequence` on, when that was set.
+    knows_sequence: bool,
     /// First ticks that were turned down as old: how many, and the newest of them.
     doubts: (usize, Tick),
     /// When a witness last said that it is not ready.
@@ -225,6 +228,7 @@ impl Client {
             is_gaining: false,
             health: Health::Connecting,
             next_sequence: 0,
+            knows_sequence: false,
             doubts: (0, Tick(0)),
             turned_away_at: None,
             withheld: 0,
@@ -296,9 +300,11 @@ impl Client {
         }
         // A key that joins has no past, and the caller numbers a voter's actions.
         let has_past = citizen < self.founding.world.citizen_slots && !is_join(&verb);
-        let jump = std::mem::take(&mut self.config.first_jump);
-        let sequence = self.next_sequence.max(first_free_sequence(record, key.public()));
-        let sequence = sequence.saturating_add(if has_past { jump } else { 0 });
+        let free = first_free_sequence(record, key.public());
+        let is_alone =
+            std::mem::replace(&mut self.knows_sequence, true) && free <= self.next_sequence;
+        let jump = if has_past && !is_alone { self.config.first_jump } else { 0 };
+        let sequence = self.next_sequence.max(free).saturating_add(jump);
         self.next_sequence = sequence.saturating_add(1);
         let life_ticks = life_ticks.clamp(1, LIFE_TICKS_MAX);
         // Counting on from the last tick is safe, but too little if that tick was old. The wall clock may add
@@ -326,7 +332,7 @@ impl Client {
     /// For a caller who knows that the key has signed no number from `sequence` on, so that no
     /// [jump](Config::first_jump) is needed. The client cannot read that from a record that is no citizen's.
     pub fn skip_to_sequence(&mut self, sequence: u64) {
-        self.config.first_jump = 0;
+        self.knows_sequence = true;
         self.next_sequence = self.next_sequence.max(sequence);
     }
 

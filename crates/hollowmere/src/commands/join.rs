@@ -9,7 +9,7 @@ use crate::{
         words,
     },
 };
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use hollowmere_client::{Fate, Follow, JoinError, Newcomer, made_citizen};
 use hollowmere_gateway::json;
 use hollowmere_protocol::{Action, FoundingRecord, Tick, decode, encode};
@@ -43,7 +43,7 @@ pub async fn run(Args { name, playing }: Args) -> anyhow::Result<()> {
     let is_written =
         draft.as_ref().is_some_and(|draft| draft.unconfirmed.other_key(path).is_some());
     ensure!(
-        is_written || !path.exists(),
+        is_written || !(path.exists() || path.is_symlink()),
         "{} exists; for another citizen, pass --as FILE",
         path.display()
     );
@@ -53,13 +53,18 @@ pub async fn run(Args { name, playing }: Args) -> anyhow::Result<()> {
         Some(draft) => resume(&visit, draft, &draft_path).await?,
         None => None,
     };
-    let (citizen, join, fate) = match earlier {
+    let (mut citizen, join, fate) = match earlier {
         Some(joined) => joined,
+        // A new key could go nowhere.
+        None if is_written => {
+            bail!("{} exists; for another citizen, pass --as FILE", path.display())
+        }
         None => draw(&visit, &name, path, &draft_path).await?,
     };
     visit.remember_beside(path, fate.tick())?;
     if !is_written {
         turn.reserve(&join)?;
+        citizen.has_joined = true;
         citizen.create(path)?;
     }
     fs::remove_file(draft_path)?;
@@ -75,19 +80,24 @@ pub async fn run(Args { name, playing }: Args) -> anyhow::Result<()> {
 
 type Joined = (CitizenFile, Action, Fate);
 
-/// `None` if the join of the interrupted run is proved to have made no citizen.
+/// `None` if the join of the interrupted run is proved to have made no citizen, or one that is no longer its key's alone.
 async fn resume(visit: &Visit, draft: Draft, draft_path: &Path) -> anyhow::Result<Option<Joined>> {
     let keep = || format!("keep {}, and run this again", draft_path.display());
     let join: Action = decode(&draft.join)?;
     eprintln!("An earlier `join` was interrupted. Waiting for its fate.");
     let mut player = visit.player(Follow::Citizen(visit.citizen()?.citizen), None);
-    visit.outlast(&mut player, &join).await.with_context(keep)?;
-    let fate = visit.fate(&join, true).await.with_context(keep)?.filter(made_citizen);
-    match fate {
-        Some(_) => eprintln!("It has made your citizen, with the name that was given then."),
-        None => eprintln!("It made no citizen. Joining anew."),
+    let seen = visit.outlast(&mut player, &join).await.with_context(keep)?;
+    let Some(fate) = visit.fate(&join, true).await.with_context(keep)?.filter(made_citizen) else {
+        eprintln!("It made no citizen. Joining anew.");
+        return Ok(None);
+    };
+    // Only a lapse can have brought another key, or somebody who has this one in a citizen file.
+    if !playing::account(&seen).is_some_and(|it| it.keys.iter().all(|key| key.public == join.key)) {
+        eprintln!("Its citizen has other keys by now. Joining anew.");
+        return Ok(None);
     }
-    Ok(fate.map(|fate| (draft.unconfirmed, join, fate)))
+    eprintln!("It has made your citizen, with the name that was given then.");
+    Ok(Some((draft.unconfirmed, join, fate)))
 }
 
 async fn draw(visit: &Visit, name: &str, path: &Path, draft_path: &Path) -> anyhow::Result<Joined> {

@@ -1,9 +1,9 @@
 //! All that it takes to play as a citizen: its secret, its world and some witnesses.
 
-use super::turn::{beside, create};
+use super::turn::{beside, create, rename};
 use crate::files;
-use anyhow::Context;
-use hollowmere_protocol::{EntityId, FoundingRecord, keys::SecretKey};
+use anyhow::{Context, ensure};
+use hollowmere_protocol::{EntityId, FoundingRecord, account::Account, keys::SecretKey};
 use serde::{Deserialize, Serialize};
 use std::path::{Path, PathBuf};
 
@@ -13,6 +13,9 @@ pub struct CitizenFile {
     /// An Ed25519 seed.
     #[serde(with = "hex")]
     secret: [u8; 32],
+    /// Whether this key made the citizen, and so has used a number.
+    #[serde(default)]
+    pub has_joined: bool,
     pub gateways: Vec<String>,
     pub founding: FoundingRecord,
 }
@@ -20,15 +23,37 @@ pub struct CitizenFile {
 impl CitizenFile {
     /// With a fresh key.
     pub fn new(citizen: EntityId, gateways: Vec<String>, founding: FoundingRecord) -> Self {
-        Self { citizen, secret: rand::random(), gateways, founding }
+        Self { citizen, secret: rand::random(), has_joined: false, gateways, founding }
     }
 
     pub fn with_fresh_key(&self) -> Self {
-        Self { secret: rand::random(), ..self.clone() }
+        Self { secret: rand::random(), has_joined: false, ..self.clone() }
     }
 
     pub fn key(&self) -> SecretKey {
         SecretKey::from_seed(&self.secret)
+    }
+
+    /// The next holder of a lapsed id can add any public key, but it cannot use that key's numbers.
+    pub fn is_live_in(&self, account: &Account) -> bool {
+        let key = account.live_key(&self.key().public());
+        key.is_some_and(|key| !self.has_joined || key.window.next() > 0)
+    }
+
+    pub fn is_at(&self, path: &Path) -> bool {
+        self.other_key(path).is_some_and(|file| file.secret == self.secret)
+    }
+
+    /// Moves the file with the next key over this one, unless `path` has been given another meanwhile.
+    pub fn give_way(&self, path: &Path) -> anyhow::Result<()> {
+        let successor = Self::successor_path(path);
+        ensure!(
+            self.is_at(path),
+            "{} was moved or changed meanwhile. Keep {}: it is now the citizen's file",
+            path.display(),
+            successor.display()
+        );
+        rename(&successor, path)
     }
 
     pub fn read(path: &Path) -> anyhow::Result<Self> {

@@ -1,8 +1,9 @@
 //! What no later run may go back behind: the chain of hand-overs, and the newest tick that was shown.
 //!
-//! Both are kept beside the citizen file, or without one in the user's folder for state. Commands that run
-//! side by side write under a lock, and only ever add to what they find.
+//! Both are kept beside the citizen file, to travel with it, and in the user's folder for state, which all citizens
+//! share. Commands that run side by side write under a lock, and only ever add to what they find.
 
+use super::turn::resolve;
 use crate::{chain, files};
 use anyhow::Context;
 use hollowmere_protocol::{Epoch, Founding, Tick};
@@ -16,9 +17,9 @@ use std::{
 };
 
 pub struct Memory {
-    /// The files' names less their last extension. `None` if there is nowhere to keep them.
-    stem: Option<PathBuf>,
-    /// The epoch that the saved chain reaches.
+    /// The files' names less their last extension. One for each place where they are kept.
+    stems: Vec<PathBuf>,
+    /// The epoch that all the saved chains reach.
     epoch: Cell<Epoch>,
     newest: Cell<Tick>,
     has_warned: Cell<bool>,
@@ -31,23 +32,21 @@ impl Memory {
         has_citizen: bool,
         founding: &Founding,
     ) -> anyhow::Result<Self> {
-        let beside = citizen_path.with_extension(format!("{:.8}", founding.id()));
-        let stem = match has_citizen {
-            true => Some(beside.clone()),
-            false => state_folder().map(|folder| folder.join(founding.id().to_string())),
-        };
-        let (mut epoch, mut newest) = (Epoch(0), Tick(0));
-        for place in [beside].iter().filter(|_| !has_citizen).chain(&stem) {
+        let stem_of = |path: &Path| path.with_extension(format!("{:.8}", founding.id()));
+        let (named, beside) = (stem_of(citizen_path), stem_of(&resolve(citizen_path)));
+        let shared = state_folder().map(|folder| folder.join(founding.id().to_string()));
+        let stems = Vec::from_iter(has_citizen.then_some(beside).into_iter().chain(shared));
+        let (mut epochs, mut newest) = (Vec::new(), Tick(0));
+        for place in [named].iter().filter(|named| !stems.contains(named)).chain(&stems) {
             let saved = read_chain(place, founding)?;
-            if Some(place) == stem.as_ref() {
-                epoch = saved;
-            }
+            epochs.extend(stems.contains(place).then_some(saved));
             if let Ok(file) = File::open(tick_path(place)) {
                 file.lock_shared()?;
                 newest = newest.max(read_tick(&file));
             }
         }
-        Ok(Self { stem, epoch: epoch.into(), newest: newest.into(), has_warned: false.into() })
+        let epoch = epochs.into_iter().min().unwrap_or(Epoch(0));
+        Ok(Self { stems, epoch: epoch.into(), newest: newest.into(), has_warned: false.into() })
     }
 
     pub fn newest(&self) -> Tick {
@@ -77,16 +76,17 @@ impl Memory {
     }
 
     pub fn sync(&self) {
-        let Some(path) = self.stem.as_deref().map(tick_path) else { return };
-        // Only a power cut could show a failure here.
-        let _ = File::open(path).and_then(|file| file.sync_all());
+        for stem in &self.stems {
+            // Only a power cut could show a failure here.
+            let _ = File::open(tick_path(stem)).and_then(|file| file.sync_all());
+        }
     }
 
     /// Looking works without a folder that can be written, and says what that costs.
-    fn write(&self, change: impl FnOnce(&Path, &File) -> anyhow::Result<()>) {
-        let Some(stem) = &self.stem else { return };
-        let changed = lock(stem).map_err(Into::into).and_then(|file| change(stem, &file));
-        if let Err(error) = changed
+    fn write(&self, change: impl Fn(&Path, &File) -> anyhow::Result<()>) {
+        let write = |stem: &PathBuf| change(stem, &lock(stem)?);
+        let written = Vec::from_iter(self.stems.iter().map(write));
+        if let (Some(stem), Some(Err(error))) = (self.stems.first(), written.first())
             && !self.has_warned.replace(true)
         {
             let stem = stem.display();

@@ -274,7 +274,7 @@ impl Visit {
         let paths = [CitizenFile::successor_path(&self.citizen_path), self.citizen_path.clone()];
         let others = paths.iter().filter_map(|path| own.other_key(path));
         let mut files = [own.clone()].into_iter().chain(others);
-        ensure!(files.any(|file| account.live_key(&file.key().public()).is_some()), NOT_A_LIVE_KEY);
+        ensure!(files.any(|file| file.is_live_in(account)), NOT_A_LIVE_KEY);
         Ok(())
     }
 

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use std::{
     fs::{self, File, TryLockError},
     io::{self, Write},
+    os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
 };
 use tempfile::NamedTempFile;
@@ -20,12 +21,16 @@ pub struct Turn {
     _lock: File,
     path: PathBuf,
     notes: Notes,
+    place: String,
 }
 
 #[derive(Default, Serialize, Deserialize)]
 struct Notes {
     /// A key, and the lowest number above all that it has signed here.
     next: Option<(PublicKey, u64)>,
+    /// Where `next` was noted. A copy of these notes has another place.
+    #[serde(default)]
+    place: String,
     /// The action whose fate has not been reported, if any.
     #[serde(with = "hex")]
     unsettled: Vec<u8>,
@@ -44,7 +49,8 @@ impl Turn {
         lock.lock().with_context(cannot)?;
         let path = beside(citizen_path, "action");
         let notes = path.exists().then(|| files::read_json(&path, "a note of the last action"));
-        Ok(Self { _lock: lock, notes: notes.transpose()?.unwrap_or_default(), path })
+        let place = place_of(&lock).with_context(cannot)?;
+        Ok(Self { _lock: lock, notes: notes.transpose()?.unwrap_or_default(), path, place })
     }
 
     /// The action of a command that was interrupted, unless the file was another citizen's then.
@@ -58,6 +64,11 @@ impl Turn {
         self.notes.next.filter(|(key, _)| *key == citizen.key().public()).map(|(_, next)| next)
     }
 
+    /// Whether another folder or machine may hold the same notes, and so go on from the same number.
+    pub fn may_be_a_copy(&self) -> bool {
+        self.notes.place != self.place
+    }
+
     /// For a key that was just made. The next write saves that.
     pub fn count_from_zero(&mut self, citizen: &CitizenFile) {
         self.notes.next = Some((citizen.key().public(), 0));
@@ -66,6 +77,7 @@ impl Turn {
     /// No later command takes this action's number.
     pub fn reserve(&mut self, action: &Action) -> anyhow::Result<()> {
         self.notes.next = Some((action.key, action.sequence.saturating_add(1)));
+        self.notes.place.clone_from(&self.place);
         replace(&self.path, &self.notes)
     }
 
@@ -81,8 +93,15 @@ impl Turn {
     }
 }
 
+/// What a copy of a file that is never written does not share with it, even if a whole disk was copied.
+fn place_of(lock: &File) -> io::Result<String> {
+    let (it, boot) = (lock.metadata()?, fs::read_to_string("/proc/sys/kernel/random/boot_id"));
+    let boot = boot.unwrap_or_default();
+    Ok(format!("{} {} {} {}.{}", boot.trim(), it.dev(), it.ino(), it.ctime(), it.ctime_nsec()))
+}
+
 /// A link and the file that it names are one citizen file.
-fn resolve(path: &Path) -> PathBuf {
+pub fn resolve(path: &Path) -> PathBuf {
     path.is_symlink().then(|| path.canonicalize().ok()).flatten().unwrap_or_else(|| path.into())
 }
 
@@ -107,8 +126,7 @@ pub fn replace(path: &Path, value: &impl Serialize) -> anyhow::Result<()> {
 }
 
 pub fn rename(from: &Path, to: &Path) -> anyhow::Result<()> {
-    let to = resolve(to);
-    let moved = fs::rename(from, &to).and_then(|()| sync_parent(&to));
+    let moved = fs::rename(from, to).and_then(|()| sync_parent(to));
     moved.with_context(|| {
         format!("cannot move the new key in {} to {}", from.display(), to.display())
     })

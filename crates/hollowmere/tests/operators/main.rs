@@ -3,6 +3,7 @@
 mod dev;
 mod frozen;
 mod guide;
+mod lapsing;
 mod mishaps;
 mod monitoring;
 mod players;

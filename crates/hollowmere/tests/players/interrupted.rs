@@ -95,6 +95,18 @@ async fn an_interrupted_join_is_finished_by_the_next_unless_a_witness_took_its_i
 }
 
 #[tokio::test]
+async fn a_join_that_was_left_over_does_not_end_in_a_dead_key() {
+    let world = World::start().await;
+    let join = interrupt(&world, "join Ada").await;
+    pass_on(&world, &join).await;
+    // As after a kill between writing the citizen file and removing the draft.
+    let leave = "cp -p citizen.json.joining draft; hollowmere join Ada --at $URL
+mv draft citizen.json.joining; hollowmere act replace-key --at $URL; mv citizen.json ada.json";
+    world.run(leave).await.unwrap();
+    world.run("hollowmere join Bram --at $URL; hollowmere act say mine --at $URL").await.unwrap();
+}
+
+#[tokio::test]
 async fn the_next_act_reports_an_interrupted_one_and_then_does_its_own() {
     let world = World::start().await;
     world.run("hollowmere join Ada --at $URL").await.unwrap();
@@ -116,10 +128,13 @@ async fn two_actions_that_were_only_signed_differ_in_their_numbers() {
     let world = World::start().await;
     world.run("hollowmere join Ada --at $URL").await.unwrap();
     let sign = async || {
-        let signed = world.run("hollowmere act say hi --sign-only").await.unwrap();
+        let signed = world.run("hollowmere act say hi --sign-only 2>>said").await.unwrap();
         signed.parse::<Value>().unwrap()["sequence"].as_u64().unwrap()
     };
-    assert_eq!([sign().await, sign().await], [1, 2]);
+    let numbers = [sign().await, sign().await];
+    // On a busy machine a tick can be so late that the numbers jump.
+    let was_late = world.run("grep 'is old by this clock' said").await.is_ok();
+    assert!(numbers == [1, 2] || was_late && numbers[0] < numbers[1], "{numbers:?}");
 }
 
 #[tokio::test]

@@ -21,7 +21,7 @@ async fn serve(router: Router) -> String {
 }
 
 /// A witness that for ever gives the answers that are true now.
-async fn frozen(world: &World, paths: &[&str]) -> String {
+pub async fn frozen(world: &World, paths: &[&str]) -> String {
     let mut router = Router::new();
     for path in paths {
         let answer = until(async || get(&world.urls[0], path).await).await;
@@ -30,7 +30,7 @@ async fn frozen(world: &World, paths: &[&str]) -> String {
     serve(router).await
 }
 
-async fn look(world: &World, words: &str) -> Result<Value, String> {
+pub async fn look(world: &World, words: &str) -> Result<Value, String> {
     Ok(world.run(&format!("hollowmere look {words} --json")).await?.parse().unwrap())
 }
 
