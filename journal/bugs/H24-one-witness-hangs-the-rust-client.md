@@ -13,4 +13,6 @@ which had the same gap. `perform` drops only events other than `Settled`, whose 
 
 **Cost.** None that was measured. The flood still costs processor time until the witness is left.
 
+**Attack.** A message of empty pieces without end, which gives the client no frame at all, was tried in place of pings: the witness is left, and that is now a test too. By reading, a flood of pongs closes a probe.
+
 **Tests.** `a_gateway_that_sends_nothing_but_pings_is_left` and `a_flood_of_refusals_erases_no_fate` in `crates/gateway/tests/liars.rs`. The flood on a probe has no test.
