@@ -245,3 +245,11 @@ tests:
       - { series: 'hollowmere_witness_signing{witness="ada",instance="a",job="hollowmere"}', values: 0x320 }
     alert_rule_test:
       - { alertname: HollowmereSeatDead, eval_time: 26h }
+
+  - interval: 5m
+    input_series:
+      - { series: 'hollowmere_is_witness{instance="a",job="hollowmere"}', values: 1x320 }
+      - { series: 'hollowmere_phase{phase="unsure",instance="a",job="hollowmere"}', values: 1x320 }
+      - { series: 'hollowmere_witness_signing{witness="ada",instance="a",job="hollowmere"}', values: 0x320 }
+    alert_rule_test:
+      - { alertname: HollowmereSeatDead, eval_time: 26h }

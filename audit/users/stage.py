@@ -275,7 +275,8 @@ class Stage(audit.World):
         return answer.get("tick", 0) <= self.first_ticks.get(node, -1)
 
     async def nominate(self, node, leaver, successor, url=None):
-        return await self.step(node, "nominate", LEAVER=f"w{leaver}", NEWCOMER=f"w{successor}",
+        card = protocol.H("card", protocol.card_bytes(json.loads(self.card(successor).read_text())))
+        return await self.step(node, "nominate", LEAVER=f"w{leaver}", NEWCOMER=f"w{successor}", NEWCOMER_HASH=card.hex()[:16],
                                NEWCOMER_ADDRESS=f"{self.host(successor)}:{audit.NOMINATED_PORT}", NEWCOMER_URL=url or self.url(successor))
 
     async def hand_over(self, leaver, follow):

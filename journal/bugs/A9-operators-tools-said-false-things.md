@@ -16,5 +16,10 @@ A node refuses to start without `key` beside a `witness.key`, and the guide name
 
 **Cost.** `verify` refuses receipts, scenes and lists of actions, whose certificates it used to pass. A follower cannot share a witness's folder. `amend` waits for about one more tick.
 
+**Attack.** A second reader found three more cases, all mended. In the new phase `unsure`, `status` said "signing 3 of 4" in a halt, and `SeatDead` was not silent.
+`verify` passed a forged answer that also held a cheat's evidence against itself. It also passed a hand-over whose `url`, `name` or numbers were not those in its proof.
+
 **Tests.** In `crates/hollowmere/tests/operators/`: `verify_passes_no_answer_that_it_has_not_checked`, `amend_refuses_a_vote_that_could_never_be_adopted`, `the_doctor_examines_a_newcomer_and_a_follower`,
 `in_a_halt_the_status_does_not_say_that_all_sign` and `a_witness_that_has_lost_its_settings_does_not_pass_for_a_follower`.
+The attack's are `nobody_counts_as_signing_while_witnesses_wait_for_vouches`, a case in `deploy/alerts.test.yml`, and in `crates/hollowmere/tests/replay.rs`
+`verify_passes_no_hand_over_that_says_something_else_than_its_proof` and the end of `evidence_convicts_only_the_witness_that_signed_twice`.

@@ -14,4 +14,7 @@ If everybody under `follow` and in the list has left, the operator must still na
 
 **Cost.** A newcomer can no longer be held to one source, and also asks founders that have left. Every answer is verified, so more sources risk nothing.
 
+**Attack.** A second reader wiped a successor in a halt, beside a dead witness. It learned of its seat, and its operator's consent ended the halt. The fix held.
+
 **Tests.** `a_successor_comes_back_from_a_lost_disk_after_the_witness_that_it_followed_has_left`, in `crates/hollowmere/tests/operators/succession.rs`.
+The attack's is `a_wiped_leaver_retires_and_a_successor_that_is_wiped_in_a_halt_can_end_it`.

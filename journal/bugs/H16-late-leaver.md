@@ -11,4 +11,7 @@ The links stay closed to it, since a retired key may leak. So it needs one livin
 
 **Cost.** Three small requests a second from one witness, for the 200 ticks of a hand-over.
 
+**Attack.** A second reader killed a leaver before its successor was nominated, and started it on an empty disk after the switch. It retired, and the fix held.
+
 **Tests.** `a_leaver_that_is_down_across_the_switch_retires_when_it_returns`, in `crates/hollowmere/tests/operators/succession.rs`.
+The attack's is `a_wiped_leaver_retires_and_a_successor_that_is_wiped_in_a_halt_can_end_it`.

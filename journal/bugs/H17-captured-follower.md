@@ -13,4 +13,6 @@ A follower that names only a cheat, and has learned of no hand-over, knows no ot
 
 **Cost.** A follower that is too slow to gain on the clock now wanders among the newcomers. A cheat that is drawn costs up to 12 s each time.
 
+**Attack.** A second reader only read the fix, with a halt, a slow cheat and several sources in mind, and ran its test beside the lease of A5. Nothing was found.
+
 **Tests.** `a_newcomer_that_only_says_that_it_is_ready_keeps_no_follower`, in `crates/hollowmere/tests/operators/succession.rs`. Its source first restarts, and then goes for good.

@@ -16,4 +16,8 @@ A copy of the unused log that is put back later is an old disk like any other, w
 **Cost.** A founder who chooses another log folder must move the log there. A founder who loses the log before endorsing, or founds a second world, needs a new key.
 Keys from an earlier build's `init` that have not endorsed yet must be made again.
 
+**Attack.** A second reader restored two of four folders from copies taken after `init` and after `endorse`, with a reboot, and repeated the ceremony beside a stale third. The world waited, and did not fork.
+`init` was killed at 120 moments: it left no card without a log, and a second `init` refused the leftover key. The fix held.
+
 **Tests.** In `crates/hollowmere/tests/operators/mishaps.rs`: `operators_who_repeat_the_ceremony_after_a_lost_disk_make_no_fork` and `only_a_new_key_gets_a_log_and_only_that_log_is_endorsed_with`.
+The attack's is `backups_from_before_the_first_tick_wait_for_the_witness_that_has_the_newest_ticks`.

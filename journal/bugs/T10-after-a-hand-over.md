@@ -13,5 +13,7 @@ The guide fetches the chain. `/v1/status` leaves out the URL of a witness whose 
 
 **Cost.** A cheat can avoid the penalty for a false piece by naming a later epoch. It then gains what silence gains.
 
+**Attack.** A second reader only read the fix, and found no way for a cheat to gain more by a later epoch than by silence.
+
 **Tests.** `a_snapshot_from_beyond_the_known_hand_overs_is_not_a_false_answer` in `crates/witness`, `a_tick_from_beyond_the_known_hand_overs_is_not_a_lie` in `crates/history`,
 and `after_a_hand_over_the_players_guide_works_and_nobody_recommends_the_leaver` in `crates/hollowmere/tests/operators/succession.rs`.

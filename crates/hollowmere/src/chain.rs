@@ -2,7 +2,7 @@
 
 use std::{path::Path, time::Duration};
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use futures::{StreamExt, stream::FuturesUnordered};
 use hollowmere_gateway::json;
 use hollowmere_protocol::{Epoch, Founding, Handover, HandoverError, decode, encode};
@@ -42,13 +42,24 @@ fn learn(founding: &Founding, chain: Vec<Handover>) -> Result<(), HandoverError>
 
 /// Takes what `GET /v1/handovers` gives.
 pub fn learn_json(founding: &Founding, chain: &[json::Handover]) -> anyhow::Result<()> {
-    let chain: Result<_, _> = chain.iter().map(|shown| decode(&shown.proof)).collect();
-    Ok(learn(founding, chain.map_err(|_| HandoverError::Invalid)?)?)
+    let proofs: Result<_, _> = chain.iter().map(|shown| decode(&shown.proof)).collect();
+    Ok(learn(founding, proofs.map_err(|_| HandoverError::Invalid)?)?)
+}
+
+/// Like [`learn_json`], for a file that people read: they would take its other fields for verified too.
+pub fn verify_json(founding: &Founding, chain: &[json::Handover]) -> anyhow::Result<()> {
+    learn_json(founding, chain)?;
+    let proved = json::Handover::chain(&founding.committees);
+    let words =
+        |it: &json::Handover| (it.epoch, it.first_tick, it.seat, it.name.clone(), it.url.clone());
+    let is_proved = |shown| proved.iter().any(|it| words(it) == words(shown));
+    ensure!(chain.iter().all(is_proved), "a hand-over does not say what its proof says");
+    Ok(())
 }
 
 pub fn read(path: &Path, founding: &Founding) -> anyhow::Result<()> {
     let chain: Vec<_> = files::read_json(path, "a chain of hand-overs")?;
-    learn_json(founding, &chain).with_context(|| path.display().to_string())
+    verify_json(founding, &chain).with_context(|| path.display().to_string())
 }
 
 /// Whoever reads the file meanwhile sees the old chain or the new.

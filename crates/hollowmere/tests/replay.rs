@@ -220,6 +220,13 @@ fn evidence_convicts_only_the_witness_that_signed_twice() {
         case.write("evidence.json", serde_json::to_string(&conflict).unwrap());
         case.expect("verify evidence.json", holds, if holds { "witness-2" } else { "are not" });
     }
+
+    // Any cheat can make evidence against itself, and put it into a false answer.
+    let (first, second) = (sign(2, Tick(5), 1), sign(2, Tick(5), 2));
+    let mut answer = serde_json::to_value(Conflict { witness: 2, first, second }).unwrap();
+    answer["record"] = "forged".into();
+    case.write("answer.json", answer.to_string());
+    case.expect("verify answer.json", false, "cannot check");
 }
 
 #[test]
@@ -230,6 +237,19 @@ fn an_archive_proves_later_epochs_and_a_replay_needs_no_chain_but_the_state_s() 
     case.expect("verify --from whole", false, "no known hand-over");
     case.expect("verify 205.json", true, &case.hash(205));
     case.expect("replay --from whole", true, &case.hash(205));
+}
+
+#[test]
+fn verify_passes_no_hand_over_that_says_something_else_than_its_proof() {
+    let case = Case::with(205, Some(1), None);
+    case.expect("verify --from whole --save 205.json", true, "of epoch 1");
+    let saved = fs::read(case.folder.path().join("205.json")).unwrap();
+    let mut saved: serde_json::Value = serde_json::from_slice(&saved).unwrap();
+    saved["handovers"][0]["url"] = "http://cheat.example".into();
+    case.write("forged.json", saved.to_string());
+    case.write("chain.json", saved["handovers"].to_string());
+    case.expect("verify forged.json", false, "what its proof says");
+    case.expect("verify 205.json --handovers chain.json", false, "what its proof says");
 }
 
 #[test]

@@ -33,12 +33,20 @@ struct Choice {
     /// The newcomer's card, which its `hollowmere init` made.
     #[arg(long, value_name = "FILE", required = false, requires = "seat")]
     card: PathBuf,
+    /// The card's hash, as the newcomer told it to you. Any other card is refused.
+    #[arg(long, value_parser = parse_hash, requires = "seat")]
+    hash: Option<String>,
     /// Where witnesses reach the newcomer.
     #[arg(long, value_name = "HOST:PORT", required = false, requires = "seat")]
     address: String,
     /// Where players reach the newcomer.
     #[arg(long, requires = "seat")]
     url: Option<String>,
+}
+
+fn parse_hash(text: &str) -> Result<String, &'static str> {
+    let is_sound = text.len() >= 16 && text.bytes().all(|digit| digit.is_ascii_hexdigit());
+    is_sound.then(|| text.to_ascii_lowercase()).ok_or("write the 16 digits that `init` printed")
 }
 
 pub async fn run(Args { choice, config, .. }: Args) -> anyhow::Result<()> {
@@ -53,6 +61,12 @@ pub async fn run(Args { choice, config, .. }: Args) -> anyhow::Result<()> {
     };
     let card: Card = files::read_json(&choice.card, "a card")?;
     let nomination = choice.nomination(&card, &founding)?;
+    // Before the vote, since a cheat would accept the seat at once.
+    ensure!(
+        choice.hash.iter().all(|hash| nomination.card.to_string().starts_with(hash)),
+        "{} is not the card with that hash; somebody may have replaced it",
+        choice.card.display()
+    );
     let tick = voter.cast(last, nomination.verb()).await?;
     println!(
         "Counted in tick {tick}: the seat of {} goes to {}, whose card has the hash {:.16}. It takes \

@@ -3,13 +3,24 @@
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
+use futures::future::join_all;
+use hollowmere_history::newest_of;
+use hollowmere_protocol::{Founding, Tick, keys::PublicKey};
 use hollowmere_witness::PhaseLabel;
+use tokio::time::{sleep, timeout};
 
 use crate::{
     admin::explain,
-    files,
-    node::{self, config, key_file},
+    chain, files,
+    node::{
+        self, addresses,
+        config::{self, Config},
+        key_file,
+    },
+    remote::{Remotes, is_sound_url},
 };
+
+const PATIENCE: Duration = Duration::from_secs(5);
 
 pub async fn run(args: config::Args) -> anyhow::Result<()> {
     let config = args.load()?;
@@ -30,20 +41,37 @@ pub async fn run(args: config::Args) -> anyhow::Result<()> {
                     report.world == founding.id() && is_ours,
                     "the witness at {url} has had no seat with {shown}; run this in the leaver's folder"
                 );
-                let has_successor = founding.committees.newest().witness_with(&public).is_none();
-                if report.status.phase == PhaseLabel::Retired && has_successor {
+                if report.status.phase != PhaseLabel::Retired {
+                    format!("this witness is {}", explain(&report.status.phase).0)
+                } else if has_left(&config, &founding, &public).await? {
                     break;
+                } else {
+                    "no public URL shows a tick after this key's last; name one under `follow`"
+                        .into()
                 }
-                format!("this witness is {}", explain(&report.status.phase).0)
             }
         };
         if why != said {
             eprintln!("Waiting: {why}.");
             said = why;
         }
-        tokio::time::sleep(Duration::from_secs(1)).await;
+        sleep(Duration::from_secs(1)).await;
     }
     key_file::erase(path)?;
     println!("The seat has changed hands, and {shown} is erased. Erase every backup of it too.");
     Ok(())
+}
+
+/// The admin port proves nothing, so a certificate must show that a committee without this key has begun.
+async fn has_left(config: &Config, founding: &Founding, key: &PublicKey) -> anyhow::Result<bool> {
+    let (seats, _) = addresses::read(&config.addresses, founding)?;
+    let urls = seats.into_iter().filter_map(|seat| seat.public_url).filter(|url| is_sound_url(url));
+    let remotes = Remotes::new(urls.chain(config.follow.clone()))?;
+    chain::fetch(&remotes, founding).await?;
+    let own = founding.committees.iter().filter(|it| it.witness_with(key).is_some());
+    let last = own.map(|committee| committee.last_tick()).max().unwrap_or(Tick::MAX);
+    let peers = remotes.peers();
+    let ask = |&peer| timeout(PATIENCE, newest_of(founding, &peers, peer, last));
+    let answers = join_all(peers.ids().iter().map(ask)).await;
+    Ok(answers.into_iter().flatten().flatten().any(|newest| newest > last))
 }

@@ -67,7 +67,7 @@ fn verify_files(program: Program, founding: &Founding, paths: &[PathBuf]) -> any
         let json: Value = files::read_json(path, "JSON")?;
         if let Some(chain) = json.get("handovers") {
             let chain: Vec<_> = serde_json::from_value(chain.clone())?;
-            chain::learn_json(founding, &chain).with_context(|| path.display().to_string())?;
+            chain::verify_json(founding, &chain).with_context(|| path.display().to_string())?;
         }
         contents.push(json);
     }
@@ -99,7 +99,9 @@ fn verify_file(
     json: Value,
 ) -> anyhow::Result<Option<Certified>> {
     if json.get("second").is_some() {
-        let conflict: Conflict = serde_json::from_value(json).context("this is not evidence")?;
+        let conflict = Conflict::deserialize(&json).context("this is not evidence")?;
+        let unchecked = fields_beside(&json, &["witness", "first", "second"]);
+        ensure!(unchecked.is_empty(), "this command cannot check {unchecked:?} beside evidence");
         ensure!(conflict.holds(founding), "these are not one witness's two hashes for one tick");
         let (first, second) = (conflict.first, conflict.second);
         let name = name(founding, conflict.first.tick, conflict.witness);
@@ -164,14 +166,18 @@ fn verify_rest(
         known.extend(["id", "number", "page", "proof"]);
         found = Some(format!("This is page {number} of entity {id}."));
     }
-    let fields = json.as_object().into_iter().flat_map(|fields| fields.keys());
-    let unchecked: Vec<_> = fields.filter(|field| !known.contains(&field.as_str())).collect();
+    let unchecked = fields_beside(json, &known);
     ensure!(
         unchecked.is_empty(),
         "its certificate holds, but this command cannot check {unchecked:?}; `hollowmere look` \
          fetches with proofs"
     );
     Ok(found)
+}
+
+fn fields_beside<'a>(json: &'a Value, known: &[&str]) -> Vec<&'a String> {
+    let fields = json.as_object().into_iter().flat_map(|fields| fields.keys());
+    fields.filter(|field| !known.contains(&field.as_str())).collect()
 }
 
 fn describe(founding: &Founding, certified: &Certified) {

@@ -8,7 +8,7 @@ use serde_json::Value;
 
 use crate::{
     draft, everyone,
-    guide::{Person, step, until},
+    guide::{Person, get, step, until},
     mishaps::running_world,
 };
 
@@ -68,6 +68,34 @@ async fn the_doctor_examines_a_newcomer_and_a_follower() {
         // A busy test machine may make the doctor frown, so only what it must find is asked of it.
         let (Ok(seen) | Err(seen)) = person.attempt(script).await;
         assert!(seen.contains(finding), "{seen}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_player_who_knows_only_a_follower_can_join() {
+    let home = tempfile::tempdir().unwrap();
+    let [ada, bram, ..] = &running_world(home.path()).await;
+    let [mut follower, mut player] = ["eve", "player"].map(|name| Person::new(home.path(), name));
+    follower.set("URL", &ada.url);
+    follower.start(step("follow"));
+    follower.reaches_phase("following").await;
+    player.set("URL", &follower.url);
+    player.run(r#"hollowmere join Ada --at "$URL"; hollowmere act say hello"#).await;
+
+    // It gives no password away, nor a private source if it has a list of public ones.
+    let with_password = ada.url.replace("://", "://eve:secret@");
+    let private = ada.url.replace("127.0.0.1", "localhost");
+    for (prepare, source, named) in [
+        ("true", format!("{with_password},{}", bram.url), 1),
+        ("cp ../ada/addresses.txt .", private, 4),
+    ] {
+        follower.stop(Signal::TERM).await;
+        follower.run(prepare).await;
+        follower.start(&format!("exec hollowmere witness --follow {source}"));
+        let status = format!("{}/v1/status", follower.url);
+        let (_, status) = until("a status", async || get(&status).await).await;
+        let urls = status["gateways"].as_array().unwrap();
+        assert!(urls.len() == named && urls.contains(&bram.url.clone().into()), "{status}");
     }
 }
 
