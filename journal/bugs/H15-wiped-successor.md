@@ -14,7 +14,9 @@ If everybody under `follow` and in the list has left, the operator must still na
 
 **Cost.** A newcomer can no longer be held to one source, and also asks founders that have left. Every answer is verified, so more sources risk nothing.
 
-**Attack.** A second reader wiped a successor in a halt, beside a dead witness. It learned of its seat, and its operator's consent ended the halt. The fix held.
+**Attack.** A second reader wiped a successor in a halt, beside a dead witness. It learned of its seat, and its operator's consent ended the halt.
+But beside the lease of A5 the fix caused a new bug. A newcomer now had a quorum's worth of sources, so it needed the word of more than a third, and once most founders had left it never caught up or accepted its seat.
+Until it has a seat, it now lets successors stand in for sources that do not serve, as a follower does (H17). `all_four_founders_are_replaced_and_strangers_still_find_and_check_the_world` fails without that.
 
 **Tests.** `a_successor_comes_back_from_a_lost_disk_after_the_witness_that_it_followed_has_left`, in `crates/hollowmere/tests/operators/succession.rs`.
 The attack's is `a_wiped_leaver_retires_and_a_successor_that_is_wiped_in_a_halt_can_end_it`.

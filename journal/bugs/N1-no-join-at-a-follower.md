@@ -12,4 +12,4 @@ A follower of a private URL or of another follower knows no witness that a playe
 
 **Cost.** Such a follower's sources are public, and its players may move to them.
 
-**Tests.** `a_player_who_knows_only_a_follower_can_join`, in `crates/hollowmere/tests/operators/tools.rs`.
+**Tests.** `a_player_who_knows_only_a_follower_can_join`, in `crates/hollowmere/tests/operators/tools.rs`. The plot passes too.
