@@ -1,6 +1,6 @@
 # A5: a node that was cut off, or had just woken, gave an old tick as the newest
 
-**Fixed.** An answer about the present now needs a lease of 2 s.
+**Partly fixed.** An answer about the present now needs a lease of 2 s. Until that ends a node can still give an old tick, and so can a follower with a lying source and a slow clock.
 
 **How it showed.** A node that was cut off said `"ready":true,"newest":17` while the world was at 1017. It showed a bag from before a confirmed
 deposit, called that deposit `pending`, and refused valid actions as `too_early`. So did a node just after a pause, and a follower whose disk and clock were both old.
@@ -17,5 +17,11 @@ So does a node whose round trip to a quorum takes over about 1.5 s. Witnesses ex
 A follower asks each source three times a second. One that names fewer sources than a quorum may take the word of one, if its own clock agrees: a lying source and a slow clock together can still fool it.
 With no more sources than may cheat, it is not ready while the world is over 2 s behind its clock.
 
+**Attack.** A second reader found that a log which was known to be [old](S2-old-disks-fork.md), or was in doubt, still answered probes. With a cheat it could so give a lease to a witness that had long been cut off.
+It now answers by the rule by which it serves. Reading found no way for a third to deny or forge a lease, no gap at a hand-over, and no command for a halt that needs one. By arithmetic, a chain of over four followers loses its lease at times.
+Two holes remain, and no fix was tried for either. A node that is cut off says `pending` of a confirmed action for up to 2 s, as does one that wakes with both clocks stopped. Only a probe that leaves after each request would end that.
+And a follower with one source has only that source's word. It would need a quorum's signatures on a nonce of its own, since demanding 22 sources would end all small followers.
+
 **Tests.** `a_node_that_wakes_up_cut_off_serves_the_past_and_not_the_present` on real processes, `without_a_lease_the_past_is_served_and_streams_stay_but_nothing_passes_for_the_present`
 for the gateway, and those of `crates/witness/src/replica` that name a lease or a probe.
+Expected to fail: `a_witness_that_was_just_cut_off_passes_no_old_tick_for_the_newest` and `a_cheating_source_and_a_slow_clock_keep_no_follower_at_an_old_tick`.

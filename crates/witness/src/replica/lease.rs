@@ -174,4 +174,15 @@ mod tests {
         assert_eq!([left_ms(1, 4, 5), left_ms(1, 4, 100), left_ms(2, 4, 100)], [0, 0, 2_000]);
         assert_eq!([left_ms(1, 1, 5), left_ms(1, 1, 100), left_ms(0, 1, 5)], [2_000, 0, 0]);
     }
+
+    /// Known issue A5. The world may be at any tick: nothing but these two speaks for tick 5.
+    #[test]
+    #[should_panic = "one cheat gave it a lease"]
+    fn a_cheating_source_and_a_slow_clock_keep_no_follower_at_an_old_tick() {
+        let founding = TestCommittee::of(4).founding;
+        let (now, mut grants) = (at(founding.boundary_ms(Tick(5))), Grants::default());
+        grants.add(0, Lease::new(Tick(5), now, Lease::LENGTH), now.instant);
+        let lease = grants.followers_lease(Tick(5), 2, &founding, now).unwrap_or_default();
+        assert!(lease.left(now).is_zero(), "one cheat gave it a lease");
+    }
 }
