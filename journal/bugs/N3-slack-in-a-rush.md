@@ -11,4 +11,7 @@ The same happened with 3 of 12 seeds, and had with others [before](../patience.m
 
 **Cost.** After a login or a stall, a censor is borne for a few ticks more, though as before never beyond 7 ticks without a receipt.
 
+**Attack.** A second reader compared the three clients, which agree, and gave TypeScript and Python the test that only Rust had. By reading: a cheat that sends ticks in pairs halves the fading,
+but it could already get the most slack by a stall, and the limits of 7 and 33 ticks do not depend on the slack.
+
 **Tests.** `a_rush_of_ticks_uses_up_no_slack` in `crates/client/src/patience.rs`, and `a_pause_of_all_witnesses_costs_a_player_one_connection_at_most_and_moves_few` in `crates/lab/tests/players.rs`, unchanged.

@@ -2,6 +2,7 @@
 
 from hollowmere.actions import Key
 from hollowmere.layouts import Action, Receipt, Refusal
+from hollowmere.patience import Patience
 from hollowmere.pending import Pending, Waiting
 
 TICK_S = 0.6
@@ -68,3 +69,10 @@ def test_the_stream_proves_no_expiry_across_a_gap() -> None:
     for _ in range(20):
         story.next_tick()
     assert [waiting.fate and waiting.fate.kind for waiting in story.signed] == [None, "expired"]
+
+
+def test_a_rush_of_ticks_uses_up_no_slack() -> None:
+    patience = Patience()
+    assert not any(patience.handle_tick(is_rush=True) for _ in range(16))
+    patience.handle_miss(2)
+    assert not patience.handle_tick(is_rush=False)

@@ -1,4 +1,5 @@
 import { expect, test } from "vitest";
+import { Patience } from "../src/client/patience.ts";
 import { Pending, type Entry } from "../src/client/pending.ts";
 
 const entry = (id: string, now: number) =>
@@ -40,4 +41,11 @@ test("one miss is never blamed, and a sudden second one is", () => {
 
 test("a witness that slows down by degrees is borne for a while, and then blamed", () => {
   expect(blames(60, (tick) => Math.min(3, Math.floor(tick / 5)))[0]).toBe(43);
+});
+
+test("a rush of ticks uses up no slack", () => {
+  const patience = new Patience();
+  for (let tick = 0; tick < 16; tick++) expect(patience.handleTick(true)).toBeNull();
+  patience.handleMiss(2);
+  expect(patience.handleTick(false)).toBeNull();
 });
