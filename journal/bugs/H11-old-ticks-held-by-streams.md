@@ -13,4 +13,6 @@ that task up, and it ends with the stream. The HTTP routes already let go of the
 
 **Cost.** One task for each old tick that a stream reads.
 
+**Attack.** A second reader only read the code, for another place where a whole tick waits for a player: a stream that changes its wish, a reader of HTTP that stalls, the proof of a fate. None was found.
+
 **Tests.** `a_stream_that_always_has_a_frame_waiting_holds_no_old_tick`, in `crates/gateway/tests/limits.rs`.

@@ -12,5 +12,7 @@ since its rate alone would let it put a thousand ticks ahead of another's one.
 
 **Cost.** Players behind one address who all want ticks over 256 ticks old take turns, and may have a tick rebuilt more than once.
 
+**Attack.** A second reader only read the code, for a turn that a stalled stream or a closed connection could keep, and for a way to get ahead in the queue. None was found. Each further network still puts 8 ticks ahead of everybody.
+
 **Tests.** `an_old_tick_does_not_wait_for_a_reader_who_goes_through_all_of_history` in `crates/history/tests/history`, and
 `one_address_puts_only_a_few_old_ticks_ahead_of_another_s` in `crates/gateway/tests/limits.rs`.

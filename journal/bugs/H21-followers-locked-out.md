@@ -13,4 +13,6 @@ An answer that is made keeps its place until it is paid for, even if its connect
 **Cost.** Answers that wait to be sent can now take all of `memory_mb`, where they took at most 192 MB, and the network that holds the most is then displaced.
 A follower still gets only its share of `follower_mb_per_s`, which beside many greedy networks is less than the peak needs.
 
+**Attack.** A second reader tried to hang up during a read, so as not to pay. The request runs to its end all the same. By reading, no network with four requests or fewer can lose one.
+
 **Tests.** `a_follower_gets_its_turn_though_72_networks_keep_one_question_open_each`, in `crates/gateway/tests/limits.rs`.

@@ -14,5 +14,7 @@ The guide now says so, and advises a limit in the firewall. A `stream` server in
 
 **Cost.** Operators must copy the file again. A player who needs over 5 s for a handshake and headers is cut off.
 
+**Attack.** A second reader read the parsing of the forwarded list, and found no way for a player to choose or spoil the last entry. No fix for unfinished headers was tried.
+
 **Tests.** `behind_a_proxy_that_appends_a_byte_that_is_no_text_is_no_way_around_the_limit` in `crates/gateway/tests/limits.rs`. `crates/gateway/tests/proxy.rs` runs nginx:
 `one_address_that_never_ends_its_bodies_locks_no_player_out_of_the_proxy` passes, and its twin for headers is expected to fail.
