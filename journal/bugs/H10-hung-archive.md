@@ -12,4 +12,6 @@ Sealing, mending and the scrub each make one call at a time and never give it up
 
 **Cost.** While eight reads hang, no old tick is read from the archive, though other segments might be sound. Peers have them.
 
+**Attack.** Only read. The turns belong to one run, so each restart after a disk's error leaves up to twelve more threads with an archive that still hangs. They come back when it does.
+
 **Tests.** `reads_of_an_archive_that_hangs_leave_threads_for_the_log`.

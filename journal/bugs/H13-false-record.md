@@ -10,4 +10,6 @@
 
 **Cost.** None. A false record still takes about three times its size, and may have 512 MiB like the largest true one. So a source that can send that within 30 s can still take over 1.5 GB for a moment.
 
+**Attack.** Only read. No honest answer holds a piece that is too long, and the log, the archive and the fetch all decode by the new way.
+
 **Tests.** `a_false_record_costs_a_witness_that_fills_a_hole_little_more_than_its_bytes`.

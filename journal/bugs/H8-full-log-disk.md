@@ -12,4 +12,8 @@ A stopped witness lets ordering drop the batches of the ticks that it may pass, 
 
 **Cost.** Each such restart reads the history log twice, and an archive that hangs delays it by 10 s. A disk that something else has filled still needs its operator.
 
-**Tests.** `a_log_disk_that_filled_while_the_archive_was_down_empties_once_it_is_back` and `a_witness_that_lacks_the_rules_waits_in_bounded_memory_and_disk`, both on real processes.
+**Attack.** The test's witness had voted before it stopped. One that was *started* without the rules never voted, so its journal of votes stayed in the first segment, and it had 266 MB of lanes after 100 s.
+The same holds for any witness that waits to vote. Such a witness now writes its journal anew when that alone would keep a segment.
+
+**Tests.** `a_log_disk_that_filled_while_the_archive_was_down_empties_once_it_is_back`, `a_witness_that_lacks_the_rules_waits_in_bounded_memory_and_disk`
+and `a_witness_that_is_started_without_the_rules_waits_in_bounded_disk_too` on real processes, and `a_journal_that_was_written_anew_needs_no_earlier_segment`.

@@ -49,7 +49,7 @@ pub async fn is_whole_before(
     for earlier in (0..epoch.0).rev() {
         let name = log_name(Epoch(earlier));
         if has_log(context, Epoch(earlier), key).await? {
-            let (log, entries) = Log::open_to_read(context, &name, key.secret_number()).await?;
+            let (log, entries) = Log::open_to_judge(context, &name, key.secret_number()).await?;
             return Ok(Journal::recover(log, &entries).is_whole());
         }
     }

@@ -14,7 +14,7 @@ use tokio::time::{sleep, timeout};
 use crate::{
     files,
     node::{self, addresses, config, folder},
-    remote::Remotes,
+    remote::{Remotes, is_sound_url},
 };
 
 const PATIENCE: Duration = Duration::from_secs(5);
@@ -33,9 +33,7 @@ pub async fn run(args: config::Args) -> anyhow::Result<()> {
     loop {
         let committee = founding.committees.newest().clone();
         let (seats, _) = addresses::read(&config.addresses, &founding)?;
-        // Two seats that name one URL are one holder.
-        let urls = BTreeSet::from_iter(seats.into_iter().filter_map(|seat| seat.public_url));
-        let peers = Remotes::new(urls)?.peers();
+        let peers = holders_at(seats.into_iter().filter_map(|seat| seat.public_url))?.peers();
         // Later ticks are this committee's own.
         let (last, needed) = (committee.first_tick(), committee.size() / 3 + 1);
         let count = count_holders(&peers, last).await;
@@ -60,6 +58,12 @@ pub async fn run(args: config::Args) -> anyhow::Result<()> {
     }
 }
 
+/// Two seats that name one URL are one holder. A newcomer's URL may be anything.
+fn holders_at(urls: impl Iterator<Item = String>) -> anyhow::Result<Remotes> {
+    let urls = urls.map(|url| url.trim_end_matches('/').to_owned());
+    Remotes::new(BTreeSet::from_iter(urls.filter(|url| is_sound_url(url))))
+}
+
 async fn count_holders(peers: &Peers, last: Tick) -> usize {
     let ask = |&peer| timeout(PATIENCE, hollowmere_history::whole_through(peers, peer));
     let answers = join_all(peers.ids().iter().map(ask)).await;
@@ -72,5 +76,16 @@ async fn learn_chain(peers: &Peers, founding: &Founding) {
     for answer in join_all(peers.ids().iter().map(ask)).await.into_iter().flatten().flatten() {
         let chain = decode::<Vec<Handover>>(&answer).unwrap_or_default();
         let _ = chain.into_iter().try_for_each(|handover| founding.learn(handover).map(drop));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_url_counts_once_and_an_unsound_one_keeps_no_leaver_waiting() {
+        let urls = ["http://a:1", "http://a:1/", "http://b:port", "http://"];
+        assert_eq!(holders_at(urls.into_iter().map(Into::into)).unwrap().urls(), ["http://a:1"]);
     }
 }

@@ -1,6 +1,6 @@
-//! Two witnesses of four are given a founding's empty log again, which forks the world.
+//! Two witnesses of four are given a founding's empty log again and a false vouch, which forks the world.
 
-use std::{fs, sync::Arc};
+use std::{fs, ops::Range, sync::Arc};
 
 use hollowmere::node::{folder::files_in, key_file};
 use hollowmere_state::{self as state, Threads};
@@ -11,9 +11,9 @@ use crate::{
     world::{FOLLOWER, World, until},
 };
 
-async fn play(world: &mut World, ids: [usize; 3]) {
-    ids.into_iter().for_each(|id| world.start(id));
-    for id in ids {
+async fn play(world: &mut World, ids: Range<usize>) {
+    world.start_only(ids.clone()).await;
+    for id in ids.clone() {
         world.recovers(id).await;
     }
     Players::start(&world.founding, world.urls(ids), 0..8).finish().await;
@@ -23,7 +23,7 @@ async fn play(world: &mut World, ids: [usize; 3]) {
 async fn nodes_that_meet_a_fork_write_the_evidence_and_keep_the_true_history_readable() {
     let mut world = World::found(100, 600, 0);
     world.start(FOLLOWER);
-    play(&mut world, [0, 1, 2]).await;
+    play(&mut world, 0..3).await;
     let shown = until("a tick", async || world.nodes[0].shown().await).await;
     world.recovers(FOLLOWER).await;
     let state_hash = |world: &World, id: usize| {
@@ -44,7 +44,9 @@ async fn nodes_that_meet_a_fork_write_the_evidence_and_keep_the_true_history_rea
         let key = key_file::read(&folder.join("witness.key")).unwrap();
         hollowmere::node::found_log(&folder.join("data/log"), &key).unwrap();
     }
-    play(&mut world, [1, 2, 3]).await;
+    // Or these would show that the logs are old.
+    world.forget_marks();
+    play(&mut world, 1..4).await;
     assert_ne!(state_hash(&world, 1), true_hash);
 
     for id in [0, FOLLOWER] {

@@ -139,10 +139,22 @@ impl World {
         process.wait().unwrap();
     }
 
+    /// For a node that may have refused to start.
+    pub fn kill_unless_ended(&mut self, id: usize) {
+        let mut process = self.nodes[id].process.take().unwrap();
+        let _ = process.kill();
+        process.wait().unwrap();
+    }
+
     /// Leaves it its key, the founding record and the addresses.
     pub fn wipe(&mut self, id: usize) {
         self.kill(id);
         fs::remove_dir_all(self.nodes[id].folder.join("data")).unwrap();
+    }
+
+    /// As a reboot does.
+    pub fn forget_marks(&self) {
+        fs::remove_dir_all(self.marks.path().join("marks")).unwrap();
     }
 
     pub fn urls(&self, ids: impl IntoIterator<Item = usize>) -> Arc<[String]> {

@@ -102,15 +102,20 @@ impl Journal {
         if log.has_unreadable_end() || log.last_unreadable().is_some_and(|it| it >= oldest) {
             state.verdict = Verdict::Lost;
         }
-        let verdict = state.verdict;
         let journal = Self { log, state: Arc::new(Mutex::new(state)) };
-        let names: Vec<_> = journal.state.lock().files.keys().cloned().collect();
-        for name in names {
-            let file = journal.state.lock().files.remove(&name).expect("it was just listed");
-            journal.change(&name, Change::Write { offset: 0, bytes: file.bytes });
-        }
-        journal.set_verdict(verdict);
+        journal.write_anew();
         journal
+    }
+
+    /// Moves all files to the end of the log. The engine must not be running.
+    pub fn write_anew(&self) {
+        let names: Vec<_> = self.state.lock().files.keys().cloned().collect();
+        for name in names {
+            let file = self.state.lock().files.remove(&name).expect("it was just listed");
+            self.change(&name, Change::Write { offset: 0, bytes: file.bytes });
+        }
+        let verdict = self.state.lock().verdict;
+        self.set_verdict(verdict);
     }
 
     /// True for an [old](Self::is_old) one too.
@@ -396,6 +401,57 @@ mod tests {
                 assert_eq!(Journal::recover(log, &entries).is_whole(), is_whole, "{unreadable}");
             });
         }
+    }
+
+    /// Known issue H9.
+    #[test]
+    #[should_panic(expected = "the log stays lost")]
+    fn a_log_is_whole_again_if_its_segment_reads_again_before_any_further_vote() {
+        deterministic::Runner::default().start(|context| async move {
+            let is_whole_at_a_start = async || {
+                let opened = Log::open(context.child("log"), "test", 1 << 20, 0).await.unwrap();
+                let journal = Journal::recover(opened.log, &opened.entries);
+                File { journal: journal.clone(), name: Vec::new() }.sync().await.unwrap();
+                opened.writer.abort();
+                context.sleep(std::time::Duration::from_secs(1)).await;
+                journal.is_whole()
+            };
+            let (name, version) = (0u64.to_be_bytes(), BlobVersion::new(7));
+            context.open_versioned("test", &name, version..=version).await.unwrap();
+            assert!(!is_whole_at_a_start().await);
+
+            context.remove("test", Some(&name)).await.unwrap();
+            Log::create(&context, "whole", 0, &Journal::first_entry()).await.unwrap();
+            let (whole, length) = context.open("whole", &name).await.unwrap();
+            let bytes = whole.read_at(0, length as usize, ReadOptions::default()).await.unwrap();
+            let (segment, _) = context.open("test", &name).await.unwrap();
+            segment.write_at(0, bytes.freeze(), WriteOptions::SYNC).await.unwrap();
+            drop(segment);
+            assert!(is_whole_at_a_start().await, "the log stays lost");
+        });
+    }
+
+    #[test]
+    fn a_journal_that_was_written_anew_needs_no_earlier_segment() {
+        deterministic::Runner::default().start(|context| async move {
+            let opened = Log::open(context.child("log"), "test", 1, 0).await.unwrap();
+            let journal = Journal::recover(opened.log.clone(), &founded());
+            journal.change(b"a", write(0, "one"));
+            journal.change(b"b", write(0, "two"));
+            let last = opened.log.append(&[b"a batch"]);
+            journal.write_anew();
+            assert_eq!(journal.oldest_segment(), Some(last + 1));
+            File { journal, name: Vec::new() }.sync().await.unwrap();
+            opened.writer.abort();
+            context.sleep(std::time::Duration::from_secs(1)).await;
+
+            let mut entries = Log::open_to_read(&context, "test", 0).await.unwrap().1;
+            for torn in ["one", "two"] {
+                assert_eq!(read(&without(torn, entries.clone())), (true, "onetwo".into()));
+            }
+            entries.retain(|(segment, _)| *segment > last);
+            assert_eq!(read(&entries), (true, "onetwo".into()));
+        });
     }
 
     fn founded() -> Entries {

@@ -148,6 +148,23 @@ fn a_log_that_was_torn_as_it_began_begins_again_and_a_longer_one_is_lost() {
     }
 }
 
+#[test]
+fn an_outage_of_the_disk_as_a_log_is_inherited_does_not_lose_it() {
+    deterministic::Runner::default().start(|context| async move {
+        let key = &Scene::new().keys[0];
+        found_log(&context, key).await.unwrap();
+        let (faults, always) =
+            (context.storage_fault_config(), commonware_utils::probability!(1.0));
+        faults.write().read_rate = Some(always);
+        faults.write().sync_rate = Some(always);
+        let inherited = inherit_log(&context, Epoch(1), key, None).await;
+        assert!(inherited.is_err(), "the start would go on to make a log that is lost");
+        *faults.write() = Default::default();
+        inherit_log(&context, Epoch(1), key, None).await.unwrap();
+        assert!(is_whole_before(&context, Epoch(2), key).await.unwrap());
+    });
+}
+
 /// An instance also ends when its disk is full, and that can happen to all witnesses at once.
 #[test]
 fn a_log_outlives_its_instance_until_its_last_tick_is_no_longer_needed() {
