@@ -10,7 +10,7 @@
 //! 3. **A late request is given to another peer once a later one has been answered**, which shows
 //!    that our own link is not the cause. Late means three times the median delay, which a minority
 //!    cannot move far. While nothing at all is answered, only the oldest request is given to
-//!    another, with a backoff that ends at six seconds.
+//!    another, however full the window is. Its backoff ends at three seconds, or six on a slow link.
 //! 4. **The window of requests grows while answers are prompt**, and shrinks while they queue.
 
 use crate::{Offence, PeerTable, Peers};
@@ -30,6 +30,8 @@ const PATIENCE_MIN: Duration = Duration::from_secs(1);
 const QUEUED: Duration = Duration::from_secs(3);
 /// Whatever slow cheats have taught us, another peer is asked after so long without an answer.
 const SILENCE_MAX: Duration = Duration::from_secs(6);
+/// The backoff's last multiple of the patience. A witness waits so long after its link is back.
+const BACKOFF_MAX: u32 = 3;
 const LOT_EVERY: Duration = Duration::from_secs(2);
 /// The round trip to a far peer. A peer that fails rests for so long, which prevents a busy loop.
 const ROUND_TRIP: Duration = Duration::from_millis(200);
@@ -121,6 +123,8 @@ pub struct Fetcher<W> {
     /// The time of the last useful answer or timeout.
     silent_since: Instant,
     timeouts_in_a_row: u32,
+    /// A timeout has made room for one request. Lost ones may more than fill a window that has shrunk.
+    is_probe_due: bool,
     lots: Xoshiro256PlusPlus,
     lot_at: Instant,
 }
@@ -138,6 +142,7 @@ impl<W> Fetcher<W> {
             answered: (now, Duration::ZERO),
             silent_since: now,
             timeouts_in_a_row: 0,
+            is_probe_due: false,
             lots: Xoshiro256PlusPlus::seed_from_u64(now.as_ms()),
             lot_at: now + LOT_EVERY,
         }
@@ -176,7 +181,7 @@ impl<W> Fetcher<W> {
         holds: impl Fn(WitnessId) -> Holds,
         now: Instant,
     ) -> Option<WitnessId> {
-        if self.awaited().count() >= self.window {
+        if self.awaited().count() >= self.window && !self.is_probe_due {
             return None;
         }
         let mut owed = BTreeMap::<WitnessId, (Duration, u32, usize)>::new();
@@ -222,6 +227,7 @@ impl<W> Fetcher<W> {
         if now >= self.lot_at {
             self.lot_at = now + LOT_EVERY;
         }
+        self.is_probe_due = false;
         self.next_id += 1;
         let id = AskId(self.next_id);
         self.flights.insert(id, Flight { peer, work, is_overdue: false, sent_at: now });
@@ -238,11 +244,12 @@ impl<W> Fetcher<W> {
             let patience = patience.min(3 * self.answered.1 + QUEUED);
             oldest.is_overdue = now - oldest.sent_at >= patience;
         } else {
-            let limit = SILENCE_MAX.min(patience * (self.timeouts_in_a_row + 1));
+            let limit = SILENCE_MAX.min(patience * BACKOFF_MAX.min(self.timeouts_in_a_row + 1));
             if now - self.silent_since.max(oldest.sent_at) >= limit {
                 oldest.is_overdue = true;
                 self.silent_since = now;
                 self.timeouts_in_a_row += 1;
+                self.is_probe_due = true;
             }
         }
         if oldest.is_overdue {
@@ -277,6 +284,7 @@ impl<W> Fetcher<W> {
         self.answered = self.answered.max((flight.sent_at, took));
         self.silent_since = now;
         self.timeouts_in_a_row = 0;
+        self.is_probe_due = false;
         if verdict == Verdict::Useful {
             self.delays.truncate(DELAYS_KEPT - 1);
             self.delays.push_front(took);
