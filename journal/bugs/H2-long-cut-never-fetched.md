@@ -12,4 +12,6 @@ For a longer cut that never came true, since the witness could not execute the c
 
 **Cost.** None. Only the first two ticks of a cut carry work, so the bound on memory stays.
 
+**Attack.** A second reader checked the bound against the agenda's floor and against a download, and ran the workload again. Nothing was found.
+
 **Tests.** The workload `regressions/a-needed-witness-missed-a-cut-of-fifty-ticks.toml` certified 18 ticks before, and now 160, with none late.

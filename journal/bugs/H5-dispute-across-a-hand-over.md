@@ -12,4 +12,6 @@ The new epoch's signer still took its ticks for executed, and signed one.
 
 **Cost.** None.
 
+**Attack.** Only read: `compare` is the one place that disputes, and every signer gets the changes before the one place that signs. Nothing was found.
+
 **Tests.** `a_dispute_before_a_hand_over_undoes_the_next_epochs_ticks_for_its_signer_too`, and the workload `long-regressions/a-dispute-reaches-across-a-hand-over.toml`.

@@ -14,4 +14,6 @@ After any fork the node ends ordering and takes no more ticks, so nothing is pru
 
 **Cost.** A node that has some history fetches one more record as a download begins. It waits 4 s at most for that, and then goes on without the comparison.
 
+**Attack.** A second reader looked for a way in which cheats could stop a node, by reading. Each stop needs two certificates or finalizations that verify, so a quorum. The changed unit test asserts more than its panic did.
+
 **Tests.** `nodes_that_meet_a_fork_write_the_evidence_and_keep_the_true_history_readable`, on real processes, and `a_final_cut_on_another_branch_stops_the_witness`.

@@ -12,4 +12,6 @@ Execution stops 128 ticks beyond what history has synced, which the rule of [S1]
 
 **Cost.** A witness whose history stalls stops signing after 128 ticks instead of 256.
 
+**Attack.** Only read, together with the proof of S1. Nothing was found.
+
 **Tests.** `neither_votes_nor_execution_run_further_ahead_of_a_stalled_history_than_the_agenda_goes_back`.

@@ -1,0 +1,96 @@
+//! A witness takes a state only if the records of the last 128 ticks are to be had.
+
+use std::{
+    fs,
+    sync::Arc,
+    time::{Duration, SystemTime},
+};
+
+use hollowmere::node::folder::files_in;
+use hollowmere_protocol::{Tick, encode};
+use hollowmere_state::{self as state, Opened, Store, Threads};
+use hollowmere_witness::PhaseLabel;
+use tokio::time::sleep;
+
+use crate::world::{WITNESSES, World, until};
+
+/// The tick of a stopped node's state, if that is whole.
+fn state_tick(world: &World, id: usize) -> Option<Tick> {
+    let disk = state::Folder::open(files_in(&world.nodes[id].folder.join("data/state"))).unwrap();
+    match Store::open(Arc::new(disk), &world.founding, &Threads::ONE).unwrap().1 {
+        Opened::Whole(state) => Some(state.tick()),
+        Opened::Scrap(_) => None,
+    }
+}
+
+/// Every witness has checkpointed one of the last 100 ticks, and is stopped.
+async fn stopped_world() -> World {
+    let mut world = World::found(100, 600, 800);
+    loop {
+        world.start_all().await;
+        WITNESSES.for_each(|id| world.kill(id));
+        let recent = world.founding.tick_at(SystemTime::now()) - 100;
+        if WITNESSES.into_iter().all(|id| state_tick(&world, id) > Some(recent)) {
+            return world;
+        }
+    }
+}
+
+/// Witness 0 loses its log and its archive, and the others lose all.
+async fn assert_the_last_state_stays(peers_have_the_first: bool) {
+    let mut world = stopped_world().await;
+    let last = state_tick(&world, 0);
+    for id in WITNESSES {
+        for folder in if id == 0 { &["data/log", "data/archive"][..] } else { &["data"] } {
+            let _ = fs::remove_dir_all(world.nodes[id].folder.join(folder));
+        }
+        if id > 0 && peers_have_the_first {
+            let files = files_in(&world.nodes[id].folder.join("data/state"));
+            let disk = Arc::new(state::Folder::open(files).unwrap());
+            hollowmere_testing::found(&world.founding.world, Some(disk), &Threads::ONE).unwrap();
+        }
+        world.start(id);
+    }
+    for node in &world.nodes[WITNESSES] {
+        let phase = async || Some(node.report().await?.status.phase);
+        until("the start", async || phase().await.filter(|it| *it != PhaseLabel::Opening)).await;
+    }
+    // Twice as long as a witness waits once no peer has a state.
+    sleep(Duration::from_secs(10)).await;
+    world.kill(0);
+    assert_eq!(state_tick(&world, 0), last);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_last_state_of_a_world_is_not_overwritten_by_making_the_first() {
+    assert_the_last_state_stays(false).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_last_state_of_a_world_is_not_overwritten_by_downloading_the_first() {
+    assert_the_last_state_stays(true).await;
+}
+
+/// Known issue N-skip-3.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "nobody downloads past the hole")]
+async fn a_halted_world_goes_on_although_every_copy_of_a_recent_record_is_damaged() {
+    let mut world = stopped_world().await;
+    let oldest = WITNESSES.filter_map(|id| state_tick(&world, id)).min().unwrap();
+    let header_start = encode(&(world.founding.id(), oldest));
+    for node in &world.nodes[WITNESSES] {
+        for file in node.files("log/files/history") {
+            let mut bytes = fs::read(&file).unwrap();
+            if let Some(at) = bytes.windows(header_start.len()).position(|it| it == header_start) {
+                bytes[at] ^= 1;
+                fs::write(file, bytes).unwrap();
+            }
+        }
+    }
+    for id in [2, 3] {
+        fs::remove_dir_all(world.nodes[id].folder.join("data/state")).unwrap();
+    }
+    WITNESSES.for_each(|id| world.start(id));
+    let recovered = tokio::time::timeout(Duration::from_secs(20), world.recovers(2)).await;
+    recovered.expect("nobody downloads past the hole");
+}
