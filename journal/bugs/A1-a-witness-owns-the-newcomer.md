@@ -16,7 +16,7 @@ which no other command can use, and writes `citizen.json` only after that receip
 **Cost.** The page opens one more connection after a join. `rejoin` cannot make this check, since a citizen may have several keys by then.
 A `join` after an interrupted one can take 24 s longer.
 
-**Attack.** On the command line, a draft that a kill had left behind gave a later `join` a key that had been replaced since, and it said "You are citizen…". That is mended by the look at the account. After that, `join` was killed or given a full disk at 68 of its system calls, and it or a second `join` always ended in one citizen with one key.
+**Attack.** On the command line, a draft that a kill had left behind gave a later `join` a key that had been replaced since, and it said "You are citizen…". That is mended by the look at the account. After that, `join` was killed or given a full disk at 68 of its system calls, and it or a second `join` always ended in one citizen with one key. In the other clients, reading found no account that lists only the newcomer's key and that another can use, and no way round the page's mark. An id that an older page saved at its draw has no mark.
 
 **Tests.** In `web/test/liars.test.ts`: "a join does not end in a citizen that a witness owns too", "nor does a join on the page", "nor does a join that a reload of the page cut short"
 and "a join that is taken up again…". In `python/tests/test_cheats.py`: `test_a_join_does_not_end_in_a_citizen_that_a_witness_owns_too` and `test_a_join_that_is_taken_up_again_…`.

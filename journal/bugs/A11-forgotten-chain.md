@@ -15,7 +15,7 @@ Python's `World.open(…, chain=FILE)` keeps the hand-overs. TypeScript has the 
 
 **Cost.** The players' commands and a `Bot` now write to the user's home. A `Bot` that cannot does not say so. Any other program that saves no chain is still a new client at each start.
 
-**Attack.** A `Bot` kept nothing unless its program did, and `Bot::join` could not be given a chain. It now keeps its own. By reading, a `grant` that was interrupted or only signed left its file without a chain, which is mended too.
+**Attack.** A `Bot` kept nothing unless its program did, and `Bot::join` could not be given a chain. It now keeps its own. By reading, a `grant` that was interrupted or only signed left its file without a chain, which is mended too. Reading the TypeScript and Python fixes found nothing beyond what is open.
 
 **Tests.** `players_keep_the_chain_however_their_commands_end` in `crates/hollowmere/tests/operators/succession.rs`.
 In Python: `test_a_later_run_does_not_go_back_to_the_founders`, whose case without a file is expected to fail.

@@ -14,7 +14,7 @@ The `skipped` event names the ticks, and `world.receipts` proves each.
 
 **Cost.** More gaps are searched tick by tick, at up to 256 round trips: among them each in which a run acts within 512 actions of a leap of its sequence number (A4).
 
-**Attack.** The Rust half was only read, at the edges of the window and for a key that comes back. Nothing was found.
+**Attack.** The Rust half was only read, at the edges of the window and for a key that comes back. Nothing was found. Reading the TypeScript and Python fixes found nothing beyond what is open.
 
 **Tests.** "nor does one that was left unused before the gap" in `web/test/gaps.test.ts`, and `test_an_action_that_applied_in_a_skipped_tick_is_proved_applied` in `python/tests/test_witnesses.py`.
 Expected to fail: "another key's receipt is found in a gap of over 256 ticks".

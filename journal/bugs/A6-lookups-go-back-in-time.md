@@ -17,7 +17,7 @@ or a record without its key, it asks all other witnesses, waits up to 2 s, and p
 A lookup fails, where it used to give an old answer, if no witness in reach is as far as the client. A new program has no floor, so it can still be given an old tick if all whom it asks are behind.
 On the command line a look fails after 3 s if nobody in reach is far enough, and every command writes to the user's home.
 
-**Attack.** The command line's tick was at first kept under the name that was given for the citizen file. Through a link, a copy or no citizen, a liar could show a tick from before a confirmed action. That is mended: all share the file in the home.
+**Attack.** The command line's tick was at first kept under the name that was given for the citizen file. Through a link, a copy or no citizen, a liar could show a tick from before a confirmed action. That is mended: all share the file in the home. Reading found no way behind the floors in TypeScript and Python. Their lookups gave up too early once A5 was fixed, which has a file of its own.
 
 **Tests.** In `web/test/liars.test.ts`: "no lookup is older than what the client has shown", "a new client asks another witness…" and "a witness that says pending…". In `client.test.ts`: "a second client does not start before…".
 In `python/tests/test_cheats.py`: `test_no_lookup_is_older_than_what_the_client_has_shown` and `test_another_witness_is_asked_before_an_old_tick_or_a_vacancy_is_given`.

@@ -17,7 +17,7 @@ until the citizen's next receipt. Closing that needs a proof of the record in ev
 
 **Cost.** `tick.me` can be undefined and `tick.record` None, so a bot should read `client.me` or `client.record`. An applied action is reported later while the client catches up.
 
-**Attack.** The Rust half was only read, for an honest tick that the comparison of sights would turn down, as for a citizen who rests. None was found.
+**Attack.** The Rust half was only read, for an honest tick that the comparison of sights would turn down, as for a citizen who rests. None was found. Reading the TypeScript and Python fixes found nothing beyond what is open.
 
 **Tests.** "a tick from history has no record…" in `web/test/client.test.ts`, "a witness cannot keep quiet about an offer that was accepted" in `liars.test.ts` and in `python/tests/test_cheats.py`,
 and `test_a_second_witness_cannot_turn_the_citizen_s_record_back`. Expected to fail: "a witness cannot keep quiet about a change of the record that changes no sight".

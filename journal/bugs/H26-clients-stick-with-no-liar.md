@@ -16,7 +16,7 @@ A Rust client that has turned down 12 ticks in a row for lack of surroundings st
 **Cost.** One more short connection or request for each tick that seems withheld, in TypeScript from the second in a row. On a very slow line the page may start from an older copy of itself.
 A command with `--at` makes one more request.
 
-**Attack.** The Rust half and the command line's were only read. Nothing was found.
+**Attack.** The Rust half and the command line's were only read. Nothing was found. Reading the TypeScript and Python fixes found nothing beyond what is open.
 
 **Tests.** `web/test/sleep.test.ts`, "with slow clocks, ticks from history are taken…" in `client.test.ts`, and "a reload works while…" in `keys.test.ts`.
 In `python/tests/test_cheats.py`: `test_with_a_slow_clock_…`, `test_a_connection_that_died_unseen_…` and `test_a_citizen_that_has_no_area_can_be_followed`.
