@@ -79,12 +79,15 @@ async fn a_halted_world_goes_on_although_every_copy_of_a_recent_record_is_damage
     let oldest = WITNESSES.filter_map(|id| state_tick(&world, id)).min().unwrap();
     let header_start = encode(&(world.founding.id(), oldest));
     for node in &world.nodes[WITNESSES] {
+        // After a second start the archive has the tick too, and the log still has them all.
+        node.files("archive").into_iter().for_each(|file| fs::remove_file(file).unwrap());
         for file in node.files("log/files/history") {
             let mut bytes = fs::read(&file).unwrap();
-            if let Some(at) = bytes.windows(header_start.len()).position(|it| it == header_start) {
+            while let Some(at) = bytes.windows(header_start.len()).position(|it| it == header_start)
+            {
                 bytes[at] ^= 1;
-                fs::write(file, bytes).unwrap();
             }
+            fs::write(file, bytes).unwrap();
         }
     }
     for id in [2, 3] {
