@@ -13,3 +13,4 @@ For a longer cut that never came true, since the witness could not execute the c
 **Cost.** None. Only the first two ticks of a cut carry work, so the bound on memory stays.
 
 **Tests.** The workload `regressions/a-needed-witness-missed-a-cut-of-fifty-ticks.toml` certified 18 ticks before, and now 160, with none late.
+Beside the other fixes that workload passes without this one too. `the_batches_of_a_final_cut_that_ends_a_long_halt_are_asked_for`, in `ordering/src/orderer/tests.rs`, fails without it.
