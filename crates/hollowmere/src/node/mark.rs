@@ -12,6 +12,7 @@ use std::{
 use anyhow::{Context, ensure};
 use hollowmere_protocol::{Hash, decode, encode, keys::PublicKey};
 use hollowmere_witness::MarkStore;
+use parking_lot::Mutex;
 use rustix::{
     fs::{AtFlags, Mode, OFlags},
     io::Errno,
@@ -27,34 +28,25 @@ pub fn default_folder() -> PathBuf {
 }
 
 pub struct MarkFile {
-    folder: File,
+    path: PathBuf,
+    folder: Mutex<File>,
     name: String,
     boot: String,
 }
 
 impl MarkFile {
-    /// Refuses a folder that a backup could hold, or in which another user could forge a mark.
     pub fn open(path: &Path, world: Hash, key: PublicKey) -> anyhow::Result<Self> {
-        // If this fails, so does opening it.
-        let _ = DirBuilder::new().mode(0o700).create(path);
-        let flags = OFlags::RDONLY | OFlags::DIRECTORY | OFlags::NOFOLLOW | OFlags::CLOEXEC;
-        let folder = File::from(rustix::fs::open(path, flags, Mode::empty())?);
-        ensure!(rustix::fs::fstatfs(&folder)?.f_type as u64 == TMPFS_MAGIC, "it is not on a tmpfs");
-        let about = folder.metadata()?;
-        ensure!(
-            about.uid() == rustix::process::geteuid().as_raw() && about.mode() & 0o777 == 0o700,
-            "it must belong to this user, with mode 700"
-        );
+        let folder = Mutex::new(open_folder(path)?);
         let boot = fs::read_to_string("/proc/sys/kernel/random/boot_id")
             .context("the boot's id cannot be read")?;
         let name = format!("{world:.32}-{key}.mark");
         delete_abandoned(path, &name);
-        Ok(Self { folder, name, boot })
+        Ok(Self { path: path.into(), folder, name, boot })
     }
 
     fn open_file(&self, name: &str, flags: OFlags) -> io::Result<File> {
         let flags = flags | OFlags::NOFOLLOW | OFlags::CLOEXEC;
-        Ok(rustix::fs::openat(&self.folder, name, flags, Mode::RUSR | Mode::WUSR)?.into())
+        Ok(rustix::fs::openat(&*self.folder.lock(), name, flags, Mode::RUSR | Mode::WUSR)?.into())
     }
 
     /// By way of a second file, so that a kill leaves one mark or the other.
@@ -63,7 +55,15 @@ impl MarkFile {
         let new = format!("{}.new", self.name);
         self.open_file(&new, OFlags::WRONLY | OFlags::CREATE | OFlags::TRUNC)?
             .write_all(&contents)?;
-        Ok(rustix::fs::renameat(&self.folder, &new, &self.folder, &self.name)?)
+        let folder = self.folder.lock();
+        Ok(rustix::fs::renameat(&*folder, &new, &*folder, &self.name)?)
+    }
+
+    /// Returns whether the folder had been deleted, as systemd does when its owner logs out, and is back.
+    fn renew_folder(&self) -> bool {
+        let mut folder = self.folder.lock();
+        folder.metadata().is_ok_and(|it| it.nlink() == 0)
+            && open_folder(&self.path).map(|new| *folder = new).is_ok()
     }
 }
 
@@ -78,8 +78,9 @@ impl MarkStore for MarkFile {
     }
 
     fn write(&self, bytes: &[u8]) {
-        let Err(error) = self.replace(bytes) else { return };
-        match rustix::fs::unlinkat(&self.folder, &self.name, AtFlags::empty()) {
+        let again = |error| if self.renew_folder() { self.replace(bytes) } else { Err(error) };
+        let Err(error) = self.replace(bytes).or_else(again) else { return };
+        match rustix::fs::unlinkat(&*self.folder.lock(), &self.name, AtFlags::empty()) {
             Ok(()) => tracing::warn!(%error, "the mark cannot be written, and is removed"),
             Err(Errno::NOENT) => {}
             // A mark that stayed behind would make a backup of this moment pass for the newest log.
@@ -89,6 +90,21 @@ impl MarkStore for MarkFile {
             }
         }
     }
+}
+
+/// Refuses a folder that a backup could hold, or in which another user could forge a mark.
+fn open_folder(path: &Path) -> anyhow::Result<File> {
+    // If this fails, so does opening it.
+    let _ = DirBuilder::new().mode(0o700).create(path);
+    let flags = OFlags::RDONLY | OFlags::DIRECTORY | OFlags::NOFOLLOW | OFlags::CLOEXEC;
+    let folder = File::from(rustix::fs::open(path, flags, Mode::empty())?);
+    ensure!(rustix::fs::fstatfs(&folder)?.f_type as u64 == TMPFS_MAGIC, "it is not on a tmpfs");
+    let about = folder.metadata()?;
+    ensure!(
+        about.uid() == rustix::process::geteuid().as_raw() && about.mode() & 0o777 == 0o700,
+        "it must belong to this user, with mode 700"
+    );
+    Ok(folder)
 }
 
 /// Nobody can set this clock, and it runs on while the machine sleeps.
@@ -150,6 +166,17 @@ mod tests {
         fs::create_dir(folder.join(format!("{}.new", mark.name))).unwrap();
         mark.write(b"two");
         assert_eq!(mark.read(), None);
+    }
+
+    #[test]
+    fn a_folder_that_is_deleted_under_a_running_witness_is_made_again() {
+        let home = tempfile::tempdir_in("/dev/shm").unwrap();
+        let folder = home.path().join("marks");
+        let mark = open(&folder, 1).unwrap();
+        mark.write(b"one");
+        fs::remove_dir_all(&folder).unwrap();
+        mark.write(b"two");
+        assert_eq!(open(&folder, 1).unwrap().read().expect("there is a mark").0, b"two");
     }
 
     #[test]
