@@ -15,5 +15,8 @@ History holds no finalization either, so a resumption may need a new epoch witho
 
 **Cost.** Such a consent forks the world if the absent hold a tick that no surviving log does, so it stays an operator's act. The signed consent on the operator's port has a new field.
 
-**Tests.** `a_consent_ends_a_halt_although_one_witness_is_gone_for_good` in `crates/lab/tests/lost_disks.rs`, and `a_consent_can_do_without_a_witness_that_is_gone` with real processes.
+**Attack.** A second reader found a halt that the rule for old disks had added: a witness that is `unsure` on a restored disk could neither vouch nor consent. It now takes `--without` as well.
+Such a consent, like that of a log which is known to be old, needs only whole logs, so it does fork the world if the absent hold the newest ticks.
+
+**Tests.** `a_consent_ends_a_halt_although_one_witness_is_gone_for_good` in `crates/lab/tests/lost_disks.rs`, and `a_consent_can_do_without_a_witness_that_is_gone` and `operators_who_cannot_vouch_can_consent_to_do_without_a_witness_that_is_gone` with real processes.
 `a_consent_ends_a_halt_in_which_one_log_of_four_is_left` shows the open part, and is expected to fail.

@@ -21,7 +21,7 @@ pub struct Args {
     config: config::Args,
 }
 
-const RISK: &str = "This witness has lost its log, so it may contradict votes that it has sent. \
+const RISK: &str = "This witness has lost its log, or runs on a backup, so it may contradict votes that it has sent. \
     If the witnesses that cheat and those that lost their logs are more than a third together, \
     that can fork the world, and a fork does not mend. Read \"A lost disk in a halt\" in \
     docs/operating.md. To go on all the same, add --risk-a-fork";
@@ -34,7 +34,10 @@ pub async fn run(Args { risk_a_fork, without, config }: Args) -> anyhow::Result<
     let url = config::local_url(config.listen_admin);
     let report = super::status::fetch(&url).await?;
     let (phase, meaning) = explain(&report.status.phase);
-    let start = report.status.start.filter(|_| report.status.phase == PhaseLabel::Forgot);
+    // An operator who has restored a backup cannot vouch.
+    let is_unsure = report.status.phase == PhaseLabel::Unsure && !without.is_empty();
+    let start =
+        report.status.start.filter(|_| report.status.phase == PhaseLabel::Forgot || is_unsure);
     let start = start
         .with_context(|| format!("this witness needs no consent; it is {phase}: {meaning}"))?;
     let seat_of = |name: &String| {
@@ -54,6 +57,7 @@ pub async fn run(Args { risk_a_fork, without, config }: Args) -> anyhow::Result<
     ensure!(answer.status().is_success(), "the witness refused: {}", answer.text().await?);
     let condition = match without.is_empty() {
         true => "every other witness has answered it, if more than a third still have their logs",
+        false if is_unsure => "all the rest have answered it",
         false => "all the rest have answered it, if more than a third are sure of their logs",
     };
     println!("The consent holds until this witness next starts. It votes once {condition}.");
