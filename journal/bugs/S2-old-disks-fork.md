@@ -25,5 +25,5 @@ Marks across hand-overs, kills between a sync and its mark, and a backup of an u
 **Tests.** In `crates/lab/tests/lost_disks.rs`: `old_disks_that_are_shown_a_finalization_with_their_own_later_vote_make_no_fork`, `a_certificate_that_is_completed_after_the_roll_call_makes_no_fork`,
 `old_disks_that_nobody_contradicts_wait_for_the_witness_that_has_the_newest_ticks`, `three_restored_disks_of_four_resume_beside_the_one_that_has_everything` and `only_reboots_beside_an_absent_witness_need_vouches`.
 With real processes: `beside_an_absent_witness_a_kill_needs_no_operator_and_a_reboot_needs_vouches`. Seeds from 1,000 on draw old disks beyond a third, with and without a reboot.
-The attack added `a_log_that_is_old_or_in_doubt_is_not_one_of_the_quorum_for_a_lease`, `a_log_that_may_be_a_backup_answers_a_probe_with_all_that_it_was_shown_to_be_final`, `a_consent_ends_a_halt_of_restored_logs_that_nobody_can_vouch_for`
+The attack added `a_log_that_is_old_or_in_doubt_answers_no_probe_on_the_word_of_a_cheat_and_a_stale_witness`, `a_log_that_may_be_a_backup_answers_a_probe_with_all_that_it_was_shown_to_be_final`, `a_consent_ends_a_halt_of_restored_logs_that_nobody_can_vouch_for`
 and `a_folder_that_is_deleted_under_a_running_witness_is_made_again`. `restored_logs_do_not_vote_against_their_votes_in_a_view_that_was_still_open` shows the open part with seven witnesses, and is expected to fail.
