@@ -18,6 +18,8 @@ A witness that asks over its link is bounded only as before, by 3 ms a request a
 
 **Cost.** A record of over 12 MB costs an honest follower up to a quarter more of its budget. A download in a world that replaces more than 256 MiB meanwhile goes on from a newer snapshot.
 
+**Attack.** A second reader tried to hang up during a read, so as not to pay, but the request runs to its end. The weighing of pins was only read.
+
 **Tests.** `a_short_answer_tells_how_much_was_read_for_it`, `a_follower_pays_for_what_was_read_however_short_the_answer` and `a_pin_ends_once_it_keeps_too_many_records_that_were_replaced` pass.
 `a_league_that_forks_its_lanes_gets_no_more_checked_than_the_protocol_states` in `crates/ordering/src/orderer/cheats.rs` is expected to fail.
 So is `seven_full_ticks_of_walks_keep_under_900_mb_of_records_whatever_keys_the_walkers_hold` in `crates/state/tests/execute.rs`.
