@@ -454,6 +454,38 @@ mod tests {
         });
     }
 
+    #[test]
+    fn writing_anew_keeps_files_and_verdict_whichever_of_its_entries_reach_the_disk() {
+        for verdict in [Verdict::Lost, Verdict::Whole, Verdict::Old] {
+            deterministic::Runner::default().start(|context| async move {
+                let opened = Log::open(context.child("log"), "test", 1, 0).await.unwrap();
+                let journal = Journal::recover(opened.log.clone(), &founded());
+                journal.change(b"c", write(0, "end"));
+                journal.change(b"a", write(0, "one"));
+                journal.change(b"b", write(0, "two, torn"));
+                journal.change(b"b", Change::Resize(3));
+                journal.change(b"a", write(3, "six"));
+                journal.set_verdict(verdict);
+                let file = File { journal: journal.clone(), name: Vec::new() };
+                file.sync().await.unwrap();
+                journal.write_anew();
+                journal.write_anew();
+                file.sync().await.unwrap();
+                opened.writer.abort();
+                context.sleep(std::time::Duration::from_secs(1)).await;
+
+                let entries = Log::open_to_read(&context, "test", 0).await.unwrap().1;
+                let (synced, copies) = entries.split_at(entries.len() - 8);
+                for mask in 0..1 << 8 {
+                    let kept = copies.iter().enumerate().filter(|(at, _)| mask >> at & 1 == 1);
+                    let left = Vec::from_iter(synced.iter().chain(kept.map(|it| it.1)).cloned());
+                    assert!(State::replay(&left).verdict == verdict, "{mask:b}");
+                    assert_eq!(read(&left).1, "onesixtwoend", "{mask:b}");
+                }
+            });
+        }
+    }
+
     fn founded() -> Entries {
         vec![(0, Journal::first_entry().into())]
     }
