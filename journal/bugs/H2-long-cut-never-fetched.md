@@ -15,3 +15,4 @@ For a longer cut that never came true, since the witness could not execute the c
 **Attack.** A second reader checked the bound against the agenda's floor and against a download, and ran the workload again. Nothing was found.
 
 **Tests.** The workload `regressions/a-needed-witness-missed-a-cut-of-fifty-ticks.toml` certified 18 ticks before, and now 160, with none late.
+Beside the other fixes that workload passes without this one too. `the_batches_of_a_final_cut_that_ends_a_long_halt_are_asked_for`, in `ordering/src/orderer/tests.rs`, fails without it.
