@@ -16,5 +16,8 @@ From its own journal a start takes only what the engine had accepted.
 **Cost.** `RollCallAnswer` has one more field, and an answer may cost one more check of a quorum.
 A witness that lost its log, and was shown its own vote to finalize, still adopts that view's notarization alone. It had the parent's before, and counts among the faulty ones.
 
+**Attack.** A second reader found no way back to S2's fork, and no new halt. 192 simulated worlds of four kept every promise: 96 with `orphan` and further kills or power cuts around the adoption,
+and 96 with `orphan` or `strand` and a disk that was put back. Larger committees and hand-overs were not tried.
+
 **Tests.** The frozen workloads `a-roll-call-is-shown-a-notarization-without-its-parents` and `a-restart-finds-a-notarization-without-its-parents` halt without the fix.
 In `a-roll-call-is-shown-two-secret-notarizations` the cheat shows both. Seeds from 1,000 on draw the cheat `orphan`.

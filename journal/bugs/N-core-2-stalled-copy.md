@@ -12,4 +12,6 @@ Storm 1033 is then on the clock in 2.4 s, and the workload's witness signs after
 
 **Cost.** Records that were on their way may be fetched again. An outage that begins in mid-download, or that hits a witness which copies because it lacks the rules, can still cost those waits.
 
+**Attack.** A second reader only read it, and found nothing. A fresh start begins at the first tick that history lacks, and peers cannot force more of them than the doubling allows.
+
 **Tests.** `lost_requests_for_records_do_not_hold_up_a_download` in `crates/lab/tests/storms.rs`, and that workload.

@@ -12,4 +12,7 @@ it tried just before its peers' penalty ended, and then backed off for 6 s.
 
 **Cost.** A fetch that gets no answer sends one request every 3 s, instead of at most one every 6 s.
 
+**Attack.** A second reader tried whether the extra requests choke a thin link. Twelve peak ticks, fetched at 4 to 10 Mbit/s, cost the same bytes with and without the fix.
+At 3 Mbit/s and less, far under what such ticks need, neither fetch ended in 600 s.
+
 **Tests.** The workload `regressions/lost-asks-fill-a-window-that-has-shrunk.toml`, which is that seed's. The two witnesses now sign 6 and 7.5 s after the fault.
