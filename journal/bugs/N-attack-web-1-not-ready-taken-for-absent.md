@@ -12,5 +12,7 @@ Lookups ask a witness that is not ready again, like one that is behind: up to fo
 
 **Cost.** In a halt, a lookup of the present makes four times as many requests, and takes a second, before it fails.
 
+**Attack.** Only read. A cheat that says `not_ready` can make a client that reaches nobody else report `halted` for `unreachable`, and can cost a lookup three more rounds. Neither shows anything of the world that is false.
+
 **Tests.** "a client that starts in a halt…" in `web/test/client.test.ts`, "a lookup outlasts a moment…" in `liars.test.ts`,
 and `test_a_lookup_outlasts_a_moment_in_which_no_witness_is_ready` in `python/tests/test_cheats.py`.

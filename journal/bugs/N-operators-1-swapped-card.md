@@ -12,4 +12,7 @@ The flag may be left out for a card that did come in person.
 
 **Cost.** Operators get one more value from the newcomer.
 
+**Attack.** The program refused a hash that was empty, short or not hexadecimal, so an unset variable does not turn the check off. By reading, the hash covers the whole card, and the card is read only once.
+The 16 digits are 64 bits, so a cheat that can try about 2^64 cards could match them. `--hash` takes more digits too.
+
 **Tests.** `a_card_that_was_swapped_in_the_shared_folder_is_not_nominated`, in `crates/hollowmere/tests/operators/succession.rs`.

@@ -13,5 +13,7 @@ TypeScript and Python sign a new join for the same id, which is safe since the e
 
 **Cost.** Where witnesses lose joins in silence, the libraries give up after 72 s, where it was 24 s. One door that does so hides the others' true refusals from the message.
 
+**Attack.** Only read. A join is signed again only after a proved expiry, with the same key and id, and still ends only in an account that is that key's alone. No way to a second citizen or a lost key was found.
+
 **Tests.** The last three of `web/test/joining.test.ts`, of which two also run the command line,
 and `test_a_lost_join_is_sent_again_and_the_network_is_blamed_only_if_every_door_refuses` in `python/tests/test_cheats.py`.

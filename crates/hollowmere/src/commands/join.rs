@@ -80,7 +80,7 @@ pub async fn run(Args { name, playing }: Args) -> anyhow::Result<()> {
 
 type Joined = (CitizenFile, Action, Fate);
 
-/// `None` if the join of the interrupted run is proved to have made no citizen, or one that is no longer its key's alone.
+/// `None` if the join of the interrupted run is proved to have made no citizen, or one for which its key no longer acts.
 async fn resume(visit: &Visit, draft: Draft, draft_path: &Path) -> anyhow::Result<Option<Joined>> {
     let keep = || format!("keep {}, and run this again", draft_path.display());
     let join: Action = decode(&draft.join)?;
@@ -91,13 +91,15 @@ async fn resume(visit: &Visit, draft: Draft, draft_path: &Path) -> anyhow::Resul
         eprintln!("It made no citizen. Joining anew.");
         return Ok(None);
     };
-    // Only a lapse can have brought another key, or somebody who has this one in a citizen file.
-    if !playing::account(&seen).is_some_and(|it| it.keys.iter().all(|key| key.public == join.key)) {
-        eprintln!("Its citizen has other keys by now. Joining anew.");
+    // Other keys prove no lapse: this draft may be a backup, and hold the last copy of an owner's key.
+    let mut citizen = draft.unconfirmed;
+    citizen.has_joined = true;
+    if !playing::account(&seen).is_some_and(|account| citizen.is_live_in(&account)) {
+        eprintln!("Its key no longer acts for its citizen. Joining anew.");
         return Ok(None);
     }
     eprintln!("It has made your citizen, with the name that was given then.");
-    Ok(Some((draft.unconfirmed, join, fate)))
+    Ok(Some((citizen, join, fate)))
 }
 
 async fn draw(visit: &Visit, name: &str, path: &Path, draft_path: &Path) -> anyhow::Result<Joined> {

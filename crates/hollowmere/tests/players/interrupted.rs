@@ -107,6 +107,18 @@ mv draft citizen.json.joining; hollowmere act replace-key --at $URL; mv citizen.
 }
 
 #[tokio::test]
+async fn a_backup_of_an_interrupted_join_keeps_its_citizen_though_that_has_a_second_key() {
+    let world = World::start().await;
+    let join = interrupt(&world, "join Ada").await;
+    pass_on(&world, &join).await;
+    let lose = "cp -p citizen.json.joining backup; hollowmere join Ada --at $URL
+hollowmere act grant guest.json --at $URL; rm citizen.json; mv backup citizen.json.joining";
+    world.run(lose).await.unwrap();
+    world.run("hollowmere join Ada --at $URL").await.unwrap();
+    assert!(live_keys(&world).await.contains(&join.key), "the only owner's key was overwritten");
+}
+
+#[tokio::test]
 async fn the_next_act_reports_an_interrupted_one_and_then_does_its_own() {
     let world = World::start().await;
     world.run("hollowmere join Ada --at $URL").await.unwrap();
