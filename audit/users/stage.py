@@ -35,6 +35,12 @@ def idle_s():
     return sum(int(row[4]) + int(row[5]) for row in rows if row[0] in cores) / os.sysconf("SC_CLK_TCK") / len(cores)
 
 
+def own_home(folder):
+    """The commands remember the newest tick there. In a shared one, what one user saw would shield all the others."""
+    folder.mkdir(parents=True, exist_ok=True)
+    return {"HOME": str(folder), "XDG_STATE_HOME": str(folder / ".local/state")}
+
+
 def strace(fault, files=()):
     return ["strace", "-fqq", "-o/dev/null", f"--trace={fault.split(':')[0]}", f"--inject={fault}", *(f"-P{file}" for file in files)]
 
@@ -94,10 +100,10 @@ class Stage(audit.World):
     # Operators
 
     def environment(self, node):
-        """Each node has a runtime directory of its own, as on a machine of its own."""
+        """Each node has a mark folder of its own, as on a machine of its own."""
         (memory := self.memory / f"w{node}").mkdir(mode=0o700, exist_ok=True)
         ports = {f"HOLLOWMERE_LISTEN_{name}": f"{self.host(node)}:{port}" for name, port in (("WITNESSES", PEER_PORT), ("PUBLIC", PUBLIC_PORT), ("ADMIN", ADMIN_PORT))}
-        return os.environ | ports | {"PATH": f"{self.folder}/bin:{os.environ['PATH']}", "RUNTIME_DIRECTORY": str(memory), "NAME": f"w{node}",
+        return os.environ | ports | own_home(self.folder / f"homes/w{node}") | {"PATH": f"{self.folder}/bin:{os.environ['PATH']}", "HOLLOWMERE_MARK_FOLDER": str(memory), "NAME": f"w{node}",
                                      "SHARED": str(self.shared), "ADDRESS": f"{self.host(node)}:{PEER_PORT}", "URL": self.url(node)}
 
     async def shell(self, node, script, seconds=120, **variables):
@@ -138,10 +144,11 @@ class Stage(audit.World):
         """A world that needs its operators has broken P26. They then take the guide's steps, so that the rest can be judged."""
         if await self.recover(after, patience):
             return
-        for name in (it for it in ("vouch", "consent") if f"<!-- step: {it} -->" in GUIDE):
+        gone = ",".join(f"w{node}" for node in self.witnesses if node not in self.nodes)
+        for name in (it for it in ("vouch", "consent", "without") if f"<!-- step: {it} -->" in GUIDE and (gone or it != "without")):
             # Nobody may vouch for a log that was restored or lost.
-            nodes = [node for node in self.nodes if node != self.follower and (name == "consent" or node not in self.forgetful)]
-            taken = [node for node in nodes if (await self.step(node, name, seconds=10))[0] == 0]
+            nodes = [node for node in self.nodes if node != self.follower and (name != "vouch" or node not in self.forgetful)]
+            taken = [node for node in nodes if (await self.step(node, name, seconds=10, GONE=gone))[0] == 0]
             if taken and await self.recover(f"the guide's `{name}` at the nodes {taken}", 20):
                 return
 
@@ -366,9 +373,9 @@ class User:
 
     def __init__(self, stage, name, nodes=None, clock_error_s=0):
         self.stage, self.name, self.nodes, self.chance = stage, name, nodes, random.Random(stage.chance.random())
-        self.settings = None
+        self.settings = os.environ | own_home(stage.folder / "homes" / name)
         if clock_error_s:
-            self.settings = os.environ | {"LD_PRELOAD": str(next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"))), "FAKETIME": f"{clock_error_s:+}",
+            self.settings = self.settings | {"LD_PRELOAD": str(next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"))), "FAKETIME": f"{clock_error_s:+}",
                                           "FAKETIME_DONT_FAKE_MONOTONIC": "1", "NO_FAKE_STAT": "1", "CLOCK_ERROR_S": str(clock_error_s)}
 
     def is_wanted(self):
