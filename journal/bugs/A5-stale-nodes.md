@@ -22,6 +22,8 @@ It now answers by the rule by which it serves. Reading found no way for a third 
 Two holes remain, and no fix was tried for either. A node that is cut off says `pending` of a confirmed action for up to 2 s, as does one that wakes with both clocks stopped. Only a probe that leaves after each request would end that.
 And a follower with one source has only that source's word. It would need a quorum's signatures on a nonce of its own, since demanding 22 sources would end all small followers.
 
+By reading, grants count for each URL, so a cheating successor with two URLs can give two as a stand-in. Among four witnesses that is enough for a lease. No test shows that case, and no fix was tried.
+
 **Tests.** `a_node_that_wakes_up_cut_off_serves_the_past_and_not_the_present` on real processes, `without_a_lease_the_past_is_served_and_streams_stay_but_nothing_passes_for_the_present`
 for the gateway, and those of `crates/witness/src/replica` that name a lease or a probe.
 Expected to fail: `a_witness_that_was_just_cut_off_passes_no_old_tick_for_the_newest` and `a_cheating_source_and_a_slow_clock_keep_no_follower_at_an_old_tick`.

@@ -21,5 +21,7 @@ A key that joined, and was revoked, forgotten and added again, works only after 
 
 **Attack.** With a real lapse, the next holder added the old key, and `look me` showed that citizen as one's own. The page played such a citizen too. A running `Bot` took the next holder's record for `me` even without that. Both led to the checks above. And a claim that another page's had displaced was sent again, for the next quest, which is mended. By reading, a click on the button while another page's claim is on its way is still a second claim.
 
+By reading, the page also refuses a rightful replacement key that has never acted, once all its fellow keys have left the account. The secret stays stored. No test shows that case.
+
 **Tests.** Both tests of `web/test/offers.test.ts`, and "a citizen's past ends with its join…" in `explorer.test.ts`.
 `the_next_holder_of_an_id_is_not_shown_as_oneself`, and `crates/hollowmere/tests/operators/lapsing.rs`. Expected to fail: `the_next_holder_of_an_id_cannot_adopt_a_key_that_never_acted`, and "rejoin does not take a lapsed id's new holder for the old…" in `web/test/client.test.ts`.

@@ -13,6 +13,6 @@ The only other way was the repeat of the newest six quorums, and six failed term
 **Cost.** Five nullifications are repeated in a halt, where it could be six.
 
 **Attack.** A second reader followed the library's code for a lone notarization in mid-term, for several, and for a holder that restarts. The engine fetches a notarization's parents from any peer, and reports all again at a start, so the repeat is enough.
-But a start could accept a notarization whose parent's nobody had, which halted the world: see [N-core-1](N-core-1-orphaned-notarization.md). Seeds from 1,000 on now draw the cheat `strand`.
+But a start could accept a notarization whose parent's nobody had, which halted the world: see [N5](N5-orphaned-notarization.md). Seeds from 1,000 on now draw the cheat `strand`.
 
 **Tests.** `lost_messages_strand_no_witness_on_a_notarization_of_its_own` and `a_hundred_storms_end_in_no_halt_and_no_fork` in `crates/lab/tests/storms.rs`, and the frozen workload `a-notarization-that-one-witness-alone-holds`, which also needs the fix of [T2](T2-long-terms.md).

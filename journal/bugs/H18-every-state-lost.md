@@ -14,7 +14,7 @@ Cheats cannot bring that about, since a third is no quorum. A witness that falls
 **Cost.** The world is halted for as long as a replay from tick 0 takes. If the only witness with a state returns after the others have begun,
 they go on replaying. Emptying their state folders again, all before any restarts, makes them download from it.
 
-**Attack.** Cheats alone cannot start a replay, by reading. But a witness whose state had outlived its log [overwrote it with the first](N-skip-1-last-state-overwritten.md), which is mended.
+**Attack.** Cheats alone cannot start a replay, by reading. But a witness whose state had outlived its log [overwrote it with the first](N7-last-state-overwritten.md), which is mended.
 
 **Tests.** `a_world_with_all_its_logs_and_history_outlives_the_loss_of_every_state_folder` and
 `a_world_whose_logs_and_archives_are_whole_outlives_the_loss_of_every_state`, both on real processes.

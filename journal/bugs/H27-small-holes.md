@@ -13,6 +13,6 @@ The controls of a dev world obeyed any `Host` and `Origin`, so a site that point
 
 **Cost.** The controls no longer work through a proxy that passes another name on.
 
-**Attack.** A second reader only read the fix, looking for other errors that quote a file, and for odd values of `Host` and `Origin`. It held, but `nominate` had the third hole too: see N-operators-1.
+**Attack.** A second reader only read the fix, looking for other errors that quote a file, and for odd values of `Host` and `Origin`. It held, but `nominate` had the third hole too: see N10.
 
 **Tests.** In `crates/hollowmere/tests/operators/tools.rs`: `no_error_quotes_a_secret_that_was_named_by_mistake`, `no_other_site_can_work_the_controls_of_a_dev_world` and `an_endorser_is_shown_the_hash_of_every_card`.

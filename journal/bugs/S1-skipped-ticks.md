@@ -20,8 +20,8 @@ A leaver retires on a certificate whose honest signers have passed its last tick
 If every copy of one of the last 128 records is destroyed in a halt, the world now stays halted, where it went on with a hole.
 
 **Attack.** A second reader went through the deletions of batches and epochs, hand-overs and the new admission, and found no way around the rule. A follower cannot open a witness's log, so it passes no tick for one.
-The fix had brought two bugs, both mended: [the last state was overwritten](N-skip-1-last-state-overwritten.md), and [downloads were late](N-skip-2-lost-asks-fill-the-window.md).
-The halt under Cost [is real](N-skip-3-no-download-past-a-hole.md).
+The fix had brought two bugs, both mended: [the last state was overwritten](N7-last-state-overwritten.md), and [downloads were late](N8-lost-asks-fill-the-window.md).
+The halt under Cost [is real](N9-no-download-past-a-hole.md).
 
 **Tests.** All of `lab/tests/buried_ticks.rs` and `skipped_ticks.rs`, the workload `regressions/certified-ticks-that-only-downloaders-hold.toml`,
 `without_a_state_batches_go_only_up_to_a_hole_in_history_or_128_ticks_before_a_certificate` and `a_witness_that_lacks_the_rules_waits_in_bounded_memory_and_disk`.

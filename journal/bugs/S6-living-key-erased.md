@@ -15,7 +15,7 @@ The guide publishes with `cp --remove-destination`, and gathers only plain files
 **Cost.** One more command. `--out` and `--save` no longer take a symbolic link, such as `/dev/stdout`. The guide needs GNU `cp`, as it needed `shred`.
 
 **Attack.** A second reader broke it. Between the acceptance and the switch, `retire` took the admin port's word, so whoever held that port while the witness was down could erase a key that a halted world needed.
-It now also wants a certificate of a tick after the key's last, from a public port, so a leaver needs one living URL. A card that is swapped in the shared folder is N-operators-1.
+It now also wants a certificate of a tick after the key's last, from a public port, so a leaver needs one living URL. A card that is swapped in the shared folder is N10.
 
 **Tests.** In `crates/hollowmere/tests/operators/succession.rs`, all of which run the guide's own text: `no_nomination_makes_a_leaver_erase_its_key_before_it_has_retired`,
 `a_rotation_erases_the_old_key_and_never_the_new_one` and `no_link_in_the_shared_folder_makes_an_operator_overwrite_or_copy_its_key`.

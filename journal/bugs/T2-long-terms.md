@@ -13,6 +13,6 @@ A cheat that claims to be far away brings the long terms back. To close that, a 
 
 **Attack.** A second reader ran four witnesses before and after the fix with long round trips, slow disks, slow work, thin links and 35% loss. All moved as before, but for one.
 With round trips of 5.2 s no pong comes while its ping is kept, so the cap held, and the world made no tick where it had made 416. The cap now holds only while a quorum has answered lately.
-The one stalled download that fresh storms showed had a newer cause: see [N-core-2](N-core-2-stalled-copy.md).
+The one stalled download that fresh storms showed had a newer cause: see [N6](N6-stalled-copy.md).
 
 **Tests.** `failed_terms_do_not_put_off_the_recovery`, `the_world_moves_on_round_trips_of_five_seconds` and the frozen workload `a-recovery-after-many-failed-terms`. `a_liar_does_not_bring_back_the_long_terms_after_failed_ones` in `crates/ordering/src/pace.rs` is expected to fail.

@@ -71,7 +71,7 @@ async fn the_last_state_of_a_world_is_not_overwritten_by_downloading_the_first()
     assert_the_last_state_stays(true).await;
 }
 
-/// Known issue N-skip-3.
+/// Known issue N9.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 #[should_panic(expected = "nobody downloads past the hole")]
 async fn a_halted_world_goes_on_although_every_copy_of_a_recent_record_is_damaged() {

@@ -143,10 +143,17 @@ async fn two_actions_that_were_only_signed_differ_in_their_numbers() {
         let signed = world.run("hollowmere act say hi --sign-only 2>>said").await.unwrap();
         signed.parse::<Value>().unwrap()["sequence"].as_u64().unwrap()
     };
-    let numbers = [sign().await, sign().await];
-    // On a busy machine a tick can be so late that the numbers jump.
-    let was_late = world.run("grep 'is old by this clock' said").await.is_ok();
-    assert!(numbers == [1, 2] || was_late && numbers[0] < numbers[1], "{numbers:?}");
+    // On a busy machine a tick can be so late that the numbers jump. Such a pair shows nothing.
+    let mut last = 0;
+    for _ in 0..50 {
+        let numbers = [sign().await, sign().await];
+        let said = world.run("cat said; rm said").await.unwrap();
+        if !said.contains("is old by this clock") {
+            return assert_eq!(numbers, [last + 1, last + 2]);
+        }
+        last = numbers[1];
+    }
+    panic!("every tick was late");
 }
 
 #[tokio::test]

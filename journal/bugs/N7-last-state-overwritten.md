@@ -1,4 +1,4 @@
-# N-skip-1: the last state of a world was overwritten with the first
+# N7: the last state of a world was overwritten with the first
 
 **Partly fixed.** It came with the fixes of [S1](S1-skipped-ticks.md) and H18, and was never released.
 

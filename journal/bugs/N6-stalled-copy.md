@@ -1,4 +1,4 @@
-# N-core-2: after a heal, a finished download waited 5 to 15 s for its records
+# N6: after a heal, a finished download waited 5 to 15 s for its records
 
 **Fixed.** The fix of [S1](S1-skipped-ticks.md) had caused it, and it was never released.
 

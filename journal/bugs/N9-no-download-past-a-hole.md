@@ -1,4 +1,4 @@
-# N-skip-3: in a halt, nobody downloads past a record whose every copy is destroyed
+# N9: in a halt, nobody downloads past a record whose every copy is destroyed
 
 **Open.** It is the price of the fix of [S1](S1-skipped-ticks.md), which lost saved ticks with no disk harmed, and so was worse.
 

@@ -1,4 +1,4 @@
-# N-attack-web-1: clients took witnesses that were not ready for absent ones
+# N11: clients took witnesses that were not ready for absent ones
 
 **Fixed.** A TypeScript client that starts in a halt reports the halt, and a lookup outlasts a moment without a lease.
 

@@ -1,4 +1,4 @@
-# N-operators-1: one cheat could have a quorum nominate its own card
+# N10: one cheat could have a quorum nominate its own card
 
 **Fixed.** The guide's `nominate` names the card's hash, and no other card gets the vote.
 

@@ -1,4 +1,4 @@
-# N-core-1: a start beyond a notarization that nobody could follow halted the world for good
+# N5: a start beyond a notarization that nobody could follow halted the world for good
 
 **Fixed.** The fix of [S2](S2-old-disks-fork.md) had caused it, and it was never released.
 

@@ -1,4 +1,4 @@
-# N-skip-2: a fetch asked nobody for 12 s after its link was back
+# N8: a fetch asked nobody for 12 s after its link was back
 
 **Fixed.** The flaw is old, but since the fix of [S1](S1-skipped-ticks.md) every download waits for such a fetch.
 
