@@ -131,10 +131,8 @@ fn crowd(founding: Arc<Founding>, first: u32, per_s: u64) -> impl Fn() -> Vec<Ac
     }
 }
 
-/// Known issue T12.
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 #[ignore = "a measurement: about 45 minutes"]
-#[should_panic(expected = "a gap after")]
 async fn a_day_under_load() {
     let ticks = std::env::var("TICKS").map_or(DAY, |ticks| ticks.parse().unwrap());
     // Much shorter, and an action's life of 100 ticks is over before a cut can name it.
@@ -142,7 +140,7 @@ async fn a_day_under_load() {
     let mut world = World::found(2_000, tick_ms, 0);
     world.start_all().await;
     world.start(FOLLOWER);
-    let players = Players::start(&world.founding, world.urls(0..=FOLLOWER), 0..10);
+    let players = Players::start_asking(&world.founding, world.urls(0..=FOLLOWER), 0..10, true);
     let remotes = Remotes::new(&*world.urls(WITNESSES)).unwrap();
     let load = forward(remotes, crowd(world.founding.clone(), 10, per_s));
     let samples = tokio::select! {

@@ -37,11 +37,22 @@ pub fn verb(number: u64) -> Verb {
 
 impl Players {
     pub fn start(founding: &Arc<Founding>, urls: Arc<[String]>, citizens: Range<EntityId>) -> Self {
+        Self::start_asking(founding, urls, citizens, false)
+    }
+
+    /// A client that does not ask for `every_tick` may skip once it is 16 ticks behind.
+    pub fn start_asking(
+        founding: &Arc<Founding>,
+        urls: Arc<[String]>,
+        citizens: Range<EntityId>,
+        every_tick: bool,
+    ) -> Self {
         let (stop, certificates) = (watch::Sender::new(false), Arc::<CertificateCache>::default());
         let tasks = citizens.map(|citizen| {
             let key = SecretKey::of_founding_citizen(founding.world.seed, citizen);
             let gateways = (0..urls.len()).map(|at| (at + citizen as usize) % urls.len()).collect();
             let mut config = Config::new(Follow::Citizen(citizen), Some(key), gateways);
+            config.every_tick = every_tick;
             config.certificates = Some(certificates.clone());
             tokio::spawn(play(
                 Player::new(founding.clone(), urls.clone(), config),
