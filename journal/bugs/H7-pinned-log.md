@@ -16,4 +16,4 @@ Copying four batches of a lane in each round was the other choice. Its cost foll
 **Attack.** By reading, a crash between the copy and the removal leaves the batch twice, and a start takes the later one. But the journal of a witness that did not vote kept the log too: see [H8](H8-full-log-disk.md).
 
 **Tests.** `a_leader_that_shows_a_voter_a_losing_cut_now_and_then_does_not_keep_its_log_for_ever` and `one_empty_batch_that_no_leader_was_given_does_not_keep_the_log_for_minutes`,
-and on real processes `one_batch_that_no_cut_names_does_not_keep_the_whole_log`. Seeds from 1,000 on draw `pin`, but they are too light to fill a segment, and the checker does not judge a log's size.
+and on real processes `one_batch_that_no_cut_names_does_not_keep_the_whole_log`. Seeds from 1,000 on draw `pin`, but they are too light to fill a segment. The checker fails a long phase in which a log keeps growing.

@@ -44,13 +44,16 @@ pub struct Run {
 }
 
 /// What one witness used in the interval that ends at `at_ms`, as the operating system counts it.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Usage {
     pub at_ms: u64,
     pub witness: usize,
     pub cores: f64,
     pub rss_mb: f64,
     pub disk_mb: f64,
+    /// The part of that which is in the log, but for history.
+    #[serde(default)]
+    pub log_mb: f64,
     pub mbit_s_out: f64,
 }
 

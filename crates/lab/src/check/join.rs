@@ -5,7 +5,9 @@ use std::{collections::BTreeMap, ops::Range};
 use anyhow::{Context, Result, ensure};
 use hollowmere_protocol::Tick;
 
-use super::{Excuse, Excuses, Findings, Histogram, PhaseTally, Promise, Verdict, report::*};
+use super::{
+    Excuse, Excuses, Findings, Histogram, PhaseTally, Promise, Verdict, growth::growths, report::*,
+};
 use crate::{
     bots::{Plan, record::Kind},
     cheats::RUSH_MS,
@@ -84,6 +86,7 @@ pub fn judge(mut evidence: Evidence) -> Result<Report> {
         excuses,
         panics,
         stalled_after_blackout: evidence.inside.stalled_after_blackout,
+        growths: growths(&plan.workload, plan.start_ms, evidence.faults, evidence.usage),
         ticks: verdict.hashes.len() as u64 - 1,
         ticks_late: ticks.iter().filter(|point| point.late).count() as u64,
         last_state_hash: *verdict.hashes.last().context("a history begins with tick 0")?,

@@ -7,6 +7,7 @@
 mod audit;
 mod excuses;
 mod forgetting;
+mod growth;
 mod histogram;
 mod join;
 mod players;

@@ -19,6 +19,9 @@ pub struct Report {
     pub excuses: Excuses,
     pub panics: Vec<String>,
     pub stalled_after_blackout: bool,
+    /// Logs and memories that did not level off.
+    #[serde(default)]
+    pub growths: Vec<String>,
     pub ticks: u64,
     pub ticks_late: u64,
     pub last_state_hash: Hash,
@@ -234,6 +237,7 @@ impl Report {
         self.findings.0.is_empty()
             && !is_overdue
             && self.panics.is_empty()
+            && self.growths.is_empty()
             && !self.stalled_after_blackout
     }
 }
@@ -326,6 +330,9 @@ impl fmt::Display for Report {
         }
         for panic in &self.panics {
             writeln!(f, "PANIC: {panic}")?;
+        }
+        for growth in &self.growths {
+            writeln!(f, "GROWING: {growth}")?;
         }
         if self.stalled_after_blackout {
             writeln!(f, "STALLED: the world did not move on after the last blackout")?;

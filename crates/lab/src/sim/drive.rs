@@ -159,6 +159,13 @@ impl Drive {
         [self.state.lock().values().cloned().collect(), log]
     }
 
+    /// History has a bound of its own, which takes long to reach.
+    pub fn log_bytes(&self) -> u64 {
+        let log = self.log.lock();
+        let others = log.iter().filter(|(name, _)| *name != "history");
+        others.flat_map(|(_, folder)| folder.values()).map(|file| file.lock().now.length()).sum()
+    }
+
     /// Whether these bytes stand somewhere in this part of the log, and would survive a loss of power.
     pub fn has_synced(&self, partition: &str, wanted: &[u8]) -> bool {
         self.log.lock().get(partition).into_iter().flat_map(Folder::values).any(|file| {

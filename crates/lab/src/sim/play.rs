@@ -29,7 +29,7 @@ use super::{
 use crate::{
     bots::{Distant, Observers, Plan, Players, Share, Troupe, record::Record},
     check::Excuse,
-    run::Inside,
+    run::{Inside, Usage},
     schedule::{Conditions, FaultLog, Injected, Memento, Observed, Schedule, Step, mementos},
     tap::Signed,
     trial::world,
@@ -44,7 +44,7 @@ const LOGIN_MS: u64 = 2_500;
 const HOP: Duration = Duration::from_micros(200);
 /// How often machines are tended and the leader is noted.
 const LOOK_MS: u64 = 50;
-/// How often an operator casts a vote again that has not been counted.
+/// How often an operator casts a vote again that has not been counted, and logs are measured.
 const VOTING_MS: u64 = 2_000;
 /// Long enough for the timeouts to grow again on the slowest links.
 const BLACKOUT_MS: u64 = 60_000;
@@ -57,6 +57,8 @@ pub struct Played {
     pub faults: FaultLog,
     pub signed: Vec<Signed>,
     pub inside: Inside,
+    /// Of the logs alone.
+    pub usage: Vec<Usage>,
     /// Read from the drives after the last blackout.
     pub history: Vec<Arc<TickRecord>>,
     /// Whom most witnesses followed, from when on.
@@ -117,6 +119,7 @@ struct Director {
     /// When to copy whose drives, and for which rollback.
     mementos: VecDeque<Memento>,
     leaders: Vec<(u64, WitnessId)>,
+    usage: Vec<Usage>,
 }
 
 impl Director {
@@ -145,6 +148,7 @@ impl Director {
             schedule,
             mementos,
             leaders: Vec::new(),
+            usage: Vec::new(),
         }
     }
 
@@ -188,7 +192,7 @@ impl Director {
         let (bots, observers) = (bots.finish(now), observers.finish(now));
         let has_survived = !self.stage.setup.ends_in_blackout || self.black_out(seen).await;
         self.gather_chain();
-        let Self { context, stage, machines, chain, schedule, leaders, .. } = self;
+        let Self { context, stage, machines, chain, schedule, leaders, usage, .. } = self;
         let drives = machines.into_values().map(|machine| machine.into_drive(&stage)).collect();
         let history = read_history(&context, &stage, &Arc::new(chain), drives).await;
         let excuses = stage.excuses.lock().clone();
@@ -196,6 +200,7 @@ impl Director {
             bots,
             observers,
             inside: Inside { panics: Vec::new(), stalled_after_blackout: !has_survived, excuses },
+            usage,
             faults: schedule.log().clone(),
             signed: stage.take_signed(),
             history,
@@ -261,6 +266,7 @@ impl Director {
         if now_ms >= self.voting_ms {
             self.voting_ms = now_ms + VOTING_MS;
             self.vote(now_ms);
+            self.usage.extend(self.machines.values().map(|machine| machine.usage(now_ms)));
         }
     }
 

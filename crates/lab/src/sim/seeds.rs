@@ -30,7 +30,7 @@ pub struct Judged {
 
 /// Beyond the promises, every witness must be back in time, and the world on its clock at the end.
 pub fn judge(played: &Played) -> Result<Judged> {
-    let Played { plan, faults, signed, history, inside, .. } = played;
+    let Played { plan, faults, signed, history, inside, usage, .. } = played;
     let audit = |records: &[Record]| {
         let mut audit = Audit::new(plan);
         records.iter().for_each(|record| audit.handle_record(record.clone()));
@@ -44,7 +44,7 @@ pub fn judge(played: &Played) -> Result<Judged> {
         plan,
         run,
         faults,
-        usage: &[],
+        usage,
         signed,
         inside,
         verdict,
@@ -72,6 +72,7 @@ pub fn judge(played: &Played) -> Result<Judged> {
         }
     }
     failures.extend(report.panics.first().map(|panic| format!("Panic: {panic}")));
+    failures.extend(report.growths.first().map(|growth| format!("Growing: {growth}")));
     let overdue = report.recoveries.iter().find(|row| row.overdue);
     failures.extend(overdue.map(|row| format!("Recovery: {row:?}")));
     let overdue = report.successions.iter().find(|row| row.overdue);

@@ -129,6 +129,13 @@ impl Folders {
     pub fn bytes_on_disk(&self) -> u64 {
         self.each().into_iter().flat_map(files).map(|(_, about)| about.blocks() * 512).sum()
     }
+
+    /// History has a bound of its own, which takes long to reach.
+    pub fn log_bytes(&self) -> u64 {
+        let history = self.log.join("history");
+        let others = files(&self.log).into_iter().filter(|(path, _)| !path.starts_with(&history));
+        others.map(|(_, about)| about.len()).sum()
+    }
 }
 
 /// A running witness may remove or shorten a file at any time.

@@ -64,6 +64,7 @@ impl Meter {
                 cores: round((cpu_s - before).max(0.0) / seconds),
                 rss_mb: (rss / 1_000_000) as f64,
                 disk_mb: (one.folders.bytes_on_disk() / 1_000_000) as f64,
+                log_mb: (one.folders.log_bytes() / 1_000_000) as f64,
                 mbit_s_out: round(sent[place] as f64 * 8e-6 / seconds),
             }
         };
