@@ -1,6 +1,6 @@
 # H14: four costs escaped their bounds
 
-**Partly fixed.** Tiny answers and pinned snapshots are bounded. Forked lanes and large accounts are open.
+**Partly fixed.** Tiny answers, pinned snapshots and large accounts are bounded. Forked lanes are open.
 
 **How it showed.** *Forked lanes:* 21 cheats gave each honest witness another branch of their lanes, and one witness checked and logged 3.4 caps at once, where the protocol states 2.3.
 *Large accounts:* with citizens who each hold many keys, seven full ticks kept 1.4 GB of records, where the threat model allows 0.9 GB. No late tick was shown for either.
@@ -12,14 +12,17 @@ The gateway charged only for the bytes of an answer. Pins were bounded in number
 
 **Fix.** History now says how many bytes it read, and the gateway charges at least a quarter of them. The request keeps its place until that is paid, even if its connection goes.
 Every 16 ticks a witness weighs what its pins alone keep, and lets the oldest go beyond 256 MiB.
+A tick counts the bytes of the records that it rewrites. While a witness keeps a tick with over 600 for each unit of the cap, its brake lowers the cap in proportion, and it keeps more than seven ticks only within 403 MB.
+The three ticks before the brake acts are still full, so the bound is three heavy ticks and four of 62 MB.
 A witness that asks over its link is bounded only as before, by 3 ms a request and its share. The kernel's memory for readers who acknowledge slowly, and what the last checkpoint keeps, are untouched.
 
-**What was tried.** Nothing yet for the two that are open. A witness could fetch ahead only what 22 claim first-hand, or a cut names. The brake could lower the cap by the bytes of rewritten records, as it does for pages.
+**What was tried.** Nothing yet for forked lanes. A witness could fetch ahead only what 22 claim first-hand, or a cut names.
 
 **Cost.** A record of over 12 MB costs an honest follower up to a quarter more of its budget. A download in a world that replaces more than 256 MiB meanwhile goes on from a newer snapshot.
+About 32,000 citizens with 16 keys each who all act can hold the cap at 30% for everybody.
 
 **Attack.** A second reader tried to hang up during a read, so as not to pay, but the request runs to its end. The weighing of pins was only read.
 
 **Tests.** `a_short_answer_tells_how_much_was_read_for_it`, `a_follower_pays_for_what_was_read_however_short_the_answer` and `a_pin_ends_once_it_keeps_too_many_records_that_were_replaced` pass.
 `a_league_that_forks_its_lanes_gets_no_more_checked_than_the_protocol_states` in `crates/ordering/src/orderer/cheats.rs` is expected to fail.
-So is `seven_full_ticks_of_walks_keep_under_900_mb_of_records_whatever_keys_the_walkers_hold` in `crates/state/tests/execute.rs`.
+`full_ticks_of_walks_keep_under_900_mb_of_records_whatever_keys_the_walkers_hold` in `crates/witness/src/replica/large_accounts.rs` passes. It replaces a test of the executor alone, which no brake could pass.

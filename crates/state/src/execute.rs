@@ -39,6 +39,8 @@ pub struct Executed {
     pub new_pages: NewPages,
     /// Of its new pages.
     pub page_bytes: usize,
+    /// Of the records that it rewrote. Whoever keeps this world and its parent holds them twice.
+    pub record_bytes: usize,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -127,7 +129,7 @@ impl Execute for Executor {
         let (played, inputs_root) = threads.join(|| turns.run(threads), || inputs.root());
         let (mut draft, applied) =
             played.map_err(|first| self.all_damage(first, parent, inputs))?;
-        let page_bytes = draft.page_bytes();
+        let (page_bytes, record_bytes) = (draft.page_bytes(), draft.record_bytes());
         let epoch = succession::begin_tick(&mut draft, parent_header);
         assert_eq!(
             self.founding.committees.at(tick).epoch(),
@@ -156,7 +158,17 @@ impl Execute for Executor {
             scenes: roots.scenes,
         };
         let work = inputs.iter().map(Action::work).sum();
-        Ok(Executed { world, header, receipts, deltas, changed, work, new_pages, page_bytes })
+        Ok(Executed {
+            world,
+            header,
+            receipts,
+            deltas,
+            changed,
+            work,
+            new_pages,
+            page_bytes,
+            record_bytes,
+        })
     }
 
     fn prefetch(&self, world: &World, actions: &[Action]) {

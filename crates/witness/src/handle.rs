@@ -47,6 +47,8 @@ impl Recent {
     /// A tick holds its receipts and the records that it replaced. All together hold no more work than
     /// the fewest would if they were full, at the default cap.
     const WORK_MAX: usize = Self::TICKS_MIN * 96_000;
+    /// What a unit of the cap allows for in rewritten records, which is twice what a usual walk takes.
+    pub(crate) const RECORD_BYTES_PER_WORK: usize = 600;
     /// A busy tick rewrites nearly every scene's leaves, which take up to 140 bytes for each citizen.
     const VISIBLE_MAX: usize = 1_000_000;
     /// Of the batches that are kept beyond need: 16 ticks of the peak, or 4 full ones.
@@ -58,6 +60,9 @@ impl Recent {
         self.ticks.push_back(saved);
         let visible = self.ticks.iter().rev().map(|it| it.world.visible_count());
         let count = fitting(self.work(), Self::WORK_MAX).min(fitting(visible, Self::VISIBLE_MAX));
+        let executed = self.ticks.iter().rev().map(|it| it.executed.as_ref());
+        let bytes = executed.map(|it| it.map_or(0, |it| it.record_bytes));
+        let count = count.min(fitting(bytes, Self::WORK_MAX * Self::RECORD_BYTES_PER_WORK));
         self.ticks.drain(..self.ticks.len().saturating_sub(count.max(Self::TICKS_MIN))).collect()
     }
 

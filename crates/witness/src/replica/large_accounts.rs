@@ -1,0 +1,84 @@
+//! What the ticks that a witness keeps hold in records, when players make theirs large.
+
+use super::execution::Execution;
+use crate::{Recent, SavedTick, Stages};
+use hollowmere_host::time::Instant;
+use hollowmere_protocol::{
+    account::{Account, AccountVerb},
+    keys::PublicKey,
+};
+use hollowmere_rules::{Tile, Verb};
+use hollowmere_state::{Execute, Executed};
+use hollowmere_testing::{Deed, Town, first_world, replica};
+use std::sync::Arc;
+
+/// Each citizen stands for so many.
+const SCALE: usize = 100;
+/// The brake acts only after so many ticks.
+const LAG_TICKS: usize = 3;
+
+/// One tick, in which the first `count` citizens act. Also returns the bytes of all changed records.
+fn act(town: &mut Town, count: u32, verb: Vec<u8>) -> (Executed, usize) {
+    let tick = town.header.tick.0 + 1;
+    let deeds = (0..count).map(|citizen| {
+        let keys = Account::of_record(town.world.record(citizen).unwrap()).unwrap().keys;
+        let key = keys.iter().rfind(|key| key.owner).unwrap().public;
+        Deed { citizen, key, sequence: tick, expiry: tick, verb: verb.clone() }
+    });
+    let done = town.executor.execute(&town.world, &town.header, &replica::inputs(deeds)).unwrap();
+    (town.world, town.header) = (done.world.clone(), done.header);
+    let bytes = done.changed.iter().map(|&id| done.world.record(id).unwrap().len()).sum();
+    (done, bytes)
+}
+
+/// Citizens who were each given so many more keys fill every tick with walks, but for a pause in
+/// which the brake lets go. Returns the most megabytes of records kept, and the lowest cap.
+fn walk(key_count: u8) -> (usize, u32) {
+    let params = Town::params(2000, 4);
+    let mut town = Town::new(4, &params, first_world(&params));
+    let founding = town.committee.founding.clone();
+    let execution =
+        Execution::new(founding.clone(), town.world.clone(), town.certified(), Instant::default());
+    for n in 1..=key_count {
+        let key = PublicKey([n; 32]);
+        let add = AccountVerb::AddKey { key, owner: false };
+        let verb = if n < 8 { add } else { AccountVerb::ReplaceKey { key } };
+        act(&mut town, founding.tick_work / SCALE as u32, verb.encode());
+    }
+
+    let (mut recent, mut sizes, mut mb_most) = (Recent::default(), Vec::new(), 0);
+    let mut caps = vec![founding.tick_work; LAG_TICKS];
+    for tick in 0..80 {
+        let cap = caps[tick].max(*founding.tick_work_range().start());
+        let walkers = if (30..50).contains(&tick) { 0 } else { cap / SCALE as u32 };
+        let (done, bytes) =
+            act(&mut town, walkers, Verb::Move { to: Tile { x: 0, y: 0 } }.encode());
+        assert_eq!(done.work, walkers as usize);
+        let (work, record_bytes) = (SCALE * done.work, SCALE * done.record_bytes);
+        recent.push(Arc::new(SavedTick {
+            certified: town.certified(),
+            world: town.world.clone(),
+            executed: Some(Arc::new(Executed { work, record_bytes, ..done })),
+            stages: Stages::default(),
+        }));
+        caps.push(execution.cap_wanted(&recent.ticks));
+        sizes.push(bytes);
+        let kept: usize = sizes.iter().rev().take(recent.ticks.len()).sum();
+        mb_most = mb_most.max(SCALE * kept / 1_000_000);
+    }
+    (mb_most, caps.into_iter().min().unwrap())
+}
+
+/// A witness always keeps seven worlds, and the threat model allows full ticks 0.9 GB in all.
+#[test]
+fn full_ticks_of_walks_keep_under_900_mb_of_records_whatever_keys_the_walkers_hold() {
+    for key_count in [3, 7, 11, 15] {
+        let (mb, _) = walk(key_count);
+        assert!(mb < 900, "with {key_count} more keys each, full ticks keep {mb} MB of records");
+    }
+}
+
+#[test]
+fn usual_accounts_do_not_lower_the_cap() {
+    assert_eq!([0, 2].map(|key_count| walk(key_count).1), [104_000; 2]);
+}
