@@ -324,7 +324,8 @@ class Flooder(Watcher):
         super().__init__(http, f"flooder {number}", node)
         self.chance = random.Random(f"{seed} {self.name}")
         self.key = SigningKey(self.chance.randbytes(32))
-        first = self.world.founding["world"]["citizen_slots"] - 1000 * (number + 1)
+        world = self.world.founding["world"]  # any door takes joins for the first quarter of the slots
+        first = world["citizens"] + (world["citizen_slots"] - world["citizens"]) // 4 - 1000 * (number + 1)
         self.citizens = range(first, first + citizen_count)
 
     def sign(self, citizen, sequence, verb):

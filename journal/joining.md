@@ -54,14 +54,14 @@ The rules' bound had to go, but the first plan then left a cheat only its lane's
 | one cheat | 64 | 2.6 hours |
 | 21 cheats | 1,344 | 7 minutes |
 
-A player cannot see a join before it has applied, and so cannot take its id. **A witness can**, since it sees all lanes, and that is not solved. These were thought through and not built:
+A player cannot see a join before it has applied, and so cannot take its id. **A witness can**, since it sees all lanes. So three quarters of the slots now belong to one lane each ([H23](bugs/H23-sniped-joins.md)), and the table holds only for the rest. These were not built:
 
 | Option | Why not |
 | --- | --- |
-| Each lane may carry joins only for its own 64th of the ids | It ends sniping, and leaves a third of the witnesses only a third of the slots. But a join could then not be taken to another witness, so each one sent to a dead or cheating door would expire. |
+| Each lane may carry joins only for its own 64th of the ids, with none in common | It ends sniping, and leaves a third of the witnesses only a third of the slots. But a join could then not be taken to another witness, so each one sent to a dead or cheating door would expire. |
 | The id follows from the key | A table of keys for all ids takes minutes to make. With a recent hash mixed in, trying a million known keys takes 10 ms. |
 | A taken id leads on to 16 others | A snipe costs 16 slots and not one, and every client must follow its citizen to another id. |
-| The door stamps the join with its lane, and the rules pick the slot from that lane's part | This would do it all. It changes the bytes of every action and of history, and is the next step if cheating doors ever matter. |
+| The door stamps the join with its lane, and the rules pick the slot from that lane's part | This would do it all. It changes the bytes of every action and of history. |
 
 **Copies could block a lane.** At first a join that had been paid for went into the lane again, free, once a second. A citizen can have its own join dropped in every tick, by using up its allowance at another door.
 So one site's 256 joins brought up to 150 copies a tick for a minute, where voters take 64, and all of that lane's actions waited behind them. A door must admit no more than voters allow, so a join now enters a lane once

@@ -5,7 +5,7 @@ import { readFile, writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import { promisify } from "node:util";
 import { afterAll, beforeAll, expect, test, vi } from "vitest";
-import { World } from "../src/client/index.ts";
+import { Key, World } from "../src/client/index.ts";
 import { HOLLOWMERE, startDevWorld, type DevWorld } from "./dev-world.ts";
 import { startProxy } from "./servers.ts";
 
@@ -62,4 +62,24 @@ test.concurrent("a newcomer whom every door refuses is told so", async ({ expect
   const [closed] = await startDoors();
   const joins = [(await World.open(closed, dev.id)).join("Cleo"), joinOnCommandLine("Cleo", [closed])];
   await Promise.all(joins.map((joining) => expect(joining).rejects.toThrow("no more newcomers from your network")));
+});
+
+test.concurrent("a newcomer gets in though a witness takes every id first that it may", async ({ expect }) => {
+  const [closed] = await startDoors();
+  const [thief, honest] = [dev.witnesses[3]!, dev.witnesses[1]!];
+  const { founding } = await World.open(dev.url, dev.id);
+  const thefts: boolean[] = [];
+  const steal = async (citizen: number) => {
+    const client = new World(founding, [thief.url]).play(citizen, { key: new Key() });
+    await client.next();
+    const refused = new Promise<false>((resolve) =>
+      client.on("refused", ({ reason }) => reason === "join_elsewhere" && resolve(false)),
+    );
+    const taken = client.act({ type: "join", name: "Thief" }, { lifeTicks: 90 });
+    thefts.push(await Promise.race([refused, taken.then(({ type }) => type === "applied")]));
+    client.close();
+  };
+  const me = await new World(founding, [thief.url, closed, honest.url]).join("Dara", { onDraw: steal });
+  me.close();
+  expect([me.tick?.me?.name, ...thefts.slice(0, 2), thefts.at(-1)]).toEqual(["Dara", true, true, false]);
 });

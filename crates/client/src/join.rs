@@ -1,14 +1,20 @@
 //! Entering a world: draw an id, see that its slot is open, and send the join.
+//!
+//! A join for a [common slot](Founding::common_slots) can go through any door, but any witness can take
+//! that slot first. So every second draw is from the slots of one door alone, and each time of the next.
 
-use crate::{ActError, Config, Event, Fate, Follow, Health, Player, Seen, Trouble};
+use crate::{
+    ActError, Config, Event, Fate, Follow, Health, Player, Seen, Trouble, player::seat_at,
+};
 use hollowmere_protocol::{
-    Action, Founding,
+    Action, EntityId, Founding,
     account::{self, Account, AccountOutcome, AccountVerb},
     api::Reason,
     keys::SecretKey,
 };
+use rand::seq::IteratorRandom;
 use std::{collections::BTreeSet, io, sync::Arc, time::Duration};
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, timeout, timeout_at};
 
 /// Enough to find a slot in 24 of 25 worlds that are 95% full.
 const DRAWS_MAX: usize = 64;
@@ -17,6 +23,11 @@ const DRAWS_FOR_A_VACANCY: usize = 4;
 const FIRST_TICK_PATIENCE: Duration = Duration::from_secs(15);
 /// Longer than for other actions, since a newcomer may have to try many doors.
 const JOIN_LIFE_TICKS: u64 = 40;
+/// For a join that only one door can take. Another may be sent only once this one has expired.
+const OWN_JOIN_LIFE_TICKS: u64 = 10;
+/// So many doors may let a join for a slot of their own expire. With a third cheating, 1 newcomer in 6,500 gives up.
+const DOORS_MAX: usize = 8;
+const SEAT_PATIENCE: Duration = Duration::from_secs(5);
 
 /// A citizen who has just joined.
 pub struct Newcomer {
@@ -58,30 +69,55 @@ pub async fn join(
     if !account::is_name(name) {
         return Err(JoinError::BadName);
     }
-    let slots = founding.world.citizens..founding.world.citizen_slots;
+    let common = founding.common_slots();
     let mut gateways: Vec<_> = (0..addresses.len()).collect();
-    for draw in (0..DRAWS_MAX).filter(|_| !slots.is_empty()) {
+    let (mut doors, mut doors_left) = ((0..addresses.len()).cycle(), DOORS_MAX);
+    for draw in (0..DRAWS_MAX).filter(|_| !common.is_empty()) {
         // Nobody must be able to guess the id, and take it first.
-        let id = rand::random_range(slots.clone());
-        let config = Config::new(Follow::Citizen(id), Some(key.clone()), gateways.clone());
+        let (mut id, mut life_ticks) = (rand::random_range(common.clone()), JOIN_LIFE_TICKS);
+        let mut order = gateways.clone();
+        if draw % 2 == 1
+            && let Some(door) = doors.next()
+            && let Some(own) = draw_at(&founding, &addresses[door]).await
+        {
+            (id, life_ticks) = (own, OWN_JOIN_LIFE_TICKS);
+            order.sort_by_key(|&gateway| gateway != door);
+        }
+        let config = Config::new(Follow::Citizen(id), Some(key.clone()), order);
         let mut player = Player::new(founding.clone(), addresses.clone(), config);
         let seen = first_tick(&mut player).await?;
         // The next draw does not wait again for the witnesses that were down.
         let own = gateways.iter().position(|&gateway| Some(gateway) == player.client().gateway());
-        gateways.rotate_left(own.unwrap_or(0));
+        gateways.rotate_left(own.filter(|_| common.contains(&id)).unwrap_or(0));
         let is_wanted = record(&seen).is_none() || draw >= DRAWS_FOR_A_VACANCY;
         if !is_wanted || !account::is_open(&founding.world, record(&seen), seen.tick().next()) {
             continue;
         }
-        let join =
-            player.sign(AccountVerb::Join { name: name.into() }.encode(), JOIN_LIFE_TICKS)?;
+        let join = player.sign(AccountVerb::Join { name: name.into() }.encode(), life_ticks)?;
         save(join.action())?;
         let join = player.send(join);
-        if let Some(fate) = fate_unless_taken(&mut player, key).await? {
-            return Ok(Newcomer { player, join, fate });
+        match fate_unless_taken(&mut player, key).await {
+            Ok(Some(fate)) => return Ok(Newcomer { player, join, fate }),
+            Ok(None) => {}
+            Err(JoinError::NoDoor | JoinError::Expired)
+                if !common.contains(&id) && doors_left > 1 =>
+            {
+                doors_left -= 1;
+            }
+            Err(error) => return Err(error),
         }
     }
     Err(JoinError::Full)
+}
+
+/// One of the slots of the witness at this address. If it lies about its seat, the join expires.
+async fn draw_at(founding: &Founding, address: &str) -> Option<EntityId> {
+    if founding.common_slots().end == founding.world.citizen_slots {
+        return None;
+    }
+    let seat = timeout(SEAT_PATIENCE, seat_at(address)).await.ok()??;
+    let seat = founding.witness_ids().contains(&seat).then_some(seat)?;
+    founding.own_slots(seat).choose(&mut rand::rng())
 }
 
 /// Whether the join with this fate made a citizen, whose only key is then the join's. No record can tell:

@@ -56,6 +56,9 @@ struct State {
     swept_at: Instant,
     /// Anybody can sign a join, so no allowance of a citizen bounds them.
     joins: Joins,
+    /// The slots of this lane alone for which a join may be on its way: by which key, and until when.
+    /// Any witness sees that join, and could otherwise come here as a player and win the same tick.
+    promised: BTreeMap<EntityId, (PublicKey, Instant)>,
 }
 
 /// A key that revokes another has its own allowance, which the thief of that other cannot use up.
@@ -87,6 +90,8 @@ struct Ticket {
     id: ActionId,
     caller: CallerId,
     join: Option<Join>,
+    /// Its entry in [`State::promised`], if it is a join for a slot that is not common.
+    promise: Option<(PublicKey, Instant)>,
     deadline: Instant,
     sender: Sender,
     refusals: Refusals,
@@ -107,6 +112,7 @@ impl Door {
             callers: BTreeMap::new(),
             swept_at: Instant::default(),
             joins: Joins::new(&founding, limits.joins_per_site),
+            promised: BTreeMap::new(),
         };
         Self { founding, state: state.into() }
     }
@@ -137,10 +143,12 @@ impl Door {
         let revokes =
             matches!(AccountVerb::decode(&action.verb), Some(AccountVerb::RevokeKey { .. }));
         let (id, origin) = (action.id(), sender.origin);
+        let life = self.founding.tick_length() * (Action::LIFE_TICKS as u32 + 1);
         let ticket = Ticket {
             id,
             caller: (action.citizen, revokes.then_some(action.key)),
             join: action.is_join().then_some(Join { id, expiry: action.expiry, origin }),
+            promise: self.founding.lane_of_join(&action).map(|_| (action.key, now + life)),
             // A lane gets new room in every tick. This leaves time to share that out.
             deadline: now + self.founding.tick_length() * 3 / 2,
             sender: sender.clone(),
@@ -234,10 +242,17 @@ impl State {
         if ticket.sender.is_forger(now) {
             return Err(Reason::Busy);
         }
-        if let Some(join) = ticket.join {
-            self.joins.may_enter(join, now)?;
-        }
+        self.may_join(ticket, now)?;
         self.callers.get(&ticket.caller).map_or(Ok(()), |caller| caller.may_send(ticket.id, now))
+    }
+
+    fn may_join(&self, ticket: &Ticket, now: Instant) -> Result<(), Reason> {
+        if let Some((key, _)) = ticket.promise
+            && self.promised.get(&ticket.caller.0).is_some_and(|(first, _)| *first != key)
+        {
+            return Err(Reason::JoinElsewhere);
+        }
+        ticket.join.map_or(Ok(()), |join| self.joins.may_enter(join, now))
     }
 
     fn admit(
@@ -247,13 +262,13 @@ impl State {
         now: Instant,
         submit: impl FnOnce() -> Result<(), Reason>,
     ) -> Result<(), Reason> {
+        let may_join = self.may_join(ticket, now);
         let new = Caller { allowance, admitted: Vec::new() };
         let caller = self.callers.entry(ticket.caller).or_insert(new);
         caller.may_send(ticket.id, now)?;
-        if let Some(join) = ticket.join {
-            self.joins.may_enter(join, now)?;
-        }
+        may_join?;
         submit()?;
+        self.promised.extend(ticket.promise.map(|promise| (ticket.caller.0, promise)));
         if let Some(join) = ticket.join {
             self.joins.count(join, now);
         }
@@ -273,6 +288,7 @@ impl State {
         }
         if now >= self.swept_at + SWEEP {
             self.swept_at = now;
+            self.promised.retain(|_, (_, until)| now < *until);
             self.callers.retain(|_, caller| {
                 let remembers = caller.admitted.last().is_some_and(|&(_, at)| now < at + COPY);
                 remembers || !caller.allowance.is_full(now)

@@ -123,6 +123,25 @@ fn copies_of_joins_that_never_apply_stay_within_what_voters_let_a_lane_bring() {
     assert_eq!(porch.knock(&joins[0], tick_count * 600), Err(Reason::Duplicate));
 }
 
+/// A witness sees the first join in the lane, and comes to the same door as a player.
+#[test]
+fn a_slot_of_one_lane_is_kept_for_the_first_key_for_as_long_as_its_join_may_apply() {
+    let porch = Porch::new(4, Limits::default());
+    let (founding, verb) = (&porch.stage.founding, AccountVerb::Join { name: "x".into() }.encode());
+    let id = founding.own_slots(0).next().unwrap();
+    let join = |key, expiry| {
+        let key = SecretKey::from_seed(&[key; 32]);
+        Action::sign(founding, &key, id, 0, Tick(expiry), verb.clone().into())
+    };
+    assert_eq!(porch.knock(&join(1, 50), 0), Ok(()));
+    assert_eq!(porch.knock(&join(2, 50), 1), Err(Reason::JoinElsewhere));
+    assert_eq!(porch.knock(&join(1, 51), 2), Ok(()));
+    porch.open(1, 60_000);
+    assert_eq!(porch.knock(&join(2, 50), 60_000), Err(Reason::JoinElsewhere));
+    porch.open(1, 64_000);
+    assert_eq!(porch.knock(&join(2, 50), 64_000), Ok(()));
+}
+
 #[test]
 fn joins_which_anyone_can_sign_cannot_fill_a_lane() {
     let (porch, key) = (Porch::new(4, Limits::default()), SecretKey::from_seed(&[1; 32]));

@@ -11,6 +11,8 @@ use serde::{Deserialize, Serialize};
 
 pub const VERSION: u16 = 1;
 pub const STREAM_PATH: &str = "/v1/stream";
+/// In the answer that opens a stream, a witness names its seat under this HTTP header.
+pub const WITNESS_HEADER: &str = "hollowmere-witness";
 /// The longest frame that a player may send.
 pub const REQUEST_BYTES_MAX: usize = 1024;
 /// The longest frame that a player has to take. The rule for crowds keeps an update under 1.2 MB.

@@ -1,7 +1,7 @@
 //! The founding record: all that anyone needs to check a world. Its hash is the world id.
 
 use crate::{
-    Action, Committee, Committees, Domain, Epoch, Hash, Header, Inputs, Tick, WitnessId,
+    Action, Committee, Committees, Domain, EntityId, Epoch, Hash, Header, Inputs, Tick, WitnessId,
     WorldParams,
     committee::safe_quorum,
     keys::{BlsPublicKey, BlsSignature, Namespace, PublicKey},
@@ -11,7 +11,7 @@ use borsh::{BorshDeserializeBounded, BorshSerialize};
 use hollowmere_game::Context;
 use serde::{Deserialize, Serialize};
 use std::{
-    ops::{Deref, RangeInclusive},
+    ops::{Deref, Range, RangeInclusive},
     time::{Duration, SystemTime},
 };
 
@@ -236,6 +236,34 @@ impl Founding {
     /// all lanes together could be used up by one cheat.
     pub fn lane_joins_max(&self) -> usize {
         2 * self.door_joins()
+    }
+
+    /// The slots that a newcomer can take through any door: the first quarter, and at least as many
+    /// as one address gets from a door anyway. Each later one belongs to [one lane](Self::lane_of_join).
+    pub fn common_slots(&self) -> Range<EntityId> {
+        let WorldParams { citizens, citizen_slots, .. } = self.world;
+        let count = citizen_slots - citizens;
+        citizens..citizens + (count / 4).max(256).min(count)
+    }
+
+    /// The slots that only this lane may carry joins for.
+    pub fn own_slots(&self, lane: WitnessId) -> impl Iterator<Item = EntityId> + use<> {
+        let first = self.common_slots().end + EntityId::from(lane);
+        (first..self.world.citizen_slots).step_by(self.witnesses.len())
+    }
+
+    /// The one lane that may carry this action, if it is a join for a slot that is not common. A
+    /// witness sees the joins in all lanes, and could otherwise take every newcomer's id first.
+    pub fn lane_of_join(&self, action: &Action) -> Option<WitnessId> {
+        if !action.is_join() || action.citizen >= self.world.citizen_slots {
+            return None;
+        }
+        let place = action.citizen.checked_sub(self.common_slots().end)?;
+        Some((place as usize % self.witnesses.len()) as WitnessId)
+    }
+
+    pub fn may_carry(&self, lane: WitnessId, action: &Action) -> bool {
+        self.lane_of_join(action).is_none_or(|only| only == lane)
     }
 
     pub fn tick_length(&self) -> Duration {

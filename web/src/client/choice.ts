@@ -32,7 +32,10 @@ export class Choice {
   /** Whether the next try after trouble goes by nearness. Only one in a row does. */
   #prefersNear = false;
 
-  constructor(readonly gateways: Gateways) {}
+  constructor(
+    readonly gateways: Gateways,
+    readonly first?: string,
+  ) {}
 
   /**
    * After trouble: the nearest that is known, and then each in turn, so that a run of bad witnesses is no longer than
@@ -95,7 +98,8 @@ export class Choice {
   }
 
   #round(): string[] {
-    const urls = new Set(this.gateways.all());
+    const all = this.gateways.all();
+    const urls = new Set([...all.filter((url) => url === this.first), ...all]);
     return [...[...urls].filter((url) => !this.#taken.has(url)), ...[...this.#taken].filter((url) => urls.has(url))];
   }
 }

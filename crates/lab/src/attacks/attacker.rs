@@ -352,7 +352,7 @@ impl Attacker {
     }
 
     fn join(&self, tick: Tick) -> Action {
-        let id = rand::random_range(self.citizens.end..self.founding.world.citizen_slots);
+        let id = rand::random_range(self.citizens.end..self.founding.common_slots().end);
         let (key, verb) =
             (SecretKey::from_seed(&rand::random()), AccountVerb::Join { name: "X".into() });
         Action::sign(&self.founding, &key, id, 0, expiry(tick), verb.encode().into())

@@ -112,8 +112,8 @@ impl Proposer<'_> {
                 let owed_to =
                     if is_free { WitnessSet::default() } else { self.voters - holders.all };
                 let cost = owed_to.count() * batch.bytes.len();
-                let is_allowed =
-                    fits(&named, batch, room) && (holders.quorum_at.is_some() || !needs_quorum);
+                let is_allowed = fits(self.founding, &named, batch, room)
+                    && (holders.quorum_at.is_some() || !needs_quorum);
                 is_allowed.then(|| Candidate { batch: batch.clone(), owed_to, cost })
             };
             let children = lane.children(at).filter_map(price);

@@ -1,5 +1,9 @@
 use super::*;
-use crate::{lanes::Claim, pace::Pace, testing::Scene};
+use crate::{
+    lanes::{BatchBody, Claim},
+    pace::Pace,
+    testing::Scene,
+};
 use hollowmere_host::time::{Now, UnixMs};
 use hollowmere_protocol::WitnessId;
 
@@ -232,6 +236,52 @@ fn joins_beyond_a_lane_s_bound_wait_for_the_next_cut_and_keep_no_other_lane_s_ou
     assert_eq!(scene.omitted(&cut, 9_000), None);
     cut.heads[0] = greedy[1];
     assert_eq!(scene.verdict(&cut, 600), "a lane is over its share");
+}
+
+/// Lane 3 cheats. It sees the joins in the other lanes, and its friend leads.
+#[test]
+fn a_witness_that_copies_the_ids_of_joins_keeps_no_newcomer_out_and_fills_no_other_lane_s_slots() {
+    let large = || {
+        let mut scene = Scene::new();
+        let mut record = hollowmere_protocol::FoundingRecord::clone(&scene.founding);
+        record.world.citizen_slots = 1_100;
+        scene.founding = Arc::new(record.check().unwrap());
+        scene
+    };
+    let founding = large().founding;
+    // The verdict on a cut that names the join in this lane, and whether an honest leader names it.
+    let carry = |lane: WitnessId, slot| {
+        let mut scene = large();
+        let mut join = scene.actions(1).remove(0);
+        (join.body.citizen, join.body.verb) = (slot, vec![Action::JOIN_TAG].into());
+        let empty = scene.batch(lane, Head::default(), 0);
+        let body = BatchBody { actions: vec![join.clone()], ..BatchBody::clone(&empty) };
+        let namespace = Batch::namespace(founding.committees.founders());
+        let batch =
+            Arc::new(Batch::seal(&namespace, scene.keys[usize::from(lane)].ed25519(), body));
+        scene.lanes[usize::from(lane)].hold(batch.clone(), 0);
+        let honest = scene.proposal(600);
+        let is_named = honest.heads[usize::from(lane)] == batch.head;
+        let mut cut = honest.clone();
+        (cut.heads[usize::from(lane)], cut.demands[usize::from(lane)]) = (batch.head, batch.demand);
+        let verdict = scene.verdict(&cut, 600);
+        assert_eq!(is_named, verdict == "vote", "{verdict}");
+        scene.claim(lane.into(), batch.head, 0..3, 0);
+        assert_eq!(scene.omitted(&honest, 9_000), None);
+        // An honest lane never gets stuck behind such a join.
+        let sealed = scene.own_lane(lane).seal(vec![join], Default::default());
+        let resumed = scene.own_lane(lane).resume([batch].into_iter());
+        assert_eq!([sealed.len(), resumed.len()], [usize::from(is_named); 2]);
+        is_named
+    };
+    for lane in 0..3 {
+        for slot in founding.own_slots(lane).take(11) {
+            assert!(!carry(3, slot), "a newcomer lost its slot");
+            assert!(carry(lane, slot));
+        }
+    }
+    let taken = (0..1_100).filter(|&slot| carry(3, slot));
+    assert!(taken.eq((0..275).chain((278..1_100).step_by(4))), "a quarter, and a lane's part");
 }
 
 #[test]

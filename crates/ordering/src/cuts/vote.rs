@@ -93,6 +93,11 @@ pub fn judge(
     let is_early = cut.closed > founding.tick_at_ms(now.wall.0).min(saved + TICKS_AHEAD_MAX);
     let is_hasty = cut.closed < overdue && saved < parent.closed;
     match close(founding, parent, cut, lanes, now.instant) {
+        Verdict::Vote(closed)
+            if closed.lanes.iter().flatten().any(|it| it.trespasses(founding)) =>
+        {
+            Verdict::Refuse("a lane carries a join for another's slot")
+        }
         Verdict::Vote(closed) if is_early || is_hasty && closed.work() > 0 => {
             Verdict::Wait(Vec::new())
         }
@@ -117,6 +122,7 @@ pub fn omitted_lane(
             let claimed = claimed_at.zip(assured_bytes(founding, named, next));
             claimed.is_some_and(|(at, bytes)| at + pace.inclusion(bytes) <= proposed_at)
                 && fits(
+                    founding,
                     named,
                     next,
                     Room::new(founding, closed.shares[usize::from(id)], tick_count),

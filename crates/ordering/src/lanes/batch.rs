@@ -94,6 +94,11 @@ impl Batch {
         fitting.count()
     }
 
+    /// Whether it has a join for a slot of another lane. No honest witness votes for such a batch.
+    pub(crate) fn trespasses(&self, founding: &Founding) -> bool {
+        self.joins > 0 && !self.actions.iter().all(|action| founding.may_carry(self.lane, action))
+    }
+
     pub fn namespace(committee: &Committee) -> Namespace {
         committee.namespace("hollowmere/batch")
     }

@@ -138,14 +138,19 @@ impl OwnLane {
         }
         self.in_flight.extend(left.take(BATCHES_MAX - 1).map(|batch| (batch, Tick(0))));
         // Behind a backlog, which peers may have refused, its number would wait for many ticks.
-        if self.batches().map(|batch| batch.work).sum::<usize>() > self.share {
+        // Behind a join that an older build let in, it would wait for ever.
+        if self.batches().map(|batch| batch.work).sum::<usize>() > self.share
+            || self.batches().any(|batch| batch.trespasses(&self.founding))
+        {
             self.in_flight.clear();
         }
         self.resumed_count = self.in_flight.len();
         self.batches().cloned().collect()
     }
 
-    pub fn seal(&mut self, actions: Vec<Action>, seal: Seal) -> Vec<Arc<Batch>> {
+    pub fn seal(&mut self, mut actions: Vec<Action>, seal: Seal) -> Vec<Arc<Batch>> {
+        // One such join would stop the lane.
+        actions.retain(|action| self.founding.may_carry(self.lane, action));
         let Seal { start, announce, at: sealed_at, tick, closing, cap } = seal;
         if self.admitted.0 != tick {
             self.admitted = (tick, 0);

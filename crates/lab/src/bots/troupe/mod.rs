@@ -85,6 +85,8 @@ impl Troupe {
         let mut vacant: Vec<_> =
             share.ids(plan.params.citizens..plan.params.citizen_slots).collect();
         vacant.shuffle(&mut chance);
+        // A bot has one id, and takes its join from door to door.
+        vacant.retain(|id| plan.founding.common_slots().contains(id));
         let mut troupe = Self {
             attacker: Attacker::new(
                 &plan,
