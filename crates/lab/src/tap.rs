@@ -4,7 +4,7 @@
 //! entry is written before the message leaves. A file is a run of borsh-encoded [`Signed`].
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     fmt, fs,
     path::Path,
     sync::Arc,
@@ -17,7 +17,7 @@ use commonware_consensus::Viewable;
 use hollowmere_host::time::WallClock;
 use hollowmere_network::{Channel, Outbox, To, envelope};
 use hollowmere_ordering::engine::{Vote, decode_vote};
-use hollowmere_protocol::{Epoch, Hash, decode, decode_first};
+use hollowmere_protocol::{Epoch, Hash, Tick, decode, decode_first};
 use hollowmere_witness::message::{Message, Report};
 use parking_lot::Mutex;
 
@@ -57,6 +57,16 @@ pub struct Signed {
     pub number: u64,
     /// A vote's cut (empty for a nullification), or else the state hash.
     pub digest: Hash,
+}
+
+/// The newest tick of which a quorum has attested one hash, so that somebody may hold a certificate.
+pub fn newest_attested(signed: &[Signed], quorum: usize) -> Tick {
+    let mut signers = BTreeMap::<_, BTreeSet<_>>::new();
+    for it in signed.iter().filter(|it| it.kind == Kind::Attestation) {
+        signers.entry((it.number, it.digest)).or_default().insert(it.witness);
+    }
+    let newest = signers.iter().rfind(|(_, signers)| signers.len() >= quorum);
+    Tick(newest.map_or(0, |((tick, _), _)| *tick))
 }
 
 /// Two things that no honest key signs both of.

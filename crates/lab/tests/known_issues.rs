@@ -51,13 +51,6 @@ fn the_world_moves_on_once_a_quorums_clocks_are_set_right() {
     play("a-quorum-of-clocks-was-ahead");
 }
 
-/// Known issue N12.
-#[test]
-#[should_panic(expected = "Stalled: after the last blackout")]
-fn the_labs_operator_vouches_beside_a_seat_that_was_never_filled() {
-    play("a-blackout-beside-a-seat-that-was-never-filled");
-}
-
 /// Known issue T11.
 #[test]
 #[should_panic(expected = "no seed draws")]

@@ -80,6 +80,13 @@ fn all_pass(folder: &str) {
 }
 
 #[test]
+fn the_labs_operator_vouches_beside_a_seat_that_was_never_filled() {
+    let path = Path::new(REGRESSIONS).join("a-blackout-beside-a-seat-that-was-never-filled.toml");
+    let Judged { report, failures, .. } = sim::judge(&play_file(&path)).unwrap();
+    assert!(failures.is_empty() && report.ticks_late == 0, "{failures:?}\n{report}");
+}
+
+#[test]
 fn twenty_seeds_keep_every_promise() {
     lab(&["sim", "--seeds", "1..26", "--witnesses-max", "7"]);
 }

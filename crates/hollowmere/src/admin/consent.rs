@@ -3,7 +3,7 @@
 
 use axum::http::StatusCode;
 use hollowmere_protocol::{
-    Founding, WitnessId, encode,
+    Founding, Tick, WitnessId, encode,
     keys::{Namespace, Signature, WitnessKey},
 };
 use serde::{Deserialize, Serialize};
@@ -20,6 +20,8 @@ pub struct Consent {
     start: u64,
     /// The seats whose answers it does not wait for.
     without: Vec<WitnessId>,
+    /// The newest tick that was ever certified, by the operator's word.
+    newest_tick: Option<Tick>,
     signature: Signature,
 }
 
@@ -31,18 +33,19 @@ pub struct Vouch {
 
 impl Consent {
     pub fn sign(founding: &Founding, key: &WitnessKey, start: u64) -> Self {
-        Self::sign_without(founding, key, start, Vec::new())
+        Self::sign_on_terms(founding, key, start, Vec::new(), None)
     }
 
-    pub fn sign_without(
+    pub fn sign_on_terms(
         founding: &Founding,
         key: &WitnessKey,
         start: u64,
         without: Vec<WitnessId>,
+        newest_tick: Option<Tick>,
     ) -> Self {
         let namespace = Namespace::new(CONSENT, &founding.id());
-        let signature = key.ed25519().sign(&namespace, &encode(&(start, &without)));
-        Self { start, without, signature }
+        let signature = key.ed25519().sign(&namespace, &encode(&(start, &without, newest_tick)));
+        Self { start, without, newest_tick, signature }
     }
 }
 
@@ -55,13 +58,14 @@ impl Vouch {
 
 impl Admin {
     pub(super) fn consent(&self, consent: Consent) -> Result<(), Refusal> {
-        let Consent { start, without, signature } = consent;
-        self.check_word(CONSENT, start, &encode(&(start, &without)), &signature)?;
+        let Consent { start, without, newest_tick, signature } = consent;
+        self.check_word(CONSENT, start, &encode(&(start, &without, newest_tick)), &signature)?;
         tracing::warn!(
             ?without,
+            ?newest_tick,
             "the operator consents to votes without the lost log, for this start"
         );
-        self.handle.consent(start, &without);
+        self.handle.consent(start, &without, newest_tick);
         Ok(())
     }
 

@@ -1,6 +1,7 @@
 //! `hollowmere consent`: lets the witness on this machine help to end a halt although its log is lost.
 
 use anyhow::{Context, ensure};
+use hollowmere_protocol::Tick;
 use hollowmere_witness::PhaseLabel;
 
 use crate::{
@@ -17,6 +18,10 @@ pub struct Args {
     /// Do not wait for the answer of this witness, which is gone for good. That risks more.
     #[arg(long, value_name = "NAME", value_delimiter = ',')]
     without: Vec<String>,
+    /// The newest tick that anybody was ever shown. The witness votes only if a log reaches it, and
+    /// then one log is enough. A number that is too low gives up the later ticks.
+    #[arg(long, value_name = "TICK")]
+    newest_tick: Option<u64>,
     #[command(flatten)]
     config: config::Args,
 }
@@ -26,7 +31,7 @@ const RISK: &str = "This witness has lost its log, or runs on a backup, so it ma
     that can fork the world, and a fork does not mend. Read \"A lost disk in a halt\" in \
     docs/operating.md. To go on all the same, add --risk-a-fork";
 
-pub async fn run(Args { risk_a_fork, without, config }: Args) -> anyhow::Result<()> {
+pub async fn run(Args { risk_a_fork, without, newest_tick, config }: Args) -> anyhow::Result<()> {
     let config = config.load()?;
     let founding = files::read_founding(&config.founding)?;
     let Identity { key, .. } =
@@ -52,15 +57,20 @@ pub async fn run(Args { risk_a_fork, without, config }: Args) -> anyhow::Result<
     ensure!(risk_a_fork, RISK);
 
     let request = super::local_http()?.post(format!("{url}/consent"));
-    let consent = Consent::sign_without(&founding, &key, start, without.clone());
+    let consent =
+        Consent::sign_on_terms(&founding, &key, start, without.clone(), newest_tick.map(Tick));
     let answer = request.json(&consent).send().await?;
     ensure!(answer.status().is_success(), "the witness refused: {}", answer.text().await?);
     let condition = match without.is_empty() {
+        true if newest_tick.is_some() => "every other witness has answered it",
         true => "every other witness has answered it, if more than a third still have their logs",
         false if is_unsure => "all the rest have answered it",
         false => "all the rest have answered it, if more than a third are sure of their logs",
     };
     println!("The consent holds until this witness next starts. It votes once {condition}.");
+    if let Some(tick) = newest_tick {
+        println!("It does not vote unless one of their logs reaches tick {tick}.");
+    }
     let rows = (0..).zip(&report.witnesses);
     let missing = rows.filter(|(seat, row)| !row.connected && !without.contains(seat));
     let missing: Vec<_> = missing.map(|(_, row)| row.name.escape_debug().to_string()).collect();

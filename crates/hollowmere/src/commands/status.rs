@@ -70,12 +70,18 @@ fn render(report: &Report) -> Result<String, std::fmt::Error> {
     let unsure: Vec<_> = unsure.map(|row| row.name.escape_debug().to_string()).collect();
     if !unsure.is_empty() {
         writeln!(out, "halted   these cannot tell their logs from backups: {}", unsure.join(", "))?;
-        writeln!(out, "         bring every witness back, or else see `hollowmere vouch`")?;
-    }
-    if status.has_consent && status.phase == PhaseLabel::Forgot {
         writeln!(
             out,
-            "consent  given; it needs everybody's answer, and over a third with their logs"
+            "         bring every witness back with its log, or else see `hollowmere vouch`"
+        )?;
+    }
+    let is_waiting = matches!(status.phase, PhaseLabel::Forgot | PhaseLabel::Unsure);
+    if status.lacks_newest_tick && is_waiting {
+        writeln!(out, "consent  given, to no effect: no log that answers reaches the newest tick")?;
+    } else if status.has_consent && status.phase == PhaseLabel::Forgot {
+        writeln!(
+            out,
+            "consent  given; it needs everybody's answer, and over a third with their logs or --newest-tick"
         )?;
     }
 

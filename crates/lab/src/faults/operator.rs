@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use hollowmere_host::time::WallClock;
-use hollowmere_protocol::{Epoch, Hash, WitnessId};
+use hollowmere_protocol::{Epoch, Hash, Tick, WitnessId};
 use hollowmere_witness::{Handle, PhaseLabel};
 
 use super::Faults;
@@ -14,7 +14,7 @@ const PATIENCE_MS: u64 = 3_000;
 /// Long enough for the answers of all who are up to arrive, which may make a vouch needless.
 const VOUCH_PATIENCE_MS: u64 = 1_000;
 
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Default)]
 pub struct Manner {
     /// Consents at each start, and does without the witnesses that never come back.
     pub consents_blindly: bool,
@@ -22,12 +22,15 @@ pub struct Manner {
     pub without: Option<usize>,
     /// Whether links may be down that the schedule knows nothing of.
     pub has_unscheduled_cuts: bool,
+    /// The newest tick that a quorum has attested, where the lab can see that.
+    pub newest_tick: Option<Arc<dyn Fn() -> Tick + Send + Sync>>,
 }
 
-/// Consents once the witness has asked for a while and the schedule has allowed it for as long.
+/// Consents once the witness has asked for a while and the schedule has allowed it for as long. Unless
+/// it is blind, the consent names the newest tick.
 ///
 /// Vouches only for a disk that no fault has touched, and only while a witness says that it waits for
-/// sure peers and somebody is really absent. So a halt with everybody there gets no help.
+/// sure peers and somebody is really absent, or has lost a log. So a halt with every log there gets no help.
 pub async fn run(
     clock: impl WallClock,
     handle: Handle,
@@ -38,13 +41,18 @@ pub async fn run(
     let (mut status, mut consent, mut vouch) =
         (handle.watch_status(), Word::default(), Word::default());
     while status.changed().await.is_ok() {
-        let (start, asks_consent, asks_vouch) = {
+        let (start, asks_consent, asks_vouch, is_a_log_lost) = {
             let status = status.borrow();
             let has_forgotten = status.phase == PhaseLabel::Forgot;
             // A consent that does without somebody waits for sure peers too.
             let is_awaited = !status.unsure.is_empty()
                 || manner.without.is_some() && !status.forgetful.is_empty();
-            (status.start, has_forgotten, !status.is_sure && is_awaited)
+            (
+                status.start,
+                has_forgotten,
+                !status.is_sure && is_awaited,
+                !status.forgetful.is_empty(),
+            )
         };
         let (at_ms, conditions) = (clock.wall().0, faults.conditions());
         let (witness, machine, epoch) = (faults.witness().into(), faults.machine(), Epoch(0));
@@ -61,13 +69,16 @@ pub async fn run(
             tracing::info!("the operator consents");
             let gone =
                 conditions.gone.iter().chain(&manner.without).filter(|_| manner.consents_blindly);
-            handle.consent(start, &Vec::from_iter(gone.map(|&seat| seat as WitnessId)));
+            let gone = Vec::from_iter(gone.map(|&seat| seat as WitnessId));
+            let newest_tick = manner.newest_tick.as_ref().filter(|_| !manner.consents_blindly);
+            handle.consent(start, &gone, newest_tick.map(|look_up| look_up()));
         }
 
         let committees = &handle.founding().committees;
         let is_epoch_ending = committees.at(status.borrow().saved).next().is_some();
         let is_somebody_absent = conditions.is_somebody_absent
             || conditions.is_somebody_replaced && is_epoch_ending
+            || conditions.may_a_log_be_lost && is_a_log_lost
             || manner.has_unscheduled_cuts;
         let is_wanted = asks_vouch && is_somebody_absent && !conditions.is_disk_touched;
         if let Some(start) = vouch.poll(start, is_wanted, VOUCH_PATIENCE_MS, at_ms) {

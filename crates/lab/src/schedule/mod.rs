@@ -90,6 +90,8 @@ pub struct Conditions {
     pub is_disk_touched: bool,
     /// Whether some witness may be unable or unwilling to answer a roll call.
     pub is_somebody_absent: bool,
+    /// Whether any disk was ever touched, or any key has cheated and so may have signed past its log.
+    pub may_a_log_be_lost: bool,
     /// Whether a witness was destroyed to be replaced. It is absent for as long as its epoch is needed.
     pub is_somebody_replaced: bool,
     /// The seats that are down and never come back.
@@ -247,7 +249,14 @@ impl Schedule {
         now.withholds_consent = !may_consent(&self.log.of_seats().faults, self.witnesses, u64::MAX);
         now.is_disk_touched = self.log.faults_of(machine).any(|fault| fault.harm.loses_a_disk());
         now.is_somebody_replaced = self.log.successions().any(|it| it.fault.harm.kills());
+        let loses_a_log =
+            |it: &&Injected| it.harm.loses_a_disk() || matches!(it.harm, Harm::Byzantine { .. });
+        let lost = Vec::from_iter(self.log.faults.iter().filter(loses_a_log));
+        now.may_a_log_be_lost = !lost.is_empty();
         for fault in self.log.of_seats().in_force() {
+            // On a full disk a witness answers that its log is lost, and asks for no consent.
+            now.is_somebody_absent |= matches!(fault.harm, Harm::DiskFull)
+                && fault.witnesses.iter().any(|&id| lost.iter().any(|it| it.hits(id)));
             let silences =
                 matches!(fault.harm, Harm::Pause | Harm::Partition { .. } | Harm::Byzantine { .. });
             now.is_somebody_absent |= silences || fault.harm.kills();
@@ -293,6 +302,7 @@ impl Conditions {
             withholds_consent: self.withholds_consent,
             is_disk_touched: self.is_disk_touched,
             is_somebody_absent: self.is_somebody_absent,
+            may_a_log_be_lost: self.may_a_log_be_lost,
             is_somebody_replaced: self.is_somebody_replaced,
             gone: self.gone,
             ..Self::default()

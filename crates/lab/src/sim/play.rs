@@ -211,11 +211,19 @@ impl Director {
     async fn black_out(&mut self, seen: Tick) -> bool {
         tracing::info!("the power fails everywhere");
         self.machines.values_mut().for_each(|machine| machine.cut_power(&self.stage));
+        // A witness that was destroyed does not come back, and its newcomer may have no seat yet.
+        let is_somebody_absent = (self.schedule.log().successions())
+            .any(|it| it.fault.harm.kills() && it.fault.ended_ms.is_none());
         for (&number, machine) in &mut self.machines {
-            let Conditions { is_disk_touched, is_somebody_replaced, .. } =
+            let Conditions { is_disk_touched, may_a_log_be_lost, is_somebody_replaced, .. } =
                 self.schedule.conditions(number);
-            let conditions =
-                Conditions { is_disk_touched, is_somebody_replaced, ..Conditions::default() };
+            let conditions = Conditions {
+                is_disk_touched,
+                is_somebody_absent,
+                may_a_log_be_lost,
+                is_somebody_replaced,
+                ..Conditions::default()
+            };
             machine.impose(&self.stage, conditions);
             machine.tend(&self.context, &self.stage);
         }

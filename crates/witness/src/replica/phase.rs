@@ -66,7 +66,8 @@ impl Phase {
         certified_tip: Tick,
         now: Now,
     ) -> PhaseLabel {
-        let standing = ordering.map(|it| if it.has_twin { Standing::Twin } else { it.standing });
+        let standing =
+            ordering.map(|it| if it.has_twin { Standing::Twin } else { it.told_standing() });
         let (execution, is_serving) = match self {
             Self::Stopped(reason) => return PhaseLabel::Stopped(reason.clone()),
             _ if standing == Some(Standing::Twin) => return PhaseLabel::Twin,

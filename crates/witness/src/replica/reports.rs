@@ -95,6 +95,10 @@ impl PeerReports {
         heard.count() + 1 == self.founding.witness_ids().len() && count > self.founding.faults_max()
     }
 
+    pub fn are_from_everybody(&self) -> bool {
+        self.reports.len() + 1 == self.founding.witness_ids().len()
+    }
+
     /// A peer whose disk is empty or old reports tick 0. Such a report counts only at the founding,
     /// or to show that nobody is left to ask.
     fn suffice<'a>(
