@@ -63,7 +63,9 @@ pub async fn run(Args { risk_a_fork, without, newest_tick, config }: Args) -> an
     ensure!(answer.status().is_success(), "the witness refused: {}", answer.text().await?);
     let condition = match without.is_empty() {
         true if newest_tick.is_some() => "every other witness has answered it",
-        true => "every other witness has answered it, if more than a third still have their logs",
+        true => {
+            "every other witness has answered it, if more than a third still have their logs, or its mark is left"
+        }
         false if is_unsure => "all the rest have answered it",
         false => "all the rest have answered it, if more than a third are sure of their logs",
     };
