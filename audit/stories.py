@@ -634,7 +634,7 @@ async def a_third_wiped_at_once(stage, world):
 
 
 async def consent_is_not_enough(stage, world):
-    """Not while a witness is away, not after the consenter's next start, and not with too few logs left."""
+    """Not while a witness is away, not after the consenter's next start, and not with too few logs left and no mark to go by."""
     assert stage.spare >= 2, "this needs the full run's 7 witnesses"
     began, (away, *wiped) = time.time(), await stage.victims(stage.spare + 2)
     async with stage.halt(seconds=6):
@@ -657,7 +657,7 @@ async def consent_is_not_enough(stage, world):
         await world.kill(*wiped)
         for node in wiped:
             world.set_disk_aside(node)
-        world.start(*wiped)
+        world.start(*wiped, **{"mark-folder": "/proc"})  # no tmpfs, so they have no marks, as after a reboot
         world.note("expect", state="halted")
         for node in wiped:
             await stage.consent(node)
