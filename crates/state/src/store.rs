@@ -12,7 +12,7 @@ use crate::{
     load::load,
     page::{PAGE_FILE, Page, PageFile},
 };
-use hollowmere_protocol::{Certified, ENTITY_DEPTH, Founding, Tick, page_hash};
+use hollowmere_protocol::{Certified, ENTITY_DEPTH, Founding, Header, Tick, page_hash};
 use parking_lot::{Mutex, MutexGuard, RwLock};
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -45,6 +45,8 @@ pub(crate) struct Saved {
     /// Holding them keeps their slots from being used again.
     pub entities: Entities,
     pub is_certified: bool,
+    /// Its header, if [`Store::keep`] was called for it.
+    pub kept: Option<Header>,
     pub files: BTreeSet<u64>,
     /// For each block, the file with its newest whole frame.
     pub whole_in: BTreeMap<u32, u64>,
@@ -127,7 +129,14 @@ impl Store {
         Ok((store, loaded.claim))
     }
 
-    /// Makes `world` what the next `open` gives. It costs as much as changed since the last one.
+    /// The checkpoint on the disk, which has this header, may be all that is left of its ticks. Until
+    /// a later state is checkpointed, no older or unfinished one is written in its place.
+    pub fn keep(&self, header: Header) {
+        self.saved.lock().kept = Some(header);
+    }
+
+    /// Makes `world` what the next `open` gives, unless a [kept](Self::keep) state is newer.
+    /// It costs as much as changed since the last one.
     pub fn checkpoint(&self, world: &World, certified: &Certified) -> io::Result<()> {
         self.checkpoint_at(Pace::Fast, world, certified)
     }
@@ -214,6 +223,13 @@ impl Store {
 
     pub(crate) fn save(&self, pace: Pace, entities: &Entities, claim: Claim) -> io::Result<()> {
         let mut saved = self.saved.lock();
+        let is_later = |kept: Header| match &claim {
+            Claim::Certified(it) => it.header.tick > kept.tick || it.header == kept,
+            Claim::Unfinished | Claim::FirstState => false,
+        };
+        if !saved.kept.is_none_or(is_later) {
+            return Ok(());
+        }
         self.write(|| {
             let number = saved.files.last().map_or(0, |last| last + 1);
             let rewrite = std::mem::take(&mut *self.rewrite.lock());
@@ -226,6 +242,7 @@ impl Store {
 
             saved.entities = entities.clone();
             saved.is_certified = !matches!(claim, Claim::Unfinished);
+            saved.kept = None;
             saved.files.insert(number);
             saved.whole_in.extend(whole.into_iter().map(|block| (block, number)));
             let oldest_needed = saved.whole_in.values().copied().min().unwrap_or(number);

@@ -2,6 +2,7 @@
 
 use std::{
     fs,
+    process::Command,
     sync::Arc,
     time::{Duration, SystemTime},
 };
@@ -12,7 +13,10 @@ use hollowmere_state::{self as state, Opened, Store, Threads};
 use hollowmere_witness::PhaseLabel;
 use tokio::time::sleep;
 
-use crate::world::{WITNESSES, World, until};
+use crate::{
+    players::Players,
+    world::{WITNESSES, World, until},
+};
 
 /// The tick of a stopped node's state, if that is whole.
 fn state_tick(world: &World, id: usize) -> Option<Tick> {
@@ -24,12 +28,12 @@ fn state_tick(world: &World, id: usize) -> Option<Tick> {
 }
 
 /// Every witness has checkpointed one of the last 100 ticks, and is stopped.
-async fn stopped_world() -> World {
-    let mut world = World::found(100, 600, 800);
+async fn stopped_world(overdue: u64) -> World {
+    let mut world = World::found(100, 600, overdue);
     loop {
         world.start_all().await;
         WITNESSES.for_each(|id| world.kill(id));
-        let recent = world.founding.tick_at(SystemTime::now()) - 100;
+        let recent = world.founding.tick_at(SystemTime::now()).saturating_sub(100);
         if WITNESSES.into_iter().all(|id| state_tick(&world, id) > Some(recent)) {
             return world;
         }
@@ -37,8 +41,8 @@ async fn stopped_world() -> World {
 }
 
 /// Witness 0 loses its log and its archive, and the others lose all.
-async fn assert_the_last_state_stays(peers_have_the_first: bool) {
-    let mut world = stopped_world().await;
+async fn assert_the_last_state_stays(overdue: u64, peers_have_the_first: bool) {
+    let mut world = stopped_world(overdue).await;
     let last = state_tick(&world, 0);
     for id in WITNESSES {
         for folder in if id == 0 { &["data/log", "data/archive"][..] } else { &["data"] } {
@@ -63,19 +67,71 @@ async fn assert_the_last_state_stays(peers_have_the_first: bool) {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn the_last_state_of_a_world_is_not_overwritten_by_making_the_first() {
-    assert_the_last_state_stays(false).await;
+    assert_the_last_state_stays(800, false).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn the_last_state_of_a_world_is_not_overwritten_by_downloading_the_first() {
-    assert_the_last_state_stays(true).await;
+    assert_the_last_state_stays(800, true).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_young_state_that_outlived_its_log_is_not_overwritten_by_making_the_first() {
+    assert_the_last_state_stays(50, false).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_young_state_that_outlived_its_log_is_not_overwritten_by_downloading_the_first() {
+    assert_the_last_state_stays(50, true).await;
+}
+
+fn shell(world: &World, id: usize, script: &str) {
+    let mut shell = Command::new("sh");
+    shell.args(["-c", script]).current_dir(&world.nodes[id].folder);
+    assert!(shell.status().unwrap().success());
+}
+
+/// Witness 0 loses its log, and the others come back from older backups.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_state_that_outlived_its_log_gives_way_to_no_older_one_and_to_no_other_branch() {
+    let mut world = stopped_world(200).await;
+    (1..4).for_each(|id| shell(&world, id, "cp -a data backup"));
+    world.start_all().await;
+    let played = Players::start(&world.founding, world.urls(WITNESSES), 0..8).finish().await;
+    let saved = async |world: &World| Some(world.nodes[0].report().await?.status.saved);
+    let is_checkpointed = |tick: &Tick| *tick > played.last_tick() + 30;
+    until("a checkpoint", async || saved(&world).await.filter(is_checkpointed)).await;
+    WITNESSES.for_each(|id| world.kill(id));
+    let last = state_tick(&world, 0);
+    shell(&world, 0, "rm -rf data/log data/archive");
+    (1..4).for_each(|id| shell(&world, id, "rm -r data && mv backup data"));
+    world.forget_marks();
+
+    world.start(1);
+    for is_killed in [true, false] {
+        world.start(0);
+        let older = until("a download", async || saved(&world).await.filter(|it| it.0 > 0)).await;
+        assert!(Some(older) < last);
+        if is_killed {
+            world.kill(0);
+            assert_eq!(state_tick(&world, 0), last);
+        }
+    }
+    // False vouches let the others certify those ticks again, without the players' actions.
+    world.kill(1);
+    world.start_only(1..4).await;
+    let phase = async || Some(world.nodes[0].report().await?.status.phase);
+    until("the stop", async || phase().await.filter(|it| matches!(it, PhaseLabel::Stopped(_))))
+        .await;
+    world.kill(0);
+    assert_eq!(state_tick(&world, 0), last);
 }
 
 /// Known issue N9.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 #[should_panic(expected = "nobody downloads past the hole")]
 async fn a_halted_world_goes_on_although_every_copy_of_a_recent_record_is_damaged() {
-    let mut world = stopped_world().await;
+    let mut world = stopped_world(800).await;
     let oldest = WITNESSES.filter_map(|id| state_tick(&world, id)).min().unwrap();
     let header_start = encode(&(world.founding.id(), oldest));
     for node in &world.nodes[WITNESSES] {
