@@ -27,11 +27,15 @@ pub struct Partition<S> {
     pub name: String,
 }
 
+pub(crate) async fn names(storage: &impl Storage, partition: &str) -> Result<Vec<Vec<u8>>, Error> {
+    match storage.scan(partition).await {
+        Err(Error::PartitionMissing(_)) => Ok(Vec::new()),
+        names => names,
+    }
+}
+
 pub(crate) async fn list(storage: &impl Storage, partition: &str) -> Result<Vec<u64>, Error> {
-    let names = match storage.scan(partition).await {
-        Err(Error::PartitionMissing(_)) => Vec::new(),
-        names => names?,
-    };
+    let names = names(storage, partition).await?;
     let names = names.into_iter().filter_map(|name| name.try_into().ok());
     let mut numbers: Vec<_> = names.map(u64::from_be_bytes).collect();
     numbers.sort_unstable();

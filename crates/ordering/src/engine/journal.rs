@@ -8,6 +8,9 @@
 //! matters. Only the founding and a readmission make it so. Its entries are numbered, and each says
 //! which earlier ones are needed and which were synced, so a start can tell a lost vote from a write
 //! that a power cut tore. What it cannot tell from a power cut is the loss of the log's very end.
+//!
+//! What cannot be read now may read later. So a journal that is lost for that reason is *suspended*:
+//! it writes nothing until a readmission, and a later start judges the same entries afresh.
 
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use commonware_runtime::{
@@ -77,6 +80,7 @@ struct State {
     verdict: Verdict,
     /// Where the newest entry lies.
     segment: Segment,
+    is_suspended: bool,
 }
 
 /// The engine's storage. There is only one partition, whatever the engine calls it.
@@ -102,9 +106,25 @@ impl Journal {
         if log.has_unreadable_end() || log.last_unreadable().is_some_and(|it| it >= oldest) {
             state.verdict = Verdict::Lost;
         }
+        let unreadable = log.last_unreadable().filter(|_| state.verdict == Verdict::Lost);
         let journal = Self { log, state: Arc::new(Mutex::new(state)) };
-        journal.write_anew();
+        if unreadable.is_some() {
+            let newest = entries.iter().rfind(|(_, entry)| entry.starts_with(&[JOURNAL]));
+            journal.log.await_unreadable(unreadable.max(newest.map(|(segment, _)| *segment)));
+            journal.state.lock().is_suspended = true;
+        } else {
+            journal.write_anew();
+        }
         journal
+    }
+
+    /// Lost for as long as something else that the key has signed cannot be read.
+    pub fn suspend(&self) {
+        let state = &mut *self.state.lock();
+        if !std::mem::replace(&mut state.is_suspended, true) {
+            self.log.await_unreadable(Some(state.segment));
+        }
+        state.verdict = Verdict::Lost;
     }
 
     /// Moves all files to the end of the log. The engine must not be running.
@@ -128,6 +148,11 @@ impl Journal {
     }
 
     pub fn set_whole(&self, is_whole: bool) {
+        if is_whole && std::mem::take(&mut self.state.lock().is_suspended) {
+            self.write_anew();
+            let log = self.log.clone();
+            self.log.after_sync(move || log.await_unreadable(None));
+        }
         self.set_verdict(if is_whole { Verdict::Whole } else { Verdict::Lost });
     }
 
@@ -144,8 +169,9 @@ impl Journal {
         self.after_sync(|| ());
     }
 
+    /// `None` while it is suspended, since the log then keeps its segments by itself.
     pub fn oldest_segment(&self) -> Option<Segment> {
-        let state = self.state.lock();
+        let state = Some(self.state.lock()).filter(|it| !it.is_suspended)?;
         state.files.values().map(|file| file.first.1).chain([state.segment]).min()
     }
 
@@ -156,8 +182,10 @@ impl Journal {
         let kept = state.files.iter().filter(|(other, _)| is_kept(other));
         let needed_from = kept.map(|(_, file)| file.first.0).fold(number, u64::min);
         let entry = Entry { number, needed_from, synced, verdict, name: name.into(), change };
-        state.segment = self.log.append(&[&[JOURNAL], &encode(&entry)]);
-        state.next = number.saturating_add(1);
+        if !state.is_suspended {
+            state.segment = self.log.append(&[&[JOURNAL], &encode(&entry)]);
+            state.next = number.saturating_add(1);
+        }
         apply(&mut state.files, entry, state.segment);
     }
 
@@ -209,7 +237,7 @@ impl State {
                 apply(&mut files, entry, segment);
             }
         }
-        Self { files, next, synced, verdict, segment }
+        Self { files, next, synced, verdict, segment, is_suspended: false }
     }
 }
 
@@ -403,9 +431,38 @@ mod tests {
         }
     }
 
-    /// Known issue H9.
     #[test]
-    #[should_panic(expected = "the log stays lost")]
+    fn a_suspended_journal_leaves_no_trace_until_it_is_made_whole() {
+        for is_admitted in [false, true] {
+            deterministic::Runner::default().start(|context| async move {
+                let opened = Log::open(context.child("log"), "test", 1, 0).await.unwrap();
+                let journal = Journal::recover(opened.log.clone(), &founded());
+                journal.change(b"a", write(0, "one"));
+                journal.suspend();
+                assert!(!journal.is_whole());
+                journal.set_whole(false);
+                journal.change(b"b", write(0, "two"));
+                let last = opened.log.append(&[b"a batch"]);
+                if is_admitted {
+                    journal.set_whole(true);
+                }
+                opened.log.keep_from(journal.oldest_segment().unwrap_or(last));
+                File { journal, name: Vec::new() }.sync().await.unwrap();
+                context.sleep(std::time::Duration::from_secs(1)).await;
+                opened.writer.abort();
+                context.sleep(std::time::Duration::from_secs(1)).await;
+
+                let entries = Log::open_to_read(&context, "test", 0).await.unwrap().1;
+                assert_eq!(entries[0].0 > last, is_admitted);
+                assert_eq!(
+                    read(&entries),
+                    (true, if is_admitted { "onetwo" } else { "one" }.into())
+                );
+            });
+        }
+    }
+
+    #[test]
     fn a_log_is_whole_again_if_its_segment_reads_again_before_any_further_vote() {
         deterministic::Runner::default().start(|context| async move {
             let is_whole_at_a_start = async || {

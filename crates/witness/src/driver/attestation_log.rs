@@ -24,6 +24,7 @@ impl AttestationLog {
     ) -> Result<(Self, Handle<commonware_runtime::Error>), Error> {
         let Opened { log, entries, writer } =
             Log::open(context, "promises", 256 << 10, 0).await.map_err(Error::Log)?;
+        log.await_unreadable(log.last_unreadable().filter(|_| log.has_unreadable_end()));
         let last = entries.iter().rev().find_map(|(_, entry)| decode(entry).ok());
         let held: Vec<Attestation> = last.unwrap_or_default();
         let open = held.iter().map(|&signed| (signed.tick, signed)).collect();
@@ -45,6 +46,8 @@ impl AttestationLog {
             let logged = self.open.entry(new.tick).or_insert(new);
             assert_eq!(logged.state_hash, new.state_hash, "a witness signs one hash for a tick");
         }
+        // Only a witness that was admitted appends.
+        self.log.await_unreadable(None);
         let segment = self.log.append(&[&encode(&Vec::from_iter(self.open.values()))]);
         // The segment before holds the entry to fall back on, should this one be damaged.
         self.log.keep_from(segment.saturating_sub(1));
