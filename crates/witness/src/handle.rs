@@ -99,7 +99,8 @@ fn fitting(weights: impl Iterator<Item = usize>, weight_max: usize) -> usize {
 #[derive(Clone)]
 pub(crate) struct Stores {
     pub history: History,
-    pub snapshots: Snapshots,
+    /// `None` once the witness has retired.
+    pub snapshots: Option<Snapshots>,
 }
 
 #[derive(Clone)]
@@ -150,7 +151,8 @@ impl Handle {
     }
 
     pub fn status(&self) -> Status {
-        let download = self.stores.borrow().as_ref().and_then(|stores| stores.snapshots.progress());
+        let download =
+            self.stores.borrow().as_ref().and_then(|it| it.snapshots.as_ref()?.progress());
         Status { download, ..self.status.borrow().clone() }
     }
 
@@ -221,7 +223,8 @@ impl Handle {
         let answer = |stores: Stores| async move {
             match topic {
                 Topic::History => Some(stores.history.answer(request).await),
-                Topic::Snapshot => Some(stores.snapshots.answer(request).await),
+                _ if stores.snapshots.is_none() => None,
+                Topic::Snapshot => Some(stores.snapshots?.answer(request).await),
                 Topic::Handovers | Topic::Lease => None,
                 Topic::Inputs => ahead::serve_inputs(self.watch_upcoming(), &request).await,
                 Topic::Certificate => ahead::serve_certificate(self.watch(), &request).await,

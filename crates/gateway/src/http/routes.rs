@@ -15,6 +15,7 @@ use hollowmere_protocol::{
     Hash, PageProof, Receipts, ReceiptsProof, SceneProof, Tick, api::Reason, decode, encode,
 };
 use hollowmere_state::Describer;
+use hollowmere_witness::PhaseLabel;
 use serde_json::json;
 use std::{
     sync::{Arc, atomic::Ordering::Relaxed},
@@ -146,6 +147,11 @@ async fn tick(
     parts: Parts<Tick>,
 ) -> Answer<json::Tick> {
     let tick = parts?.0;
+    // A leaver has no state any more, and knows nothing of the ticks that it lacks.
+    if gateway.newest_held().is_err() && gateway.source.status().phase == PhaseLabel::Retired {
+        let past = gateway.read_past(&visitor, tick).await.ok_or(Reason::NotReady)?;
+        return Ok(Json(json::Tick::new(&past.certified, gateway.source.founding())));
+    }
     gateway.newest_held()?;
     let certified = match gateway.recent().get(tick) {
         Some(saved) => saved.certified.clone(),

@@ -102,3 +102,34 @@ async fn a_dead_seat_is_replaced_across_a_loss_of_power_and_wiped_witnesses_lear
         world.recovers(node).await;
     }
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_retired_witness_serves_its_history_and_nothing_of_the_present() {
+    let mut world = World::found(100, TICK_MS, 0);
+    world.start_all().await;
+    let newcomer = world.add_newcomer(0);
+    world.start(newcomer);
+    let first_tick = nominate(&world, [(0, 0), (1, 1), (2, 2)], (1, 3), newcomer).await;
+    reaches(&world, 3, PhaseLabel::Retired).await;
+    [0, 1, 2, newcomer].into_iter().for_each(|node| world.kill(node));
+
+    let (url, old) = (world.nodes[3].url.clone(), first_tick - 100);
+    let client = reqwest::Client::builder().tls_certs_only([]).build().unwrap();
+    let status = async |tick| {
+        Some(client.get(format!("{url}/v1/ticks/{tick}")).send().await.ok()?.status().as_u16())
+    };
+    for _ in 0..2 {
+        until("an old tick", async || status(old).await.filter(|&it| it == 200)).await;
+        let said = world.run(0, &["replay", "--from", &url, "--to", &old.to_string()]);
+        assert!(said.contains("has the state hash"), "{said}");
+        assert_eq!(status(first_tick + 1_000).await, Some(503));
+        assert_eq!(world.nodes[3].shown().await, None);
+        assert_eq!(world.nodes[3].report().await.unwrap().status.phase, PhaseLabel::Retired);
+        // It retires again only once a peer has shown it the new committee's ticks.
+        world.kill(3);
+        world.start(0);
+        world.start(3);
+        reaches(&world, 3, PhaseLabel::Retired).await;
+        world.kill(0);
+    }
+}

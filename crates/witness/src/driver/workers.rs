@@ -9,13 +9,13 @@ use super::{
 };
 use crate::{
     Config, Recent,
-    handle::Stores,
     pipeline::Job,
     replica::{Download, Event, Housekeeping, Retired, Work, Write, since_boundary},
     snapshot::Snapshots,
 };
 use commonware_macros::select;
 use commonware_runtime::Handle;
+use hollowmere_history::History;
 use hollowmere_host::{
     Runtime,
     time::{self, Instant},
@@ -34,7 +34,8 @@ pub struct Workers<E> {
     context: E,
     config: Config,
     peers: Peers,
-    stores: Stores,
+    history: History,
+    snapshots: Snapshots,
     recent: watch::Receiver<Arc<Recent>>,
     /// The newest tick that may be passed, and the newest that is known to be certified.
     tips: (watch::Receiver<Tick>, watch::Receiver<Tick>),
@@ -77,7 +78,8 @@ impl<E: Runtime> Workers<E> {
         Self {
             context: context.child("workers"),
             config: config.clone(),
-            stores: Stores { history: history.clone(), snapshots: snapshots.clone() },
+            history: history.clone(),
+            snapshots: snapshots.clone(),
             peers: driver.peers.clone(),
             recent: driver.shared.recent.subscribe(),
             tips: (driver.passable.subscribe(), driver.certified_tip.subscribe()),
@@ -90,7 +92,7 @@ impl<E: Runtime> Workers<E> {
 
     /// A download is left to the caller.
     pub fn perform(&mut self, work: Work) -> Option<Download> {
-        let snapshots = &self.stores.snapshots;
+        let snapshots = &self.snapshots;
         // A queue is closed only if its task has failed, and `next` then returns the error.
         match work {
             Work::Execute(job) => self.execute(job),
@@ -102,7 +104,7 @@ impl<E: Runtime> Workers<E> {
             Work::Fetch(from) => self.fetch(from),
             Work::StopFetching => self.stop_fetching(),
             Work::CopyHistory => {
-                let sources = (self.stores.history.clone(), self.peers.clone());
+                let sources = (self.history.clone(), self.peers.clone());
                 let copy =
                     feeds::copy(self.context.child("copy"), sources, self.tips.clone(), || None);
                 self.events.add(async { Err(copy.await.into()) });
@@ -166,7 +168,7 @@ impl<E: Runtime> Workers<E> {
     fn fetch(&mut self, from: Tick) {
         let (out, ticks) = mpsc::channel(2);
         let pages = (self.config.executor.clone(), self.recent.clone());
-        let sources = (self.stores.history.clone(), self.peers.clone());
+        let sources = (self.history.clone(), self.peers.clone());
         let fetch = move |context| feeds::records(context, pages, sources, from, out);
         self.fetcher = Some((self.context.child("fetch").spawn(fetch), ticks));
     }
