@@ -9,9 +9,10 @@ From 147 s on the witness signed nothing more.
 
 **Fix.** Each read of the archive for a tick is a task that holds one of eight turns until it really ends. The time limit is on the wait for that task.
 Sealing, mending and the scrub each make one call at a time and never give it up, so they hold one thread each.
+A folder's calls also run on twelve threads of its own, so that none takes a thread that votes need.
 
-**Cost.** While eight reads hang, no old tick is read from the archive, though other segments might be sound. Peers have them.
+**Cost.** While eight reads hang, no old tick is read from the archive, though other segments might be sound. Peers have them. If hung reads have piled up over restarts, sealing waits for them too.
 
-**Attack.** Only read. The turns belong to one run, so each restart after a disk's error leaves up to twelve more threads with an archive that still hangs. They come back when it does.
+**Attack.** The turns belong to one run, so each restart after a disk's error left more threads with an archive that still hung, until none synced the log. The folder's own threads mend that.
 
-**Tests.** `reads_of_an_archive_that_hangs_leave_threads_for_the_log`.
+**Tests.** `reads_of_an_archive_that_hangs_leave_threads_for_the_log` and `an_archive_that_hangs_across_restarts_leaves_threads_for_the_log`.

@@ -2,21 +2,53 @@
 
 use crate::segment::{self, CHAPTER_TICKS, Frame, SEGMENT_BYTES_MAX, Span};
 use bytes::Bytes;
-use futures::{Stream, TryStreamExt, future};
+use futures::{Stream, StreamExt, TryStreamExt, future, stream};
 use hollowmere_protocol::{Epoch, Founding, Handover, HandoverError, Hash, Tick, decode, encode};
 use object_store::{
     ObjectStore, ObjectStoreExt, aws::AmazonS3Builder, local::LocalFileSystem, memory::InMemory,
     path::Path, prefix::PrefixStore,
 };
 use std::collections::{BTreeSet, VecDeque};
+use std::pin::pin;
 use std::sync::Arc;
-use tokio::sync::Mutex;
+use tokio::{runtime, sync::Mutex};
 
 const CHAPTERS_CACHED: usize = 8;
+/// Those of the reads, and one each for sealing, mending, the scrub and making room.
+const THREADS_MAX: usize = crate::ARCHIVE_READS_MAX + 4;
 
 /// Where sealed history is kept.
 #[derive(Clone, Debug)]
-pub struct Archive(Arc<dyn ObjectStore>);
+pub struct Archive(Arc<dyn ObjectStore>, Arc<Pool>);
+
+/// A folder's own threads. A call that hangs keeps its thread even when its caller is gone, as after
+/// each restart from a disk's error, so it must not take one of those that sync votes.
+#[derive(Debug, Default)]
+struct Pool(Option<runtime::Runtime>);
+
+impl Pool {
+    /// A folder's store blocks on the pool of whichever runtime it is polled in.
+    fn enter(&self) -> Option<runtime::EnterGuard<'_>> {
+        self.0.as_ref().map(runtime::Runtime::enter)
+    }
+
+    async fn run<F: Future>(&self, call: F) -> F::Output {
+        let mut call = pin!(call);
+        future::poll_fn(|waker| {
+            let _entered = self.enter();
+            call.as_mut().poll(waker)
+        })
+        .await
+    }
+}
+
+impl Drop for Pool {
+    fn drop(&mut self) {
+        if let Some(runtime) = self.0.take() {
+            runtime.shutdown_background();
+        }
+    }
+}
 
 #[derive(Debug, thiserror::Error)]
 pub enum ArchiveError {
@@ -47,9 +79,13 @@ impl Archive {
     }
 
     pub fn folder(path: &std::path::Path) -> Result<Self, ArchiveError> {
-        std::fs::create_dir_all(path)
+        let mut pool = runtime::Builder::new_current_thread();
+        pool.max_blocking_threads(THREADS_MAX).thread_name("archive");
+        let pool = std::fs::create_dir_all(path)
+            .and_then(|()| pool.build())
             .map_err(|error| ArchiveError::Folder(path.display().to_string(), error))?;
-        Ok(Self::new(LocalFileSystem::new_with_prefix(path)?.with_fsync(true)))
+        let pool = Arc::new(Pool(Some(pool)));
+        Ok(Self(Arc::new(LocalFileSystem::new_with_prefix(path)?.with_fsync(true)), pool))
     }
 
     /// For the simulator. Clones share their contents.
@@ -58,7 +94,7 @@ impl Archive {
     }
 
     pub fn new(store: impl ObjectStore) -> Self {
-        Self(Arc::new(store))
+        Self(Arc::new(store), Arc::default())
     }
 
     /// Learns the hand-overs that it holds, up to the first that is missing or damaged.
@@ -84,6 +120,7 @@ impl Archive {
 /// One world's part of an archive.
 pub(crate) struct WorldArchive {
     store: Arc<dyn ObjectStore>,
+    pool: Arc<Pool>,
     world: Hash,
     /// The listings used last. Locked while listing, so that none misses a segment put meanwhile.
     chapters: Mutex<VecDeque<(u64, BTreeSet<Span>)>>,
@@ -91,7 +128,12 @@ pub(crate) struct WorldArchive {
 
 impl WorldArchive {
     pub fn new(archive: &Archive, world: Hash) -> Self {
-        Self { store: archive.0.clone(), world, chapters: Mutex::default() }
+        Self {
+            store: archive.0.clone(),
+            pool: archive.1.clone(),
+            world,
+            chapters: Mutex::default(),
+        }
     }
 
     pub fn path(&self, span: Span) -> Path {
@@ -101,13 +143,21 @@ impl WorldArchive {
     /// In no order.
     pub fn list(&self, chapter: Option<u64>) -> impl Stream<Item = Result<Span, ArchiveError>> {
         let folder = chapter.map(|chapter| Path::from(format!("{chapter:08}")));
-        self.store.list(folder.as_ref()).err_into().try_filter_map(|object| {
+        let mut objects = {
+            let _entered = self.pool.enter();
+            self.store.list(folder.as_ref())
+        };
+        let objects = stream::poll_fn(move |waker| {
+            let _entered = self.pool.enter();
+            objects.poll_next_unpin(waker)
+        });
+        objects.err_into().try_filter_map(|object| {
             future::ok(Span::from_path(object.location.as_ref(), &self.world))
         })
     }
 
     pub async fn chapters(&self) -> Result<BTreeSet<u64>, ArchiveError> {
-        let folders = self.store.list_with_delimiter(None).await?.common_prefixes;
+        let folders = self.pool.run(self.store.list_with_delimiter(None)).await?.common_prefixes;
         Ok(folders.iter().filter_map(|folder| folder.as_ref().parse().ok()).collect())
     }
 
@@ -136,8 +186,10 @@ impl WorldArchive {
     }
 
     async fn read_object(&self, path: &Path) -> Result<Bytes, ArchiveError> {
-        match self.store.get(path).await {
-            Ok(object) if object.meta.size <= SEGMENT_BYTES_MAX => Ok(object.bytes().await?),
+        match self.pool.run(self.store.get(path)).await {
+            Ok(object) if object.meta.size <= SEGMENT_BYTES_MAX => {
+                Ok(self.pool.run(object.bytes()).await?)
+            }
             Ok(_) | Err(object_store::Error::NotFound { .. }) => Ok(Bytes::new()),
             Err(error) => Err(error.into()),
         }
@@ -154,7 +206,7 @@ impl WorldArchive {
         let path = self.path(span);
         let end = from.saturating_add(count).min(span.last + 1);
         let table = span.table_entry(from)..span.table_entry(end + 1);
-        let table = self.store.get_range(&path, table).await?;
+        let table = self.pool.run(self.store.get_range(&path, table)).await?;
         let mut offsets = table.as_chunks().0.iter().map(|at| u64::from(u32::from_le_bytes(*at)));
         let (Some(start), Some(second)) = (offsets.next(), offsets.next()) else {
             return Ok(Bytes::new());
@@ -163,13 +215,13 @@ impl WorldArchive {
         if start >= end || end > SEGMENT_BYTES_MAX {
             return Ok(Bytes::new());
         }
-        Ok(self.store.get_range(&path, start..end).await?)
+        Ok(self.pool.run(self.store.get_range(&path, start..end)).await?)
     }
 
     /// Succeeds only once the very same bytes were read back.
     async fn put_object(&self, path: Path, bytes: Bytes) -> Result<(), ArchiveError> {
         if !self.read_object(&path).await.is_ok_and(|old| old == bytes) {
-            self.store.put(&path, bytes.clone().into()).await?;
+            self.pool.run(self.store.put(&path, bytes.clone().into())).await?;
             if self.read_object(&path).await? != bytes {
                 return Err(ArchiveError::ReadBack(path.into()));
             }
@@ -197,7 +249,7 @@ impl WorldArchive {
     }
 
     pub async fn delete(&self, span: Span) -> Result<(), ArchiveError> {
-        match self.store.delete(&self.path(span)).await {
+        match self.pool.run(self.store.delete(&self.path(span))).await {
             Ok(()) | Err(object_store::Error::NotFound { .. }) => {}
             Err(error) => return Err(error.into()),
         }
