@@ -1,15 +1,20 @@
-# N9: in a halt, nobody downloads past a record whose every copy is destroyed
+# N9: in a halt, nobody downloaded past a record whose every copy was destroyed
 
-**Open.** It is the price of the fix of [S1](S1-skipped-ticks.md), which lost saved ticks with no disk harmed, and so was worse.
+**Partly fixed.** The halt stays if no more than a third run on a state beyond the hole, and the tick cannot be attested again.
 
 **How it showed.** All four witnesses were stopped. One of the last 128 records was damaged in every log, and two state folders were emptied.
 Those two witnesses stayed in their download, and the world stayed halted, although the other two had whole states.
 
-**Cause.** A witness takes a state only if it has the records up to it, or knows a certificate 128 ticks later. A halted world makes no later certificate.
+**Cause.** Since the fix of [S1](S1-skipped-ticks.md), a witness takes a state only if it has the records up to it, or knows a certificate 128 ticks later. A halted world makes no later certificate.
 
-**What was tried.** Only on paper: to give the record up after a long wait, once more than a third of the peers are past it.
-But a downloader cannot tell a destroyed record from one that a cheat withholds and an honest peer is late with. That is S1 again, behind a timeout.
+**Fix.** That every peer lacks a record is not enough: in S1 the honest ones lack it truthfully, and the cheat lies. So more than a third must also report that they have saved its tick.
+One of those is honest, and reports that only once it has passed the tick, so a disk has really lost the record. A downloader then passes it once all peers say that they lack it, or a quorum has for 60 s.
+Nothing is deleted at a holder that was absent, and the hole is filled from it when it returns.
 
-**Cost.** None, since nothing was changed.
+**What was tried.** For the rest, only on paper: to count offered states, or later records, in place of saved ticks. Both also occur while the tick can still be attested again from its batches,
+which passing it would drop. That is S1's variant of a state that outlived its log.
 
-**Tests.** `a_halted_world_goes_on_although_every_copy_of_a_recent_record_is_damaged`, on real processes, is expected to fail.
+**Cost.** A download that is stuck for 4 s asks every peer for one record, every 4 s. History keeps the hole, and `history_missing_ticks` shows it.
+
+**Tests.** `a_halted_world_goes_on_although_every_copy_of_a_recent_record_is_damaged`, on real processes, and `a_record_is_given_up_only_if_an_honest_peer_has_saved_its_tick_and_a_quorum_lacks_it`.
+`a_halted_world_goes_on_although_every_state_is_beyond_the_last_sound_record` is expected to fail.

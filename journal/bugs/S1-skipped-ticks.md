@@ -17,7 +17,7 @@ The other deletions rest on the same bound. Lanes, the log of attestations and a
 A leaver retires on a certificate whose honest signers have passed its last tick. History prunes only what it has read back from the archive.
 
 **Cost.** A download fetches 128 more records, about 300 MB at the peak. A state folder that outlived its log needs a peer before it starts.
-If every copy of one of the last 128 records is destroyed in a halt, the world now stays halted, where it went on with a hole.
+If every copy of one of the last 128 records is destroyed in a halt, the world may stay halted, where it went on with a hole.
 
 **Attack.** A second reader went through the deletions of batches and epochs, hand-overs and the new admission, and found no way around the rule. A follower cannot open a witness's log, so it passes no tick for one.
 The fix had brought two bugs, both mended: [the last state was overwritten](N7-last-state-overwritten.md), and [downloads were late](N8-lost-asks-fill-the-window.md).

@@ -41,6 +41,14 @@ pub async fn whole_through(peers: &Peers, peer: WitnessId) -> Option<Tick> {
     decode(decode::<Answer>(&answer).ok()?.records.first()?).ok()
 }
 
+/// Whether a peer says that it lacks this tick. One that is not ready says nothing. The caller sets a
+/// time limit.
+pub async fn lacks(peers: &Peers, peer: WitnessId, tick: Tick) -> Option<bool> {
+    let request = Request { from: tick, count: 1, piece: 0, wait: false };
+    let answer = peers.ask(peer, Topic::History, encode(&request).into()).await?;
+    Some(decode::<Answer>(&answer).ok()?.records.is_empty())
+}
+
 impl Shared {
     pub(crate) async fn answer(&self, request: &[u8]) -> (Bytes, usize) {
         let (mut answer, mut read_bytes) = (Answer::default(), 0);

@@ -10,8 +10,8 @@ use std::{
 use hollowmere::node::folder::files_in;
 use hollowmere_protocol::{Tick, encode};
 use hollowmere_state::{self as state, Opened, Store, Threads};
-use hollowmere_witness::PhaseLabel;
-use tokio::time::sleep;
+use hollowmere_witness::{PhaseLabel, Status};
+use tokio::time::{sleep, timeout};
 
 use crate::{
     players::Players,
@@ -127,13 +127,8 @@ async fn a_state_that_outlived_its_log_gives_way_to_no_older_one_and_to_no_other
     assert_eq!(state_tick(&world, 0), last);
 }
 
-/// Known issue N9.
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "nobody downloads past the hole")]
-async fn a_halted_world_goes_on_although_every_copy_of_a_recent_record_is_damaged() {
-    let mut world = stopped_world(800).await;
-    let oldest = WITNESSES.filter_map(|id| state_tick(&world, id)).min().unwrap();
-    let header_start = encode(&(world.founding.id(), oldest));
+fn destroy_record(world: &World, tick: Tick) {
+    let header_start = encode(&(world.founding.id(), tick));
     for node in &world.nodes[WITNESSES] {
         // After a second start the archive has the tick too, and the log still has them all.
         node.files("archive").into_iter().for_each(|file| fs::remove_file(file).unwrap());
@@ -146,10 +141,43 @@ async fn a_halted_world_goes_on_although_every_copy_of_a_recent_record_is_damage
             fs::write(file, bytes).unwrap();
         }
     }
+}
+
+/// Until the witness attests a tick that was not yet due.
+async fn signs_again(world: &World, id: usize) {
+    let due = world.founding.tick_at(SystemTime::now());
+    let status = async || Some(world.nodes[id].report().await?.status);
+    let signs = |it: &Status| it.phase == PhaseLabel::Signing && it.attested > due;
+    until("a new tick", async || status().await.filter(signs)).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_halted_world_goes_on_although_every_copy_of_a_recent_record_is_damaged() {
+    let mut world = stopped_world(800).await;
+    destroy_record(&world, WITNESSES.filter_map(|id| state_tick(&world, id)).min().unwrap());
     for id in [2, 3] {
         fs::remove_dir_all(world.nodes[id].folder.join("data/state")).unwrap();
     }
     WITNESSES.for_each(|id| world.start(id));
-    let recovered = tokio::time::timeout(Duration::from_secs(20), world.recovers(2)).await;
+    let recovers = async {
+        signs_again(&world, 2).await;
+        let missing = async || world.nodes[2].metric("history_missing_ticks").await;
+        until("all other ticks", async || missing().await.filter(|&it| it == 1.0)).await;
+    };
+    timeout(Duration::from_secs(20), recovers).await.expect("nobody downloads past the hole");
+}
+
+/// Known issue N9. Every state has outlived its history, so no witness runs or reports a saved tick.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "nobody downloads past the hole")]
+async fn a_halted_world_goes_on_although_every_state_is_beyond_the_last_sound_record() {
+    let mut world = stopped_world(800).await;
+    let (oldest, due) = (
+        WITNESSES.filter_map(|id| state_tick(&world, id)).min().unwrap(),
+        world.founding.tick_at(SystemTime::now()),
+    );
+    oldest.through(due).for_each(|tick| destroy_record(&world, tick));
+    WITNESSES.for_each(|id| world.start(id));
+    let recovered = timeout(Duration::from_secs(20), signs_again(&world, 2)).await;
     recovered.expect("nobody downloads past the hole");
 }

@@ -1,0 +1,122 @@
+use super::*;
+use commonware_runtime::{
+    Clock, Runner, Spawner, Supervisor,
+    deterministic::{self, Context},
+};
+use hollowmere_history::Archive;
+use hollowmere_protocol::{Header, Inputs, Receipts};
+use hollowmere_testing::TestCommittee;
+use std::future::pending;
+
+async fn history_of(
+    context: &Context,
+    committee: &TestCommittee,
+    name: &str,
+    ticks: impl IntoIterator<Item = u64>,
+) -> History {
+    let config = hollowmere_history::Config::new(committee.founding.clone(), Archive::memory());
+    let config = hollowmere_history::Config { partition: name.into(), ..config };
+    let history = History::open(context.child("history"), config).await.unwrap();
+    for tick in ticks.into_iter().map(Tick) {
+        let (inputs, receipts) = (Inputs::default(), Receipts::new([]));
+        let first = committee.founding.first_header();
+        let header = Header { tick, inputs: inputs.root(), receipts: receipts.root(), ..first };
+        let record = TickRecord::new(committee.certificate(header, 0..3), inputs, &receipts);
+        history.append(record.into()).await.unwrap();
+    }
+    history
+}
+
+#[derive(Clone, Copy)]
+enum Peer {
+    Lacks,
+    Holds,
+    Absent,
+}
+
+/// After how many seconds tick 1 is given up, if so many of these peers say that they have saved it.
+fn given_up_after(peers: [Peer; 3], saved_count: u16) -> Option<u64> {
+    deterministic::Runner::default().start(|context| async move {
+        let committee = TestCommittee::of(4);
+        let lacking = history_of(&context, &committee, "lacking", [2]).await;
+        let holding = history_of(&context, &committee, "holding", [1, 2]).await;
+        let peers = Peers::new(0..3, move |peer, _, request| {
+            let (lacking, holding) = (lacking.clone(), holding.clone());
+            async move {
+                match peers[usize::from(peer)] {
+                    Peer::Lacks => Some(lacking.answer(request).await),
+                    Peer::Holds => Some(holding.answer(request).await),
+                    Peer::Absent => pending().await,
+                }
+            }
+        });
+        let (passable, (out, mut events)) =
+            (watch::Sender::new(Tick(0)), mpsc::unbounded_channel());
+        let (asked, passable) = ((committee.founding.clone(), peers.clone()), passable.subscribe());
+        context.child("holes").spawn(|context| destroyed(context, asked, passable, out));
+        for second in 0..200 {
+            for peer in 0..saved_count {
+                peers.table().handle_report(peer, Tick(2), time::instant(&context));
+            }
+            context.sleep(Duration::from_secs(1)).await;
+            if events.try_recv().is_ok() {
+                return Some(second);
+            }
+        }
+        None
+    })
+}
+
+#[test]
+fn a_record_is_given_up_only_if_an_honest_peer_has_saved_its_tick_and_a_quorum_lacks_it() {
+    use Peer::*;
+    assert!(matches!(given_up_after([Lacks; 3], 2), Some(4..=6)));
+    assert!(matches!(given_up_after([Lacks, Lacks, Absent], 2), Some(60..=80)));
+    // The one may be a cheat that hides the only certificate.
+    assert_eq!(given_up_after([Lacks; 3], 1), None);
+    assert_eq!(given_up_after([Lacks, Absent, Absent], 3), None);
+    assert_eq!(given_up_after([Lacks, Holds, Absent], 3), None);
+}
+
+/// How long after an outage the copy has the next record, while peers serve the same snapshot.
+fn copy_resumes_after(outage: Duration) -> Duration {
+    deterministic::Runner::default().start(|context| async move {
+        let committee = TestCommittee::of(4);
+        let source = history_of(&context, &committee, "source", 1..=40).await;
+        let history = history_of(&context, &committee, "own", []).await;
+        let clock = Arc::new(context.child("clock"));
+        // Only the first requests are answered before it. What is sent during it is lost.
+        let cut_at = context.current() + Duration::from_millis(50);
+        let healed_at = cut_at + outage;
+        let is_cut = move |now| (cut_at..healed_at).contains(&now);
+        let peers = Peers::new(0..3, move |_, _, request| {
+            let (source, clock) = (source.clone(), clock.clone());
+            async move {
+                if is_cut(clock.current()) {
+                    return pending().await;
+                }
+                clock.sleep(Duration::from_millis(100)).await;
+                Some(source.answer(request).await)
+            }
+        });
+        let (passable, certified) = (watch::Sender::new(Tick(0)), watch::Sender::new(Tick(40)));
+        let tips = (passable.subscribe(), certified.subscribe());
+        let sources = (history.clone(), peers.clone());
+        (0..3).for_each(|it| peers.table().handle_report(it, Tick(40), time::instant(&context)));
+        context.child("copy").spawn(|context| copy(context, sources, tips, || Some(Tick(40))));
+        while history.held_through(Tick(0)) < Tick(40) {
+            for peer in (0..3).filter(|_| !is_cut(context.current())) {
+                peers.table().handle_report(peer, Tick(40), time::instant(&context));
+            }
+            passable.send_replace(history.held_through(Tick(0)));
+            context.sleep(POLL_INTERVAL).await;
+        }
+        context.current().duration_since(healed_at).expect("the outage held up the copy")
+    })
+}
+
+#[test]
+fn an_outage_in_mid_download_holds_up_the_copy_for_no_more_than_its_backoff() {
+    let waits = Vec::from_iter((1..45).map(|it| copy_resumes_after(Duration::from_secs(it))));
+    assert!(waits.iter().all(|wait| wait.as_millis() <= 4_000), "{waits:.1?}");
+}
