@@ -15,7 +15,7 @@ A log that is lost because of such a segment does not record that verdict: until
 It then counts only if it has no flaw at all, since a repair may have zeroed or removed votes. An empty file beside it makes later starts remember that.
 
 **Cost.** A start writes about 30 MB again at most, unless one tick is larger. It fails while a disk that has room takes no writes. A bad sector delays a start by 4 s. If it lies among recent votes,
-the log counts as lost until it reads again. A segment that then has a flaw, be it only a torn end, is a lost log like any other.
+the log counts as lost until it reads again. A segment that then has a flaw, be it only a torn end, is a lost log like any other. One that a repair has emptied, or cut between two entries, looks like an old disk, and only the rules for those catch it.
 
 **Attack.** Four witnesses were started *while* their thin volume was full. The new write failed, the start dropped the cache after all, and all four logs counted as lost: a halt for good.
 Now a copy takes the file's place, or the start fails and leaves the cache alone. A disk on which no read worked lost a log too, as did any outage while a new epoch inherited its log. Both are errors now.

@@ -27,8 +27,10 @@ pub struct Archive(Arc<dyn ObjectStore>, Arc<Pool>);
 struct Pool(Option<runtime::Runtime>);
 
 impl Pool {
-    /// A folder's store blocks on the pool of whichever runtime it is polled in.
+    /// A folder's store blocks on the pool of whichever runtime it is polled in. Outside any, as in
+    /// simulated time, it blocks its caller.
     fn enter(&self) -> Option<runtime::EnterGuard<'_>> {
+        runtime::Handle::try_current().ok()?;
         self.0.as_ref().map(runtime::Runtime::enter)
     }
 
