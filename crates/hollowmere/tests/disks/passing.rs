@@ -118,11 +118,17 @@ async fn a_state_that_outlived_its_log_gives_way_to_no_older_one_and_to_no_other
         }
     }
     // False vouches let the others certify those ticks again, without the players' actions.
-    world.kill(1);
-    world.start_only(1..4).await;
-    let phase = async || Some(world.nodes[0].report().await?.status.phase);
-    until("the stop", async || phase().await.filter(|it| matches!(it, PhaseLabel::Stopped(_))))
-        .await;
+    (2..4).for_each(|id| world.start(id));
+    until("the stop", async || {
+        for id in 1..4 {
+            // One that needs no vouch refuses it.
+            let admin = format!("--listen-admin={}", world.nodes[id].admin);
+            let vouch = ["vouch", "--not-from-a-backup", "--key=witness.key", &admin];
+            world.command(id).args(vouch).output().unwrap();
+        }
+        matches!(world.nodes[0].report().await?.status.phase, PhaseLabel::Stopped(_)).then_some(())
+    })
+    .await;
     world.kill(0);
     assert_eq!(state_tick(&world, 0), last);
 }
