@@ -2,6 +2,7 @@
 
 use std::{
     fs,
+    process::Command,
     sync::Arc,
     time::{Duration, SystemTime},
 };
@@ -9,10 +10,13 @@ use std::{
 use hollowmere::node::folder::files_in;
 use hollowmere_protocol::{Tick, encode};
 use hollowmere_state::{self as state, Opened, Store, Threads};
-use hollowmere_witness::PhaseLabel;
-use tokio::time::sleep;
+use hollowmere_witness::{PhaseLabel, Status};
+use tokio::time::{sleep, timeout};
 
-use crate::world::{WITNESSES, World, until};
+use crate::{
+    players::Players,
+    world::{WITNESSES, World, until},
+};
 
 /// The tick of a stopped node's state, if that is whole.
 fn state_tick(world: &World, id: usize) -> Option<Tick> {
@@ -24,12 +28,12 @@ fn state_tick(world: &World, id: usize) -> Option<Tick> {
 }
 
 /// Every witness has checkpointed one of the last 100 ticks, and is stopped.
-async fn stopped_world() -> World {
-    let mut world = World::found(100, 600, 800);
+async fn stopped_world(overdue: u64) -> World {
+    let mut world = World::found(100, 600, overdue);
     loop {
         world.start_all().await;
         WITNESSES.for_each(|id| world.kill(id));
-        let recent = world.founding.tick_at(SystemTime::now()) - 100;
+        let recent = world.founding.tick_at(SystemTime::now()).saturating_sub(100);
         if WITNESSES.into_iter().all(|id| state_tick(&world, id) > Some(recent)) {
             return world;
         }
@@ -37,8 +41,8 @@ async fn stopped_world() -> World {
 }
 
 /// Witness 0 loses its log and its archive, and the others lose all.
-async fn assert_the_last_state_stays(peers_have_the_first: bool) {
-    let mut world = stopped_world().await;
+async fn assert_the_last_state_stays(overdue: u64, peers_have_the_first: bool) {
+    let mut world = stopped_world(overdue).await;
     let last = state_tick(&world, 0);
     for id in WITNESSES {
         for folder in if id == 0 { &["data/log", "data/archive"][..] } else { &["data"] } {
@@ -63,21 +67,74 @@ async fn assert_the_last_state_stays(peers_have_the_first: bool) {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn the_last_state_of_a_world_is_not_overwritten_by_making_the_first() {
-    assert_the_last_state_stays(false).await;
+    assert_the_last_state_stays(800, false).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn the_last_state_of_a_world_is_not_overwritten_by_downloading_the_first() {
-    assert_the_last_state_stays(true).await;
+    assert_the_last_state_stays(800, true).await;
 }
 
-/// Known issue N9.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "nobody downloads past the hole")]
-async fn a_halted_world_goes_on_although_every_copy_of_a_recent_record_is_damaged() {
-    let mut world = stopped_world().await;
-    let oldest = WITNESSES.filter_map(|id| state_tick(&world, id)).min().unwrap();
-    let header_start = encode(&(world.founding.id(), oldest));
+async fn a_young_state_that_outlived_its_log_is_not_overwritten_by_making_the_first() {
+    assert_the_last_state_stays(50, false).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_young_state_that_outlived_its_log_is_not_overwritten_by_downloading_the_first() {
+    assert_the_last_state_stays(50, true).await;
+}
+
+fn shell(world: &World, id: usize, script: &str) {
+    let mut shell = Command::new("sh");
+    shell.args(["-c", script]).current_dir(&world.nodes[id].folder);
+    assert!(shell.status().unwrap().success());
+}
+
+/// Witness 0 loses its log, and the others come back from older backups.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_state_that_outlived_its_log_gives_way_to_no_older_one_and_to_no_other_branch() {
+    let mut world = stopped_world(200).await;
+    (1..4).for_each(|id| shell(&world, id, "cp -a data backup"));
+    world.start_all().await;
+    let played = Players::start(&world.founding, world.urls(WITNESSES), 0..8).finish().await;
+    let saved = async |world: &World| Some(world.nodes[0].report().await?.status.saved);
+    let is_checkpointed = |tick: &Tick| *tick > played.last_tick() + 30;
+    until("a checkpoint", async || saved(&world).await.filter(is_checkpointed)).await;
+    WITNESSES.for_each(|id| world.kill(id));
+    let last = state_tick(&world, 0);
+    shell(&world, 0, "rm -rf data/log data/archive");
+    (1..4).for_each(|id| shell(&world, id, "rm -r data && mv backup data"));
+    world.forget_marks();
+
+    world.start(1);
+    for is_killed in [true, false] {
+        world.start(0);
+        let older = until("a download", async || saved(&world).await.filter(|it| it.0 > 0)).await;
+        assert!(Some(older) < last);
+        if is_killed {
+            world.kill(0);
+            assert_eq!(state_tick(&world, 0), last);
+        }
+    }
+    // False vouches let the others certify those ticks again, without the players' actions.
+    (2..4).for_each(|id| world.start(id));
+    until("the stop", async || {
+        for id in 1..4 {
+            // One that needs no vouch refuses it.
+            let admin = format!("--listen-admin={}", world.nodes[id].admin);
+            let vouch = ["vouch", "--not-from-a-backup", "--key=witness.key", &admin];
+            world.command(id).args(vouch).output().unwrap();
+        }
+        matches!(world.nodes[0].report().await?.status.phase, PhaseLabel::Stopped(_)).then_some(())
+    })
+    .await;
+    world.kill(0);
+    assert_eq!(state_tick(&world, 0), last);
+}
+
+fn destroy_record(world: &World, tick: Tick) {
+    let header_start = encode(&(world.founding.id(), tick));
     for node in &world.nodes[WITNESSES] {
         // After a second start the archive has the tick too, and the log still has them all.
         node.files("archive").into_iter().for_each(|file| fs::remove_file(file).unwrap());
@@ -90,10 +147,43 @@ async fn a_halted_world_goes_on_although_every_copy_of_a_recent_record_is_damage
             fs::write(file, bytes).unwrap();
         }
     }
+}
+
+/// Until the witness attests a tick that was not yet due.
+async fn signs_again(world: &World, id: usize) {
+    let due = world.founding.tick_at(SystemTime::now());
+    let status = async || Some(world.nodes[id].report().await?.status);
+    let signs = |it: &Status| it.phase == PhaseLabel::Signing && it.attested > due;
+    until("a new tick", async || status().await.filter(signs)).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_halted_world_goes_on_although_every_copy_of_a_recent_record_is_damaged() {
+    let mut world = stopped_world(800).await;
+    destroy_record(&world, WITNESSES.filter_map(|id| state_tick(&world, id)).min().unwrap());
     for id in [2, 3] {
         fs::remove_dir_all(world.nodes[id].folder.join("data/state")).unwrap();
     }
     WITNESSES.for_each(|id| world.start(id));
-    let recovered = tokio::time::timeout(Duration::from_secs(20), world.recovers(2)).await;
+    let recovers = async {
+        signs_again(&world, 2).await;
+        let missing = async || world.nodes[2].metric("history_missing_ticks").await;
+        until("all other ticks", async || missing().await.filter(|&it| it == 1.0)).await;
+    };
+    timeout(Duration::from_secs(20), recovers).await.expect("nobody downloads past the hole");
+}
+
+/// Known issue N9. Every state has outlived its history, so no witness runs or reports a saved tick.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "nobody downloads past the hole")]
+async fn a_halted_world_goes_on_although_every_state_is_beyond_the_last_sound_record() {
+    let mut world = stopped_world(800).await;
+    let (oldest, due) = (
+        WITNESSES.filter_map(|id| state_tick(&world, id)).min().unwrap(),
+        world.founding.tick_at(SystemTime::now()),
+    );
+    oldest.through(due).for_each(|tick| destroy_record(&world, tick));
+    WITNESSES.for_each(|id| world.start(id));
+    let recovered = timeout(Duration::from_secs(20), signs_again(&world, 2)).await;
     recovered.expect("nobody downloads past the hole");
 }
