@@ -197,13 +197,15 @@ impl Door {
     }
 }
 
-/// A refusal that a later tick could undo is good only from a node that has its lease.
-pub(crate) fn refusal_given(has_lease: bool, reason: Reason) -> Reason {
+/// Whether a later tick could undo this refusal.
+pub(crate) fn rests_on_a_tick(reason: Reason) -> bool {
     use Reason::*;
-    match reason {
-        TooEarly | Unauthorised | SlotTaken | OverAllowance if !has_lease => NotReady,
-        reason => reason,
-    }
+    matches!(reason, TooEarly | Unauthorised | SlotTaken | OverAllowance)
+}
+
+/// Such a refusal is good only from a node that is current.
+pub(crate) fn refusal_given(is_current: bool, reason: Reason) -> Reason {
+    if is_current || !rests_on_a_tick(reason) { reason } else { Reason::NotReady }
 }
 
 impl State {

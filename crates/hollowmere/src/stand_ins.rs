@@ -13,7 +13,8 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::remote::Remotes;
 
-const PATIENCE: Duration = Duration::from_secs(1);
+/// A status waits for a round of probes.
+const PATIENCE: Duration = Duration::from_secs(2);
 const PROBE_EVERY: Duration = Duration::from_secs(2);
 /// How long a source has to show that it serves.
 const TRIAL: Duration = Duration::from_secs(10);

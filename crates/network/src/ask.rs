@@ -40,7 +40,7 @@ pub enum Topic {
     Certificate = 4,
     /// The hand-overs after an epoch.
     Handovers = 5,
-    /// For how long the peer can show that it is current. Only for followers.
+    /// A proof of how far the world is. Only for followers.
     Lease = 6,
 }
 

@@ -2,19 +2,22 @@
 
 use crate::{
     Lease, ahead,
+    rounds::Rounds,
     snapshot::Snapshots,
     status::{Stages, Status},
 };
 use bytes::Bytes;
+use futures::future::BoxFuture;
 use hollowmere_history::{History, TickReceipts};
 use hollowmere_host::{time::Now, watch};
 use hollowmere_network::Topic;
 use hollowmere_ordering::{Busy, Door, Word};
 use hollowmere_protocol::{
-    Certified, CheckedAction, Founding, Inputs, Receipts, Tick, WitnessId, encode, keys::PublicKey,
+    Certified, CheckedAction, Founding, Inputs, Receipts, Tick, WitnessId, decode, encode,
+    keys::PublicKey,
 };
 use hollowmere_state::{Executed, World};
-use std::{collections::VecDeque, sync::Arc};
+use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 /// A tick that is certified, and whose record is on this witness's disk.
 pub struct SavedTick {
@@ -36,7 +39,7 @@ pub struct Upcoming {
 pub struct Recent {
     pub ticks: VecDeque<Arc<SavedTick>>,
     /// False until the witness has caught up, and whenever it knows that it is behind or wrong.
-    /// It cannot know that it is cut off, so an answer about the present also needs [`Handle::has_lease`].
+    /// It cannot know that it is cut off, so an answer about the present also needs [`Handle::confirm`].
     pub current: bool,
 }
 
@@ -109,6 +112,8 @@ pub struct Handle {
     pub(crate) recent: watch::Receiver<Arc<Recent>>,
     pub(crate) lease: watch::Receiver<Lease>,
     pub(crate) clock: Arc<dyn Fn() -> Now + Send + Sync>,
+    pub(crate) sleep: Arc<dyn Fn(Duration) -> BoxFuture<'static, ()> + Send + Sync>,
+    pub(crate) rounds: Arc<Rounds>,
     pub(crate) upcoming: watch::Receiver<Option<Arc<Upcoming>>>,
     pub(crate) status: watch::Receiver<Status>,
     pub(crate) stores: watch::Receiver<Option<Stores>>,
@@ -130,13 +135,29 @@ impl Handle {
         self.recent.borrow().clone()
     }
 
-    /// Whether this node can show, at this moment, that it has the world's newest tick: see [`Lease`].
-    /// That speaks for the ticks that are read after this call.
+    /// Whether this node had the world's newest tick a moment ago: see [`Lease`].
     pub fn has_lease(&self) -> bool {
         let lease = *self.lease.borrow();
         let has_tick =
             self.recent.borrow().newest().is_some_and(|it| it.certified.tick() >= lease.tick);
         has_tick && !lease.left((self.clock)()).is_zero()
+    }
+
+    /// Whether the ticks that are read once this has ended include every one that was certified before
+    /// this call. It takes a round of questions, and [`Lease::LENGTH`] at most.
+    pub fn confirm(&self) -> BoxFuture<'static, bool> {
+        let (now, mut lease) = ((self.clock)(), self.lease.clone());
+        if !self.has_lease() {
+            return Box::pin(async { false });
+        }
+        self.rounds.want();
+        let (handle, patience) = (self.clone(), (self.sleep)(Lease::LENGTH));
+        Box::pin(async move {
+            commonware_macros::select! {
+                covered = lease.wait_for(|it| it.covers(now.instant)) => covered.is_ok() && handle.has_lease(),
+                () = patience => false,
+            }
+        })
     }
 
     /// Wakes on each change. A reader may miss many ticks at once, and finds those in history.
@@ -215,8 +236,11 @@ impl Handle {
             return crate::chain::answer(&self.founding, &request);
         }
         if topic == Topic::Lease {
-            let lease = *self.lease.borrow();
-            return encode(&(lease.tick, lease.left((self.clock)()).as_millis() as u32)).into();
+            let Ok(challenge) = decode(&request) else { return Bytes::new() };
+            return commonware_macros::select! {
+                proof = self.rounds.prove(challenge) => proof.map(|it| encode(&it)).unwrap_or_default().into(),
+                () = (self.sleep)(Lease::LENGTH) => Bytes::new(),
+            };
         }
         let answer = |stores: Stores| async move {
             match topic {

@@ -1,5 +1,6 @@
 //! What witnesses say on [`Channel::Attestations`].
 
+use crate::proof::SignedAnswer;
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use hollowmere_network::{Channel, Outbox, To};
 use hollowmere_ordering::SeenVotes;
@@ -30,6 +31,15 @@ pub enum Message {
         nonce: u64,
         /// Or the newest that the sender knows to be certified, if that is later.
         signed: Tick,
+    },
+    /// A probe whose answers followers wait for, and which are therefore signed.
+    Challenge {
+        nonce: u64,
+        root: Hash,
+    },
+    ChallengeAnswer {
+        nonce: u64,
+        answer: SignedAnswer,
     },
 }
 

@@ -31,7 +31,7 @@ pub(super) async fn actions(
     if from > in_tree(through)? {
         return Err(Problem::not_found("the range ends before it begins"));
     }
-    gateway.check_certified(tick)?;
+    gateway.check_certified(tick).await?;
     gateway.messages.pay(&visitor, PAGE_REQUESTS * REQUEST_MESSAGES).await;
     let past = gateway.read_past(&visitor, tick).await.ok_or_else(Problem::no_history)?;
     let page =

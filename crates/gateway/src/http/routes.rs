@@ -101,7 +101,7 @@ async fn handovers(State(gateway): Shared) -> Answer<Vec<json::Handover>> {
 #[utoipa::path(get, path = "/v1/status",
     responses((status = 200, description = "Its own word", body = json::Status), Problems))]
 async fn status(State(gateway): Shared) -> Json<json::Status> {
-    let has_lease = gateway.source.has_lease();
+    let is_current = gateway.source.confirm().await;
     let (founding, recent) = (gateway.source.founding(), gateway.recent());
     let status = gateway.source.status();
     let newest = recent.newest().map(|newest| newest.certified.tick());
@@ -120,7 +120,7 @@ async fn status(State(gateway): Shared) -> Json<json::Status> {
         world: founding.id(),
         witness: status.witness,
         leader: status.leader,
-        ready: has_lease && recent.newest_if_current().is_some(),
+        ready: is_current && recent.newest_if_current().is_some(),
         phase: json!(status.phase).as_str().unwrap_or("stopped").to_owned(),
         newest: newest.map(|tick| tick.0),
         age_ms: newest.map(|tick| age(tick).as_millis() as u64),
@@ -134,7 +134,7 @@ async fn status(State(gateway): Shared) -> Json<json::Status> {
 #[utoipa::path(get, path = "/v1/ticks/newest",
     responses((status = 200, description = "Its certificate", body = json::Tick), Problems))]
 async fn newest_tick(State(gateway): Shared) -> Answer<json::Tick> {
-    Ok(Json(json::Tick::new(&gateway.newest()?.certified, gateway.source.founding())))
+    Ok(Json(json::Tick::new(&gateway.newest().await?.certified, gateway.source.founding())))
 }
 
 /// Any certified tick
@@ -192,7 +192,7 @@ async fn submit(
     let action = Action::from(body?.0);
     let fate = format!("/v1/fate/{}", hex::encode(encode(&action)));
     let admitted = json::Admitted { action: action.id(), fate };
-    match gateway.admit_all(vec![action], &visitor).await[0] {
+    match gateway.admit(action, &visitor).await {
         Some(reason) => Err(reason.into()),
         None => Ok((StatusCode::ACCEPTED, Json(admitted))),
     }
@@ -213,11 +213,16 @@ async fn fate(
     let action = action.ok_or_else(|| Problem::not_found("this is not the hex of an action"))?;
     let citizen = in_tree(action.citizen)?;
     let (describer, mut ticks) = (gateway.describer()?, Vec::new());
+    let mut is_confirmed = false;
     for tick in FateProof::first_tick(&action).through(action.expiry) {
-        if !gateway.is_certified(tick)? {
+        let _held = visitor.hold(borsh::object_length(&ticks).unwrap_or(0) as u64, &[]);
+        if !is_confirmed && !gateway.holds(tick)? {
+            gateway.confirm().await?;
+            is_confirmed = true;
+        }
+        if !gateway.holds(tick)? {
             break;
         }
-        let _held = visitor.hold(borsh::object_length(&ticks).unwrap_or(0) as u64, &[]);
         let (certified, receipts) = gateway.receipts(tick, citizen, &visitor).await?;
         let fate = Fate::in_tick(&action, tick, &receipts.receipts);
         if matches!(fate, Some(Fate::Applied { .. } | Fate::Displaced { .. })) {
@@ -236,7 +241,7 @@ async fn fate(
 #[utoipa::path(get, path = "/v1/entities/{id}", params(("id" = u32, Path, example = 0)),
     responses((status = 200, description = "In the newest tick", body = json::Entity), Problems))]
 async fn entity(State(gateway): Shared, parts: Parts<EntityId>) -> Answer<json::Entity> {
-    let (id, saved) = (in_tree(parts?.0)?, gateway.newest()?);
+    let (id, saved) = (in_tree(parts?.0)?, gateway.newest().await?);
     let (describer, proof) = (gateway.describer()?, saved.world.prove_entity(id));
     Ok(Json(json::Entity {
         certificate: saved.certified.certificate().clone(),
@@ -253,7 +258,7 @@ async fn entity(State(gateway): Shared, parts: Parts<EntityId>) -> Answer<json::
     params(("id" = u32, Path, example = 0), ("number" = u32, Path, example = 0)),
     responses((status = 200, description = "In the newest tick", body = json::Page), Problems))]
 async fn page(State(gateway): Shared, parts: Parts<(EntityId, u32)>) -> Answer<json::Page> {
-    let ((id, number), saved) = (parts?.0, gateway.newest()?);
+    let ((id, number), saved) = (parts?.0, gateway.newest().await?);
     let (id, world) = (in_tree(id)?, saved.world.clone());
     let read = tokio::task::spawn_blocking(move || world.page(id, number).ok()).await;
     let damaged = || Problem::from(Reason::NotReady).saying("the page is being mended".into());
@@ -306,9 +311,9 @@ async fn scene_for(
     viewer: EntityId,
 ) -> Answer<json::Scene> {
     // A crowd takes as long to write out as dozens of other answers. Nothing is held during the wait.
-    let length = gateway.newest()?.world.scene(area).length().min(CROWD_MAX.bytes as usize);
+    let length = gateway.newest().await?.world.scene(area).length().min(CROWD_MAX.bytes as usize);
     gateway.messages.pay(visitor, (length as u64 >> 13) * REQUEST_MESSAGES).await;
-    let saved = gateway.newest()?;
+    let saved = gateway.newest_held()?;
     let (describer, scene) = (gateway.describer()?, saved.world.scene(area));
     let proof = SceneProof::new(scene, viewer, saved.world.prove_scenes(&[area]));
     Ok(Json(json::Scene {
@@ -326,9 +331,15 @@ pub(super) fn in_tree(id: EntityId) -> Result<EntityId, Problem> {
 }
 
 impl Gateway {
+    /// From then on, this node holds every tick that was certified before the call.
+    async fn confirm(&self) -> Result<(), Reason> {
+        self.source.confirm().await.then_some(()).ok_or(Reason::NotReady)
+    }
+
     /// The world's newest tick.
-    fn newest(&self) -> Result<Arc<SavedTick>, Reason> {
-        if self.source.has_lease() { self.newest_held() } else { Err(Reason::NotReady) }
+    async fn newest(&self) -> Result<Arc<SavedTick>, Reason> {
+        self.confirm().await?;
+        self.newest_held()
     }
 
     /// This node's newest tick, which is enough for questions about the past.
@@ -336,13 +347,13 @@ impl Gateway {
         self.recent().newest_if_current().cloned().ok_or(Reason::NotReady)
     }
 
-    /// To say no is to speak of the present.
-    fn is_certified(&self, tick: Tick) -> Result<bool, Reason> {
-        Ok(tick <= self.newest_held()?.certified.tick() || tick <= self.newest()?.certified.tick())
+    fn holds(&self, tick: Tick) -> Result<bool, Reason> {
+        Ok(tick <= self.newest_held()?.certified.tick())
     }
 
-    pub(super) fn check_certified(&self, tick: Tick) -> Result<(), Problem> {
-        if self.is_certified(tick)? {
+    /// To say no is to speak of the present.
+    pub(super) async fn check_certified(&self, tick: Tick) -> Result<(), Problem> {
+        if self.holds(tick)? || tick <= self.newest().await?.certified.tick() {
             Ok(())
         } else {
             Err(Problem::not_found("this tick is not certified yet"))
@@ -360,7 +371,7 @@ impl Gateway {
         citizen: EntityId,
         visitor: &Visitor,
     ) -> Result<(Certified, ReceiptsProof), Problem> {
-        self.check_certified(tick)?;
+        self.check_certified(tick).await?;
         let none = |certified| Ok((certified, Receipts::new([]).prove(citizen)));
         if tick == Tick(0) {
             return none(Certified::of_founding(self.source.founding()));

@@ -23,6 +23,9 @@ pub struct Backstage {
     pub stage: Mutex<Stage>,
     pub recent: watch::Sender<Arc<Recent>>,
     pub has_lease: Mutex<bool>,
+    /// No round of probes ends while a test holds this for writing.
+    pub round_gate: Arc<tokio::sync::RwLock<()>>,
+    pub rounds_wanted: Mutex<usize>,
     pub upcoming: watch::Sender<Option<Arc<Upcoming>>>,
     /// `None` for a lane that is full.
     pub lane: Mutex<Option<Vec<Action>>>,
@@ -42,6 +45,8 @@ impl Backstage {
             founding: stage.founding.clone(),
             recent: watch::Sender::new(stage.recent(stage.newest()).into()),
             has_lease: true.into(),
+            round_gate: Arc::default(),
+            rounds_wanted: Mutex::default(),
             upcoming: watch::Sender::default(),
             stage: stage.into(),
             lane: Some(Vec::new()).into(),
@@ -85,6 +90,15 @@ impl Source for Backstage {
 
     fn has_lease(&self) -> bool {
         *self.has_lease.lock()
+    }
+
+    fn confirm(&self) -> BoxFuture<'static, bool> {
+        *self.rounds_wanted.lock() += 1;
+        let (gate, has_lease) = (self.round_gate.clone(), self.has_lease());
+        Box::pin(async move {
+            drop(gate.read().await);
+            has_lease
+        })
     }
 
     fn watch_upcoming(&self) -> watch::Receiver<Option<Arc<Upcoming>>> {

@@ -69,8 +69,8 @@ impl Admin {
         Router::new()
             .route("/metrics", get(async move |admin: Shared| (openmetrics, admin.metrics())))
             .route("/status", get(async |admin: Shared| Json(admin.report())))
-            .route("/health", get(async |admin: Shared| admin.verdict(is_healthy)))
-            .route("/ready", get(async |admin: Shared| admin.verdict(is_ready)))
+            .route("/health", get(async |admin: Shared| verdict(admin.status(), is_healthy)))
+            .route("/ready", get(async |admin: Shared| verdict(admin.confirmed().await, is_ready)))
             .route("/consent", post(async |admin: Shared, Json(consent)| admin.consent(consent)))
             .route("/vouch", post(async |admin: Shared, Json(vouch)| admin.vouch(vouch)))
             .route_layer(middleware::from_fn(refuse_query))
@@ -104,23 +104,30 @@ impl Admin {
 
     /// The node's last word may date from before a pause, so its lease is judged here.
     fn status(&self) -> Status {
-        let (has_lease, mut status) = (self.handle.has_lease(), self.handle.status());
+        self.status_if(self.handle.has_lease())
+    }
+
+    async fn confirmed(&self) -> Status {
+        self.status_if(self.handle.confirm().await)
+    }
+
+    fn status_if(&self, is_current: bool) -> Status {
+        let mut status = self.handle.status();
         if let Some(newest) = self.handle.recent().newest() {
             status.saved = newest.certified.tick();
         }
-        if is_ready(&status.phase) && !has_lease {
+        if is_ready(&status.phase) && !is_current {
             status.phase = PhaseLabel::CatchingUp;
         }
         status
     }
+}
 
-    fn verdict(&self, is_good: fn(&PhaseLabel) -> bool) -> (StatusCode, Json<Value>) {
-        let status = self.status();
-        let (phase, meaning) = explain(&status.phase);
-        let code =
-            if is_good(&status.phase) { StatusCode::OK } else { StatusCode::SERVICE_UNAVAILABLE };
-        (code, Json(json!({ "phase": phase, "meaning": meaning, "tick": status.saved })))
-    }
+fn verdict(status: Status, is_good: fn(&PhaseLabel) -> bool) -> (StatusCode, Json<Value>) {
+    let (phase, meaning) = explain(&status.phase);
+    let code =
+        if is_good(&status.phase) { StatusCode::OK } else { StatusCode::SERVICE_UNAVAILABLE };
+    (code, Json(json!({ "phase": phase, "meaning": meaning, "tick": status.saved })))
 }
 
 /// False only when waiting will not help, and a person must act.

@@ -46,3 +46,24 @@ async fn a_node_that_wakes_up_cut_off_serves_the_past_and_not_the_present() {
         assert!(until("an answer", async || world.nodes[id].shown().await).await > later);
     }
 }
+
+/// For all that the last witness and the follower can tell, the others have gone on without them.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_node_that_was_just_cut_off_says_nothing_of_the_present() {
+    let mut world = World::found(100, 600, 0);
+    world.start_all().await;
+    world.start(FOLLOWER);
+    world.recovers(FOLLOWER).await;
+    for id in [0, FOLLOWER] {
+        until("an answer", async || world.nodes[id].shown().await).await;
+    }
+    (1..4).for_each(|id| world.kill(id));
+    let mut asked = Vec::new();
+    for node in [0, FOLLOWER].map(|id| &world.nodes[id]) {
+        let paths = ["/v1/ticks/newest", "/v1/ticks/9999", "/v1/entities/0", "/v1/scenes/0/0"];
+        asked.extend(paths.map(|path| (node.url.clone(), path)));
+        asked.push((format!("http://{}", node.admin), "/ready"));
+    }
+    let codes = futures::future::join_all(asked.iter().map(|(url, path)| code(url, path))).await;
+    assert_eq!(codes, [503; 10], "{asked:?}");
+}

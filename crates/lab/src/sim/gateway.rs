@@ -14,8 +14,9 @@ use std::{
 use bytes::Bytes;
 use commonware_macros::select;
 use commonware_runtime::{Clock, Spawner, Supervisor};
-use hollowmere_gateway::{Door, Limits, Next, Reading, Sender, Session, Source};
-use hollowmere_host::time::instant;
+use futures::future::OptionFuture;
+use hollowmere_gateway::{Door, Doubted, Limits, Next, Reading, Sender, Session, Source};
+use hollowmere_host::{or_never, time::instant};
 use hollowmere_protocol::{
     api::{Goodbye, HEARTBEAT_MS, Refusal, Reply},
     encode,
@@ -110,11 +111,11 @@ async fn serve(
     let mut watch = source.watch();
     let heartbeat = || Box::pin(clock.sleep(Duration::from_millis(HEARTBEAT_MS)));
     let (mut silence, mut reading) = (heartbeat(), <Reading>::default());
-    let handle_frame = |session: &mut Session, frame: Bytes| {
-        let has_lease = source.has_lease();
+    let mut doubted = Doubted::default();
+    let reply_to = |session: &mut Session, frame: &[u8], is_current| {
         let (recent, now) = (source.watch().borrow().clone(), instant(clock));
         let offer = |action| door.offer(action, &sender, &refusals, &recent, now);
-        let reply = session.handle_frame(&frame, has_lease, &recent, offer);
+        let reply = session.handle_frame(frame, is_current, &recent, offer);
         if reply.is_none() {
             knocker.notify_one();
         }
@@ -122,11 +123,20 @@ async fn serve(
     };
     socket.events.send((socket.link, Event::Opened)).ok()?;
     loop {
+        let next_frame = OptionFuture::from(doubted.has_room().then(|| socket.frames.recv()));
         select! {
             changed = watch.changed() => changed.ok()?,
-            frame = socket.frames.recv() => {
+            (frame, is_current) = doubted.next() => {
+                if let Some(reply) = reply_to(&mut session, &frame, is_current) {
+                    socket.send(&reply, costs).await?;
+                }
+            },
+            frame = or_never(next_frame) => {
                 costs.receive().await;
-                if let Some(reply) = handle_frame(&mut session, frame?) {
+                let frame = frame?;
+                let is_current = !session.asks_for_the_newest(&frame) || source.confirm().await;
+                let reply = reply_to(&mut session, &frame, is_current);
+                if let Some(reply) = reply.and_then(|it| doubted.sift(&frame, it, source)) {
                     socket.send(&reply, costs).await?;
                 }
             },
@@ -168,10 +178,12 @@ async fn serve(
             socket.write(&reply, is_corked, costs).await?;
             silence = heartbeat();
             // As on a real stream, neither actions nor a close wait for a long catch-up.
-            if count > 1 && (!socket.frames.is_empty() || socket.frames.is_closed()) {
+            let has_frame = !socket.frames.is_empty() || socket.frames.is_closed();
+            if count > 1 && has_frame && doubted.has_room() {
                 let frame = socket.frames.recv().await?;
                 costs.receive().await;
-                if let Some(reply) = handle_frame(&mut session, frame) {
+                let reply = reply_to(&mut session, &frame, true);
+                if let Some(reply) = reply.and_then(|it| doubted.sift(&frame, it, source)) {
                     socket.send(&reply, costs).await?;
                 }
             }

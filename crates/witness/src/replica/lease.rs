@@ -5,14 +5,27 @@
 //! question left. A node that has N then holds a [`Lease`], which counts from that moment. So an
 //! answer that was delayed, or that waited in a socket during a pause, earns nothing.
 //!
-//! A follower asks its sources what is left of their leases, and needs more of them than can cheat.
+//! A lease says only that the node was current a moment ago. So an answer about the present waits for
+//! a lease whose question left after the request came. A follower earns its own with a [`Proof`].
 
-use hollowmere_host::time::{Instant, Now, UnixMs};
-use hollowmere_protocol::{Founding, Tick, WitnessId};
-use std::{collections::BTreeMap, time::Duration};
+use crate::{
+    message::Message,
+    proof::{Proof, Proven, SignedAnswer},
+};
+use hollowmere_host::{
+    Budget,
+    time::{Instant, Now, UnixMs},
+};
+use hollowmere_protocol::{Committee, Hash, Tick, WitnessId};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
 
 /// Each probe can renew the lease, which outlasts two that are lost.
 const PROBE_INTERVAL: Duration = Duration::from_millis(400);
+/// Of one peer's questions, so many are kept, and so many may be answered at once.
+const QUESTIONS_MAX: usize = 4;
 
 /// While this holds, no tick after `tick` has been certified for longer than [`Self::LENGTH`].
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -27,10 +40,15 @@ pub struct Lease {
 impl Lease {
     pub const LENGTH: Duration = Duration::from_secs(2);
 
-    pub(crate) fn new(tick: Tick, asked_at: Now, length: Duration) -> Self {
-        let length = length.min(Self::LENGTH);
-        let until_wall = UnixMs(asked_at.wall.0.saturating_add(length.as_millis() as u64));
-        Self { tick, until: asked_at.instant + length, until_wall }
+    pub(crate) fn new(tick: Tick, asked_at: Now) -> Self {
+        let until_wall = UnixMs(asked_at.wall.0.saturating_add(Self::LENGTH.as_millis() as u64));
+        Self { tick, until: asked_at.instant + Self::LENGTH, until_wall }
+    }
+
+    /// Whether no tick after `self.tick` had been certified by this time. A clock that stood still
+    /// cannot make that seem so.
+    pub fn covers(&self, time: Instant) -> bool {
+        self.until > time + Self::LENGTH
     }
 
     /// Zero once it has ended.
@@ -47,7 +65,8 @@ impl Grants {
     /// Grants stay few, since each question of ours earns one from each peer at most.
     pub fn add(&mut self, from: WitnessId, grant: Lease, now: Instant) {
         let grants = self.0.entry(from).or_default();
-        grants.retain(|it| it.until > now && it.until != grant.until);
+        let is_outdone = |it: &Lease| it.until <= grant.until && it.tick >= grant.tick;
+        grants.retain(|it| it.until > now && it.until != grant.until && !is_outdone(it));
         grants.push(grant);
     }
 
@@ -60,20 +79,22 @@ impl Grants {
         let place = longest.len().checked_sub(count)?;
         Some(Lease { tick, ..**longest.select_nth_unstable_by_key(place, |it| it.until).1 })
     }
+}
 
-    /// A follower with fewer sources than a quorum cannot count on enough honest ones. It also takes
-    /// the word of one, while its own clock agrees that the next tick is not overdue.
-    pub fn followers_lease(
-        &self,
-        tick: Tick,
-        source_count: usize,
-        founding: &Founding,
-        now: Now,
-    ) -> Option<Lease> {
-        let overdue_at = now.instant_at(UnixMs(founding.boundary_ms(tick.next()))) + Lease::LENGTH;
-        let by_one = self.lease(tick, 1).filter(|_| source_count < founding.quorum());
-        let by_one = by_one.map(|it| Lease { until: it.until.min(overdue_at), ..it });
-        longest([by_one, self.lease(tick, founding.faults_max() + 1)])
+/// What a follower's sources have proved, for ticks that it does not have yet.
+#[derive(Default)]
+pub struct Proofs(Vec<Proven>);
+
+impl Proofs {
+    pub fn add(&mut self, proven: Proven, now: Instant) {
+        self.0.retain(|it| it.lease.until > now);
+        self.0.push(proven);
+    }
+
+    /// Takes those that hold for a node that has `newest`.
+    pub fn poll(&mut self, newest: Tick) -> impl Iterator<Item = Proven> {
+        let reached = self.0.extract_if(.., move |it| it.lease.tick <= newest);
+        reached.filter(|it| it.committee.has_tick(it.lease.tick.next()))
     }
 }
 
@@ -86,64 +107,130 @@ pub struct Probes {
     /// Random, so that no answer to an earlier process fits.
     next_nonce: u64,
     next_at: Instant,
+    /// For the next probe.
+    root: Option<Hash>,
     asked_at: BTreeMap<u64, Now>,
-    /// Each peer's newest question, and when it may have its next answer.
-    unanswered: BTreeMap<WitnessId, u64>,
-    answer_at: BTreeMap<WitnessId, Instant>,
+    /// By nonce, the probes that are to yield a proof.
+    challenges: BTreeMap<u64, Challenge>,
+    /// Each peer's newest questions, and how many answers it may have.
+    unanswered: BTreeMap<WitnessId, VecDeque<Question>>,
+    budgets: BTreeMap<WitnessId, Budget>,
+    budget: Budget,
     pub grants: Grants,
 }
 
+/// A nonce, and the root to sign if followers wait for the answer.
+pub type Question = (u64, Option<Hash>);
+
+struct Challenge {
+    root: Hash,
+    /// `None` for a false one: a peer gets one check.
+    answers: BTreeMap<WitnessId, Option<SignedAnswer>>,
+}
+
 impl Probes {
-    pub fn new(first_nonce: u64) -> Self {
+    /// `gap` is what honest peers leave between their rounds.
+    pub fn new(first_nonce: u64, gap: Duration) -> Self {
         Self {
             next_nonce: first_nonce,
             next_at: Instant::default(),
+            root: None,
             asked_at: BTreeMap::new(),
+            challenges: BTreeMap::new(),
             unanswered: BTreeMap::new(),
-            answer_at: BTreeMap::new(),
+            budgets: BTreeMap::new(),
+            budget: Budget::new(3, 2 * gap, QUESTIONS_MAX as u64),
             grants: Grants::default(),
         }
     }
 
-    /// The nonce of a probe to send to all, if one is due.
-    pub fn poll_probe(&mut self, now: Now) -> Option<u64> {
+    /// Makes a probe due at once.
+    pub fn handle_round(&mut self, root: Option<Hash>) {
+        (self.next_at, self.root) = (Instant::default(), root);
+    }
+
+    /// A probe to send to all, if one is due.
+    pub fn poll_probe(&mut self, now: Now) -> Option<Question> {
         if now.instant < self.next_at {
             return None;
         }
         self.next_at = now.instant + PROBE_INTERVAL;
         self.next_nonce = self.next_nonce.wrapping_add(1);
         self.asked_at.retain(|_, at| now.instant < at.instant + Lease::LENGTH);
+        self.challenges.retain(|nonce, _| self.asked_at.contains_key(nonce));
         self.asked_at.insert(self.next_nonce, now);
-        Some(self.next_nonce)
+        if let Some(root) = self.root {
+            self.challenges.insert(self.next_nonce, Challenge { root, answers: BTreeMap::new() });
+        }
+        Some((self.next_nonce, self.root.take()))
     }
 
-    pub fn handle_answer(&mut self, from: WitnessId, nonce: u64, signed: Tick, now: Instant) {
-        if let Some(&asked_at) = self.asked_at.get(&nonce) {
-            self.grants.add(from, Lease::new(signed, asked_at, Lease::LENGTH), now);
+    /// Takes a probe or an answer, also this witness's own answer.
+    pub fn handle(&mut self, from: WitnessId, message: Message, of: &Committee, now: Instant) {
+        match message {
+            Message::Probe { nonce } => self.handle_probe(from, (nonce, None)),
+            Message::Challenge { nonce, root } => self.handle_probe(from, (nonce, Some(root))),
+            Message::ProbeAnswer { nonce, signed } => self.handle_answer(from, nonce, signed, now),
+            Message::ChallengeAnswer { nonce, answer } => {
+                self.handle_answer(from, nonce, answer.signed, now);
+                if let Some(Challenge { root, answers }) = self.challenges.get_mut(&nonce) {
+                    let check = || Some(answer).filter(|it| it.is_from(from, of, *root));
+                    answers.entry(from).or_insert_with(check);
+                }
+            }
+            _ => unreachable!("this is no probe and no answer"),
         }
     }
 
-    pub fn handle_probe(&mut self, from: WitnessId, nonce: u64) {
-        self.unanswered.insert(from, nonce);
+    fn handle_answer(&mut self, from: WitnessId, nonce: u64, signed: Tick, now: Instant) {
+        if let Some(&asked_at) = self.asked_at.get(&nonce) {
+            self.grants.add(from, Lease::new(signed, asked_at), now);
+        }
+    }
+
+    fn handle_probe(&mut self, from: WitnessId, question: Question) {
+        let questions = self.unanswered.entry(from).or_default();
+        if questions.len() == QUESTIONS_MAX {
+            questions.pop_front();
+        }
+        questions.push_back(question);
     }
 
     /// The probes to answer now.
-    pub fn poll_unanswered(&mut self, now: Instant) -> Vec<(WitnessId, u64)> {
-        let is_due = |peer: &WitnessId, _: &mut u64| {
-            let answer_at = self.answer_at.entry(*peer).or_default();
-            let is_due = now >= *answer_at;
-            if is_due {
-                *answer_at = now + PROBE_INTERVAL / 4;
+    pub fn poll_unanswered(&mut self, now: Instant) -> Vec<(WitnessId, Question)> {
+        let mut due = Vec::new();
+        self.unanswered.retain(|&peer, questions| {
+            let budget = self.budgets.entry(peer).or_insert(self.budget);
+            while let Some(question) = questions.pop_front_if(|_| budget.try_spend(1, now)) {
+                due.push((peer, question));
             }
-            is_due
-        };
-        self.unanswered.extract_if(.., is_due).collect()
+            !questions.is_empty()
+        });
+        due
+    }
+
+    /// The roots for which a quorum has named nothing beyond `tick`. So no liar's answer can spoil a proof.
+    pub fn poll_proofs(&mut self, tick: Tick, of: &Committee) -> Vec<(Hash, Proof)> {
+        let mut proofs = Vec::new();
+        self.challenges.retain(|_, Challenge { root, answers }| {
+            let genuine =
+                answers.iter().filter_map(|(&witness, answer)| Some((witness, (*answer)?)));
+            let reached = genuine.filter(|(_, answer)| answer.signed <= tick).take(of.quorum());
+            let is_open = reached.clone().count() < of.quorum();
+            if !is_open {
+                let answers = reached.collect();
+                proofs.push((*root, Proof { path: Vec::new(), epoch: of.epoch(), answers }));
+            }
+            is_open
+        });
+        proofs
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::proof::tests::{QUORUM, proof};
     use hollowmere_testing::TestCommittee;
 
     fn at(ms: u64) -> Now {
@@ -152,7 +239,7 @@ mod tests {
 
     #[test]
     fn the_wall_clock_can_end_a_lease_but_not_lengthen_it() {
-        let lease = Lease::new(Tick(5), at(100_000), Duration::MAX);
+        let lease = Lease::new(Tick(5), at(100_000));
         let left_ms = |ms, wall| lease.left(Now { wall: UnixMs(wall), ..at(ms) }).as_millis();
         assert_eq!(left_ms(100_500, 100_500), 1_500);
         assert_eq!(left_ms(102_000, 40_000), 0);
@@ -160,29 +247,16 @@ mod tests {
     }
 
     #[test]
-    fn one_cheating_source_keeps_no_follower_at_an_old_tick() {
-        let founding = TestCommittee::of(4).founding;
-        let left_ms = |grantors: WitnessId, source_count, clock_tick| {
-            let now = at(founding.boundary_ms(Tick(clock_tick)));
-            let mut grants = Grants::default();
-            for source in 0..grantors {
-                grants.add(source, Lease::new(Tick(5), now, Lease::LENGTH), now.instant);
-            }
-            let lease = grants.followers_lease(Tick(5), source_count, &founding, now);
-            lease.unwrap_or_default().left(now).as_millis()
-        };
-        assert_eq!([left_ms(1, 4, 5), left_ms(1, 4, 100), left_ms(2, 4, 100)], [0, 0, 2_000]);
-        assert_eq!([left_ms(1, 1, 5), left_ms(1, 1, 100), left_ms(0, 1, 5)], [2_000, 0, 0]);
-    }
-
-    /// Known issue A5. The world may be at any tick: nothing but these two speaks for tick 5.
-    #[test]
-    #[should_panic = "one cheat gave it a lease"]
-    fn a_cheating_source_and_a_slow_clock_keep_no_follower_at_an_old_tick() {
-        let founding = TestCommittee::of(4).founding;
-        let (now, mut grants) = (at(founding.boundary_ms(Tick(5))), Grants::default());
-        grants.add(0, Lease::new(Tick(5), now, Lease::LENGTH), now.instant);
-        let lease = grants.followers_lease(Tick(5), 2, &founding, now).unwrap_or_default();
-        assert!(lease.left(now).is_zero(), "one cheat gave it a lease");
+    fn a_proof_holds_once_the_follower_has_its_tick_and_only_within_its_committees_ticks() {
+        let (mut of, challenge) = (TestCommittee::of(4), Hash([1; 32]));
+        let made = [5, 200].map(|tick| proof(&of, QUORUM, challenge, tick));
+        let mut proofs = Proofs::default();
+        for proof in made {
+            proofs.add(proof.check(&of.founding, challenge, at(0)).unwrap(), at(0).instant);
+        }
+        of.hand_over(3, Tick(201));
+        let mut ticks =
+            |newest| Vec::from_iter(proofs.poll(Tick(newest)).map(|it| it.lease.tick.0));
+        assert_eq!([ticks(4), ticks(5), ticks(300)], [vec![], vec![5], vec![]]);
     }
 }
