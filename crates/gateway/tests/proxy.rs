@@ -17,6 +17,7 @@ use std::{
 
 const CONNECTIONS: usize = 40;
 const NGINX: &str = "/usr/sbin/nginx";
+const STREAM_MODULE: &str = "/usr/lib/nginx/modules/ngx_stream_module.so";
 
 struct Proxy(Child, PathBuf);
 
@@ -42,22 +43,26 @@ fn send(from: Ipv4Addr, to: SocketAddr, request: &str) -> Option<TcpStream> {
 
 /// Whether a player is served while one address keeps beginning requests. `None` without nginx.
 fn is_served_beside(unfinished: &str) -> Option<bool> {
-    if !fs::exists(NGINX).unwrap() {
+    if !fs::exists(NGINX).unwrap() || !fs::exists(STREAM_MODULE).unwrap() {
         assert!(std::env::var_os("CI").is_none(), ".ci/run installs nginx");
-        eprintln!("skipped: nginx is not installed");
+        eprintln!("skipped: nginx or its stream module is not installed");
         return None;
     }
     let limits = Limits { trust_forwarded_for: true, ..Limits::default() };
     let (_, serving) = Backstage::serve(Stage::new(4, 4, 0), limits, 1);
-    // While this is bound, nobody who asks for any port is given it.
-    let reserved = bound(Ipv4Addr::LOCALHOST);
-    let address = reserved.local_addr().unwrap().as_socket().unwrap();
+    // While these are bound, nobody who asks for any port is given them.
+    let reserved = [(); 2].map(|()| bound(Ipv4Addr::LOCALHOST));
+    let [address, inner] =
+        reserved.each_ref().map(|it| it.local_addr().unwrap().as_socket().unwrap());
+    let front = include_str!("../../../deploy/nginx-stream.conf")
+        .replace("listen 443", &format!("listen {address}"))
+        .replace("127.0.0.1:7443", &inner.to_string())
+        .replace("hollowmere 1000", "hollowmere 2");
     let site = include_str!("../../../deploy/nginx.conf").lines();
     let site = Vec::from_iter(site.filter(|line| !line.contains("ssl_"))).join("\n");
     let site = site
-        .replace("443 ssl", &address.to_string())
+        .replace("127.0.0.1:7443 ssl", &inner.to_string())
         .replace("127.0.0.1:7601", &serving.address.to_string())
-        .replace("hollowmere 1000", "hollowmere 2")
         // The attacker does not renew its connections here, so they must not time out.
         .replace("timeout 5s", "timeout 500s");
     let folder = std::env::temp_dir().join(format!("nginx-{}", address.port()));
@@ -65,8 +70,8 @@ fn is_served_beside(unfinished: &str) -> Option<bool> {
     let paths = ["client_body", "proxy", "fastcgi", "uwsgi", "scgi"];
     let paths = paths.map(|kind| format!("{kind}_temp_path {kind};")).concat();
     let config = format!(
-        "daemon off; master_process off; pid pid; error_log log;\n\
-         events {{ worker_connections {CONNECTIONS}; }}\nhttp {{ access_log off; lingering_timeout 25s; {paths}\n{site}\n}}"
+        "load_module {STREAM_MODULE}; daemon off; master_process off; pid pid; error_log log;\n\
+         events {{ worker_connections {CONNECTIONS}; }}\n{front}\nhttp {{ access_log off; lingering_timeout 25s; {paths}\n{site}\n}}"
     );
     fs::write(folder.join("nginx.conf"), config).unwrap();
     let mut nginx = Command::new(NGINX);
@@ -97,10 +102,8 @@ fn one_address_that_never_ends_its_bodies_locks_no_player_out_of_the_proxy() {
     assert_ne!(is_served_beside(request), Some(false));
 }
 
-/// Known issue H22.
 #[test]
-#[should_panic(expected = "the player is not served")]
 fn one_address_that_never_ends_its_headers_locks_no_player_out_of_the_proxy() {
     let is_served = is_served_beside("GET /v1/status HTTP/1.1\r\nHost: a\r\n");
-    assert_eq!(is_served, Some(true), "the player is not served");
+    assert_ne!(is_served, Some(false), "the player is not served");
 }
