@@ -61,6 +61,8 @@ can, at the price of understating an error by about one hop.
 
 ## What no witness can mend
 
+A jump ahead that a peer contradicts is [no longer followed](bugs/T9-clocks-ahead.md) at once. The rest stands.
+
 If a **quorum's** clocks are ahead, it certifies ticks that are not due, as fast as it can. Those are final, so once the clocks are right the world
 stands still until the next one is due. Seeds therefore put fewer than a quorum more than 8 s ahead; anybody may be a year behind.
 The monotonic clock of Linux stops while a machine is suspended, which only lengthens timeouts.

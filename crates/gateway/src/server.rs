@@ -13,7 +13,7 @@ use crate::{
 };
 use axum::{Router, extract::Request};
 use hollowmere_history::SWEPT_TICKS;
-use hollowmere_host::{Budget, watch};
+use hollowmere_host::{Budget, time::Instant, watch};
 use hollowmere_protocol::{
     Action, Tick,
     api::{Goodbye, Reason},
@@ -31,7 +31,7 @@ use std::{
         atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
     thread::{self, Thread},
-    time::Duration,
+    time::{Duration, UNIX_EPOCH},
 };
 use tokio::{
     net::{TcpListener, TcpStream},
@@ -110,6 +110,8 @@ pub struct Gateway {
     occupancy: Arc<Occupancy>,
     recent: watch::Receiver<Arc<Recent>>,
     door: Door,
+    /// A Unix time in milliseconds that had passed by this instant.
+    passed: Mutex<Option<(u64, Instant)>>,
     /// Held by whoever serves the door.
     inline_checks: Mutex<Budget>,
     door_thread: OnceLock<Thread>,
@@ -146,6 +148,7 @@ impl Gateway {
             recent: source.watch(),
             door: Door::new(source.founding().clone(), &limits),
             inline_checks: Budget::per_second(INLINE_CHECKS_PER_S, 32).into(),
+            passed: Mutex::default(),
             door_thread: OnceLock::new(),
             is_closed: AtomicBool::new(false),
             source,
@@ -190,6 +193,16 @@ impl Gateway {
 
     pub(crate) fn recent(&self) -> Arc<Recent> {
         self.recent.borrow().clone()
+    }
+
+    /// The wall clock may be ahead, so this goes no further than certified ticks and the monotonic clock show.
+    pub(crate) fn least_unix_ms(&self) -> u64 {
+        let newest = self.recent().newest().map_or(Tick(0), |newest| newest.certified.tick());
+        let (mut passed, now) = (self.passed.lock(), now());
+        let counted_ms = passed.map_or(0, |(ms, at)| ms + (now - at).as_millis() as u64);
+        let least_ms = counted_ms.max(self.source.founding().boundary_ms(newest));
+        *passed = Some((least_ms, now));
+        least_ms.min(UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64)
     }
 
     pub fn load(&self) -> Load {

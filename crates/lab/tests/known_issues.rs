@@ -44,11 +44,16 @@ fn a_witness_signs_within_its_allowance_after_a_minutes_pause() {
     play("a-minutes-pause-at-the-peak");
 }
 
+#[test]
+fn the_world_moves_on_once_a_quorums_clocks_are_set_right() {
+    play("a-quorum-of-clocks-was-ahead");
+}
+
 /// Known issue T9.
 #[test]
 #[should_panic(expected = "was not signing 10 s after its clock_skew")]
-fn the_world_moves_on_once_a_quorums_clocks_are_set_right() {
-    play("a-quorum-of-clocks-was-ahead");
+fn the_world_moves_on_once_all_clocks_are_set_right() {
+    play("all-clocks-were-ahead");
 }
 
 /// Known issue N12.

@@ -22,6 +22,7 @@ pub mod pacemaker;
 mod quorums;
 mod rejoin;
 mod serving;
+mod steady_clock;
 #[cfg(test)]
 mod testing;
 mod wants;

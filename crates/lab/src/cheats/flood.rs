@@ -112,7 +112,13 @@ impl Cheater {
             Message::Complaint { term },
             Message::Pulse,
             Message::Ping(round),
-            Message::Pong { nonce: round, sync_ms: u16::MAX, check_ms: 0, wall: UnixMs(u64::MAX) },
+            Message::Pong {
+                nonce: round,
+                sync_ms: u16::MAX,
+                check_ms: 0,
+                wall: UnixMs(u64::MAX),
+                doubts: false,
+            },
         ];
         let (parent, ticket) = (view, Some(Ticket::sign(&self.committee, &self.key, View(0))));
         for view in [term, engine::next_term(view)] {
