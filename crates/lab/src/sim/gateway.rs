@@ -134,10 +134,17 @@ async fn serve(
             frame = or_never(next_frame) => {
                 costs.receive().await;
                 let frame = frame?;
-                let is_current = !session.asks_for_the_newest(&frame) || source.confirm().await;
-                let reply = reply_to(&mut session, &frame, is_current);
+                let opens = session.asks_for_the_newest(&frame);
+                let reply = reply_to(&mut session, &frame, !opens || source.has_lease());
                 if let Some(reply) = reply.and_then(|it| doubted.sift(&frame, it, source)) {
                     socket.send(&reply, costs).await?;
+                }
+                if opens {
+                    let is_current = source.confirm().await;
+                    let goodbye = session.begin_at_the_newest(is_current, &watch.borrow());
+                    if let Some(goodbye) = goodbye {
+                        socket.send(&goodbye, costs).await?;
+                    }
                 }
             },
             refusal = refused.recv() => {
