@@ -198,9 +198,13 @@ test("one receipt does not confirm the actions of two runs", async () => {
   expect(await sayInTwoRuns(() => script.world.rejoin(0, KEY, { connect: script.connect }))).toBe(2);
 });
 
-// Known issue A4. The tabs of a page share a key, and leaps would make each shut the other's actions out.
-test.fails("nor those of two runs that play as the page does", async () => {
+test("nor those of two runs that play as the page does", async () => {
   expect(await sayInTwoRuns(async () => script.world.play(0, { key: KEY, connect: script.connect }))).toBe(2);
+});
+
+test("nor those of two runs that are shown a tick from before their key was added", async () => {
+  const key = new Key();
+  expect(await sayInTwoRuns(async () => script.world.play(0, { key, connect: script.connect }))).toBe(2);
 });
 
 test("an action that nobody carries is rejected at its expiry, and no sooner", async () => {

@@ -9,7 +9,7 @@ import { afterAll, afterEach, beforeAll, expect, onTestFinished, test } from "vi
 import { RULES_VERSION, World } from "../src/client/index.ts";
 import { HOLLOWMERE, startDevWorld, WEB, type DevWorld } from "./dev-world.ts";
 import { launch, Player } from "./player.ts";
-import { hostPage } from "./servers.ts";
+import { hostPage, startProxy } from "./servers.ts";
 
 let dev: DevWorld;
 let world: World;
@@ -113,6 +113,30 @@ test("two tabs act at once, and neither action is lost", async () => {
   for (const each of [ada, tab]) await each.press("Deposit");
   await dev.control("start", { witnesses: [2, 3] });
   await expect.poll(() => ada.carries("coin")).toBe(coins - 3);
+});
+
+test("two tabs that do the same in one tick make two actions, though the first shuts the second out", async () => {
+  const only = await startProxy(dev.witnesses[0]!.url);
+  const host = await hostPage({ world: dev.id, witnesses: [only.url] });
+  onTestFinished(() => [only, host].forEach(({ close }) => close()));
+  const ada = await enter("Ada", `${host.url}/game/`);
+  const tabs = [ada, await ada.openTab(`${host.url}/game/`)];
+  const coins = await ada.carries("coin");
+  const numbers: bigint[] = [];
+  only.passesAction = ({ body }) => (numbers.push(body.sequence), false);
+  for (const each of tabs) {
+    await each.press("Bank");
+    await each.page.getByLabel("Amount of coin").fill("1");
+  }
+  // The world stands still, so that neither action expires before the other is signed.
+  await dev.control("stop", { witnesses: [2, 3] });
+  for (const each of tabs) await each.press("Deposit");
+  // With one number and one expiry, the two would be one action.
+  await expect.poll(() => new Set(numbers).size).toBe(2);
+  const lower = numbers.reduce((least, number) => (number < least ? number : least));
+  only.passesAction = ({ body }) => body.sequence !== lower;
+  await dev.control("start", { witnesses: [2, 3] });
+  await expect.poll(() => ada.carries("coin")).toBe(coins - 2);
 });
 
 test("a citizen outlives the witness that served its page, and moves to another's by a link", async () => {

@@ -71,8 +71,9 @@ const walk = { to: { x: 16, y: 16 }, from_dx: 0, from_dy: 0, started: 0 };
 
 function recordAfter(applied: ActionBody[], plot: number | null, changes: Partial<Citizen>): Uint8Array {
   const used = new Uint8Array(64);
-  for (const { sequence } of applied) used[Number(sequence) >> 3]! |= 1 << (Number(sequence) & 7);
   const highest = applied.reduce((most, { sequence }) => (sequence > most ? sequence : most), 0n);
+  for (const { sequence } of applied.filter(({ sequence }) => highest - sequence < 512n))
+    used[Number(sequence % 512n) >> 3]! |= 1 << Number(sequence % 8n);
   return encode(EntityRecord, {
     type: "citizen",
     name: "Ada",

@@ -73,7 +73,7 @@ export interface ClientOptions extends StreamOptions {
   key?: Key;
   /**
    * Go on from a random sequence number at the start, and whenever another has used the key. That shuts out the
-   * other's waiting actions. `join` and `rejoin` do so unless this is false.
+   * other's waiting actions. Set this to false only if no other run ever uses the key.
    */
   leaps?: boolean;
 }
@@ -118,7 +118,7 @@ export class Client extends Emitter<ClientEvents> {
     readonly founding: Founding,
     gateways: Gateways,
     readonly follow: Follow,
-    { key, leaps = false, ...options }: ClientOptions = {},
+    { key, leaps = true, ...options }: ClientOptions = {},
   ) {
     super();
     this.key = key;
@@ -204,6 +204,8 @@ export class Client extends Emitter<ClientEvents> {
     const counted = Math.floor((now - this.#tickAt) / tick_ms);
     const ahead = Math.max(counted, Math.floor((Date.now() - this.tick!.boundaryMs) / tick_ms));
     const expiry = this.tick!.tick + Math.min(ahead + life, counted + LIFE_TICKS_MAX);
+    // No record has shown the key yet, but it may be live by the time that this arrives.
+    if (this.#sequence === 0n && this.#leaps && verb.type !== "join") this.#sequence = leap();
     const action = key.sign(this.founding.id, { citizen, sequence: this.#sequence++, expiry, verb: bytes });
     return new Promise((resolve, reject) => {
       const entry = { id: actionId(action.body), action, isUrgent, giveUpAt: now + life * tick_ms, resolve, reject };
