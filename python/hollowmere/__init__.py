@@ -5,7 +5,7 @@ These names know no game. Hollowmere's own verbs, outcomes and map are in `hollo
 
 from .actions import Fate, Key
 from .borsh import Lie
-from .client import Client, Closed
+from .client import Client, Closed, Lapsed
 from .founding import Founding, TwoChains
 from .gateways import Unreachable
 from .layouts import Area
@@ -20,6 +20,7 @@ __all__ = [
     "Fate",
     "Founding",
     "Key",
+    "Lapsed",
     "Lie",
     "Tick",
     "TwoChains",

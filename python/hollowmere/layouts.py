@@ -204,6 +204,22 @@ class Account(Struct):
     def live_key(self, public: bytes) -> AccountKey | None:
         return next((key for key in self.keys if key.public == public and key.revoked_at is None), None)
 
+    def safe_until(self, citizen_slots: int) -> int:
+        """The last tick in which no newcomer can have taken this citizen's id, whatever it does from now on."""
+        return 2**53 - 1 if self.has_earned else self.acted_at + lapse_ticks(citizen_slots)
+
+    def is_still_of(self, public: bytes, safe_until: int) -> bool:
+        """Whether this is still the citizen that had the key, and that was safe until that tick.
+
+        The next holder of a lapsed id can add any public key. But its join is an action in a later tick, and it cannot
+        use that key's numbers.
+        """
+        return self.acted_at <= safe_until or any(key.public == public and any(key.used) for key in self.keys)
+
+
+def lapse_ticks(citizen_slots: int) -> int:
+    return max(4 * citizen_slots, 100)
+
 
 class StoredSight(Struct):
     until: U64 | None

@@ -461,8 +461,7 @@ test("a client that starts in a halt, when no witness is ready, reports the halt
   expect(client.health).toBe("live");
 });
 
-// Known issue A8.
-test.fails("rejoin does not take a lapsed id's new holder for the old, though it added the old key", async () => {
+test("rejoin does not take a lapsed id's new holder for the old, though it added the old key", async () => {
   script.changes = { has_earned: false };
   await play();
   act();
@@ -473,10 +472,49 @@ test.fails("rejoin does not take a lapsed id's new holder for the old, though it
   const unused = { highest: 0n, used: "00".repeat(64) };
   // prettier-ignore
   script.changes = { keys: [{ ...own, public: new Key().public }, { ...own, window: unused }] };
+  script.changes.allowance = { spent: 2, at: script.newest };
   await pass(2);
   const rejoining = script.world.rejoin(0, KEY, { connect: script.connect }).catch(() => null);
   await pass(20);
   const heir = await rejoining;
   heir?.close();
   expect(heir).toBe(null);
+});
+
+/** The record of a citizen who has earned nothing, and whose first key has just acted. Ours is its second. */
+function actWithAnotherKey(used = "00".repeat(64)): void {
+  const entry = (key: Key, used: string) => ({
+    public: key.public,
+    owner: true,
+    revoked_at: null,
+    window: { highest: 0n, used },
+  });
+  const keys = [entry(new Key(), "01".padEnd(128, "0")), entry(KEY, used)];
+  script.changes = { has_earned: false, allowance: { spent: 1, at: script.newest + 1 }, keys };
+}
+
+test("a key that never acted is taken while its citizen cannot have lapsed, and a running client notices a new holder", async () => {
+  actWithAnotherKey();
+  await pass(1);
+  const rejoining = script.world.rejoin(0, KEY, { connect: script.connect, safeUntil: START + 1 });
+  await pass(2);
+  client = await rejoining;
+  await pass(101);
+  expect(client.tick!.me?.name).toBe("Ada");
+  actWithAnotherKey();
+  await pass(1);
+  expect(client.tick!.me).toBeNull();
+  await expect(client.act(HELLO)).rejects.toThrow("lapsed");
+});
+
+test("no action is signed that a witness could hold back until it has taken the lapsed id", async () => {
+  actWithAnotherKey("01".padEnd(128, "0"));
+  await pass(1);
+  await play();
+  await pass(90);
+  act();
+  expect(script.waiting.splice(0).map(({ expiry }) => expiry)).toEqual([START + 101]);
+  for (const witness of script.witnesses) witness.is = "censoring";
+  await pass(10);
+  await expect(client.act(HELLO)).rejects.toThrow("lapsed");
 });

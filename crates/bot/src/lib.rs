@@ -13,7 +13,10 @@ pub use way::next_leg;
 
 use client::{ActError, Config, DiscoverError, Event, Fate, Follow, Health, JoinError, Player};
 use hollowmere_protocol::{
-    Epoch, HandoverError, account::Account, decode, encode, keys::PublicKey,
+    Epoch, HandoverError, Tick,
+    account::{self, Account},
+    decode, encode,
+    keys::PublicKey,
 };
 use kept::KeptChain;
 use rules::{Citizen, Outcome, Params, Sight, Tile, Verb};
@@ -58,6 +61,7 @@ pub struct Bot {
     params: Params,
     me: Citizen,
     key: PublicKey,
+    safe_until: Tick,
     kept: KeptChain,
 }
 
@@ -69,9 +73,11 @@ impl Bot {
         let secret = rand::random();
         let key = SecretKey::from_seed(&secret);
         let newcomer = client::join(founding, addresses, &key, name, |_| Ok(())).await?;
-        Self::arrive(newcomer.player, newcomer.join.citizen, secret, kept).await
+        Self::arrive(newcomer.player, newcomer.join.citizen, secret, None, kept).await
     }
 
+    /// The next holder of a lapsed id can add any key. So once the world is old enough for a lapse, this refuses a
+    /// key that has never acted: see [`Self::rejoin_with_new_key`].
     pub async fn rejoin(
         url: &str,
         world: Option<Hash>,
@@ -79,6 +85,17 @@ impl Bot {
         secret: [u8; 32],
     ) -> Result<Self, Error> {
         Self::rejoin_with_chain(url, world, citizen, secret, &[]).await
+    }
+
+    /// For a key that may never have acted. `safe_until` is the field of that name in a file from `act grant`.
+    pub async fn rejoin_with_new_key(
+        url: &str,
+        world: Option<Hash>,
+        citizen: EntityId,
+        secret: [u8; 32],
+        safe_until: u64,
+    ) -> Result<Self, Error> {
+        Self::come_back(url, world, citizen, secret, Some(Tick(safe_until)), &[]).await
     }
 
     /// For a bot whose home does not last. It never goes back behind the [chain](Self::chain) that an earlier run saved.
@@ -89,6 +106,17 @@ impl Bot {
         secret: [u8; 32],
         chain: &[Vec<u8>],
     ) -> Result<Self, Error> {
+        Self::come_back(url, world, citizen, secret, None, chain).await
+    }
+
+    async fn come_back(
+        url: &str,
+        world: Option<Hash>,
+        citizen: EntityId,
+        secret: [u8; 32],
+        safe_until: Option<Tick>,
+        chain: &[Vec<u8>],
+    ) -> Result<Self, Error> {
         let (founding, addresses) = client::discover(url, world).await?;
         let kept = KeptChain::open(&founding)?;
         for handover in chain {
@@ -97,7 +125,8 @@ impl Bot {
         let key = SecretKey::from_seed(&secret);
         let config =
             Config::new(Follow::Citizen(citizen), Some(key), (0..addresses.len()).collect());
-        Self::arrive(Player::new(founding, addresses, config), citizen, secret, kept).await
+        Self::arrive(Player::new(founding, addresses, config), citizen, secret, safe_until, kept)
+            .await
     }
 
     /// Waits for a record with our key. The witness may be behind the one that confirmed that key, but
@@ -106,10 +135,12 @@ impl Bot {
         mut player: Player,
         citizen: EntityId,
         secret: [u8; 32],
+        safe_until: Option<Tick>,
         mut kept: KeptChain,
     ) -> Result<Self, Error> {
         let (founding, key) = (player.client().founding().clone(), SecretKey::from_seed(&secret));
         let due = founding.tick_at(std::time::SystemTime::now()).next();
+        let safe_until = safe_until.unwrap_or(account::safe_after(&founding.world, Tick(0)));
         loop {
             kept.save();
             if let Some(seen) = player.client().seen()
@@ -117,7 +148,10 @@ impl Bot {
                 && !seen.is_record_behind
             {
                 let account = Account::of_record(record);
-                if account.is_some_and(|account| account.live_key(&key.public()).is_some()) {
+                if let Some(account) = account
+                    && account.live_key(&key.public()).is_some()
+                    && account.is_still_of(&key.public(), safe_until)
+                {
                     let me = Citizen::decode(record).ok_or(Error::Outdated)?;
                     return Ok(Self {
                         player,
@@ -126,6 +160,7 @@ impl Bot {
                         params: Params(founding.world),
                         me,
                         key: key.public(),
+                        safe_until: account.safe_until(&founding.world),
                         kept,
                     });
                 } else if seen.tick() >= due {
@@ -186,6 +221,7 @@ impl Bot {
     /// Sends the verb, again and to other witnesses if need be, until its fate is proved. An action that
     /// fails in the game gives [`Outcome::Failed`].
     pub async fn act(&mut self, verb: Verb) -> Result<Outcome, Error> {
+        self.player.expire_by(self.safe_until);
         let (_, fate) = self.player.perform(verb.encode()).await?;
         self.read_record().await?;
         match fate {
@@ -216,10 +252,12 @@ impl Bot {
         self.kept.save();
         if let Some((_, record)) = self.player.client().seen().and_then(|it| it.record.as_ref()) {
             // The citizen may have lapsed, and another taken its id.
-            let keys = Account::of_record(record).map(|account| account.keys);
-            if !keys.iter().flatten().any(|listed| listed.public == self.key) {
+            let account = Account::of_record(record).ok_or(Error::Stranger)?;
+            let is_listed = account.keys.iter().any(|listed| listed.public == self.key);
+            if !is_listed || !account.is_still_of(&self.key, self.safe_until) {
                 return Err(Error::Stranger);
             }
+            self.safe_until = account.safe_until(&self.params.0);
             self.me = Citizen::decode(record).ok_or(Error::Outdated)?;
         }
         Ok(())

@@ -155,6 +155,11 @@ pub enum ActError {
     #[error("too many actions are still waiting for their fate")]
     TooManyWaiting,
     #[error(
+        "the citizen has lapsed: it earned nothing and stayed away, and an action could now fall \
+         to a newcomer who takes its id. Join anew"
+    )]
+    Lapsed,
+    #[error(
         "witnesses show two different chains of hand-overs: the world has forked, or the keys of \
          an old committee have leaked"
     )]
@@ -194,6 +199,8 @@ pub struct Client {
     next_sequence: u64,
     /// Whether the key had signed no number from `next_sequence` on, when that was set.
     knows_sequence: bool,
+    /// See [`Self::expire_by`].
+    expiry_max: Tick,
     /// First ticks that were turned down as old: how many, and the newest of them.
     doubts: (usize, Tick),
     /// When a witness last said that it is not ready.
@@ -229,6 +236,7 @@ impl Client {
             health: Health::Connecting,
             next_sequence: 0,
             knows_sequence: false,
+            expiry_max: Tick::MAX,
             doubts: (0, Tick(0)),
             turned_away_at: None,
             withheld: 0,
@@ -298,6 +306,9 @@ impl Client {
         if self.pending.alive(now.instant) >= ALIVE_MAX || self.waiting() >= PENDING_MAX {
             return Err(ActError::TooManyWaiting);
         }
+        if seen.tick() >= self.expiry_max {
+            return Err(ActError::Lapsed);
+        }
         // A key that joins has no past, and the caller numbers a voter's actions.
         let has_past = citizen < self.founding.world.citizen_slots && !is_join(&verb);
         let free = first_free_sequence(record, key.public());
@@ -313,6 +324,7 @@ impl Client {
             + (now.instant - self.seen_at).as_millis() as u64 / u64::from(self.founding.tick_ms);
         let expiry =
             (self.tick_at(now) + life_ticks).clamp(counted + life_ticks, counted + LIFE_TICKS_MAX);
+        let expiry = expiry.min(self.expiry_max);
         let action = Action::sign(&self.founding, key, citizen, sequence, expiry, verb);
         let give_up_at = now.instant + self.founding.tick_length() * life_ticks as u32;
         Ok(Unsent { action, give_up_at })
@@ -334,6 +346,12 @@ impl Client {
     pub fn skip_to_sequence(&mut self, sequence: u64) {
         self.knows_sequence = true;
         self.next_sequence = self.next_sequence.max(sequence);
+    }
+
+    /// No action that is signed from now on outlives the citizen's `Account::safe_until`. A witness could hold one
+    /// back, take the lapsed id, add the key and let the action apply, and would then pass for the citizen.
+    pub fn expire_by(&mut self, safe_until: Tick) {
+        self.expiry_max = safe_until;
     }
 
     /// One more gateway to try, or a new witness in a known gateway's place.

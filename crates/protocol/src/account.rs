@@ -177,6 +177,14 @@ pub fn lapse_ticks(world: &WorldParams) -> u64 {
     (4 * u64::from(world.citizen_slots)).max(Action::LIFE_TICKS)
 }
 
+/// The greatest number that every reader of JSON holds exactly.
+const SAFE_FOR_EVER: Tick = Tick((1 << 53) - 1);
+
+/// The last tick in which no newcomer can have replaced a citizen who acted in `tick`. Tick 0 gives what holds for all.
+pub fn safe_after(world: &WorldParams, tick: Tick) -> Tick {
+    tick.saturating_add(lapse_ticks(world))
+}
+
 /// Whether a join could take the slot with this record in `tick`. A lapsed citizen's record stays
 /// until one does, so its own keys can still act, and so keep the slot.
 pub fn is_open(world: &WorldParams, record: Option<&[u8]>, tick: Tick) -> bool {
@@ -245,6 +253,19 @@ impl Account {
     /// The key, if it may act.
     pub fn live_key(&self, public: &PublicKey) -> Option<&Key> {
         self.keys.iter().find(|key| key.public == *public && key.is_live())
+    }
+
+    /// The last tick in which no newcomer can have taken this citizen's id, whatever it does from now on.
+    pub fn safe_until(&self, world: &WorldParams) -> Tick {
+        if self.has_earned { SAFE_FOR_EVER } else { safe_after(world, self.allowance.at) }
+    }
+
+    /// Whether this is still the citizen that had the key, and that was [safe until](Self::safe_until) that tick.
+    /// The next holder of a lapsed id can add any public key. But its join is an action in a later tick, and it
+    /// cannot use that key's numbers.
+    pub fn is_still_of(&self, public: &PublicKey, safe_until: Tick) -> bool {
+        let has_acted = |key: &Key| key.public == *public && key.window.next() > 0;
+        self.allowance.at <= safe_until || self.keys.iter().any(has_acted)
     }
 
     /// Uses the number of an action that was admitted, and one of the allowance.

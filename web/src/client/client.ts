@@ -12,7 +12,7 @@ import { Action, type Follow, type Receipt } from "./protocol/layouts.ts";
 import type { Verified } from "./protocol/verifier.ts";
 import { Land, distance, walkPosition } from "./rules/land.ts";
 import { EntityRecord, Outcome, Verb, type Citizen, type Tile } from "./rules/layouts.ts";
-import { liveKey } from "./rules/tables.ts";
+import { isStillOf, liveKey, safeUntilOf } from "./rules/tables.ts";
 import { thingsIn, type Thing } from "./rules/things.ts";
 import { OLD_MS, Stream, type Health, type StreamEvents, type StreamOptions } from "./stream.ts";
 
@@ -33,12 +33,16 @@ const RESTART_GAP = 32n;
  * same bytes, and one receipt would then confirm both. So a run leaps to a number of its own.
  */
 const leap = () => RESTART_GAP + BigInt(crypto.getRandomValues(new Uint32Array(1))[0]! >>> 8);
+const LAPSED = "This citizen has lapsed: it earned nothing and stayed away, so its id is open to others. Join anew.";
 /** Sent before all else, since a thief may be using the old key. Adding too, or its revocation could overtake it. */
 const KEY_VERBS: Verb["type"][] = ["add_key", "revoke_key", "replace_key"];
 
 /** One certified tick, with all that it proved. */
 export interface Tick extends Certified {
-  /** The followed citizen's record. Null while its id is vacant, and undefined in a tick that came from history. */
+  /**
+   * The followed citizen's record, and undefined in a tick that came from history. Null while its id is vacant, and
+   * once a newcomer may have replaced the citizen that had our key.
+   */
   readonly me: Citizen | null | undefined;
   /** The tick that last proved the record. A witness sends it again whenever it changes. */
   readonly recordTick: number;
@@ -97,6 +101,9 @@ export class Client extends Emitter<ClientEvents> {
   readonly land: Land;
   /** The newest verified tick. */
   tick: Tick | null = null;
+  /** Once a record has shown the key: through this tick, no newcomer can replace the citizen. `rejoin` takes it. */
+  safeUntil: number | undefined;
+  #isReplaced = false;
   readonly #stream: Stream;
   readonly #pending: Pending<Promised>;
   readonly #gaps = new Gaps();
@@ -182,8 +189,8 @@ export class Client extends Emitter<ClientEvents> {
 
   /**
    * Signs the verb and sends it, again and to other witnesses if need be, until a certified tick settles it. While the
-   * world is halted, it waits. It rejects only for a mistake in the call, or when the client has ended. An action that
-   * applied is reported once `me` shows what it did.
+   * world is halted, it waits. It rejects only for a mistake in the call, a lapsed citizen, or when the client has ended.
+   * An action that applied is reported once `me` shows what it did.
    */
   async act(verb: Verb, { lifeTicks }: ActOptions = {}): Promise<Fate> {
     const { key, citizen } = this;
@@ -191,6 +198,10 @@ export class Client extends Emitter<ClientEvents> {
     const bytes = encode(Verb, verb);
     if (bytes.length > VERB_BYTES_MAX) throw new RangeError(`a verb has at most ${VERB_BYTES_MAX} bytes`);
     if (!this.tick || this.#ending) await this.next();
+    // A witness could hold a later action back, take the lapsed id, add our key and let the action apply. It would then
+    // pass for our citizen.
+    const expiryMax = verb.type === "join" ? Infinity : (this.safeUntil ?? Infinity);
+    if (this.tick!.tick >= expiryMax) throw new Error(LAPSED);
     const [now, waiting] = [performance.now(), this.#pending.all()];
     if (waiting.filter(({ giveUpAt }) => now < giveUpAt).length >= ALIVE_MAX || waiting.length >= PENDING_MAX) {
       throw new Error("too many actions are waiting for their fate");
@@ -203,7 +214,7 @@ export class Client extends Emitter<ClientEvents> {
     const { tick_ms } = this.founding.record;
     const counted = Math.floor((now - this.#tickAt) / tick_ms);
     const ahead = Math.max(counted, Math.floor((Date.now() - this.tick!.boundaryMs) / tick_ms));
-    const expiry = this.tick!.tick + Math.min(ahead + life, counted + LIFE_TICKS_MAX);
+    const expiry = Math.min(expiryMax, this.tick!.tick + Math.min(ahead + life, counted + LIFE_TICKS_MAX));
     // No record has shown the key yet, but it may be live by the time that this arrives.
     if (this.#sequence === 0n && this.#leaps && verb.type !== "join") this.#sequence = leap();
     const action = key.sign(this.founding.id, { citizen, sequence: this.#sequence++, expiry, verb: bytes });
@@ -272,7 +283,13 @@ export class Client extends Emitter<ClientEvents> {
     try {
       const proved = record?.length ? decode(EntityRecord, record) : null;
       const isBare = this.follow.type === "citizen" && !surroundings;
-      const me = record ? (proved?.type === "citizen" ? proved : null) : isBare ? undefined : this.#me;
+      const me = record
+        ? proved?.type === "citizen" && this.#isOurs(proved)
+          ? proved
+          : null
+        : isBare
+          ? undefined
+          : this.#me;
       const recordTick = record ? certified.tick : (this.tick?.recordTick ?? 0);
       const outcomes = receipts.map(({ outcome }) => decode(Outcome, outcome));
       const things = surroundings && thingsIn(surroundings.scenes.values());
@@ -282,6 +299,14 @@ export class Client extends Emitter<ClientEvents> {
       if (error instanceof Lie) return null;
       throw error;
     }
+  }
+
+  /** Given each record in turn. The first that shows the key is taken for ours. */
+  #isOurs(me: Citizen): boolean {
+    if (!this.key || (this.safeUntil === undefined && !liveKey(me, this.key.public))) return true;
+    this.#isReplaced ||= !isStillOf(me, this.key.public, this.safeUntil ?? Infinity);
+    if (!this.#isReplaced) this.safeUntil = safeUntilOf(me, this.founding.record.world.citizen_slots);
+    return !this.#isReplaced;
   }
 
   #handleVerified(verified: Verified): void {

@@ -15,4 +15,4 @@ export * from "./rules/market.ts";
 export * from "./rules/tables.ts";
 export type { Person, Thing } from "./rules/things.ts";
 export type { Health } from "./stream.ts";
-export { World, type Applied, type JoinOptions, type Proved } from "./world.ts";
+export { World, type Applied, type JoinOptions, type Proved, type RejoinOptions } from "./world.ts";

@@ -14,8 +14,8 @@ export interface Kept {
   public: Hex;
   /** A join drew this id, and nothing has proved yet that the citizen is ours alone. */
   isDrawn?: boolean;
-  /** The citizen's keys when this one was kept, if it could still lapse then. */
-  mates?: Hex[];
+  /** Through this tick, no newcomer can have replaced the citizen. It is 0 for the key that made the join. */
+  safeUntil?: number;
 }
 
 const resultOf = <T>(request: IDBRequest<T>) =>

@@ -3,7 +3,11 @@
 use super::turn::{beside, create, rename};
 use crate::files;
 use anyhow::{Context, ensure};
-use hollowmere_protocol::{EntityId, FoundingRecord, account::Account, keys::SecretKey};
+use hollowmere_protocol::{
+    EntityId, FoundingRecord, Tick,
+    account::{self, Account},
+    keys::SecretKey,
+};
 use serde::{Deserialize, Serialize};
 use std::path::{Path, PathBuf};
 
@@ -16,6 +20,9 @@ pub struct CitizenFile {
     /// Whether this key made the citizen, and so has used a number.
     #[serde(default)]
     pub has_joined: bool,
+    /// For a key that has yet to act: [`Account::safe_until`], of the citizen that it was made for.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub safe_until: Option<Tick>,
     pub gateways: Vec<String>,
     pub founding: FoundingRecord,
 }
@@ -23,21 +30,30 @@ pub struct CitizenFile {
 impl CitizenFile {
     /// With a fresh key.
     pub fn new(citizen: EntityId, gateways: Vec<String>, founding: FoundingRecord) -> Self {
-        Self { citizen, secret: rand::random(), has_joined: false, gateways, founding }
+        Self {
+            citizen,
+            secret: rand::random(),
+            has_joined: false,
+            safe_until: None,
+            gateways,
+            founding,
+        }
     }
 
-    pub fn with_fresh_key(&self) -> Self {
-        Self { secret: rand::random(), has_joined: false, ..self.clone() }
+    pub fn with_fresh_key(&self, safe_until: Option<Tick>) -> Self {
+        Self { secret: rand::random(), has_joined: false, safe_until, ..self.clone() }
     }
 
     pub fn key(&self) -> SecretKey {
         SecretKey::from_seed(&self.secret)
     }
 
-    /// The next holder of a lapsed id can add any public key, but it cannot use that key's numbers.
+    /// False for the next holder of a lapsed id, though it may have added the key.
     pub fn is_live_in(&self, account: &Account) -> bool {
-        let key = account.live_key(&self.key().public());
-        key.is_some_and(|key| !self.has_joined || key.window.next() > 0)
+        let for_all = account::safe_after(&self.founding.world, Tick(0));
+        let safe_until = self.safe_until.unwrap_or(if self.has_joined { Tick(0) } else { for_all });
+        let key = self.key().public();
+        account.live_key(&key).is_some() && account.is_still_of(&key, safe_until)
     }
 
     pub fn is_at(&self, path: &Path) -> bool {

@@ -274,8 +274,17 @@ impl Visit {
         let paths = [CitizenFile::successor_path(&self.citizen_path), self.citizen_path.clone()];
         let others = paths.iter().filter_map(|path| own.other_key(path));
         let mut files = [own.clone()].into_iter().chain(others);
-        ensure!(files.any(|file| file.is_live_in(account)), NOT_A_LIVE_KEY);
-        Ok(())
+        if files.any(|file| file.is_live_in(account)) {
+            return Ok(());
+        }
+        ensure!(account.live_key(&own.key().public()).is_some(), NOT_A_LIVE_KEY);
+        bail!(
+            "this key may not act for the citizen: it has never acted for the id's present holder, \
+             who may be a stranger that came after a lapse. If `look entity {}` shows your own \
+             citizen, set \"safe_until\" in the citizen file to {}",
+            own.citizen,
+            account.safe_until(&self.founding.world)
+        )
     }
 
     /// Waits for a tick in which the followed citizen is the file's. Only the tick that is due can deny that.

@@ -3,8 +3,8 @@
 use std::{fs, path::Path, sync::Arc};
 
 use hollowmere::files::read_founding;
-use hollowmere_bot::{Bot, Error};
-use hollowmere_client::{Config, Fate, Follow, Player};
+use hollowmere_bot::{Bot, Error, rules::Verb};
+use hollowmere_client::{ActError, Config, Fate, Follow, Player};
 use hollowmere_protocol::{
     account::{self, AccountVerb},
     keys::SecretKey,
@@ -84,9 +84,7 @@ async fn the_next_holder_of_an_id_cannot_adopt_the_key_that_joined() {
     }
 }
 
-/// Known issue A8.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "taken for one's own")]
 async fn the_next_holder_of_an_id_cannot_adopt_a_key_that_never_acted() {
     let home = tempfile::tempdir().unwrap();
     let operators = found(home.path()).await;
@@ -96,6 +94,12 @@ async fn the_next_holder_of_an_id_cannot_adopt_a_key_that_never_acted() {
         |said: &Result<_, String>| said.as_ref().err().is_none_or(|it| it.contains("may not"));
     let said = until("an answer", async || Some(look().await).filter(is_final)).await;
     assert!(said.is_err(), "the next holder is taken for one's own");
+
+    for file in ["helper.json", "citizen.json"] {
+        let (citizen, secret) = read(&ada.folder.join(file));
+        let rejoined = Bot::rejoin(&operators[0].url, None, citizen, secret).await;
+        assert!(matches!(rejoined, Err(Error::Stranger)), "{file}");
+    }
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -113,4 +117,46 @@ async fn a_bot_that_has_lapsed_does_not_take_the_next_holder_for_itself() {
     };
     let (watched, ()) = tokio::join!(watch, take_over(&operators, citizen, None));
     assert!(matches!(watched, Err(Error::Stranger)), "{watched:?}");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_key_that_never_acted_is_accepted_in_a_world_that_is_old_enough_for_a_lapse() {
+    let home = tempfile::tempdir().unwrap();
+    let operators = found(home.path()).await;
+    let url = &operators[0].url;
+    let mut watcher = until("a join", async || Bot::join(url, None, "Bot").await.ok()).await;
+    while watcher.now() <= 100 {
+        watcher.next_tick().await.unwrap();
+    }
+    let mut ada = Person::new(home.path(), "player");
+    ada.set("URL", url);
+    until("a join", async || ada.attempt(r#"hollowmere join Ada --at "$URL""#).await.ok()).await;
+    until("a grant", async || ada.attempt("hollowmere act grant helper.json").await.ok()).await;
+    until("a look", async || ada.attempt("hollowmere look me --as helper.json").await.ok()).await;
+
+    let path = ada.folder.join("helper.json");
+    let (citizen, secret) = read(&path);
+    let file: Value = serde_json::from_slice(&fs::read(path).unwrap()).unwrap();
+    let safe_until = file["safe_until"].as_u64().unwrap();
+    Bot::rejoin_with_new_key(url, None, citizen, secret, safe_until).await.unwrap();
+}
+
+/// A witness could hold the action back until it has taken the id and added the key.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn no_action_is_signed_that_could_fall_to_the_next_holder() {
+    let home = tempfile::tempdir().unwrap();
+    let operators = found(home.path()).await;
+    let mut ada = Person::new(home.path(), "player");
+    ada.set("URL", &operators[0].url);
+    until("a join", async || ada.attempt(r#"hollowmere join Ada --at "$URL""#).await.ok()).await;
+    let mut bot =
+        until("a join", async || Bot::join(&operators[0].url, None, "Bot").await.ok()).await;
+    let joined = bot.now();
+    while bot.now() <= joined + 100 {
+        bot.next_tick().await.unwrap();
+    }
+    let said = bot.act(Verb::Say { text: "back".into() }).await;
+    assert!(matches!(said, Err(Error::Act(ActError::Lapsed))), "{said:?}");
+    let refused = async || ada.attempt("hollowmere act say back").await.unwrap_err();
+    until("a refusal", async || refused().await.find("has lapsed")).await;
 }

@@ -48,6 +48,23 @@ export const lapseTicks = (citizenSlots: number) => Math.max(4 * citizenSlots, 1
 export const hasLapsed = (citizen: Citizen, tick: number, citizenSlots: number) =>
   !citizen.has_earned && tick - citizen.allowance.at > lapseTicks(citizenSlots);
 
+/** The last tick in which no newcomer can have replaced a citizen who acted in `tick`. Tick 0 gives what holds for all. */
+export const safeAfter = (tick: number, citizenSlots: number) => tick + lapseTicks(citizenSlots);
+
+/** The last tick in which no newcomer can have taken this citizen's id, whatever it does from now on. */
+export const safeUntilOf = ({ has_earned, allowance }: Citizen, citizenSlots: number) =>
+  has_earned ? Number.MAX_SAFE_INTEGER : safeAfter(allowance.at, citizenSlots);
+
+export const hasActed = ({ keys }: Citizen, key: string) =>
+  keys.some((entry) => entry.public === key && /[^0]/.test(entry.window.used));
+
+/**
+ * Whether this is still the citizen that had the key, and that was safe until that tick. The next holder of a lapsed id
+ * can add any public key. But its join is an action in a later tick, and it cannot use that key's numbers.
+ */
+export const isStillOf = (citizen: Citizen, key: string, safeUntil: number) =>
+  citizen.allowance.at <= safeUntil || hasActed(citizen, key);
+
 /**
  * Whether a join has made a citizen that is this key's alone. Whoever takes an id first can add any key to its own, so
  * a key that is live proves nothing.

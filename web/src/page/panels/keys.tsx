@@ -9,23 +9,40 @@ import type { Game } from "../game.ts";
 import { short } from "../words.ts";
 import { ActButton, download, type Props } from "./parts.tsx";
 
-const CODE = /^(\d{1,8})-([0-9a-f]{64})$/;
+const CODE = /^(\d{1,8})-([0-9a-f]{64})(?:-(\d{1,16}))?$/;
+
+interface Pair {
+  secret: Hex;
+  public: Hex;
+}
+
+const ownKey = (game: Game): Pair => ({ secret: game.saved.secret!, public: game.publicKey! });
+
+const codeOf = (game: Game, key: Pair) =>
+  [game.saved.citizen, key.secret, game.safeUntilFor(key.public)].filter((part) => part !== undefined).join("-");
 
 /** In the form that the command line takes with `--as`. */
-function saveKeyFile(game: Game, secret: Hex, suffix = ""): void {
+function saveKeyFile(game: Game, { secret, public: key }: Pair, suffix = ""): void {
   const { citizen } = game.saved;
-  download(`citizen-${citizen}${suffix}.json`, { citizen, secret, gateways: game.gateways, founding: game.record });
+  download(`citizen-${citizen}${suffix}.json`, {
+    citizen,
+    secret,
+    safe_until: game.safeUntilFor(key),
+    gateways: game.gateways,
+    founding: game.record,
+  });
 }
 
 export function backUp(game: Game): void {
-  saveKeyFile(game, game.saved.secret!);
+  saveKeyFile(game, ownKey(game));
   game.noteBackup();
 }
 
 export function SignIn({ game }: Props) {
   const [code, setCode] = useState(game.offeredCode ?? "");
-  const [, citizen, secret] = CODE.exec(code.trim().replace(/.*#key\//, "")) ?? [];
-  const adopt = (citizen: number, secret: Hex) => game.adopt(citizen, secret).catch((error) => game.complain(error));
+  const [, citizen, secret, safeUntil] = CODE.exec(code.trim().replace(/.*#key\//, "")) ?? [];
+  const adopt = (citizen: number, secret: Hex) =>
+    game.adopt(citizen, secret, safeUntil ? Number(safeUntil) : undefined).catch((error) => game.complain(error));
   return (
     <div class="sign-in">
       {game.offeredCode && secret && <p>This link signs you in as citizen {citizen}. Go on only if you made it.</p>}
@@ -84,7 +101,7 @@ function Copy({ text, label, copied }: { text: string; label: string; copied?: (
 /** The other page gets a key of its own, which cannot change keys and can be revoked here. */
 function SecondKey({ game, isOwner }: Props & { isOwner: boolean }) {
   const here = new URL(".", location.href).href;
-  const [lent, setLent] = useState<{ secret: Hex; public: Hex }>();
+  const [lent, setLent] = useState<Pair>();
   const [page, setPage] = useState(here);
   const lend = async () => {
     const key = await game.checker.call("newKey");
@@ -98,7 +115,7 @@ function SecondKey({ game, isOwner }: Props & { isOwner: boolean }) {
       </button>
     );
   }
-  const link = `${page}#key/${game.saved.citizen}-${lent.secret}`;
+  const link = `${page}#key/${codeOf(game, lent)}`;
   const pages = new Set([here, ...game.gateways.map((url) => `${url}/`)]);
   return (
     <div class="trial sign-in">
@@ -115,7 +132,7 @@ function SecondKey({ game, isOwner }: Props & { isOwner: boolean }) {
           Open
         </button>
         <Copy label="Copy link" text={link} key={link} />
-        <button class="button plain" onClick={() => saveKeyFile(game, lent.secret, `-${lent.public.slice(0, 8)}`)}>
+        <button class="button plain" onClick={() => saveKeyFile(game, lent, `-${lent.public.slice(0, 8)}`)}>
           Save file
         </button>
       </div>
@@ -126,12 +143,12 @@ function SecondKey({ game, isOwner }: Props & { isOwner: boolean }) {
 function ImportKey({ game, label }: Props & { label: string }) {
   const input = useRef<HTMLInputElement>(null);
   const load = async (file: File) => {
-    const { citizen, secret } = await file
+    const { citizen, secret, safe_until, has_joined } = await file
       .text()
       .then(JSON.parse)
       .catch(() => ({}));
     if (!Number.isInteger(citizen) || !/^[0-9a-f]{64}$/.test(secret)) throw new Error("That is not a key file.");
-    await game.adopt(citizen, secret);
+    await game.adopt(citizen, secret, Number.isSafeInteger(safe_until) ? safe_until : has_joined ? 0 : undefined);
   };
   const choose = () => {
     const file = input.current!.files?.[0];
@@ -171,7 +188,7 @@ export function Keys({ game }: Props) {
         <button class="button" onClick={() => backUp(game)}>
           Save key file
         </button>
-        <Copy label="Copy code" text={`${game.saved.citizen}-${game.saved.secret}`} copied={() => game.noteBackup()} />
+        <Copy label="Copy code" text={codeOf(game, ownKey(game))} copied={() => game.noteBackup()} />
       </div>
       <h3>Play somewhere else</h3>
       <p class="quiet">
