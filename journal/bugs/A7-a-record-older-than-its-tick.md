@@ -1,6 +1,6 @@
 # A7: a client's own record was older than its receipts, under a newer tick's number
 
-**Partly fixed.** No client gives out a record under a tick whose receipts it lacks. In all three, a witness can still keep quiet about a change that alters no sight.
+**Fixed.** No client gives out a record under a tick that did not prove it.
 
 **How it showed.** A bot that caught up from a witness's history was told that its deposit had applied, while `tick.me` or `tick.record` showed the old bag, at times for over 20 ticks.
 With two connections, the Python client's record could even go back to before an action that it had reported. A witness could also leave out the record after another citizen had accepted an offer.
@@ -9,16 +9,15 @@ With two connections, the Python client's record could even go back to before an
 A change by another citizen leaves no receipt, so nothing demanded the record.
 
 **Fix.** In TypeScript and Python, a tick from history has no record, `recordTick` (`record_tick`) says which tick proved the last one, and the newer of two connections' records wins.
-`act` reports an applied action only once a record from that tick or later has come. In a tick with surroundings and no record, the record's sights must be those in the scene, which exposes a hidden acceptance.
-In Rust a record always named its tick, but `Bot::me` did not. `Seen::is_record_behind` now marks a record that lacks a receipt's effect, and a `Bot`'s calls go on to the tick that brings it. The sights are compared too.
-
-**What was tried.** That comparison cannot show a change that alters no sight. In this game that is one thing: another's claim of a plot whose rent has run out. The record then stays old, under its true `recordTick`,
-until the citizen's next receipt. Closing that needs a proof of the record in every update, which is a change of the protocol and was not made.
+`act` reports an applied action only once a record from that tick or later has come.
+In Rust, `Seen::is_record_behind` marks a record that an earlier tick proved, and a `Bot`'s calls go on to a tick that brings it.
+Every update with surroundings now carries the proof of the record, changed or not, and a client leaves a witness that omits it.
+Comparing the record's sights with the scene came first, and is gone: it could not show a change that alters no sight, such as another's claim of a plot whose rent has run out.
 
 **Cost.** `tick.me` can be undefined and `tick.record` None, so a bot should read `client.me` or `client.record`. An applied action is reported later while the client catches up.
-
-**Attack.** The Rust half was only read, for an honest tick that the comparison of sights would turn down, as for a citizen who rests. None was found. Reading the TypeScript and Python fixes found nothing beyond what is open.
+An update of an idle citizen grows by its record and a proof of up to 36 hashes: about 1.3 KB a tick in a world of a million citizens, by count. A client cannot play at a gateway of an earlier build.
 
 **Tests.** "a tick from history has no record…" in `web/test/client.test.ts`, "a witness cannot keep quiet about an offer that was accepted" in `liars.test.ts` and in `python/tests/test_cheats.py`,
-and `test_a_second_witness_cannot_turn_the_citizen_s_record_back`. Expected to fail: "a witness cannot keep quiet about a change of the record that changes no sight".
+and `test_a_second_witness_cannot_turn_the_citizen_s_record_back`. Of a change that alters no sight: "a witness cannot keep quiet about a change of the record that changes no sight",
+and `…_cannot_keep_quiet_about_the_record_in_any_tick` in Python and Rust.
 In Rust: `a_bot_that_catches_up_through_history_has_no_record_from_before_its_receipts` and `a_gateway_cannot_keep_quiet_about_an_offer_that_was_accepted`.

@@ -255,8 +255,7 @@ test("a tick from history has no record, and an action is reported only with the
   expect(client.me.keys[0]!.window.highest).toBe(script.applied[0]!.sequence);
 });
 
-// Known issue A7.
-test.fails("a witness cannot keep quiet about a change of the record that changes no sight", async () => {
+test("a witness cannot keep quiet about a change of the record that changes no sight", async () => {
   await play();
   script.witnesses[0]!.is = "quiet";
   script.plot = null;

@@ -177,7 +177,7 @@ impl Bot {
         committees.handovers_after(Epoch(0)).iter().map(encode).collect()
     }
 
-    /// The citizen's record, with all of its actions up to [`Self::now`].
+    /// The citizen's record, as proved for the tick [`Self::now`].
     pub fn me(&self) -> &Citizen {
         &self.me
     }
@@ -244,7 +244,7 @@ impl Bot {
         Ok(true)
     }
 
-    /// A receipt from history comes without its record, so this goes on to the tick that brings it.
+    /// A tick from history comes without the record, so this goes on to one that brings it.
     async fn read_record(&mut self) -> Result<(), Error> {
         while self.player.client().seen().is_some_and(|seen| seen.is_record_behind) {
             next_tick(&mut self.player).await?;

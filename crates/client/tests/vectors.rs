@@ -132,7 +132,7 @@ impl State {
         Update {
             certificate: committee.certificate(self.header, 1..4),
             receipts: Some(self.receipts.prove(ADA)),
-            record: before.is_none_or(|before| before.record != self.record).then(|| self.ada()),
+            record: Some(self.ada()),
             surroundings: Some(self.around(self.centre, self.filter(self.centre), before)),
         }
     }

@@ -117,7 +117,7 @@ pub struct Update {
     pub certificate: Certificate,
     /// In every update of a citizen.
     pub receipts: Option<ReceiptsProof>,
-    /// The citizen's record: at first, whenever it changed, and for as long as its id is vacant.
+    /// The citizen's record, also if it is unchanged: another citizen can change it, and that leaves no receipt.
     pub record: Option<EntityProof>,
     /// Last, so that the same bytes can end the updates of all who stand in one area.
     pub surroundings: Option<SurroundingsUpdate>,
