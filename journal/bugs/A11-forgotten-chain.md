@@ -1,6 +1,6 @@
 # A11: the command line and the libraries forgot the chain of hand-overs
 
-**Partly fixed.** The page, the command line and a Rust `Bot` keep the chain by themselves. A TypeScript or Python bot, or a program on `hollowmere-client` alone, keeps it only if it asks to.
+**Fixed.** The page, the command line and all three libraries keep the chain by themselves, wherever there is a place for it.
 
 **How it showed.** After `join`, and after a `watch` that Ctrl-C ended, no file held the chain. The next run knew only the founders, so whoever had the keys
 of a past committee could have shown it a forged branch. A Rust `Bot` could not be given a saved chain at all.
@@ -9,13 +9,13 @@ of a past committee could have shown it a forged branch. A Rust `Bot` could not 
 `Bot::rejoin` fetched the founding record itself, and connected at once.
 
 **Fix.** Every command saves the chain when an event or an answer has lengthened it, under a lock and on top of what the file holds. `join` and `act grant`
-write it beside the new citizen file. It also goes to `~/.local/state/hollowmere/`, where a `Bot` keeps one too. For a home that does not last, `Bot::chain` gives the chain, and `Bot::rejoin_with_chain`
-learns it before any witness is heard. With `hollowmere-client` alone, `Founding::learn` always did that.
-Python's `World.open(…, chain=FILE)` keeps the hand-overs. TypeScript has the `handover` event and `world.learn`, which the page uses.
+write it beside the new citizen file. It also goes to `~/.local/state/hollowmere/`.
+A Rust `Player`, and `World.open` in TypeScript and Python, read the folder `WORLD.chain` there before they believe any tick, and add a file for each new hand-over. In a browser the library uses local storage.
+For a home that does not last there are `Bot::rejoin_with_chain`, Python's `chain=FILE` and TypeScript's `world.learn`. Rust's `Client` does no I/O, and a web worker has no local storage: their callers keep the chain, as the page does.
 
-**Cost.** The players' commands and a `Bot` now write to the user's home. A `Bot` that cannot does not say so. Any other program that saves no chain is still a new client at each start.
+**Cost.** The commands and libraries write to the user's home, and warn if they cannot. A kept chain that is damaged or is a second one stops the program, which names the folder.
 
-**Attack.** A `Bot` kept nothing unless its program did, and `Bot::join` could not be given a chain. It now keeps its own. By reading, a `grant` that was interrupted or only signed left its file without a chain, which is mended too. Reading the TypeScript and Python fixes found nothing beyond what is open.
+**Attack.** A `Bot` kept nothing unless its program did, and `Bot::join` could not be given a chain. It now keeps its own. By reading, a `grant` that was interrupted or only signed left its file without a chain, which is mended too.
 
 **Tests.** `players_keep_the_chain_however_their_commands_end` in `crates/hollowmere/tests/operators/succession.rs`.
-In Python: `test_a_later_run_does_not_go_back_to_the_founders`, whose case without a file is expected to fail.
+In Python: `test_a_later_run_does_not_go_back_to_the_founders`, and its twin in `web/test/kept.test.ts`.

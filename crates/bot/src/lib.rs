@@ -3,7 +3,6 @@
 //! [`Bot`] adds the game to a [`Player`], which verifies everything and knows no rules: typed verbs and
 //! outcomes, the things in sight, and the way round obstacles.
 
-mod kept;
 mod way;
 
 pub use hollowmere_client as client;
@@ -18,7 +17,6 @@ use hollowmere_protocol::{
     decode, encode,
     keys::PublicKey,
 };
-use kept::KeptChain;
 use rules::{Citizen, Outcome, Params, Sight, Tile, Verb};
 
 #[derive(Debug, thiserror::Error)]
@@ -31,8 +29,6 @@ pub enum Error {
     Act(#[from] ActError),
     #[error(transparent)]
     Chain(#[from] HandoverError),
-    #[error("the chain of hand-overs in {} is refused: {}", .0.display(), .1)]
-    KeptChain(std::path::PathBuf, HandoverError),
     #[error("that key may not act for that citizen")]
     Stranger,
     /// This is proved and final, so the verb is safe to send again.
@@ -62,18 +58,16 @@ pub struct Bot {
     me: Citizen,
     key: PublicKey,
     safe_until: Tick,
-    kept: KeptChain,
 }
 
 impl Bot {
     /// Enters as a new citizen, through any one witness. Give the `world`'s id unless you trust `url`.
     pub async fn join(url: &str, world: Option<Hash>, name: &str) -> Result<Self, Error> {
         let (founding, addresses) = client::discover(url, world).await?;
-        let kept = KeptChain::open(&founding)?;
         let secret = rand::random();
         let key = SecretKey::from_seed(&secret);
         let newcomer = client::join(founding, addresses, &key, name, |_| Ok(())).await?;
-        Self::arrive(newcomer.player, newcomer.join.citizen, secret, None, kept).await
+        Self::arrive(newcomer.player, newcomer.join.citizen, secret, None).await
     }
 
     /// The next holder of a lapsed id can add any key. So once the world is old enough for a lapse, this refuses a
@@ -118,15 +112,13 @@ impl Bot {
         chain: &[Vec<u8>],
     ) -> Result<Self, Error> {
         let (founding, addresses) = client::discover(url, world).await?;
-        let kept = KeptChain::open(&founding)?;
         for handover in chain {
             founding.learn(decode(handover).map_err(|_| HandoverError::Invalid)?)?;
         }
         let key = SecretKey::from_seed(&secret);
         let config =
             Config::new(Follow::Citizen(citizen), Some(key), (0..addresses.len()).collect());
-        Self::arrive(Player::new(founding, addresses, config), citizen, secret, safe_until, kept)
-            .await
+        Self::arrive(Player::new(founding, addresses, config), citizen, secret, safe_until).await
     }
 
     /// Waits for a record with our key. The witness may be behind the one that confirmed that key, but
@@ -136,13 +128,11 @@ impl Bot {
         citizen: EntityId,
         secret: [u8; 32],
         safe_until: Option<Tick>,
-        mut kept: KeptChain,
     ) -> Result<Self, Error> {
         let (founding, key) = (player.client().founding().clone(), SecretKey::from_seed(&secret));
         let due = founding.tick_at(std::time::SystemTime::now()).next();
         let safe_until = safe_until.unwrap_or(account::safe_after(&founding.world, Tick(0)));
         loop {
-            kept.save();
             if let Some(seen) = player.client().seen()
                 && let Some((_, record)) = &seen.record
                 && !seen.is_record_behind
@@ -161,7 +151,6 @@ impl Bot {
                         me,
                         key: key.public(),
                         safe_until: account.safe_until(&founding.world),
-                        kept,
                     });
                 } else if seen.tick() >= due {
                     return Err(Error::Stranger);
@@ -249,7 +238,6 @@ impl Bot {
         while self.player.client().seen().is_some_and(|seen| seen.is_record_behind) {
             next_tick(&mut self.player).await?;
         }
-        self.kept.save();
         if let Some((_, record)) = self.player.client().seen().and_then(|it| it.record.as_ref()) {
             // The citizen may have lapsed, and another taken its id.
             let account = Account::of_record(record).ok_or(Error::Stranger)?;

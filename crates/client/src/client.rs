@@ -64,6 +64,9 @@ pub struct Config {
     /// a random jump, the client could then sign the very bytes of an earlier run, and take that receipt for its own.
     /// It jumps as far whenever another program has used its key, or both would count on from the same number.
     pub first_jump: u64,
+    /// A [`Player`](crate::Player) keeps the chain of hand-overs in `~/.local/state/hollowmere/`, so that no later
+    /// run goes back to a past committee. Turn this off only if you keep the chain yourself.
+    pub keeps_chain: bool,
 }
 
 impl Config {
@@ -79,6 +82,7 @@ impl Config {
             certificates: None,
             seed,
             first_jump: random_jump(),
+            keeps_chain: true,
         }
     }
 }
@@ -506,11 +510,15 @@ impl Client {
             Err(error) => return Err(error.into()),
         };
         if is_second_chain {
-            self.links.close_all();
-            self.health = Health::TwoChains;
-            self.events.push_back(Event::Health(self.health));
+            self.handle_second_chain();
         }
         Ok(())
+    }
+
+    pub(crate) fn handle_second_chain(&mut self) {
+        self.links.close_all();
+        self.health = Health::TwoChains;
+        self.events.push_back(Event::Health(self.health));
     }
 
     fn handle_pong(&mut self, link: LinkId, number: u64, now: Now) {

@@ -1,5 +1,6 @@
 //! Finding a world from one address.
 
+use crate::kept::{KeptChain, KeptChainError};
 use hollowmere_protocol::{Founding, Hash};
 use rand::seq::SliceRandom;
 use std::{sync::Arc, time::Duration};
@@ -16,10 +17,13 @@ pub enum DiscoverError {
     Malformed(String),
     #[error("that address serves another world, {0}")]
     OtherWorld(Hash),
+    #[error(transparent)]
+    KeptChain(#[from] KeptChainError),
 }
 
 /// Asks the witness at `url` for the founding record, and returns that with the addresses to try:
 /// `url` first, and then the others that it names. Give the `world`'s id unless you trust `url`.
+/// The record has learned the hand-overs that a [`Player`](crate::Player) has kept.
 pub async fn discover(
     url: &str,
     world: Option<Hash>,
@@ -31,13 +35,15 @@ pub async fn discover(
     if world.is_some_and(|world| world != founding.id()) {
         return Err(DiscoverError::OtherWorld(founding.id()));
     }
+    let founding = Arc::new(founding);
+    KeptChain::open(&founding)?;
     let status = get(&format!("{url}/v1/status")).await?;
     let status: serde_json::Value = serde_json::from_slice(&status).map_err(|it| malformed(&it))?;
     let named = status["gateways"].as_array().into_iter().flatten().filter_map(|it| it.as_str());
     let mut addresses = Vec::from_iter(named.filter(|&it| it != url).take(ADDRESSES_MAX));
     // So that the players of a witness that dies do not all move to the same one.
     addresses.shuffle(&mut rand::rng());
-    Ok((founding.into(), [url].into_iter().chain(addresses).map(str::to_owned).collect()))
+    Ok((founding, [url].into_iter().chain(addresses).map(str::to_owned).collect()))
 }
 
 async fn get(url: &str) -> Result<Vec<u8>, DiscoverError> {

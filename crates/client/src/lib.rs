@@ -14,6 +14,7 @@ mod client;
 mod discover;
 mod gaps;
 mod join;
+mod kept;
 mod links;
 mod patience;
 mod pending;
@@ -33,6 +34,7 @@ pub use hollowmere_protocol::{
     time::{Instant, Now, UnixMs},
 };
 pub use join::{JoinError, Newcomer, join, made_citizen};
+pub use kept::KeptChainError;
 pub use links::{Command, LinkId, Trouble};
 pub use player::{Player, Socket, connect, now_ms};
 pub use verify::{CertificateCache, Lie, Seen, Surroundings};

@@ -184,6 +184,8 @@ impl Visit {
     pub fn player(&self, follow: Follow, key: Option<SecretKey>) -> Player {
         let urls = self.remotes.urls();
         let config = Config::new(follow, key, (0..urls.len()).collect());
+        // The memory keeps the chain.
+        let config = Config { keeps_chain: false, ..config };
         Player::new(self.founding.clone(), urls.into(), config)
     }
 

@@ -1,6 +1,5 @@
 //! The chain of hand-overs on disk, a file for each. Runs side by side only ever add files.
 
-use crate::Error;
 use hollowmere_protocol::{Epoch, Founding, HandoverError, decode, encode};
 use std::{
     env,
@@ -9,6 +8,13 @@ use std::{
     path::{Path, PathBuf},
     sync::Arc,
 };
+
+#[derive(Debug, thiserror::Error)]
+#[error("the chain of hand-overs in {} is refused: {error}", folder.display())]
+pub struct KeptChainError {
+    pub folder: PathBuf,
+    pub error: HandoverError,
+}
 
 pub struct KeptChain {
     founding: Arc<Founding>,
@@ -20,7 +26,7 @@ pub struct KeptChain {
 
 impl KeptChain {
     /// Teaches `founding` what was kept.
-    pub fn open(founding: &Arc<Founding>) -> Result<Self, Error> {
+    pub fn open(founding: &Arc<Founding>) -> Result<Self, KeptChainError> {
         let state = env::var_os("XDG_STATE_HOME").map(PathBuf::from).filter(|it| it.is_absolute());
         let state = state.or_else(|| Some(env::home_dir()?.join(".local/state")));
         let folder = state.map(|state| state.join(format!("hollowmere/{}.chain", founding.id())));
@@ -30,18 +36,19 @@ impl KeptChain {
         {
             let handover = decode(&bytes).map_err(|_| HandoverError::Invalid);
             let learned = handover.and_then(|handover| founding.learn(handover));
-            learned.map_err(|error| Error::KeptChain(folder.clone(), error))?;
+            learned.map_err(|error| KeptChainError { folder: folder.clone(), error })?;
             epoch = epoch.next();
         }
         Ok(Self { founding: founding.clone(), folder, epoch })
     }
 
-    /// Writes only if the chain has grown. What fails is tried again the next time.
+    /// Writes only if the chain has grown. What fails is said, and tried again the next time.
     pub fn save(&mut self) {
         let Some(folder) = &self.folder else { return };
         for handover in self.founding.committees.handovers_after(self.epoch) {
-            if write(folder, self.epoch.next(), &encode(&handover)).is_err() {
-                return;
+            if let Err(error) = write(folder, self.epoch.next(), &encode(&handover)) {
+                let folder = folder.display();
+                return eprintln!("Cannot keep the chain of hand-overs in {folder}: {error}");
             }
             self.epoch = self.epoch.next();
         }

@@ -1,0 +1,64 @@
+// Keeps the chain of hand-overs between runs, so that none goes back to an earlier committee. Each hand-over has an
+// entry of its own, and runs side by side only ever add entries.
+
+import { decode, fromHex, toHex, type Hex } from "./borsh.ts";
+import type { Founding } from "./protocol/founding.ts";
+import { Handover } from "./protocol/layouts.ts";
+
+interface Shelf {
+  place: string;
+  read(epoch: number): Hex | null;
+  write(epoch: number, handover: Hex): void;
+}
+
+/** The folder that the Rust and Python clients use too. */
+function inFiles(world: Hex): Shelf {
+  const [fs, path] = [process.getBuiltinModule("node:fs"), process.getBuiltinModule("node:path")];
+  const named = process.env.XDG_STATE_HOME ?? "";
+  const state = path.isAbsolute(named)
+    ? named
+    : path.join(process.getBuiltinModule("node:os").homedir(), ".local/state");
+  const place = path.join(state, "hollowmere", `${world}.chain`);
+  const fileOf = (name: unknown) => path.join(place, `${name}`);
+  return {
+    place,
+    read: (epoch) => (fs.existsSync(fileOf(epoch)) ? toHex(fs.readFileSync(fileOf(epoch))) : null),
+    write(epoch, handover) {
+      const draft = fileOf(`${crypto.randomUUID()}.new`);
+      fs.mkdirSync(place, { recursive: true });
+      fs.writeFileSync(draft, fromHex(handover), { flush: true });
+      fs.renameSync(draft, fileOf(epoch));
+    },
+  };
+}
+
+function inStorage(world: Hex): Shelf {
+  const place = `hollowmere-chain:${world}`;
+  return {
+    place,
+    read: (epoch) => localStorage.getItem(`${place}:${epoch}`),
+    write: (epoch, handover) => localStorage.setItem(`${place}:${epoch}`, handover),
+  };
+}
+
+/** Teaches `founding` what was kept, and keeps what it learns. A web worker has no place for that. */
+export function keepChain(founding: Founding): void {
+  const open = globalThis.process?.versions?.node ? inFiles : "localStorage" in globalThis ? inStorage : null;
+  const shelf = open?.(founding.id);
+  if (!shelf) return;
+  const chain: Hex[] = [];
+  try {
+    for (let hex; (hex = shelf.read(chain.length + 1)) !== null; chain.push(hex))
+      founding.learn(decode(Handover, fromHex(hex)));
+  } catch (error) {
+    throw new Error(`The chain of hand-overs in ${shelf.place} is refused: ${(error as Error).message}`);
+  }
+  founding.on("handover", ({ hex }) => {
+    chain.push(hex);
+    try {
+      for (const [at, handover] of chain.entries()) if (shelf.read(at + 1) === null) shelf.write(at + 1, handover);
+    } catch (error) {
+      console.warn(`Cannot keep the chain of hand-overs in ${shelf.place}: ${(error as Error).message}`);
+    }
+  });
+}
