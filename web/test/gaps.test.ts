@@ -31,7 +31,8 @@ function search(gaps: Gaps, truth: Record<number, number>, isHiding: boolean): n
 test.each([false, true])("a key that was forgotten and counts from zero hides no receipt (hiding: %s)", (isHiding) => {
   for (const [again, shown] of [[{ 1_140: 0 }], [{ 1_140: 0, 1_149: 1 }], [{ 1_140: 0 }, 1]] as const) {
     const [gaps, later] = [new Gaps(), shown ? [shown] : []];
-    const after = { keys: keysAfter(...Object.values(again), ...later), actedAt: 1_140 };
+    const actedAt = Math.max(...Object.keys(again).map(Number));
+    const after = { keys: keysAfter(...Object.values(again), ...later), actedAt };
     gaps.open(GAP, keysAfter(0), after, later.map(numbered), [ACTION]);
     expect(gaps.mayHold(ACTION)).toBe(true);
     expect(search(gaps, { 1_001: 1, ...again }, isHiding)).toEqual([1_001, ...Object.keys(again).map(Number)]);
@@ -52,11 +53,18 @@ test("nor does one that was left unused before the gap", () => {
   expect(search(gaps, { 1_002: 1, 1_005: 514 }, false)).toEqual([1_002]);
 });
 
-// Known issue A12.
-test.fails("another key's receipt is found in a gap of over 256 ticks", () => {
+test("another key's receipt is found in a gap of over 256 ticks", () => {
   const gaps = new Gaps();
   gaps.open({ from: 1_000, through: 1_299 }, keysAfter(0), { keys: keysAfter(0, 1), actedAt: 1_005 }, [], []);
   expect(search(gaps, { 1_005: 1 }, false)).toEqual([1_005]);
+});
+
+test("the search of a long gap ends at the last action, and waits for the fate of a later action", () => {
+  const gaps = new Gaps();
+  gaps.open({ from: 100, through: 899 }, keysAfter(0), { keys: keysAfter(0, 2), actedAt: 700 }, [], []);
+  gaps.open(GAP, keysAfter(0, 2), { keys: keysAfter(0, 1, 2), actedAt: 1_005 }, [], [ACTION]);
+  expect(gaps.question()!.from).toBe(GAP.from);
+  expect(search(gaps, { 700: 2, 701: 9, 1_005: 1 }, true)).toEqual([1_005, 700]);
 });
 
 test("after a long halt, an action that did not apply needs no old tick", () => {

@@ -41,6 +41,8 @@ const SPARE_TICKS: u64 = 24;
 const WITHHELD_MAX: u32 = 12;
 /// A witness that has not found a gap's receipts in this time is treated like one that swallows actions.
 const RECALL_TIME_MAX: Duration = Duration::from_secs(10);
+/// A long search gets that time anew for each so many ticks, which is more than the world makes meanwhile.
+const RECALL_STRIDE_TICKS: u64 = 32;
 /// Witnesses count as answering for this long after one said that it is not ready. A client retries every 2 s.
 const TURNED_AWAY: Duration = Duration::from_secs(10);
 
@@ -111,8 +113,7 @@ pub enum Event {
     /// The client was [`api::SKIP_TICKS`] or more behind, or its clock is too slow to accept them from history,
     /// and it will not be shown these ticks.
     Skipped(Range<Tick>),
-    /// All of the citizen's receipts in a skipped tick. Each skipped tick with a receipt of this client's actions
-    /// is recalled once, and after a gap of at most 256 ticks so is each with any receipt of the citizen.
+    /// All of the citizen's receipts in a skipped tick. Each skipped tick that has any is recalled once.
     Recalled {
         tick: Tick,
         receipts: Vec<Receipt>,
@@ -676,6 +677,9 @@ impl Client {
         let certified = verify_certificate(recalled.certificate, &self.founding, cache)?;
         recalled.receipts.verify(citizen, &certified.header).map_err(|_| Lie::Receipts)?;
         let receipts = recalled.receipts.receipts;
+        if self.gaps.is_long() && tick.0 - tick.0 % RECALL_STRIDE_TICKS >= from.0 {
+            self.recalling_since = None;
+        }
         if self.gaps.handle_answer(from, tick, &receipts) {
             self.events.push_back(Event::Recalled { tick, receipts: receipts.clone() });
         }

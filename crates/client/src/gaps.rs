@@ -13,9 +13,9 @@ use hollowmere_protocol::{
 };
 use std::{collections::BTreeSet, ops::Range};
 
-/// In a longer gap only the client's own actions are looked for, so no gap costs more than this one.
-const GAP_TICKS_MAX: u64 = 256;
-/// Bounds what a witness that skips and never answers can make a client hold.
+/// A search of more ticks than this waits for all shorter ones, so that it holds up no action's fate.
+const SHORT_TICKS_MAX: u64 = 256;
+/// Beyond this a gap takes one entry, which bounds what a witness that skips and never answers can make a client hold.
 const SOUGHT_MAX: usize = 4096;
 
 pub type Number = (PublicKey, u64);
@@ -38,6 +38,12 @@ struct Sought {
     is_thorough: bool,
 }
 
+impl Sought {
+    fn is_long(&self) -> bool {
+        self.ticks.end - self.ticks.start > SHORT_TICKS_MAX
+    }
+}
+
 impl Gaps {
     /// `before` and `after` are the citizen's records around the gap. `shown` are the numbers of the receipts
     /// that came since `before` was proved, those of the tick after the gap included. `pending` are the actions
@@ -54,15 +60,17 @@ impl Gaps {
         let kept =
             after.as_ref().filter(|(_, acted_at)| *acted_at <= gap.start + Action::LIFE_TICKS);
         let kept = kept.map(|(keys, _)| keys);
-        if after.is_some() && gap.end - gap.start <= GAP_TICKS_MAX && self.sought.len() < SOUGHT_MAX
-        {
-            match kept.and_then(|after| used_since(&before, after)) {
+        if let Some((_, acted_at)) = &after {
+            // No receipt is later than the citizen's last action.
+            let ticks = gap.start..gap.end.min(acted_at.saturating_add(1));
+            let listed = kept.and_then(|after| used_since(&before, after));
+            match listed.filter(|_| self.sought.len() < SOUGHT_MAX) {
                 Some(numbers) => {
                     for number in numbers.into_iter().filter(|number| !shown.contains(number)) {
-                        self.seek(Some(number), gap.clone());
+                        self.seek(Some(number), ticks.clone());
                     }
                 }
-                None => self.seek(None, gap.clone()),
+                None => self.seek(None, ticks),
             }
         }
         for action in pending {
@@ -87,9 +95,14 @@ impl Gaps {
         self.sought.iter().any(|sought| sought.number == Some((action.key, action.sequence)))
     }
 
+    /// Whether all that is left may take long even with an honest witness.
+    pub fn is_long(&self) -> bool {
+        self.sought.iter().all(Sought::is_long)
+    }
+
     /// The first and the last tick to ask for.
     pub fn question(&self) -> Option<(Tick, Tick)> {
-        let first = self.sought.iter().min_by_key(|sought| (sought.next, !sought.is_thorough))?;
+        let first = self.sought.iter().min_by_key(|it| (it.is_long(), it.next, !it.is_thorough))?;
         Some((first.next, if first.is_thorough { first.next } else { first.ticks.end - 1 }))
     }
 
@@ -112,7 +125,8 @@ impl Gaps {
             }
             sought.next < sought.ticks.end
         });
-        let first = self.sought.iter().map(|sought| sought.ticks.start).min();
+        let first_of = |it: &Sought| if it.is_thorough { it.next } else { it.ticks.start };
+        let first = self.sought.iter().map(first_of).min();
         self.found = self.found.split_off(&first.unwrap_or(Tick::MAX));
         is_news
     }

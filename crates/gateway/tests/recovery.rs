@@ -204,9 +204,7 @@ fn a_slow_clock_does_not_keep_a_client_in_history_that_wants_every_tick() {
     assert!(catches_up_with_a_slow_clock(wants_all), "still behind");
 }
 
-/// Known issue A12.
 #[test]
-#[should_panic(expected = "never recalled")]
 fn the_receipts_of_another_device_are_recalled_after_a_long_gap() {
     let mut town = sleeper();
     town.run(6000);
@@ -214,6 +212,21 @@ fn the_receipts_of_another_device_are_recalled_after_a_long_gap() {
     town.run(200_000);
     wake(&mut town, Mood::Honest);
     assert_eq!(town.people[0].unrecalled, [], "never recalled");
+}
+
+#[test]
+fn a_long_gap_is_searched_to_its_end_and_holds_up_no_fate() {
+    let mut town = sleeper();
+    for sequence in [1000, 2000, 3000] {
+        town.run(300_000);
+        town.smuggle(town.stage.sign(0, sequence, town.stage.newest() + 9, &say("from my phone")));
+    }
+    town.run(3000);
+    wake(&mut town, Mood::Hiding);
+    assert_ne!(town.people[0].unrecalled, [], "the fates waited for the search");
+    town.run(30_000);
+    assert_eq!(town.people[0].unrecalled, []);
+    assert_eq!(town.people[0].troubles, []);
 }
 
 #[test]

@@ -26,6 +26,8 @@ const ALIVE_MAX = 256;
 const PENDING_MAX = 4_096;
 /** A witness that has not found a gap's receipts in this time is left. */
 const RECALL_MS_MAX = 10_000;
+/** A long search gets that time anew for each so many ticks, which is more than the world makes meanwhile. */
+const RECALL_STRIDE_TICKS = 32;
 /** An earlier run with this key may still have actions on their way. */
 const RESTART_GAP = 32n;
 /**
@@ -80,6 +82,8 @@ export interface ClientOptions extends StreamOptions {
    * other's waiting actions. Set this to false only if no other run ever uses the key.
    */
   leaps?: boolean;
+  /** If false, skipped ticks are searched only for this client's own actions. A full search may ask for each tick. */
+  recallsOthers?: boolean;
 }
 
 export interface ActOptions {
@@ -91,7 +95,7 @@ type ClientEvents = Omit<StreamEvents, "verified" | "recalled" | "carrying"> & {
   tick: Tick;
   /** We were far behind, and will not be shown these ticks. */
   skipped: Ticks;
-  /** What the citizen did in a skipped tick. After a gap of over 256 ticks, only those with our own actions come. */
+  /** What the citizen did in a skipped tick. Each skipped tick with a receipt comes once. */
   recalled: { tick: number; outcomes: Outcome[] };
   closed: undefined;
 };
@@ -106,7 +110,7 @@ export class Client extends Emitter<ClientEvents> {
   #isReplaced = false;
   readonly #stream: Stream;
   readonly #pending: Pending<Promised>;
-  readonly #gaps = new Gaps();
+  readonly #gaps: Gaps;
   /** Since when the present witness has been asked about gaps. */
   #recallingSince: number | null = null;
   /** The receipts that came without the record, in ticks from history. */
@@ -125,11 +129,12 @@ export class Client extends Emitter<ClientEvents> {
     readonly founding: Founding,
     gateways: Gateways,
     readonly follow: Follow,
-    { key, leaps = true, ...options }: ClientOptions = {},
+    { key, leaps = true, recallsOthers, ...options }: ClientOptions = {},
   ) {
     super();
     this.key = key;
     this.#leaps = leaps;
+    this.#gaps = new Gaps(recallsOthers);
     this.land = new Land(founding.record.world);
     this.#pending = new Pending(founding.record.tick_ms);
     const stream = new Stream(founding, gateways, follow, options);
@@ -358,6 +363,7 @@ export class Client extends Emitter<ClientEvents> {
     } catch {
       return this.#endAsOutdated(tick);
     }
+    if (this.#gaps.isLong && tick - (tick % RECALL_STRIDE_TICKS) >= from) this.#recallingSince = null;
     const isNews = this.#gaps.handleAnswer(from, tick, receipts);
     this.#settle(tick, receipts);
     this.#askAboutGaps();

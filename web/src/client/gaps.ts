@@ -9,9 +9,9 @@ import { LIFE_TICKS } from "./protocol/actions.ts";
 import type { ActionBody } from "./protocol/layouts.ts";
 import type { Citizen } from "./rules/layouts.ts";
 
-/** In a longer gap only our own actions are looked for, so no gap costs more than this one. */
-const GAP_TICKS_MAX = 256;
-/** Bounds what a witness that skips and never answers can make us hold. */
+/** A search of more ticks than this waits for all shorter ones, so that it holds up no action's fate. */
+const SHORT_TICKS_MAX = 256;
+/** Beyond this a gap takes one entry, which bounds what a witness that skips and never answers can make us hold. */
 const SOUGHT_MAX = 4_096;
 export const WINDOW_NUMBERS = 512n;
 
@@ -38,6 +38,7 @@ interface Sought extends Ticks {
   isThorough: boolean;
 }
 
+const isLong = ({ from, through }: Ticks) => through - from >= SHORT_TICKS_MAX;
 const isSame = (one: Numbered | null) => (other: Numbered) => one?.key === other.key && one.sequence === other.sequence;
 
 const windowOf = (keys: Keys, key: Hex): Window =>
@@ -75,6 +76,8 @@ export class Gaps {
   /** The ticks with receipts that were found, for as long as one can be asked for again. */
   #found: number[] = [];
 
+  constructor(readonly recallsOthers = true) {}
+
   /**
    * `after` has the tick of the citizen's last action, and is null for a record that is no citizen's, which proves
    * nothing. `shown` are the receipts that came since `before` was proved, those of the tick after the gap included.
@@ -89,10 +92,11 @@ export class Gaps {
   ): void {
     // The rules forget a used number only in an action that comes more than an action's life later.
     const kept = after && after.actedAt <= gap.from + LIFE_TICKS ? after.keys : null;
-    if (after && gap.through - gap.from < GAP_TICKS_MAX && this.#sought.length < SOUGHT_MAX) {
-      for (const number of (kept && usedSince(before, kept)) ?? [null]) {
-        if (!shown.some(isSame(number))) this.#seek(number, gap);
-      }
+    if (after && this.recallsOthers) {
+      // No receipt is later than the citizen's last action.
+      const ticks = { from: gap.from, through: Math.min(gap.through, after.actedAt) };
+      const listed = kept && this.#sought.length < SOUGHT_MAX ? usedSince(before, kept) : null;
+      for (const number of listed ?? [null]) if (!shown.some(isSame(number))) this.#seek(number, ticks);
     }
     for (const { key, sequence, expiry } of pending) {
       if (kept && !isUsed(windowOf(kept, key), sequence)) continue;
@@ -111,8 +115,15 @@ export class Gaps {
     return this.#sought.some((one) => isSame(one.number)(number));
   }
 
+  /** Whether all that is left may take long even with an honest witness. */
+  get isLong(): boolean {
+    return this.#sought.every(isLong);
+  }
+
   question(): Ticks | null {
-    const [first] = this.#sought.toSorted((one, other) => one.next - other.next || +other.isThorough - +one.isThorough);
+    const [first] = this.#sought.toSorted(
+      (one, other) => +isLong(one) - +isLong(other) || one.next - other.next || +other.isThorough - +one.isThorough,
+    );
     return first ? { from: first.next, through: first.isThorough ? first.next : first.through } : null;
   }
 
@@ -130,7 +141,7 @@ export class Gaps {
       if (one.next > one.through && !one.isThorough) [one.next, one.isThorough] = [one.from, true];
       return one.next <= one.through;
     });
-    const first = this.#sought.reduce((least, { from }) => Math.min(least, from), Infinity);
+    const first = this.#sought.reduce((least, one) => Math.min(least, one.isThorough ? one.next : one.from), Infinity);
     this.#found = this.#found.filter((found) => found >= first);
     return isNews;
   }
