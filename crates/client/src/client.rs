@@ -212,6 +212,10 @@ pub struct Client {
     turned_away_at: Option<Instant>,
     /// The ticks that were turned down for lack of surroundings, since the last complete one.
     withheld: u32,
+    /// The link that was asked for the newest tick, only to tell the time by.
+    timekeeper: Option<LinkId>,
+    /// That tick's boundary in Unix milliseconds, and when it came. No tick is certified before its boundary.
+    told_time: Option<(u64, Instant)>,
 }
 
 impl Client {
@@ -245,6 +249,8 @@ impl Client {
             doubts: (0, Tick(0)),
             turned_away_at: None,
             withheld: 0,
+            timekeeper: None,
+            told_time: None,
         };
         client.handle_timeout(now);
         client
@@ -422,7 +428,10 @@ impl Client {
     fn say_hello(&mut self, link: LinkId) {
         let centre = self.seen.as_ref().and_then(|seen| seen.centre());
         // By a slow clock, ticks from history are always too young, so the client would never catch up through them.
-        let starts_anew = self.withheld >= WITHHELD_MAX && !self.config.every_tick;
+        let starts_anew = self.withheld >= WITHHELD_MAX;
+        if starts_anew && self.config.every_tick {
+            (self.timekeeper, self.withheld) = (Some(link), 0);
+        }
         let resume =
             self.last_tick().filter(|_| !starts_anew).map(|after| Resume { after, centre });
         let next = resume.map(|resume| resume.after.saturating_add(1));
@@ -550,6 +559,14 @@ impl Client {
         if !link.has_answered() {
             return Err(Trouble::Lied(Lie::Malformed));
         }
+        if self.timekeeper == Some(id) {
+            let cache = self.config.certificates.as_deref();
+            verify_certificate(update.certificate, &self.founding, cache)
+                .map_err(|error| Trouble::Lied(error.into()))?;
+            let told_ms = self.founding.boundary_ms(tick).max(self.told_ms(now));
+            self.told_time = Some((told_ms, now.instant));
+            return Err(Trouble::Withholding);
+        }
         let due = link.next.replace(tick.saturating_add(1)).unwrap_or(tick);
         if tick != due && !api::may_skip(due, link.skip_from, tick) {
             return Err(Trouble::Lied(Lie::OutOfOrder { sent: tick, due }));
@@ -559,8 +576,9 @@ impl Client {
             let (follow, cache) = (self.config.follow, self.config.certificates.as_deref());
             let is_after_gap = last.is_some_and(|last| last + 1 < tick);
             let before = self.seen.as_deref().filter(|_| !is_after_gap);
+            let told = Now { wall: UnixMs(now.wall.0.max(self.told_ms(now))), ..now };
             let seen =
-                Seen::verify(update, frame_bytes, now, before, follow, &self.founding, cache)
+                Seen::verify(update, frame_bytes, told, before, follow, &self.founding, cache)
                     .map_err(|lie| match lie {
                         Lie::Withheld => Trouble::Withholding,
                         lie => Trouble::Lied(lie),
@@ -574,7 +592,7 @@ impl Client {
                 self.links.keep_only(id, now.instant);
             }
             if seen.is_complete(follow) {
-                self.withheld = 0;
+                (self.withheld, self.told_time) = (0, None);
             }
             self.follow_changes(now);
             self.handle_tick(seen, now);
@@ -718,6 +736,12 @@ impl Client {
 
     fn last_tick(&self) -> Option<Tick> {
         self.seen.as_ref().map(|seen| seen.tick()).or(self.config.after)
+    }
+
+    /// It is at least this late, whatever the wall clock says.
+    fn told_ms(&self, now: Now) -> u64 {
+        self.told_time
+            .map_or(0, |(ms, at)| ms.saturating_add((now.instant - at).as_millis() as u64))
     }
 
     fn tick_at(&self, now: Now) -> Tick {

@@ -196,9 +196,7 @@ fn a_slow_clock_does_not_keep_a_client_in_history() {
     assert!(catches_up_with_a_slow_clock(|config| config));
 }
 
-/// Known issue H26.
 #[test]
-#[should_panic(expected = "still behind")]
 fn a_slow_clock_does_not_keep_a_client_in_history_that_wants_every_tick() {
     let wants_all = |config| Config { every_tick: true, ..config };
     assert!(catches_up_with_a_slow_clock(wants_all), "still behind");
