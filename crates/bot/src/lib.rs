@@ -3,7 +3,6 @@
 //! [`Bot`] adds the game to a [`Player`], which verifies everything and knows no rules: typed verbs and
 //! outcomes, the things in sight, and the way round obstacles.
 
-mod kept;
 mod way;
 
 pub use hollowmere_client as client;
@@ -13,9 +12,11 @@ pub use way::next_leg;
 
 use client::{ActError, Config, DiscoverError, Event, Fate, Follow, Health, JoinError, Player};
 use hollowmere_protocol::{
-    Epoch, HandoverError, account::Account, decode, encode, keys::PublicKey,
+    Epoch, HandoverError, Tick,
+    account::{self, Account},
+    decode, encode,
+    keys::PublicKey,
 };
-use kept::KeptChain;
 use rules::{Citizen, Outcome, Params, Sight, Tile, Verb};
 
 #[derive(Debug, thiserror::Error)]
@@ -28,8 +29,6 @@ pub enum Error {
     Act(#[from] ActError),
     #[error(transparent)]
     Chain(#[from] HandoverError),
-    #[error("the chain of hand-overs in {} is refused: {}", .0.display(), .1)]
-    KeptChain(std::path::PathBuf, HandoverError),
     #[error("that key may not act for that citizen")]
     Stranger,
     /// This is proved and final, so the verb is safe to send again.
@@ -58,20 +57,21 @@ pub struct Bot {
     params: Params,
     me: Citizen,
     key: PublicKey,
-    kept: KeptChain,
+    safe_until: Tick,
 }
 
 impl Bot {
     /// Enters as a new citizen, through any one witness. Give the `world`'s id unless you trust `url`.
     pub async fn join(url: &str, world: Option<Hash>, name: &str) -> Result<Self, Error> {
         let (founding, addresses) = client::discover(url, world).await?;
-        let kept = KeptChain::open(&founding)?;
         let secret = rand::random();
         let key = SecretKey::from_seed(&secret);
         let newcomer = client::join(founding, addresses, &key, name, |_| Ok(())).await?;
-        Self::arrive(newcomer.player, newcomer.join.citizen, secret, kept).await
+        Self::arrive(newcomer.player, newcomer.join.citizen, secret, None).await
     }
 
+    /// The next holder of a lapsed id can add any key. So once the world is old enough for a lapse, this refuses a
+    /// key that has never acted: see [`Self::rejoin_with_new_key`].
     pub async fn rejoin(
         url: &str,
         world: Option<Hash>,
@@ -79,6 +79,17 @@ impl Bot {
         secret: [u8; 32],
     ) -> Result<Self, Error> {
         Self::rejoin_with_chain(url, world, citizen, secret, &[]).await
+    }
+
+    /// For a key that may never have acted. `safe_until` is the field of that name in a file from `act grant`.
+    pub async fn rejoin_with_new_key(
+        url: &str,
+        world: Option<Hash>,
+        citizen: EntityId,
+        secret: [u8; 32],
+        safe_until: u64,
+    ) -> Result<Self, Error> {
+        Self::come_back(url, world, citizen, secret, Some(Tick(safe_until)), &[]).await
     }
 
     /// For a bot whose home does not last. It never goes back behind the [chain](Self::chain) that an earlier run saved.
@@ -89,15 +100,25 @@ impl Bot {
         secret: [u8; 32],
         chain: &[Vec<u8>],
     ) -> Result<Self, Error> {
+        Self::come_back(url, world, citizen, secret, None, chain).await
+    }
+
+    async fn come_back(
+        url: &str,
+        world: Option<Hash>,
+        citizen: EntityId,
+        secret: [u8; 32],
+        safe_until: Option<Tick>,
+        chain: &[Vec<u8>],
+    ) -> Result<Self, Error> {
         let (founding, addresses) = client::discover(url, world).await?;
-        let kept = KeptChain::open(&founding)?;
         for handover in chain {
             founding.learn(decode(handover).map_err(|_| HandoverError::Invalid)?)?;
         }
         let key = SecretKey::from_seed(&secret);
         let config =
             Config::new(Follow::Citizen(citizen), Some(key), (0..addresses.len()).collect());
-        Self::arrive(Player::new(founding, addresses, config), citizen, secret, kept).await
+        Self::arrive(Player::new(founding, addresses, config), citizen, secret, safe_until).await
     }
 
     /// Waits for a record with our key. The witness may be behind the one that confirmed that key, but
@@ -106,18 +127,21 @@ impl Bot {
         mut player: Player,
         citizen: EntityId,
         secret: [u8; 32],
-        mut kept: KeptChain,
+        safe_until: Option<Tick>,
     ) -> Result<Self, Error> {
         let (founding, key) = (player.client().founding().clone(), SecretKey::from_seed(&secret));
         let due = founding.tick_at(std::time::SystemTime::now()).next();
+        let safe_until = safe_until.unwrap_or(account::safe_after(&founding.world, Tick(0)));
         loop {
-            kept.save();
             if let Some(seen) = player.client().seen()
                 && let Some((_, record)) = &seen.record
                 && !seen.is_record_behind
             {
                 let account = Account::of_record(record);
-                if account.is_some_and(|account| account.live_key(&key.public()).is_some()) {
+                if let Some(account) = account
+                    && account.live_key(&key.public()).is_some()
+                    && account.is_still_of(&key.public(), safe_until)
+                {
                     let me = Citizen::decode(record).ok_or(Error::Outdated)?;
                     return Ok(Self {
                         player,
@@ -126,7 +150,7 @@ impl Bot {
                         params: Params(founding.world),
                         me,
                         key: key.public(),
-                        kept,
+                        safe_until: account.safe_until(&founding.world),
                     });
                 } else if seen.tick() >= due {
                     return Err(Error::Stranger);
@@ -142,7 +166,7 @@ impl Bot {
         committees.handovers_after(Epoch(0)).iter().map(encode).collect()
     }
 
-    /// The citizen's record, with all of its actions up to [`Self::now`].
+    /// The citizen's record, as proved for the tick [`Self::now`].
     pub fn me(&self) -> &Citizen {
         &self.me
     }
@@ -186,6 +210,7 @@ impl Bot {
     /// Sends the verb, again and to other witnesses if need be, until its fate is proved. An action that
     /// fails in the game gives [`Outcome::Failed`].
     pub async fn act(&mut self, verb: Verb) -> Result<Outcome, Error> {
+        self.player.expire_by(self.safe_until);
         let (_, fate) = self.player.perform(verb.encode()).await?;
         self.read_record().await?;
         match fate {
@@ -208,18 +233,19 @@ impl Bot {
         Ok(true)
     }
 
-    /// A receipt from history comes without its record, so this goes on to the tick that brings it.
+    /// A tick from history comes without the record, so this goes on to one that brings it.
     async fn read_record(&mut self) -> Result<(), Error> {
         while self.player.client().seen().is_some_and(|seen| seen.is_record_behind) {
             next_tick(&mut self.player).await?;
         }
-        self.kept.save();
         if let Some((_, record)) = self.player.client().seen().and_then(|it| it.record.as_ref()) {
             // The citizen may have lapsed, and another taken its id.
-            let keys = Account::of_record(record).map(|account| account.keys);
-            if !keys.iter().flatten().any(|listed| listed.public == self.key) {
+            let account = Account::of_record(record).ok_or(Error::Stranger)?;
+            let is_listed = account.keys.iter().any(|listed| listed.public == self.key);
+            if !is_listed || !account.is_still_of(&self.key, self.safe_until) {
                 return Err(Error::Stranger);
             }
+            self.safe_until = account.safe_until(&self.params.0);
             self.me = Citizen::decode(record).ok_or(Error::Outdated)?;
         }
         Ok(())

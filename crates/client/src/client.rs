@@ -41,6 +41,8 @@ const SPARE_TICKS: u64 = 24;
 const WITHHELD_MAX: u32 = 12;
 /// A witness that has not found a gap's receipts in this time is treated like one that swallows actions.
 const RECALL_TIME_MAX: Duration = Duration::from_secs(10);
+/// A long search gets that time anew for each so many ticks, which is more than the world makes meanwhile.
+const RECALL_STRIDE_TICKS: u64 = 32;
 /// Witnesses count as answering for this long after one said that it is not ready. A client retries every 2 s.
 const TURNED_AWAY: Duration = Duration::from_secs(10);
 
@@ -64,6 +66,9 @@ pub struct Config {
     /// a random jump, the client could then sign the very bytes of an earlier run, and take that receipt for its own.
     /// It jumps as far whenever another program has used its key, or both would count on from the same number.
     pub first_jump: u64,
+    /// A [`Player`](crate::Player) keeps the chain of hand-overs in `~/.local/state/hollowmere/`, so that no later
+    /// run goes back to a past committee. Turn this off only if you keep the chain yourself.
+    pub keeps_chain: bool,
 }
 
 impl Config {
@@ -79,6 +84,7 @@ impl Config {
             certificates: None,
             seed,
             first_jump: random_jump(),
+            keeps_chain: true,
         }
     }
 }
@@ -107,8 +113,7 @@ pub enum Event {
     /// The client was [`api::SKIP_TICKS`] or more behind, or its clock is too slow to accept them from history,
     /// and it will not be shown these ticks.
     Skipped(Range<Tick>),
-    /// All of the citizen's receipts in a skipped tick. Each skipped tick with a receipt of this client's actions
-    /// is recalled once, and after a gap of at most 256 ticks so is each with any receipt of the citizen.
+    /// All of the citizen's receipts in a skipped tick. Each skipped tick that has any is recalled once.
     Recalled {
         tick: Tick,
         receipts: Vec<Receipt>,
@@ -155,6 +160,11 @@ pub enum ActError {
     #[error("too many actions are still waiting for their fate")]
     TooManyWaiting,
     #[error(
+        "the citizen has lapsed: it earned nothing and stayed away, and an action could now fall \
+         to a newcomer who takes its id. Join anew"
+    )]
+    Lapsed,
+    #[error(
         "witnesses show two different chains of hand-overs: the world has forked, or the keys of \
          an old committee have leaked"
     )]
@@ -194,12 +204,18 @@ pub struct Client {
     next_sequence: u64,
     /// Whether the key had signed no number from `next_sequence` on, when that was set.
     knows_sequence: bool,
+    /// See [`Self::expire_by`].
+    expiry_max: Tick,
     /// First ticks that were turned down as old: how many, and the newest of them.
     doubts: (usize, Tick),
     /// When a witness last said that it is not ready.
     turned_away_at: Option<Instant>,
     /// The ticks that were turned down for lack of surroundings, since the last complete one.
     withheld: u32,
+    /// The link that was asked for the newest tick, only to tell the time by.
+    timekeeper: Option<LinkId>,
+    /// That tick's boundary in Unix milliseconds, and when it came. No tick is certified before its boundary.
+    told_time: Option<(u64, Instant)>,
 }
 
 impl Client {
@@ -229,9 +245,12 @@ impl Client {
             health: Health::Connecting,
             next_sequence: 0,
             knows_sequence: false,
+            expiry_max: Tick::MAX,
             doubts: (0, Tick(0)),
             turned_away_at: None,
             withheld: 0,
+            timekeeper: None,
+            told_time: None,
         };
         client.handle_timeout(now);
         client
@@ -298,6 +317,9 @@ impl Client {
         if self.pending.alive(now.instant) >= ALIVE_MAX || self.waiting() >= PENDING_MAX {
             return Err(ActError::TooManyWaiting);
         }
+        if seen.tick() >= self.expiry_max {
+            return Err(ActError::Lapsed);
+        }
         // A key that joins has no past, and the caller numbers a voter's actions.
         let has_past = citizen < self.founding.world.citizen_slots && !is_join(&verb);
         let free = first_free_sequence(record, key.public());
@@ -313,6 +335,7 @@ impl Client {
             + (now.instant - self.seen_at).as_millis() as u64 / u64::from(self.founding.tick_ms);
         let expiry =
             (self.tick_at(now) + life_ticks).clamp(counted + life_ticks, counted + LIFE_TICKS_MAX);
+        let expiry = expiry.min(self.expiry_max);
         let action = Action::sign(&self.founding, key, citizen, sequence, expiry, verb);
         let give_up_at = now.instant + self.founding.tick_length() * life_ticks as u32;
         Ok(Unsent { action, give_up_at })
@@ -334,6 +357,12 @@ impl Client {
     pub fn skip_to_sequence(&mut self, sequence: u64) {
         self.knows_sequence = true;
         self.next_sequence = self.next_sequence.max(sequence);
+    }
+
+    /// No action that is signed from now on outlives the citizen's `Account::safe_until`. A witness could hold one
+    /// back, take the lapsed id, add the key and let the action apply, and would then pass for the citizen.
+    pub fn expire_by(&mut self, safe_until: Tick) {
+        self.expiry_max = safe_until;
     }
 
     /// One more gateway to try, or a new witness in a known gateway's place.
@@ -399,7 +428,10 @@ impl Client {
     fn say_hello(&mut self, link: LinkId) {
         let centre = self.seen.as_ref().and_then(|seen| seen.centre());
         // By a slow clock, ticks from history are always too young, so the client would never catch up through them.
-        let starts_anew = self.withheld >= WITHHELD_MAX && !self.config.every_tick;
+        let starts_anew = self.withheld >= WITHHELD_MAX;
+        if starts_anew && self.config.every_tick {
+            (self.timekeeper, self.withheld) = (Some(link), 0);
+        }
         let resume =
             self.last_tick().filter(|_| !starts_anew).map(|after| Resume { after, centre });
         let next = resume.map(|resume| resume.after.saturating_add(1));
@@ -488,11 +520,15 @@ impl Client {
             Err(error) => return Err(error.into()),
         };
         if is_second_chain {
-            self.links.close_all();
-            self.health = Health::TwoChains;
-            self.events.push_back(Event::Health(self.health));
+            self.handle_second_chain();
         }
         Ok(())
+    }
+
+    pub(crate) fn handle_second_chain(&mut self) {
+        self.links.close_all();
+        self.health = Health::TwoChains;
+        self.events.push_back(Event::Health(self.health));
     }
 
     fn handle_pong(&mut self, link: LinkId, number: u64, now: Now) {
@@ -523,6 +559,14 @@ impl Client {
         if !link.has_answered() {
             return Err(Trouble::Lied(Lie::Malformed));
         }
+        if self.timekeeper == Some(id) {
+            let cache = self.config.certificates.as_deref();
+            verify_certificate(update.certificate, &self.founding, cache)
+                .map_err(|error| Trouble::Lied(error.into()))?;
+            let told_ms = self.founding.boundary_ms(tick).max(self.told_ms(now));
+            self.told_time = Some((told_ms, now.instant));
+            return Err(Trouble::Withholding);
+        }
         let due = link.next.replace(tick.saturating_add(1)).unwrap_or(tick);
         if tick != due && !api::may_skip(due, link.skip_from, tick) {
             return Err(Trouble::Lied(Lie::OutOfOrder { sent: tick, due }));
@@ -532,8 +576,9 @@ impl Client {
             let (follow, cache) = (self.config.follow, self.config.certificates.as_deref());
             let is_after_gap = last.is_some_and(|last| last + 1 < tick);
             let before = self.seen.as_deref().filter(|_| !is_after_gap);
+            let told = Now { wall: UnixMs(now.wall.0.max(self.told_ms(now))), ..now };
             let seen =
-                Seen::verify(update, frame_bytes, now, before, follow, &self.founding, cache)
+                Seen::verify(update, frame_bytes, told, before, follow, &self.founding, cache)
                     .map_err(|lie| match lie {
                         Lie::Withheld => Trouble::Withholding,
                         lie => Trouble::Lied(lie),
@@ -547,7 +592,7 @@ impl Client {
                 self.links.keep_only(id, now.instant);
             }
             if seen.is_complete(follow) {
-                self.withheld = 0;
+                (self.withheld, self.told_time) = (0, None);
             }
             self.follow_changes(now);
             self.handle_tick(seen, now);
@@ -650,6 +695,9 @@ impl Client {
         let certified = verify_certificate(recalled.certificate, &self.founding, cache)?;
         recalled.receipts.verify(citizen, &certified.header).map_err(|_| Lie::Receipts)?;
         let receipts = recalled.receipts.receipts;
+        if self.gaps.is_long() && tick.0 - tick.0 % RECALL_STRIDE_TICKS >= from.0 {
+            self.recalling_since = None;
+        }
         if self.gaps.handle_answer(from, tick, &receipts) {
             self.events.push_back(Event::Recalled { tick, receipts: receipts.clone() });
         }
@@ -688,6 +736,12 @@ impl Client {
 
     fn last_tick(&self) -> Option<Tick> {
         self.seen.as_ref().map(|seen| seen.tick()).or(self.config.after)
+    }
+
+    /// It is at least this late, whatever the wall clock says.
+    fn told_ms(&self, now: Now) -> u64 {
+        self.told_time
+            .map_or(0, |(ms, at)| ms.saturating_add((now.instant - at).as_millis() as u64))
     }
 
     fn tick_at(&self, now: Now) -> Tick {

@@ -12,7 +12,7 @@ import { Action, type Follow, type Receipt } from "./protocol/layouts.ts";
 import type { Verified } from "./protocol/verifier.ts";
 import { Land, distance, walkPosition } from "./rules/land.ts";
 import { EntityRecord, Outcome, Verb, type Citizen, type Tile } from "./rules/layouts.ts";
-import { liveKey } from "./rules/tables.ts";
+import { isStillOf, liveKey, safeUntilOf } from "./rules/tables.ts";
 import { thingsIn, type Thing } from "./rules/things.ts";
 import { OLD_MS, Stream, type Health, type StreamEvents, type StreamOptions } from "./stream.ts";
 
@@ -26,6 +26,8 @@ const ALIVE_MAX = 256;
 const PENDING_MAX = 4_096;
 /** A witness that has not found a gap's receipts in this time is left. */
 const RECALL_MS_MAX = 10_000;
+/** A long search gets that time anew for each so many ticks, which is more than the world makes meanwhile. */
+const RECALL_STRIDE_TICKS = 32;
 /** An earlier run with this key may still have actions on their way. */
 const RESTART_GAP = 32n;
 /**
@@ -33,14 +35,18 @@ const RESTART_GAP = 32n;
  * same bytes, and one receipt would then confirm both. So a run leaps to a number of its own.
  */
 const leap = () => RESTART_GAP + BigInt(crypto.getRandomValues(new Uint32Array(1))[0]! >>> 8);
+const LAPSED = "This citizen has lapsed: it earned nothing and stayed away, so its id is open to others. Join anew.";
 /** Sent before all else, since a thief may be using the old key. Adding too, or its revocation could overtake it. */
 const KEY_VERBS: Verb["type"][] = ["add_key", "revoke_key", "replace_key"];
 
 /** One certified tick, with all that it proved. */
 export interface Tick extends Certified {
-  /** The followed citizen's record. Null while its id is vacant, and undefined in a tick that came from history. */
+  /**
+   * The followed citizen's record, and undefined in a tick that came from history. Null while its id is vacant, and
+   * once a newcomer may have replaced the citizen that had our key.
+   */
   readonly me: Citizen | null | undefined;
-  /** The tick that last proved the record. A witness sends it again whenever it changes. */
+  /** The tick that last proved the record: this one, unless it came from history. */
   readonly recordTick: number;
   /** What the citizen's actions did in this tick, whichever key signed them. */
   readonly outcomes: Outcome[];
@@ -73,9 +79,11 @@ export interface ClientOptions extends StreamOptions {
   key?: Key;
   /**
    * Go on from a random sequence number at the start, and whenever another has used the key. That shuts out the
-   * other's waiting actions. `join` and `rejoin` do so unless this is false.
+   * other's waiting actions. Set this to false only if no other run ever uses the key.
    */
   leaps?: boolean;
+  /** If false, skipped ticks are searched only for this client's own actions. A full search may ask for each tick. */
+  recallsOthers?: boolean;
 }
 
 export interface ActOptions {
@@ -87,7 +95,7 @@ type ClientEvents = Omit<StreamEvents, "verified" | "recalled" | "carrying"> & {
   tick: Tick;
   /** We were far behind, and will not be shown these ticks. */
   skipped: Ticks;
-  /** What the citizen did in a skipped tick. After a gap of over 256 ticks, only those with our own actions come. */
+  /** What the citizen did in a skipped tick. Each skipped tick with a receipt comes once. */
   recalled: { tick: number; outcomes: Outcome[] };
   closed: undefined;
 };
@@ -97,9 +105,12 @@ export class Client extends Emitter<ClientEvents> {
   readonly land: Land;
   /** The newest verified tick. */
   tick: Tick | null = null;
+  /** Once a record has shown the key: through this tick, no newcomer can replace the citizen. `rejoin` takes it. */
+  safeUntil: number | undefined;
+  #isReplaced = false;
   readonly #stream: Stream;
   readonly #pending: Pending<Promised>;
-  readonly #gaps = new Gaps();
+  readonly #gaps: Gaps;
   /** Since when the present witness has been asked about gaps. */
   #recallingSince: number | null = null;
   /** The receipts that came without the record, in ticks from history. */
@@ -118,11 +129,12 @@ export class Client extends Emitter<ClientEvents> {
     readonly founding: Founding,
     gateways: Gateways,
     readonly follow: Follow,
-    { key, leaps = false, ...options }: ClientOptions = {},
+    { key, leaps = true, recallsOthers, ...options }: ClientOptions = {},
   ) {
     super();
     this.key = key;
     this.#leaps = leaps;
+    this.#gaps = new Gaps(recallsOthers);
     this.land = new Land(founding.record.world);
     this.#pending = new Pending(founding.record.tick_ms);
     const stream = new Stream(founding, gateways, follow, options);
@@ -182,8 +194,8 @@ export class Client extends Emitter<ClientEvents> {
 
   /**
    * Signs the verb and sends it, again and to other witnesses if need be, until a certified tick settles it. While the
-   * world is halted, it waits. It rejects only for a mistake in the call, or when the client has ended. An action that
-   * applied is reported once `me` shows what it did.
+   * world is halted, it waits. It rejects only for a mistake in the call, a lapsed citizen, or when the client has ended.
+   * An action that applied is reported once `me` shows what it did.
    */
   async act(verb: Verb, { lifeTicks }: ActOptions = {}): Promise<Fate> {
     const { key, citizen } = this;
@@ -191,6 +203,10 @@ export class Client extends Emitter<ClientEvents> {
     const bytes = encode(Verb, verb);
     if (bytes.length > VERB_BYTES_MAX) throw new RangeError(`a verb has at most ${VERB_BYTES_MAX} bytes`);
     if (!this.tick || this.#ending) await this.next();
+    // A witness could hold a later action back, take the lapsed id, add our key and let the action apply. It would then
+    // pass for our citizen.
+    const expiryMax = verb.type === "join" ? Infinity : (this.safeUntil ?? Infinity);
+    if (this.tick!.tick >= expiryMax) throw new Error(LAPSED);
     const [now, waiting] = [performance.now(), this.#pending.all()];
     if (waiting.filter(({ giveUpAt }) => now < giveUpAt).length >= ALIVE_MAX || waiting.length >= PENDING_MAX) {
       throw new Error("too many actions are waiting for their fate");
@@ -203,7 +219,9 @@ export class Client extends Emitter<ClientEvents> {
     const { tick_ms } = this.founding.record;
     const counted = Math.floor((now - this.#tickAt) / tick_ms);
     const ahead = Math.max(counted, Math.floor((Date.now() - this.tick!.boundaryMs) / tick_ms));
-    const expiry = this.tick!.tick + Math.min(ahead + life, counted + LIFE_TICKS_MAX);
+    const expiry = Math.min(expiryMax, this.tick!.tick + Math.min(ahead + life, counted + LIFE_TICKS_MAX));
+    // No record has shown the key yet, but it may be live by the time that this arrives.
+    if (this.#sequence === 0n && this.#leaps && verb.type !== "join") this.#sequence = leap();
     const action = key.sign(this.founding.id, { citizen, sequence: this.#sequence++, expiry, verb: bytes });
     return new Promise((resolve, reject) => {
       const entry = { id: actionId(action.body), action, isUrgent, giveUpAt: now + life * tick_ms, resolve, reject };
@@ -270,7 +288,13 @@ export class Client extends Emitter<ClientEvents> {
     try {
       const proved = record?.length ? decode(EntityRecord, record) : null;
       const isBare = this.follow.type === "citizen" && !surroundings;
-      const me = record ? (proved?.type === "citizen" ? proved : null) : isBare ? undefined : this.#me;
+      const me = record
+        ? proved?.type === "citizen" && this.#isOurs(proved)
+          ? proved
+          : null
+        : isBare
+          ? undefined
+          : this.#me;
       const recordTick = record ? certified.tick : (this.tick?.recordTick ?? 0);
       const outcomes = receipts.map(({ outcome }) => decode(Outcome, outcome));
       const things = surroundings && thingsIn(surroundings.scenes.values());
@@ -280,6 +304,14 @@ export class Client extends Emitter<ClientEvents> {
       if (error instanceof Lie) return null;
       throw error;
     }
+  }
+
+  /** Given each record in turn. The first that shows the key is taken for ours. */
+  #isOurs(me: Citizen): boolean {
+    if (!this.key || (this.safeUntil === undefined && !liveKey(me, this.key.public))) return true;
+    this.#isReplaced ||= !isStillOf(me, this.key.public, this.safeUntil ?? Infinity);
+    if (!this.#isReplaced) this.safeUntil = safeUntilOf(me, this.founding.record.world.citizen_slots);
+    return !this.#isReplaced;
   }
 
   #handleVerified(verified: Verified): void {
@@ -331,6 +363,7 @@ export class Client extends Emitter<ClientEvents> {
     } catch {
       return this.#endAsOutdated(tick);
     }
+    if (this.#gaps.isLong && tick - (tick % RECALL_STRIDE_TICKS) >= from) this.#recallingSince = null;
     const isNews = this.#gaps.handleAnswer(from, tick, receipts);
     this.#settle(tick, receipts);
     this.#askAboutGaps();
