@@ -1,11 +1,15 @@
-# T1: one cheating leader fills everybody's links, and is not replaced
+# T1: one cheating leader filled everybody's links, and was not replaced
 
-**Open.**
+**Fixed.**
 
-**How it showed.** A leader that advised every lane to seal at once, 50 times a second, drew 865 Mbit/s of reports from each honest witness. Every tick was late until it stopped. A league of 21 draws 838 Mbit/s without leading.
+**How it showed.** A leader that advised every lane to seal at once, 50 times a second, drew 865 Mbit/s of reports from each honest witness. Every tick was late until it stopped. A league of 21 drew 838 Mbit/s without leading.
 
-**Cause.** Advice is taken at any rate, each closing seal owes a whole report, and reports have no bound in bytes. The queues then lengthen the measured hop, and with it every deadline.
+**Cause.** Advice was taken at any rate, each closing seal owed a whole report, and news repeated a lane's whole list. The queues then lengthened the measured hop, and with it every deadline.
 
-**What was tried.** Taking advice once in three quarters of a tick, and 64 claims of a lane as news in a round, passed both tests in a trial. That was not adopted, since a cheat could then put off its own lane's claims and have honest leaders framed. Reports that carry only changes would avoid that.
+**Fix.** A lane heeds advice once in three quarters of a tick. Whole reports are at least 450 ms apart. Those between them, `HoldsToo`, hold only claims that are new: first-hand ones, and those of batches that have just come.
+So a claim is news once, and a cheat must deliver a batch for each. A budget for each lane's news was rejected, since a cheat could spend it, put off the claims of its own lane, and so frame an honest leader.
 
-**Tests.** `a_leaders_advice_does_not_make_a_witness_fill_its_link_with_reports` and `a_league_that_does_not_lead_does_not_make_a_witness_fill_its_link_with_reports` in `crates/ordering/src/orderer/cheats.rs` are expected to fail.
+**Cost.** A new message, which an older build ignores. A claim that is taken back, or replaced at its height, waits for the next whole report.
+
+**Tests.** `a_leaders_advice_does_not_make_a_witness_fill_its_link_with_reports` and `a_league_that_does_not_lead_does_not_make_a_witness_fill_its_link_with_reports` in `crates/ordering/src/orderer/cheats.rs`.
+`a_cheat_that_changes_its_claims_all_the_time_cannot_put_off_the_claim_of_a_fetched_batch` guards against the framing, as does the model in `cuts/model.rs`, which now sends news as the shipped code does.

@@ -59,7 +59,10 @@ impl Cheater {
             && match channel {
                 Channel::Batches | Channel::Votes | Channel::Quorums | Channel::Repair => true,
                 Channel::Cuts => {
-                    matches!(decode(message), Ok(Message::Holds(_) | Message::Proposal(_)))
+                    matches!(
+                        decode(message),
+                        Ok(Message::Holds(_) | Message::HoldsToo(_) | Message::Proposal(_))
+                    )
                 }
                 Channel::Attestations | Channel::Asks => false,
             }

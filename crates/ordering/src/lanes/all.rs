@@ -2,7 +2,7 @@
 //! peers claim them.
 
 use super::{
-    Arrival, BATCHES_MAX, Batch, Claim, Head, Lane, Link,
+    Arrival, BATCHES_MAX, Batch, Claim, Claims, Head, Lane, Link,
     reports::{Owed, Reports},
 };
 use crate::{
@@ -157,12 +157,32 @@ impl Lanes {
         report: Vec<(WitnessId, Vec<Claim>)>,
         now: Instant,
     ) {
+        self.read_report(from, report, now, |it, claims| it.handle_report(from, claims, now));
+    }
+
+    pub fn handle_more_claims(
+        &mut self,
+        from: WitnessId,
+        report: Vec<(WitnessId, Vec<Claim>)>,
+        now: Instant,
+    ) {
+        self.read_report(from, report, now, |it, claims| !it.add(from, claims, now).is_empty());
+    }
+
+    /// `apply` returns whether a lane's claims changed.
+    fn read_report(
+        &mut self,
+        from: WitnessId,
+        report: Vec<(WitnessId, Vec<Claim>)>,
+        now: Instant,
+        apply: impl Fn(&mut Claims, Vec<Claim>) -> bool,
+    ) {
         if !self.reports.admit(from, now) {
             return;
         }
         for (id, claims) in report.into_iter().take(self.lanes.len()) {
             let Some(lane) = self.lanes.get_mut(usize::from(id)) else { return };
-            if lane.claims.handle_report(from, claims, now) {
+            if apply(&mut lane.claims, claims) {
                 self.to_fetch.insert(id);
             }
         }

@@ -15,6 +15,8 @@ use std::collections::BTreeMap;
 
 /// At one height, at most three batches have more first-hand claims than there may be cheats.
 const CLAIMS_MAX: usize = 4 * BATCHES_MAX;
+/// The same with all that is added until the next whole report.
+const CLAIMS_AND_ADDED_MAX: usize = 3 * CLAIMS_MAX;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserializeBounded)]
 pub struct Claim {
@@ -37,6 +39,23 @@ pub struct Holders {
     /// Since when each of those has been a quorum.
     pub first_hand_quorum_at: Option<Instant>,
     pub quorum_at: Option<Instant>,
+}
+
+impl Holders {
+    fn insert(&mut self, witness: WitnessId, is_first_hand: bool) {
+        self.all.insert(witness);
+        if is_first_hand {
+            self.first_hand.insert(witness);
+        }
+    }
+
+    fn date_quorums(&mut self, quorum: usize, now: Instant) {
+        let since = |set: WitnessSet, at: Option<Instant>| {
+            (set.count() >= quorum).then_some(at.unwrap_or(now))
+        };
+        self.quorum_at = since(self.all, self.quorum_at);
+        self.first_hand_quorum_at = since(self.first_hand, self.first_hand_quorum_at);
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -81,24 +100,42 @@ impl Claims {
             }
         }
         for claim in new {
-            let holders = self.by_batch.entry(claim.head).or_default();
-            holders.all.insert(from);
-            if claim.is_first_hand {
-                holders.first_hand.insert(from);
-            }
+            self.by_batch.entry(claim.head).or_default().insert(from, claim.is_first_hand);
         }
         for claim in old.iter().chain(new) {
             let Some(holders) = self.by_batch.get_mut(&claim.head) else { continue };
-            let since = |set: WitnessSet, at: Option<Instant>| {
-                (set.count() >= self.quorum).then_some(at.unwrap_or(now))
-            };
-            holders.quorum_at = since(holders.all, holders.quorum_at);
-            holders.first_hand_quorum_at = since(holders.first_hand, holders.first_hand_quorum_at);
+            holders.date_quorums(self.quorum, now);
             if holders.all.count() == 0 {
                 self.by_batch.remove(&claim.head);
             }
         }
         true
+    }
+
+    /// Adds to the witness's claims, and returns those that are new. No claim is taken back here, so
+    /// a second first-hand claim at one height waits for a whole report.
+    pub fn add(&mut self, from: WitnessId, mut claims: Vec<Claim>, now: Instant) -> Vec<Claim> {
+        let known = &mut self.by_witness[usize::from(from)];
+        known.drain(..known.partition_point(|it| it.head.height <= self.final_height));
+        claims.truncate(CLAIMS_MAX);
+        claims.retain(|claim| {
+            let place = |it: &Claim| (it.head.height, !it.is_first_hand);
+            let at = known.partition_point(|it| place(it) <= place(claim));
+            let is_known = match claim.is_first_hand {
+                true => known[..at].last().is_some_and(|it| place(it) == place(claim)),
+                false => self.by_batch.get(&claim.head).is_some_and(|it| it.all.contains(from)),
+            };
+            let is_final = claim.head.height <= self.final_height;
+            if is_known || is_final || known.len() == CLAIMS_AND_ADDED_MAX {
+                return false;
+            }
+            known.insert(at, *claim);
+            let holders = self.by_batch.entry(claim.head).or_default();
+            holders.insert(from, claim.is_first_hand);
+            holders.date_quorums(self.quorum, now);
+            true
+        });
+        claims
     }
 
     pub fn holders(&self, head: &Head) -> Holders {
@@ -155,6 +192,19 @@ mod tests {
             claims.handle_report(1, rivals.collect(), Instant::default());
         }
         assert!(claims.iter().map(|(head, _)| head.digest.0[0]).eq([99; CLAIMS_MAX / 2 - 1]));
+    }
+
+    #[test]
+    fn additions_give_a_liar_no_second_claim_at_a_height_and_last_until_its_next_report() {
+        let (mut claims, now) = (Claims::new(&TestCommittee::of(4).founding), Instant::default());
+        claims.handle_report(1, vec![claim(1, 7)], now);
+        assert_eq!(claims.add(1, vec![claim(1, 7), claim(1, 8), claim(2, 8)], now), [claim(2, 8)]);
+        for height in 3..1_000 {
+            claims.add(1, vec![claim(height, 8)], now);
+        }
+        assert_eq!(claims.iter().count(), CLAIMS_AND_ADDED_MAX);
+        claims.handle_report(1, Vec::new(), now);
+        assert_eq!(claims.iter().count(), 0);
     }
 
     #[test]
