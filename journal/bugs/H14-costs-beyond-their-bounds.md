@@ -1,6 +1,6 @@
 # H14: four costs escaped their bounds
 
-**Partly fixed.** Tiny answers and pinned snapshots are bounded. Forked lanes and large accounts are open.
+**Partly fixed.** Tiny answers, pinned snapshots and forked lanes are bounded. Large accounts are open.
 
 **How it showed.** *Forked lanes:* 21 cheats gave each honest witness another branch of their lanes, and one witness checked and logged 3.4 caps at once, where the protocol states 2.3.
 *Large accounts:* with citizens who each hold many keys, seven full ticks kept 1.4 GB of records, where the threat model allows 0.9 GB. No late tick was shown for either.
@@ -10,16 +10,19 @@
 **Cause.** A batch that 22 claim is fetched free of its lane's allowance, and cheats can give every branch 22 claims. An action is priced by its verb, though it rewrites the whole account.
 The gateway charged only for the bytes of an answer. Pins were bounded in number and age, but not in bytes.
 
-**Fix.** History now says how many bytes it read, and the gateway charges at least a quarter of them. The request keeps its place until that is paid, even if its connection goes.
+**Fix.** For 64 ticks after a lane has forked, a batch that no cut names is free only if 22 of its claimers can pay for it from their rations: 212 KiB and 32 batches a tick each. Cheats use up their own, and the honest claimers of what voters demand keep theirs.
+To count only first-hand claims was not enough, since cheats can make those for each branch in turn.
+History now says how many bytes it read, and the gateway charges at least a quarter of them. The request keeps its place until that is paid, even if its connection goes.
 Every 16 ticks a witness weighs what its pins alone keep, and lets the oldest go beyond 256 MiB.
 A witness that asks over its link is bounded only as before, by 3 ms a request and its share. The kernel's memory for readers who acknowledge slowly, and what the last checkpoint keeps, are untouched.
 
-**What was tried.** Nothing yet for the two that are open. A witness could fetch ahead only what 22 claim first-hand, or a cut names. The brake could lower the cap by the bytes of rewritten records, as it does for pages.
+**What was tried.** Nothing yet for large accounts. The brake could lower the cap by the bytes of rewritten records, as it does for pages.
 
-**Cost.** A record of over 12 MB costs an honest follower up to a quarter more of its budget. A download in a world that replaces more than 256 MiB meanwhile goes on from a newer snapshot.
+**Cost.** A forked lane is fetched ahead more slowly. A leader may then name a branch that some voters have yet to fetch, which they ask of all holders at once; by reading, a league might so end an honest term now and then.
+A record of over 12 MB costs an honest follower up to a quarter more of its budget. A download in a world that replaces more than 256 MiB meanwhile goes on from a newer snapshot.
 
 **Attack.** A second reader tried to hang up during a read, so as not to pay, but the request runs to its end. The weighing of pins was only read.
 
 **Tests.** `a_short_answer_tells_how_much_was_read_for_it`, `a_follower_pays_for_what_was_read_however_short_the_answer` and `a_pin_ends_once_it_keeps_too_many_records_that_were_replaced` pass.
-`a_league_that_forks_its_lanes_gets_no_more_checked_than_the_protocol_states` in `crates/ordering/src/orderer/cheats.rs` is expected to fail.
-So is `seven_full_ticks_of_walks_keep_under_900_mb_of_records_whatever_keys_the_walkers_hold` in `crates/state/tests/execute.rs`.
+So do `a_league_that_forks_its_lanes_gets_no_more_checked_than_the_protocol_states` and `a_league_that_claims_its_forks_by_turns_uses_up_its_own_rations_and_not_those_of_the_honest` in `crates/ordering/src/orderer/cheats.rs`.
+`seven_full_ticks_of_walks_keep_under_900_mb_of_records_whatever_keys_the_walkers_hold` in `crates/state/tests/execute.rs` is expected to fail.

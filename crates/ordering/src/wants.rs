@@ -35,6 +35,8 @@ pub struct Want {
     pub wanted: Wanted,
     /// Whether an honest witness holds or needs it. If not, it counts against its lane's bounds.
     pub needed: bool,
+    /// Whether it is needed only because of claims, and no cut is known to name it.
+    pub is_ahead: bool,
     /// Somebody who should have it.
     pub holder: Option<WitnessId>,
     since: Instant,
@@ -85,6 +87,7 @@ impl Wants {
         let new = Want {
             wanted,
             needed,
+            is_ahead: false,
             holder,
             since: now,
             ask_at,
@@ -102,15 +105,23 @@ impl Wants {
             if !want.is_split {
                 want.wanted = wanted;
             }
-            want.needed = true;
+            (want.needed, want.is_ahead) = (true, false);
             want.holder = holder.or(want.holder);
         }
         want.lapse_at = now + LAPSE;
     }
 
+    /// Wants a batch that an honest witness claims, whether or not a cut names it.
+    pub fn want_ahead(&mut self, lane: WitnessId, head: Head, now: Instant) {
+        let want = self.wants.get(&Name::Batch(lane, head));
+        let is_ahead = want.is_none_or(|want| !want.needed || want.is_ahead);
+        self.want(Wanted::Batches { lane, head, above: head.height - 1 }, true, None, now);
+        self.wants.entry(Name::Batch(lane, head)).and_modify(|want| want.is_ahead = is_ahead);
+    }
+
     /// Wants a batch that an honest witness holds, and keeps that want from growing into one for a chain.
     pub fn want_alone(&mut self, lane: WitnessId, head: Head, now: Instant) {
-        self.want(Wanted::Batches { lane, head, above: head.height - 1 }, true, None, now);
+        self.want_ahead(lane, head, now);
         self.wants.entry(Name::Batch(lane, head)).and_modify(|want| want.is_split = true);
     }
 

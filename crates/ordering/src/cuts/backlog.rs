@@ -66,7 +66,7 @@ fn late_count(witness_count: usize, batch_bytes: usize) -> usize {
             }
         }
         for lane in cheats.clone() {
-            for head in scene.lanes[usize::from(lane)].to_fetch() {
+            for head in scene.lanes[usize::from(lane)].to_fetch(now) {
                 wants.want(Wanted::Batches { lane, head, above: head.height - 1 }, true, None, now);
             }
         }

@@ -20,7 +20,11 @@ use std::{
     collections::BTreeMap,
     ops::{Deref, DerefMut},
     sync::Arc,
+    time::Duration,
 };
+
+/// Rations grow with no message to say so, so forked lanes are looked at this often.
+const RATION_GAP: Duration = Duration::from_millis(100);
 
 /// Dereferences to the lanes, by owner.
 pub struct Lanes {
@@ -30,6 +34,7 @@ pub struct Lanes {
     reports: Reports,
     /// The lanes in which there may be more to fetch.
     to_fetch: WitnessSet,
+    next_ration_at: Instant,
     /// By lane: how many milliseconds this round's last closing batch took to arrive, and to be checked.
     timings: BTreeMap<WitnessId, (i64, i64)>,
     /// The medians of the last round's timings, for the operator.
@@ -47,6 +52,7 @@ impl Lanes {
             lanes: vec![Lane::new(&founding, final_tick); founding.witnesses.len()],
             reports: Reports::new(founding.witnesses.len()),
             to_fetch: WitnessSet::default(),
+            next_ration_at: Instant::default(),
             timings: BTreeMap::new(),
             spread_ms: None,
             check_ms: None,
@@ -76,7 +82,8 @@ impl Lanes {
         }
         let want = wants.take(Name::Batch(batch.lane, batch.head), from, now);
         let lane = &mut self.lanes[usize::from(batch.lane)];
-        let needed = want.as_ref().is_some_and(|want| want.needed);
+        let needed = want
+            .is_some_and(|want| want.needed && (!want.is_ahead || lane.is_paid_for(&batch, now)));
         let suspect = self.peers.is_penalized(batch.lane, Offence::FalseBatch, now);
         let is_admitted = (want.is_some() || from == batch.lane)
             && lane.admit(&batch, from, needed, suspect, now);
@@ -200,7 +207,7 @@ impl Lanes {
         // The owner's word alone is enough to ask that owner, within the lane's bounds.
         for owner in self.peers.live(now) {
             let lane = &self.lanes[usize::from(owner)];
-            for head in lane.claims.window(owner, true, |head| !lane.knows(head)) {
+            for head in lane.claims.window(owner, true, None, |head| !lane.knows(head)) {
                 wants.want(only(owner, head), false, Some(owner), now);
             }
         }
@@ -224,19 +231,31 @@ impl Lanes {
     }
 
     /// Asks for the batches that an honest witness claims and this one lacks.
-    pub fn want_claimed(&mut self, wants: &mut Wants, now: Instant) {
-        let changed = std::mem::take(&mut self.to_fetch);
+    /// Returns when to call again.
+    pub fn want_claimed(&mut self, wants: &mut Wants, now: Instant) -> Instant {
+        let ids = self.founding.witness_ids();
+        let rationed = WitnessSet::from_iter(ids.filter(|&id| self[usize::from(id)].is_rationed()));
+        let mut changed = std::mem::take(&mut self.to_fetch);
+        if now >= self.next_ration_at {
+            self.next_ration_at = now + RATION_GAP;
+            changed = changed | rationed;
+        }
         for id in self.founding.witness_ids().filter(|&id| changed.contains(id)) {
-            for head in self.lanes[usize::from(id)].to_fetch() {
-                wants.want(only(id, head), true, None, now);
+            for head in self.lanes[usize::from(id)].to_fetch(now) {
+                wants.want_ahead(id, head, now);
             }
         }
+        if rationed.count() > 0 { self.next_ration_at } else { Instant::MAX }
     }
 
     /// Asks for each missing batch up to a final cut's heads by its own name, if claims tell that.
     /// Asked for as a chain, its head would come from every holder, and the rest a sweep later.
     pub fn want_final(&self, heads: &[Head], wants: &mut Wants, now: Instant) {
         for ((id, lane), last) in (0..).zip(&self.lanes).zip(heads) {
+            // In a forked lane the claims may be of rivals. `Links` then give the names.
+            if lane.is_rationed() {
+                continue;
+            }
             let claimed = lane.claims.iter().take_while(|(head, _)| head.height <= last.height);
             for (head, holders) in claimed {
                 if holders.all.count() > self.founding.faults_max() && !lane.knows(&head) {
@@ -259,6 +278,10 @@ impl Lanes {
                 && !self.lanes[usize::from(lane)].knows(&head)
             {
                 wants.want(wanted, true, holder, now);
+                // The leader may have counted on a fetch that the rations did not allow.
+                if self.lanes[usize::from(lane)].is_rationed() {
+                    wants.hurry();
+                }
             }
         }
     }

@@ -5,11 +5,15 @@
 //! quorum of first-hand claims, more honest witnesses than may cheat made them to everybody, every
 //! honest witness soon claims the batch, and the leader too sees a quorum. A claim names its batch
 //! by digest, so neither a fork nor a long chain can hide it.
+//!
+//! Cheats can give each honest witness another branch, and claim each in turn. So in a lane that has
+//! forked, each witness's word brings only its *ration*: as much in a tick as voters may demand of a
+//! leader. Cheats use up their own, and the honest claimers of a batch that is demanded keep theirs.
 
 use super::{BATCHES_MAX, Batch, Head};
 use crate::{serving::Serving, witness_set::WitnessSet};
 use borsh::{BorshDeserializeBounded, BorshSerialize};
-use hollowmere_host::time::Instant;
+use hollowmere_host::{Budget, time::Instant};
 use hollowmere_protocol::{Founding, WitnessId};
 use std::collections::BTreeMap;
 
@@ -58,7 +62,13 @@ impl Holders {
     }
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug)]
+struct Ration {
+    kib: Budget,
+    batches: Budget,
+}
+
+#[derive(Clone, Debug)]
 pub struct Claims {
     /// How much of the lane is fetched at a time: what one peer serves in a tick, or two batches if that is more.
     window_bytes: usize,
@@ -66,12 +76,21 @@ pub struct Claims {
     final_height: u64,
     by_witness: Vec<Vec<Claim>>,
     by_batch: BTreeMap<Head, Holders>,
+    /// By witness.
+    rations: Vec<Ration>,
+    ration_kib: usize,
 }
 
 impl Claims {
     pub fn new(founding: &Founding) -> Self {
         let by_witness = vec![Vec::new(); founding.witnesses.len()];
+        let each_tick = |it: usize| Budget::new(it as u64, founding.tick_length(), 2 * it as u64);
+        // A claim's size is rounded up.
+        let ration_kib = Serving::assured_bytes(founding).div_ceil(1024) + BATCHES_MAX;
+        let ration = Ration { kib: each_tick(ration_kib), batches: each_tick(BATCHES_MAX) };
         Self {
+            rations: vec![ration; by_witness.len()],
+            ration_kib,
             window_bytes: Serving::tick_bytes(founding).max(2 * Batch::BYTES_MAX),
             quorum: founding.quorum(),
             final_height: 0,
@@ -148,24 +167,43 @@ impl Claims {
     }
 
     /// The lowest window's worth of what the witness claims, first-hand or not, and `is_lacking`.
+    /// If the lane is `rationed_at` this time, no more than is left of the witness's ration,
+    /// of which one tick's worth is kept for first-hand claims.
     pub fn window(
         &self,
         witness: WitnessId,
         is_first_hand: bool,
+        rationed_at: Option<Instant>,
         is_lacking: impl Fn(&Head) -> bool,
     ) -> impl Iterator<Item = Head> {
+        let Ration { kib, batches } = self.rations[usize::from(witness)];
+        let left = |budget: Budget, each_tick: usize| {
+            let kept = if is_first_hand { 0 } else { each_tick as u64 };
+            rationed_at.map_or(u64::MAX, |now| budget.left(now).saturating_sub(kept))
+        };
+        let (kib_max, count_max) = (left(kib, self.ration_kib), left(batches, BATCHES_MAX));
         let claims = self.by_witness[usize::from(witness)].iter().filter(move |claim| {
             claim.is_first_hand == is_first_hand
                 && claim.head.height > self.final_height
                 && is_lacking(&claim.head)
         });
         let (mut byte_count, window_bytes) = (0, self.window_bytes);
-        let window = claims.take(BATCHES_MAX).take_while(move |claim| {
-            let has_room = byte_count < window_bytes;
-            byte_count += usize::from(claim.size_kib) << 10;
-            has_room
-        });
+        let window =
+            claims.take(count_max.min(BATCHES_MAX as u64) as usize).take_while(move |claim| {
+                let has_room = byte_count < window_bytes;
+                byte_count += usize::from(claim.size_kib.max(1)) << 10;
+                has_room && (byte_count >> 10) as u64 <= kib_max
+            });
         window.map(|claim| claim.head)
+    }
+
+    /// The batch was fetched on these witnesses' word. Each pays its true size.
+    pub fn charge(&mut self, batch: &Batch, witnesses: WitnessSet, now: Instant) {
+        for witness in witnesses.iter() {
+            let ration = &mut self.rations[usize::from(witness)];
+            ration.kib.spend(Claim::of(batch, true).size_kib.into(), now);
+            ration.batches.spend(1, now);
+        }
     }
 
     pub fn handle_final(&mut self, head: Head) {
