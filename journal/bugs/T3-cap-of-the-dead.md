@@ -1,11 +1,15 @@
-# T3: the dead keep the cap high, so a flood makes ticks late
+# T3: the dead kept the cap high, so a flood made ticks late
 
-**Open.**
+**Fixed.**
 
 **How it showed.** With a third down and one slow machine in the quorum, a sudden flood made three to five ticks late, by up to 1.3 s.
 
-**Cause.** A dead witness's last demand for the whole cap never fades. And a machine that has timed only light ticks asks for the whole cap too.
+**Cause.** A cut keeps a dead witness's last demand for the whole cap, although the cap must be what a quorum of the living bears. And a machine that had timed only light ticks asked for the whole cap too.
 
-**What was tried.** Fading the cap of a lane that a cut does not name, and asking only for what recent ticks have shown, kept every tick on time in a trial. That changes which cuts are valid, and was tried only together with the changes for [T4](T4-expiry-after-a-pause.md) to T6, which made another test fail. It is not adopted yet.
+**Fix.** Each whole report tells what the sender's own machine bears. While peers are silent or catching up, a witness demands no more than a quorum of the rest bear. A machine vouches for half of the cap, or for what its recent ticks have shown.
+The same cuts are valid as before, so logs and frozen histories read as they did. To fade a silent lane's cap inside the cut was rejected: an upgraded witness would have stopped at the final cuts in its own log.
 
-**Tests.** `the_dead_do_not_keep_the_cap_above_what_the_living_bear` and `a_machine_that_has_timed_no_tick_does_not_vouch_for_the_whole_cap` in `crates/lab/tests/work.rs` are expected to fail.
+**Cost.** `Holds` has one more field, so builds from before and after do not read each other's whole reports. A quiet world shows half of its cap, and a step in the load gets more only after two or three ticks.
+Cheats that claim the whole cap and stop signing as a flood begins are still met only by the brake on certificates: to the others, one slow honest machine looks like one more liar.
+
+**Tests.** `the_dead_do_not_keep_the_cap_above_what_the_living_bear`, `nor_do_those_who_die_just_before_a_flood` and `a_machine_that_has_timed_no_tick_does_not_vouch_for_the_whole_cap` in `crates/lab/tests/work.rs`.

@@ -6,6 +6,7 @@
 
 mod actor;
 mod admission;
+mod bearing;
 pub mod cuts;
 mod effects;
 pub mod engine;

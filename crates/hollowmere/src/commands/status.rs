@@ -95,7 +95,11 @@ fn render(report: &Report) -> Result<String, std::fmt::Error> {
     }
 
     if let Some(Work { cap, share }) = status.work {
-        let brake = if cap < report.tick_work as usize { ", held down by the brake" } else { "" };
+        let brake = if cap < report.tick_work as usize {
+            ", as much as a quorum has shown that it bears"
+        } else {
+            ""
+        };
         writeln!(out, "work     up to {cap} units in a tick{brake}; {share} are this lane's")?;
     }
     write!(out, "rules    version {}", report.rules_version)?;

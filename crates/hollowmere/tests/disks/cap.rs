@@ -34,8 +34,9 @@ async fn three_of_four_double_the_cap_and_a_wiped_witness_learns_it() {
             let report = world.nodes[id].report().await?;
             let cap = report.status.work?.cap;
             // The status names the cap of the tick after the last that is ordered.
-            assert!(cap <= usual || report.status.ordered + 1 >= first_tick, "it came early");
-            (cap == 2 * usual && report.tick_work as usize == cap).then_some(())
+            // Machines that have timed only light ticks vouch for half of the world's cap.
+            assert!(cap <= usual / 2 || report.status.ordered + 1 >= first_tick, "it came early");
+            (cap == usual && report.tick_work as usize == 2 * usual).then_some(())
         };
         until("the new cap", is_doubled).await;
     }

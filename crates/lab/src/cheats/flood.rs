@@ -107,7 +107,7 @@ impl Cheater {
             size_kib: u16::MAX,
         });
         let mut noise = vec![
-            Message::Holds(vec![(lane as WitnessId, claims.collect())]),
+            Message::Holds(vec![(lane as WitnessId, claims.collect())], None),
             Message::Backing(Backing { view: term, bidder: lane as WitnessId, lot: Hash::EMPTY }),
             Message::Complaint { term },
             Message::Pulse,

@@ -61,7 +61,7 @@ impl Cheater {
                 Channel::Cuts => {
                     matches!(
                         decode(message),
-                        Ok(Message::Holds(_) | Message::HoldsToo(_) | Message::Proposal(_))
+                        Ok(Message::Holds(..) | Message::HoldsToo(_) | Message::Proposal(_))
                     )
                 }
                 Channel::Attestations | Channel::Asks => false,
@@ -69,7 +69,7 @@ impl Cheater {
     }
 
     pub(super) fn league_overhears(&self, from: WitnessId, message: &Message) {
-        if let Message::Holds(report) = message
+        if let Message::Holds(report, _) = message
             && self.makes_up_its_lane()
             && self.is_accomplice(from)
         {
@@ -154,7 +154,7 @@ impl Cheater {
         self.claims.lock().insert(self.me(), claims.clone());
         let others = self.founding.witness_ids().filter(|&id| id != self.me());
         let accomplices: Vec<_> = others.filter(|&id| self.is_accomplice(id)).collect();
-        self.tell(&accomplices, &Message::Holds(vec![(self.me(), claims)]));
+        self.tell(&accomplices, &Message::Holds(vec![(self.me(), claims)], None));
     }
 
     /// Makes the league's first-hand claims, or else its second-hand ones.
@@ -163,7 +163,7 @@ impl Cheater {
         for (_, claims) in &mut report {
             claims.retain(|claim| claim.is_first_hand == is_first_hand);
         }
-        self.tell(peers, &Message::Holds(report));
+        self.tell(peers, &Message::Holds(report, None));
     }
 
     pub(super) fn tell(&self, peers: &[WitnessId], message: &Message) {

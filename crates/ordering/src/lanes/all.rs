@@ -220,9 +220,15 @@ impl Lanes {
         self.honest_check_ms = honest_ms.min(self.check_ms);
     }
 
-    /// Returns when to call again.
-    pub fn poll_report(&mut self, me: WitnessId, effects: &mut Effects, now: Instant) -> Instant {
-        self.reports.poll(me, &mut self.lanes, effects, now)
+    /// A whole report also tells the cap that this machine has `borne`. Returns when to call again.
+    pub fn poll_report(
+        &mut self,
+        me: WitnessId,
+        borne: Option<u32>,
+        effects: &mut Effects,
+        now: Instant,
+    ) -> Instant {
+        self.reports.poll(me, borne, &mut self.lanes, effects, now)
     }
 
     /// The peers whose claims are up to date. The others are down, or too slow to be waited for.
