@@ -93,6 +93,8 @@ with round trips of 190 and 210 ms. The tick after it takes 2,026 ms, and only t
 
 ## What remains
 
+This section is history: peers now serve four times as much, and a cut's heaviest lanes are bounded. See [T6](bugs/T6-starved-voters.md).
+
 **A cheating leader can still make ticks late**, as those tables show, and no way of asking can prevent it. The starved third has 22 honest holders, and each serves 230 kB a second: 5 MB a second in all, or 3 MB a tick.
 A valid cut may hold 16 MB. There are three ways out, and each has a price that we did not pay.
 

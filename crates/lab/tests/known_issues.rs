@@ -23,9 +23,8 @@ fn lost_packets_make_no_tick_of_a_bare_quorum_late() {
     play("lost-packets-beside-a-dead-third");
 }
 
-/// Known issue T6.
+/// Mended, and kept here since no late tick is excused.
 #[test]
-#[should_panic(expected = "BROKEN: TwoSeconds")]
 fn leaders_that_starve_their_voters_make_no_tick_late() {
     play("leaders-starve-their-voters");
 }

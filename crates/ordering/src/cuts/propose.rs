@@ -4,7 +4,7 @@
 //! that some voters may lack, but only as many as it can pass on to them in time, whichever third
 //! of the owners have withheld theirs. Beyond that it names only what they have had time to fetch.
 
-use super::{Cut, Room, TICKS_AHEAD_MAX, assured_bytes, fits};
+use super::{Cut, Room, TICKS_AHEAD_MAX, assured_bytes, fits, heavy_bytes, heavy_bytes_max};
 use crate::{
     lanes::{Batch, Head, Lane, shares::fair_level},
     pace::Pace,
@@ -59,9 +59,9 @@ impl Proposer<'_> {
         }
         // Voters would wait with their votes: see `judge`.
         let is_empty = closed < due && saved < parent.closed;
-        let lanes =
-            self.founding.witness_ids().zip(&parent.heads).zip(parent.shares(self.founding));
-        let branches = lanes.map(|((owner, &base), share)| {
+        let shares = parent.shares(self.founding);
+        let lanes = self.founding.witness_ids().zip(&parent.heads).zip(&shares);
+        let branches = lanes.map(|((owner, &base), &share)| {
             let room = if is_empty {
                 Room::default()
             } else {
@@ -90,6 +90,18 @@ impl Proposer<'_> {
                 owed[lane].push((batch.head, owed_to));
                 named[lane].push(batch);
             }
+        }
+
+        // Voters refuse more in the heaviest lanes.
+        let heavy = heavy_bytes(self.founding, &named);
+        let bytes_max = fair_level(heavy, heavy_bytes_max(self.founding, &shares));
+        for (named, owed) in named.iter_mut().zip(&mut owed) {
+            let mut byte_count = 0;
+            named.retain(|batch| {
+                byte_count += batch.bytes.len();
+                byte_count <= bytes_max
+            });
+            owed.truncate(named.len());
         }
         Some(Proposed { cut: parent.next(closed, &named), owed })
     }

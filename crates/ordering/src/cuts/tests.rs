@@ -269,3 +269,41 @@ fn work_in_a_cut_that_leaves_ticks_overdue_waits_until_the_work_before_it_is_cer
         assert_eq!(honest.heads != first.heads, has_work);
     }
 }
+
+#[test]
+fn the_heaviest_third_of_the_lanes_gets_no_more_into_a_cut_than_starved_voters_can_fetch() {
+    let mut scene = Scene::with_share(7, 104_000 / 7);
+    let founding = scene.founding.clone();
+    let mut longest = scene.actions(1).remove(0);
+    longest.body.verb = vec![0; Action::BYTES_PER_WORK - Action::HEAD_BYTES].into();
+    let mut parent = Cut::first(founding.committees.founders());
+    parent.demands[..2].iter_mut().for_each(|demand| demand.work = u32::MAX);
+    let mut all = vec![Vec::new(); 7];
+    for (lane, count) in [(0, 25_000), (1, 25_000), (2, 1_000)] {
+        all[lane] =
+            scene.own_lane(lane as u16).seal(vec![longest.clone(); count], Default::default());
+        all[lane].iter().for_each(|batch| scene.lanes[lane].hold(batch.clone(), 0));
+        let claims = Vec::from_iter(all[lane].iter().map(|batch| Claim::of(batch, true)));
+        for from in 0..7 {
+            scene.lanes[lane].claims.handle_report(from, claims.clone(), at(0).instant);
+        }
+    }
+    let verdict = |cut: &Cut| {
+        let (committee, ticks) = (founding.committees.founders(), (Tick(0), Tick(0)));
+        judge(&founding, committee, (&parent, cut), &scene.lanes, ticks, at(600))
+    };
+    let whole = parent.next(Tick(1), &all);
+    assert!(matches!(verdict(&whole), Verdict::Refuse(why) if why.contains("heaviest lanes")));
+    let if_final = close(&founding, &parent, &whole, &scene.lanes, at(600).instant);
+    assert!(matches!(if_final, Verdict::Vote(_)), "an older build may have made it final");
+
+    let cut = scene.proposer().propose(&parent, Tick(0), at(600)).unwrap().cut;
+    let Verdict::Vote(closed) = verdict(&cut) else { panic!("an honest leader's cut is valid") };
+    assert!(
+        (4_700_000..=5_000_000)
+            .contains(&heavy_bytes(&founding, &closed.lanes).iter().sum::<usize>())
+    );
+    assert_eq!(cut.heads[2], whole.heads[2], "a light lane loses nothing");
+    let late = at(60_000).instant;
+    assert_eq!(omitted_lane(&founding, (&cut, &closed), &scene.lanes, Pace::default(), late), None);
+}

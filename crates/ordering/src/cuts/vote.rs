@@ -3,7 +3,9 @@
 //! A voter refuses only a cut that every honest voter refuses. A cut that is valid but unfair gets
 //! its vote and a complaint, so no disagreement about who holds what can stop the world.
 
-use super::{ClosedCut, Cut, Room, TICKS_AHEAD_MAX, assured_bytes, fits};
+use super::{
+    ClosedCut, Cut, Room, TICKS_AHEAD_MAX, assured_bytes, fits, heavy_bytes, heavy_bytes_max,
+};
 use crate::{
     lanes::{Batch, Lane, Path},
     message::Wanted,
@@ -92,7 +94,15 @@ pub fn judge(
     }
     let is_early = cut.closed > founding.tick_at_ms(now.wall.0).min(saved + TICKS_AHEAD_MAX);
     let is_hasty = cut.closed < overdue && saved < parent.closed;
+    let is_heavy = |cut: &ClosedCut| {
+        heavy_bytes(founding, &cut.lanes).iter().sum::<usize>()
+            > heavy_bytes_max(founding, &cut.shares)
+    };
     match close(founding, parent, cut, lanes, now.instant) {
+        // Not in `close`, since a cut from before this rule may be final.
+        Verdict::Vote(closed) if is_heavy(&closed) => {
+            Verdict::Refuse("its heaviest lanes hold more than starved voters could fetch")
+        }
         Verdict::Vote(closed) if is_early || is_hasty && closed.work() > 0 => {
             Verdict::Wait(Vec::new())
         }

@@ -78,7 +78,7 @@ impl Batch {
     /// Small enough to be passed on to every peer at once, in about a hop.
     pub const BYTES_MAX: usize = 128 << 10;
     /// What a batch takes beside its actions.
-    const HEAD_BYTES: usize = 135;
+    pub(crate) const HEAD_BYTES: usize = 135;
 
     /// How many of these actions, from the first, fit into one batch.
     pub fn fitting(actions: &[Action], founding: &Founding) -> usize {
