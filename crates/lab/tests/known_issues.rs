@@ -57,9 +57,7 @@ fn the_labs_operator_vouches_beside_a_seat_that_was_never_filled() {
     play("a-blackout-beside-a-seat-that-was-never-filled");
 }
 
-/// Known issue T11.
 #[test]
-#[should_panic(expected = "no seed draws")]
 fn seeds_draw_the_cheats_that_grind_and_prod() {
     for cheat in ["grind", "prod"] {
         assert!((0..3_000).any(|seed| sim::draw(seed).contains(cheat)), "no seed draws {cheat}");

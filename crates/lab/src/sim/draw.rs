@@ -95,6 +95,7 @@ struct Draw {
 pub fn draw(seed: u64) -> String {
     let mut draw = draw_without_succession(seed);
     draw.pin(seed);
+    draw.grind_or_prod(seed);
     let stream = blake3::derive_key("hollowmere/lab/burial", &seed.to_le_bytes());
     let mut draw = Draw { rng: Xoshiro256PlusPlus::from_seed(stream), ..draw };
     if seed >= FIRST_WITH_BURIAL && draw.is_light && draw.recovers_fully && draw.percent(10) {
@@ -393,6 +394,17 @@ impl Draw {
         let for_s = self.healthy_s.floor() - 13.0;
         if seed >= FIRST_WITH_SUCCESSION && self.is_light && for_s >= 15.0 && self.percent(8) {
             self.cheat("pin", 0.0, for_s);
+        }
+    }
+
+    /// As [`Self::pin`].
+    fn grind_or_prod(&mut self, seed: u64) {
+        let stream = blake3::derive_key("hollowmere/lab/grind-or-prod", &seed.to_le_bytes());
+        self.rng = Xoshiro256PlusPlus::from_seed(stream);
+        let for_s = self.healthy_s.floor() - 13.0;
+        if seed >= FIRST_WITH_SUCCESSION && self.is_light && for_s >= 5.0 && self.percent(10) {
+            let how = self.pick(&["grind", "prod"]);
+            self.cheat(how, 0.0, for_s);
         }
     }
 
