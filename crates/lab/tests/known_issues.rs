@@ -23,9 +23,8 @@ fn lost_packets_make_no_tick_of_a_bare_quorum_late() {
     play("lost-packets-beside-a-dead-third");
 }
 
-/// Known issue T6.
+/// Mended, and kept here since no late tick is excused.
 #[test]
-#[should_panic(expected = "BROKEN: TwoSeconds")]
 fn leaders_that_starve_their_voters_make_no_tick_late() {
     play("leaders-starve-their-voters");
 }
@@ -56,9 +55,7 @@ fn the_world_moves_on_once_all_clocks_are_set_right() {
     play("all-clocks-were-ahead");
 }
 
-/// Known issue T11.
 #[test]
-#[should_panic(expected = "no seed draws")]
 fn seeds_draw_the_cheats_that_grind_and_prod() {
     for cheat in ["grind", "prod"] {
         assert!((0..3_000).any(|seed| sim::draw(seed).contains(cheat)), "no seed draws {cheat}");

@@ -5,16 +5,22 @@
 //! quorum of first-hand claims, more honest witnesses than may cheat made them to everybody, every
 //! honest witness soon claims the batch, and the leader too sees a quorum. A claim names its batch
 //! by digest, so neither a fork nor a long chain can hide it.
+//!
+//! Cheats can give each honest witness another branch, and claim each in turn. So in a lane that has
+//! forked, each witness's word brings only its *ration*: as much in a tick as voters may demand of a
+//! leader. Cheats use up their own, and the honest claimers of a batch that is demanded keep theirs.
 
 use super::{BATCHES_MAX, Batch, Head};
 use crate::{serving::Serving, witness_set::WitnessSet};
 use borsh::{BorshDeserializeBounded, BorshSerialize};
-use hollowmere_host::time::Instant;
+use hollowmere_host::{Budget, time::Instant};
 use hollowmere_protocol::{Founding, WitnessId};
 use std::collections::BTreeMap;
 
 /// At one height, at most three batches have more first-hand claims than there may be cheats.
 const CLAIMS_MAX: usize = 4 * BATCHES_MAX;
+/// The same with all that is added until the next whole report.
+const CLAIMS_AND_ADDED_MAX: usize = 3 * CLAIMS_MAX;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserializeBounded)]
 pub struct Claim {
@@ -39,7 +45,30 @@ pub struct Holders {
     pub quorum_at: Option<Instant>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+impl Holders {
+    fn insert(&mut self, witness: WitnessId, is_first_hand: bool) {
+        self.all.insert(witness);
+        if is_first_hand {
+            self.first_hand.insert(witness);
+        }
+    }
+
+    fn date_quorums(&mut self, quorum: usize, now: Instant) {
+        let since = |set: WitnessSet, at: Option<Instant>| {
+            (set.count() >= quorum).then_some(at.unwrap_or(now))
+        };
+        self.quorum_at = since(self.all, self.quorum_at);
+        self.first_hand_quorum_at = since(self.first_hand, self.first_hand_quorum_at);
+    }
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Ration {
+    kib: Budget,
+    batches: Budget,
+}
+
+#[derive(Clone, Debug)]
 pub struct Claims {
     /// How much of the lane is fetched at a time: what one peer serves in a tick, or two batches if that is more.
     window_bytes: usize,
@@ -47,12 +76,21 @@ pub struct Claims {
     final_height: u64,
     by_witness: Vec<Vec<Claim>>,
     by_batch: BTreeMap<Head, Holders>,
+    /// By witness.
+    rations: Vec<Ration>,
+    ration_kib: usize,
 }
 
 impl Claims {
     pub fn new(founding: &Founding) -> Self {
         let by_witness = vec![Vec::new(); founding.witnesses.len()];
+        let each_tick = |it: usize| Budget::new(it as u64, founding.tick_length(), 2 * it as u64);
+        // A claim's size is rounded up.
+        let ration_kib = Serving::assured_bytes(founding).div_ceil(1024) + BATCHES_MAX;
+        let ration = Ration { kib: each_tick(ration_kib), batches: each_tick(BATCHES_MAX) };
         Self {
+            rations: vec![ration; by_witness.len()],
+            ration_kib,
             window_bytes: Serving::tick_bytes(founding).max(2 * Batch::BYTES_MAX),
             quorum: founding.quorum(),
             final_height: 0,
@@ -81,24 +119,42 @@ impl Claims {
             }
         }
         for claim in new {
-            let holders = self.by_batch.entry(claim.head).or_default();
-            holders.all.insert(from);
-            if claim.is_first_hand {
-                holders.first_hand.insert(from);
-            }
+            self.by_batch.entry(claim.head).or_default().insert(from, claim.is_first_hand);
         }
         for claim in old.iter().chain(new) {
             let Some(holders) = self.by_batch.get_mut(&claim.head) else { continue };
-            let since = |set: WitnessSet, at: Option<Instant>| {
-                (set.count() >= self.quorum).then_some(at.unwrap_or(now))
-            };
-            holders.quorum_at = since(holders.all, holders.quorum_at);
-            holders.first_hand_quorum_at = since(holders.first_hand, holders.first_hand_quorum_at);
+            holders.date_quorums(self.quorum, now);
             if holders.all.count() == 0 {
                 self.by_batch.remove(&claim.head);
             }
         }
         true
+    }
+
+    /// Adds to the witness's claims, and returns those that are new. No claim is taken back here, so
+    /// a second first-hand claim at one height waits for a whole report.
+    pub fn add(&mut self, from: WitnessId, mut claims: Vec<Claim>, now: Instant) -> Vec<Claim> {
+        let known = &mut self.by_witness[usize::from(from)];
+        known.drain(..known.partition_point(|it| it.head.height <= self.final_height));
+        claims.truncate(CLAIMS_MAX);
+        claims.retain(|claim| {
+            let place = |it: &Claim| (it.head.height, !it.is_first_hand);
+            let at = known.partition_point(|it| place(it) <= place(claim));
+            let is_known = match claim.is_first_hand {
+                true => known[..at].last().is_some_and(|it| place(it) == place(claim)),
+                false => self.by_batch.get(&claim.head).is_some_and(|it| it.all.contains(from)),
+            };
+            let is_final = claim.head.height <= self.final_height;
+            if is_known || is_final || known.len() == CLAIMS_AND_ADDED_MAX {
+                return false;
+            }
+            known.insert(at, *claim);
+            let holders = self.by_batch.entry(claim.head).or_default();
+            holders.insert(from, claim.is_first_hand);
+            holders.date_quorums(self.quorum, now);
+            true
+        });
+        claims
     }
 
     pub fn holders(&self, head: &Head) -> Holders {
@@ -111,24 +167,43 @@ impl Claims {
     }
 
     /// The lowest window's worth of what the witness claims, first-hand or not, and `is_lacking`.
+    /// If the lane is `rationed_at` this time, no more than is left of the witness's ration,
+    /// of which one tick's worth is kept for first-hand claims.
     pub fn window(
         &self,
         witness: WitnessId,
         is_first_hand: bool,
+        rationed_at: Option<Instant>,
         is_lacking: impl Fn(&Head) -> bool,
     ) -> impl Iterator<Item = Head> {
+        let Ration { kib, batches } = self.rations[usize::from(witness)];
+        let left = |budget: Budget, each_tick: usize| {
+            let kept = if is_first_hand { 0 } else { each_tick as u64 };
+            rationed_at.map_or(u64::MAX, |now| budget.left(now).saturating_sub(kept))
+        };
+        let (kib_max, count_max) = (left(kib, self.ration_kib), left(batches, BATCHES_MAX));
         let claims = self.by_witness[usize::from(witness)].iter().filter(move |claim| {
             claim.is_first_hand == is_first_hand
                 && claim.head.height > self.final_height
                 && is_lacking(&claim.head)
         });
         let (mut byte_count, window_bytes) = (0, self.window_bytes);
-        let window = claims.take(BATCHES_MAX).take_while(move |claim| {
-            let has_room = byte_count < window_bytes;
-            byte_count += usize::from(claim.size_kib) << 10;
-            has_room
-        });
+        let window =
+            claims.take(count_max.min(BATCHES_MAX as u64) as usize).take_while(move |claim| {
+                let has_room = byte_count < window_bytes;
+                byte_count += usize::from(claim.size_kib.max(1)) << 10;
+                has_room && (byte_count >> 10) as u64 <= kib_max
+            });
         window.map(|claim| claim.head)
+    }
+
+    /// The batch was fetched on these witnesses' word. Each pays its true size.
+    pub fn charge(&mut self, batch: &Batch, witnesses: WitnessSet, now: Instant) {
+        for witness in witnesses.iter() {
+            let ration = &mut self.rations[usize::from(witness)];
+            ration.kib.spend(Claim::of(batch, true).size_kib.into(), now);
+            ration.batches.spend(1, now);
+        }
     }
 
     pub fn handle_final(&mut self, head: Head) {
@@ -155,6 +230,19 @@ mod tests {
             claims.handle_report(1, rivals.collect(), Instant::default());
         }
         assert!(claims.iter().map(|(head, _)| head.digest.0[0]).eq([99; CLAIMS_MAX / 2 - 1]));
+    }
+
+    #[test]
+    fn additions_give_a_liar_no_second_claim_at_a_height_and_last_until_its_next_report() {
+        let (mut claims, now) = (Claims::new(&TestCommittee::of(4).founding), Instant::default());
+        claims.handle_report(1, vec![claim(1, 7)], now);
+        assert_eq!(claims.add(1, vec![claim(1, 7), claim(1, 8), claim(2, 8)], now), [claim(2, 8)]);
+        for height in 3..1_000 {
+            claims.add(1, vec![claim(height, 8)], now);
+        }
+        assert_eq!(claims.iter().count(), CLAIMS_AND_ADDED_MAX);
+        claims.handle_report(1, Vec::new(), now);
+        assert_eq!(claims.iter().count(), 0);
     }
 
     #[test]
