@@ -1,6 +1,7 @@
 """Actions that have no fate yet, and when to send each (docs/protocol.md, section 11). No I/O; times are in seconds."""
 
 from dataclasses import dataclass
+from math import inf
 
 from .actions import LIFE_TICKS, Fate, fate_in
 from .layouts import Action, Receipt, Refusal
@@ -10,6 +11,8 @@ RATE_MAX, RATE_MIN = 4.0, 0.25
 OVERDRAFT = 4.0
 REFUSAL_MISSES = 2
 MEMORY_TICKS = 10
+# For a last call, so many ticks show that a door has stopped refusing, or stopped delivering.
+LULL_TICKS = 3
 # With a quorum no tick takes longer than LATE_S, so a gap that is STALL_S longer than usual was a stall.
 LATE_S, STALL_S = 2.0, 1.6
 
@@ -19,10 +22,14 @@ class Waiting:
     action: Action
     give_up_at: float
     is_urgent: bool = False
+    # From then on, if it is stuck, it gets credit whatever the rate, and its witness gets no slack.
+    last_call_at: float = inf
     # None while it is held back.
     sent_at: float | None = None
     # At the present witness.
     misses: int = 0
+    # By any witness.
+    refusals: int = 0
     # Whether a tick that was itself a tick late found it waiting. That is no miss, but its receipt is then a late one.
     is_delayed: bool = False
     # Another witness has had it too.
@@ -44,6 +51,7 @@ class Pending:
         self.waiting: list[Waiting] = []
         self._rate, self._credit, self._quiet_ticks = RATE_MAX, 3 * RATE_MAX, 0
         self._credited_at = self._halved_at = self._refused_at = 0.0
+        self._stalled_at, self._barren_ticks = -inf, 0
         self._is_paused = self._is_shedding = False
         self.patience = Patience()
         self._tick_at: float | None = None
@@ -85,6 +93,7 @@ class Pending:
         self._tick_at, is_stall, has_missed = now, gap_s > self._tick_s + STALL_S, False
         if is_stall:
             self.patience.handle_stall()
+            self._stalled_at = now
         # The ticks that fell due in a stall say nothing about a witness. They are old, and come in quick succession.
         counts = age_s < LATE_S or (gap_s >= self._tick_s and not is_stall)
         due_at = now - 4 / 3 * min(max(age_s, 0.5), 5)
@@ -95,22 +104,33 @@ class Pending:
                 self.settle(it, fate)
                 if fate.kind != "expired":
                     self.patience.handle_receipt(None if it.is_shared else max(it.misses, it.is_delayed))
-                    self.is_blaming = False
+                    self.is_blaming, self._barren_ticks = False, 0
             elif counts and it.sent_at is not None and it.sent_at <= due_at and now < it.give_up_at:
                 it.misses, has_missed = it.misses + 1, True
                 self.patience.handle_miss(it.misses)
             it.is_delayed |= age_s >= 2 * self._tick_s
-        if counts and self.patience.handle_tick(gap_s < self._tick_s / 2):
+        # Ticks that come in a rush bring no more credit than one.
+        is_credited = now - self._credited_at >= self._tick_s / 2
+        self._barren_ticks += is_credited
+        last_calls = [it for it in self.waiting if it.last_call_at <= now < it.give_up_at and not self._is_shedding]
+        # A door that is merely full still delivers, and seldom refuses one action twice.
+        stuck = [it for it in last_calls if self._barren_ticks > LULL_TICKS or it.refusals > 1]
+        # After a stall every door has a backlog, and no other would do better.
+        is_clearing = now < self._stalled_at + 2 * MEMORY_TICKS * self._tick_s
+        is_failing = not is_clearing and any(it.misses > 1 for it in stuck)
+        if counts and (self.patience.handle_tick(gap_s < self._tick_s / 2) or is_failing):
             self.is_blaming = True
             for it in self.waiting:
                 if it.misses > 1:
                     it.take_back()
-        # Ticks that come in a rush bring no more credit than one.
-        if now - self._credited_at >= self._tick_s / 2:
+        if is_credited:
             if not self._is_paused and not (has_missed and now < self._refused_at + MEMORY_TICKS * self._tick_s):
                 self._quiet_ticks += 1
                 self._rate = min(RATE_MAX, self._rate + self._quiet_ticks**2 / 50)
             self._credit = min(self._credit + self._rate, max(1, 3 * self._rate))
+            has_room = now >= self._refused_at + LULL_TICKS * self._tick_s
+            if count := sum(it.sent_at is None for it in (last_calls if has_room else stuck)):
+                self._credit = max(self._credit, min(RATE_MAX, count))
             self._credited_at, self._is_paused = now, False
 
     def handle_refusal(self, refusal: Refusal, now: float) -> None:
@@ -125,6 +145,7 @@ class Pending:
                     self._rate, self._halved_at = max(RATE_MIN, self._rate / 2), now
                 self._credit, self._quiet_ticks = min(self._credit, 0), 0
             it.misses += REFUSAL_MISSES
+            it.refusals += 1
             self.patience.handle_miss(it.misses)
             self.is_blaming |= refusal.reason == "join_elsewhere"
             it.sent_at, self._is_paused, self._refused_at = None, True, now

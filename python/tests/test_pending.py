@@ -76,3 +76,14 @@ def test_a_rush_of_ticks_uses_up_no_slack() -> None:
     assert not any(patience.handle_tick(is_rush=True) for _ in range(16))
     patience.handle_miss(2)
     assert not patience.handle_tick(is_rush=False)
+
+
+def test_an_action_that_is_refused_again_and_again_is_sent_and_blamed_in_every_tick_of_its_last_call() -> None:
+    story = Story()
+    [action] = story.act()
+    story.signed[0].last_call_at = story.now + 10 * TICK_S
+    for tick in range(1, 20):
+        story.pending.handle_refusal(Refusal(action.body.id, "busy", False), story.now + 0.5)
+        story.pending.is_blaming = False
+        sent = story.next_tick()
+        assert tick <= 11 or (sent and story.pending.is_blaming)

@@ -49,3 +49,16 @@ test("a rush of ticks uses up no slack", () => {
   patience.handleMiss(2);
   expect(patience.handleTick(false)).toBeNull();
 });
+
+test("an action that is refused again and again is sent and blamed in every tick of its second half of life", () => {
+  const pending = new Pending(600);
+  pending.add(entry("refused", 0), true, 0);
+  const [blamed, sent] = [[] as number[], [] as number[]];
+  for (let tick = 1; tick < 20; tick++) {
+    pending.handleRefusal("refused", "busy", tick * 600 - 100);
+    if (pending.handleTick(tick * 600, 600, 400)) blamed.push(tick);
+    if (pending.release(tick * 600, () => true).length > 0) sent.push(tick);
+  }
+  const secondHalf = [11, 12, 13, 14, 15, 16, 17, 18, 19];
+  expect([blamed, sent].map((ticks) => ticks.filter((tick) => tick > 10))).toEqual([secondHalf, secondHalf]);
+});

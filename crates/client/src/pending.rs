@@ -6,6 +6,10 @@
 //! A new action may overdraw, and one that was held back may not: old actions get only what new ones leave. Nothing is
 //! sent after its life, so no backlog outlasts its cause by more than that.
 //!
+//! Neither that thrift nor patience may use an action's life up, so in its second half the action has its *last call*.
+//! If it is *stuck*, it gets credit whatever the rate, and its witness gets no slack. If the door has stopped refusing,
+//! it gets the credit too. An expiry ends all that, as the sign of a true overload.
+//!
 //! Each action counts its misses at the own witness, and [`Patience`] judges them. No refusal and no other action's
 //! receipt takes a miss back, or a witness could keep out just the one action that it dislikes.
 
@@ -29,6 +33,8 @@ const CREDIT_MAX: f32 = ALLOWANCE_BURST as f32 - OVERDRAFT;
 const STALL: Duration = Duration::from_millis(1600);
 /// A refusal is forgotten after this many ticks.
 const MEMORY_TICKS: u32 = 10;
+/// For a last call, so many ticks show that a door has stopped refusing, or stopped delivering.
+const LULL_TICKS: u32 = 3;
 /// What a refusal adds to an action's misses. The time for which the client then holds the action back adds none.
 const REFUSAL_MISSES: u32 = 2;
 
@@ -46,6 +52,9 @@ pub struct Pending {
     /// A door has said `busy` since the last tick, so nothing is sent before the next.
     is_paused: bool,
     refused_at: Option<Instant>,
+    stalled_at: Option<Instant>,
+    /// The ticks that have brought credit since the last receipt.
+    barren_ticks: u32,
     /// An action has expired since the backlog was last empty. Not all can be sent in time, so the newest go
     /// first, and while doors refuse, none in the second half of its life: an overload then leaves little behind.
     is_shedding: bool,
@@ -66,6 +75,8 @@ struct Waiting {
     is_delayed: bool,
     /// Whether another witness has had it too. Its receipt may then be the work of any witness.
     is_shared: bool,
+    /// By any witness.
+    refusals: u32,
 }
 
 /// When a tick came.
@@ -87,6 +98,8 @@ impl Pending {
             halved_at: Instant::default(),
             is_paused: false,
             refused_at: None,
+            stalled_at: None,
+            barren_ticks: 0,
             is_shedding: false,
             patience: Patience::new(),
         }
@@ -128,6 +141,7 @@ impl Pending {
                 misses: 0,
                 is_delayed: false,
                 is_shared: false,
+                refusals: 0,
             },
         );
         is_sent
@@ -194,6 +208,7 @@ impl Pending {
         let Some(waiting) = waiting.filter(|_| !is_copy) else { return };
         let Some(sent_at) = waiting.sent_at.take() else { return };
         waiting.misses += REFUSAL_MISSES;
+        waiting.refusals += 1;
         self.patience.handle_miss(waiting.misses);
         self.refused_at = Some(now);
         if matches!(reason, Reason::Busy | Reason::OverAllowance) {
@@ -221,6 +236,7 @@ impl Pending {
             Some(fate) => {
                 let misses = waiting.misses.max(waiting.is_delayed.into());
                 self.patience.handle_receipt((!waiting.is_shared).then_some(misses));
+                self.barren_ticks = 0;
                 settled(waiting.action.clone(), fate);
                 false
             }
@@ -247,6 +263,7 @@ impl Pending {
         let is_stall = since_last > self.tick_length + STALL;
         if is_stall {
             self.patience.handle_stall();
+            self.stalled_at = Some(now);
         }
         // The ticks that fell due in a stall say nothing about a witness. They are old, and come in quick succession.
         let counts = since_boundary < LATE || (since_last >= self.tick_length && !is_stall);
@@ -267,13 +284,28 @@ impl Pending {
             self.add_credit(has_missed && self.is_refused(now), now);
         }
 
-        let blame =
-            counts.then(|| self.patience.handle_tick(since_last < self.tick_length / 2))??;
+        // After a stall every door has a backlog, and no other would do better.
+        let is_clearing =
+            self.stalled_at.is_some_and(|at| now < at + 2 * MEMORY_TICKS * self.tick_length);
+        let is_failing =
+            !is_clearing && self.last_calls(now).any(|it| it.misses > 1 && self.is_stuck(it));
+        let blame = counts.then(|| self.patience.handle_tick(since_last < self.tick_length / 2))?;
+        let blame = blame.or(is_failing.then_some(Blame::Overloaded))?;
         // These are sent again, even if the client cannot move.
         for waiting in self.waiting.iter_mut().filter(|waiting| waiting.misses > 1) {
             waiting.take_back();
         }
         Some(if self.is_refused(now) { Blame::Overloaded } else { blame })
+    }
+
+    fn last_calls(&self, now: Instant) -> impl Iterator<Item = &Waiting> {
+        let waiting = self.waiting.iter().filter(|_| !self.is_shedding);
+        waiting.filter(move |it| (it.half_life_at..it.give_up_at).contains(&now))
+    }
+
+    /// A door that is merely full still delivers, and seldom refuses one action twice.
+    fn is_stuck(&self, waiting: &Waiting) -> bool {
+        self.barren_ticks > LULL_TICKS || waiting.refusals > 1
     }
 
     fn is_refused(&self, now: Instant) -> bool {
@@ -282,11 +314,18 @@ impl Pending {
 
     fn add_credit(&mut self, is_queued: bool, now: Instant) {
         self.credited_at = now;
+        self.barren_ticks = self.barren_ticks.saturating_add(1);
         if !std::mem::take(&mut self.is_paused) && !is_queued {
             self.quiet_ticks += 1.0;
             self.rate = (self.rate + GROWTH * self.quiet_ticks.powi(2)).min(RATE_MAX);
         }
         self.credit = (self.credit + self.rate).min((CREDIT_MAX * self.rate / RATE_MAX).max(1.0));
+        let has_room = self.refused_at.is_none_or(|at| now >= at + LULL_TICKS * self.tick_length);
+        let held = self.last_calls(now).filter(|waiting| waiting.is_held(now));
+        let count = held.filter(|waiting| has_room || self.is_stuck(waiting)).count();
+        if count > 0 {
+            self.credit = self.credit.max(RATE_MAX.min(count as f32));
+        }
     }
 }
 

@@ -421,6 +421,21 @@ fn two_censors_in_a_row_cost_an_action_no_more_than_one() {
     assert!(matches!(town.finish()[..], [..=2400]));
 }
 
+/// No client can tell a censor before it has tried it, and this one's order begins with censors.
+/// Known issue T4.
+#[test]
+#[should_panic(expected = "the action expired")]
+fn no_action_expires_in_a_long_run_of_censors() {
+    let mut town = Town::new(64, 1, 1);
+    town.act_every_ms = 0;
+    town.run(3500);
+    town.people[0].act(&say("hello"), town.now).unwrap();
+    town.moods.fill(Mood::Censor);
+    town.run(15_000);
+    assert!(town.connects <= 21, "it takes more censors than there may be");
+    assert!(town.people[0].rejections.is_empty(), "the action expired");
+}
+
 #[test]
 fn a_witness_is_not_blamed_for_an_action_that_a_rival_lost() {
     let mut town = Town::new(4, 1, 1);

@@ -5,6 +5,10 @@
 // soon after a refusal, since the door's queue is still there. A new action may overdraw, and one that was held back
 // may not: old actions get only what new ones leave.
 //
+// Neither that thrift nor patience may use an action's life up, so in its second half the action has its "last call".
+// If it is "stuck", it gets credit whatever the rate, and its witness gets no slack. If the door has stopped refusing,
+// it gets the credit too. An expiry ends all that, as the sign of a true overload.
+//
 // Each action counts its misses at the own witness, and `Patience` judges them. No refusal and no other action's
 // receipt takes a miss back, or a witness could keep out just the one action that it dislikes.
 
@@ -26,6 +30,8 @@ const STALL_MS = 1_600;
 const LATE_MS = 2_000;
 /** A refusal is forgotten after this many ticks. */
 const MEMORY_TICKS = 10;
+/** For a last call, so many ticks show that a door has stopped refusing, or stopped delivering. */
+const LULL_TICKS = 3;
 /** What a refusal adds to an action's misses. The time for which we then hold the action back adds none. */
 const REFUSAL_MISSES = 2;
 
@@ -45,6 +51,8 @@ interface Progress {
   isShared: boolean;
   /** At the own witness. */
   misses: number;
+  /** By any witness. */
+  refusals: number;
   /** Whether a tick that was itself a tick late found it waiting. That is no miss, but its receipt is then a late one. */
   isDelayed: boolean;
 }
@@ -69,6 +77,9 @@ export class Pending<T extends Entry> {
   #halvedAt = -Infinity;
   #isPaused = false;
   #refusedAt = -Infinity;
+  #stalledAt = -Infinity;
+  /** The ticks that have brought credit since the last receipt. */
+  #barrenTicks = 0;
   /**
    * An action has expired since the backlog was last empty. Not all can be sent in time, so the newest go first, and
    * while doors refuse, none in the second half of its life: an overload then leaves little behind.
@@ -93,6 +104,7 @@ export class Pending<T extends Entry> {
       sentAt: isSent ? now : null,
       isShared: false,
       misses: 0,
+      refusals: 0,
       isDelayed: false,
     });
     return isSent;
@@ -102,6 +114,7 @@ export class Pending<T extends Entry> {
     const { isShared, misses, isDelayed } = this.#waiting.get(id)!;
     if (isExpired) this.#isShedding = true;
     else this.#patience.handleReceipt(isShared ? null : Math.max(misses, Number(isDelayed)));
+    if (!isExpired) this.#barrenTicks = 0;
     this.#waiting.delete(id);
   }
 
@@ -163,6 +176,7 @@ export class Pending<T extends Entry> {
     }
     waiting.sentAt = null;
     waiting.misses += REFUSAL_MISSES;
+    waiting.refusals++;
     this.#patience.handleMiss(waiting.misses);
     this.#refusedAt = now;
   }
@@ -170,7 +184,10 @@ export class Pending<T extends Entry> {
   /** Adds credit, and judges the own witness. */
   handleTick(now: number, sinceLastMs: number, sinceBoundaryMs: number): Blame | null {
     const isStall = sinceLastMs > this.tickMs + STALL_MS;
-    if (isStall) this.#patience.handleStall();
+    if (isStall) {
+      this.#patience.handleStall();
+      this.#stalledAt = now;
+    }
     // The ticks that fell due in a stall say nothing about a witness. They are old, and come in quick succession.
     const counts = sinceBoundaryMs < LATE_MS || (sinceLastMs >= this.tickMs && !isStall);
 
@@ -183,11 +200,25 @@ export class Pending<T extends Entry> {
     for (const waiting of missing) this.#patience.handleMiss(++waiting.misses);
     if (now >= this.#creditedAt + this.tickMs / 2) this.#addCredit(missing.length > 0 && this.#isRefused(now), now);
 
-    const blame = counts && this.#patience.handleTick(sinceLastMs < this.tickMs / 2);
-    if (!blame) return null;
+    if (!counts) return null;
+    // After a stall every door has a backlog, and no other would do better.
+    const isClearing = now < this.#stalledAt + 2 * MEMORY_TICKS * this.tickMs;
+    const isFailing = !isClearing && this.#lastCalls(now).some((it) => it.misses > 1 && this.#isStuck(it));
+    const blame = this.#patience.handleTick(sinceLastMs < this.tickMs / 2);
+    if (!blame && !isFailing) return null;
     // These are sent again, even if we cannot move.
     alive.filter(({ misses }) => misses > 1).forEach(takeBack);
     return { why: "actions sent to it got no receipt", isSwallowing: blame === "swallowing" && !this.#isRefused(now) };
+  }
+
+  #lastCalls(now: number): (T & Progress)[] {
+    if (this.#isShedding) return [];
+    return [...this.#waiting.values()].filter(({ halfLifeAt, giveUpAt }) => halfLifeAt <= now && now < giveUpAt);
+  }
+
+  /** A door that is merely full still delivers, and seldom refuses one action twice. */
+  #isStuck({ refusals }: Progress): boolean {
+    return this.#barrenTicks > LULL_TICKS || refusals > 1;
   }
 
   #isRefused(now: number): boolean {
@@ -196,8 +227,12 @@ export class Pending<T extends Entry> {
 
   #addCredit(isQueued: boolean, now: number): void {
     this.#creditedAt = now;
+    this.#barrenTicks++;
     if (!this.#isPaused && !isQueued) this.#rate = Math.min(RATE_MAX, this.#rate + GROWTH * (++this.#quietTicks) ** 2);
     this.#isPaused = false;
     this.#credit = Math.min(this.#credit + this.#rate, Math.max(1, (CREDIT_MAX * this.#rate) / RATE_MAX));
+    const hasRoom = now >= this.#refusedAt + LULL_TICKS * this.tickMs;
+    const count = this.#lastCalls(now).filter((it) => isHeld(it, now) && (hasRoom || this.#isStuck(it))).length;
+    if (count > 0) this.#credit = Math.max(this.#credit, Math.min(RATE_MAX, count));
   }
 }
