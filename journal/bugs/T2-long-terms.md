@@ -1,18 +1,19 @@
 # T2: after failed terms, a healthy quorum stayed off the clock
 
-**Partly fixed.** Lost messages alone no longer stretch the terms. A cheat that stays still can.
+**Partly fixed.** Lost messages no longer stretch the terms, even beside a cheat that claims to be far away, unless they were lost on the links of at most a third.
 
-**How it showed.** After a few seconds of lost messages, a healthy quorum took 16 to 47 s to be on the clock again. Once, a needed witness's download also stood still for 10 s after the heal.
+**How it showed.** After a few seconds of lost messages, a healthy quorum took 16 to 47 s to be on the clock again.
 
-**Cause.** After 15 failed terms every wait was 17 times as long, whatever had made them fail, and only a final view reset that. A lost vote is not sent again, so the term that was under way at the heal ran to its deadline.
+**Cause.** After 15 failed terms every wait was 17 times as long, whatever had made them fail, and only a final view reset that. The term that was under way at the heal ran to its deadline.
 
-**Fix.** The backoff is meant for a hop that was measured too short. Beyond two steps it now grows only up to the distance of the farthest peer that has answered a ping lately.
-A cheat that claims to be far away brings the long terms back. To close that, a witness must repeat its vote and its requests at the measured pace, which was not tried. The stalled download was not seen again, and not traced.
+**Fix.** The backoff is meant for a hop that was measured too short. Beyond two steps it grows only up to the distance of the farthest peer that has answered a ping lately, if a quorum has.
+A cheat can claim any distance. So that distance now counts only for terms that failed since messages were last seen lost, which is when more peers have skipped a ping than may cheat. Cheats alone cannot feign that.
 
-**Cost.** None was measured.
+**What remains.** A witness that sees 21 peers skip pings and 21 others answer late cannot tell which third cheats. If the late ones are honest, the world halts without long terms. So it takes the long terms, of up to 25 s.
+The same goes for a loss that spares the pings, and for 11 cheating leaders in a row.
 
-**Attack.** A second reader ran four witnesses before and after the fix with long round trips, slow disks, slow work, thin links and 35% loss. All moved as before, but for one.
-With round trips of 5.2 s no pong comes while its ping is kept, so the cap held, and the world made no tick where it had made 416. The cap now holds only while a quorum has answered lately.
-The one stalled download that fresh storms showed had a newer cause: see [N6](N6-stalled-copy.md).
+**Cost.** None was measured. A world that needs the long terms, because near cheats hide how far its honest members are, gets them only once 11 terms have failed with no loss seen.
 
-**Tests.** `failed_terms_do_not_put_off_the_recovery`, `the_world_moves_on_round_trips_of_five_seconds` and the frozen workload `a-recovery-after-many-failed-terms`. `a_liar_does_not_bring_back_the_long_terms_after_failed_ones` in `crates/ordering/src/pace.rs` is expected to fail.
+**Tests.** `failed_terms_do_not_put_off_the_recovery`, `the_world_moves_on_round_trips_of_five_seconds` and the frozen workload `a-recovery-after-many-failed-terms`.
+In `crates/ordering/src/pace.rs`, `a_liar_does_not_bring_back_the_long_terms_after_failed_ones` and `a_far_peer_is_believed_only_while_no_lost_messages_explain_the_failed_terms`. No simulated cheat tells this lie.
+`a_liar_does_not_bring_back_the_long_terms_after_losses_on_one_link` is expected to fail.

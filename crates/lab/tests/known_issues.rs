@@ -9,18 +9,31 @@ use hollowmere_lab::{
 /// Insists that a workload of `known-issues/` passes as a seed would have to, with no excuse for a
 /// late tick.
 fn play(name: &str) {
+    let Judged { report, failures, .. } = judged(name);
+    assert!(failures.is_empty() && report.ticks_late == 0, "{failures:?}\n{report}");
+}
+
+fn judged(name: &str) -> Judged {
     let path = format!("{}/tests/known-issues/{name}.toml", env!("CARGO_MANIFEST_DIR"));
     let workload = Workload::read(path.as_ref()).unwrap();
     let played = sim::play(&workload, workload.simulator).unwrap();
-    let Judged { report, failures, .. } = sim::judge(&played).unwrap();
-    assert!(failures.is_empty() && report.ticks_late == 0, "{failures:?}\n{report}");
+    sim::judge(&played).unwrap()
+}
+
+/// A third of them were, while each lost packet could end a term. One in 400 still is.
+#[test]
+fn lost_packets_make_hardly_a_tick_of_a_bare_quorum_late() {
+    let Judged { report, failures, .. } = judged("lost-packets-beside-a-dead-third");
+    let is_delay = |it: &String| it.starts_with("TwoSeconds") || it.starts_with("Players");
+    assert!(failures.iter().all(is_delay), "{failures:?}\n{report}");
+    assert!(report.ticks > 100 && report.ticks_late <= 3, "{report}");
 }
 
 /// Known issue T5.
 #[test]
 #[should_panic(expected = "BROKEN: TwoSeconds")]
 fn lost_packets_make_no_tick_of_a_bare_quorum_late() {
-    play("lost-packets-beside-a-dead-third");
+    play("many-lost-packets-beside-a-dead-third");
 }
 
 /// Known issue T6.

@@ -138,3 +138,14 @@ fn a_key_signs_no_tick_beyond_its_committees_last_whatever_is_final() {
     let signed = story.attester.poll_sign(&BTreeSet::new());
     assert_eq!(Vec::from_iter(signed.iter().map(|it| it.tick)), [Tick(1)]);
 }
+
+#[test]
+fn attestations_from_22_stand_in_for_previews_that_are_late_and_those_from_21_do_not() {
+    let mut story = story();
+    story.execute_final(story.good);
+    for from in 1..=22 {
+        assert_eq!(story.signs(), None);
+        story.attester.handle_attestation(from, story.attestation(from, story.good));
+    }
+    assert_eq!(story.signs(), Some(story.good.state_hash()));
+}
